@@ -99,10 +99,11 @@ bool RaftImpl::is_close_behind(const Progress& progress, size_t lag_bytes) const
 
 // A server that answers may yet be copying the store, be far behind in the log, or have a disk that hangs.
 bool RaftImpl::is_sound(const Leader& leader, ServerId id) const {
-  if (id == self_) return verified();
+  if (id == self_) return verified() && delivers();
   const Progress& progress = leader.followers.at(id);
   return progress.last_reply > now_ - options_.election_timeout - options_.election_jitter &&
-         is_close_behind(progress, options_.in_flight_bytes) && !progress.disk_hangs;
+         is_close_behind(progress, options_.in_flight_bytes) && !progress.disk_hangs &&
+         progress.store != StoreHealth::absent;
 }
 
 bool RaftImpl::has_sound_quorum_without(const Leader& leader, const Membership& membership,
@@ -126,13 +127,14 @@ bool RaftImpl::has_room_to_grow() const {
 
 bool RaftImpl::can_take_over(ServerId id, const Progress& progress) const {
   return log_.membership().is_voter(id) && keeps_up(progress, options_.in_flight_bytes) &&
-         !progress.disk_hangs;
+         !progress.disk_hangs && progress.store != StoreHealth::absent;
 }
 
-std::optional<Successor> RaftImpl::readiest_successor() const {
+std::optional<Successor> RaftImpl::readiest_successor(StoreHealth at_worst) const {
   std::optional<Successor> best;
   for (const auto& [id, progress] : leading()->followers) {
-    if (can_take_over(id, progress) && (!best || progress.applied > best->applied))
+    if (can_take_over(id, progress) && progress.store <= at_worst &&
+        (!best || progress.applied > best->applied))
       best = {id, progress.applied};
   }
   return best;
@@ -212,8 +214,21 @@ bool RaftImpl::is_too_far_to_lead(Leader& leader) {
   return true;
 }
 
+// A transfer needs a commit, and that may need a follower who needs a copy of a store.
+bool RaftImpl::is_stuck_for_want_of_store(const Leader& leader) {
+  if (!has_damaged_store() || !leader.timed.index || now_ < leader.timed.began + options_.lease_patience)
+    return false;
+  const bool has_heir = std::ranges::any_of(leader.followers, [&](const auto& follower) {
+    const auto& [id, progress] = follower;
+    return log_.membership().is_voter(id) && progress.store == StoreHealth::sound &&
+           progress.synced == log_.last().index && progress.last_reply > now_ - options_.election_timeout;
+  });
+  if (has_heir) gave_way_at_ = now_;
+  return has_heir;
+}
+
 bool RaftImpl::stays_in_office(Leader& leader) {
-  if (is_too_far_to_lead(leader)) return false;
+  if (is_too_far_to_lead(leader) || is_stuck_for_want_of_store(leader)) return false;
   if (due(quorum_lost_at(leader, log_.membership()))) return false;
   return own_seat() != nullptr && !stalls_alone(leader) && !has_better_placed_follower(leader) &&
          continue_transfer(leader);

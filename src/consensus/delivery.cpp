@@ -5,9 +5,14 @@
 
 // The way from the log to the store: committed entries, loads, compaction and snapshots.
 namespace larch::consensus {
+namespace {
+
+constexpr unsigned kMostDoublings = 10;
+
+}  // namespace
 
 std::vector<Entry> RaftImpl::take_committed(size_t max_bytes) {
-  if (fetching_ || delivered_ >= commit_) return {};
+  if (!delivers() || delivered_ >= commit_) return {};
   std::vector<Entry> entries = read(replay_, delivered_ + 1, commit_, max_bytes);
   delivered_ = delivered_ + entries.size();
   return entries;
@@ -52,7 +57,7 @@ void RaftImpl::on_loaded(LoadId tag, std::vector<Entry> entries) {
 }
 
 void RaftImpl::on_store_durable(Index index, Index wanted) {
-  if (fetching_) return;
+  if (!delivers()) return;
   index = std::min({index, delivered_, writes_.synced()});
   Index through = log_.keeping(short_of_space_ ? options_.append_bytes : options_.retained_bytes, index);
   if (wanted && !short_of_space_)
@@ -71,15 +76,42 @@ void RaftImpl::on_store_durable(Index index, Index wanted) {
   writes_.discard_through(log_.start());
 }
 
+StoreHealth RaftImpl::store_health() const {
+  if (!delivers()) return StoreHealth::absent;
+  return store_flawed_ ? StoreHealth::flawed : StoreHealth::sound;
+}
+
+bool RaftImpl::may_fetch(const Append& append) const {
+  return append.store == StoreHealth::sound && fetch_ == Fetch::none && now_ >= fetch_again_at_;
+}
+
+// A copy can take hours. A flawed store goes on applying meanwhile, so that it can still take over.
+void RaftImpl::start_fetch(ServerId from, Index at_least) {
+  fetch_ = at_least > commit_ ? Fetch::in_place_of_delivery : Fetch::beside_delivery;
+  effects_.fetch = FetchSnapshot{from, address_of(from), at_least};
+}
+
+Index RaftImpl::stop_delivery() {
+  LARCH_CHECK(fetch_ != Fetch::none);
+  fetch_ = Fetch::in_place_of_delivery;
+  return delivered_;
+}
+
 void RaftImpl::on_snapshot_installed(const SnapshotPosition& position) {
-  LARCH_CHECK(fetching_ && position.index >= delivered_);
-  fetching_ = false;
+  LARCH_CHECK(fetch_ == Fetch::in_place_of_delivery && position.index >= delivered_);
+  fetch_ = Fetch::none;
+  failed_fetches_ = 0;
+  store_lost_ = store_flawed_ = false;
+  // A leader's host would never see the entries that the copy has passed.
+  if (!std::holds_alternative<Follower>(role_)) step_down();
   adopt_store(position);
 }
 
+// Each try has the source flush its store, and a server that still applies is in no hurry.
 void RaftImpl::on_snapshot_failed(Instant now) {
-  fetching_ = false;
-  fetch_again_at_ = now + options_.election_timeout;
+  fetch_ = Fetch::none;
+  failed_fetches_ = store_flawed_ ? std::min(failed_fetches_ + 1, kMostDoublings) : 0;
+  fetch_again_at_ = now + options_.election_timeout * (1U << failed_fetches_);
 }
 
 }  // namespace larch::consensus

@@ -274,6 +274,8 @@ struct Recovered {
   std::optional<Witness> witness;  // Only one written during this boot.
   HeldForcing forcing;             // Likewise.
   bool known_bad = false;          // The folder was empty, or damage made the server throw something away.
+  // The log can't make the store again. `store` is then any position of the lost one, with its last members.
+  bool store_is_lost = false;
 
   // Call with each entry of the log, in order.
   void add(const Entry& entry);

@@ -9,8 +9,10 @@ constexpr unsigned kMaxDoublings = 8;
 
 }  // namespace
 
+// A server with a damaged store lets the others try first. But its log may be the only one that can win.
 void RaftImpl::postpone_standing() {
   stand_at_ = now_ + options_.election_timeout + up_to(options_.election_jitter);
+  if (has_damaged_store()) stand_at_ += options_.election_timeout;
 }
 
 // A learner, or a server whose removal may not be committed, can have the only log that all would vote for.
@@ -21,8 +23,8 @@ const Member* RaftImpl::own_seat() const {
 }
 
 bool RaftImpl::may_stand() const {
-  return own_seat() != nullptr && !fetching_ && !disk_stalled() && writes_.state_synced() &&
-         (verified() || now_ >= forgotten_votes_end_);
+  return own_seat() != nullptr && (fetch_ == Fetch::none || has_damaged_store()) && !disk_stalled() &&
+         writes_.state_synced() && (verified() || now_ >= forgotten_votes_end_);
 }
 
 void RaftImpl::run_election_timer() {

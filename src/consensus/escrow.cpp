@@ -47,7 +47,9 @@ void RaftImpl::tend_escrow(Leader& leader) {
 }
 
 bool RaftImpl::can_keep(const Leader& leader, ServerId id) const {
-  return log_.membership().is_voter(id) && keeps_up(leader.followers.at(id), options_.append_bytes);
+  const Progress& progress = leader.followers.at(id);
+  return log_.membership().is_voter(id) && keeps_up(progress, options_.append_bytes) &&
+         progress.store != StoreHealth::absent;
 }
 
 bool RaftImpl::has_better_keepers(const Leader& leader) const {

@@ -63,6 +63,9 @@ void RaftImpl::on(const Message& message, const Append& append) {
     become_verified({term(), append.voucher->through});
     follower.reported_synced = {};
   }
+  // Only from a leader that has shown that it has all that our store had.
+  if (has_damaged_store() && follower.accepted >= delivered_ && may_fetch(append))
+    start_fetch(message.from, delivered_);
 }
 
 // The store may be ahead of our term, and then the sender may be a deposed leader that lacks some of what it
@@ -115,11 +118,9 @@ bool RaftImpl::store_entries(const Append& append) {
 void RaftImpl::refuse(const Message& message, const Append& append, Follower& follower) {
   follower.mismatch = Mismatch{append.previous.index, log_.last_within(append.previous)};
   follower.reply_due = now_;
-  if (append.oldest && append.previous.index > commit_ && !fetching_ && now_ >= fetch_again_at_) {
-    if (copy_may_lose_writes(append.previous)) return;
-    fetching_ = true;
-    effects_.fetch = FetchSnapshot{message.from, address_of(message.from), append.previous.index};
-  }
+  if (append.oldest && append.previous.index > commit_ && may_fetch(append) &&
+      !copy_may_lose_writes(append.previous))
+    start_fetch(message.from, append.previous.index);
 }
 
 void RaftImpl::answer_leader(Follower& follower) {
@@ -141,7 +142,8 @@ void RaftImpl::answer_leader(Follower& follower) {
                                     .applied = applied_,
                                     .checksum = log_.checksum_at(on_disk),
                                     .poller = std::exchange(follower.poller, {}),
-                                    .disk_hangs = writes_.busy_since() <= now_ - kHungDisk});
+                                    .disk_hangs = writes_.busy_since() <= now_ - kHungDisk,
+                                    .store = store_health()});
   follower.reported_synced = on_disk;
   follower.reply_due = kNever;
 }

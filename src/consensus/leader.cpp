@@ -92,6 +92,7 @@ void RaftImpl::on(const Message& message, const AppendReply& reply) {
   progress.short_of_space = reply.short_of_space;
   progress.disk_hangs = reply.disk_hangs;
   progress.applied = reply.applied;
+  progress.store = reply.store;
   if (leader->followers.contains(reply.poller))
     leader->followers.at(reply.poller).seen_polling[message.from] = now_;
   progress.unanswered_since = kNever;
@@ -299,7 +300,8 @@ void RaftImpl::send_append(ServerId id, Progress& progress, std::vector<Entry> e
                 .commit = commit_,
                 .sent = now_.time_since_epoch(),
                 .oldest = progress.probing && progress.next == log_.start().index + 1,
-                .checksum = log_.checksum_at(progress.next - 1)};
+                .checksum = log_.checksum_at(progress.next - 1),
+                .store = store_health()};
   if (!progress.verified && has_voucher(progress))
     append.voucher = Voucher{progress.nonce, progress.voucher_entry};
   progress.next = progress.next + append.entries.size();

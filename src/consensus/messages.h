@@ -15,6 +15,11 @@ using Nonce = Id<struct NonceTag>;
 enum class Trust { verified, unverified, known_bad };
 constexpr Trust last_value(Trust /*tag*/) { return Trust::known_bad; }
 
+// A log and a vote count whatever the state of the store beside them. One that is `flawed` has a bad block,
+// which nothing has needed yet. One that is `absent` applies nothing until a copy has replaced it.
+enum class StoreHealth { sound, flawed, absent };
+constexpr StoreHealth last_value(StoreHealth /*tag*/) { return StoreHealth::absent; }
+
 // A `poll` is a pre-vote: it changes nobody's term. In a `transfer` the leader has given up its lease.
 enum class Ballot { poll, election, transfer };
 constexpr Ballot last_value(Ballot /*tag*/) { return Ballot::transfer; }
@@ -52,7 +57,8 @@ struct Append {
   bool oldest = false;  // The leader has nothing before `previous`: who lacks that needs a snapshot.
   std::optional<Voucher> voucher;
   uint32_t checksum = 0;  // Of the payload of `previous`. Zero if the leader has dropped that.
-  LARCH_OPEN_FIELDS(previous, entries, commit, sent, oldest, voucher, checksum)
+  StoreHealth store = StoreHealth::sound;  // No other is worth copying.
+  LARCH_OPEN_FIELDS(previous, entries, commit, sent, oldest, voucher, checksum, store)
 };
 
 // A heartbeat that says nothing of the log, so that it may pass entries which are slow to arrive.
@@ -76,7 +82,9 @@ struct AppendReply {
   uint32_t checksum = 0;  // Of the entry at `synced`, or zero if the log begins after it.
   ServerId poller;        // A verified one that has polled this follower since its last reply.
   bool disk_hangs = false;
-  LARCH_OPEN_FIELDS(accepted, synced, sent, mismatch, short_of_space, applied, checksum, poller, disk_hangs)
+  StoreHealth store = StoreHealth::sound;
+  LARCH_OPEN_FIELDS(accepted, synced, sent, mismatch, short_of_space, applied, checksum, poller, disk_hangs,
+                    store)
 };
 
 // The leader asks the receiver to take over.

@@ -32,7 +32,15 @@ bool Raft::has_room_to_grow() const { return impl_->has_room_to_grow(); }
 
 void Raft::set_applied(Index index) { impl_->set_applied(index); }
 
-std::optional<Successor> Raft::readiest_successor() const { return impl_->readiest_successor(); }
+std::optional<Successor> Raft::readiest_successor(StoreHealth at_worst) const {
+  return impl_->readiest_successor(at_worst);
+}
+
+Index Raft::stop_delivery() { return impl_->stop_delivery(); }
+
+void Raft::set_store_flawed(bool is_flawed) { impl_->set_store_flawed(is_flawed); }
+
+StoreHealth Raft::store_health() const { return impl_->store_health(); }
 
 Effects Raft::poll(Instant now) { return impl_->poll(now); }
 

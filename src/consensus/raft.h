@@ -14,11 +14,11 @@
 namespace larch::consensus {
 
 // Copy this server's store, make the copy durable, and put it in place of ours. Exactly one of
-// on_snapshot_installed and on_snapshot_failed must follow; until then no committed entry is handed out.
+// on_snapshot_installed and on_snapshot_failed must follow, and stop_delivery must come before the first.
 struct FetchSnapshot {
   ServerId from;
   std::string address;
-  Index at_least;  // A copy that stands before this must not be installed.
+  Index at_least;  // A copy that stands before this is of no use.
 };
 
 // All may be done at once and in any order: a message that depends on a write appears only after it.
@@ -54,6 +54,7 @@ struct Report {
   Index commit_index;
   bool verified = false;
   bool known_bad = false;
+  StoreHealth store = StoreHealth::sound;
   std::string advice;  // For an operator; empty if all is well.
   std::vector<Peer> members;
 };
@@ -96,12 +97,17 @@ class Raft {
   void on_written(Instant now, uint64_t sequence);
   // Every Load must be answered.
   void on_loaded(LoadId tag, std::vector<Entry> entries);
+  // During a fetch, no committed entry is handed out from now on. The copy must reach the result.
+  Index stop_delivery();
   // take_committed carries on after `position`.
   void on_snapshot_installed(const SnapshotPosition& position);
   void on_snapshot_failed(Instant now);
   // No crash takes the store back before `index`, so the log up to it may be dropped. Within a limit, it
   // is kept from `wanted` on, unless that is none.
   void on_store_durable(Index index, Index wanted = {});
+  // A flawed store serves until a copy of a sound leader's has replaced it.
+  void set_store_flawed(bool is_flawed);
+  StoreHealth store_health() const;
   // While it is, this server keeps little log, and tells the leader.
   void set_short_of_space(bool is_short);
   // On the leader: false if a quorum needs a disk that is short of space.
@@ -109,7 +115,7 @@ class Raft {
   // How far the state machine is. A follower tells the leader.
   void set_applied(Index index);
   // On the leader: of the voters that could take over, the one that has applied the most, if there is one.
-  std::optional<Successor> readiest_successor() const;
+  std::optional<Successor> readiest_successor(StoreHealth at_worst = StoreHealth::flawed) const;
   // Call after every burst of events and calls, take_committed and propose included.
   Effects poll(Instant now);
 

@@ -22,17 +22,21 @@ RaftImpl::RaftImpl(ServerId self, const Options& options, const Recovered& disk,
       writes_(disk.hard_state, disk.deposits),
       forgotten_votes_end_(now + lengthened_for_drift(options.vote_window)),
       promised_until_(now + options.election_timeout),
-      leases_end_(now + lengthened_for_drift(options.lease)) {
+      leases_end_(now + lengthened_for_drift(options.lease)),
+      store_lost_(disk.store_is_lost) {
   LARCH_CHECK(options.lease <= shortened_for_drift(options.election_timeout));
   postpone_standing();
 
-  const bool store_behind_log = disk.store.index < log_.start().index;
+  SnapshotPosition store = disk.store;
+  if (store_lost_ && store.index < log_.start().index)
+    store = {log_.start().index, log_.start().term, log_.membership_at(log_.start().index)};
+  const bool store_behind_log = store.index < log_.start().index;
   const bool bad = disk.known_bad || disk.hard_state.known_bad || !disk.hard_state.term || store_behind_log ||
-                   (disk.witness && !keeps_promises(disk.witness->promises(), disk.store.index));
+                   (disk.witness && !keeps_promises(disk.witness->promises(), store.index));
   if (bad) trust_ = Trust::known_bad;
   // Always a write, so that the recovered log counts as synced only once the witness covers it.
   writes_.set_state({term(), disk.hard_state.vote, bad});
-  if (!disk.known_bad && !store_behind_log && keeps_promises(disk.forcing.disk, disk.store.index))
+  if (!disk.known_bad && !store_behind_log && keeps_promises(disk.forcing.disk, store.index))
     writes_.set_forcing(disk.forcing.forcing);
   if (disk.witness && !bad) {
     writes_.set_roll(disk.witness->roll);
@@ -41,7 +45,7 @@ RaftImpl::RaftImpl(ServerId self, const Options& options, const Recovered& disk,
     become_verified(disk.witness->admission);
   }
   if (planted(Bug::vote_from_old_disk)) become_verified({Term{UINT64_MAX}});
-  adopt_store(disk.store);
+  adopt_store(store);
 }
 
 bool RaftImpl::keeps_promises(const Promises& made, Index store) const {
@@ -117,7 +121,7 @@ Effects RaftImpl::poll(Instant now) {
   if (auto* leader = std::get_if<Leader>(&role_)) lead(*leader);
   if (auto* follower = std::get_if<Follower>(&role_)) answer_leader(*follower);
   if (leading() == nullptr) run_election_timer();
-  if (!fetching_) load(replay_, delivered_ + 1, commit_);
+  if (delivers()) load(replay_, delivered_ + 1, commit_);
   log_.evict(options_.memory_bytes, writes_.synced());
   effects_.write = writes_.take(now, log_.last());
   return std::exchange(effects_, {});

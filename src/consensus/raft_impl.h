@@ -49,6 +49,7 @@ struct Progress {
   bool admitted_by_election = false;
   bool short_of_space = false;
   bool disk_hangs = false;
+  StoreHealth store = StoreHealth::sound;
   Index applied;
 };
 
@@ -125,6 +126,9 @@ class RaftImpl {
   std::vector<Entry> take_committed(size_t max_bytes);
   void on_loaded(LoadId tag, std::vector<Entry> entries);
   void on_store_durable(Index index, Index wanted);
+  void set_store_flawed(bool is_flawed) { store_flawed_ = is_flawed; }
+  StoreHealth store_health() const;
+  Index stop_delivery();
   void on_snapshot_installed(const SnapshotPosition& position);
   void on_snapshot_failed(Instant now);
 
@@ -139,7 +143,7 @@ class RaftImpl {
   bool wants_password() const;
   void add_password(uint64_t password);
   bool has_room_to_grow() const;
-  std::optional<Successor> readiest_successor() const;
+  std::optional<Successor> readiest_successor(StoreHealth at_worst) const;
 
   // escrow.cpp
   void set_recovery(Recovery recovery) { recovery_ = std::move(recovery); }
@@ -171,6 +175,8 @@ class RaftImpl {
     Trust trust = Trust::verified;
     Instant heard = kLongAgo;
   };
+
+  enum class Fetch { none, beside_delivery, in_place_of_delivery };
 
   // raft_impl.cpp
   bool keeps_promises(const Promises& made, Index store) const;
@@ -253,6 +259,7 @@ class RaftImpl {
   void begin_transfer(Leader& leader, ServerId target);
   bool continue_transfer(Leader& leader);
   bool is_too_far_to_lead(Leader& leader);
+  bool is_stuck_for_want_of_store(const Leader& leader);
   bool stays_in_office(Leader& leader);
 
   // escrow.cpp
@@ -267,6 +274,10 @@ class RaftImpl {
   // delivery.cpp
   std::vector<Entry> read(Backfill& backfill, Index first, Index limit, size_t bytes);
   void load(Backfill& backfill, Index first, Index limit);
+  bool may_fetch(const Append& append) const;
+  void start_fetch(ServerId from, Index at_least);
+  bool delivers() const { return !store_lost_ && fetch_ != Fetch::in_place_of_delivery; }
+  bool has_damaged_store() const { return store_lost_ || store_flawed_; }
 
   // invariants.cpp
   void check(const Leader& leader, Invariants& rules) const;
@@ -304,7 +315,10 @@ class RaftImpl {
   Index delivered_;
   Backfill replay_;
   LoadId last_load_tag_;
-  bool fetching_ = false;
+  Fetch fetch_ = Fetch::none;
+  unsigned failed_fetches_ = 0;
+  bool store_lost_ = false;
+  bool store_flawed_ = false;
   bool short_of_space_ = false;
   Index applied_;
   Instant fetch_again_at_ = kLongAgo;

@@ -26,6 +26,7 @@ Report RaftImpl::report(Instant now) const {
                 .commit_index = commit_,
                 .verified = verified(),
                 .known_bad = trust_ == Trust::known_bad,
+                .store = store_health(),
                 .advice = advice(now)};
   for (const Member& member : log_.membership().members) {
     Report::Peer peer{member};
@@ -52,13 +53,22 @@ std::string RaftImpl::advice(Instant now) const {
     return "A write to the log has stalled. This server leaves the lead to any that do better: check its "
            "disk.";
   const bool misses_lease = leading() != nullptr && leading()->lease_missed_since < now - options_.lease;
-  if (misses_lease || (!leader() && gave_way_at_ > now - options_.lease_patience)) {
+  if (misses_lease || (!leader() && !has_damaged_store() && gave_way_at_ > now - options_.lease_patience)) {
     return fmt::format(
         "The other servers' answers take over {} ms to reach this one, so as leader it answers reads late. "
         "Check the network between them.",
         options_.lease / 1ms);
   }
-  if (fetching_) return "This server is too far behind for the log, and is copying the leader's store.";
+  if (fetch_ != Fetch::none) {
+    return fmt::format("This server{}, and is copying the leader's store.",
+                       has_damaged_store() ? "'s store is damaged" : " is too far behind for the log");
+  }
+  if (has_damaged_store() && leader()) {
+    return fmt::format(
+        "This server's store is {}. It will copy a sound one as soon as that leads. If no server has one, "
+        "restore a backup.",
+        store_lost_ ? "lost" : "damaged");
+  }
   if (leader() && verified() && short_of_space_) {
     return "This server's disk is nearly full. While a quorum needs it, the database can't grow: kill some "
            "data, or enlarge the disk.";

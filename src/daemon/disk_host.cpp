@@ -1,11 +1,12 @@
 #include "daemon/disk_host.h"
 
 #include <algorithm>
+#include <future>
 
 #include "base/codec.h"
 #include "base/log.h"
 #include "daemon/listings.h"
-#include "replica/copy/fetch.h"
+#include "replica/copy/download.h"
 #include "storage/files/disk_reads.h"
 #include "storage/files/stop.h"
 
@@ -22,6 +23,7 @@ constexpr Duration kWarmingAfterDiskRead = 10s;
 constexpr size_t kChoreThreads = 3;
 constexpr size_t kDigesterThreads = 3;
 constexpr size_t kFileSenderThreads = 2;
+constexpr Duration kStopCheck = 100ms;
 constexpr int kContradictionExitCode = 65;  // EX_DATAERR
 constexpr size_t kMaxAdminCalls = 64;
 constexpr size_t kMaxBodyBytes = wire::kMaxFrameBytes - 64;
@@ -56,7 +58,21 @@ DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFol
                [this](auto& jobs) { walk(jobs); }),
       entry_reader_({.name = "entry-reader"}),
       scouts_({.name = "scout", .threads = kScoutThreads, .niceness = 3}) {
+  keep_roster();
   loop_.add(*this);
+}
+
+Resumed DiskHost::resumed() const {
+  Resumed resumed = replica_->applier.resumed();
+  if (folder_.has_lost_store())
+    resumed.standing = std::make_shared<state::Standing>(state::Standing{.origin = folder_.origin()});
+  return resumed;
+}
+
+void DiskHost::keep_roster() {
+  storage::or_stop(replica_->store->folder(), [this] {
+    folder_.keep_roster(replica_->applier.position(), replica_->machine.standing()->origin);
+  });
 }
 
 DiskHost::~DiskHost() {
@@ -139,6 +155,7 @@ void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {
     const Instant began = BootClock::now();
     Applied applied = replica_->applier.apply(joined);
     applied_ = applied.index;
+    keep_roster();
     if (standing_ != applied.outcome.standing) {
       standing_ = applied.outcome.standing;
       write_revocations(standing_->revoked);
@@ -217,9 +234,10 @@ void DiskHost::fetch_snapshot(const consensus::FetchSnapshot& fetch) {
     adopt_thread({.name = "fetcher", .niceness = 5});
     try {
       replica::fetch_checkpoint(folder_, {fetch.from, fetch.address}, tls_, fetch.at_least,
-                                {.keep_free = storage::kRoomToRun, .stop = stop, .is_replaced = [&] {
-                                   return leader_.load() != fetch.from;
-                                 }});
+                                {.keep_free = storage::kRoomToRun,
+                                 .stop = stop,
+                                 .is_replaced = [&] { return leader_.load() != fetch.from; },
+                                 .last_needed = [&] { return stop_applying(stop); }});
       applier_.submit(Task([this] { install_snapshot(); }));
     } catch (const std::system_error& error) {
       storage::stop_on_disk_error(error.what());
@@ -230,6 +248,15 @@ void DiskHost::fetch_snapshot(const consensus::FetchSnapshot& fetch) {
   });
 }
 
+// On the fetching thread.
+Index DiskHost::stop_applying(const std::stop_token& stop) {
+  const auto delivered = std::make_shared<std::promise<Index>>();
+  std::future<Index> answer = delivered->get_future();
+  loop_.post([this, delivered] { delivered->set_value(core_->stop_applying()); });
+  while (answer.wait_for(kStopCheck) != std::future_status::ready) replica::pause_until({}, stop);
+  return answer.get();
+}
+
 void DiskHost::install_snapshot() {
   storage::or_stop(folder_.store()->folder(), [this] { folder_.install_incoming(); });
   auto other = std::make_shared<Replica>(folder_.store(), options_);
@@ -237,6 +264,7 @@ void DiskHost::install_snapshot() {
     const std::lock_guard lock(mutex_);
     replica_.swap(other);
   }
+  keep_roster();
   loop_.post([this, resumed = resumed()] { core_->on_snapshot_installed(BootClock::now(), resumed); });
   discard(std::move(other));  // Deleting the old store takes a while.
 }

@@ -27,7 +27,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   ~DiskHost() override;
 
   // Both come before the loop runs.
-  Resumed resumed() const { return replica_->applier.resumed(); }
+  Resumed resumed() const;
   void serve(Core& core) { core_ = &core; }
 
   void write_log(consensus::WriteBatch batch) override;
@@ -74,6 +74,8 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void warm_entries(const Entries& entries);
   void report(Scouting scouting);
   void write_revocations(const std::set<std::string>& certificates);
+  void keep_roster();
+  Index stop_applying(const std::stop_token& stop);
   void install_snapshot();
   void send_reply(wire::ConnectionId connection, wire::AdminReply reply);
   void reply(wire::ConnectionId connection, wire::CallId tag, const std::function<std::string()>& body);

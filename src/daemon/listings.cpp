@@ -1,5 +1,7 @@
 #include "daemon/listings.h"
 
+#include <fmt/core.h>
+
 #include <nlohmann/json.hpp>
 
 #include "tree/zwr.h"
@@ -60,20 +62,25 @@ std::function<std::string()> list_locks(const state::Machine& machine, const jso
   };
 }
 
-std::function<std::string()> digest(state::Machine& machine, const storage::RocksStore& store,
+std::function<std::string()> digest(state::Machine& machine, storage::RocksStore& store,
                                     const std::string& arguments, const std::stop_token& stop) {
   auto compute = machine.take_digest_job({json::parse(arguments).at("token").get<uint64_t>()}, stop);
   if (!compute) throw Error(Status::view_lost, "this server has not reached that mark, or has lost its view");
   return [compute = std::move(compute), &store, stop] {
-    const std::string sum = compute();
-    store.check_tables(stop);  // The digest takes blocks from caches, and reads no filter.
-    return text_of({{"digest", sum}});
+    // First, since a bad block that the digest met would stop the server. And that reads no filter.
+    try {
+      store.check_tables(stop);
+    } catch (const storage::Damaged& damage) {
+      throw Error(Status::unavailable,
+                  fmt::format("its store is DAMAGED, and it will copy a sound one: {}", damage.what()));
+    }
+    return text_of({{"digest", compute()}});
   };
 }
 
 }  // namespace
 
-std::function<std::string()> prepare_listing(state::Machine& machine, const storage::RocksStore& store,
+std::function<std::string()> prepare_listing(state::Machine& machine, storage::RocksStore& store,
                                              const wire::AdminCall& call, const std::stop_token& stop) {
   if (call.verb == "sessions") return list_sessions(machine, json::parse(call.arguments));
   if (call.verb == "locks") return list_locks(machine, json::parse(call.arguments));

@@ -44,8 +44,16 @@ MachineWatch::MachineWatch(net::Loop& loop, storage::DataFolder& folder, consens
           if (!folder_.witness().still_counts(storage::OutsideClocks::read()))
             return loop_.post([] { start_again(); });
           check_space();
+          check_store();
         }
       }) {}
+
+// The loop looks for itself, since a rebuild may replace the store first.
+void MachineWatch::check_store() {
+  const bool is_flawed = folder_.store()->is_flawed();
+  if (std::exchange(store_is_flawed_, is_flawed) || is_flawed)
+    loop_.post([&raft = raft_, &folder = folder_] { raft.set_store_flawed(folder.store()->is_flawed()); });
+}
 
 void MachineWatch::check_space() {
   const std::shared_ptr<storage::RocksStore> store = folder_.store();

@@ -40,6 +40,7 @@ class Applier {
   Resumed resumed() const {
     return {position_, machine_.open_sessions(), machine_.format(), machine_.standing()};
   }
+  const consensus::SnapshotPosition& position() const { return position_; }
   Applied apply(const std::vector<consensus::Entry>& entries);
 
  private:

@@ -224,7 +224,9 @@ void Core::on_snapshot_installed(Instant now, const Resumed& resumed) {
   sessions_.reset(resumed.sessions);
   expel(now, gatekeeper_.update(resumed.standing));
   ++counters_.snapshots;
+  raft_.set_applied(applied_);
   raft_.on_snapshot_installed(resumed.position);
+  follow_raft(now);
 }
 
 void Core::transfer_leadership(Instant now, ServerId target) {
@@ -243,6 +245,7 @@ void Core::follow_raft(Instant now) {
     log::info("leading term {}", raft_.term().value);
     ++counters_.terms_led;
     disk_watch_.on_new_term();
+    next_try_to_give_way_ = now;
     reach_watch_ = {};
     leader_ = std::make_unique<LeaderTerm>(
         LeaderTerm::Parts{raft_, transport_, host_, sessions_, options_, counters_, clocks_}, format_, now);
@@ -253,7 +256,7 @@ void Core::follow_raft(Instant now) {
 void Core::publish_directory(Instant now) {
   if (!directory_.update(now)) return;
   const bool follows = raft_.leader() && !raft_.is_leader();
-  if (follows) host_.note_leader(raft_.leader());
+  if (raft_.leader()) host_.note_leader(raft_.leader());
   relay_.set_leader(raft_.term(), follows ? raft_.address_of(raft_.leader()) : "");
 }
 
@@ -270,6 +273,18 @@ void Core::feed_applier(Instant now) {
   }
   give_way_if_stalled(now);
   give_way_if_behind(now);
+  give_way_if_damaged(now);
+}
+
+// Nobody can copy this store, and this server copies only a leader's.
+void Core::give_way_if_damaged(Instant now) {
+  if (!leader_ || raft_.store_health() == consensus::StoreHealth::sound || now < next_try_to_give_way_)
+    return;
+  const auto ready = raft_.readiest_successor(consensus::StoreHealth::sound);
+  if (!ready || ready->applied + kMostLagToRead < applied_) return;
+  log::warning("this server's store is damaged: handing over to server {}", ready->id.value);
+  next_try_to_give_way_ = now + options_.longest_transfer;
+  transfer_leadership(now, ready->id);
 }
 
 // Every server may be stuck in the same entry, and a new leader would then only add its own delay.

@@ -34,6 +34,7 @@ class Core final : public wire::Endpoint {
   void on_preview(Preview&& preview);
   void on_scouted(Instant now, Scouting&& scouting);
   void on_read(ReadJobPtr job);
+  Index stop_applying() { return raft_.stop_delivery(); }
   void on_snapshot_installed(Instant now, const Resumed& resumed);
   void on_snapshot_failed(Instant now) { raft_.on_snapshot_failed(now); }
 
@@ -58,6 +59,7 @@ class Core final : public wire::Endpoint {
   void feed_applier(Instant now);
   void give_way_if_stalled(Instant now);
   void give_way_if_behind(Instant now);
+  void give_way_if_damaged(Instant now);
   void watch_disk(Instant now);
   Instant carry_out(Instant now, consensus::Effects effects);
 
@@ -87,6 +89,7 @@ class Core final : public wire::Endpoint {
   uint32_t format_ = 0;
   size_t applying_bytes_ = 0;
   Instant next_complaint_;
+  Instant next_try_to_give_way_;
   Instant behind_since_ = kNever;
   Instant apply_progress_;  // When the applier last finished something, or was last idle.
 };

@@ -32,8 +32,8 @@ class Host {
   virtual bool reads_disk(Instant /*now*/) const { return false; }
   // In any order, through run(). Core::on_read for each.
   virtual void read(std::vector<ReadJobPtr> jobs) = 0;
-  // Installs it after every earlier apply has been reported. Core::on_snapshot_installed or
-  // on_snapshot_failed.
+  // Calls Core::stop_applying once it has nearly all, and installs it after every earlier apply has been
+  // reported. Core::on_snapshot_installed or on_snapshot_failed.
   virtual void fetch_snapshot(const consensus::FetchSnapshot& fetch) = 0;
   // A fetch from any other server need not wait for it to come back. Nothing follows.
   virtual void note_leader(ServerId /*leader*/) {}

@@ -7,6 +7,7 @@
 #include <set>
 #include <sstream>
 
+#include "base/codec.h"
 #include "base/log.h"
 #include "state/entry.h"
 #include "storage/checkpoint/checkpoint.h"
@@ -23,6 +24,7 @@ static_assert(state::kNewestFormat == state::kFormat6, "a new state format needs
 constexpr const char* kIdentity = "identity";  // Written last and removed first: it vouches for the rest.
 constexpr const char* kLog = "log";
 constexpr const char* kRevocations = "revoked";
+constexpr const char* kRoster = "roster";
 constexpr const char* kSetAside = "damaged";
 constexpr const char* kReplaced =
     "REPLACED";  // Among those files, once the server has caught up without them.
@@ -110,14 +112,13 @@ File claim_for_forming(const Path& folder) {
   if (!server_data_in(folder).empty()) {
     throw std::runtime_error(fmt::format("{} holds a server's data already", folder.string()));
   }
-  fs::remove(folder / kRevocations);  // Another cluster's.
+  for (const char* name : {kRevocations, kRoster}) fs::remove(folder / name);  // Another cluster's.
   return lock;
 }
 
 // What was set aside earlier may be the last copy, unless a whole one has replaced it.
-void set_aside(const Path& folder) {
+void set_aside(const Path& folder, const std::vector<Path>& parts) {
   const Path aside = folder / kSetAside;
-  const std::vector<Path> parts = server_data_in(folder);
   if (parts.empty()) return;
   if (fs::exists(aside / kReplaced)) fs::remove_all(aside);
   make_folder(aside);
@@ -126,6 +127,27 @@ void set_aside(const Path& folder) {
   while (std::ranges::any_of(parts, [&](const Path& part) { return fs::exists(place_of(part)); }))
     suffix += '+';
   for (const Path& part : parts) rename_durably(part, place_of(part));
+}
+
+std::optional<Roster> read_roster(const Path& folder) {
+  if (!fs::exists(folder / kRoster)) return std::nullopt;
+  try {
+    return codec::decode<Roster>(read_sealed(folder / kRoster));
+  } catch (const Damaged&) {
+    return std::nullopt;  // The store gives it again.
+  }
+}
+
+// Checkpoints or an unfinished compaction may have filled the disk, and the log and the store write as they
+// open.
+void make_room_to_open(const Path& folder, const Path& checkpoints) {
+  fs::remove_all(checkpoints);
+  const std::set<Path> stores = stores_in(folder);
+  if (stores.empty() || fs::space(folder).available >= kRoomToRun) return;
+  try {
+    delete_unused_tables(*stores.rbegin());
+  } catch (const Damaged&) {  // NOLINT(bugprone-empty-catch): opening the store finds it again.
+  }
 }
 
 }  // namespace
@@ -184,36 +206,72 @@ void DataFolder::write_log(std::span<const consensus::WriteBatch> batches) {
   }
 }
 
-// The mark may fail or be lost, since without it more is kept. Usually nothing is set aside to be marked.
 void DataFolder::note_state(const consensus::HardState& durable) {
-  if (durable.known_bad || std::exchange(has_been_whole_, true)) return;
+  if (!durable.known_bad && !log_has_been_whole_.exchange(true)) note_if_whole();
+}
+
+// The mark may fail or be lost, since without it more is kept. Usually nothing is set aside to be marked.
+void DataFolder::note_if_whole() {
+  if (!log_has_been_whole_ || has_lost_store_) return;
   const Path mark = folder_ / kSetAside / kReplaced;
   const net::Descriptor made(::open(mark.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
 }
 
+void DataFolder::keep_roster(const consensus::SnapshotPosition& position, uint64_t origin) {
+  if (has_lost_store_ ||
+      (roster_ && roster_->position.membership == position.membership && roster_->origin == origin))
+    return;
+  roster_ = {position, origin};
+  write_sealed(folder_ / kRoster, codec::encode(*roster_));
+}
+
 void DataFolder::open_parts() {
+  make_room_to_open(folder_, checkpoints_folder());
+  log_ = std::make_unique<Log>(folder_ / kLog, options_.log, witness_.get(), recovered_);
+  roster_ = read_roster(folder_);
+  try {
+    open_store();
+  } catch (const Damaged& damage) {
+    give_up_store(damage);
+  }
+  // An empty store is as good as any, for as long as the log is whole.
+  has_lost_store_ = recovered_.store.index < recovered_.start.index;
+  if (!has_lost_store_) return;
+  if (!roster_) throw Damaged(fmt::format("it has neither a store nor a file named {}", kRoster));
+  recovered_.store = roster_->position;
+  recovered_.store_is_lost = true;
+}
+
+void DataFolder::open_store() {
   std::set<Path> stores = stores_in(folder_);
   if (stores.empty()) throw Damaged("it has no store");
   make_private(stores);
   const Path newest = stores.extract(std::prev(stores.end())).value();
-  // Checkpoints or an unfinished compaction may have filled the disk, and both parts write as they open.
-  fs::remove_all(checkpoints_folder());
-  if (fs::space(folder_).available < kRoomToRun) delete_unused_tables(newest);
-  log_ = std::make_unique<Log>(folder_ / kLog, options_.log, witness_.get(), recovered_);
   cut_torn_manifest(newest, recovered_.start.index, checkpoints_folder() / "trial");
   store_ = std::make_shared<RocksStore>(newest, options_.store);
   recovered_.store = position_of(store_->bookmark());
-  if (recovered_.store.index < recovered_.start.index) {
+  if (recovered_.store.index && recovered_.store.index < recovered_.start.index) {
     throw Damaged(fmt::format("its store ends at entry {}, but its log begins after entry {}",
                               recovered_.store.index.value, recovered_.start.index.value));
   }
   for (const Path& replaced : stores) fs::remove_all(replaced);
 }
 
+void DataFolder::give_up_store(const Damaged& damage) {
+  log::error("{} is damaged: {}. Its store goes to {}, and this server will make or copy another",
+             folder_.string(), damage.what(), (folder_ / kSetAside).string());
+  store_.reset();
+  const std::set<Path> stores = stores_in(folder_);
+  set_aside(folder_, {stores.begin(), stores.end()});
+  create_empty_store(folder_);
+  open_store();
+}
+
 void DataFolder::start_empty(const Identity& identity) {
   log_.reset();
   store_.reset();
-  set_aside(folder_);
+  fs::remove(folder_ / kRoster);
+  set_aside(folder_, server_data_in(folder_));
   create_empty_store(folder_);
   finish_creating(folder_, identity, {.hard_state = consensus::HardState{.known_bad = true}});
   recovered_ = {.known_bad = true};
@@ -238,6 +296,8 @@ consensus::SnapshotPosition DataFolder::install_incoming() {
     store_.swap(other);
   }
   other->delete_when_closed();
+  has_lost_store_ = false;
+  note_if_whole();
   return position;
 }
 

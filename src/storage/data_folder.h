@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -22,6 +23,13 @@ struct FolderOptions {
   LogOptions log;
 };
 
+// What a server can't vote or stand without, and the log may have dropped. So it is kept beside the store.
+struct Roster {
+  consensus::SnapshotPosition position;  // Any since the members last changed.
+  uint64_t origin = 0;                   // Standing::origin.
+  LARCH_FIELDS(position, origin)
+};
+
 // All that one server keeps on disk; docs/disk-format.md describes it. Calls throw std::runtime_error with a
 // message for the operator.
 class DataFolder {
@@ -34,7 +42,8 @@ class DataFolder {
                         const std::function<void(const Path&)>& fill);
 
   // Opens and locks the folder. One that is missing, empty or damaged opens as empty and known to be bad,
-  // never as a new cluster. Refuses another server's folder, and one in another format.
+  // never as a new cluster. If only the store is, the log and the vote are kept. Refuses another server's
+  // folder, and one in another format.
   DataFolder(Path folder, const Identity& identity, FolderOptions options);
 
   // What Raft starts from, the witness included. Call once.
@@ -47,7 +56,13 @@ class DataFolder {
   void write_log(std::span<const consensus::WriteBatch> batches);
   WitnessFile& witness() { return *witness_; }
 
+  // The applying thread's calls. The roster must be kept before the log hears that an entry has applied.
+  void keep_roster(const consensus::SnapshotPosition& position, uint64_t origin);
+  uint64_t origin() const { return roster_ ? roster_->origin : 0; }
+
   // Any thread's calls.
+  // If so, store() is an empty stand-in, which the log can't be applied to.
+  bool has_lost_store() const { return has_lost_store_; }
   std::shared_ptr<RocksStore> store();
   // For the checkpoints that others copy. Emptied at each start.
   Path checkpoints_folder() const { return folder_ / "checkpoints"; }
@@ -64,7 +79,10 @@ class DataFolder {
   static constexpr const char* kIncoming = "incoming";
 
   void open_parts();
+  void open_store();
+  void give_up_store(const Damaged& damage);
   void note_state(const consensus::HardState& durable);
+  void note_if_whole();
   void start_empty(const Identity& identity);
 
   const Path folder_;
@@ -74,7 +92,9 @@ class DataFolder {
   std::unique_ptr<WitnessFile> witness_;
   std::unique_ptr<Log> log_;
   consensus::Recovered recovered_;
-  bool has_been_whole_ = false;
+  std::optional<Roster> roster_;
+  std::atomic<bool> has_lost_store_ = false;
+  std::atomic<bool> log_has_been_whole_ = false;
   std::mutex mutex_;  // Guards store_.
   std::shared_ptr<RocksStore> store_;
 };

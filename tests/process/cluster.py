@@ -229,6 +229,7 @@ class Cluster:
         def sound():
             status = self.status()
             return status["leader"] and all(
-                server["verified"] for server in status["servers"]
+                server["verified"] and not server["counters"].get("store_health")
+                for server in status["servers"]
                 if server["voter"] is not None and self.servers[server["id"]].running)
         wait_for(sound, what="the servers to catch up")

@@ -53,11 +53,7 @@ def damage_log(server, _old):
     flip_byte(min(server.data.glob("log/*.log")), 4096 + 30)
 
 
-def lose_a_table(server, _old):
-    next(server.data.glob("store-*/*.sst")).unlink()
-
-
-@pytest.mark.parametrize("harm", [wipe, swap_in_old_disk, damage_log, lose_a_table])
+@pytest.mark.parametrize("harm", [wipe, swap_in_old_disk, damage_log])
 def test_a_server_with_a_bad_disk_helps_elect_nobody_until_it_has_caught_up(cluster, folder, harm):
     leader, (harmed, behind) = cluster.leader(), cluster.followers()
     harmed.stop()
@@ -80,23 +76,6 @@ def test_a_server_with_a_bad_disk_helps_elect_nobody_until_it_has_caught_up(clus
     cluster.admin("verify")
     leader.kill()
     assert cluster.client("get", "^DOSE") == "on two disks only"
-
-
-def test_a_damaged_block_is_never_served_and_the_server_is_rebuilt(cluster):
-    cluster.admin("bench", "clinic", "--phase", "load", "--patients", 100)
-    server = cluster.followers()[0]
-    server.stop()
-    table = max(server.data.glob("store-*/*.sst"), key=lambda path: path.stat().st_size)
-    flip_byte(table, table.stat().st_size // 2)
-    server.start()
-    cluster.await_sound()
-    assert cluster.admin("verify", check=False).returncode == 1
-    wait_for(lambda: not server.running, what="the server to stop")
-    assert "stored data is damaged" in server.log.read_text()
-    server.restart()
-    cluster.await_sound()
-    cluster.admin("verify")
-    assert (server.data / "damaged").is_dir()
 
 
 @pytest.mark.parametrize("fault, message", [

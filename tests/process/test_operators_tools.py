@@ -41,9 +41,10 @@ def test_verify_finds_damage_in_a_block_that_no_read_would_fetch(cluster):
     with table.open("r+b") as file:
         file.seek(-1, os.SEEK_END)  # The footer is read only when a table is opened.
         file.write(b"\0")
-    assert cluster.admin("verify", check=False).returncode == 1
-    wait_for(lambda: not victim.running, what="the damaged server to stop")
-    assert f"{table.name} fails its checksum" in victim.log.read_text()
+    verify = cluster.admin("verify", check=False)
+    assert verify.returncode == 1 and f"{table.name} fails its checksum" in verify.stdout
+    wait_for(lambda: not table.exists(), what="the damaged store to be replaced")
+    assert victim.running
 
 
 def test_a_backup_turns_to_another_follower_if_the_last_source_has_nothing_to_give(cluster):

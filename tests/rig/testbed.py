@@ -307,7 +307,7 @@ class Testbed:
         def sound():
             self.check_alive()
             status = self.status()
-            return status["leader"] and all(server["verified"]
+            return status["leader"] and all(server["verified"] and not server["counters"]["store_health"]
                                             for server in status["servers"] if server["voter"])
         wait_for(sound, timeout=120, what="every server to catch up")
 

@@ -23,6 +23,7 @@ Faults::Faults(World& world)
                                    {"stalled stores", &Faults::stall_store},
                                    {"full disks", &Faults::fill_disks},
                                    {"old, empty or damaged disks", &Faults::swap_disk},
+                                   {"damaged stores", &Faults::damage_stores},
                                    {"names moved, with the old process left running", &Faults::move_name},
                                    {"transfers", &Faults::transfer},
                                    {"transfers that time out", &Faults::spoil_transfer},
@@ -330,7 +331,7 @@ void Faults::fill_disks() {
 bool Faults::may_spoil_disk_of(const ServerProcess& server) {
   const bool shrinks = std::ranges::count(mix_, &Faults::change_members, &Kind::strike) > 0;
   const auto tolerated = static_cast<int64_t>(shrinks ? 1 : world_.setup().servers / 2);
-  return std::ranges::count_if(world_.servers(), [&](const ServerProcess& other) {
+  return std::ranges::count_if(world_.servers(), [&](ServerProcess& other) {
            return other.id() != server.id() && &other == &world_.server(other.id()) && other.owes_data();
          }) < tolerated;
 }
@@ -374,6 +375,35 @@ void Faults::swap_disk() {
       if (!old.empty()) folder = random_.one_of(old);
   }
   server.swap_folder(folder);
+}
+
+// Another voter has a sound store, and the others' logs reach back to its log.
+bool Faults::has_heir_to_store_of(const ServerProcess& server) {
+  if (std::ranges::count(mix_, &Faults::change_members, &Kind::strike) > 0) return may_spoil_disk_of(server);
+  return std::ranges::any_of(world_.servers(), [&](ServerProcess& heir) {
+    const MemoryLog& log = heir.folder().log;
+    const auto reaches_back = [&](ServerProcess& other) {
+      const consensus::EntryId start = other.folder().log.start;
+      const std::vector<consensus::Entry> same = log.read({{}, start.index, start.index});
+      return !other.folder().store_is_flawed &&
+             (start.index <= log.start.index || (!same.empty() && same.front().id() == start));
+    };
+    return heir.id() != server.id() && heir.in_service() && !heir.owes_data() &&
+           std::ranges::all_of(world_.servers(), reaches_back);
+  });
+}
+
+// Their logs stay sound, so this may strike a majority.
+void Faults::damage_stores() {
+  ServerProcess& checked = some_server();
+  if (random_.one_in(3) && may_spoil_disk_of(checked)) return checked.find_flaw();
+  for (uint64_t count = random_.between(1, 4); count > 0; --count) {
+    ServerProcess& server = some_server();
+    take_down(server);
+    if (!has_heir_to_store_of(server)) continue;
+    server.folder().store = {};
+    server.folder().store_is_flawed = false;
+  }
 }
 
 void Faults::order(const std::string& verb, uint64_t id, Duration patience) {

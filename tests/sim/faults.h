@@ -7,7 +7,8 @@
 namespace larch::sim {
 
 // Strikes at random until it is destroyed. Each run draws its own mix, since leaving most kinds out lets the
-// rest go deeper. It stays within the product's assumptions: only a minority of disks is bad at one time.
+// rest go deeper. It stays within the product's assumptions: only a minority of logs is bad at one time,
+// and one store is sound.
 class Faults {
  public:
   explicit Faults(World& world);
@@ -63,7 +64,9 @@ class Faults {
   void stall_store() { some_server().stall_store(outage()); }
   void fill_disks();
   bool may_spoil_disk_of(const ServerProcess& server);
+  bool has_heir_to_store_of(const ServerProcess& server);
   void swap_disk();
+  void damage_stores();
   void move_name();
   void transfer();
   void spoil_transfer();

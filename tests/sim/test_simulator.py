@@ -67,6 +67,8 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
     for what in ["snapshots installed", "torn writes", "unverified starts", "sessions expired",
                  "repeats answered from stored replies", "refusals for overload", "orders done: member_add",
                  "starts with the store ahead of the log", "digests compared", "ranges recalled",
+                 "starts with a log and no store", "flawed stores replaced", "requests warmed",
+                 "ranges retired to make room",
                  "agents: refusals", "agents: reads_cached", "agents: revalidations",
                  "agents: keys_left_out", "agents: refills", "agents: ranges_brought",
                  "agents: refills_unasked",

@@ -170,6 +170,7 @@ void World::audit_replicas() {
     return std::ranges::all_of(watch_.membership().members, [&](const consensus::Member& member) {
       ServerProcess& replica = server(member.id);
       return member.voter && replica.running() && replica.raft().verified() &&
+             replica.raft().store_health() == consensus::StoreHealth::sound &&
              replica.folder().store.bookmark().index >= index;
     });
   };

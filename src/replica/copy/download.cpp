@@ -206,18 +206,23 @@ void pause_until(Instant until, const std::stop_token& stop) {
 
 void copy_recent_checkpoint(const Ask& ask, Index at_least, const FetchOptions& options, const Path& folder) {
   Listing checked;
-  for (Duration previous = Duration::max();;) {
+  const auto pass = [&](Index least) {
     const Instant start = BootClock::now();
-    Download download(ask, at_least, options);
+    Download download(ask, least, options);
     log::info("copying a checkpoint of {} bytes, as of entry {}", download.listing().bytes(),
               download.listing().index.value);
     download.copy_all(folder, checked);
     checked = download.listing();
     const Duration took = BootClock::now() - start;
     log::info("copied {} bytes in {:.1f} s", download.bytes_received(), seconds_in(took));
-    if (took < options.long_pass || took > previous / 4 * 3) return;
+    return took;
+  };
+  for (Duration previous = Duration::max();;) {
+    const Duration took = pass(at_least);
+    if (took < options.long_pass || took > previous / 4 * 3) break;
     previous = took;
   }
+  if (const Index needed = options.last_needed(); needed > checked.index) pass(needed);
 }
 
 }  // namespace larch::replica

@@ -21,6 +21,8 @@ struct FetchOptions {
   std::stop_token stop;      // Ends the fetch, within a few seconds if the source is silent.
   // Whether there is another source by now. If so, one that can't be reached gets no patience.
   std::function<bool()> is_replaced = [] { return false; };
+  // Called once, when the passes have become short. The copy then goes on until it reaches the result.
+  std::function<Index()> last_needed = [] { return Index{}; };
 };
 
 // Rebuilds a replica: copies a checkpoint that stands at `at_least` or later into folder.incoming_folder(),

@@ -48,8 +48,24 @@ struct FileService::Offer {
     throw Error(Status::invalid, "the checkpoint has no such file");
   }
 
+  // A copy takes whole files, so damage in one has shaped no answer, and need not stop the server.
+  template <class Work>
+  std::string examine(const std::string& name, const Work& work) const {
+    const storage::File opened(folder / name, O_RDONLY);
+    std::string flaw;
+    try {
+      return work(opened);
+    } catch (const storage::Damaged& damage) {
+      flaw = damage.what();
+    } catch (const std::system_error& error) {
+      flaw = error.what();
+    }
+    if (const auto source = store.lock()) source->note_flaw(flaw);
+    throw Error(Status::unavailable, "this server's store is damaged: " + flaw);
+  }
+
   const Path folder;
-  Path store_folder;
+  std::weak_ptr<storage::RocksStore> store;
   Listing listing;
   Instant last_use;
 };
@@ -87,18 +103,17 @@ std::string FileService::answer(const wire::AdminCall& call) {
     throw Error(Status::view_lost,
                 "the checkpoint has expired, or the server has restarted or run out of disk");
   const storage::CheckpointFile& listed = offer->file(arguments.at("name"));
-  const storage::File file(offer->folder / listed.name, O_RDONLY);
   if (call.verb == "files_doubt") {
-    storage::or_stop(offer->store_folder, [&] {
+    return offer->examine(listed.name, [&](const storage::File& file) {
       if (storage::Checksum::of(file) != listed.checksum)
         throw storage::Damaged(listed.name + " fails its checksum");
+      return "{}";
     });
-    return "{}";
   }
   const uint64_t offset = arguments.at("offset");
   const uint64_t size = arguments.at("size");
   if (size > kMaxChunkBytes || offset > listed.size) throw Error(Status::limit, "the chunk is out of bounds");
-  return storage::or_stop(offer->store_folder, [&] { return file.read(offset, size); });
+  return offer->examine(listed.name, [&](const storage::File& file) { return file.read(offset, size); });
 }
 
 std::string FileService::read_log(Index first, Index last) {
@@ -132,7 +147,7 @@ std::string FileService::open(uint64_t number, Index at_least) {
   storage::make_folder(folder_.checkpoints_folder());
   const auto offer = std::make_shared<Offer>(folder_.checkpoints_folder() / std::to_string(++made_));
   store->checkpoint(offer->folder);
-  offer->store_folder = store->folder();
+  offer->store = store;
   storage::Checkpoint checkpoint =
       storage::or_stop(store->folder(), [&] { return describe(offer->folder, applied); });
   offer->listing = {checkpoint.bookmark.index, std::move(checkpoint.files)};

@@ -17,7 +17,7 @@ inline constexpr uint64_t kMaxChunkBytes = 512 << 10;
 // The caller picks the number of its `checkpoint`, so every verb is safe to repeat.
 //   files_open  {checkpoint, at_least, stale}    -> {index, files: [{name, size, checksum}]}, or `retry`
 //   files_read  {checkpoint, name, offset, size} -> the bytes, or `view_lost` once the checkpoint is gone
-//   files_doubt {checkpoint, name}               -> checks that file here, and stops if it is damaged
+//   files_doubt {checkpoint, name}               -> checks that file here, and notes a flaw in the store
 //   files_close {checkpoint}
 //   log_read    {first, last}                    -> a LogPiece, encoded, or `view_lost`
 class FileService {

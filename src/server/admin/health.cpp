@@ -56,6 +56,8 @@ std::vector<Health::Figure> Health::figures() const {
       {"held_requests", "Writes waiting for recalls.", load.held_requests},
       {"reads_in_progress", "Read messages not yet answered.", load.reads},
       {"is_leader", "1 on the leader.", raft.leader == id},
+      {"store_health", "0 if the store is sound, 1 if it is damaged, and 2 while it awaits a copy.",
+       static_cast<uint64_t>(raft.store)},
       {"term", "Rises with each election.", raft.term.value},
       {"commit_index", "The last entry known to be committed.", raft.commit_index.value},
       {"applied_index", "The last entry applied.", applied.value},

@@ -53,6 +53,7 @@ void VerifyMarks::drop_old(ClusterTime now) {
 std::function<std::string()> VerifyMarks::take_digest_job(VerifyToken token, std::stop_token stop) {
   const auto mark = find(token);
   if (mark == marks_.end()) return {};
+  mark->pinned->cursor({});  // The job may be a while in beginning, and a tight disk takes back unread views.
   auto job = [pinned = mark->pinned, stop = std::move(stop)] { return digest_of(*pinned, stop); };
   marks_.erase(mark);
   return job;

@@ -12,7 +12,7 @@ inline constexpr int kDiskFailureExitCode = 74;  // EX_IOERR
 
 [[noreturn]] void stop_on_disk_error(std::string_view why);
 
-// Also leaves a mark in `folder`, so that the next start sets the data aside and is rebuilt by the others.
+// Also leaves a mark in `folder`, so that the next start sets that part aside and has it from the others.
 [[noreturn]] void stop_on_damage(const Path& folder, std::string_view why);
 // For a program that is no server: what that message tells the operator to do. Call it before opening a
 // store.

@@ -6,6 +6,8 @@
 #include <thread>
 
 #include "base/codec.h"
+#include "base/file.h"
+#include "base/log.h"
 #include "storage/files/checksum.h"
 #include "storage/files/stop.h"
 #include "storage/rocks/clearing.h"
@@ -17,6 +19,7 @@ namespace larch::storage {
 namespace {
 
 constexpr Duration kStall = 100ms;
+constexpr const char* kFlawMark = "FLAWED";
 
 std::vector<Span> kills_in(const state::Changes& changes) {
   std::vector<Span> kills;
@@ -35,7 +38,8 @@ std::vector<Span> kills_in(const state::Changes& changes) {
 RocksStore::RocksStore(const Path& folder, const StoreOptions& options)
     : options_(options),
       engine_(std::make_shared<Engine>(folder, options)),
-      clearing_(std::make_unique<Clearing>(*engine_, options.most_point_deletes)) {}
+      clearing_(std::make_unique<Clearing>(*engine_, options.most_point_deletes)),
+      is_flawed_(exists(folder / kFlawMark)) {}
 
 RocksStore::~RocksStore() = default;
 
@@ -112,7 +116,7 @@ void RocksStore::checkpoint(const Path& folder) {
   engine_->checkpoint_links().add(folder);
 }
 
-void RocksStore::check_tables(const std::stop_token& stop) const {
+void RocksStore::check_tables(const std::stop_token& stop) {
   const auto live_tables = [&] {
     std::vector<rocksdb::LiveFileMetaData> tables;
     engine_->db().GetLiveFilesMetaData(&tables);
@@ -127,13 +131,29 @@ void RocksStore::check_tables(const std::stop_token& stop) const {
       if (Checksum::of(file) != table.file_checksum) throw Damaged(path.string() + " fails its checksum");
       if (!options_.page_cache) file.forget_cached();
     } catch (const std::system_error& error) {
+      if (error.code() == std::errc::io_error) throw Damaged(error.what());
       if (error.code() != std::errc::no_such_file_or_directory) throw;
       // Else a compaction has replaced it.
       if (std::ranges::count(live_tables(), table.file_number, &rocksdb::LiveFileMetaData::file_number) > 0)
         throw Damaged(path.string() + " is missing");
     }
   };
-  or_stop(folder(), [&] { std::ranges::for_each(live_tables(), check); });
+  const bool was_flawed = is_flawed_;
+  try {
+    std::ranges::for_each(live_tables(), check);
+  } catch (const Damaged& damage) {
+    note_flaw(damage.what());
+    throw;
+  }
+  if (!was_flawed) return;
+  std::filesystem::remove(folder() / kFlawMark);
+  is_flawed_ = false;
+}
+
+void RocksStore::note_flaw(std::string_view flaw) {
+  if (is_flawed_.exchange(true)) return;
+  log::error("stored data is damaged: {}. This server goes on, and will copy a sound server's store", flaw);
+  or_stop(folder(), [&] { replace_file(folder() / kFlawMark, flaw); });
 }
 
 std::map<std::string, uint64_t> RocksStore::counters() {

@@ -55,9 +55,12 @@ class RocksStore final : public state::Store {
   // Makes `folder` a store of its own that has every write so far, mostly of hard links. Waits for a flush.
   // Throws std::runtime_error, and may then be tried again.
   void checkpoint(const Path& folder);
-  // Reads every table from the disk, whatever is cached, and stops the process if one is damaged.
-  // Throws Error once `stop` is requested.
-  void check_tables(const std::stop_token& stop) const;
+  // Reads every table from the disk, whatever is cached. If one is damaged, notes the flaw and throws
+  // Damaged. If none is, an earlier flaw is forgotten. Throws Error once `stop` is requested.
+  void check_tables(const std::stop_token& stop);
+  // For damage that was found beside RocksDB, and has shaped no answer. The note outlasts a restart.
+  void note_flaw(std::string_view flaw);
+  bool is_flawed() const { return is_flawed_; }
   // Sizes and backlogs by name, for metrics.
   std::map<std::string, uint64_t> counters();
   // Waits for the surveys of gaps and the reclaiming of space that have been asked for so far.
@@ -85,6 +88,7 @@ class RocksStore final : public state::Store {
   std::atomic<Duration> longest_write_{};
   std::atomic<uint64_t> stalls_ = 0;
   std::atomic<bool> short_of_space_ = false;
+  std::atomic<bool> is_flawed_;
   uint64_t deletes_since_survey_ = 0;  // The writer's alone.
 };
 

@@ -42,6 +42,24 @@ void ServerProcess::replace(ServerProcess& forerunner) {
 void ServerProcess::open_store() {
   machine_ = std::make_unique<state::Machine>(folder_.store, setup_.state);
   applier_ = std::make_unique<server::Applier>(folder_.store, *machine_, setup_.server);
+  keep_roster();
+}
+
+void ServerProcess::keep_roster() {
+  const consensus::SnapshotPosition& position = applier_->position();
+  if (folder_.has_lost_store() || (folder_.roster && folder_.roster->membership == position.membership))
+    return;
+  folder_.roster = position;
+}
+
+bool ServerProcess::owes_data() {
+  return owed_.has_value() || (forerunner_ != nullptr && forerunner_->running()) || folder_.store_is_flawed ||
+         folder_.has_lost_store();
+}
+
+void ServerProcess::find_flaw() {
+  folder_.store_is_flawed = true;
+  if (running()) post([this] { raft_->set_store_flawed(folder_.store_is_flawed); });
 }
 
 void ServerProcess::on_start() {
@@ -50,10 +68,13 @@ void ServerProcess::on_start() {
   // As the real log does, it records the damage before it throws anything away.
   if (std::exchange(folder_.damaged, false)) folder_.log.hard_state.known_bad = true;
   consensus::Recovered disk = folder_.log.recover();
-  disk.store = resumed.position;
+  disk.store_is_lost = folder_.has_lost_store();
+  disk.store = disk.store_is_lost ? *folder_.roster : resumed.position;
   disk.witness = witness_;
   if (disk.store.index > folder_.log.last()) timeline().tally("starts with the store ahead of the log");
   raft_ = std::make_unique<consensus::Raft>(id_, setup_.raft, disk, random().next(), now());
+  raft_->set_store_flawed(folder_.store_is_flawed);
+  if (disk.store_is_lost) timeline().tally("starts with a log and no store");
   if (!raft_->verified() && disk.hard_state.term) timeline().tally("unverified starts");
   core_ = std::make_unique<server::Core>(*raft_, *this, static_cast<server::Host&>(*this), setup_.server,
                                          resumed);
@@ -190,6 +211,7 @@ void ServerProcess::start_apply() {
   applying_ = true;
   after(disk_delay_ + work_time(setup_.store_time, store_stalled_until_), [this] {
     auto applied = std::make_shared<server::Applied>(applier_->apply(std::exchange(unapplied_, {})));
+    keep_roster();
     after(work_time(setup_.store_time), [this, applied] {
       applying_ = false;
       if (!unapplied_.empty()) start_apply();
@@ -229,17 +251,24 @@ void ServerProcess::read(std::vector<server::ReadJobPtr> jobs) {
 }
 
 void ServerProcess::fetch_snapshot(const consensus::FetchSnapshot& fetch) {
-  after(work_time(setup_.weather.latency), [this, fetch] {
-    auto& source =
-        dynamic_cast<ServerProcess&>(network().listener(fmt::format("server{}", fetch.from.value)));
+  copy_store(fetch.from, fetch.at_least, false);
+}
+
+void ServerProcess::copy_store(ServerId from, Index at_least, bool is_last_pass) {
+  after(work_time(setup_.weather.latency), [=, this] {
+    auto& source = dynamic_cast<ServerProcess&>(network().listener(fmt::format("server{}", from.value)));
     auto copy = std::make_shared<state::MemoryStore>(source.folder_.store);
     copy->start_flush();
-    after(work_time(setup_.copy_time),
-          [this, &source, copy, usable = copy->durable_index() >= fetch.at_least] {
-            if (usable && source.running() && network().reaches(source, *this)) return install(copy);
-            timeline().tally("snapshots failed");
-            core_->on_snapshot_failed(now());
-          });
+    const bool usable =
+        copy->durable_index() >= std::max(at_least, Index{1}) && !source.folder_.store_is_flawed;
+    after(work_time(setup_.copy_time), [=, this, &source] {
+      if (!usable || !source.running() || !network().reaches(source, *this)) {
+        timeline().tally("snapshots failed");
+        return core_->on_snapshot_failed(now());
+      }
+      const Index needed = is_last_pass ? at_least : core_->stop_applying();
+      needed > copy->durable_index() ? copy_store(from, needed, true) : install(copy);
+    });
   });
 }
 
@@ -248,6 +277,7 @@ void ServerProcess::install(const std::shared_ptr<state::MemoryStore>& copy) {
   applier_.reset();
   machine_.reset();
   folder_.store = *copy;
+  if (std::exchange(folder_.store_is_flawed, false)) timeline().tally("flawed stores replaced");
   open_store();
   ++snapshots_;
   timeline().tally("snapshots installed");

@@ -18,6 +18,10 @@ struct Folder {
   MemoryLog log;
   state::MemoryStore store;
   bool damaged = false;  // The next start finds that it has to throw something away.
+  bool store_is_flawed = false;
+  std::optional<consensus::SnapshotPosition> roster;
+
+  bool has_lost_store() { return roster && !store.bookmark().index && log.start.index; }
 };
 
 // The shipped server core, with simulated threads and disks around it.
@@ -34,8 +38,10 @@ class ServerProcess final : public Process, private server::Host {
   Folder& folder() { return folder_; }
   // While it is not running.
   void swap_folder(const Folder& folder);
+  // As `larch verify` does, or a copy that fails.
+  void find_flaw();
   // It has had a bad folder, or taken another process's place, and has not yet made up for that.
-  bool owes_data() const { return owed_.has_value() || (forerunner_ != nullptr && forerunner_->running()); }
+  bool owes_data();
   // Takes over the name of a process with the same id, which is left as it is.
   void replace(ServerProcess& forerunner);
   void stall_log(Duration span) { log_stalled_until_ = timeline().now() + span; }
@@ -85,6 +91,8 @@ class ServerProcess final : public Process, private server::Host {
   void watch_sent(const wire::Message& message);
   void start_sync();
   void start_apply();
+  void keep_roster();
+  void copy_store(ServerId from, Index at_least, bool is_last_pass);
   void install(const std::shared_ptr<state::MemoryStore>& copy);
 
   const ServerId id_;

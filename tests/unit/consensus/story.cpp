@@ -78,6 +78,8 @@ void Story::finish_write(uint64_t id) {
 void Story::copy_store(Server& server) {
   if (!server.fetch || !server.copy || server.copying_stalled) return;
   server.fetch.reset();
+  if (server.raft->stop_delivery() > server.copy->position.index)
+    return server.raft->on_snapshot_failed(now_);
   server.folder.position = server.copy->position;
   server.folder.applied = server.copy->applied;
   ++server.snapshots;

@@ -234,15 +234,19 @@ TEST(Download, AnAbandonedCheckpointExpires) {
   EXPECT_THROW(download.copy_all(scratch / "copy"), std::runtime_error);
 }
 
-TEST(DownloadDeathTest, ASourceWhoseOwnTableHasRottedStopsToBeRebuilt) {
-  const storage::DeathScratch scratch;
-  const auto copy_rot = [&] {
-    Source source(scratch / "");
-    Download download(source.ask(), {}, {});
-    storage::flip_byte(storage::files_ending(source.folder.store()->folder(), ".sst").at(0), 100'000);
-    download.copy_all(scratch / "copy");
-  };
-  EXPECT_EXIT(copy_rot(), testing::ExitedWithCode(storage::kDiskFailureExitCode), "damaged");
+TEST(RottenSource, GivesNoCopyAndKnowsOfItsFlawUntilItsTablesPassACheck) {
+  const storage::Scratch scratch;
+  Source source(scratch / "");
+  const std::shared_ptr<storage::RocksStore> store = source.folder.store();
+  Download download(source.ask(), {}, {});
+  const storage::Path table = storage::files_ending(store->folder(), ".sst").at(0);
+  storage::flip_byte(table, 100'000);
+  EXPECT_THROW(download.copy_all(scratch / "copy"), storage::Damaged);
+  EXPECT_TRUE(store->is_flawed());
+  EXPECT_THROW(store->check_tables({}), storage::Damaged);
+  storage::flip_byte(table, 100'000);
+  store->check_tables({});
+  EXPECT_FALSE(store->is_flawed());
 }
 
 TEST(DownloadDeathTest, ASourceWhoseManifestHasLostItsTailStopsRatherThanOfferAnOldState) {

@@ -45,6 +45,19 @@ class DataFolderTest : public testing::Test {
       EXPECT_EQ(folder.store()->get("key"), std::nullopt);
     }
   }
+  Recovered expect_log_without_store(bool is_lost) {
+    Recovered recovered;
+    for (int start = 0; start < 2; ++start) {
+      DataFolder folder = open();
+      recovered = folder.take_recovered();
+      EXPECT_FALSE(recovered.known_bad || recovered.hard_state.known_bad);
+      EXPECT_EQ(recovered.store_is_lost, is_lost);
+      EXPECT_EQ(folder.store()->get("key"), std::nullopt);
+    }
+    EXPECT_TRUE(fs::exists(path() / "damaged/store-00000001"));
+    EXPECT_FALSE(fs::exists(path() / "damaged/log") || fs::exists(path() / "damaged/REPLACED"));
+    return recovered;
+  }
 
   Scratch scratch_;
   Identity identity_{"cluster", ServerId{1}};
@@ -137,24 +150,95 @@ TEST_F(DataFolderTest, OlderProgramsAreShutOutBeforeTheStoreOrTheLogIsTouched) {
   EXPECT_THAT(read_sealed(path() / "identity"), HasSubstr("format 4"));
 }
 
-TEST_F(DataFolderTest, AnyMissingOrGarbledPartSetsTheRestAside) {
+void harm(const Path& part, bool removes) {
+  removes ? void(fs::remove(part)) : replace_file(part, std::string(fs::file_size(part), 'x'));
+}
+
+TEST_F(DataFolderTest, AMissingOrGarbledLogOrIdentitySetsTheRestAside) {
+  for (size_t way = 0; way < 4; ++way) {
+    SCOPED_TRACE(way);
+    fs::remove_all(path());
+    form();
+    open().store()->write(changes_at(1));
+    harm(way < 2 ? path() / "identity" : files_ending(path() / "log", ".log").at(0), way % 2 == 0);
+    expect_empty_and_bad();
+    EXPECT_TRUE(fs::exists(path() / "damaged/log"));
+  }
+}
+
+// The store has entry 1, and the log entry 2 and a vote.
+class DamagedStore : public DataFolderTest {
+ protected:
+  void begin(bool log_is_whole) {
+    fs::remove_all(path());
+    form();
+    DataFolder folder = open();
+    folder.store()->write(changes_at(1));
+    folder.keep_roster({Index{1}, Term{1}, founders_}, /*origin=*/77);
+    std::vector<consensus::WriteBatch> batches = {
+        {.hard_state = kVoted, .entries = {{Index{2}, Term{1}, consensus::Payload("two")}}}};
+    if (!log_is_whole) batches.push_back({.discard_through = consensus::EntryId{Index{1}, Term{1}}});
+    folder.write_log(batches);
+  }
+
+  static constexpr consensus::HardState kVoted{Term{5}, ServerId{2}};
+};
+
+TEST_F(DamagedStore, IsSetAsideAloneWhicheverPartIsMissingOrGarbled) {
   const std::vector<std::function<Path()>> parts = {
-      [&] { return path() / "identity"; }, [&] { return files_ending(path() / "log", ".log").at(0); },
       [&] { return files_ending(path(), ".sst").at(0); }, [&] { return path() / "store-00000001/CURRENT"; },
       [&] {
         const std::string current = read_file(path() / "store-00000001/CURRENT");
         return path() / "store-00000001" / current.substr(0, current.size() - 1);
       }};
-  for (size_t harm = 0; harm < 2 * parts.size(); ++harm) {
-    SCOPED_TRACE(harm);
-    fs::remove_all(path());
-    form();
-    open().store()->write(changes_at(1));
-    const Path part = parts[harm / 2]();
-    harm % 2 == 0 ? void(fs::remove(part)) : replace_file(part, std::string(fs::file_size(part), 'x'));
-    expect_empty_and_bad();
-    EXPECT_TRUE(fs::exists(path() / "damaged/log"));
+  for (size_t way = 0; way < 2 * parts.size(); ++way) {
+    SCOPED_TRACE(way);
+    begin(/*log_is_whole=*/false);
+    harm(parts[way / 2](), way % 2 == 0);
+    const Recovered recovered = expect_log_without_store(/*is_lost=*/true);
+    EXPECT_EQ(recovered.hard_state, kVoted);
+    EXPECT_EQ(recovered.entries.size(), 1);
+    EXPECT_EQ(recovered.store.membership, founders_);
+    EXPECT_EQ(open().origin(), 77);
   }
+}
+
+TEST_F(DamagedStore, IsMadeAgainFromALogThatIsWhole) {
+  begin(/*log_is_whole=*/true);
+  fs::remove_all(path() / "store-00000001");
+  const Recovered recovered = open().take_recovered();
+  EXPECT_FALSE(recovered.known_bad || recovered.store_is_lost || recovered.store.index);
+  EXPECT_EQ(recovered.entries.size(), 2);
+}
+
+TEST_F(DamagedStore, IsKeptThroughAnotherUntilACopyHasReplacedIt) {
+  begin(/*log_is_whole=*/false);
+  open().store()->checkpoint(scratch_ / "copy");
+  for (int round = 0; round < 2; ++round) {
+    fs::remove(path() / "store-00000001/CURRENT");
+    expect_log_without_store(/*is_lost=*/true);
+    EXPECT_FALSE(files_ending(path() / "damaged", ".sst").empty());
+  }
+  DataFolder folder = open();
+  fs::rename(scratch_ / "copy", folder.incoming_folder());
+  folder.install_incoming();
+  EXPECT_FALSE(folder.has_lost_store());
+  EXPECT_TRUE(fs::exists(path() / "damaged/REPLACED"));
+}
+
+TEST_F(DamagedStore, TakesTheLogAlongOnlyIfTheRosterIsLostToo) {
+  begin(/*log_is_whole=*/false);
+  fs::remove(path() / "store-00000001/CURRENT");
+  flip_byte(path() / "roster", 0);
+  expect_empty_and_bad();
+}
+
+TEST_F(DamagedStore, ThatIsOnlyFlawedServesOnAndStaysSoAfterARestart) {
+  begin(/*log_is_whole=*/false);
+  open().store()->note_flaw("a table fails its checksum");
+  DataFolder folder = open();
+  EXPECT_TRUE(folder.store()->is_flawed());
+  EXPECT_EQ(folder.store()->get("key"), "1");
 }
 
 // The store has flushed entry 1 and then entry 2, whose records are the last in its MANIFEST.
@@ -172,6 +256,7 @@ class TornManifest : public DataFolderTest {
         {.discard_through = consensus::EntryId{Index{log_keeps_both ? 1U : 2U}, Term{1}}}};
     folder.write_log(batches);
     store->write(changes_at(1));
+    folder.keep_roster({Index{1}, Term{1}, founders_}, 0);
     store->start_flush();
     while (store->durable_index() < Index{1}) std::this_thread::sleep_for(1ms);
     synced_ = fs::file_size(manifest_);
@@ -212,7 +297,7 @@ TEST_F(TornManifest, ItIsDamageIfTheLogHasMovedOnAndThenEveryFileIsKeptAsItWas) 
     begin(/*log_keeps_both=*/false);
     overwrite_sector(sector, '\0');
     const std::string bytes = read_file(manifest_);
-    expect_empty_and_bad();
+    expect_log_without_store(/*is_lost=*/true);
     EXPECT_EQ(files_ending(path() / "damaged", ".sst").size(), 2);
     EXPECT_TRUE(read_file(path() / "damaged/store-00000001" / manifest_.filename()) == bytes);
   }
@@ -222,7 +307,7 @@ TEST_F(TornManifest, ItIsDamageIfAnEarlierTableIsGone) {
   begin();
   overwrite_sector(1, '\0');
   fs::remove(files_ending(path(), ".sst").at(0));
-  expect_empty_and_bad();
+  expect_log_without_store(/*is_lost=*/true);
 }
 
 TEST_F(TornManifest, ASoundOneOfManyBlocksIsLeftWhole) {

@@ -1,0 +1,93 @@
+"""A bad block costs a server its store, but never its log or its vote."""
+
+import os
+import shutil
+
+import pytest
+
+from archiving import restored
+from cluster import wait_for
+from test_disks import flip_byte
+
+NOTES = [os.urandom(5000).hex() for _ in range(300)]
+
+
+@pytest.fixture
+def charts(cluster, folder):
+    """It was restored from a backup, so no server's log can make its store again."""
+    (folder / "charts.zwr").write_text("".join(f'^PAT({n})="{note}"\n' for n, note in enumerate(NOTES)))
+    cluster.client("load", folder / "charts.zwr")
+    cluster.admin("backup", folder / "backups")
+    cluster.stop()
+    with restored(folder / "backups", folder / "restored") as copy:
+        copy.await_sound()
+        yield copy
+
+
+def largest_table(server):
+    return max(server.data.glob("store-*/*.sst"), key=lambda path: path.stat().st_size)
+
+
+def flip_a_byte(server, tenths):
+    table = largest_table(server)
+    flip_byte(table, table.stat().st_size * tenths // 10)
+
+
+def check_mended(cluster):
+    wait_for(lambda: cluster.admin("verify", check=False).returncode == 0, what="sound copies")
+    extract = cluster.client("extract")
+    assert all(f'^PAT({n})="{note}"' in extract for n, note in enumerate(NOTES))
+
+
+def test_verify_names_two_damaged_servers_and_stops_neither(charts):
+    damaged = [charts.leader(), charts.followers()[0]]
+    flip_a_byte(damaged[0], 3)
+    flip_a_byte(damaged[1], 7)
+    verify = charts.admin("verify", check=False)
+    assert verify.returncode == 1
+    assert all(f"server {server.id}: no digest: its store is DAMAGED" in verify.stdout for server in damaged)
+    assert charts.client("incr", "^DOSE") == "1"
+    check_mended(charts)
+    assert all(server.running for server in damaged)
+
+
+def test_a_cluster_whose_every_store_is_damaged_serves_on_and_says_so(charts):
+    for server in charts.servers.values():
+        flip_a_byte(server, 2 * server.id)
+    assert charts.admin("verify", check=False).stdout.count("DAMAGED") == 3
+    wait_for(lambda: charts.admin("status", check=False).stdout.count("store is damaged") == 3, what="advice")
+    assert charts.client("incr", "^DOSE") == "1"
+
+
+def test_a_replaced_disk_is_filled_though_the_leader_has_a_bad_block(charts):
+    leader, replaced = charts.leader(), charts.followers()[0]
+    replaced.kill()
+    shutil.rmtree(replaced.data)
+    flip_a_byte(leader, 5)
+    replaced.start()
+    charts.await_sound()
+    assert "fails its checksum" in leader.log.read_text() and leader.running
+    check_mended(charts)
+
+
+def test_a_read_of_a_bad_block_stops_the_leader_which_comes_back_with_its_log(charts):
+    leader = charts.leader()
+    flip_a_byte(leader, 5)
+    charts.client("extract", check=False)
+    wait_for(lambda: not leader.running, what="the leader to stop")
+    leader.restart()
+    check_mended(charts)
+    assert sorted(path.name for path in leader.data.glob("damaged/*")) == ["REPLACED", "store-00000001"]
+
+
+def test_a_write_that_only_servers_without_stores_have_is_kept(charts):
+    leader, (second, behind) = charts.leader(), charts.followers()
+    behind.kill()
+    assert charts.client("incr", "^DOSE") == "1"
+    for server in leader, second:
+        server.kill()
+        largest_table(server).unlink()
+    for server in leader, second, behind:
+        server.start()
+    check_mended(charts)
+    assert charts.client("get", "^DOSE") == "1"
