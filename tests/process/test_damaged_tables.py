@@ -17,11 +17,21 @@ def charts(cluster, folder):
     """It was restored from a backup, so no server's log can make its store again."""
     (folder / "charts.zwr").write_text("".join(f'^PAT({n})="{note}"\n' for n, note in enumerate(NOTES)))
     cluster.client("load", folder / "charts.zwr")
-    cluster.admin("backup", folder / "backups")
+    source = cluster.leader()
+
+    def is_compacted():
+        """Else a compaction could read a bad block first. Each backup flushes a table with a bookmark."""
+        cluster.admin("backup", folder / "backups", "--server", source.id)
+        return all(b"bookmark" not in table.read_bytes() for table in (folder / "backups/files").iterdir()
+                   if table.stat().st_size > 1e6) or shutil.rmtree(folder / "backups")
+
+    wait_for(is_compacted, what="the charts to have a table of their own")
     cluster.stop()
     with restored(folder / "backups", folder / "restored") as copy:
         copy.await_sound()
         yield copy
+        for server in copy.servers.values():
+            print(server.log.read_text()[-3000:])  # Shown if the test fails.
 
 
 def largest_table(server):
