@@ -1,8 +1,7 @@
 #include "client/reads/read_set.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include <algorithm>
+#include <unordered_set>
 
 #include "tree/reach.h"
 
@@ -113,7 +112,7 @@ std::string ReadSet::questions_for(const std::vector<Span>& writes) const {
   std::ranges::stable_partition(reads,
                                 [&](const Read& read) { return overlaps_any(writes, reach_of(read)); });
   ReadList questions;
-  absl::flat_hash_set<std::string> asked;
+  std::unordered_set<std::string> asked;
   for (const Read& read : reads) {
     if (questions.size() == kMaxClaimedReads) break;
     if (!std::holds_alternative<Page>(read) && asked.insert(codec::encode(read)).second) questions.add(read);

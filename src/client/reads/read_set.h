@@ -1,10 +1,10 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <span>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "client/reads/dated_reads.h"
@@ -50,7 +50,7 @@ class ReadSet {
     ReadList first_reads;
     uint64_t hash = 0;  // Of their answers.
     size_t answer_bytes = 0;
-    absl::flat_hash_map<std::string, Result> brought;  // By the encoded read.
+    std::unordered_map<std::string, Result> brought;  // By the encoded read.
   };
 
   uint32_t number_of(const CopyId& copy);

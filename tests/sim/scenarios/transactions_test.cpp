@@ -44,7 +44,7 @@ class Transactions : public TransactionStory {
     setup.server.write_window = 8;
     return setup;
   }
-  void lose_leader(ServerProcess& old) {
+  static void lose_leader(ServerProcess& old) {
     old.cut_power();
     old.swap_folder({});
   }
@@ -211,6 +211,7 @@ TEST_P(Transactions, NoneIsToldBehindAWriteOfItsReadsThatOnlyTheKeeperHas) {
   const Pending overtaken = start_commit(*one, {.updates = {set(b, "1")}});
   EXPECT_FALSE(await(overtaken, 40ms).ok());
   lose_leader(old);
+  run(3s);
   EXPECT_EQ(await(overtaken).status, Status::conflict);
 }
 
