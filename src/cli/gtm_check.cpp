@@ -17,7 +17,6 @@ constexpr int kHasFindings = 4;
 
 struct Arguments {
   std::vector<fs::path> paths;
-  migration::CheckOptions options{.local_globals = {"TMP", "UTILITY"}};
 };
 
 std::set<fs::path> routines_in(const std::vector<fs::path>& paths) {
@@ -55,7 +54,7 @@ void check(const Arguments& arguments) {
   std::map<migration::Concern, size_t> counts;
   size_t affected = 0;
   for (const fs::path& routine : routines) {
-    const auto findings = migration::check_routine(source_of(routine), arguments.options);
+    const auto findings = migration::check_routine(source_of(routine));
     affected += findings.empty() ? 0 : 1;
     for (const migration::Finding& finding : findings) {
       ++counts[finding.concern];
@@ -81,12 +80,6 @@ void add(CLI::App& larch) {
   command.add_option("ROUTINES", arguments->paths, "Source files, or folders to search for .m files")
       ->required()
       ->check(CLI::ExistingPath.description(""));
-  command
-      .add_option("--local", arguments->options.local_globals, "The globals that will stay on each machine")
-      ->type_name("NAMES")
-      ->delimiter(',')
-      ->allow_extra_args(false)
-      ->capture_default_str();
   command.footer("Exits 0 if it finds nothing, and 4 if it finds anything.");
   command.callback([arguments] { check(*arguments); });
 }

@@ -30,7 +30,7 @@ void add(CLI::App& larch) {
   gtm::Settings& settings = options->settings;
   settings.local_globals = {"TMP", "UTILITY"};
 
-  command->add_option("folder", settings.folder, "Where the directory and the local database file go")
+  command->add_option("folder", settings.folder, "Where the global directory goes")
       ->type_name("DIR")
       ->required();
 
@@ -45,17 +45,17 @@ void add(CLI::App& larch) {
       ->type_name("ID");
 
   CLI::Option* local = add_names(*command, "--local", settings.local_globals,
-                                 "The globals that stay on this machine, as TMP,ZZ*");
+                                 "The globals in which a process keeps what lies under its $JOB, as TMP,ZZ*");
+  command->add_option("--local-mib", settings.local_mib, "The most memory that a process may use for that")
+      ->check(CLI::Range(1, 1 << 20))
+      ->capture_default_str();
   command
       ->add_flag_callback(
-          "--no-local", [&settings] { settings.local_globals.clear(); }, "Keep every global in Larch")
+          "--no-local", [&settings] { settings.local_globals.clear(); }, "Keep every node in Larch")
       ->excludes(local);
   add_names(*command, "--database", settings.databases,
             "Other files that mean Larch, in a directory of your own");
-  command->add_flag("--ignore-transactions", settings.ignore_transactions,
-                    "Apply updates after TSTART at once, with no isolation and no rollback");
-  command->add_flag("--defer-writes", settings.defer_writes,
-                    "Run ahead of each write until the next output; makes the local globals private");
+  command->add_flag("--defer-writes", settings.defer_writes, "Run ahead of each write until the next output");
   command->add_option("--gtm-dist", options->gtm_dist, "The folder of `mumps`; by default, Debian's")
       ->type_name("DIR")
       ->envname("gtm_dist");

@@ -15,9 +15,6 @@ namespace {
 using Kind = Token::Kind;
 
 constexpr std::array kAdvice = std::to_array<Advice>({
-    {"transaction",
-     "Larch can't roll back, so an update or lock inside a transaction is an error. Use a lock, or an atomic "
-     "group of the call-out package."},
     {"trigger", "Triggers never fire on Larch. Make their updates in the code that sets the node."},
     {"other-database",
      "Larch holds one database, and refuses a directory that names another. A directory of local files still "
@@ -28,10 +25,8 @@ constexpr std::array kAdvice = std::to_array<Advice>({
     {"process-id",
      "$JOB is unique in the cluster, so it is not the id that other programs know the process by."},
     {"empty-subscript", "Larch refuses an empty subscript, as GT.M does by default."},
-    {"lock-across-regions",
-     "A LOCK that names both local and shared globals may wait past its timeout. Take them in two commands."},
 });
-static_assert(kAdvice.size() == static_cast<size_t>(Concern::lock_across_regions) + 1);
+static_assert(kAdvice.size() == static_cast<size_t>(Concern::empty_subscript) + 1);
 
 struct Keyword {
   std::string_view name;
@@ -40,12 +35,6 @@ struct Keyword {
 };
 
 constexpr std::array kCommands = std::to_array<Keyword>({
-    {"TSTART", 2, Concern::transaction},
-    {"TCOMMIT", 2, Concern::transaction},
-    {"TROLLBACK", 3, Concern::transaction},
-    {"TRESTART", 3, Concern::transaction},
-    {"ZTSTART", 3, Concern::transaction},
-    {"ZTCOMMIT", 3, Concern::transaction},
     {"ZTRIGGER", 3, Concern::trigger},
 });
 constexpr std::array kSpecials = std::to_array<Keyword>({
@@ -89,8 +78,7 @@ std::string_view program_named_in(std::string_view text, const Programs& program
 
 class LineChecker {
  public:
-  LineChecker(const CheckOptions& options, size_t line, std::vector<Finding>& findings)
-      : options_(options), line_(line), findings_(findings) {}
+  LineChecker(size_t line, std::vector<Finding>& findings) : line_(line), findings_(findings) {}
 
   void check(const std::vector<Command>& commands) {
     for (const Command& command : commands) {
@@ -103,7 +91,6 @@ class LineChecker {
         if (argument.empty()) continue;
         check_expression(argument, locks ? Role::lock : other);
         check_argument(command.word, argument);
-        if (locks) check_lock(argument);
       }
     }
   }
@@ -113,13 +100,6 @@ class LineChecker {
 
   void note(size_t column, Concern concern, std::string_view what) {
     findings_.push_back({line_, string_column_ != 0 ? string_column_ : column, concern, std::string(what)});
-  }
-
-  bool is_local(std::string_view global) const {
-    return std::ranges::any_of(options_.local_globals, [&](std::string_view name) {
-      if (name.starts_with('^')) name.remove_prefix(1);
-      return name.ends_with('*') ? global.starts_with(name.substr(0, name.size() - 1)) : global == name;
-    });
   }
 
   void check_word(const Command& command) {
@@ -241,8 +221,7 @@ class LineChecker {
       if (token.kind == Kind::string) check_string(token, at + 1 < tokens.size() && tokens[at + 1].is('_'));
       if (token.kind == Kind::global || token.kind == Kind::name) check_routine_name(token);
       const bool is_routine = role == Role::routine && at == 0;
-      if (token.kind == Kind::global && !is_routine && !is_local(token.text))
-        check_subscripts(tokens, at, role == Role::lock);
+      if (token.kind == Kind::global && !is_routine) check_subscripts(tokens, at, role == Role::lock);
     }
   }
 
@@ -286,20 +265,6 @@ class LineChecker {
     }
   }
 
-  void check_lock(const Tokens& argument) {
-    const Token& first = argument.front();
-    if (first.is('-')) return;
-    const size_t start = first.is('+') && argument.size() > 1 ? 1 : 0;
-    std::set<bool> places;
-    for (size_t at = start + 1; argument[start].is('(') && at < argument.size(); ++at) {
-      const bool begins_name = argument[at].depth == 1 && (at == start + 1 || argument[at - 1].is(','));
-      if (begins_name && !argument[at].is('@'))
-        places.insert(argument[at].kind == Kind::global && is_local(argument[at].text));
-    }
-    if (places.size() > 1) note(first.column, Concern::lock_across_regions, "LOCK");
-  }
-
-  const CheckOptions& options_;
   size_t line_;
   std::vector<Finding>& findings_;
   int strings_entered_ = 0;
@@ -310,13 +275,13 @@ class LineChecker {
 
 const Advice& advice_on(Concern concern) { return kAdvice.at(static_cast<size_t>(concern)); }
 
-std::vector<Finding> check_routine(std::string_view source, const CheckOptions& options) {
+std::vector<Finding> check_routine(std::string_view source) {
   std::vector<Finding> findings;
   for (size_t number = 1; !source.empty(); ++number) {
     std::string_view line = source.substr(0, source.find('\n'));
     source.remove_prefix(std::min(line.size() + 1, source.size()));
     if (line.ends_with('\r')) line.remove_suffix(1);
-    LineChecker(options, number, findings).check(commands_of_line(line));
+    LineChecker(number, findings).check(commands_of_line(line));
   }
   const auto place = [](const Finding& each) {
     return std::tie(each.line, each.column, each.concern, each.what);

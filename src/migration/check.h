@@ -8,13 +8,11 @@
 namespace larch::migration {
 
 enum class Concern : uint8_t {
-  transaction,
   trigger,
   other_database,
   database_tool,
   process_id,
   empty_subscript,
-  lock_across_regions,
 };
 
 struct Advice {
@@ -26,15 +24,11 @@ const Advice& advice_on(Concern concern);
 struct Finding {
   size_t line = 0;
   size_t column = 0;
-  Concern concern = Concern::transaction;
+  Concern concern = Concern::trigger;
   std::string what;  // Never more of the source than a keyword or a name.
 };
 
-struct CheckOptions {
-  std::vector<std::string> local_globals;  // As `larch gtm-env` takes them.
-};
-
 // In the order of the source. Accepts any text.
-std::vector<Finding> check_routine(std::string_view source, const CheckOptions& options);
+std::vector<Finding> check_routine(std::string_view source);
 
 }  // namespace larch::migration

@@ -22,30 +22,13 @@ std::string lock_message(FuzzedDataProvider& input) {
   return frames::lock_list(type, flag, serial, names);
 }
 
-std::string plausible_request(FuzzedDataProvider& input) {
-  if (input.ConsumeBool()) return lock_message(input);
-  const auto type =
-      input.PickValueInArray<uint8_t>({0x10, 0x11, 0x12, 0x13, 0x14, 0x15, 0x16, 0x17, 0x35, 0x22});
-  Key key = Key::of(input.ConsumeBool() ? "a" : input.ConsumeRandomLengthString(40));
-  size_t last_subscript = 0;
-  for (int depth = input.ConsumeIntegralInRange(0, 3); depth > 0; --depth) {
-    last_subscript = key.bytes.size();
-    key.append(input.ConsumeRandomLengthString(1100));
-  }
-  if (type == 0x13) key.bytes.insert(key.bytes.size() - 1, "\x01");
-  if (type == 0x16) key.append("");
-  frames::ByteWriter body;
-  body.raw(frames::key_block(type, key.bytes, last_subscript));
-  return body.counted<uint16_t>(input.ConsumeRandomLengthString(60)).finish();
-}
-
 }  // namespace
 }  // namespace larch::gnp
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   namespace gnp = larch::gnp;
   FuzzedDataProvider input(data, size);
-  std::string frame = input.ConsumeBool() ? gnp::plausible_request(input) : input.ConsumeRandomLengthString();
+  std::string frame = input.ConsumeBool() ? gnp::lock_message(input) : input.ConsumeRandomLengthString();
   if (!frame.empty() && input.ConsumeBool())
     frame[input.ConsumeIntegralInRange<size_t>(0, frame.size() - 1)] = input.ConsumeIntegral<char>();
   try {

@@ -4,20 +4,11 @@
 #include <vector>
 
 #include "gateway/common/bytes.h"
-#include "tree/key.h"
 
 // Builds the frames that GT.M sends, without their lengths.
 namespace larch::gnp::frames {
 
 using gateway::ByteWriter;
-
-// `position` is a Key's bytes, or a place between keys.
-inline std::string key_block(uint8_t type, std::string_view position, size_t last_subscript = 0) {
-  ByteWriter block;
-  block.number<uint8_t>(0).number<uint16_t>(1052).number<uint16_t>(position.size());
-  block.number<uint16_t>(last_subscript).raw(position).number<uint8_t>(0);
-  return ByteWriter().number<uint8_t>(type).counted<uint16_t>(block.finish()).finish();
-}
 
 using Name = std::vector<std::string>;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <set>
+#include <utility>
 
 namespace larch::gnp {
 
@@ -60,6 +61,24 @@ std::vector<Key> Holds::release_all(Claim claim) {
     drop_if_free(entry++, dropped);
   }
   return dropped;
+}
+
+std::vector<Key> Holds::restore(const Holds& earlier) {
+  std::vector<Key> dropped;
+  for (const auto& [key, hold] : std::exchange(held_, earlier.held_)) {
+    if (!held_.contains(key)) dropped.push_back(key);
+  }
+  return dropped;
+}
+
+bool Holds::would_undercut(const Holds& earlier, Claim claim, const std::vector<LockName>& names) const {
+  std::map<Key, uint64_t> times;  // A name may come through several regions.
+  return std::ranges::any_of(names, [&](const LockName& name) {
+    const auto old = earlier.held_.find(name.key);
+    if (old == earlier.held_.end()) return false;
+    if (claim == Claim::mark) return old->second.marked;
+    return old->second.count + (times[name.key] += name.times) > held_.at(name.key).count;
+  });
 }
 
 void Holds::drop_if_free(Table::iterator entry, std::vector<Key>& dropped) {

@@ -33,6 +33,10 @@ class Holds {
   std::vector<Key> undo(const Before& before);
   std::vector<Key> release(Claim claim, const std::vector<LockName>& names);
   std::vector<Key> release_all(Claim claim);
+  std::vector<Key> restore(const Holds& earlier);  // Which must all be held still.
+
+  // Whether that release would take away any of the earlier holds.
+  bool would_undercut(const Holds& earlier, Claim claim, const std::vector<LockName>& names) const;
 
  private:
   using Table = std::map<Key, Hold>;

@@ -12,10 +12,9 @@
 // The frames of GT.CM GNP, level 220, in which GT.M and YottaDB reach a remote database.
 namespace larch::gnp {
 
-// GT.M reads a value's length as a signed 16-bit number.
-inline constexpr size_t kMaxValue = 32767;
-// The size of its buffer for a frame.
-inline constexpr size_t kMaxFrame = kMaxValue + 20;
+// GT.M sizes its buffer for a frame by the largest record, which it reads as a signed 16-bit number.
+inline constexpr size_t kLargestRecord = 32767;
+inline constexpr size_t kMaxFrame = kLargestRecord + 20;
 
 // Which of a name's two holds a request is about: LOCK's count or ZALLOCATE's mark.
 enum class Claim : uint8_t { replace_count, add_count, mark };
@@ -30,21 +29,8 @@ struct OpenRegion {
   std::string file;
 };
 struct Goodbye {};
-// The fields of a request's key block that its reply repeats.
-struct KeyEcho {
-  uint8_t region = 0;
-  uint16_t top = 0;
-  uint16_t prev = 0;
-};
-struct ReadRequest {
-  Read read;
-  KeyEcho echo;
-};
-enum class UpdateKind { set, increment, kill, zkill };
-struct UpdateRequest {
-  UpdateKind kind = UpdateKind::set;
-  Update update;
-};
+// A read or a write. The library takes those of its own regions before they become frames.
+struct Reference {};
 struct LockRequest {
   enum class Kind { more_follow, may_wait, immediate };
   Kind kind = Kind::may_wait;
@@ -67,12 +53,11 @@ struct ReleaseAll {
   bool answered = true;  // A client that has just lost another connection hangs if it gets a reply.
 };
 
-using Request = std::variant<Hello, OpenRegion, Goodbye, ReadRequest, UpdateRequest, LockRequest, AwaitLock,
-                             CancelLock, SuspendLock, ResumeLock, Release, ReleaseAll>;
+using Request = std::variant<Hello, OpenRegion, Goodbye, Reference, LockRequest, AwaitLock, CancelLock,
+                             SuspendLock, ResumeLock, Release, ReleaseAll>;
 
 inline constexpr size_t kLengthBytes = 2;
 // Accepts any bytes. Throws Error, `invalid` or `limit`, unless they are a request that Larch serves.
-// Its key is left for the session to check.
 Request parse(std::string_view frame);
 // For one who can see GT.M's whole buffer, of kMaxFrame bytes. The frame at its start, or just its header if
 // it has a stale length that cuts a list of locks short, so that parse() refuses it. Wipes such a list from
@@ -91,13 +76,13 @@ enum class LockReply : uint8_t {
   suspended = 0x0f
 };
 
-// Each returns a whole frame: an error, if the result is a failure or too long for GT.M.
+// Each returns a whole frame.
 std::string hello_reply();
 std::string region_reply(uint8_t region);
-std::string read_reply(const ReadRequest& request, const Result& result);
-std::string update_reply(UpdateKind kind, const Result& result);
+std::string kill_reply();
 std::string lock_reply(LockReply reply);
 std::string error_reply(const Result& failure);
+std::string error_reply(uint32_t code, std::string_view text);
 
 bool is_error(std::string_view reply);
 // As it appears in $ZSTATUS.

@@ -4,7 +4,6 @@
 
 #include "gateway/common/bytes.h"
 #include "gateway/common/names.h"
-#include "gateway/gnp/positions.h"
 #include "gateway/gnp/protocol.h"
 
 namespace larch::gnp {
@@ -36,57 +35,6 @@ enum class Type : uint8_t {
   increment = 0x35,
   reverse_query = 0x37,
 };
-
-struct KeyBlock {
-  KeyEcho echo;
-  std::string_view position;
-
-  Key key() const { return {std::string(position)}; }
-};
-
-KeyBlock parse_key_block(ByteReader& in) {
-  ByteReader block(in.counted<uint16_t>());
-  KeyBlock parsed;
-  parsed.echo.region = block.number<uint8_t>();
-  parsed.echo.top = block.number<uint16_t>();
-  const auto end = block.number<uint16_t>();
-  parsed.echo.prev = block.number<uint16_t>();
-  parsed.position = block.take(end);
-  if (!parsed.position.ends_with('\0') || block.number<uint8_t>() != 0) {
-    throw codec::Malformed("a key doesn't end with two zeros");
-  }
-  return parsed;
-}
-
-ReadRequest parse_read(Type type, ByteReader& in) {
-  const KeyBlock block = parse_key_block(in);
-  ReadRequest request{.echo = block.echo};
-  if (type == Type::get) {
-    request.read = Get{block.key()};
-  } else if (type == Type::data) {
-    request.read = Data{block.key()};
-  } else if (type == Type::query) {
-    request.read = query_at(block.position);
-  } else if (type == Type::reverse_query) {
-    request.read = reverse_query_at(block.position);
-  } else {
-    request.read = order_at(block.position, block.echo.prev, type == Type::previous);
-  }
-  return request;
-}
-
-UpdateRequest parse_update(Type type, ByteReader& in) {
-  Key key = parse_key_block(in).key();
-  if (type == Type::kill) return {UpdateKind::kill, Kill{std::move(key)}};
-  if (type == Type::zkill) return {UpdateKind::zkill, Zkill{std::move(key)}};
-  std::string value(in.counted<uint16_t>());
-  if (value.size() > kMaxValue) {
-    throw Error(Status::limit,
-                fmt::format("the value has {} bytes, and GNP carries at most {}", value.size(), kMaxValue));
-  }
-  if (type == Type::increment) return {UpdateKind::increment, Increment{std::move(key), std::move(value)}};
-  return {UpdateKind::set, Set{std::move(key), std::move(value)}};
-}
 
 Claim parse_claim(ByteReader& in) {
   const auto flag = in.number<uint8_t>();
@@ -147,12 +95,11 @@ Request parse_fields(ByteReader in) {
     case Type::previous:
     case Type::query:
     case Type::reverse_query:
-      return parse_read(type, in);
     case Type::put:
     case Type::kill:
     case Type::zkill:
     case Type::increment:
-      return parse_update(type, in);
+      return Reference{};
     case Type::lock:
       return parse_lock_list(LockRequest::Kind::may_wait, in);
     case Type::lock_immediate:

@@ -9,6 +9,7 @@ set_target_properties(larch_gtm PROPERTIES OUTPUT_NAME larch-gtm LIBRARY_OUTPUT_
 target_link_libraries(larch_gtm PRIVATE larch_client larch_gnp larch_gtm_setup)
 # Every M process pays for each page that is relocated, and none has a C++ library of its own to share.
 target_link_options(larch_gtm PRIVATE LINKER:--version-script=${PROJECT_SOURCE_DIR}/src/capi/exports.map
-                    LINKER:--build-id LINKER:--gc-sections LINKER:-z,now -static-libstdc++ -static-libgcc)
+                    LINKER:--build-id LINKER:--gc-sections LINKER:-z,now LINKER:-z,nodelete
+                    -static-libstdc++ -static-libgcc)
 add_dependencies(larch_gtm larch_gtm_preload)
 install(TARGETS larch_gtm LIBRARY DESTINATION lib/larch)

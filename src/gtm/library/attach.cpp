@@ -8,7 +8,7 @@
 #include "gtm/library/barriers.h"
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/globals/merges.h"
-#include "gtm/library/globals/sockets.h"
+#include "gtm/library/globals/references.h"
 #include "gtm/library/guards/api_errors.h"
 #include "gtm/library/guards/interrupts.h"
 #include "gtm/library/guards/replaced_directories.h"
@@ -23,6 +23,8 @@ namespace larch::gtm {
 namespace {
 
 Process* process = nullptr;
+Scratch* scratch = nullptr;
+Transactions* transactions = nullptr;
 
 void begin_exit() {
   process->barrier();
@@ -45,6 +47,11 @@ void watch_for_last_quit() {
 // Registered before the engine's own exit handler, and so run after it.
 void close_session() {
   const SignalsPostponed postponed;
+  process->on_exit();
+  if (!process->is_forked()) {
+    transactions->before_exit();
+    scratch->leave();
+  }
   process->close();
 }
 
@@ -73,6 +80,8 @@ extern "C" void larch_attach(int is_mumps) try {
   guard_replaced_directories(interpreter.engine());
 
   process = new Process(interpreter, std::move(settings));
+  scratch = new Scratch(*process);
+  transactions = new Transactions(*process, *scratch);
   check_admitted(process->settings().agent);
   ::pthread_atfork(nullptr, nullptr, [] { process->on_fork(); });
   if (std::atexit(close_session) != 0) throw std::bad_alloc();
@@ -81,8 +90,9 @@ extern "C" void larch_attach(int is_mumps) try {
   if (is_mumps != 0) watch_for_last_quit();
   process->engine().redirect("exit", exit_process);
   process->engine().redirect("_exit", exit_at_once);
-  intercept_sockets(*process);
-  intercept_merges(*process);
+  intercept_references(*process, *scratch, *transactions);
+  intercept_merges(*process, *scratch, *transactions);
+  transactions->intercept_commands();
   intercept_jobs(*process);
   enable_call_outs(*process);
 } catch (const std::exception& error) {

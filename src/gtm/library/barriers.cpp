@@ -58,8 +58,7 @@ int open_semaphore(key_t key, int count, int flags) {
     std::error_code error;
     for (const fs::directory_entry& open : fs::directory_iterator("/proc/self/fd", error)) {
       std::error_code absent;
-      if (is_database(std::stoi(open.path().filename())) &&
-          !fs::equivalent(open, process->private_scratch(), absent))
+      if (is_database(std::stoi(open.path().filename())))
         process->stop_deferring(fs::read_symlink(open, absent).string() + " is shared with other processes");
     }
     if (error) process->stop_deferring("/proc can't be read");

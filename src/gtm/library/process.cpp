@@ -55,9 +55,8 @@ Result unanswered(const LockWait& wait) {
 }  // namespace
 
 std::optional<Result> Process::refusal_in_transaction() const {
-  if (!interpreter_.is_in_transaction() || settings_.ignore_transactions) return std::nullopt;
-  return Result::failure(Status::invalid,
-                         "Larch can't roll back a transaction, so it takes no update or lock after TSTART");
+  if (interpreter_.transaction_level() == 0) return std::nullopt;
+  return Result::failure(Status::invalid, "this call can be no part of a transaction");
 }
 
 Session& Process::session() {
@@ -83,6 +82,15 @@ Result Process::read_page(Walk& walk) {
 Result Process::execute(Command command) {
   if (std::optional<Result> result = session().try_execute(command)) return std::move(*result);
   return await(session().start(std::move(command)));
+}
+
+Result Process::execute_all(std::vector<Command> commands) {
+  session();
+  std::list<Ticket> tickets;
+  for (Command& command : commands) tickets.push_back(session_->start(std::move(command)));
+  Result last;
+  for (Ticket& ticket : tickets) last = await(std::move(ticket));
+  return last;
 }
 
 // A job interrupt can wait, as the program is to go on afterwards as if nothing had happened.
@@ -164,12 +172,12 @@ void Process::give_back(const std::vector<Key>& names) {
     if (abandoned_.empty() && session().try_execute(unlock)) continue;
     abandoned_.push_back(session_->give_back(std::get<Unlock>(std::move(unlock))));
   }
-  if (!names.empty() && !settle(ends_lock([] { return true; }))) abandoned_.back().notify([] {});
+  if (!names.empty() && !settle(ends_lock([] { return true; }))) abandoned_.back().notify_on_loop([] {});
 }
 
 // Nobody will wait for it soon, so the client's thread has to send it.
 void Process::abandon(Ticket ticket) {
-  ticket.notify([] {});
+  ticket.notify_on_loop([] {});
   abandoned_.push_back(std::move(ticket));
 }
 
@@ -234,17 +242,17 @@ void Process::stop_deferring(std::string_view reason) {
     tell_user("I-NODEFER", fmt::format("each write is awaited, as {}", reason));
 }
 
-void Process::use_private_scratch(pid_t job) {
-  private_scratch_ = settings_.folder / kPrivateFolder / fmt::format("{}.dat", job);
-  ::setenv(kScratchVariable, private_scratch_.c_str(), 1);  // NOLINT(concurrency-mt-unsafe)
+Result Process::execute_at_exit(Command command) {
+  session_->cancel_lock();
+  return session_->start(std::move(command))
+      .take(kLongestGoodbye)
+      .value_or(Result::failure(Status::outcome_unknown, "the cluster is away"));
 }
 
 void Process::close() {
   if (!session_ || forked_) return;
   barrier();
-  if (!private_scratch_.empty()) ::unlink(private_scratch_.c_str());
-  session_->cancel_lock();
-  session_->start(CloseSession{}).take(kLongestGoodbye);
+  execute_at_exit(CloseSession{});
 }
 
 void tell_user(std::string_view code, std::string_view text) {

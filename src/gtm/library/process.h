@@ -27,7 +27,7 @@ class Process {
   const Engine& engine() const { return interpreter_.engine(); }
   const Settings& settings() const { return settings_; }
   void cancel_lock_timer() const { engine().cancel_timer(settings_.layout.lock_timer); }
-  // A failure if an update or a lock must be refused now.
+  // A failure if there is a transaction, for what can be no part of one.
   std::optional<Result> refusal_in_transaction() const;
 
   // A forked child has no session, and must leave its parent's alone. One that was forked before there was
@@ -43,6 +43,8 @@ class Process {
   Result read(const Read& read);
   Result read_page(Walk& walk);
   Result execute(Command command);
+  // Sends them back to back, and gives the last one's result. None is deferred.
+  Result execute_all(std::vector<Command> commands);
   // Waits until the lock is granted or the wait is over, and then ends as `lock_timeout`. Ctrl-C and
   // $ZTIMEOUT end it as `cancelled`, and so does a timeout in an outage. A grant that comes after that is
   // given back.
@@ -63,10 +65,9 @@ class Process {
   void barrier() {
     if (may_have_deferred_ && !forked_) await_deferred();
   }
-  // The file of the local globals, if it is this process's alone.
-  const std::filesystem::path& private_scratch() const { return private_scratch_; }
-  void use_private_scratch(pid_t job);
 
+  // Gives up if the cluster takes too long to answer. No handler runs meanwhile.
+  Result execute_at_exit(Command command);
   // Frees every lock, unless the cluster takes too long to answer.
   void close();
 
@@ -88,7 +89,6 @@ class Process {
   std::optional<Session> session_;
   std::optional<Session> deferring_session_;
   std::list<Ticket> abandoned_;  // Lock calls and their unlocks, for which the program didn't wait.
-  std::filesystem::path private_scratch_;
   bool deferring_ = settings_.defer_writes;
   bool may_have_deferred_ = false;
   bool forked_ = false;

@@ -1,6 +1,5 @@
 #include "gtm/setup/directory.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -17,9 +16,7 @@ namespace larch::gtm {
 namespace {
 
 namespace fs = std::filesystem;
-using Access = SharedFolder::Access;
 
-constexpr std::string_view kScratchFile = "scratch.dat";
 constexpr size_t kClusterDigits = 16;
 constexpr std::string_view kLibrary = "liblarch-gtm.so";
 constexpr std::string_view kCallOutFile = "larch.xc";
@@ -27,7 +24,6 @@ constexpr std::string_view kCallOutFile = "larch.xc";
 constexpr std::string_view kLayoutMemo = "layout.memo";
 constexpr std::string_view kDirectoryMemo = "directory.memo";
 
-// The name goes into a GDE command, so it must be nothing but a name.
 std::string name_pattern(std::string_view option, std::string_view text) {
   const std::string_view pattern = text.starts_with('^') ? text.substr(1) : text;
   const std::string_view name = pattern.ends_with('*') ? pattern.substr(0, pattern.size() - 1) : pattern;
@@ -46,24 +42,13 @@ void normalize(std::string_view option, std::vector<std::string>& patterns) {
 }
 
 // The node is called 0 because GT.M opens the file itself, silently, if the node's name means this machine.
-// The local file is named by a variable, which spares GDE from parsing a path.
 // GT.M would crash as it looked for the statistics of a region that has no file.
 std::string gde_commands(const Settings& settings) {
-  std::string commands = fmt::format(
+  return fmt::format(
       "change -segment DEFAULT -file=0:{}\n"
-      "change -region DEFAULT -key_size=1019 -record_size=32767 -stdnullcoll -nostats\n",
+      "change -region DEFAULT -key_size=1019 -record_size=1048576 -stdnullcoll -nostats\n"
+      "exit\n",
       settings.database_name());
-  if (settings.local_globals.empty()) return commands + "exit\n";
-  // A private file is made when its process first needs it.
-  commands += fmt::format(
-      "add -segment SCRATCH -block_size=4096 {} -file=${}${}\n"
-      "add -region SCRATCH -dynamic=SCRATCH -key_size=1019 -record_size=1048576 -stdnullcoll{}\n",
-      settings.defer_writes ? "-access_method=MM -allocation=100 -extension_count=1000"
-                            : "-extension_count=10000 -lock_space=1024",
-      cluster_variable(settings.cluster), kScratchVariable, settings.defer_writes ? " -autodb -nostats" : "");
-  for (const std::string& pattern : settings.local_globals)
-    commands += fmt::format("add -name {} -region=SCRATCH\n", pattern);
-  return commands + "exit\n";
 }
 
 // Beside this program where it was built, and else where it is installed.
@@ -80,13 +65,9 @@ fs::path find_library(std::string_view name) {
 }
 
 Environment prepare_library(const SharedFolder& shared, const Settings& settings) {
-  if (!shared.keep(kJobsFile, Access::all_read)) {
+  if (!shared.keep(kJobsFile)) {
     replace_file(shared.workplace() / kJobsFile, "");
-    shared.add(kJobsFile, Access::all_read);
-  }
-  if (settings.defer_writes && !shared.keep(kPrivateFolder, Access::users_write)) {
-    fs::create_directory(shared.workplace() / kPrivateFolder);
-    shared.add(kPrivateFolder, Access::users_write);
+    shared.add(kJobsFile);
   }
   shared.put(kCallOutFile, kCallOutTable);
   Environment environment = settings.environment();
@@ -127,35 +108,6 @@ std::string find_cluster(const Settings& settings) {
   return *cluster;
 }
 
-// Each program with the library locks a byte of that file, wherever it runs.
-bool has_running_programs(const fs::path& folder) {
-  const net::Descriptor jobs(::open((folder / kJobsFile).c_str(), O_RDONLY | O_CLOEXEC));
-  struct flock all {
-    .l_type = F_WRLCK, .l_whence = SEEK_SET
-  };
-  return ::fcntl(jobs.get(), F_GETLK, &all) == 0 && all.l_type != F_UNLCK;
-}
-
-// GT.M refuses a file that was open when its machine went down, until it has been run down. One that is open
-// in another container looks the same, and must be left alone.
-void prepare_scratch(const Installation& gtm, const SharedFolder& shared, const Settings& settings,
-                     std::string_view directory) {
-  replace_file(shared.workplace() / kDirectoryFile, directory);
-  const fs::path draft = shared.workplace() / kScratchFile;
-  const fs::path scratch = settings.folder / kScratchFile;
-  Environment environment{{"gtmgbldir", shared.workplace() / kDirectoryFile},
-                          {kScratchVariable, draft},
-                          {cluster_variable(settings.cluster), ""}};
-  if (!shared.keep(kScratchFile, Access::users_write)) {
-    gtm.run({"mupip", "create", "-region=SCRATCH"}, environment, "", draft);
-    return shared.add(kScratchFile, Access::users_write);
-  }
-  environment[kScratchVariable] = scratch;
-  if (!has_running_programs(settings.folder) &&
-      !gtm.succeeds({"mumps", "-run", "%XCMD", R"(if $view("GVACCESS_METHOD","SCRATCH"))"}, environment))
-    gtm.succeeds({"mupip", "rundown", "-region", "SCRATCH"}, environment);
-}
-
 std::string shell_quoted(std::string_view text) {
   std::string quoted = "'";
   for (const char c : text) quoted += c == '\'' ? std::string("'\\''") : std::string(1, c);
@@ -163,7 +115,7 @@ std::string shell_quoted(std::string_view text) {
 }
 
 std::string shell_commands(const Environment& environment, const fs::path& routines) {
-  std::string commands = fmt::format("unset \"{}\"\n", cluster_variable("${larch_gtm_cluster-}"));
+  std::string commands;
   for (const auto& [name, value] : environment)
     commands += fmt::format("export {}={}\n", name, shell_quoted(value));
   commands += fmt::format("[ -n \"${{gtmroutines-}}\" ] || export gtmroutines={}\n",
@@ -191,14 +143,9 @@ std::string write_global_directory(DirectoryOptions options) {
   const Installation gtm(gtm_dist, shared);
 
   const std::string directory = directory_for(gtm, shared, settings);
-  if (!settings.local_globals.empty() && !settings.defer_writes)
-    prepare_scratch(gtm, shared, settings, directory);
   settings.layout = layout_of(gtm, shared);
   Environment environment = prepare_library(shared, settings);
-  environment.insert({{"gtm_dist", gtm.folder()},
-                      {"GTCM_0", std::string(kInProcessAddress)},
-                      {kScratchVariable, folder / kScratchFile},
-                      {cluster_variable(settings.cluster), ""}});
+  environment.insert({{"gtm_dist", gtm.folder()}, {"GTCM_0", std::string(kInProcessAddress)}});
   // Until this last command, kShellGuard holds.
   std::string commands =
       shell_commands(environment, gtm.routines(is_utf8_mode())) +

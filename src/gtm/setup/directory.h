@@ -19,8 +19,8 @@ struct DirectoryOptions {
 inline constexpr std::string_view kShellGuard =
     "unset ydb_gbldir ydb_cm_0 ydb_xc_larch; export gtmgbldir=/dev/null/larch-gtm-env-failed.gld; ! true\n";
 
-// Has GT.M write a global directory that sends every global but the local ones to Larch, and make a database
-// file for those unless there is one. Returns the shell commands that set a program's environment.
+// Has GT.M write a global directory that sends every global to Larch. Returns the shell commands that set a
+// program's environment.
 // Throws std::runtime_error, and then leaves any earlier directory as it was.
 std::string write_global_directory(DirectoryOptions options);
 

@@ -17,12 +17,28 @@ locked: void larch_probe_locked()
 await: void larch_probe_await()
 names: void larch_probe_names(I:gtm_long_t)
 held: void larch_probe_held(I:gtm_long_t)
+restarted: void larch_probe_restarted(I:gtm_long_t)
+used: void larch_probe_used(I:gtm_long_t)
+ordered: void larch_probe_ordered(I:gtm_long_t,I:gtm_long_t)
+region: void larch_probe_region(I:gtm_char_t*)
 next: void larch_probe_next(I:gtm_char_t*)
 restart: void larch_probe_restart()
 codes: gtm_long_t larch_probe_codes()
 api: void larch_probe_api()
 guard: void larch_probe_guard()
 report: void larch_probe_report(I:gtm_char_t*)
+)";
+
+// The second remote region is opened only once the first has shown how.
+constexpr std::string_view kDirectory =
+    R"(change -segment DEFAULT -allocation=10 -access_method=MM -file=probe.dat
+add -segment REMOTE -file=0:/remote.dat
+add -region REMOTE -dynamic=REMOTE -nostats
+add -name R -region=REMOTE
+add -segment SECOND -file=0:/second.dat
+add -region SECOND -dynamic=SECOND -nostats
+add -name S -region=SECOND
+exit
 )";
 
 // $TEST and the way in which a transaction ends are varied, so that nothing else follows the same course.
@@ -52,7 +68,14 @@ constexpr std::string_view kProgram = R"M(probe
  . lock  do &probe.held(0)
  . zallocate (a,b,c,d,e):$$names(5) do &probe.names(0),&probe.held(1)
  . zdeallocate  do &probe.held(0)
- set ^A(1)=1,a(1)=1
+ set ^A(1)=1,^A(3)=1,^A(5)=1,a(1)=1
+ for i=2,4 if $order(^A(i)) do &probe.ordered(i,i+1)
+ for i=1:1:2 kill ^R do &probe.region("REMOTE") if ^A(1) do &probe.region("DEFAULT")
+ for i=1:1:2 do
+ . set n=-1 tstart ()
+ . do &probe.restarted($increment(n)),&probe.used(0) lock +^A:0 do &probe.used(0)
+ . if ^A(1) do &probe.used(1) kill ^R do &probe.used(1)
+ . trestart:n<4  tcommit  do &probe.restarted(0),&probe.used(0) lock
  do &probe.restart merge b=^A
  do &probe.restart zwrite a
  do &probe.restart zwrite ^A
@@ -84,6 +107,12 @@ constexpr std::string_view kProgram = R"M(probe
  do &probe.next("set_special call_out") set $ztimeout=-1 do &probe.next("")
  do &probe.next("!zgoto_level call_out") zgoto 1 do &probe.next("")
  do &probe.next("!zgoto_label call_out") zgoto 1:probe do &probe.next("")
+ do &probe.next("- get call_out") set i=^A(1) do &probe.next("")
+ do &probe.next("concatenate call_out") set i=i_i do &probe.next("")
+ do &probe.next("!begin_transaction call_out") tstart  do &probe.next("")
+ do &probe.next("!commit call_out") tcommit  do &probe.next("")
+ do &probe.next("!roll_back call_out") trollback  do &probe.next("")
+ do &probe.next("!restart call_out") trestart  do &probe.next("")
  set i=$$deeper
  do &probe.api
  do &probe.guard set n=0
@@ -91,6 +120,8 @@ constexpr std::string_view kProgram = R"M(probe
  if n'=3 zhalt 1
  set $zinterrupt="set n=n*2" do &probe.interrupt lock +a($increment(n))
  if n'=7 zhalt 1
+ set ^S(1)=$justify("",100000) kill ^S zkill ^S
+ if ^S+$get(^S)+$data(^S)+$increment(^S)_$order(^S(1))_$order(^S(1),-1)_$query(^S)'=0 zhalt 1
  do &probe.report("layout")
  quit
 names(count) do &probe.names(count) quit 1
@@ -106,12 +137,12 @@ Layout probe_layout(const Installation& gtm, const std::filesystem::path& librar
   const std::filesystem::path& here = gtm.workplace();
   replace_file(here / "probe.xc", fmt::format("$library{}", kCallOuts));
   replace_file(here / "probe.m", kProgram);
-  const Environment environment{
-      {"gtmgbldir", here / "probe.gld"}, {"GTMXC_probe", "probe.xc"}, {"library", library}};
-  gtm.run({"mumps", "-run", "GDE"}, environment,
-          "change -segment DEFAULT -allocation=10 -access_method=MM -file=probe.dat\nexit\n",
-          here / "probe.gld");
-  gtm.run({"mupip", "create"}, environment, "", here / "probe.dat");
+  const Environment environment{{"gtmgbldir", here / "probe.gld"},
+                                {"GTMXC_probe", "probe.xc"},
+                                {"library", library},
+                                {"GTCM_0", std::string(kInProcessAddress)}};
+  gtm.run({"mumps", "-run", "GDE"}, environment, std::string(kDirectory), here / "probe.gld");
+  gtm.run({"mupip", "create", "-region=DEFAULT"}, environment, "", here / "probe.dat");
   gtm.run({"mumps", "-run", "probe"}, environment, "one\ntwo\n", here / "layout");
   return Layout::parse(read_file(here / "layout"));
 }

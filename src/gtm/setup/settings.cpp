@@ -31,29 +31,40 @@ std::vector<std::string> split(const std::string& list) {
   return names;
 }
 
+void for_each_number(auto& layout, const auto& visit) {
+  std::ranges::for_each(layout.operations, visit);
+  std::ranges::for_each(layout.restarting, visit);
+  std::ranges::for_each(layout.coding, visit);
+  for (auto* number : {&layout.job_interrupt, &layout.timer_event, &layout.no_timeout}) visit(*number);
+  visit(layout.level_special);
+  for (auto* offset : {&layout.transaction_level, &layout.out_of_time, &layout.event, &layout.job,
+                       &layout.lock_timer, &layout.local_names, &layout.local_locks, &layout.serve_event,
+                       &layout.frame, &layout.restarts, &layout.tries, &layout.used_files, &layout.key,
+                       &layout.found_key, &layout.region, &layout.api_handler, &layout.error_code})
+    visit(*offset);
+}
+
 }  // namespace
 
-std::string cluster_variable(std::string_view cluster) { return fmt::format("larch_set_up_for_{}", cluster); }
-
 std::string Layout::text() const {
-  return fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", build, transaction_level,
-                     out_of_time, event, job_interrupt, job, lock_timer, timer_event, local_names,
-                     local_locks, no_timeout, fmt::join(operations, " "), fmt::join(restarting, " "),
-                     fmt::join(coding, " "), serve_event, frame, level_special, api_handler, error_code);
+  std::string text = build;
+  for (const auto* list : {&reference_calls, &opening_calls})
+    text += fmt::format(" {} {}", list->size(), fmt::join(*list, " "));
+  for_each_number(*this, [&](auto number) { text += fmt::format(" {}", number); });
+  return text;
 }
 
 Layout Layout::parse(const std::string& text) {
   Layout layout;
   std::istringstream words(text);
-  words >> layout.build >> layout.transaction_level >> layout.out_of_time >> layout.event >>
-      layout.job_interrupt >> layout.job >> layout.lock_timer >> layout.timer_event >> layout.local_names >>
-      layout.local_locks >> layout.no_timeout;
-  for (size_t& entry : layout.operations) words >> entry;
-  for (size_t& function : layout.restarting) words >> function;
-  for (size_t& function : layout.coding) words >> function;
-  words >> layout.serve_event >> layout.frame >> layout.level_special >> layout.api_handler >>
-      layout.error_code;
-  if (!words) throw std::runtime_error("Larch has changed since `larch gtm-env` ran: run that again");
+  words >> layout.build;
+  for (auto* list : {&layout.reference_calls, &layout.opening_calls}) {
+    size_t count = 0;
+    for (words >> count; words && count > 0; --count) words >> list->emplace_back();
+  }
+  for_each_number(layout, [&](auto& number) { words >> number; });
+  if (!words || !words.eof())
+    throw std::runtime_error("Larch has changed since `larch gtm-env` ran: run that again");
   return layout;
 }
 
@@ -91,7 +102,7 @@ Environment Settings::environment() const {
           {"larch_gtm_layout", layout.text()},
           {"larch_gtm_databases", joined(databases)},
           {"larch_gtm_local", joined(local_globals)},
-          {"larch_gtm_transactions", ignore_transactions ? "ignore" : "refuse"},
+          {"larch_gtm_local_mib", std::to_string(local_mib)},
           {"larch_gtm_writes", defer_writes ? "defer" : "await"}};
 }
 
@@ -102,7 +113,7 @@ Settings Settings::from_environment() {
           .layout = Layout::parse(variable("larch_gtm_layout")),
           .databases = split(variable("larch_gtm_databases")),
           .local_globals = split(variable("larch_gtm_local")),
-          .ignore_transactions = variable("larch_gtm_transactions") == "ignore",
+          .local_mib = std::stoul(variable("larch_gtm_local_mib")),
           .defer_writes = variable("larch_gtm_writes") == "defer"};
 }
 

@@ -20,12 +20,6 @@ inline constexpr std::string_view kInProcessAddress = "[]";
 // In the settings' folder.
 inline constexpr std::string_view kDirectoryFile = "larch.gld";
 inline constexpr std::string_view kJobsFile = "jobs";
-inline constexpr std::string_view kPrivateFolder = "private";
-// The global directory finds the file of the local globals through this variable.
-inline constexpr const char* kScratchVariable = "larch_scratch";
-// It is empty in a shell that was last set up for that cluster. In any other it is unset, and so spoils the
-// path of the local file, which would be that shell's own.
-std::string cluster_variable(std::string_view cluster);
 
 // Compiled M code calls each of the engine's operations through one table. These are the ones that get hooks.
 enum class Operation : uint8_t {
@@ -62,14 +56,21 @@ enum class Operation : uint8_t {
   zgoto_label,
   restart_point,
   get_special,
+  get,  // But for $GET.
+  concatenate,
+  begin_transaction,
+  commit,
+  roll_back,
+  restart,
 };
 inline constexpr auto kOperationNames = std::to_array<std::string_view>(
-    {"begin_locks",   "name_lock",      "lock",       "add_lock", "unlock",      "unlock_all",
-     "zallocate",     "zdeallocate",    "hang",       "read",     "read_length", "read_character",
-     "open",          "close",          "job",        "control",  "view",        "view_function",
-     "call_out",      "merge",          "encode",     "decode",   "data",        "zwrite_local",
-     "zwrite_global", "zwrite_pattern", "zshow",      "job_exam", "set_special", "zgoto_level",
-     "zgoto_label",   "restart_point",  "get_special"});
+    {"begin_locks",   "name_lock",      "lock",        "add_lock", "unlock",      "unlock_all",
+     "zallocate",     "zdeallocate",    "hang",        "read",     "read_length", "read_character",
+     "open",          "close",          "job",         "control",  "view",        "view_function",
+     "call_out",      "merge",          "encode",      "decode",   "data",        "zwrite_local",
+     "zwrite_global", "zwrite_pattern", "zshow",       "job_exam", "set_special", "zgoto_level",
+     "zgoto_label",   "restart_point",  "get_special", "get",      "concatenate", "begin_transaction",
+     "commit",        "roll_back",      "restart"});
 // Those that may start a timer, and then wait for the world. `control` is WRITE /WAIT and its like.
 inline constexpr std::array kWaits{
     Operation::hang, Operation::read,  Operation::read_length, Operation::read_character,
@@ -90,12 +91,20 @@ struct Layout {
   size_t local_locks = 0;          // The head of the list of locks in local regions.
   uint32_t no_timeout = 0;         // The digits of the timeout of a LOCK that has none.
   std::array<size_t, kOperationNames.size()> operations{};  // Each one's entry in the table.
-  std::array<size_t, 3> restarting{};  // The functions in which MERGE and the two ZWRITEs look for an event.
-  size_t serve_event = 0;              // The function that serves one.
-  size_t frame = 0;                    // Points to the present frame of M's own stack.
-  int level_special = 0;               // Names $ZLEVEL to Operation::get_special.
-  size_t api_handler = 0;              // The function that catches errors in YottaDB's C API.
-  size_t error_code = 0;               // Of the error that is being raised. Also only in YottaDB.
+  std::array<size_t, 3> restarting{};   // The functions in which MERGE and the two ZWRITEs look for an event.
+  size_t serve_event = 0;               // The function that serves one.
+  size_t frame = 0;                     // Points to the present frame of M's own stack.
+  int level_special = 0;                // Names $ZLEVEL to Operation::get_special.
+  size_t api_handler = 0;               // The function that catches errors in YottaDB's C API.
+  size_t error_code = 0;                // Of the error that is being raised. Also only in YottaDB.
+  size_t restarts = 0;                  // Of the present transaction. $TRESTART shows it, up to 4.
+  size_t tries = 0;                     // Its failed tries, up to 3.
+  size_t used_files = 0;                // Null unless it has read or changed a local file.
+  size_t key = 0;                       // Points to the key of the present reference.
+  size_t found_key = 0;                 // And to the one that $ORDER or $QUERY has found.
+  size_t region = 0;                    // And to its region.
+  std::vector<size_t> reference_calls;  // Of the function that reads or writes a remote region.
+  std::vector<size_t> opening_calls;    // And of the one that opens it.
 
   std::string text() const;
   static Layout parse(const std::string& text);  // Throws std::runtime_error.
@@ -107,11 +116,10 @@ struct Settings {
   std::string cluster;  // Its id.
   Layout layout;
   std::vector<std::string> databases;      // More file names that mean this cluster.
-  std::vector<std::string> local_globals;  // Names, each of which may end in `*`.
-  bool ignore_transactions = false;
-  // Saves a round trip for each SET, KILL and unlock. It is off because the local globals are then private to
-  // each process, and a failed write ends the process. Turn it on if no program reads another's local
-  // globals, and the servers are over 0.5 ms away. See journal/gtm-deferred-writes.md.
+  std::vector<std::string> local_globals;  // The scratch globals. Each name may end in `*`.
+  size_t local_mib = 1024;                 // For what a process has in those under its own $JOB.
+  // Saves a round trip for each SET, KILL and unlock. It is off because a failed write then ends the process.
+  // Turn it on if the servers are over 0.5 ms away. See journal/gtm-deferred-writes.md.
   bool defer_writes = false;
 
   bool is_local(std::string_view global) const;

@@ -66,31 +66,16 @@ bool SharedFolder::take_workplace() const {
   return ::lstat(workplace_.c_str(), &named) == 0 && named.st_ino == status.st_ino && S_ISDIR(named.st_mode);
 }
 
-bool SharedFolder::give_access(const fs::path& path, Access access) const {
+bool SharedFolder::give_access(const fs::path& path) {
   const net::Descriptor entry = open_entry(path);
-  struct stat folder {};
-  struct stat status {};
-  if (!entry || ::stat(folder_.c_str(), &folder) != 0 || ::fstat(entry.get(), &status) != 0) return false;
-  mode_t mode = 0644;
-  if (access == Access::users_write) {
-    const bool has_group = ::fchown(entry.get(), folder.st_uid, folder.st_gid) == 0 ||
-                           ::fchown(entry.get(), -1, folder.st_gid) == 0;
-    mode = S_IRWXU;
-    if (has_group && (folder.st_mode & S_IWGRP) != 0) mode |= S_IRWXG;
-    if ((folder.st_mode & S_IWOTH) != 0) mode |= S_IRWXG | S_IRWXO;
-    mode = S_ISDIR(status.st_mode) ? mode | S_ISGID : mode & 0666;
-    // Debian's GT.M gives a file's shared memory to the file's group only if the owner is a member, or if the
-    // file is for the group alone. Root needs no permission.
-    if (mode == 0660 && ::fstat(entry.get(), &status) == 0 && status.st_uid == 0) mode = 0060;
-  }
-  return ::fchmod(entry.get(), mode) == 0;
+  return entry && ::fchmod(entry.get(), 0644) == 0;
 }
 
-void SharedFolder::add(std::string_view name, Access access) const {
+void SharedFolder::add(std::string_view name) const {
   const fs::path draft = workplace_ / name;
   const fs::path path = folder_ / name;
   // A name that outlasted its contents in a crash would be kept for good.
-  if (!give_access(draft, access) || ::fsync(open_entry(draft).get()) != 0) fail("write", draft);
+  if (!give_access(draft) || ::fsync(open_entry(draft).get()) != 0) fail("write", draft);
   if (!rename_unless_taken(draft, path)) fail("write", path);
 }
 
@@ -101,9 +86,9 @@ std::optional<std::string> SharedFolder::contents_of(std::string_view name) cons
 }
 
 void SharedFolder::put(std::string_view name, std::string_view contents) const {
-  if (contents_of(name) == contents && keep(name, Access::all_read)) return;
+  if (contents_of(name) == contents && keep(name)) return;
   replace_file(workplace() / name, contents);
-  if (!give_access(workplace() / name, Access::all_read)) fail("write", workplace() / name);
+  if (!give_access(workplace() / name)) fail("write", workplace() / name);
   fs::rename(workplace() / name, folder_ / name);
 }
 
@@ -117,12 +102,12 @@ std::string SharedFolder::remembered(std::string_view name, const std::string& k
   return made;
 }
 
-bool SharedFolder::keep(std::string_view name, Access access) const {
+bool SharedFolder::keep(std::string_view name) const {
   const fs::path path = folder_ / name;
   struct stat status {};
   if (::lstat(path.c_str(), &status) != 0) return false;
   // A link, of either kind, may lead to a file that is none of Larch's business.
-  if (S_ISDIR(status.st_mode) || (S_ISREG(status.st_mode) && status.st_nlink == 1)) give_access(path, access);
+  if (S_ISREG(status.st_mode) && status.st_nlink == 1) give_access(path);
   return true;
 }
 

@@ -16,29 +16,26 @@ namespace larch::gtm {
 // std::runtime_error.
 class SharedFolder {
  public:
-  // Those who may write to the folder are its users. Only they get at the data in it.
-  enum class Access { all_read, users_write };
-
   explicit SharedFolder(std::filesystem::path folder);  // Makes it if need be.
 
   // Made, and empty, at the first call. It stays after a failure, for the sake of its log.
   const std::filesystem::path& workplace() const;
   void leave_workplace() const;
 
-  // Moves a file or a folder there from the workplace, unless there is one of that name by now.
-  void add(std::string_view name, Access access) const;
+  // Moves a file there from the workplace, unless there is one of that name by now.
+  void add(std::string_view name) const;
   // Leaves alone a file that has those contents, since GT.M knows a global directory by its inode.
   void put(std::string_view name, std::string_view contents) const;
   // What `make` returned for the same key, in this run or an earlier one. It is kept under that name.
   std::string remembered(std::string_view name, const std::string& key,
                          const std::function<std::string()>& make) const;
-  // Gives what is there the right access, if this user may. Returns whether it is there.
-  bool keep(std::string_view name, Access access) const;
+  // Lets all read what is there, if this user may. Returns whether it is there.
+  bool keep(std::string_view name) const;
 
  private:
   bool take_workplace() const;
   std::optional<std::string> contents_of(std::string_view name) const;
-  bool give_access(const std::filesystem::path& path, Access access) const;
+  static bool give_access(const std::filesystem::path& path);
 
   std::filesystem::path folder_;
   mutable std::filesystem::path workplace_;

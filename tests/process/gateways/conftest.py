@@ -37,6 +37,12 @@ def gtm(make_directory):
 
 
 @pytest.fixture
+def mixed(make_directory):
+    """With a local file beside Larch."""
+    return make_directory().add_local_file()
+
+
+@pytest.fixture
 def dial(cluster, omi_port):
     """Opens OMI connections, on which Connect has yet to be sent."""
     agents = []

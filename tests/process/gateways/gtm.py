@@ -7,12 +7,15 @@ import subprocess
 NO_AGENT = ["--agent", "none", "--cluster", "0123456789abcdef"]
 
 # Runs each line of its input as M, and answers with one line: what that wrote, or the error that it raised.
+# An error under `try` leaves the caller's transaction open.
 DRIVER = '''\
 driver use $principal:(nowrap:width=1048576)
  for  read line quit:$zeof  do run write !
  quit
 run new $etrap set $etrap="do failed"
  xecute line
+ quit
+try(line) do run
  quit
 failed write "error ",$piece($zstatus,",",3,99) set $ecode=""
  quit
@@ -85,8 +88,17 @@ class Directory:
         """Gives a global a region of its own, and so a second connection."""
         self.tool("mumps", "-run", "GDE", commands=(
             f"add -segment OTHER -file=0:{file}\n"
-            "add -region OTHER -dynamic=OTHER -key_size=1019 -record_size=32767 -stdnullcoll\n"
+            "add -region OTHER -dynamic=OTHER -key_size=1019 -record_size=1048576 -stdnullcoll\n"
             f"add -name {name} -region=OTHER\nexit\n"))
+
+    def add_local_file(self):
+        """Sends ^TMP and ^UTILITY to a file of GT.M's own, as a site's directory may."""
+        self.tool("mumps", "-run", "GDE", commands=(
+            "add -segment SCRATCH -block_size=4096 -lock_space=1024 -file=scratch.dat\n"
+            "add -region SCRATCH -dynamic=SCRATCH -key_size=1019 -record_size=1048576 -stdnullcoll\n"
+            "add -name TMP -region=SCRATCH\nadd -name UTILITY -region=SCRATCH\nexit\n"))
+        self.tool("mupip", "create", "-region=SCRATCH")
+        return self
 
     def add_journaled_local_region(self, name):
         self.tool("mumps", "-run", "GDE", commands=(

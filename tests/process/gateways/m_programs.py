@@ -1,6 +1,7 @@
 """Seeded random lines of M, each of which writes what it saw."""
 
 import os
+import re
 from pathlib import Path
 
 # The tests run on YottaDB if $gtm_dist is its folder. Only it has a reverse $QUERY.
@@ -11,7 +12,7 @@ SUBSCRIPTS = ["0", "1", "2", "10", "-1", "-1.5", ".5", "1E20", "-1E-30", "999999
               "$char(255,255)"]
 VALUES = ['""', '"x"', "7", "-2.5", '"3 apples"', '"a^b^c"', "$char(0,1,255)", '$justify("z",3000)']
 AMOUNTS = ["1", "-3", "2.5", '"4abc"', '""']
-# In the tests' directories ^TMP is local, and ^Other may have a remote region of its own.
+# In the tests' directories ^TMP may be in a local file, and ^Other may have a remote region of its own.
 GLOBALS = ["^A", "^A", "^A", "^A0", "^%b", "^Other", "^TMP", "^zzzzzzzzzzzzzzzzzzzzzzzzzzzzzzz"]
 LOCKS = ["^A", "^A(1)", "^A(1,2)", '^A("1")', '^A("01")', '^A("")', "^B", "A", "A(1)"]
 OTHER_LOCKS = ["^Other", "^Other(1)", "^Other(2)"]
@@ -120,3 +121,50 @@ def eventful_line(random):
 
 def quoted(code):
     return code.replace('"', '""')
+
+
+def own_line(random):
+    """A line whose scratch nodes lie under the process's $JOB, above it, or beside it."""
+    def place(match):
+        start = random.choice(["$job", "$job", "1,$job", '"a",1,$job', "1", '"a",1', '"a",1,2,$job'])
+        return f"^TMP({start}," if match[1] else random.choice(["^TMP", f"^TMP({start})"])
+
+    line = random.choice([data_line, data_line, variable_line])(random)
+    line = re.sub(r"\^(?:A0|%b|z+)", "^TMP", line)
+    return line if '"^' in line else re.sub(r"\^TMP(\()?", place, line)
+
+
+# After TPLOCK on a file, GT.M takes the next LOCK for a nested one. `forget` is that LOCK.
+STEP = """\
+step(line) new $etrap set $etrap="do failed" xecute line
+ quit
+failed write $piece($ecode,",",2) set $ecode="" do forget
+ quit
+forget new $etrap set $etrap="set $ecode=""\"\"" lock -^None
+ quit
+"""
+
+
+def transaction_line(random, other_line):
+    """A whole transaction, with levels, rollbacks and restarts. An error in one step undoes nothing."""
+    start = random.choice(["()", "(v)", "(v,w)", "*", "():serial"])
+    steps, level = [f'tstart {start} write "<",$trestart,$data(v),$data(w),$test,$reference'], 1
+    for _ in range(random.randrange(1, 12)):
+        kind = random.randrange(12)
+        if kind == 0:
+            steps.append("tstart ()")
+            level += 1
+        elif kind == 1 and level > 1:
+            steps.append("tcommit ")
+            level -= 1
+        elif kind == 2 and level > 1:
+            target = random.randrange(1, level)
+            steps.append(f"trollback {random.choice([target, target - level])} write $reference")
+            level = target
+        elif kind == 3 and level == 1:
+            # On a file, a third try may restart by itself, and a deeper restart forgets the old locks.
+            steps.append("trestart:'$trestart ")
+        else:
+            steps.append(f'do step^step("{quoted(other_line(random))}") write ";"')
+    end = random.choice(["trollback ", " ".join(["tcommit "] * level), " ".join(["tcommit "] * level)])
+    return f'{" ".join(steps)} write $tlevel,">" {end} write $tlevel,$trestart'

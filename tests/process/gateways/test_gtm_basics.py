@@ -217,19 +217,17 @@ def test_the_lease_ends_the_locks_of_killed_and_stopped_processes_but_not_of_qui
     assert quiet.run("write $data(^A),$data(^Other)") == "00"
 
 
-def test_long_values_arrive_whole_or_fail_clearly(gtm, omi):
+def test_long_values_arrive_whole(gtm):
     m = gtm.mumps()
-    m.run('set bytes="" for i=0:1:65535 set bytes=bytes_$char(i#256)')
+    m.run('set bytes="" for i=0:1:2**20-1 set bytes=bytes_$char(i#256)')
     m.run('set key=$justify("",1000)')
-    for size in [0, 31000, 32767]:
+    for size in [0, 32767, 32768, 2**20]:
         assert m.run(f"set v=$extract(bytes,1,{size}),^V=v,^V(key)=v write ^V=v,^V(key)=v") == "11"
-        assert m.run("merge ^W=^V write ^W(key)=v") == "1"
-        assert omi.get(["^V"]) == (bytes(range(256)) * 128)[:size]
-    for size in [32768, 65536]:
-        assert "REC2BIG" in m.run(f"set ^V=$extract(bytes,1,{size})")
-    omi.set(["^X"], "x" * 32768)
-    assert "%LARCH-E-LIMIT" in m.run("write $length(^X)")
-    assert m.run("write ^V=v,$data(^X)") == "11"
+        assert m.run('merge ^W=^V,w=^V set @"^X(1)=v" write ^W(key)=v,w(key)=v,@$query(^X)=v') == "111"
+        assert gtm.mumps().run("write $length(^V)") == str(size)
+    assert gtm.mumps().run("write $ascii(^V,2**20)") == "255"
+    # This may be the first reference, at which the region opens.
+    assert gtm.mumps().run('set ^Y=$justify("",2**20) write $length(^Y)') == str(2**20)
 
 
 def test_keys_of_the_greatest_length_are_walked_both_ways(gtm):
@@ -259,13 +257,6 @@ def test_increments_by_fractions_give_gtms_own_sums(gtm):
     check = (f"set sum=0 for i=1:1:1500 set by={amounts},sum=sum+by "
              'write:$increment(^S,by)\'=sum!(^S\'=sum) by," " set:i#9=0 (^S,sum)=by')
     assert gtm.mumps().run(check) == ""
-
-
-def test_scratch_globals_stay_on_this_machine(gtm, omi):
-    gtm.mumps().run("set ^TMP($job)=1,^UTILITY($job)=1,^TMPL=1")
-    assert [omi.define([name]) for name in ["^TMP", "^UTILITY", "^TMPL"]] == [0, 0, 1]
-    larch("gtm-env", "--agent", gtm.environment["larch_gtm_agent"], gtm.folder)
-    assert gtm.mumps().run("write $data(^TMP)") == "10"
 
 
 @pytest.mark.parametrize("name", ["1A", "A -region=DEFAULT", "A\nexit", "*"])

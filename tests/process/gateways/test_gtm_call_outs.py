@@ -46,11 +46,10 @@ def test_groups_replace_transactions_among_many_jobs(gtm):
     ('&larch.begin(),&larch.set("^A(",1)', "INVALID"),
     ('&larch.begin(),&larch.set("^A")', "2 arguments"),
     ('&larch.begin(),&larch.has("^A","any")', "novalue"),
-    ('&larch.begin(),&larch.set("^TMP(1)",1)', "stays on this machine"),
-    ('&larch.begin(),&larch.set("^A",$justify("",40000))', "LIMIT"),
+    ('&larch.begin(),&larch.set("^TMP(1)",1)', "scratch global"),
     ('&larch.begin() xecute "for i=1:1:5000 do &larch.kill(""^A"")" do &larch.kill("^A")', "LIMIT"),
     ('&larch.set("^A",1)', "starts with begin"),
-    ('&larch.begin() tstart  do &larch.kill("^A")', "after TSTART")])
+    ('&larch.begin() tstart  do &larch.kill("^A")', "no part of a transaction")])
 def test_a_bad_step_fails_its_whole_group(gtm, steps, cause):
     m = gtm.mumps()
     assert cause in failure(m, f'do {steps},&larch.set("^B",1) {COMMIT}')

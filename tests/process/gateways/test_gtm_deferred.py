@@ -3,7 +3,6 @@
 import contextlib
 import select
 import shutil
-import signal
 import socket
 import time
 from pathlib import Path
@@ -154,27 +153,9 @@ def test_writes_leave_while_a_lock_waits_and_the_process_can_still_be_stopped(gt
     assert b"granted" not in waiter.process.stdout.read()
 
 
-def shared_memory_of(process):
-    segments = Path("/proc/sysvipc/shm").read_text().splitlines()[1:]
-    return [segment for segment in segments if segment.split()[4] == str(process.pid)]
-
-
-def test_scratch_globals_are_private_and_leave_nothing_behind(gtm):
-    halted, killed = gtm.mumps(), gtm.mumps()
-    assert halted.run('for i=1:1:5000 set ^TMP(i)=$justify("",500)') == ""
-    assert killed.run("write $data(^TMP) set ^TMP=1 lock +^TMP write ^TMP") == "01"
-    assert len(list((gtm.folder / "private").iterdir())) == 2 and shared_memory_of(killed.process)
-    halted.halt()
-    killed.process.send_signal(signal.SIGKILL)
-    killed.process.wait()
-    gtm.mumps().run("")
-    assert not list((gtm.folder / "private").iterdir())
-    assert not shared_memory_of(halted.process) + shared_memory_of(killed.process)
-
-
 def test_private_scratch_and_larchs_call_outs_keep_deferral_on(cluster, gtm):
     m = gtm.mumps()
-    assert m.run('set ^TMP=$$FUNC^%DH(10),x=$&larch.merge("^B","^C")') == ""
+    assert m.run('set ^TMP($job)=$$FUNC^%DH(10),x=$&larch.merge("^B","^C")') == ""
     assert runs_ahead(cluster, m)
 
 

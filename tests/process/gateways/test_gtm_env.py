@@ -11,10 +11,9 @@ import pytest
 from cluster import LARCH, larch, wait_for
 from gtm import NO_AGENT, Directory
 
-GROUP, ANN, BOB, STRANGER = 61000, 61001, 61002, 61003
+GROUP, ANN, BOB = 61000, 61001, 61002
 needs_root = pytest.mark.skipif(os.getuid() != 0, reason="only root can run programs as other users")
-# With no cluster to wait for.
-USE_SCRATCH = """ && LD_PRELOAD= $gtm_dist/mumps -run %XCMD 'write $increment(^TMP)' """
+USE_DIRECTORY = """ && LD_PRELOAD= $gtm_dist/mumps -run %XCMD 'write $view("REGION","^A")' """
 
 
 @pytest.fixture
@@ -61,23 +60,16 @@ def test_a_login_that_hangs_up_or_is_stopped_holds_up_no_other(shared, log_in, e
     wait_for(lambda: list(shared.glob("larch.setup*/log")) or first.poll() is not None)
     if first.poll() is None:
         os.killpg(first.pid, end)
-    assert [output_of(log_in(user, then=USE_SCRATCH)) for user in (BOB, ANN)] == ["1", "2"]
+    assert [output_of(log_in(user, then=USE_DIRECTORY)) for user in (BOB, ANN)] == ["DEFAULT"] * 2
 
 
 @needs_root
-def test_the_files_are_for_all_who_may_write_to_the_folder_and_no_others(shared, log_in):
-    def may(user, how, name):
-        groups = [] if user == STRANGER else [GROUP]
-        return subprocess.call(["test", how, shared / name], user=user, group=user, extra_groups=groups) == 0
+def test_all_may_read_the_files_and_none_but_their_owner_change_them(shared, log_in):
+    def may(how, name):
+        return subprocess.call(["test", how, shared / name], user=BOB, group=BOB, extra_groups=[GROUP]) == 0
 
-    for options in "", "--defer-writes":
-        output_of(log_in(ANN, options))
-    for name in "scratch.dat", "private":
-        assert may(BOB, "-w", name) and not may(STRANGER, "-r", name)
-    assert all(may(BOB, "-r", name) for name in ["jobs", "larch.gld", "larch.xc"])
-    (shared / "scratch.dat").chmod(0o666)
     output_of(log_in(ANN))
-    assert not may(STRANGER, "-r", "scratch.dat")
+    assert all(may("-r", name) and not may("-w", name) for name in ["jobs", "larch.gld", "larch.xc"])
 
 
 def test_logins_at_once_leave_one_directory_and_nothing_else(folder):
@@ -85,11 +77,11 @@ def test_logins_at_once_leave_one_directory_and_nothing_else(folder):
               for _ in range(4)]
     assert [login.wait(60) for login in logins] == [0] * 4
     assert sorted(path.name for path in folder.iterdir()) == [
-        "directory.memo", "jobs", "larch.gld", "larch.xc", "layout.memo", "scratch.dat"]
+        "directory.memo", "jobs", "larch.gld", "larch.xc", "layout.memo"]
     with (folder / "larch.gld").open() as in_use:
         larch("gtm-env", *NO_AGENT, folder)
         assert os.path.samestat(os.fstat(in_use.fileno()), (folder / "larch.gld").stat())
-        larch("gtm-env", *NO_AGENT, "--local", "ZZ*", folder)
+        larch("gtm-env", "--agent", "none", "--cluster", "f" * 16, folder)
         assert not os.path.samestat(os.fstat(in_use.fileno()), (folder / "larch.gld").stat())
 
 
@@ -113,20 +105,8 @@ def test_after_a_failure_or_a_kill_eval_fails_and_m_finds_no_database(folder):
                        check=True)
 
 
-def test_scratch_globals_work_after_their_machine_has_crashed(cluster, folder):
-    gtm = Directory(LARCH, ["--agent", cluster.agents[0].socket], folder)
-    # Its shared memory goes with its namespace.
-    m = gtm.mumps(through=["unshare", "--user", "--map-current-user", "--ipc"])
-    assert m.run('set ^TMP=1 view "FLUSH":"SCRATCH"') == ""
-    m.process.kill()
-    gtm.close()
-    gtm = Directory(LARCH, ["--agent", cluster.agents[0].socket], folder)
-    assert gtm.mumps().run("write $increment(^TMP)") == "2"
-    gtm.close()
-
-
 @needs_root
-def test_two_users_share_the_local_globals_though_root_ran_gtm_env_first(cluster, folder, shared):
+def test_two_users_share_a_folder_though_root_ran_gtm_env_first(cluster, folder, shared):
     agent = cluster.agents[0].socket
     cluster.folder.chmod(0o755)
     os.chown(agent, 0, GROUP)

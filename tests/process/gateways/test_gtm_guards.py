@@ -22,6 +22,11 @@ from test_gtm_library import await_waiter
 twins = test_gtm_basics.twins
 
 
+@pytest.fixture
+def gtm(mixed):
+    return mixed
+
+
 def is_free(m, name):
     return m.run(f"lock +{name}:0 write $test lock") == "1"
 
@@ -287,14 +292,16 @@ READ_STATISTICS = ('write $data(^%YGS),$data(^%YGS("DEFAULT")),$data(^%YGS("OTHE
 
 @pytest.mark.parametrize("options", [[], ["--defer-writes"]])
 def test_the_engines_statistics_are_empty_beside_a_local_region(make_directory, options):
-    m = make_directory(*options).mumps(through=["prlimit", "--core=0"])
+    m = make_directory(*options).add_local_file().mumps(through=["prlimit", "--core=0"])
     assert m.run(READ_STATISTICS) == "0000"
     assert m.run("set ^A=1,^TMP=2 write ^A,^TMP") == "12"
 
 
-@pytest.mark.parametrize("options", [["--no-local"], []])
-def test_the_engines_statistics_are_empty_in_a_directory_of_ones_own(make_directory, options):
-    gtm = make_directory(*options, other="0:/other.dat")
+@pytest.mark.parametrize("has_file", [False, True])
+def test_the_engines_statistics_are_empty_in_a_directory_of_ones_own(make_directory, has_file):
+    gtm = make_directory(other="0:/other.dat")
+    if has_file:
+        gtm.add_local_file()
     gtm.add_remote_region("B")
     gtm.tool("mumps", "-run", "GDE", commands="add -segment WARD -file=$other\n"
              "add -region WARD -dynamic=WARD -stdnullcoll\nadd -name C -region=WARD\nexit\n")
@@ -487,7 +494,8 @@ def wait_twice(gtm, command):
     m.run("lock +^B")
     m.start(command)
     show = [gtm.environment["gtm_dist"] + "/lke", "show", "-wait", "-region=SCRATCH"]
-    wait_for(lambda: b"Request" in subprocess.run(show, env=gtm.environment, capture_output=True).stderr)
+    wait_for(lambda: b"Request" in subprocess.run(show, env=gtm.environment, cwd=gtm.folder,
+                                                  capture_output=True).stderr)
     holder.run("lock +^A,-^TMP")
     return m, holder
 

@@ -41,8 +41,8 @@ def test_locks_with_tiny_timeouts_exclude_each_other_and_raise_no_error(gtm):
     assert workers[0].run("lock +^Q:0 write $test,^N") == "1240"
 
 
-def test_a_lock_that_waits_for_a_local_name_holds_nothing_meanwhile_and_keeps_its_timeout(gtm):
-    holder, waiter = gtm.mumps(), gtm.mumps()
+def test_a_lock_that_waits_for_a_local_name_holds_nothing_meanwhile_and_keeps_its_timeout(mixed):
+    holder, waiter = mixed.mumps(), mixed.mumps()
     holder.run("lock +^TMP")
     waiter.start("lock +(^A,^TMP):4 write $test")
     assert not waiter.finished(within=0.3)
@@ -75,15 +75,18 @@ def test_ztimeout_ends_a_lock_wait_with_an_error(gtm):
     assert holder.run("lock +^A:0 write $test") == "1"
 
 
-@pytest.mark.parametrize("failing", ['set $ztimeout=".1:quit" lock +^A:1', "tstart  lock +^B:1",
+@pytest.mark.parametrize("failing", ['set $ztimeout=".1:quit" lock +^A:1', 'lock +(^B,^|"foreign.gld"|C):1',
                                      f"lock +({many_names(1025)}):1"],
                          ids=["cancelled", "invalid", "limit"])
 def test_a_timed_lock_that_fails_leaves_no_timer_to_end_a_later_wait(gtm, failing):
+    gtm.environment["gtmgbldir"], own = "foreign.gld", gtm.environment["gtmgbldir"]
+    gtm.add_remote_region("C", "/foreign.dat")
+    gtm.environment["gtmgbldir"] = own
     holder, locker, reader = gtm.mumps(), gtm.mumps(), gtm.mumps()
     holder.run("lock +^A")
     for process, wait in (locker, 'lock +^A write "granted"'), (reader, "read word write word"):
         assert "%LARCH-E-" in process.run(failing)
-        process.start(f'trollback:$tlevel  {wait}')
+        process.start(wait)
     assert not locker.finished(2) and not reader.finished(0)
     holder.run("lock")
     assert (locker.result(), reader.run("typed")) == ("granted", "typed")
@@ -184,27 +187,6 @@ def test_a_process_that_is_stopped_by_mupip_in_a_lock_wait_frees_its_locks_at_on
     assert holder.run("lock +^B:0 write $test") == "1"
     assert len(cluster.listing("locks", "^A")) == 1
     assert "%GTM-E-" not in capfd.readouterr().err
-
-
-@pytest.mark.parametrize("line", ["set ^A=2", "kill ^A", "zkill ^A", "set x=$increment(^A)", "merge ^A=new",
-                                  "lock +^B", "lock +^B:0", "lock ^B", "lock", "lock -^A", "zallocate ^B"])
-def test_a_transaction_is_refused_and_changes_nothing(gtm, line):
-    m, rival = gtm.mumps(), gtm.mumps()
-    m.run("set ^A=1,new=2 lock +^A")
-    assert "after TSTART" in m.run(f"tstart  tstart  set x=^A {line}")
-    assert m.run("trollback:$tlevel  write ^A") == "1"
-    assert rival.run("lock +^A:0 write $test lock +^B:0 write $test lock") == "01"
-    assert m.run("set ^A=3 lock  lock +^C:0 write $test,^A") == "13"
-    assert rival.run("lock +(^A,^B):0 write $test") == "1"
-
-
-def test_a_transaction_may_read_larch_and_change_local_globals(gtm):
-    assert gtm.mumps().run("set ^A=1,^TMP=0 tstart  set ^TMP=^A write ^TMP trollback  write ^TMP") == "10"
-
-
-def test_transactions_can_be_ignored(make_directory):
-    m = make_directory("--ignore-transactions").mumps()
-    assert m.run("tstart  lock +^A set ^A=1 trollback  write ^A") == "1"
 
 
 def test_two_machines_with_the_same_process_id_have_different_jobs(make_directory):

@@ -10,11 +10,11 @@ def gtm(request, make_directory):
     return make_directory(*request.param)
 
 
-@pytest.mark.parametrize("source", ["^NEW", "^TMP", "new"])
+@pytest.mark.parametrize("source", ["^NEW", "^TMP", "^TMP($job)", "new"])
 def test_a_merge_that_ends_midway_copies_nothing(gtm, source):
     m = gtm.mumps()
     # The second node's key is too long at the destination. That ends it at a sure place, unlike a crash.
-    assert m.run(f'set long=$justify("",600),{source}(1)="drug",{source}(2,long)="dose"') == ""
+    assert m.run(f'set long=$justify("",600),x=$name({source}),@x@(1)="drug",@x@(2,long)="dose"') == ""
     assert m.run(f"merge ^ORD(long)={source}").startswith("error")
     assert m.run("set ^AFTER=1 write $data(^ORD),$data(^AFTER)") == "01"
     assert gtm.mumps().run("write $data(^ORD),$data(^AFTER)") == "01"
@@ -46,13 +46,16 @@ def test_a_local_variable_that_is_too_large_for_one_group_is_copied_whole(gtm, n
     assert m.run(f"for i=1:1:{nodes} write:copy(i)'=new(i) i") == ""
 
 
-@pytest.mark.parametrize("destination", ["^COPY", "^TMP", "copy"])
-def test_a_merge_is_not_failed_by_a_long_value_next_to_its_source(cluster, gtm, destination):
-    cluster.client("set", "^PAT(7,1)", "short")
-    cluster.client("set", "^PAT(8,1)", "x" * 40_000)
-    m = gtm.mumps()
-    assert m.run(f"merge {destination}=^PAT(7) write {destination}(1)") == "short"
-    assert "%LARCH-E-LIMIT" in m.run("merge all=^PAT")
+def test_a_reference_through_an_empty_subscript_finds_nothing(gtm, make_directory):
+    local = make_directory()
+    local.make_local()
+    lines = ['set ^A=0,^A(1)=1,^A(1,2)=2,^A(2)=3,e=""', "merge ^B=^A(1,e),b=^A(1,e) write $data(^B),$data(b)",
+             "write $get(^A(e,1),9),$data(^A(e,1)),$order(^A(e,1)),$order(^A(e,e),-1)", "write ^A(e,1)",
+             "write $query(^A(1,e,5)),$query(^A(e,e))", "kill ^A(e,1) zkill ^A(e,1) write $data(^A)",
+             "zwrite ^A(e,*)"]
+    ours, theirs = gtm.mumps(), local.mumps()
+    for line in lines:
+        assert ours.run(line).split(",")[0] == theirs.run(line).split(",")[0], line
 
 
 def test_a_merge_into_its_own_source_through_another_directory_changes_nothing(gtm):
@@ -62,14 +65,20 @@ def test_a_merge_into_its_own_source_through_another_directory_changes_nothing(g
     assert m.run("write $data(^A(2))") == "0"
 
 
-def test_a_trigger_on_a_local_destination_may_use_larch(folder, make_directory):
-    gtm = make_directory("--ignore-transactions", gtm_tmp=str(folder))  # Triggers need a path with no space.
+def test_a_trigger_on_a_local_destination_may_read_larch(folder, make_directory):
+    gtm = make_directory("--local", "OWN", gtm_tmp=str(folder))  # Triggers need a path with no space.
+    gtm.add_local_file()
     (gtm.folder / "copy.trg").write_text(
-        '+^TMP(n=:) -commands=set -xecute="set ^SEEN(n)=$data(^PAT(8)) set ^LOG(n,1)=$query(^PAT(7,2))"\n')
+        '+^TMP(n=:) -commands=set '
+        '-xecute="set ^UTILITY(n)=$data(^OWN($job))_$data(^PAT(8))_$query(^PAT(7,2))"\n'
+        '+^TMP(1,1) -commands=set -xecute="set ^PAT=1"\n')
     gtm.tool("mupip", "trigger", "-triggerfile=copy.trg")
     m = gtm.mumps()
-    assert m.run("set ^PAT(7,1)=1,^PAT(7,2)=2,^PAT(8,1)=3 merge ^TMP=^PAT(7)") == ""
-    assert m.run("write ^TMP(1),^TMP(2),^SEEN(2),^LOG(1,1),^LOG(2,1)") == "1210^PAT(8,1)^PAT(8,1)"
+    assert m.run("set ^PAT(7,1)=1,^PAT(7,2)=2,^PAT(8,1)=3,^OWN($job,1)=4,^(2)=5") == ""
+    for source, values in ("^PAT(7)", "12"), ("^OWN($job)", "45"):
+        assert m.run(f"merge ^TMP={source} write ^TMP(1),^TMP(2),^UTILITY(2)") == f"{values}1010^PAT(8,1)"
+    assert "trigger on a local file" in m.run('set $etrap="do failed^driver" set ^TMP(1,1)=1')
+    assert m.run("write $data(^PAT)") == "10"
 
 
 @pytest.mark.parametrize("destination", ["^COPY", "copy"])

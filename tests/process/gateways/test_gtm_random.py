@@ -17,15 +17,12 @@ def test_eventful_programs_get_what_they_would_from_a_local_file(make_directory,
     gtm, local = make_directory(*options), make_directory()
     if seed % 2:
         gtm.add_remote_region("Other")
+        if not options:  # A local file ends deferral.
+            gtm.add_local_file()
     local.make_local()
     for directory in gtm, local:
         shutil.copy(directory.folder / "larch.gld", directory.folder / "second.gld")
-    pairs = []
-    for process in range(3):
-        if options:  # With deferral each process has its own local globals, and their locks.
-            local.environment["larch_scratch"] = str(local.folder / f"scratch{process}.dat")
-            local.tool("mupip", "create", "-region=SCRATCH")
-        pairs.append((gtm.mumps(), local.mumps()))
+    pairs = [(gtm.mumps(), local.mumps()) for _ in range(3)]
 
     def run_both(process, line):
         for twin in pairs[process]:
@@ -60,7 +57,7 @@ contend(rounds) set $zinterrupt="if $increment(served)",(a,t)=0
 
 
 def test_locks_over_all_regions_exclude_each_other_in_a_storm_of_interrupts(make_directory):
-    gtm = make_directory()
+    gtm = make_directory().add_local_file()
     gtm.add_remote_region("Other")
     (gtm.folder / "contend.m").write_text(CONTENDER)
     gtm.tool("mumps", "contend.m")
@@ -75,3 +72,37 @@ def test_locks_over_all_regions_exclude_each_other_in_a_storm_of_interrupts(make
             m.process.send_signal(signal.SIGUSR1)
     assert [m.result() for m in workers] == ["80 80 1"] * 4
     assert gtm.mumps().run('lock +(^A,^TMP,^Other):0 write $test," ",^A," ",^TMP') == "1 320 320"
+
+
+@pytest.mark.parametrize("seed", test_gtm_basics.SEEDS)
+@pytest.mark.parametrize("options", [[], ["--defer-writes"]], ids=["awaited", "deferred"])
+def test_transactions_and_scratch_nodes_get_what_they_would_from_a_local_file(make_directory, options, seed):
+    gtm, local = make_directory(*options), make_directory()
+    local.make_local()
+    for directory in gtm, local:
+        (directory.folder / "step.m").write_text(m_programs.STEP)
+        directory.tool("mumps", "step.m")
+    pairs = [(gtm.mumps(), local.mumps()) for _ in range(2)]
+    job, process_id = (twin.run("write $job") for twin in pairs[0])
+
+    def run_both(process, line):
+        for twin in pairs[process]:
+            twin.start(line)
+        ours, theirs = (twin.result() for twin in pairs[process])
+        assert ours.replace(job, process_id) == theirs, f"process {process}: {line}"
+        return ours
+
+    def step(random):
+        return random.choice([m_programs.own_line, m_programs.own_line, m_programs.lock_line])(random)
+
+    random = Random(seed)
+    said = ""
+    for _ in range(800):
+        line = m_programs.transaction_line(random, step) if random.random() < .5 else step(random)
+        said += run_both(0, line)
+        run_both(1, m_programs.lock_line(random))
+    assert said.count("<1") > 10 and said.count("M41") > 10 and said.count(job) > 30
+    assert run_both(0, m_programs.DUMP).count(job) > 3
+    for twin in pairs[0]:
+        twin.halt()
+    run_both(1, m_programs.DUMP)

@@ -44,7 +44,7 @@ void calls(int count) {
 }
 int main(void) { calls(0); return ydb_exit(); }
 '''
-INVALID, LIMIT, EXPIRED = 200000018, 200000026, 200000074
+EXPIRED = 200000074
 
 
 def compile_c(folder, source, output, *options):
@@ -65,8 +65,11 @@ def test_the_apis_handler_is_given_the_code_of_a_remote_error(folder):
     variables = int(re.search(r"LOAD +\S+ (\S+) .* RW ", listing)[1], 16)
     catch, code, spare = (int(re.search(rf": (\w+) .* {name}\n", listing)[1], 16)
                           for name in ["catch", "code", "spare"])
-    others = [spare - variables] * (len(environment["larch_gtm_layout"].split()) - 3)
-    layout = " ".join(map(str, ["1234", *others, catch, code - variables]))
+    numbers = environment["larch_gtm_layout"].split()[1:]
+    for _ in range(2):  # The lists of calls.
+        del numbers[:1 + int(numbers[0])]
+    others = [spare - variables] * (len(numbers) - 2)
+    layout = " ".join(map(str, ["1234", 0, 0, *others, catch, code - variables]))
     environment |= {"gtm_dist": str(folder), "larch_gtm_layout": layout}
     assert subprocess.check_output([folder / "gtm/host"], env=environment, timeout=60) == b"77 5 1"
 
@@ -77,24 +80,12 @@ def fails_with(m, command, code):
 
 
 @needs_yottadb
-def test_zydecode_in_a_transaction_is_an_error_and_stores_nothing(gtm):
+def test_zydecode_and_zyencode_take_part_in_a_transaction(gtm):
     m = gtm.mumps()
     m.run("set a(1)=1,a(2)=2 zyencode json=a zyencode ^JSON=a")
-    for command in ["zydecode ^A=json", "zydecode ^A=^JSON", "zyencode ^A=a", "zyencode ^A=^JSON"] * 2:
-        assert fails_with(m, f"tstart  {command} tcommit", INVALID), command
-        assert m.run("trollback:$tlevel  write $data(^A)") == "0"
-    assert m.run("zydecode ^A=json write ^A(1),^A(2)") == "12"
-
-
-@needs_yottadb
-def test_zyencode_of_a_value_that_is_too_long_is_an_error(cluster, gtm):
-    m = gtm.mumps()
-    m.run('set ^A("a")=1,^A("c")=3,^C(0)=0,^D(1,"a")=1')
-    for node in ['^A("b")', "^B", "^C(1)", '^D(1,"b",1)']:
-        cluster.client("set", node, "x" * 40000)
-        assert fails_with(m, f"zyencode json={node[:2]}", LIMIT), node
-        assert m.run("write $data(json)") == "0"
-    assert m.run('kill ^A("b") zyencode json=^A write json(1)') == '{"a": 1, "c": 3}'
+    for command in ["zydecode ^A=json", "zydecode ^A=^JSON", "zyencode ^A=a", "zyencode ^A=^JSON"]:
+        assert m.run(f"tstart  {command} write $data(^A)>0 trollback  write $data(^A)") == "10", command
+    assert m.run("tstart  zydecode ^A=json tcommit  write ^A(1),^A(2)") == "12"
 
 
 @needs_yottadb
@@ -114,7 +105,10 @@ def test_a_call_out_is_told_of_errors_by_the_c_api(cluster, make_directory, fold
     gtm = make_directory(GTMXC_api=str(folder / "api.xc"))
     compile_c(folder, API_CALLS, "api.so", "-shared", "-fPIC", *linked_with(gtm.environment["gtm_dist"]))
     (folder / "api.xc").write_text(f"{folder}/api.so\ncalls: void calls()\n")
-    cluster.client("set", "^BIG", "x" * 40000)
     m = gtm.mumps()
-    assert m.run("do &api.calls") == f"-{LIMIT} 0 0 0 0"
-    assert m.run("tstart  do &api.calls trollback") == f"-{LIMIT}" + f" -{INVALID}" * 4
+    assert m.run("set ^BIG=1 do &api.calls") == "0 0 0 0 0"
+    m.run("lock +^A")
+    m.process.send_signal(signal.SIGSTOP)
+    assert gtm.mumps().run("lock +^A write 1") == "1"
+    m.process.send_signal(signal.SIGCONT)
+    assert m.run("do &api.calls").split() == [f"-{EXPIRED}"] * 5

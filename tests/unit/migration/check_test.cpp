@@ -10,58 +10,58 @@ namespace {
 
 std::string found(std::string_view source) {
   std::string text;
-  for (const Finding& finding : check_routine(source, {{"TMP", "^ZZ*"}})) {
+  for (const Finding& finding : check_routine(source)) {
     text += fmt::format("{}{}: {}", text.empty() ? "" : "; ", advice_on(finding.concern).name, finding.what);
   }
   return text;
 }
 
 TEST(GtmCheck, AFindingHasItsLineAndColumn) {
-  const auto findings = check_routine("pay(a,b) ; first\r\n\tif a do\r\n . write \"x y\" tstart ()\r\n", {});
+  const auto findings = check_routine("pay(a,b) ; first\r\n\tif a do\r\n . write \"x y\" ztrigger ^A\r\n");
   ASSERT_EQ(findings.size(), 1);
   EXPECT_EQ(findings[0].line, 3);
   EXPECT_EQ(findings[0].column, 16);
 }
 
-TEST(GtmCheck, TransactionsAreFoundInEverySpelling) {
-  for (const char* line : {" TS", " ts:x>1  q", "L1 TSTART (a):serial", " quit:x  TStart *", " . . ts ()",
-                           " x \"s a=1 ts ()\"", " x \"x \"\"ts\"\"\""}) {
-    EXPECT_EQ(found(line), "transaction: TSTART") << line;
+TEST(GtmCheck, ACommandIsFoundInEverySpelling) {
+  for (const char* line : {" ZTR", " ztr:x>1  q", "L1 ZTRIGGER ^A", " quit:x  ZTrigger ^A", " . . ztr ^A",
+                           " x \"s a=1 ztr ^A\"", " x \"x \"\"ztr\"\"\""}) {
+    EXPECT_EQ(found(line), "trigger: ZTRIGGER") << line;
   }
-  EXPECT_EQ(found(" tc  tre"), "transaction: TCOMMIT; transaction: TRESTART");
-  EXPECT_EQ(found(" s $et=\"tro:$tlevel  q\""), "transaction: TROLLBACK");
+  EXPECT_EQ(found(" s $et=\"ztr:$tlevel  q\""), "trigger: ZTRIGGER");
+  EXPECT_EQ(found(" tstart () l +(^TMP,^A) trestart  trollback  tcommit"), "");
 }
 
 TEST(GtmCheck, CodeIsFoundInEveryKindOfTrap) {
   for (const char* line :
-       {R"( open f:(readonly:exception="tro"))", R"( u f:exc="tro")", R"( c f:EXCEPTION="tro")",
-        R"( s $ztimeout="5:tro")", R"( s $ztimeout=n_":tro")", R"( s (old,$et)="tro")", R"( x ("tro"))",
-        R"( s $ztim="5:tro")", R"x( s $ztimeout=n_":"_"tro:$tlevel")x", R"( x $s(a:"tro",1:""))",
-        R"( x $g(code,"tro"))", R"( x "w 1"_$s(a:" tro",1:""))", R"( s $zstep="tro")", R"( zstep into:"tro")",
-        R"( zb a^b:"tro":2)", R"( s $ztexit="tro")", R"( s $zte="tro")"}) {
-    EXPECT_EQ(found(line), "transaction: TROLLBACK") << line;
+       {R"( open f:(readonly:exception="ztr"))", R"( u f:exc="ztr")", R"( c f:EXCEPTION="ztr")",
+        R"( s $ztimeout="5:ztr")", R"( s $ztimeout=n_":ztr")", R"( s (old,$et)="ztr")", R"( x ("ztr"))",
+        R"( s $ztim="5:ztr")", R"x( s $ztimeout=n_":"_"ztr:$tlevel")x", R"( x $s(a:"ztr",1:""))",
+        R"( x $g(code,"ztr"))", R"( x "w 1"_$s(a:" ztr",1:""))", R"( s $zstep="ztr")", R"( zstep into:"ztr")",
+        R"( zb a^b:"ztr":2)", R"( s $ztexit="ztr")", R"( s $zte="ztr")"}) {
+    EXPECT_EQ(found(line), "trigger: ZTRIGGER") << line;
   }
   EXPECT_EQ(found(" s (old,$zgbldir)=g"), "other-database: SET $ZGBLDIR");
-  for (const char* line : {R"( o "tro":(exc="q":command="tro"))", R"( s a($et)="tro",(b,c)=$zgbldir)", " x (",
-                           R"( x code("tro"))", R"( x $p(a,"tro"))", R"( x "s a="_"tro")", " zb a^b"})
+  for (const char* line : {R"( o "ztr":(exc="q":command="ztr"))", R"( s a($et)="ztr",(b,c)=$zgbldir)", " x (",
+                           R"( x code("ztr"))", R"( x $p(a,"ztr"))", R"( x "s a="_"ztr")", " zb a^b"})
     EXPECT_EQ(found(line), "") << line;
 }
 
 TEST(GtmCheck, CodeIsFoundInEachPieceOfAStringThatIsExecuted) {
   for (const char* line :
-       {R"( xecute $piece("tro^w 1","^"))", R"( x $p("w 1;;tro",";;",n))",
-        R"( x $s(a:$zpi("q|tro|q","|",n),1:""))", R"( x $p("tro",d))", R"( x $p("tro",""))"}) {
-    EXPECT_EQ(found(line), "transaction: TROLLBACK") << line;
+       {R"( xecute $piece("ztr^w 1","^"))", R"( x $p("w 1;;ztr",";;",n))",
+        R"( x $s(a:$zpi("q|ztr|q","|",n),1:""))", R"( x $p("ztr",d))", R"( x $p("ztr",""))"}) {
+    EXPECT_EQ(found(line), "trigger: ZTRIGGER") << line;
   }
-  for (const char* line : {R"( x code($p("a^tro","^",n)))", R"( w $p("a^tro","^",n))", R"( x $p("tro"))",
-                           R"( x "s a="_$p("b^tro","^",n))", " x $p"})
+  for (const char* line : {R"( x code($p("a^ztr","^",n)))", R"( w $p("a^ztr","^",n))", R"( x $p("ztr"))",
+                           R"( x "s a="_$p("b^ztr","^",n))", " x $p"})
     EXPECT_EQ(found(line), "") << line;
 }
 
 TEST(GtmCheck, LabelsVariablesCommentsAndTextAreNotCode) {
   for (const char* line :
-       {"TS ; TSTART", "TSTART(TC) s TS=1,TC=TS", " ;; ts  tc", " w \"TSTART ts ^A(\"\"\"\")\"", " q  ; tc",
-        " q ; tc", " d TS^TC w TC", " s $zt=\"\" w $ztrnlnm(\"x\"),$j(1,2)",
+       {"ZTR ; ZTRIGGER", "ZTRIGGER(ZTR) s ZTR=1,ZTR=ZTR", " ;; ztr  ztr", " w \"ZTRIGGER ztr ^A(\"\"\"\")\"",
+        " q  ; ztr", " q ; ztr", " d ZTR^ZTR w ZTR", " s $zt=\"\" w $ztrnlnm(\"x\"),$j(1,2)",
         " w $p(x,\"^\")[\"|\",$$f^A(\"\"),x_\"^|\"", " d ^A(\"\"),B^C(\"\") g ^D j ^E(\"\")",
         " s y=$$^A(\"\"),z=$t(^A) d f($$g^A(\"\"))"}) {
     EXPECT_EQ(found(line), "") << line;
@@ -86,10 +86,9 @@ TEST(GtmCheck, EachOtherConcernIsFound) {
       {" s ^A(1,\"\")=1", "empty-subscript: ^A"},
       {" w $o(^A(\"\",\"\"))", "empty-subscript: ^A"},
       {" d f($g(^A(\"\")))", "empty-subscript: ^A"},
-      {" l +(^ZZA,^B(1,2)):1", "lock-across-regions: LOCK"},
   };
   for (const auto& [line, expected] : cases) EXPECT_EQ(found(line), expected) << line;
-  EXPECT_EQ(found(" w $o(^A(1,\"\"),-1),$na(^A(\"\")),^TMP(\"\") l +^A(\"\"),+(^A(^TMP),B)"), "");
+  EXPECT_EQ(found(" w $o(^A(1,\"\"),-1),$na(^A(\"\")) l +^A(\"\"),+(^A(^TMP),B)"), "");
 }
 
 TEST(GtmCheck, AnyTextIsAcceptedAndNoFindingLiesOutsideIt) {
@@ -99,7 +98,7 @@ TEST(GtmCheck, AnyTextIsAcceptedAndNoFindingLiesOutsideIt) {
   for (int round = 0; round < 100000; ++round) {
     std::string line = " ";
     for (auto size = random() % 24; size > 0; --size) line += kBytes[random() % kBytes.size()];
-    for (const Finding& finding : check_routine(line, {})) ASSERT_LE(finding.column, line.size()) << line;
+    for (const Finding& finding : check_routine(line)) ASSERT_LE(finding.column, line.size()) << line;
   }
 }
 

@@ -151,6 +151,28 @@ void Engine::redirect_variable(size_t function, size_t variable, const volatile 
   if (!found) throw std::runtime_error("this GT.M looks for interrupts in an unknown way");
 }
 
+std::vector<size_t> Engine::calls_of(size_t function) const {
+  constexpr uint8_t kCall = 0xe8;
+  constexpr uint8_t kJump = 0xe9;
+  std::vector<size_t> calls;
+  for (const uint8_t& byte : code_.first(code_.size() - sizeof(int32_t))) {
+    const uintptr_t end = reinterpret_cast<uintptr_t>(&byte) + 1 + sizeof(int32_t);
+    if ((byte == kCall || byte == kJump) && operand(end) == base_ + function) calls.push_back(end - base_);
+  }
+  return calls;
+}
+
+void* Engine::redirect_calls_to(const std::vector<size_t>& calls, void* replacement) const {
+  const auto is_call = [&](size_t end) {
+    return is_code(base_ + end) && operand(base_ + end) == operand(base_ + calls.front());
+  };
+  if (calls.empty() || !std::ranges::all_of(calls, is_call))
+    throw std::runtime_error("this GT.M reaches a remote region in an unknown way");
+  void* const original = at<void>(operand(base_ + calls.front()));
+  for (const size_t end : calls) set_operand(base_ + end, replacement);
+  return original;
+}
+
 // Every instruction that takes its address is changed, since the engine also compares such pointers.
 void Engine::before_callback(size_t function, Hook hook) const {
   constexpr char kLoadAddress = '\x8d';  // A byte for the register follows, and then the distance.

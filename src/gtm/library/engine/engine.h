@@ -60,12 +60,20 @@ class Engine {
   bool is_sealed(const uint8_t* variable) const { return variable < sealed_.data() + sealed_.size(); }
   // Changes one function's code, so that it reads `replacement` where it read one of the engine's variables.
   void redirect_variable(size_t function, size_t variable, const volatile void* replacement) const;
+  // The ends of the instructions that call that function or jump to it. This reads all the code.
+  std::vector<size_t> calls_of(size_t function) const;
+  // Has those go to the replacement instead. Returns where they went.
+  template <class Code>
+  Code* redirect_calls(const std::vector<size_t>& calls, Code* replacement) const {
+    return reinterpret_cast<Code*>(redirect_calls_to(calls, reinterpret_cast<void*>(replacement)));
+  }
   // Runs the hook whenever the engine is about to call that function through a pointer.
   void before_callback(size_t function, Hook hook) const;
 
  private:
   void* address_of(const char* function) const;
   void* redirect_address(std::string_view name, void* replacement) const;
+  void* redirect_calls_to(const std::vector<size_t>& calls, void* replacement) const;
 
   void* handle_ = nullptr;
   uintptr_t base_ = 0;
@@ -95,6 +103,10 @@ struct Value {
   static Value of(std::string_view text) {
     const auto size = static_cast<uint32_t>(text.size());
     return {kOnlyText, 0, 0, 0, size, size, const_cast<char*>(text.data())};
+  }
+  // It must be under a million.
+  static Value of(int number) {
+    return {.kinds = kNumber | kThousandths, .digits = static_cast<uint64_t>(number * 1000) << 32};
   }
   bool is_number() const { return (kinds & kNumber) != 0; }
   // Of a number under a million, that is its thousandths. Of another, it is the first nine digits.

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "gtm/library/engine/engine.h"
+#include "gtm/library/engine/reference.h"
 #include "gtm/setup/settings.h"
 
 namespace larch::gtm {
@@ -15,7 +16,13 @@ class Interpreter {
   const Engine& engine() const { return engine_; }
   const Layout& layout() const { return layout_; }
 
-  bool is_in_transaction() const { return variable<volatile uint8_t>(layout_.transaction_level) != 0; }
+  size_t transaction_level() const { return variable<uint8_t>(layout_.transaction_level); }
+  uint32_t restarts() const { return variable<uint32_t>(layout_.restarts); }
+  uint32_t& tries() const { return variable<uint32_t>(layout_.tries); }
+  bool has_used_file() const { return variable<void*>(layout_.used_files) != nullptr; }
+  const KeyBuffer& key() const { return *variable<KeyBuffer*>(layout_.key); }
+  KeyBuffer& found_key() const { return *variable<KeyBuffer*>(layout_.found_key); }
+  void*& region() const { return variable<void*>(layout_.region); }
   uint8_t event() const { return variable<volatile uint8_t>(layout_.event); }
   bool has_job_interrupt() const { return event() == layout_.job_interrupt; }
   // It doesn't return if there is one. The engine then starts the present command again, or ends it.

@@ -15,6 +15,7 @@
 #include <utility>
 
 #include "base/file.h"
+#include "gtm/library/engine/remote_probe.h"
 #include "gtm/library/guards/api_errors.h"
 #include "gtm/library/guards/interrupts.h"
 #include "gtm/library/locks/lock_commands.h"
@@ -30,7 +31,10 @@ struct Probe {
     event = timeout = local_names = level;
     for (size_t offset = 0; offset + sizeof(void*) <= variables.size(); offset += sizeof(void*))
       local_locks.push_back(offset);
-    frame = local_locks;
+    frame = used_files = local_locks;
+    for (size_t offset = 0; offset + sizeof(uint32_t) <= variables.size(); offset += sizeof(uint32_t))
+      tries.push_back(offset);
+    restart_count = tries;
     const std::string process = std::to_string(::getpid());
     for (size_t offset = 0; offset + sizeof(Value) <= variables.size(); offset += alignof(Value)) {
       const Value& value = value_at(offset);
@@ -45,8 +49,16 @@ struct Probe {
   void keep_equal(Offsets& candidates, long value) const {
     std::erase_if(candidates, [&](size_t offset) { return variables[offset] != value; });
   }
+  void keep_count(Offsets& candidates, long count) const {
+    std::erase_if(candidates,
+                  [&](size_t at) { return *reinterpret_cast<uint32_t*>(&variables[at]) != count; });
+  }
+  void keep_set(Offsets& candidates, bool is_set) const {
+    std::erase_if(candidates, [&](size_t at) { return (word_at(at) != 0) != is_set; });
+  }
 
   Engine engine;
+  RemoteProbe remote{engine};
   std::span<uint8_t> variables = engine.variables();
   Offsets level = Offsets(variables.size());
   Offsets timeout;
@@ -55,6 +67,9 @@ struct Probe {
   Offsets local_locks;
   Offsets frame;
   Offsets job;
+  Offsets restart_count;
+  Offsets tries;
+  Offsets used_files;
   const uintptr_t* timers_name = nullptr;  // In the record that the engine will use for its next timer.
   std::set<size_t> lock_timer;
   Layout found;  // What needs no narrowing down.
@@ -64,13 +79,8 @@ struct Probe {
   std::vector<std::vector<void*>> restarts;  // The stack of each, innermost first.
 };
 
-size_t only(const Offsets& candidates, std::string_view what) {
-  if (candidates.size() == 1) return candidates.front();
-  throw std::runtime_error(fmt::format("{} places may hold {}", candidates.size(), what));
-}
-
 void take(const std::function<void(Probe&)>& step) noexcept try {
-  static Probe probe;
+  static Probe& probe = *new Probe;  // The engine says goodbye to its server as it exits.
   step(probe);
 } catch (const std::exception& error) {
   fmt::print(stderr, "{}\n", error.what());
@@ -141,6 +151,12 @@ Layout layout_of(const Probe& probe) {
   layout.local_names = only(probe.local_names, "the count of a LOCK's names");
   layout.local_locks = only(probe.local_locks, "the list of locks");
   layout.frame = only(probe.frame, "the present frame");
+  layout.restarts = only(probe.restart_count, "$TRESTART");
+  layout.tries = only(probe.tries, "the count of tries");
+  // It keeps a transaction's files in several lists, any of which will do.
+  if (probe.used_files.empty()) throw std::runtime_error("no place holds a transaction's files");
+  layout.used_files = probe.used_files.front();
+  probe.remote.describe(layout);
   return layout;
 }
 
@@ -210,9 +226,26 @@ extern "C" void larch_probe_names(int /*count*/, long names) {
 }
 
 extern "C" void larch_probe_held(int /*count*/, long any) {
+  take([&](Probe& probe) { probe.keep_set(probe.local_locks, any != 0); });
+}
+
+extern "C" void larch_probe_restarted(int /*count*/, long restarts) {
   take([&](Probe& probe) {
-    std::erase_if(probe.local_locks, [&](size_t at) { return (probe.word_at(at) != 0) != (any != 0); });
+    probe.keep_count(probe.restart_count, restarts);
+    probe.keep_count(probe.tries, std::min(restarts, 3L));
   });
+}
+
+extern "C" void larch_probe_used(int /*count*/, long any) {
+  take([&](Probe& probe) { probe.keep_set(probe.used_files, any != 0); });
+}
+
+extern "C" void larch_probe_ordered(int /*count*/, long from, long found) {
+  take([&](Probe& probe) { probe.remote.after_order(Key::of("A", from).bytes, Key::of("A", found).bytes); });
+}
+
+extern "C" void larch_probe_region(int /*count*/, const char* name) {
+  take([&](Probe& probe) { probe.remote.after_reference(name); });
 }
 
 // The engine serves an interrupt by raising an error, which ends in a long jump.
@@ -236,7 +269,8 @@ extern "C" void larch_probe_restart(int /*count*/) {
 
 extern "C" void larch_probe_next(int /*count*/, const char* names) {
   take([&](Probe& probe) {
-    if (!probe.next.empty()) throw std::runtime_error("M code has fewer operations than expected");
+    if (!probe.next.empty())
+      throw std::runtime_error(fmt::format("M code has fewer operations than expected, before {:?}", names));
     std::istringstream words(names);
     for (std::string name; words >> name;) probe.next.push_back(name);
     if (std::exchange(probe.is_watching_table, true)) return;
@@ -281,15 +315,17 @@ extern "C" void larch_probe_api(int /*count*/) {
 extern "C" void larch_probe_guard(int /*count*/) {
   take([](Probe& probe) {
     find_restarting(probe);
-    const Interpreter& interpreter = *new Interpreter(layout_of(probe));
+    probe.found = layout_of(probe);
+    const Interpreter& interpreter = *new Interpreter(probe.found);
     guard_api_errors(interpreter);
     guard_interrupts(interpreter);
     guard_lock_commands(interpreter);
+    probe.remote.take_over(interpreter);
   });
 }
 
 extern "C" void larch_probe_report(int /*count*/, const char* file) {
-  take([&](Probe& probe) { replace_file(file, layout_of(probe).text()); });
+  take([&](Probe& probe) { replace_file(file, probe.found.text()); });
 }
 
 }  // namespace larch::gtm

@@ -4,31 +4,24 @@
 
 #include <utility>
 
-#include "base/check.h"
-#include "gtm/library/engine/signals.h"
+#include "gtm/library/globals/regions.h"
 
 namespace larch::gtm {
 namespace {
 
-Process* process = nullptr;
+std::function<void()>* begin_merging = nullptr;
 void (*next_merge)() = nullptr;
 std::optional<Merging>& merging = *new std::optional<Merging>;
 bool has_jumped = false;
 
 // A trigger on a local destination may replace `merging`, which then has nothing to send.
 [[gnu::noinline]] void merge() {
-  {
-    const SignalsPostponed postponed;
-    merging.emplace(*process);
-  }
+  or_raise(*begin_merging);
   next_merge();
-  if (merging && merging->end()) {
-    Value unused{};  // The destination is now the last reference.
-    process->interpreter().original<void(Value*)>(Operation::data)(&unused);
-    LARCH_CHECK(!merging->end());
-  }
-  const SignalsPostponed postponed;
-  merging.reset();
+  or_raise([] {
+    if (merging) merging->end();
+    merging.reset();
+  });
 }
 
 bool is_called_from_merge() {
@@ -50,19 +43,25 @@ bool asks_for(const Read& read, const Key& source, const Key& first) {
 
 }  // namespace
 
+Merging::Merging(Process& process, Scratch& scratch, Transactions& transactions)
+    : process_(process),
+      scratch_(scratch),
+      transactions_(transactions),
+      frame_(process.interpreter().frame()),
+      groups_([&process](Command group) { return process.execute(std::move(group)); }) {}
+
+bool Merging::is_in_trigger() const { return process_.interpreter().frame() != frame_; }
+
 Result Merging::read(const Read& read) {
-  if (has_ended_) return send_group();
-  if (is_copied_) return {};  // No node follows.
+  if (is_read_) return {};  // No node follows.
   if (const auto* data = std::get_if<Data>(&read); data != nullptr && !source_) {
     last_read_ = *(source_ = data->key);
-    if (!process_.interpreter().is_in_transaction()) return read_start();
+    return read_start();
   }
   std::optional<Result> first = std::exchange(first_, std::nullopt);
-  Result result = first && asks_for(read, *source_, first->key) ? std::move(*first) : process_.read(read);
-  if (!result.ok() || !source_ || !std::holds_alternative<Query>(read)) return result;
-  last_read_ = result.key;
-  // The engine stops at the node after its source, whose value may be too long for it.
-  if (!source_->contains(result.key)) result.value.reset();
+  Result result =
+      first && source_ && asks_for(read, *source_, first->key) ? std::move(*first) : transactions_.read(read);
+  if (std::holds_alternative<Query>(read)) last_read_ = result.key;
   return result;
 }
 
@@ -70,9 +69,8 @@ Result Merging::read(const Read& read) {
 // had gone meanwhile, it would raise an error or copy nothing, whatever else the source had by then.
 Result Merging::read_start() {
   Page page{.root = *source_, .limit = 1};
-  Result found = process_.read(page);
-  for (; found.ok() && found.nodes.empty() && found.flag; found = process_.read(page)) page.after = found.key;
-  if (!found.ok()) return found;
+  Result found = transactions_.read(page);
+  for (; found.nodes.empty() && found.flag; found = transactions_.read(page)) page.after = found.key;
   if (found.nodes.empty()) return {};
   const NodeView node = *found.nodes.begin();
   first_ = Result{.value = std::string(node.value), .key = {std::string(node.key)}};
@@ -80,44 +78,29 @@ Result Merging::read_start() {
   return {.number = (has_value ? 1U : 0U) + (!has_value || found.flag ? 10U : 0U)};
 }
 
-Result Merging::update(Update update) {
-  // A trigger's updates are in a transaction, and are no part of the copy.
-  if (process_.interpreter().is_in_transaction()) return process_.execute(std::move(update));
-  const Set& set = std::get<Set>(update);
-  if (source_) {
-    is_copied_ = true;
-    const size_t below = last_read_.bytes.size() - source_->bytes.size();
-    return process_.execute(Merge{{set.key.bytes.substr(0, set.key.bytes.size() - below)}, *source_});
+Result Merging::set(Set set) {
+  if (transactions_.is_open()) return transactions_.update(std::move(set));
+  if (std::optional<Key> source = std::exchange(source_, std::nullopt)) {
+    const size_t below = last_read_.bytes.size() - source->bytes.size();
+    Key destination{set.key.bytes.substr(0, set.key.bytes.size() - below)};
+    // Otherwise some of the copy may belong in this process's memory, or in another's.
+    is_read_ = scratch_.place_of(destination.bytes).side != Scratch::Side::above;
+    if (is_read_) return or_throw(process_.execute(Merge{std::move(destination), std::move(*source)}));
   }
-  const size_t bytes = set.key.bytes.size() + set.value.size();
-  if (group_.updates.size() == kMaxAtomicSteps || group_bytes_ + bytes > kMaxAtomicBytes) {
-    if (Result result = send_group(); !result.ok()) return result;
-  }
-  group_bytes_ += bytes;
-  group_.updates.push_back(std::move(update));
+  groups_.add(std::move(set));
   return {};
 }
 
-bool Merging::end() {
-  has_ended_ = true;
-  return !group_.updates.empty();
-}
-
-Result Merging::send_group() {
-  group_bytes_ = 0;
-  return process_.execute(std::exchange(group_, {}));
-}
-
-void intercept_merges(Process& this_process) {
-  process = &this_process;
-  next_merge = process->interpreter().replace(Operation::merge, merge);
-  process->engine().before(process->engine().long_jump(), [](Call&) { has_jumped = true; });
+void intercept_merges(Process& process, Scratch& scratch, Transactions& transactions) {
+  begin_merging = new std::function<void()>([&] { merging.emplace(process, scratch, transactions); });
+  next_merge = process.interpreter().replace(Operation::merge, merge);
+  process.engine().before(process.engine().long_jump(), [](Call&) { has_jumped = true; });
 }
 
 // An error ends the command with a jump, but the engine also jumps within it, to read a local file again.
 Merging* running_merge() {
   if (merging && std::exchange(has_jumped, false) && !is_called_from_merge()) merging.reset();
-  return merging ? &*merging : nullptr;
+  return merging && !merging->is_in_trigger() ? &*merging : nullptr;
 }
 
 }  // namespace larch::gtm

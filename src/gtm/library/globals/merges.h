@@ -2,36 +2,39 @@
 
 #include <optional>
 
-#include "gtm/library/process.h"
+#include "gtm/library/globals/groups.h"
+#include "gtm/library/transactions/transactions.h"
 
 namespace larch::gtm {
 
-// GT.M's MERGE asks for $DATA of its source, and then reads and sets each node. This takes those requests. A
-// copy within Larch becomes one merge, and the sets of any other become as few atomic groups as they fit in.
+// GT.M's MERGE asks for $DATA of its source, and then reads and sets each node. This takes those that are in
+// Larch. A copy within Larch becomes one merge, and the sets of any other become as few atomic groups as they
+// fit in. In a transaction, each is just one of its own. A call that fails throws Error.
 class Merging {
  public:
-  explicit Merging(Process& process) : process_(process) {}
+  Merging(Process& process, Scratch& scratch, Transactions& transactions);
 
+  bool is_in_trigger() const;  // Of a local destination. Its references are no part of the copy.
   Result read(const Read& read);
-  Result update(Update update);
-  // Returns whether it has sets to send. It does that for the next read, whose reply can carry an error.
-  bool end();
+  void read_no_more() { is_read_ = true; }  // No further node of the source is in Larch.
+  Result set(Set set);
+  void end() { groups_.send(); }
 
  private:
   Result read_start();
-  Result send_group();
 
   Process& process_;
-  std::optional<Key> source_;  // If that is in Larch.
+  Scratch& scratch_;
+  Transactions& transactions_;
+  const uintptr_t frame_;
+  std::optional<Key> source_;  // If all of that is in Larch.
   Key last_read_;
   std::optional<Result> first_;  // The source's first node as $DATA found it, until the engine has read it.
-  bool is_copied_ = false;
-  Atomic group_;
-  size_t group_bytes_ = 0;
-  bool has_ended_ = false;
+  bool is_read_ = false;
+  Groups groups_;
 };
 
-void intercept_merges(Process& process);
+void intercept_merges(Process& process, Scratch& scratch, Transactions& transactions);
 // The MERGE that the engine is in the middle of, or null.
 Merging* running_merge();
 

@@ -12,8 +12,6 @@ namespace {
 
 constexpr Duration kQuietWait = 5s;
 
-Key lock_name(pid_t number) { return Key::of(local_lock_name("%LarchJob"), number); }
-
 struct flock byte_of(pid_t number, short kind) {
   return {.l_type = kind, .l_whence = SEEK_SET, .l_start = number, .l_len = 1};
 }
@@ -26,6 +24,8 @@ JobNumbers::JobNumbers(Process& process) : process_(process) {
   if (!file_) throw std::system_error(errno, std::generic_category(), "can't open " + path.string());
 }
 
+Key JobNumbers::lock_name(pid_t number) { return Key::of(local_lock_name("%LarchJob"), number); }
+
 pid_t JobNumbers::claim() {
   const auto explain_wait = [this, when = BootClock::now() + kQuietWait]() mutable {
     if (BootClock::now() < when) return;
@@ -34,7 +34,7 @@ pid_t JobNumbers::claim() {
   };
   for (;;) {
     const auto number = static_cast<pid_t>(kFirst + random_number() % (kLast - kFirst + 1));
-    // A neighbour whose lease has run out still has its scratch globals.
+    // A neighbour whose lease has run out still answers to its number.
     if (is_held_here(number)) continue;
     Result result = process_.await(
         process_.session().start(Lock{.names = {lock_name(number)}, .timeout = 0ms}), explain_wait);

@@ -18,6 +18,7 @@ class JobNumbers {
 
   // All have eight digits, so none is a process id.
   static bool includes(long number) { return number >= kFirst && number <= kLast; }
+  static Key lock_name(pid_t number);
 
   pid_t claim();  // Waits for the cluster. Throws Error if the session fails.
   // Of the live process with that number, if it shares this one's folder and can be seen from here.

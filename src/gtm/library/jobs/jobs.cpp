@@ -12,7 +12,6 @@
 #include <system_error>
 
 #include "gtm/library/engine/signals.h"
-#include "gtm/library/globals/private_scratch.h"
 #include "gtm/library/jobs/job_numbers.h"
 #include "tree/zwr.h"
 
@@ -64,11 +63,8 @@ void take_number() try {
   const SignalsPostponed postponed;
   open_standard_files();
   numbers = new JobNumbers(*process);
-  const bool private_scratch = process->settings().defer_writes;
-  if (private_scratch) sweep_private_scratch(process->settings(), *numbers);
   const Birth birth{::getpid(), numbers->claim()};
   check_cluster();
-  if (private_scratch) process->use_private_scratch(birth.number);
   process->interpreter().job().overwrite(std::to_string(birth.number));
   if (to_parent < 0) return;
   // A parent that has gone must not take this process with it. The engine is about to ignore SIGPIPE anyway.

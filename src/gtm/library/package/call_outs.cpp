@@ -200,8 +200,6 @@ int larch_m_has(int count, const Text* node, const Text* test) {
 
 int larch_m_set(int count, const Text* node, const Text* value) {
   return step(count, 2, [&](Atomic& group) {
-    if (value->view().size() > gnp::kMaxValue)
-      throw Error(Status::limit, fmt::format("GT.M can't read a value of over {} bytes", gnp::kMaxValue));
     group.updates.emplace_back(Set{package->node(node->view()), std::string(value->view())});
   });
 }

@@ -27,7 +27,7 @@ Key Package::parse(std::string_view text, Key (Scanner::*part)()) const {
     throw Error(
         Status::invalid,
         fmt::format(
-            "^{} is not in Larch: it stays on this machine, or the global directory sends it elsewhere",
+            "^{} is not in Larch alone: it is a scratch global, or the global directory sends it elsewhere",
             key.name()));
   return key;
 }
@@ -86,6 +86,7 @@ void Package::unshare(std::string_view name) {
 
 // The first page is read now, since that fixes the instant.
 long Package::open_walk(std::string_view root) {
+  check_outside_transaction();
   if (walks_.size() >= kMaxWalks)
     throw Error(Status::limit, fmt::format("a process may have {} walks open", kMaxWalks));
   OpenWalk& open =

@@ -1,30 +1,23 @@
 #pragma once
 
-#include "gateway/gnp/holds.h"
-#include "gtm/library/process.h"
+#include "gtm/library/transactions/transactions.h"
 
 namespace larch::gtm {
 
-// The process's locks, which all its connections share. The engine opens one for each region of each global
-// directory, and a name that is locked through one may be freed through another.
-struct Locks {
-  gnp::Holds holds;
-  bool has_real_link = false;  // To some other server.
-  // Of the last command, which may have names in several regions.
-  uint64_t command = 0;
-  std::vector<gnp::Holds::Before> grants;
-  std::string error;  // The reply that failed it.
-};
+// The frame for which the engine raises that error.
+std::string error_reply(const Error& error);
 
 // Answers one of the engine's GNP connections, inside the call that sends each request.
 // A LOCK does all its waiting there too. GT.M ignores its timer and interrupts until its first reply, so none
 // of the faults of a wait over a socket can arise.
 class Conversation {
  public:
-  Conversation(Process& process, Locks& locks) : process_(process), locks_(locks) {}
+  Conversation(Process& process, Transactions& transactions)
+      : process_(process), transactions_(transactions), locks_(transactions.locks()) {}
 
   // Takes a frame without its length. Returns a whole frame, or nothing where GT.M expects no reply.
   std::string answer(std::string_view frame);
+  bool leads_to_larch() const { return !refusal_; }
 
  private:
   std::string reply_to(std::string_view frame);
@@ -32,8 +25,7 @@ class Conversation {
   static std::string handle(gnp::Goodbye goodbye);
   static std::string handle(gnp::AwaitLock request);
   std::string handle(const gnp::OpenRegion& request);
-  std::string handle(const gnp::ReadRequest& request);
-  std::string handle(gnp::UpdateRequest& request);
+  std::string handle(gnp::Reference request);
   std::string handle(gnp::LockRequest& request);
   std::string handle(gnp::CancelLock request);
   std::string handle(gnp::SuspendLock request);
@@ -45,10 +37,11 @@ class Conversation {
   std::vector<gnp::LockName> whole_list(const std::vector<gnp::LockName>& last_part);
   bool acquire(bool may_wait);
   void undo_grants();
-  void check_may_unlock() const;
+  const gnp::Holds* old_locks() const;
   void unlock(const std::vector<Key>& names);
 
   Process& process_;
+  Transactions& transactions_;
   Locks& locks_;
   std::vector<gnp::LockName> parts_;  // A long list of names comes in several frames.
   // The last LOCK or ZALLOCATE. GT.M takes its grant back if the command also names a local lock that is

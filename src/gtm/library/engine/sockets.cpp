@@ -1,4 +1,4 @@
-#include "gtm/library/globals/sockets.h"
+#include "gtm/library/engine/sockets.h"
 
 #include <netinet/in.h>
 #include <sys/select.h>
@@ -9,8 +9,9 @@
 #include <csignal>
 #include <utility>
 
+#include "gateway/gnp/protocol.h"
 #include "gtm/library/engine/signals.h"
-#include "gtm/library/globals/conversation.h"
+#include "gtm/setup/settings.h"
 
 namespace larch::gtm {
 namespace {
@@ -20,13 +21,13 @@ constexpr const char* kStandInAddress = "[127.0.0.1]:1";
 constexpr uint16_t kStandInPort = 1;
 
 struct Link {
-  Conversation conversation;
+  Peer peer;
   std::string reply;
   size_t taken = 0;  // Of the reply.
 };
 
-Process* process = nullptr;
-Locks* locks = nullptr;
+std::function<Peer()>* accept_link = nullptr;
+bool has_real_link = false;           // To some other server.
 std::array<Link*, FD_SETSIZE> links;  // By descriptor. GT.M can use no higher one.
 
 // The engine's earlier functions, which may be barriers.
@@ -61,39 +62,25 @@ int connect_socket(int socket, const sockaddr* address, socklen_t size) {
   if (!is_stand_in(address)) return next_connect(socket, address, size);
   if (socket >= FD_SETSIZE) return connect_in_vain(socket);
   const SignalsPostponed postponed;
-  links[socket] = new Link{Conversation(*process, *locks)};
+  links[socket] = new Link{(*accept_link)()};
   return 0;
-}
-
-// With its key and its value, the reply to $QUERY can be longer than the engine will receive. But it leaves
-// room for a value beyond that, and goes by the lengths inside. So the excess is put straight into its place.
-void deliver_excess(std::string& reply, char* buffer) {
-  constexpr size_t kMost = gnp::kLengthBytes + gnp::kMaxFrame;
-  if (reply.size() <= kMost) return;
-  reply.copy(buffer + gnp::kMaxFrame, reply.size() - kMost, kMost);
-  reply.resize(kMost);
-  reply[0] = static_cast<char>(gnp::kMaxFrame >> 8);
-  reply[1] = static_cast<char>(gnp::kMaxFrame);
 }
 
 // The engine sends a frame's length and its body as two parts.
 ssize_t send_request(int socket, const msghdr* message, int flags) {
   Link* link = link_of(socket);
   if (link == nullptr) {
-    locks->has_real_link = true;
+    has_real_link = true;
     return next_sendmsg(socket, message, flags);
   }
   const iovec& body = message->msg_iov[1];
-  if (!process->is_forked()) {
-    const SignalsPostponed postponed;
-    auto* const buffer = static_cast<char*>(body.iov_base);
-    const std::string_view frame(buffer, body.iov_len);
-    link->reply = gnp::is_lock_list(frame)
-                      ? link->conversation.answer(gnp::take_lock_list({buffer, gnp::kMaxFrame}, frame.size()))
-                      : link->conversation.answer(frame);
-    deliver_excess(link->reply, buffer);
-    link->taken = 0;
-  }
+  const SignalsPostponed postponed;
+  auto* const buffer = static_cast<char*>(body.iov_base);
+  const std::string_view frame(buffer, body.iov_len);
+  link->reply = gnp::is_lock_list(frame)
+                    ? link->peer(gnp::take_lock_list({buffer, gnp::kMaxFrame}, frame.size()))
+                    : link->peer(frame);
+  link->taken = 0;
   return static_cast<ssize_t>(gnp::kLengthBytes + body.iov_len);
 }
 
@@ -126,7 +113,7 @@ int change_mask(int how, const sigset_t* set, sigset_t* old) noexcept {
     return 0;
   }
   if (set == nullptr || how != SIG_BLOCK || set->__val[0] != kNetworkSignals || old == nullptr ||
-      locks->has_real_link)
+      has_real_link)
     return ::sigprocmask(how, set, old);
   old->__val[0] = kMark;
   old->__val[1] = postpone_signals(true) ? 1 : 0;
@@ -135,10 +122,8 @@ int change_mask(int how, const sigset_t* set, sigset_t* old) noexcept {
 
 }  // namespace
 
-void intercept_sockets(Process& this_process) {
-  process = &this_process;
-  locks = new Locks;
-  const Engine& engine = process->engine();
+void intercept_sockets(const Engine& engine, std::function<Peer()> accept) {
+  accept_link = new std::function<Peer()>(std::move(accept));
   next_getenv = engine.redirect("getenv", get_variable);
   next_connect = engine.redirect("connect", connect_socket);
   next_sendmsg = engine.redirect("sendmsg", send_request);

@@ -1,9 +1,9 @@
-#include "gtm/library/globals/conversation.h"
+#include "gtm/library/locks/conversation.h"
 
 #include <algorithm>
 #include <utility>
 
-#include "gtm/library/globals/merges.h"
+#include "gtm/library/engine/errors.h"
 #include "gtm/library/locks/lock_commands.h"
 
 namespace larch::gtm {
@@ -24,7 +24,14 @@ void check_repeats() {
 
 }  // namespace
 
+std::string error_reply(const Error& error) {
+  if (const auto* own = dynamic_cast<const EngineError*>(&error))
+    return gnp::error_reply(own->code(), own->what());
+  return gnp::error_reply(Result::failure(error.status(), error.what()));
+}
+
 std::string Conversation::answer(std::string_view frame) {
+  transactions_.follow_engine();
   if (std::exchange(locks_.command, lock_command_number()) != lock_command_number()) {
     locks_.grants.clear();
     locks_.error.clear();
@@ -44,7 +51,7 @@ std::string Conversation::reply_to(std::string_view frame) try {
   return std::visit([this](auto& held) { return this->handle(held); }, request);
 } catch (const Error& error) {
   parts_.clear();
-  return gnp::error_reply(Result::failure(error.status(), error.what()));
+  return error_reply(error);
 }
 
 std::string Conversation::handle(const gnp::Hello& /*hello*/) { return gnp::hello_reply(); }
@@ -69,19 +76,9 @@ void Conversation::check_region() const {
   if (refusal_) or_throw(Result(*refusal_));
 }
 
-std::string Conversation::handle(const gnp::ReadRequest& request) {
+std::string Conversation::handle(gnp::Reference /*request*/) {
   check_region();
-  Merging* const merging = running_merge();
-  return gnp::read_reply(request,
-                         merging != nullptr ? merging->read(request.read) : process_.read(request.read));
-}
-
-std::string Conversation::handle(gnp::UpdateRequest& request) {
-  check_region();
-  if (const auto refusal = process_.refusal_in_transaction()) return gnp::error_reply(*refusal);
-  Merging* const merging = running_merge();
-  return gnp::update_reply(request.kind, merging != nullptr ? merging->update(std::move(request.update))
-                                                            : process_.execute(std::move(request.update)));
+  throw Error(Status::invalid, "this engine has reached Larch in an unknown way");
 }
 
 std::string Conversation::handle(gnp::LockRequest& request) {
@@ -92,7 +89,7 @@ std::string Conversation::handle(gnp::LockRequest& request) {
   request.names = whole_list(request.names);
   check_region();
   check_repeats();
-  if (const auto refusal = process_.refusal_in_transaction()) return gnp::error_reply(*refusal);
+  transactions_.check_may_update();
   if (!locks_.error.empty()) return locks_.error;
   request_ = std::move(request);
   return lock_reply(acquire(/*may_wait=*/true) ? LockReply::granted : LockReply::refused);
@@ -152,7 +149,9 @@ std::string Conversation::handle(const gnp::Release& request) {
   const std::vector<gnp::LockName> names = whole_list(request.names);
   check_region();
   check_repeats();
-  check_may_unlock();
+  if (const gnp::Holds* old = old_locks();
+      old != nullptr && locks_.holds.would_undercut(*old, request.claim, names))
+    throw EngineError::old_lock(process_.engine());
   locks_.grants.clear();
   unlock(locks_.holds.release(request.claim, names));
   return lock_reply(LockReply::released);
@@ -160,7 +159,8 @@ std::string Conversation::handle(const gnp::Release& request) {
 
 // GT.M expects no reply when it has lost a connection to another server, and so gives up every lock.
 std::string Conversation::handle(gnp::ReleaseAll request) try {
-  if (request.answered) check_may_unlock();
+  if (const gnp::Holds* old = old_locks(); old != nullptr && !old->empty())
+    throw EngineError::old_lock(process_.engine());
   locks_.grants.clear();
   std::vector<Key> names = locks_.holds.release_all(request.claim);
   // The timeout of that LOCK has yet to start.
@@ -174,9 +174,10 @@ std::string Conversation::handle(gnp::ReleaseAll request) try {
 }
 
 // As on a local file, a transaction can't free a lock that was taken before it.
-void Conversation::check_may_unlock() const {
-  if (locks_.holds.empty() || process_.is_exiting()) return;
-  if (auto refusal = process_.refusal_in_transaction()) or_throw(std::move(*refusal));
+const gnp::Holds* Conversation::old_locks() const {
+  if (process_.is_exiting()) return nullptr;
+  if (!locks_.holds.empty()) transactions_.check_may_update();
+  return transactions_.old_locks();
 }
 
 void Conversation::unlock(const std::vector<Key>& names) {

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <functional>
+#include <string>
+#include <string_view>
+
+#include "gtm/library/engine/engine.h"
+
+namespace larch::gtm {
+
+// Stands in for a GT.CM server on one connection, inside the call that sends each request, with signals
+// postponed. It takes a frame without its length, and returns a whole frame, or nothing if none is due.
+using Peer = std::function<std::string(std::string_view frame)>;
+
+// Gives a peer to each connection whose address is kInProcessAddress. All others go through.
+void intercept_sockets(const Engine& engine, std::function<Peer()> accept);
+
+}  // namespace larch::gtm

@@ -1,0 +1,162 @@
+#include "gtm/library/globals/globals.h"
+
+#include "gateway/gnp/positions.h"
+#include "gtm/library/globals/merges.h"
+
+namespace larch::gtm {
+namespace {
+
+using Side = Scratch::Side;
+
+constexpr std::string_view kStep{"\x01\0", 2};  // Also an empty subscript.
+
+bool is_order(Access access) { return access == Access::order || access == Access::previous; }
+bool is_query(Access access) { return access == Access::query || access == Access::reverse_query; }
+bool is_reverse(Access access) { return access == Access::previous || access == Access::reverse_query; }
+bool is_update(Access access) {
+  return access == Access::set || access == Access::increment || access == Access::kill ||
+         access == Access::zkill;
+}
+
+// The node that it is about. For $ORDER, that is the parent.
+std::string_view node_of(const Reference& reference) {
+  const std::string_view position = reference.position;
+  if (is_order(reference.access)) return position.substr(0, reference.last_subscript);
+  return reference.access == Access::query ? position.substr(0, position.size() - kStep.size()) : position;
+}
+
+// The key up to its first empty subscript and with it, or nothing. No such node exists, but the engine lets
+// most references to one pass.
+std::string_view through_empty_subscript(std::string_view key) {
+  for (size_t at = key.find('\x01'); at != std::string_view::npos; at = key.find('\x01', at + 1)) {
+    if (at > 0 && key[at - 1] == '\0' && key.substr(at).starts_with(kStep))
+      return key.substr(0, at + kStep.size());
+  }
+  return {};
+}
+
+Update update_of(const Reference& reference, std::string_view argument) {
+  Key key{std::string(reference.position)};
+  if (reference.access == Access::kill) return Kill{std::move(key)};
+  if (reference.access == Access::zkill) return Zkill{std::move(key)};
+  if (reference.access == Access::increment) return Increment{std::move(key), std::string(argument)};
+  return Set{std::move(key), std::string(argument)};
+}
+
+// None if nothing can be found.
+std::optional<Read> search_of(const Reference& reference, std::string_view node) {
+  const std::string_view cut = through_empty_subscript(node);
+  if (reference.access == Access::reverse_query) return gnp::reverse_query_at(cut.empty() ? node : cut);
+  if (reference.access == Access::query) return Query{{std::string(cut.empty() ? node : cut)}};
+  if (!cut.empty()) return std::nullopt;
+  if (reference.access == Access::data) return Data{{std::string(node)}};
+  return gnp::order_at(reference.position, reference.last_subscript, is_reverse(reference.access));
+}
+
+Answer answer_of(const Result& result) {
+  return {result.key.bytes, result.value, static_cast<int>(result.number)};
+}
+
+}  // namespace
+
+Answer Globals::serve(const Reference& reference, std::string_view argument) {
+  transactions_.follow_engine();
+  const std::string_view node = node_of(reference);
+  const Scratch::Place place = scratch_.place_of(node);
+  if (place.side == Side::foreign) scratch_.check_reachable(node, place);
+  return is_update(reference.access) ? update(reference, argument, place.side) : read(reference, node, place);
+}
+
+Answer Globals::read(const Reference& reference, std::string_view node, Scratch::Place place) {
+  const Access access = reference.access;
+  const bool sees_both = place.side == Side::above || (place.side != Side::plain && is_query(access));
+  if (place.side != Side::own && !sees_both) return read_shared(reference, node, place.side);
+  const Answer own = read_own(reference);
+  if (place.side == Side::own) {
+    if (Merging* merging = access == Access::data ? running_merge() : nullptr) merging->read_no_more();
+    if (!sees_both || own.key.starts_with(node.substr(0, place.root))) return own;
+  }
+  Answer shared = read_shared(reference, node, place.side);
+  if (own.number != 0) shared.number = shared.number % 10 + 10;
+  const bool own_comes_first =
+      !own.key.empty() && (shared.key.empty() || (own.key < shared.key) != is_reverse(access));
+  return own_comes_first ? own : shared;
+}
+
+Answer Globals::read_own(const Reference& reference) {
+  PrivateNodes& nodes = scratch_.nodes();
+  const auto [access, position, last_subscript] = reference;
+  if (access == Access::get) {
+    const auto* node = nodes.find(position);
+    return node != nullptr ? Answer{.value = node->value()} : Answer{};
+  }
+  const auto* node = is_reverse(access) ? nodes.last_before(position) : nodes.first_from(position);
+  if (access == Access::data) {
+    const bool has_value = node != nullptr && node->key() == position;
+    if (has_value) node = nodes.after(*node);
+    return {.number = (has_value ? 1 : 0) + (node != nullptr && node->key().starts_with(position) ? 10 : 0)};
+  }
+  const size_t within = is_order(access) ? last_subscript : position.find('\0') + 1;
+  if (node == nullptr || !node->key().starts_with(position.substr(0, within))) return {};
+  if (is_query(access)) return {node->key(), node->value()};
+  // The parent itself has no further zero, and so gives the empty key.
+  return {node->key().substr(0, node->key().find('\0', within) + 1)};
+}
+
+Answer Globals::read_shared(const Reference& reference, std::string_view node, Side side) {
+  Merging* const merging = side != Side::above ? running_merge() : nullptr;
+  const auto ask = [&](const Read& read) {
+    last_ = merging != nullptr ? merging->read(read) : transactions_.read(read);
+  };
+  if (reference.access == Access::get) {
+    if (!through_empty_subscript(node).empty()) return {};
+    std::get<Get>(get_).key.bytes = node;
+    ask(get_);
+    if (!last_.value) transactions_.on_missing_value();
+    return answer_of(last_);
+  }
+  std::optional<Read> read = search_of(reference, node);
+  if (!read) return {};
+  ask(*read);
+  // An earlier process with the same $JOB may have left nodes there.
+  while (side != Side::plain && scratch_.place_of(last_.key.bytes).side == Side::own) {
+    const bool reverse = is_reverse(reference.access);
+    ask(is_query(reference.access) ? Read(Query{last_.key, reverse}) : Read(Order{last_.key, reverse}));
+  }
+  return answer_of(last_);
+}
+
+Answer Globals::update(const Reference& reference, std::string_view argument, Side side) {
+  const Access access = reference.access;
+  if (!through_empty_subscript(reference.position).empty()) {
+    if (access == Access::kill || access == Access::zkill) return {};
+    check_node(reference.position);
+  }
+  transactions_.check_may_update();
+  if (side == Side::own) return update_own(reference, argument);
+  Update update = update_of(reference, argument);
+  Merging* const merging = access == Access::set ? running_merge() : nullptr;
+  last_ = merging != nullptr ? merging->set(std::get<Set>(std::move(update)))
+                             : transactions_.update(std::move(update));
+  if (side == Side::above && access == Access::kill) update_own(reference, argument);
+  return {.value = last_.value};
+}
+
+Answer Globals::update_own(const Reference& reference, std::string_view argument) {
+  PrivateNodes& nodes = scratch_.nodes();
+  const std::string_view key = reference.position;
+  if (reference.access == Access::kill) {
+    nodes.kill(key);
+  } else if (reference.access == Access::zkill) {
+    nodes.zkill(key);
+  } else if (reference.access == Access::set) {
+    nodes.set(key, argument);
+  } else {
+    last_.value = updated_value(update_of(reference, argument), read_own({Access::get, key, 0}).value);
+    nodes.set(key, *last_.value);
+    return {.value = last_.value};
+  }
+  return {};
+}
+
+}  // namespace larch::gtm

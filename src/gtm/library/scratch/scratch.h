@@ -1,0 +1,53 @@
+#pragma once
+
+#include <set>
+
+#include "gtm/library/process.h"
+#include "gtm/library/scratch/private_nodes.h"
+
+namespace larch::gtm {
+
+// The scratch globals, such as ^TMP. What lies under this process's own $JOB stays in its memory, and all the
+// rest is in Larch. Call it with signals postponed. A call that fails throws Error.
+class Scratch {
+ public:
+  // How many of a key's first subscripts may be a $JOB. The first of them that looks like one decides.
+  static constexpr size_t kJobDepth = 3;
+
+  enum class Side : uint8_t {
+    plain,    // In no scratch global.
+    above,    // In Larch, but some of its descendants may be private.
+    shared,   // In Larch, with all its descendants.
+    foreign,  // The same, but under a number that may be another process's $JOB.
+    own,
+  };
+  struct Place {
+    Side side = Side::plain;
+    size_t root = 0;  // The size of the ancestor that ends with the $JOB, if any.
+  };
+
+  explicit Scratch(Process& process) : process_(process), nodes_(process.settings().local_mib << 20) {}
+
+  // The empty key is above every global.
+  Place place_of(std::string_view key);
+  PrivateNodes& nodes() { return nodes_; }
+
+  // For a foreign key. Throws `invalid` if a live process keeps that subtree to itself.
+  void check_reachable(std::string_view key, Place place);
+  // Moves the private nodes to Larch, where they stay, as do later ones. There must be no transaction.
+  void share();
+  // As the process ends: moves what it has left, as a file would keep it.
+  void leave();
+
+ private:
+  void copy_out(const std::function<Result(Command)>& execute);
+  bool is_locked(Key name);
+
+  Process& process_;
+  PrivateNodes nodes_;
+  std::string own_job_;  // As a subscript.
+  bool is_sharing_ = false;
+  std::set<pid_t> reachable_;  // Numbers that were found to be no private job's.
+};
+
+}  // namespace larch::gtm

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "client/transaction/transaction.h"
+#include "gateway/gnp/holds.h"
+#include "gtm/library/process.h"
+#include "gtm/library/scratch/scratch.h"
+
+namespace larch::gtm {
+
+// The process's locks, which all its connections share. The engine opens one for each region of each global
+// directory, and a name that is locked through one may be freed through another.
+struct Locks {
+  gnp::Holds holds;
+  // Of the last command, which may have names in several regions.
+  uint64_t command = 0;
+  std::vector<gnp::Holds::Before> grants;
+  std::string error;  // The reply that failed it.
+};
+
+// What TSTART must be able to undo: Larch's nodes, the private ones, and the locks. The engine itself counts
+// the levels, and restores the variables and the stack.
+// Call it with signals postponed. A call that fails throws Error, which may be the order to restart.
+class Transactions {
+ public:
+  Transactions(Process& process, Scratch& scratch) : process_(process), scratch_(scratch) {}
+
+  // Hooks the commands. It must outlast the engine.
+  void intercept_commands();
+  // The engine also restarts and rolls back by itself. So call this before the others.
+  void follow_engine() {
+    if (is_open()) catch_up();
+  }
+  bool is_open() const { return !levels_.empty(); }
+
+  // Outside a transaction, these go straight to the session.
+  Result read(const Read& read);
+  Result update(Update update);
+  void on_missing_value();  // The last get found none.
+  // Throws in a transaction that the engine began by itself, for a trigger on a local file.
+  void check_may_update() const;
+
+  Locks& locks() { return locks_; }
+  // Those that were held at the last TSTART, or null.
+  const gnp::Holds* old_locks() const { return is_open() ? &levels_.back().holds : nullptr; }
+
+  void before_exit();
+
+ private:
+  // How things stood at one TSTART.
+  struct Level {
+    PrivateNodes::Mark scratch;
+    gnp::Holds holds;
+  };
+
+  void catch_up();
+  void begin();
+  bool commit();  // False if the engine must restart.
+  void roll_back(size_t level);
+  void undo(size_t level);
+  void end();
+  void before_job();
+  void allow_restart();
+  bool succeeds(std::vector<Command> requests);  // False if it met a conflict.
+  Result checked(Result result) const;
+
+  Process& process_;
+  Scratch& scratch_;
+  Locks locks_;
+  std::vector<Level> levels_;
+  Transaction shared_;  // Its part in Larch, which has one level fewer.
+  // The engine's counters, as they were last seen.
+  uint32_t restarts_ = 0;
+  uint32_t tries_ = 0;
+  bool awaits_local_commit_ = false;
+  bool has_started_job_ = false;
+};
+
+}  // namespace larch::gtm

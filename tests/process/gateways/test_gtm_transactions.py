@@ -1,0 +1,154 @@
+"""TSTART and its kin, where a second process or a fault takes part. test_gtm_random.py has the rest."""
+
+import pytest
+
+from cluster import wait_for
+
+
+@pytest.fixture
+def pair(make_directory):
+    return [make_directory(agent=agent).mumps() for agent in (0, 1)]
+
+
+def pause(m, line):
+    """Runs the line as far as its first PAUSE, which waits for any input. Returns what it wrote."""
+    return m.run(line.replace("PAUSE", "write ! read typed"))
+
+
+def test_nobody_sees_a_transaction_until_its_outermost_commit(pair):
+    m, other = pair
+    pause(m, "set ^B=1 tstart () set ^A=1 tstart () kill ^B tcommit  PAUSE tcommit")
+    assert other.run("write $data(^A),$data(^B)") == "01"
+    assert m.run("") == ""
+    assert other.run("write $data(^A),$data(^B)") == "10"
+
+
+@pytest.mark.parametrize("read, change", [
+    ("$get(^A(1))", "set ^A(1)=5"), ("$data(^A(2))", "set ^A(2,1)=1"), ("$order(^A(1))", "set ^A(2)=1"),
+    ("$query(^A(1))", "kill ^A(3)"), ("$increment(^A(1))", "if $increment(^A(1))")])
+def test_a_conflict_restores_variables_locks_and_scratch_nodes_and_applies_once(pair, read, change):
+    m, other = pair
+    m.run("set ^A(1)=1,^A(3)=3,(kept,lost)=0 lock +^OLD")
+    pause(m, f"tstart (kept) set x={read}+$increment(kept)+$increment(lost)"
+             "+$increment(^TMP($job))+$increment(^N) lock +^OLD,+^NEW($trestart) PAUSE tcommit")
+    other.run(change)
+    assert m.run("") == ""
+    assert other.run("lock +^NEW(0):0 write $test lock +^NEW(1):0 write $test") == "10"
+    assert m.run("") == ""
+    assert m.run("write kept,lost,^TMP($job),^N lock -^OLD,-^OLD") == "1211"
+    assert other.run("lock +^OLD:0 write $test") == "1"
+
+
+def test_a_conflict_with_no_list_of_variables_is_an_error_that_leaves_no_update(pair):
+    m, other = pair
+    pause(m, 'set $etrap="do failed write $tlevel,$data(^B),$data(^TMP),! read typed trollback  quit" '
+             "tstart  set ^B=$get(^A),^TMP($job)=1 lock +^L PAUSE tcommit")
+    other.run("set ^A=1")
+    said = m.run("")
+    assert "TRESTNOT" in said and said.endswith("100")
+    assert other.run("lock +^L:0 write $test") == "1"
+
+
+def test_leaving_a_transaction_by_zgoto_rolls_it_back_and_frees_its_locks(pair):
+    m, other = pair
+    assert m.run('do try("tstart  set ^A=1,^TMP($job)=1 lock +^L zgoto "_$zlevel) write $tlevel') == "0"
+    assert other.run("lock +^L:30 write $test") == "1"
+    assert m.run("write $data(^A),$data(^TMP)") == "00"
+
+
+def test_a_node_that_goes_between_two_reads_restarts_and_is_no_error(pair):
+    m, other = pair
+    m.run("set ^Q(1)=1,^Q(2)=2")
+    assert pause(m, 'tstart () set n=$order(^Q("")) write n PAUSE write ^Q(n),"," tcommit') == "1"
+    other.run("kill ^Q(1)")
+    assert m.run("") == "2"
+    assert m.run("") == "2,"
+    assert "GVUNDEF" in m.run("tstart  write ^Q(2),^Q(1)")
+
+
+def test_a_transaction_that_outlasts_its_claims_restarts_as_often_as_it_must(pair):
+    m, other = pair
+    said = pause(m, "tstart () write $trestart set ^B=$get(^A) PAUSE tcommit  write ^B")
+    for value in range(6):
+        other.run(f"set ^A={value}")
+        said += m.run("")
+    assert said + m.run("") == "01234445"
+
+
+def test_a_second_explicit_restart_of_the_last_try_is_an_error(gtm):
+    m = gtm.mumps()
+    said = m.run('set $etrap="trollback  "_$etrap tstart () write $trestart set ^A=1 trestart')
+    assert said.startswith("01234error") and "TRESTMAX" in said
+    assert m.run("write $data(^A)") == "0"
+
+
+def test_zmaxtptime_ends_a_transaction_that_restarts(gtm):
+    m = gtm.mumps()
+    said = m.run('set $etrap="trollback  "_$etrap,$zmaxtptime=1 '
+                 'tstart () set ^A=1 trestart:\'$trestart  hang 60')
+    assert "TPTIMEOUT" in said
+    assert m.run("write $tlevel,$data(^A)") == "00"
+
+
+def test_a_transaction_that_is_too_large_changes_nothing(gtm):
+    m = gtm.mumps()
+    said = m.run('set v=$justify("",2**20) tstart  do try("for i=1:1 set ^A(i)=v") '
+                 'write ":",i>64,$data(^A(i-1)),$data(^A(i)) trollback  write $data(^A)')
+    assert "TRANS2BIG" in said and said.endswith(":1100")
+
+
+def test_a_transaction_over_a_local_file_may_only_read_larch(mixed):
+    m, other = mixed.mumps(), mixed.mumps()
+    assert m.run("set ^A=1,^TMP=0 tstart  set ^TMP=^A write ^TMP trollback  write ^TMP") == "10"
+    assert "local file" in m.run("tstart  set ^A=^TMP tcommit")
+    assert m.run("write $tlevel,^A") == "01"
+    for change in "set ^A=2", "set ^TMP=5":  # The engine finds the second by itself.
+        pause(m, "tstart () set ^TMP=^TMP+^A lock +^L($trestart) PAUSE tcommit  write ^TMP lock")
+        other.run(change)
+        assert m.run("") == ""
+        assert other.run("lock +^L(0):0 write $test lock") == "1"
+        assert m.run("") == ("2" if "^A" in change else "7")
+
+
+BANK = """\
+bank set done=0
+ for  quit:$data(^STOP)  do move($random(4),$random(4),$random(9)) set done=done+1
+ write done," ",+$get(^TMP($job))," ",+$get(^COUNT($job))," ",+$get(wrong)," ",worst
+ quit
+move(from,to,amount) tstart ():serial
+ set total=0 for i=0:1:3 set total=total+^BANK(i)
+ set ^BANK(from)=^BANK(from)-amount,^BANK(to)=^BANK(to)+amount
+ set ^LOG($increment(^LOG))=from_" "_to_" "_amount,x=$increment(^TMP($job))+$increment(^COUNT($job))
+ set:$trestart'<$get(worst) worst=$trestart
+ tcommit
+ set:total'=400 wrong=1
+ quit
+replay for i=0:1:3 set bank(i)=100
+ for n=1:1:^LOG set from=+^LOG(n),to=$piece(^(n)," ",2),amount=$piece(^(n)," ",3) do
+ . set bank(from)=bank(from)-amount,bank(to)=bank(to)+amount
+ for i=0:1:3 write bank(i)=^BANK(i)
+ quit
+"""
+
+
+def test_contended_transfers_apply_once_each_through_the_death_of_the_leader(cluster, make_directory):
+    machines = [make_directory(agent=agent) for agent in (0, 1)]
+    for gtm in machines:
+        (gtm.folder / "bank.m").write_text(BANK)
+        gtm.tool("mumps", "bank.m")
+    auditor, tellers = machines[0].mumps(), [gtm.mumps() for gtm in machines * 3]
+    auditor.run("set ^LOG=0 for i=0:1:3 set ^BANK(i)=100")
+    for m in tellers:
+        m.start("do ^bank")
+
+    def await_transfers():
+        wanted = int(auditor.run("write ^LOG")) + 200
+        wait_for(lambda: int(auditor.run("write ^LOG")) > wanted, 120)
+
+    await_transfers()
+    cluster.leader().kill()
+    await_transfers()
+    auditor.run("set ^STOP=1")
+    done, private, counted, wrong, worst = zip(*(map(int, m.result().split()) for m in tellers))
+    assert done == private == counted and not any(wrong) and max(worst) > 0
+    assert auditor.run('write ^LOG," " do replay^bank') == f"{sum(done)} 1111"
