@@ -26,7 +26,7 @@ using Call = std::variant<Read, Command>;
 // Where a further step of something already begun, such as a walk or a held lock, goes in the session's
 // order. It is never aborted behind a lock that had failed before, and never refused for want of room.
 enum class Place {
-  kept,  // That of the read, or the turn, whose callback makes it.
+  kept,  // That of the read, or the turn, whose callback makes it. Several keep their order.
   last,  // It depends on no earlier call, so no lock's failure aborts it.
 };
 

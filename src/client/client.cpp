@@ -118,7 +118,7 @@ std::vector<Result> Session::pipeline(std::vector<Call> calls) {
     receipts[i] = begin(std::move(calls[i]), [&collect, i](Result result) { collect(i, std::move(result)); });
   driver.wait(guard, waiter);
   for (size_t i = 0; i < results.size(); ++i) {
-    if (!results[i].ok()) link_->queue().hear(receipts[i], results[i].status, true);
+    if (!results[i].ok()) link_->queue().hear(receipts[i], results[i].status);
   }
   return results;
 }
@@ -137,7 +137,7 @@ void Session::submit(Call call, Callback done) {
       [link = link_->shared_from_this(), receipt, done = std::move(done)](Result result) mutable {
         if (done && !result.ok()) {
           const Driver::Guard held = link->driver().guard();
-          link->queue().hear(*receipt, result.status, false);
+          link->queue().hear(*receipt, result.status);
         } else if (done && result.flag) {
           const Driver::Guard held = link->driver().guard();
           if (receipt->is_own) link->queue().hear_warning(receipt->serial);

@@ -45,7 +45,7 @@ class SessionCalls : public AsyncSession {
   void release() { session_.release(); }
 
  private:
-  void add(Session::Work work, Callback done) const {
+  void add(Work work, Callback done) const {
     queue().add(std::move(work), std::move(done), {.lasting = lasting_});
   }
 

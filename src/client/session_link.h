@@ -57,7 +57,7 @@ class SessionLink : public std::enable_shared_from_this<SessionLink> {
     });
     const client::Receipt made = receipt();
     driver().wait(guard, pending.waiter);
-    if (!pending.result.ok()) queue().hear(made, pending.result.status, true);
+    if (!pending.result.ok()) queue().hear(made, pending.result.status);
     return std::move(pending.result);
   }
 

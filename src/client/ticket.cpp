@@ -37,7 +37,6 @@ struct Ticket::State {
   Callback notice;
   bool notice_needs_ticket = false;
   client::Receipt receipt;
-  bool waited = false;  // The result was fetched by a wait, and not by a mere look.
 };
 
 Ticket::Ticket(Driver& driver, client::Session& session, std::shared_ptr<void> owner)
@@ -75,7 +74,7 @@ void Ticket::hear() {
   if (state_->status == Status::ok) {
     session_.hear_warning(call());
   } else {
-    session_.hear(state_->receipt, state_->status, state_->waited);
+    session_.hear(state_->receipt, state_->status);
   }
 }
 
@@ -88,7 +87,6 @@ std::optional<Result> Ticket::fetch(std::optional<Duration> patience) {
     waits ? driver_.wait_cancellably(guard, state_->waiter, deadline_after(patience)) : driver_.hurry();
     if (!state_->has_ended) return std::nullopt;
   }
-  state_->waited = patience != Duration::zero();
   return std::move(state_->result);
 }
 

@@ -6,7 +6,6 @@
 #include <memory>
 #include <queue>
 #include <random>
-#include <thread>
 #include <vector>
 
 #include "base/backoff.h"
@@ -29,9 +28,8 @@ class Host {
   virtual Instant now() = 0;
   // The time since the last call that now() may have failed to count.
   virtual Duration uncounted(Instant /*now*/) { return {}; }
-  virtual void wake() = 0;                         // Asks for a poll soon, but not inside this call.
-  virtual void check_process() const {}            // Throws in a forked child.
-  virtual std::thread::id thread() { return {}; }  // That which is making a call.
+  virtual void wake() = 0;               // Asks for a poll soon, but not inside this call.
+  virtual void check_process() const {}  // Throws in a forked child.
   // That of the agent which has just been connected. Without one, every read goes to the agent.
   virtual cache::LeaseTable lease_table(wire::ConnectionId /*connection*/) { return {}; }
 };
@@ -74,7 +72,6 @@ class Core final : public wire::Endpoint {
   // For sessions.
   Instant now();  // By which leases may be judged.
   bool turn_is_over() { return now() >= turn_ends_; }
-  std::thread::id thread() { return host_.thread(); }
   void schedule(Session& session);
   void set_timer(const Session& session, Instant when) { timers_.emplace(when, session.nonce()); }
   void expect_doubt(Instant when) { doubt_at_ = std::min(doubt_at_, when); }

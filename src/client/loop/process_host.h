@@ -22,7 +22,6 @@ class ProcessHost final : public Host {
   Instant now() override { return BootClock::now(); }
   Duration uncounted(Instant now) override { return pauses_.check(now); }
   void check_process() const override { origin().check(); }
-  std::thread::id thread() override { return std::this_thread::get_id(); }
   void wake() override { loop_.wake(); }
   cache::LeaseTable lease_table(wire::ConnectionId connection) override {
     return cache::LeaseTable::mapped(network_.take_descriptor(connection));

@@ -1,85 +1,91 @@
 #include "client/session/failed_locks.h"
 
+#include <algorithm>
+
 namespace larch::client {
 
-void FailedLocks::on_failed(uint64_t serial, const Lock& lock, const Asker& asker) {
-  on_aborted(serial, lock, asker);
-  stopping_all_.insert(serial);
-}
-
-void FailedLocks::on_aborted(uint64_t serial, const Lock& lock, const Asker& asker) {
-  failures_[serial] = {lock, asker, lock.names.size()};
-  by_thread_[asker.thread].failures.insert(serial);
-  for (const Key& name : lock.names) unpaired_.emplace(lock.mode, name.bytes, serial);
+void FailedLocks::on_failed(const QueuedCall& lock, bool aborted) {
+  const auto [place, is_new] =
+      failures_.emplace(lock.serial, Failure{lock.locks_taken(), lock.ticket, lock.withdrawn});
+  if (!is_new) return;  // The steps of one turn share its serial.
+  Failure& failure = place->second;
+  if (!aborted) unaborted_.insert(lock.serial);
+  forget_names(failure.locks, lock.serial);
+  for (const Lock& each : failure.locks) {
+    for (const Key& name : each.names) unpaired_.emplace(each.mode, name.bytes, lock.serial);
+    failure.unpaired += each.names.size();
+  }
 }
 
 void FailedLocks::on_called_back(uint64_t serial) {
   const auto found = failures_.find(serial);
-  if (found != failures_.end() && !found->second.asker.ticket) on_heard(serial);
+  if (found != failures_.end() && !found->second.ticket) on_taken(serial);
 }
 
-void FailedLocks::on_heard(uint64_t serial) {
-  const auto found = failures_.find(serial);
-  if (found == failures_.end()) return;
-  Thread& thread = by_thread_.at(found->second.asker.thread);
-  thread.warned_through = *thread.failures.rbegin();
+void FailedLocks::on_taken(uint64_t serial) {
+  if (!failures_.contains(serial)) return;
+  told_through_ = std::max(told_through_, failures_.rbegin()->first);
   forget(serial);
 }
 
-void FailedLocks::on_heard_abort(uint64_t serial, std::optional<std::thread::id> waiter) {
-  for (auto next = failures_.begin(); next != failures_.end() && next->first <= serial;) {
-    const auto& [earlier, failure] = *next++;
-    if (failure.is_forsaken() || failure.asker.thread == waiter) on_heard(earlier);
+void FailedLocks::on_abort_taken(uint64_t serial) { told_through_ = std::max(told_through_, serial); }
+
+void FailedLocks::on_cancelled(std::optional<uint64_t> serial) {
+  const auto found = serial ? failures_.find(*serial) : failures_.begin();
+  if (found != failures_.end() && (serial || !is_forsaken(found->second.ticket)))
+    found->second.withdrawn = true;
+}
+
+void FailedLocks::on_unlock_all(uint64_t serial) {
+  for (auto next = failures_.upper_bound(unlocked_through_); next != failures_.end() && next->first < serial;
+       ++next) {
+    next->second.withdrawn = true;
+    unlocked_through_ = next->first;
   }
 }
 
-void FailedLocks::on_cancelled(std::thread::id thread, std::optional<uint64_t> serial) {
-  const auto own = by_thread_.find(thread);
-  if (own == by_thread_.end()) return;
-  const std::set<uint64_t>& failures = own->second.failures;
-  const auto found = serial ? failures.find(*serial) : failures.begin();
-  if (found != failures.end()) failures_.at(*found).asker.withdrawn = true;
+bool FailedLocks::is_over(uint64_t serial) const {
+  const Failure& failure = failures_.at(serial);
+  return is_forsaken(failure.ticket) && (failure.withdrawn || serial <= told_through_);
 }
 
-void FailedLocks::on_unlock_all(std::thread::id thread, uint64_t serial) {
-  const auto own = by_thread_.find(thread);
-  if (own == by_thread_.end()) return;
-  auto& [failures, warned_through, unlocked_through] = own->second;
-  for (auto next = failures.upper_bound(unlocked_through); next != failures.end() && *next < serial; ++next)
-    failures_.at(*next).asker.withdrawn = true;
-  unlocked_through = serial;
+bool FailedLocks::remain() {
+  while (!empty() && is_over(failures_.begin()->first)) forget(failures_.begin()->first);
+  return !empty();
 }
 
-bool FailedLocks::aborts_calls_of(std::thread::id thread) {
-  while (!stopping_all_.empty() && failures_.at(*stopping_all_.begin()).is_over())
-    forget(*stopping_all_.begin());
-  for (auto own = by_thread_.find(thread); own != by_thread_.end(); own = by_thread_.find(thread)) {
-    const uint64_t first = *own->second.failures.begin();
-    const Failure& failure = failures_.at(first);
-    if (!failure.is_over() && (first > own->second.warned_through || !failure.is_forsaken())) return true;
-    forget(first);
+bool FailedLocks::aborts(const QueuedCall& call) {
+  if (!remain()) return false;
+  if (!call.is<Lock>()) return true;
+  while (!unaborted_.empty() && is_over(*unaborted_.begin())) forget(*unaborted_.begin());
+  if (!unaborted_.empty()) return true;
+  const Lock& lock = *call.command<Lock>();
+  for (const Key& name : lock.names) {
+    if (latest_before(call.serial, lock.mode, name) != unpaired_.end())
+      unpaired_.emplace(lock.mode, name.bytes, call.serial);
   }
-  return !stopping_all_.empty();
+  return false;
 }
 
-void FailedLocks::before_lock(std::thread::id thread) {
-  for (auto own = by_thread_.find(thread); own != by_thread_.end(); own = by_thread_.find(thread)) {
-    const uint64_t first = *own->second.failures.begin();
-    if (first > own->second.warned_through) return;
-    forget(first);
-  }
+std::multiset<FailedLocks::Name>::iterator FailedLocks::latest_before(uint64_t serial, LockMode mode,
+                                                                      const Key& name) {
+  auto latest = unpaired_.lower_bound({mode, name.bytes, serial});
+  if (latest == unpaired_.begin()) return unpaired_.end();
+  --latest;
+  return std::get<LockMode>(*latest) == mode && std::get<std::string>(*latest) == name.bytes
+             ? latest
+             : unpaired_.end();
 }
 
 std::vector<Key> FailedLocks::pair_off(uint64_t serial, Unlock& unlock) {
   std::vector<Key> paired;
   std::erase_if(unlock.names, [&](const Key& name) {
-    auto latest = unpaired_.lower_bound({unlock.mode, name.bytes, serial});
-    if (latest == unpaired_.begin()) return false;
-    const auto& [mode, bytes, lock] = *--latest;
-    if (mode != unlock.mode || bytes != name.bytes) return false;
-    Failure& failure = failures_.at(lock);
-    failure.asker.withdrawn |= --failure.unpaired == 0;
+    const auto latest = latest_before(serial, unlock.mode, name);
+    if (latest == unpaired_.end()) return false;
+    const auto found = failures_.find(std::get<uint64_t>(*latest));
     unpaired_.erase(latest);
+    if (found == failures_.end()) return false;
+    found->second.withdrawn |= --found->second.unpaired == 0;
     paired.push_back(name);
     return true;
   });
@@ -87,13 +93,15 @@ std::vector<Key> FailedLocks::pair_off(uint64_t serial, Unlock& unlock) {
 }
 
 void FailedLocks::forget(uint64_t serial) {
-  const auto entry = failures_.extract(serial);
-  const auto& [lock, asker, unpaired] = entry.mapped();
-  for (const Key& name : lock.names) unpaired_.erase({lock.mode, name.bytes, serial});
-  stopping_all_.erase(serial);
-  std::set<uint64_t>& own = by_thread_.at(asker.thread).failures;
-  own.erase(serial);
-  if (own.empty()) by_thread_.erase(asker.thread);
+  forget_names(failures_.extract(serial).mapped().locks, serial);
+  unaborted_.erase(serial);
+  if (empty()) unpaired_.clear();
+}
+
+void FailedLocks::forget_names(const std::vector<Lock>& locks, uint64_t serial) {
+  for (const Lock& lock : locks) {
+    for (const Key& name : lock.names) unpaired_.erase({lock.mode, name.bytes, serial});
+  }
 }
 
 }  // namespace larch::client

@@ -1,74 +1,57 @@
 #pragma once
 
 #include <map>
-#include <memory>
-#include <optional>
 #include <set>
-#include <thread>
 #include <tuple>
 #include <vector>
 
-#include "wire/commands.h"
+#include "client/session/call.h"
 
 namespace larch::client {
 
-// Who made a call.
-struct Asker {
-  std::thread::id thread;
-  // For a result that the program takes some time after its callback. It expires once nobody can take it.
-  std::optional<std::weak_ptr<const void>> ticket;
-  bool withdrawn = false;  // The program has cancelled or undone the call, so it counts on no grant.
-};
-
-// The lock calls of a session that have failed, until the program knows it. It goes on making calls
-// meanwhile, in the belief that they come behind a grant. Calls are named by their serials.
+// The lock calls of a session that have failed, until the program has been given their results. It goes on
+// making calls meanwhile, in the belief that they come behind a grant. Calls are named by their serials.
+//
+// A result that nobody can take any more is *forsaken*. That failure ends once the program has been given a
+// later one, or has *withdrawn* the call by cancelling it or unlocking its names.
 class FailedLocks {
  public:
-  bool empty() const { return by_thread_.empty(); }
+  bool empty() const { return failures_.empty(); }
 
-  void on_failed(uint64_t serial, const Lock& lock, const Asker& asker);
-  // One that was behind another stops only its own thread, or threads that try again would abort each other
-  // for ever.
-  void on_aborted(uint64_t serial, const Lock& lock, const Asker& asker);
+  void on_failed(const QueuedCall& lock, bool aborted);
   void on_called_back(uint64_t serial);
+  void on_taken(uint64_t serial);                     // The failure of any call.
+  void on_abort_taken(uint64_t serial);               // That call, or one just after it, was aborted.
+  void on_cancelled(std::optional<uint64_t> serial);  // With none, the earliest.
+  void on_unlock_all(uint64_t serial);
 
-  // The program has taken that call's failure, which tells it of the call itself if that is a lock.
-  void on_heard(uint64_t serial);
-  // It has taken a result of `aborted`. That tells it of the earlier locks whose results nobody can take, and
-  // of the waiter's own. A thread that only polls may be running many tasks, so it is no waiter.
-  void on_heard_abort(uint64_t serial, std::optional<std::thread::id> waiter);
-
-  // That thread has cancelled its call, which had failed already. With no serial, it is its earliest.
-  void on_cancelled(std::thread::id thread, std::optional<uint64_t> serial);
-  void on_unlock_all(std::thread::id thread, uint64_t serial);
-
-  bool aborts_calls_of(std::thread::id thread);
-  // A thread that has heard of one failure starts afresh with its next lock call.
-  void before_lock(std::thread::id thread);
+  bool remain();
+  // Whether a call that is made now is aborted. A lock call passes those that were merely aborted, or tasks
+  // that try again would abort each other for ever.
+  bool aborts(const QueuedCall& call);
   // Takes out of an unlock the names that earlier calls failed to lock, each once, and returns them.
   std::vector<Key> pair_off(uint64_t serial, Unlock& unlock);
 
  private:
   struct Failure {
-    Lock lock;
-    Asker asker;
+    std::vector<Lock> locks;
+    TicketLife ticket;
+    bool withdrawn = false;
     size_t unpaired = 0;  // Of its names.
-
-    bool is_forsaken() const { return asker.ticket && asker.ticket->expired(); }
-    bool is_over() const { return asker.withdrawn && is_forsaken(); }
   };
-  struct Thread {
-    std::set<uint64_t> failures;
-    uint64_t warned_through = 0;  // It has heard of another failure since it made these.
-    uint64_t unlocked_through = 0;
-  };
+  using Name = std::tuple<LockMode, std::string, uint64_t>;
 
+  bool is_over(uint64_t serial) const;
+  std::multiset<Name>::iterator latest_before(uint64_t serial, LockMode mode, const Key& name);
   void forget(uint64_t serial);
+  void forget_names(const std::vector<Lock>& locks, uint64_t serial);
 
   std::map<uint64_t, Failure> failures_;
-  std::map<std::thread::id, Thread> by_thread_;
-  std::set<uint64_t> stopping_all_;
-  std::multiset<std::tuple<LockMode, std::string, uint64_t>> unpaired_;
+  std::set<uint64_t> unaborted_;  // Those that failed by themselves.
+  // Those of the failures, and of the calls that passed them: an unlock belongs to the latest.
+  std::multiset<Name> unpaired_;
+  uint64_t told_through_ = 0;
+  uint64_t unlocked_through_ = 0;
 };
 
 }  // namespace larch::client

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/planted.h"
 
 namespace larch::client {
@@ -115,6 +116,7 @@ Batch HeldLocks::release(const Unlock& unlock) {
       --hold.covered;
       --covered_;
     } else {
+      LARCH_CHECK(hold.in_cluster > 0);
       --hold.in_cluster;
     }
     if (hold.covered + hold.in_cluster == 0) held.erase(found);
@@ -155,6 +157,27 @@ Lock HeldLocks::uncovered_below(const std::vector<Key>& freed, LockMode mode) {
 Batch HeldLocks::release_all() {
   *this = {};
   return {.unlock_all = true};
+}
+
+std::vector<LockStep> HeldLocks::for_cluster(const std::vector<LockStep>& steps) const {
+  return covered_ == 0 ? steps : HeldLocks(*this).on_committed(steps, {});
+}
+
+std::vector<LockStep> HeldLocks::on_committed(const std::vector<LockStep>& steps, Fence fence) {
+  std::vector<LockStep> sent;
+  const Result grant{.number = fence.value};
+  for (const LockStep& step : steps) {
+    if (const auto* unlock = std::get_if<Unlock>(&step)) {
+      const Batch rest = release(*unlock);
+      sent.insert(sent.end(), rest.locks.begin(), rest.locks.end());
+      sent.insert(sent.end(), rest.unlocks.begin(), rest.unlocks.end());
+      continue;
+    }
+    const auto* lock = std::get_if<Lock>(&step);
+    lock != nullptr ? on_granted(*lock, &grant, 0) : void(release_all());
+    sent.push_back(step);
+  }
+  return sent;
 }
 
 }  // namespace larch::client

@@ -34,6 +34,9 @@ class HeldLocks {
   // Each returns what the cluster has to do, which includes counting the locks that lose their cover.
   Batch release(const Unlock& unlock);
   Batch release_all();
+  // A commit's steps, as the cluster is to get them. Nothing changes unless it applies.
+  std::vector<LockStep> for_cluster(const std::vector<LockStep>& steps) const;
+  std::vector<LockStep> on_committed(const std::vector<LockStep>& steps, Fence fence);  // Returns the same.
 
  private:
   static constexpr uint64_t kRefused = 0;  // No call has this serial.

@@ -4,23 +4,16 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "client/loop/core.h"
 
 namespace larch::client {
 namespace {
 
-// Cluster time may count up to one tick from before the renewal against the lease.
-constexpr Duration kSureLease = shortened_for_drift(kSessionLease) - 250ms;
-// No ping can name a session until its Open is answered, and a leader that is catching up on its log may
-// take longer than a lease for that. A repeated Open renews it meanwhile.
-constexpr Duration kOpenPeriod = 3s;
-// A Cancel can pass its Lock inside the server, so it is repeated until the Lock is answered.
-constexpr Duration kCancelPeriod = 100ms;
 // Large replies share a budget on the servers, which an idle session must not hold on to.
 constexpr Duration kConfirmDelay = 1s;
 // So that a chain of callbacks that never waits can't starve other sessions.
 constexpr size_t kMaxAnswersInTurn = 1024;
-constexpr std::chrono::hours kLongestTimedWait{24 * 365};  // Keeps sums of times far from overflow.
 
 template <class Request>
 std::optional<Result> failed_check(const Request& request) {
@@ -32,7 +25,6 @@ std::optional<Result> failed_check(const Request& request) {
   }
 }
 
-Result expired() { return Result::failure(Status::expired, "the session's lease has expired"); }
 Result closed() { return Result::failure(Status::expired, "the session is closed"); }
 Result no_room() {
   return Result::failure(Status::limit,
@@ -58,6 +50,8 @@ Session::Session(Core& core, SessionOptions options, uint64_t nonce, uint64_t se
         Status::limit, fmt::format("each name of an owner has at most {} bytes", wire::kMaxOwnerText));
   }
 }
+
+Result Session::expired() { return Result::failure(Status::expired, "the session's lease has expired"); }
 
 std::optional<Result> Session::refusal_of(const Work& work) {
   if (const auto* read = std::get_if<Read>(&work)) return failed_check(*read);
@@ -95,10 +89,10 @@ void Session::add(Work work, Callback done, Terms terms) {
   call.serial = ++last_serial_;
   call.stands_alone = terms.stands_alone;
   call.lasting = terms.lasting;
+  call.ticket = std::move(terms.ticket);
   if (terms.scope) join_scope(call, std::move(terms.scope));
-  if (is_lock || call.is_unlock()) call.asker = {core_.thread(), std::move(terms.ticket)};
-  if (is_lock) failed_locks_.before_lock(call.asker.thread);
-  if (is_behind_failed_lock()) abort(call);
+  if (terms.refusal) call.result = std::move(terms.refusal);
+  if (!ended() && failed_locks_.aborts(call)) abort(call);
   core_.schedule(*this);
 }
 
@@ -106,22 +100,26 @@ void Session::follow_up(larch::Call step, Place place, Callback done, bool lasti
   Work work = std::visit([](auto& held) { return Work(std::move(held)); }, step);
   if (place == Place::last || !open_place_)
     return add(std::move(work), std::move(done), {.stands_alone = true, .lasting = lasting});
+  LARCH_CHECK(last_number_ == confirmed_ && reads_in_flight_ == 0);
+  const auto position = calls_.begin() + open_place_->steps++;
   if (std::holds_alternative<Command>(work)) {
     // The reads that were answered along with the last one must not be of an earlier instant than this.
-    for (Call& later : calls_) {
-      if (!std::holds_alternative<Read>(later.work) || !later.result) break;
-      if (later.result->ok()) later.result.reset();
+    for (auto later = position; later != calls_.end() && later->is_read() && later->result; ++later) {
+      if (later->result->ok()) later->result.reset();
     }
   }
   std::optional<Result> refusal = refusal_of(work);
-  calls_.push_front({std::move(work), std::move(done), std::move(refusal)});
-  calls_.front().serial = *std::exchange(open_place_, {});
-  calls_.front().lasting = lasting;
+  Call& call =
+      *calls_.insert(position, {std::move(work), std::move(done), std::move(refusal), open_place_->serial});
+  call.lasting = lasting;
+  call.ticket = open_place_->ticket;
+  call.awaited_in = open_place_->scope;
+  if (call.awaited_in) call.scope = InScope::awaited;
   core_.schedule(*this);
 }
 
 std::optional<Result> Session::try_read(const Read& read) {
-  if (!calls_.empty() || is_behind_failed_lock()) return std::nullopt;
+  if (!calls_.empty() || failed_locks_.remain()) return std::nullopt;
   return read_copy(read);
 }
 
@@ -131,8 +129,8 @@ std::optional<Result> Session::read_unguarded(const Read& read) const {
 }
 
 void Session::publish_idleness() {
-  const bool idle = phase_ == Phase::open && calls_.empty() && failed_locks_.empty();
-  idle_until_.store(idle ? sure_until_ : Instant{}, std::memory_order_release);
+  const bool idle = phase_ == Phase::open && calls_.empty() && !failed_locks_.remain();
+  idle_until_.store(idle ? lease_.sure_until() : Instant{}, std::memory_order_release);
 }
 
 // Whatever puts a call ahead of a read, or shortens the lease, comes through here.
@@ -160,10 +158,10 @@ void Session::abandon() {
 void Session::let_go() {
   let_go_ = true;
   // Nobody is left to use a lock that has no write behind it.
-  for (size_t i = calls_.size(); i > orphans_; --i) {
+  for (size_t i = calls_.size(); i > 0; --i) {
     Call& call = calls_[i - 1];
-    if (!call.result && (call.is_write() || call.holds_place_of_commit())) break;
-    if (call.command<Lock>() != nullptr) cancel(call);
+    if (call.is_orphan || (!call.result && (call.is_write() || call.holds_place_of_commit()))) break;
+    if (call.is<Lock>()) cancel(call);
   }
   if (needs_close() && (!ended() || doomed_)) calls_.push_back({Command{CloseSession{}}});
   core_.schedule(*this);
@@ -179,7 +177,7 @@ void Session::release() {
 // A session that never answered holds nothing. If it did open, its lease ends it.
 bool Session::needs_close() const {
   const auto is_command = [](const Call& call) {
-    return !call.result && (std::holds_alternative<Command>(call.work) || call.holds_place_of_commit());
+    return !call.result && (call.is_command() || call.holds_place_of_commit());
   };
   return !options_.watch && (phase_ != Phase::opening || std::ranges::any_of(calls_, is_command));
 }
@@ -187,7 +185,7 @@ bool Session::needs_close() const {
 SessionState Session::state() const { return state_at(core_.now()); }
 
 SessionState Session::state_at(Instant now) const {
-  if (phase_ == Phase::open) return now < sure_until_ ? SessionState::live : SessionState::in_doubt;
+  if (phase_ == Phase::open) return now < lease_.sure_until() ? SessionState::live : SessionState::in_doubt;
   if (phase_ == Phase::opening) return SessionState::opening;
   return phase_ == Phase::expired ? SessionState::expired : SessionState::closed;
 }
@@ -196,105 +194,21 @@ bool Session::wants_renewal() const {
   return phase_ == Phase::open && !options_.watch && (silent_ || !options_.is_alive || options_.is_alive());
 }
 
-void Session::on_opened(Instant now, const wire::Opened& opened) {
-  if (phase_ != Phase::opening || !open_in_flight_) return;
-  open_in_flight_ = false;
-  if (opened.status == Status::retry) {
-    back_off(now);
-  } else if (opened.status == Status::ok) {
-    phase_ = Phase::open;
-    credentials_.id = opened.session;
-    cluster_ = core_.cluster_;
-    sure_until_ = open_sent_ + kSureLease;
-    backoff_.reset();
-  } else {
-    end(Phase::expired, Result::failure(opened.status, "the cluster refused to open the session"));
-  }
-  core_.schedule(*this);
-}
-
-void Session::on_reply(Instant now, wire::Reply&& reply) {
-  if (reply.number <= confirmed_ || reply.number > last_number_ || abandoning_) return;
-  Call& call = calls_[reply.number - confirmed_ - 1];
-  if (call.result) return;
-  call.in_flight = false;
-  core_.schedule(*this);
-  const Status status = reply.result.status;
-  if (status == Status::retry) {
-    window_ = std::max(window_ / 2, 1.0);
-    back_off(now);
-    return;
-  }
-  const bool caught_up = &call == &calls_.back();
-  window_ = std::min<double>(window_ + (caught_up ? window_ : 1 / window_), wire::kRequestWindow);
-  backoff_.reset();
-  call.result = std::move(reply.result);
-  call.refused_unheard = status == Status::unavailable && reply.number - confirmed_ <= orphans_;
-  if (status == Status::expired || status == Status::unknown_session) end(Phase::expired, expired());
-  if (call.command<CloseSession>() != nullptr) doomed_ = false;
-  if (status != Status::ok && (call.scope == InScope::accepted || call.command<Batch>() != nullptr)) {
-    doomed_ |= status != Status::expired && status != Status::unknown_session;
-    end(Phase::expired,
-        Result::failure(Status::expired, "the session ended when a deferred write or unlock failed: " +
-                                             call.result->value.value_or(std::string(name_of(status)))));
-  }
-  if (status == Status::unknown_session && call.resent) {
-    call.result =
-        Result::failure(Status::outcome_unknown, "the session ended so long ago that it is forgotten");
-  }
-}
-
-void Session::on_answers(Instant now, wire::Answers&& answers) {
-  if (reads_in_flight_ == 0 || answers.tag != reads_tag_) return;
-  const size_t asked = std::exchange(reads_in_flight_, 0);
-  core_.schedule(*this);
-  // An agent knows nothing of sessions, so once this one may have expired, the leader is asked instead.
-  if (answers.cached && state_at(now) != SessionState::live) return;
-  if (answers.status == Status::retry) {
-    back_off(now);
-  } else if (answers.status == Status::ok) {
-    backoff_.reset();
-    for (size_t i = 0; i < std::min(asked, answers.results.size()); ++i) {
-      calls_[i].result = std::move(answers.results[i]);
-      calls_[i].result->provenance.as_of = answers.as_of;
-    }
-  } else if (answers.status == Status::expired || answers.status == Status::unknown_session) {
-    end(Phase::expired, expired());
-  } else {
-    calls_.front().result = Result::failure(answers.status, "the read was refused");
-  }
-}
-
 void Session::on_renewed(Instant ping_sent) {
-  sure_until_ = std::max(sure_until_, ping_sent + kSureLease);
+  lease_.on_renewed(ping_sent);
   publish_idleness();
   if (reported_ == SessionState::in_doubt) core_.schedule(*this);
 }
 
 void Session::on_pause(Duration length) {
-  sure_before_pause_ =
-      std::max(sure_before_pause_, phase_ == Phase::opening ? open_sent_ + kSureLease : sure_until_);
-  sure_until_ -= length;
-  open_sent_ -= length;
+  lease_.on_pause(length, phase_ == Phase::opening);
   core_.schedule(*this);
 }
 
 void Session::on_ended() {
   // If it is closing, the reply to that tells how it ended.
-  const bool closing =
-      !calls_.empty() && calls_.front().number && calls_.front().command<CloseSession>() != nullptr;
+  const bool closing = !calls_.empty() && calls_.front().number && calls_.front().is<CloseSession>();
   if (!closing) end(Phase::expired, expired());
-}
-
-void Session::on_lost() {
-  open_in_flight_ = false;
-  open_repeated_ = false;
-  reads_in_flight_ = 0;
-  resume_at_ = {};
-  backoff_.reset();
-  for (size_t i = 0; i < calls_.size() && calls_[i].number; ++i) calls_[i].in_flight = false;
-  if (had_large_reply_) confirm_at_ = {};
-  if (phase_ == Phase::opening || !calls_.empty() || had_large_reply_) core_.schedule(*this);
 }
 
 void Session::on_timer(Instant now) {
@@ -315,10 +229,6 @@ void Session::end(Phase phase, Result refusal) {
     reads_in_flight_ = 0;
   }
   core_.schedule(*this);
-}
-
-void Session::back_off(Instant now) {
-  if (resume_at_ <= now) resume_at_ = now + backoff_.next(core_.random_);
 }
 
 void Session::run() {
@@ -343,6 +253,21 @@ void Session::run() {
   if (!abandoning_) transmit(now);
   publish_idleness();
   set_timer(now);
+  check_invariants();
+}
+
+// Each takes a constant time, since the queue may be long.
+void Session::check_invariants() const {
+  if (abandoning_) return;
+  const size_t numbered = last_number_ - confirmed_;
+  LARCH_CHECK(numbered <= wire::kRequestWindow && numbered <= calls_.size());
+  LARCH_CHECK(numbered == 0 ||
+              (calls_.front().number == confirmed_ + 1 && calls_[numbered - 1].number == last_number_));
+  LARCH_CHECK(numbered == calls_.size() || !calls_[numbered].number);
+  LARCH_CHECK(reads_in_flight_ == 0 || (numbered == 0 && reads_in_flight_ <= calls_.size()));
+  LARCH_CHECK(calls_.empty() || !calls_.back().is_orphan || has_orphans());
+  LARCH_CHECK(batches_ <= calls_.size() && (batches_ > 0 || unacknowledged_.bytes == 0));
+  LARCH_CHECK(phase_ != Phase::opening || !last_number_);
 }
 
 bool Session::tell_untold() {
@@ -359,15 +284,15 @@ bool Session::tell_untold() {
 bool Session::report_state() {
   const SessionState before = std::exchange(reported_, state());
   if (before == reported_ || !options_.on_state || silent_ || let_go_) return false;
-  if (reported_ == SessionState::live) core_.expect_doubt(sure_until_);
+  if (reported_ == SessionState::live) core_.expect_doubt(lease_.sure_until());
   options_.on_state(reported_);
   return core_.turn_is_over();
 }
 
 bool Session::report_doubt(Instant now) {
   if (reported_ != SessionState::live || !options_.on_state || phase_ == Phase::closed) return false;
-  if (now >= sure_until_) return report_state();
-  core_.expect_doubt(sure_until_);
+  if (now >= lease_.sure_until()) return report_state();
+  core_.expect_doubt(lease_.sure_until());
   return false;
 }
 
@@ -375,51 +300,59 @@ bool Session::deliver() {
   for (size_t count = 0; count < kMaxAnswersInTurn; ++count) {
     if (answer_barriers()) return true;
     if (calls_.empty() || abandoning_) return false;
-    const bool goes_again = calls_.front().refused_unheard && calls_.front().result && !ended();
+    const bool goes_again = calls_.front().needs_room && calls_.front().result && !ended();
     if (goes_again && !resend_refused_writes()) return false;
     if (!calls_.front().result) answer_locally(calls_.front());
     if (!calls_.front().result) return false;
 
-    Call call = std::move(calls_.front());
-    calls_.pop_front();
-    waiting_since_ = kNever;
-    if (call.number) confirmed_ = call.number;
-    if (call.number && wire::is_large(*call.result)) {
-      had_large_reply_ = true;
-      confirm_at_ = std::min(confirm_at_, core_.now() + kConfirmDelay);
-    }
-    if (call.number && call.result->ok() && call.command<CloseSession>() != nullptr)
-      end(Phase::closed, closed());
-    on_scoped_call_ended(call, *call.result);
-    const bool granted = call.number && call.command<Lock>() != nullptr && call.result->ok();
-    if (granted)
-      locks_.on_granted(*call.command<Lock>(), orphans_ > 0 ? nullptr : &*call.result, call.serial);
-    const bool warns = granted && call.result->flag;
-    if (orphans_ > 0) {
-      --orphans_;
+    Call call = take_front();
+    const bool warns = call.number && call.is<Lock>() && call.result->ok() && call.result->flag;
+    if (call.is_orphan) {
       undo_orphan(call);
       if (warns) {
         pass_on_warning();
-        ++orphans_;
+        calls_.front().is_orphan = true;
       }
       continue;
     }
-    if (call.command<Lock>() != nullptr && call.result->ok()) note_warning(call);
+    if (call.is<Lock>() && call.result->ok()) note_warning(call);
     if (warns && (call.cancelling || silent_)) pass_on_warning();
     just_warned_ = warns && calls_.empty();
-    if (call.command<Lock>() != nullptr && !call.result->ok()) {
+    if (!call.result->ok() && call.is_lock_call()) {
       if (!call.failure_noted && !ended()) {
         note_failure(call);
         abort_from(calls_.begin());
       }
       failed_locks_.on_called_back(call.serial);
     }
-    if (!std::holds_alternative<Command>(call.work)) open_place_ = call.serial;
+    if (!call.is_command()) open_place_ = {call.serial, call.ticket, call.awaited_in};
     if (call.done && (call.lasting || !silent_)) call.done(std::move(*call.result));
     open_place_.reset();
     if (core_.turn_is_over()) break;
   }
   return true;
+}
+
+// Takes out a call that has its result, and does what that means for the session.
+QueuedCall Session::take_front() {
+  Call call = std::move(calls_.front());
+  calls_.pop_front();
+  waiting_since_ = kNever;
+  const Result& result = call.result.value();
+  on_scoped_call_ended(call, result);
+  if (!call.number) return call;
+  LARCH_CHECK(call.number == confirmed_ + 1);
+  confirmed_ = call.number;
+  if (wire::is_large(result)) {
+    had_large_reply_ = true;
+    confirm_at_ = std::min(confirm_at_, core_.now() + kConfirmDelay);
+  }
+  if (!result.ok()) return call;
+  if (call.is<CloseSession>()) end(Phase::closed, closed());
+  if (call.is<Lock>())
+    locks_.on_granted(*call.command<Lock>(), call.is_orphan ? nullptr : &result, call.serial);
+  locks_.on_committed(call.lock_steps, Fence{result.number});
+  return call;
 }
 
 void Session::answer_locally(Call& call) {
@@ -451,176 +384,11 @@ void Session::pass_on_warning() {
   core_.schedule(*this);
 }
 
-// Gives back what was granted to a caller who has gone.
-void Session::undo_orphan(const Call& call) {
-  if (!call.result->ok()) return;
-  const auto place = calls_.begin() + static_cast<ptrdiff_t>(last_number_ - confirmed_);
-  if (const auto* lock = call.command<Lock>()) {
-    calls_.insert(place, {Command{Unlock{lock->names, lock->mode}}});
-    ++orphans_;
-  } else if (call.command<OpenView>() != nullptr) {
-    calls_.insert(place, {Command{CloseView{ViewId{call.result->number}}}});
-    ++orphans_;
-  }
-}
-
-Instant Session::give_up_time(Instant now) {
-  if (!options_.give_up_after || (calls_.size() == orphans_ && (orphans_ == 0 || barriers_.empty())))
-    return waiting_since_ = kNever;
-  waiting_since_ = std::min(waiting_since_, now);
-  Instant start = waiting_since_;
-  const auto* lock = orphans_ == 0 && calls_.front().number ? calls_.front().command<Lock>() : nullptr;
-  if (lock != nullptr && lock->timeout && *lock->timeout < kLongestTimedWait) {
-    start += *lock->timeout;
-  } else if (lock != nullptr) {
-    // It may be waiting its turn for as long as the cluster is heard.
-    start = std::max({start, sure_until_, sure_before_pause_});
-  }
-  return start + std::min<Duration>(*options_.give_up_after, kLongestTimedWait);
-}
-
-// Ends every unanswered call, so that none takes effect without the ones before it.
-void Session::give_up() {
-  if (released_) {
-    abandon();
-    return;
-  }
-  std::deque<Call> kept;
-  for (size_t i = 0; i < calls_.size(); ++i) {
-    Call& call = calls_[i];
-    const bool is_lock = call.command<Lock>() != nullptr;
-    const bool fails_as_lock = is_lock && i >= orphans_;
-    if (fails_as_lock) note_failure(call);
-    const bool keep =
-        i < orphans_ || call.number || call.scope == InScope::accepted || (!call.result && gives_back(call));
-    if (!keep) on_scoped_call_ended(call, call.result.value_or(given_up(false)));
-    if (call.done || fails_as_lock) {
-      const bool granted = is_lock || call.command<OpenView>() != nullptr;  // And so about to be undone.
-      untold_.push_back({std::exchange(call.done, {}),
-                         call.result && !granted ? *call.result : given_up(keep),
-                         fails_as_lock ? std::optional(call.serial) : std::nullopt});
-    }
-    if (keep && is_lock) {
-      call.cancelling = true;
-      cancel_at_ = {};
-    }
-    if (keep) kept.push_back(std::move(call));
-  }
-  for (Barrier& barrier : std::exchange(barriers_, {})) {
-    (barrier.scope ? *barrier.scope : missed_).on_barrier_given_up(barrier.after, missed_);
-    untold_.push_back({std::move(barrier.done), given_up(true)});
-  }
-  calls_ = std::move(kept);
-  orphans_ = calls_.size();
-  reads_in_flight_ = 0;
-  waiting_since_ = kNever;
-}
-
-Result Session::given_up(bool may_apply) const {
-  const std::string cause = core_.trouble();
-  if (may_apply)
-    return Result::failure(Status::outcome_unknown, cause + "; the request may have applied, or may yet");
-  return Result::failure(Status::unavailable, cause + "; the request did not apply");
-}
-
-void Session::drop_calls() {
-  orphans_ = 0;
-  for (Call& call : std::exchange(calls_, {})) {
-    if (call.number && !call.result) {
-      if (call.command<Lock>() != nullptr) core_.send(wire::Cancel{credentials_, call.number});
-      call.result = Result::failure(Status::outcome_unknown, "the session was abandoned");
-    }
-    on_scoped_call_ended(call, call.result.value_or(refusal_));
-    if (call.done) untold_.push_back({std::move(call.done), call.result.value_or(refusal_)});
-  }
-}
-
-void Session::transmit(Instant now) {
-  if (now < resume_at_) return;
-  if (phase_ == Phase::opening) {
-    send_open(now);
-  } else if (!calls_.empty() && std::holds_alternative<Read>(calls_.front().work)) {
-    send_reads(now);
-  } else {
-    send_requests(now);
-  }
-  send_confirmation(now);
-}
-
-void Session::send_open(Instant now) {
-  if ((open_in_flight_ && now < repeat_open_at_) || !core_.can_send(*this)) return;
-  open_repeated_ |= std::exchange(open_in_flight_, true);
-  // An answer doesn't say which copy it is for, so the lease counts from the oldest that may be in flight.
-  if (!open_repeated_) open_sent_ = now;
-  repeat_open_at_ = now + kOpenPeriod;
-  core_.send(wire::Open{.nonce = nonce_, .secret = credentials_.secret, .owner = *options_.owner});
-  core_.expect_to_hear(now);
-}
-
-void Session::send_confirmation(Instant now) {
-  if (now < confirm_at_ || !core_.can_send(*this)) return;
-  confirm_at_ = kNever;
-  core_.send(wire::confirmation(credentials_, confirmed_));
-}
-
-void Session::send_reads(Instant now) {
-  if (reads_in_flight_ > 0 || calls_.front().result || ended() || !core_.can_send(*this)) return;
-  wire::Reads batch{
-      .session = credentials_, .tag = ++reads_tag_, .allow_cached = state_at(now) == SessionState::live};
-  for (const Call& call : calls_) {
-    const auto* read = std::get_if<Read>(&call.work);
-    if (read == nullptr || call.result || batch.reads.size() == wire::kMaxReadsInMessage) break;
-    batch.reads.push_back(*read);
-  }
-  reads_in_flight_ = batch.reads.size();
-  core_.send(std::move(batch));
-}
-
-void Session::send_requests(Instant now) {
-  restore_warnings_before_close();
-  const size_t window = std::min(orphans_ > 0 ? orphans_ : calls_.size(), static_cast<size_t>(window_));
-  for (size_t i = 0; i < window; ++i) {
-    Call& call = calls_[i];
-    const bool is_close = call.command<CloseSession>() != nullptr;
-    if (!call.number && (!std::holds_alternative<Command>(call.work) || call.result || is_refused(call)))
-      return;
-    if (i > 0 && (is_close || (call.behind_failure && !call.number))) return;
-    if (passes_count_limit(call)) return;  // It fails in its turn.
-    // A write whose caller has gone may be refused, and must then still come first.
-    if (orphans_ > 0 && !call.number && i > 0 && calls_[i - 1].command<PassOnWarning>() == nullptr) return;
-    if (call.scope == InScope::accepted && !call.number && i + 1 == calls_.size() && now < hold_until_)
-      return;
-    if (!call.result && !call.in_flight) {
-      if (!core_.can_send(*this)) return;
-      send_request(call);
-      if (call.cancelling) cancel_at_ = now;
-    }
-    if (call.cancelling && !call.result && now >= cancel_at_) {
-      core_.send(wire::Cancel{credentials_, call.number});
-      cancel_at_ = now + kCancelPeriod;
-    }
-    if (is_close || call.command<Lock>() != nullptr || call.command<RestoreWarning>() != nullptr) return;
-  }
-}
-
-void Session::send_request(Call& call) {
-  settle(call);
-  call.resent = static_cast<bool>(call.number);
-  if (!call.number) call.number = ++last_number_;
-  call.in_flight = true;
-  confirm_at_ = kNever;
-  // The command is lent to the message, to save a copy.
-  auto& command = std::get<Command>(call.work);
-  wire::Message message = wire::Request{{}, credentials_, call.number, confirmed_, std::move(command)};
-  core_.send(message);
-  command = std::move(std::get<wire::Request>(message).command);
-}
-
 void Session::set_timer(Instant now) {
   Instant when = give_up_time(now);
-  for (const Instant due :
-       {resume_at_, cancel_at_, confirm_at_, batches_ > 0 ? hold_until_ : kNever,
-        phase_ == Phase::open ? sure_until_ : kNever, phase_ == Phase::opening ? repeat_open_at_ : kNever}) {
+  for (const Instant due : {resume_at_, cancel_at_, confirm_at_, batches_ > 0 ? hold_until_ : kNever,
+                            phase_ == Phase::open ? lease_.sure_until() : kNever,
+                            phase_ == Phase::opening ? lease_.open_due() : kNever}) {
     if (due > now) when = std::min(when, due);
   }
   if (when >= timer_) return;

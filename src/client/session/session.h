@@ -4,20 +4,16 @@
 #include <deque>
 #include <optional>
 #include <utility>
-#include <variant>
 
 #include "base/backoff.h"
-#include "client/async_client.h"
-#include "client/session/batching.h"
+#include "client/session/call.h"
 #include "client/session/failed_locks.h"
 #include "client/session/held_locks.h"
-#include "client/session/missed_writes.h"
+#include "client/session/lease.h"
 
 namespace larch::client {
 
 class Core;
-
-using DeferredScope = std::shared_ptr<MissedWrites>;
 
 // Names a call to its session, for when the program takes its result.
 struct Receipt {
@@ -26,19 +22,23 @@ struct Receipt {
   DeferredScope scope;
 };
 
-// One session's calls, from being made to being answered, and its lease. It keeps the session's order by
-// having in flight either one batch of reads or a run of requests, and nothing behind a lock.
-// docs/order.md has the rules.
+// One session's calls, from being made to being answered, and its lease. docs/order.md has the rules.
+//
+// The queue is in the order of the calls, and they are answered from its front. The numbered ones come first,
+// and so do the orphans and the accepted writes. In flight is either one batch of reads or a run of requests,
+// with nothing behind a lock call, and nothing but orphans while there are any.
 class Session {
  public:
-  struct Turn {};  // A call that is answered once the session has opened, and the earlier ones are answered.
-  using Work = std::variant<Read, Command, Turn>;
+  using Turn = client::Turn;
 
   struct Terms {
-    DeferredScope scope;  // Of a command that try_execute() didn't take. The next barrier covers a write too.
-    std::optional<std::weak_ptr<const void>> ticket;  // As in Asker. Then call hear() or hear_warning().
-    bool stands_alone = false;                        // As Place::last.
-    bool lasting = false;                             // Made on AsyncSession::lasting().
+    // Of a command that try_execute() didn't take, or of a turn for a commit. The next barrier covers a write
+    // too.
+    DeferredScope scope;
+    TicketLife ticket;              // If it has one, call hear() when the program takes a failure.
+    bool stands_alone = false;      // As Place::last.
+    bool lasting = false;           // Made on AsyncSession::lasting().
+    std::optional<Result> refusal;  // It has failed already, and ends so in its turn.
   };
 
   Session(Core& core, SessionOptions options, uint64_t nonce, uint64_t secret);
@@ -59,7 +59,7 @@ class Session {
   void check_room(size_t calls) const;
   void check_room_for(const Command& command) const;
   uint64_t last_serial() const { return last_serial_; }
-  void hear(const Receipt& receipt, Status status, bool waited);
+  void hear(const Receipt& receipt, Status status);
   void hear_warning(uint64_t serial) { locks_.on_heard(serial); }
   void cancel_lock();
   void cancel_lock(uint64_t serial);  // If that was never sent, its callback runs inside this call.
@@ -94,43 +94,14 @@ class Session {
   const wire::Credentials& credentials() const { return credentials_; }
 
  private:
-  enum class InScope : uint8_t {
-    no,
-    accepted,  // Deferred writes, whose caller has run ahead. These are at the front of the queue.
-    awaited,
-  };
-  struct Call {
-    Work work;
-    Callback done;
-    std::optional<Result> result;
-    RequestNumber number;  // Given when it is first sent. Numbered calls are at the front of the queue.
-    bool in_flight = false;
-    bool resent = false;
-    bool refused_unheard = false;
-    bool waited_for_room = false;
-    bool cancelling = false;
-    bool settled = false;  // The command is as the cluster is to get it.
-    InScope scope = InScope::no;
-    Load load;  // If accepted.
-    DeferredScope awaited_in;
+  using Call = QueuedCall;
+  using InScope = QueuedCall::InScope;
+  // That of the read or turn whose callback is running.
+  struct OpenPlace {
     uint64_t serial = 0;
-    Asker asker;
-    bool stands_alone = false;
-    bool lasting = false;
-    bool behind_failure = false;
-    bool failure_noted = false;  // A lock that has been put in `failed_locks_`.
-
-    template <class Kind>
-    const Kind* command() const {
-      const auto* held = std::get_if<Command>(&work);
-      return held == nullptr ? nullptr : std::get_if<Kind>(held);
-    }
-    bool is_unlock() const { return command<Unlock>() != nullptr || command<UnlockAll>() != nullptr; }
-    bool is_write() const {
-      return command<Update>() != nullptr || command<Merge>() != nullptr || command<Atomic>() != nullptr ||
-             command<Commit>() != nullptr || command<CommitPart>() != nullptr;
-    }
-    bool holds_place_of_commit() const { return lasting && std::holds_alternative<Turn>(work); }
+    TicketLife ticket;
+    DeferredScope scope;
+    ptrdiff_t steps = 0;  // That have been put there.
   };
   struct Barrier {
     uint64_t after = 0;  // The serial of the last call that it covers.
@@ -144,38 +115,37 @@ class Session {
   };
   enum class Phase { opening, open, expired, closed };
 
+  static Result expired();
   static std::optional<Result> refusal_of(const Work& work);
   static std::optional<Result> refusal_of(const Command& command);
 
   bool ended() const { return phase_ == Phase::expired || phase_ == Phase::closed; }
   // After a failed batch the cluster keeps the session's locks until it is closed.
-  bool is_refused(const Call& call) const {
-    return ended() && !(doomed_ && call.command<CloseSession>() != nullptr);
-  }
+  bool is_refused(const Call& call) const { return ended() && !(doomed_ && call.is<CloseSession>()); }
   SessionState state_at(Instant now) const;
   void end(Phase phase, Result refusal);
   void back_off(Instant now);
   bool needs_close() const;
+  bool has_orphans() const { return !calls_.empty() && calls_.front().is_orphan; }
+  std::deque<Call>::iterator after_numbered() {
+    return calls_.begin() + static_cast<ptrdiff_t>(last_number_ - confirmed_);
+  }
+  void check_invariants() const;
 
   // Each of these calls back, and returns whether it stopped short, as at the end of the turn.
   bool tell_untold();
   bool report_state();
   bool deliver();
 
+  Call take_front();
   void answer_locally(Call& call);
   std::optional<Result> read_copy(const Read& read);
   void publish_idleness();
   bool passes_count_limit(const Call& call) const;
   void pass_on_warning();
-  void undo_orphan(const Call& call);
-  Instant give_up_time(Instant now);
-  void give_up();
-  Result given_up(bool may_apply) const;
-  void drop_calls();
 
   // In session_aborts.cpp.
   static Result aborted();
-  bool is_behind_failed_lock();
   void note_failure(Call& call);
   void abort_from(const std::deque<Call>::iterator& first);
   void abort(Call& call);
@@ -186,7 +156,7 @@ class Session {
   void restore_warnings_before_close();
 
   // In session_deferral.cpp.
-  bool has_only_batches() const { return orphans_ == 0 && batches_ == calls_.size(); }
+  bool has_only_batches() const { return !has_orphans() && batches_ == calls_.size(); }
   Batch batch_for(Command&& command);
   void accept(Instant now, Batch&& batch);
   void send_batch_now();
@@ -197,10 +167,16 @@ class Session {
   void on_scoped_call_ended(const Call& call, const Result& result);
   bool answer_barriers();  // As deliver().
 
-  // In session_refusals.cpp.
+  // In session_giving_up.cpp.
+  Instant give_up_time(Instant now);
+  void give_up();
+  Result given_up(bool may_apply) const;
+  void undo_orphan(const Call& call);
   bool must_let_go() const;
   bool resend_refused_writes();
+  void drop_calls();
 
+  // In session_messages.cpp.
   void transmit(Instant now);
   void send_reads(Instant now);
   void send_requests(Instant now);
@@ -218,20 +194,14 @@ class Session {
   Phase phase_ = Phase::opening;
   Result refusal_;  // What calls get once the session has ended.
   SessionState reported_ = SessionState::opening;
-  Instant sure_until_;  // The lease certainly lasts until then.
-  // What that was before a pause shortened it. The wall clock may merely have been set, which ends no wait.
-  Instant sure_before_pause_;
-
-  // For read_unguarded(): `sure_until_` while no call is ahead of a read, and else the past.
+  Lease lease_;
+  // For read_unguarded(): the lease's sure end while no call is ahead of a read, and else the past.
   std::atomic<Instant> idle_until_{};
 
   std::deque<Answer> untold_;  // Of calls that were given up or dropped. They come before all in the queue.
   std::deque<Call> calls_;
-  // The first calls of the queue, whose callers have been told `outcome_unknown`. A number can't be taken
-  // back, so they are carried through, and nothing else is sent until they are.
-  size_t orphans_ = 0;
-  Instant waiting_since_ = kNever;      // When the first call after the orphans became so.
-  std::optional<uint64_t> open_place_;  // The serial of the read or turn whose callback is running.
+  Instant waiting_since_ = kNever;  // When the first call after the orphans became so.
+  std::optional<OpenPlace> open_place_;
   RequestNumber last_number_;
   RequestNumber confirmed_;
 
@@ -246,10 +216,6 @@ class Session {
   std::optional<Result> lost_;  // What every barrier gets, once accepted writes have failed.
   MissedWrites missed_;         // Of all scopes.
 
-  Instant open_sent_;
-  Instant repeat_open_at_;
-  bool open_in_flight_ = false;
-  bool open_repeated_ = false;
   wire::ReadsId reads_tag_;
   size_t reads_in_flight_ = 0;
   Backoff backoff_{2ms, 200ms};

@@ -14,13 +14,8 @@ Result cancelled() { return Result::failure(Status::cancelled, "the lock call wa
 
 Result Session::aborted() { return Result::failure(Status::aborted, "an earlier lock call failed"); }
 
-bool Session::is_behind_failed_lock() {
-  return !failed_locks_.empty() && !ended() && failed_locks_.aborts_calls_of(core_.thread());
-}
-
 void Session::note_failure(Call& call) {
-  if (!std::exchange(call.failure_noted, true))
-    failed_locks_.on_failed(call.serial, *call.command<Lock>(), call.asker);
+  if (!std::exchange(call.failure_noted, true)) failed_locks_.on_failed(call, /*aborted=*/false);
 }
 
 void Session::abort_from(const std::deque<Call>::iterator& first) {
@@ -28,9 +23,8 @@ void Session::abort_from(const std::deque<Call>::iterator& first) {
 }
 
 void Session::abort(Call& call) {
-  const auto* lock = call.command<Lock>();
-  if (lock != nullptr && !std::exchange(call.failure_noted, true))
-    failed_locks_.on_aborted(call.serial, *lock, call.asker);
+  if (call.is_lock_call() && !std::exchange(call.failure_noted, true))
+    failed_locks_.on_failed(call, /*aborted=*/true);
   if (call.result) return;
   call.behind_failure = true;
   if (!gives_back(call) && !call.stands_alone) call.result = aborted();
@@ -48,20 +42,17 @@ bool Session::gives_back(Call& call) {
     return !unlock->names.empty() &&
            std::ranges::none_of(paired, [&](const Key& name) { return locks_.has(name, unlock->mode); });
   }
-  if (call.command<UnlockAll>() != nullptr) failed_locks_.on_unlock_all(call.asker.thread, call.serial);
-  return call.command<UnlockAll>() != nullptr || call.command<CloseSession>() != nullptr ||
-         call.command<CloseView>() != nullptr || call.command<PassOnWarning>() != nullptr ||
-         call.command<RestoreWarning>() != nullptr;
+  if (call.is<UnlockAll>()) failed_locks_.on_unlock_all(call.serial);
+  return call.is<UnlockAll, CloseSession, CloseView, PassOnWarning, RestoreWarning>();
 }
 
-void Session::hear(const Receipt& receipt, Status status, bool waited) {
+void Session::hear(const Receipt& receipt, Status status) {
   if (receipt.is_own) {
-    failed_locks_.on_heard(receipt.serial);
+    failed_locks_.on_taken(receipt.serial);
     missed_.on_heard(receipt.serial);
     if (receipt.scope) receipt.scope->on_heard(receipt.serial);
   }
-  if (status == Status::aborted)
-    failed_locks_.on_heard_abort(receipt.serial, waited ? std::optional(core_.thread()) : std::nullopt);
+  if (status == Status::aborted) failed_locks_.on_abort_taken(receipt.serial);
   publish_idleness();
 }
 
@@ -69,14 +60,14 @@ void Session::cancel_lock() {
   // The grant may be on its way to a caller who will only give it back.
   if (std::exchange(just_warned_, false)) return pass_on_warning();
   const auto is_waiting = [](const Call& call) {
-    return call.command<Lock>() != nullptr && !call.failure_noted;
+    return call.is<Lock>() && !call.is_orphan && !call.failure_noted;
   };
-  auto lock = std::find_if(calls_.begin() + static_cast<ptrdiff_t>(orphans_), calls_.end(), is_waiting);
-  if (lock == calls_.end()) return failed_locks_.on_cancelled(core_.thread(), {});
+  auto lock = std::ranges::find_if(calls_, is_waiting);
+  if (lock == calls_.end()) return failed_locks_.on_cancelled({});
   cancel(*lock);
   // That one may be granted all the same, and a close would then wait behind the next.
-  const auto close = std::find_if(lock, calls_.end(),
-                                  [](const Call& call) { return call.command<CloseSession>() != nullptr; });
+  const auto close =
+      std::find_if(lock, calls_.end(), [](const Call& call) { return call.is<CloseSession>(); });
   if (close == calls_.end()) return;
   while (++lock != close) {
     if (is_waiting(*lock)) cancel(*lock);
@@ -88,10 +79,9 @@ void Session::cancel_lock(uint64_t serial) {
   if (just_warned_ && serial == last_serial_) return cancel_lock();
   // Other calls have followed the grant, and the cluster may have taken them to mean that it was heard.
   if (!warned.empty()) restore_warning(std::move(warned));
-  failed_locks_.on_cancelled(core_.thread(), serial);
-  const auto lock = std::find_if(
-      calls_.begin() + static_cast<ptrdiff_t>(orphans_), calls_.end(),
-      [&](const Call& call) { return call.serial == serial && call.command<Lock>() != nullptr; });
+  failed_locks_.on_cancelled(serial);
+  const auto lock = std::ranges::find_if(
+      calls_, [&](const Call& call) { return call.serial == serial && call.is<Lock>() && !call.is_orphan; });
   if (lock == calls_.end()) return;
   cancel(*lock);
   if (lock->number) return;
@@ -108,7 +98,8 @@ void Session::cancel_lock(uint64_t serial) {
 
 void Session::cancel(Call& lock) {
   core_.schedule(*this);
-  lock.asker.withdrawn |= lock.asker.thread == core_.thread();
+  // Without its ticket, the program may have made the call only to go on behind it.
+  lock.withdrawn |= !is_forsaken(lock.ticket);
   if (lock.number) {
     lock.cancelling = true;  // Also with its answer here, since a grant's warning is yet to be passed on.
     if (!lock.result) cancel_at_ = {};
@@ -122,18 +113,17 @@ void Session::note_warning(Call& granted) {
   const Lock& lock = *granted.command<Lock>();
   bool& warns = granted.result.value().flag;
   warns = warns || locks_.overlaps_unheard(lock);
-  if (!warns || (!granted.asker.ticket && !granted.cancelling)) return;
+  if (!warns || (!granted.ticket && !granted.cancelling)) return;
   locks_.on_unheard(lock, granted.serial);
   if (granted.cancelling) locks_.take_warned(granted.serial);
 }
 
 void Session::restore_warning(std::vector<Key> names) {
   Command restore = RestoreWarning{std::move(names)};
-  const auto close = std::ranges::find_if(
-      calls_, [](const Call& call) { return !call.number && call.command<CloseSession>() != nullptr; });
+  const auto close =
+      std::ranges::find_if(calls_, [](const Call& call) { return !call.number && call.is<CloseSession>(); });
   if (close == calls_.end()) return add(std::move(restore), {}, {.stands_alone = true});
-  if (close - calls_.begin() < static_cast<ptrdiff_t>(orphans_)) ++orphans_;
-  calls_.insert(close, {std::move(restore)});
+  calls_.insert(close, {.work = std::move(restore), .is_orphan = close->is_orphan});
   core_.schedule(*this);
 }
 

@@ -2,6 +2,7 @@
 // docs/deferred-writes.md has the rules.
 #include <utility>
 
+#include "base/check.h"
 #include "base/planted.h"
 #include "client/loop/core.h"
 #include "client/session/session.h"
@@ -24,7 +25,7 @@ std::optional<Result> Session::try_execute(Command& command, Deferral deferral, 
   const bool defers = deferral == Deferral::yes && can_be_deferred(command);
   if (!may_answer_at_once(command, deferral) || !has_only_batches()) return std::nullopt;
   const Instant now = core_.now();
-  if (state_at(now) != SessionState::live || is_behind_failed_lock()) return std::nullopt;
+  if (state_at(now) != SessionState::live || failed_locks_.remain()) return std::nullopt;
   // A lock has to fail in the queue, where it takes the calls behind it along.
   if (std::optional<Result> refusal = refusal_of(command)) return lock != nullptr ? std::nullopt : refusal;
   just_warned_ = false;
@@ -77,7 +78,8 @@ void Session::send_batch_now() {
 }
 
 void Session::join_scope(Call& call, DeferredScope scope) {
-  if ((!call.is_write() && !call.is_unlock()) || call.result) return;
+  if (call.result || !(call.is_write() || call.is_unlock() || std::holds_alternative<Turn>(call.work)))
+    return;
   if (!call.is_unlock()) on_new_write(scope);
   call.scope = InScope::awaited;
   call.awaited_in = std::move(scope);
@@ -97,6 +99,8 @@ void Session::settle(Call& call) {
     command = simplest_form(std::get<Batch>(std::move(command)));
   } else if (call.is_unlock()) {
     command = simplest_form(batch_for(std::move(command)));
+  } else if (auto* commit = std::get_if<Commit>(&command)) {
+    call.lock_steps = std::exchange(commit->locks, locks_.for_cluster(commit->locks));
   }
 }
 
@@ -113,11 +117,13 @@ void Session::answer_if_covered(Call& call) {
 }
 
 void Session::on_scoped_call_ended(const Call& call, const Result& result) {
-  if (call.scope == InScope::awaited && !result.ok() && result.status != Status::condition_failed) {
+  const bool is_verdict = result.status == Status::condition_failed || result.status == Status::conflict;
+  if (call.scope == InScope::awaited && !result.ok() && !is_verdict) {
     call.awaited_in->on_failed(call.serial, result);
     missed_.on_failed(call.serial, result);
   }
   if (call.scope != InScope::accepted) return;
+  LARCH_CHECK(batches_ > 0 && unacknowledged_.bytes >= call.load.bytes);
   unacknowledged_ = unacknowledged_ - call.load;
   --batches_;
   --core_.batches_;

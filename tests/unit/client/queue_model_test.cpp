@@ -224,7 +224,7 @@ class QueueModel : public ClientTest, public testing::WithParamInterface<uint64_
     EXPECT_TRUE((stalled && barrier.status == Status::outcome_unknown) || barrier.ok() == !missed);
     EXPECT_TRUE(!barrier.ok() || unstored == 0);
     for (size_t i = first; i < made_.size(); ++i) {
-      if (!made_[i].result->ok()) session_->queue().hear(made_[i].receipt, made_[i].result->status, false);
+      if (!made_[i].result->ok()) session_->queue().hear(made_[i].receipt, made_[i].result->status);
       made_[i].walk.reset();
     }
     std::erase_if(holds_, [](const Made* hold) { return !hold->result->ok(); });

@@ -41,11 +41,8 @@ class Queue : public ClientTest {
     return statuses_.back();
   }
 
-  std::thread::id thread() override { return thread_; }
-
   const Key other_ = Key::of("B");
   std::shared_ptr<int> ticket_ = std::make_shared<int>();
-  std::thread::id thread_;
 };
 
 TEST_F(Queue, AnEarlierUnlockFreesNoLaterLock) {
@@ -64,34 +61,112 @@ TEST_F(Queue, CallsAreAbortedUntilTheProgramHasTakenTheLocksFailure) {
   start();
   const Receipt lock = fail_lock();
   EXPECT_TRUE(aborts_a_write());
-  session_->queue().hear({session_->queue().last_serial()}, Status::aborted, false);
+  session_->queue().hear({session_->queue().last_serial()}, Status::aborted);
   EXPECT_TRUE(aborts_a_write());
-  session_->queue().hear(lock, Status::lock_timeout, false);
+  session_->queue().hear(lock, Status::lock_timeout);
   EXPECT_FALSE(aborts_a_write());
 }
 
-TEST_F(Queue, ACallThatWasAbortedTellsOfTheLockIfThatIsWaitedForOrNobodyElseCan) {
+TEST_F(Queue, ACallThatWasAbortedTellsOfTheLockOnlyIfNobodyElseCan) {
   start();
-  for (const bool waited : {true, false}) {
-    fail_lock();
-    if (!waited) ticket_.reset();
-    EXPECT_TRUE(aborts_a_write());
-    session_->queue().hear({session_->queue().last_serial()}, Status::aborted, waited);
-    EXPECT_FALSE(aborts_a_write());
-  }
+  fail_lock();
+  ticket_.reset();
+  EXPECT_TRUE(aborts_a_write());
+  session_->queue().hear({session_->queue().last_serial()}, Status::aborted);
+  EXPECT_FALSE(aborts_a_write());
 }
 
-TEST_F(Queue, ALockThatWasAbortedStopsItsOwnThreadUntilThatStartsAfresh) {
+TEST_F(Queue, ALockThatWasAbortedStopsWritesUntilItsOwnResultIsTakenButNoLockCall) {
+  start();
+  const Receipt first = fail_lock();
+  const Receipt second = start_call(Lock{{other_}});
+  session_->queue().hear(first, Status::lock_timeout);
+  EXPECT_TRUE(aborts_a_write());
+  hold(key_);
+  EXPECT_TRUE(aborts_a_write());
+  session_->queue().hear(second, Status::aborted);
+  EXPECT_FALSE(aborts_a_write());
+}
+
+TEST_F(Queue, OrUntilItIsFreedByAProgramThatKnowsOfTheFirstFailure) {
   start();
   const Receipt first = fail_lock();
   start_call(Lock{{other_}});
-  session_->queue().hear(first, Status::lock_timeout, true);
-  EXPECT_TRUE(aborts_a_write());
-  thread_ = std::this_thread::get_id();
+  session_->queue().hear(first, Status::lock_timeout);
+  ticket_.reset();
   EXPECT_FALSE(aborts_a_write());
-  thread_ = {};
+}
+
+TEST_F(Queue, AnUnlockBelongsToTheLockCallThatPassedAnAbortedOne) {
+  start();
+  const Receipt first = fail_lock();
+  start_call(Lock{{other_}});
+  session_->queue().hear(first, Status::lock_timeout);
+  session_->execute(Lock{{other_}}, nullptr);
+  session_->execute(Unlock{{other_}}, nullptr);
+  reply(numbers_sent().at(0));
+  EXPECT_THAT(next_sent<Unlock>().names, ElementsAre(other_));
+}
+
+TEST_F(Queue, TheStepsOfOneTurnKeepItsPlaceAndItsScope) {
+  start();
+  const auto scope = std::make_shared<MissedWrites>();
+  const auto take_steps = [this](const Result& /*turn*/) {
+    session_->follow_up(Command(CommitPart{.bytes_in_all = 100, .updates = {Kill{key_}}}), Place::kept,
+                        nullptr);
+    session_->follow_up(Command(Merge{key_, other_}), Place::kept, nullptr);
+  };
+  session_->queue().add(Turn{}, take_steps, {.scope = scope});
+  set();
+  session_->queue().barrier(scope, record());
+  const std::vector<wire::Request> requests = sent<wire::Request>();
+  ASSERT_THAT(requests, SizeIs(3));
+  EXPECT_TRUE(std::holds_alternative<CommitPart>(requests[0].command));
+  EXPECT_TRUE(std::holds_alternative<Merge>(requests[1].command));
+  reply(1);
+  EXPECT_THAT(statuses_, IsEmpty());
+  reply(2, {Status::unavailable});
+  EXPECT_THAT(statuses_, ElementsAre(Status::unavailable));
+
+  session_->queue().add(Turn{}, nullptr, {.scope = scope, .refusal = Result{Status::limit}});
+  reply(3);
+  EXPECT_EQ(barrier(scope), Status::limit);
+}
+
+TEST_F(Queue, ACommitsUnlockEndsItsCoverOnlyIfItApplies) {
+  start();
   hold(key_);
-  EXPECT_FALSE(aborts_a_write());
+  const auto is_covered = [this](const Key& name) {
+    Command lock = Lock{{name}};
+    Command unlock = Unlock{{name}};
+    return session_->try_execute(lock, Deferral::no) && session_->try_execute(unlock, Deferral::no);
+  };
+  Command child = Lock{{key_.child(1)}};
+  ASSERT_TRUE(session_->try_execute(child, Deferral::no));
+  for (const uint64_t number : {2U, 3U}) {
+    session_->execute(Commit{.locks = {Unlock{{key_}}, Lock{{other_}}}}, nullptr);
+    const std::vector<LockStep> steps = next_sent<Commit>().locks;
+    ASSERT_THAT(steps, SizeIs(3));
+    EXPECT_THAT(std::get<Lock>(steps[0]).names, ElementsAre(key_.child(1)));
+    reply(number, {number == 2 ? Status::conflict : Status::ok});
+    EXPECT_EQ(is_covered(key_.child(2)), number == 2);
+    EXPECT_EQ(is_covered(other_), number == 3);
+    EXPECT_TRUE(is_covered(key_.child(1)));
+  }
+}
+
+TEST_F(Queue, ACommitThatLeavesSomethingLockedIsALockCall) {
+  start({.give_up_after = 1s});
+  const Commit commit{.locks = {Lock{{key_, other_}}, Unlock{{key_}}}};
+  session_->execute(commit, nullptr);
+  set();
+  EXPECT_THAT(numbers_sent(), ElementsAre(1));
+  reply(1, {Status::conflict});
+  session_->execute(commit, record());
+  run(1s);
+  EXPECT_THAT(statuses_, ElementsAre(Status::aborted, Status::outcome_unknown));
+  reply(numbers_sent().at(0));
+  EXPECT_THAT(next_sent<Unlock>().names, ElementsAre(other_));
 }
 
 TEST_F(Queue, AFailedLockTakesAlongItsOwnUnlockAndNoOther) {
@@ -161,9 +236,7 @@ TEST_F(Queue, AFreedLockThatTheProgramStillCountsOnStopsItsWrites) {
   start_call(Lock{{key_, other_}});
   session_->execute(Unlock{{key_}}, nullptr);
   ticket_.reset();
-  thread_ = std::this_thread::get_id();
   session_->cancel_lock();
-  thread_ = {};
   EXPECT_TRUE(aborts_a_write());
 }
 
@@ -240,7 +313,7 @@ TEST_F(Queue, AWriteThatFailedIsReportedByItsOwnScopeUnlessTheProgramHasSeenThat
     const Receipt write = start_call(Increment{key_}, own);
     run();
     reply(number, {Status::unavailable});
-    if (number == 2) session_->queue().hear(write, Status::unavailable, true);
+    if (number == 2) session_->queue().hear(write, Status::unavailable);
     EXPECT_EQ(barrier(std::make_shared<MissedWrites>()), Status::ok);
     EXPECT_EQ(barrier(own), number == 2 ? Status::ok : Status::unavailable);
     EXPECT_EQ(barrier({}), Status::ok);
@@ -255,7 +328,7 @@ TEST_F(Queue, AfterABarrierGaveUpTheNextTellsOfAFailureOnlyIfNoNewWorkCameBetwee
     run(1s);
     const Receipt unsent = start_call(Set{key_, "never sent"}, scope);
     run(1s);
-    session_->queue().hear(unsent, Status::unavailable, true);
+    session_->queue().hear(unsent, Status::unavailable);
     EXPECT_EQ(barrier(scope), Status::outcome_unknown);
     if (goes_on) start_call(Set{key_, "the next save"}, scope);
     reply(numbers_sent().at(0));
@@ -272,7 +345,7 @@ TEST_F(Queue, AfterABarrierGaveUpNewWorkHidesNoUntakenFailureAndAnUnlockHidesNon
     run(1s);
     const Receipt unsent = start_call(Set{key_, "never sent"}, scope);
     run(1s);
-    if (taken) session_->queue().hear(unsent, Status::unavailable, true);
+    if (taken) session_->queue().hear(unsent, Status::unavailable);
     EXPECT_EQ(barrier(scope), Status::outcome_unknown);
     start_call(taken ? Command(Unlock{{key_}}) : Command(Set{key_, "the next save"}), scope);
     reply(numbers_sent().at(0));

@@ -1,0 +1,138 @@
+// What becomes of a session's calls when their time runs out. Those that were sent go on as orphans.
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "client/loop/core.h"
+#include "client/session/session.h"
+
+namespace larch::client {
+namespace {
+
+constexpr Duration kWaitForRoom = 200ms;
+constexpr std::chrono::hours kLongestTimedWait{24 * 365};  // Keeps sums of times far from overflow.
+
+Result ended_because(std::string_view cause) {
+  return Result::failure(
+      Status::expired,
+      fmt::format("the session ended: a write of unknown outcome was refused for want of disk space, and {}",
+                  cause));
+}
+
+}  // namespace
+
+// Gives back what was granted to a caller who has gone.
+void Session::undo_orphan(const Call& call) {
+  if (!call.result->ok()) return;
+  const auto undo = [this](Command command) {
+    calls_.insert(after_numbered(), {.work = std::move(command), .is_orphan = true});
+  };
+  for (Lock& lock : call.locks_taken()) undo(Unlock{std::move(lock.names), lock.mode});
+  if (call.is<OpenView>()) undo(CloseView{ViewId{call.result->number}});
+}
+
+Instant Session::give_up_time(Instant now) {
+  if (!options_.give_up_after || calls_.empty() || (calls_.back().is_orphan && barriers_.empty()))
+    return waiting_since_ = kNever;
+  waiting_since_ = std::min(waiting_since_, now);
+  Instant start = waiting_since_;
+  const auto* lock = !has_orphans() && calls_.front().number ? calls_.front().command<Lock>() : nullptr;
+  if (lock != nullptr && lock->timeout && *lock->timeout < kLongestTimedWait) {
+    start += *lock->timeout;
+  } else if (lock != nullptr) {
+    // It may be waiting its turn for as long as the cluster is heard.
+    start = std::max(start, lease_.heard_until());
+  }
+  return start + std::min<Duration>(*options_.give_up_after, kLongestTimedWait);
+}
+
+// Ends every unanswered call, so that none takes effect without the ones before it.
+void Session::give_up() {
+  if (released_) {
+    abandon();
+    return;
+  }
+  std::deque<Call> kept;
+  for (Call& call : calls_) {
+    const bool fails_as_lock = call.is_lock_call() && !call.is_orphan;
+    if (fails_as_lock) note_failure(call);
+    const bool keep = call.is_orphan || call.number || call.scope == InScope::accepted ||
+                      (!call.result && gives_back(call));
+    if (!keep) on_scoped_call_ended(call, call.result.value_or(given_up(false)));
+    if (call.done || fails_as_lock) {
+      const bool granted = fails_as_lock || call.is<OpenView>();  // And so about to be undone.
+      untold_.push_back({std::exchange(call.done, {}),
+                         call.result && !granted ? *call.result : given_up(keep),
+                         fails_as_lock ? std::optional(call.serial) : std::nullopt});
+    }
+    if (keep && call.is<Lock>()) {
+      call.cancelling = true;
+      cancel_at_ = {};
+    }
+    call.is_orphan = true;
+    if (keep) kept.push_back(std::move(call));
+  }
+  for (Barrier& barrier : std::exchange(barriers_, {})) {
+    (barrier.scope ? *barrier.scope : missed_).on_barrier_given_up(barrier.after, missed_);
+    untold_.push_back({std::move(barrier.done), given_up(true)});
+  }
+  calls_ = std::move(kept);
+  reads_in_flight_ = 0;
+  waiting_since_ = kNever;
+}
+
+Result Session::given_up(bool may_apply) const {
+  const std::string cause = core_.trouble();
+  if (may_apply)
+    return Result::failure(Status::outcome_unknown, cause + "; the request may have applied, or may yet");
+  return Result::failure(Status::unavailable, cause + "; the request did not apply");
+}
+
+void Session::drop_calls() {
+  for (Call& call : std::exchange(calls_, {})) {
+    if (call.number && !call.result) {
+      if (call.is<Lock>()) core_.send(wire::Cancel{credentials_, call.number});
+      call.result = Result::failure(Status::outcome_unknown, "the session was abandoned");
+    }
+    on_scoped_call_ended(call, call.result.value_or(refusal_));
+    if (call.done) untold_.push_back({std::move(call.done), call.result.value_or(refusal_)});
+  }
+}
+
+// Whether a close, or an unlock that has timed out, is held up. Neither may apply without the write, so the
+// session ends instead, and its lease frees its locks and warns their next holders.
+bool Session::must_let_go() const {
+  return std::ranges::any_of(calls_, [this](const Call& call) {
+    return call.is<CloseSession>() || (call.is_orphan && call.is_unlock() && !call.result && !locks_.empty());
+  });
+}
+
+// An orphan has found the disks full. Its caller was told that it may yet apply, and later calls count on
+// that. The refusals used up their numbers, so the writes go again under new ones. Returns false until every
+// call that was sent has its reply.
+bool Session::resend_refused_writes() {
+  const auto after_sent = after_numbered();
+  if (!std::all_of(calls_.begin(), after_sent, [](const Call& call) { return call.result.has_value(); }))
+    return false;
+  const auto was_refused = [](const Call& call) {
+    return call.result->status == Status::unavailable || (call.is<Lock>() && !call.result->ok());
+  };
+  if (!std::all_of(calls_.begin(), after_sent, was_refused)) {
+    end(Phase::expired, ended_because("a call that was pipelined behind it was not"));
+    return true;
+  }
+  // The first refusal may be from long ago.
+  if (std::exchange(calls_.front().waited_for_room, true) && must_let_go()) {
+    end(Phase::expired, ended_because("an unlock or a close could not wait for it"));
+    return true;
+  }
+  confirmed_ = last_number_;
+  std::for_each(calls_.begin(), after_sent, [](Call& call) {
+    call.number = {};
+    if (call.needs_room) call.result.reset();
+  });
+  resume_at_ = core_.now() + kWaitForRoom;
+  return true;
+}
+
+}  // namespace larch::client

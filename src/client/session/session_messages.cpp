@@ -1,0 +1,178 @@
+// What a session sends, and what it makes of the answers.
+#include <algorithm>
+
+#include "base/check.h"
+#include "client/loop/core.h"
+#include "client/session/session.h"
+
+namespace larch::client {
+namespace {
+
+// A Cancel can pass its Lock inside the server, so it is repeated until the Lock is answered.
+constexpr Duration kCancelPeriod = 100ms;
+
+}  // namespace
+
+void Session::transmit(Instant now) {
+  if (now < resume_at_) return;
+  if (phase_ == Phase::opening) {
+    send_open(now);
+  } else if (!calls_.empty() && calls_.front().is_read()) {
+    send_reads(now);
+  } else {
+    send_requests(now);
+  }
+  send_confirmation(now);
+}
+
+void Session::send_open(Instant now) {
+  if (now < lease_.open_due() || !core_.can_send(*this)) return;
+  lease_.on_open_sent(now);
+  core_.send(wire::Open{.nonce = nonce_, .secret = credentials_.secret, .owner = *options_.owner});
+  core_.expect_to_hear(now);
+}
+
+void Session::send_confirmation(Instant now) {
+  if (now < confirm_at_ || !core_.can_send(*this)) return;
+  confirm_at_ = kNever;
+  core_.send(wire::confirmation(credentials_, confirmed_));
+}
+
+void Session::send_reads(Instant now) {
+  if (reads_in_flight_ > 0 || calls_.front().result || ended() || !core_.can_send(*this)) return;
+  wire::Reads batch{
+      .session = credentials_, .tag = ++reads_tag_, .allow_cached = state_at(now) == SessionState::live};
+  for (const Call& call : calls_) {
+    const auto* read = std::get_if<Read>(&call.work);
+    if (read == nullptr || call.result || batch.reads.size() == wire::kMaxReadsInMessage) break;
+    batch.reads.push_back(*read);
+  }
+  reads_in_flight_ = batch.reads.size();
+  core_.send(std::move(batch));
+}
+
+void Session::send_requests(Instant now) {
+  restore_warnings_before_close();
+  const size_t window = std::min(calls_.size(), static_cast<size_t>(window_));
+  for (size_t i = 0; i < window; ++i) {
+    Call& call = calls_[i];
+    const bool is_close = call.is<CloseSession>();
+    if (call.is_orphan != has_orphans()) return;
+    if (!call.number && (!call.is_command() || call.result || is_refused(call))) return;
+    if (i > 0 && (is_close || (call.behind_failure && !call.number))) return;
+    if (passes_count_limit(call)) return;  // It fails in its turn.
+    // A write whose caller has gone may be refused, and must then still come first.
+    if (call.is_orphan && !call.number && i > 0 && !calls_[i - 1].is<PassOnWarning>()) return;
+    if (call.scope == InScope::accepted && !call.number && i + 1 == calls_.size() && now < hold_until_)
+      return;
+    if (!call.result && !call.in_flight) {
+      if (!core_.can_send(*this)) return;
+      send_request(call);
+      if (call.cancelling) cancel_at_ = now;
+    }
+    if (call.cancelling && !call.result && now >= cancel_at_) {
+      core_.send(wire::Cancel{credentials_, call.number});
+      cancel_at_ = now + kCancelPeriod;
+    }
+    if (is_close || call.is<Lock>() || !call.lock_steps.empty() || call.is<RestoreWarning>()) return;
+  }
+}
+
+void Session::send_request(Call& call) {
+  settle(call);
+  call.resent = static_cast<bool>(call.number);
+  if (!call.number) call.number = ++last_number_;
+  call.in_flight = true;
+  confirm_at_ = kNever;
+  // The command is lent to the message, to save a copy.
+  auto& command = std::get<Command>(call.work);
+  wire::Message message = wire::Request{{}, credentials_, call.number, confirmed_, std::move(command)};
+  core_.send(message);
+  command = std::move(std::get<wire::Request>(message).command);
+}
+
+void Session::on_opened(Instant now, const wire::Opened& opened) {
+  if (phase_ != Phase::opening || !lease_.on_open_answered()) return;
+  if (opened.status == Status::retry) {
+    back_off(now);
+  } else if (opened.status == Status::ok) {
+    phase_ = Phase::open;
+    credentials_.id = opened.session;
+    cluster_ = core_.cluster_;
+    lease_.on_opened();
+    backoff_.reset();
+  } else {
+    end(Phase::expired, Result::failure(opened.status, "the cluster refused to open the session"));
+  }
+  core_.schedule(*this);
+}
+
+void Session::on_reply(Instant now, wire::Reply&& reply) {
+  if (reply.number <= confirmed_ || reply.number > last_number_ || abandoning_) return;
+  Call& call = calls_[reply.number - confirmed_ - 1];
+  LARCH_CHECK(call.number == reply.number);
+  if (call.result) return;
+  call.in_flight = false;
+  core_.schedule(*this);
+  const Status status = reply.result.status;
+  if (status == Status::retry) {
+    window_ = std::max(window_ / 2, 1.0);
+    back_off(now);
+    return;
+  }
+  const bool caught_up = &call == &calls_.back();
+  window_ = std::min<double>(window_ + (caught_up ? window_ : 1 / window_), wire::kRequestWindow);
+  backoff_.reset();
+  call.result = std::move(reply.result);
+  call.needs_room = status == Status::unavailable && call.is_orphan;
+  if (status == Status::expired || status == Status::unknown_session) end(Phase::expired, expired());
+  if (call.is<CloseSession>()) doomed_ = false;
+  if (status != Status::ok && (call.scope == InScope::accepted || call.is<Batch>())) {
+    doomed_ |= status != Status::expired && status != Status::unknown_session;
+    end(Phase::expired,
+        Result::failure(Status::expired, "the session ended when a deferred write or unlock failed: " +
+                                             call.result->value.value_or(std::string(name_of(status)))));
+  }
+  if (status == Status::unknown_session && call.resent) {
+    call.result =
+        Result::failure(Status::outcome_unknown, "the session ended so long ago that it is forgotten");
+  }
+}
+
+void Session::on_answers(Instant now, wire::Answers&& answers) {
+  if (reads_in_flight_ == 0 || answers.tag != reads_tag_) return;
+  const size_t asked = std::exchange(reads_in_flight_, 0);
+  core_.schedule(*this);
+  // An agent knows nothing of sessions, so once this one may have expired, the leader is asked instead.
+  if (answers.cached && state_at(now) != SessionState::live) return;
+  if (answers.status == Status::retry) {
+    back_off(now);
+  } else if (answers.status == Status::ok) {
+    backoff_.reset();
+    for (size_t i = 0; i < std::min(asked, answers.results.size()); ++i) {
+      LARCH_CHECK(calls_[i].is_read());
+      calls_[i].result = std::move(answers.results[i]);
+      calls_[i].result->provenance.as_of = answers.as_of;
+    }
+  } else if (answers.status == Status::expired || answers.status == Status::unknown_session) {
+    end(Phase::expired, expired());
+  } else {
+    calls_.front().result = Result::failure(answers.status, "the read was refused");
+  }
+}
+
+void Session::on_lost() {
+  lease_.on_open_lost();
+  reads_in_flight_ = 0;
+  resume_at_ = {};
+  backoff_.reset();
+  for (size_t i = 0; i < calls_.size() && calls_[i].number; ++i) calls_[i].in_flight = false;
+  if (had_large_reply_) confirm_at_ = {};
+  if (phase_ == Phase::opening || !calls_.empty() || had_large_reply_) core_.schedule(*this);
+}
+
+void Session::back_off(Instant now) {
+  if (resume_at_ <= now) resume_at_ = now + backoff_.next(core_.random_);
+}
+
+}  // namespace larch::client
