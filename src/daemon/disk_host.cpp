@@ -8,6 +8,7 @@
 #include "daemon/listings.h"
 #include "replica/copy/download.h"
 #include "storage/files/disk_reads.h"
+#include "storage/files/sealed.h"
 #include "storage/files/stop.h"
 
 namespace larch::server {

@@ -13,6 +13,7 @@
 #include "base/log.h"
 #include "replica/log/log_archive.h"
 #include "storage/files/checksum.h"
+#include "storage/files/sealed.h"
 
 namespace larch::replica {
 namespace fs = std::filesystem;

@@ -11,7 +11,8 @@
 #include "base/log.h"
 #include "state/entry.h"
 #include "storage/checkpoint/checkpoint.h"
-#include "storage/checkpoint/torn_manifest.h"
+#include "storage/checkpoint/mending.h"
+#include "storage/files/sealed.h"
 
 namespace larch::storage {
 namespace fs = std::filesystem;

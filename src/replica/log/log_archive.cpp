@@ -12,6 +12,7 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "storage/files/checksum.h"
+#include "storage/files/sealed.h"
 
 namespace larch::replica {
 namespace fs = std::filesystem;

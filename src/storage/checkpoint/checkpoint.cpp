@@ -3,11 +3,8 @@
 #include <fcntl.h>
 #include <rocksdb/db.h>
 
-#include <set>
-
 #include "base/codec.h"
 #include "base/file.h"
-#include "storage/checkpoint/torn_manifest.h"
 #include "storage/files/checksum.h"
 #include "storage/rocks/rocks_options.h"
 
@@ -38,16 +35,6 @@ Checkpoint describe_checkpoint(const Path& folder) {
     checkpoint.files.push_back({name, file.size(), Checksum::of(file)});
   }
   return checkpoint;
-}
-
-void delete_unused_tables(const Path& folder) {
-  if (!settle_manifest(folder)) return;
-  std::set<Path> unused;
-  for (const Path& file : std::filesystem::directory_iterator(folder)) {
-    if (file.extension() == ".sst") unused.insert(file);
-  }
-  for (const CheckpointFile& file : describe_checkpoint(folder).files) unused.erase(folder / file.name);
-  for (const Path& table : unused) std::filesystem::remove(table);
 }
 
 consensus::SnapshotPosition position_of(const state::Bookmark& bookmark) {

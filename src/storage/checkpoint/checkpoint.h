@@ -25,10 +25,6 @@ struct Checkpoint {
 // Changes nothing and reads few tables. Throws Damaged.
 Checkpoint describe_checkpoint(const Path& folder);
 
-// Those that a closed store's MANIFEST doesn't name. RocksDB would do it, but only after writing a new one.
-// Deletes none if the MANIFEST is torn.
-void delete_unused_tables(const Path& folder);
-
 // The position that a bookmark holds. All zero for an empty store.
 consensus::SnapshotPosition position_of(const state::Bookmark& bookmark);
 

@@ -13,37 +13,34 @@ void extend(std::string& end, const std::string& to) { end = std::max(end, to); 
 }  // namespace
 
 void DeletedSpans::add(const Span& span) {
-  const std::lock_guard lock(mutex_);
-  extend(added_[span.begin], span.end);
-  if (added_.size() < kMostSpans) return;
-  for (auto first = added_.begin(); first != added_.end();) {
+  extend(ends_[span.begin], span.end);
+  if (ends_.size() < kMostSpans) return;
+  for (auto first = ends_.begin(); first != ends_.end();) {
     const auto second = std::next(first);
     extend(first->second, second->second);
-    first = added_.erase(second);
+    first = ends_.erase(second);
   }
 }
 
-bool DeletedSpans::sweep(const LastKey& last_key, const std::function<bool(const Span&)>& compact) {
-  if (!finish_round(last_key, compact)) return false;
-  {
-    const std::lock_guard lock(mutex_);
-    round_.swap(added_);
-  }
-  return finish_round(last_key, compact);
+void DeletedSpans::add(const DeletedSpans& others) {
+  for (const auto& [begin, end] : others.ends_) add({begin, end});
 }
 
-bool DeletedSpans::finish_round(const LastKey& last_key, const std::function<bool(const Span&)>& compact) {
-  while (!round_.empty()) {
-    const std::string begin = round_.begin()->first;
-    const std::string last = last_key(begin);
-    const auto beyond = round_.upper_bound(last);
-    std::string end;
-    for (auto span = round_.begin(); span != beyond; ++span) extend(end, span->second);
-    if (!compact({begin, std::min(end, last)})) return false;
-    round_.erase(round_.begin(), beyond);
-    if (const std::string rest = last + '\0'; rest < end) extend(round_[rest], end);
-  }
-  return true;
+std::string DeletedSpans::end_of_those_through(const std::string& last) const {
+  std::string end;
+  for (auto span = ends_.begin(); span != ends_.end() && span->first <= last; ++span)
+    extend(end, span->second);
+  return end;
+}
+
+Span DeletedSpans::first_slice(const std::string& last_at_most) const {
+  return {first_key(), std::min(end_of_those_through(last_at_most), last_at_most)};
+}
+
+void DeletedSpans::drop_through(const std::string& last) {
+  const std::string end = end_of_those_through(last);
+  ends_.erase(ends_.begin(), ends_.upper_bound(last));
+  if (const std::string rest = last + '\0'; rest < end) extend(ends_[rest], end);
 }
 
 }  // namespace larch::storage

@@ -1,8 +1,6 @@
 #pragma once
 
-#include <functional>
 #include <map>
-#include <mutex>
 #include <string>
 
 #include "tree/reader.h"
@@ -13,23 +11,19 @@ namespace larch::storage {
 // takes little room however much they hold and however widely they are spread.
 class DeletedSpans {
  public:
-  // The last key of a slice that starts at this one.
-  using LastKey = std::function<std::string(const std::string&)>;
-
-  // Any thread may call.
   void add(const Span& span);
-  // Offers slices in the order of their keys until `compact` declines one, with which the next sweep starts.
-  // A slice includes its end. Says whether none was declined.
-  bool sweep(const LastKey& last_key, const std::function<bool(const Span&)>& compact);
+  void add(const DeletedSpans& others);
+  bool empty() const { return ends_.empty(); }
+
+  // These need one. A slice includes its last key.
+  const std::string& first_key() const { return ends_.begin()->first; }
+  Span first_slice(const std::string& last_at_most) const;
+  void drop_through(const std::string& last);
 
  private:
-  using Ends = std::map<std::string, std::string>;  // By their starts.
+  std::string end_of_those_through(const std::string& last) const;
 
-  bool finish_round(const LastKey& last_key, const std::function<bool(const Span&)>& compact);
-
-  std::mutex mutex_;
-  Ends added_;  // Guarded by that mutex.
-  Ends round_;  // Kept apart, so that new kills at low keys can't starve the high ones.
+  std::map<std::string, std::string> ends_;  // By their starts.
 };
 
 }  // namespace larch::storage

@@ -13,54 +13,71 @@ constexpr size_t kMostSpans = 16'384;
 
 }  // namespace
 
-KilledSpans::KilledSpans(Measure measure, uint64_t table_bytes, uint64_t worth_reclaiming)
-    : measure_(std::move(measure)), table_bytes_(table_bytes), worth_reclaiming_(worth_reclaiming) {}
-
-bool KilledSpans::add(const Span& span) {
+void KilledSpans::keep(const Span& span) {
   std::string& end = ends_[span.begin];
   end = std::max(end, span.end);
-  bytes_added_ += measure_(span);
+}
+
+bool KilledSpans::add(const Span& span, uint64_t bytes) {
+  keep(span);
+  bytes_added_ += bytes;
   return bytes_added_ >= worth_reclaiming_ || ends_.size() > kMostSpans;
 }
 
-std::vector<KilledSpans::Stretch> KilledSpans::stretches() const {
+std::vector<KilledSpans::Stretch> KilledSpans::stretches(Measure measure) const {
   std::vector<Stretch> all;
   for (const auto& [begin, end] : ends_) {
     const bool has_gap = !all.empty() && all.back().around.end < begin;
-    const uint64_t gap = has_gap ? measure_({all.back().around.end, begin}) : 0;
+    const uint64_t gap = has_gap ? measure({all.back().around.end, begin}) : 0;
     if (all.empty() || all.back().live_bytes + gap > table_bytes_) {
       all.push_back({.around = {begin, begin}});
     } else {
       all.back().live_bytes += gap;
     }
     Stretch& last = all.back();
-    last.begins.push_back(begin);
+    last.spans.push_back({begin, end});
     if (end <= last.around.end) continue;
-    last.killed_bytes += measure_({std::max(begin, last.around.end), end});
+    last.killed_bytes += measure({std::max(begin, last.around.end), end});
     last.around.end = end;
   }
   return all;
 }
 
-std::vector<std::string> KilledSpans::sweep(const std::function<bool(const Stretch&)>& compact) {
+std::vector<KilledSpans::Stretch> KilledSpans::take_worthwhile(Measure measure) {
+  std::vector<Stretch> all = stretches(measure);
+  ends_.clear();
   bytes_added_ = 0;
-  std::vector<Stretch> all = stretches();
   std::ranges::stable_sort(all, std::greater(), &Stretch::killed_bytes);
   const uint64_t worth = std::min(worth_reclaiming_, table_bytes_ / kShareOfTable);
-  std::vector<std::string> ended;
-  size_t kept = 0;
+  std::vector<Stretch> worthwhile;
   for (Stretch& stretch : all) {
-    const bool is_free = stretch.killed_bytes == 0 || (stretch.killed_bytes >= worth && compact(stretch));
-    if (!is_free && kept + stretch.begins.size() <= kMostSpans / 2) {
-      kept += stretch.begins.size();
-      continue;
-    }
-    for (std::string& begin : stretch.begins) {
-      ends_.erase(begin);
-      ended.push_back(std::move(begin));
+    if (stretch.killed_bytes == 0) {
+      forget(stretch);
+    } else if (stretch.killed_bytes >= worth) {
+      worthwhile.push_back(std::move(stretch));
+    } else {
+      keep_within(kMostSpans / 2, stretch);
     }
   }
-  return ended;
+  std::ranges::reverse(worthwhile);
+  return worthwhile;
+}
+
+void KilledSpans::keep_within(size_t most_spans, const Stretch& stretch) {
+  if (ends_.size() + stretch.spans.size() > most_spans) return forget(stretch);
+  for (const Span& span : stretch.spans) keep(span);
+}
+
+// Small ones can't have taken its room.
+void KilledSpans::put_back(const Stretch& stretch) { keep_within(kMostSpans / 4 * 3, stretch); }
+
+void KilledSpans::forget(const Stretch& stretch) {
+  for (const Span& span : stretch.spans) forgotten_.push_back(span.begin);
+}
+
+std::vector<std::string> KilledSpans::take_forgotten() {
+  std::erase_if(forgotten_, [&](const std::string& begin) { return ends_.contains(begin); });
+  return std::exchange(forgotten_, {});
 }
 
 }  // namespace larch::storage

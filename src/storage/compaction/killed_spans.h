@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
-#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -14,29 +15,35 @@ namespace larch::storage {
 // tables, so small ones wait here until they and their neighbours are worth one.
 class KilledSpans {
  public:
-  using Measure = std::function<uint64_t(const Span&)>;  // The bytes that the store keeps for a span.
+  using Measure = absl::FunctionRef<uint64_t(const Span&)>;  // The bytes that the store keeps for a span.
   struct Stretch {
     Span around;
     uint64_t killed_bytes = 0;
     uint64_t live_bytes = 0;  // Between its spans.
-    std::vector<std::string> begins;
+    std::vector<Span> spans;
   };
 
-  KilledSpans(Measure measure, uint64_t table_bytes, uint64_t worth_reclaiming);
+  KilledSpans(uint64_t table_bytes, uint64_t worth_reclaiming)
+      : table_bytes_(table_bytes), worth_reclaiming_(worth_reclaiming) {}
 
-  // Says whether enough has been added since the last sweep for another.
-  bool add(const Span& span);
-  // Offers each stretch that is worth a compaction, and keeps it if `compact` declines. Returns the starts of
-  // the spans that it no longer keeps.
-  std::vector<std::string> sweep(const std::function<bool(const Stretch&)>& compact);
+  // Says whether enough has been added since the last take_worthwhile() for another.
+  bool add(const Span& span, uint64_t bytes);
+  // The stretches that are worth a compaction, the best last. Each must come back by one of the next two.
+  std::vector<Stretch> take_worthwhile(Measure measure);
+  void put_back(const Stretch& stretch);
+  void forget(const Stretch& stretch);
+  // The starts of the spans that have been forgotten, and not killed again.
+  std::vector<std::string> take_forgotten();
 
  private:
-  std::vector<Stretch> stretches() const;
+  std::vector<Stretch> stretches(Measure measure) const;
+  void keep(const Span& span);
+  void keep_within(size_t most_spans, const Stretch& stretch);
 
-  const Measure measure_;
   const uint64_t table_bytes_;
   const uint64_t worth_reclaiming_;
   std::map<std::string, std::string> ends_;  // By their starts.
+  std::vector<std::string> forgotten_;
   uint64_t bytes_added_ = 0;
 };
 

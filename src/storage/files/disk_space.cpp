@@ -12,6 +12,7 @@ constexpr uint64_t kLogShareOfSmallDisk = 4;
 constexpr uint64_t kTablesInCompaction = 48;
 // Writes go on beside a long compaction, so it gets only a part of what lies beyond the reserve.
 constexpr uint64_t kShareOfSpareRoom = 4;
+constexpr uint64_t kOldTablesInRoom = 6;
 
 uint64_t for_log_and_flushes(const DiskSpace& disk) {
   return std::min(kForLog, disk.capacity / kLogShareOfSmallDisk) + disk.unflushed;
@@ -32,7 +33,12 @@ uint64_t DiskSpace::room_for_compactions(uint64_t running) const {
   const uint64_t ordinary =
       std::clamp(free_beyond(for_log_and_flushes(*this)), top_levels + kTablesThatOneDrags * table_bytes,
                  top_levels + kTablesInCompaction * table_bytes);
-  return std::max(spare / kShareOfSpareRoom, std::min(running, spare) + ordinary);
+  return std::max(
+      {spare / kShareOfSpareRoom, std::min(running, spare) + ordinary, kOldTablesInRoom * largest_old_table});
+}
+
+bool DiskSpace::has_oversized_table() const {
+  return kOldTablesInRoom * largest_old_table > kTablesThatOneDrags * table_bytes;
 }
 
 bool DiskSpace::is_short(bool was_short) const { return free < reserve() + (was_short ? reserve() / 8 : 0); }

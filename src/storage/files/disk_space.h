@@ -19,12 +19,15 @@ struct DiskSpace {
   uint64_t table_bytes = 0;  // The size of a full table.
   // In level 0 and the level that it is merged into, which one compaction can take whole.
   uint64_t top_levels = 0;
+  // Tables that were written with more memory are larger, and a few of them must fit all the same.
+  uint64_t largest_old_table = 0;
 
   // What a server needs to keep running while nothing grows: room for its log, flushes and compactions.
   uint64_t reserve() const;
   // The most that all running compactions may take as inputs, which are freed only when they end.
   // `running` is what they have taken so far.
   uint64_t room_for_compactions(uint64_t running) const;
+  bool has_oversized_table() const;  // Which lifts that limit.
   // A disk that is short stays so until it has an eighth more than the reserve.
   bool is_short(bool was_short) const;
   // Whether compactions must run one at a time. RocksDB deletes no table until every compaction that was

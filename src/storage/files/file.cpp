@@ -10,7 +10,6 @@
 #include <utility>
 
 #include "base/file.h"
-#include "storage/files/checksum.h"
 
 namespace larch::storage {
 namespace fs = std::filesystem;
@@ -99,21 +98,6 @@ File lock_folder(const Path& folder) {
     throw std::runtime_error(fmt::format("{} is in use by another process", folder.string()));
   }
   return lock;
-}
-
-void write_sealed(const Path& path, std::string_view bytes) {
-  replace_file(path, fmt::format("{}\n{}", Checksum::of(bytes), bytes),
-               fs::perms::owner_read | fs::perms::owner_write);
-  sync_folder(parent_of(path));
-}
-
-std::string read_sealed(const Path& path) {
-  const std::string sealed = read_file(path);
-  std::string bytes = sealed.substr(std::min(sealed.size(), Checksum::kDigits + 1));
-  if (!sealed.starts_with(Checksum::of(bytes) + '\n')) {
-    throw Damaged(fmt::format("{} fails its checksum", path.string()));
-  }
-  return bytes;
 }
 
 }  // namespace larch::storage

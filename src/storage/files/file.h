@@ -52,9 +52,4 @@ void rename_durably(const Path& from, const Path& to);
 // Throws `std::runtime_error` if another process holds the folder. The lock lasts as long as the result.
 File lock_folder(const Path& folder);
 
-// A small file that carries its own checksum, and is replaced durably. Reading throws Damaged if it doesn't
-// match.
-void write_sealed(const Path& path, std::string_view bytes);
-std::string read_sealed(const Path& path);
-
 }  // namespace larch::storage

@@ -2,6 +2,7 @@
 
 #include <rocksdb/perf_context.h>
 
+#include "storage/rocks/compactor.h"
 #include "storage/rocks/rocks_cursor.h"
 
 namespace larch::storage {
@@ -67,7 +68,7 @@ std::vector<Clearing::Cleared> Clearing::add(Instant now, const std::vector<Span
     if (done) continue;
     ++failed_tries_;
     ++range_deletes_in_memtable_;
-    engine_.delete_range(span, batch);
+    Compactor::delete_range(span, batch);
   }
   return cleared;
 }

@@ -315,6 +315,15 @@ std::unique_ptr<Cursor> scouting_cursor(Engine& engine, Span span) {
   return std::make_unique<ScoutingCursor>(engine, std::move(span));
 }
 
+std::optional<Span> gap_around(Engine& engine, const std::string& position) {
+  const View now = engine.view({});
+  Seeker seeker(engine, now, all_keys(), Seeker::Purpose::survey);
+  Span empty = all_keys();
+  if (seeker.seek(position)) empty.end = seeker.key();
+  if (seeker.seek_before(position)) empty.begin = std::string(seeker.key()) + '\0';
+  return seeker.deleted_runs_met() > 0 && !engine.closing() ? std::optional(empty) : std::nullopt;
+}
+
 std::shared_ptr<Reader> pinned_reader(std::shared_ptr<Engine> engine, state::Grip grip) {
   return std::make_shared<PinnedReader>(std::move(engine), grip);
 }

@@ -81,6 +81,9 @@ class LiveCursor final : public Cursor {
 // A cursor on the database as it is now, which adds the runs of deleted keys that it crosses to the trails.
 std::unique_ptr<Cursor> scouting_cursor(Engine& engine, Span span);
 
+// For a Surveyor. None once the engine is closing.
+std::optional<Span> gap_around(Engine& engine, const std::string& position);
+
 // The database as it is now, held by iterators. A lasting snapshot would keep killed keys in later
 // compactions' output, where every seek across them would crawl.
 std::shared_ptr<Reader> pinned_reader(std::shared_ptr<Engine> engine, state::Grip grip);

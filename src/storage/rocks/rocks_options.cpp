@@ -11,10 +11,10 @@
 #include <system_error>
 #include <utility>
 
-#include "storage/compaction/spent_tables.h"
 #include "storage/compaction/write_pace.h"
 #include "storage/files/checksum.h"
 #include "storage/memtable/memtable.h"
+#include "storage/rocks/spent_tables.h"
 #include "storage/rocks/stopping_file_system.h"
 
 namespace larch::storage {

@@ -3,11 +3,9 @@
 #include <rocksdb/options.h>
 
 #include "storage/files/file.h"
+#include "storage/files/keys.h"
 
 namespace larch::storage {
-
-// The key of the bookmark, which every write replaces. It sorts below all_keys().
-inline constexpr std::string_view kBookmarkKey{"\0\0bookmark", 10};
 
 // Memtables, indexes, filters and cached blocks together stay within `memory_bytes`.
 rocksdb::Options rocks_options(uint64_t memory_bytes);

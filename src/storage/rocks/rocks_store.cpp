@@ -11,6 +11,7 @@
 #include "storage/files/checksum.h"
 #include "storage/files/stop.h"
 #include "storage/rocks/clearing.h"
+#include "storage/rocks/compactor.h"
 #include "storage/rocks/engine.h"
 #include "storage/rocks/rocks_cursor.h"
 #include "storage/rocks/rocks_options.h"
@@ -39,7 +40,10 @@ RocksStore::RocksStore(const Path& folder, const StoreOptions& options)
     : options_(options),
       engine_(std::make_shared<Engine>(folder, options)),
       clearing_(std::make_unique<Clearing>(*engine_, options.most_point_deletes)),
-      is_flawed_(exists(folder / kFlawMark)) {}
+      compactor_(std::make_unique<Compactor>(*engine_, options.bytes_worth_reclaiming)),
+      is_flawed_(exists(folder / kFlawMark)) {
+  engine_->start_surveys(gap_around);
+}
 
 RocksStore::~RocksStore() = default;
 
@@ -92,11 +96,9 @@ void RocksStore::write(const state::Changes& changes) {
   clearing_->after_write(start);
 
   for (const std::string_view position : to_survey) engine_->survey_later(position);
-  for (const Span* span : range_deleted) engine_->reclaim_later(*span);
-  if (short_of_space_) engine_->note_deleted(kills_in(changes));
-  engine_->resume_reclaiming_if_due(start);
-  engine_->join_small_tables_if_due();
-  engine_->split_wide_tables_if_due();
+  for (const Span* span : range_deleted) compactor_->on_range_deleted(*span);
+  if (short_of_space_) compactor_->on_deleted(kills_in(changes));
+  compactor_->wake_if_due(start);
 
   const Duration took = BootClock::now() - start;
   longest_write_ = std::max(longest_write_.load(), took);
@@ -164,13 +166,19 @@ std::map<std::string, uint64_t> RocksStore::counters() {
   return counters;
 }
 
-void RocksStore::wait_for_chores() { engine_->wait_for_chores(); }
+void RocksStore::wait_for_chores() {
+  engine_->wait_for_surveys();
+  compactor_->wait_until_idle();
+}
 
 DiskSpace RocksStore::space() const { return engine_->space(); }
 
 void RocksStore::compact_one_at_a_time(bool singly) { engine_->compact_one_at_a_time(singly); }
 
-void RocksStore::free_space() { engine_->tidy(); }
+void RocksStore::free_space() {
+  engine_->start_flush();
+  compactor_->tidy();
+}
 
 void RocksStore::revoke_idle_scans() { engine_->revoke_idle_scans(); }
 

@@ -10,25 +10,13 @@
 #include "state/store.h"
 #include "storage/files/disk_space.h"
 #include "storage/files/file.h"
+#include "storage/rocks/store_options.h"
 
 namespace larch::storage {
 
 class Clearing;
+class Compactor;
 class Engine;
-
-struct StoreOptions {
-  uint64_t memory_bytes = uint64_t{1} << 30;  // For memtables, indexes, filters and cached blocks together.
-  bool page_cache = true;                     // Else tables are read and written with O_DIRECT.
-  bool create = false;                        // Else a missing store counts as damage.
-
-  // Tests shrink these, to reach the rare paths.
-  size_t most_point_deletes = 1000;  // A larger span is cleared by one range delete.
-  size_t most_gaps = 512;
-  size_t least_runs_on_trails = 1 << 16;
-  uint64_t most_skips = 128;  // Deleted keys that a seek steps over before it looks for a known gap.
-  uint64_t bytes_worth_reclaiming = 8 << 20;
-  uint64_t most_free_bytes = UINT64_MAX;  // Of the disk.
-};
 
 // The store on RocksDB, without its write-ahead log. Once it is open, an I/O error or a failed checksum stops
 // the process (see stop.h). Cursors must not outlive it; pinned views may.
@@ -84,6 +72,7 @@ class RocksStore final : public state::Store {
   const StoreOptions options_;
   const std::shared_ptr<Engine> engine_;
   const std::unique_ptr<Clearing> clearing_;
+  const std::unique_ptr<Compactor> compactor_;
   std::atomic<uint64_t> point_deletes_ = 0;
   std::atomic<Duration> longest_write_{};
   std::atomic<uint64_t> stalls_ = 0;

@@ -9,6 +9,7 @@
 #include "base/codec.h"
 #include "base/file.h"
 #include "replica/log/replay.h"
+#include "storage/files/sealed.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::replica {

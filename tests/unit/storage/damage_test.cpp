@@ -5,6 +5,7 @@
 
 #include "storage/files/stop.h"
 #include "storage/rocks/engine.h"
+#include "storage/rocks/rocks_store.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::storage {

@@ -9,6 +9,8 @@
 #include "base/codec.h"
 #include "base/file.h"
 #include "storage/checkpoint/checkpoint.h"
+#include "storage/checkpoint/mending.h"
+#include "storage/files/sealed.h"
 #include "storage/files/stop.h"
 #include "storage/rocks/stopping_file_system.h"
 #include "unit/storage/failed_write_back.h"

@@ -13,13 +13,13 @@ std::string last_key(const std::string& begin) {
   return begin <= last ? last : std::string{static_cast<char>(begin[0] + 1), '~'};
 }
 
-Slices sweep(DeletedSpans& deleted, size_t most = 100) {
+Slices sweep(DeletedSpans& deleted) {
   Slices slices;
-  deleted.sweep(last_key, [&](const Span& slice) {
-    if (slices.size() == most) return false;
+  while (!deleted.empty()) {
+    const Span slice = deleted.first_slice(last_key(deleted.first_key()));
     slices.emplace_back(slice.begin, slice.end);
-    return true;
-  });
+    deleted.drop_through(slice.end);
+  }
   return slices;
 }
 
@@ -28,15 +28,6 @@ TEST(DeletedSpans, WhatLiesBetweenDistantKillsIsNotRewritten) {
   for (const Span& span : {Span{"z1", "z2"}, Span{"a5", "a6"}, Span{"a1", "a2"}}) deleted.add(span);
   EXPECT_EQ(sweep(deleted), (Slices{{"a1", "a6"}, {"z1", "z2"}}));
   EXPECT_EQ(sweep(deleted), Slices{});
-}
-
-TEST(DeletedSpans, ASweepGoesOnWhereTheLastWasDeclinedBeforeItTakesNewKills) {
-  DeletedSpans deleted;
-  deleted.add({"b1", "b2"});
-  deleted.add({"c1", "c2"});
-  EXPECT_EQ(sweep(deleted, 1), (Slices{{"b1", "b2"}}));
-  deleted.add({"a1", "a2"});
-  EXPECT_EQ(sweep(deleted), (Slices{{"c1", "c2"}, {"a1", "a2"}}));
 }
 
 TEST(DeletedSpans, NoKillIsForgottenHoweverManyThereAre) {

@@ -5,10 +5,10 @@
 #include <random>
 #include <thread>
 
-#include "storage/checkpoint/checkpoint.h"
-#include "storage/compaction/spent_tables.h"
+#include "storage/checkpoint/mending.h"
 #include "storage/rocks/engine.h"
 #include "storage/rocks/rocks_options.h"
+#include "storage/rocks/rocks_store.h"
 #include "unit/storage/scratch.h"
 #include "unit/storage/sync_hook.h"
 
@@ -370,16 +370,6 @@ TEST_F(WideTables, LevelZeroIsCompactedBesideALongCompactionThatTookAllItsRoom) 
   while (!is_compacted() && BootClock::now() < deadline) std::this_thread::sleep_for(10ms);
   EXPECT_TRUE(is_compacted());
   may_end.count_down();
-}
-
-TEST_F(WideTables, NoneIsMadeByJoiningSmallOnes) {
-  with_database([](rocksdb::DB& db) {
-    for (int64_t number = 0; number < kDocuments; number += 200) sink(db, {document(number)});
-    join_small_tables(db, memtable_bytes(kSmallDisk.memory_bytes), false);
-    rocksdb::ColumnFamilyMetaData tables;
-    db.GetColumnFamilyMetaData(&tables);
-    EXPECT_EQ(tables.levels[db.NumberLevels() - 2].files.size(), 5);
-  });
 }
 
 size_t heap_bytes() {

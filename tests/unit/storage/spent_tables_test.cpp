@@ -4,7 +4,7 @@
 #include <random>
 #include <thread>
 
-#include "storage/rocks/engine.h"
+#include "storage/rocks/compactor.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::storage {
@@ -109,8 +109,7 @@ TEST(SmallTables, ThatNoWriteReturnsToAreJoined) {
   std::vector<rocksdb::LiveFileMetaData> tables;
   engine.db().GetLiveFilesMetaData(&tables);
   ASSERT_EQ(tables.size(), kScraps);
-  engine.join_small_tables_if_due();
-  engine.wait_for_chores();
+  Compactor(engine, /*bytes_worth_reclaiming=*/1).wait_until_idle();
   tables.clear();
   engine.db().GetLiveFilesMetaData(&tables);
   ASSERT_EQ(tables.size(), 1);

@@ -9,7 +9,7 @@
 #include "state/views/verify_marks.h"
 #include "storage/checkpoint/checkpoint.h"
 #include "storage/files/stop.h"
-#include "storage/rocks/engine.h"
+#include "storage/rocks/compactor.h"
 #include "storage/rocks/rocks_store.h"
 #include "unit/storage/scratch.h"
 
@@ -296,7 +296,7 @@ TEST(Store, GivesBackTheSpaceOfAKillThatARestartInterrupted) {
     Engine engine(scratch / "store", kTiny);
     before = engine.counters().at("file_bytes");
     rocksdb::WriteBatch batch;
-    engine.delete_range(span_of(1, 50000), batch);
+    Compactor::delete_range(span_of(1, 50000), batch);
     engine.write(batch);
   }
   RocksStore store(scratch / "store", kTiny);

@@ -1,4 +1,4 @@
-#include "storage/rocks/trails.h"
+#include "storage/gaps/trails.h"
 
 #include <gtest/gtest.h>
 #include <rocksdb/perf_context.h>

@@ -1,4 +1,4 @@
-#include "storage/compaction/checkpoint_links.h"
+#include "storage/rocks/checkpoint_links.h"
 
 namespace larch::storage {
 

@@ -3,10 +3,12 @@
 #include "base/id.h"
 #include "storage/files/file.h"
 
+// What a crash may have left to do before a store can open.
 namespace larch::storage {
 
-// Makes the MANIFEST that is read now the one that a power cut would leave. Returns whether it is whole.
-bool settle_manifest(const Path& store);
+// Those that a closed store's MANIFEST doesn't name. RocksDB would do it, but only after writing a new one.
+// Deletes none if the MANIFEST is torn.
+void delete_unused_tables(const Path& store);
 
 // A power cut may leave any of the unsynced sectors at the end of a closed store's MANIFEST unwritten, which
 // RocksDB takes for damage. This cuts the file before its first bad record, provided that the store then has

@@ -10,11 +10,9 @@
 #include <vector>
 
 #include "state/store.h"
+#include "storage/files/keys.h"
 
 namespace larch::storage {
-
-// Every key of the tree and of the state machine's records. The store keeps its bookmark below them.
-inline Span all_keys() { return {std::string("\0\1", 2), "\xff"}; }
 
 // Spans that hold no live key in one view of the store, so that a seek can jump over their deleted keys.
 // A set of gaps never changes, and any thread may look into it.

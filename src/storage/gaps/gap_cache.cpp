@@ -1,4 +1,4 @@
-#include "storage/rocks/gap_cache.h"
+#include "storage/gaps/gap_cache.h"
 
 #include <algorithm>
 

@@ -1,4 +1,4 @@
-#include "storage/checkpoint/torn_manifest.h"
+#include "storage/checkpoint/mending.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>
@@ -6,6 +6,7 @@
 #include <bit>
 #include <cstring>
 #include <optional>
+#include <set>
 
 #include "base/file.h"
 #include "base/log.h"
@@ -71,8 +72,7 @@ std::optional<Path> manifest_of(const Path& store) {
   return store / name;
 }
 
-}  // namespace
-
+// Makes the MANIFEST that is read now the one that a power cut would leave. Returns whether it is whole.
 bool settle_manifest(const Path& store) {
   const std::optional<Path> manifest = manifest_of(store);
   if (!manifest) return false;
@@ -81,6 +81,18 @@ bool settle_manifest(const Path& store) {
   file.forget_cached();
   sync_folder(store);  // For CURRENT.
   return sound_bytes(read_file(*manifest)) == fs::file_size(*manifest);
+}
+
+}  // namespace
+
+void delete_unused_tables(const Path& store) {
+  if (!settle_manifest(store)) return;
+  std::set<Path> unused;
+  for (const Path& file : fs::directory_iterator(store)) {
+    if (file.extension() == ".sst") unused.insert(file);
+  }
+  for (const CheckpointFile& file : describe_checkpoint(store).files) unused.erase(store / file.name);
+  for (const Path& table : unused) fs::remove(table);
 }
 
 void cut_torn_manifest(const Path& store, Index log_start, const Path& scratch) {
