@@ -51,8 +51,8 @@ class LeaseTable {
   using Word = std::atomic<uint64_t>;
   using Words = std::shared_ptr<Word[]>;  // NOLINT(modernize-avoid-c-arrays)
   static_assert(Word::is_always_lock_free);
-  static constexpr size_t kTerm = 6;
-  static constexpr size_t kInput = 7;
+  static constexpr size_t kTerm = 5;
+  static constexpr size_t kInput = 6;
   static constexpr size_t kLayoutWord = 7;
   static constexpr uint64_t kLayout = 1;   // Covers the ranges in the room too.
   static constexpr size_t kFirstSlot = 8;  // The lease has a cache line of its own.

@@ -56,6 +56,15 @@ TEST(LeaseTable, OneInAnotherLayoutIsNotUsed) {
   EXPECT_FALSE(LeaseTable::mapped(descriptor));
 }
 
+TEST(LeaseTable, ALateClientMapsOneThatIsInUse) {
+  auto [agent, descriptor] = LeaseTable::shared();
+  const LogPoint point{Term{3}, InputNumber{9}};
+  agent.set_as_of(point);
+  const LeaseTable client = LeaseTable::mapped(descriptor);
+  ASSERT_TRUE(client);
+  EXPECT_EQ(client.as_of(), point);
+}
+
 TEST(LeaseTable, WithoutADescriptorThereIsNone) { EXPECT_FALSE(LeaseTable::mapped({})); }
 
 }  // namespace
