@@ -1,0 +1,127 @@
+# Journal
+
+One entry for each key decision: the problem, the options with their numbers, what was chosen, and what failed.
+An entry is of its time, so some describe code that a later one replaced. [The manual](../README.md#documentation) has today's product.
+[bugs/](bugs) has a short note on each bug that was fixed.
+
+## The job and the shape
+
+- [The job, and the number that counts](job-and-target.md)
+- [One replicated group holds the whole tree](one-replicated-group.md)
+- [Numbers, stepping and reading extracts](tree-rules.md)
+- [A session's order is kept by its client](session-order.md)
+- [Formats that can grow](extensible-formats.md)
+
+## Replication
+
+- [Our own Raft](own-raft.md)
+- [Doubtful disks: what broke the first rules](doubtful-disks.md)
+- [The seconds after a power cut everywhere](power-cut.md)
+- [A leader with a slow disk](slow-disk.md)
+- [When a server's host starves it](busy-hosts.md)
+- [Escrow: taking a round trip out of a serial write](escrow.md)
+- [Escrow for kills, groups, pipelines, increments and locks](escrow-for-more.md)
+- [A warning that nobody heard, and a pause that no clock counted](unheard-warnings-and-pauses.md)
+- [Retiring a key](retired-keys.md)
+
+## Transactions and deferred writes
+
+- [Serializable blocks](serializable-blocks.md)
+- [Deferred writes](deferred-writes.md)
+- [Bounding stored replies by bytes](large-replies.md)
+- [Counting the round trips that are left in a save](trips-in-a-save.md)
+
+## Locks
+
+- [Lock queues: one watch a waiter, and cycles through queue order](lock-queues.md)
+- [Many locks at once](many-locks.md)
+- [Handing over a hot lock](hot-lock.md)
+- [A grant brings what its holders read](what-a-grant-brings.md)
+
+## Merges and walks
+
+- [Writes into a running merge](copy-on-write-merges.md)
+- [Knowing that a huge merge fits without reading it](merge-limits.md)
+- [Work that a request's size doesn't show](scouts.md)
+- [Fast walks that others don't feel](walks-and-bystanders.md)
+
+## The cache
+
+- [The leader's side of the cache](cache-leases.md)
+- [How much to read ahead, and when to stop leasing](read-ahead.md)
+- [The record as the unit of caching, and holes](records-and-holes.md)
+- [Reads of hot records, after the cuts](hot-records.md)
+- [Copies of hot subtrees on the server](hot-store.md)
+- [Sending fewer bytes for a range](range-bytes.md)
+- [Between client and agent: copies checked in shared memory, and rings](shared-memory.md)
+
+## The leader and the network
+
+- [The event loop: Asio, with turns and a short spin](event-loop.md)
+- [Spinning before sleeping](spinning.md)
+- [Batching without delaying a lone request](batching.md)
+- [Fewer wake-ups in a server's turn](wake-ups.md)
+- [Work taken off the applying thread](applying-thread.md)
+- [What overloaded the leader, and who answers reads](leader-overload.md)
+- [What the leader's packets were, and which could go](leader-packets.md)
+- [When to send agents to followers, and how many](spreading.md)
+- [One outbox, and one setting for networks that run out of packets](outbox.md)
+- [Making a leader's packets independent of idle agents](idle-agents.md)
+- [A storm of heartbeats after a failover](heartbeat-storm.md)
+- [When a follower that carries agents is lost](lost-follower.md)
+- [What floods of writes and of pages broke](floods.md)
+- [Thin links, distant leaders and damaged bytes](bad-links.md)
+- [Which of the leader's speed mechanisms pay](cutting-mechanisms.md)
+
+## Storage
+
+- [RocksDB, without its write-ahead log](storage-engine.md)
+- [How the log reaches the disk](log-files.md)
+- [Storing sessions and locks: one record a commit](session-journal.md)
+- [A B+ tree as RocksDB's memtable](memtable.md)
+- [Seeking past deleted keys](deleted-keys.md)
+- [The store rewrote itself after every flush](early-compaction.md)
+- [Cuts in storage](storage-cuts.md)
+- [Pacing bulk loads, and a session that was born expired](bulk-load-pace.md)
+- [Disks that fill together](full-disks.md)
+- [A flipped bit that hid half the database](damaged-blocks.md)
+- [How large a database has been run](big-databases.md)
+
+## Backups and tools
+
+- [Rebuilds and backups copy RocksDB's files](copying-files.md)
+- [Going back to any moment](log-archive.md)
+- [Telling a header from data](imports.md)
+- [Metrics, certificates and the install page](operations.md)
+
+## Clients
+
+- [The C API and the Python package](language-bindings.md)
+
+## M
+
+- [GNP and OMI in the agent](gateways.md)
+- [Running the session inside GT.M](inside-gtm.md)
+- [The library inside YottaDB](inside-yottadb.md)
+- [Deferring an unmodified M program's writes](gtm-deferred-writes.md)
+- [Two ways in which an M `LOCK` lied](stray-lock-timer.md)
+- [What the ports still get wrong](ports-next-steps.md)
+- [Real FileMan](fileman.md)
+
+## Tests
+
+- [The simulator: how to check, and how far to trust it](simulator.md)
+- [The fault rig and its checker](fault-rig.md)
+- [Four of the finders' scripts that the fixes outdated](scripts-that-the-fixes-outdated.md)
+
+## Benchmarks
+
+- [The clinic workload, and how peers are compared](clinic-workload.md)
+- [The clinic in M](m-clinic.md)
+- [The baseline: 09bc493](baseline.md)
+- [The clinic's peak did not fall in 0.4.0](clinic-peak.md)
+- [What the runs on many machines taught](many-machines.md)
+- [Why long runs slowed down](slow-hosts.md)
+- [The stalls that 0.5.0 measured](stalls-of-0.5.0.md)
+- [Past comparisons](past-comparisons.md)
+- [Runs on many machines, up to release 0.5.0](past-machine-runs.md)
