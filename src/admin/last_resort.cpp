@@ -73,17 +73,22 @@ LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire
   const ServerStatus& best = **first;
   std::erase_if(members, [&](const auto* server) { return !includes(best.known_members, server->id); });
   const auto is_present = [&](const ServerStatus& server) {
-    return server.reachable && !is_ahead(&server, &best);
+    return server.reachable && !is_ahead(&server, &best) && misplacement_of(server, best).empty();
   };
   const auto is_voter = [&](const ServerStatus& server) { return includes(best.known_voters, server.id); };
 
   LastResort plan{table_of(members)};
+  for (const ServerStatus* server : members) {
+    if (const std::string advice = misplacement_of(*server, best); !advice.empty())
+      plan.account += advice + '\n';
+  }
   const size_t quorum = std::max<size_t>(2, best.known_voters.size() / 2 + 1);
   const auto absent = ids_of(members, [&](const auto& server) { return !is_present(server); });
   if (ids_of(members, [&](const auto& server) { return is_voter(server) && is_present(server); }).size() <
       quorum) {
     plan.account += fmt::format(
-        "An election needs {} servers running. Start more of these, on an empty folder if the disk is lost: "
+        "An election needs {} servers running. Start more of these at their old addresses, on an empty "
+        "folder if the disk is lost: "
         "{}.\n",
         quorum, fmt::join(absent, ", "));
     return plan;

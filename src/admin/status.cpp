@@ -37,6 +37,8 @@ ServerStatus read_status(const Answer& answer) {
     server.known_members.push_back({member.at("id")});
     if (member.at("voter")) server.known_voters.push_back({member.at("id")});
   }
+  for (const json& member : status.value("unreached", json::array()))
+    server.unreached.push_back({{member.at("id")}, member.at("address")});
   server.commit_index = Index{status.at("commit_index")};
   server.applied_index = Index{status.at("applied_index")};
   server.advice = status.at("advice");
@@ -66,6 +68,13 @@ json or_null(const std::optional<T>& value) {
 
 }  // namespace
 
+std::string misplacement_of(const ServerStatus& server, const ServerStatus& caller) {
+  const auto dialled = std::ranges::find(caller.unreached, server.id, &wire::ServerAddress::id);
+  if (!server.reachable || dialled == caller.unreached.end() || dialled->address == server.address) return "";
+  return fmt::format("Server {} looks for server {} at {}, and it is not there. Give it that address.",
+                     caller.id.value, server.id.value, dialled->address);
+}
+
 ClusterStatus summarize(const std::vector<Answer>& answers) {
   ClusterStatus cluster;
   ServerStatus leader;
@@ -84,7 +93,12 @@ ClusterStatus summarize(const std::vector<Answer>& answers) {
       // The leader's word may be about a process that has just been restarted.
       server.sound = member.value("sound", false) && server.verified && server.follows == leader.id;
     }
-    if (!cluster.leader) continue;
+    if (!cluster.leader) {
+      for (const ServerStatus& caller : cluster.servers) {
+        if (std::string advice = misplacement_of(server, caller); !advice.empty()) server.advice = advice;
+      }
+      continue;
+    }
     if (!server.voter.has_value()) {
       server.advice = "not a member";
     } else if (server.reachable) {

@@ -25,6 +25,7 @@ struct ServerStatus {
   Index last_index;
   std::vector<ServerId> known_members;  // By its own log.
   std::vector<ServerId> known_voters;
+  std::vector<wire::ServerAddress> unreached;  // Members that it dials in vain, and where.
   Index commit_index;
   Index applied_index;
   std::optional<uint64_t> lag;  // Entries that the leader has committed and this server has not applied.
@@ -47,6 +48,9 @@ struct ClusterStatus {
   std::string to_text() const;
   std::string to_json() const;
 };
+
+// Advice, if `server` answers this tool at one address, and `caller` dials it in vain at another. Else empty.
+std::string misplacement_of(const ServerStatus& server, const ServerStatus& caller);
 
 // From the result of Client::survey.
 ClusterStatus summarize(const std::vector<Answer>& answers);

@@ -382,6 +382,7 @@ Health Core::health(Instant now) const {
                 format_};
   if (const std::string foreign = gatekeeper_.advice(now); !foreign.empty()) health.raft.advice = foreign;
   const state::Standing& standing = gatekeeper_.standing();
+  health.unreached = peers_.unreached();
   health.archives = standing.archives.size();
   if (health.archives > 0 && options_.wall_clock != nullptr)
     health.archive_age = std::max<Duration>(options_.wall_clock() - standing.laggard().time, 0s);

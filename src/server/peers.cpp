@@ -112,6 +112,14 @@ void Peers::heard_from(ServerId id) {
   found->second.silences = 0;
 }
 
+std::vector<wire::ServerAddress> Peers::unreached() const {
+  std::vector<wire::ServerAddress> found;
+  for (const auto& [id, peer] : peers_) {
+    if (!peer.dialled_open && !peer.address.empty()) found.push_back({id, peer.address});
+  }
+  return found;
+}
+
 void Peers::hang_up(Peer& peer) {
   if (peer.dialled) transport_.close(std::exchange(peer.dialled, {}));
   if (peer.accepted) transport_.close(std::exchange(peer.accepted, {}));

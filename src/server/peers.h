@@ -26,6 +26,7 @@ class Peers {
   bool leads_to(wire::ConnectionId connection, ServerId id) const;
   void on_close(Instant now, wire::ConnectionId connection);
   void heard_from(ServerId id);
+  std::vector<wire::ServerAddress> unreached() const;  // Those to which no dialled connection is open.
   // Every hello names these, so a peer has them before any vote or entry of ours.
   void set_revoked(const std::set<std::string>& certificates);
   // Dropped if there is no connection yet.

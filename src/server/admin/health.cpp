@@ -92,6 +92,8 @@ std::string Health::to_json() const {
                                  {"sound", peer.sound},
                                  {"match_index", peer.match.value}});
   }
+  for (const wire::ServerAddress& member : unreached)
+    status["unreached"].push_back({{"id", member.id.value}, {"address", member.address}});
   for (const Figure& figure : figures()) status["counters"][std::string(figure.name)] = figure.value;
   return status.dump();
 }

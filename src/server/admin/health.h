@@ -24,6 +24,7 @@ struct Health {
   uint32_t format = 0;
   uint64_t archives = 0;
   Duration archive_age{};
+  std::vector<wire::ServerAddress> unreached;
 
   std::vector<Figure> figures() const;
   std::string to_json() const;

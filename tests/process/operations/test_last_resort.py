@@ -51,6 +51,20 @@ def test_with_two_disks_gone_it_says_that_writes_are_lost(cluster):
     assert cluster.client("get", "^A") == "everywhere"
 
 
+def test_a_stand_in_at_another_address_is_not_counted(cluster):
+    for server in cluster.servers.values():
+        server.kill()
+    stand_in, survivor = cluster.servers[1], cluster.servers[3]
+    shutil.rmtree(stand_in.data)
+    old, new = (f"127.0.0.1:{cluster.port + offset}" for offset in (0, 4))
+    cluster.config.write_text(cluster.config.read_text().replace(old, new))
+    reboot(cluster, stand_in, survivor)
+    refused = cluster.admin("member", "force-verified", "--yes", check=False)
+    assert refused.returncode == 1 and "now votes" not in refused.stdout
+    for said in refused.stdout + refused.stderr, cluster.admin("status", check=False).stdout:
+        assert f"looks for server 1 at {old}" in said
+
+
 def test_a_server_that_returns_with_the_lost_writes_stops_and_the_rest_go_on(cluster):
     behind = cluster.leader()
     cluster.admin("verify")
