@@ -1,5 +1,7 @@
 #include "cache/lookup.h"
 
+#include <array>
+
 #include "tree/reader.h"
 
 namespace larch::cache {
@@ -108,7 +110,63 @@ std::unique_ptr<Cursor> RangeReader::cursor(Span span) {
   return std::make_unique<RangeCursor>(*this, std::move(span));
 }
 
+// The position of the first node at or after the key.
+size_t seek_near(const Range& range, size_t near, std::string_view key) {
+  if (near < range.size()) {
+    const int order = range.key(near).compare(key);
+    if (order == 0 || (order > 0 && (near == 0 || range.key(near - 1) < key))) return near;
+    if (order < 0 && (near + 1 == range.size() || range.key(near + 1) >= key)) return near + 1;
+  }
+  return range.lower_bound(key);
+}
+
 }  // namespace
+
+std::string_view nearby_start(const Read& read) {
+  if (const auto* get = std::get_if<Get>(&read)) return get->key.bytes;
+  if (const auto* data = std::get_if<Data>(&read)) return data->key.bytes;
+  if (const auto* order = std::get_if<Order>(&read); order != nullptr && !order->reverse)
+    return order->key.bytes;
+  if (const auto* query = std::get_if<Query>(&read); query != nullptr && !query->reverse)
+    return query->key.bytes;
+  return {};
+}
+
+bool look_up_nearby(const Range& range, const Read& read, size_t& place, Result& result) {
+  const std::string_view key = nearby_start(read);
+  if (!key.ends_with('\0') || key.size() >= kMaxKeyBytes) return false;
+  const auto key_at = [&](size_t at) { return at < range.size() ? range.key(at) : std::string_view(); };
+  place = seek_near(range, place, key);
+  std::string_view found = key_at(place);
+  // A stored node's key, or an ancestor's, needs no check.
+  const bool exists = found.starts_with(key);
+  if (!exists && !is_cacheable(read)) return false;
+  const bool has_value = exists && found.size() == key.size();
+  if (std::holds_alternative<Get>(read)) {
+    if (has_value) result.value.emplace(range.value(place));
+    return true;
+  }
+  if (const auto* order = std::get_if<Order>(&read)) {
+    if (exists) {
+      std::array<char, kMaxKeyBytes> end;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+      end[key.copy(end.data(), key.size()) - 1] = '\1';
+      found = key_at(place = seek_near(range, place, {end.data(), key.size()}));
+    }
+    const std::string_view parent = order->key.parent_bytes();
+    if (found.empty() || parent.empty()) return false;
+    if (found.starts_with(parent)) result.key.bytes = found.substr(0, found.find('\0', parent.size()) + 1);
+    return true;
+  }
+  if (has_value) found = key_at(++place);
+  if (found.empty()) return false;  // The next node is in another range.
+  if (std::holds_alternative<Data>(read)) {
+    result.number = (has_value ? 1U : 0U) + (found.starts_with(key) ? 10U : 0U);
+  } else if (found.starts_with(key.substr(0, key.find('\0') + 1))) {
+    result.key.bytes = found;
+    result.value.emplace(range.value(place));
+  }
+  return true;
+}
 
 std::variant<Result, Miss> look_up(RangeFinder find, const Read& read, Span* touched) {
   RangeReader reader(find, touched);

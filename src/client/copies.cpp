@@ -8,6 +8,7 @@
 namespace larch::client {
 
 void Copies::reset(cache::LeaseTable table) {
+  last_ = nullptr;
   ranges_.clear();
   table_ = std::move(table);
   ++tables_;
@@ -23,11 +24,41 @@ void Copies::add(Instant now, wire::Copy&& copy) {
 
   auto range = copy.shared ? cache::Range::view(std::move(copy.span), table_.room(), *copy.shared)
                            : cache::Range::make(std::move(copy.span), std::move(copy.nodes));
+  last_ = nullptr;
   if (range) ranges_.put(std::move(range), {copy.slot, copy.generation}, max_bytes_);
 }
 
 std::optional<Result> Copies::answer(Instant now, const Read& read) {
-  if (empty() || !is_leased(now) || !cache::is_cacheable(read)) return std::nullopt;
+  std::optional<Result> result;
+  if (!empty() && is_leased(now) && !answer_nearby(read, result.emplace())) result = answer_anywhere(read);
+  return result;
+}
+
+// As below, the answer counts only if the range still holds afterwards.
+bool Copies::answer_nearby(const Read& read, Result& result) try {
+  const cache::Position start{cache::nearby_start(read)};
+  if (start.key.empty()) return false;
+  if (last_ == nullptr || !start.within(last_->range->span())) {
+    const auto at = ranges_.find(start);
+    if (at == ranges_.end()) return false;
+    last_ = &at->second;
+    last_place_ = 0;
+  }
+  const LogPoint as_of = table_.as_of();
+  const auto holds = [this] { return table_.generation(last_->slot) == last_->generation; };
+  if (!holds() || !cache::look_up_nearby(*last_->range, read, last_place_, result)) return false;
+  std::atomic_thread_fence(std::memory_order_acquire);
+  if (!holds()) return false;
+  last_->used = true;
+  ++hits_;
+  result.provenance = {.as_of = as_of, .copy = {tables_, last_->slot, last_->generation}};
+  return true;
+} catch (const std::exception&) {
+  return false;
+}
+
+std::optional<Result> Copies::answer_anywhere(const Read& read) {
+  if (!cache::is_cacheable(read)) return std::nullopt;
   const LogPoint as_of = table_.as_of();
   absl::InlinedVector<Stamp, 2> used;
   const auto holds = [this](const Stamp& stamp) { return table_.generation(stamp.slot) == stamp.generation; };

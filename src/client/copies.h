@@ -35,11 +35,16 @@ class Copies {
   };
 
   bool is_leased(Instant now) const { return now >= trusted_from_ && now < table_.lease_end(); }
+  bool answer_nearby(const Read& read, Result& result);
+  std::optional<Result> answer_anywhere(const Read& read);
 
   const size_t max_bytes_;
   cache::LeaseTable table_;
   uint32_t tables_ = 0;  // How many there have been, since each agent has generations of its own.
   cache::RangeMap<Stamp> ranges_;
+  // Where the last read ended, since the next is usually beside it.
+  cache::RangeMap<Stamp>::Entry* last_ = nullptr;
+  size_t last_place_ = 0;
   Instant trusted_from_;
   uint64_t hits_ = 0;
 };

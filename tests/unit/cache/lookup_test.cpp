@@ -87,6 +87,22 @@ class CachedTree : public testing::TestWithParam<int> {
   RangeMap<NoRecord> ranges_;
 };
 
+TEST_P(CachedTree, TheShortCutAnswersAsTheTreeDoesFromAnyPlace) {
+  size_t place = 0;
+  int answered = 0;
+  for (int step = 0; step < 3000; ++step) {
+    if (step % 30 == 0) apply(any_update());
+    const Read read = pick(10) == 0 ? Data{any_key().child("", 1)} : any_read();
+    const auto at = ranges_.find({nearby_start(read)});
+    Result result;
+    if (at == ranges_.end() || !look_up_nearby(*at->second.range, read, place, result)) continue;
+    ASSERT_TRUE(is_cacheable(read));
+    ASSERT_EQ(result, truth(read));
+    ++answered;
+  }
+  EXPECT_TRUE(answered > 500 || !whole());
+}
+
 TEST_P(CachedTree, AnswersAsTheTreeDoesOrNamesAPlaceThatItLacks) {
   for (int step = 0; step < 1000; ++step) {
     if (step % 10 == 0) apply(any_update());

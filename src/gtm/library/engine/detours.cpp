@@ -40,6 +40,13 @@ larch_detour_stubs:
   pop %\register
   .endr
   jmp *%r11
+
+larch_noting_stub:
+  endbr64
+  mov larch_noted_caller(%rip), %r11
+  mov (%rsp), %r10
+  mov %r10, (%r11)
+  jmp *larch_noted_target(%rip)
   .popsection
 )");
 
@@ -63,6 +70,9 @@ void nothing() {}
 
 extern "C" {
 [[gnu::visibility("hidden")]] extern Stub larch_detour_stubs[];  // NOLINT(modernize-avoid-c-arrays)
+[[gnu::visibility("hidden")]] void larch_noting_stub();
+[[gnu::visibility("hidden"), gnu::used]] uintptr_t* larch_noted_caller = nullptr;
+[[gnu::visibility("hidden"), gnu::used]] void* larch_noted_target = nullptr;
 
 [[gnu::visibility("hidden"), gnu::used]] void larch_detour(unsigned index, Call* call) noexcept {
   call->target = detours[index].target;
@@ -71,6 +81,13 @@ extern "C" {
 }
 
 void Call::skip() { target = reinterpret_cast<void*>(nothing); }
+
+void* noting_caller(void* target, uintptr_t& caller) {
+  LARCH_CHECK(larch_noted_target == nullptr);
+  larch_noted_target = target;
+  larch_noted_caller = &caller;
+  return reinterpret_cast<void*>(larch_noting_stub);
+}
 
 void* detour(void* target, Hook hook) {
   LARCH_CHECK(detours.size() < kStubs);

@@ -29,5 +29,8 @@ using Hook = std::function<void(Call&)>;
 
 // Returns code that runs the hook and then goes on to `target`, whatever its arguments.
 void* detour(void* target, Hook hook);
+// The same, where all that is wanted is each call's return address, and the calls are too many for a hook.
+// There can be only one.
+void* noting_caller(void* target, uintptr_t& caller);
 
 }  // namespace larch::gtm

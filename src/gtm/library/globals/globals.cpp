@@ -43,14 +43,12 @@ Update update_of(const Reference& reference, std::string_view argument) {
   return Set{std::move(key), std::string(argument)};
 }
 
-// None if nothing can be found.
-std::optional<Read> search_of(const Reference& reference, std::string_view node) {
-  const std::string_view cut = through_empty_subscript(node);
-  if (reference.access == Access::reverse_query) return gnp::reverse_query_at(cut.empty() ? node : cut);
-  if (reference.access == Access::query) return Query{{std::string(cut.empty() ? node : cut)}};
-  if (!cut.empty()) return std::nullopt;
-  if (reference.access == Access::data) return Data{{std::string(node)}};
-  return gnp::order_at(reference.position, reference.last_subscript, is_reverse(reference.access));
+template <class Kind>
+Read* with_key(std::array<Read, 4>& reads, std::string_view key) {
+  Read& read =
+      *std::ranges::find_if(reads, [](const Read& each) { return std::holds_alternative<Kind>(each); });
+  std::get<Kind>(read).key.bytes = key;
+  return &read;
 }
 
 Answer answer_of(const Result& result) {
@@ -103,21 +101,30 @@ Answer Globals::read_own(const Reference& reference) {
   return {node->key().substr(0, node->key().find('\0', within) + 1)};
 }
 
+const Read* Globals::read_for(const Reference& reference, std::string_view node) {
+  const auto [access, position, last_subscript] = reference;
+  const std::string_view cut = through_empty_subscript(node);
+  if (access == Access::reverse_query) return &(rare_read_ = gnp::reverse_query_at(cut.empty() ? node : cut));
+  if (access == Access::query) return with_key<Query>(reads_, cut.empty() ? node : cut);
+  if (!cut.empty()) return nullptr;
+  if (access == Access::get) return with_key<Get>(reads_, node);
+  if (access == Access::data) return with_key<Data>(reads_, node);
+  if (access == Access::previous || last_subscript == 0)
+    return &(rare_read_ = gnp::order_at(position, last_subscript, is_reverse(access)));
+  Read* const order = with_key<Order>(reads_, position.substr(0, position.size() - 1));
+  std::get<Order>(*order).key.bytes.back() = '\0';
+  return order;
+}
+
 Answer Globals::read_shared(const Reference& reference, std::string_view node, Side side) {
+  const Read* const read = read_for(reference, node);
+  if (read == nullptr) return {};
   Merging* const merging = side != Side::above ? running_merge() : nullptr;
-  const auto ask = [&](const Read& read) {
-    last_ = merging != nullptr ? merging->read(read) : transactions_.read(read);
+  const auto ask = [&](const Read& asked) {
+    last_ = merging != nullptr ? merging->read(asked) : transactions_.read(asked);
   };
-  if (reference.access == Access::get) {
-    if (!through_empty_subscript(node).empty()) return {};
-    std::get<Get>(get_).key.bytes = node;
-    ask(get_);
-    if (!last_.value) transactions_.on_missing_value();
-    return answer_of(last_);
-  }
-  std::optional<Read> read = search_of(reference, node);
-  if (!read) return {};
   ask(*read);
+  if (reference.access == Access::get && !last_.value) transactions_.on_missing_value();
   // An earlier process with the same $JOB may have left nodes there.
   while (side != Side::plain && scratch_.place_of(last_.key.bytes).side == Side::own) {
     const bool reverse = is_reverse(reference.access);

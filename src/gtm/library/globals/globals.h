@@ -31,13 +31,15 @@ class Globals {
  private:
   Answer read(const Reference& reference, std::string_view node, Scratch::Place place);
   Answer read_own(const Reference& reference);
+  const Read* read_for(const Reference& reference, std::string_view node);  // Null if it can find nothing.
   Answer read_shared(const Reference& reference, std::string_view node, Scratch::Side side);
   Answer update(const Reference& reference, std::string_view argument, Scratch::Side side);
   Answer update_own(const Reference& reference, std::string_view argument);
 
   Scratch& scratch_;
   Transactions& transactions_;
-  Read get_ = Get{};  // Kept for its buffer.
+  std::array<Read, 4> reads_{Get{}, Data{}, Order{}, Query{}};  // Kept for their buffers.
+  Read rare_read_;
   Result last_;
 };
 

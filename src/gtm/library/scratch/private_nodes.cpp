@@ -4,6 +4,8 @@
 #include <malloc.h>
 
 #include <algorithm>
+#include <cstring>
+#include <utility>
 
 #include "base/check.h"
 #include "tree/key.h"
@@ -17,27 +19,43 @@ constexpr size_t kNodeOverhead = 32;
 // Giving memory back walks the whole heap, so it is done only after a large report.
 constexpr size_t kWorthReturning = 16 << 20;
 
+uint64_t word_at(std::string_view text, size_t at) {
+  uint64_t word = 0;
+  std::memcpy(&word, text.data() + at, sizeof word);
+  return __builtin_bswap64(word);
+}
+
 }  // namespace
+
+inline int PrivateNodes::compare(std::string_view one, std::string_view other) {
+  const size_t size = std::min(one.size(), other.size());
+  if (size < sizeof(uint64_t)) return one.compare(other);
+  const size_t last = size - sizeof(uint64_t);
+  for (size_t at = 0;; at = std::min(at + sizeof(uint64_t), last)) {
+    if (word_at(one, at) != word_at(other, at)) return word_at(one, at) < word_at(other, at) ? -1 : 1;
+    if (at == last) return static_cast<int>(one.size() - other.size());
+  }
+}
 
 PrivateNodes::~PrivateNodes() {
   keep();
   kill("");
 }
 
-void PrivateNodes::seek(std::string_view position) {
-  const int order = place_ != tree_.end() ? place_->node->key().compare(position) : 1;
-  if (order == 0) return;
-  if (order < 0) {
-    if (++place_ == tree_.end() || place_->node->key() >= position) return;
-  } else if (place_ == tree_.begin() || std::prev(place_)->node->key() < position) {
-    return;
+bool PrivateNodes::seek(std::string_view position) {
+  const auto order = [&] { return place_ != tree_.end() ? compare(place_->node->key(), position) : 1; };
+  if (const int last = order(); last < 0) {
+    ++place_;
+    if (const int next = order(); next >= 0) return next == 0;
+  } else if (last == 0 || place_ == tree_.begin() || compare(std::prev(place_)->node->key(), position) < 0) {
+    return last == 0;
   }
   place_ = tree_.lower_bound(position);
+  return order() == 0;
 }
 
 const PrivateNodes::Node* PrivateNodes::find(std::string_view key) {
-  seek(key);
-  return is_on(key) ? place_->node : nullptr;
+  return seek(key) ? place_->node : nullptr;
 }
 
 const PrivateNodes::Node* PrivateNodes::first_from(std::string_view position) {
@@ -68,8 +86,7 @@ void PrivateNodes::set(std::string_view key, std::string_view value) {
   node->value_size_ = value.size();
   std::ranges::copy(value, std::ranges::copy(key, reinterpret_cast<char*>(node + 1)).out);
   peak_bytes_ = std::max(peak_bytes_, bytes_ = bytes);
-  seek(key);
-  if (is_on(key)) return record({std::exchange(place_->node, node), node});
+  if (seek(key)) return record({std::exchange(place_->node, node), node});
   place_ = tree_.insert(place_, {node});
   record({nullptr, node});
 }

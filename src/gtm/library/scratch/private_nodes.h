@@ -53,11 +53,13 @@ class PrivateNodes {
   struct Slot {
     mutable Node* node;
   };
+  // As memcmp's sign, but with no call: that was a third of a search.
+  static int compare(std::string_view one, std::string_view other);
   struct ByKey {
     using is_transparent = void;
     static std::string_view key(std::string_view key) { return key; }
     static std::string_view key(const Slot& slot) { return slot.node->key(); }
-    bool operator()(const auto& one, const auto& other) const { return key(one) < key(other); }
+    bool operator()(const auto& one, const auto& other) const { return compare(key(one), key(other)) < 0; }
   };
   using Tree = absl::btree_set<Slot, ByKey>;
   // They have the same key. Either may be null.
@@ -66,8 +68,7 @@ class PrivateNodes {
     Node* after;
   };
 
-  void seek(std::string_view position);
-  bool is_on(std::string_view key) const { return place_ != tree_.end() && place_->node->key() == key; }
+  bool seek(std::string_view position);  // To the first node at or after it. Says whether that is its own.
   const Node* here() const { return place_ != tree_.end() ? place_->node : nullptr; }
   void record(Change change);
   void release(Node* node);

@@ -27,7 +27,7 @@ Key sharing_lock(pid_t job) { return Key::of(local_lock_name("%LarchShares"), jo
 
 }  // namespace
 
-Scratch::Place Scratch::place_of(std::string_view key) {
+Scratch::Place Scratch::look_at(std::string_view key) {
   if (key.empty()) return {Side::above};
   std::string_view rest = key;
   if (!process_.settings().is_local(subscript::take(rest))) return {Side::plain};
@@ -37,7 +37,9 @@ Scratch::Place Scratch::place_of(std::string_view key) {
     if (!looks_like_job(next)) continue;
     if (own_job_.empty()) subscript::encode(process_.interpreter().job().string(), own_job_);
     const Side side = next != own_job_ ? Side::foreign : is_sharing_ ? Side::shared : Side::own;
-    return {side, key.size() - rest.size()};
+    key.remove_suffix(rest.size());
+    if (side == Side::own) last_root_ = key;
+    return {side, key.size()};
   }
   return {Side::shared};
 }
@@ -88,6 +90,7 @@ void Scratch::share() {
   const pid_t job = std::stoi(std::string(process_.interpreter().job().string()));
   or_throw(process_.execute(Lock{{sharing_lock(job)}}));
   is_sharing_ = true;
+  last_root_.clear();
   nodes_.kill("");
 }
 

@@ -29,7 +29,10 @@ class Scratch {
   explicit Scratch(Process& process) : process_(process), nodes_(process.settings().local_mib << 20) {}
 
   // The empty key is above every global.
-  Place place_of(std::string_view key);
+  Place place_of(std::string_view key) {
+    return !last_root_.empty() && key.starts_with(last_root_) ? Place{Side::own, last_root_.size()}
+                                                              : look_at(key);
+  }
   PrivateNodes& nodes() { return nodes_; }
 
   // For a foreign key. Throws `invalid` if a live process keeps that subtree to itself.
@@ -40,12 +43,14 @@ class Scratch {
   void leave();
 
  private:
+  Place look_at(std::string_view key);
   void copy_out(const std::function<Result(Command)>& execute);
   bool is_locked(Key name);
 
   Process& process_;
   PrivateNodes nodes_;
-  std::string own_job_;  // As a subscript.
+  std::string own_job_;    // As a subscript.
+  std::string last_root_;  // The last private one that was met.
   bool is_sharing_ = false;
   std::set<pid_t> reachable_;  // Numbers that were found to be no private job's.
 };

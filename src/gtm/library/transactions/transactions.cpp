@@ -135,7 +135,9 @@ Result Transactions::checked(Result result) const {
 
 Result Transactions::read(const Read& read) {
   const auto database = [this](const Read& asked) { return process_.read(asked); };
-  return or_throw(is_open() ? shared_.read(read, database) : database(read));
+  Result result = is_open() ? shared_.read(read, database) : database(read);
+  if (!result.ok()) or_throw(Result(result));
+  return result;
 }
 
 Result Transactions::update(Update update) {
