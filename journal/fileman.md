@@ -16,7 +16,7 @@ The test file has 200 records, five fields, a multiple and three indexes. Each a
 ## Times
 
 They are in ms, as ranges of medians over three runs, with old and new in turn. The machine was shared, with a load of 40 to 70, and a trip took 2.9 to 5.5 ms at 2 ms apart and 1 to 3 ms on loopback.
-[The guide](../docs/gtm.md#speed) has the local file's rows, and the new ones at 2 ms.
+[The guide](#figures-of-060) has the local file's rows, and the new ones at 2 ms.
 
 | | Look up | List | Add | Edit | Delete | Re-index |
 |---|---:|---:|---:|---:|---:|---:|
@@ -72,3 +72,15 @@ one name, find that record taken, and move on to queue for the next. In 42 to 69
 
 In the second set of runs, one run each, 40 and 300 processes made 53 and 48 adds a second on 0.5.0, 35 and 32 with the library, and 55 and 48 with passing reads. Two more runs with 40 gave 62 and 32 on 0.5.0,
 and 70 and 68 with the library. So the rate still falls by about a tenth, and the releases can't be told apart.
+
+## Figures of 0.6.0
+
+FileMan works on a file of 200 records with three indexes and a multiple. One process repeats each action, 2 ms from the servers, and writes a line after each write action.
+These are ranges of the medians of five runs, in ms, on a machine with a load of 31 to 40 from other work, where a trip took 2.8 to 4.7 ms.
+
+| | Look up | List 20 | Add | Delete | Re-index |
+|---|---:|---:|---:|---:|---:|
+| A local file | 0.05–0.09 | 0.48–0.78 | 0.53–0.73 | 0.07–0.11 | 3.8–5.8 |
+| Larch, with the library | 0.10–0.12 | 0.67–1.14 | 68–89 | 20–31 | 1,700–2,500 |
+
+Adds to one FileMan file take turns under its locks. Forty processes together made 35 to 70 a second, and 300 made about a tenth fewer in the same run.

@@ -18,7 +18,7 @@ It has not recurred since a terminal halts at the end of its input and is waited
 
 ## Results
 
-[The guide](../docs/gtm.md#speed) has the table and its method. Release 0.5.0, through its port, took turns with those runs:
+[The guide](#figures-of-060) has the table and its method. Release 0.5.0, through its port, took turns with those runs:
 
 | | Reading a chart, p50 | View, p99 | Open, p99 | Save, p50 | Save, p99 | Save, p99 in trips |
 |---|---:|---:|---:|---:|---:|---:|
@@ -28,3 +28,21 @@ With passing reads a save's median was 4 to 5 trips. Its p99 was 10, 13 and 20, 
 
 A chart is read 8 to 16 times quicker than before, but 6 to 9 times slower than from a local file, where the aim was 3. One process reading 50 warm charts took 84 µs against 23 in a tight loop,
 and 178 against 71 with a pause of 10 ms before each (one run). The clinic's gap is probably wider because each of 150 processes must ask the agent once for each range that it meets. I didn't count those requests.
+
+## Figures of 0.6.0
+
+[The clinic's M form](../docs/benchmarks.md#the-m-form) has 150 terminals on one agent, 2 ms from the servers:
+`bench/m_clinic.py --sessions 150 --rate 10000 --seconds 10 --warm-up 2`, which needs `iproute2`. A run has about 350 saves, so their p99 is noisy.
+The figures are in milliseconds, and are ranges over three runs in turn, on a 32-core AMD EPYC virtual machine that ran nothing else. A [trip](../docs/benchmarks.md#trips) took about 2.8 ms. The local file and GT.CM keep no journal.
+
+| | Reading a chart, p50 | View, p99 | Open, p99 | Save, p50 | Save, p99 | Save, p99 in trips |
+|---|---:|---:|---:|---:|---:|---:|
+| A local file | 0.09–0.11 | 0.54–0.72 | 0.59–0.82 | 0.36–0.49 | 0.67–0.9 | 0.2–0.3 |
+| GT.CM, GT.M's own server | 168–176 | 654–671 | 587–671 | 176–185 | 201–206 | 65–73 |
+| Larch 0.5.0, through its port | 5.2–5.8 | 20–23 | 24–30 | 92–94 | 105–197 | 37–70 |
+| Larch, through the port, unguarded | 5.5–6.3 | 22–25 | 24–28 | 78–80 | 99–176 | 33–60 |
+| Larch, with the library | 0.39–0.43 | 4.3–4.6 | 4.9–5.8 | 69 | 80–92 | 28–32 |
+| With `--defer-writes` | 0.38–0.43 | 3.9–4.7 | 4.9–5.8 | 66–67 | 71 | 25 |
+
+With the library a chart is read 12 to 15 times quicker than in 0.5.0. **That is still about 4 times a local file's time, and the goal was 3.** An awaited save's median is 0.73 trips for each write and lock call, since covered locks cost none.
+**A deferred save misses its goal of 15 trips,** since it reads between its writes.

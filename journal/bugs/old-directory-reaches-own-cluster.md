@@ -10,7 +10,7 @@
 
 **Test.** `test_a_directory_from_an_older_release_is_refused`, and `test_a_sites_own_directory_still_means_the_processs_agent`.
 
-**What remains.** A copy under another name is a site's own directory, in every byte. Without the guards [the port can't tell either](../ports-next-steps.md).
+**What remains.** A copy under another name is a site's own directory, in every byte. Without the guards [the port can't tell either](../no-gnp-port.md).
 
 A `larch.gld` that was replaced between the engine's open and its read slipped through at first, since `/proc` then adds " (deleted)" to its name. `test_an_older_directory_is_refused_though_it_is_deleted_once_open` covers that.
 

@@ -12,7 +12,7 @@ and a copy of a directory keeps its name. `/larch.dat` in a directory of one's o
 **What the first fix missed,** as the tester of these fixes found. `test_gtm_directories.py` shows each.
 - The port didn't know the made names, and so refused the programs that it admits. It now takes those that have its own number or socket, and an `--unguarded` directory gets such a name too.
 - GT.M crashed if its first reference was an extended one to a refused directory: its handler for a failed open clears two keys that don't exist yet. Now the region opens, and its requests are refused.
-  Doing that on YottaDB too refused the process's own region, as its regions share a connection. It doesn't crash, so there the open still fails. Without the library, GT.M [still crashes](../ports-next-steps.md) on any such failed open, before it has changed anything.
+  Doing that on YottaDB too refused the process's own region, as its regions share a connection. It doesn't crash, so there the open still fails. Without the library, GT.M [still crashes](../no-gnp-port.md) on any such failed open, before it has changed anything.
 - On YottaDB a call-out went through, since `$VIEW("GVFILE")` opens no region there. The library now checks the file's name itself.
 - `^TMP` reached the process's own local file, which a variable names. The path now begins with an empty variable that is named after the folder. Where that is unset, the file can't be opened.
 

@@ -17,7 +17,7 @@ and is refused for good if a connection ends without a goodbye. To its namesake 
 
 **Test.** `test_nobody_takes_a_processs_job_unnoticed_while_it_is_away`, and `GnpData.ARequestUsesAnIdIfItsDigitsAreInTheReferenceOrTheValue`.
 
-**What remains.** A number that is worked out from the id, which [no server can recognise](../ports-next-steps.md). It has an expected failure.
+**What remains.** A number that is worked out from the id, which [no server can recognise](../no-gnp-port.md). It has an expected failure.
 
 **Cost.** Such a process must halt after a network error even if nobody took its id, and so must one whose data only happens to have those digits. If it is killed while out of the agent's sight, the next with its host name and id is refused until it halts.
 Until a process has used its id, the agent formats each of its references.

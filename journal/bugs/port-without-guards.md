@@ -10,7 +10,7 @@ This covers K1 to K5, K7, K8, K11, and K14 and K15 on the port. They have one ca
 
 **Fix.** The port answers one question of Larch's own: where the agent's socket is, and what its databases are called. `gtm-env --gnp` asks it, checks which user answered, and sets up the library.
 The library takes over connections to that port, so there is one path and no second copy of any guard. It now runs [inside YottaDB](../inside-yottadb.md) too.
-So whoever sends a request to the port has no guards, and no mark in the hello is needed to turn it away. `admit_unguarded` lets such processes in, with [what remains](../ports-next-steps.md).
+So whoever sends a request to the port has no guards, and no mark in the hello is needed to turn it away. `admit_unguarded` lets such processes in, with [what remains](../no-gnp-port.md).
 
 **Options that lost.**
 
