@@ -69,9 +69,6 @@ extern "C" void larch_attach(int is_mumps) try {
   Settings settings = Settings::from_environment();
   const Interpreter& interpreter = *new Interpreter(settings.layout);
   guard_api_errors(interpreter);
-  // Its C API takes locks where no hook sees them, and from many threads.
-  if (interpreter.engine().is_yottadb() && is_mumps == 0)
-    return refuse_call_outs(interpreter, "the library stays out of programs that call in to YottaDB");
   intercept_signal_handlers(interpreter.engine());
   guard_interrupts(interpreter);
   guard_lock_commands(interpreter);

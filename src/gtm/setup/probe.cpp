@@ -113,6 +113,7 @@ constexpr std::string_view kProgram = R"M(probe
  do &probe.next("!commit call_out") tcommit  do &probe.next("")
  do &probe.next("!roll_back call_out") trollback  do &probe.next("")
  do &probe.next("!restart call_out") trestart  do &probe.next("")
+ do &probe.next("!indirect call_out") kill @i do &probe.next("")
  set i=$$deeper
  do &probe.api
  do &probe.guard set n=0
@@ -120,6 +121,10 @@ constexpr std::string_view kProgram = R"M(probe
  if n'=3 zhalt 1
  set $zinterrupt="set n=n*2" do &probe.interrupt lock +a($increment(n))
  if n'=7 zhalt 1
+ set $zinterrupt="set i=i",a(1,2,3,4,5,6)=1
+ do &probe.interrupt merge ^A($increment(n))=a
+ do &probe.interrupt zwrite ^A($increment(n)-1,*)
+ if n'=9 zhalt 1
  set ^S(1)=$justify("",100000) kill ^S zkill ^S
  if ^S+$get(^S)+$data(^S)+$increment(^S)_$order(^S(1))_$order(^S(1),-1)_$query(^S)'=0 zhalt 1
  do &probe.report("layout")

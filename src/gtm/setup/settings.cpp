@@ -31,12 +31,18 @@ std::vector<std::string> split(const std::string& list) {
   return names;
 }
 
+auto lists_of(auto& layout) {
+  return std::array{&layout.restarting,         &layout.reference_calls, &layout.opening_calls,
+                    &layout.api_lock_calls,     &layout.api_begin_calls, &layout.api_commit_calls,
+                    &layout.api_roll_back_calls};
+}
+
 void for_each_number(auto& layout, const auto& visit) {
   std::ranges::for_each(layout.operations, visit);
-  std::ranges::for_each(layout.restarting, visit);
   std::ranges::for_each(layout.coding, visit);
   for (auto* number : {&layout.job_interrupt, &layout.timer_event, &layout.no_timeout}) visit(*number);
   visit(layout.level_special);
+  visit(layout.timeout_special);
   for (auto* offset : {&layout.transaction_level, &layout.out_of_time, &layout.event, &layout.job,
                        &layout.lock_timer, &layout.local_names, &layout.local_locks, &layout.serve_event,
                        &layout.frame, &layout.restarts, &layout.tries, &layout.used_files, &layout.key,
@@ -48,8 +54,7 @@ void for_each_number(auto& layout, const auto& visit) {
 
 std::string Layout::text() const {
   std::string text = build;
-  for (const auto* list : {&reference_calls, &opening_calls})
-    text += fmt::format(" {} {}", list->size(), fmt::join(*list, " "));
+  for (const auto* list : lists_of(*this)) text += fmt::format(" {} {}", list->size(), fmt::join(*list, " "));
   for_each_number(*this, [&](auto number) { text += fmt::format(" {}", number); });
   return text;
 }
@@ -58,7 +63,7 @@ Layout Layout::parse(const std::string& text) {
   Layout layout;
   std::istringstream words(text);
   words >> layout.build;
-  for (auto* list : {&layout.reference_calls, &layout.opening_calls}) {
+  for (auto* list : lists_of(layout)) {
     size_t count = 0;
     for (words >> count; words && count > 0; --count) words >> list->emplace_back();
   }

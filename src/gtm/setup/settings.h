@@ -62,6 +62,7 @@ enum class Operation : uint8_t {
   commit,
   roll_back,
   restart,
+  indirect,  // An indirect argument, of any command.
 };
 inline constexpr auto kOperationNames = std::to_array<std::string_view>(
     {"begin_locks",   "name_lock",      "lock",        "add_lock", "unlock",      "unlock_all",
@@ -70,7 +71,7 @@ inline constexpr auto kOperationNames = std::to_array<std::string_view>(
      "call_out",      "merge",          "encode",      "decode",   "data",        "zwrite_local",
      "zwrite_global", "zwrite_pattern", "zshow",       "job_exam", "set_special", "zgoto_level",
      "zgoto_label",   "restart_point",  "get_special", "get",      "concatenate", "begin_transaction",
-     "commit",        "roll_back",      "restart"});
+     "commit",        "roll_back",      "restart",     "indirect"});
 // Those that may start a timer, and then wait for the world. `control` is WRITE /WAIT and its like.
 inline constexpr std::array kWaits{
     Operation::hang, Operation::read,  Operation::read_length, Operation::read_character,
@@ -91,10 +92,11 @@ struct Layout {
   size_t local_locks = 0;          // The head of the list of locks in local regions.
   uint32_t no_timeout = 0;         // The digits of the timeout of a LOCK that has none.
   std::array<size_t, kOperationNames.size()> operations{};  // Each one's entry in the table.
-  std::array<size_t, 3> restarting{};   // The functions in which MERGE and the two ZWRITEs look for an event.
+  std::vector<size_t> restarting;       // The functions in which MERGE and the two ZWRITEs look for an event.
   size_t serve_event = 0;               // The function that serves one.
   size_t frame = 0;                     // Points to the present frame of M's own stack.
   int level_special = 0;                // Names $ZLEVEL to Operation::get_special.
+  int timeout_special = 0;              // And $ZTIMEOUT.
   size_t api_handler = 0;               // The function that catches errors in YottaDB's C API.
   size_t error_code = 0;                // Of the error that is being raised. Also only in YottaDB.
   size_t restarts = 0;                  // Of the present transaction. $TRESTART shows it, up to 4.
@@ -105,6 +107,8 @@ struct Layout {
   size_t region = 0;                    // And to its region.
   std::vector<size_t> reference_calls;  // Of the function that reads or writes a remote region.
   std::vector<size_t> opening_calls;    // And of the one that opens it.
+  // In YottaDB's C API: the calls that take locks, and those that begin and end transactions.
+  std::vector<size_t> api_lock_calls, api_begin_calls, api_commit_calls, api_roll_back_calls;
 
   std::string text() const;
   static Layout parse(const std::string& text);  // Throws std::runtime_error.

@@ -511,9 +511,9 @@ def test_a_lock_that_times_out_after_a_local_wait_keeps_no_name(gtm, command):
 @pytest.mark.parametrize("command, ending", [
     ("zallocate (^TMP(1),^TMP(2),^A):4 write $test", "0"),
     ("zallocate (^UTILITY,^TMP(1),^A):4 write $test", "0"),
-    ('set $ztimeout="4:quit" zallocate (^UTILITY,^TMP(1),^A)', "CANCELLED"),
-    ('set $ztimeout="4:quit" lock +(^TMP(1),^TMP(1),^A)', "CANCELLED"),
-    ('set $ztimeout="4:quit" lock +(^TMP(1),^UTILITY,^A)', "CANCELLED")])
+    ('set $ztimeout=4 zallocate (^UTILITY,^TMP(1),^A)', "ZTIMEOUT"),
+    ('set $ztimeout=4 lock +(^TMP(1),^TMP(1),^A)', "ZTIMEOUT"),
+    ('set $ztimeout=4 lock +(^TMP(1),^UTILITY,^A)', "ZTIMEOUT")])
 def test_a_lock_that_fails_after_a_local_wait_keeps_just_what_it_had(gtm, command, ending):
     m, holder = wait_twice(gtm, "zallocate ^UTILITY " + command)
     assert ending in m.result()
@@ -542,7 +542,7 @@ def test_a_lock_that_raises_an_error_keeps_no_name_and_fails_no_later_lock(gtm):
     holder, m = gtm.mumps(), gtm.mumps()
     for busy, free in ("^A", "^Other"), ("^Other", "^A"):
         holder.run(f"lock {busy}")
-        assert "%LARCH-E-CANCELLED" in m.run('set $ztimeout=".2:quit" lock +(^A,^Other,^TMP)')
+        assert "ZTIMEOUT" in m.run('set $ztimeout=.2 lock +(^A,^Other,^TMP)')
         assert is_free(holder, f"({free},^TMP)")
         assert m.run("lock +^C:0 write $test") == "1"
 
@@ -650,6 +650,8 @@ def test_a_socket_is_passed_to_a_job_by_its_number(gtm):
 
 @pytest.mark.parametrize("listing", ["zwrite row", "zwrite ^ROW", 'zshow "v"'])
 def test_a_terminal_that_is_lost_in_a_listing_raises_an_error(cluster, gtm, listing):
+    if os.path.exists(gtm.environment["gtm_dist"] + "/yottadb"):
+        pytest.skip("YottaDB by itself ends the process")
     (gtm.folder / "list.m").write_text(
         'list set $etrap="goto off" for i=1:1:2000 set row(i)=$justify(i,200)\n'
         f" merge ^ROW=row {listing}\n quit\n"

@@ -66,16 +66,7 @@ def test_an_interrupt_never_lets_a_waiting_lock_through(cluster, gtm):
     assert holder.run("lock +^A:0 write $test") == "0"
 
 
-def test_ztimeout_ends_a_lock_wait_with_an_error(gtm):
-    holder, waiter = gtm.mumps(), gtm.mumps()
-    holder.run("lock +^A")
-    assert "%LARCH-E-CANCELLED" in waiter.run('set $ztimeout=".3:set rang=1" lock +^A set ^A=1')
-    assert waiter.run("write rang,$data(^A)") == "10"
-    holder.run("lock")
-    assert holder.run("lock +^A:0 write $test") == "1"
-
-
-@pytest.mark.parametrize("failing", ['set $ztimeout=".1:quit" lock +^A:1', 'lock +(^B,^|"foreign.gld"|C):1',
+@pytest.mark.parametrize("failing", ['set $ztimeout=.1 lock +^A:1', 'lock +(^B,^|"foreign.gld"|C):1',
                                      f"lock +({many_names(1025)}):1"],
                          ids=["cancelled", "invalid", "limit"])
 def test_a_timed_lock_that_fails_leaves_no_timer_to_end_a_later_wait(gtm, failing):
@@ -85,7 +76,7 @@ def test_a_timed_lock_that_fails_leaves_no_timer_to_end_a_later_wait(gtm, failin
     holder, locker, reader = gtm.mumps(), gtm.mumps(), gtm.mumps()
     holder.run("lock +^A")
     for process, wait in (locker, 'lock +^A write "granted"'), (reader, "read word write word"):
-        assert "%LARCH-E-" in process.run(failing)
+        assert process.run(failing).startswith("error")
         process.start(wait)
     assert not locker.finished(2) and not reader.finished(0)
     holder.run("lock")
@@ -151,7 +142,10 @@ def test_a_program_that_calls_in_to_m_is_served_too(cluster, gtm):
 
 
 LATE_HOST = """
-import ctypes, os, sys
+import ctypes, mmap, os, sys
+# There is room for the engine, and none near it for the library.
+room, wall = mmap.mmap(-1, 7 << 20), mmap.mmap(-1, 4 << 30, mmap.MAP_PRIVATE, 0)
+room.close()
 engine = ctypes.CDLL(os.environ["gtm_dist"] + "/libgtmshr.so", int(sys.argv[1]))
 sys.exit(engine.gtm_init() or engine.gtm_ci(b"save") or engine.gtm_exit())
 """

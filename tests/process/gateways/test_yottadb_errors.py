@@ -1,32 +1,16 @@
-"""Larch's errors behind YottaDB's C API. All but the first need $gtm_dist to be YottaDB's folder."""
+"""YottaDB's C API, and Larch's errors behind it. These need $gtm_dist to be YottaDB's folder."""
 
 import os
-import re
 import signal
 import subprocess
 from pathlib import Path
 
 import pytest
 
-from cluster import LARCH
-from gtm import NO_AGENT, Directory
+from test_gtm_library import await_waiter
 
 needs_yottadb = pytest.mark.skipif(not Path(os.environ.get("gtm_dist", "/"), "libyottadb.so").exists(),
                                    reason="$gtm_dist is not YottaDB")
-
-# It raises an error as YottaDB does, through a pointer to the handler, which it also compares.
-STAND_IN = '''
-static int code, told, spare[16];
-static void (*volatile handler)(int);
-static void catch(int argument) { told = argument; }
-int ydb_init(void) { return spare[0]++; }
-int fail(int argument) { handler = catch; code = 77; handler(argument); return told; }
-int is_catching(void) { return handler == catch; }
-'''
-STAND_IN_HOST = '''
-int fail(int), is_catching(void), printf(const char*, ...);
-int main(void) { printf("%d ", fail(0)); printf("%d ", fail(5)); printf("%d", is_catching()); }
-'''
 
 # Prints the status of each call.
 API_CALLS = r'''
@@ -42,7 +26,6 @@ void calls(int count) {
   printf("%d", ydb_lock_incr_s(0, &name, 0, NULL));
   fflush(stdout);
 }
-int main(void) { calls(0); return ydb_exit(); }
 '''
 EXPIRED = 200000074
 
@@ -53,25 +36,6 @@ def compile_c(folder, source, output, *options):
 
 def linked_with(dist):
     return [f"-I{dist}", f"-L{dist}", f"-Wl,-rpath,{dist}", "-lyottadb"]
-
-
-def test_the_apis_handler_is_given_the_code_of_a_remote_error(folder):
-    environment = Directory(LARCH, NO_AGENT, folder / "gtm").environment
-    compile_c(folder, STAND_IN, "libyottadb.so", "-shared", "-fPIC", "-Wl,--build-id=0x1234")
-    (folder / "libgtmshr.so").symlink_to("libyottadb.so")
-    compile_c(folder, STAND_IN_HOST, "gtm/host", *linked_with(folder))
-
-    listing = subprocess.check_output(["readelf", "-lsW", folder / "libyottadb.so"], text=True)
-    variables = int(re.search(r"LOAD +\S+ (\S+) .* RW ", listing)[1], 16)
-    catch, code, spare = (int(re.search(rf": (\w+) .* {name}\n", listing)[1], 16)
-                          for name in ["catch", "code", "spare"])
-    numbers = environment["larch_gtm_layout"].split()[1:]
-    for _ in range(2):  # The lists of calls.
-        del numbers[:1 + int(numbers[0])]
-    others = [spare - variables] * (len(numbers) - 2)
-    layout = " ".join(map(str, ["1234", 0, 0, *others, catch, code - variables]))
-    environment |= {"gtm_dist": str(folder), "larch_gtm_layout": layout}
-    assert subprocess.check_output([folder / "gtm/host"], env=environment, timeout=60) == b"77 5 1"
 
 
 def fails_with(m, command, code):
@@ -112,3 +76,81 @@ def test_a_call_out_is_told_of_errors_by_the_c_api(cluster, make_directory, fold
     assert gtm.mumps().run("lock +^A write 1") == "1"
     m.process.send_signal(signal.SIGCONT)
     assert m.run("do &api.calls").split() == [f"-{EXPIRED}"] * 5
+
+
+HOST = r"""
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include "libyottadb.h"
+ydb_buffer_t busy = {5, 5, "^BUSY"}, own = {4, 4, "^OWN"}, count = {2, 2, "^N"}, other = {2, 2, "^M"};
+int add(uint64_t token, ydb_buffer_t* error, void* ending) {
+  char text[32] = "";
+  ydb_buffer_t value = {31, 0, text};
+  int status = CALL(get, &count, 0, NULL, &value);
+  value.len_used = sprintf(text, "%d", atoi(text) + 1);
+  if (status == YDB_OK) status = CALL(set, &count, 0, NULL, &value);
+  if (status == YDB_OK) status = CALL(incr, &other, 0, NULL, NULL, NULL);
+  return status == YDB_OK ? (int)(long)ending : status;
+}
+int add_plainly(void* ending) { return add(0, NULL, ending); }
+void* work(void* unused) {
+  const uint64_t token = YDB_NOTTP;
+  for (long i = 0; i < 100; ++i) {
+    const long ending = i % 2 ? YDB_TP_ROLLBACK : YDB_OK;
+    if (CALL(tp, ADD, (void*)ending, NULL, 0, NULL) != ending) exit(3);
+  }
+  return NULL;
+}
+int main(void) {
+  const uint64_t token = YDB_NOTTP, moment = 200000000;
+  printf("%d", CALL(lock, moment, 2, &own, 0, NULL, &busy, 0, NULL) == YDB_LOCK_TIMEOUT);
+  printf("%d", CALL(lock_incr, moment, &busy, 0, NULL) == YDB_LOCK_TIMEOUT);
+  printf("%d", CALL(lock_incr, 0, &busy, 0, NULL) == YDB_LOCK_TIMEOUT);
+  printf("%d\n", CALL(lock_incr, moment, &own, 0, NULL));
+  fflush(stdout);
+  if (CALL(lock_incr, YDB_MAX_TIME_NSEC, &busy, 0, NULL) || CALL(lock_decr, &busy, 0, NULL)) return 2;
+  pthread_t threads[THREADS];
+  for (int i = 1; i < THREADS; ++i) pthread_create(&threads[i], NULL, work, NULL);
+  work(NULL);
+  for (int i = 1; i < THREADS; ++i) pthread_join(threads[i], NULL);
+  return ydb_exit();
+}
+"""
+FORMS = {1: ["-DCALL(name,...)=ydb_##name##_s(__VA_ARGS__)", "-DADD=add_plainly"],
+         4: ["-DCALL(name,...)=ydb_##name##_st(token,NULL,__VA_ARGS__)", "-DADD=add"]}
+
+
+@pytest.fixture(params=FORMS, ids=["plain", "threaded"])
+def waiting_host(request, cluster, gtm, folder):
+    """A C program that has ^OWN and waits for ^BUSY, the holder of that, and the program's threads."""
+    compile_c(folder, HOST, "host", *FORMS[request.param], f"-DTHREADS={request.param}",
+              *linked_with(gtm.environment["gtm_dist"]))
+    holder = gtm.mumps()
+    holder.run("lock +^BUSY set ^N=0")
+    with subprocess.Popen([folder / "host"], env=gtm.environment, stdout=subprocess.PIPE, text=True,
+                          preexec_fn=lambda: signal.signal(signal.SIGINT, signal.SIG_DFL)) as host:
+        try:
+            assert host.stdout.readline() == "1110\n"
+            await_waiter(cluster, "^BUSY")
+            assert holder.run("lock +^OWN:0 write $test") == "0"
+            yield host, holder, request.param
+        finally:
+            host.kill()
+
+
+@needs_yottadb
+def test_a_c_programs_locks_and_transactions_hold_beside_ms(cluster, waiting_host):
+    host, m, threads = waiting_host
+    assert m.run("lock  for i=1:1:200 tstart () set ^N=^N+1,^M=$get(^M)+1 tcommit") == ""
+    assert host.wait(120) == 0
+    assert m.run('write ^N," ",^M lock +^OWN:0 write $test') == "{0} {0}1".format(200 + 50 * threads)
+
+
+@needs_yottadb
+@pytest.mark.parametrize("end", [signal.SIGINT, signal.SIGTERM])
+def test_a_c_program_that_is_ended_in_a_wait_frees_its_locks_at_once(waiting_host, end):
+    host, m, _ = waiting_host
+    host.send_signal(end)
+    host.wait(60)
+    assert m.run("lock +^OWN:0 write $test") == "1"

@@ -15,6 +15,7 @@
 #include <system_error>
 #include <utility>
 
+#include "base/check.h"
 #include "gtm/setup/build_id.h"
 
 namespace larch::gtm {
@@ -65,10 +66,41 @@ uintptr_t operand(uintptr_t end) {
   return end + distance;
 }
 
+// An instruction reaches 2 GiB. A host that loads the engine late may have no room for this library so near.
+constexpr intptr_t kNear = 1 << 30;
+
+bool is_near(uintptr_t one, const void* other) {
+  return std::abs(static_cast<intptr_t>(one - reinterpret_cast<uintptr_t>(other))) < kNear;
+}
+
+uint8_t* page_near(uintptr_t place) {
+  constexpr intptr_t kStep = 1 << 20;
+  const size_t size = ::getpagesize();
+  for (intptr_t distance = 0; distance < kNear; distance += kStep) {
+    for (const intptr_t offset : {-distance, distance}) {
+      // The kernel takes the hint if that place is free.
+      void* page = ::mmap(at<void>(place / size * size + offset), size, PROT_READ | PROT_WRITE,
+                          MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+      if (is_near(place, page)) return static_cast<uint8_t*>(page);
+      ::munmap(page, size);
+    }
+  }
+  throw std::runtime_error("no memory is free near GT.M's code");
+}
+
+// Code near that place which goes on to the target.
+void* way_to(uintptr_t place, void* target) {
+  if (is_near(place, target)) return target;
+  constexpr std::array<uint8_t, 6> kJumpThroughNextWord{0xff, 0x25};
+  uint8_t* page = page_near(place);
+  std::memcpy(std::ranges::copy(kJumpThroughNextWord, page).out, &target, sizeof target);
+  protect({page, 1}, PROT_READ | PROT_EXEC);
+  return page;
+}
+
 void set_operand(uintptr_t end, const volatile void* address) {
   const auto distance = static_cast<int32_t>(reinterpret_cast<uintptr_t>(address) - end);
-  if (end + distance != reinterpret_cast<uintptr_t>(address))
-    throw std::runtime_error("this library was loaded too far from GT.M's");
+  LARCH_CHECK(end + distance == reinterpret_cast<uintptr_t>(address));
   const auto page = static_cast<uintptr_t>(::getpagesize());
   const uintptr_t place = end - sizeof distance;
   const std::span pages(at<uint8_t>(place / page * page), at<uint8_t>(end));
@@ -137,6 +169,8 @@ std::optional<size_t> Engine::function_called_before(void* return_address) const
   return *(end - sizeof distance - 1) == kCall ? function_around(end + distance + 1) : std::nullopt;
 }
 
+volatile int32_t* Engine::new_variable() const { return reinterpret_cast<int32_t*>(page_near(base_)); }
+
 void Engine::redirect_variable(size_t function, size_t variable, const volatile void* replacement) const {
   constexpr size_t kLongestFunction = 32 << 10;
   const auto old = reinterpret_cast<uintptr_t>(&variables_[variable]);
@@ -169,15 +203,21 @@ void* Engine::redirect_calls_to(const std::vector<size_t>& calls, void* replacem
   if (calls.empty() || !std::ranges::all_of(calls, is_call))
     throw std::runtime_error("this GT.M reaches a remote region in an unknown way");
   void* const original = at<void>(operand(base_ + calls.front()));
-  for (const size_t end : calls) set_operand(base_ + end, replacement);
+  const void* way = way_to(base_, replacement);
+  for (const size_t end : calls) set_operand(base_ + end, way);
   return original;
+}
+
+void Engine::before_calls(const std::vector<size_t>& calls, Hook hook) const {
+  if (!calls.empty())
+    redirect_calls_to(calls, detour(at<void>(operand(base_ + calls.front())), std::move(hook)));
 }
 
 // Every instruction that takes its address is changed, since the engine also compares such pointers.
 void Engine::before_callback(size_t function, Hook hook) const {
   constexpr char kLoadAddress = '\x8d';  // A byte for the register follows, and then the distance.
   constexpr size_t kLength = 2 + sizeof(int32_t);
-  void* const replacement = detour(function_at<void>(function), std::move(hook));
+  void* const replacement = way_to(base_, detour(function_at<void>(function), std::move(hook)));
   const std::string_view code(reinterpret_cast<char*>(code_.data()), code_.size() - kLength + 1);
   bool found = false;
   for (size_t start = 0; (start = code.find(kLoadAddress, start)) != std::string_view::npos; ++start) {

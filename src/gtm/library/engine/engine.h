@@ -58,6 +58,7 @@ class Engine {
   }
   bool is_code(uintptr_t address) const;
   bool is_sealed(const uint8_t* variable) const { return variable < sealed_.data() + sealed_.size(); }
+  volatile int32_t* new_variable() const;  // Zero, and within the reach of its code.
   // Changes one function's code, so that it reads `replacement` where it read one of the engine's variables.
   void redirect_variable(size_t function, size_t variable, const volatile void* replacement) const;
   // The ends of the instructions that call that function or jump to it. This reads all the code.
@@ -67,6 +68,7 @@ class Engine {
   Code* redirect_calls(const std::vector<size_t>& calls, Code* replacement) const {
     return reinterpret_cast<Code*>(redirect_calls_to(calls, reinterpret_cast<void*>(replacement)));
   }
+  void before_calls(const std::vector<size_t>& calls, Hook hook) const;
   // Runs the hook whenever the engine is about to call that function through a pointer.
   void before_callback(size_t function, Hook hook) const;
 

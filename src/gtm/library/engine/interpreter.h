@@ -27,6 +27,8 @@ class Interpreter {
   bool has_job_interrupt() const { return event() == layout_.job_interrupt; }
   // It doesn't return if there is one. The engine then starts the present command again, or ends it.
   void serve_event() const { engine_.function_at<void(int)>(layout_.serve_event)(0); }
+  // For one that is an error, in a command that may have no place to start again from.
+  void raise_event() const { engine_.function_at<void(int)>(layout_.serve_event)(1); }
   volatile uint8_t& out_of_time() const { return variable<volatile uint8_t>(layout_.out_of_time); }
   uintptr_t frame() const { return variable<uintptr_t>(layout_.frame); }  // In M's stack, which grows down.
   int level() const;                                                      // $ZLEVEL

@@ -9,12 +9,14 @@
 #include <csignal>
 #include <deque>
 #include <functional>
+#include <map>
 #include <numeric>
 #include <set>
 #include <sstream>
 #include <utility>
 
 #include "base/file.h"
+#include "gtm/library/engine/api_probe.h"
 #include "gtm/library/engine/remote_probe.h"
 #include "gtm/library/guards/api_errors.h"
 #include "gtm/library/guards/interrupts.h"
@@ -73,6 +75,7 @@ struct Probe {
   const uintptr_t* timers_name = nullptr;  // In the record that the engine will use for its next timer.
   std::set<size_t> lock_timer;
   Layout found;  // What needs no narrowing down.
+  std::array<void*, 3> transaction_entries{};
   bool is_watching_table = false;
   std::deque<std::string> next;  // The operations that are about to run.
   bool awaits_restart = false;
@@ -109,12 +112,16 @@ void on_operation(Probe& probe, size_t entry, Call& call) {
   probe.next.pop_front();
   if (name == "!encode" || name == "!decode")
     probe.found.coding.at(name == "!encode" ? 0 : 1) = probe.engine.function_starting_at(call.target);
+  const std::array kEnds{"!begin_transaction", "!commit", "!roll_back"};
+  if (const auto* end = std::ranges::find(kEnds, name); end != kEnds.end())
+    probe.transaction_entries.at(end - kEnds.begin()) = call.target;
   if (name.starts_with('!')) {
     name.erase(0, 1);
     call.skip();
   }
   if (name == "-") return;
   if (name == "add_lock") probe.found.no_timeout = call.argument<Value*>(0)->high_digits();
+  if (name == "set_special") probe.found.timeout_special = call.argument<int>(0);
   if (name == "get_special") probe.found.level_special = call.argument<int>(0);
   auto& entries = probe.found.operations;
   size_t& known = entries.at(std::ranges::find(kOperationNames, name) - kOperationNames.begin());
@@ -123,20 +130,44 @@ void on_operation(Probe& probe, size_t entry, Call& call) {
   known = entry;
 }
 
+// A compiler may have made several copies of a recursive one. They all serve events, and call each other.
+void add_copies(const Engine& engine, Layout& layout) {
+  const auto callers_of = [&](size_t function) {
+    std::set<size_t> callers;
+    for (const size_t call : engine.calls_of(function)) {
+      if (const auto caller = engine.function_around(engine.function_at<void>(call))) callers.insert(*caller);
+    }
+    return callers;
+  };
+  std::map<size_t, std::set<size_t>> serving;  // And the callers of each.
+  for (const size_t function : callers_of(layout.serve_event)) serving[function] = callers_of(function);
+  std::vector<size_t>& found = layout.restarting;
+  for (size_t next = 0; next < found.size(); ++next) {
+    const size_t known = found[next];
+    for (const auto& [function, callers] : serving) {
+      const bool is_linked = callers.contains(known) || serving.at(known).contains(function);
+      if (is_linked && std::ranges::count(found, function) == 0) found.push_back(function);
+    }
+  }
+}
+
 // Each restart called one function that serves events, and the frames that they share lie within that call.
 void find_restarting(Probe& probe) {
+  constexpr size_t kRestartedCommands = 3;
   const auto& stacks = probe.restarts;
-  if (stacks.size() != probe.found.restarting.size()) throw std::runtime_error("a command was not restarted");
+  if (stacks.size() != kRestartedCommands) throw std::runtime_error("a command was not restarted");
   const auto is_shared = [&](void* frame) {
     return std::ranges::all_of(stacks,
                                [&](const auto& stack) { return std::ranges::count(stack, frame) != 0; });
   };
-  std::ranges::transform(stacks, probe.found.restarting.begin(), [&](const std::vector<void*>& stack) {
-    const auto caller = std::find_if(stack.rbegin(), stack.rend(), is_shared).base();
-    void* const place = stack.at(caller - stack.begin());
-    probe.found.serve_event = probe.engine.function_called_before(place).value();
-    return probe.engine.function_around(place).value();
-  });
+  std::ranges::transform(stacks, std::back_inserter(probe.found.restarting),
+                         [&](const std::vector<void*>& stack) {
+                           const auto caller = std::find_if(stack.rbegin(), stack.rend(), is_shared).base();
+                           void* const place = stack.at(caller - stack.begin());
+                           probe.found.serve_event = probe.engine.function_called_before(place).value();
+                           return probe.engine.function_around(place).value();
+                         });
+  add_copies(probe.engine, probe.found);
 }
 
 Layout layout_of(const Probe& probe) {
@@ -308,6 +339,7 @@ extern "C" void larch_probe_api(int /*count*/) {
       if (*reinterpret_cast<int*>(&probe.variables[at]) == -status) codes.push_back(at);
     }
     probe.found.error_code = only(codes, "an error's code");
+    find_api_calls(probe.engine, probe.transaction_entries, probe.found);
   });
 }
 

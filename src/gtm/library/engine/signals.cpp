@@ -16,7 +16,6 @@ namespace {
 using Action = struct sigaction;
 
 constexpr int kSignals = 32;  // GT.M has no handler for a real-time signal.
-constexpr uint32_t kStopping = (1U << SIGTERM) | (1U << SIGQUIT);
 
 std::array<Action, kSignals> engine_actions;
 std::array<siginfo_t, kSignals> details;
@@ -24,7 +23,8 @@ std::vector<void (*)(int)>& followers =
     *new std::vector<void (*)(int)>;  // It must outlast the exit handlers.
 bool (*gate)(int) = nullptr;
 std::atomic<uint32_t> postponed = 0;  // A bit for each signal.
-std::atomic<bool> postponing = false;
+// A host may call the engine from several threads, and the engine passes signals between them by itself.
+[[gnu::tls_model("initial-exec")]] thread_local std::atomic<bool> postponing = false;
 std::atomic<bool> told_to_stop = false;
 
 // Returning from a fault's handler would only repeat the fault.
@@ -33,8 +33,14 @@ bool can_postpone(int signal) {
          signal != SIGILL && signal != SIGTRAP && signal != SIGABRT;
 }
 
+// Behind YottaDB's C API, Ctrl-C ends the process too.
+uint32_t stopping_signals() {
+  const bool is_fatal = engine_actions[SIGINT].sa_sigaction == engine_actions[SIGTERM].sa_sigaction;
+  return (1U << SIGTERM) | (1U << SIGQUIT) | (is_fatal ? 1U << SIGINT : 0);
+}
+
 void on_signal(int signal, siginfo_t* detail, void* context) {
-  if ((kStopping & (1U << signal)) != 0) told_to_stop = true;
+  if ((stopping_signals() & (1U << signal)) != 0) told_to_stop = true;
   if (!postponing.load(std::memory_order_relaxed)) {
     if (gate != nullptr && !gate(signal)) return;
     engine_actions[signal].sa_sigaction(signal, detail, context);
@@ -102,7 +108,7 @@ bool is_told_to_stop() { return told_to_stop; }
 
 void run_postponed_handlers() {
   const bool before = set_postponing(false);
-  raise_postponed(~kStopping);
+  raise_postponed(~stopping_signals());
   set_postponing(before);
 }
 

@@ -10,15 +10,11 @@
 #include <utility>
 
 #include "gateway/gnp/protocol.h"
+#include "gtm/library/engine/resolver.h"
 #include "gtm/library/engine/signals.h"
-#include "gtm/setup/settings.h"
 
 namespace larch::gtm {
 namespace {
-
-// What the engine is told instead of kInProcessAddress. Its socket is real, but never connects.
-constexpr const char* kStandInAddress = "[127.0.0.1]:1";
-constexpr uint16_t kStandInPort = 1;
 
 struct Link {
   Peer peer;
@@ -30,21 +26,21 @@ std::function<Peer()>* accept_link = nullptr;
 bool has_real_link = false;           // To some other server.
 std::array<Link*, FD_SETSIZE> links;  // By descriptor. GT.M can use no higher one.
 
+// While the engine is only being asked where its names lead.
+struct Rehearsal {
+  Link link;  // It stands for every connection.
+  bool reached_library = false;
+  bool reached_server = false;
+};
+Rehearsal* rehearsal = nullptr;
+
 // The engine's earlier functions, which may be barriers.
 decltype(&::connect) next_connect = nullptr;
 decltype(&::sendmsg) next_sendmsg = nullptr;
 decltype(&::recv) next_recv = nullptr;
 decltype(&::close) next_close = nullptr;
-decltype(&::getenv) next_getenv = nullptr;
 
 Link* link_of(int socket) { return socket >= 0 && socket < FD_SETSIZE ? links[socket] : nullptr; }
-
-char* get_variable(const char* name) noexcept {
-  char* value = next_getenv(name);
-  const bool ours =
-      value != nullptr && value == kInProcessAddress && std::string_view(name).starts_with("GTCM_");
-  return ours ? const_cast<char*>(kStandInAddress) : value;
-}
 
 bool is_stand_in(const sockaddr* address) {
   const auto* internet = reinterpret_cast<const sockaddr_in*>(address);
@@ -69,6 +65,10 @@ int connect_socket(int socket, const sockaddr* address, socklen_t size) {
 // The engine sends a frame's length and its body as two parts.
 ssize_t send_request(int socket, const msghdr* message, int flags) {
   Link* link = link_of(socket);
+  if (rehearsal != nullptr) {
+    (link != nullptr ? rehearsal->reached_library : rehearsal->reached_server) = true;
+    link = &rehearsal->link;
+  }
   if (link == nullptr) {
     has_real_link = true;
     return next_sendmsg(socket, message, flags);
@@ -85,7 +85,7 @@ ssize_t send_request(int socket, const msghdr* message, int flags) {
 }
 
 ssize_t receive_reply(int socket, void* buffer, size_t size, int flags) {
-  Link* link = link_of(socket);
+  Link* link = rehearsal != nullptr ? &rehearsal->link : link_of(socket);
   if (link == nullptr) return next_recv(socket, buffer, size, flags);
   size = link->reply.copy(static_cast<char*>(buffer), size, link->taken);
   link->taken += size;
@@ -122,9 +122,20 @@ int change_mask(int how, const sigset_t* set, sigset_t* old) noexcept {
 
 }  // namespace
 
+bool has_other_server() { return has_real_link; }
+
+bool would_reach_both(void (*unlock)()) {
+  const SignalsPostponed postponed;
+  Rehearsal trial{{[](std::string_view /*frame*/) { return gnp::lock_reply(gnp::LockReply::released); }}};
+  rehearsal = &trial;
+  unlock();
+  rehearsal = nullptr;
+  return trial.reached_library && trial.reached_server;
+}
+
 void intercept_sockets(const Engine& engine, std::function<Peer()> accept) {
   accept_link = new std::function<Peer()>(std::move(accept));
-  next_getenv = engine.redirect("getenv", get_variable);
+  intercept_resolver(engine);
   next_connect = engine.redirect("connect", connect_socket);
   next_sendmsg = engine.redirect("sendmsg", send_request);
   next_recv = engine.redirect("recv", receive_reply);

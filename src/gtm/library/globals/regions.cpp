@@ -5,6 +5,7 @@
 
 #include "gtm/library/engine/sockets.h"
 #include "gtm/library/guards/gld_format.h"
+#include "gtm/library/guards/interrupts.h"
 
 namespace larch::gtm {
 namespace {
@@ -61,6 +62,10 @@ void prepare_error(const Error& error) {
 // The engine raises whatever error a server gives it, so it is made to ask.
 void raise_prepared_error() {
   if (prepared_error.empty()) return;
+  if (has_raising_event()) {
+    prepared_error.clear();
+    serve_raising_event();
+  }
   region_before_error = std::exchange(process->interpreter().region(), own_regions.front());
   Value unused{};
   next_reference(Access::get, 0, &unused);

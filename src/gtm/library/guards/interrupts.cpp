@@ -4,6 +4,7 @@
 
 #include <cerrno>
 #include <csignal>
+#include <cstdlib>
 
 #include "gtm/library/engine/signals.h"
 
@@ -19,7 +20,7 @@ void (*cancel_timer)(uintptr_t name) = nullptr;
 
 // What MERGE and ZWRITE read in place of the pending event. It still shows them those that end a command for
 // good, such as Ctrl-C and $ZMAXTPTIME. The others are served at the start of the next line.
-volatile int32_t final_event = 0;
+volatile int32_t* final_event = nullptr;
 constexpr std::array kReadersOfFinalEvent{Operation::merge,         Operation::zwrite_local,
                                           Operation::zwrite_global, Operation::zwrite_pattern,
                                           Operation::zshow,         Operation::job_exam};
@@ -34,6 +35,7 @@ volatile bool has_lost_terminal = false;
 decltype(&::write) next_write = nullptr;
 
 void (*set_special)(int variable, Value* value) = nullptr;
+bool timeout_has_vector = false;
 
 bool resumes(uint8_t event) {
   return event == interpreter->layout().job_interrupt || event == interpreter->layout().timer_event;
@@ -43,7 +45,7 @@ bool resumes(uint8_t event) {
 void look_at_event() {
   const SignalsPostponed postponed;
   const uint8_t event = interpreter->event();
-  final_event = has_lost_terminal ? 1 : resumes(event) ? 0 : event;
+  *final_event = has_lost_terminal ? 1 : resumes(event) ? 0 : event;
   if (!owes_interrupt || event != 0) return;
   owes_interrupt = false;
   (void)std::raise(SIGUSR1);
@@ -56,7 +58,7 @@ ssize_t write_bytes(int descriptor, const void* bytes, size_t size) {
   const SignalsPostponed postponed;
   if (::isatty(descriptor) == 1 || errno == EIO) {  // One that has hung up gives EIO for any call.
     has_lost_terminal = true;
-    final_event = 1;
+    *final_event = 1;
   }
   return count;
 }
@@ -76,6 +78,11 @@ void after_handler(int /*signal*/) {
 // SET $ZTIMEOUT takes back an event that has yet to be served.
 void set_special_and_look(int variable, Value* value) {
   set_special(variable, value);
+  if (variable == interpreter->layout().timeout_special) {
+    Value now{};
+    interpreter->original<void(int, Value*)>(Operation::get_special)(variable, &now);
+    timeout_has_vector = now.string().find(':') < now.string().size() - 1;
+  }
   look_at_event();
 }
 
@@ -94,11 +101,11 @@ void nudge(uintptr_t /*name*/, int /*size*/, const int* milliseconds) {
 void guard_coding(const Hook& look) {
   const Engine& engine = interpreter->engine();
   const Layout& layout = interpreter->layout();
-  for (const size_t function : layout.coding) engine.redirect_variable(function, layout.event, &final_event);
+  for (const size_t function : layout.coding) engine.redirect_variable(function, layout.event, final_event);
   for (const char* name : {"ydb_encode_s", "ydb_decode_s", "ydb_data_s", "ydb_get_s", "ydb_set_s",
                            "ydb_node_next_s", "ydb_subscript_next_s"})
     engine.redirect_variable(engine.function_starting_at(engine.function<void>(name)), layout.event,
-                             &final_event);
+                             final_event);
   // A call-out may use that API.
   for (const Operation operation : {Operation::encode, Operation::decode, Operation::call_out})
     interpreter->before(operation, look);
@@ -106,13 +113,27 @@ void guard_coding(const Hook& look) {
 
 }  // namespace
 
+bool has_resuming_event() {
+  const bool has_timeout = interpreter->event() == interpreter->layout().timer_event;
+  return interpreter->has_job_interrupt() || (has_timeout && timeout_has_vector);
+}
+
+bool has_raising_event() { return interpreter->event() != 0 && !has_resuming_event(); }
+
+// A call-out returns to this, and so not with the stack of a call.
+[[gnu::force_align_arg_pointer]] void serve_raising_event() {
+  interpreter->raise_event();
+  std::abort();  // It always raises one.
+}
+
 void guard_interrupts(const Interpreter& this_interpreter) {
   interpreter = &this_interpreter;
+  final_event = interpreter->engine().new_variable();
   start_timer = interpreter->engine().function<StartTimer>("gtm_start_timer");
   cancel_timer = interpreter->engine().function<void(uintptr_t)>("gtm_cancel_timer");
   const Layout& layout = interpreter->layout();
   for (const size_t function : layout.restarting)
-    interpreter->engine().redirect_variable(function, layout.event, &final_event);
+    interpreter->engine().redirect_variable(function, layout.event, final_event);
   before_each_handler(before_handler);
   after_each_handler(after_handler);
   next_write = interpreter->engine().redirect("write", write_bytes);

@@ -9,4 +9,12 @@ namespace larch::gtm {
 // back and repeat what it had done, and at once in a HANG or a READ.
 void guard_interrupts(const Interpreter& interpreter);
 
+// Whether an event is pending that the engine will raise as an error, such as Ctrl-C. It must be served in
+// place of any error of Larch's. Or it would come at the first line of that error's trap, and so end the
+// trap.
+bool has_raising_event();
+[[noreturn]] void serve_raising_event();
+// Whether one is pending after which the engine starts the present command again.
+bool has_resuming_event();
+
 }  // namespace larch::gtm

@@ -101,12 +101,11 @@ std::vector<gnp::LockName> Conversation::whole_list(const std::vector<gnp::LockN
 }
 
 bool Conversation::acquire(bool may_wait) {
-  const LockWait wait{lock_has_timed_out,
-                      [&] { return !may_wait || process_.interpreter().has_job_interrupt(); }};
+  const LockWait wait{lock_has_timed_out, [&] { return !may_wait || lock_must_yield(); }};
   std::vector<Key> lacking = locks_.holds.lacking(request_.names);
   Result result = lacking.empty() ? process_.confirm_locks(wait)
                                   : process_.lock(std::move(lacking), LockMode::exclusive, wait);
-  if (result.status == Status::lock_timeout) {
+  if (result.status == Status::lock_timeout || (!result.ok() && lock_error_makes_way())) {
     on_lock_refused();
     return false;
   }
@@ -185,7 +184,9 @@ void Conversation::unlock(const std::vector<Key>& names) {
   if (names.empty() && process_.state() == SessionState::expired) or_throw(gnp::expiry());
   for (auto part = names.begin(); part != names.end();) {
     const auto end = part + std::min<ptrdiff_t>(names.end() - part, kMaxLockNames);
-    or_throw(process_.execute(Unlock{{std::exchange(part, end), end}}));
+    Result result = process_.execute(Unlock{{std::exchange(part, end), end}});
+    if (!result.ok() && lock_error_makes_way()) return;
+    or_throw(std::move(result));
   }
 }
 

@@ -9,6 +9,9 @@
 
 #include "base/time.h"
 #include "gtm/library/engine/signals.h"
+#include "gtm/library/engine/sockets.h"
+#include "gtm/library/globals/regions.h"
+#include "gtm/library/guards/interrupts.h"
 #include "gtm/library/locks/lock_names.h"
 
 namespace larch::gtm {
@@ -19,7 +22,6 @@ using Finish = int(Value* timeout);
 // A command whose arguments are being worked out, which may take any M code. An error may have abandoned it.
 struct Unfinished {
   uintptr_t frame = 0;
-  int level = 0;
   LockNames names;
   bool was_passed = false;  // By another command, since its last name or its start.
 };
@@ -39,6 +41,7 @@ struct Running {
   bool has_interrupt = false;  // As of the last signal.
   bool is_refused = false;
   bool may_keep_local_name = false;
+  Instant api_deadline = kNever;  // If it is no command, but a call of YottaDB's C API.
 };
 
 // A timed command that the engine will start again, once it has served an interrupt.
@@ -56,17 +59,12 @@ bool has_returned = true;
 uint64_t number = 0;
 uintptr_t restart_point = 0;
 void* hidden_locks = nullptr;
+bool is_in_command = false;  // The engine is at work on the names of one, and will come back here.
+bool owes_event = false;     // In place of an error.
+void (*next_unlock_all)() = nullptr;
 
 void forget_deeper_than(uintptr_t frame) {
   while (!unfinished.empty() && unfinished.back().frame < frame) unfinished.pop_back();
-}
-
-// An indirect name is given from a frame of its own, which may lie as deep as an ended function's did.
-// But that frame adds no level.
-void forget_ended_functions() {
-  const int level = interpreter->level();
-  forget_deeper_than(interpreter->frame());
-  while (!unfinished.empty() && unfinished.back().level > level) unfinished.pop_back();
 }
 
 // The engine has one list of names, and each command empties it.
@@ -85,7 +83,7 @@ void check_has_all_names() {
   bool lost_names = false;
   {
     const SignalsPostponed postponed;
-    forget_ended_functions();
+    forget_deeper_than(interpreter->frame());
     if (unfinished.empty() || !std::exchange(unfinished.back().was_passed, false)) return;
     lost_names = !unfinished.back().names.empty();
     if (lost_names) unfinished.pop_back();
@@ -123,7 +121,8 @@ void free_uncounted_name() {
 }
 
 void on_leaving() {
-  running.is_untimed = false;
+  running.is_untimed = is_in_command = false;
+  running.api_deadline = kNever;
   if (hidden_locks != nullptr) interpreter->local_locks() = std::exchange(hidden_locks, nullptr);
   if (std::exchange(running.may_keep_local_name, false)) free_uncounted_name();
 }
@@ -138,10 +137,12 @@ Instant deadline() {
 // handler traps by itself.
 void on_jump(Call& /*call*/) {
   if (interrupted && interpreter->frame() >= interrupted->place.first) interrupted.reset();
-  const bool serves_interrupt = running.has_interrupt && !interpreter->has_job_interrupt();
+  const bool serves_interrupt = running.has_interrupt && !has_resuming_event();
   if (running.timeout != nullptr && serves_interrupt)
     interrupted = {running.place, running.level, deadline()};
   running.timeout = nullptr;
+  owes_event = false;
+  if (running.api_deadline != kNever) interpreter->local_names() = 0;
   on_leaving();
 }
 
@@ -161,6 +162,10 @@ Value* time_left(Instant end) {
   return &value;
 }
 
+void serve_owed_event() {
+  if (std::exchange(owes_event, false) && has_raising_event()) serve_raising_event();
+}
+
 int attempt(Value* timeout, bool is_untimed) {
   running.is_untimed = is_untimed;
   running.is_refused = false;
@@ -168,13 +173,29 @@ int attempt(Value* timeout, bool is_untimed) {
     running.began = BootClock::now();
     running.level = interpreter->level();
     running.timeout = timeout;
-    running.has_interrupt = interpreter->has_job_interrupt();
+    running.has_interrupt = has_resuming_event();
   }
   has_returned = false;
+  is_in_command = true;
   const int granted = interpreter->original<Finish>(running.operation)(timeout);
   has_returned = true;
   on_leaving();
   return granted;
+}
+
+// After a refusal from the library, the engine would take the other server's answer for one to its cancel.
+void check_has_one_server() {
+  if (!has_other_server() || running.names.size() < 2) return;
+  interpreter->local_names() = 0;
+  const bool has_both = would_reach_both([] {
+    Value at_once = Value::of("0");
+    interpreter->original<Finish>(Operation::unlock)(&at_once);
+  });
+  if (has_both)
+    or_raise([] {
+      throw Error(Status::invalid, "one LOCK can't name both Larch's globals and another server's");
+    });
+  running.names.give_again(*interpreter);
 }
 
 // The engine takes any refusal for the end of the timeout, and a command that has none for granted.
@@ -183,16 +204,45 @@ int finish(Value* timeout) {
   if (running.operation == Operation::zdeallocate && !running.names.empty() &&
       interpreter->local_names() == 0)
     hide_local_locks();
+  if (running.operation != Operation::unlock && running.operation != Operation::zdeallocate)
+    check_has_one_server();
   const bool is_untimed = timeout->is_number() && timeout->high_digits() == interpreter->layout().no_timeout;
   if (interrupted && interrupted->place == running.place && !is_untimed)
     timeout = time_left(std::exchange(interrupted, std::nullopt)->deadline);
   int granted = attempt(timeout, is_untimed);
   while (running.is_refused && (is_untimed || interpreter->out_of_time() == 0)) {
-    if (interpreter->has_job_interrupt()) interpreter->serve_event();
+    if (interpreter->event() != 0) interpreter->serve_event();
     running.names.give_again(*interpreter);
     granted = attempt(is_untimed ? timeout : time_left(deadline()), is_untimed);
   }
   running.timeout = nullptr;
+  serve_owed_event();
+  return granted;
+}
+
+void unlock_all() {
+  is_in_command = true;
+  next_unlock_all();
+  is_in_command = false;
+  serve_owed_event();
+}
+
+// Each of the API's two calls may have a function of its own.
+using ApiLock = int(uint64_t nanoseconds, uint8_t kind);
+std::array<ApiLock*, 2> next_api_locks{};
+
+void begin_api_lock(uint64_t nanoseconds) {
+  const SignalsPostponed postponed;
+  running = {.api_deadline = BootClock::now() + std::chrono::nanoseconds(nanoseconds)};
+  ++number;
+}
+
+template <size_t Place>
+int api_lock(uint64_t nanoseconds, uint8_t kind) {
+  begin_api_lock(nanoseconds);
+  const int granted = next_api_locks[Place](nanoseconds, kind);
+  on_leaving();
+  ++number;  // Its unlocks have no hook.
   return granted;
 }
 
@@ -201,6 +251,17 @@ int finish(Value* timeout) {
 void guard_lock_commands(const Interpreter& this_interpreter) {
   interpreter = &this_interpreter;
   interpreter->before(Operation::restart_point, [](Call& call) { restart_point = call.return_address; });
+  // An indirect name is given from a frame of its own, which may lie as deep as an ended function's did.
+  interpreter->before(Operation::indirect, [](Call&) {
+    if (unfinished.empty()) return;
+    const SignalsPostponed postponed;
+    forget_deeper_than(interpreter->frame());
+  });
+  if (const std::vector<size_t>& calls = interpreter->layout().api_lock_calls; !calls.empty()) {
+    next_api_locks = {interpreter->engine().redirect_calls({calls.at(0)}, api_lock<0>),
+                      interpreter->engine().redirect_calls({calls.at(1)}, api_lock<1>)};
+  }
+  next_unlock_all = interpreter->replace(Operation::unlock_all, unlock_all);
   interpreter->before(Operation::unlock_all, [](Call& call) {
     follows_restart_point(call);
     begin();
@@ -211,7 +272,7 @@ void guard_lock_commands(const Interpreter& this_interpreter) {
     restart_point = 0;
     const SignalsPostponed postponed;
     begin();
-    unfinished.push_back({.frame = interpreter->frame(), .level = interpreter->level()});
+    unfinished.push_back({.frame = interpreter->frame()});
   });
   interpreter->before(Operation::name_lock, [](Call& call) {
     check_has_all_names();
@@ -235,7 +296,7 @@ void guard_lock_commands(const Interpreter& this_interpreter) {
   interpreter->before(Operation::zgoto_label,
                       [](Call& call) { on_zgoto(call.argument<int>(3), /*has_label=*/true); });
   after_each_handler([](int /*signal*/) {
-    running.has_interrupt = interpreter->has_job_interrupt();
+    running.has_interrupt = has_resuming_event();
     // A timer that an earlier command left running would end the wait, and the program would go on.
     if (running.is_untimed) interpreter->out_of_time() = 0;
   });
@@ -248,7 +309,7 @@ bool lock_repeats_a_name_over(size_t most) { return running.names.repeats_one_ov
 bool is_unlock_before_lock() { return restart_point != 0; }
 
 Instant lock_deadline() {
-  if (!interpreter->engine().is_yottadb() || running.timeout == nullptr) return kNever;
+  if (!interpreter->engine().is_yottadb() || running.timeout == nullptr) return running.api_deadline;
   return deadline();
 }
 
@@ -256,6 +317,10 @@ bool lock_has_timed_out() {
   if (BootClock::now() >= lock_deadline()) interpreter->out_of_time() = 1;
   return !running.is_untimed && interpreter->out_of_time() != 0;
 }
+
+bool lock_must_yield() { return is_in_command && interpreter->event() != 0; }
+
+bool lock_error_makes_way() { return owes_event = is_in_command && has_raising_event(); }
 
 void on_lock_refused() { running.is_refused = true; }
 

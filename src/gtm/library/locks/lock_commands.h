@@ -24,4 +24,9 @@ void on_lock_refused();
 // Call it if a command that has waited for a local name is refused or gets an error. It then frees that name.
 void on_failure_after_local_wait();
 
+// Whether a wait must end with a refusal, so that the command can serve an event.
+bool lock_must_yield();
+// Whether the command will raise a pending event, and so must be told of no error.
+bool lock_error_makes_way();
+
 }  // namespace larch::gtm

@@ -16,6 +16,7 @@ class LockNames {
   // Begins the command again in the engine, with no argument worked out twice.
   void give_again(const Interpreter& interpreter) const;
 
+  size_t size() const { return names_.size(); }
   bool empty() const { return names_.empty(); }
   bool repeats_one_over(size_t most) const;  // Through any global directories.
 

@@ -14,6 +14,7 @@
 
 #include "gateway/gnp/protocol.h"
 #include "gtm/library/engine/signals.h"
+#include "gtm/library/guards/interrupts.h"
 #include "gtm/library/guards/views.h"
 #include "gtm/library/jobs/jobs.h"
 #include "gtm/library/package/package.h"
@@ -36,6 +37,7 @@ std::string* last_error = nullptr;
 // The engine jumps out of a step if it can't open a region, or rejects its name or an argument.
 // That must fail the group.
 bool is_in_step = false;
+uintptr_t* return_address = nullptr;  // From the engine's code for the present call, to M's.
 
 void expect_arguments(int given, int wanted) {
   if (given != wanted) throw Error(Status::invalid, fmt::format("this call takes {} arguments", wanted));
@@ -46,7 +48,6 @@ int call(int given, int wanted, const std::function<void()>& work) {
   // Nothing has hooked the engine, which would ignore a failure after DO.
   if (last_error == nullptr)
     give_up("F-SETUP", "Larch is not preloaded: set LD_PRELOAD as `larch gtm-env` does");
-  if (package == nullptr) return 1;
   const SignalsPostponed postponed;
   try {
     expect_arguments(given, wanted);
@@ -54,7 +55,10 @@ int call(int given, int wanted, const std::function<void()>& work) {
     return 0;
   } catch (const Error& error) {
     *last_error = gnp::error_text(Result::failure(error.status(), error.what()));
-    return 1;
+    if (!has_raising_event()) return 1;
+    // The engine must first be done with the call, and raise nothing for it.
+    *return_address = reinterpret_cast<uintptr_t>(serve_raising_event);
+    return 0;
   }
 }
 
@@ -149,6 +153,7 @@ void prepare_call(const Process& process, Call& call) {
     package->add_step([](Atomic&) { throw Error(Status::invalid, "a step of the group raised an error"); });
   }
   if (!is_ours(call)) return;
+  return_address = &call.return_address;
   const std::string_view function = call.argument<Value*>(kFunction)->string();
   const int references = function == "merge" ? 2 : function == "error" ? 0 : 1;
   std::array<bool, 2> is_elsewhere{};
@@ -168,11 +173,6 @@ void prepare_call(const Process& process, Call& call) {
 }
 
 }  // namespace
-
-void refuse_call_outs(const Interpreter& interpreter, std::string_view cause) {
-  last_error = new std::string(fmt::format("%LARCH-E-SETUP, {}", cause));
-  interpreter.before(Operation::call_out, heed_status);
-}
 
 void enable_call_outs(Process& process) {
   process.interpreter().before(Operation::call_out, [&process](Call& call) { prepare_call(process, call); });

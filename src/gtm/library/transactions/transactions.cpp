@@ -159,7 +159,15 @@ void Transactions::check_may_update() const {
 
 void Transactions::intercept_commands() {
   const Interpreter& interpreter = process_.interpreter();
-  interpreter.before(Operation::begin_transaction, [this](Call&) { or_raise([this] { begin(); }); });
+  const Layout& layout = interpreter.layout();
+  const Hook on_begin = [this](Call&) { or_raise([this] { begin(); }); };
+  interpreter.before(Operation::begin_transaction, on_begin);
+  process_.engine().before_calls(layout.api_begin_calls, on_begin);
+  process_.engine().before_calls(layout.api_commit_calls, [this](Call&) {
+    or_raise([this] {
+      if (!commit()) throw EngineError::restart();
+    });
+  });
   interpreter.before(Operation::commit, [this, &interpreter](Call& call) {
     bool has_committed = false;
     or_raise([&] { has_committed = commit(); });
@@ -168,13 +176,15 @@ void Transactions::intercept_commands() {
     call.target = interpreter.original<void>(Operation::restart);
     call.argument<int>(0) = 1;
   });
-  interpreter.before(Operation::roll_back, [this](Call& call) {
+  const Hook on_roll_back = [this](Call& call) {
     const SignalsPostponed postponed;
     follow_engine();
     const long given = call.argument<int>(0);
     const long level = given < 0 ? std::ssize(levels_) + given : given;
     if (level >= 0 && level < std::ssize(levels_)) roll_back(level);
-  });
+  };
+  interpreter.before(Operation::roll_back, on_roll_back);
+  process_.engine().before_calls(layout.api_roll_back_calls, on_roll_back);
   interpreter.before(Operation::restart, [this](Call&) {
     const SignalsPostponed postponed;
     follow_engine();

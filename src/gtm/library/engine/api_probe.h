@@ -1,0 +1,12 @@
+#pragma once
+
+#include "gtm/library/engine/engine.h"
+#include "gtm/setup/settings.h"
+
+namespace larch::gtm {
+
+// YottaDB's C API goes round the table of operations. This finds the calls by which it locks, and by which it
+// begins and ends transactions, given the table's own code for the last three. Throws std::runtime_error.
+void find_api_calls(const Engine& engine, const std::array<void*, 3>& transaction_entries, Layout& layout);
+
+}  // namespace larch::gtm
