@@ -22,7 +22,7 @@ Each round of fixes added a guess about the process at the far end: when it had 
 |---|---|
 | Keep it behind `admit_unguarded` | An option is no fix, and every change to the library's data path had to keep a second one working. It was also 12 to 15 times slower at reading a chart. |
 | Keep the port only to tell `gtm-env --gnp` where the socket is | That needed its own check of who listens, and a process that could start with no agent. `--agent` says the same with neither. |
-| **Remove it whole, and give the library to those who lacked it** | Chosen. It took about 2,000 lines out of `src`, and as many out of the tests. |
+| **Remove it whole, and give the library to those who lacked it** | Chosen. It took 1,600 lines out of `src`, and 1,800 out of the tests. |
 
 Who lacked the library: M on other processors, which now has no way in; hosts that load the engine late; and YottaDB's C API. [The last two have it now](hosts-and-apis.md).
 The tests of data and locks that ran on the port run on the library. The rig's clients with two remote regions do too.

@@ -1,4 +1,4 @@
-# A `LOCK` that fails in a call-in can cost the outer one a name (open)
+# A `LOCK` that fails in a call-in can cost the outer one a name
 
 **Found by** the tester of the M fixes. A regression from the fix for a failed inner `LOCK`.
 
@@ -6,6 +6,6 @@
 
 **Cause.** By reading, `$ZLEVEL` starts again in a call-in, so `forget_ended_functions` keeps the failed command's record.
 
-**Not tried, for want of time.** Note the depth of call-ins beside the level. The change stays, since the old bug needed only an extrinsic function.
+**Fix.** Levels play no part now. Only an indirection gives a name from a deeper frame than its command's, so the records of ended functions are dropped just before each, when the frame is exact.
 
-**Test.** None yet.
+**Test.** `test_a_lock_that_failed_in_a_call_in_costs_the_outer_one_no_indirect_name`.

@@ -1,4 +1,4 @@
-# A `LOCK` over Larch and another GT.CM server raises `BADSRVRNETMSG` where it should time out (open)
+# A `LOCK` over Larch and another GT.CM server raises `BADSRVRNETMSG` where it should time out
 
 **Found by** the tester of the M library, with a directory that sends one global to `gtcm_gnp_server`.
 
@@ -7,6 +7,9 @@
 **Cause.** The engine asks its connections in turn. The library has waited and refused before the other server is asked, so the engine cancels at once, and takes that server's first reply for the reply to its cancel.
 
 **What was tried.** After a refusal, the library held the engine in its next `sendmsg` until the other server's reply was readable. The tester's script then passed once, but 15 of 18 other tries still failed, so it was taken out.
-Why was not found. The next thing to try is to hold the refusal back until the engine has handled the other replies, which needs the library's connections to answer later than the call that asks.
+Why was not found.
 
-**Test.** `test_a_lock_over_the_library_and_a_real_connection_times_out` is an expected failure.
+**Fix.** Such a command is refused. That can't wait for its requests, as the other server may be asked first. So in a process with a real connection, a command of several names is rehearsed: the engine unlocks them while the library answers for every connection, and notes which were asked.
+To ask `$VIEW` for each name's region would miss extended references. YottaDB's `ydb_lock_s` is not checked.
+
+**Test.** `test_a_lock_that_also_names_another_server_is_refused_and_takes_nothing`, with a real `gtcm_gnp_server`.

@@ -1,4 +1,4 @@
-# Without the guards, an interrupt in the wait for an id lets a `LOCK` through (open)
+# Without the guards, an interrupt in the wait for an id lets a `LOCK` through
 
 **Found by** a reading of [the fix for ids](port-same-job.md). It repeats every time.
 
@@ -10,4 +10,4 @@
 The first deserves an error and the second `$TEST=0`. So the port could answer that cancel with `CANCELLED`, but only at the price of false errors for honest short timeouts.
 That was not done, as it would not make an untimed `LOCK` safe: an interrupt a moment later has the same effect. Only the guards do.
 
-**Test.** `test_nor_does_one_that_comes_while_a_process_waits_for_its_id` is an expected failure without the guards.
+**Fix.** [The port is gone](../no-gnp-port.md).

@@ -1,4 +1,4 @@
-# Another folder's directory is refused if it names the same agent in another way (open)
+# Another folder's directory is refused if it names the same agent in another way
 
 **Found by** the tester of [the fix for other clusters' directories](other-directory-same-cluster.md), which brought it.
 
@@ -7,7 +7,7 @@
 **Cause.** The marks are hashes of the port or of the path as it was given, and of [the place where it was](same-path-other-cluster.md).
 So a directory from before the socket's folder was last made is refused too.
 
-**Why it is open.** Each way to mend it risks more than a clear error. None was built.
+**Why it stayed open in 0.7.0.** Each way to mend the marks risks more than a clear error. None was built.
 
 | Way | Risk |
 |---|---|
@@ -15,4 +15,4 @@ So a directory from before the socket's folder was last made is refused too.
 | Resolve links before hashing | Once a link is pointed at another cluster, the old cluster's processes would accept the directory in silence. |
 | Have the process ask the directory's port for its socket | A reference could hang for 10 s, deaf to interrupts, and would still be refused during the agent's restart. Links would remain. |
 
-**Test.** `test_another_folders_directory_for_the_same_agent_is_accepted` is an expected failure.
+**Fix.** [The directory names its cluster](../cluster-id.md), and not a way to it.

@@ -1,4 +1,4 @@
-# Twin folders that swap device numbers are taken for each other (open)
+# Twin folders that swap device numbers are taken for each other
 
 **Found by** the tester of the M fixes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** `is_own_database` accepts the folder's mark wherever the file lies.
 
-**Not tried, for want of time.** Also compare the folder that the file was opened in.
+**Fix.** [The directory names its cluster](../cluster-id.md).
 
-**Test.** None yet.
+**Test.** `test_a_copy_of_the_folder_that_serves_another_cluster_is_refused_even_in_its_place`.

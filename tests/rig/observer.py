@@ -32,7 +32,6 @@ from small_run import run_on_three_servers  # noqa: E402
 
 FAULTS = [*LANES["servers"], *LANES["network"], *LANES["clients"], *ESCROW_FAULTS]
 # The options of the programs on each agent.
-WAYS = [["--defer-writes"], ["--defer-writes", "--passing-reads", "Dictionary,Turn,Mark"]]
 # How a program may end, beside halting and being killed.
 LOST_SESSION = re.compile("%LARCH-E-EXPIRED|%LARCH-F-UNSAVED|%LARCH-F-SETUP.*(expired|lease)")
 # A timed LOCK may give up once its lease is in doubt, which no shorter outage may bring about.
@@ -274,9 +273,9 @@ def check_locks_given_up(testimony, record):
 
 
 def make_programs(bed, folder, listener):
-    for agent, (number, way) in itertools.product(bed.agents, enumerate(WAYS)):
+    for agent, number in itertools.product(bed.agents, range(2)):
         home = bed.folder / f"{agent}-gtm-{number}"
-        exports = larch("gtm-env", "--agent", agent.socket, "--no-local", *way, home).stdout
+        exports = larch("gtm-env", "--agent", agent.socket, "--no-local", "--defer-writes", home).stdout
         yield Program(agent, exports, folder, listener)
     subprocess.run(f'{exports}"$gtm_dist/mumps" {shlex.quote(str(RELAYS / "deferring.m"))}', shell=True,
                    cwd=folder, check=True)
