@@ -13,14 +13,13 @@ constexpr size_t kMostNamesWhileCovering =
 
 }  // namespace
 
-void HeldLocks::on_granted(const Lock& lock, const Result* grant, uint64_t call) {
+void HeldLocks::on_granted(const Lock& lock, const Result& grant, uint64_t call, bool is_orphan) {
   for (const Key& name : lock.names) {
     Hold& hold = holds(lock.mode)[name.bytes];
     ++hold.in_cluster;
-    if (grant == nullptr) continue;
-    hold.fence = {grant->number};
-    hold.after_expiry = grant->flag && lock.mode == LockMode::shared;
-    if (grant->flag) hold.warned_call = call;
+    if (!is_orphan) hold.fence = {grant.number};
+    hold.after_expiry = grant.flag;
+    if (grant.flag) hold.warned_call = call;
   }
 }
 
@@ -32,22 +31,7 @@ std::vector<Key> HeldLocks::take_warned(uint64_t call) {
     hold.warned_call = 0;
     names.push_back({name});
   }
-  if (auto unheard = unheard_.extract(call)) names = std::move(unheard.mapped());
-  for (const Key& name : names) unheard_[kRefused].push_back(name);
   return names;
-}
-
-void HeldLocks::on_unheard(const Lock& lock, uint64_t call) {
-  if (lock.mode == LockMode::exclusive) unheard_[call] = lock.names;
-}
-
-bool HeldLocks::overlaps_unheard(const Lock& lock) const {
-  const auto overlaps = [&](const Key& warned) {
-    return std::ranges::any_of(
-        lock.names, [&](const Key& name) { return warned.contains(name) || name.contains(warned); });
-  };
-  return std::ranges::any_of(unheard_,
-                             [&](const auto& grant) { return std::ranges::any_of(grant.second, overlaps); });
 }
 
 bool HeldLocks::would_pass_count_limit(const Lock& lock) const {
@@ -77,7 +61,6 @@ std::optional<Result> HeldLocks::take_covered(const Lock& lock) {
   if (exclusive_.size() + shared_.size() > kMostNamesWhileCovering) return std::nullopt;
   if (would_pass_count_limit(lock)) return std::nullopt;
   Result grant;
-  grant.flag = overlaps_unheard(lock);
   Fence fence;
   for (const Key& name : lock.names) {
     const Hold* cover = cover_of(name.bytes, lock.mode);
@@ -90,6 +73,7 @@ std::optional<Result> HeldLocks::take_covered(const Lock& lock) {
     Hold& hold = holds(lock.mode)[name.bytes];
     ++hold.covered;
     hold.fence = fence;
+    hold.after_expiry = grant.flag;
   }
   covered_ += lock.names.size();
   grant.number = fence.value;
@@ -121,9 +105,6 @@ Batch HeldLocks::release(const Unlock& unlock) {
     }
     if (hold.covered + hold.in_cluster == 0) held.erase(found);
   }
-  for (auto& [call, names] : unheard_)
-    std::erase_if(names, [this](const Key& name) { return !exclusive_.contains(name.bytes); });
-  std::erase_if(unheard_, [](const auto& grant) { return grant.second.empty(); });
 
   Batch batch;
   if (unlock.mode == LockMode::exclusive && covered_ > 0 && !planted(Bug::orphan_covered_lock)) {
@@ -160,10 +141,11 @@ Batch HeldLocks::release_all() {
 }
 
 std::vector<LockStep> HeldLocks::for_cluster(const std::vector<LockStep>& steps) const {
-  return covered_ == 0 ? steps : HeldLocks(*this).on_committed(steps, {});
+  return covered_ == 0 ? steps : HeldLocks(*this).on_committed(steps, {}, false);
 }
 
-std::vector<LockStep> HeldLocks::on_committed(const std::vector<LockStep>& steps, Fence fence) {
+std::vector<LockStep> HeldLocks::on_committed(const std::vector<LockStep>& steps, Fence fence,
+                                              bool is_orphan) {
   std::vector<LockStep> sent;
   const Result grant{.number = fence.value};
   for (const LockStep& step : steps) {
@@ -174,7 +156,7 @@ std::vector<LockStep> HeldLocks::on_committed(const std::vector<LockStep>& steps
       continue;
     }
     const auto* lock = std::get_if<Lock>(&step);
-    lock != nullptr ? on_granted(*lock, &grant, 0) : void(release_all());
+    lock != nullptr ? on_granted(*lock, grant, 0, is_orphan) : void(release_all());
     sent.push_back(step);
   }
   return sent;

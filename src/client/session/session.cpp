@@ -306,18 +306,10 @@ bool Session::deliver() {
     if (!calls_.front().result) return false;
 
     Call call = take_front();
-    const bool warns = call.number && call.is<Lock>() && call.result->ok() && call.result->flag;
-    if (call.is_orphan) {
-      undo_orphan(call);
-      if (warns) {
-        pass_on_warning();
-        calls_.front().is_orphan = true;
-      }
-      continue;
-    }
-    if (call.is<Lock>() && call.result->ok()) note_warning(call);
-    if (warns && (call.cancelling || silent_)) pass_on_warning();
-    just_warned_ = warns && calls_.empty();
+    if (call.is_orphan) undo_orphan(call);
+    just_warned_ = false;
+    if (call.number && call.is<Lock>() && call.result->ok() && call.result->flag) note_warning(call);
+    if (call.is_orphan) continue;
     if (!call.result->ok() && call.is_lock_call()) {
       if (!call.failure_noted && !ended()) {
         note_failure(call);
@@ -349,9 +341,8 @@ QueuedCall Session::take_front() {
   }
   if (!result.ok()) return call;
   if (call.is<CloseSession>()) end(Phase::closed, closed());
-  if (call.is<Lock>())
-    locks_.on_granted(*call.command<Lock>(), call.is_orphan ? nullptr : &result, call.serial);
-  locks_.on_committed(call.lock_steps, Fence{result.number});
+  if (call.is<Lock>()) locks_.on_granted(*call.command<Lock>(), result, call.serial, call.is_orphan);
+  locks_.on_committed(call.lock_steps, Fence{result.number}, call.is_orphan);
   return call;
 }
 
@@ -376,12 +367,6 @@ void Session::answer_locally(Call& call) {
 bool Session::passes_count_limit(const Call& call) const {
   const auto* lock = call.command<Lock>();
   return lock != nullptr && !call.number && locks_.would_pass_count_limit(*lock);
-}
-
-// Nothing is sent behind a lock call, so this is the next request.
-void Session::pass_on_warning() {
-  calls_.push_front({Command{PassOnWarning{}}});
-  core_.schedule(*this);
 }
 
 void Session::set_timer(Instant now) {

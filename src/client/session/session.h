@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 #include <optional>
+#include <set>
 #include <utility>
 
 #include "base/backoff.h"
@@ -60,7 +61,7 @@ class Session {
   void check_room_for(const Command& command) const;
   uint64_t last_serial() const { return last_serial_; }
   void hear(const Receipt& receipt, Status status);
-  void hear_warning(uint64_t serial) { locks_.on_heard(serial); }
+  void hear_warning(uint64_t serial) { unheard_warnings_.erase(serial); }
   void cancel_lock();
   void cancel_lock(uint64_t serial);  // If that was never sent, its callback runs inside this call.
   void abandon();
@@ -142,7 +143,6 @@ class Session {
   std::optional<Result> read_copy(const Read& read);
   void publish_idleness();
   bool passes_count_limit(const Call& call) const;
-  void pass_on_warning();
 
   // In session_aborts.cpp.
   static Result aborted();
@@ -151,9 +151,9 @@ class Session {
   void abort(Call& call);
   bool gives_back(Call& call);
   void cancel(Call& lock);
-  void note_warning(Call& granted);
-  void restore_warning(std::vector<Key> names);
-  void restore_warnings_before_close();
+  void note_warning(const Call& granted);
+  void keep_warning(uint64_t serial, const std::deque<Call>::iterator& before, bool as_orphan);
+  void keep_warnings_before_close();
 
   // In session_deferral.cpp.
   bool has_only_batches() const { return !has_orphans() && batches_ == calls_.size(); }
@@ -207,7 +207,9 @@ class Session {
 
   HeldLocks locks_;
   FailedLocks failed_locks_;
-  size_t batches_ = 0;  // Accepted calls.
+  std::set<uint64_t>
+      unheard_warnings_;  // The grants whose tickets have yet to tell the program of an expiry.
+  size_t batches_ = 0;    // Accepted calls.
   Load unacknowledged_;
   Instant hold_until_;  // Of the last batch, if nothing is behind it.
   uint64_t last_serial_ = 0;

@@ -43,7 +43,7 @@ bool Session::gives_back(Call& call) {
            std::ranges::none_of(paired, [&](const Key& name) { return locks_.has(name, unlock->mode); });
   }
   if (call.is<UnlockAll>()) failed_locks_.on_unlock_all(call.serial);
-  return call.is<UnlockAll, CloseSession, CloseView, PassOnWarning, RestoreWarning>();
+  return call.is<UnlockAll, CloseSession, CloseView, RestoreWarning>();
 }
 
 void Session::hear(const Receipt& receipt, Status status) {
@@ -58,7 +58,7 @@ void Session::hear(const Receipt& receipt, Status status) {
 
 void Session::cancel_lock() {
   // The grant may be on its way to a caller who will only give it back.
-  if (std::exchange(just_warned_, false)) return pass_on_warning();
+  if (just_warned_) return cancel_lock(last_serial_);
   const auto is_waiting = [](const Call& call) {
     return call.is<Lock>() && !call.is_orphan && !call.failure_noted;
   };
@@ -75,10 +75,10 @@ void Session::cancel_lock() {
 }
 
 void Session::cancel_lock(uint64_t serial) {
-  std::vector<Key> warned = locks_.take_warned(serial);
-  if (just_warned_ && serial == last_serial_) return cancel_lock();
-  // Other calls have followed the grant, and the cluster may have taken them to mean that it was heard.
-  if (!warned.empty()) restore_warning(std::move(warned));
+  if (serial == last_serial_) just_warned_ = false;
+  const auto close =
+      std::ranges::find_if(calls_, [](const Call& call) { return !call.number && call.is<CloseSession>(); });
+  keep_warning(serial, close, close != calls_.end() && close->is_orphan);
   failed_locks_.on_cancelled(serial);
   const auto lock = std::ranges::find_if(
       calls_, [&](const Call& call) { return call.serial == serial && call.is<Lock>() && !call.is_orphan; });
@@ -101,36 +101,35 @@ void Session::cancel(Call& lock) {
   // Without its ticket, the program may have made the call only to go on behind it.
   lock.withdrawn |= !is_forsaken(lock.ticket);
   if (lock.number) {
-    lock.cancelling = true;  // Also with its answer here, since a grant's warning is yet to be passed on.
+    lock.cancelling = true;  // Also with its answer here, since a grant's warning has to be kept.
     if (!lock.result) cancel_at_ = {};
   } else if (!lock.result) {
     lock.result = cancelled();
   }
 }
 
-// A warning counts as heard only once the program has taken its grant, which from a ticket may be never.
-void Session::note_warning(Call& granted) {
-  const Lock& lock = *granted.command<Lock>();
-  bool& warns = granted.result.value().flag;
-  warns = warns || locks_.overlaps_unheard(lock);
-  if (!warns || (!granted.ticket && !granted.cancelling)) return;
-  locks_.on_unheard(lock, granted.serial);
-  if (granted.cancelling) locks_.take_warned(granted.serial);
+// The cluster ends a warning when its holder unlocks or closes. That must not count if nobody has heard it.
+void Session::note_warning(const Call& granted) {
+  if (granted.is_orphan || granted.cancelling || silent_)
+    return keep_warning(granted.serial, calls_.begin(), granted.is_orphan);
+  just_warned_ = calls_.empty() && granted.serial == last_serial_;
+  if (!granted.ticket) return;
+  // It only grows while a program unlocks without reading its grants.
+  if (unheard_warnings_.size() >= kMaxQueuedCalls) unheard_warnings_.erase(unheard_warnings_.begin());
+  unheard_warnings_.insert(granted.serial);
 }
 
-void Session::restore_warning(std::vector<Key> names) {
-  Command restore = RestoreWarning{std::move(names)};
-  const auto close =
-      std::ranges::find_if(calls_, [](const Call& call) { return !call.number && call.is<CloseSession>(); });
-  if (close == calls_.end()) return add(std::move(restore), {}, {.stands_alone = true});
-  calls_.insert(close, {.work = std::move(restore), .is_orphan = close->is_orphan});
+void Session::keep_warning(uint64_t serial, const std::deque<Call>::iterator& before, bool as_orphan) {
+  unheard_warnings_.erase(serial);
+  std::vector<Key> names = locks_.take_warned(serial);
+  if (names.empty()) return;
+  calls_.insert(before, {.work = Command(RestoreWarning{std::move(names)}), .is_orphan = as_orphan});
   core_.schedule(*this);
 }
 
-// The cluster takes a close to mean that every grant was heard.
-void Session::restore_warnings_before_close() {
-  if (calls_.empty() || calls_.front().number || calls_.front().command<CloseSession>() == nullptr) return;
-  while (const uint64_t serial = locks_.last_unheard()) restore_warning(locks_.take_warned(serial));
+void Session::keep_warnings_before_close() {
+  if (calls_.empty() || calls_.front().number || !calls_.front().is<CloseSession>()) return;
+  while (!unheard_warnings_.empty()) keep_warning(*unheard_warnings_.begin(), calls_.begin(), has_orphans());
 }
 
 }  // namespace larch::client

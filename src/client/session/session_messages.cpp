@@ -52,7 +52,7 @@ void Session::send_reads(Instant now) {
 }
 
 void Session::send_requests(Instant now) {
-  restore_warnings_before_close();
+  keep_warnings_before_close();
   const size_t window = std::min(calls_.size(), static_cast<size_t>(window_));
   for (size_t i = 0; i < window; ++i) {
     Call& call = calls_[i];
@@ -62,7 +62,7 @@ void Session::send_requests(Instant now) {
     if (i > 0 && (is_close || (call.behind_failure && !call.number))) return;
     if (passes_count_limit(call)) return;  // It fails in its turn.
     // A write whose caller has gone may be refused, and must then still come first.
-    if (call.is_orphan && !call.number && i > 0 && !calls_[i - 1].is<PassOnWarning>()) return;
+    if (call.is_orphan && !call.number && i > 0 && !calls_[i - 1].is<RestoreWarning>()) return;
     if (call.scope == InScope::accepted && !call.number && i + 1 == calls_.size() && now < hold_until_)
       return;
     if (!call.result && !call.in_flight) {
@@ -74,7 +74,7 @@ void Session::send_requests(Instant now) {
       core_.send(wire::Cancel{credentials_, call.number});
       cancel_at_ = now + kCancelPeriod;
     }
-    if (is_close || call.is<Lock>() || !call.lock_steps.empty() || call.is<RestoreWarning>()) return;
+    if (is_close || call.is<Lock>() || !call.lock_steps.empty()) return;
   }
 }
 

@@ -53,10 +53,10 @@ int main(int argc, char** argv) {
   larch_client* client = larch_client_open(NULL);
   larch_session* other = larch_session_open(client, LARCH_FOREVER);
   if (larch_wait(larch_ping(other)) != LARCH_OK) return 2;
+  alarm(60);
   pthread_t caller;
   pthread_create(&caller, NULL, make_a_call, larch_session_open(client, LARCH_FOREVER));
   sem_wait(&signalled);
-  alarm(60);
   // The copy that the other thread may be reading must hide no write.
   const larch_ref read = LARCH_REF(larch_text("READ"));
   for (int round = 0; round < 3; ++round) {

@@ -121,7 +121,8 @@ TEST_F(CoveredLocks, ARepeatOrADescendantCostsNoRequestAndHasItsCoversNumber) {
     session_->execute(Unlock{inner.names, inner.mode}, record());
   }
   EXPECT_THAT(numbers_sent(), IsEmpty());
-  EXPECT_THAT(results_, ElementsAre(Result{.number = 7}, Result{}, Result{.number = 7}, Result{}));
+  const Result warned{.number = 7, .flag = true};
+  EXPECT_THAT(results_, ElementsAre(warned, Result{}, warned, Result{}));
 }
 
 TEST_F(CoveredLocks, NothingElseIsCovered) {

@@ -25,21 +25,21 @@ TEST_F(UnheardWarning, IsPassedOnIfACancelCrossedTheGrant) {
   send_lock();
   session_->cancel_lock();
   reply(1, kWarningGrant);
-  expect_next<PassOnWarning>(2);
+  expect_next<RestoreWarning>(2);
 }
 
 TEST_F(UnheardWarning, IsPassedOnIfTheCancelCameBetweenTheReplyAndItsDelivery) {
   send_lock();
   core_->on_message(now_, agent_, wire::Reply{.session = kSession, .number = {1}, .result = kWarningGrant});
   session_->cancel_lock();
-  expect_next<PassOnWarning>(2);
+  expect_next<RestoreWarning>(2);
 }
 
 TEST_F(UnheardWarning, IsPassedOnIfTheCancelCameJustAfter) {
   send_lock();
   reply(1, kWarningGrant);
   session_->cancel_lock();
-  expect_next<PassOnWarning>(2);
+  expect_next<RestoreWarning>(2);
 }
 
 TEST_F(UnheardWarning, IsPassedOnBeforeTheLockOfACallThatWasGivenUpIsReturned) {
@@ -49,7 +49,7 @@ TEST_F(UnheardWarning, IsPassedOnBeforeTheLockOfACallThatWasGivenUpIsReturned) {
   reply(1, kWarningGrant);
   const std::vector<wire::Request> requests = sent<wire::Request>();
   ASSERT_EQ(requests.size(), 2U);
-  EXPECT_TRUE(std::holds_alternative<PassOnWarning>(requests[0].command));
+  EXPECT_TRUE(std::holds_alternative<RestoreWarning>(requests[0].command));
   EXPECT_TRUE(std::holds_alternative<Unlock>(requests[1].command));
 }
 
@@ -57,7 +57,14 @@ TEST_F(UnheardWarning, IsPassedOnBeforeASessionThatWasLetGoCloses) {
   send_lock();
   session_.reset();
   reply(1, kWarningGrant);
-  expect_next<PassOnWarning>(2);
+  expect_next<RestoreWarning>(2);
+}
+
+TEST_F(UnheardWarning, IsRepeatedByACoveredGrantWhetherOrNotItWasHeard) {
+  send_lock();
+  reply(1, kWarningGrant);
+  Command inner = Lock{{key_.child(1)}};
+  EXPECT_TRUE(session_->try_execute(inner, Deferral::no).value().flag);
 }
 
 TEST_F(UnheardWarning, IsNotPassedOnOnceTheCallerHasGoneOn) {
