@@ -12,7 +12,7 @@ from typing import Any, Callable, Iterator, Sequence
 
 Argv = Sequence[object]
 SERVERS = 3
-DELAY_US = 1000  # In each direction.
+LINK_MS = 2  # The round trip between two machines.
 PATIENCE_S = 90
 
 
@@ -75,17 +75,19 @@ def free_ports() -> Iterator[int]:
 @dataclass(frozen=True)
 class Port:
     own: int  # What the server listens on.
-    public: int  # What other machines dial.
+    public: int  # What other servers dial.
+    far: int  # What clients dial.
 
 
 class Machines:
-    """Ends every process that it started when it is closed."""
-    def __init__(self, folder: Path, relay: Path | None):
+    """Ends every process that it started when it is closed. Clients are `link_ms` from the servers."""
+    def __init__(self, folder: Path, relay: Path | None, link_ms: int = LINK_MS):
         self.folder = folder
         self.cores = Cores.divide()
         self.delayed = relay is not None
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self._relay = relay
+        self._link_ms = link_ms
         self._free_ports = free_ports()
         self._ports: list[Port] = []
 
@@ -93,15 +95,25 @@ class Machines:
         """One for each server."""
         for _ in range(SERVERS):
             own = next(self._free_ports)
-            self._ports.append(Port(own, next(self._free_ports) if self.delayed else own))
+            public = next(self._free_ports) if self.delayed else own
+            self._ports.append(
+                Port(own, public, public if self._link_ms == LINK_MS else next(self._free_ports)))
         return self._ports[-SERVERS:]
 
     def start_network(self) -> None:
-        if self._relay:
-            routes = [word for port in self._ports for word in ("--route", port.public, port.own)]
-            self.start("relay", self.cores.relay,
-                       [self._relay, "--delay-us", DELAY_US, "--threads",
-                        len(self.cores.relay), *routes])
+        if not self._relay:
+            return
+        links = {
+            LINK_MS: [port.public for port in self._ports],
+            self._link_ms: [port.far for port in self._ports]
+        }
+        for number, (link_ms, dialled) in enumerate(links.items()):
+            cores = self.cores.relay[number::len(links)]
+            routes = [
+                word for near, port in zip(dialled, self._ports) for word in ("--route", near, port.own)
+            ]
+            self.start(f"relay-{link_ms}-ms" if number else "relay", cores,
+                       [self._relay, "--delay-us", 500 * link_ms, "--threads", len(cores), *routes])
 
     def start(self, name: str, cores: list[int], argv: Argv, **options: Any) -> None:
         with open(self.folder / f"{name}.log", "ab") as log:

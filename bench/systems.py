@@ -39,7 +39,7 @@ class System:
             self.machines.start(f"trip-{server}", self.machines.cores.servers[server], [
                 self.programs.peer_bench, "trip-server", "--listen", f"127.0.0.1:{port.own}", "--dir", "."
             ])
-            self.trip_servers.append(f"--trip=127.0.0.1:{port.public}")
+            self.trip_servers.append(f"--trip=127.0.0.1:{port.far}")
 
     def generator(self, workload: str, light: bool) -> Argv:
         """The command for a workload. With a `light` load the system is set up for short waits."""
@@ -73,27 +73,35 @@ class System:
 
 class Larch(System):
     """With its defaults: nothing is configured but addresses and folders."""
+    agent_count = AGENTS
+
     def start(self) -> None:
-        self.config = self.folder / "larch.toml"
-        self.config.write_text("certificates = 'certs'\n" + "".join(
-            f"[[server]]\nid = {server + 1}\ndata = 'data-{server}'\n"
-            f"address = '127.0.0.1:{port.public}'\nlisten = '127.0.0.1:{port.own}'\n"
-            for server, port in enumerate(self.machines.ports())))
+        ports = self.machines.ports()
+        self.config = self._write_config("larch.toml", [(port.public, port.own) for port in ports])
+        self._agents_config = self._write_config("agents.toml", [(port.far, port.own) for port in ports])
         self.machines.start_network()
         run(self._command("init"))
         for server in range(SERVERS):
             run(self._command("init", "--id", server + 1))
             self.start_server(server)
-        self.agents = list(range(AGENTS))  # Those that the workloads use.
+        self.agents = list(range(self.agent_count))  # Those that the workloads use.
         for agent in self.agents:
             self.start_agent(agent)
+
+    def _write_config(self, name: str, ports: list[tuple[int, int]]) -> Path:
+        (self.folder / name).write_text("certificates = 'certs'\n" + "".join(
+            f"[[server]]\nid = {server + 1}\ndata = 'data-{server}'\n"
+            f"address = '127.0.0.1:{dialled}'\nlisten = '127.0.0.1:{own}'\n"
+            for server, (dialled, own) in enumerate(ports)))
+        return self.folder / name
 
     def start_server(self, server: int) -> None:
         self.machines.start_server(server, self._command("server", "--id", server + 1))
 
     def start_agent(self, agent: int) -> None:
         self.machines.start(f"agent-{agent}", self.machines.cores.clients,
-                            self._command("agent", "--socket", self.socket(agent)))
+                            [self.programs.larch, "agent", "--config", self._agents_config, "--socket",
+                             self.socket(agent)])
         wait_until("an agent",
                    lambda: run([self.programs.larch, "data", "--agent",
                                 self.socket(agent), "^Z"]))
@@ -124,7 +132,7 @@ class Larch(System):
 
     def socket(self, agent: int) -> Path:
         """Numbers beyond the last agent go round."""
-        return self.folder / f"agent-{agent % AGENTS}.sock"
+        return self.folder / f"agent-{agent % self.agent_count}.sock"
 
 
 def leader_first(ports: list[int], leader: int) -> list[int]:

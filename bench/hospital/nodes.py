@@ -1,0 +1,32 @@
+"""A database as a dictionary, and as ZWR text. No subscript or value here needs escapes, but for quotes."""
+
+from pathlib import Path
+
+Key = tuple[str, ...]  # A global's name, and its subscripts.
+Nodes = dict[Key, str]
+
+
+def key_of(reference: str) -> Key:
+    return tuple(reference[1:].replace('"', "").replace("(", ",").rstrip(")").split(","))
+
+
+def reference_to(key: Key) -> str:
+    subscripts = ",".join(part if part.isdigit() else f'"{part}"' for part in key[1:])
+    return f"^{key[0]}({subscripts})" if subscripts else f"^{key[0]}"
+
+
+def write_zwr(nodes: Nodes, path: Path) -> None:
+    with open(path, "w") as file:
+        file.write("The hospital\n01-JAN-2020  00:00:00 ZWR\n")
+        file.writelines('{}="{}"\n'.format(reference_to(key), value.replace('"', '""'))
+                        for key, value in nodes.items())
+
+
+def read_zwr(path: Path) -> Nodes:
+    """Leaves out other programs' globals."""
+    with open(path, encoding="latin-1") as file:
+        lines = (line.rstrip("\n").partition("=") for line in file if line.startswith("^ZH"))
+        return {
+            key_of(reference): value[1:-1].replace('""', '"') if value.startswith('"') else value
+            for reference, _, value in lines
+        }

@@ -1,0 +1,70 @@
+"""One M process, at which the benchmark types."""
+
+import asyncio
+import contextlib
+import re
+import time
+import zlib
+from pathlib import Path
+from typing import AsyncIterator
+
+from gtm_files import Environment, gtm_folder
+from hospital.actions import Action
+from machines import BenchError, run
+
+PATIENCE_S = 600  # For one line.
+
+
+def compile_routines(folder: Path) -> None:
+    folder.mkdir()
+    sources = sorted(Path(__file__).parent.glob("routines/*.m"))
+    run([gtm_folder() / "mumps", *sources], cwd=folder, env={"gtm_dist": str(gtm_folder())})
+
+
+class Terminal:
+    def __init__(self, name: str, process: asyncio.subprocess.Process):
+        self.name = name
+        self.actions: list[Action] = []
+        self._process = process
+
+    async def type(self, call: str, phase: str = "", token: str = "") -> Action:
+        token = token or f"{self.name}-{len(self.actions) + 1}"
+        assert self._process.stdin and self._process.stdout
+        typed, output = time.time(), b""
+        self._process.stdin.write(f"{token} {call}\n".encode())
+        while True:
+            try:
+                line = await asyncio.wait_for(self._process.stdout.readline(), PATIENCE_S)
+            except asyncio.TimeoutError:
+                raise BenchError(f"{token} {call} got no answer") from None
+            if line.startswith(b"+"):
+                break
+            if line.startswith(b"-") or not line:
+                raise BenchError(f"{token} {call} failed: {(output + line)[-1000:].decode(errors='replace')}")
+            output += line
+        answered = time.time()
+        self.actions.append(
+            Action(token, call, phase, typed, answered, f"{zlib.crc32(output)}{line.decode()[:-1]}"))
+        return self.actions[-1]
+
+    def memory_kb(self) -> int:
+        """What is its own, and its share of the rest."""
+        return int(re.findall(r"Pss: +(\d+)", Path(f"/proc/{self._process.pid}/smaps_rollup").read_text())[0])
+
+
+@contextlib.asynccontextmanager
+async def switched_on(name: str, environment: Environment, routines: Path) -> AsyncIterator[Terminal]:
+    process = await asyncio.create_subprocess_exec(
+        f"{environment['gtm_dist']}/mumps", "-run", "ZHTERM", stdin=asyncio.subprocess.PIPE,
+        stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.STDOUT, cwd=routines,
+        env={**environment, "gtmroutines": str(routines), "ydb_routines": str(routines), "TZ": "UTC"})
+    assert process.stdin
+    try:
+        yield Terminal(name, process)
+    except BaseException:
+        with contextlib.suppress(ProcessLookupError):
+            process.terminate()
+        raise
+    finally:
+        process.stdin.close()
+        await process.wait()

@@ -1,0 +1,177 @@
+#!/usr/bin/env python3
+"""Runs a hospital's M programs, checks every answer and the database, and gives their waits.
+
+docs/hospital.md describes it. `compare` needs: cmake --build build --target product peer-bench delay-relay
+"""
+
+import argparse
+import asyncio
+import dataclasses
+import json
+import os
+import resource
+import sys
+import tempfile
+from pathlib import Path
+from typing import Any, Iterable
+
+from gtm_files import Environment
+from hospital import check, trips
+from hospital.actions import Log
+from hospital.data import Size, initial_nodes
+from hospital.figures import Figures, Measures, table
+from hospital.nodes import read_zwr, write_zwr
+from hospital.replay import replay
+from hospital.terminal import compile_routines
+from hospital.workloads import CONTENDERS, IN_PARTS, WORKLOADS, Options, Run
+from m_databases import BUILD, WAYS_HELP, Network, enter_private_network, started
+from machines import LINK_MS, BenchError
+
+PROBLEMS_SHOWN = 20
+
+
+def chosen(kind: Any, given: argparse.Namespace) -> Any:
+    return kind(
+        **
+        {field.name: getattr(given, field.name)
+         for field in dataclasses.fields(kind) if field.name in given})
+
+
+async def run_workloads(given: argparse.Namespace, environments: list[Environment], trip_servers: list[str],
+                        data: Path) -> Log:
+    options = chosen(Options, given)
+    run = Run(options, environments, data.parent / "routines", Log(chosen(Size, given), options.parts))
+    compile_routines(run.routines)
+    probing = asyncio.create_task(trips.probe(trip_servers, options.parts, run.log.trips))
+    for name in dict.fromkeys(given.workloads):
+        await WORKLOADS[name](run)
+    if probing.done():
+        probing.result()
+    probing.cancel()
+    await replay(run.log, data, run.routines, data.parent / "replay")
+    return run.log
+
+
+def checked_figures(log: Log, extract: Path, skew_s: float = 0) -> Figures:
+    problems = check.problems(log, read_zwr(extract), skew_s)
+    if problems:
+        raise BenchError("\n".join([f"{len(problems)} checks failed", *problems[:PROBLEMS_SHOWN]]))
+    return Measures(log).figures()
+
+
+def write_data(given: argparse.Namespace, path: Path) -> Path:
+    write_zwr(initial_nodes(chosen(Size, given)), path)
+    return path
+
+
+def compare(given: argparse.Namespace) -> None:
+    enter_private_network()
+    columns, everywhere = {}, os.sched_getaffinity(0)
+    for way in given.ways:
+        with started(way, Network(given.build, given.link_ms, given.machines), given.gtm_option) as database:
+            folder = database.cluster.folder
+            data = write_data(given, folder / "data.zwr")
+            database.load(data)
+            servers = [option.removeprefix("--trip=") for option in database.cluster.trip_servers]
+            os.sched_setaffinity(0, database.cluster.machines.cores.clients)
+            log = asyncio.run(run_workloads(given, database.environments, servers, data))
+            os.sched_setaffinity(0, everywhere)
+            database.extract(folder / "end.zwr")
+            columns[way] = checked_figures(log, folder / "end.zwr")
+            if given.each:
+                for entry, (ms, count) in Measures(log).each_of_thirty().items():
+                    columns[way] |= {f"{entry}: ms": ms, f"{entry}: trips": count}
+    print(json.dumps(columns) if given.json else table(columns))
+
+
+def run_part(given: argparse.Namespace) -> None:
+    if "gtmgbldir" not in os.environ or "gtm_dist" not in os.environ:
+        raise BenchError("gtm_dist and gtmgbldir must name the database, as they do after `larch gtm-env`")
+    if not 0 <= given.part < given.parts:
+        raise BenchError("--part must be from 0 to one less than --parts")
+    if (given.parts > 1
+            or given.start_at) and not (given.start_at and given.workloads in ([name] for name in IN_PARTS)):
+        raise BenchError(f"a run in parts needs --start-at, and one of the workloads {' or '.join(IN_PARTS)}")
+    with tempfile.TemporaryDirectory() as folder:
+        data = write_data(given, Path(folder) / "data.zwr")
+        asyncio.run(run_workloads(given, [dict(os.environ)], given.trip, data)).save(given.log)
+
+
+def check_parts(given: argparse.Namespace) -> None:
+    log = Log.merged(given.logs)
+    figures = checked_figures(log, given.extract, given.skew_ms / 1000 if log.parts > 1 else 0)
+    print(json.dumps(figures) if given.json else table({"Passed": figures}))
+
+
+def positive(kind: type) -> Any:
+    def number(text: str) -> Any:
+        if not kind(text) > 0:
+            raise argparse.ArgumentTypeError("must be above 0")
+        return kind(text)
+
+    return number
+
+
+def add_numbers(parser: argparse.ArgumentParser, defaults: object, meanings: Iterable[tuple[str, type,
+                                                                                            str]]) -> None:
+    for name, kind, meaning in meanings:
+        parser.add_argument(f"--{name}", type=positive(kind), default=getattr(defaults, name),
+                            help=meaning + " (%(default)s)")
+
+
+def make_parser() -> argparse.ArgumentParser:
+    size, load, output = (argparse.ArgumentParser(add_help=False) for _ in range(3))
+    add_numbers(size, Size(), [
+        ("seed", int, "of the data and the traffic"), ("patients", int, "and as many users"),
+        ("records", int, "that the batch job and the report go through"), ("backlog", int, "of tasks")])
+    add_numbers(load, Options(), [("seconds", float, "for which each steady load is measured"),
+                                  ("terminals", int, "in the mix, over all parts"),
+                                  ("rate", float, "the mix's actions a second, over all parts"),
+                                  ("users", int, "who take turns at the thirty"),
+                                  ("rounds", int, "of the thirty, after one to warm up")])
+    load.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=list(WORKLOADS))
+    load.add_argument("--transactions", action="store_true",
+                      help="cancel appointments under TSTART, which GT.CM and Larch 0.7.0 refuse")
+    output.add_argument("--json", action="store_true")
+
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    command = commands.add_parser("compare", parents=[size, load, output],
+                                  help="on modelled machines, in turn")
+    command.set_defaults(do=compare)
+    command.add_argument("--ways", nargs="+", default=["file", str(BUILD / "larch")], help=WAYS_HELP)
+    command.add_argument("--build", type=Path, default=BUILD, help="that has delay-relay and peer-bench")
+    command.add_argument("--link-ms", type=positive(int), default=LINK_MS, help="the clients' round trip")
+    command.add_argument("--machines", type=positive(int), default=CONTENDERS, help="each with an agent")
+    command.add_argument("--gtm-option", action="append", default=[], help="for `larch gtm-env`")
+    command.add_argument("--each", action="store_true", help="also give each of the thirty")
+
+    command = commands.add_parser("data", parents=[size], help="write the initial data, to be loaded")
+    command.set_defaults(do=lambda given: write_data(given, given.zwr))
+    command.add_argument("zwr", type=Path)
+
+    command = commands.add_parser("run", parents=[size, load],
+                                  help="on the database that the environment names")
+    command.set_defaults(do=run_part)
+    command.add_argument("log", type=Path)
+    command.add_argument("--part", type=int, default=0, help="this machine's, from 0")
+    command.add_argument("--parts", type=positive(int), default=1)
+    command.add_argument("--start-at", type=float, default=0, help="the Unix time at which all parts begin")
+    command.add_argument("--trip", action="append", default=[], metavar="HOST:PORT", help="a trip server")
+
+    command = commands.add_parser("check", parents=[output], help="check all the runs on one database")
+    command.set_defaults(do=check_parts)
+    command.add_argument("extract", type=Path, help="of the database, after them")
+    command.add_argument("logs", type=Path, nargs="+")
+    command.add_argument("--skew-ms", type=float, default=10,
+                         help="the most by which the parts' clocks differ")
+    return parser
+
+
+if __name__ == "__main__":
+    arguments = make_parser().parse_args()
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1], ) * 2)
+    try:
+        arguments.do(arguments)
+    except (BenchError, OSError, ValueError) as error:
+        sys.exit(f"m_hospital.py: {error}")
