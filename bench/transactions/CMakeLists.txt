@@ -1,0 +1,2 @@
+add_executable(transactions_bench transactions.cpp)
+target_link_libraries(transactions_bench PRIVATE larch_client)
