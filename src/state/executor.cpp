@@ -200,7 +200,7 @@ std::optional<Result> Executor::execute_checked(Session& session, Command&& comm
             return state::apply(tables_, session.id, std::move(commit), advice).value_or(behind_merge());
           },
           [&](CommitPart& part) -> Answer {
-            return tables_.parts.add(session.id, std::move(part), tables_.now);
+            return tables_.parts.add(session.id, session.progress.used + 1, std::move(part), tables_.now);
           },
           [&](Lock& lock) -> Answer {
             return tables_.locks->lock(session.id, std::move(lock), tables_.now, Limits::usual);

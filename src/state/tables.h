@@ -23,7 +23,7 @@ struct Tables {
         tree(store, options, ledger, rows),
         merges(options, ledger, rows, tree),
         views(options, ledger, rows),
-        parts(options, ledger, rows),
+        parts(options, ledger, rows, tree.pending()),
         notebook(ledger, rows) {}
 
   Store& store;

@@ -30,7 +30,8 @@ std::vector<Access> accesses_of(const Command& command) {
   for_each_part<Condition>(command, [&](const Condition& each) { add(Access::Kind::read, span_of(each)); });
   for_each_part<Lock>(command, [&](const Lock& lock) { add_accesses(lock.names, lock.mode, accesses); });
   if (const auto* commit = std::get_if<Commit>(&command)) {
-    for (const Span& span : commit->cover) add(Access::Kind::write, span);
+    // Its merges may reach beyond its cover, and have a kill or a group there refused.
+    if (commit->parts > 0) add(Access::Kind::write, Span::subtree({}));
   } else if (const auto* merge = std::get_if<Merge>(&command)) {
     // If it is large, a kill or a group in its source may be refused.
     add(Access::Kind::write, Span::subtree(merge->source));

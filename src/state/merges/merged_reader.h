@@ -16,6 +16,12 @@ inline std::string moved(std::string_view key, const Key& from, const Key& to) {
   return std::string(to.bytes).append(key.substr(from.bytes.size()));
 }
 
+// Nodes that no client can name lie under roots of their own, among the state machine's records.
+inline constexpr std::string_view kHiddenPrefix{"\0t", 2};
+inline Key hidden_root(std::string_view name) { return {std::string(kHiddenPrefix).append(name) + '\0'}; }
+inline bool is_hidden(const Key& key) { return key.bytes.starts_with(kHiddenPrefix); }
+inline Span all_hidden() { return {std::string(kHiddenPrefix), std::string(kHiddenPrefix) + '\xff'}; }
+
 inline bool overlaps_subtree(const Span& span, const Key& root) {
   return root.bytes < span.end && (span.begin < root.bytes || span.begin.starts_with(root.bytes));
 }

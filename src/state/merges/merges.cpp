@@ -388,6 +388,8 @@ void Merges::forget_killed(const std::vector<Span>& killed) {
 void Merges::drop_copied() {
   std::erase_if(jobs_, [this](const Job& job) {
     if (job.is_copied()) drop_marks(writer_.pending(), job.detours.marks);
+    if (job.is_copied() && is_hidden(job.merge.source))
+      writer_.pending().clear(Span::subtree(job.merge.source));
     return job.is_copied();
   });
 }

@@ -27,6 +27,10 @@ class Merges {
   std::optional<Result> apply(SessionId session, const Merge& merge, ClusterTime now);
   std::optional<Result> apply(SessionId session, Update&& update, ClusterTime now, const Advice& advice);
   std::optional<Result> apply(SessionId session, Atomic&& atomic, ClusterTime now, const Advice& advice);
+  // The group and then the merges, or nothing. Their sources are hidden, and are deleted once they are
+  // copied. Each is into a global of its own.
+  std::optional<Result> apply(SessionId session, Atomic&& atomic, const std::vector<Merge>& staged,
+                              ClusterTime now, Advice advice);
   // What the kills among them must leave in the store. Unless that is none, an Atomic of those updates that
   // comes next is not refused: by apply() if it is empty, and by apply_sparing() in any case.
   std::optional<std::vector<Span>> make_way(SessionId session, std::span<const Update> updates,
@@ -104,6 +108,9 @@ class Merges {
   void mark_done(Job& job, const Span& span);
   void forget_killed(const std::vector<Span>& killed);
   void drop_copied();
+
+  // staged_merges.cpp
+  void adopt(const Merge& merge, ClusterTime now);
 
   // frozen_merges.cpp: the rules before format 4, by which old entries replay.
   bool freezes() const;

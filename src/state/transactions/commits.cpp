@@ -65,11 +65,23 @@ Fence take_steps(Tables& tables, SessionId session, std::vector<LockStep>&& step
   return first;
 }
 
-// The leader has recalled, and told other transactions of, only the cover.
-void check_cover(const std::vector<Update>& updates, const std::vector<Span>& cover) {
-  const auto is_covered = [&](const Update& update) { return is_within_one(cover, span_of(update)); };
-  if (!std::ranges::all_of(updates, is_covered))
-    throw Error(Status::invalid, "a part of the transaction writes outside its cover");
+std::optional<Result> apply_in_parts(Tables& tables, SessionId session, Commit&& commit, Advice advice) {
+  StagedParts::Contents* const staged = tables.parts.find(session, commit.parts);
+  if (staged == nullptr) return StagedParts::lost();
+  // The leader has recalled, and told other transactions of, only the cover.
+  if (!commit.updates.empty() || !tables.parts.is_covered(session, commit.cover))
+    throw Error(Status::invalid, "a transaction in parts writes outside them, or outside its cover");
+  std::vector<Merge> merges;
+  for (const auto& [global, merge] : staged->merges) merges.push_back(merge);
+  commit.updates = staged->others;
+  advice.more_output = 2 * kMaxCommitBytes;
+  std::optional<Result> result =
+      tables.merges.apply(session, group_of(std::move(commit)), merges, tables.now, advice);
+  if (result && result->ok()) {
+    tables.parts.hand_over(session);
+    result->nodes = {};
+  }
+  return result;
 }
 
 }  // namespace
@@ -102,29 +114,15 @@ std::optional<Result> apply(Tables& tables, SessionId session, Commit&& commit, 
   std::vector<Key> guessed;
   for (const Condition& guess : commit.guesses) guessed.push_back(guess.key);
   std::vector<LockStep> steps = std::move(commit.locks);
-  std::vector<Update>* staged = nullptr;
-  if (commit.parts > 0) {
-    if (!commit.updates.empty())
-      throw Error(Status::invalid, "a transaction in parts has all its updates there");
-    staged = tables.parts.find(session, commit.parts);
-    if (staged == nullptr) return StagedParts::lost();
-    check_cover(*staged, commit.cover);
-    commit.updates.swap(*staged);
-    advice.more_output = 2 * kMaxCommitBytes;
-  }
-  Atomic group = group_of(std::move(commit));
-  std::optional<Result> result = tables.merges.apply(session, std::move(group), tables.now, advice);
-  if (!result) {
-    // NOLINTNEXTLINE(bugprone-use-after-move): a group that must come again is left as it was.
-    if (staged != nullptr) staged->swap(group.updates);
-    return std::nullopt;
-  }
+  std::optional<Result> result =
+      commit.parts > 0 ? apply_in_parts(tables, session, std::move(commit), std::move(advice))
+                       : tables.merges.apply(session, group_of(std::move(commit)), tables.now, advice);
+  if (!result) return std::nullopt;
   if (result->status == Status::condition_failed) {
     if (result->number < guessed.size()) return conflict(kChanged, guessed[result->number]);
     const size_t position = result->number - guessed.size();
     return Result{Status::condition_failed, fmt::format("condition {} does not hold", position), position};
   }
-  if (staged != nullptr) result->nodes = {};
   if (result->ok()) result->number = take_steps(tables, session, std::move(steps)).value;
   return result;
 }

@@ -1,7 +1,11 @@
 #include "state/transactions/staged_parts.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <iterator>
+
+#include "state/merges/merged_reader.h"
 
 namespace larch::state {
 namespace {
@@ -9,16 +13,17 @@ namespace {
 constexpr size_t kBytesBesideContents = 16 << 20;  // For the memory that many short updates take.
 constexpr ClusterTime kLongestPause = 60s;
 
-size_t bytes_in(const CommitPart& part) {
-  size_t bytes = 0;
-  for (const Update& update : part.updates) bytes += bytes_of(update);
-  return bytes;
+// Shortens `root` to an ancestor of both. False if they are in different globals.
+bool widen(Key& root, const Key& key) {
+  const size_t last = std::string_view(root.bytes).substr(0, shared_bytes(root.bytes, key.bytes)).rfind('\0');
+  if (last != std::string_view::npos) root.bytes.resize(last + 1);
+  return last != std::string_view::npos;
 }
 
 }  // namespace
 
-StagedParts::StagedParts(const Options& options, Ledger& ledger, const Rows& rows)
-    : options_(options), ledger_(ledger) {
+StagedParts::StagedParts(const Options& options, Ledger& ledger, const Rows& rows, Overlay& pending)
+    : options_(options), ledger_(ledger), pending_(pending) {
   std::map<std::pair<SessionId, uint32_t>, Row> in_order;
   rows.for_each<RowKey, Row>(Table::staged_parts, [&](const RowKey& key, Row row) {
     in_order.emplace(std::pair(key.session, key.position), std::move(row));
@@ -31,32 +36,63 @@ Result StagedParts::lost() {
                          "a part of the transaction was refused, or came too late; it did not apply");
 }
 
-Result StagedParts::add(SessionId session, CommitPart&& part, ClusterTime now) {
+Result StagedParts::add(SessionId session, RequestNumber number, CommitPart&& part, ClusterTime now) {
   if (part.position == 0) {
     drop(session);
     if (!has_room_for(part.bytes_in_all))
       return Result::failure(Status::retry, "other large transactions come first");
+    // A restored cluster may use a session's id again, while a merge from before still runs.
+    staged_[session] = {hidden_root(fmt::format("{:x}.{:x}.{:x}", session.value, number.value, now.count())),
+                        part.bytes_in_all};
   } else if (find(session, part.position) == nullptr) {
     return lost();
   }
-  const Staged first{part.bytes_in_all};
-  const Staged& staged = part.position == 0 ? first : staged_.at(session);
-  if (staged.bytes + bytes_in(part) > staged.bytes_in_all ||
-      staged.updates.size() + part.updates.size() > kMaxCommitUpdates)
+  const Staged& staged = staged_.at(session);
+  Row row{now, staged.hidden, staged.bytes_in_all, 0, part.updates.size()};
+  for (const Update& update : part.updates) row.bytes += bytes_of(update);
+  if (staged.bytes + row.bytes > staged.bytes_in_all || staged.updates + row.updates > kMaxCommitUpdates)
     return Result::failure(Status::limit,
                            "the transaction is larger than its first part said, or than the limit");
-  Row row{now, std::move(part)};
-  ledger_.insert(Table::staged_parts, RowKey{session, row.part.position}, row);
+
+  const size_t written_before = pending_.bytes();
+  for (Update& update : part.updates) {
+    stage(std::move(update), !staged.contents.merges.empty() || !row.roots.empty(), row);
+    if (pending_.bytes() - written_before > options_.max_atomic_output)
+      return Result::failure(Status::limit, "a part of the transaction writes too much");
+  }
+  ledger_.insert(Table::staged_parts, RowKey{session, part.position}, row);
   remember(session, std::move(row));
   return {};
 }
 
+void StagedParts::stage(Update&& update, bool follows_sets, Row& row) {
+  const Key& key = key_of(update);
+  Key hidden{row.hidden.bytes + key.bytes};
+  if (auto* set = std::get_if<Set>(&update)) {
+    if (row.roots.empty() || !widen(row.roots.back(), key)) row.roots.push_back(key);
+    return pending_.put(std::move(hidden.bytes), std::move(set->value));
+  }
+  if (follows_sets && std::holds_alternative<Kill>(update)) {
+    pending_.clear(Span::subtree(hidden));
+  } else if (const auto staged = follows_sets ? pending_.get(hidden.bytes) : std::nullopt) {
+    pending_.put(std::move(hidden.bytes), updated_value(update, staged));
+    if (!removes(update)) return;
+  }
+  row.others.push_back(std::move(update));
+}
+
 void StagedParts::remember(SessionId session, Row&& row) {
-  Staged& staged = staged_.try_emplace(session, Staged{row.part.bytes_in_all}).first->second;
-  staged.bytes += bytes_in(row.part);
+  Staged& staged = staged_.try_emplace(session, Staged{row.hidden, row.bytes_in_all}).first->second;
+  staged.bytes += row.bytes;
+  staged.updates += row.updates;
   ++staged.parts;
   staged.added = row.added;
-  std::ranges::move(row.part.updates, std::back_inserter(staged.updates));
+  std::ranges::move(row.others, std::back_inserter(staged.contents.others));
+  for (const Key& root : row.roots) {
+    Merge& merge = staged.contents.merges.try_emplace(std::string(root.name()), Merge{root}).first->second;
+    widen(merge.destination, root);
+    merge.source = {staged.hidden.bytes + merge.destination.bytes};
+  }
 }
 
 bool StagedParts::has_room_for(size_t bytes) const {
@@ -64,15 +100,37 @@ bool StagedParts::has_room_for(size_t bytes) const {
   return staged_.empty() || bytes <= options_.max_staged_bytes;
 }
 
-std::vector<Update>* StagedParts::find(SessionId session, uint32_t parts) {
+StagedParts::Contents* StagedParts::find(SessionId session, uint32_t parts) {
   const auto found = staged_.find(session);
-  return found != staged_.end() && found->second.parts == parts ? &found->second.updates : nullptr;
+  return found != staged_.end() && found->second.parts == parts ? &found->second.contents : nullptr;
+}
+
+bool StagedParts::is_covered(SessionId session, const std::vector<Span>& cover) const {
+  const Staged& staged = staged_.at(session);
+  const std::string& prefix = staged.hidden.bytes;
+  const auto cursor = pending_.cursor(Span::subtree(staged.hidden));
+  for (bool found = cursor->seek(prefix); found;) {
+    const std::string_view key = cursor->key().substr(prefix.size());
+    const auto around =
+        std::ranges::partition_point(cover, [&](const Span& span) { return span.end <= key; });
+    if (around == cover.end() || !around->contains(key)) return false;
+    found = cursor->seek(prefix + around->end);
+  }
+  return std::ranges::all_of(staged.contents.others,
+                             [&](const Update& update) { return is_within_one(cover, span_of(update)); });
+}
+
+void StagedParts::hand_over(SessionId session) {
+  for (uint32_t position = 0; position < staged_.at(session).parts; ++position)
+    ledger_.erase(Table::staged_parts, RowKey{session, position});
+  staged_.erase(session);
 }
 
 void StagedParts::drop(SessionId session) {
-  const auto dropped = staged_.extract(session);
-  for (uint32_t position = 0; dropped && position < dropped.mapped().parts; ++position)
-    ledger_.erase(Table::staged_parts, RowKey{session, position});
+  const auto found = staged_.find(session);
+  if (found == staged_.end()) return;
+  pending_.clear(Span::subtree(found->second.hidden));
+  hand_over(session);
 }
 
 void StagedParts::drop_stalled(ClusterTime now) {
@@ -83,9 +141,14 @@ void StagedParts::drop_stalled(ClusterTime now) {
 }
 
 std::map<SessionId, std::vector<Update>> StagedParts::all() const {
-  std::map<SessionId, std::vector<Update>> updates;
-  for (const auto& [session, staged] : staged_) updates[session] = staged.updates;
-  return updates;
+  std::map<SessionId, std::vector<Update>> all;
+  for (const auto& [session, staged] : staged_) {
+    std::vector<Update>& updates = all[session] = staged.contents.others;
+    const auto cursor = pending_.cursor(Span::subtree(staged.hidden));
+    for (bool found = cursor->seek(staged.hidden.bytes); found; found = cursor->next())
+      updates.emplace_back(Set{{moved(cursor->key(), staged.hidden, {})}, std::string(cursor->value())});
+  }
+  return all;
 }
 
 }  // namespace larch::state

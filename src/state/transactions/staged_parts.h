@@ -3,20 +3,32 @@
 #include <map>
 #include <vector>
 
+#include "state/data/overlay.h"
 #include "state/ledger.h"
 #include "wire/commands.h"
 
 namespace larch::state {
 
-// The parts of large transactions, from their arrival until their commits. Nothing reads them meanwhile.
+// The parts of large transactions, from their arrival until their commits. Their sets go into the store,
+// under hidden keys, so that a commit need only start a merge from there, however many they are.
 class StagedParts {
  public:
-  StagedParts(const Options& options, Ledger& ledger, const Rows& rows);
+  // To apply `others` in order, and then the merges, is to apply all the parts' updates in order.
+  struct Contents {
+    std::vector<Update> others;
+    std::map<std::string, Merge, std::less<>> merges;  // One for each global.
+  };
 
-  // Takes a checked part. `retry`: other transactions have the room.
-  Result add(SessionId session, CommitPart&& part, ClusterTime now);
-  // The updates of the session's parts, if it has exactly so many.
-  std::vector<Update>* find(SessionId session, uint32_t parts);
+  StagedParts(const Options& options, Ledger& ledger, const Rows& rows, Overlay& pending);
+
+  // Takes a checked part. `retry`: other transactions have the room. After any other failure, or an Error,
+  // call drop().
+  Result add(SessionId session, RequestNumber number, CommitPart&& part, ClusterTime now);
+  // Null unless the session has exactly so many parts.
+  Contents* find(SessionId session, uint32_t parts);
+  // Whether all that the session's parts write lies in those spans.
+  bool is_covered(SessionId session, const std::vector<Span>& cover) const;
+  void hand_over(SessionId session);  // Its hidden nodes now belong to their merges.
   void drop(SessionId session);
   void drop_stalled(ClusterTime now);
   std::map<SessionId, std::vector<Update>> all() const;
@@ -29,24 +41,34 @@ class StagedParts {
     uint32_t position = 0;
     LARCH_FIELDS(session, position)
   };
+  // What one part adds.
   struct Row {
     ClusterTime added{};
-    CommitPart part;
-    LARCH_OPEN_FIELDS(added, part)
+    Key hidden;
+    uint64_t bytes_in_all = 0;
+    uint64_t bytes = 0;
+    uint64_t updates = 0;
+    std::vector<Key> roots;  // Of subtrees that hold its sets.
+    std::vector<Update> others;
+    LARCH_OPEN_FIELDS(added, hidden, bytes_in_all, bytes, updates, roots, others)
   };
   struct Staged {
+    Key hidden;
     size_t bytes_in_all = 0;
     size_t bytes = 0;
+    size_t updates = 0;
     uint32_t parts = 0;
     ClusterTime added{};
-    std::vector<Update> updates;
+    Contents contents;
   };
 
-  void remember(SessionId session, Row&& row);
   bool has_room_for(size_t bytes) const;
+  void stage(Update&& update, bool follows_sets, Row& row);
+  void remember(SessionId session, Row&& row);
 
   const Options& options_;
   Ledger& ledger_;
+  Overlay& pending_;
   std::map<SessionId, Staged> staged_;
 };
 

@@ -8,7 +8,7 @@
 #include <algorithm>
 
 #include "state/ledger.h"
-#include "state/merges/merge_marks.h"
+#include "state/merges/merged_reader.h"
 
 namespace larch::state {
 namespace {
@@ -30,7 +30,7 @@ std::string digest_of(Reader& store, const std::stop_token& stop) {
   };
   const Rows rows(store);
   for (const auto& [key, value] : rows.all()) add(false, key, value);
-  for (const Span& span : {all_marks(), Span::subtree({})}) {
+  for (const Span& span : {all_marks(), all_hidden(), Span::subtree({})}) {
     const auto cursor = store.cursor(span);
     for (bool found = cursor->seek(span.begin); found; found = cursor->next()) {
       add(true, cursor->key(), cursor->value());

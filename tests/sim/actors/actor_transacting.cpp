@@ -50,6 +50,8 @@ void Actor::commit_try(const std::shared_ptr<Plan>& plan) {
   }
   if (plan->transactor.saw_uncommitted()) timeline_.tally("tries on uncommitted values");
   const bool in_parts = !commit.updates.empty() && random_.one_in(8);
+  while (in_parts && !random_.one_in(4))
+    commit.updates.push_back(random_.one_in(6) ? Increment{draw_key()} : draw_update());
   plan->transactor.commit(std::move(commit), counted([this, plan](const Result& result) {
                             if (result.status != Status::conflict || ++plan->tries == kMostTries) return;
                             if (random_.one_in(5)) {

@@ -1,0 +1,185 @@
+#include "driver.h"
+#include "state/merges/merged_reader.h"
+
+namespace larch::state {
+namespace {
+
+using Nodes = std::map<std::string, std::string>;
+
+Nodes nodes_in(Reader& reader, const Span& span) {
+  Nodes nodes;
+  const auto cursor = reader.cursor(span);
+  for (bool found = cursor->seek(span.begin); found; found = cursor->next())
+    nodes.emplace(cursor->key(), cursor->value());
+  return nodes;
+}
+
+class Replica {
+ public:
+  explicit Replica(const Options& options = {}) : driver(options) {
+    driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
+    client = driver.open();
+  }
+  Status status(const Command& command) {
+    for (;; driver.apply({{kAttachment, MergeStep{}}}, 10ms)) {
+      if (const Status status = driver.status(client, command); status != Status::retry) return status;
+    }
+  }
+  Nodes tree() {
+    Nodes nodes;
+    driver.machine().read_tree([&](Reader& reader) { nodes = nodes_in(reader, Span::subtree({})); });
+    return nodes;
+  }
+  size_t hidden() { return nodes_in(driver.memory(), all_hidden()).size(); }
+
+  Driver driver;
+  Client client;
+};
+
+std::vector<Command> one_by_one(const std::vector<Update>& updates) {
+  std::vector<Command> requests;
+  Commit commit{.cover = spans_written(Atomic{.updates = updates})};
+  for (const Update& update : updates)
+    requests.emplace_back(CommitPart{commit.parts++, kMaxAtomicBytes, {update}});
+  requests.emplace_back(commit);
+  return requests;
+}
+
+std::vector<Update> many_sets(int64_t count, size_t bytes = 1) {
+  std::vector<Update> updates;
+  for (int64_t node = 0; node < count; ++node)
+    updates.emplace_back(Set{Key::of("A", node), std::string(bytes, 'v')});
+  return updates;
+}
+
+TEST(CommitInParts, DoesWhatOneGroupWouldAmongMergesAndRestartsAndLeavesNothingHidden) {
+  size_t committed = 0;
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    Dice dice(seed);
+    Replica in_parts(shrunken());
+    Replica whole;
+    for (int round = 0; round < 40; ++round) {
+      std::vector<Update> updates;
+      for (size_t count = 1 + dice.below(20); updates.size() < count;) {
+        const Update update = random_update(dice);
+        // A sum may be too large for a group though a later set replaces it.
+        const auto* increment = std::get_if<Increment>(&update);
+        if (is_valid(update) && (increment == nullptr || increment->by.size() == 1))
+          updates.push_back(update);
+      }
+      const Nodes before = in_parts.tree();
+      Status status = Status::ok;
+      for (const Command& request : one_by_one(updates)) {
+        ASSERT_EQ(in_parts.tree(), before);
+        status = in_parts.status(request);
+        if (dice.one_in(10)) in_parts.driver.restart();
+      }
+      ASSERT_EQ(status == Status::ok, whole.status(Atomic{.updates = updates}) == Status::ok);
+      if (status == Status::ok) ++committed;
+      for (size_t count = dice.below(3); count > 0; --count) {
+        const Command other = random_write(dice);
+        ASSERT_EQ(in_parts.status(other), whole.status(other));
+      }
+      ASSERT_EQ(in_parts.tree(), whole.tree());
+    }
+    in_parts.driver.finish_merges();
+    EXPECT_EQ(in_parts.tree(), whole.tree());
+    EXPECT_EQ(in_parts.hidden(), 0U);
+  }
+  EXPECT_GT(committed, 1000U);
+}
+
+TEST(CommitInParts, OfAHundredThousandSetsCopiesNoneAtItsInstant) {
+  Replica replica;
+  for (const Command& request : in_parts({.updates = many_sets(100'000)}))
+    ASSERT_EQ(replica.status(request), Status::ok);
+  EXPECT_EQ(replica.driver.get(Key::of("A", 99'999)), "v");
+  EXPECT_TRUE(nodes_in(replica.driver.memory(), Span::subtree({})).empty());
+}
+
+TEST(CommitInParts, PastALimitIsRefusedBeforeAnyIsSent) {
+  for (const auto& updates : {many_sets(kMaxCommitUpdates + 1), many_sets(81, kMaxValueBytes)}) {
+    try {
+      in_parts({.updates = updates});
+      ADD_FAILURE();
+    } catch (const Error& error) {
+      EXPECT_EQ(error.status(), Status::limit);
+    }
+  }
+}
+
+TEST(CommitInParts, ChangesNothingAndLeavesNothingIfItIsBrokenOff) {
+  const std::vector<Command> requests = one_by_one(many_sets(2));
+  Commit uncovered = std::get<Commit>(requests[2]);
+  uncovered.cover.pop_back();
+  const std::vector<std::function<void(Replica&)>> mishaps{
+      [&](Replica& replica) { EXPECT_EQ(replica.status(uncovered), Status::invalid); },
+      [&](Replica& replica) { EXPECT_EQ(replica.status(requests[1]), Status::unavailable); },
+      [](Replica& replica) { replica.status(UnlockAll{}); },
+      [](Replica& replica) { replica.driver.pass(61s, {replica.client}); },
+      [](Replica& replica) { replica.driver.pass(11s); }};
+  for (const auto& mishap : mishaps) {
+    Replica replica;
+    replica.status(requests[0]);
+    replica.status(requests[1]);
+    ASSERT_EQ(replica.hidden(), 2U);
+    mishap(replica);
+    EXPECT_EQ(replica.hidden(), 0U);
+    EXPECT_NE(replica.status(requests[2]), Status::ok);
+    EXPECT_TRUE(replica.tree().empty());
+  }
+}
+
+TEST(Commit, TakesAndDropsItsLocksOnlyIfAllElseApplies) {
+  Replica replica;
+  Driver& driver = replica.driver;
+  Client other = driver.open();
+  const Lock kept = exclusive(Key::of("KEPT"));
+  const Lock dropped = exclusive(Key::of("DROPPED"));
+  const Result earlier = driver.call(replica.client, dropped);
+  EXPECT_FALSE(driver.send(other, dropped));
+  Commit commit{.conditions = {{Key::of("A"), larch::Test::has_value}}, .locks = {kept, undo(dropped)}};
+  EXPECT_EQ(replica.status(commit), Status::condition_failed);
+  EXPECT_FALSE(driver.receive(other));
+  EXPECT_EQ(driver.outcome().counts.locks, 1U);
+
+  commit.conditions.clear();
+  EXPECT_GT(driver.call(replica.client, commit).number, earlier.number);
+  EXPECT_TRUE(driver.receive(other).value().ok());
+  EXPECT_EQ(driver.status(other, within(0ms, kept)), Status::lock_timeout);
+}
+
+TEST(Commit, ThatUnlocksAndLocksAgainDoesNotPassAWaiter) {
+  Replica replica;
+  Client other = replica.driver.open();
+  const Lock lock = exclusive(Key::of("A"));
+  replica.status(lock);
+  EXPECT_FALSE(replica.driver.send(other, lock));
+  EXPECT_EQ(replica.status(Commit{.locks = {undo(lock), lock}}), Status::conflict);
+  EXPECT_FALSE(replica.driver.receive(other));
+}
+
+TEST(Commit, NeverSwallowsTheWarningOfAnExpiredHolder) {
+  Replica replica;
+  Client dead = replica.driver.open();
+  const Lock lock = exclusive(Key::of("A"));
+  replica.driver.call(dead, lock);
+  replica.driver.pass(11s, {replica.client});
+  EXPECT_EQ(replica.status(Commit{.locks = {lock, undo(lock)}}), Status::conflict);
+  EXPECT_TRUE(replica.driver.call(replica.client, lock).flag);
+}
+
+TEST(Commit, WithMalformedReadsIsInvalid) {
+  Replica replica;
+  const Span node = Span::node(Key::of("A"));
+  const ReadSpans reads = ReadSpans::pack(Term{1}, {{{node}, {InputNumber{}}}});
+  const ReadSpans out_of_order = ReadSpans::pack(Term{1}, {{{node, node}, {InputNumber{}, InputNumber{}}}});
+  EXPECT_EQ(replica.status(Commit{.reads = {Term{1}, "nonsense"}}), Status::invalid);
+  EXPECT_EQ(replica.status(Commit{.reads = out_of_order}), Status::invalid);
+  EXPECT_EQ(replica.status(Commit{.reads = reads, .proof = {"nonsense"}}), Status::invalid);
+  EXPECT_EQ(replica.status(Commit{.reads = reads}), Status::conflict);
+}
+
+}  // namespace
+}  // namespace larch::state
