@@ -16,6 +16,7 @@ enum class Bug {
   trust_follower,
   time_out_heir,
   pass_heir,
+  put_off_heir,
   lose_lock_wake_up,
   keep_deadlock,
   clear_unheard_warning,

@@ -77,6 +77,7 @@ class Machine::Parts {
   void write_pending() {
     if (!unwritten) return;
     tables.sessions.save();
+    tables.locks->save();
     std::optional<Running> running = tables.merges.save();
     tables.ledger.put(Table::clock, OnlyRow{}, tables.now);
     Changes changes = tables.tree.pending().take();

@@ -40,11 +40,11 @@ struct Options {
   size_t max_abandoned_locks = 100'000;
   size_t marks_erased_at_once = 64;  // Of those, under a name that is marked anew. The rest are overruled.
 
-  // The work of removing locks that ended together, and likewise of looking at waits for lists. A name takes
-  // two units, one more for each subscript, and one for each 64 bytes.
+  // The work of removing locks that ended together, and likewise of looking at waits that are ready. A name
+  // takes two units, one more for each subscript, and one for each 64 bytes.
   size_t lock_work_per_entry = 4096;
   size_t lock_work_per_millisecond = 512;  // Of cluster time.
-  size_t least_list_work = 256;            // In every entry.
+  size_t least_work_on_waits = 256;        // In every entry.
 
   // Only for state/old_locks.
   size_t max_names_passed = 1024;

@@ -32,6 +32,7 @@ void begin_anew(Store& store, const Bookmark& bookmark, const Beginning& beginni
   tables.sessions.begin_anew();
   skip_lost_numbers(tables, beginning.least_fence);
   tables.ledger.put(Table::origin, OnlyRow{}, beginning.origin);
+  tables.locks->save();
   Changes changes{.bookmark = bookmark};
   tables.ledger.write_into(changes);
   store.write(changes);

@@ -66,12 +66,10 @@ void vary_state(Random& random, state::Options& state) {
   vary(random, state.max_large_merges, {1, 2});
   vary(random, state.max_running_kills, {1});
   vary(random, state.copy_cost, {20ms});
-  vary(random, state.short_search, {0});
-  vary(random, state.search_step_cost, {2ms});
   vary(random, state.max_staged_bytes, {0});
   vary(random, state.max_views, {1, 2});
-  vary(random, state.freeing_per_entry, {1, 2});
-  vary(random, state.freeing_per_call, {0, 1});
+  vary(random, state.lock_work_per_entry, {1, 4});
+  vary(random, state.least_work_on_waits, {0, 1});
   vary(random, state.marks_erased_at_once, {1});
   vary(random, state.max_pending_bytes, {1, 100});
   vary(random, state.fold_after_records, {2, 20});

@@ -84,14 +84,12 @@ Stake& Holds::insert(Holder& holder, LockMode mode, LockNode& node, const HoldRo
   return hold;
 }
 
-void Holds::unlock(SessionId session, LockMode mode, const std::string& name) {
-  Stake* hold = find(session, mode, name);
-  if (hold == nullptr) return;
-  if (--hold->count > 0) return save(*hold, name);
-  if (hold->clears_warning) warnings_.clear(name, warnings_.next_sequence(), expired_holders_ > 0);
-  const Holder& holder = *hold->holder;
-  load_ -= remove(*hold, name);
-  if (holder.holds.empty()) live_.erase(session);
+void Holds::unlock(Stake& hold, const std::string& name) {
+  if (--hold.count > 0) return save(hold, name);
+  if (hold.clears_warning) warnings_.clear(name, warnings_.next_sequence(), expired_holders_ > 0);
+  const Holder& holder = *hold.holder;
+  load_ -= remove(hold, name);
+  if (holder.holds.empty()) live_.erase(SessionId{holder.key.session});
 }
 
 LockLoad Holds::remove(Stake& hold, const std::string& name) {
@@ -121,7 +119,6 @@ LockLoad Holds::remove(Stake& hold, const std::string& name) {
 
 void Holds::end_all(SessionId session, Freeing why, size_t& work) {
   const auto found = live_.extract(session);
-  if (!found) return;
   Holder& holder = *found.mapped();
   LARCH_CHECK(holder.wait == nullptr);
   holder.ending = {why, warnings_.next_sequence()};

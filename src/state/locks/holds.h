@@ -22,8 +22,8 @@ class Holds {
 
   // Adds one to a count. `grant` has the rest of a new hold's row.
   void add(SessionId session, LockMode mode, const std::string& name, const HoldRow& grant);
-  void unlock(SessionId session, LockMode mode, const std::string& name);
-  // Removes them now if that takes no more than `work`, which it lessens.
+  void unlock(Stake& hold, const std::string& name);
+  // Of a session that has some. Removes them now if that takes no more than `work`, which it lessens.
   void end_all(SessionId session, Freeing why, size_t& work);
   void remove_ended(size_t work);
   void keep_warning(Stake& hold);

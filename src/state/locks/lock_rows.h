@@ -22,6 +22,7 @@ struct LockCounters {
   Ticket last_ticket;
   Fence last_fence;
   LARCH_FIELDS(last_ticket, last_fence)
+  bool operator==(const LockCounters&) const = default;
 };
 
 // A session may lock again while the holds that it dropped together are still being removed.

@@ -48,6 +48,7 @@ LockTable::LockTable(const Options& options, Ledger& ledger, LockRows rows)
     : options_(options),
       ledger_(ledger),
       counters_(rows.counters),
+      saved_counters_(rows.counters),
       holds_(options, ledger, tree_, waits_, rows) {
   waits_.load(std::move(rows.waits), [this](SessionId session) { return holds_.of(session); });
   begin_entry({});
@@ -66,7 +67,7 @@ std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTi
     return over_limit("too many calls with over {} names are waiting", Waits::kShortList);
   }
 
-  const Ticket ticket = next_ticket();
+  const Ticket ticket = ++counters_.last_ticket;
   WaitRow wait{{session, ticket}, std::move(request.names), request.mode, now, {}, *position, ticket};
   if (request.timeout && *request.timeout < kLongestTimeout) wait.deadline = now + *request.timeout;
   waits_.add(std::move(wait), holder);
@@ -81,29 +82,36 @@ std::optional<uint32_t> LockTable::first_held_up(const Asker& asker, const std::
   return std::nullopt;
 }
 
-// Lists are looked at in turn and within a ration, since thousands may go from name to name for ever.
+// But for heirs, waits are looked at within a ration. One unlock may free thousands, and lists may go from
+// name to name for ever. Lists have a ration of their own, so that they delay nobody else.
 std::optional<Grant> LockTable::next_grant(ClusterTime now) {
+  while (!heirs_due_.empty()) {
+    Wait* heir = waits_.find(heirs_due_.back());
+    heirs_due_.pop_back();
+    if (heir != nullptr && !first_held_up(Asker::of(*heir), heir->names)) return grant(*heir, now);
+  }
   while (Wait* wait = waits_.first_ready()) {
-    if (wait->is_list()) {
-      if (list_work_left_ == 0) break;
-      list_work_left_ -= std::min(list_work_left_, load_of(wait->names).work());
-      if (const std::optional<uint32_t> position = first_held_up(Asker::of(*wait), wait->names)) {
-        waits_.move(*wait, *position, next_ticket());
-        continue;
-      }
-    }
-    Grant granted{wait->id.session, grant(wait->id.session, wait->mode, wait->names, now, true)};
-    drop_wait(granted.session);
-    return granted;
+    size_t& work_left = wait->is_list() ? work_left_for_lists_ : work_left_for_waits_;
+    if (work_left == 0) break;
+    work_left -= std::min(work_left, load_of(wait->names).work());
+    const std::optional<uint32_t> position =
+        wait->is_list() ? first_held_up(Asker::of(*wait), wait->names) : std::nullopt;
+    if (!position) return grant(*wait, now);
+    waits_.move(*wait, *position, ++counters_.last_ticket);
   }
   return std::nullopt;
+}
+
+Grant LockTable::grant(Wait& wait, ClusterTime now) {
+  Grant granted{wait.id.session, grant(wait.id.session, wait.mode, wait.names, now, true)};
+  drop_wait(granted.session);
+  return granted;
 }
 
 Result LockTable::grant(SessionId session, LockMode mode, const std::vector<Key>& names, ClusterTime now,
                         bool is_told) {
   Result result;
   result.number = (++counters_.last_fence).value;
-  save_counters();
   for (const Key& name : names) {
     const bool warns = holds_.warns(mode, name.bytes);
     result.flag |= warns;
@@ -117,7 +125,17 @@ Result LockTable::grant(SessionId session, LockMode mode, const std::vector<Key>
 
 void LockTable::unlock(SessionId session, const Unlock& request) {
   touched_.push_back(session);
-  for (const Key& name : request.names) holds_.unlock(session, request.mode, name.bytes);
+  for (const Key& name : request.names) {
+    Stake* hold = holds_.find(session, request.mode, name.bytes);
+    if (hold == nullptr) continue;
+    hand_over(*hold);
+    holds_.unlock(*hold, name.bytes);
+  }
+}
+
+void LockTable::hand_over(const Stake& hold) {
+  if (const Wait* heir = heir_to(hold); heir != nullptr && !planted(Bug::put_off_heir))
+    heirs_due_.push_back(heir->id);
 }
 
 void LockTable::unlock_all(SessionId session, Freeing why) {
@@ -130,9 +148,20 @@ void LockTable::unlock_all(SessionId session, Freeing why) {
     }
     drop_wait(session);
   }
+  const Holder* holder = holds_.of(session);
+  if (holder == nullptr) return;
+  const bool is_small = holder->load.names <= kMostHoldsWithHeirs;
+  if (is_small) {
+    for (const Stake& hold : holder->holds) hand_over(hold);
+  } else {
+    // It may have had fewer when an earlier leader told its heirs.
+    for (const auto& [arrival, wait] : waits_.doubted()) {
+      const Stake* hold = wait->node().first_live(exclusive_here);
+      if (hold != nullptr && hold->holder == holder) hand_over(*hold);
+    }
+  }
   size_t unlimited = SIZE_MAX;
-  const bool is_small = why != Freeing::expired && hold_count_of(session) <= kMostHoldsWithHeirs;
-  holds_.end_all(session, why, is_small ? unlimited : freeing_left_);
+  holds_.end_all(session, why, is_small && why != Freeing::expired ? unlimited : freeing_left_);
 }
 
 void LockTable::drop_wait(SessionId session) {
@@ -157,7 +186,8 @@ void LockTable::pass_on_warning(SessionId session) {
 
 void LockTable::begin_entry(ClusterTime elapsed) {
   freeing_left_ = options_.lock_work_per_entry;
-  list_work_left_ = options_.least_list_work + work_earned_in(elapsed, options_);
+  work_left_for_waits_ = work_left_for_lists_ =
+      options_.least_work_on_waits + work_earned_in(elapsed, options_);
 }
 
 void LockTable::remove_freed_holds(ClusterTime elapsed) {
@@ -190,9 +220,8 @@ void LockTable::confirm_wait(SessionId session) {
   waits_.set_doubted(wait, false);
 }
 
-// Others are kept from the name by the hold until it ends. Then waits for one name come before lists, and the
-// heir has the earliest ticket. No ruling can put anything in its way, and a list that comes gets a later
-// one.
+// The hold keeps others from the name until it ends, and then the heir comes first. Meanwhile nothing can get
+// in its way: a list that comes takes a later ticket, and a wait that insists stops only later tickets.
 Wait* LockTable::heir_to(const Stake& hold) const {
   if (hold.kind != exclusive_here || hold.count != 1 || !hold.node->queue) return nullptr;
   const Spot* first = hold.node->queue->standing[exclusive_here].front();
@@ -275,15 +304,12 @@ std::optional<Result> LockTable::exceeded_limit(SessionId session, const Lock& r
 }
 
 void LockTable::use_fences_through(Fence fence) {
-  if (fence <= counters_.last_fence) return;
-  counters_.last_fence = fence;
-  save_counters();
+  counters_.last_fence = std::max(counters_.last_fence, fence);
 }
 
-Ticket LockTable::next_ticket() {
-  ++counters_.last_ticket;
-  save_counters();
-  return counters_.last_ticket;
+void LockTable::save() {
+  if (std::exchange(saved_counters_, counters_) != counters_)
+    ledger_.put(Table::lock_counters, OnlyRow{}, counters_);
 }
 
 void LockTable::touch_holder_of(const Wait& wait) {

@@ -32,6 +32,7 @@ class LockTable final : public Locks {
   void begin_term() override;
   void confirm_wait(SessionId session) override;
   void use_fences_through(Fence fence) override;
+  void save() override;
   std::optional<SessionId> overdue_waiter(ClusterTime now) override;
   bool is_contended(SessionId session, const Lock& request) const override;
   Fence last_fence() const override { return counters_.last_fence; }
@@ -66,19 +67,21 @@ class LockTable final : public Locks {
   bool warns(const Lock& request) const;
   Result grant(SessionId session, LockMode mode, const std::vector<Key>& names, ClusterTime now,
                bool is_told);
-  Ticket next_ticket();
-  void save_counters() { ledger_.put(Table::lock_counters, OnlyRow{}, counters_, counters_in_ledger_); }
+  Grant grant(Wait& wait, ClusterTime now);
+  void hand_over(const Stake& hold);  // Which is about to end.
   void touch_holder_of(const Wait& wait);
 
   const Options& options_;
   Ledger& ledger_;
   LockCounters counters_;
-  size_t counters_in_ledger_ = 0;
+  LockCounters saved_counters_;
   LockTree tree_;
   Waits waits_{ledger_, tree_};
   Holds holds_;
   size_t freeing_left_ = 0;  // The work that this entry may still do.
-  size_t list_work_left_ = 0;
+  size_t work_left_for_waits_ = 0;
+  size_t work_left_for_lists_ = 0;
+  std::vector<WaitId> heirs_due_;
   std::vector<SessionId> touched_;
 };
 

@@ -57,6 +57,7 @@ class Locks {
   // Its client has asked again, so it was told nothing.
   virtual void confirm_wait(SessionId session) = 0;
   virtual void use_fences_through(Fence fence) = 0;
+  virtual void save() {}  // Before the ledger is written.
   virtual std::optional<SessionId> overdue_waiter(ClusterTime now) = 0;
 
   // Whether another session holds a conflicting lock, or any awaits an overlapping one.

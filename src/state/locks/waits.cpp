@@ -59,7 +59,7 @@ Wait& Waits::insert(WaitRow row, Holder* holder) {
   }
   names_in_long_lists_ += names_beyond_short_list(wait.names.size());
   by_arrival_.push_back(wait);
-  if (wait.deadline && !wait.is_doubted) deadlines_[{*wait.deadline, wait.id.arrival}] = &wait;
+  time(wait);
   if (wait.insists_after) insisting_.push_back(&wait);
   return wait;
 }
@@ -67,7 +67,7 @@ Wait& Waits::insert(WaitRow row, Holder* holder) {
 void Waits::remove(Wait& wait) {
   leave_queue(wait);
   if (wait.insists_after) stop_insisting(wait);
-  if (wait.deadline) deadlines_.erase({*wait.deadline, wait.id.arrival});
+  stop_timing(wait);
   by_arrival_.erase(wait);
   names_in_long_lists_ -= names_beyond_short_list(wait.names.size());
   for (const Key& name : wait.names) load_ -= LockLoad::of(name.bytes);
@@ -117,13 +117,26 @@ void Waits::stop_insisting(Wait& wait) {
 }
 
 void Waits::set_doubted(Wait& wait, bool is_doubted) {
-  if (std::exchange(wait.is_doubted, is_doubted) == is_doubted) return;
+  if (wait.is_doubted == is_doubted) return;
+  stop_timing(wait);
+  wait.is_doubted = is_doubted;
+  time(wait);
   save(wait);
-  if (!wait.deadline) return;
-  if (is_doubted) {
-    deadlines_.erase({*wait.deadline, wait.id.arrival});
-  } else {
+}
+
+void Waits::time(Wait& wait) {
+  if (wait.is_doubted) {
+    doubted_[wait.id.arrival] = &wait;
+  } else if (wait.deadline) {
     deadlines_[{*wait.deadline, wait.id.arrival}] = &wait;
+  }
+}
+
+void Waits::stop_timing(const Wait& wait) {
+  if (wait.is_doubted) {
+    doubted_.erase(wait.id.arrival);
+  } else if (wait.deadline) {
+    deadlines_.erase({*wait.deadline, wait.id.arrival});
   }
 }
 
@@ -266,9 +279,9 @@ void Waits::check_invariants() const {
     LARCH_CHECK(wait.holder == nullptr || (wait.holder->wait == &wait && !wait.holder->ending));
     LARCH_CHECK(wait.parked_at != nullptr || stopped_.contains(&wait) ||
                 woken_.contains({wait.is_list(), wait.ticket}));
-    // No wake-up is lost, and only lists are put off.
+    // No wake-up is lost.
     LARCH_CHECK(is_held_up(Asker::of(wait), wait.names[wait.position], {&wait.node()}) ||
-                (wait.is_list() && any_ready() && woken_.begin()->first <= std::pair(true, wait.ticket)));
+                (any_ready() && woken_.begin()->first <= std::pair(wait.is_list(), wait.ticket)));
     if (wait.deadline && !wait.is_doubted) ++deadlines;
   }
   LARCH_CHECK(load == load_ && deadlines == deadlines_.size());

@@ -62,6 +62,7 @@ class Waits {
   static size_t names_beyond_short_list(size_t names) { return std::max(names, kShortList) - kShortList; }
   const ByArrival& by_arrival() const { return by_arrival_; }
   const std::vector<Wait*>& insisting() const { return insisting_; }
+  const absl::btree_map<Ticket, Wait*>& doubted() const { return doubted_; }  // By arrival.
   const Wait* first_to_time_out() const { return deadlines_.empty() ? nullptr : deadlines_.begin()->second; }
   // Holders that have begun to wait, or moved, since the last search for rings. Only they can close one.
   Suspects& suspects() { return suspects_; }
@@ -72,6 +73,8 @@ class Waits {
 
  private:
   Wait& insert(WaitRow row, Holder* holder);
+  void time(Wait& wait);
+  void stop_timing(const Wait& wait);
   void stand(Wait& wait);
   void leave_queue(Wait& wait);
   void wake(Wait& wait) { woken_.emplace(std::pair(wait.is_list(), wait.ticket), &wait); }
@@ -89,6 +92,7 @@ class Waits {
   ByArrival by_arrival_;
   Suspects suspects_;
   absl::btree_map<std::pair<ClusterTime, Ticket>, Wait*> deadlines_;
+  absl::btree_map<Ticket, Wait*> doubted_;
   absl::btree_map<std::pair<bool, Ticket>, Wait*> woken_;
   std::vector<Wait*> insisting_;        // The Referee keeps them few.
   absl::flat_hash_set<Wait*> stopped_;  // Parked behind those.

@@ -12,6 +12,7 @@ class LockBed {
 
   LockTable* operator->() { return &*table_; }
   void save() {
+    table_->save();
     Changes changes;
     ledger_->write_into(changes);
     store.write(changes);

@@ -46,6 +46,7 @@ class LockCrowds : public testing::Test {
   size_t break_rings() {
     const RingSearch search = search_for_rings(bed->waits());
     EXPECT_LT(search.steps, 10 * kLinear);
+    bed.begin_entry(100ms);
     for (const Ruling& ruling : search.rulings) bed.follow(ruling);
     return search.rulings.size();
   }
@@ -131,9 +132,36 @@ TEST_F(LockCrowds, ListsThatGoFromNameToNameTakeOnlyARationAndDelayNoOtherWait) 
     work();
     bed->unlock_all(id(1 + turn), Freeing::unlocked);
     ASSERT_EQ(grants(), 1);
-    ASSERT_LT(work(), bed.options.least_list_work);
+    ASSERT_LT(work(), bed.options.least_work_on_waits);
   }
   EXPECT_EQ(leaves(1 + kCrowd), kCrowd);
+}
+
+TEST_F(LockCrowds, ACrowdIsGrantedOverSeveralEntriesButAnHeirAtOnce) {
+  holds(1, exclusive(all));
+  readers_wait();
+  holds(2, exclusive(other));
+  waits(3, exclusive(other));
+  bed->unlock_all(id(1), Freeing::unlocked);
+  int64_t granted = grants();
+  EXPECT_LT(granted, kCrowd / 2);
+  bed->unlock(id(2), {{other}});
+  EXPECT_EQ(bed.take_grants().at(0).session, id(3));
+  for (; bed->counts().has_work_left; granted += grants()) bed.begin_entry({});
+  EXPECT_EQ(granted, kCrowd);
+}
+
+TEST_F(LockCrowds, SoIsAnHeirInDoubtWhoseHolderHasTakenManyMoreLocks) {
+  holds(1, exclusive(all));
+  readers_wait();
+  holds(2, exclusive(other));
+  waits(3, exclusive(other));
+  for (int64_t each = 0; each < 20; ++each) holds(2, exclusive(Key::of("MORE", each)));
+  bed->begin_term();
+  bed.restart();
+  bed->unlock_all(id(1), Freeing::expired);
+  bed->unlock_all(id(2), Freeing::expired);
+  EXPECT_EQ(bed.take_grants().at(0).session, id(3));
 }
 
 TEST_F(LockCrowds, RingsThroughQueueOrderAreAllUndoneByOneSearch) {
@@ -163,6 +191,7 @@ TEST_F(LockCrowds, ASearchCountsHoldersAndNotTheirLocks) {
 TEST_F(LockCrowds, ManyWaitersAboveManyEndedLocksAreGrantedAtOnce) {
   for (int64_t name = 0; name < 10'000; ++name) holds(1, exclusive(all.child(name)));
   readers_wait();
+  bed.begin_entry(100ms);
   bed->unlock_all(id(1), Freeing::expired);
   const std::vector<Grant> granted = bed.take_grants();
   EXPECT_EQ(std::ranges::count_if(granted, [](const Grant& each) { return each.result.flag; }), kCrowd);

@@ -72,6 +72,11 @@ struct LockModel {
 
   // The next wait to be granted, once the lists before it have moved on.
   Waiter* next_grant() {
+    if (!heirs.empty()) {
+      Waiter& heir = waits.at(heirs.back());
+      heirs.pop_back();
+      return &heir;
+    }
     for (;;) {
       Waiter* first = nullptr;
       const auto order = [](const Waiter& each) {
@@ -81,17 +86,32 @@ struct LockModel {
         if (!is_held_up(each, each.name()) && (first == nullptr || order(each) < order(*first)))
           first = &each;
       }
-      if (first == nullptr || first->lock.names.size() == 1) return first;
-      if (list_work == 0) return ++lists_put_off, nullptr;
+      if (first == nullptr) return nullptr;
+      size_t& left = first->lock.names.size() == 1 ? work[0] : work[1];
+      if (left == 0) return ++put_off, nullptr;
       LockLoad load;
       for (const Key& name : first->lock.names) load += LockLoad::of(name.bytes);
-      list_work -= std::min(list_work, load.work());
+      left -= std::min(left, load.work());
       const std::optional<size_t> position = first_held_up(*first);
       if (!position) return first;
       first->position = *position;
       first->ticket = ++last_ticket;
       ++moves;
     }
+  }
+
+  // Of an exclusive hold.
+  const Waiter* heir_to(SessionId holder, const Key& name) {
+    const auto hold = holds.extract({holder, LockMode::exclusive, name});
+    const Waiter* first = nullptr;
+    for (const auto& [session, each] : waits) {
+      if (overlap(each.name(), name) && (first == nullptr || each.ticket < first->ticket)) first = &each;
+    }
+    const bool is_heir = hold.mapped().count == 1 && first != nullptr && first->session != holder &&
+                         first->lock.names == std::vector{name} && first->lock.mode == LockMode::exclusive &&
+                         !is_held_up(*first, name);
+    holds[hold.key()] = hold.mapped();
+    return is_heir ? first : nullptr;
   }
 
   bool warns(LockMode mode, const Key& name) const {
@@ -129,9 +149,10 @@ struct LockModel {
   std::map<SessionId, Waiter> waits;
   std::vector<Warning> warnings;
   uint64_t last_ticket = 0;
-  size_t list_work = 0;
+  std::vector<SessionId> heirs;  // Of the holds that have just ended.
+  std::array<size_t, 2> work{};  // What is left for single names, and for lists.
   size_t moves = 0;
-  size_t lists_put_off = 0;
+  size_t put_off = 0;
 };
 
 }  // namespace larch::state

@@ -42,7 +42,7 @@ class Comparison {
     both([](LockBed& bed) { bed.save(); });
     EXPECT_EQ(digest_of(steady_.store), digest_of(restarting_.store));
     seen_["moves"] += model_.moves;
-    seen_["lists put off"] += model_.lists_put_off;
+    seen_["waits put off"] += model_.put_off;
   }
 
  private:
@@ -51,7 +51,7 @@ class Comparison {
     options.max_lock_count = kMostCount;
     options.max_session_locks = kMostLocks;
     options.marks_erased_at_once = 1 + dice_.below(2);
-    options.least_list_work = 1;
+    options.least_work_on_waits = 1;
     if (dice_.one_in(2)) options.lock_work_per_entry = 1 + dice_.below(8);
     if (dice_.one_in(5)) options.max_abandoned_locks = 2 + dice_.below(6);
     return options;
@@ -66,7 +66,7 @@ class Comparison {
     if (dice_.one_in(5)) restarting_.restart();
     const ClusterTime elapsed = dice_.one_in(3) ? 100ms : 1us;
     both([&](LockBed& bed) { bed.begin_entry(elapsed); });
-    model_.list_work = 1 + (elapsed == 1us ? 0 : steady_.options.lock_work_per_entry);
+    model_.work.fill(1 + (elapsed == 1us ? 0 : steady_.options.lock_work_per_entry));
     compare_grants();
   }
 
@@ -146,8 +146,9 @@ class Comparison {
       both([&](LockBed& bed) { bed->restore_warning(session, request.names); });
       if (own != model_.holds.end()) own->second.was_warned = false;
     }
+    if (own != model_.holds.end()) note_heir(session, mode, name);
     both([&](LockBed& bed) { bed->unlock(session, request); });
-    if (own != model_.holds.end() && --own->second.count == 0)
+    if (model_.holds.contains({session, mode, name}) && --model_.holds[{session, mode, name}].count == 0)
       model_.release(session, mode, name, Freeing::unlocked);
     const auto heirs = heirs_.extract(session);
     if (heirs && mode == LockMode::exclusive && heirs.mapped().contains(name)) {
@@ -156,10 +157,18 @@ class Comparison {
     }
   }
 
+  void note_heir(SessionId holder, LockMode mode, const Key& name) {
+    const LockModel::Waiter* heir = mode == LockMode::exclusive ? model_.heir_to(holder, name) : nullptr;
+    if (heir != nullptr) model_.heirs.push_back(heir->session);
+  }
+
   void end_all(SessionId session) {
     const auto why = static_cast<Freeing>(dice_.below(3));
-    both([&](LockBed& bed) { bed->unlock_all(session, why); });
     model_.waits.erase(session);
+    if (const Holder* holder = steady_->holds().of(session)) {
+      for (const Stake& hold : holder->holds) note_heir(session, mode_of(hold.kind), {hold.node->name()});
+    }
+    both([&](LockBed& bed) { bed->unlock_all(session, why); });
     for (const auto& [key, hold] : decltype(model_.holds)(model_.holds)) {
       if (std::get<SessionId>(key) == session)
         model_.release(session, std::get<LockMode>(key), std::get<Key>(key), why);

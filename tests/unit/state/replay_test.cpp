@@ -16,7 +16,7 @@ Options with_small_tables(Options options) {
   options.entry_output_for_writes = 40;
   options.entry_output_for_views = 10;
   options.lock_work_per_entry = 4;
-  options.least_list_work = 1;
+  options.least_work_on_waits = 1;
   options.short_search = 0;
   options.search_step_cost = 20ms;
   options.max_view_age = 5s;
