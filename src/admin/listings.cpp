@@ -1,72 +1,104 @@
 #include "admin/listings.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
 #include "admin/table.h"
+#include "tree/zwr.h"
 
 namespace larch::admin {
 namespace {
 
 using nlohmann::json;
 
-Row with_owner(Row row, const json& record) {
-  row.insert(row.end(),
-             {record.at("machine"), record.at("process").dump(), record.at("user"), record.at("program")});
-  return row;
+// Returns the next page's `after`.
+Key add_page(std::string_view page, Locks& locks) {
+  codec::Decoder decoder(page);
+  Key next = decoder.next<Key>();
+  while (!decoder.done()) locks.push_back(decoder.next<state::LockInfo>());
+  return next;
 }
 
-// The pages are of different instants, but what stays throughout is listed once.
-std::string fetch_pages(Client& client, const std::string& verb, json arguments) {
+const char* name_of(LockMode mode) { return mode == LockMode::shared ? "shared" : "exclusive"; }
+
+// JSON can't hold bytes that aren't UTF-8, and a reference may.
+std::string json_string(const std::string& text) {
+  return json(text).dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
+}  // namespace
+
+Locks fetch_locks(Client& client, const std::string& reference) {
+  Locks locks;
+  Key after;
+  do {
+    const json arguments{{"ref", reference},
+                         {"after", std::vector<char>(after.bytes.begin(), after.bytes.end())}};
+    after = add_page(client.call_leader("locks", arguments.dump()), locks);
+  } while (!after.empty());
+  return locks;
+}
+
+std::string fetch_sessions(Client& client) {
   std::string rows;
-  for (;;) {
-    const json page = json::parse(client.call_leader(verb, arguments.dump()));
+  for (json arguments = json::object();;) {
+    const json page = json::parse(client.call_leader("sessions", arguments.dump()));
     for (const json& row : page.at("rows")) rows += (rows.empty() ? "" : ",") + row.dump();
     if (!page.contains("next")) return '[' + rows + ']';
     arguments["after"] = page.at("next");
   }
 }
 
-}  // namespace
-
-std::string fetch_locks(Client& client, const std::string& reference) {
-  return fetch_pages(client, "locks", {{"ref", reference}});
-}
-
-std::string fetch_sessions(Client& client) { return fetch_pages(client, "sessions", json::object()); }
-
 std::string format_oldest_locks(Client& client, ServerId leader, size_t most) {
   const Answer page = client.ask(leader, "locks", json{{"oldest", most}}.dump());
   if (page.status != Status::ok) return "The locks can't be listed: " + page.body + '\n';
-  return format_locks(json::parse(page.body).at("rows").dump(), most);
+  Locks locks;
+  add_page(page.body, locks);
+  return format_locks(locks, most);
 }
 
-std::string format_locks(const std::string& locks, size_t most) {
-  auto list = json::parse(locks).get<std::vector<json>>();
-  std::ranges::stable_sort(list, std::greater(),
-                           [](const json& lock) { return lock.at("age_ms").get<uint64_t>(); });
-  list.resize(std::min(most, list.size()));
+std::string format_locks(const Locks& locks, size_t most) {
+  std::vector<std::pair<int64_t, size_t>> order;  // The oldest first.
+  order.reserve(locks.size());
+  for (const state::LockInfo& lock : locks) order.emplace_back(-(lock.age / 1ms), order.size());
+  std::ranges::sort(order);
+  order.resize(std::min(most, order.size()));
   std::vector<Row> rows = {
       {"LOCK", "MODE", "STATE", "AGE", "SESSION", "MACHINE", "PROCESS", "USER", "PROGRAM"}};
-  for (const json& lock : list) {
-    const uint64_t count = lock.at("count");
+  for (const auto& place : order) {
+    const auto& [name, mode, count, session, owner, age] = locks[place.second];
     std::string state = count == 0 ? "waiting" : "held";
     if (count > 1) state += " x" + std::to_string(count);
-    rows.push_back(with_owner(
-        {lock.at("name"), lock.at("mode"), state, format_age(lock.at("age_ms")), lock.at("session").dump()},
-        lock));
+    rows.push_back({format_reference(name), name_of(mode), state, format_age(age / 1ms),
+                    std::to_string(session.value), owner.machine, std::to_string(owner.process), owner.user,
+                    owner.program});
   }
-  return format_table(rows);
+  return format_table(std::move(rows));
+}
+
+std::string locks_as_json(const Locks& locks) {
+  std::string text = "[";
+  for (const auto& [name, mode, count, session, owner, age] : locks) {
+    if (text.size() > 1) text += ',';
+    text += fmt::format(R"({{"age_ms":{},"count":{},"machine":{},"mode":"{}","name":{},)"
+                        R"("process":{},"program":{},"session":{},"user":{}}})",
+                        age / 1ms, count, json_string(owner.machine), name_of(mode),
+                        json_string(format_reference(name)), owner.process, json_string(owner.program),
+                        session.value, json_string(owner.user));
+  }
+  return std::move(text) + "]\n";
 }
 
 std::string format_sessions(const std::string& sessions) {
   std::vector<Row> rows = {
       {"SESSION", "STATE", "AGE", "LEASE", "LOCKS", "MACHINE", "PROCESS", "USER", "PROGRAM"}};
   for (const json& session : json::parse(sessions)) {
-    rows.push_back(with_owner({session.at("id").dump(), session.at("ending").get<bool>() ? "ending" : "open",
-                               format_age(session.at("age_ms")), format_age(session.at("lease_left_ms")),
-                               session.at("locks").dump()},
-                              session));
+    rows.push_back({session.at("id").dump(), session.at("ending").get<bool>() ? "ending" : "open",
+                    format_age(session.at("age_ms")), format_age(session.at("lease_left_ms")),
+                    session.at("locks").dump(), session.at("machine"), session.at("process").dump(),
+                    session.at("user"), session.at("program")});
   }
   return format_table(rows);
 }

@@ -2,18 +2,23 @@
 
 #include <limits>
 #include <string>
+#include <vector>
 
 #include "admin/client.h"
+#include "state/machine.h"
 
 // Who is connected, and who holds what.
 namespace larch::admin {
 
-// Both return a JSON array. `reference` is in M syntax, or empty for every lock.
-std::string fetch_locks(Client& client, const std::string& reference);
-std::string fetch_sessions(Client& client);
+using Locks = std::vector<state::LockInfo>;
+
+// Their pages are of different instants, but what stays throughout is listed once.
+Locks fetch_locks(Client& client, const std::string& reference);  // In M syntax, or empty for every lock.
+std::string fetch_sessions(Client& client);                       // A JSON array.
+std::string locks_as_json(const Locks& locks);
 
 // Oldest first.
-std::string format_locks(const std::string& locks, size_t most = std::numeric_limits<size_t>::max());
+std::string format_locks(const Locks& locks, size_t most = std::numeric_limits<size_t>::max());
 std::string format_oldest_locks(Client& client, ServerId leader, size_t most);
 std::string format_sessions(const std::string& sessions);
 

@@ -19,6 +19,7 @@ enum class Bug {
   put_off_heir,
   lose_lock_wake_up,
   keep_deadlock,
+  trust_stale_ruling,
   clear_unheard_warning,
   reuse_fence,
   forget_deposits,

@@ -82,8 +82,8 @@ void status(Invocation& run) {
 }
 
 void locks(Invocation& run) {
-  const std::string list = admin::fetch_locks(run.client, run.arguments.reference);
-  fmt::print("{}", run.arguments.json ? list + '\n' : admin::format_locks(list));
+  const admin::Locks list = admin::fetch_locks(run.client, run.arguments.reference);
+  fmt::print("{}", run.arguments.json ? admin::locks_as_json(list) : admin::format_locks(list));
 }
 
 void sessions(Invocation& run) {

@@ -14,23 +14,19 @@ using nlohmann::json;
 // JSON can't hold bytes that aren't UTF-8, and a reference may.
 std::string text_of(const json& value) { return value.dump(-1, ' ', false, json::error_handler_t::replace); }
 
-json row_of(const wire::Owner& owner, Duration age) {
-  return {{"machine", owner.machine},
-          {"process", owner.process},
-          {"user", owner.user},
-          {"program", owner.program},
-          {"age_ms", age / 1ms}};
-}
-
 std::function<std::string()> list_sessions(const state::Machine& machine, const json& arguments) {
   return [sessions = machine.sessions(SessionId{arguments.value<uint64_t>("after", 0)})] {
     json page = {{"rows", json::array()}};
     for (const state::SessionInfo& session : sessions) {
-      json& row = page["rows"].emplace_back(row_of(session.owner, session.age));
-      row.update({{"id", session.id.value},
-                  {"lease_left_ms", session.lease_left / 1ms},
-                  {"ending", session.ending},
-                  {"locks", session.locks}});
+      page["rows"].push_back({{"id", session.id.value},
+                              {"machine", session.owner.machine},
+                              {"process", session.owner.process},
+                              {"user", session.owner.user},
+                              {"program", session.owner.program},
+                              {"age_ms", session.age / 1ms},
+                              {"lease_left_ms", session.lease_left / 1ms},
+                              {"ending", session.ending},
+                              {"locks", session.locks}});
     }
     if (sessions.size() == state::kRowsInListing) page["next"] = sessions.back().id.value;
     return text_of(page);
@@ -46,19 +42,12 @@ state::LockPage locks_asked_for(const state::Machine& machine, const json& argum
                        {{after.begin(), after.end()}});
 }
 
+// The next page's `after`, and then the rows. As JSON, a million took half a minute.
 std::function<std::string()> list_locks(const state::Machine& machine, const json& arguments) {
   return [found = locks_asked_for(machine, arguments)] {
-    json page = {{"rows", json::array()}};
-    for (const state::LockInfo& lock : found.locks) {
-      json& row = page["rows"].emplace_back(row_of(lock.owner, lock.age));
-      row.update({{"name", format_reference(lock.name)},
-                  {"mode", lock.mode == LockMode::shared ? "shared" : "exclusive"},
-                  {"count", lock.count},
-                  {"session", lock.session.value}});
-    }
-    if (!found.next.empty())
-      page["next"] = std::vector<char>(found.next.bytes.begin(), found.next.bytes.end());
-    return text_of(page);
+    std::string page = codec::encode(found.next);
+    for (const state::LockInfo& lock : found.locks) codec::Encoder(page).put(lock);
+    return page;
   };
 }
 

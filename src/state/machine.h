@@ -132,6 +132,7 @@ struct LockInfo {
   SessionId session;
   wire::Owner owner;
   Duration age{};
+  LARCH_FIELDS(name, mode, count, session, owner, age)
 };
 
 struct LockPage {

@@ -206,6 +206,11 @@ void History::note_inputs(const state::Entry& entry) {
   asked_now_.clear();
   for (const state::Input& input : entry.inputs) {
     if (const auto* fenced = std::get_if<state::Fenced>(&input.what)) grants_.on_fenced(fenced->fence.value);
+    if (const auto* ruling = std::get_if<state::Ruling>(&input.what)) {
+      constexpr std::array kNames{"rulings: deadlock", "rulings: excuse", "rulings: insist",
+                                  "rulings: relent"};
+      timeline_.tally(kNames.at(static_cast<size_t>(ruling->what)));
+    }
     if (const auto* open = std::get_if<wire::Open>(&input.what)) {
       by_nonce_[open->nonce] = &diaries_.at(std::stoul(open->owner.user));
     } else if (const wire::Request* request = request_in(input)) {

@@ -83,6 +83,7 @@ void add_hot_locks(Random& random, Setup& setup) {
   setup.sessions_per_client = random.between(2, 3);
   setup.workload.hot_locks = random.between(1, 3);
   setup.workload.meddle_odds = random.one_of({2, 4, 20});
+  setup.workload.tangle_odds = random.one_of({0, 0, 1, 4});
 }
 
 }  // namespace

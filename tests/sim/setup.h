@@ -18,6 +18,7 @@ struct Workload {
   bool impatient = true;          // Some sessions give up on slow calls.
   int64_t hot_locks = 0;          // If there are any, most actions queue for one of them.
   uint64_t meddle_odds = 0;       // One such action in so many uses the node without its lock.
+  uint64_t tangle_odds = 0;       // And one in so many nests several of those locks.
 };
 
 // The shape of a run. The defaults are the product's, on a quick and quiet network.

@@ -197,7 +197,8 @@ void LockTable::remove_freed_holds(ClusterTime elapsed) {
 bool LockTable::follow(const Ruling& ruling) {
   Wait* wait = waits_.find(ruling.wait);
   const auto has_ended = [this](WaitId witness) { return waits_.find(witness) == nullptr; };
-  if (wait == nullptr || std::ranges::any_of(ruling.witnesses, has_ended)) return false;
+  if (wait == nullptr) return false;
+  if (std::ranges::any_of(ruling.witnesses, has_ended) && !planted(Bug::trust_stale_ruling)) return false;
   using What = Ruling::What;
   if (ruling.what == What::excuse) waits_.excuse(*wait);
   if (ruling.what == What::insist) waits_.set_insisting(*wait, counters_.last_ticket);

@@ -33,6 +33,7 @@ class Actor {
   void use_hot_node();
   void queue_for(const Key& node, uint64_t turns);
   void take_turn(const Lock& lock, const Task& then);
+  void tangle(uint64_t locks);
   void linger(const Lock& lock, const Task& then);
   void release(const Command& unlock, const Task& then);
   void meddle(const Key& node, uint64_t calls);

@@ -5,6 +5,8 @@
 namespace larch::sim {
 
 void Actor::use_hot_node() {
+  if (workload_.tangle_odds != 0 && random_.one_in(workload_.tangle_odds))
+    return tangle(random_.between(2, 4));
   Key node = Key::of("H", random_.between(1, workload_.hot_locks));
   if (random_.one_in(10)) node = random_.one_in(3) ? node.parent() : node.child(1);
   random_.one_in(workload_.meddle_odds) ? meddle(node, random_.between(1, 6))
@@ -32,6 +34,25 @@ void Actor::queue_for(const Key& node, uint64_t turns) {
                      }));
   }
   if (random_.one_in(10)) cancel_soon();
+}
+
+// Nests locks in any order, and mostly with no timeout, so that only the referee's rulings end some waits.
+void Actor::tangle(uint64_t locks) {
+  if (locks == 0 || caller_->ended()) return release(UnlockAll{}, [] {});
+  Lock lock{.mode = random_.one_in(3) ? LockMode::shared : LockMode::exclusive};
+  do {
+    const Key node = Key::of("H", random_.between(1, 3));
+    lock.names.push_back(random_.one_in(8)   ? node.parent()
+                         : random_.one_in(2) ? node
+                                             : node.child(random_.between(1, 2)));
+  } while (random_.one_in(3));
+  if (random_.one_in(6)) lock.timeout = 500ms;
+  caller_->execute(
+      lock, counted([this, locks](const Result& result) {
+        const Callback next =
+            counted([this, left = result.ok() ? locks - 1 : 0](const Result& /*none*/) { tangle(left); });
+        process_.after(random_.spread(1ms, workload_.think), [next] { next({}); });
+      }));
 }
 
 void Actor::take_turn(const Lock& lock, const Task& then) {

@@ -10,6 +10,7 @@ namespace larch::sim {
 
 GrantWatch::Call* GrantWatch::next_call(const Diary& diary) {
   Session& session = sessions_[diary.number];
+  session.diary = &diary;
   const auto next = diary.logged.find(session.used + 1);
   const auto* lock = next == diary.logged.end() ? nullptr : std::get_if<Lock>(&next->second);
   if (lock == nullptr || session.ended) return nullptr;
@@ -83,6 +84,8 @@ void GrantWatch::on_lock_outcome(const Diary& diary, Call& call, const Result& r
     --unsettled_;
     compare(diary, call);
   }
+  if (result.status == Status::deadlock && !leads_back_to(session, call.lock))
+    timeline_.fail("session #{} was told of a deadlock that is none", diary.number);
   if (!result.ok()) return;
 
   if (left != Work::perhaps && result.flag != (left != Work::none)) {
@@ -102,6 +105,26 @@ bool GrantWatch::is_held_by_another(const Diary& diary, const Hold& hold) const 
     return each.first != diary.number &&
            std::ranges::any_of(each.second.holds, [&](const Hold& held) { return conflict(held, hold); });
   });
+}
+
+bool GrantWatch::leads_back_to(const Session& asker, const Lock& asked) {
+  std::set<const Session*> reached;
+  for (std::vector<std::pair<const Session*, Lock>> waits{{&asker, asked}}; !waits.empty();) {
+    const auto [waiter, lock] = waits.back();
+    waits.pop_back();
+    const auto bars = [mode = lock.mode](const Hold& hold, const Key& name) {
+      return conflict(hold, {name, mode});
+    };
+    for (const auto& [number, holder] : sessions_) {
+      if (&holder == waiter ||
+          std::ranges::find_first_of(holder.holds, lock.names, bars) == holder.holds.end())
+        continue;
+      if (&holder == &asker) return true;
+      const Call* call = next_call(*holder.diary);
+      if (call != nullptr && reached.insert(&holder).second) waits.emplace_back(&holder, call->lock);
+    }
+  }
+  return false;
 }
 
 void GrantWatch::on_expired(const Diary& diary) {

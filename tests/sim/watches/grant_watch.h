@@ -59,6 +59,7 @@ class GrantWatch {
     std::optional<Result> told;
   };
   struct Session {
+    const Diary* diary = nullptr;
     RequestNumber used;
     bool ended = false;
     RequestNumber latest_lock;
@@ -85,6 +86,7 @@ class GrantWatch {
   // The lock call that has the session's next number, if the log has one.
   Call* next_call(const Diary& diary);
   void on_lock_outcome(const Diary& diary, Call& call, const Result& result, Version version);
+  bool leads_back_to(const Session& asker, const Lock& asked);  // Through holders that wait.
   void on_unlock(Session& session, const Unlock& unlock);
   void on_unlock_all(Session& session);
   void compare(const Diary& diary, const Call& call);
