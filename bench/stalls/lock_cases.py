@@ -149,6 +149,95 @@ def nested_waits(stage: Stage) -> None:
         scene.figures["turns"] = asyncio.run(run_all())
 
 
+async def crowd(stage: Stage, size: int) -> list[larch.aio.Session]:
+    sessions: list[larch.aio.Session] = []
+    for first in range(0, size, 200):
+        sessions += await asyncio.gather(*(larch.aio.connect(stage.agents[0], timeout=None)
+                                           for _ in range(min(200, size - first))))
+    return sessions
+
+
+async def until_waiting(stage: Stage, waits: int) -> None:
+    def count() -> int:
+        return len({lock["session"] for lock in json.loads(stage.admin("locks", "--json")) if not lock["count"]})
+
+    while await asyncio.to_thread(count) < waits:
+        await asyncio.sleep(0.2)
+
+
+@case
+def lists_in_turn(stage: Stage) -> None:
+    """3,000 lists wait for two of three globals, whose parts are locked in turn, and are then all granted."""
+    async def run() -> None:
+        one, other, *readers = await crowd(stage, 2 + stage.scaled(3000))
+        turns = [(one, [("PAT", 1)]), (other, [("G0", 1), ("G1", 1)])]
+        await one.lock(("PAT", 1))
+        waits = asyncio.gather(*(reader.lock([("PAT",), (f"G{number % 2}",), ("X", number)], shared=True)
+                                 for number, reader in enumerate(readers)))
+        await until_waiting(stage, len(readers))
+        with stage.watch("lists of differing ancestors") as scene:
+            until, count = time.monotonic() + 5, 0
+            while time.monotonic() < until and await turns[1][0].lock(turns[1][1], timeout=0):
+                await turns[0][0].unlock_all()
+                turns.reverse()
+                count += 1
+            scene.figures["turns"] = count
+            await turns[0][0].unlock_all()
+            assert all(await waits)
+
+    stage.start()
+    asyncio.run(run())
+
+
+@case
+def sharers_above_lists(stage: Stage) -> None:
+    """3,000 lists wait for a lock of 3,000 sharers, which then each try for 1 s for a name above them."""
+    async def try_above(sharer: larch.aio.Session) -> None:
+        assert not await sharer.lock(("PAT",), timeout=1, shared=True)
+
+    async def run() -> None:
+        size = stage.scaled(3000, 10_000)
+        holder, *others = await crowd(stage, 1 + 2 * size)
+        await holder.lock(("PAT",))
+        await asyncio.gather(*(sharer.lock(("X",), shared=True) for sharer in others[:size]))
+        lists = [asyncio.create_task(session.lock([("PAT", number), ("X",)]))
+                 for number, session in enumerate(others[size:])]
+        await until_waiting(stage, size)
+        with stage.watch("sharers above lists") as scene:
+            began = time.monotonic()
+            await asyncio.gather(*map(try_above, others[:size]))
+            scene.figures["seconds until the last has timed out"] = time.monotonic() - began
+        for wait in lists:
+            wait.cancel()
+
+    stage.start()
+    asyncio.run(run())
+
+
+@case
+def busy_ancestor(stage: Stage) -> None:
+    """A report waits up to 20 s for a global in which 50 sessions keep locking charts for 20 ms each."""
+    async def edit(session: larch.aio.Session, number: int) -> None:
+        while True:
+            await session.lock(("PAT", number))
+            await asyncio.sleep(0.015 + number % 10 / 1000)
+            await session.unlock_all()
+
+    async def run() -> None:
+        report, *editors = await crowd(stage, 1 + stage.scaled(50))
+        edits = [asyncio.create_task(edit(session, number)) for number, session in enumerate(editors)]
+        await asyncio.sleep(0.5)
+        with stage.watch("a lock on a busy global") as scene:
+            began = time.monotonic()
+            assert await report.lock(("PAT",), timeout=20)
+            scene.figures["seconds until it is granted"] = time.monotonic() - began
+        for each in edits:
+            each.cancel()
+
+    stage.start()
+    asyncio.run(run())
+
+
 @case
 def listings(stage: Stage) -> None:
     """An operator runs `larch top`, `larch sessions` and `larch locks` during a leak of 200,000 locks."""

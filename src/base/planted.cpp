@@ -22,7 +22,6 @@ bool planted(Bug bug) {
       "time_out_heir",
       "pass_heir",
       "put_off_heir",
-      "lose_lock_wake_up",
       "keep_deadlock",
       "trust_stale_ruling",
       "clear_unheard_warning",

@@ -17,7 +17,6 @@ enum class Bug {
   time_out_heir,
   pass_heir,
   put_off_heir,
-  lose_lock_wake_up,
   keep_deadlock,
   trust_stale_ruling,
   clear_unheard_warning,

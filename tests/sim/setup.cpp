@@ -69,7 +69,10 @@ void vary_state(Random& random, state::Options& state) {
   vary(random, state.max_staged_bytes, {0});
   vary(random, state.max_views, {1, 2});
   vary(random, state.lock_work_per_entry, {1, 4});
-  vary(random, state.least_work_on_waits, {0, 1});
+  if (random.one_in(4)) {
+    state.least_work_on_waits = 0;
+    state.lock_work_per_millisecond = 1;
+  }
   vary(random, state.marks_erased_at_once, {1});
   vary(random, state.max_pending_bytes, {1, 100});
   vary(random, state.fold_after_records, {2, 20});

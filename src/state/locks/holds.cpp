@@ -123,7 +123,6 @@ void Holds::end_all(SessionId session, Freeing why, size_t& work) {
   LARCH_CHECK(holder.wait == nullptr);
   holder.ending = {why, warnings_.next_sequence()};
   load_ -= holder.load;
-  if (planted(Bug::lose_lock_wake_up)) holder.obstacles.clear();
   for (const Stake* obstacle : std::exchange(holder.obstacles, {})) waits_.wake_at(*obstacle->node);
   if (holder.load.work() <= work) {
     work -= holder.load.work();

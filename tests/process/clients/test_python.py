@@ -218,6 +218,20 @@ def test_a_lock_covers_its_subtree_until_the_block_ends(larch, db, other):
         other.get(("PAT",))
 
 
+def test_a_lock_on_a_global_is_granted_though_some_chart_is_always_locked(larch, shared, db, other):
+    assert db.lock(("PAT", 1))
+    with larch.connect(shared.agents[0].socket) as report, ThreadPoolExecutor() as threads:
+        wait = threads.submit(report.lock, ("PAT",), timeout=60)
+        waiting_for(shared, "^PAT")
+        holder, following, chart = db, other, 2
+        while following.lock(("PAT", chart), timeout=0):
+            assert not wait.done()
+            holder.unlock_all()
+            holder, following, chart = following, holder, chart + 1
+        holder.unlock_all()
+        assert wait.result()
+
+
 def test_a_deadlock_is_its_own_error(larch, shared, db, other):
     assert db.lock(("A",)) and other.lock(("B",))
     with ThreadPoolExecutor() as threads:
