@@ -159,7 +159,8 @@ async def crowd(stage: Stage, size: int) -> list[larch.aio.Session]:
 
 async def until_waiting(stage: Stage, waits: int) -> None:
     def count() -> int:
-        return len({lock["session"] for lock in json.loads(stage.admin("locks", "--json")) if not lock["count"]})
+        locks = json.loads(stage.admin("locks", "--json"))
+        return len({lock["session"] for lock in locks if not lock["count"]})
 
     while await asyncio.to_thread(count) < waits:
         await asyncio.sleep(0.2)

@@ -69,6 +69,16 @@ TEST_P(EarlyGrant, TheHoldersFirstWritesWakeItsHeirAndNoLaterOnes) {
   EXPECT_TRUE(await(grant).ok());
 }
 
+TEST_P(EarlyGrant, NobodyPassesItWhileOtherWaitsArePutOff) {
+  sim::Setup setup = quiet();
+  setup.state.least_work_on_waits = setup.state.lock_work_per_millisecond = 0;
+  begin_with(setup);
+  const Pending grant = queue(*heir);
+  ASSERT_TRUE(call(*holder, Unlock{{name}}).ok());
+  ASSERT_TRUE(await(grant).ok());
+  EXPECT_EQ(call(*third, lock_now(name.child(1))).status, Status::lock_timeout);
+}
+
 TEST_P(EarlyGrant, ItOutlastsItsTimeoutAndTwoLeaders) {
   begin_with();
   const Pending grant = queue(*heir, 600ms);
