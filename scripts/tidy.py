@@ -11,7 +11,8 @@ from functools import cache
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
-TIDY = ["clang-tidy", "-p", "build/tidy", "--quiet", "--extra-arg=-Wno-unknown-warning-option"]
+TIDY = ["clang-tidy", "-p", "build/tidy", "--quiet", "--extra-arg=-Wno-unknown-warning-option",
+        "--extra-arg=-Wthread-safety"]
 ONLY_FOR_GCC = " -fno-tree-dse"
 PASSED = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache"), "larch-tidy")
 

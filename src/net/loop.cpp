@@ -1,4 +1,5 @@
 #include "net/loop.h"
+#include "base/threads/mutex.h"
 
 #include <algorithm>
 #include <asio/executor_work_guard.hpp>
@@ -8,7 +9,6 @@
 #include <asio/steady_timer.hpp>
 #include <atomic>
 #include <list>
-#include <mutex>
 #include <vector>
 
 namespace larch::net {
@@ -53,7 +53,7 @@ struct Loop::State {
   void run_posted_tasks() {
     running_tasks.clear();
     {
-      const std::lock_guard lock(mutex);
+      const MutexLock lock(mutex);
       running_tasks.swap(posted_tasks);
     }
     for (auto& task : running_tasks) std::exchange(task, nullptr)();
@@ -113,8 +113,8 @@ struct Loop::State {
   std::atomic<bool> woken = false;
   std::atomic<bool> sleeping = false;
   std::atomic<bool> stopping = false;
-  std::mutex mutex;  // Guards posted_tasks.
-  std::vector<std::function<void()>> posted_tasks;
+  Mutex mutex;
+  std::vector<std::function<void()>> posted_tasks ABSL_GUARDED_BY(mutex);
   std::vector<std::function<void()>> running_tasks;
 };
 
@@ -138,7 +138,7 @@ void Loop::stop() {
 
 void Loop::post(std::function<void()> task) {
   {
-    const std::lock_guard lock(state_->mutex);
+    const MutexLock lock(state_->mutex);
     state_->posted_tasks.push_back(std::move(task));
   }
   wake();

@@ -18,7 +18,7 @@ Names::Names(asio::io_context& context, LookUp look_up) : context_(context), loo
 }
 
 Names::~Names() {
-  const std::lock_guard lock(home_->mutex);
+  const MutexLock lock(home_->mutex);
   home_->names = nullptr;
 }
 
@@ -36,6 +36,7 @@ void Names::find(const std::string& address, Found found) {
   if (name.known.empty()) return;
   auto timer = std::make_shared<asio::steady_timer>(context_, kPatience);
   timer->async_wait([timer, home = home_, &name](asio::error_code) {
+    home->mutex.assume_held();  // Only the loop's thread changes it.
     if (home->names != nullptr) answer(name, {});
   });
 }
@@ -51,9 +52,10 @@ void Names::look_up(const std::string& address, const HostPort& where) {
     } catch (const std::exception& error) {
       trouble = error.what();
     }
-    const std::lock_guard lock(home->mutex);
+    const MutexLock lock(home->mutex);
     if (home->names == nullptr) return;
     asio::post(home->names->context_, [home, address, found, trouble] {
+      home->mutex.assume_held();  // As above.
       if (home->names == nullptr) return;
       Name& name = home->names->names_.at(address);
       name.looking = false;

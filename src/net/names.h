@@ -3,11 +3,11 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/threads/mutex.h"
 #include "net/sockets.h"
 
 namespace larch::net {
@@ -36,8 +36,8 @@ class Names {
   };
   // A lookup can't be cancelled, so its thread may outlive us.
   struct Home {
-    std::mutex mutex;
-    Names* names = nullptr;
+    Mutex mutex;
+    Names* names ABSL_GUARDED_BY(mutex) = nullptr;
   };
 
   void look_up(const std::string& address, const HostPort& where);

@@ -244,6 +244,7 @@ void DataFolder::open_parts() {
 }
 
 void DataFolder::open_store() {
+  mutex_.assume_held();  // It is still opening.
   std::set<Path> stores = stores_in(folder_);
   if (stores.empty()) throw Damaged("it has no store");
   make_private(stores);
@@ -259,6 +260,7 @@ void DataFolder::open_store() {
 }
 
 void DataFolder::give_up_store(const Damaged& damage) {
+  mutex_.assume_held();  // It is still opening.
   log::error("{} is damaged: {}. Its store goes to {}, and this server will make or copy another",
              folder_.string(), damage.what(), (folder_ / kSetAside).string());
   store_.reset();
@@ -269,6 +271,7 @@ void DataFolder::give_up_store(const Damaged& damage) {
 }
 
 void DataFolder::start_empty(const Identity& identity) {
+  mutex_.assume_held();  // It is still opening.
   log_.reset();
   store_.reset();
   fs::remove(folder_ / kRoster);
@@ -282,7 +285,7 @@ void DataFolder::start_empty(const Identity& identity) {
 Path DataFolder::revocations_file() const { return folder_ / kRevocations; }
 
 std::shared_ptr<RocksStore> DataFolder::store() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return store_;
 }
 
@@ -293,7 +296,7 @@ consensus::SnapshotPosition DataFolder::install_incoming() {
   rename_durably(incoming_folder(), path);
   std::shared_ptr<RocksStore> other = std::make_shared<RocksStore>(path, options_.store);
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     store_.swap(other);
   }
   other->delete_when_closed();

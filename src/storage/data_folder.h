@@ -3,9 +3,9 @@
 #include <atomic>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <string>
 
+#include "base/threads/mutex.h"
 #include "consensus/disk.h"
 #include "storage/log/log.h"
 #include "storage/rocks/rocks_store.h"
@@ -95,8 +95,8 @@ class DataFolder {
   std::optional<Roster> roster_;
   std::atomic<bool> has_lost_store_ = false;
   std::atomic<bool> log_has_been_whole_ = false;
-  std::mutex mutex_;  // Guards store_.
-  std::shared_ptr<RocksStore> store_;
+  Mutex mutex_;
+  std::shared_ptr<RocksStore> store_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace larch::storage

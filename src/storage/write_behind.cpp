@@ -12,14 +12,14 @@ WriteBehind::WriteBehind(state::Store& below, size_t least_changes)
 WriteBehind::~WriteBehind() { wait_for(pending()); }
 
 WriteBehind::Batch WriteBehind::pending() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return pending_;
 }
 
 void WriteBehind::wait_for(const Batch& batch) {
   if (!batch) return;
-  std::unique_lock lock(mutex_);
-  written_.wait(lock, [&] { return pending_ != batch; });
+  MutexLock lock(mutex_);
+  while (pending_ == batch) written_.wait(lock);
 }
 
 std::optional<std::string> WriteBehind::get(std::string_view key) {
@@ -51,7 +51,7 @@ void WriteBehind::write(const state::Changes& changes) {
   Batch next = std::make_shared<const state::Changes>(changes);
   wait_for(pending());
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     pending_ = std::move(next);
   }
   arrived_.notify_one();
@@ -59,8 +59,12 @@ void WriteBehind::write(const state::Changes& changes) {
 
 void WriteBehind::keep_writing(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), "store-writer");
-  std::unique_lock lock(mutex_);
-  while (arrived_.wait(lock, stop, [&] { return pending_ != nullptr; })) {
+  MutexLock lock(mutex_);
+  const auto has_work = [this] {
+    mutex_.assume_held();
+    return pending_ != nullptr;
+  };
+  while (arrived_.wait(lock, stop, has_work)) {
     Batch batch = pending_;
     lock.unlock();
     below_.write(*batch);

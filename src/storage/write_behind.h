@@ -2,9 +2,9 @@
 
 #include <condition_variable>
 #include <memory>
-#include <mutex>
 #include <thread>
 
+#include "base/threads/mutex.h"
 #include "state/store.h"
 
 namespace larch::storage {
@@ -36,8 +36,8 @@ class WriteBehind final : public state::Store {
 
   state::Store& below_;
   const size_t least_changes_;
-  std::mutex mutex_;  // Guards pending_.
-  Batch pending_;
+  Mutex mutex_;
+  Batch pending_ ABSL_GUARDED_BY(mutex_);
   std::condition_variable_any arrived_;
   std::condition_variable written_;
   std::jthread writer_;

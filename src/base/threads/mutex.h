@@ -9,7 +9,8 @@ namespace larch {
 
 class ABSL_LOCKABLE Mutex : public std::mutex {
  public:
-  // Tells the analysis what it can't see, as in a lambda or through a caller's lock. It tests nothing.
+  // Tells the analysis what it can't see: a lock that is held around a lambda or by a caller, or that no
+  // other thread can be changing the field. It tests nothing.
   void assume_held() const ABSL_ASSERT_EXCLUSIVE_LOCK() {}
 };
 

@@ -5,12 +5,12 @@
 #include <deque>
 #include <functional>
 #include <limits>
-#include <mutex>
 #include <string>
 #include <thread>
 #include <utility>
 #include <vector>
 
+#include "base/threads/mutex.h"
 #include "base/threads/spinner.h"
 
 namespace larch {
@@ -40,27 +40,27 @@ class Workers {
   }
   ~Workers() {
     {
-      const std::lock_guard lock(mutex_);
+      const MutexLock lock(mutex_);
       stopping_ = true;
     }
     wake_.notify_all();
   }
 
   void submit(Job job) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     if (queue_.size() >= options_.most_waiting) queue_.pop_front();
     queue_.push_back(std::move(job));
     announce(lock);
   }
   void submit_all(std::vector<Job> jobs) {
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     for (Job& job : jobs) queue_.push_back(std::move(job));
     announce(lock);
   }
   // Needed with `patience`, after each submit. Returns when it is next needed.
   Instant poll(Instant now) {
     if (queued() == 0) return kNever;
-    std::unique_lock lock(mutex_);
+    MutexLock lock(mutex_);
     if (queue_.empty() || sleeping_ == 0) return kNever;
     help_due_ = std::min(help_due_, now + options_.patience);
     if (now < help_due_) return help_due_;
@@ -69,8 +69,8 @@ class Workers {
     return now + options_.patience;
   }
   void wait_until_idle() {
-    std::unique_lock lock(mutex_);
-    idle_.wait(lock, [this] { return queue_.empty() && sleeping_ == options_.threads; });
+    MutexLock lock(mutex_);
+    while (!queue_.empty() || sleeping_ < options_.threads) idle_.wait(lock);
   }
   size_t queued() const { return queued_.load(std::memory_order_relaxed); }
   void allow_spinning(bool allowed) { may_spin_.store(allowed, std::memory_order_relaxed); }
@@ -79,7 +79,8 @@ class Workers {
   static constexpr Duration kQuickJob = 20us;
 
   // Unlocks, and wakes a thread unless one is on its way to the queue already.
-  void announce(std::unique_lock<std::mutex>& lock, bool overdue = false) {
+  void announce(std::unique_lock<std::mutex>& lock, bool overdue = false)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     const bool can_wait = !overdue && jobs_are_quick_ && sleeping_ < options_.threads;
     const bool wake = !queue_.empty() && !looking_ && sleeping_ > 0 && !can_wait;
     if (queue_.empty()) help_due_ = kNever;
@@ -89,7 +90,7 @@ class Workers {
     if (wake) wake_.notify_one();
   }
 
-  void spin(std::unique_lock<std::mutex>& lock) {
+  void spin(std::unique_lock<std::mutex>& lock) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
     looking_ = spinning_ = true;
     lock.unlock();
     const bool found = spinner_.spin(kNever, [this] { return queued() > 0; });
@@ -102,7 +103,7 @@ class Workers {
     adopt_thread(options_);
     std::vector<Job> jobs;
     for (;;) {
-      std::unique_lock lock(mutex_);
+      MutexLock lock(mutex_);
       if (queue_.empty() && !looking_ && !spin_failed_ && !spinning_ && may_spin_) spin(lock);
       while (queue_.empty() && !stopping_) {
         if (++sleeping_ == options_.threads) idle_.notify_all();
@@ -125,14 +126,14 @@ class Workers {
 
   const WorkerOptions options_;
   const std::function<void(std::vector<Job>&)> run_;
-  std::mutex mutex_;  // Guards the next seven.
-  std::deque<Job> queue_;
-  size_t sleeping_ = 0;
-  bool looking_ = false;
-  bool stopping_ = false;
-  bool spinning_ = false;
-  bool spin_failed_ = false;
-  Instant help_due_ = kNever;
+  Mutex mutex_;
+  std::deque<Job> queue_ ABSL_GUARDED_BY(mutex_);
+  size_t sleeping_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool looking_ ABSL_GUARDED_BY(mutex_) = false;
+  bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
+  bool spinning_ ABSL_GUARDED_BY(mutex_) = false;
+  bool spin_failed_ ABSL_GUARDED_BY(mutex_) = false;
+  Instant help_due_ ABSL_GUARDED_BY(mutex_) = kNever;
   Spinner spinner_;  // The spinning thread's, or else the mutex holder's.
   std::atomic<size_t> queued_ = 0;
   std::atomic<bool> jobs_are_quick_ = false;

@@ -17,7 +17,7 @@ Bystanders::Bystanders(Target& target, ClinicOptions options) {
 }
 
 Felt Bystanders::take() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return std::exchange(felt_, {});
 }
 
@@ -28,7 +28,7 @@ Report Bystanders::finish() {
 
 void Bystanders::on_wait(Wait kind, Duration waited) {
   measuring_ = true;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (kind == Wait::view || kind == Wait::open || kind == Wait::save) felt_.actions.record(waited);
   const bool locks = kind == Wait::try_lock || kind == Wait::lock;
   if (kind >= Wait::get) (locks ? felt_.locks : felt_.requests).record(waited);

@@ -2,8 +2,8 @@
 
 #include <atomic>
 #include <future>
-#include <mutex>
 
+#include "base/threads/mutex.h"
 #include "bench/clinic/clinic.h"
 
 namespace larch::bench::big {
@@ -33,8 +33,8 @@ class Bystanders final : private Observer {
 
   std::atomic<bool> measuring_ = false;
   std::atomic<bool> finished_ = false;
-  std::mutex mutex_;  // Guards felt_.
-  Felt felt_;
+  Mutex mutex_;
+  Felt felt_ ABSL_GUARDED_BY(mutex_);
   std::future<Report> run_;
 };
 

@@ -17,7 +17,7 @@ std::filesystem::path Revocations::mark_of(const std::string& certificate) const
 
 void Revocations::add(ServerId server) {
   const std::string name = fmt::format("server-{}", server.value);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   try {
     if (told_.insert(name).second && !exists(mark_of(name))) replace_file(mark_of(name), "");
   } catch (const std::system_error& error) {
@@ -27,7 +27,7 @@ void Revocations::add(ServerId server) {
 }
 
 bool Revocations::covers(const wire::Peer& peer) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::error_code unreadable;
   return peer.role == wire::Role::server &&
          (told_.contains(peer.name) || exists(mark_of(peer.name), unreadable));

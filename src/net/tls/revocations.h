@@ -1,11 +1,11 @@
 #pragma once
 
 #include <filesystem>
-#include <mutex>
 #include <set>
 #include <string>
 
 #include "base/id.h"
+#include "base/threads/mutex.h"
 #include "wire/transport.h"
 
 namespace larch::net {
@@ -24,8 +24,8 @@ class Revocations {
  private:
   const std::filesystem::path folder_;
   const std::string cluster_;
-  mutable std::mutex mutex_;    // Guards told_.
-  std::set<std::string> told_;  // The folder may be read-only.
+  mutable Mutex mutex_;
+  std::set<std::string> told_ ABSL_GUARDED_BY(mutex_);  // The folder may be read-only.
 };
 
 }  // namespace larch::net

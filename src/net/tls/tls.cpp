@@ -86,7 +86,7 @@ void Tls::reload() {
   } catch (const std::runtime_error&) {  // Counts as a change, so that load() reports it, once.
     contents.clear();
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (std::exchange(seen_, contents) == contents) return;
   try {
     load();
@@ -97,12 +97,12 @@ void Tls::reload() {
 }
 
 std::chrono::system_clock::time_point Tls::expiry() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return expiry_;
 }
 
 std::shared_ptr<ssl_ctx_st> Tls::context() const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return context_;
 }
 

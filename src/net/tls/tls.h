@@ -3,10 +3,10 @@
 #include <chrono>
 #include <filesystem>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 
+#include "base/threads/mutex.h"
 #include "net/tls/revocations.h"
 
 struct ssl_ctx_st;
@@ -36,14 +36,14 @@ class Tls {
   Revocations* revocations() { return revocations_ ? &*revocations_ : nullptr; }
 
  private:
-  void load();
+  void load() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const TlsFiles files_;
   std::optional<Revocations> revocations_;
-  mutable std::mutex mutex_;  // Guards the rest.
-  std::shared_ptr<ssl_ctx_st> context_;
-  std::chrono::system_clock::time_point expiry_;
-  std::string seen_;  // The files' contents at the last attempt.
+  mutable Mutex mutex_;
+  std::shared_ptr<ssl_ctx_st> context_ ABSL_GUARDED_BY(mutex_);
+  std::chrono::system_clock::time_point expiry_ ABSL_GUARDED_BY(mutex_);
+  std::string seen_ ABSL_GUARDED_BY(mutex_);  // The files' contents at the last attempt.
 };
 
 }  // namespace larch::net

@@ -132,10 +132,10 @@ std::string FileService::read_log(Index first, Index last) {
 }
 
 std::string FileService::open(uint64_t number, Index at_least) {
-  const std::lock_guard one_at_a_time(opening_);
+  const MutexLock one_at_a_time(opening_);
   if (const auto repeated = find(number)) return nlohmann::json(repeated->listing).dump();
   const auto is_full = [&] {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return offers_.size() >= kMaxCheckpoints;
   };
   if (is_full()) close_idle(idle_limit_ / 4);
@@ -152,13 +152,13 @@ std::string FileService::open(uint64_t number, Index at_least) {
       storage::or_stop(store->folder(), [&] { return describe(offer->folder, applied); });
   offer->listing = {checkpoint.bookmark.index, std::move(checkpoint.files)};
   offer->last_use = BootClock::now();
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   offers_[number] = offer;
   return nlohmann::json(offer->listing).dump();
 }
 
 std::shared_ptr<const FileService::Offer> FileService::find(uint64_t number) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = offers_.find(number);
   if (found == offers_.end()) return nullptr;
   found->second->last_use = BootClock::now();
@@ -166,7 +166,7 @@ std::shared_ptr<const FileService::Offer> FileService::find(uint64_t number) {
 }
 
 void FileService::close(uint64_t number) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const auto deleted_without_the_lock = offers_.extract(number);
   lock.unlock();
 }
@@ -174,7 +174,7 @@ void FileService::close(uint64_t number) {
 void FileService::close_idle(Duration limit) {
   std::vector<uint64_t> idle;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     for (const auto& [number, offer] : offers_) {
       if (BootClock::now() - offer->last_use > limit) idle.push_back(number);
     }
@@ -186,7 +186,7 @@ void FileService::expire(const std::stop_token& stop) {
   std::condition_variable_any stopped;
   while (!stop.stop_requested()) {
     {
-      std::unique_lock lock(mutex_);
+      MutexLock lock(mutex_);
       stopped.wait_for(lock, stop, std::min(idle_limit_ / 4, kSpacePeriod), [] { return false; });
       if (offers_.empty()) continue;
     }

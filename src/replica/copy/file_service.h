@@ -2,9 +2,9 @@
 
 #include <condition_variable>
 #include <map>
-#include <mutex>
 #include <thread>
 
+#include "base/threads/mutex.h"
 #include "storage/checkpoint/checkpoint.h"
 #include "storage/data_folder.h"
 #include "wire/cluster_messages.h"
@@ -46,10 +46,10 @@ class FileService {
 
   storage::DataFolder& folder_;
   const Duration idle_limit_;
-  std::mutex opening_;  // One checkpoint is made at a time.
-  uint64_t made_ = 0;
-  std::mutex mutex_;  // Guards offers_, and each one's time of last use.
-  std::map<uint64_t, std::shared_ptr<Offer>> offers_;
+  Mutex opening_;  // One checkpoint is made at a time.
+  uint64_t made_ ABSL_GUARDED_BY(opening_) = 0;
+  Mutex mutex_;  // Guards offers_, and each one's time of last use.
+  std::map<uint64_t, std::shared_ptr<Offer>> offers_ ABSL_GUARDED_BY(mutex_);
   std::jthread expirer_;
 };
 

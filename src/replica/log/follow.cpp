@@ -1,11 +1,11 @@
 #include "replica/log/follow.h"
 
-#include <mutex>
 #include <nlohmann/json.hpp>
 #include <thread>
 
 #include "admin/times.h"
 #include "base/log.h"
+#include "base/threads/mutex.h"
 #include "replica/copy/download.h"
 #include "replica/log/log_archive.h"
 #include "replica/log/log_source.h"
@@ -169,7 +169,7 @@ class Follower {
         fingerprint_among(entries, entries.back().index).value_or(writer_.head().fingerprint);
     fingerprint.term = entries.back().term;
     writer_.append(dated, std::move(setbacks), fingerprint);
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     reported_ = writer_.head();
   }
 
@@ -211,14 +211,14 @@ class Follower {
   }
 
   std::vector<wire::ServerAddress> members() {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     return members_;
   }
 
   // Every server then keeps the log that the archive lacks, and shows its age.
   void keep_reporting(const std::stop_token& stop) {
     for (; !stop.stop_requested(); std::this_thread::sleep_for(kReportPeriod)) {
-      std::unique_lock lock(mutex_);
+      MutexLock lock(mutex_);
       const nlohmann::json report{{"archive", reported_.archive},
                                   {"through", reported_.fingerprint.timed.value},
                                   {"time", reported_.time.count()}};
@@ -240,9 +240,9 @@ class Follower {
   LogWriter writer_;
   LogSource source_;
   admin::Client reports_{config_};
-  std::mutex mutex_;  // Guards the next two.
-  LogHead reported_;
-  std::vector<wire::ServerAddress> members_;
+  Mutex mutex_;
+  LogHead reported_ ABSL_GUARDED_BY(mutex_);
+  std::vector<wire::ServerAddress> members_ ABSL_GUARDED_BY(mutex_);
   std::jthread backer_;
 };
 

@@ -12,8 +12,8 @@ LiveTree::LiveTree(Store& store, Running running) : store_(store), running_(std:
 }
 
 void LiveTree::write(const Changes& changes, std::optional<Running> running) {
-  if (!running && running_.empty()) return store_.write(changes);
-  const std::lock_guard lock(write_mutex_);
+  if (!running && !has_running()) return store_.write(changes);
+  const MutexLock lock(write_mutex_);
   if (running) watch(running_, *running);
   store_.write(changes);
   if (!running) return;
@@ -28,20 +28,20 @@ void LiveTree::watch(const Running& some, const Running& more) {
     for (const RunningKill& kill : running->kills) spans.push_back(kill.left);
   }
   spans = united(std::move(spans));
+  const MutexLock lock(watched_mutex_);
   if (spans == watched_) return;
-  const std::lock_guard lock(watched_mutex_);
   watched_.swap(spans);
   version_ = (version_ | 1) + (watched_.empty() ? 1 : 2);
 }
 
 std::vector<RunningMerge> LiveTree::merges() {
   if (version_ % 2 == 0) return {};
-  const std::lock_guard lock(write_mutex_);
+  const MutexLock lock(write_mutex_);
   return running_.merges;
 }
 
 bool LiveTree::is_watched(const Span& span) const {
-  const std::lock_guard lock(watched_mutex_);
+  const MutexLock lock(watched_mutex_);
   return std::ranges::any_of(watched_, [&](const Span& each) { return each.overlaps(span); });
 }
 
@@ -61,7 +61,7 @@ std::unique_ptr<Cursor> LiveTree::cursor(Span span, Reader& store) {
     std::unique_ptr<Cursor> plain = store.cursor(span);
     if (version == version_) return plain;
   }
-  const std::lock_guard lock(write_mutex_);
+  const MutexLock lock(write_mutex_);
   return MergedReader(store, running_).cursor(std::move(span));
 }
 

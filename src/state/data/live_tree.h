@@ -2,9 +2,9 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <vector>
 
+#include "base/threads/mutex.h"
 #include "state/merges/merged_reader.h"
 #include "state/store.h"
 
@@ -26,17 +26,21 @@ class LiveTree final : public Reader {
   std::vector<RunningMerge> merges();
 
  private:
+  bool has_running() const {
+    write_mutex_.assume_held();  // Only the writer asks.
+    return !running_.empty();
+  }
   bool is_watched(const Span& span) const;
   void watch(const Running& some, const Running& more);
 
   Store& store_;
   // Keeps writes from between the openings of a destination's cursor, its source's and its marks'.
-  std::mutex write_mutex_;
-  Running running_;  // Changed under that mutex.
+  Mutex write_mutex_;
+  Running running_ ABSL_GUARDED_BY(write_mutex_);
 
   // Where those change the tree, and any that the write in progress starts.
-  mutable std::mutex watched_mutex_;
-  std::vector<Span> watched_;
+  mutable Mutex watched_mutex_;
+  std::vector<Span> watched_ ABSL_GUARDED_BY(watched_mutex_);
   std::atomic<uint64_t> version_ = 0;  // Rises when they change. Even while there are none.
 };
 

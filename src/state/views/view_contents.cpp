@@ -12,7 +12,7 @@ ViewContents::ViewContents(Store& store, const Overlay& pending, Running merges,
       room_(std::move(room)) {}
 
 Result ViewContents::answer(const Page& page) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   std::optional<Result> result = take_ahead();
   if (!result || !expected_ || *expected_ != page) result = evaluate(merged_, page);
   expected_.reset();
@@ -21,7 +21,7 @@ Result ViewContents::answer(const Page& page) {
 }
 
 void ViewContents::read_ahead() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (!expected_ || ahead_ || *room_ <= 0) return;
   try {
     ahead_ = evaluate(merged_, *expected_);

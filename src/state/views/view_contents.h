@@ -2,10 +2,10 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <vector>
 
+#include "base/threads/mutex.h"
 #include "state/data/overlay.h"
 #include "state/merges/merged_reader.h"
 
@@ -32,16 +32,16 @@ class ViewContents {
   void read_ahead();
 
  private:
-  std::optional<Result> take_ahead();
+  std::optional<Result> take_ahead() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const std::shared_ptr<Reader> pinned_;
   Overlay changed_;
   const Running merges_;
   MergedReader merged_;
   const Room room_;
-  std::mutex mutex_;
-  std::optional<Page> expected_;
-  std::optional<Result> ahead_;  // The answer to `expected_`.
+  Mutex mutex_;
+  std::optional<Page> expected_ ABSL_GUARDED_BY(mutex_);
+  std::optional<Result> ahead_ ABSL_GUARDED_BY(mutex_);  // The answer to `expected_`.
 };
 
 }  // namespace larch::state

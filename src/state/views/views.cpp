@@ -50,7 +50,7 @@ Result Views::open(SessionId session, ClusterTime now, Store& store, const Overl
     drop_contents({views_.at(lost).session, lost});
   }
   if (copied > 0) copies_.emplace(rank_of(copied), id);
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   readers_[{session, id}] = std::move(contents);
   return {.number = id.value};
 }
@@ -64,7 +64,7 @@ void Views::close(SessionId session, ViewId view) {
 
 void Views::drop_contents(const Name& name) {
   decltype(readers_)::node_type reader;  // Outlives the lock, since letting go of a pin can be slow.
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   reader = readers_.extract(name);
   if (!reader) return;
   const size_t copied = reader.mapped()->copied_bytes();
@@ -85,7 +85,7 @@ void Views::close_old(ClusterTime now) {
 }
 
 std::shared_ptr<ViewContents> Views::find(SessionId session, ViewId view) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const auto found = readers_.find({session, view});
   return found == readers_.end() ? nullptr : found->second;
 }

@@ -2,11 +2,11 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <set>
 #include <utility>
 #include <vector>
 
+#include "base/threads/mutex.h"
 #include "state/ledger.h"
 #include "state/views/view_contents.h"
 
@@ -49,8 +49,8 @@ class Views {
   // The views that keep a copy of pending changes, by the power of two of its size, negated, and then by age.
   std::set<std::pair<int, ViewId>> copies_;
   size_t copied_bytes_ = 0;
-  mutable std::mutex mutex_;
-  std::map<Name, std::shared_ptr<ViewContents>> readers_;  // Guarded by mutex_.
+  mutable Mutex mutex_;
+  std::map<Name, std::shared_ptr<ViewContents>> readers_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace larch::state

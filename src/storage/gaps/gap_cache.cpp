@@ -45,7 +45,7 @@ const Span* Gaps::use(Gap& gap) const {
 }
 
 std::shared_ptr<const Gaps> GapCache::gaps_for(const std::function<void()>& take_view) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   std::shared_ptr<const Gaps> gaps = current_;
   const uint64_t losses = losses_;
   lock.unlock();
@@ -57,14 +57,14 @@ std::shared_ptr<const Gaps> GapCache::gaps_for(const std::function<void()>& take
 }
 
 void GapCache::begin_write(const state::Changes& changes) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   writing_ = &changes;
   cut_gaps();
   if (survey_) narrow_survey();
 }
 
 void GapCache::end_write() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   writing_ = nullptr;
 }
 
@@ -106,7 +106,7 @@ void GapCache::cut(const std::shared_ptr<Gaps::Gap>& gap, Gaps::List& pieces) co
 }
 
 void GapCache::begin_survey(std::string position) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   survey_ = Survey{std::move(position), all_keys()};
   if (writing_ != nullptr) narrow_survey();
 }
@@ -122,7 +122,7 @@ void GapCache::narrow_survey() {
 }
 
 void GapCache::end_survey(std::optional<Span> empty) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (empty) {
     empty->begin = std::max(empty->begin, survey_->untouched.begin);
     empty->end = std::min(empty->end, survey_->untouched.end);

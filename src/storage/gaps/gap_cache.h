@@ -3,12 +3,12 @@
 #include <atomic>
 #include <functional>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
 
+#include "base/threads/mutex.h"
 #include "state/store.h"
 #include "storage/files/keys.h"
 
@@ -64,18 +64,19 @@ class GapCache {
     Span untouched;  // Around `position`: no key in it has been set since the survey began.
   };
 
-  void cut_gaps();
-  void cut(const std::shared_ptr<Gaps::Gap>& gap, Gaps::List& pieces) const;
-  void narrow_survey();
-  void add(Span span);
-  void publish(Gaps::List gaps);
+  void cut_gaps() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void cut(const std::shared_ptr<Gaps::Gap>& gap, Gaps::List& pieces) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void narrow_survey() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void add(Span span) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void publish(Gaps::List gaps) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const size_t capacity_;
   std::atomic<uint64_t> losses_ = 0;  // How often a gap has been cut or dropped.
-  std::mutex mutex_;
-  std::shared_ptr<const Gaps> current_ = std::make_shared<Gaps>();
-  const state::Changes* writing_ = nullptr;
-  std::optional<Survey> survey_;
+  Mutex mutex_;
+  std::shared_ptr<const Gaps> current_ ABSL_GUARDED_BY(mutex_) = std::make_shared<Gaps>();
+  const state::Changes* writing_ ABSL_GUARDED_BY(mutex_) = nullptr;
+  std::optional<Survey> survey_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace larch::storage

@@ -12,13 +12,13 @@ absl::string_view lookup(std::string_view key) { return {key.data(), key.size()}
 }  // namespace
 
 Trails::Watch::Watch(Trails& trails, Span span) : trails_(trails), span_(std::move(span)) {
-  const std::lock_guard lock(trails_.mutex_);
+  const MutexLock lock(trails_.mutex_);
   trails_.watches_.push_back(this);
   if (trails_.writing_ != nullptr) note(*trails_.writing_);
 }
 
 Trails::Watch::~Watch() {
-  const std::lock_guard lock(trails_.mutex_);
+  const MutexLock lock(trails_.mutex_);
   trails_.watches_.remove(this);
 }
 
@@ -31,7 +31,7 @@ void Trails::Watch::note(const state::Changes& changes) {
 
 void Trails::Watch::found_empty(Span run) {
   Runs dropped;  // Freed after the lock.
-  const std::lock_guard lock(trails_.mutex_);
+  const MutexLock lock(trails_.mutex_);
   if (trails_.fresh_.size() >= trails_.least_runs_) dropped = trails_.age();
   for (auto key = set_.lower_bound(run.begin); key != set_.end() && *key < run.end; ++key)
     trails_.add({std::exchange(run.begin, *key + '\0'), *key});
@@ -57,7 +57,7 @@ Trails::Runs Trails::age() {
 
 bool Trails::overlap(const Span& span) const {
   if (!any_) return false;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   return std::ranges::any_of(std::array{&fresh_, &old_}, [&](const Runs* runs) {
     const auto run = runs->upper_bound(span.begin);
     return run != runs->end() && run->second.begin < span.end;
@@ -65,7 +65,7 @@ bool Trails::overlap(const Span& span) const {
 }
 
 std::optional<std::string> Trails::end_of_run_at(std::string_view position, uint64_t edition) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const Runs* runs : {&fresh_, &old_}) {
     const auto run = runs->upper_bound(lookup(position));
     if (run != runs->end() && run->second.begin <= position && run->second.edition <= edition)
@@ -75,7 +75,7 @@ std::optional<std::string> Trails::end_of_run_at(std::string_view position, uint
 }
 
 std::optional<std::string> Trails::start_of_run_before(std::string_view position, uint64_t edition) const {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const Runs* runs : {&fresh_, &old_}) {
     const auto run = runs->lower_bound(lookup(position));
     if (run != runs->end() && run->second.begin < position && run->second.edition <= edition)
@@ -86,7 +86,7 @@ std::optional<std::string> Trails::start_of_run_before(std::string_view position
 
 void Trails::begin_write(Instant now, const state::Changes& changes) {
   Runs dropped;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   writing_ = &changes;
   for (Watch* watch : watches_) watch->note(changes);
   if (now >= next_aging_ || fresh_.size() + old_.size() > 2 * least_runs_) dropped = age();
@@ -96,7 +96,7 @@ void Trails::begin_write(Instant now, const state::Changes& changes) {
 }
 
 void Trails::end_write() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   writing_ = nullptr;
 }
 

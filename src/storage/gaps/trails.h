@@ -5,9 +5,9 @@
 
 #include <atomic>
 #include <list>
-#include <mutex>
 #include <optional>
 
+#include "base/threads/mutex.h"
 #include "base/time.h"
 #include "state/store.h"
 
@@ -59,19 +59,19 @@ class Trails {
   };
   using Runs = absl::btree_map<std::string, Run>;  // By their ends. They never overlap.
 
-  void add(Span span);
+  void add(Span span) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   static void cut(Runs& runs, const state::Changes& changes);
-  Runs age();
+  Runs age() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const size_t least_runs_;
   std::atomic<uint64_t> edition_ = 0;
   std::atomic<bool> any_ = false;
-  mutable std::mutex mutex_;  // Guards the rest, and what the watches have noted.
-  Runs fresh_;
-  Runs old_;
-  Instant next_aging_;
-  std::list<Watch*> watches_;
-  const state::Changes* writing_ = nullptr;
+  mutable Mutex mutex_;  // Guards the rest, and what the watches have noted.
+  Runs fresh_ ABSL_GUARDED_BY(mutex_);
+  Runs old_ ABSL_GUARDED_BY(mutex_);
+  Instant next_aging_ ABSL_GUARDED_BY(mutex_);
+  std::list<Watch*> watches_ ABSL_GUARDED_BY(mutex_);
+  const state::Changes* writing_ ABSL_GUARDED_BY(mutex_) = nullptr;
 };
 
 }  // namespace larch::storage

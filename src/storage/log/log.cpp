@@ -80,6 +80,7 @@ Log::Log(Path folder, const LogOptions& options, WitnessFile* witness, Recovered
 }
 
 void Log::replay(Recovered& recovered) {
+  mutex_.assume_held();  // It is still opening.
   Summaries summaries;
   bool any_frame = false;
   uint64_t end = 0;
@@ -95,6 +96,7 @@ void Log::replay(Recovered& recovered) {
     }
     const std::string_view bytes = current_->read({0, current_->size()}, buffer);
     end = parse_frames(bytes, header.salt, [&](const Frame& frame, Extent at) {
+      mutex_.assume_held();
       index_.add(frame, header.number, at);
       summaries.add(frame);
       frame_.hard_state = frame.hard_state;
@@ -128,6 +130,7 @@ void Log::write(std::span<const WriteBatch> batches) {
 }
 
 void Log::gather(const WriteBatch& batch) {
+  mutex_.assume_held();  // The writer may read without it.
   std::vector<Entry>& entries = frame_.entries;
   if (batch.hard_state) frame_.hard_state = *batch.hard_state;
   if (batch.deposits) {
@@ -164,7 +167,7 @@ void Log::write_frame() {
   frame_.deposits = take_deposit_change();
   const Extent extent = current_->append_and_sync(frame_, is_busy_ ? sleeping_ : polling_);
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     index_.add(frame_, current_->header().number, extent);
   }
   frame_.restart = false;
@@ -191,12 +194,12 @@ void Log::roll_if_full() {
       Segment::begin(*spare, {.number = number, .salt = random_number(), .previous_end = current_->end()});
   deposited_ = {};
   spare_.prepare(std::max(current_->size(), current_->header().previous_end));
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   segments_[number] = current_;
 }
 
 void Log::retire_unneeded_segments() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   const uint64_t needed = index_.first_segment().value_or(current_->header().number);
   while (segments_.begin()->first < needed) {
     const Path path = segments_.begin()->second->path();
@@ -214,7 +217,7 @@ std::vector<Entry> Log::read(Index first, Index last, uint64_t most_bytes) {
 }
 
 bool Log::read_some(Index first, Index last, uint64_t& bytes_left, std::vector<Entry>& entries) {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const std::vector<LogIndex::Run> runs = index_.locate(first, last, bytes_left);
   if (first > last || runs.empty()) return false;
   const std::shared_ptr<const Segment> segment = segments_.at(runs[0].segment);
@@ -239,7 +242,7 @@ bool Log::read_some(Index first, Index last, uint64_t& bytes_left, std::vector<E
 }
 
 uint64_t Log::bytes_on_disk() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   uint64_t bytes = 0;
   for (const auto& numbered : segments_) bytes += numbered.second->size();
   return bytes;

@@ -2,10 +2,10 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 #include <span>
 #include <vector>
 
+#include "base/threads/mutex.h"
 #include "consensus/disk.h"
 #include "storage/log/log_index.h"
 #include "storage/log/segment.h"
@@ -62,9 +62,9 @@ class Log {
   bool deposits_changed_ = false;
   consensus::DepositMark deposited_;  // The last that this start has written to the current segment.
 
-  std::mutex mutex_;  // Never held across I/O. Guards the rest, which only the writer changes.
-  LogIndex index_;
-  std::map<uint64_t, std::shared_ptr<Segment>> segments_;
+  Mutex mutex_;  // Never held across I/O. Guards the rest, which only the writer changes.
+  LogIndex index_ ABSL_GUARDED_BY(mutex_);
+  std::map<uint64_t, std::shared_ptr<Segment>> segments_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace larch::storage

@@ -7,7 +7,7 @@ void CheckpointLinks::add(const Path& checkpoint) {
   for (const auto& file : std::filesystem::directory_iterator(checkpoint)) {
     if (file.path().extension() == ".sst") sizes[file.path().filename()] = file.file_size();
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   forget_deleted();
   checkpoints_[checkpoint] = std::move(sizes);
 }
@@ -15,7 +15,7 @@ void CheckpointLinks::add(const Path& checkpoint) {
 uint64_t CheckpointLinks::bytes_of_replaced(rocksdb::DB& db) {
   Sizes replaced;
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     forget_deleted();
     for (const auto& [folder, sizes] : checkpoints_) replaced.insert(sizes.begin(), sizes.end());
   }

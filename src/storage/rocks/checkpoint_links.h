@@ -3,8 +3,8 @@
 #include <rocksdb/db.h>
 
 #include <map>
-#include <mutex>
 
+#include "base/threads/mutex.h"
 #include "storage/files/file.h"
 
 namespace larch::storage {
@@ -19,10 +19,10 @@ class CheckpointLinks {
  private:
   using Sizes = std::map<std::string, uint64_t>;  // By the tables' names.
 
-  void forget_deleted();
+  void forget_deleted() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  std::mutex mutex_;
-  std::map<Path, Sizes> checkpoints_;
+  Mutex mutex_;
+  std::map<Path, Sizes> checkpoints_ ABSL_GUARDED_BY(mutex_);
 };
 
 }  // namespace larch::storage

@@ -16,18 +16,18 @@ void CompactionLimit::on_begun(int job, const std::vector<std::string>& inputs) 
     const uint64_t size = std::filesystem::file_size(table, left_to_the_compaction);
     if (!left_to_the_compaction) bytes += size;
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   running_inputs_[job] = bytes;
 }
 
 void CompactionLimit::on_ended(int job) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   running_inputs_.erase(job);
 }
 
 void CompactionLimit::set(rocksdb::DB& db, const DiskSpace& space) {
   std::shared_ptr<rocksdb::SstFileManager> tables = db.GetDBOptions().sst_file_manager;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   tables_ = std::move(tables);
   uint64_t running = 0;
   for (const auto& [job, bytes] : running_inputs_) running += bytes;
@@ -36,7 +36,7 @@ void CompactionLimit::set(rocksdb::DB& db, const DiskSpace& space) {
 }
 
 void CompactionLimit::on_table_deleted() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (tables_) apply();
 }
 

@@ -6,8 +6,8 @@
 
 #include <map>
 #include <memory>
-#include <mutex>
 
+#include "base/threads/mutex.h"
 #include "storage/files/disk_space.h"
 
 namespace larch::storage {
@@ -27,14 +27,14 @@ class CompactionLimit {
   void on_table_deleted();
 
  private:
-  void apply() const;
+  void apply() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const std::shared_ptr<rocksdb::ConcurrentTaskLimiter> threads_{
       rocksdb::NewConcurrentTaskLimiter("compactions", 0)};
-  std::mutex mutex_;  // Guards the rest, so that the last total to be read is the last to be used.
-  std::shared_ptr<rocksdb::SstFileManager> tables_;
-  std::map<int, uint64_t> running_inputs_;  // In bytes, by compaction.
-  uint64_t allowed_inputs_ = 0;
+  Mutex mutex_;  // Guards the rest, so that the last total to be read is the last to be used.
+  std::shared_ptr<rocksdb::SstFileManager> tables_ ABSL_GUARDED_BY(mutex_);
+  std::map<int, uint64_t> running_inputs_ ABSL_GUARDED_BY(mutex_);  // In bytes, by compaction.
+  uint64_t allowed_inputs_ ABSL_GUARDED_BY(mutex_) = 0;
 };
 
 }  // namespace larch::storage

@@ -29,6 +29,7 @@ Compactor::~Compactor() {
 }
 
 void Compactor::read_notes() {
+  mutex_.assume_held();  // Its thread has yet to start.
   const std::string end = all_keys().begin;
   const rocksdb::Slice upper_bound = end;
   rocksdb::ReadOptions options;
@@ -48,7 +49,7 @@ void Compactor::delete_range(const Span& span, rocksdb::WriteBatch& batch) {
 }
 
 void Compactor::on_range_deleted(const Span& span) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (news_.range_deleted.size() >= kMostUntoldRangeDeletes) news_.range_deleted.pop_front();
   news_.range_deleted.push_back(span);
   wake();
@@ -56,13 +57,13 @@ void Compactor::on_range_deleted(const Span& span) {
 
 void Compactor::on_deleted(const std::vector<Span>& spans) {
   if (spans.empty()) return;
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   for (const Span& span : spans) news_.deleted.add(span);
   if (!std::exchange(is_untidy_, true)) engine_.set_note(kUntidyKey, "");
 }
 
 void Compactor::tidy() {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   news_.wants_tidying = true;
   wake();
 }
@@ -89,7 +90,7 @@ void Compactor::work() {
 }
 
 void Compactor::tell_news() {
-  std::unique_lock lock(mutex_);
+  MutexLock lock(mutex_);
   const News news = std::exchange(news_, {});
   lock.unlock();
   for (const Span& span : news.range_deleted) policy_.on_range_deleted(span);
@@ -130,7 +131,7 @@ void Compactor::carry_out(const CompactionPolicy::Forget& forget) {
 }
 
 void Compactor::carry_out(const CompactionPolicy::Tidied& /*tidied*/) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   if (news_.deleted.empty() && std::exchange(is_untidy_, false)) engine_.set_note(kUntidyKey, std::nullopt);
 }
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include <deque>
-#include <mutex>
 
+#include "base/threads/mutex.h"
 #include "base/threads/workers.h"
 #include "storage/compaction/policy.h"
 #include "storage/rocks/engine.h"
@@ -58,9 +58,9 @@ class Compactor final : private CompactionPolicy::Disk {
   std::atomic<bool> stopping_ = false;
   std::atomic<Instant> rests_until_ = kNever;
   std::atomic<uint64_t> counts_seen_ = 0;
-  std::mutex mutex_;  // Guards the next two.
-  News news_;
-  bool is_untidy_ = false;  // As the store's note has it.
+  Mutex mutex_;
+  News news_ ABSL_GUARDED_BY(mutex_);
+  bool is_untidy_ ABSL_GUARDED_BY(mutex_) = false;  // As the store's note has it.
   std::optional<Chores> thread_;
 };
 

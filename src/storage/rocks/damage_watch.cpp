@@ -3,17 +3,17 @@
 #include <rocksdb/io_status.h>
 
 #include <algorithm>
-#include <mutex>
 #include <vector>
 
+#include "base/threads/mutex.h"
 #include "storage/files/stop.h"
 
 namespace larch::storage {
 namespace {
 
 struct Watches {
-  std::mutex mutex;
-  std::vector<DamageWatch*> newest_first;
+  Mutex mutex;
+  std::vector<DamageWatch*> newest_first ABSL_GUARDED_BY(mutex);
 };
 
 // Never destroyed: RocksDB's own threads outlive static destructors.
@@ -25,29 +25,29 @@ Watches& watches() {
 }  // namespace
 
 DamageWatch::DamageWatch(Path folder) : folder_(std::move(folder)) {
-  const std::lock_guard lock(watches().mutex);
+  const MutexLock lock(watches().mutex);
   watches().newest_first.insert(watches().newest_first.begin(), this);
 }
 
 DamageWatch::~DamageWatch() {
-  const std::lock_guard lock(watches().mutex);
+  const MutexLock lock(watches().mutex);
   std::erase(watches().newest_first, this);
 }
 
 void DamageWatch::arm() {
-  const std::lock_guard lock(watches().mutex);
+  const MutexLock lock(watches().mutex);
   if (noted_) throw Damaged(*noted_);
   armed_ = true;
 }
 
 void DamageWatch::report(const std::string& damage) {
   const auto mentions = [&](const std::string& text) { return damage.find(text) != std::string::npos; };
-  const std::lock_guard lock(watches().mutex);
-  const std::vector<DamageWatch*>& all = watches().newest_first;
+  const MutexLock lock(watches().mutex);
   // A block that won't decompress is reported without its file's name.
-  const auto watch = std::ranges::find_if(
-      all, [&](const DamageWatch* each) { return !mentions(".sst") || mentions(each->folder_ / ""); });
-  if (watch == all.end()) return;
+  const auto watch = std::ranges::find_if(watches().newest_first, [&](const DamageWatch* each) {
+    return !mentions(".sst") || mentions(each->folder_ / "");
+  });
+  if (watch == watches().newest_first.end()) return;
   if ((*watch)->armed_) stop_on_damage((*watch)->folder_, damage);
   (*watch)->noted_ = damage;
 }

@@ -179,7 +179,7 @@ uint64_t Engine::property(const std::string& name) const {
 }
 
 void Engine::measure_backlog() {
-  std::unique_lock lock(measuring_);
+  MutexLock lock(measuring_);
   rocksdb::DB& db = *db_;
   std::string files;
   uint64_t backlog = 0;
@@ -197,7 +197,7 @@ void Engine::measure_backlog() {
 }
 
 void Engine::limit_compactions() {
-  const std::lock_guard lock(measuring_);
+  const MutexLock lock(measuring_);
   limit_.set(*db_, space());
   refusals_ = property(rocksdb::DB::Properties::kBackgroundErrors);  // Any other error stops the process.
 }

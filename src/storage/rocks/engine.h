@@ -4,8 +4,8 @@
 
 #include <atomic>
 #include <memory>
-#include <mutex>
 
+#include "base/threads/mutex.h"
 #include "storage/compaction/write_pace.h"
 #include "storage/files/disk_space.h"
 #include "storage/gaps/gap_cache.h"
@@ -107,7 +107,7 @@ class Engine {
   std::atomic<uint64_t> refusals_ = 0;
   std::atomic<int> watched_level_ = 0;
   std::atomic<bool> watched_level_is_reached_ = false;
-  std::mutex measuring_;  // So that the last backlog and space to be read are the last to be set.
+  Mutex measuring_;  // So that the last backlog and space to be read are the last to be set.
   CompactionLimit limit_;
   WritePace pace_;
   GapCache gap_cache_;

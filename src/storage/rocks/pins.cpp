@@ -5,13 +5,13 @@
 namespace larch::storage {
 
 void Pins::add(Pin& pin, state::Grip grip) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   pins_.push_back(&pin);
   if (grip == state::Grip::whole_scan) whole_scans_.push_back(&pin);
 }
 
 void Pins::remove(Pin& pin) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   forget(&pin);
 }
 
@@ -32,9 +32,11 @@ bool Pins::is_spared(const Pin* pin) const {
 
 void Pins::revoke_oldest_while(absl::FunctionRef<bool()> too_much, Spare spare) {
   while (too_much()) {
-    const std::lock_guard lock(mutex_);
-    const auto oldest = std::ranges::find_if_not(
-        pins_, [&](const Pin* pin) { return spare == Spare::some && is_spared(pin); });
+    const MutexLock lock(mutex_);
+    const auto oldest = std::ranges::find_if_not(pins_, [&](const Pin* pin) {
+      mutex_.assume_held();
+      return spare == Spare::some && is_spared(pin);
+    });
     if (oldest == pins_.end()) return;
     revoke(*oldest);
   }
@@ -42,12 +44,12 @@ void Pins::revoke_oldest_while(absl::FunctionRef<bool()> too_much, Spare spare) 
 
 void Pins::revoke_idle_scans_while(absl::FunctionRef<bool()> too_much) {
   while (too_much()) {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     const auto idle = std::ranges::find_if_not(old_scans_, &Pin::has_been_read);
     if (idle == old_scans_.end()) break;
     revoke(*idle);
   }
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   old_scans_ = whole_scans_;
 }
 

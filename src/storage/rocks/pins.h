@@ -3,9 +3,9 @@
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
-#include <mutex>
 #include <vector>
 
+#include "base/threads/mutex.h"
 #include "state/store.h"
 
 namespace larch::storage {
@@ -33,15 +33,15 @@ class Pins {
   uint64_t revoked() const { return revoked_; }
 
  private:
-  bool is_spared(const Pin* pin) const;
-  // These need the mutex.
-  void forget(Pin* pin);
-  void revoke(Pin* pin);
+  bool is_spared(const Pin* pin) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void forget(Pin* pin) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void revoke(Pin* pin) ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
-  std::mutex mutex_;
-  std::vector<Pin*> pins_;         // The oldest first.
-  std::vector<Pin*> whole_scans_;  // Some of those, in the same order.
-  std::vector<Pin*> old_scans_;    // Those of them that the last look for idle ones saw.
+  Mutex mutex_;
+  std::vector<Pin*> pins_ ABSL_GUARDED_BY(mutex_);         // The oldest first.
+  std::vector<Pin*> whole_scans_ ABSL_GUARDED_BY(mutex_);  // Some of those, in the same order.
+  std::vector<Pin*> old_scans_
+      ABSL_GUARDED_BY(mutex_);  // Those of them that the last look for idle ones saw.
   std::atomic<uint64_t> revoked_ = 0;
 };
 

@@ -156,7 +156,7 @@ StoppedProcesses::StoppedProcesses(fs::path root_for_freezers)
 
 StoppedProcesses::~StoppedProcesses() {
   {
-    const std::lock_guard lock(mutex_);
+    const MutexLock lock(mutex_);
     stopping_ = true;
   }
   stop_.notify_one();
@@ -164,7 +164,7 @@ StoppedProcesses::~StoppedProcesses() {
 }
 
 bool StoppedProcesses::include(const FarEnd& end) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   scans_wanted_ = kScansAfterAsking;
   if (latest_.connections.contains({end.port, end.listener_port})) return true;
   // Linux doesn't say which of another user's processes has a socket. So the one that is stopped must be the
@@ -176,7 +176,7 @@ bool StoppedProcesses::include(const FarEnd& end) {
 }
 
 std::shared_ptr<const Search> StoppedProcesses::search_for(const FarEnd& end) {
-  const std::lock_guard lock(mutex_);
+  const MutexLock lock(mutex_);
   scans_wanted_ = kScansAfterAsking;
   searches_.emplace_back(std::make_shared<Search>())->end = end;
   return searches_.back();
@@ -231,16 +231,20 @@ StoppedProcesses::Scan StoppedProcesses::scan(const Scan& previous) const {
 }
 
 void StoppedProcesses::watch() {
-  std::unique_lock lock(mutex_);
-  while (
-      !stop_.wait_for(lock, latest_.empty() ? kScanPeriod : kQuickScanPeriod, [this] { return stopping_; })) {
+  MutexLock lock(mutex_);
+  const auto is_stopping = [this] {
+    mutex_.assume_held();
+    return stopping_;
+  };
+  while (!stop_.wait_for(lock, latest_.empty() ? kScanPeriod : kQuickScanPeriod, is_stopping)) {
     Scan found;
     if (scans_wanted_ > 0) {
       --scans_wanted_;
       auto searches = std::exchange(searches_, {});
+      const Scan* previous = &latest_;  // Only this thread changes it.
       lock.unlock();
       if (!searches.empty()) carry_out(searches);
-      found = scan(latest_);  // Only this thread changes it.
+      found = scan(*previous);
       lock.lock();
       for (auto& search : searches) {
         if (search->failed && search.use_count() > 1) searches_.push_back(std::move(search));

@@ -8,7 +8,6 @@
 #include <filesystem>
 #include <map>
 #include <memory>
-#include <mutex>
 #include <optional>
 #include <set>
 #include <string>
@@ -16,6 +15,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/threads/mutex.h"
 #include "base/time.h"
 
 namespace larch::omi {
@@ -73,11 +73,11 @@ class StoppedProcesses {
   void watch();
 
   const std::filesystem::path root_for_freezers_;
-  std::mutex mutex_;  // Guards the four fields below.
-  std::vector<std::shared_ptr<Search>> searches_;
-  Scan latest_;
-  int scans_wanted_ = 0;
-  bool stopping_ = false;
+  Mutex mutex_;
+  std::vector<std::shared_ptr<Search>> searches_ ABSL_GUARDED_BY(mutex_);
+  Scan latest_ ABSL_GUARDED_BY(mutex_);
+  int scans_wanted_ ABSL_GUARDED_BY(mutex_) = 0;
+  bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
   std::condition_variable stop_;
   std::thread thread_;
 };
