@@ -109,3 +109,17 @@ At 4fc1898, 2 ms apart, on a quiet machine of 32 cores; three runs each. A trip 
 The goal for the save's p99 was 6 trips. Deferral alone missed it in two runs of three, and with passing reads met it in all. The save awaits two increments and its barrier, and reads a header back between its writes. So its floor is 4 trips, or 3 if that read passes.
 
 The deferred consumer without passing is 3% slower than the awaited one. It gains nothing, since each read waits for the kill before it. We did not look for the cause of the loss.
+
+## As measured for the manual of 0.7.0
+
+These are from `bench/deferred.py --seconds 2`: Python programs that make one call at a time and check every answer, with machines 2 ms apart, on 32 otherwise idle AMD EPYC cores.
+Each figure is the range of three runs. A *trip*, the floor of one durable write, was 2.8 to 2.9 ms.
+
+| A second | Awaited | Deferred |
+|---|---:|---:|
+| Messages that one consumer takes from the head of a queue, while another machine adds 2,000 | 371 to 372 | 358 to 365 |
+| Turns of 8 programs at a header lock with 25 writes inside | 18 | 186 to 188, or 1.9 trips each |
+| Records that one program adds, reading between its writes | 24 | 28 |
+| The same by 16 programs, in one file | 186 to 190 | 190 to 194 |
+
+So deferral gains little for a program that reads between its writes. The last row goes at the pace of its header lock.

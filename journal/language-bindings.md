@@ -73,6 +73,8 @@ alternating runs of `bench/primitives/run.py --no-cache` at a load of 26 to 28:
 
 ## Exiting with callbacks unanswered
 
+[The client's loop](client-loop.md) has since replaced the choice made here.
+
 An unanswered callback keeps its client's thread alive, and that thread ran callbacks while `exit` destroyed statics.
 ThreadSanitizer reported the race in `exit_check` for a return from `main`, for `exit`, and for `exit` on another thread.
 The options were weighed by reasoning, and only the last was built.

@@ -1,4 +1,4 @@
-# Callbacks can run on destroyed statics if an exit takes over 5 s (open)
+# Callbacks can run on destroyed statics if an exit takes over 5 s
 
 **Found by** reasoning, when [the hold on callbacks](../language-bindings.md#exiting-with-callbacks-unanswered) was built.
 
@@ -22,3 +22,5 @@ For such a pair one of the two promises must give way, and the released one is k
 **Tried next.** The tester of the fixes to `AsyncClient` noted another rule. From the `thread_local` hook, deliver the pending callbacks for a second, before any destructor runs. Afterwards run only those that the exiting thread submits.
 Built, it passed all four programs of the table. But it hung `exit_check pool`, whose destructor joins a thread that waits for a callback, and which passes with the hold of 5 s, as 0.6.0's manual promises.
 It would also run callbacks just after `main`'s locals have gone, where the manual says that none starts. So it was not kept. `test_a_statics_destructor_may_join_a_thread_that_waits_for_a_callback` guards that program.
+
+**Fixed** by [that last rule, amended](../client-loop.md#exits): any thread's later callbacks run, and none of a session that was let go. All five programs pass.

@@ -11,3 +11,5 @@
 **Test.** `a_notify_function_that_waits_gets_an_error`, in `tests/process/clients/c_api_check.c`.
 
 **Cost.** One allocation for each notification.
+
+**Replaced.** That left the call running, so a walk skipped a page. Such functions now have [a thread of their own](../client-loop.md#callbacks), and may wait.

@@ -69,7 +69,7 @@ bool larch_is_number(larch_bytes text);
 
 /* ---- Clients and sessions ---- */
 
-/* One connection and one thread, for any number of sessions. `agents` is socket paths separated by commas,
+/* One connection, for any number of sessions. `agents` is socket paths separated by commas,
  * or null for $LARCH_AGENT. On failure it returns null, and larch_open_error() says why. */
 larch_client* larch_client_open(const char* agents);
 const char* larch_open_error(void);           /* Why this thread last got null. */

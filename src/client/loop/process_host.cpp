@@ -1,7 +1,7 @@
 #include "client/loop/process_host.h"
 
 #include <fcntl.h>
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <pwd.h>
 #include <sys/stat.h>
 #include <sys/un.h>
@@ -46,6 +46,9 @@ bool stays_reachable(std::filesystem::path folder) {
 ClientOptions ProcessHost::with_fixed_agents(ClientOptions options) {
   const char* named = std::getenv("LARCH_AGENT");  // NOLINT(concurrency-mt-unsafe)
   if (options.agents.empty() && named != nullptr) options.agents = sockets_in(named);
+  const std::string list = fmt::format("{}", fmt::join(options.agents, ","));
+  if (std::error_code absent; options.agents.size() > 1 && std::filesystem::is_socket(list, absent))
+    throw Error(Status::invalid, "a comma separates sockets, so make a symbolic link with none to " + list);
   for (std::string& path : options.agents) {
     if (path.starts_with('/') || !net::is_socket_path(path)) continue;
     const std::filesystem::path here = std::filesystem::current_path();

@@ -284,6 +284,13 @@ TEST_F(BlockingClient, ABlocksCallbacksRunInOrder) {
   EXPECT_THAT(order, testing::ElementsAre(1, 2, 3));
 }
 
+TEST_F(BlockingClient, ASocketWithACommaInItsNameIsRefusedInAList) {
+  const std::string path = folder_ + "/a,b";
+  std::filesystem::create_symlink(options_.agents[0], path);
+  EXPECT_EQ(failure_of([&] { Client({.agents = sockets_in(path)}).open(); }), Status::invalid);
+  EXPECT_EQ(Client({.agents = {path}}).open().increment(key_), "1");
+}
+
 TEST_F(BlockingClient, AMissingAgentIsNamedInTheError) {
   Client client({.agents = {folder_ + "/nobody"}});
   EXPECT_THAT([&] { client.open({.give_up_after = 500ms}); },
