@@ -188,7 +188,6 @@ void add_deferring_flags(CLI::App& command, Deferral& deferring) {
   command.add_flag_callback(
       "--defer-writes", [&deferring] { deferring = Deferral::yes; },
       "Await writes with no result only at the end of each action");
-  command.add_flag("--passing-reads")->description("Ignored: a read always waits for the writes before it");
 }
 
 void add_trip_server(CLI::App& parent) {

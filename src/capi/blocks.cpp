@@ -7,6 +7,9 @@ namespace {
 
 static_assert(LARCH_NO_VALUE == static_cast<int>(Test::no_value) &&
               LARCH_ABSENT == static_cast<int>(Test::absent));
+static_assert(LARCH_UNDO_LEVEL == static_cast<int>(BlockStep::undo_level) &&
+              LARCH_COMMIT == static_cast<int>(BlockStep::commit) &&
+              LARCH_RETRY == static_cast<int>(BlockStep::retry));
 
 Condition condition_of(const larch_condition& condition) {
   if (condition.test > LARCH_ABSENT) throw Error(Status::invalid, "a condition has no known test");
@@ -16,6 +19,7 @@ Condition condition_of(const larch_condition& condition) {
 }  // namespace
 }  // namespace larch::capi
 
+using larch::capi::start;
 using larch::capi::start_command;
 
 larch_session* larch_atomic_block(larch_session* session) {
@@ -37,7 +41,32 @@ larch_call* larch_atomic(larch_session* session, const larch_condition* conditio
   });
 }
 
-larch_call* larch_commit(larch_session* block) {
-  return larch::capi::start(block->origin,
-                            [&](larch_call& call) { call.ticket.emplace(block->session->start_commit()); });
+larch_call* larch_add(larch_session* session, larch_ref ref, larch_bytes by) {
+  return start(session->origin, [&](larch_call& call) {
+    call.ticket.emplace(session->session->start_add({larch::capi::key_of(ref), larch::capi::string_of(by)}));
+  });
+}
+
+larch_call* larch_commit(larch_session* block) { return larch_step(block, LARCH_COMMIT); }
+
+larch_call* larch_step(larch_session* block, larch_block_step step) {
+  return start(block->origin, [&](larch_call& call) {
+    if (step > LARCH_RETRY) throw larch::Error(larch::Status::invalid, "a block's step is of no known kind");
+    call.ticket.emplace(block->session->start_step(static_cast<larch::BlockStep>(step)));
+  });
+}
+
+// Not by start(), since a thread that is cancelled in `work` unwinds through here.
+larch_call* larch_transact(larch_session* session, bool (*work)(larch_session*, void*), void* context) {
+  auto call = std::make_unique<larch_call>();
+  try {
+    session->origin.check();
+    call->result = session->session->try_transact([&](larch::Session& block) {
+      larch_session handle{block};
+      return work(&handle, context);
+    });
+  } catch (const larch::Error& error) {
+    call->result = larch::Result::failure(error.status(), error.what());
+  }
+  return call.release();
 }

@@ -93,6 +93,8 @@ typedef enum larch_state {
 } larch_state;
 larch_state larch_session_state(const larch_session* session);
 uint64_t larch_session_id(const larch_session* session); /* 0 while opening. */
+/* Copies the cluster's id, which is empty while opening, as snprintf() would, and returns its length. */
+size_t larch_session_cluster(const larch_session* session, char* buffer, size_t size);
 
 /* ---- Requests. Each comment names the functions that give the answer. ---- */
 
@@ -106,6 +108,8 @@ larch_call* larch_query(larch_session* session, larch_ref ref, bool reverse);
 larch_call* larch_set(larch_session* session, larch_ref ref, larch_bytes value);
 larch_call* larch_kill(larch_session* session, larch_ref ref);
 larch_call* larch_increment(larch_session* session, larch_ref ref, larch_bytes by); /* larch_value */
+/* An increment with no sum. In a block it reads nothing, so it meets no conflict. */
+larch_call* larch_add(larch_session* session, larch_ref ref, larch_bytes by);
 larch_call* larch_merge(larch_session* session, larch_ref destination, larch_ref source);
 
 typedef enum larch_update_kind {
@@ -146,15 +150,6 @@ typedef struct larch_condition {
 larch_call* larch_atomic(larch_session* session, const larch_condition* conditions, size_t condition_count,
                          const larch_update* updates, size_t update_count);
 
-/* A handle on the same session, for one serializable block. Its updates are held back, and its reads and
- * walks see them. All that those learn becomes a condition. larch_atomic() on it adds conditions and updates.
- * A group's conditions see the earlier updates, but with no update of its own it tests the database before
- * the block. It refuses merges and lock calls, and any refused write fails its commit. Free it with
- * larch_session_free(), which drops it if it is not committed. */
-larch_session* larch_atomic_block(larch_session* session);
-/* Ends the block, as larch_atomic() would: LARCH_CONDITION_FAILED if an answer that it read has changed. */
-larch_call* larch_commit(larch_session* block);
-
 typedef enum larch_lock_mode { LARCH_EXCLUSIVE, LARCH_SHARED } larch_lock_mode;
 
 /* Locks all of the names or none. larch_number: a fencing number, above any earlier holder's.
@@ -172,13 +167,38 @@ larch_call* larch_unlock_all(larch_session* session);
 void larch_cancel_lock(larch_session* session);
 void larch_cancel(larch_session* session, const larch_call* lock); /* The same, for this lock. */
 
+/* ---- Transactions. docs/transactions.md has the rules. ---- */
+
+/* Runs `work` on a block's handle, and commits if it returns true. If it returns false, nothing applies, and
+ * the call ends as LARCH_CANCELLED. After a conflict it waits for its turn and runs `work` again, up to 100
+ * times in all. Given a block's handle, it runs `work` once, as a level. It returns when all that is over. */
+larch_call* larch_transact(larch_session* session, bool (*work)(larch_session* block, void* context),
+                           void* context);
+
+/* A handle on the same session, for one transaction. Its writes and unlocks are held back, and its reads and
+ * walks see them. A write that fails also fails the commit. larch_atomic() on it adds conditions and updates.
+ * A group's conditions see the earlier updates, but with no update of its own it tests the database before
+ * the block. Free it with larch_session_free(), which rolls it back unless it has ended. */
+larch_session* larch_atomic_block(larch_session* session);
+/* LARCH_CONFLICT if anything that it read has changed. larch_next_node: each increment's sum. */
+larch_call* larch_commit(larch_session* block);
+
+typedef enum larch_block_step {
+  LARCH_BEGIN_LEVEL,
+  LARCH_KEEP_LEVEL, /* Ends the innermost level. If a write has failed in it, so does this. */
+  LARCH_UNDO_LEVEL, /* Ends it, undoes its writes and lock calls, and forgets its failures. */
+  LARCH_CHECK,      /* LARCH_CONFLICT if anything that the block has read has changed. */
+  LARCH_COMMIT,
+  LARCH_ROLL_BACK,
+  LARCH_RETRY /* Starts the block afresh, once it has a turn at what it needed before. */
+} larch_block_step;
+larch_call* larch_step(larch_session* block, larch_block_step step);
+
 /* ---- Deferred writes. docs/deferred-writes.md has the rules. ---- */
 
 /* A handle on the same session, to be freed with larch_session_free(). On it, a set, kill or unlock is mostly
  * answered at once, and then LARCH_OK means only that it was accepted. Tell nobody of it before a barrier. */
 larch_session* larch_deferring(larch_session* session);
-/* The same. `globals` is ignored: a read always waits for the writes before it. */
-larch_session* larch_deferring_with_passing_reads(larch_session* session, const char* globals);
 /* LARCH_OK once every write made so far on such handles is on two disks, but for those whose failure has been
  * read from their calls, and groups whose conditions failed. Give it the deferring handle, and it reports
  * only the failures of that one's writes. */

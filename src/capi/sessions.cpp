@@ -37,10 +37,6 @@ larch_session* larch_deferring(larch_session* session) {
   return new larch_session{session->session->deferring()};
 }
 
-larch_session* larch_deferring_with_passing_reads(larch_session* session, const char* /*globals*/) {
-  return larch_deferring(session);
-}
-
 void larch_session_free(larch_session* session) { delete session; }
 
 void larch_abandon(larch_session* session) {
@@ -62,4 +58,10 @@ larch_state larch_session_state(const larch_session* session) {
 
 uint64_t larch_session_id(const larch_session* session) {
   return session->origin.inherited() ? 0 : session->session->id().value;
+}
+
+size_t larch_session_cluster(const larch_session* session, char* buffer, size_t size) {
+  const std::string id = session->origin.inherited() ? "" : session->session->cluster();
+  if (size > 0) buffer[id.copy(buffer, size - 1)] = '\0';
+  return id.size();
 }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "client/session_link.h"
+#include "client/transaction/block.h"
 
 namespace larch {
 
@@ -60,8 +61,10 @@ LogPoint Session::restamp(const Provenance& provenance) {
 Result Session::execute(Command command) {
   Driver::Guard guard = link_->driver().guard();
   if (std::optional<Result> result = answer_at_once(command)) return std::move(*result);
-  return link_->await(guard,
-                      [&](Callback done) { link_->handle().execute(std::move(command), std::move(done)); });
+  return link_->await(guard, [&](Callback done) {
+    if (block_) return void(begin(std::move(command), std::move(done)));
+    link_->handle().execute(std::move(command), std::move(done));
+  });
 }
 
 std::optional<Result> Session::try_execute(Command& command) {
@@ -72,18 +75,20 @@ std::optional<Result> Session::try_execute(Command& command) {
   return answer_at_once(command);
 }
 
-Session Session::deferring(const std::vector<std::string>& /*passing_reads*/) const {
+Session Session::deferring() const {
   Session handle = *this;
   handle.scope_ = std::make_shared<client::MissedWrites>();
   return handle;
 }
 
 void Session::barrier() {
+  refuse_barrier_in_block();
   Driver::Guard guard = link_->driver().guard();
   or_throw(link_->await(guard, [&](Callback done) { link_->queue().barrier(scope_, std::move(done)); }));
 }
 
 Ticket Session::start_barrier() {
+  refuse_barrier_in_block();
   Ticket ticket(link_->driver(), link_->queue(), link_->shared_from_this());
   const Driver::Guard guard = link_->driver().guard();
   link_->queue().barrier(scope_, ticket.completion());
@@ -96,8 +101,8 @@ DeferredState Session::deferred_state() const {
   return link_->handle().deferred_state();
 }
 
-void Session::deferred(const std::function<void(Session&)>& work,
-                       const std::vector<std::string>& /*passing_reads*/) {
+void Session::deferred(const std::function<void(Session&)>& work) {
+  refuse_barrier_in_block();
   Session handle = deferring();
   work(handle);
   handle.barrier();
@@ -178,7 +183,9 @@ Ticket Session::give_back(Unlock unlock) {
   const Driver::Guard guard = link_->driver().guard();
   const uint64_t before = link_->queue().last_serial();
   Command command = std::move(unlock);
-  if (std::optional<Result> result = answer_at_once(command)) {
+  if (block_) {
+    block_->give_back(std::get<Unlock>(std::move(command)), ticket.completion());
+  } else if (std::optional<Result> result = answer_at_once(command)) {
     ticket.completion()(std::move(*result));
   } else {
     link_->queue().add(std::move(command), ticket.completion(), {.scope = scope_, .stands_alone = true});

@@ -9,6 +9,7 @@
 
 #include "client/async_client.h"
 #include "client/ticket.h"
+#include "client/transaction/block_step.h"
 
 // The blocking client. Any thread may make any call, and so may a callback.
 // A call that fails throws larch::Error, unless it returns a Result.
@@ -19,7 +20,7 @@ class MissedWrites;
 struct Receipt;
 }  // namespace client
 
-class AtomicBlock;
+class Block;
 class Connection;
 class SessionLink;
 
@@ -85,21 +86,34 @@ class Session {
   void zkill(Key key);
   void merge(Key destination, Key source);
   std::string increment(Key key, std::string by = "1");
+  // An increment with no sum. In a block it reads nothing, so it meets no conflict.
+  void add(Key key, std::string by = "1");
+  Ticket start_add(Increment increment);
   // The sum of each Increment, or none if a condition failed.
   std::optional<std::vector<std::string>> atomic(Atomic group);
 
-  // A handle on this session for one serializable block. Its writes are held back, and an increment returns
-  // "". Its reads and walks see those writes, and become conditions. It refuses merges and lock calls. Blocks
-  // don't nest: on such a handle, this returns the same block.
+  // Runs `work` in a block and commits that. After a conflict it waits for its turn and runs it again, up to
+  // kMostTries in all. If `work` throws, nothing applies. On a block's handle, it runs `work` once, as a
+  // level.
+  void transact(const std::function<void(Session& block)>& work);
+  // The same, but it returns its failure. `work` returns false to roll back, which gives `cancelled`.
+  Result try_transact(const std::function<bool(Session& block)>& work);
+  static constexpr int kMostTries = 100;
+
+  // A handle on this session for one transaction. Its writes and unlocks are held back, and its reads see
+  // them. Letting go of its last copy rolls it back, unless it has ended. On such a handle, this returns the
+  // same.
   Session atomic_block();
-  // On that handle: applies the writes unless an answer that it read has changed. Returns as atomic() does.
+  // On that handle. The sum of each increment, or none after a conflict or a failed condition.
   std::optional<std::vector<std::string>> commit();
-  Ticket start_commit();
+  Ticket start_commit() { return start_step(BlockStep::commit); }
+  Result step(BlockStep step) { return start_step(step).take({}).value(); }
+  Ticket start_step(BlockStep step);
 
   // A handle on this session whose sets, kills and unlocks return before they are acknowledged. Tell nobody
   // of them until barrier() has returned. Writes on other handles are awaited as ever.
-  // Its reads wait for them. `passing_reads` is ignored.
-  Session deferring(const std::vector<std::string>& passing_reads = {}) const;
+  // Its reads wait for them.
+  Session deferring() const;
   // Returns once every write deferred so far is on two disks. If an accepted one has failed, the session has
   // ended. It also throws for an awaited write of this handle whose ticket has not told of its failure. On a
   // handle that doesn't defer, it does that for the writes of all that do.
@@ -108,8 +122,7 @@ class Session {
   DeferredState deferred_state() const;
   bool has_deferred() const { return deferred_state() != DeferredState::acknowledged; }
   // Runs `work` with a deferring handle, and then the barrier. If `work` throws, its writes still go on.
-  void deferred(const std::function<void(Session&)>& work,
-                const std::vector<std::string>& passing_reads = {});
+  void deferred(const std::function<void(Session&)>& work);
 
   // None if the time ran out.
   std::optional<Grant> lock(std::vector<Key> names, Timeout timeout = {},
@@ -156,13 +169,16 @@ class Session {
   friend class Client;
   friend class ScopedLock;
   explicit Session(std::shared_ptr<SessionLink> link) : link_(std::move(link)) {}
+  void refuse_barrier_in_block() const;
   // Under the driver's guard.
   std::optional<Result> answer_at_once(const Read& read);
   std::optional<Result> answer_at_once(Command& command);
   client::Receipt begin(Call call, Callback done, std::optional<std::weak_ptr<const void>> ticket = {});
+  template <class Start>
+  client::Receipt begin_in_block(const Start& start, std::optional<std::weak_ptr<const void>> ticket = {});
 
   std::shared_ptr<SessionLink> link_;
-  std::shared_ptr<AtomicBlock> block_;
+  std::shared_ptr<Block> block_;
   std::shared_ptr<client::MissedWrites> scope_;  // If it defers.
 };
 

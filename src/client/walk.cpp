@@ -3,7 +3,7 @@
 #include <deque>
 #include <utility>
 
-#include "client/transaction/atomic_block.h"
+#include "client/transaction/block.h"
 
 namespace larch {
 
@@ -106,25 +106,28 @@ class AsyncWalk::FromView final : public Source, public std::enable_shared_from_
   bool finished_ = false;
 };
 
-// Every page becomes a condition, so they start small and none is read ahead: a loop may stop early.
+// The commit depends on every page, so they start small and none is read ahead: a loop may stop early.
 class AsyncWalk::FromBlock final : public Source, public std::enable_shared_from_this<FromBlock> {
  public:
-  FromBlock(std::shared_ptr<AtomicBlock> block, Page pages)
-      : block_(std::move(block)), writes_(block_->writes()), longest_(pages.limit), next_(std::move(pages)) {
+  FromBlock(std::shared_ptr<Block> block, Page pages)
+      : block_(std::move(block)), walk_(block_->open_walk()), longest_(pages.limit), next_(std::move(pages)) {
     next_.view = {};
     next_.limit = std::min(longest_, kFirstPage);
   }
 
   void take(Callback done) override {
     if (end_) return done(*end_);
-    block_->read_after(writes_, next_, [self = shared_from_this(), done = std::move(done)](Result page) {
+    block_->read_page(walk_, next_, [self = shared_from_this(), done = std::move(done)](Result page) {
       if (self->stopped_) return;
       self->advance(page);
       done(std::move(page));
     });
   }
 
-  void stop() override { stopped_ = true; }
+  void stop() override {
+    stopped_ = true;
+    block_->close_walk(walk_);
+  }
 
  private:
   static constexpr uint32_t kFirstPage = 16;
@@ -135,8 +138,8 @@ class AsyncWalk::FromBlock final : public Source, public std::enable_shared_from
     next_.limit = std::min(longest_, next_.limit * 4);
   }
 
-  const std::shared_ptr<AtomicBlock> block_;
-  const size_t writes_;
+  const std::shared_ptr<Block> block_;
+  const Block::WalkId walk_;
   const uint32_t longest_;
   Page next_;
   std::optional<Result> end_;  // The failure, or an empty last page.
@@ -149,7 +152,7 @@ AsyncWalk::AsyncWalk(AsyncSession& session, Page pages) {
   source_ = source;
 }
 
-AsyncWalk::AsyncWalk(std::shared_ptr<AtomicBlock> block, Page pages)
+AsyncWalk::AsyncWalk(std::shared_ptr<Block> block, Page pages)
     : source_(std::make_shared<FromBlock>(std::move(block), std::move(pages))) {}
 
 AsyncWalk::~AsyncWalk() { source_->stop(); }

@@ -7,7 +7,7 @@
 
 namespace larch {
 
-class AtomicBlock;
+class Block;
 
 // Reads a subtree or a node's children as they were at one instant, page by page, reading ahead.
 // Most walks fit in one page of live data. A longer one opens a view in that page's place, and starts again
@@ -16,9 +16,8 @@ class AsyncWalk {
  public:
   // `pages.limit` is the size of each page, and `pages.after` where to start. `pages.view` is ignored.
   AsyncWalk(AsyncSession& session, Page pages);
-  // In an atomic block, whose commit vouches for the instant. It sees the writes that the block has made so
-  // far.
-  AsyncWalk(std::shared_ptr<AtomicBlock> block, Page pages);
+  // In a block, whose commit vouches for the instant. It sees the writes that the block has made so far.
+  AsyncWalk(std::shared_ptr<Block> block, Page pages);
   ~AsyncWalk();  // Closes the view. No callback follows.
   AsyncWalk(const AsyncWalk&) = delete;
   AsyncWalk& operator=(const AsyncWalk&) = delete;

@@ -1,6 +1,6 @@
 // The blocking client's walks.
 #include "client/session_link.h"
-#include "client/transaction/atomic_block.h"
+#include "client/transaction/block.h"
 #include "client/walk.h"
 
 namespace larch {
@@ -9,10 +9,10 @@ using client::Driver;
 using client::leak;
 
 struct Walk::State {
-  State(std::shared_ptr<SessionLink> session, const std::shared_ptr<AtomicBlock>& block, Page pages)
+  State(std::shared_ptr<SessionLink> session, const std::shared_ptr<Block>& block, Page pages)
       : link(std::move(session)) {
     const Driver::Guard guard = link->driver().guard();
-    walk = block ? std::make_unique<AsyncWalk>(block, std::move(pages))
+    walk = block ? std::make_unique<AsyncWalk>(block->shared_from_this(), std::move(pages))
                  : std::make_unique<AsyncWalk>(link->handle(), std::move(pages));
     opened = link->receipt();
   }

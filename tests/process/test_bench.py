@@ -13,7 +13,7 @@ def clinic(cluster, *options, **choices):
                          **choices)
 
 
-@pytest.mark.parametrize("way", [[], ["--defer-writes", "--passing-reads"]])
+@pytest.mark.parametrize("way", [[], ["--defer-writes"]])
 def test_a_tangled_clinic_passes_and_gives_its_waits_in_trips(make_cluster, way):
     cluster = make_cluster(agents=2)
     first = free_ports(2)

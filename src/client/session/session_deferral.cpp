@@ -117,8 +117,7 @@ void Session::answer_if_covered(Call& call) {
 }
 
 void Session::on_scoped_call_ended(const Call& call, const Result& result) {
-  const bool is_verdict = result.status == Status::condition_failed || result.status == Status::conflict;
-  if (call.scope == InScope::awaited && !result.ok() && !is_verdict) {
+  if (call.scope == InScope::awaited && !result.ok() && result.status != Status::condition_failed) {
     call.awaited_in->on_failed(call.serial, result);
     missed_.on_failed(call.serial, result);
   }

@@ -1,6 +1,6 @@
-// The blocking client's calls on an atomic block, and the choice between a block and the session's queue.
+// The blocking client's calls on a block, and the choice between a block and the session's queue.
 #include "client/session_link.h"
-#include "client/transaction/atomic_block.h"
+#include "client/transaction/block.h"
 
 namespace larch {
 
@@ -9,22 +9,89 @@ using client::Driver;
 namespace {
 
 std::optional<std::vector<std::string>> sums_of(Result group) {
-  if (group.status == Status::condition_failed) return std::nullopt;
+  if (group.status == Status::condition_failed || group.status == Status::conflict) return std::nullopt;
   const Nodes nodes = or_throw(std::move(group)).nodes;
   std::vector<std::string> sums;
   for (const NodeView& sum : nodes) sums.emplace_back(sum.value);
   return sums;
 }
 
+// The program's share of a block, whose end rolls it back. Calls and walks hold shared_from_this() instead.
+std::shared_ptr<Block> for_program(const std::shared_ptr<Block>& block, std::shared_ptr<SessionLink> link) {
+  return {block.get(), [kept = block, link = std::move(link)](Block* /*same*/) mutable {
+            if (link->driver().inherited()) {
+              client::leak(kept);
+            } else {
+              const client::CancelsHeld uncancelled;
+              const Driver::Guard guard = link->driver().guard();
+              const uint64_t before = link->queue().last_serial();
+              kept->drop();
+              if (link->queue().last_serial() != before) link->driver().hurry();
+            }
+            kept.reset();
+            link.reset();
+          }};
+}
+
+Result rolled_back() { return Result::failure(Status::cancelled, "the transaction was rolled back"); }
+
+Result run_as_level(Session& block, const std::function<bool(Session&)>& work) {
+  if (Result begun = block.step(BlockStep::begin_level); !begun.ok()) return begun;
+  try {
+    if (work(block)) return block.step(BlockStep::keep_level);
+  } catch (const std::exception&) {
+    block.step(BlockStep::undo_level);
+    throw;
+  }
+  block.step(BlockStep::undo_level);
+  return rolled_back();
+}
+
+// Work that gives up may have met a state that never was, so that counts only if its reads still hold.
+Result try_once(Session& block, const std::function<bool(Session&)>& work) {
+  const auto give_up = [&] {
+    Result checked = block.step(BlockStep::check);
+    block.step(BlockStep::roll_back);
+    return checked;
+  };
+  try {
+    if (work(block)) return block.step(BlockStep::commit);
+  } catch (const std::exception&) {
+    if (Result checked = give_up(); checked.status == Status::conflict) return checked;
+    throw;
+  }
+  const Result checked = give_up();
+  return checked.ok() ? rolled_back() : checked;
+}
+
 }  // namespace
 
+// A lock needs its ticket, and a commit its scope, so the block lets the caller put them in the queue.
+template <class Start>
+client::Receipt Session::begin_in_block(const Start& start, std::optional<std::weak_ptr<const void>> ticket) {
+  client::Session& queue = link_->queue();
+  std::optional<client::Receipt> receipt;
+  start([&](Block::Entry entry, Callback done, bool is_write) {
+    const uint64_t before = queue.last_serial();
+    const client::DeferredScope scope = is_write ? scope_ : nullptr;
+    client::Session::Terms terms{.scope = scope, .ticket = ticket, .lasting = true};
+    if (auto* command = std::get_if<Command>(&entry)) {
+      queue.add(std::move(*command), std::move(done), std::move(terms));
+    } else {
+      if (auto* failure = std::get_if<Result>(&entry)) terms.refusal = std::move(*failure);
+      queue.add(client::Turn{}, std::move(done), std::move(terms));
+    }
+    receipt = link_->receipt(before, scope);
+  });
+  return receipt.value_or(link_->receipt());
+}
+
 std::optional<Result> Session::answer_at_once(const Read& read) {
-  if (block_) return std::nullopt;
-  return link_->handle().try_read(read);
+  return block_ ? block_->try_read(read) : link_->handle().try_read(read);
 }
 
 std::optional<Result> Session::answer_at_once(Command& command) {
-  if (block_) return block_->write(std::move(command));
+  if (block_) return block_->try_execute(command);
   const bool was_sending = link_->driver().core().has_batches();
   std::optional<Result> result =
       link_->queue().try_execute(command, scope_ ? Deferral::yes : Deferral::no, scope_);
@@ -41,6 +108,11 @@ client::Receipt Session::begin(Call call, Callback done, std::optional<std::weak
     } else {
       link_->handle().read(std::move(*read), std::move(done));
     }
+  } else if (block_) {
+    const auto start = [&](Block::Enqueue enqueue) {
+      block_->execute(std::get<Command>(std::move(call)), std::move(done), enqueue);
+    };
+    return begin_in_block(start, std::move(ticket));
   } else if (std::optional<Result> result = answer_at_once(std::get<Command>(call))) {
     done(std::move(*result));
   } else {
@@ -54,28 +126,63 @@ Result Session::refuse_write(const Error& error) {
   return block_ ? block_->refuse(error) : Result::failure(error.status(), error.what());
 }
 
+void Session::refuse_barrier_in_block() const {
+  if (!block_) return;
+  const Driver::Guard guard = link_->driver().guard();
+  if (block_->is_open())
+    throw Error(Status::invalid, "no barrier can vouch for the writes of an atomic block before its commit");
+}
+
 std::optional<std::vector<std::string>> Session::atomic(Atomic group) {
   return sums_of(execute(std::move(group)));
 }
 
-std::optional<std::vector<std::string>> Session::commit() { return sums_of(start_commit().take({}).value()); }
+void Session::add(Key key, std::string by) {
+  or_throw(start_add({std::move(key), std::move(by)}).take({}).value());
+}
+
+Ticket Session::start_add(Increment increment) {
+  if (!block_) return start(Command(std::move(increment)));
+  Ticket ticket(link_->driver(), link_->queue(), link_->shared_from_this());
+  const Driver::Guard guard = link_->driver().guard();
+  block_->add(std::move(increment), ticket.completion());
+  ticket.set_receipt(link_->receipt());
+  return ticket;
+}
 
 Session Session::atomic_block() {
-  const Driver::Guard guard = link_->driver().guard();
-  if (block_) return *this;
-  Session handle(link_);
-  handle.block_ = std::make_shared<AtomicBlock>(link_->handle());
+  link_->queue().check_process();
+  Session handle = *this;
+  if (!block_) handle.block_ = for_program(std::make_shared<Block>(link_->handle()), link_);
   return handle;
 }
 
-Ticket Session::start_commit() {
+std::optional<std::vector<std::string>> Session::commit() { return sums_of(step(BlockStep::commit)); }
+
+Ticket Session::start_step(BlockStep step) {
   Ticket ticket(link_->driver(), link_->queue(), link_->shared_from_this());
   const Driver::Guard guard = link_->driver().guard();
-  if (!block_) throw Error(Status::invalid, "only an atomic block can be committed");
-  link_->queue().check_room(1);
-  block_->commit(ticket.completion());
-  ticket.set_receipt(link_->receipt());
+  if (!block_) throw Error(Status::invalid, "the handle is not that of an atomic block");
+  ticket.set_receipt(
+      begin_in_block([&](Block::Enqueue enqueue) { block_->take(step, ticket.completion(), enqueue); }));
   return ticket;
+}
+
+void Session::transact(const std::function<void(Session&)>& work) {
+  or_throw(try_transact([&](Session& block) {
+    work(block);
+    return true;
+  }));
+}
+
+Result Session::try_transact(const std::function<bool(Session&)>& work) {
+  if (block_) return run_as_level(*this, work);
+  Session block = atomic_block();
+  for (int tries = 1;; ++tries) {
+    Result verdict = try_once(block, work);
+    if (verdict.status != Status::conflict || tries == kMostTries) return verdict;
+    block.step(BlockStep::retry);
+  }
 }
 
 }  // namespace larch

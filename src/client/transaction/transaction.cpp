@@ -2,18 +2,16 @@
 
 #include <fmt/core.h>
 
+#include <utility>
+
 #include "base/check.h"
 #include "client/transaction/overlay.h"
-#include "tree/range_condition.h"
 
 namespace larch {
 namespace {
 
 using client::Overlay;
 using client::Writes;
-
-constexpr size_t kMaxUpdates = 1'000'000;
-constexpr size_t kMaxBytes = 80 << 20;
 
 // Ends a call with a failure that an Error can't carry.
 struct Failure : std::exception {
@@ -39,9 +37,9 @@ Result too_large(size_t limit, const char* unit) {
 }
 
 std::optional<Result> lack_of_room(const Writes& writes, const Update& update) {
-  if (writes.count() >= kMaxUpdates) return too_large(kMaxUpdates, "updates");
-  if (writes.bytes() + Writes::bytes_for(update) > kMaxBytes)
-    return too_large(kMaxBytes, "bytes of keys and values");
+  if (writes.count() >= kMaxCommitUpdates) return too_large(kMaxCommitUpdates, "updates");
+  if (writes.bytes() + Writes::bytes_for(update) > kMaxCommitBytes)
+    return too_large(kMaxCommitBytes, "bytes of keys and values");
   return std::nullopt;
 }
 
@@ -65,9 +63,11 @@ bool is_about_subtree(Test test) { return test == Test::exists || test == Test::
 template <class Work>
 Result Transaction::with_overlay(Writes& writes, Database database, const Work& work) {
   const auto stored = [&](const Read& read) {
-    Result answer = database(read);
+    const Result* brought = reads_.brought(read);
+    Result answer = brought != nullptr ? *brought : database(read);
     if (!answer.ok()) throw Failure(std::move(answer));
-    observed_.push_back(same_answer(read, answer));
+    if (reads_.empty()) first_read_ = answer.provenance;
+    reads_.add(read, answer);
     return answer;
   };
   Overlay overlay(writes, stored);
@@ -75,8 +75,9 @@ Result Transaction::with_overlay(Writes& writes, Database database, const Work& 
 }
 
 Result Transaction::read_as_of(Snapshot& snapshot, const Read& read, Database database) {
-  if (const auto* page = std::get_if<Page>(&read); page != nullptr && page->view)
-    return Result::failure(Status::invalid, "a transaction can't read a view");
+  if (const auto* page = std::get_if<Page>(&read);
+      (page != nullptr && page->view) || std::holds_alternative<Claim>(read))
+    return Result::failure(Status::invalid, "a transaction reads only live nodes");
   Result result = with_overlay(snapshot, database, [&](Overlay& overlay) { return overlay.answer(read); });
   // Blind updates that have been worked out become a set, or each read would work through them all again.
   const auto* get = std::get_if<Get>(&read);
@@ -138,7 +139,7 @@ Result Transaction::merge(const Merge& merge, Database database, MergeProgress& 
 Result Transaction::expect(Condition condition) {
   return result_of([&] {
     if (expected_.size() >= kMaxAtomicSteps) throw Failure(too_large(kMaxAtomicSteps, "conditions"));
-    check(Atomic{{condition}});
+    check(condition);
     expected_.push_back(std::move(condition));
     return Result();
   });
@@ -164,14 +165,26 @@ void Transaction::roll_back(size_t level) {
   levels_.resize(level);
 }
 
-std::vector<Command> Transaction::commit_requests() {
-  Atomic group{expected_, writes_.updates()};
-  group.conditions.insert(group.conditions.end(), observed_.begin(), observed_.end());
-  return {std::move(group)};
+std::vector<Command> Transaction::commit_requests(Restamp restamp) {
+  return requests_for({expected_, writes_.updates()}, restamp);
 }
 
-std::vector<Command> Transaction::check_requests() { return {Atomic{observed_}}; }
+std::vector<Command> Transaction::check_requests(Restamp restamp) { return requests_for({}, restamp); }
 
-void Transaction::restart() { *this = {}; }
+std::vector<Command> Transaction::requests_for(Commit commit, Restamp restamp) {
+  // A lone read was true at some instant, but a program may count on its being true at the commit.
+  const auto holds_here = [&] {
+    return reads_.empty() || (reads_.holds_here(restamp) && restamp(first_read_));
+  };
+  if (commit.conditions.empty() && commit.updates.empty() && holds_here()) return {};
+  reads_.describe(commit, restamp);
+  return in_parts(std::move(commit));
+}
+
+Claim Transaction::restart(Duration took) {
+  expected_.clear();
+  levels_.clear();
+  return reads_.next_try(std::exchange(writes_, {}).updates(), took);
+}
 
 }  // namespace larch

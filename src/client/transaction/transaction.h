@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/reads/read_set.h"
 #include "client/transaction/writes.h"
 #include "wire/commands.h"
 
@@ -18,6 +19,7 @@ class Transaction {
  public:
   // Answers a read. A failure becomes the call's result.
   using Database = absl::FunctionRef<Result(const Read&)>;
+  using Restamp = client::ReadSet::Restamp;
   using Snapshot = client::Writes;
   // Lets a merge go on from where its `database` threw, if no other call has come between.
   struct MergeProgress {
@@ -50,12 +52,17 @@ class Transaction {
   void commit_level();           // Its writes become those of the level around it.
   void roll_back(size_t level);  // Ends every deeper level, and undoes their writes.
 
-  // Execute these back to back. The last one's result is the verdict.
-  std::vector<Command> commit_requests();
+  // Execute these back to back, and the last one's result is the verdict. With none, that is ok.
+  std::vector<Command> commit_requests(Restamp restamp);
   // The same with no writes and no conditions: whether all that it has read is still so.
-  std::vector<Command> check_requests();
-  // Starts the next try, at level 0 with nothing read or written.
-  void restart();
+  std::vector<Command> check_requests(Restamp restamp);
+  // Then it must be checked before the program is shown any outcome, even a rollback.
+  bool saw_uncommitted() const { return reads_.saw_uncommitted(); }
+
+  // Ends a try that took that long, and starts the next at level 0. Read the claim, which waits for a turn at
+  // what the tries so far have needed, and pass on its answer. Reading an empty Claim gives the turn up.
+  Claim restart(Duration took);
+  void on_claimed(const Result& answer) { reads_.on_claimed(answer); }
 
  private:
   struct Level {
@@ -65,11 +72,13 @@ class Transaction {
 
   template <class Work>
   Result with_overlay(client::Writes& writes, Database database, const Work& work);
+  std::vector<Command> requests_for(Commit commit, Restamp restamp);
 
   client::Writes writes_;
   std::vector<Condition> expected_;
   std::vector<Level> levels_;  // What there was when each began.
-  std::vector<Condition> observed_;
+  client::ReadSet reads_;
+  Provenance first_read_;
 };
 
 }  // namespace larch

@@ -72,7 +72,7 @@ static void a_block_sees_its_writes_and_fails_if_what_it_read_has_changed(larch_
     assert(answers(larch_query(block, slots, false), TEXT(disturbed ? "mine" : "theirs")));
     if (disturbed)
       assert(larch_finish(larch_set(other, LARCH_REF(TEXT("S"), TEXT("1")), TEXT("theirs"))) == 0);
-    assert(larch_finish(larch_commit(block)) == (disturbed ? LARCH_CONDITION_FAILED : LARCH_OK));
+    assert(larch_finish(larch_commit(block)) == (disturbed ? LARCH_CONFLICT : LARCH_OK));
     assert(larch_finish(larch_commit(block)) == LARCH_INVALID);
     larch_session_free(block);
   }
@@ -99,7 +99,6 @@ static void a_barrier_covers_writes_that_were_made_while_the_session_opened(larc
                                                                             larch_session* other) {
   larch_session* db = larch_session_open(client, 60000);
   larch_session* scope = larch_deferring(db);
-  larch_session_free(larch_deferring_with_passing_reads(db, "A,B"));
   const larch_ref node = LARCH_REF(TEXT("D"));
   larch_call_free(larch_set(scope, node, TEXT("early")));
   assert(larch_finish(larch_barrier(scope)) == LARCH_OK && answers(larch_get(other, node), TEXT("early")));
@@ -214,9 +213,58 @@ static void a_groups_conditions_see_its_blocks_earlier_writes(larch_session* db)
     const larch_condition before = {LARCH_EQUALS, count, TEXT("40")};
     if (!is_disturbed) larch_call_free(larch_atomic(block, &before, 1, NULL, 0));
     if (is_disturbed) assert(larch_finish(larch_increment(db, count, TEXT("1"))) == LARCH_OK);
-    assert((commit(block) >= 0) == is_disturbed);
+    assert(larch_finish(larch_commit(block)) == (is_disturbed ? LARCH_CONFLICT : LARCH_OK));
+    larch_session_free(block);
   }
   assert(larch_finish(larch_kill(db, root)) == LARCH_OK);
+}
+
+typedef struct {
+  larch_session* intruder;
+  int tries;
+} dispensing;
+
+static bool note_and_give_up(larch_session* block, void* context) {
+  (void)context;
+  larch_call_free(larch_set(block, LARCH_REF(TEXT("T"), TEXT("note")), TEXT("undone")));
+  return false;
+}
+
+static bool dispense(larch_session* block, void* context) {
+  dispensing* work = context;
+  const larch_ref count = LARCH_REF(TEXT("T"));
+  larch_call* number = larch_increment(block, count, TEXT("1"));
+  larch_call_free(larch_set(block, LARCH_REF(TEXT("T"), larch_value(number)), TEXT("aspirin")));
+  larch_call_free(number);
+  assert(larch_finish(larch_transact(block, note_and_give_up, NULL)) == LARCH_CANCELLED);
+  if (++work->tries == 1) assert(larch_finish(larch_add(work->intruder, count, TEXT("10"))) == LARCH_OK);
+  return true;
+}
+
+static void a_transaction_runs_again_after_a_conflict(larch_session* db, larch_session* other) {
+  dispensing work = {other, 0};
+  assert(larch_finish(larch_transact(db, dispense, &work)) == LARCH_OK && work.tries == 2);
+  assert(answers(larch_query(other, LARCH_REF(TEXT("T")), false), TEXT("aspirin")));
+  assert(answers(larch_query(other, LARCH_REF(TEXT("T"), TEXT("11")), true), TEXT("11")));
+  assert(!answers(larch_get(other, LARCH_REF(TEXT("T"), TEXT("note"))), TEXT("undone")));
+  assert(larch_finish(larch_kill(db, LARCH_REF(TEXT("T")))) == LARCH_OK);
+}
+
+static void a_barrier_covers_the_blocks_of_its_scope(larch_session* db, larch_session* other) {
+  const larch_ref node = LARCH_REF(TEXT("V")), bad = LARCH_REF(TEXT("not a name"));
+  larch_session* scope = larch_deferring(db);
+  for (int fails = 0; fails < 2; ++fails) {
+    larch_session* block = larch_atomic_block(scope);
+    larch_call_free(larch_increment(block, node, TEXT("1")));
+    assert(larch_finish(larch_barrier(block)) == LARCH_INVALID);
+    if (fails) larch_call_free(larch_kill(block, bad));
+    larch_call_free(larch_commit(block));
+    larch_session_free(block);
+    assert(larch_finish(larch_barrier(scope)) == (fails ? LARCH_INVALID : LARCH_OK));
+    assert(answers(larch_get(other, node), TEXT("1")));
+  }
+  larch_session_free(scope);
+  assert(larch_finish(larch_kill(db, node)) == LARCH_OK);
 }
 
 typedef struct {
@@ -286,6 +334,8 @@ int main(void) {
   a_group_applies_once_and_a_walk_lists_it(db);
   a_block_sees_its_writes_and_fails_if_what_it_read_has_changed(db, other);
   a_step_of_no_known_kind_fails_its_block(db);
+  a_transaction_runs_again_after_a_conflict(db, other);
+  a_barrier_covers_the_blocks_of_its_scope(db, other);
   a_lock_wait_can_time_out_be_cancelled_or_be_granted(db, other);
   larch_session_free(other);
   larch_session_free(db);

@@ -1,6 +1,6 @@
 // Callbacks that run inside the client's turn, where they may take time, make calls, or let go of the
 // session.
-#include "client/transaction/atomic_block.h"
+#include "client/transaction/block.h"
 #include "unit/client/client_fixture.h"
 
 namespace larch::client {
@@ -196,10 +196,10 @@ TEST_F(Callbacks, AtAGiveUpALockAbortsWhatIsMadeBeforeItsCallback) {
 class LettingGo : public ClientTest {
  protected:
   void commit_with_a_read_unanswered() {
-    const auto block = std::make_shared<AtomicBlock>(*session_);
+    const auto block = std::make_shared<Block>(*session_);
     block->read(Get{key_}, record());
-    block->write(Set{key_, ""});
-    block->commit(record());
+    block->execute(Set{key_, ""}, nullptr);
+    block->take(BlockStep::commit, record());
   }
   template <class Kind>
   void expect_next(uint64_t number) {
@@ -218,7 +218,7 @@ TEST_F(LettingGo, ACommitKeepsItsPlaceAndCallsNobodyBack) {
   answer(sent<wire::Reads>().at(0), {{}});
   const auto requests = sent<wire::Request>();
   ASSERT_EQ(requests.size(), 2U);
-  EXPECT_EQ(std::get<Atomic>(requests[0].command).conditions.size(), 1U);
+  EXPECT_FALSE(std::get<Commit>(requests[0].command).reads.empty());
   reply(1);
   reply(2);
   expect_next<CloseSession>(3);
@@ -234,7 +234,7 @@ TEST_F(LettingGo, ACommitIsCarriedOutThoughTheSessionHasYetToOpen) {
   session_.reset();
   receive(wire::Opened{.nonce = sent<wire::Open>().at(0).nonce, .session = kSession});
   answer(sent<wire::Reads>().at(0), {{}});
-  expect_next<Atomic>(1);
+  expect_next<Commit>(1);
 }
 
 TEST_F(LettingGo, EveryLockCallWithNoWriteBehindItIsCancelled) {
@@ -260,7 +260,7 @@ TEST_F(LettingGo, ALockCallWithACommitBehindItGoesOnWaiting) {
   EXPECT_THAT(sent<wire::Cancel>(), IsEmpty());
   reply(1);
   answer(sent<wire::Reads>().at(0), {{}});
-  expect_next<Atomic>(2);
+  expect_next<Commit>(2);
 }
 
 }  // namespace

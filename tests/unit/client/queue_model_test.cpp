@@ -1,5 +1,5 @@
 // Holds random programs to the rules of docs/order.md, over a real state machine.
-#include "client/transaction/atomic_block.h"
+#include "client/transaction/block.h"
 #include "client/walk.h"
 #include "unit/client/client_fixture.h"
 #include "unit/state/driver.h"
@@ -96,11 +96,11 @@ class QueueModel : public ClientTest, public testing::WithParamInterface<uint64_
   }
   void commit() {
     Made& made = make(Kind::write);
-    const auto block = std::make_shared<AtomicBlock>(*session_);
-    block->write(Kill{Key::of("EMPTY", 1)});
+    const auto block = std::make_shared<Block>(*session_);
+    block->execute(Kill{Key::of("EMPTY", 1)}, nullptr);
     block->read(Data{Key::of("EMPTY")}, [](const Result& /*none*/) {});  // This takes two answers.
-    block->write(next_write());
-    block->commit(record(made));
+    block->execute(next_write(), nullptr);
+    block->take(BlockStep::commit, record(made));
   }
   void take_page(Made& made) {
     made.walk->next([this, &made](Result page) {

@@ -1,4 +1,4 @@
-#include "client/transaction/atomic_block.h"
+#include "client/transaction/block.h"
 #include "client/walk.h"
 #include "unit/client/client_fixture.h"
 
@@ -295,13 +295,13 @@ TEST_F(Queue, ALockBehindAWaitIsCancelledAtOnceAndAbortsOnlyWhatIsBehindIt) {
 
 TEST_F(Queue, ABlocksReadThatWasAbortedFailsItsCommit) {
   start();
-  const auto block = std::make_shared<AtomicBlock>(*session_);
+  const auto block = std::make_shared<Block>(*session_);
   session_->execute(Lock{{key_}}, nullptr);
   block->read(Get{key_}, record());
-  block->write(Set{key_, ""});
+  block->execute(Set{key_, ""}, nullptr);
   run();
   reply(1, {Status::lock_timeout});
-  block->commit(record());
+  block->take(BlockStep::commit, record());
   run();
   EXPECT_THAT(statuses_, ElementsAre(Status::aborted, Status::aborted));
 }

@@ -54,8 +54,19 @@ class Transactions : public testing::Test, protected model::Calls {
     }
     return whole;
   }
+  std::vector<Command> commit_requests() {
+    return transaction_.commit_requests([](const Provenance& /*any*/) { return LogPoint(); });
+  }
+  // Whether the leader would refuse the commit after this update.
+  bool conflicts_with(const Update& update) {
+    const std::vector<Command> requests = commit_requests();
+    if (requests.empty()) return false;
+    const ReadSpans::Unpacked reads = std::get<Commit>(requests.back()).reads.unpack();
+    return overlaps_any(reads.keys.spans, span_of(update)) ||
+           (removes(update) && overlaps_any(reads.occupied.spans, span_of(update)));
+  }
   Tree committed(Tree tree) {
-    for (const Command& request : transaction_.commit_requests()) {
+    for (const Command& request : commit_requests()) {
       for (const Update& update : updates_of(request)) apply_to(tree, update);
     }
     return tree;
@@ -106,6 +117,37 @@ TEST_F(Transactions, AnswerAndCommitAsAPlainTreeWould) {
     stored_ = committed(stored_);
     ASSERT_EQ(stored_, levels.back());
   }
+}
+
+TEST_F(Transactions, OneThatCommitsWouldHaveDoneTheSameAtThatInstant) {
+  constexpr int kRounds = 6000;
+  int commits = 0;
+  for (int round = 0; round < kRounds; ++round) {
+    SCOPED_TRACE(round);
+    for (int i = 0; i < 8; ++i) apply_to(stored_, any_update());
+    transaction_ = {};
+    const Update intruder = any_update();
+    Tree disturbed = stored_;
+    apply_to(disturbed, intruder);
+    Tree serial = disturbed;
+    bool same_if_serial = true;
+    for (int step = 0; step < 12; ++step) {
+      if (below(3) > 0) {
+        const Update update = any_update();
+        apply_to(serial, update);
+        const Result result = write(update);
+        same_if_serial &= !result.value || result == answer_of(serial, Get{key_of(update)});
+      } else {
+        const Read asked = any_read();
+        same_if_serial &= whole_answer(asked) == model::whole_answer(serial, asked);
+      }
+    }
+    if (conflicts_with(intruder)) continue;
+    ASSERT_TRUE(same_if_serial);
+    ASSERT_EQ(committed(disturbed), serial);
+    ++commits;
+  }
+  EXPECT_GT(commits, kRounds / 3);
 }
 
 TEST_F(Transactions, EmptyAQueueFromEitherEndWithAFewReadsForEachNode) {
@@ -160,7 +202,7 @@ TEST_F(Transactions, HoldOnlyTheLastWriteOfANode) {
     write(Increment{Key::of("A", 1, 2)});
     write(Increment{Key::of("N")});
   }
-  EXPECT_EQ(updates_of(transaction_.commit_requests().back()).size(), 3);
+  EXPECT_EQ(updates_of(commit_requests().back()).size(), 3);
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 #include "client/walk.h"
 
-#include "client/transaction/atomic_block.h"
+#include "client/transaction/block.h"
 #include "unit/client/client_fixture.h"
 
 namespace larch::client {
@@ -58,7 +58,7 @@ TEST_F(Walks, ALostViewIsFinal) {
 
 TEST_F(Walks, AFailureInABlockIsFinal) {
   answer_page({});
-  walk_.emplace(std::make_shared<AtomicBlock>(*session_), Page{.root = key_});
+  walk_.emplace(std::make_shared<Block>(*session_), Page{.root = key_});
   walk_->next(record());
   answer_page({Status::unavailable});
   walk_->next(record());

@@ -21,6 +21,10 @@ int get_needed_value(Value* value) {
   return found;
 }
 
+auto restamp_by(Process& process) {
+  return [&process](const Provenance& provenance) { return process.session().restamp(provenance); };
+}
+
 }  // namespace
 
 void Transactions::catch_up() {
@@ -35,7 +39,7 @@ void Transactions::catch_up() {
   if (level > 0 && has_restarted) {
     undo(0);
     levels_.resize(1);
-    shared_.restart();
+    shared_.restart({});
   } else if (level < levels_.size()) {
     roll_back(level);
   }
@@ -64,17 +68,16 @@ bool Transactions::commit() {
   const bool has_used_file = process_.interpreter().has_used_file();
   if (has_used_file && shared_.has_writes())
     throw Error(Status::invalid, "a transaction that changes Larch's nodes can't use a local file too");
-  if (!succeeds(shared_.commit_requests())) return false;
+  if (!succeeds(shared_.commit_requests(restamp_by(process_)))) return false;
   awaits_local_commit_ = has_used_file;
   if (!has_used_file) end();
   return true;
 }
 
 bool Transactions::succeeds(std::vector<Command> requests) {
-  const Atomic& group = std::get<Atomic>(requests.front());
-  if (group.conditions.empty() && group.updates.empty()) return true;
+  if (requests.empty()) return true;
   Result verdict = process_.execute_all(std::move(requests));
-  if (verdict.status != Status::condition_failed) return checked(std::move(verdict)).ok();
+  if (verdict.status != Status::conflict) return checked(std::move(verdict)).ok();
   allow_restart();
   return false;
 }
@@ -148,7 +151,8 @@ Result Transactions::update(Update update) {
 
 // The node may have gone since this try found it, and then the error would be no fault of the program's.
 void Transactions::on_missing_value() {
-  if (is_open() && needs_value && !succeeds(shared_.check_requests())) throw EngineError::restart();
+  if (is_open() && needs_value && !succeeds(shared_.check_requests(restamp_by(process_))))
+    throw EngineError::restart();
 }
 
 void Transactions::check_may_update() const {

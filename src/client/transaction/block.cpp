@@ -1,0 +1,277 @@
+// A block's reads, writes and lock calls, each in its turn.
+#include "client/transaction/block.h"
+
+#include <fmt/core.h>
+
+#include <utility>
+
+#include "base/overloaded.h"
+
+namespace larch {
+namespace {
+
+using Database = Transaction::Database;
+
+bool is_about_subtree(Test test) { return test == Test::exists || test == Test::absent; }
+
+// `answer` is that of a Data if the condition is about a subtree, and else of a Get.
+bool meets(const Result& answer, const Condition& condition) {
+  if (is_about_subtree(condition.test)) return (answer.number != 0) == (condition.test == Test::exists);
+  if (condition.test == Test::equals) return answer.value == condition.value;
+  return answer.value.has_value() == (condition.test == Test::has_value);
+}
+
+const Increment* increment_in(const Command& command) {
+  const auto* update = std::get_if<Update>(&command);
+  return update != nullptr ? std::get_if<Increment>(update) : nullptr;
+}
+
+}  // namespace
+
+struct Block::Task {
+  Kind kind;
+  Work work;
+  Callback done;
+  std::map<std::string, Result> answers;  // By the encoded read.
+};
+
+Result Block::has_ended() { return Result::failure(Status::invalid, "the atomic block has ended"); }
+
+// None if it needs an answer that isn't at hand.
+template <class Attempt>
+std::optional<Result> Block::attempt(Kind kind, const Attempt& work, const Task* task) {
+  missed_.reset();
+  const auto database = [&](const Read& read) -> Result {
+    if (task != nullptr && !task->answers.empty()) {
+      if (const auto known = task->answers.find(codec::encode(read)); known != task->answers.end())
+        return known->second;
+    }
+    if (std::optional<Result> cached = session_.try_read(read)) return std::move(*cached);
+    missed_ = read;
+    return {Status::retry};
+  };
+  std::optional<Result> result;
+  try {
+    result = work(database);
+  } catch (const Error& error) {
+    result = Result::failure(error.status(), error.what());
+  }
+  if (missed_) return std::nullopt;
+  note(kind, *result);
+  return result;
+}
+
+// A read that was aborted or given up counts too, since its caller may not have waited to see that.
+void Block::note(Kind kind, const Result& result) {
+  if (result.ok() || failure_ || kind == Kind::control) return;
+  if (kind == Kind::write || (result.status != Status::invalid && result.status != Status::limit))
+    failure_ = result;
+}
+
+void Block::run(Kind kind, Work work, Callback done, std::optional<Read> likely_read) {
+  done = unless_silenced(std::move(done));
+  if (!is_open_) return done(has_ended());
+  if (unanswered_ == 0) {
+    if (std::optional<Result> result = attempt(kind, work)) return done(std::move(*result));
+    likely_read = std::move(missed_);
+  }
+  // Asking now for what it will probably need lets a run of calls share one trip.
+  Callback resume =
+      resuming(std::make_shared<Task>(Task{kind, std::move(work), std::move(done)}), likely_read);
+  try {
+    likely_read ? session_.read(std::move(*likely_read), std::move(resume))
+                : session_.await_turn(std::move(resume));
+  } catch (const Error& no_room) {
+    note(Kind::write, Result::failure(no_room.status(), no_room.what()));
+    throw;
+  }
+  ++unanswered_;
+}
+
+Callback Block::resuming(std::shared_ptr<Task> task, std::optional<Read> asked) {
+  return [this, self = shared_from_this(), task = std::move(task), asked = std::move(asked)](Result answer) {
+    std::optional<Result> result;
+    if (!answer.ok() && task->kind != Kind::control) {
+      note(task->kind, result.emplace(std::move(answer)));
+    } else {
+      if (asked) task->answers.emplace(codec::encode(*asked), std::move(answer));
+      result = attempt(task->kind, task->work, task.get());
+    }
+    if (!result) return session_.follow_up(missed_.value(), Place::kept, resuming(task, missed_));
+    --unanswered_;
+    task->done(std::move(*result));
+  };
+}
+
+Callback Block::unless_silenced(Callback done) {
+  return [&session = session_, done = std::move(done)](Result result) {
+    if (done && !session.is_silenced()) done(std::move(result));
+  };
+}
+
+std::optional<Result> Block::try_read(const Read& read) {
+  if (!is_open_) return has_ended();
+  if (unanswered_ > 0) return std::nullopt;
+  return attempt(Kind::read, [&](Database database) { return transaction_.read(read, database); });
+}
+
+void Block::read(Read read, Callback done) {
+  std::optional<Read> likely;
+  if (!std::holds_alternative<Claim>(read)) likely = read;
+  run(
+      Kind::read,
+      [this, read = std::move(read)](Database database) { return transaction_.read(read, database); },
+      std::move(done), std::move(likely));
+}
+
+std::optional<Result> Block::try_execute(Command& command) {
+  if (!is_open_) return has_ended();
+  auto* update = std::get_if<Update>(&command);
+  if (unanswered_ > 0 || update == nullptr) return std::nullopt;
+  const bool may_wait = increment_in(command) != nullptr;
+  return attempt(Kind::write, [&](Database database) {
+    return write(may_wait ? Update(*update) : std::move(*update), database);
+  });
+}
+
+void Block::execute(Command command, Callback done) {
+  execute(std::move(command), std::move(done), [this](Entry entry, Callback then, bool /*is_commit*/) {
+    enqueue_plainly(std::move(entry), std::move(then));
+  });
+}
+
+void Block::execute(Command command, Callback done, Enqueue enqueue) {
+  if (auto* asked = std::get_if<Lock>(&command); asked != nullptr && is_open_)
+    return lock(std::move(*asked), unless_silenced(std::move(done)), enqueue);
+  std::optional<Read> likely;
+  if (const Increment* increment = increment_in(command)) likely = Get{increment->key};
+  run(Kind::write, work_of(std::move(command)), std::move(done), std::move(likely));
+}
+
+void Block::enqueue_plainly(Entry entry, Callback done) {
+  if (auto* command = std::get_if<Command>(&entry))
+    return session_.execute(std::move(*command), std::move(done));
+  if (auto* failure = std::get_if<Result>(&entry)) return done(std::move(*failure));
+  session_.await_turn(std::move(done));
+}
+
+Block::Work Block::work_of(Command command) {
+  return std::visit(
+      Overloaded{
+          [this](Update& update) -> Work {
+            return [this, update = std::move(update)](Database database) { return write(update, database); };
+          },
+          [this](Merge& merge) -> Work {
+            return [this, merge = std::move(merge), progress = Transaction::MergeProgress()](
+                       Database database) mutable { return transaction_.merge(merge, database, progress); };
+          },
+          [this](Atomic& group) -> Work {
+            return [this, group = std::move(group), step = size_t{0},
+                    sums_before = std::optional<size_t>()](Database database) mutable -> Result {
+              const size_t conditions = group.conditions.size();
+              if (!sums_before) sums_before = sums_.packed.size();
+              for (; step < conditions + group.updates.size(); ++step) {
+                Result result = step < conditions
+                                    ? require(group.conditions[step], !group.updates.empty(), database)
+                                    : write(group.updates[step - conditions], database);
+                if (!result.ok()) return result;
+              }
+              return {.nodes = {sums_.packed.substr(*sums_before)}};
+            };
+          },
+          [this](Unlock& unlock) -> Work {
+            return [this, unlock = std::move(unlock)](Database /*unasked*/) {
+              check(Command(unlock));
+              locks_.unlock(unlock);
+              return Result();
+            };
+          },
+          [](auto& /*other*/) -> Work {
+            return [](Database /*unasked*/) {
+              return Result::failure(
+                  Status::invalid,
+                  "an atomic block takes only reads, writes, and lock calls that give names");
+            };
+          }},
+      command);
+}
+
+Result Block::write(Update update, Database database) {
+  std::optional<Key> counter;
+  if (const auto* increment = std::get_if<Increment>(&update)) counter = increment->key;
+  Result result = transaction_.write(std::move(update), database);
+  if (counter && result.ok()) sums_.add({counter->bytes, true, result.value.value()});
+  return result;
+}
+
+// The cluster tests conditions before any update, so one that earlier writes bear on is made into a read.
+Result Block::require(const Condition& condition, bool sees_writes, Database database) {
+  check(condition);
+  if (!sees_writes || !transaction_.bears_on(condition)) {
+    Result result = transaction_.expect(condition);
+    if (result.ok()) positions_.push_back(conditions_++);
+    return result;
+  }
+  const Result answer = transaction_.read(
+      is_about_subtree(condition.test) ? Read(Data{condition.key}) : Read(Get{condition.key}), database);
+  if (!answer.ok()) return answer;
+  if (!meets(answer, condition)) note(Kind::write, failed_condition(conditions_));
+  ++conditions_;
+  return {};
+}
+
+Result Block::failed_condition(size_t position) {
+  return {Status::condition_failed, fmt::format("condition {} does not hold", position), position};
+}
+
+void Block::add(Increment increment, Callback done) {
+  run(
+      Kind::write,
+      [this, increment = std::move(increment)](Database /*unasked*/) { return transaction_.add(increment); },
+      std::move(done));
+}
+
+Result Block::refuse(const Error& error) {
+  if (!is_open_) return has_ended();
+  Result refusal = Result::failure(error.status(), error.what());
+  // In its turn, so that it falls in the right level and try.
+  run(
+      Kind::write, [refusal](Database /*unasked*/) { return refusal; }, nullptr);
+  return refusal;
+}
+
+void Block::lock(Lock lock, Callback done, Enqueue enqueue) {
+  Callback note_grant = [this, self = shared_from_this(), lock, done = std::move(done)](Result grant) {
+    --unanswered_;
+    if (grant.ok() && locks_.may_take(lock)) {
+      locks_.on_granted(lock);
+    } else if (grant.ok()) {
+      session_.follow_up(Command(Unlock{lock.names, lock.mode}), Place::last, nullptr);
+      grant =
+          Result::failure(Status::invalid, "a block can't lock again what it has unlocked but did not lock");
+    }
+    done(std::move(grant));
+  };
+  enqueue(std::move(lock), std::move(note_grant), false);
+  ++unanswered_;
+}
+
+Block::WalkId Block::open_walk() {
+  const WalkId walk = next_walk_++;
+  const auto open = [this, walk](Database /*unasked*/) {
+    walks_.emplace(walk, transaction_.snapshot());
+    return Result();
+  };
+  run(Kind::control, open, nullptr);
+  return walk;
+}
+
+void Block::read_page(WalkId walk, Page page, Callback done) {
+  const auto work = [this, walk, page](Database database) {
+    const auto open = walks_.find(walk);
+    return open != walks_.end() ? transaction_.read_as_of(open->second, page, database) : has_ended();
+  };
+  run(Kind::read, work, std::move(done), std::move(page));
+}
+
+}  // namespace larch

@@ -1,0 +1,113 @@
+#pragma once
+
+#include <map>
+#include <memory>
+
+#include "client/async_client.h"
+#include "client/transaction/block_locks.h"
+#include "client/transaction/block_step.h"
+#include "client/transaction/transaction.h"
+
+namespace larch {
+
+// A transaction on a session. Its calls take effect in the order made, and any number may be unanswered.
+// A write that fails also fails the commit, so that the others never apply without it.
+// Make it with std::make_shared, and end it with a commit or a rollback. It is used on the client's loop, and
+// only while the session exists. A callback may run inside the call that it answers.
+class Block : public std::enable_shared_from_this<Block> {
+ public:
+  // What takes a place in the session's queue for a lock or a commit: a command, a turn, or a failure.
+  using Entry = std::variant<Command, std::monostate, Result>;
+  using Enqueue = absl::FunctionRef<void(Entry, Callback, bool is_commit)>;
+  using WalkId = uint64_t;
+
+  explicit Block(AsyncSession& session) : session_(session.lasting()) {}
+
+  bool is_open() const { return is_open_; }
+
+  // Each answers if it need not wait. If not, the call has yet to be made.
+  std::optional<Result> try_read(const Read& read);
+  std::optional<Result> try_execute(Command& command);
+
+  void read(Read read, Callback done);
+  // Takes an Update, a Merge, a Lock, an Unlock or an Atomic. That one's conditions are tested by the commit.
+  // They see the earlier writes, unless it has no updates.
+  void execute(Command command, Callback done);
+  void execute(Command command, Callback done, Enqueue enqueue);
+  void add(Increment increment, Callback done);  // As Transaction::add.
+  void give_back(Unlock unlock, Callback done);  // As BlockLocks::give_back. It may come after the end.
+  Result refuse(const Error& error);             // For a write that could not even be made into a Command.
+
+  // Like any call, a commit goes on with no callback if the session is destroyed meanwhile.
+  void take(BlockStep step, Callback done);
+  void take(BlockStep step, Callback done, Enqueue enqueue);
+  void drop();  // A rollback that never throws, for when no call will follow.
+
+  // A walk sees the writes that were made before it, and ends if any of those is undone.
+  WalkId open_walk();
+  void read_page(WalkId walk, Page page, Callback done);
+  void close_walk(WalkId walk) { walks_.erase(walk); }
+
+ private:
+  // Runs again with each answer that it waited for, so it keeps its own progress.
+  using Work = std::function<Result(Transaction::Database)>;
+  using Send = absl::FunctionRef<void(Entry, Callback)>;
+  enum class Kind { read, write, control };  // The last runs even if its turn was aborted.
+  struct Task;
+  struct Ending;
+  struct Level {
+    client::BlockLocks::Mark locks;
+    size_t sums = 0;
+    WalkId first_walk = 0;
+    std::optional<Result> failure;
+  };
+
+  // In block.cpp.
+  static Result has_ended();
+  static Result failed_condition(size_t position);
+  void run(Kind kind, Work work, Callback done, std::optional<Read> likely_read = {});
+  Callback resuming(std::shared_ptr<Task> task, std::optional<Read> asked);
+  template <class Attempt>
+  std::optional<Result> attempt(Kind kind, const Attempt& work, const Task* task = nullptr);
+  void note(Kind kind, const Result& result);
+  Callback unless_silenced(Callback done);
+  Result write(Update update, Transaction::Database database);
+  Result require(const Condition& condition, bool sees_writes, Transaction::Database database);
+  Work work_of(Command command);
+  void lock(Lock lock, Callback done, Enqueue enqueue);
+  void enqueue_plainly(Entry entry, Callback done);
+
+  // In block_steps.cpp.
+  void carry_out(BlockStep step, WalkId next_walk, const std::shared_ptr<Ending>& ending, Send send);
+  void end_level(bool keep, const std::shared_ptr<Ending>& ending);
+  void commit(const std::shared_ptr<Ending>& ending, Send send);
+  void on_verdict(Result verdict, const std::shared_ptr<Ending>& ending);
+  void roll_back(const std::shared_ptr<Ending>& ending);
+  void retry(const std::shared_ptr<Ending>& ending);
+  void request(std::vector<Command> requests, Callback done, Send send);
+  void release(std::vector<Unlock> unlocks, const std::shared_ptr<Ending>& ending);
+  std::shared_ptr<Ending> ending_with(Callback done);
+
+  AsyncSession& session_;
+  // As of the calls that have been made.
+  bool is_open_ = true;
+  WalkId next_walk_ = 0;
+  size_t unanswered_ = 0;
+
+  // As of those that have had their turn.
+  Transaction transaction_;
+  client::BlockLocks locks_;
+  std::vector<Level> levels_;
+  std::map<WalkId, Transaction::Snapshot> walks_;
+  std::optional<Result> failure_;
+  std::optional<Read> missed_;  // What the last attempt has to wait for.
+  Nodes sums_;
+  size_t conditions_ = 0;
+  std::vector<size_t> positions_;  // Among those, of each that the commit carries.
+  Instant began_ = BootClock::now();
+  bool is_running_ = true;
+  bool has_claim_ = false;
+  bool may_have_applied_ = false;
+};
+
+}  // namespace larch
