@@ -1,16 +1,15 @@
 """The Python client of Larch, a replicated database of M globals. docs/python.md is the manual."""
 
 from . import aio
-from ._atomic import Atomic
-from ._grant import Grant
+from ._grant import Grant, NoGrant
 from ._types import Number, Ref, Subscript, Tree, Value
-from .errors import (Aborted, ConditionFailed, Deadlock, Error, Expired, Invalid, LimitExceeded, LockTimeout,
-                     OutcomeUnknown, Retryable, Unavailable, ViewLost)
+from .errors import (Aborted, ConditionFailed, Conflict, Deadlock, Error, Expired, Invalid, LimitExceeded,
+                     LockTimeout, OutcomeUnknown, Retryable, Unavailable, ViewLost)
 from .node import Node
-from .session import Session, connect
+from .session import Atomic, Session, connect
 
 __all__ = [
-    "Aborted", "Atomic", "ConditionFailed", "Deadlock", "Error", "Expired", "Grant", "Invalid",
-    "LimitExceeded", "LockTimeout", "Node", "Number", "OutcomeUnknown", "Ref", "Retryable", "Session",
-    "Subscript", "Tree", "Unavailable", "Value", "ViewLost", "aio", "connect",
+    "Aborted", "Atomic", "ConditionFailed", "Conflict", "Deadlock", "Error", "Expired", "Grant", "Invalid",
+    "LimitExceeded", "LockTimeout", "NoGrant", "Node", "Number", "OutcomeUnknown", "Ref", "Retryable",
+    "Session", "Subscript", "Tree", "Unavailable", "Value", "ViewLost", "aio", "connect",
 ]

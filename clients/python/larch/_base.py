@@ -1,31 +1,23 @@
 """What the blocking and the asyncio sessions share: everything but the waiting."""
 
-import atexit
 import functools
-import math
 import os
-import time
-import weakref
-from collections.abc import Iterable
-from contextlib import AbstractContextManager, suppress
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
 from typing import Any, Generic, Literal, Self, TypeVar
 
 from . import _native
-from ._atomic import PendingSum, failing
-from ._scopes import SessionKey, block_for_write, blocks_of, handle_in, open_scopes
-from ._types import WALK_CHILDREN, WALK_NO_VALUES, WALK_REVERSE
-from ._types import Call, Ref, Subscript, Update, Value
-from .errors import Error, Invalid, Unavailable
+from ._exits import close_at_exit
+from ._seat import ABANDONED, Level, Route, Seat
+from ._types import ABSENT, EQUALS, EXISTS, NO_VALUE, WALK_CHILDREN, WALK_NO_VALUES, WALK_REVERSE
+from ._types import Call, Condition, Number, Ref, Subscript, Update, Value, milliseconds
+from .errors import Invalid, Unavailable
 
 Socket = str | os.PathLike[str] | None
-Names = Ref | list[Ref]
 State = Literal["opening", "live", "in_doubt", "expired", "closed"]
 
 DEFAULT_TIMEOUT = 30.0
 _STATES: tuple[State, ...] = ("opening", "live", "in_doubt", "expired", "closed")
-_EXIT_WAIT = 1.0
-
-_sessions: "weakref.WeakSet[BaseSession]" = weakref.WeakSet()
 
 
 @functools.lru_cache(maxsize=16)
@@ -34,51 +26,88 @@ def _client(agents: bytes, folder: bytes) -> _native.Client:
     return _native.open_client(agents)
 
 
-def _place_of(agents: bytes) -> tuple[bytes, bytes]:
-    """The arguments for `_client`."""
-    parts = agents.split(b",")
-    # A comma may be part of a name.
-    paths = (b",".join(parts[first:end]) for end in range(1, len(parts) + 1) for first in range(end))
-    if agents and not any(map(os.path.exists, paths)):
-        raise Unavailable(f"there is no agent's socket at {os.fsdecode(agents)}")
-    folder = b""
-    if not all(map(os.path.isabs, parts)):
-        with suppress(FileNotFoundError):
-            folder = os.getcwdb()
-    return agents, folder
-
-
-def _sockets(agents: bytes, folder: bytes) -> set[bytes]:
-    paths = (os.path.join(folder, part) for part in agents.split(b",") if part)
-    return {os.path.realpath(path) for path in paths if os.path.exists(path)}
-
-
 os.register_at_fork(after_in_child=_client.cache_clear)
 
 
-@atexit.register
-def _close_sessions() -> None:
-    """Python may not destroy them at exit, and their locks would then last until their leases end."""
-    deadline = time.monotonic() + _EXIT_WAIT
-    for call in [session._end() for session in list(_sessions)]:
-        call.ended(milliseconds(deadline - time.monotonic()))
-
-
-def milliseconds(seconds: float | None) -> int:
-    return -1 if seconds is None else math.ceil(min(max(seconds, 0), 1e9) * 1000)
+def _client_for(agents: bytes) -> _native.Client:
+    paths = agents.split(b",")
+    if agents and not any(map(os.path.exists, paths)):
+        raise Unavailable(f"there is no agent's socket at {os.fsdecode(agents)}")
+    folder = b""
+    if not all(map(os.path.isabs, paths)):
+        with suppress(FileNotFoundError):
+            folder = os.getcwdb()
+    return _client(agents, folder)
 
 
 def walk_flags(children: bool, reverse: bool, values: bool) -> int:
     return WALK_CHILDREN * bool(children) | WALK_REVERSE * bool(reverse) | WALK_NO_VALUES * (not values)
 
 
-class BaseSession:
+class BaseCalls:
+    """Of a session, or of a block's handle."""
+
+    _route: Route
+
+    def _apply(self, update: Update) -> Call[Any]:
+        try:
+            return self._route.for_writing().apply(update)
+        except Exception as error:
+            self._route.fail(error)
+            raise
+
+    def _add(self, ref: Ref, by: Value) -> Call[None]:
+        with self._writing():
+            return self._route.for_writing().add(ref, by)
+
+    def _apply_together(self, updates: Iterable[Update], *conditions: Condition) -> Call[Any]:
+        with self._writing():
+            return self._route.for_writing().atomic(conditions, tuple(updates))
+
+    def _merge(self, dst: Ref, src: Ref) -> Call[None]:
+        with self._writing():
+            return self._route.for_writing().merge(dst, src)
+
+    def _check_source(self, source: "BaseCalls") -> None:
+        """Only the source's name is sent."""
+        with self._writing():
+            if source._route.seat.handle.cluster() != self._route.seat.handle.cluster():
+                raise Invalid("the source is in another cluster: use `update(source.to_dict())`")
+
+    @contextmanager
+    def _writing(self) -> Iterator[None]:
+        """A write can fail before the library sees it, and that has to fail its block too."""
+        try:
+            yield
+        except Exception as error:
+            self._route.fail(error)
+            raise
+
+
+class BaseAtomic(BaseCalls):
+    def __init__(self, level: Level) -> None:
+        self._route = self._level = level
+
+    @property
+    def sums(self) -> list[Number]:
+        """Of each increment, in order, once the outermost block has committed."""
+        return self._level.sums
+
+    def expect(self, ref: Ref, value: Value | None) -> None:
+        """Require that the node had this value before the block, or with None that it had none."""
+        self._apply_together((), (NO_VALUE, ref, b"") if value is None else (EQUALS, ref, value)).result()
+
+    def expect_exists(self, ref: Ref, exists: bool = True) -> None:
+        """Require that the node had a value or descendants, or with False that it had neither."""
+        self._apply_together((), (EXISTS if exists else ABSENT, ref, b"")).result()
+
+
+class BaseSession(BaseCalls):
     def __init__(self, socket: Socket, timeout: float | None) -> None:
         agents = os.fsencode(os.environ.get("LARCH_AGENT", "") if socket is None else socket)
-        self._place = _place_of(agents)
-        self._handle = _client(*self._place).open_session(milliseconds(timeout))
-        self._key = SessionKey()
-        _sessions.add(self)
+        self._handle = _client_for(agents).open_session(milliseconds(timeout))
+        self._route = self._seat = Seat(self._handle)
+        close_at_exit(self._seat)
 
     @property
     def id(self) -> int:
@@ -90,86 +119,21 @@ class BaseSession:
         """While it is "in_doubt", the lease may have run out, and the locks with it."""
         return _STATES[self._handle.state()]
 
-    def _here(self) -> _native.Session:
-        """The handle for a read or an update: that of this thread's or task's scope, if it has one."""
-        if not open_scopes.get():
-            return self._handle
-        return handle_in("atomic", self._key) or handle_in("deferred", self._key) or self._handle
-
-    def _outside_blocks(self) -> _native.Session:
-        """The handle for what no atomic block may hold back or refuse."""
-        return handle_in("deferred", self._key) or self._handle
-
     def _barrier(self) -> Call[None]:
-        return self._outside_blocks().barrier()
+        self._seat.refuse_in_block("a barrier")
+        return self._seat.outside_blocks().barrier()
 
-    def _writing(self) -> AbstractContextManager[None]:
-        """For the conversion of a write's arguments, which can fail before the library sees the write."""
-        return failing(block_for_write(self._key))
+    def _end(self, error: BaseException | None) -> Call[None]:
+        return self._seat.close()
 
-    def _get(self, ref: Ref) -> Call[bytes | None]:
-        return self._here().get(ref)
-
-    def _apply(self, update: Update) -> Call[Any]:
-        if not (open_scopes.get() or self._key.blocks) or not block_for_write(self._key):
-            return self._here().apply(update)
-        with self._writing():
-            return self._here().apply(update)
-
-    def _apply_together(self, updates: Iterable[Update]) -> Call[Any]:
-        with self._writing():
-            return self._here().atomic((), tuple(updates))
-
-    def _merge(self, dst: Ref, src: Ref) -> Call[None]:
-        with self._writing():
-            return self._here().merge(dst, src)
-
-    def _check_source(self, source: "BaseSession") -> None:
-        """Only the source's name is sent, and nothing tells whether two agents serve one cluster."""
-        if source._place != self._place and not _sockets(*source._place) & _sockets(*self._place):
-            with self._writing():
-                raise Invalid("the source's session is on another agent: use `update(source.to_dict())`, "
-                              "or within one cluster `db.merge(node.ref, source.ref)`")
-
-    def _lock_into(self, calls: list[Call[tuple[int, bool]]], ref: Names, timeout: float | None,
-                   shared: bool) -> None:
-        """A signal's handler can raise between a call and the store of its result, but not in `map`."""
-        calls.extend(map(self._here().lock, [_names(ref)], [shared], [milliseconds(timeout)]))
-
-    def _unlock(self, ref: Names, shared: bool) -> Call[None]:
-        return self._here().unlock(_names(ref), shared)
-
-    def _giving_back(self) -> _native.Session:
-        for block in blocks_of(self._key):
-            block.note_unlock()
-        return self._outside_blocks()
-
-    def _give_back(self, ref: Names, shared: bool) -> Call[None]:
-        return self._giving_back().give_back(_names(ref), shared)
-
-    def _give_back_into(self, ref: Names, shared: bool, calls: list[Call[None]]) -> None:
-        calls.extend(map(self._giving_back().give_back, [_names(ref)], [shared]))
-
-    def _undo_lock(self, cancelled: Call[tuple[int, bool]], ref: Names, shared: bool) -> None:
-        """Give back a lock that was granted before the cancellation reached it."""
-        try:
-            cancelled.result()
-        except Error:
-            return
-        self._give_back(ref, shared)
-
-    def _end(self) -> Call[None]:
-        call = self._handle.close()
-        # Only now, or it would be taken for a refusal of the last grant, and pass on that one's warning.
-        self._handle.cancel_lock()
-        return call
+    def _tell_of_dropped_block(self, error: BaseException | None) -> None:
+        if self._seat.has_dropped_block():
+            if error is None:
+                raise Invalid(ABANDONED)
+            error.add_note(ABANDONED)
 
 
-def _names(ref: Names) -> tuple[Ref, ...]:
-    return tuple(ref) if isinstance(ref, list) else (ref,)
-
-
-SessionT = TypeVar("SessionT", bound=BaseSession)
+SessionT = TypeVar("SessionT", bound=BaseCalls)
 
 
 class BaseNode(Generic[SessionT]):
@@ -207,10 +171,6 @@ class BaseNode(Generic[SessionT]):
 
 def as_ref(parts: Value | Ref) -> Ref:
     return parts if isinstance(parts, tuple) else (parts,)
-
-
-def as_sum(answer: Any) -> Any:
-    return PendingSum() if answer is None else answer
 
 
 def as_text(value: bytes | None) -> str | None:

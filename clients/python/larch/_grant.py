@@ -1,21 +1,48 @@
 """What a lock call returns, so that `with` can follow it."""
 
-import dis
-import functools
-from collections.abc import Callable, Coroutine, Generator
+import threading
+from collections.abc import Callable
 from dataclasses import InitVar, dataclass
-from types import CodeType
-from typing import Any, Literal
+from typing import Any, Literal, NoReturn
 
 from . import _native
-from ._inbox import answer
-from ._types import Call
-from .errors import LockTimeout
+from ._seat import Route, Seat
+from ._types import Call, Names, milliseconds
+from .errors import Error, LockTimeout
 
 GiveBack = Callable[[list[Call[None]]], None]  # Makes the call, and puts it in the list.
 
-# In Python 3.11, in 3.12, and later.
-_OR = [["JUMP_IF_TRUE_OR_POP"], ["COPY", "POP_JUMP_IF_TRUE"], ["COPY", "TO_BOOL", "POP_JUMP_IF_TRUE"]]
+
+class LockRequest:
+    """A signal's handler can raise between a call and the store of its result, but not in `map`."""
+
+    def __init__(self, route: Route, names: Names, shared: bool) -> None:
+        self.calls: list[Call[tuple[int, bool]]] = []  # Its one, once that is made.
+        self.route = route
+        self._names = names_of(names)
+        self._shared = shared
+
+    def start(self, timeout: float | None) -> None:
+        self.seat = self.route.seat
+        level = self.route.current()
+        self._block = None if level is None else level.here()
+        lock = (self._block or self.seat.outside_blocks()).lock
+        self.calls.extend(map(lock, [self._names], [self._shared], [milliseconds(timeout)]))
+
+    def give_back(self, calls: list[Call[None]]) -> None:
+        calls.extend(map(self.seat.for_giving_back(self._block).give_back, [self._names], [self._shared]))
+
+    def undo(self) -> None:
+        """Give back a lock that was granted before its cancellation reached it."""
+        try:
+            self.calls[0].result()
+        except Error:
+            return
+        self.give_back([])
+
+
+def names_of(names: Names) -> tuple[Any, ...]:
+    return tuple(names) if isinstance(names, list) else (names,)
 
 
 @dataclass(frozen=True)
@@ -26,89 +53,63 @@ class Grant(_native.Held):
     after_expiry: bool  # The last holder's session expired, so its work may be half done.
     on_exit: InitVar[GiveBack | None] = None
     _entered = False
+    _left = False
 
-    class _Watch(_native.Held):
+    class _Watch(_native.Watch):
         """What `__exit__` is bound to. It has no `__init__`, in which a signal's handler could raise."""
 
         grant: "Grant"
 
         def _on_dropped_by_exception(self) -> None:
-            self.grant._on_dropped_by_exception()
+            """From Python 3.14 a signal's handler can raise between `__enter__` and the body."""
+            if self.grant._entered and not self.grant._left:
+                vars(self.grant)["_left"] = True
+                vars(self.grant)["_unlock"]([])
 
     def __post_init__(self, on_exit: GiveBack | None) -> None:
         vars(self)["_unlock"] = on_exit  # Not a field, so that a grant compares and converts as its numbers.
-
-    def _on_dropped_by_exception(self) -> None:
-        """After some calls, such as one with `**`, a signal's handler can raise before `with` has begun."""
-        asked_at = vars(self).pop("_asked_at", None)
-        if asked_at is not None and is_subject_of_with(*asked_at, granted=True):
-            vars(self)["_unlock"]([])
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy, or a pickle for another process, is only the numbers."""
         return Grant, (self.fence, self.after_expiry)
 
 
+class NoGrant:
+    """What a lock call returns if its time runs out. It is false, and `with` raises LockTimeout.
+
+    `is False` would take it for a grant, so until it has been tested the thread's next write raises.
+    """
+
+    def __init__(self, seat: Seat, timeout: float | None) -> None:
+        self._timeout = timeout
+        self._untested = seat.untested
+        self._thread = threading.get_ident()
+        self._untested[self._thread] = self._token = object()
+
+    def __bool__(self) -> Literal[False]:
+        if self._untested.get(self._thread) is self._token:
+            self._untested.pop(self._thread, None)
+        return False
+
+    def __eq__(self, other: object) -> bool:
+        return not self and (other is False or isinstance(other, NoGrant))
+
+    def __hash__(self) -> int:
+        return hash(False)
+
+    def __enter__(self) -> NoReturn:
+        bool(self)
+        raise timed_out(self._timeout)
+
+    def __exit__(self, *exception: object) -> None:
+        pass
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return bool, (bool(self),)
+
+    def __repr__(self) -> str:
+        return "NoGrant"
+
+
 def timed_out(timeout: float | None) -> LockTimeout:
     return LockTimeout(f"the lock was not granted within {timeout} s")
-
-
-@functools.lru_cache(maxsize=256)
-def is_subject_of_with(code: CodeType, offset: int, granted: bool = False) -> bool:
-    """Whether the call at this place is followed by `with`.
-
-    A timeout returns False itself, since programs test it with `is`. But `with False` could only raise
-    TypeError, so there the lock call raises LockTimeout instead.
-    """
-    steps = [step for step in dis.get_instructions(code) if step.offset > offset]
-    jumps = [["JUMP_FORWARD"], *_OR * granted]  # Out of a conditional, and past an `or`.
-    while jump := next((each for each in jumps if each == [step.opname for step in steps[:len(each)]]), None):
-        steps = [step for step in steps if step.offset >= steps[len(jump) - 1].argval]
-    following = [step.opname for step in steps]
-    if following[:1] == ["COPY"] and following[1].startswith("STORE_"):  # A `:=`.
-        del following[:2]
-    return following[:1] == ["BEFORE_WITH"] or following[:2] == ["COPY", "LOAD_SPECIAL"]
-
-
-class LockCall(_native.AsyncEnding, Coroutine[Any, Any, Grant | Literal[False]]):
-    """An asyncio lock call. Await it, or hold the lock for a block with `async with`."""
-
-    def __init__(
-        self,
-        call: Coroutine[Any, Any, Grant | Literal[False]],
-        give_back: GiveBack,
-        timeout: float | None,
-    ) -> None:
-        self._call = call
-        self._give_back = give_back
-        self._unlocks: list[Call[None]] = []
-        self._timeout = timeout
-
-    async def __aenter__(self) -> Grant:
-        grant = await self._call
-        if not grant:
-            raise timed_out(self._timeout)
-        return grant
-
-    def _end(self) -> Call[None]:
-        if not self._unlocks:
-            self._give_back(self._unlocks)
-        return self._unlocks[0]
-
-    async def _finish(self, unlock: Call[None], error: BaseException | None) -> None:
-        await answer(unlock)
-
-    def __bool__(self) -> bool:
-        raise TypeError("an asyncio lock call has no truth value: await it, or use `async with`")
-
-    def __await__(self) -> Generator[Any, None, Grant | Literal[False]]:
-        return self._call.__await__()
-
-    def send(self, value: Any, /) -> Any:
-        return self._call.send(value)
-
-    def throw(self, *exception: Any) -> Any:
-        return self._call.throw(*exception)
-
-    def close(self) -> None:
-        self._call.close()

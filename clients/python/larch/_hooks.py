@@ -21,6 +21,7 @@ _ERRORS = {
     11: errors.ViewLost,
     12: errors.Unavailable,
     13: errors.OutcomeUnknown,
+    14: errors.Conflict,
 }
 _MAX_EXPONENT = 1000  # Further from 1, a number written out in full would fit no key.
 

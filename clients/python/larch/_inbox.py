@@ -1,7 +1,6 @@
 """Lets asyncio wait for calls, with one descriptor for each loop and no thread of its own."""
 
 import asyncio
-import time
 import weakref
 from typing import Any, TypeVar
 
@@ -10,50 +9,13 @@ from ._types import Call
 
 T = TypeVar("T")
 
-_LONGEST_HOLD_MS = 1
-_QUICK_SECONDS = 250e-6
-_MOST_SKIPS = 1024
-_SKIPS_AFTER_COMPANY = 64
-
-
-class _Shortcut:
-    """While reads are quick and alone, the loop's own thread waits for them. That saves two wake-ups."""
-
-    def __init__(self) -> None:
-        self._candidates = 0
-        self._skips_left = 0
-        self._skips_after_slow = 1
-
-    async def attempt(self, read: Call[Any]) -> None:
-        if self._skips_left:
-            self._skips_left -= 1
-            return
-        self._candidates += 1
-        mine = self._candidates
-        await asyncio.sleep(0)  # Others get their turn, and show whether they have reads too.
-        if self._candidates != mine:
-            self._skips_left = _SKIPS_AFTER_COMPANY
-        if self._skips_left:
-            return
-        began = time.monotonic()
-        if read.ended(_LONGEST_HOLD_MS) and time.monotonic() - began < _QUICK_SECONDS:
-            self._skips_after_slow = max(1, self._skips_after_slow // 2)
-        else:
-            self._skips_left = self._skips_after_slow
-            self._skips_after_slow = min(_MOST_SKIPS, self._skips_after_slow * 2)
-
 
 class _Inbox:
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self._ended = _native.open_inbox()
         # By id(call). Each entry keeps its call alive, so that no other can take the id.
         self._watched: dict[int, tuple[Call[Any], list[asyncio.Future[None]]]] = {}
-        self.shortcut = _Shortcut()
         loop.add_reader(self._ended.fileno(), self._wake)
-
-    @property
-    def empty(self) -> bool:
-        return not self._watched
 
     def watch(self, call: Call[Any], waiter: asyncio.Future[None]) -> None:
         token = id(call)
@@ -80,11 +42,6 @@ def _inbox_of(loop: asyncio.AbstractEventLoop) -> _Inbox:
     return inbox
 
 
-async def until_ended(call: Call[Any]) -> None:
-    if not call.ended(0):
-        await until_told(call)
-
-
 async def until_told(call: Call[Any]) -> None:
     """Unless it was answered as it was made, the tasks that are ready make their calls before this returns.
 
@@ -100,14 +57,5 @@ async def until_told(call: Call[Any]) -> None:
 
 async def answer(call: Call[T]) -> T:
     if not call.ended(0):
-        await until_ended(call)
+        await until_told(call)
     return call.result()
-
-
-async def answer_to_read(read: Call[T]) -> T:
-    if not read.ready():
-        inbox = _inbox_of(asyncio.get_running_loop())
-        if inbox.empty:
-            await inbox.shortcut.attempt(read)
-        await until_ended(read)
-    return read.result()

@@ -1,5 +1,6 @@
-"""The package's types, and the numbers that larch.h gives to updates, tests and walks."""
+"""The package's types, and the numbers that larch.h gives to updates, tests, steps and walks."""
 
+import math
 from collections.abc import Mapping
 from decimal import Decimal
 from typing import Any, Protocol, TypeVar
@@ -8,6 +9,7 @@ Number = int | Decimal
 Subscript = Number | str
 Value = Subscript | float | bytes | bytearray | memoryview
 Ref = tuple[Value, ...]
+Names = Ref | list[Ref]
 # A subscript maps to a value or to another Tree. The key None holds the value of the node itself.
 Tree = Mapping[Any, Any]
 
@@ -17,9 +19,14 @@ Condition = tuple[int, Ref, Value]
 
 SET, SET_PIECE, SET_EXTRACT, INCREMENT, KILL, ZKILL = range(6)
 EQUALS, HAS_VALUE, NO_VALUE, EXISTS, ABSENT = range(5)
+BEGIN_LEVEL, KEEP_LEVEL, UNDO_LEVEL, CHECK, COMMIT, ROLL_BACK, RETRY = range(7)
 WALK_CHILDREN, WALK_REVERSE, WALK_NO_VALUES = 1, 2, 4
 
 T = TypeVar("T", covariant=True)
+
+
+def milliseconds(seconds: float | None) -> int:
+    return -1 if seconds is None else math.ceil(min(max(seconds, 0), 1e9) * 1000)
 
 
 class Call(Protocol[T]):

@@ -1,107 +1,134 @@
-"""A blocking walk, which takes its place when it is made, however much later its loop begins."""
+"""Walks. A generator would look finished after an exception, so these are classes, and a failure is final."""
 
-import math
 import threading
 import weakref
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import suppress
-from itertools import zip_longest
-from typing import Any
+from typing import Any, Self, TypeVar
 
-from . import _native
-from ._atomic import failing
-from ._base import BaseSession
-from ._scopes import Block, block_of
+from ._inbox import answer
+from ._seat import ENDED, Route, Seat
 from ._types import Ref, Subscript
-from .errors import ConditionFailed, Error, Invalid, LimitExceeded, ViewLost
+from .errors import Error, Invalid, LimitExceeded, ViewLost
 
+T = TypeVar("T")
 Pair = tuple[tuple[Subscript, ...], Any]
 Place = tuple[Ref, Ref, int]  # The root, the node to start after, and the flags.
 
 
-class Pages:
-    """Those of one walk. Until its loop begins, any thread may read them into memory."""
+class _Pages:
+    """A walk belongs to the block in which it begins, or to none."""
 
-    def __init__(self, walk: _native.Walk, block: Block | None) -> None:
-        self.block = block
-        self._walk = walk
-        self._kept: deque[list[Pair]] = deque()
+    def __init__(self, route: Route, place: Place) -> None:
+        self.walk = route.here().walk(*place)
+        self.level = route.current()
+        self.seat = route.seat
         self.more = True
-        self._begun = False
-        self._torn = False  # An interrupt may have lost a page.
-        self._lock = threading.Lock()
+        self.failure: Exception | None = None
 
-    def keep(self, count: float) -> None:
-        """A failure is final, so the loop meets it again."""
-        with self._lock:
-            while self.more and len(self._kept) < count and not (self._begun or self._torn):
-                self._torn = True
-                try:
-                    self._kept.append(self._next())
-                except Error:
-                    self._torn = False
-                    raise
-                self._torn = False
+    def check(self) -> None:
+        """It needs to be called only if the walk's level is not the innermost."""
+        if self.level is None:
+            if self.seat.current() is not None:
+                raise Invalid("an atomic block can't vouch for a walk from outside it: "
+                              "make the walk in the block, or a list of it before")
+        elif not self.level.stands():
+            raise Invalid(ENDED)
 
-    def nodes(self) -> Iterator[Pair]:
-        with self._lock:
-            self._begun = True
-        if self._torn:
-            raise ViewLost("an interrupt came while the walk was being read into memory")
-        while self._kept or self.more:
-            yield from self._kept.popleft() if self._kept else self._next()
-
-    def _next(self) -> list[Pair]:
-        if self.block is not None:
-            self.block.open_handle()
-        nodes, self.more = self._walk.next_page().result()
-        return nodes
+    def begin_page(self) -> None:
+        if self.failure is not None:
+            raise self.failure
+        self.failure = ViewLost("the walk was interrupted")  # Until the page is safe.
 
 
-Waiting = set[weakref.ref[Pages]]  # A session's walks outside blocks whose loops have not begun.
+class Walk(Iterator[Pair]):
+    def __init__(self, route: Route, place: Place) -> None:
+        self._pages = _Pages(route, place)
+        self._nodes: deque[Pair] = deque()
+        self._loading = threading.RLock()  # Until its loop begins, any thread may read it into memory.
+        self._has_begun = False
 
-
-def open_walk(session: BaseSession, waiting: Waiting, place: Place) -> Iterator[Pair]:
-    block = block_of(session._key)
-    pages = Pages(session._here().walk(*place), block)
-    if block is None:
-        while waiting and _lacks_view(pages) and _free_a_view(waiting):
-            pages = Pages(session._here().walk(*place), None)
-        waiting.add(weakref.ref(pages, waiting.discard))
-    return _loop(session, waiting, place, pages)
-
-
-def _lacks_view(pages: Pages) -> bool:
-    try:
-        pages.keep(1)
-    except Error as error:
-        return isinstance(error, LimitExceeded)
-    return False
-
-
-def _free_a_view(waiting: Waiting) -> bool:
-    """A session has few views. A walk that has been read to its end needs none."""
-    for each in tuple(waiting):
-        waiting.discard(each)
-        if (pages := each()) and pages.more:
+    @classmethod
+    def open(cls, route: Route, place: Place) -> Self:
+        """Outside a block it waits for its first page, so that it shows the instant at which it was made."""
+        while True:
+            walk = cls(route, place)
+            if walk._pages.level is not None:
+                return walk
             with suppress(Error):
-                pages.keep(math.inf)
-            return True
+                walk._load()
+            waiting = _waiting.setdefault(route.seat, weakref.WeakSet()) if walk._pages.more else None
+            if waiting is None:
+                return walk
+            if not (isinstance(walk._pages.failure, LimitExceeded) and _free_a_view(waiting)):
+                waiting.add(walk)
+                return walk
+
+    def _load(self) -> None:
+        pages = self._pages
+        with self._loading:
+            if pages.more:
+                pages.begin_page()
+                try:
+                    nodes, more = pages.walk.next_page().result()
+                except Error as error:
+                    pages.failure = error
+                    raise
+                self._nodes += nodes
+                pages.more, pages.failure = more, None
+
+    def __next__(self) -> Pair:
+        pages = self._pages
+        if pages.seat.level is not pages.level:
+            pages.check()
+        self._has_begun = True
+        while pages.more and not self._nodes:
+            self._load()
+        if self._nodes:
+            return self._nodes.popleft()
+        raise StopIteration
+
+
+# Each session's long walks.
+_waiting: "weakref.WeakKeyDictionary[Seat, weakref.WeakSet[Walk]]" = weakref.WeakKeyDictionary()
+
+
+def _free_a_view(waiting: "weakref.WeakSet[Walk]") -> bool:
+    """A session has few views. A walk that has been read to its end needs none."""
+    with suppress(KeyError):
+        while (walk := waiting.pop())._has_begun or walk._pages.failure:
+            pass
+        with suppress(Error):
+            while walk._pages.more:
+                walk._load()
+        return True
     return False
 
 
-def _loop(session: BaseSession, waiting: Waiting, place: Place, pages: Pages) -> Iterator[Pair]:
-    waiting.discard(weakref.ref(pages))
-    block = block_of(session._key)
-    if block is None or block is pages.block:
-        yield from pages.nodes()
-        return
-    # What a block learns must be a condition, so it reads the same nodes. They may differ from the walk's.
-    kind = Invalid if block.has_writes else ConditionFailed  # Its own writes would fail each retry too.
-    for node, in_block in zip_longest(pages.nodes(), Pages(session._here().walk(*place), block).nodes()):
-        if node != in_block:
-            with failing(block):
-                raise kind("the nodes have changed since their walk was made, outside the atomic block: "
-                           "make the walk in the block, or a list of it before")
-        yield node
+class AsyncWalk(AsyncIterator[T]):
+    """It begins at its first step."""
+
+    def __init__(self, route: Route, place: Place, shape: Callable[[Pair], T]) -> None:
+        self._route = route
+        self._place = place
+        self._shape = shape
+        self._pages: _Pages | None = None
+        self._nodes: deque[Pair] = deque()
+
+    async def __anext__(self) -> T:
+        pages = self._pages = self._pages or _Pages(self._route, self._place)
+        if pages.seat.level is not pages.level:
+            pages.check()
+        while pages.more and not self._nodes:
+            pages.begin_page()
+            try:
+                nodes, more = await answer(pages.walk.next_page())
+            except Error as error:
+                pages.failure = error
+                raise
+            self._nodes += nodes
+            pages.more, pages.failure = more, None
+        if self._nodes:
+            return self._shape(self._nodes.popleft())
+        raise StopAsyncIteration

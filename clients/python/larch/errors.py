@@ -22,7 +22,11 @@ class Unavailable(Retryable):
 
 
 class ConditionFailed(Retryable):
-    """Something that an atomic block read or required was not so when the block ended."""
+    """Something that an atomic block required was not so when the block ended."""
+
+
+class Conflict(ConditionFailed):
+    """Something that an atomic block read had changed by its end."""
 
 
 class ViewLost(Retryable):
@@ -34,7 +38,7 @@ class Aborted(Retryable):
 
 
 class LockTimeout(Retryable, TimeoutError):
-    """The lock of a `with` block ran out of time."""
+    """A lock call ran out of time."""
 
 
 class Deadlock(Error):

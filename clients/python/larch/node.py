@@ -1,20 +1,17 @@
 """Handles on the nodes of a blocking session."""
 
-import sys
 from collections.abc import Iterator, Mapping
 from itertools import chain
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from ._base import BaseNode, as_text
+from ._calls import Calls
 from ._grant import Grant, timed_out
 from ._trees import batches, flatten, nest
 from ._types import KILL, Number, Ref, Subscript, Tree, Value
 
-if TYPE_CHECKING:
-    from .session import Session  # noqa: F401 (named in a string)
 
-
-class Node(BaseNode["Session"]):
+class Node(BaseNode[Calls]):
     """A place in the tree, whether or not anything is stored there. It holds no data itself."""
 
     __slots__ = ()
@@ -51,6 +48,9 @@ class Node(BaseNode["Session"]):
     def increment(self, by: Value = 1) -> Number:
         return self._session.increment(self._ref, by)
 
+    def add(self, by: Value = 1) -> None:
+        self._session.add(self._ref, by)
+
     def kill(self) -> None:
         self._session.kill(self._ref)
 
@@ -60,19 +60,19 @@ class Node(BaseNode["Session"]):
 
     def lock(self, timeout: float | None = None, *, shared: bool = False) -> Grant:
         """Lock the subtree. `with` unlocks it again. Raises LockTimeout if `timeout` seconds pass first."""
-        grant = self._session._lock(self._ref, timeout, shared, sys._getframe(1))
+        grant = self._session.lock(self._ref, timeout, shared=shared)
         if not grant:
             raise timed_out(timeout)
         return grant
 
     def children(self, reverse: bool = False) -> Iterator["Node"]:
         nodes = self._session.walk(self._ref, children=True, reverse=reverse, values=False)
-        return (Node(self._session, ref) for ref, _ in nodes)
+        return map(lambda node: Node(self._session, node[0]), nodes)
 
     def items(self, reverse: bool = False) -> Iterator[tuple[Subscript, bytes | None]]:
         """(subscript, value) for each child."""
         nodes = self._session.walk(self._ref, children=True, reverse=reverse)
-        return ((ref[-1], value) for ref, value in nodes)
+        return map(lambda node: (node[0][-1], node[1]), nodes)
 
     def walk(self, reverse: bool = False) -> Iterator[tuple[tuple[Subscript, ...], bytes]]:
         """(reference, value) for each node with a value in the subtree."""
@@ -83,7 +83,7 @@ class Node(BaseNode["Session"]):
         return nest(len(self._ref), self.walk())
 
     def update(self, tree: Tree, *, atomic: bool = True) -> None:
-        """Store nested dicts over the subtree. Only with `atomic=False` may they pass one group's limits."""
+        """Store nested dicts over the subtree. Outside a block, `atomic=False` lifts the limit on them."""
         with self._session._writing():
             for batch in [flatten(self._ref, tree)] if atomic else batches(self._ref, tree):
                 self._session._apply_together(batch).result()

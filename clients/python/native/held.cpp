@@ -44,7 +44,7 @@ Object enter(PyObject* self, Args /*none*/) {
 
 Object leave(PyObject* self, Args /*exception*/) {
   const Object unlock = unlock_of(self);
-  set_attribute(self, "_asked_at", Py_None);
+  set_attribute(self, "_left", Py_True);
   const Object calls = own(PyList_New(0));
   const auto start = [&] {
     return Object(
@@ -80,9 +80,13 @@ void finalize(PyObject* self) {
 }
 
 Object end_surely(PyObject* self, Args exception) {
-  if (const Object ended = try_method(self, "_end"))
-    return own(try_method(self, "_finish", "(OO)", ended.get(), exception[1]).release());
-  during_exception([&] { try_method(self, "_end"); });
+  if (const Object ended = try_method(self, "_end", "(O)", exception[1])) {
+    if (Object result = try_method(self, "_finish", "(OO)", ended.get(), exception[1])) return result;
+  }
+  during_exception([&] {
+    const Object failure(or_sleep_at_exit([] { return PyObject_CallNoArgs(PyExc_BaseException); }));
+    if (failure) try_method(self, "_end", "(O)", exception[1] != Py_None ? exception[1] : failure.get());
+  });
   throw Raised();
 }
 
@@ -100,9 +104,8 @@ void add_held_types(PyObject* module) {
   static std::array<PyMethodDef, 3> held = {function<0, enter>("__enter__"), function<3, leave>("_leave")};
   static std::array<PyMethodDef, 2> ending = {function<3, end_surely>("__exit__")};
   static std::array<PyMethodDef, 2> async_ending = {function<3, end_surely>("__aexit__")};
-  const Object grant =
-      add_base(module, "larch._native.Held",
-               {{Py_tp_methods, held.data()}, {Py_tp_finalize, reinterpret_cast<void*>(finalize)}});
+  const Object grant = add_base(module, "larch._native.Held", {{Py_tp_methods, held.data()}});
+  add_base(module, "larch._native.Watch", {{Py_tp_finalize, reinterpret_cast<void*>(finalize)}});
   const Object binder =
       add_base(module, "larch._native.ExitBinder", {{Py_tp_descr_get, reinterpret_cast<void*>(bind_exit)}});
   if (PyObject_SetAttrString(grant.get(), "__exit__", own(PyObject_CallNoArgs(binder.get())).get()) < 0)

@@ -92,8 +92,15 @@ Object atomic(PyObject* self, Args args) {
       answer_sums);
 }
 
-Object commit(PyObject* self, Args /*none*/) {
-  return make_call(larch_commit(session_of(self)), answer_sums);
+Object add(PyObject* self, Args args) {
+  Arguments arguments;
+  return make_call(larch_add(session_of(self), arguments.ref(args[0]), arguments.bytes(args[1])),
+                   answer_nothing);
+}
+
+Object block_step(PyObject* self, Args args) {
+  return make_call(larch_step(session_of(self), static_cast<larch_block_step>(integer_of(args[0]))),
+                   answer_sums);
 }
 
 Object lock(PyObject* self, Args args) {
@@ -135,6 +142,12 @@ Object id(PyObject* self, Args /*none*/) {
   return own(PyLong_FromUnsignedLongLong(larch_session_id(session_of(self))));
 }
 
+Object cluster(PyObject* self, Args /*none*/) {
+  std::string id(larch_session_cluster(session_of(self), nullptr, 0), '\0');
+  larch_session_cluster(session_of(self), id.data(), id.size() + 1);
+  return own(PyUnicode_FromString(id.c_str()));
+}
+
 Object make_module() {
   static std::array<PyMethodDef, 4> functions = {function<1, open_client>("open_client"),
                                                  function<0, make_inbox>("open_inbox"),
@@ -152,10 +165,11 @@ Object make_module() {
                              function<2, step<larch_order, answer_subscript>>("order"),
                              function<2, step<larch_query, answer_reference>>("query"),
                              function<1, apply>("apply"),
+                             function<2, add>("add"),
                              function<2, merge>("merge"),
                              function<2, atomic>("atomic"),
                              function<0, atomic_block>("atomic_block"),
-                             function<0, commit>("commit"),
+                             function<1, block_step>("step"),
                              function<0, deferring>("deferring"),
                              function<0, plain_request<larch_barrier>>("barrier"),
                              function<3, lock>("lock"),
@@ -170,6 +184,7 @@ Object make_module() {
                              function<0, signal<larch_abandon>>("abandon"),
                              function<0, state>("state"),
                              function<0, id>("id"),
+                             function<0, cluster>("cluster"),
                          });
   return module;
 }

@@ -100,7 +100,7 @@ def test_a_locks_count_stops_at_its_limit(larch, db, other, last):
 def test_reads_see_their_own_writes_and_every_acknowledged_one(db, other):
     db["DD"][1] = {"mine": 0, "theirs": 0}
     both = [("DD", 1, "mine"), ("DD", 1, "theirs")]
-    with db.deferred(passing_reads=["^DD"]):
+    with db.deferred():
         for theirs in range(50):
             other.set(both[1], theirs)
             for mine in range(10):
@@ -109,9 +109,9 @@ def test_reads_see_their_own_writes_and_every_acknowledged_one(db, other):
                 assert db.order(("DD", 1, "")) == "mine"
 
 
-def test_no_read_takes_effect_before_its_sessions_write_whatever_the_scope_lists(db, other):
+def test_no_read_takes_effect_before_its_sessions_write(db, other):
     db.set(("RUN",), 1)
-    with db.deferred(passing_reads=["RUN"]):
+    with db.deferred():
         for job in range(200):
             db.set(("Q", job), "job")
             assert db.data(("RUN",)) and other.data(("Q", job))

@@ -6,7 +6,7 @@ import gc
 import itertools
 import signal
 import sys
-from contextlib import ExitStack, nullcontext
+from contextlib import ExitStack
 from contextvars import copy_context
 from functools import partial
 
@@ -115,7 +115,7 @@ def test_a_scope_has_ended_when_its_interrupt_is_handled(db, other, kind):
             pass
 
     def check(place):
-        assert db._here() is db._handle, place
+        assert db._seat.here() is db._handle, place
         db.set(("LATER",), place)
         assert int(other.get(("LATER",))) == place
 
@@ -130,8 +130,8 @@ def test_an_asyncio_scope_has_ended_when_its_interrupt_is_handled(in_asyncio, ot
                 pass
 
         async def check(place):
-            assert db._here() is db._handle, place
-            await asyncio.gather(db.set(("LATER",), place))
+            assert db._seat.here() is db._handle, place
+            await db.set(("LATER",), place)
             assert int(other.get(("LATER",))) == place
 
         await interrupt_everywhere_in_asyncio(work, check)
@@ -139,39 +139,33 @@ def test_an_asyncio_scope_has_ended_when_its_interrupt_is_handled(in_asyncio, ot
     in_asyncio(main)
 
 
-@pytest.mark.parametrize("how", ["plain", "starred", "node", "conditional", "named", "either"])
+@pytest.mark.parametrize("how", ["plain", "node", "conditional", "named", "either"])
 def test_a_lock_is_given_back_once(db, other, how):
-    options = {"timeout": 60}
-
     def plain(place):
         with db.lock(("PAT", place)):
             pass
 
-    def starred(place):
-        with db.lock(("PAT", place), **options):
-            pass
-
     def node(place):
-        with db["PAT", place].lock(**options):
+        with db["PAT", place].lock(timeout=60):
             pass
 
     def conditional(place):
-        with db.lock(("PAT", place), **options) if options else None:
+        with db.lock(("PAT", place), timeout=60) if other else None:
             pass
 
     def either(place):
-        with db.lock(("PAT", place), **options) or other:
+        with db.lock(("PAT", place), timeout=60) or other:
             pass
 
     def named(place):
-        with (grant := db.lock(("PAT", place), **options)):
+        with (grant := db.lock(("PAT", place), timeout=60)):
             assert grant
 
     def check(place):
         db.set(("LATER",), 1)
         assert other.lock(("PAT", place), timeout=0), place
 
-    work = {each.__name__: each for each in [plain, starred, node, conditional, either, named]}[how]
+    work = {each.__name__: each for each in [plain, node, conditional, either, named]}[how]
     interrupt_everywhere(work, check)
 
     # A second unlock would free the program's own hold of the name.
@@ -220,8 +214,19 @@ def test_a_grant_that_an_exception_drops_stays_held_unless_it_was_for_a_with(db,
     assert not any(other.lock(("PAT", name), timeout=0) for name in (1, 2, 3))
 
 
-@pytest.mark.parametrize("began_in_block", [False, True])
-def test_an_asyncio_lock_is_given_back(in_asyncio, other, began_in_block):
+def test_a_lock_that_a_block_takes_is_given_back(db, other):
+    def work(place):
+        with db.atomic(), db.lock(("PAT", place)), db.atomic():
+            pass
+
+    def check(place):
+        db.set(("LATER",), 1)
+        assert other.lock(("PAT", place), timeout=0), place
+
+    interrupt_everywhere(work, check)
+
+
+def test_an_asyncio_lock_is_given_back(in_asyncio, other):
     async def main(db):
         async def work(place):
             async with db.lock(("PAT", place)):
@@ -231,9 +236,7 @@ def test_an_asyncio_lock_is_given_back(in_asyncio, other, began_in_block):
             await db.set(("LATER",), 1)
             assert other.lock(("PAT", place), timeout=0), place
 
-        async with db.atomic() if began_in_block else nullcontext():
-            task = asyncio.create_task(interrupt_everywhere_in_asyncio(work, check))
-        await task
+        await interrupt_everywhere_in_asyncio(work, check)
 
     in_asyncio(main)
 

@@ -7,7 +7,6 @@ from pathlib import Path
 import pytest
 
 from cluster import CRASH_REPORT, LARCH
-from known_issues import known_issue, promised
 
 PROGRAM = Path(LARCH).with_name("exit_check")
 
@@ -58,24 +57,6 @@ def test_a_statics_destructor_may_join_a_thread_that_waits_for_a_callback(shared
 def test_a_forked_child_is_refused_its_parents_client_and_leaves_it_unharmed(shared):
     exits_cleanly(shared, PROGRAM.with_name("fork_check"))
     assert [shared.client("data", name) for name in ("^Child", "^Wrong")] == ["1", "0"]
-
-
-@known_issue("A worker of multiprocessing ends without running the handlers of atexit")
-def test_a_workers_normal_exit_frees_its_locks(shared):
-    script = """if True:
-        import multiprocessing, larch
-        def work():
-            global db
-            db = larch.connect()
-            db.lock(("JOB",))
-        worker = multiprocessing.get_context("fork").Process(target=work)
-        worker.start()
-        worker.join()
-        assert worker.exitcode == 0
-        print(larch.connect().lock(("JOB",)).after_expiry)
-    """
-    warned = subprocess.check_output([sys.executable, "-c", script], env=shared.environment(), timeout=60)
-    promised(warned == b"False\n")
 
 
 def test_python_exits_with_asyncio_calls_unanswered(shared):

@@ -60,7 +60,7 @@ def test_a_long_walk_is_read_before_the_kill_behind_it(in_asyncio, db):
 REFUSED = {
     "nan": lambda db, block: db.set(("A", 2), float("nan")),
     "none": lambda db, block: db.set(("A", 2), None),
-    "merge": lambda db, block: db.merge(("A", 2), ("B",)),
+    "merge": lambda db, block: db.merge(("A", 2), ("A",)),
     "replace": lambda db, block: db["A", 2].replace({1: float("inf")}),
     "batches": lambda db, block: db["A", 2].update({1: float("inf")}, atomic=False),
     "condition": lambda db, block: block.expect(("A", 2), float("nan")),
@@ -213,30 +213,45 @@ def test_a_blocking_walk_takes_its_place_in_a_block_when_it_is_made(db):
     assert db["DONE"].to_dict() == {1: b"aspirin"}
 
 
-def test_a_loop_in_a_block_is_a_condition_even_if_its_walk_was_made_before(larch, db, other):
-    db["Q"] = dict.fromkeys(range(100), 1)
-    nodes, again = db["Q"].items(), db["Q"].items()
-    with db.atomic():
-        db.set(("N",), len(list(nodes)))
-    with pytest.raises(larch.ConditionFailed), db.atomic():
-        db.set(("N",), len(list(again)) + 1)
-        other.set(("Q", 100), 2)
-    assert db.get(("N",)) == b"100"
+@pytest.mark.parametrize("how", WALKS)
+@pytest.mark.parametrize("begun", [False, True])
+def test_a_block_refuses_a_walk_from_outside_it_at_every_try(larch, db, how, begun):
+    db["Q"] = dict.fromkeys(range(3), 1)
+    nodes = WALKS[how](db["Q"])
+    if begun:
+        next(nodes)
+    for _ in range(2):
+        with pytest.raises(larch.Invalid, match="from outside"), db.atomic():
+            next(nodes)
+    assert len(list(nodes)) == 3 - begun
 
 
-@pytest.mark.parametrize("where", ["before", "inside"])
-def test_a_block_fails_if_it_loops_over_a_walk_whose_nodes_have_changed(larch, db, where):
-    db["Q"] = {1: "aspirin"}
+def test_an_asyncio_block_refuses_a_walk_from_outside_it(larch, in_asyncio, db):
+    async def work(session):
+        nodes = session["Q"].items()
+        await anext(nodes)
+        for _ in range(2):
+            with pytest.raises(larch.Invalid, match="from outside"):
+                async with session.atomic():
+                    await anext(nodes)
+
+    db["Q"] = dict.fromkeys(range(3), 1)
+    in_asyncio(work)
+
+
+def test_a_walk_that_failed_fails_again(larch, db):
+    nodes = db["A", ""].items()
+    for _ in range(2):
+        with pytest.raises(larch.Invalid, match="empty"):
+            next(nodes)
+
+
+def test_a_blocking_walk_misses_what_is_written_after_it_was_made(db, other):
+    other["Q"] = dict.fromkeys(range(5), 1)
+    db.increment(("N",))
     nodes = db["Q"].items()
-    if where == "before":
-        db["Q"].kill()
-    with pytest.raises(larch.Invalid, match="have changed"), db.atomic():
-        if where == "inside":
-            db["Q"].kill()
-        with pytest.raises(larch.ConditionFailed if where == "before" else larch.Invalid):
-            list(nodes)
-        db.set(("DONE",), 1)
-    assert not db["DONE"]
+    other.kill(("Q",))
+    assert len(list(nodes)) == 5
 
 
 def test_more_walks_may_wait_for_their_loops_than_a_session_has_views(db):
@@ -259,15 +274,15 @@ def test_a_grant_serves_only_one_with(larch, db, other):
         assert not other.lock(("A",), 0)
 
 
-def test_a_merge_refuses_a_source_from_another_agent(larch, shared, cluster, db, other, in_asyncio):
+def test_a_merge_refuses_a_source_from_another_cluster(larch, shared, cluster, db, other, in_asyncio):
     async def merge(session):
         async with await larch.aio.connect(cluster.agents[0].socket) as far:
             await session["COPY"].merge(far["PAT"])
 
     db["PAT"] = {7: "near"}
-    with larch.connect(cluster.agents[0].socket) as far, pytest.raises(larch.Invalid, match="another agent"):
+    with larch.connect(cluster.agents[0].socket) as far, pytest.raises(larch.Invalid, match="cluster"):
         db["COPY"].merge(far["PAT"])
-    with pytest.raises(larch.Invalid, match="another agent"):
+    with pytest.raises(larch.Invalid, match="another cluster"):
         in_asyncio(merge)
     assert not db["COPY"]
     db["COPY", 1].merge(other["PAT"])

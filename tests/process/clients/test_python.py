@@ -106,16 +106,16 @@ def test_an_atomic_block_applies_whole_or_not_at_all(larch, db, other):
         db.kill(("N",))
     with pytest.raises(larch.Invalid), db.atomic():
         db.kill(("N",))
-        db.unlock(("N",))
+        db.unlock_all()
     assert list(db.walk()) == [(("A", 1), b"x"), (("N",), b"5")]
 
 
-def test_threads_that_read_and_write_in_atomic_blocks_lose_no_update(larch, db):
+def test_threads_that_read_and_write_in_atomic_blocks_lose_no_update(larch, shared, db):
     def add_one(_):
         while True:
             try:
-                with db.atomic():
-                    db["N"].value = int(db["N"].value or 0) + 1
+                with larch.connect(shared.agents[0].socket) as own, own.atomic():
+                    own["N"].value = int(own["N"].value or 0) + 1
                 return
             except larch.ConditionFailed:
                 pass
@@ -142,10 +142,9 @@ READS = {
 @pytest.mark.parametrize("name", READS)
 def test_every_read_in_a_block_sees_its_writes_and_is_a_condition(larch, db, other, name):
     read, node = READS[name], db["SLOT"]
-    with pytest.raises(larch.ConditionFailed), db.atomic():
+    with pytest.raises(larch.Conflict), db.atomic():
         before = read(node)
         other.set(("SLOT", 2), "theirs")
-        assert read(node) == before
         db.set(("DONE",), 1)
     assert not db["DONE"]
 
@@ -174,10 +173,11 @@ def test_blocks_that_look_before_they_book_never_double_book(larch, shared):
         assert sorted(sum(threads.map(book, range(4)), [])) == list(range(40))
 
 
-def test_a_block_reads_within_limits_and_pays_only_for_what_it_read(larch, db, other):
+def test_a_block_reads_any_amount_and_pays_only_for_what_it_read(larch, db, other):
     db["A"].update(dict.fromkeys(range(17000), ""), atomic=False)
-    with pytest.raises(larch.LimitExceeded, match="16384 nodes"), db.atomic():
-        db["A"].to_dict()
+    with db.atomic():
+        db.set(("N",), len(db["A"].to_dict()))
+    assert db.get(("N",)) == b"17000"
     with db.atomic():
         next(iter(db["A"])).kill()
         other.set(("A", 17000), "at the far end")
@@ -193,7 +193,7 @@ def test_a_block_reads_within_limits_and_pays_only_for_what_it_read(larch, db, o
 
 def test_a_sessions_lock_can_be_held_for_a_block(larch, db, other):
     with db.lock([("A",), ("B",)], timeout=5) as grant:
-        assert grant.fence > 0 and other.lock(("B",), timeout=0) is False
+        assert grant.fence > 0 and not other.lock(("B",), timeout=0)
         with pytest.raises(larch.LockTimeout):
             with other.lock(("A", 1), timeout=0):
                 pytest.fail("the block ran without its lock")
@@ -207,7 +207,7 @@ def test_a_node_is_true_if_anything_is_stored_there(db):
 
 def test_a_lock_covers_its_subtree_until_the_block_ends(larch, db, other):
     with db["PAT"][7].lock(timeout=5) as first:
-        assert other.lock(("PAT", 7, "name"), timeout=0.05) is False
+        assert not other.lock(("PAT", 7, "name"), timeout=0.05)
         with pytest.raises(larch.LockTimeout), other["PAT"].lock(timeout=0):
             pass
     assert other.lock([("PAT", 7), ("ORD",)], timeout=0, shared=True).fence > first.fence

@@ -110,33 +110,6 @@ def test_one_process_holds_thousands_of_sessions(connect):
     asyncio.run(main())
 
 
-class ScriptedRead:
-    """Ends as soon as somebody waits for it, if it is quick."""
-
-    def __init__(self, quick):
-        self.quick = quick
-        self.waited_for = False
-
-    def ended(self, timeout_ms):
-        self.waited_for |= timeout_ms > 0
-        return self.quick and self.waited_for
-
-
-def test_the_loop_itself_waits_only_for_reads_that_are_alone_and_quick(larch, monkeypatch):
-    monkeypatch.setattr(larch._inbox, "_QUICK_SECONDS", 60)
-
-    async def waits(quick, together):
-        shortcut = larch._inbox._Shortcut()
-        reads = [ScriptedRead(quick) for _ in range(1000)]
-        for first in range(0, len(reads), together):
-            await asyncio.gather(*map(shortcut.attempt, reads[first:first + together]))
-        return sum(read.waited_for for read in reads)
-
-    assert asyncio.run(waits(quick=True, together=1)) == 1000
-    assert asyncio.run(waits(quick=True, together=10)) == 0
-    assert asyncio.run(waits(quick=False, together=1)) <= 10
-
-
 def test_a_read_that_gets_no_answer_lets_other_tasks_run(connect, shared):
     async def main():
         async with await connect() as db:

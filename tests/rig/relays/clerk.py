@@ -161,7 +161,7 @@ class Clerk:
                     else:
                         step.do(db, *self._read([self._random.randint(1, 3), self._random.randint(1, 3)]))
                         step.do(db, *self._write([self._random.randint(1, 3), self._random.randint(1, 3)]))
-                    db.increment(step.root)
+                    db.add(step.root)
                 step.place(block.sums[-1])
 
     def tickets(self, db):
@@ -171,8 +171,7 @@ class Clerk:
 
     def turns(self, db):
         for book in self._favourites(TURN_BOOKS):
-            passing = self._random.choice([[], ["Ledger"]])
-            with self._step("turn", book) as step, db.deferred(passing_reads=passing):
+            with self._step("turn", book) as step, db.deferred():
                 grant = db.lock(step.root)
                 step.note("grant", grant.fence, grant.after_expiry)
                 step.take_place(db)

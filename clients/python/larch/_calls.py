@@ -1,0 +1,120 @@
+"""The blocking calls, which a session and a block's handle both have."""
+
+from collections.abc import Iterable, Iterator
+from typing import Any, overload
+
+from ._base import BaseCalls, walk_flags
+from ._grant import Grant, LockRequest, NoGrant, names_of
+from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
+from ._types import Names, Number, Ref, Subscript, Value
+from ._walks import Walk
+from .errors import LockTimeout
+
+
+class Calls(BaseCalls):
+    def get(self, ref: Ref) -> bytes | None:
+        """The node's value, or None."""
+        return self._route.here().get(ref).result()
+
+    def get_many(self, refs: Iterable[Ref]) -> list[bytes | None]:
+        """The value of each node, in one round trip."""
+        return [call.result() for call in [self._route.here().get(ref) for ref in refs]]
+
+    def data(self, ref: Ref) -> int:
+        """1 if the node has a value, plus 10 if it has descendants."""
+        return self._route.here().data(ref).result()
+
+    def order(self, ref: Ref, reverse: bool = False) -> Subscript | None:
+        """The next sibling's subscript, or None. A last subscript of "" starts at either end."""
+        return self._route.here().order(ref, reverse).result()
+
+    def query(self, ref: Ref, reverse: bool = False) -> tuple[Subscript, ...] | None:
+        """The next reference with a value in the same global, or None."""
+        return self._route.here().query(ref, reverse).result()
+
+    def walk(
+        self,
+        ref: Ref = (),
+        *,
+        children: bool = False,
+        reverse: bool = False,
+        values: bool = True,
+        after: Ref = ()
+    ) -> Iterator[tuple[tuple[Subscript, ...], Any]]:
+        """(reference, value) for each node with a value, or for each child, as they were at one instant."""
+        return Walk.open(self._route, (ref, after, walk_flags(children, reverse, values)))
+
+    def set(self, ref: Ref, value: Value) -> None:
+        self._apply((SET, ref, value)).result()
+
+    def set_piece(
+        self, ref: Ref, value: Value, delimiter: Value, first: int, last: int | None = None
+    ) -> None:
+        """Replace delimited pieces of the node's value, counted from 1."""
+        self._apply((SET_PIECE, ref, value, delimiter, first, first if last is None else last)).result()
+
+    def set_extract(self, ref: Ref, value: Value, first: int, last: int | None = None) -> None:
+        """Replace bytes of the node's value, counted from 1."""
+        self._apply((SET_EXTRACT, ref, value, b"", first, first if last is None else last)).result()
+
+    def increment(self, ref: Ref, by: Value = 1) -> Number:
+        """Add to the node and return the sum."""
+        total: Number = self._apply((INCREMENT, ref, by)).result()
+        return total
+
+    def add(self, ref: Ref, by: Value = 1) -> None:
+        """An increment with no sum. In a block it reads nothing, so it meets no conflict."""
+        self._add(ref, by).result()
+
+    def kill(self, ref: Ref) -> None:
+        """Remove the node's value and all its descendants."""
+        self._apply((KILL, ref)).result()
+
+    def zkill(self, ref: Ref) -> None:
+        """Remove only the node's value."""
+        self._apply((ZKILL, ref)).result()
+
+    def merge(self, dst: Ref, src: Ref) -> None:
+        """Copy a subtree over another, atomically."""
+        self._merge(dst, src).result()
+
+    @overload
+    def lock(self, ref: Names, timeout: None = None, *, shared: bool = False) -> Grant:
+        ...
+
+    @overload
+    def lock(self, ref: Names, timeout: float | None, *, shared: bool = False) -> Grant | NoGrant:
+        ...
+
+    def lock(self, ref: Names, timeout: float | None = None, *, shared: bool = False) -> Grant | NoGrant:
+        """Lock a subtree, or a list of them all at once. The result is false if `timeout` seconds pass first.
+
+        `with db.lock(...):` holds it for its body, or raises LockTimeout.
+        """
+        request = LockRequest(self._route, ref, shared)
+        try:
+            request.start(timeout)
+            fence, after_expiry = request.calls[0].result()
+            return Grant(fence, after_expiry, request.give_back)
+        except LockTimeout:
+            return NoGrant(request.seat, timeout)
+        except BaseException:  # Such as Ctrl-C, after which the lock must not be granted unseen.
+            if request.calls:
+                _withdraw(request)
+            raise
+
+    def unlock(self, ref: Names, *, shared: bool = False) -> None:
+        """Undo one lock of exactly this name, or of each in a list."""
+        self._route.here().unlock(names_of(ref), shared).result()
+
+    def unlock_all(self) -> None:
+        self._route.here().unlock_all().result()
+
+
+def _withdraw(request: LockRequest) -> None:
+    request.seat.handle.cancel(request.calls[0])
+    try:
+        request.undo()
+    except BaseException:  # Interrupted again with the outcome unknown, so the lease must settle it.
+        request.seat.handle.abandon()
+        raise

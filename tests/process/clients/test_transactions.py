@@ -1,0 +1,153 @@
+"""What a transaction can do, through Python and so through C and C++."""
+
+import asyncio
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+
+import pytest
+
+
+def test_an_increment_has_its_sum_and_leaves_no_gap(db):
+    for drug in range(5):
+        with suppress(KeyError), db.atomic():
+            db["ORD"][f"RX{db['ORD'].increment()}"] = drug
+            if drug == 2:
+                raise KeyError
+    assert db["ORD"].to_dict() == {None: b"4", "RX1": b"0", "RX2": b"1", "RX3": b"3", "RX4": b"4"}
+
+
+def test_an_add_meets_no_conflict_and_an_increment_does(larch, db, other):
+    with db.atomic() as block:
+        db["N"].add(5)
+        db.set_piece(("P",), "b", "^", 2)
+        other.add(("N",), 10)
+        other.set(("P",), "a")
+    assert (block.sums, db.get(("P",))) == ([15], b"a^b")
+    with pytest.raises(larch.Conflict), db.atomic():
+        assert db["N"].increment() == 16
+        other.add(("N",))
+
+
+def test_a_merge_copies_what_the_block_has_written(db, other):
+    db["A"] = {1: "stored", 2: "killed"}
+    with db.atomic():
+        db["A"].update({3: "new"})
+        del db["A", 2]
+        db["B"].merge(db["A"])
+        del db["A"]
+        assert not other["B"]
+    assert list(other.walk()) == [(("B", 1), b"stored"), (("B", 3), b"new")]
+
+
+def test_a_level_that_raises_is_undone_with_its_locks_and_its_failures(larch, db, other):
+    with db.atomic() as block:
+        db.increment(("N",))
+        with pytest.raises(larch.Invalid), db.atomic() as level:
+            assert db.lock(("A",)) and not other.lock(("A",), timeout=0)
+            db.increment(("N",))
+            level.expect_exists(("NOTHING",))
+            db.set(("not a name",), 1)
+        db.get(("A",))
+        assert other.lock(("A",), timeout=30)
+        with db.atomic():
+            db.increment(("N",), 10)
+    assert (block.sums, other.get(("N",))) == ([1, 11], b"11")
+
+
+@pytest.mark.parametrize("commits", [False, True])
+def test_unlocks_wait_for_the_end_and_a_failure_restores_the_locks(larch, db, other, commits):
+    def is_free(name):
+        return bool(other.lock((name,), timeout=0))
+
+    assert db.lock(("BEFORE",))
+    with suppress(larch.ConditionFailed), db.atomic() as block:
+        with db.lock(("SCOPED",)):
+            db.set(("SCOPED",), 1)
+        db.lock(("KEPT",))
+        db.unlock(("BEFORE",))
+        assert not any(map(is_free, ["BEFORE", "SCOPED", "KEPT"]))
+        block.expect_exists(("NOTHING",), not commits)
+    assert list(map(is_free, ["BEFORE", "SCOPED", "KEPT"])) == [commits, True, not commits]
+
+
+def test_a_block_holds_a_hundred_thousand_writes_and_64_mib(larch, db, other):
+    value = "x" * 680
+    with db.atomic():
+        db["A"].update(dict.fromkeys(range(100_000), value))
+    assert sum(1 for _ in other.walk(("A",), values=False)) == 100_000
+    with pytest.raises(larch.LimitExceeded, match="a transaction holds at most"), db.atomic():
+        db.kill(("A", 0))
+        db["B"].update(dict.fromkeys(range(100), "x" * (1 << 20)))
+    assert other["A", 0] and not other["B"]
+
+
+def test_work_that_meets_a_state_that_never_was_runs_again(db, other):
+    def audit(block):
+        left = int(block["A"].value)
+        if not tries:
+            other["A"].value, other["B"].value = 0, 10
+        tries.append(left)
+        assert left + int(db["B"].value) == 10
+        return left
+
+    db["A"].value, db["B"].value, tries = 5, 5, []
+    assert db.transact(audit) == 0 and tries == [5, 0]
+
+
+def test_work_that_fails_for_its_own_reason_runs_once(larch, db):
+    def work(block):
+        tries.append(db["N"].increment())
+        block.expect_exists(("NOTHING",))
+        if len(tries) == 1:
+            raise KeyError
+
+    tries = []
+    for error in KeyError, larch.ConditionFailed:
+        with pytest.raises(error):
+            db.transact(work)
+    assert tries == [1, 1] and not db["N"]
+
+
+def test_a_transaction_that_keeps_losing_to_plain_writes_gets_its_turn(larch, shared, db):
+    def hammer():
+        with larch.connect(shared.agents[0].socket) as own:
+            count = 0
+            while not stop.is_set():
+                own.increment(("N",))
+                count += 1
+                wrote.set()
+            return count
+
+    def slow(block):
+        tries.append(db["N"].increment(1000))
+        for _ in range(2):  # The first may have applied before the read.
+            wrote.clear()
+            wrote.wait(0.02)
+
+    stop, wrote, tries = threading.Event(), threading.Event(), []
+    with ThreadPoolExecutor(1) as thread:
+        count = thread.submit(hammer)
+        try:
+            assert wrote.wait(60)
+            db.transact(slow)
+        finally:
+            stop.set()
+        assert count.result() + 1000 == int(db["N"].value)
+    assert len(tries) <= 4
+
+
+def test_tasks_that_transact_on_one_counter_number_every_order(larch, shared, db):
+    async def order(block):
+        number = await block["ORD"].increment()
+        await asyncio.gather(block.set(("ORD", number), ""), block.set(("INDEX", number), ""))
+        return number
+
+    async def clerk():
+        async with await larch.aio.connect(shared.agents[0].socket) as own:
+            return [await own.transact(order) for _ in range(10)]
+
+    async def main():
+        return sum(await asyncio.gather(*(clerk() for _ in range(8))), [])
+
+    assert sorted(asyncio.run(main())) == list(db["INDEX"].to_dict()) == list(range(1, 81))
