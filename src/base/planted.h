@@ -45,7 +45,6 @@ enum class Bug {
   restamp_recalled,
   stamp_answer_late,
   judge_before_recalls,
-  ignore_own_agent,
   trust_other_term,
   forget_window,
   ignore_removals,

@@ -66,7 +66,7 @@ void check_commit(const Commit& commit) {
                step);
   }
   check_limit(names, 2 * kMaxLockNames, "lock names");
-  commit.reads.check();
+  // Its reads are costly to unpack, so those who need them check them.
   check_limit(commit.proof.reads.size(), kMaxProofBytes, "bytes of proof");
   check_limit(commit.cover.size(), kMaxCoverSpans, "spans in its cover");
   if (!std::ranges::all_of(commit.cover, &Span::is_sound) || !are_apart(commit.cover))

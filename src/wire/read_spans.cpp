@@ -27,42 +27,29 @@ void require(bool holds) {
   if (!holds) throw codec::Malformed("out of order or over a limit");
 }
 
-void get_bound(codec::Decoder& decoder, const std::string& last, std::string& bound) {
+void get_bound(codec::Decoder& decoder, std::string_view last, std::string& bound) {
   const auto shared = decoder.next<size_t>();
   require(shared <= last.size());
-  bound.assign(last, 0, shared).append(decoder.next<std::string_view>());
+  bound.assign(last.substr(0, shared)).append(decoder.next<std::string_view>());
 }
 
-// Without `into` it only checks them.
-void get(codec::Decoder& decoder, DatedSpans* into) {
+DatedSpans get(codec::Decoder& decoder) {
   const auto count = decoder.next<size_t>();
   require(count <= kMostReadSpans.count);
-  Span span;
+  DatedSpans dated{std::vector<Span>(count), std::vector<InputNumber>(count)};
+  std::string_view last;
   InputNumber input;
   size_t bytes = 0;
   for (size_t position = 0; position < count; ++position) {
-    get_bound(decoder, span.end, span.begin);
-    require(span.begin >= span.end);
+    Span& span = dated.spans[position];
+    get_bound(decoder, last, span.begin);
     get_bound(decoder, span.begin, span.end);
     bytes += span.begin.size() + span.end.size();
-    require(span.is_sound() && bytes <= kMostReadSpans.bytes);
-    input = input + static_cast<uint64_t>(decoder.next<int64_t>());
-    if (into == nullptr) continue;
-    into->spans.push_back(span);
-    into->as_of.push_back(input);
+    require(span.begin >= last && span.is_sound() && bytes <= kMostReadSpans.bytes);
+    last = span.end;
+    dated.as_of[position] = input = input + static_cast<uint64_t>(decoder.next<int64_t>());
   }
-}
-
-void get_both(std::string_view packed, DatedSpans* keys, DatedSpans* occupied) {
-  if (packed.empty()) return;
-  try {
-    codec::Decoder decoder(packed);
-    get(decoder, keys);
-    get(decoder, occupied);
-    require(decoder.done());
-  } catch (const codec::Malformed&) {
-    throw Error(Status::invalid, "the spans that a transaction read are malformed");
-  }
+  return dated;
 }
 
 }  // namespace
@@ -77,11 +64,15 @@ ReadSpans ReadSpans::pack(Term term, const Unpacked& reads) {
 }
 
 ReadSpans::Unpacked ReadSpans::unpack() const {
-  Unpacked reads;
-  get_both(packed, &reads.keys, &reads.occupied);
-  return reads;
+  if (empty()) return {};
+  try {
+    codec::Decoder decoder(packed);
+    Unpacked reads{get(decoder), get(decoder)};
+    require(decoder.done());
+    return reads;
+  } catch (const codec::Malformed&) {
+    throw Error(Status::invalid, "the spans that a transaction read are malformed");
+  }
 }
-
-void ReadSpans::check() const { get_both(packed, nullptr, nullptr); }
 
 }  // namespace larch

@@ -30,9 +30,7 @@ struct ReadSpans {
 
   static ReadSpans pack(Term term, const Unpacked& reads);
   bool empty() const { return packed.empty(); }
-  // Both throw Error if it is malformed or over its limits.
-  Unpacked unpack() const;
-  void check() const;
+  Unpacked unpack() const;  // Throws Error if it is malformed or over its limits.
 };
 
 }  // namespace larch

@@ -52,6 +52,10 @@ LEFT_TO_THE_SIMULATOR += ["keep_conflicts", "preview_past_lock", "fence_too_low"
                           "answer_out_of_turn"]
 # The rig moves no name.
 LEFT_TO_THE_SIMULATOR += ["count_old_process"]
+# It makes no transactions.
+LEFT_TO_THE_SIMULATOR += ["restamp_recalled", "stamp_answer_late", "judge_before_recalls", "trust_other_term",
+                          "forget_window", "ignore_removals", "trust_guesses", "replay_unproven",
+                          "refuse_replay", "keeper_ignores_reads", "commit_past_holder", "write_past_claim"]
 LEFT_TO_THE_LEDGER = ["preview_past_write", "outlive_failed_batch"]
 LEFT_TO_THE_OBSERVER = ["unguarded_output"]
 

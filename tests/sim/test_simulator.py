@@ -41,6 +41,14 @@ SYMPTOMS = {
     "skip_barrier": "it never applied|overtaken by a later call|stale or wrong read",
     "outlive_failed_batch": "applied after its session expired|renewal|wrong word on the last holder",
     "orphan_covered_lock": "hold conflicting locks",
+    "restamp_recalled": "not serial|stale or wrong read",
+    "stamp_answer_late": "not serial",
+    "judge_before_recalls": "not serial",
+    "trust_other_term": "not serial",
+    "forget_window": "not serial",
+    "replay_unproven": "not serial",
+    "refuse_replay": "it never applied",
+    "commit_past_holder": "under another's lock",
     "count_old_process": "committed another entry|has two leaders|during the lease",
 }
 # Those that random seeds reach too seldom, and the scripted story that catches each.
@@ -51,6 +59,10 @@ STORIES = {
     "put_off_heir": ("NobodyPassesItWhileOtherWaitsArePutOff", "hold conflicting locks"),
     "clear_unheard_warning": ("ACancelThatCrossesAnExpiry", "wrong word on the last holder"),
     "answer_out_of_turn": ("AnAgentAnswersASessionsCallsInOrder", "stale or wrong read"),
+    "ignore_removals": ("OnlyARemovalConflictsWithHavingSeenThatASubtreeExists", "not serial"),
+    "trust_guesses": ("AValueThatWasHandedOnCountsForNothingIfItsWriteFails", "not serial"),
+    "keeper_ignores_reads": ("NoneIsToldBehindAWriteOfItsReadsThatOnlyTheKeeperHas", "it never applied"),
+    "write_past_claim": ("ASlowFourthTrySucceedsAmongPlainIncrementsAndOthersPass", "the fourth try failed"),
     "use_ended_lease": ("AnAgentThatIsRecalledOftenEndsItsLease", "stale or wrong read"),
 }
 NOT_SIMULATED = ["unguarded_output"]  # It is in the library inside GT.M.
@@ -85,6 +97,9 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
                  "barriers", "batches of several writes", "batches that failed", "covered locks",
                  "covered locks that outlived their cover",
                  "sessions closed after a failed batch",
+                 "transactions committed in parts", "transactions in conflict", "tries on uncommitted values",
+                 "transactions tested by their proofs", "transactions told before their commit",
+                 "read-only transactions that took no trip",
                  "agents called back from a silent follower",
                  "requests recovered after a receipt", "requests recovered without a receipt"]:
         assert tallies.get(what, 0) > 0, what

@@ -9,7 +9,6 @@ namespace larch::client {
 namespace {
 
 constexpr size_t kMostCopies = 4096;
-constexpr size_t kCopiesSearched = 8;
 constexpr SpanBudget kMostClaimed{kMaxClaimedSpans, 32 << 10};
 // Until the fourth try a claim is short, since its holder may well take another path, or stop to think.
 constexpr size_t kLostTriesBeforeLongestClaim = 3;
@@ -51,12 +50,11 @@ void ReadSet::add(const Read& read, const Result& answer) {
 uint32_t ReadSet::number_of(const CopyId& copy) {
   std::vector<CopyId>& copies = try_.copies;
   if (!copy) return 0;
-  for (size_t back = 0; back < std::min(copies.size(), kCopiesSearched); ++back) {
-    if (copies[copies.size() - 1 - back] == copy) return static_cast<uint32_t>(copies.size() - back);
-  }
+  uint16_t& number = try_.number_by_slot.at(copy.slot % try_.number_by_slot.size());
+  if (number != 0 && copies[number - 1] == copy) return number;
   if (copies.size() == kMostCopies) return 0;
   copies.push_back(copy);
-  return static_cast<uint32_t>(copies.size());
+  return number = static_cast<uint16_t>(copies.size());
 }
 
 const Result* ReadSet::brought(const Read& read) const {

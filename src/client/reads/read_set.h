@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <span>
 #include <string>
 #include <unordered_map>
@@ -46,6 +47,7 @@ class ReadSet {
     DatedReads keys;
     DatedReads occupied;
     std::vector<CopyId> copies;  // Each is numbered by its position, from 1.
+    std::array<uint16_t, 256> number_by_slot{};
     std::vector<Condition> guesses;
     ReadList first_reads;
     uint64_t hash = 0;  // Of their answers.

@@ -40,18 +40,24 @@ std::vector<Access> accesses_of(const Command& command) {
   return accesses;
 }
 
-void add_span_accesses(const Command& command, std::vector<Access>& accesses) {
+bool add_span_accesses(const Command& command, std::vector<Access>& accesses) {
   for (const Update& update : updates_of(command)) {
     if (removes(update)) accesses.push_back({Access::Kind::removal, span_of(update)});
   }
   const auto* commit = std::get_if<Commit>(&command);
-  if (commit == nullptr || planted(Bug::keeper_ignores_reads)) return;
+  if (commit == nullptr || planted(Bug::keeper_ignores_reads)) return true;
   constexpr SpanBudget kMostSpans{128, 16 << 10};
-  ReadSpans::Unpacked reads = commit->reads.unpack();
+  ReadSpans::Unpacked reads;
+  try {
+    reads = commit->reads.unpack();
+  } catch (const Error&) {
+    return false;
+  }
   for (Span& span : coarsened(std::move(reads.keys.spans), kMostSpans))
     accesses.push_back({Access::Kind::read, std::move(span)});
   for (Span& span : coarsened(std::move(reads.occupied.spans), kMostSpans))
     accesses.push_back({Access::Kind::occupancy, std::move(span)});
+  return true;
 }
 
 }  // namespace larch::server

@@ -37,7 +37,8 @@ constexpr bool conflict(Access::Kind one, Access::Kind other) {
 std::vector<Access> accesses_of(const Command& command);
 // What only keepers need: the spans that a checked transaction read, made fewer, and what could empty them.
 // The leader has seen that no earlier write conflicts, but a keeper's replay may put one first.
-void add_span_accesses(const Command& command, std::vector<Access>& accesses);
+// False if they are malformed.
+bool add_span_accesses(const Command& command, std::vector<Access>& accesses);
 bool changes_one_key(const Command& command);
 void add_accesses(const std::vector<Key>& lock_names, LockMode mode, std::vector<Access>& accesses);
 

@@ -36,9 +36,8 @@ void EscrowKeeper::on_deposit(wire::ConnectionId agent, wire::Deposit&& deposit)
   if (escrow != raft_.escrow_of_deposits()) index_ = {};
 
   std::vector<Access> accesses = accesses_of(request.command);
-  add_span_accesses(request.command, accesses);
-  if (!has_turn(request) || !index_.has_room_for(request.command) ||
-      !clocks_.can_stamp_as_follower(raft_.leader()) ||
+  if (!add_span_accesses(request.command, accesses) || !has_turn(request) ||
+      !index_.has_room_for(request.command) || !clocks_.can_stamp_as_follower(raft_.leader()) ||
       (index_.conflicts_with(receipt.session, accesses) && !planted(Bug::keep_conflicts))) {
     ++counters_.deposits_refused;
     return;

@@ -100,6 +100,7 @@ bool are_locks_sure(const Tables& tables, SessionId session, const Commit& commi
 
 std::optional<Result> apply(Tables& tables, SessionId session, Commit&& commit, Advice advice) {
   if (commit.conflict) return result_of(*commit.conflict);
+  commit.reads.unpack();  // A leader leaves malformed ones in.
   if (!commit.reads.empty() && !is_proven(tables, commit.proof)) return conflict(kChanged);
   const Lock* blocked = first_blocked(commit.locks, [&](const Lock& lock, bool after_unlock) {
     return tables.locks->table()->can_grant(session, lock, after_unlock);

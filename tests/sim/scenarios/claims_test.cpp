@@ -44,7 +44,7 @@ TEST_P(Claims, ASlowFourthTrySucceedsAmongPlainIncrementsAndOthersPass) {
   read(slow, Get{a});
   increments.push_back(start(*clerk, Update(Increment{a})));
   EXPECT_LT(keep_writing(bystander, 1s), 50ms);
-  EXPECT_TRUE(await(start_adding(slow)).ok());
+  EXPECT_TRUE(await(start_adding(slow)).ok()) << "the fourth try failed";
   for (const Pending& increment : increments) EXPECT_TRUE(await(increment, 100ms).ok());
   EXPECT_EQ(value_of(a), "25");
 }
