@@ -45,6 +45,11 @@ class Process {
   Result execute(Command command);
   // Sends them back to back, and gives the last one's result. None is deferred.
   Result execute_all(std::vector<Command> commands);
+  void send(larch::Call call) { abandon(session().start(std::move(call))); }  // Nobody wants its result.
+  // For a transaction's requests.
+  auto restamp() {
+    return [this](const Provenance& provenance) { return session_->restamp(provenance); };
+  }
   // Waits until the lock is granted or the wait is over, and then ends as `lock_timeout`. Ctrl-C and
   // $ZTIMEOUT end it as `cancelled`, and so does a timeout in an outage. A grant that comes after that is
   // given back.

@@ -108,6 +108,7 @@ Environment Settings::environment() const {
           {"larch_gtm_databases", joined(databases)},
           {"larch_gtm_local", joined(local_globals)},
           {"larch_gtm_local_mib", std::to_string(local_mib)},
+          {"larch_gtm_restarts", restart_all ? "all" : "listed"},
           {"larch_gtm_writes", defer_writes ? "defer" : "await"}};
 }
 
@@ -119,7 +120,8 @@ Settings Settings::from_environment() {
           .databases = split(variable("larch_gtm_databases")),
           .local_globals = split(variable("larch_gtm_local")),
           .local_mib = std::stoul(variable("larch_gtm_local_mib")),
-          .defer_writes = variable("larch_gtm_writes") == "defer"};
+          .defer_writes = variable("larch_gtm_writes") == "defer",
+          .restart_all = variable("larch_gtm_restarts") == "all"};
 }
 
 }  // namespace larch::gtm

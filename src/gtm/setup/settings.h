@@ -125,6 +125,10 @@ struct Settings {
   // Saves a round trip for each SET, KILL and unlock. It is off because a failed write then ends the process.
   // Turn it on if the servers are over 0.5 ms away. See journal/gtm-deferred-writes.md.
   bool defer_writes = false;
+  // Takes a TSTART that has no list of variables for `TSTART *`, so that a conflict restarts it and raises no
+  // TRESTNOT. It is off because a restart repeats any output, which such a TSTART forbids. Turn it on if no
+  // such transaction has any, as in VistA. See journal/m-transactions.md.
+  bool restart_all = false;
 
   bool is_local(std::string_view global) const;
   // The file in larch.gld. It names the cluster, so that another's directory is not taken for this one's.

@@ -33,7 +33,7 @@ def test_a_conflict_restores_variables_locks_and_scratch_nodes_and_applies_once(
              "+$increment(^TMP($job))+$increment(^N) lock +^OLD,+^NEW($trestart) PAUSE tcommit")
     other.run(change)
     assert m.run("") == ""
-    assert other.run("lock +^NEW(0):0 write $test lock +^NEW(1):0 write $test") == "10"
+    assert other.run("lock +^NEW(0):30 write $test lock +^NEW(1):0 write $test") == "10"
     assert m.run("") == ""
     assert m.run("write kept,lost,^TMP($job),^N lock -^OLD,-^OLD") == "1211"
     assert other.run("lock +^OLD:0 write $test") == "1"
@@ -47,6 +47,25 @@ def test_a_conflict_with_no_list_of_variables_is_an_error_that_leaves_no_update(
     said = m.run("")
     assert "TRESTNOT" in said and said.endswith("100")
     assert other.run("lock +^L:0 write $test") == "1"
+
+
+def test_restart_all_lets_it_restart_with_all_its_variables(make_directory):
+    m, other = (make_directory("--restart-all").mumps() for _ in range(2))
+    pause(m, "set n=0 tstart  set ^B=$get(^A)+$increment(n) PAUSE tcommit  write n,^B")
+    other.run("set ^A=1")
+    assert m.run("") + m.run("") == "12"
+
+
+@pytest.mark.parametrize("locked", [0, 1])
+def test_the_fourth_try_commits_though_others_never_stop_writing(make_directory, locked):
+    m, *writers = (make_directory(agent=agent).mumps() for agent in (0, 0, 1))
+    for writer in writers:
+        writer.start(f"for  quit:$data(^STOP)  lock:{locked} +^L set x=$increment(^A) lock ")
+    wait_for(lambda: m.run("write $get(^A)>20") == "1")
+    said = m.run(f'for i=1:1:5 tstart () set x=^A xecute "for n=1:1:1E6" lock:{locked} +^L '
+                 "set ^A=x+1E6,tries=$trestart tcommit  lock  write tries")
+    assert max(said) in "123"
+    assert m.run("set ^STOP=1 write ^A\\1E6") == "5"
 
 
 def test_leaving_a_transaction_by_zgoto_rolls_it_back_and_frees_its_locks(pair):
@@ -70,7 +89,7 @@ def test_a_transaction_that_outlasts_its_claims_restarts_as_often_as_it_must(pai
     m, other = pair
     said = pause(m, "tstart () write $trestart set ^B=$get(^A) PAUSE tcommit  write ^B")
     for value in range(6):
-        other.run(f"set ^A={value}")
+        other.run(f"set ^A={value}")  # It waits for the turn to end.
         said += m.run("")
     assert said + m.run("") == "01234445"
 
@@ -106,7 +125,7 @@ def test_a_transaction_over_a_local_file_may_only_read_larch(mixed):
         pause(m, "tstart () set ^TMP=^TMP+^A lock +^L($trestart) PAUSE tcommit  write ^TMP lock")
         other.run(change)
         assert m.run("") == ""
-        assert other.run("lock +^L(0):0 write $test lock") == "1"
+        assert other.run("lock +^L(0):30 write $test lock") == "1"
         assert m.run("") == ("2" if "^A" in change else "7")
 
 

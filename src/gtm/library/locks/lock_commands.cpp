@@ -250,7 +250,9 @@ int api_lock(uint64_t nanoseconds, uint8_t kind) {
 
 void guard_lock_commands(const Interpreter& this_interpreter) {
   interpreter = &this_interpreter;
-  interpreter->before(Operation::restart_point, [](Call& call) { restart_point = call.return_address; });
+  // Most commands begin with it.
+  interpreter->replace(Operation::restart_point,
+                       noting_caller(interpreter->original<void>(Operation::restart_point), restart_point));
   // An indirect name is given from a frame of its own, which may lie as deep as an ended function's did.
   interpreter->before(Operation::indirect, [](Call&) {
     if (unfinished.empty()) return;

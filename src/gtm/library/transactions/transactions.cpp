@@ -1,6 +1,7 @@
 #include "gtm/library/transactions/transactions.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "gtm/library/engine/errors.h"
 #include "gtm/library/globals/regions.h"
@@ -21,10 +22,6 @@ int get_needed_value(Value* value) {
   return found;
 }
 
-auto restamp_by(Process& process) {
-  return [&process](const Provenance& provenance) { return process.session().restamp(provenance); };
-}
-
 }  // namespace
 
 void Transactions::catch_up() {
@@ -39,7 +36,11 @@ void Transactions::catch_up() {
   if (level > 0 && has_restarted) {
     undo(0);
     levels_.resize(1);
-    shared_.restart({});
+    early_locks_.give_back();
+    reads_ = 0;
+    claim_ = shared_.restart(BootClock::now() - began_);
+    if (restarts_ == 0) claim_.reset();  // What follows is an error trap.
+    began_ = BootClock::now();
   } else if (level < levels_.size()) {
     roll_back(level);
   }
@@ -52,6 +53,7 @@ void Transactions::begin() {
     shared_.begin_level();
   } else {
     restarts_ = tries_ = 0;
+    began_ = BootClock::now();
   }
   levels_.push_back({scratch_.nodes().mark(), locks_.holds});
 }
@@ -68,18 +70,47 @@ bool Transactions::commit() {
   const bool has_used_file = process_.interpreter().has_used_file();
   if (has_used_file && shared_.has_writes())
     throw Error(Status::invalid, "a transaction that changes Larch's nodes can't use a local file too");
-  if (!succeeds(shared_.commit_requests(restamp_by(process_)))) return false;
+  // A lone read would pass unchecked. But M may rely on it until now, with a lock or a local file.
+  if (reads_ == 1 && !shared_.has_writes()) read(first_read_);
+  if (!succeeds(shared_.commit_requests(process_.restamp()))) return false;
   awaits_local_commit_ = has_used_file;
   if (!has_used_file) end();
   return true;
 }
 
+// Not at the restart itself, which may be in the engine's error handler.
+void Transactions::take_turn() {
+  std::optional<Claim> claim = std::exchange(claim_, std::nullopt);
+  if (!claim || (claim->reads.empty() && claim->writes.empty())) return;
+  early_locks_.take();
+  has_turn_ = true;
+  shared_.on_claimed(or_throw(process_.read(std::move(*claim))));
+  began_ = BootClock::now();
+}
+
+bool Transactions::reads_hold() { return succeeds(shared_.check_requests(process_.restamp())); }
+
 bool Transactions::succeeds(std::vector<Command> requests) {
   if (requests.empty()) return true;
+  has_turn_ = false;
   Result verdict = process_.execute_all(std::move(requests));
   if (verdict.status != Status::conflict) return checked(std::move(verdict)).ok();
   allow_restart();
   return false;
+}
+
+// A turn may bring a value whose write can yet be lost. The program must not give up for such a reason.
+bool Transactions::roll_back_by_command(long level) {
+  follow_engine();
+  if (level < 0) level += std::ssize(levels_);
+  if (level < 0 || level >= std::ssize(levels_)) return true;  // The engine raises an error.
+  try {
+    if (level == 0 && shared_.saw_uncommitted() && !reads_hold()) return false;
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
+    // A rollback must never fail. The next reference will.
+  }
+  roll_back(level);
+  return true;
 }
 
 void Transactions::roll_back(size_t level) {
@@ -100,6 +131,10 @@ void Transactions::undo(size_t level) {
 void Transactions::end() {
   levels_.clear();
   shared_ = {};
+  reads_ = 0;
+  claim_.reset();
+  early_locks_.end();
+  if (std::exchange(has_turn_, false) && !process_.is_exiting()) process_.send(Read(Claim{}));
   scratch_.nodes().keep();
   if (!std::exchange(has_started_job_, false) || process_.is_exiting()) return;
   try {
@@ -136,23 +171,28 @@ Result Transactions::checked(Result result) const {
   return or_throw(std::move(result));
 }
 
+Result Transactions::ask(const Read& read) {
+  if (reads_++ == 0) first_read_ = read;
+  return process_.read(read);
+}
+
 Result Transactions::read(const Read& read) {
-  const auto database = [this](const Read& asked) { return process_.read(asked); };
-  Result result = is_open() ? shared_.read(read, database) : database(read);
+  if (claim_) take_turn();
+  Result result =
+      is_open() ? shared_.read(read, std::bind_front(&Transactions::ask, this)) : process_.read(read);
   if (!result.ok()) or_throw(Result(result));
   return result;
 }
 
 Result Transactions::update(Update update) {
   if (!is_open()) return or_throw(process_.execute(std::move(update)));
-  return checked(
-      shared_.write(std::move(update), [this](const Read& asked) { return process_.read(asked); }));
+  take_turn();
+  return checked(shared_.write(std::move(update), std::bind_front(&Transactions::ask, this)));
 }
 
 // The node may have gone since this try found it, and then the error would be no fault of the program's.
 void Transactions::on_missing_value() {
-  if (is_open() && needs_value && !succeeds(shared_.check_requests(restamp_by(process_))))
-    throw EngineError::restart();
+  if (is_open() && needs_value && !reads_hold()) throw EngineError::restart();
 }
 
 void Transactions::check_may_update() const {
@@ -164,31 +204,36 @@ void Transactions::check_may_update() const {
 void Transactions::intercept_commands() {
   const Interpreter& interpreter = process_.interpreter();
   const Layout& layout = interpreter.layout();
-  const Hook on_begin = [this](Call&) { or_raise([this] { begin(); }); };
-  interpreter.before(Operation::begin_transaction, on_begin);
-  process_.engine().before_calls(layout.api_begin_calls, on_begin);
-  process_.engine().before_calls(layout.api_commit_calls, [this](Call&) {
-    or_raise([this] {
-      if (!commit()) throw EngineError::restart();
+  // M code and YottaDB's C API reach each command by their own calls. If `step` fails, the engine restarts.
+  const auto intercept = [&](Operation operation, const std::vector<size_t>& api_calls, const auto& step) {
+    interpreter.before(operation, [&interpreter, step](Call& call) {
+      bool goes_on = true;
+      or_raise([&] { goes_on = step(call); });
+      if (goes_on) return;
+      // These entries take M's place from their return address, so one can't call another.
+      call.target = interpreter.original<void>(Operation::restart);
+      call.argument<int>(0) = 1;
     });
-  });
-  interpreter.before(Operation::commit, [this, &interpreter](Call& call) {
-    bool has_committed = false;
-    or_raise([&] { has_committed = commit(); });
-    if (has_committed) return;
-    // These entries take M's place from their return address, so one can't call another.
-    call.target = interpreter.original<void>(Operation::restart);
-    call.argument<int>(0) = 1;
-  });
-  const Hook on_roll_back = [this](Call& call) {
-    const SignalsPostponed postponed;
-    follow_engine();
-    const long given = call.argument<int>(0);
-    const long level = given < 0 ? std::ssize(levels_) + given : given;
-    if (level >= 0 && level < std::ssize(levels_)) roll_back(level);
+    process_.engine().before_calls(api_calls, [step](Call& call) {
+      or_raise([&] {
+        if (!step(call)) throw EngineError::restart();
+      });
+    });
   };
-  interpreter.before(Operation::roll_back, on_roll_back);
-  process_.engine().before_calls(layout.api_roll_back_calls, on_roll_back);
+  intercept(Operation::begin_transaction, layout.api_begin_calls, [this](Call&) {
+    begin();
+    return true;
+  });
+  intercept(Operation::commit, layout.api_commit_calls, [this](Call&) { return commit(); });
+  intercept(Operation::roll_back, layout.api_roll_back_calls,
+            [this](Call& call) { return roll_back_by_command(call.argument<int>(0)); });
+  if (process_.settings().restart_all) {
+    interpreter.before(Operation::begin_transaction, [](Call& call) {
+      constexpr int kNoList = -1;
+      constexpr int kAllVariables = -2;
+      if (int& count = call.argument<int>(2); count == kNoList) count = kAllVariables;
+    });
+  }
   interpreter.before(Operation::restart, [this](Call&) {
     const SignalsPostponed postponed;
     follow_engine();
@@ -205,9 +250,16 @@ void Transactions::intercept_commands() {
     catch_up();
   };
   process_.engine().before(process_.engine().long_jump(), follow);
-  process_.engine().before("fork", follow);
-  interpreter.before(Operation::call_out, follow);
-  for (const Operation operation : kWaits) interpreter.before(operation, follow);
+  // The program may be waiting for somebody who needs a name that it has not asked for.
+  const Hook before_wait = [this, follow](Call& call) {
+    follow(call);
+    if (!is_open() || process_.is_forked()) return;
+    const SignalsPostponed postponed;
+    early_locks_.give_back();
+  };
+  process_.engine().before("fork", before_wait);
+  interpreter.before(Operation::call_out, before_wait);
+  for (const Operation operation : kWaits) interpreter.before(operation, before_wait);
 }
 
 }  // namespace larch::gtm

@@ -7,6 +7,7 @@
 #include "gateway/gnp/holds.h"
 #include "gtm/library/process.h"
 #include "gtm/library/scratch/scratch.h"
+#include "gtm/library/transactions/early_locks.h"
 
 namespace larch::gtm {
 
@@ -43,6 +44,9 @@ class Transactions {
   void check_may_update() const;
 
   Locks& locks() { return locks_; }
+  void on_locked(const std::vector<Key>& names) {
+    if (is_open()) early_locks_.note(names);
+  }
   // Those that were held at the last TSTART, or null.
   const gnp::Holds* old_locks() const { return is_open() ? &levels_.back().holds : nullptr; }
 
@@ -57,20 +61,31 @@ class Transactions {
 
   void catch_up();
   void begin();
-  bool commit();  // False if the engine must restart.
+  bool commit();                          // False if the engine must restart.
+  bool roll_back_by_command(long level);  // The same.
   void roll_back(size_t level);
   void undo(size_t level);
   void end();
   void before_job();
   void allow_restart();
-  bool succeeds(std::vector<Command> requests);  // False if it met a conflict.
+  void take_turn();
+  Result ask(const Read& read);  // For the transaction.
+  // Each is false if it met a conflict.
+  bool reads_hold();
+  bool succeeds(std::vector<Command> requests);
   Result checked(Result result) const;
 
   Process& process_;
   Scratch& scratch_;
   Locks locks_;
+  EarlyLocks early_locks_{process_};
   std::vector<Level> levels_;
-  Transaction shared_;  // Its part in Larch, which has one level fewer.
+  Transaction shared_;          // Its part in Larch, which has one level fewer.
+  Instant began_;               // The present try.
+  std::optional<Claim> claim_;  // For it, until it first needs Larch.
+  bool has_turn_ = false;
+  size_t reads_ = 0;  // That Larch has answered for it.
+  Read first_read_;
   // The engine's counters, as they were last seen.
   uint32_t restarts_ = 0;
   uint32_t tries_ = 0;
