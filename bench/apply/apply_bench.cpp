@@ -219,6 +219,23 @@ void readers_released(Bench& bench) {
   bench.report("grants", kReaders);
 }
 
+// Each holds a chart, and all wait for one lock, so the referee searches through them all.
+void searched_crowd(Bench& bench) {
+  constexpr size_t kCrowd = 30'000;
+  constexpr size_t kTurns = 1000;
+  const std::vector hot{Key::of("ORDER", 0)};
+  bench.open(kCrowd);
+  crowd_calls(bench, 0, kCrowd, [](int64_t each) { return Lock{{Key::of("PAT", each)}}; });
+  crowd_calls(bench, 0, kCrowd, [&](int64_t /*each*/) { return Lock{hot}; });
+  bench.report("calls before", 2 * kCrowd);
+  for (size_t turn = 0; turn < kTurns; ++turn) {
+    bench.request(turn, Unlock{hot});
+    bench.request(turn, Lock{hot});
+    bench.commit(4ms);
+  }
+  bench.report("handovers", kTurns);
+}
+
 void million_locks(Bench& bench) {
   constexpr size_t kSessions = 50;
   constexpr size_t kLocks = 1'000'000;
@@ -284,6 +301,7 @@ void run(const std::filesystem::path& parent, std::string_view only) {
       {"lists-in-turn", lists_in_turn},
       {"sharers-above-lists", sharers_above_lists},
       {"readers-released", readers_released},
+      {"searched-crowd", searched_crowd},
       {"million-locks", million_locks},
       {"merge", large_merge}};
   for (const auto& [name, measure, options, memory_bytes] : cases) {

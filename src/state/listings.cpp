@@ -113,7 +113,7 @@ std::vector<LockInfo> list_oldest_locks(const Tables& tables, size_t most) {
   const size_t holds = locks.size();
   for (const Wait& wait : table.waits().by_arrival()) {
     if (locks.size() == holds + most) break;
-    locks.push_back(info_of(tables, wait, wait.names[wait.position]));
+    locks.push_back(info_of(tables, wait, wait.name()));
   }
   return locks;
 }

@@ -16,12 +16,14 @@ HoldKey key_of(const Stake& hold, const std::string& name) {
 // Every M process holds its job number so, and that is no sign of a stuck lock.
 bool is_held_for_life(const LockNode& node) {
   static const Key kJobs = Key::of(local_lock_name("%LarchJob"));
-  return node.parent->is_root() ? node.in_parent->first == kJobs.bytes : is_held_for_life(*node.parent);
+  const LockNode* top = &node;
+  while (!top->parent->is_root()) top = top->parent;
+  return top->in_parent->first == kJobs.bytes;
 }
 
 }  // namespace
 
-Holds::Holds(const Options& options, Ledger& ledger, LockTree& tree, Waits& waits, LockRows& rows)
+Holds::Holds(const Options& options, Ledger& ledger, LockTree& tree, Waits& waits, const LockRows& rows)
     : ledger_(ledger), tree_(tree), waits_(waits), warnings_(options, ledger, rows) {
   for (const auto& [key, ending] : rows.endings) {
     Holder& holder = *(ended_[key] = std::make_unique<Holder>());
@@ -29,14 +31,25 @@ Holds::Holds(const Options& options, Ledger& ledger, LockTree& tree, Waits& wait
     holder.ending = ending;
     if (ending.why == Freeing::expired) ++expired_holders_;
   }
-  // The order of granting, which is also that of removal.
-  std::ranges::sort(rows.holds, {}, [](const auto& row) {
-    return std::tie(row.second.since, row.second.fence, row.first.name, row.first.holder);
+  // The nodes are made in the order of the rows, which is nearly that of names, and far quicker.
+  struct Loaded {
+    std::pair<ClusterTime, Fence> granted;
+    const std::pair<HoldKey, HoldRow>* row;
+    LockNode* node;
+  };
+  std::vector<Loaded> all;
+  all.reserve(rows.holds.size());
+  for (const auto& row : rows.holds)
+    all.push_back({{row.second.since, row.second.fence}, &row, &tree_.make(row.first.name.bytes)});
+  // The order of granting is also that of removal, so it must be as before a restart.
+  std::ranges::sort(all, {}, [](const Loaded& each) {
+    return std::tie(each.granted, each.row->first.name, each.row->first.holder);
   });
-  for (const auto& [key, row] : rows.holds) {
+  for (const Loaded& each : all) {
+    const auto& [key, row] = *each.row;
     const auto ended = ended_.find(key.holder);
     Holder& holder = ended != ended_.end() ? *ended->second : make_holder(key.holder);
-    insert(holder, key.name.mode, tree_.make(key.name.bytes), row, key.name.bytes.size());
+    insert(holder, key.name.mode, *each.node, row, key.name.bytes.size());
     if (holder.ending) ++ended_count_;
   }
 }

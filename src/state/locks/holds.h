@@ -18,7 +18,7 @@ class Holds {
  public:
   using ByAge = Chain<Stake, &Stake::in_table>;
 
-  Holds(const Options& options, Ledger& ledger, LockTree& tree, Waits& waits, LockRows& rows);
+  Holds(const Options& options, Ledger& ledger, LockTree& tree, Waits& waits, const LockRows& rows);
 
   // Adds one to a count. `grant` has the rest of a new hold's row.
   void add(SessionId session, LockMode mode, const std::string& name, const HoldRow& grant);

@@ -59,7 +59,7 @@ std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTi
   touched_.push_back(session);
   if (auto refusal = exceeded_limit(session, request, limits)) return refusal;
   Holder* holder = holds_.of(session);
-  const std::optional<uint32_t> position = first_held_up({request.mode, holder}, request.names);
+  const std::optional<uint32_t> position = waits_.first_held_up({request.mode, holder}, request.names);
   if (!position) return grant(session, request.mode, request.names, now, limits == Limits::usual);
   if (request.timeout == 0ms) return timed_out();
   if (waits_.names_in_long_lists() + Waits::names_beyond_short_list(request.names.size()) >
@@ -75,27 +75,20 @@ std::optional<Result> LockTable::lock(SessionId session, Lock request, ClusterTi
   return std::nullopt;
 }
 
-std::optional<uint32_t> LockTable::first_held_up(const Asker& asker, const std::vector<Key>& names) const {
-  for (uint32_t position = 0; position < names.size(); ++position) {
-    if (waits_.is_held_up(asker, names[position], tree_.find(names[position].bytes))) return position;
-  }
-  return std::nullopt;
-}
-
 // But for heirs, waits are looked at within a ration. One unlock may free thousands, and lists may go from
 // name to name for ever. Lists have a ration of their own, so that they delay nobody else.
 std::optional<Grant> LockTable::next_grant(ClusterTime now) {
   while (!heirs_due_.empty()) {
     Wait* heir = waits_.find(heirs_due_.back());
     heirs_due_.pop_back();
-    if (heir != nullptr && !first_held_up(Asker::of(*heir), heir->names)) return grant(*heir, now);
+    if (heir != nullptr && !waits_.first_held_up(Asker::of(*heir), heir->names)) return grant(*heir, now);
   }
   while (Wait* wait = waits_.first_ready()) {
     size_t& work_left = wait->is_list() ? work_left_for_lists_ : work_left_for_waits_;
     if (work_left == 0) break;
     work_left -= std::min(work_left, load_of(wait->names).work());
     const std::optional<uint32_t> position =
-        wait->is_list() ? first_held_up(Asker::of(*wait), wait->names) : std::nullopt;
+        wait->is_list() ? waits_.first_held_up(Asker::of(*wait), wait->names) : std::nullopt;
     if (!position) return grant(*wait, now);
     waits_.move(*wait, *position, ++counters_.last_ticket);
   }
@@ -233,8 +226,8 @@ Wait* LockTable::heir_to(const Stake& hold) const {
     const Spot* waiting = planted(Bug::pass_heir) ? nullptr : at.queue->standing[kind].front();
     return (live != nullptr && live != &hold) || (waiting != nullptr && waiting->wait->ticket < wait.ticket);
   };
-  const bool is_passable = Place{hold.node}.any_against(LockMode::exclusive, comes_between) ||
-                           waits_.is_stopped(Asker::of(wait), wait.names.front());
+  const bool is_passable =
+      Place{hold.node}.any_against(LockMode::exclusive, comes_between) || waits_.is_stopped(wait);
   return is_passable ? nullptr : &wait;
 }
 
@@ -261,8 +254,8 @@ bool LockTable::is_sure(SessionId session, const Lock& request) const {
 
 bool LockTable::can_grant(SessionId session, const Lock& request, bool after_unlock) const {
   const Asker asker{.mode = request.mode, .holder = holds_.of(session), .counts_on_own_locks = !after_unlock};
-  return !first_held_up(asker, request.names) && !exceeded_limit(session, sorted(request), Limits::usual) &&
-         !warns(request);
+  return !waits_.first_held_up(asker, request.names) &&
+         !exceeded_limit(session, sorted(request), Limits::usual) && !warns(request);
 }
 
 Fence LockTable::take(SessionId session, Lock request, ClusterTime now) {

@@ -61,8 +61,6 @@ class LockTable final : public Locks {
   Waits& waits() { return waits_; }
 
  private:
-  // The first of the names at which it is held up.
-  std::optional<uint32_t> first_held_up(const Asker& asker, const std::vector<Key>& names) const;
   std::optional<Result> exceeded_limit(SessionId session, const Lock& request, Limits limits) const;
   bool warns(const Lock& request) const;
   Result grant(SessionId session, LockMode mode, const std::vector<Key>& names, ClusterTime now,

@@ -33,8 +33,15 @@ Stake* Holder::stake(const LockNode& node, Kind kind) {
 }
 
 std::string LockNode::name() const {
-  if (is_root()) return {};
-  return parent->name().append(in_parent->first);
+  size_t end = 0;
+  for (const LockNode* at = this; !at->is_root(); at = at->parent) end += at->in_parent->first.size();
+  std::string name(end, '\0');
+  for (const LockNode* at = this; !at->is_root(); at = at->parent) {
+    const std::string& part = at->in_parent->first;
+    end -= part.size();
+    part.copy(&name[end], part.size());
+  }
+  return name;
 }
 
 Stake* LockNode::first_live(Kind kind, const Holder* but_for) {

@@ -93,6 +93,7 @@ struct Group {
 
 struct Wait : WaitRow {
   bool is_list() const { return names.size() > 1; }
+  const Key& name() const { return names[position]; }  // At which it stands.
   LockNode& node() const { return *wanted[position].node; }
 
   Holder* holder = nullptr;               // Its session's locks, which don't change while it waits.

@@ -27,7 +27,7 @@ bool is_being_passed(const Waits& waits, const Wait& wait) {
   const Asker asker = Asker::of(wait);
   const Place place{&wait.node()};
   const bool has_moved = wait.ticket != wait.id.arrival;
-  if (waits.is_stopped(asker, wait.names[wait.position])) return false;
+  if (waits.is_stopped(wait)) return false;
   if (!has_moved && Waits::has_wait_ahead(asker, place) && Waits::takes_turns(asker, place)) return false;
   return std::ranges::none_of(wait.wanted, [&](const Spot& spot) {
     const ClusterTime old = std::max(wait.since, spot.node->queue->last_relented);

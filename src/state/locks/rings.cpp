@@ -69,7 +69,7 @@ class Graph {
         link(turn, line_of(wait.node(), kind, /*of_holders=*/false), wait, false);
     }
     for (const Wait* insisting : waits_.insisting()) {
-      if (!Waits::is_stopped_by(*insisting, asker, wait.names[wait.position])) continue;
+      if (!Waits::is_stopped_by(*insisting, wait)) continue;
       const Id ahead = vertex_of(*insisting);
       vertices[turn].edges.push_back(ahead);
     }

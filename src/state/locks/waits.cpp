@@ -12,12 +12,39 @@ Kind kind_at(const Wait& wait, const LockNode& node) {
   return &node == &wait.node() ? here(wait.mode) : below(wait.mode);
 }
 
+bool conflict(LockMode one, LockMode other) {
+  return one == LockMode::exclusive || other == LockMode::exclusive;
+}
+
 bool overlaps_any(const std::vector<Key>& sorted, std::string_view name) {
   const auto bytes = [](const Key& key) { return std::string_view(key.bytes); };
   for (size_t end = name.find('\0'); end + 1 < name.size(); end = name.find('\0', end + 1)) {
     if (std::ranges::binary_search(sorted, name.substr(0, end + 1), {}, bytes)) return true;
   }
   return any_at_or_below(sorted, name);
+}
+
+// Whichever is shorter is walked: its names, or the holder's locks.
+bool waits_for_locks_of(const Wait& wait, Holder& holder) {
+  if (wait.names.size() <= holder.load.names) {
+    return std::ranges::any_of(
+        wait.wanted, [&](const Spot& spot) { return Place{spot.node}.is_barred_by(&holder, wait.mode); });
+  }
+  for (const Stake& hold : holder.holds) {
+    if (conflict(mode_of(hold.kind), wait.mode) && overlaps_any(wait.names, hold.node->name())) return true;
+  }
+  return false;
+}
+
+// The number of names before the first that it stops.
+size_t first_stopped_by(const Wait& insisting, const Asker& asker, std::span<const Key> names) {
+  if (asker.is_excused || asker.ticket <= insisting.insists_after || !conflict(asker.mode, insisting.mode))
+    return names.size();
+  const auto first =
+      std::ranges::find_if(names, [&](const Key& name) { return overlaps_any(insisting.names, name.bytes); });
+  const bool passes = first != names.end() && asker.counts_on_own_locks && asker.holder != nullptr &&
+                      waits_for_locks_of(insisting, *asker.holder);
+  return passes ? names.size() : static_cast<size_t>(first - names.begin());
 }
 
 }  // namespace
@@ -174,10 +201,16 @@ void Waits::wake_at(LockNode& node) {
   }
 }
 
-bool Waits::is_held_up(const Asker& asker, const Key& name, Place place) const {
+std::optional<uint32_t> Waits::first_held_up(const Asker& asker, std::span<const Key> names) const {
+  size_t first = names.size();
+  for (const Wait* each : insisting_) first = first_stopped_by(*each, asker, names.first(first));
   const auto is_held = [&](LockNode& at, Kind kind) { return at.first_live(kind, asker.holder) != nullptr; };
-  return place.any_against(asker.mode, is_held) ||
-         (has_wait_ahead(asker, place) && takes_turns(asker, place)) || is_stopped(asker, name);
+  const auto found = std::ranges::find_if(names.first(first), [&](const Key& name) {
+    const Place place = tree_.find(name.bytes);
+    return place.any_against(asker.mode, is_held) ||
+           (has_wait_ahead(asker, place) && takes_turns(asker, place));
+  });
+  return found == names.end() ? std::nullopt : std::optional(static_cast<uint32_t>(found - names.begin()));
 }
 
 bool Waits::takes_turns(const Asker& asker, Place place) {
@@ -193,17 +226,12 @@ bool Waits::has_wait_ahead(const Asker& asker, Place place) {
   });
 }
 
-bool Waits::is_stopped_by(const Wait& insisting, const Asker& asker, const Key& name) {
-  if (asker.is_excused || asker.ticket <= *insisting.insists_after) return false;
-  if (asker.mode == LockMode::shared && insisting.mode == LockMode::shared) return false;
-  if (!overlaps_any(insisting.names, name.bytes)) return false;
-  return !asker.counts_on_own_locks || std::ranges::none_of(insisting.wanted, [&](const Spot& spot) {
-    return Place{spot.node}.is_barred_by(asker.holder, insisting.mode);
-  });
+bool Waits::is_stopped_by(const Wait& insisting, const Wait& wait) {
+  return first_stopped_by(insisting, Asker::of(wait), {&wait.name(), 1}) == 0;
 }
 
-bool Waits::is_stopped(const Asker& asker, const Key& name) const {
-  return std::ranges::any_of(insisting_, [&](const Wait* each) { return is_stopped_by(*each, asker, name); });
+bool Waits::is_stopped(const Wait& wait) const {
+  return std::ranges::any_of(insisting_, [&](const Wait* each) { return is_stopped_by(*each, wait); });
 }
 
 Wait* Waits::first_ready() {
@@ -222,7 +250,7 @@ bool Waits::park(Wait& wait) {
   for (LockNode* at = &wait.node(); !at->is_root(); at = at->parent) {
     if (park_at(wait, *at)) return true;
   }
-  if (!is_stopped(Asker::of(wait), wait.names[wait.position])) return false;
+  if (!is_stopped(wait)) return false;
   unpark(wait);
   stopped_.insert(&wait);
   return true;
@@ -280,7 +308,7 @@ void Waits::check_invariants() const {
     LARCH_CHECK(wait.parked_at != nullptr || stopped_.contains(&wait) ||
                 woken_.contains({wait.is_list(), wait.ticket}));
     // No wake-up is lost.
-    LARCH_CHECK(is_held_up(Asker::of(wait), wait.names[wait.position], {&wait.node()}) ||
+    LARCH_CHECK(first_held_up(Asker::of(wait), {&wait.name(), 1}) ||
                 (any_ready() && woken_.begin()->first <= std::pair(wait.is_list(), wait.ticket)));
     if (wait.deadline && !wait.is_doubted) ++deadlines;
   }

@@ -44,11 +44,11 @@ class Waits {
   void wake_at(LockNode& node);
 
   // The rules of docs/locks.md, "Who goes first".
-  bool is_held_up(const Asker& asker, const Key& name, Place place) const;
+  std::optional<uint32_t> first_held_up(const Asker& asker, std::span<const Key> names) const;
   static bool takes_turns(const Asker& asker, Place place);
   static bool has_wait_ahead(const Asker& asker, Place place);
-  static bool is_stopped_by(const Wait& insisting, const Asker& asker, const Key& name);
-  bool is_stopped(const Asker& asker, const Key& name) const;
+  static bool is_stopped_by(const Wait& insisting, const Wait& wait);
+  bool is_stopped(const Wait& wait) const;
   // Of the waits that nothing holds up where they stand: the earliest for one name, or else the earliest
   // list.
   Wait* first_ready();

@@ -164,6 +164,17 @@ TEST_F(LockCrowds, SoIsAnHeirInDoubtWhoseHolderHasTakenManyMoreLocks) {
   EXPECT_EQ(bed.take_grants().at(0).session, id(3));
 }
 
+TEST_F(LockCrowds, AHolderPassesALongListThatInsistsOnItsLock) {
+  Lock list;
+  for (int64_t each = 0; each < kCrowd; ++each) list.names.push_back(all.child(each));
+  holds(1, exclusive(list.names.back()));
+  holds(3, exclusive(other));
+  waits(2, list);
+  bed.follow({Ruling::What::insist, bed->waits().find(id(2))->id});
+  EXPECT_EQ(bed.lock(id(3), within(0ms, exclusive(all.child(0)))).value().status, Status::lock_timeout);
+  holds(1, list);
+}
+
 TEST_F(LockCrowds, RingsThroughQueueOrderAreAllUndoneByOneSearch) {
   holds(1, shared(all));
   waits(2, exclusive(all));
