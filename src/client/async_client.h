@@ -81,6 +81,8 @@ class AsyncSession {
     if (auto* asked = std::get_if<Read>(&step)) return read(std::move(*asked), std::move(done));
     execute(std::get<Command>(std::move(step)), std::move(done));
   }
+  // Instead of a kept step that has failed before it could be sent, so that a barrier knows of that.
+  virtual void fail_in_place(Result failure, Callback done) { done(std::move(failure)); }
   // Holds a place for a step that can be made only once the earlier calls are answered.
   virtual void await_turn(Callback done) { read(Data{Key::of("%")}, std::move(done)); }
   // Answers at once, and may take the command, if it is a covered lock or unlock or a write that it can

@@ -17,6 +17,9 @@ class SessionCalls : public AsyncSession {
     // A walk's destructor closes its view, and must not throw.
     (done ? queue() : session_).follow_up(std::move(step), place, std::move(done), lasting_);
   }
+  void fail_in_place(Result failure, Callback done) override {
+    queue().keep_place(Turn{}, std::move(failure), std::move(done), lasting_);
+  }
   void await_turn(Callback done) override { add(Session::Turn{}, std::move(done)); }
   std::optional<Result> try_execute(Command& command, Deferral deferral) override {
     return queue().try_execute(command, deferral);

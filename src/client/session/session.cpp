@@ -100,7 +100,12 @@ void Session::follow_up(larch::Call step, Place place, Callback done, bool lasti
   Work work = std::visit([](auto& held) { return Work(std::move(held)); }, step);
   if (place == Place::last || !open_place_)
     return add(std::move(work), std::move(done), {.stands_alone = true, .lasting = lasting});
-  LARCH_CHECK(last_number_ == confirmed_ && reads_in_flight_ == 0);
+  std::optional<Result> refusal = refusal_of(work);
+  keep_place(std::move(work), std::move(refusal), std::move(done), lasting);
+}
+
+void Session::keep_place(Work work, std::optional<Result> refusal, Callback done, bool lasting) {
+  LARCH_CHECK(open_place_ && last_number_ == confirmed_ && reads_in_flight_ == 0);
   const auto position = calls_.begin() + open_place_->steps++;
   if (std::holds_alternative<Command>(work)) {
     // The reads that were answered along with the last one must not be of an earlier instant than this.
@@ -108,7 +113,6 @@ void Session::follow_up(larch::Call step, Place place, Callback done, bool lasti
       if (later->result->ok()) later->result.reset();
     }
   }
-  std::optional<Result> refusal = refusal_of(work);
   Call& call =
       *calls_.insert(position, {std::move(work), std::move(done), std::move(refusal), open_place_->serial});
   call.lasting = lasting;

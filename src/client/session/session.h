@@ -49,6 +49,8 @@ class Session {
   AsyncSession& lasting_calls() { return *lasting_calls_; }
   void add(Work work, Callback done, Terms terms);
   void follow_up(larch::Call step, Place place, Callback done, bool lasting);
+  // Only from the callback of a read or a turn.
+  void keep_place(Work work, std::optional<Result> refusal, Callback done, bool lasting);
   std::optional<Result> try_read(const Read& read);
   LogPoint restamp(const Provenance& provenance) const;
   // The one call that needs no guard. It reads the real clock.

@@ -57,9 +57,12 @@ void Block::take(BlockStep step, Callback done, Enqueue enqueue) {
   }
   send(std::monostate(), [this, step, ending, next_walk = next_walk_](const Result& turn) {
     if (step == BlockStep::commit) note(Kind::write, turn);
-    carry_out(step, next_walk, ending, [this](Entry entry, Callback then) {
+    carry_out(step, next_walk, ending, [this, &turn](Entry entry, Callback then) {
       auto* command = std::get_if<Command>(&entry);
-      if (command == nullptr) return then(std::get<Result>(std::move(entry)));
+      // A turn that failed has told the barrier by itself, and may have no place any more.
+      if (command == nullptr && !turn.ok()) return then(std::get<Result>(std::move(entry)));
+      if (command == nullptr)
+        return session_.fail_in_place(std::get<Result>(std::move(entry)), std::move(then));
       session_.follow_up(std::move(*command), Place::kept, std::move(then));
     });
     ending->count_down();

@@ -133,6 +133,15 @@ TEST_F(Queue, TheStepsOfOneTurnKeepItsPlaceAndItsScope) {
   EXPECT_EQ(barrier(scope), Status::limit);
 }
 
+TEST_F(Queue, ABarrierReportsAStepThatFailedInItsTurn) {
+  start();
+  const auto scope = std::make_shared<MissedWrites>();
+  const auto fail = [this](const Result& /*turn*/) { session_->fail_in_place({Status::invalid}, record()); };
+  session_->queue().add(Turn{}, fail, {.scope = scope});
+  barrier(scope);
+  EXPECT_THAT(statuses_, ElementsAre(Status::invalid, Status::invalid));
+}
+
 TEST_F(Queue, ACommitsUnlockEndsItsCoverOnlyIfItApplies) {
   start();
   hold(key_);
