@@ -41,11 +41,10 @@ struct Options {
   size_t large_write_window = 2 << 20;  // With this much of them unapplied, the next waits outside the log.
   // The same for the weight that scouts find in requests that are otherwise too light to take turns.
   size_t light_work_window = 32 << 20;
-  size_t few_touches = 16;              // A request with more is warmed even while no read reaches the disk.
-  size_t max_unweighed_reads = 4096;    // With more unapplied, every request that reads a value is scouted.
-  size_t costly_conditions = 64 << 10;  // For heavier ones, the log says what their scout found.
-  size_t max_reply_bytes = 256 << 20;   // Of large replies that their clients have not confirmed.
-  size_t write_window = 1 << 19;        // Writes that transactions are checked against.
+  size_t few_touches = 16;             // A request with more is warmed even while no read reaches the disk.
+  size_t max_unweighed_reads = 4096;   // With more unapplied, every request that reads a value is scouted.
+  size_t max_reply_bytes = 256 << 20;  // Of large replies that their clients have not confirmed.
+  size_t write_window = 1 << 19;       // Writes that transactions are checked against.
   size_t max_claims = 1 << 14;
   size_t max_reads = 1 << 17;
   size_t max_read_bytes = 64 << 20;

@@ -71,7 +71,7 @@ struct NoRoom {
 
 // What the leader knows, and the state can't.
 struct Advice {
-  std::vector<Finding> findings;   // Of a group's conditions, in order. Those that are known aren't read.
+  std::vector<Finding> findings;   // Only before format 6: of a group's conditions, in order.
   bool is_short_of_space = false;  // So no merge goes on, and a kill must not wait for one.
   LARCH_FIELDS(findings, is_short_of_space)
   LARCH_ADDED_FIELDS()

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/overloaded.h"
 #include "base/planted.h"
+#include "state/data/old_conditions.h"
 #include "state/locks/lock_table.h"
 #include "state/transactions/commits.h"
 #include "wire/escrow.h"
@@ -176,7 +177,7 @@ void Executor::answer_repeat(const Caller& caller, Session& session, wire::Reque
 
 std::optional<Result> Executor::execute(Session& session, Command&& command, const Advice& advice) {
   try {
-    check(command);
+    tables_.ledger.format() >= kFormat6 ? check(command) : check_by_old_rules(command);
     return execute_checked(session, std::move(command), advice);
   } catch (const Error& error) {
     return Result::failure(error.status(), error.what());
@@ -269,7 +270,7 @@ bool Executor::is_entry_too_full_for(const Command& command) {
   if (output <= tables_.options.entry_output_for_writes || spans_written(command).empty()) return false;
   // Its caller may have been told already.
   const uint32_t format = tables_.ledger.format();
-  if (format >= kFormat4) return !wire::fits_escrow(command);
+  if (format >= kFormat4) return !wire::checked_fits_escrow(command);
   const auto* set = std::get_if<Set>(std::get_if<Update>(&command));
   return format < kFormatWithEscrow || set == nullptr ||
          set->key.bytes.size() + set->value.size() > kMaxEscrowedSetInFormat3;

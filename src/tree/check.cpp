@@ -4,7 +4,6 @@
 
 #include "base/overloaded.h"
 #include "tree/operations.h"
-#include "tree/range_condition.h"
 #include "tree/read_list.h"
 #include "tree/subscript.h"
 
@@ -131,21 +130,14 @@ void check(const Merge& merge) {
 void check(const Atomic& atomic) {
   check_limit("the atomic group", atomic.conditions.size() + atomic.updates.size(), "steps", kMaxAtomicSteps);
   size_t bytes = 0;
-  size_t nodes = 0;
   for (const Condition& condition : atomic.conditions) {
-    if (condition.test == Test::same_answer) {
-      nodes += RangeCondition::of(condition).nodes();
-    } else {
-      check_node(condition.key.bytes);
-    }
-    check_value(condition.value);
+    check(condition);
     bytes += condition.key.bytes.size() + condition.value.size();
   }
   for (const Update& update : atomic.updates) {
     check(update);
     bytes += bytes_of(update);
   }
-  check_limit("the atomic group", nodes, "nodes in its range conditions", kMaxConditionNodes);
   check_limit("the atomic group", bytes, "bytes of keys and values", kMaxAtomicBytes);
 }
 

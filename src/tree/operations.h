@@ -151,7 +151,7 @@ enum class Test : uint8_t {
   no_value,
   exists,       // $DATA is not 0.
   absent,       // It is 0.
-  same_answer,  // Made by same_answer(), in tree/range_condition.h.
+  same_answer,  // Only in entries from before state format 6.
 };
 constexpr Test last_value(Test /*any*/) { return Test::same_answer; }
 

@@ -1,6 +1,6 @@
 #include "tree/reach.h"
 
-#include "tree/range_condition.h"
+#include "tree/reader.h"
 
 namespace larch {
 
@@ -39,12 +39,7 @@ Span span_within_reach(const Read& read) {
 Span span_of(const Condition& condition) {
   if (condition.test == Test::exists || condition.test == Test::absent)
     return span_within_reach(Data{condition.key});
-  if (condition.test != Test::same_answer) return span_within_reach(Get{condition.key});
-  try {
-    return span_within_reach(RangeCondition::of(condition).read);
-  } catch (const Error&) {
-    return {};
-  }
+  return span_within_reach(Get{condition.key});
 }
 
 }  // namespace larch

@@ -80,10 +80,10 @@ inline constexpr size_t kMaxCoverSpans = 1024;
 
 using LockStep = std::variant<Lock, Unlock, UnlockAll>;
 
-// Why a transaction's reads can't be taken as true.
-struct Conflict {
-  enum class Cause : uint8_t { written, too_old, other_leader };
-  friend constexpr Cause last_value(Cause /*any*/) { return Cause::other_leader; }
+// Why the leader has turned a request down. `too_slow` is for conditions, and is told as `limit`.
+struct Refusal {
+  enum class Cause : uint8_t { written, too_old, other_leader, too_slow };
+  friend constexpr Cause last_value(Cause /*any*/) { return Cause::too_slow; }
 
   Cause cause = Cause::written;
   Key key;  // Where the write began. Not always a well-formed key.
@@ -108,8 +108,8 @@ struct Commit {
   uint32_t parts = 0;
   std::vector<Span> cover;
 
-  std::optional<Conflict> conflict;  // From the leader, in place of all the rest.
-  LARCH_OPEN_FIELDS(conditions, updates, locks, reads, proof, guesses, parts, cover, conflict)
+  std::optional<Refusal> refusal;  // From the leader, in place of all the rest.
+  LARCH_OPEN_FIELDS(conditions, updates, locks, reads, proof, guesses, parts, cover, refusal)
 };
 // Changes nothing by itself. The updates are kept for a Commit that comes right after the last part.
 struct CommitPart {

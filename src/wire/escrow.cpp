@@ -10,7 +10,7 @@ namespace {
 
 // A replay can test its reads only by their proof.
 std::optional<size_t> steps_in(const Commit& commit) {
-  if (commit.parts > 0 || commit.conflict || (!commit.reads.empty() && commit.proof.empty()))
+  if (commit.parts > 0 || commit.refusal || (!commit.reads.empty() && commit.proof.empty()))
     return std::nullopt;
   size_t steps = commit.guesses.size() + commit.conditions.size() + commit.updates.size();
   for (const LockStep& step : commit.locks) {
@@ -43,12 +43,14 @@ bool rewrites_value(const Update& update) {
 
 }  // namespace
 
-bool fits_escrow(const Command& command) {
+bool fits_escrow(const Command& command) { return checked_fits_escrow(command) && is_valid(command); }
+
+bool checked_fits_escrow(const Command& command) {
   const std::optional<size_t> steps = steps_in(command);
   const size_t most_bytes =
       std::holds_alternative<Commit>(command) ? kMaxEscrowedCommitBytes : kMaxEscrowedBytes;
   return steps && *steps <= kMaxEscrowedSteps && std::ranges::none_of(updates_of(command), rewrites_value) &&
-         codec::size_of(command) <= most_bytes && is_valid(command);
+         codec::size_of(command) <= most_bytes;
 }
 
 bool needs_preview(const Command& command) {

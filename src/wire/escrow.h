@@ -14,6 +14,7 @@ inline constexpr size_t kMaxEscrowedDepth = 32;
 // A valid, small command that writes no more than it carries. No entry is ever too full for one, so a change
 // here needs a new state format.
 bool fits_escrow(const Command& command);
+bool checked_fits_escrow(const Command& command);  // The same, for one that is known to be valid.
 // Whether the reply to such a command depends on what the database or the lock table holds.
 bool needs_preview(const Command& command);
 

@@ -258,7 +258,8 @@ void History::on_reply(const wire::Reply& reply) {
   if (reply.result.ok() || !std::holds_alternative<Lock>(command)) diary->last_not_refused = reply.number;
   if (diary->expired != Time::max())
     timeline_.fail("{} applied after its session expired", describe(command));
-  if (reply.result.status == Status::conflict) {
+  const auto* commit = std::get_if<Commit>(&command);
+  if (reply.result.status == Status::conflict || (commit != nullptr && commit->refusal)) {
     on_conflict(*diary, reply);
   } else if (writes_tree(command)) {
     take_effect(*diary, reply.number, command);
@@ -284,12 +285,14 @@ void History::on_no_room(Diary& diary, const wire::Reply& reply) {
   ++write.refusals;
 }
 
-// Any transaction may be refused, so long as that changes nothing and its caller is told so.
+// Any transaction may be refused, and so may conditions that are slow to test, so long as that changes
+// nothing and its caller is told so.
 void History::on_conflict(Diary& diary, const wire::Reply& reply) {
   timeline_.tally("transactions in conflict");
   while (diary.writes.at(diary.next_write).refused) ++diary.next_write;
   Diary::Write& write = diary.writes[diary.next_write++];
-  if (!std::holds_alternative<Commit>(write.command))
+  if (reply.result.status == Status::conflict ? !std::holds_alternative<Commit>(write.command)
+                                              : conditions_in(write.command) == 0)
     timeline_.fail("{} was answered {}", describe(write.command), describe(reply.result));
   write.refused = true;
 }

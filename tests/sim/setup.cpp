@@ -35,7 +35,6 @@ void vary_server(Random& random, server::Options& server) {
   vary(random, server.large_write_window, {1, 200});
   vary(random, server.light_work_window, {1, 5000});
   server.max_unweighed_reads = random.one_of<size_t>({0, 20, 4096});
-  server.costly_conditions = random.one_of<size_t>({0, 64 << 10});
   server.write_window = random.one_of<size_t>({2, 20, 1 << 12});
   vary(random, server.max_claims, {1, 2});
   vary(random, server.max_reads, {2, 4});

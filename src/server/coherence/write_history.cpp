@@ -1,38 +1,12 @@
 #include "server/coherence/write_history.h"
 
-#include <algorithm>
-
-#include "base/check.h"
-#include "tree/spans.h"
-
 namespace larch::server {
-
-Home WriteHistory::on_logged(Span span) {
-  last_write_ = proposer_.last_added();
-  if (const auto cordon = cordon_.lock(); cordon && cordon->overlaps(span)) cordon->last_write = last_write_;
-  return written_.add(last_write_, std::move(span));
-}
-
-std::shared_ptr<const Cordon> WriteHistory::cordon_off(std::vector<Span> spans) {
-  LARCH_CHECK(cordon_.expired());
-  std::erase_if(spans, [](const Span& span) { return span.empty(); });
-  auto cordon = std::make_shared<Cordon>(Cordon{united(std::move(spans)), last_write_});
-  cordon_ = cordon;
-  return cordon;
-}
 
 bool WriteHistory::is_expected(const Span& span, SessionId session) const {
   bool found = false;
   expected_.for_overlapping(span, [&](const Span& write, SessionId writer) {
     found = found || (write == span && writer == session);
   });
-  return found;
-}
-
-bool WriteHistory::expects_write_in(const Span& span) const {
-  bool found = false;
-  expected_.for_overlapping(
-      span, [&](const Span& write, SessionId /*session*/) { found = found || write.overlaps(span); });
   return found;
 }
 

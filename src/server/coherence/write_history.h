@@ -1,11 +1,9 @@
 #pragma once
 
 #include <map>
-#include <memory>
 #include <variant>
 #include <vector>
 
-#include "server/coherence/cordon.h"
 #include "server/coherence/recent_writes.h"
 #include "server/leader/proposer.h"
 
@@ -18,19 +16,16 @@ class WriteHistory {
   explicit WriteHistory(const Proposer& proposer) : proposer_(proposer) {}
 
   // The proposer's last input writes this span.
-  Home on_logged(Span span);
+  Home on_logged(Span span) { return written_.add(last_write_ = proposer_.last_added(), std::move(span)); }
+  InputNumber last_write() const { return last_write_; }
   // A write waits at the gate. No new range will cover it, or readers could keep it waiting for ever.
   void expect(const Span& span, SessionId session) { expected_.insert(span, session); }
   bool is_expected(const Span& span, SessionId session) const;
-  bool expects_write_in(const Span& span) const;
   void stop_expecting(const Span& span, SessionId session) { expected_.erase(span, session); }
   // The holders of a contended lock write this span. Only their grants bring ranges that cover it.
   void reserve(const Span& span) { reserved_.insert(span, {}); }
   void unreserve(const Span& span) { reserved_.erase(span, {}); }
   bool is_reserved(const std::string& key) const;
-  // There is at most one, whose last_write is kept up to date. LargeWrites keeps new writes out of it.
-  std::shared_ptr<const Cordon> cordon_off(std::vector<Span> spans);
-  std::shared_ptr<const Cordon> cordon() const { return cordon_.lock(); }
 
   // Writes after a pinned input are remembered even when they have applied.
   void pin(InputNumber input) { ++pins_[input]; }
@@ -52,7 +47,6 @@ class WriteHistory {
   const Proposer& proposer_;
   RecentWrites written_;
   InputNumber last_write_;
-  std::weak_ptr<Cordon> cordon_;
   SpanIndex<SessionId> expected_;
   SpanIndex<std::monostate> reserved_;
   std::map<InputNumber, size_t> pins_;

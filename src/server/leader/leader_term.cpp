@@ -34,15 +34,12 @@ void LeaderTerm::on_message(Instant now, Path path, wire::Message&& message) {
     warming_.submit(now, attachment, std::move(message));
 }
 
-void LeaderTerm::dispatch(Instant now, AttachmentId attachment, wire::Message&& message,
-                          std::unique_ptr<Findings> findings) {
+void LeaderTerm::dispatch(Instant now, AttachmentId attachment, wire::Message&& message) {
   std::visit(Overloaded{
-                 [&](wire::Request& request) {
-                   intake_.on_request(now, attachment, std::move(request), {}, std::move(findings));
-                 },
+                 [&](wire::Request& request) { intake_.on_request(now, attachment, std::move(request), {}); },
                  [&](wire::Escrowed& escrowed) {
                    intake_.on_request(now, attachment, std::move(escrowed.request),
-                                      ReceiptWish{escrowed.escrow, escrowed.tag}, std::move(findings));
+                                      ReceiptWish{escrowed.escrow, escrowed.tag});
                  },
                  [&](wire::Open& open) { intake_.on_open(now, attachment, std::move(open)); },
                  [&](wire::Ping& ping) { intake_.on_ping(now, attachment, std::move(ping)); },

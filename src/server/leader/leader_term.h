@@ -74,8 +74,7 @@ class LeaderTerm {
 
  private:
   void scout(Scouting::What what) { parts_.host.scout({term_, std::move(what)}); }
-  void dispatch(Instant now, AttachmentId attachment, wire::Message&& message,
-                std::unique_ptr<Findings> findings);
+  void dispatch(Instant now, AttachmentId attachment, wire::Message&& message);
   void on_attach(Instant now, Path path, const wire::Attach& attach);
   void allow_caching(bool allowed);
   void detach(Instant now, AttachmentId attachment, bool gave_up_ranges);
@@ -110,7 +109,7 @@ class LeaderTerm {
   RequestIntake intake_;
   ReadService reads_;
   AgentRouter router_;
-  LargeWrites large_writes_{{attachments_, proposer_, gate_, history_, parts_.options, parts_.counters},
+  LargeWrites large_writes_{{attachments_, proposer_, gate_, parts_.options, parts_.counters},
                             std::bind_front(&LeaderTerm::scout, this),
                             std::bind_front(&LeaderTerm::dispatch, this)};
   Warming warming_{{parts_.host, attachments_, parts_.options, parts_.counters},

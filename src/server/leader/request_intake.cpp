@@ -11,22 +11,17 @@ constexpr size_t kUrgentShare = 8;
 // Only as it is logged, since a write may pass it on its way there.
 void advise(Submission& submission, bool has_room_to_grow) {
   auto* request = std::get_if<wire::Request>(&submission.input.what);
-  if (request == nullptr) return;
-  state::Advice advice{.is_short_of_space = !has_room_to_grow && !submission.writes.empty()};
-  if (!advice.is_short_of_space && !submission.findings) return;
-  if (submission.findings)
-    advice.findings = submission.findings->still_known(std::get<Atomic>(request->command));
-  submission.input.what = state::Advised{std::move(*request), std::move(advice)};
+  if (request != nullptr && !has_room_to_grow && !submission.writes.empty())
+    submission.input.what = state::Advised{std::move(*request), {.is_short_of_space = true}};
 }
 
 }  // namespace
 
 void RequestIntake::on_request(Instant now, AttachmentId attachment, wire::Request&& request,
-                               std::optional<ReceiptWish> wish, std::unique_ptr<Findings> findings) {
+                               std::optional<ReceiptWish> wish) {
   ++parts_.counters.requests;
   const bool is_open = parts_.sessions.admits(request.session);
-  // A Receipt needs a preview, which would read costly conditions on the applying thread.
-  if (!parts_.escrow.on_request(request) || !is_open || findings) wish.reset();
+  if (!parts_.escrow.on_request(request) || !is_open) wish.reset();
   const wire::Reply refusal{request.route, request.session.id, request.number, false, {Status::retry}};
   if (has_room_for(now, request)) {
     const Haste haste = parts_.lock_prefetch.would_wait(request) ? Haste::with_next : Haste::at_once;
@@ -37,7 +32,7 @@ void RequestIntake::on_request(Instant now, AttachmentId attachment, wire::Reque
         parts_.early_recalls.on_locking(now, attachment, std::get<Lock>(request.command));
       if (grant_early(now, attachment, request, wish)) return;
     }
-    Submission submission = submission_of(attachment, std::move(request), haste, wish, std::move(findings));
+    Submission submission = submission_of(attachment, std::move(request), haste, wish);
     parts_.resolver.on_arrival(submission);
     if (parts_.gate.submit(now, std::move(submission))) return;
   }
@@ -46,14 +41,13 @@ void RequestIntake::on_request(Instant now, AttachmentId attachment, wire::Reque
 }
 
 Submission RequestIntake::submission_of(AttachmentId attachment, wire::Request&& request, Haste haste,
-                                        const std::optional<ReceiptWish>& wish,
-                                        std::unique_ptr<Findings> findings) const {
+                                        const std::optional<ReceiptWish>& wish) const {
   const SessionId session = request.session.id;
   if (!parts_.raft.has_room_to_grow() && may_grow(request.command))
     return {session, {attachment, refuse_growth(std::move(request))}};
   std::vector<Span> writes = spans_written(request.command);
   std::erase_if(writes, [](const Span& span) { return span.empty(); });
-  return {session, {attachment, std::move(request)}, std::move(writes), haste, wish, std::move(findings)};
+  return {session, {attachment, std::move(request)}, std::move(writes), haste, wish};
 }
 
 bool RequestIntake::has_room_for(Instant now, const wire::Request& request) {

@@ -34,7 +34,7 @@ class RequestIntake {
   explicit RequestIntake(const Parts& parts) : parts_(parts) {}
 
   void on_request(Instant now, AttachmentId attachment, wire::Request&& request,
-                  std::optional<ReceiptWish> wish, std::unique_ptr<Findings> findings);
+                  std::optional<ReceiptWish> wish);
   void on_open(Instant now, AttachmentId attachment, wire::Open&& open);
   void on_ping(Instant now, AttachmentId attachment, wire::Ping&& ping);
   void on_cancel(Instant now, AttachmentId attachment, const wire::Cancel& cancel);
@@ -43,7 +43,7 @@ class RequestIntake {
 
  private:
   Submission submission_of(AttachmentId attachment, wire::Request&& request, Haste haste,
-                           const std::optional<ReceiptWish>& wish, std::unique_ptr<Findings> findings) const;
+                           const std::optional<ReceiptWish>& wish) const;
   bool has_room_for(Instant now, const wire::Request& request);
   bool grant_early(Instant now, AttachmentId attachment, wire::Request& unlock,
                    const std::optional<ReceiptWish>& wish);

@@ -8,8 +8,7 @@ namespace larch::server {
 
 // A store steps over deleted keys one by one, and each replica has different ones, so the state machine can't
 // limit that work. Instead the leader logs nothing that steps through a range until another thread has gone
-// that way, and shown its store where to jump. That also tells how heavy a short request is, and what its
-// conditions are.
+// that way, and shown its store where to jump. That also tells how heavy a short request is.
 struct Scouting {
   struct OfRequest {
     SessionId session;

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "server/escrow/receipt_wish.h"
-#include "server/leader/findings.h"
 #include "server/leader/proposer.h"
 
 namespace larch::server {
@@ -14,7 +13,7 @@ namespace larch::server {
 struct Reading {
   ReadSpans::Unpacked reads;
   InputNumber checked;
-  std::optional<Conflict> doubt;  // The window can't tell, so only its proof can.
+  std::optional<Refusal> doubt;  // The window can't tell, so only its proof can.
 };
 
 // A session's input on its way to the log.
@@ -24,7 +23,6 @@ struct Submission {
   std::vector<Span> writes;  // None is empty.
   Haste haste = Haste::at_once;
   std::optional<ReceiptWish> wish;
-  std::unique_ptr<Findings> findings;
   std::unique_ptr<Reading> reading;
 };
 

@@ -27,7 +27,7 @@ void ReadService::submit(AttachmentId attachment, wire::Reads&& reads) {
   if (parts_.claims.is_holder(job->reads.session.id) &&
       std::ranges::any_of(job->reads.reads,
                           [this](const Read& read) { return could_miss_logged_write(read); }))
-    return parked_.push_back({std::move(job), parts_.proposer.last_added()});
+    return parked_.push_back({std::move(job), parts_.history.last_write()});
   if (!could_miss_told_write(job->reads)) return line_up(std::move(job));
   ++parts_.counters.reads_behind_receipts;
   parked_.push_back({std::move(job), parts_.escrow.last_told()});
@@ -56,7 +56,7 @@ void ReadService::on_turn(Instant now, Claims::Turn&& turn) {
   }
   if (!must_wait) return line_up(std::move(job));
   job->uncommitted.clear();
-  parked_.push_back({std::move(job), parts_.proposer.last_added()});
+  parked_.push_back({std::move(job), parts_.history.last_write()});
 }
 
 // Not only of the told writes themselves: all that the log has before one of them comes before it.

@@ -44,19 +44,19 @@ void Resolver::check(Submission& submission) {
   const auto& commit = std::get<Commit>(request.command);
   Reading& reading = *submission.reading;
   if (commit.reads.term != proposer_.logged().term && !planted(Bug::trust_other_term)) {
-    reading.doubt = Conflict{Conflict::Cause::other_leader};
-  } else if (auto conflict =
+    reading.doubt = Refusal{Refusal::Cause::other_leader};
+  } else if (auto refusal =
                  window_.check(reading.reads, {request.session.id, request.number}, reading.checked)) {
-    reading.doubt = std::move(conflict);
+    reading.doubt = std::move(refusal);
   }
   reading.checked = proposer_.last_added();
-  if (reading.doubt && (reading.doubt->cause == Conflict::Cause::written || commit.proof.empty()))
+  if (reading.doubt && (reading.doubt->cause == Refusal::Cause::written || commit.proof.empty()))
     refuse(submission, *std::move(reading.doubt));
 }
 
-void Resolver::refuse(Submission& submission, Conflict conflict) {
-  ++(conflict.cause == Conflict::Cause::written ? counters_.conflicts : counters_.transactions_too_old);
-  request_of(submission).command = Commit{.conflict = std::move(conflict)};
+void Resolver::refuse(Submission& submission, Refusal refusal) {
+  ++(refusal.cause == Refusal::Cause::written ? counters_.conflicts : counters_.transactions_too_old);
+  request_of(submission).command = Commit{.refusal = std::move(refusal)};
   submission.reading.reset();
   submission.writes.clear();
   // A keeper's copy might pass a replay, so a refusal is told only once it has committed.

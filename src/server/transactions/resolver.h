@@ -22,7 +22,7 @@ class Resolver {
 
  private:
   void check(Submission& submission);
-  void refuse(Submission& submission, Conflict conflict);
+  void refuse(Submission& submission, Refusal refusal);
   bool has_room_for_proof();
 
   const Proposer& proposer_;

@@ -126,8 +126,8 @@ void WriteWindow::add_chains(const Span& span, InputNumber since, std::vector<Ch
   add(last_[slot(kNodeTable, span.begin)], kDepths);
 }
 
-std::optional<Conflict> WriteWindow::check(const ReadSpans::Unpacked& reads, Writer reader,
-                                           InputNumber checked) const {
+std::optional<Refusal> WriteWindow::check(const ReadSpans::Unpacked& reads, Writer reader,
+                                          InputNumber checked) const {
   std::vector<Chain> chains;
   for (const DatedSpans* dated : {&reads.keys, &reads.occupied}) {
     for (size_t position = 0; position < dated->spans.size(); ++position) {
@@ -139,12 +139,12 @@ std::optional<Conflict> WriteWindow::check(const ReadSpans::Unpacked& reads, Wri
   std::ranges::sort(chains, {}, [&](const Chain& chain) { return std::pair(name(chain), chain.since); });
   chains.erase(std::ranges::unique(chains, {}, name).begin(), chains.end());
 
-  std::optional<Conflict> found;
+  std::optional<Refusal> found;
   size_t steps = 0;
   for (const Chain& chain : chains) {
     for (Serial serial = chain.last; may_follow(serial, chain.since);) {
       if (serial < first_ || ++steps > kMostSteps) {
-        found = {Conflict::Cause::too_old};
+        found = {Refusal::Cause::too_old};
         break;
       }
       const Write& write = at(serial);
@@ -154,7 +154,7 @@ std::optional<Conflict> WriteWindow::check(const ReadSpans::Unpacked& reads, Wri
       const bool removes = write.may_remove && !planted(Bug::ignore_removals);
       if (write.writer != reader && (overtakes(reads.keys, begin, end, write.input) ||
                                      (removes && overtakes(reads.occupied, begin, end, write.input))))
-        return Conflict{Conflict::Cause::written, {std::string(begin)}};
+        return Refusal{Refusal::Cause::written, {std::string(begin)}};
       const uint32_t back = chain.link == kEveryWrite ? 1 : write.back.at(chain.link);
       serial = back == 0 ? 0 : serial - back;
     }

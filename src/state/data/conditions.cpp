@@ -2,9 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <utility>
-
-#include "tree/range_condition.h"
 
 namespace larch::state {
 
@@ -21,7 +20,7 @@ class MeteredReader::MeteredCursor final : public Cursor {
 
  private:
   bool count(bool found) {
-    if (found) meter_.read_.passed += value().size();
+    if (found) meter_.passed_ += value().size();
     meter_.check();
     return found;
   }
@@ -32,22 +31,24 @@ class MeteredReader::MeteredCursor final : public Cursor {
 
 std::optional<std::string> MeteredReader::get(std::string_view key) {
   std::optional<std::string> value = base_.get(key);
-  if (value) read_.got += value->size();
+  if (value) got_ += value->size();
   check();
   return value;
 }
 
 void MeteredReader::check() const {
-  if (read_.got > most_.got)
-    throw Error(Status::limit, fmt::format("{} read at most {} bytes", who_, most_.got));
-  if (read_.passed > most_.passed || bytes() > most_in_all_) throw Error(Status::retry, kConditionsUntested);
+  if (got_ > most_.got || bytes() > most_.in_all)
+    throw Error(Status::limit,
+                fmt::format("{} read at most {} bytes", who_, std::min(most_.got, most_.in_all)));
+  if (passed_ > most_.passed || bytes() > most_.before_retry)
+    throw Error(Status::retry, "the leader has yet to weigh these costly conditions");
 }
 
 std::unique_ptr<Cursor> MeteredReader::cursor(Span span) {
   return std::make_unique<MeteredCursor>(*this, base_.cursor(std::move(span)));
 }
 
-bool holds(const Condition& condition, Reader& tree, size_t& answer_bytes) {
+bool holds(const Condition& condition, Reader& tree) {
   const std::string& key = condition.key.bytes;
   switch (condition.test) {
     case Test::equals:
@@ -61,9 +62,13 @@ bool holds(const Condition& condition, Reader& tree, size_t& answer_bytes) {
     case Test::absent:
       return !tree.cursor(Span::subtree(condition.key))->seek(key);
     case Test::same_answer:
-      return RangeCondition::of(condition).holds(tree, answer_bytes);
+      break;
   }
   return false;
+}
+
+Result failed_condition(size_t position) {
+  return {Status::condition_failed, fmt::format("condition {} does not hold", position), position};
 }
 
 }  // namespace larch::state

@@ -7,30 +7,29 @@
 
 namespace larch::state {
 
-// What the leader knows of one condition of a group, at the group's place in the log. `too_much`: with
-// those before it, it passes a limit on what they read.
+// Before format 6: what the leader knew of one condition of a group, at the group's place in the log.
+// `too_much`: with those before it, it passes a limit on what they read.
 enum class Finding : uint8_t { unknown, holds, fails, too_much };
 constexpr Finding last_value(Finding /*any*/) { return Finding::too_much; }
 
-// The message of a MeteredReader's `retry`, by which the leader tells it from others.
-constexpr const char* kConditionsUntested = "the leader has yet to test these costly conditions";
-
-// Throws Error once too much has been read, since a short request can name many long values: `limit` for
-// gets, and otherwise `retry`, since a leader's findings can spare that reading.
+// Throws Error once too much has been read, since a short request can name many long values.
 class MeteredReader final : public Reader {
  public:
-  struct Bytes {
-    size_t got = 0;
-    size_t passed = 0;  // Of the values that cursors came to, which a store unpacks though nobody asks.
+  struct Limits {
+    size_t in_all = SIZE_MAX;  // Beyond this, or the next, it throws `limit`.
+    size_t got = SIZE_MAX;
+    // Beyond these two, `retry`. The first is of the values that cursors came to, which a store unpacks
+    // though nobody asks.
+    size_t passed = SIZE_MAX;
+    size_t before_retry = SIZE_MAX;
   };
 
   // `who` begins the error's message.
-  MeteredReader(Reader& base, Bytes most, const char* who, size_t most_in_all = SIZE_MAX)
-      : base_(base), most_(most), most_in_all_(most_in_all), who_(who) {}
+  MeteredReader(Reader& base, const Limits& most, const char* who) : base_(base), most_(most), who_(who) {}
 
   std::optional<std::string> get(std::string_view key) override;
   std::unique_ptr<Cursor> cursor(Span span) override;  // It must not outlast the reader.
-  size_t bytes() const { return read_.got + read_.passed; }
+  size_t bytes() const { return got_ + passed_; }
 
  private:
   class MeteredCursor;
@@ -38,13 +37,13 @@ class MeteredReader final : public Reader {
   void check() const;
 
   Reader& base_;
-  const Bytes most_;
-  const size_t most_in_all_;
+  const Limits most_;
   const char* const who_;
-  Bytes read_;
+  size_t got_ = 0;
+  size_t passed_ = 0;
 };
 
-// Takes a checked condition. For `answer_bytes`, see RangeCondition::holds.
-bool holds(const Condition& condition, Reader& tree, size_t& answer_bytes);
+bool holds(const Condition& condition, Reader& tree);  // It has passed check().
+Result failed_condition(size_t position);
 
 }  // namespace larch::state

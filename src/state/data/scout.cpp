@@ -2,19 +2,13 @@
 
 #include <algorithm>
 
-#include "tree/range_condition.h"
+#include "base/parts.h"
 
 namespace larch::state {
 namespace {
 
 constexpr size_t kWeightOfSeek = 1024;
-constexpr size_t kWeightOfNode = 256;
 constexpr size_t kMostWeighed = 4 << 20;  // Heavier updates would be treated no differently.
-
-bool is_on_range(const Condition& condition) {
-  return condition.test == Test::same_answer || condition.test == Test::exists ||
-         condition.test == Test::absent;
-}
 
 bool changes_part(const Update& update) {
   return std::holds_alternative<SetPiece>(update) || std::holds_alternative<SetExtract>(update);
@@ -35,31 +29,18 @@ size_t size_at(Reader& tree, std::string_view key) {
 }
 
 // It goes on past a condition that fails, since a write that is ahead in the log may yet make it hold.
-void test(Reader& tree, const Atomic& group, const Errand& errand, const Options& options, Report& report) {
-  const size_t patience = errand.patience;
-  size_t weight = 0;
-  for (const Condition& condition : group.conditions) {
-    const size_t nodes = condition.test == Test::same_answer ? RangeCondition::of(condition).nodes() : 0;
-    weight += report.conditions.emplace_back().weight = kWeightOfSeek + nodes * kWeightOfNode;
-  }
-  report.gave_up = weight > patience;
-  if (report.gave_up) return;
-
-  MeteredReader metered(tree, {std::min(patience, options.max_atomic_output), patience}, "");
-  size_t answer_bytes = 0;
-  for (size_t position = 0; position < group.conditions.size(); ++position) {
-    const size_t before = metered.bytes();
-    Report::OfCondition& found = report.conditions[position];
+void test(Reader& tree, const Errand& errand, const Options& options, Report& report) {
+  report.of_conditions = conditions_in(errand.command) * kWeightOfSeek;
+  if (report.of_conditions <= errand.patience) {
+    MeteredReader metered(tree, {.in_all = std::min(errand.patience, options.max_atomic_output)}, "");
     try {
-      found.finding =
-          holds(group.conditions[position], metered, answer_bytes) ? Finding::holds : Finding::fails;
-    } catch (const Error&) {
-      report.gave_up = metered.bytes() > patience;
-      found.finding = Finding::too_much;
+      for_each_part<Condition>(errand.command,
+                               [&](const Condition& condition) { holds(condition, metered); });
+    } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the applying thread stops there too.
     }
-    found.weight += metered.bytes() - before;
-    if (found.finding == Finding::too_much) return;
+    report.of_conditions += metered.bytes();
   }
+  report.gave_up = report.of_conditions > errand.patience;
 }
 
 // The most that it adds to a value that is too short.
@@ -106,8 +87,11 @@ std::vector<Span> settled_by(const Command& command, const std::vector<RunningMe
 bool needs_scout(const Command& command, const std::vector<Span>& merging) {
   if (std::holds_alternative<Merge>(command) || std::ranges::any_of(updates_of(command), changes_part))
     return true;
-  const auto* atomic = std::get_if<Atomic>(&command);
-  if (atomic != nullptr && std::ranges::any_of(atomic->conditions, is_on_range)) return true;
+  bool tests_range = false;
+  for_each_part<Condition>(command, [&](const Condition& condition) {
+    tests_range |= condition.test == Test::exists || condition.test == Test::absent;
+  });
+  if (tests_range) return true;
   return !merging.empty() && std::ranges::any_of(updates_of(command), [&](const Update& update) {
     const Span written = span_of(update);
     return std::ranges::any_of(merging, [&](const Span& span) { return span.overlaps(written); });
@@ -118,8 +102,7 @@ Report scout(const Terrain& terrain, const Errand& errand, const Options& option
   const Command& command = errand.command;
   Report report;
   if (!is_valid(command)) return report;
-  if (const auto* atomic = std::get_if<Atomic>(&command))
-    test(terrain.tree, *atomic, errand, options, report);
+  test(terrain.tree, errand, options, report);
   if (report.gave_up) return report;
 
   // A request copies no more than this itself, and steps have their own pace.

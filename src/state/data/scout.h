@@ -22,14 +22,9 @@ struct Errand {
 };
 
 struct Report {
-  struct OfCondition {
-    Finding finding = Finding::unknown;
-    size_t weight = 0;
-  };
-
   bool gave_up = false;
-  std::vector<OfCondition> conditions;
-  size_t weight = 0;  // Of all else.
+  size_t of_conditions = 0;  // Their weight.
+  size_t weight = 0;         // Of all else.
   bool is_large_merge = false;
 };
 

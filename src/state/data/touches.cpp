@@ -16,7 +16,6 @@ void add_touches(const Command& command, std::vector<Touch>& touches) {
   if (const auto* merge = std::get_if<Merge>(&command)) add(Touch::Of::merged, merge->source);
   for_each_part<Condition>(command, [&](const Condition& condition) {
     const Test test = condition.test;
-    if (test == Test::same_answer) return;
     add(test == Test::exists || test == Test::absent ? Touch::Of::first_node : Touch::Of::value,
         condition.key);
   });

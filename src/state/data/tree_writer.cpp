@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "tree/range_condition.h"
+#include "state/data/old_conditions.h"
 
 namespace larch::state {
 namespace {
@@ -39,37 +39,32 @@ Result TreeWriter::apply(Update&& update) {
 MeteredReader TreeWriter::meter_updates(Reader& base, const Advice& advice) const {
   const size_t most =
       ledger_.format() >= kFormat5 ? 2 * (options_.max_atomic_output + advice.more_output) : SIZE_MAX;
-  return {base, {most, most}, "an atomic group's updates"};
+  return {base, {.got = most, .passed = most}, "an atomic group's updates"};
+}
+
+std::optional<Result> TreeWriter::test(const std::vector<Condition>& conditions, Reader& tree,
+                                       const Advice& advice) const {
+  if (ledger_.format() < kFormat6)
+    return test_by_old_rules(conditions, tree, advice, options_, ledger_.format());
+  MeteredReader metered(tree,
+                        {.in_all = options_.max_atomic_output,
+                         .before_retry = advice.is_deposit ? options_.max_read_by_deposit : SIZE_MAX},
+                        "an atomic group's conditions");
+  for (size_t position = 0; position < conditions.size(); ++position) {
+    if (!holds(conditions[position], metered)) return failed_condition(position);
+  }
+  return std::nullopt;
 }
 
 Result TreeWriter::stage(Atomic&& atomic, Reader& tree, const Advice& advice, Overlay& staged) const {
-  const auto from = [this](uint32_t format, size_t most) {
-    return ledger_.format() >= format ? most : SIZE_MAX;
-  };
-  const size_t most = options_.max_atomic_output;
-  MeteredReader metered(tree, {from(kFormat4, most), from(kFormat5, most)}, "an atomic group's conditions",
-                        advice.is_deposit ? from(kFormat5, options_.max_read_by_deposit) : SIZE_MAX);
-  size_t answer_bytes = 0;
-  for (size_t position = 0; position < atomic.conditions.size(); ++position) {
-    const Finding finding = position < advice.findings.size() ? advice.findings[position] : Finding::unknown;
-    if (finding == Finding::too_much) {
-      return Result::failure(
-          Status::limit,
-          fmt::format("an atomic group's conditions read at most {} bytes of values, and {} of answers", most,
-                      kMaxConditionBytes));
-    }
-    if (finding == Finding::unknown ? holds(atomic.conditions[position], metered, answer_bytes)
-                                    : finding == Finding::holds)
-      continue;
-    return {Status::condition_failed, fmt::format("condition {} does not hold", position), position};
-  }
+  if (std::optional<Result> failure = test(atomic.conditions, tree, advice)) return *std::move(failure);
+  const size_t most = options_.max_atomic_output + advice.more_output;
   Result result;
   for (Update& update : atomic.updates) {
     const std::string counter = std::holds_alternative<Increment>(update) ? key_of(update).bytes : "";
     if (const auto sum = apply_to(staged, std::move(update), sums())) result.nodes.add({counter, true, *sum});
-    if (staged.bytes() > most + advice.more_output) {
-      return Result::failure(
-          Status::limit, fmt::format("an atomic group writes at most {} bytes", most + advice.more_output));
+    if (staged.bytes() > most) {
+      return Result::failure(Status::limit, fmt::format("an atomic group writes at most {} bytes", most));
     }
   }
   return result;

@@ -17,7 +17,7 @@ class TreeWriter {
       : options_(options), ledger_(ledger), pending_(store), extents_(ledger, rows) {}
 
   Result apply(Update&& update);
-  // The conditions are tested on `tree`, but for those with a finding. Its kills leave `spared`, which are
+  // The conditions are tested on `tree`. Its kills leave `spared`, which are
   // in order, in the store.
   Result apply(Atomic&& atomic, Reader& tree, const Advice& advice, std::span<const Span> spared);
   // The same for a deposit, but it changes nothing, and increments read `tree` too.
@@ -30,6 +30,8 @@ class TreeWriter {
  private:
   Sums sums() const;
   MeteredReader meter_updates(Reader& base, const Advice& advice) const;
+  std::optional<Result> test(const std::vector<Condition>& conditions, Reader& tree,
+                             const Advice& advice) const;
   Result stage(Atomic&& atomic, Reader& tree, const Advice& advice, Overlay& staged) const;
 
   const Options& options_;

@@ -1,7 +1,5 @@
 #include "state/transactions/commits.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <iterator>
 
@@ -24,9 +22,12 @@ Result conflict(const char* why, Key key = {}) {
 
 constexpr const char* kChanged = "what the transaction read has changed";
 
-Result result_of(const Conflict& found) {
-  if (found.cause == Conflict::Cause::written) return conflict(kChanged, found.key);
-  return conflict(found.cause == Conflict::Cause::too_old
+Result result_of(const Refusal& found) {
+  if (found.cause == Refusal::Cause::too_slow)
+    return Result::failure(Status::limit,
+                           "the conditions take too long to test; make them reads of a transaction");
+  if (found.cause == Refusal::Cause::written) return conflict(kChanged, found.key);
+  return conflict(found.cause == Refusal::Cause::too_old
                       ? "the transaction ran for too long beside other writes for its reads to be checked"
                       : "the leader changed while the transaction ran");
 }
@@ -99,7 +100,8 @@ bool are_locks_sure(const Tables& tables, SessionId session, const Commit& commi
 }
 
 std::optional<Result> apply(Tables& tables, SessionId session, Commit&& commit, Advice advice) {
-  if (commit.conflict) return result_of(*commit.conflict);
+  if (commit.refusal) return result_of(*commit.refusal);
+  if (tables.ledger.format() < kFormat6) throw Error(Status::invalid, "transactions need state format 6");
   commit.reads.unpack();  // A leader leaves malformed ones in.
   if (!commit.reads.empty() && !is_proven(tables, commit.proof)) return conflict(kChanged);
   const Lock* blocked = first_blocked(commit.locks, [&](const Lock& lock, bool after_unlock) {
@@ -121,8 +123,7 @@ std::optional<Result> apply(Tables& tables, SessionId session, Commit&& commit, 
   if (!result) return std::nullopt;
   if (result->status == Status::condition_failed) {
     if (result->number < guessed.size()) return conflict(kChanged, guessed[result->number]);
-    const size_t position = result->number - guessed.size();
-    return Result{Status::condition_failed, fmt::format("condition {} does not hold", position), position};
+    return failed_condition(result->number - guessed.size());
   }
   if (result->ok()) result->number = take_steps(tables, session, std::move(steps)).value;
   return result;

@@ -43,7 +43,7 @@ bool overtakes(const Written& write, const DatedSpans& reads) {
 }
 
 TEST(WriteWindow, FindsJustWhatAListOfAllWritesDoesOrSaysThatItHasForgotten) {
-  std::map<std::optional<Conflict::Cause>, size_t> verdicts;
+  std::map<std::optional<Refusal::Cause>, size_t> verdicts;
   for (uint64_t seed = 0; seed < 200; ++seed) {
     Draws draws(seed);
     const bool forgets = seed % 2 == 0;
@@ -63,9 +63,9 @@ TEST(WriteWindow, FindsJustWhatAListOfAllWritesDoesOrSaysThatItHasForgotten) {
       const bool conflicts = std::ranges::any_of(all, [&](const Written& each) {
         return overtakes(each, reads.keys) || (each.removes && overtakes(each, reads.occupied));
       });
-      const std::optional<Conflict> found = window.check(reads, {SessionId{2}}, {});
+      const std::optional<Refusal> found = window.check(reads, {SessionId{2}}, {});
       ++verdicts[found ? std::optional(found->cause) : std::nullopt];
-      if (forgets && found && found->cause == Conflict::Cause::too_old) continue;
+      if (forgets && found && found->cause == Refusal::Cause::too_old) continue;
       ASSERT_EQ(found.has_value(), conflicts) << "seed " << seed << ", input " << input.value;
     }
   }

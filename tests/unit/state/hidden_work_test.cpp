@@ -1,5 +1,5 @@
 #include "driver.h"
-#include "tree/range_condition.h"
+#include "state/data/old_conditions.h"
 
 namespace larch::state {
 namespace {
@@ -58,13 +58,11 @@ class HiddenWork : public testing::Test {
   static Key document(int64_t number) { return Key::of("DOC", number); }
   size_t weight_of(const Command& command) {
     const Report report = driver.machine().scout({command}, 1);
-    size_t weight = report.weight;
-    for (const Report::OfCondition& condition : report.conditions) weight += condition.weight;
-    return weight;
+    return report.weight + report.of_conditions;
   }
   size_t bytes_passed_by(const Atomic& group) {
     store.bytes_passed = 0;
-    EXPECT_EQ(driver.status(client, group), Status::retry);
+    EXPECT_EQ(driver.status(client, group), Status::limit);
     EXPECT_FALSE(driver.get(key_of(group.updates.front())));
     return store.bytes_passed;
   }
@@ -101,54 +99,11 @@ TEST_F(HiddenWork, ConditionsOfExistenceReadABoundedAmount) {
   EXPECT_LE(bytes_passed_by(group), 2 * kBound);
 }
 
-TEST_F(HiddenWork, AConditionOnAListOfChildrenReadsABoundedAmount) {
-  const Page children{.root = Key::of("DOC"), .values = false};
-  const Atomic group{.conditions = {same_answer(children, driver.machine().read({}, children))},
-                     .updates = {Set{Key::of("COUNT"), "64"}}};
-  EXPECT_LE(bytes_passed_by(group), 2 * kBound);
-}
-
 TEST_F(HiddenWork, AGroupsUpdatesReadABoundedAmount) {
   Atomic group;
   for (int64_t number = 0; number < kDocuments; ++number)
     group.updates.emplace_back(Increment{document(number)});
   EXPECT_EQ(driver.status(client, group), Status::limit);
-}
-
-TEST_F(HiddenWork, ConditionsThatTheLeaderHasTestedAreNotRead) {
-  Atomic group{.updates = {Set{Key::of("SEEN"), "1"}}};
-  for (int64_t number = 0; number < kDocuments; ++number)
-    group.conditions.push_back({document(number), larch::Test::exists});
-  Advice advice{std::vector(kDocuments, Finding::holds)};
-  advice.findings.front() = Finding::unknown;
-  store.bytes_passed = 0;
-  driver.apply({{kAttachment, Advised{client.request(group), advice}}});
-  EXPECT_TRUE(driver.receive(client).value().ok());
-  EXPECT_EQ(store.bytes_passed, kDocumentBytes);
-}
-
-// As when a write has overtaken its scout. The library sends it again.
-TEST_F(HiddenWork, ALegalGroupWithoutFindingsOnlyWaitsForThem) {
-  Atomic group{.updates = {Set{Key::of("SEEN"), "1"}}};
-  for (int64_t number = 0; number < kDocuments; ++number)
-    group.conditions.push_back({document(number), larch::Test::exists});
-  ASSERT_EQ(driver.status(client, group), Status::retry);
-  driver.apply({{kAttachment, Advised{client.request(group), {std::vector(kDocuments, Finding::holds)}}}});
-  EXPECT_TRUE(driver.receive(client).value().ok());
-}
-
-// Left to itself, the applying thread would stop before it came to that limit, at every try.
-TEST_F(HiddenWork, AScoutFindsThatAGroupReadsTooMuch) {
-  Atomic group{.updates = {Set{Key::of("SEEN"), "1"}}};
-  for (const larch::Test test : {larch::Test::exists, larch::Test::has_value}) {
-    for (int64_t number = 0; number < kDocuments; ++number)
-      group.conditions.push_back({document(number), test});
-  }
-  Advice advice;
-  const Report report = driver.machine().scout({group}, 1);
-  for (const Report::OfCondition& condition : report.conditions) advice.findings.push_back(condition.finding);
-  driver.apply({{kAttachment, Advised{client.request(group), advice}}});
-  EXPECT_EQ(driver.receive(client).value().status, Status::limit);
 }
 
 // It comes by no attachment.
@@ -178,12 +133,13 @@ TEST_F(HiddenWork, ButNoDepositIsDroppedThatCouldHaveBeenTold) {
 }
 
 TEST_F(HiddenWork, AnImpatientScoutSoonGivesUp) {
-  const Page children{.root = Key::of("DOC"), .values = false};
-  const Atomic group{.conditions = {same_answer(children, driver.machine().read({}, children))}};
+  Atomic group;
+  for (int64_t number = 0; number < kDocuments; ++number)
+    group.conditions.push_back({document(number), larch::Test::exists});
   store.bytes_passed = 0;
   EXPECT_TRUE(driver.machine().scout({.command = group, .patience = kDocumentBytes}, 1).gave_up);
   EXPECT_LE(store.bytes_passed, 2 * kDocumentBytes);
-  EXPECT_EQ(driver.machine().scout({group}, 1).conditions.at(0).finding, Finding::holds);
+  EXPECT_FALSE(driver.machine().scout({group}, 1).gave_up);
 }
 
 TEST_F(HiddenWork, AShortSetIsWeighedByWhatItCopiesForEachMerge) {
@@ -213,6 +169,35 @@ TEST(OldEntries, ReadAnyAmountByCursorsAndUpdates) {
   driver.call(client, Set{document, std::string(1000, 'd')});
   EXPECT_EQ(driver.status(client, Atomic{{{document, larch::Test::exists}}, {Increment{document}}}),
             Status::ok);
+}
+
+TEST(OldEntries, RepeatAReadAsACondition) {
+  Driver driver;
+  driver.apply({{kAttachment, RaiseFormat{kFormat5}}});
+  Client client = driver.open();
+  const Page children{.root = Key::of("DOC"), .limit = 2};
+  const std::string same = codec::encode(RangeCondition::on(children, driver.machine().read({}, children)));
+  const Atomic group{{{.test = larch::Test::same_answer, .value = same}}, {Set{Key::of("DOC", 1), "new"}}};
+  EXPECT_EQ(driver.status(client, group), Status::ok);
+  EXPECT_EQ(driver.status(client, group), Status::condition_failed);
+  driver.apply({{kAttachment, RaiseFormat{kFormat6}}});
+  EXPECT_EQ(driver.status(client, group), Status::invalid);
+}
+
+TEST(OldEntries, WaitForALeadersFindingsAndThenTrustThem) {
+  Driver driver({.max_atomic_output = 100});
+  driver.apply({{kAttachment, RaiseFormat{kFormat5}}});
+  Client client = driver.open();
+  const Key document = Key::of("DOC");
+  driver.call(client, Set{document, std::string(1000, 'd')});
+  const Atomic group{{{document, larch::Test::exists}}, {Set{Key::of("SEEN"), "1"}}};
+  EXPECT_EQ(driver.status(client, group), Status::retry);
+  for (const auto& [finding, status] :
+       {std::pair(Finding::holds, Status::ok), std::pair(Finding::fails, Status::condition_failed),
+        std::pair(Finding::too_much, Status::limit)}) {
+    driver.apply({{kAttachment, Advised{client.request(group), {{finding}}}}});
+    EXPECT_EQ(driver.receive(client).value().status, status);
+  }
 }
 
 // A leader of that release may have told it.

@@ -4,7 +4,6 @@
 #include <rocksdb/perf_context.h>
 
 #include "storage/rocks/rocks_store.h"
-#include "tree/range_condition.h"
 #include "unit/state/driver.h"
 #include "unit/storage/scratch.h"
 
@@ -114,13 +113,6 @@ TEST_P(PurgedCharts, ScoutedConditionsStepOverFewDeletedKeys) {
   for (int64_t chart = 0; chart < kCharts; ++chart)
     group.conditions.push_back({Key::of("PAT", chart, 1), larch::Test::absent});
   EXPECT_LT(steps_to_apply(group), kMostSteps);
-}
-
-TEST_P(PurgedCharts, AScoutedRangeConditionStepsOverFewInEitherDirection) {
-  for (const bool reverse : {true, false}) {
-    const Page page{.root = Key::of("PAT"), .scope = Scope::children, .reverse = reverse};
-    EXPECT_LT(steps_to_apply(Atomic{{same_answer(page, driver_.machine().read({}, page))}}), kMostSteps);
-  }
 }
 
 TEST_P(PurgedCharts, AScoutedMergeAndItsStepsStepOverFew) {
