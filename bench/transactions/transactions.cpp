@@ -188,7 +188,7 @@ void transfers(Clients& clients, size_t sessions) {
              waits.summary());
 }
 
-// Beside a session on another machine that keeps incrementing.
+// Beside a session on another machine that keeps incrementing. With no bytes, it kills instead.
 void large(Clients& clients, size_t value_bytes) {
   constexpr int64_t kUpdates = 100'000;
   Session session = clients[0].open();
@@ -201,11 +201,14 @@ void large(Clients& clients, size_t value_bytes) {
     });
     for (int64_t round = 0; round < 5; ++round) {
       Commit commit;
-      for (int64_t node = 0; node < kUpdates; ++node)
-        commit.updates.emplace_back(
-            Set{Key::of("Large", value_bytes, round, node), std::string(value_bytes, 'v')});
+      const Key root = Key::of("Large", value_bytes, round);
+      for (int64_t node = 0; node < kUpdates; ++node) {
+        commit.updates.push_back(value_bytes > 0
+                                     ? Update(Set{root.child(node), std::string(value_bytes, 'v')})
+                                     : Kill{root.child(node)});
+      }
       timed(commits, [&] { LARCH_CHECK(Try(session).commit(std::move(commit))); });
-      LARCH_CHECK(session.get(Key::of("Large", value_bytes, round, kUpdates - 1)));
+      LARCH_CHECK(session.get(root.child(kUpdates - 1)).has_value() == (value_bytes > 0));
       std::this_thread::sleep_for(1s);
     }
   }
@@ -222,6 +225,7 @@ bool run(std::string_view workload, Clients& clients) {
       {"busy-no-claims", [&] { busy_node(clients, clients.size(), Claims::none); }},
       {"transfers", [&] { transfers(clients, 64); }},
       {"large-short", [&] { large(clients, 20); }},
+      {"large-kills", [&] { large(clients, 0); }},
       {"large-long", [&] { large(clients, 672); }}};
   const auto found = workloads.find(workload);
   if (found != workloads.end()) found->second();
