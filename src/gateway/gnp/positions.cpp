@@ -74,8 +74,6 @@ Order order_at(std::string_view position, size_t last_subscript, bool reverse) {
   return {Key{std::string(position.substr(0, last_subscript)).append(kEmptySubscript)}, true};
 }
 
-Query query_at(std::string_view position) { return {Key{std::string(without_step(position))}}; }
-
 // To YottaDB an empty last subscript stands before its siblings, and to a Query in reverse, after them.
 Query reverse_query_at(std::string_view position) {
   if (!position.ends_with('\0' + std::string(kEmptySubscript))) return {Key{std::string(position)}, true};

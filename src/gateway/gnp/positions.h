@@ -11,7 +11,6 @@ namespace larch::gnp {
 
 // `last_subscript` is that subscript's offset, or zero to step through the names of globals.
 Order order_at(std::string_view position, size_t last_subscript, bool reverse);
-Query query_at(std::string_view position);
 Query reverse_query_at(std::string_view position);
 
 }  // namespace larch::gnp

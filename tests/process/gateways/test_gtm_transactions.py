@@ -33,7 +33,7 @@ def test_a_conflict_restores_variables_locks_and_scratch_nodes_and_applies_once(
              "+$increment(^TMP($job))+$increment(^N) lock +^OLD,+^NEW($trestart) PAUSE tcommit")
     other.run(change)
     assert m.run("") == ""
-    assert other.run("lock +^NEW(0):30 write $test lock +^NEW(1):0 write $test") == "10"
+    assert other.run("lock +^NEW(0):0 write $test lock +^NEW(1):0 write $test") == "10"
     assert m.run("") == ""
     assert m.run("write kept,lost,^TMP($job),^N lock -^OLD,-^OLD") == "1211"
     assert other.run("lock +^OLD:0 write $test") == "1"
@@ -66,6 +66,15 @@ def test_the_fourth_try_commits_though_others_never_stop_writing(make_directory,
                  "set ^A=x+1E6,tries=$trestart tcommit  lock  write tries")
     assert max(said) in "123"
     assert m.run("set ^STOP=1 write ^A\\1E6") == "5"
+
+
+def test_the_names_that_a_fourth_try_takes_early_never_close_a_cycle(pair):
+    m, other = pair
+    other.run("lock +^NEW")
+    m.start("tstart () set x=$get(^A) lock:$trestart=3 +^NEW lock +^OLD trestart:$trestart<3  tcommit  lock")
+    assert not m.finished(within=1)
+    assert other.run("lock +^OLD:5 write $test lock") == "1"
+    assert m.result() == ""
 
 
 def test_leaving_a_transaction_by_zgoto_rolls_it_back_and_frees_its_locks(pair):
@@ -125,7 +134,7 @@ def test_a_transaction_over_a_local_file_may_only_read_larch(mixed):
         pause(m, "tstart () set ^TMP=^TMP+^A lock +^L($trestart) PAUSE tcommit  write ^TMP lock")
         other.run(change)
         assert m.run("") == ""
-        assert other.run("lock +^L(0):30 write $test lock") == "1"
+        assert other.run("lock +^L(0):0 write $test lock") == "1"
         assert m.run("") == ("2" if "^A" in change else "7")
 
 

@@ -103,14 +103,12 @@ std::vector<gnp::LockName> Conversation::whole_list(const std::vector<gnp::LockN
 bool Conversation::acquire(bool may_wait) {
   const LockWait wait{lock_has_timed_out, [&] { return !may_wait || lock_must_yield(); }};
   const std::vector<Key> lacking = locks_.holds.lacking(request_.names);
-  Result result =
-      lacking.empty() ? process_.confirm_locks(wait) : process_.lock(lacking, LockMode::exclusive, wait);
+  Result result = lacking.empty() ? process_.confirm_locks(wait) : transactions_.lock(lacking, wait);
   if (result.status == Status::lock_timeout || (!result.ok() && lock_error_makes_way())) {
     on_lock_refused();
     return false;
   }
   or_throw(std::move(result));
-  transactions_.on_locked(lacking);
   locks_.grants.push_back(locks_.holds.grant(request_.claim, request_.names));
   return true;
 }

@@ -36,7 +36,7 @@ void Transactions::catch_up() {
   if (level > 0 && has_restarted) {
     undo(0);
     levels_.resize(1);
-    early_locks_.give_back();
+    early_locks_.on_restart();
     reads_ = 0;
     claim_ = shared_.restart(BootClock::now() - began_);
     if (restarts_ == 0) claim_.reset();  // What follows is an error trap.
@@ -82,7 +82,7 @@ bool Transactions::commit() {
 void Transactions::take_turn() {
   std::optional<Claim> claim = std::exchange(claim_, std::nullopt);
   if (!claim || (claim->reads.empty() && claim->writes.empty())) return;
-  early_locks_.take();
+  if (restarts_ >= kLastTry) early_locks_.take();
   has_turn_ = true;
   shared_.on_claimed(or_throw(process_.read(std::move(*claim))));
   began_ = BootClock::now();

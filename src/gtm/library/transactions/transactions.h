@@ -44,8 +44,8 @@ class Transactions {
   void check_may_update() const;
 
   Locks& locks() { return locks_; }
-  void on_locked(const std::vector<Key>& names) {
-    if (is_open()) early_locks_.note(names);
+  Result lock(const std::vector<Key>& names, const LockWait& wait) {
+    return is_open() ? early_locks_.lock(names, wait) : process_.lock(names, LockMode::exclusive, wait);
   }
   // Those that were held at the last TSTART, or null.
   const gnp::Holds* old_locks() const { return is_open() ? &levels_.back().holds : nullptr; }
