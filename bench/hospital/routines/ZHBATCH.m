@@ -1,8 +1,16 @@
 ZHBATCH ; Jobs that go through a file, and write nothing to the terminal until they are done.
         quit
         ;
-rebuild(count)  new record
-        for record=1:1:count do reindex^ZHFILE("HISTORY",record)
+rebuild(count)  ; Kills and sets each index entry. It looks the fields up once, as a job over a whole file does.
+        new field,how,label,node,piece,places,record,target,value set label=""
+        for  set label=$order(^ZHDD("HISTORY","INDEXED",label)) quit:label=""  do
+        . do define^ZHFILE("HISTORY",label) set places(field)=node_"^"_piece
+        do lock^ZHTERM("^ZHHISTORY(0)")
+        set record=0 for  set record=$order(^ZHHISTORY(record)) quit:'record!(record>count)  do
+        . set field="" for  set field=$order(places(field)) quit:'field  do
+        . . set value=$piece($get(^ZHHISTORY(record,+places(field))),"^",$piece(places(field),"^",2)),sum=sum+value
+        . . for how="KILL","SET" xecute ^ZHDD("HISTORY",field,"INDEX",1,how)
+        lock -^ZHHISTORY(0)
         quit
         ;
 report(count)   ; The oldest results, by kind. Their index leads all over a file that nothing else reads.
