@@ -88,9 +88,9 @@ Result Process::execute_all(std::vector<Command> commands) {
   session();
   std::list<Ticket> tickets;
   for (Command& command : commands) tickets.push_back(session_->start(std::move(command)));
-  Result last;
-  for (Ticket& ticket : tickets) last = await(std::move(ticket));
-  return last;
+  for (; tickets.size() > 1; tickets.pop_front()) await_until(tickets.front(), {});
+  // A process that is being stopped must know whether to leave the private part of its transaction.
+  return *await_until(tickets.back(), {}, /*outlasts_stop=*/true);
 }
 
 // A job interrupt can wait, as the program is to go on afterwards as if nothing had happened.
@@ -202,7 +202,7 @@ Result Process::await_read(Ticket ticket) {
   return result ? std::move(*result) : interrupted();
 }
 
-std::optional<Result> Process::await_until(Ticket& ticket, const Condition& gives_up) {
+std::optional<Result> Process::await_until(Ticket& ticket, const Condition& gives_up, bool outlasts_stop) {
   for (Duration patience = kFirstWait;;) {
     if (std::optional<Result> result = ticket.take(patience)) {
       // A lost write must not surface as an M error at this later line.
@@ -212,7 +212,8 @@ std::optional<Result> Process::await_until(Ticket& ticket, const Condition& give
     }
     if (is_told_to_stop()) {
       session_->cancel_lock();
-      return Result::failure(Status::outcome_unknown, "the process is being stopped");
+      std::optional<Result> late = outlasts_stop ? ticket.take(kLongestGoodbye) : std::nullopt;
+      return late ? late : Result::failure(Status::outcome_unknown, "the process is being stopped");
     }
     // The alarm may ring just after the handlers have run, and they may set another.
     patience = time_to_next_look();

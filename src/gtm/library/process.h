@@ -85,7 +85,7 @@ class Process {
   Condition is_over(const LockWait& wait) const;
   void abandon(Ticket ticket);
   bool settle(const Condition& gives_up);
-  std::optional<Result> await_until(Ticket& ticket, const Condition& gives_up);
+  std::optional<Result> await_until(Ticket& ticket, const Condition& gives_up, bool outlasts_stop = false);
   Result await_read(Ticket ticket);
   void await_deferred();
 

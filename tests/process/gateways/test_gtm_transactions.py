@@ -3,6 +3,7 @@
 import pytest
 
 from cluster import wait_for
+from test_gtm_deferred import outage
 
 
 @pytest.fixture
@@ -82,6 +83,32 @@ def test_leaving_a_transaction_by_zgoto_rolls_it_back_and_frees_its_locks(pair):
     assert m.run('do try("tstart  set ^A=1,^TMP($job)=1 lock +^L zgoto "_$zlevel) write $tlevel') == "0"
     assert other.run("lock +^L:30 write $test") == "1"
     assert m.run("write $data(^A),$data(^TMP)") == "00"
+
+
+def test_a_node_that_goes_just_after_its_data_restarts_too(pair):
+    m, other = pair
+    m.run("set ^Q=1")
+    assert pause(m, 'tstart () write $data(^Q) PAUSE write $get(^Q,"none") tcommit') == "1"
+    other.run("kill ^Q")
+    assert [m.run(""), m.run("")] == ["0", "none"]
+
+
+def test_a_process_that_is_stopped_in_its_commit_leaves_both_parts(cluster, pair):
+    m, other = pair
+    job = m.run("write $job")
+    with outage(cluster):
+        assert m.run("tstart () set ^A=1,^TMP($job)=1 write ! tcommit") == ""
+        assert not m.finished(within=.5)
+        m.process.terminate()
+        assert not m.finished(within=.5)
+    m.process.wait(60)
+    assert other.run(f"write $data(^A)=$data(^TMP({job}))") == "1"
+
+
+def test_a_transaction_may_span_lines_in_direct_mode(gtm):
+    names = ",".join(f"v{number}" for number in range(100))
+    gtm.tool("mumps", "-direct", commands=f"tstart ({names})\nset ^A=1\nwrite 1/0\ntcommit\n")
+    assert gtm.mumps().run("write ^A") == "1"
 
 
 def test_a_node_that_goes_between_two_reads_restarts_and_is_no_error(pair):

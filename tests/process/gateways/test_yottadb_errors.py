@@ -154,3 +154,29 @@ def test_a_c_program_that_is_ended_in_a_wait_frees_its_locks_at_once(waiting_hos
     host.send_signal(end)
     host.wait(60)
     assert m.run("lock +^OWN:0 write $test") == "1"
+
+
+CALLS_IN = r"""
+#include <stdlib.h>
+#include "libyottadb.h"
+ydb_buffer_t a = {2, 2, "^A"}, b = {2, 2, "^B"};
+int work(void* words) {
+  ydb_set_s(&a, 0, NULL, &a);
+  if (ydb_ci("run", ((char**)words)[1]) == YDB_OK) exit(1);
+  ydb_set_s(&b, 0, NULL, &b);
+  return atoi(((char**)words)[2]) ? YDB_OK : YDB_TP_ROLLBACK;
+}
+int main(int count, char** words) { ydb_tp_s(work, words, NULL, 0, NULL); return 0; }
+"""
+
+
+@needs_yottadb
+@pytest.mark.parametrize("command", ["tcommit", "trollback"])
+@pytest.mark.parametrize("commits", ["0", "1"])
+def test_a_call_in_cannot_end_its_callers_transaction(gtm, command, commits):
+    compile_c(gtm.folder, CALLS_IN, "host", *linked_with(gtm.environment["gtm_dist"]))
+    (gtm.folder / "run.m").write_text("run(line) xecute line quit\n")
+    (gtm.folder / "calls").write_text("run: void run^run(I:ydb_char_t*)\n")
+    subprocess.run(["./host", command, commits], cwd=gtm.folder, env={**gtm.environment, "GTMCI": "calls"},
+                   check=True, timeout=60)
+    assert gtm.mumps().run("write $data(^A),$data(^B)") == commits * 2

@@ -123,8 +123,10 @@ Answer Globals::read_shared(const Reference& reference, std::string_view node, S
   const auto ask = [&](const Read& asked) {
     last_ = merging != nullptr ? merging->read(asked) : transactions_.read(asked);
   };
+  // ZWRITE gets a value once $DATA has said that there is one.
+  const bool was_just_there = last_.number % 10 == 1 && std::get<Data>(reads_[1]).key.bytes == node;
   ask(*read);
-  if (reference.access == Access::get && !last_.value) transactions_.on_missing_value();
+  if (reference.access == Access::get && !last_.value) transactions_.on_missing_value(was_just_there);
   // An earlier process with the same $JOB may have left nodes there.
   while (side != Side::plain && scratch_.place_of(last_.key.bytes).side == Side::own) {
     const bool reverse = is_reverse(reference.access);

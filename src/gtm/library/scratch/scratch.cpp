@@ -46,7 +46,7 @@ Scratch::Place Scratch::look_at(std::string_view key) {
 
 // The lock is shared, so that two who ask don't take each other for its holder.
 bool Scratch::is_locked(Key name) {
-  Result result = process_.lock({name}, LockMode::shared, {[] { return true; }});
+  Result result = process_.execute(Lock{{name}, LockMode::shared, 0ms});
   if (result.status == Status::lock_timeout) return true;
   or_throw(std::move(result));
   or_throw(process_.execute(Unlock{{std::move(name)}, LockMode::shared}));

@@ -46,19 +46,27 @@ void Transactions::catch_up() {
   }
 }
 
-void Transactions::begin() {
+void Transactions::begin(uintptr_t depth) {
   follow_engine();
   if (process_.interpreter().transaction_level() != levels_.size()) return;
   if (is_open()) {
     shared_.begin_level();
   } else {
     restarts_ = tries_ = 0;
+    first_depth_ = depth;
     began_ = BootClock::now();
   }
   levels_.push_back({scratch_.nodes().mark(), locks_.holds});
 }
 
-bool Transactions::commit() {
+// Whether M code has been entered anew since the transaction began, by a call-in or a trigger. The engine may
+// then refuse to end it, but only after the hook has run. M's own calls leave the C stack alone.
+bool Transactions::is_called_in(uintptr_t depth) const {
+  constexpr uintptr_t kLeastFrames = 256;
+  return depth != 0 && (first_depth_ == 0 || depth + kLeastFrames < first_depth_);
+}
+
+bool Transactions::commit(uintptr_t depth) {
   follow_engine();
   if (!is_open()) return true;
   if (levels_.size() > 1) {
@@ -66,6 +74,8 @@ bool Transactions::commit() {
     shared_.commit_level();
     return true;
   }
+  if (is_called_in(depth))
+    throw Error(Status::invalid, "a call-in or a trigger can't commit a transaction that began outside it");
   // The engine may yet find a conflict in that file, and restart what Larch has applied.
   const bool has_used_file = process_.interpreter().has_used_file();
   if (has_used_file && shared_.has_writes())
@@ -100,10 +110,11 @@ bool Transactions::succeeds(std::vector<Command> requests) {
 }
 
 // A turn may bring a value whose write can yet be lost. The program must not give up for such a reason.
-bool Transactions::roll_back_by_command(long level) {
+bool Transactions::roll_back_by_command(long level, uintptr_t depth) {
   follow_engine();
   if (level < 0) level += std::ssize(levels_);
   if (level < 0 || level >= std::ssize(levels_)) return true;  // The engine raises an error.
+  if (level == 0 && is_called_in(depth)) return true;          // If it agrees, catch_up() will see that.
   try {
     if (level == 0 && shared_.saw_uncommitted() && !reads_hold()) return false;
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
@@ -191,8 +202,8 @@ Result Transactions::update(Update update) {
 }
 
 // The node may have gone since this try found it, and then the error would be no fault of the program's.
-void Transactions::on_missing_value() {
-  if (is_open() && needs_value && !reads_hold()) throw EngineError::restart();
+void Transactions::on_missing_value(bool was_just_there) {
+  if (is_open() && (needs_value || was_just_there) && !reads_hold()) throw EngineError::restart();
 }
 
 void Transactions::check_may_update() const {
@@ -208,7 +219,7 @@ void Transactions::intercept_commands() {
   const auto intercept = [&](Operation operation, const std::vector<size_t>& api_calls, const auto& step) {
     interpreter.before(operation, [&interpreter, step](Call& call) {
       bool goes_on = true;
-      or_raise([&] { goes_on = step(call); });
+      or_raise([&] { goes_on = step(call, reinterpret_cast<uintptr_t>(&call.return_address)); });
       if (goes_on) return;
       // These entries take M's place from their return address, so one can't call another.
       call.target = interpreter.original<void>(Operation::restart);
@@ -216,17 +227,19 @@ void Transactions::intercept_commands() {
     });
     process_.engine().before_calls(api_calls, [step](Call& call) {
       or_raise([&] {
-        if (!step(call)) throw EngineError::restart();
+        if (!step(call, 0)) throw EngineError::restart();
       });
     });
   };
-  intercept(Operation::begin_transaction, layout.api_begin_calls, [this](Call&) {
-    begin();
+  intercept(Operation::begin_transaction, layout.api_begin_calls, [this](Call&, uintptr_t depth) {
+    begin(depth);
     return true;
   });
-  intercept(Operation::commit, layout.api_commit_calls, [this](Call&) { return commit(); });
-  intercept(Operation::roll_back, layout.api_roll_back_calls,
-            [this](Call& call) { return roll_back_by_command(call.argument<int>(0)); });
+  intercept(Operation::commit, layout.api_commit_calls,
+            [this](Call&, uintptr_t depth) { return commit(depth); });
+  intercept(Operation::roll_back, layout.api_roll_back_calls, [this](Call& call, uintptr_t depth) {
+    return roll_back_by_command(call.argument<int>(0), depth);
+  });
   if (process_.settings().restart_all) {
     interpreter.before(Operation::begin_transaction, [](Call& call) {
       constexpr int kNoList = -1;

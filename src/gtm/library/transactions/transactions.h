@@ -39,7 +39,7 @@ class Transactions {
   // Outside a transaction, these go straight to the session.
   Result read(const Read& read);
   Result update(Update update);
-  void on_missing_value();  // The last get found none.
+  void on_missing_value(bool was_just_there);  // The last get found none.
   // Throws in a transaction that the engine began by itself, for a trigger on a local file.
   void check_may_update() const;
 
@@ -60,9 +60,11 @@ class Transactions {
   };
 
   void catch_up();
-  void begin();
-  bool commit();                          // False if the engine must restart.
-  bool roll_back_by_command(long level);  // The same.
+  // `depth` is that of M code in the C stack, or 0 for YottaDB's C API.
+  void begin(uintptr_t depth);
+  bool commit(uintptr_t depth);                            // False if the engine must restart.
+  bool roll_back_by_command(long level, uintptr_t depth);  // The same.
+  bool is_called_in(uintptr_t depth) const;
   void roll_back(size_t level);
   void undo(size_t level);
   void end();
@@ -81,6 +83,7 @@ class Transactions {
   EarlyLocks early_locks_{process_};
   std::vector<Level> levels_;
   Transaction shared_;          // Its part in Larch, which has one level fewer.
+  uintptr_t first_depth_ = 0;   // Of the outermost TSTART.
   Instant began_;               // The present try.
   std::optional<Claim> claim_;  // For it, until it first needs Larch.
   bool has_turn_ = false;
