@@ -5,12 +5,15 @@
 #include <utility>
 
 #include "base/planted.h"
+#include "base/prefetch.h"
 
 namespace larch::server {
 namespace {
 
 constexpr size_t kChunks = 128;
 constexpr size_t kWritesPerSlot = 8;
+constexpr size_t kLinkedAtOnce = 32;
+constexpr size_t kNoSlot = SIZE_MAX;
 constexpr size_t kMostBytes = 64 << 20;
 constexpr size_t kMostChunksDated = 1 << 16;
 // About 20 ms of the core thread. A check that needs more counts as too old.
@@ -64,10 +67,8 @@ size_t WriteWindow::slot(size_t table, std::string_view key) const {
 
 void WriteWindow::add(InputNumber input, Writer writer, const Span& span, bool may_remove) {
   if (!span.is_sound()) return;  // Its request is invalid.
-  if (chunks_.empty() || chunks_.back().writes.size() == chunk_writes_) {
-    while (chunks_.size() * chunk_writes_ >= most_writes_ || bytes_ > kMostBytes) forget_oldest_chunk();
-    chunks_.emplace_back().writes.reserve(chunk_writes_);
-  }
+  if (chunks_.empty() || chunks_.back().writes.size() == chunk_writes_) begin_chunk();
+  prefetch(chunks_.back().writes.data() + std::min(chunks_.back().writes.size() + 4, chunk_writes_ - 1), sizeof(Write));
   Chunk& chunk = chunks_.back();
   Write& write = chunk.writes.emplace_back(Write{.input = input,
                                                  .writer = writer,
@@ -78,23 +79,51 @@ void WriteWindow::add(InputNumber input, Writer writer, const Span& span, bool m
   chunk.bounds.append(span.begin).append(span.end);
   bytes_ += span.begin.size() + span.end.size();
 
-  const Serial serial = next_++;
-  const auto join = [&](size_t link, size_t to) {
-    if (const Serial before = std::exchange(last_[to], serial))
-      write.back.at(link) = static_cast<uint32_t>(std::min<Serial>(serial - before, UINT32_MAX));
-  };
+  ++next_;
+  Slots& slots = unlinked_.emplace_back();
+  slots.fill(kNoSlot);
   const Place place = place_of(span);
-  for (size_t depth = 0; depth < place.depths; ++depth) join(depth, slot(depth, place.roots.at(depth)));
+  for (size_t depth = 0; depth < place.depths; ++depth) slots.at(depth) = slot(depth, place.roots.at(depth));
   const bool is_node = place.depths > 0 && is_one_node(span);
-  join(kDepths, is_node ? slot(kNodeTable, span.begin) : slot(kRangeTable, place.deepest()));
+  slots.back() = is_node ? slot(kNodeTable, span.begin) : slot(kRangeTable, place.deepest());
+  if (unlinked_.size() == kLinkedAtOnce) link();
 }
 
-void WriteWindow::forget_oldest_chunk() {
-  forgotten_.push_back(chunks_.front().writes.back().input);
-  if (forgotten_.size() > kMostChunksDated) forgotten_.pop_front();
-  bytes_ -= chunks_.front().bounds.size();
-  first_ += chunk_writes_;
-  chunks_.pop_front();
+// Most of a write's slots are not in the processor's cache, so many are fetched together.
+void WriteWindow::link() {
+  for (const Slots& slots : unlinked_) {
+    for (const size_t to : slots) {
+      if (to != kNoSlot) prefetch(&last_[to], sizeof(Serial));
+    }
+  }
+  Serial serial = next_ - unlinked_.size();
+  for (const Slots& slots : unlinked_) {
+    Write& write = chunks_.back().writes[(serial - first_) % chunk_writes_];
+    for (size_t link = 0; link < kLinks; ++link) {
+      const Serial before = slots.at(link) == kNoSlot ? 0 : std::exchange(last_[slots.at(link)], serial);
+      if (before != 0) write.back.at(link) = static_cast<uint32_t>(std::min<Serial>(serial - before, UINT32_MAX));
+    }
+    ++serial;
+  }
+  unlinked_.clear();
+}
+
+void WriteWindow::begin_chunk() {
+  link();
+  Chunk next;  // It takes over the memory of one that is forgotten.
+  while (chunks_.size() * chunk_writes_ >= most_writes_ || bytes_ > kMostBytes) {
+    next = std::move(chunks_.front());
+    chunks_.pop_front();
+    forgotten_.push_back(next.writes.back().input);
+    if (forgotten_.size() > kMostChunksDated) forgotten_.pop_front();
+    bytes_ -= next.bounds.size();
+    first_ += chunk_writes_;
+  }
+  next.writes.clear();
+  next.writes.reserve(chunk_writes_);
+  next.bounds.clear();
+  if (next.bounds.capacity() > kMostBytes / kChunks) next.bounds.shrink_to_fit();
+  chunks_.push_back(std::move(next));
 }
 
 // Whether that write, if there is one, may be of a later input.
@@ -127,7 +156,8 @@ void WriteWindow::add_chains(const Span& span, InputNumber since, std::vector<Ch
 }
 
 std::optional<Refusal> WriteWindow::check(const ReadSpans::Unpacked& reads, Writer reader,
-                                          InputNumber checked) const {
+                                          InputNumber checked) {
+  link();
   std::vector<Chain> chains;
   for (const DatedSpans* dated : {&reads.keys, &reads.occupied}) {
     for (size_t position = 0; position < dated->spans.size(); ++position) {

@@ -30,7 +30,7 @@ class WriteWindow {
   void add(InputNumber input, Writer writer, const Span& span, bool may_remove);
   // Writes up to `checked` are passed over. So are the reader's own: if an earlier copy of its request has
   // applied then this one is a repeat, and if not then that wrote nothing.
-  std::optional<Refusal> check(const ReadSpans::Unpacked& reads, Writer reader, InputNumber checked) const;
+  std::optional<Refusal> check(const ReadSpans::Unpacked& reads, Writer reader, InputNumber checked);
 
  private:
   static constexpr size_t kDepths = 4;  // A global, and three subscripts.
@@ -60,10 +60,12 @@ class WriteWindow {
     InputNumber since;
   };
   struct Place;
+  using Slots = std::array<size_t, kLinks>;
 
   static Place place_of(const Span& span);
   size_t slot(size_t table, std::string_view key) const;
-  void forget_oldest_chunk();
+  void begin_chunk();
+  void link();
   const Chunk& chunk_of(Serial serial) const { return chunks_[(serial - first_) / chunk_writes_]; }
   const Write& at(Serial serial) const { return chunk_of(serial).writes[(serial - first_) % chunk_writes_]; }
   bool may_follow(Serial serial, InputNumber input) const;
@@ -74,6 +76,7 @@ class WriteWindow {
   const size_t slots_;
   std::vector<Serial> last_;  // In each slot of each table.
   std::deque<Chunk> chunks_;
+  std::vector<Slots> unlinked_;  // Of the last writes, which are all in the last chunk.
   size_t bytes_ = 0;
   Serial first_ = 1;
   Serial next_ = 1;
