@@ -5,6 +5,7 @@ import contextlib
 import json
 import shutil
 import subprocess
+import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -159,6 +160,24 @@ def test_history_lists_what_took_effect_and_who_did_it(cluster, folder):
     assert [change["what"] for change in archiver.history("^A(1)", "--since", between)] == later
     assert archiver.history("^A(1)", "--until", between) == changes[:3]
     assert f"larch[{early.pid}]  set ^A=1\n" in larch("history", "^A(1)", "--from", archiver.backups).stdout
+
+
+LARGE_TRANSACTIONS = """
+import contextlib, larch
+db = larch.connect()
+for value, commits in ("kept", True), ("refused", False):
+    with contextlib.suppress(larch.ConditionFailed), db.atomic() as block:
+        db["A"].update(dict.fromkeys(range(10_000), value))
+        block.expect_exists(("NOTHING",), not commits)
+"""
+
+
+def test_history_lists_the_parts_of_a_transaction_only_if_it_committed(cluster, archiver):
+    subprocess.run([sys.executable, "-c", LARGE_TRANSACTIONS], check=True,
+                   env={**cluster.environment(), "PYTHONPATH": str(Path(LARCH).parent / "python")})
+    archiver.catch_up()
+    assert [change["what"] for change in archiver.history("^A(7)")] == ['set ^A(7)="kept"']
+    assert nodes_of(archiver.recover("^A(7)", "--at", "latest").stdout) == ['^A(7)="kept"']
 
 
 def test_a_damaged_or_missing_piece_is_named_and_what_is_before_it_still_serves(cluster, archiver, folder):

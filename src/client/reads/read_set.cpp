@@ -107,8 +107,8 @@ Claim ReadSet::next_try(std::span<const Update> updates, Duration took) {
 // What it both reads and writes comes first, since no cache holds a busy node.
 std::string ReadSet::questions_for(const std::vector<Span>& writes) const {
   std::vector<Read> reads = ReadList::unpack(try_.first_reads.packed(), kMaxProofReads);
-  std::ranges::stable_partition(reads,
-                                [&](const Read& read) { return overlaps_any(writes, reach_of(read)); });
+  std::stable_partition(reads.begin(), reads.end(),
+                        [&](const Read& read) { return overlaps_any(writes, reach_of(read)); });
   ReadList questions;
   std::unordered_set<std::string> asked;
   for (const Read& read : reads) {

@@ -68,7 +68,8 @@ size_t WriteWindow::slot(size_t table, std::string_view key) const {
 void WriteWindow::add(InputNumber input, Writer writer, const Span& span, bool may_remove) {
   if (!span.is_sound()) return;  // Its request is invalid.
   if (chunks_.empty() || chunks_.back().writes.size() == chunk_writes_) begin_chunk();
-  prefetch(chunks_.back().writes.data() + std::min(chunks_.back().writes.size() + 4, chunk_writes_ - 1), sizeof(Write));
+  prefetch(chunks_.back().writes.data() + std::min(chunks_.back().writes.size() + 4, chunk_writes_ - 1),
+           sizeof(Write));
   Chunk& chunk = chunks_.back();
   Write& write = chunk.writes.emplace_back(Write{.input = input,
                                                  .writer = writer,
@@ -101,7 +102,8 @@ void WriteWindow::link() {
     Write& write = chunks_.back().writes[(serial - first_) % chunk_writes_];
     for (size_t link = 0; link < kLinks; ++link) {
       const Serial before = slots.at(link) == kNoSlot ? 0 : std::exchange(last_[slots.at(link)], serial);
-      if (before != 0) write.back.at(link) = static_cast<uint32_t>(std::min<Serial>(serial - before, UINT32_MAX));
+      if (before != 0)
+        write.back.at(link) = static_cast<uint32_t>(std::min<Serial>(serial - before, UINT32_MAX));
     }
     ++serial;
   }
@@ -167,7 +169,8 @@ std::optional<Refusal> WriteWindow::check(const ReadSpans::Unpacked& reads, Writ
   }
   const auto name = [](const Chain& chain) { return std::pair(chain.last, chain.link); };
   std::ranges::sort(chains, {}, [&](const Chain& chain) { return std::pair(name(chain), chain.since); });
-  chains.erase(std::ranges::unique(chains, {}, name).begin(), chains.end());
+  const auto are_one = [&](const Chain& one, const Chain& other) { return name(one) == name(other); };
+  chains.erase(std::unique(chains.begin(), chains.end(), are_one), chains.end());
 
   std::optional<Refusal> found;
   size_t steps = 0;

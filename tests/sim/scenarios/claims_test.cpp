@@ -85,8 +85,8 @@ TEST_P(Claims, AValueThatWasHandedOnCountsForNothingIfItsWriteFails) {
 }
 
 TEST_P(Claims, ManyFrozenClaimantsTogetherDelayNobodyForTwoSeconds) {
-  std::vector<Program*> frozen;
-  for (int number = 0; number < 4; ++number) frozen.push_back(&loser(3));
+  std::vector<Program*> frozen(4);
+  std::ranges::generate(frozen, [this] { return &loser(3); });
   Program& healthy = loser(1, 1);
   for (Program* each : frozen) start_claim(*each);
   run(10ms);

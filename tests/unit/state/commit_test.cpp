@@ -38,6 +38,7 @@ class Replica {
 
 std::vector<Command> one_by_one(const std::vector<Update>& updates) {
   std::vector<Command> requests;
+  requests.reserve(updates.size() + 1);
   Commit commit{.cover = spans_written(Atomic{.updates = updates})};
   for (const Update& update : updates)
     requests.emplace_back(CommitPart{commit.parts++, kMaxAtomicBytes, {update}});
