@@ -41,15 +41,16 @@ LEASE = 10
 class Clerk(Node):
     """Each start is a new process, with a record of its own. The nemesis takes it for a recorder."""
 
-    def __init__(self, name, folder, words):
+    def __init__(self, name, folder, words, program="clerk.py"):
         super().__init__(name, [], folder)
+        self._program = RELAYS / program
         self.env = {"PYTHONPATH": str(BUILD / "python"), "LARCH_PLANT": self.env.get("LARCH_PLANT", "none")}
         self._words = words
         self._starts = itertools.count(1)
 
     def start(self):
         self._record = self.log.with_name(f"{self.name}-{next(self._starts)}.steps")
-        self.argv = [str(word) for word in (sys.executable, RELAYS / "clerk.py", self._record, *self._words)]
+        self.argv = [str(word) for word in (sys.executable, self._program, self._record, *self._words)]
         return super().start()
 
     def ask_to_finish(self):

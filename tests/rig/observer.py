@@ -20,15 +20,14 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from random import Random
 
 sys.path[:0] = [str(Path(__file__).resolve().parents[1] / path) for path in ["process", "process/gateways"]]
 
 from cluster import larch  # noqa: E402
-from nemesis import ESCROW_FAULTS, LANES, Nemesis, lanes_of  # noqa: E402
+from nemesis import ESCROW_FAULTS, LANES  # noqa: E402
 from omi_client import Agent  # noqa: E402
 from rig import RELAYS  # noqa: E402
-from small_run import run_on_three_servers  # noqa: E402
+from small_run import make_faults, run_on_three_servers  # noqa: E402
 
 FAULTS = [*LANES["servers"], *LANES["network"], *LANES["clients"], *ESCROW_FAULTS]
 # The options of the programs on each agent.
@@ -281,20 +280,6 @@ def make_programs(bed, folder, listener):
                    cwd=folder, check=True)
 
 
-def make_faults(options, bed, programs, testimony):
-    random, deadline = Random(options.seed), time.monotonic() + options.seconds
-    lanes = [(Nemesis(bed, programs, Random(random.random()), bed.folder / "faults.record"), chosen)
-             for names in lanes_of(far=True, crowded=False).values()
-             if (chosen := [name for name in names if name in options.faults])]
-    with ThreadPoolExecutor() as pool:
-        for future in [pool.submit(nemesis.run, names, deadline) for nemesis, names in lanes]:
-            future.result()
-    bed.await_sound()
-    time.sleep(max(1, deadline - time.monotonic()))
-    for nemesis, _ in lanes:
-        testimony.counts.update(nemesis.counts)
-
-
 def observe(options, bed):
     testimony, done, folder = Testimony(), threading.Event(), bed.folder / "programs"
     folder.mkdir()
@@ -312,7 +297,7 @@ def observe(options, bed):
         try:
             for program in programs:
                 program.start()
-            make_faults(options, bed, programs, testimony)
+            testimony.counts.update(make_faults(options, bed, programs))
         except BaseException:
             bed.stop()  # Ends the reader's wait.
             raise

@@ -1,14 +1,32 @@
-"""The command line and the testbed of a check that needs only three distant servers and three agents."""
+"""The command line, testbed and faults of a check that needs only three distant servers and three agents."""
 
 import argparse
+import collections
 import shutil
 import tempfile
+import time
 import traceback
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
+from nemesis import Nemesis, lanes_of
 from rig import DISTANCE
 from testbed import Testbed
+
+
+def make_faults(options, bed, clients):
+    """Returns how many there were of each, once all have healed."""
+    random, deadline = Random(options.seed), time.monotonic() + options.seconds
+    lanes = [(Nemesis(bed, clients, Random(random.random()), bed.folder / "faults.record"), chosen)
+             for names in lanes_of(far=True, crowded=False).values()
+             if (chosen := [name for name in names if name in options.faults])]
+    with ThreadPoolExecutor() as pool:
+        for future in [pool.submit(nemesis.run, names, deadline) for nemesis, names in lanes]:
+            future.result()
+    bed.await_sound()
+    time.sleep(max(1, deadline - time.monotonic()))
+    return sum((nemesis.counts for nemesis, _ in lanes), collections.Counter())
 
 
 def run_on_three_servers(description, faults, check):
