@@ -83,11 +83,12 @@ class Walk(Iterator[Pair]):
         if pages.seat.level is not pages.level:
             pages.check()
         self._has_begun = True
-        while pages.more and not self._nodes:
+        nodes = self._nodes
+        while not nodes:
+            if not pages.more and not nodes:
+                raise StopIteration
             self._load()
-        if self._nodes:
-            return self._nodes.popleft()
-        raise StopIteration
+        return nodes.popleft()
 
 
 # Each session's long walks.

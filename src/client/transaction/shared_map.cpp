@@ -2,6 +2,8 @@
 
 #include <absl/hash/hash.h>
 
+#include <tuple>
+
 namespace larch::client {
 
 const SharedMap::Entry* SharedMap::from(std::string_view position) const {
@@ -35,23 +37,32 @@ const SharedMap::Entry* SharedMap::before(std::string_view position) const {
 }
 
 void SharedMap::erase(std::string_view begin, std::string_view end) {
-  if (const Entry* first = from(begin); first != nullptr && first->key < end) splice(begin, end, nullptr);
+  if (const Entry* first = from(begin); first == nullptr || first->key >= end) return;
+  auto [low, rest] = split(std::move(root_), begin);
+  root_ = join(std::move(low), split(std::move(rest), end).second);
 }
 
 void SharedMap::replace(std::string_view begin, std::string_view end, Entry entry) {
+  erase(begin, end);
   const size_t priority = absl::Hash<std::string>()(entry.key);
-  splice(begin, end,
-         counted(std::make_shared<Node>(Node{std::make_shared<const Entry>(std::move(entry)), priority})));
+  insert(root_, counted(std::make_shared<Node>(Node{std::make_shared<const Entry>(std::move(entry)), priority})));
 }
 
 size_t SharedMap::size() const { return root_ ? root_->size : 0; }
 
 size_t SharedMap::bytes() const { return root_ ? root_->bytes : 0; }
 
-void SharedMap::splice(std::string_view begin, std::string_view end, Tree middle) {
-  auto [low, rest] = split(std::move(root_), begin);
-  auto [removed, high] = split(std::move(rest), end);
-  root_ = join(join(std::move(low), std::move(middle)), std::move(high));
+// It adds to the counts on its way down, which saves reading the siblings of its path.
+void SharedMap::insert(Tree& tree, Tree leaf) {
+  Tree* place = &tree;
+  while (*place && (*place)->priority > leaf->priority) {
+    Node& node = *(*place = unshared(std::move(*place)));
+    ++node.size;
+    node.bytes += leaf->bytes;
+    place = leaf->entry->key < node.entry->key ? &node.left : &node.right;
+  }
+  std::tie(leaf->left, leaf->right) = split(std::move(*place), leaf->entry->key);
+  *place = counted(std::move(leaf));
 }
 
 SharedMap::Tree SharedMap::counted(Tree node) {

@@ -52,7 +52,7 @@ class SharedMap {
       visit(*node->entry);
     }
   }
-  void splice(std::string_view begin, std::string_view end, Tree middle);
+  static void insert(Tree& tree, Tree leaf);
   static Tree counted(Tree node);
   static Tree unshared(Tree node);
   static std::pair<Tree, Tree> split(Tree tree, std::string_view position);
