@@ -95,11 +95,17 @@ class BaseAtomic(BaseCalls):
 
     def expect(self, ref: Ref, value: Value | None) -> None:
         """Require that the node had this value before the block, or with None that it had none."""
-        self._apply_together((), (NO_VALUE, ref, b"") if value is None else (EQUALS, ref, value)).result()
+        self._require((NO_VALUE, ref, b"") if value is None else (EQUALS, ref, value))
 
     def expect_exists(self, ref: Ref, exists: bool = True) -> None:
         """Require that the node had a value or descendants, or with False that it had neither."""
-        self._apply_together((), (EXISTS if exists else ABSENT, ref, b"")).result()
+        self._require((EXISTS if exists else ABSENT, ref, b""))
+
+    def _require(self, condition: Condition) -> None:
+        """It never waits, as that would hold up a loop. If the library refuses it later, the commit fails."""
+        call = self._apply_together((), condition)
+        if call.ended(0):
+            call.result()
 
 
 class BaseSession(BaseCalls):

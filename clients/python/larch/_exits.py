@@ -28,7 +28,7 @@ def _close_sessions() -> None:
     seats = list(_seats)
     for call in [seat.close() for seat in seats]:
         call.ended(milliseconds(deadline - time.monotonic()))
-    if any(seat.must_tell for seat in seats):
+    if any(seat.must_tell or seat.has_unfinished_block() for seat in seats):
         print(f"larch: {ABANDONED}", file=sys.stderr)
 
 

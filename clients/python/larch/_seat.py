@@ -228,10 +228,13 @@ class Seat:
         self.handle.cancel_lock()
         return call
 
+    def has_unfinished_block(self) -> bool:
+        level = self.level
+        return level is not None and (level.parent is not None or (level.has_calls and not level.is_leaving))
+
     def has_dropped_block(self) -> bool:
         """For a session that has closed. It says so only once."""
-        level = self.level
-        has_dropped = self.has_abandoned or (level is not None and level.has_calls and not level.is_leaving)
+        has_dropped = self.has_abandoned or self.has_unfinished_block()
         while (level := self.level) is not None:
             level.end()
         self.has_abandoned = self.must_tell = False

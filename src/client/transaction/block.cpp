@@ -212,7 +212,7 @@ Result Block::require(const Condition& condition, bool sees_writes, Database dat
     if (result.ok()) positions_.push_back(conditions_++);
     return result;
   }
-  const Result answer = transaction_.read(
+  Result answer = transaction_.read(
       is_about_subtree(condition.test) ? Read(Data{condition.key}) : Read(Get{condition.key}), database);
   if (!answer.ok()) return answer;
   if (!meets(answer, condition)) note(Kind::write, failed_condition(conditions_));

@@ -152,7 +152,10 @@ Key Overlay::shown_child(const Key& parent, Key after, bool reverse) {
       child = stored_(Order{after.empty() && !parent.empty() ? parent.child("") : after, reverse}).key;
     }
     if (child.empty() || shows_any(child, !jumps)) return child;
-    writes_.hide(reverse ? Span{child.bytes, rest.end} : Span{rest.begin, bounds::past_subtree(child.bytes)});
+    const Span passed =
+        reverse ? Span{child.bytes, rest.end} : Span{rest.begin, bounds::past_subtree(child.bytes)};
+    writes_.hide(passed);
+    if (&latest_ != &writes_) latest_.hide(passed);
     after = std::move(child);
   }
 }

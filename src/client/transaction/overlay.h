@@ -11,7 +11,9 @@ class Overlay {
   // The database's answer, which is ok. It may throw, to give up.
   using Stored = absl::FunctionRef<Result(const Read&)>;
 
-  Overlay(Writes& writes, Stored stored) : writes_(writes), stored_(stored) {}
+  // `latest` has all of `writes`, and perhaps more. It learns what they do, for the next walk.
+  Overlay(Writes& writes, Writes& latest, Stored stored)
+      : writes_(writes), latest_(latest), stored_(stored) {}
 
   // Throws Error as check() does, or if a blind update can't be applied. A page may be short though more
   // follows, but is then not empty.
@@ -36,6 +38,7 @@ class Overlay {
   Result shown_page(const Page& page, const Span& span);
 
   Writes& writes_;
+  Writes& latest_;
   const Stored stored_;
 };
 

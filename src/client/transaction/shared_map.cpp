@@ -1,7 +1,6 @@
 #include "client/transaction/shared_map.h"
 
-#include <absl/hash/hash.h>
-
+#include <functional>
 #include <tuple>
 
 namespace larch::client {
@@ -44,8 +43,9 @@ void SharedMap::erase(std::string_view begin, std::string_view end) {
 
 void SharedMap::replace(std::string_view begin, std::string_view end, Entry entry) {
   erase(begin, end);
-  const size_t priority = absl::Hash<std::string>()(entry.key);
-  insert(root_, counted(std::make_shared<Node>(Node{std::make_shared<const Entry>(std::move(entry)), priority})));
+  const size_t priority = std::hash<std::string>()(entry.key);
+  insert(root_,
+         counted(std::make_shared<Node>(Node{std::make_shared<const Entry>(std::move(entry)), priority})));
 }
 
 size_t SharedMap::size() const { return root_ ? root_->size : 0; }

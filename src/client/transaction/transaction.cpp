@@ -70,7 +70,7 @@ Result Transaction::with_overlay(Writes& writes, Database database, const Work& 
     reads_.add(read, answer);
     return answer;
   };
-  Overlay overlay(writes, stored);
+  Overlay overlay(writes, writes_, stored);
   return result_of([&] { return work(overlay); });
 }
 

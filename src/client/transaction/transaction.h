@@ -29,7 +29,7 @@ class Transaction {
 
   // A page may be short though more follows.
   Result read(const Read& read, Database database) { return read_as_of(writes_, read, database); }
-  // For a walk, which sees the writes that were made before it.
+  // For a walk, which sees the writes that were made before it. It is void once any of those is undone.
   Snapshot snapshot() const { return writes_; }
   Result read_as_of(Snapshot& snapshot, const Read& read, Database database);
 

@@ -255,6 +255,23 @@ def test_a_close_fails_if_a_block_is_still_open(larch, db, other):
     assert not other["BED"]
 
 
+@pytest.mark.parametrize("ending", ["pass", "beds.close()"])
+def test_an_exit_tells_of_a_block_that_was_dropped(shared, ending):
+    script = f"""if True:
+        import larch
+        def free_beds():
+            with db.atomic():
+                yield 1
+        db = larch.connect()
+        beds = free_beds()
+        db.set(("BED", next(beds)), "Ada")
+        {ending}
+    """
+    done = subprocess.run([sys.executable, "-c", script], env=shared.environment(), capture_output=True,
+                          check=True, timeout=60)
+    assert b"left unfinished" in done.stderr
+
+
 def test_an_abandoned_level_fails_the_block_around_it(larch, db):
     with pytest.raises(larch.Invalid, match="left unfinished"), db.atomic():
         db.set(("A",), 1)

@@ -151,3 +151,33 @@ def test_tasks_that_transact_on_one_counter_number_every_order(larch, shared, db
         return sum(await asyncio.gather(*(clerk() for _ in range(8))), [])
 
     assert sorted(asyncio.run(main())) == list(db["INDEX"].to_dict()) == list(range(1, 81))
+
+
+def test_a_lock_wait_in_a_block_can_be_cancelled(larch, in_asyncio, other):
+    async def work(db):
+        async with db.atomic() as block:
+            wait = asyncio.create_task(block.lock(("BUSY",)))
+            await asyncio.sleep(0)
+            wait.cancel()
+            await asyncio.wait([wait])
+            await db.set(("A",), 1)
+        with pytest.raises(larch.Aborted):
+            async with db.atomic() as block:
+                await asyncio.gather(block.lock(("BUSY",), 0), block.set(("A",), 2), return_exceptions=True)
+        other.unlock_all()
+        await db.set(("LATER",), 1)
+        assert other.lock(("BUSY",), timeout=0)
+
+    assert other.lock(("BUSY",))
+    in_asyncio(work)
+    assert other.get(("A",)) == b"1"
+
+
+def test_a_deferred_scope_ends_well_if_its_transaction_wins_a_later_try(db, other):
+    def work(block):
+        if db["N"].increment() == 1:
+            other["N"].increment(10)
+
+    with db.deferred():
+        db.transact(work)
+    assert other.get(("N",)) == b"11"

@@ -34,6 +34,9 @@ class Transactions : public testing::Test, protected model::Calls {
   Result read(const Read& read) {
     return insist([&](auto database) { return transaction_.read(read, database); });
   }
+  Result read_as_of(Transaction::Snapshot& snapshot, const Read& read) {
+    return insist([&](auto database) { return transaction_.read_as_of(snapshot, read, database); });
+  }
   Result write(const Update& update) {
     return insist([&](auto database) { return transaction_.write(update, database); });
   }
@@ -85,6 +88,8 @@ TEST_F(Transactions, AnswerAndCommitAsAPlainTreeWould) {
     flaky_ = round % 2 == 0;
     transaction_ = {};
     std::vector<Tree> levels = {stored_};
+    Transaction::Snapshot of_walk;
+    Tree at_walk = stored_;
     for (int step = 0; step < 40; ++step) {
       Tree& inside = levels.back();
       if (const int64_t kind = below(24); kind < 10) {
@@ -109,6 +114,13 @@ TEST_F(Transactions, AnswerAndCommitAsAPlainTreeWould) {
       } else if (kind == 13) {
         levels.resize(1 + static_cast<size_t>(below(levels.size())));
         transaction_.roll_back(levels.size() - 1);
+        of_walk = transaction_.snapshot();
+        at_walk = levels.back();
+      } else if (kind == 14) {
+        of_walk = transaction_.snapshot();
+        at_walk = inside;
+      } else if (const Read old = any_read(); kind < 18 && !std::holds_alternative<Page>(old)) {
+        ASSERT_EQ(read_as_of(of_walk, old), answer_of(at_walk, old));
       } else {
         const Read asked = any_read();
         ASSERT_EQ(whole_answer(asked), model::whole_answer(inside, asked)) << "read " << asked.index();
@@ -162,7 +174,8 @@ TEST_F(Transactions, EmptyAQueueFromEitherEndWithAFewReadsForEachNode) {
       database_reads_ = 0;
       for (size_t i = 1; i <= kNodes; ++i) {
         const Key next = queue.child(reverse ? kNodes + 1 - i : i);
-        ASSERT_TRUE(next.contains(read(first).key));
+        Transaction::Snapshot of_walk = transaction_.snapshot();
+        ASSERT_TRUE(next.contains(read_as_of(of_walk, first).key));
         write(i % 2 == 0 ? Update(Kill{next}) : Zkill{next.child("item")});
       }
       EXPECT_TRUE(read(first).key.empty());
