@@ -70,6 +70,7 @@ alternating runs of `bench/primitives/run.py --no-cache` at a load of 26 to 28:
 | The loop waits | 44, 33, 59 | 43, 48, 40 |
 
 `order` was alike, but for one run at 104 µs against 43. Writes are left alone: a commit is too long to hold a loop for.
+The wait has [since been removed](python-blocks.md#the-shortcut-for-lone-reads).
 
 ## Exiting with callbacks unanswered
 

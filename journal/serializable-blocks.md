@@ -1,5 +1,7 @@
 # Serializable blocks
 
+This is the design of 0.7.0. [The client's transaction](client-transaction.md) and [Python's blocks](python-blocks.md) replaced it.
+
 Python's `atomic()` made only `get` a condition. So `if slot not in node: node[slot].value = who` gave 210 bookings for 200 slots, and no other read saw the block's writes.
 
 ## The condition
