@@ -1,5 +1,7 @@
 """M beside other servers and C code, and on machines with odd networks."""
 
+import pytest
+
 from test_yottadb_errors import compile_c
 
 ALONE = ["unshare", "--user", "--map-root-user", "--net", "--ipc", "--pid", "--fork", "--kill-child"]
@@ -21,7 +23,10 @@ def test_the_way_to_larch_needs_no_name_and_no_address(gtm):
     assert gtm.mumps(through=ALONE).run("lock +^A:0 write $test,$increment(^A)") == "11"
 
 
-def test_a_lock_that_also_names_another_server_is_refused_and_takes_nothing(gtm, make_directory, folder):
+@pytest.fixture
+def beside_server(gtm, make_directory, folder):
+    """A process whose ^Far is on another GT.CM server, and that server's directory."""
+    gtm.add_local_file()
     far = make_directory()
     far.tool("mumps", "-run", "GDE", commands="change -region DEFAULT -record_size=256\nexit\n")
     far.make_local()
@@ -33,7 +38,13 @@ def test_a_lock_that_also_names_another_server_is_refused_and_takes_nothing(gtm,
     # The server listens on every interface, so it gets a network of its own.
     serve = (f'ip link set lo up && "$gtm_dist/gtcm_gnp_server" -service=6000 -log={folder}/far.log >&2 &&'
              'until grep -q :1770 /proc/net/tcp /proc/net/tcp6; do sleep .05; done && "$@"')
-    m, rival = gtm.mumps(through=[*ALONE, "--mount-proc", "sh", "-c", serve, "sh"]), gtm.mumps()
+    m = gtm.mumps(through=[*ALONE, "--mount-proc", "sh", "-c", serve, "sh"])
+    yield m, far
+    m.halt()
+
+
+def test_a_lock_that_also_names_another_server_is_refused_and_takes_nothing(gtm, beside_server):
+    (m, far), rival = beside_server, gtm.mumps()
 
     def held_far():
         show = f"env -u ydb_gbldir gtmgbldir='{far.folder}/larch.gld' $gtm_dist/lke show"
@@ -48,7 +59,23 @@ def test_a_lock_that_also_names_another_server_is_refused_and_takes_nothing(gtm,
     assert rival.run("lock +^C:0 write $test lock +^A(1):0 write $test") == "10"
     assert m.run("lock -(^Far(1),^A(1)),+(^B,^D):0 write $test lock +(^Far(4),^Far(5)):0 write $test") == "01"
     assert held_far() == 3 and rival.run("lock +^A(1):0 write $test") == "1"
-    m.halt()
+
+
+def test_another_server_costs_a_list_none_of_its_local_names(gtm, beside_server):
+    m, _ = beside_server
+    (gtm.folder / "held.m").write_text("held for n=1:1:5 lock +^TMP(n):0 write:'$test n\n")
+
+    def held_after(command, error=""):
+        assert error in m.run(command) if error else m.run(command) == ""
+        assert m.run('zsystem "$gtm_dist/mumps -run held >held"') == ""
+        return (gtm.folder / "held").read_text().strip()
+
+    assert held_after("set ^Far=1 lock +(^TMP(1),^TMP(2),^TMP(1))") == "12"
+    assert held_after("lock +(^TMP(2),^A),+(^Far,^TMP(3))") == "123"
+    assert held_after("lock +(^TMP(3),^TMP(4),^A,^Far)", "another server") == "123"
+    assert held_after("lock -(^TMP(1),^TMP(2),^TMP(3))") == "12"
+    assert held_after("lock ^TMP(4) zallocate (^TMP(5),^A)") == "45"
+    assert held_after("lock  zdeallocate") == ""
 
 
 CALLING_IN = """

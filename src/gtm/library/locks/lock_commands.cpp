@@ -105,16 +105,15 @@ void hide_local_locks() {
   if (hidden_locks == nullptr) hidden_locks = std::exchange(interpreter->local_locks(), nullptr);
 }
 
-// If the engine has waited for the first of its list, it holds that name but has yet to count it. To add to
-// the count and take that away again frees it, and changes nothing for any other name.
-void free_uncounted_name() {
+// Adds to the counts of the first local names of the engine's list, and takes that away again.
+void lock_and_unlock_local(uint16_t count) {
   const bool was_out_of_time = interpreter->out_of_time() != 0;
   Value at_once = Value::of("0");
   interpreter->local_names() = 0;
   interpreter->original<void()>(Operation::begin_locks)();  // Forgets the remote names.
-  interpreter->local_names() = 1;
+  interpreter->local_names() = count;
   if (interpreter->original<Finish>(Operation::add_lock)(&at_once) != 0) {
-    interpreter->local_names() = 1;
+    interpreter->local_names() = count;
     interpreter->original<Finish>(Operation::unlock)(&at_once);
   }
   interpreter->out_of_time() = was_out_of_time ? 1 : 0;
@@ -124,7 +123,8 @@ void on_leaving() {
   running.is_untimed = is_in_command = false;
   running.api_deadline = kNever;
   if (hidden_locks != nullptr) interpreter->local_locks() = std::exchange(hidden_locks, nullptr);
-  if (std::exchange(running.may_keep_local_name, false)) free_uncounted_name();
+  // If the engine has waited for the first of its list, it holds that name but has yet to count it.
+  if (std::exchange(running.may_keep_local_name, false)) lock_and_unlock_local(1);
 }
 
 // Only once the engine has read the timeout, which makes a number of it.
@@ -186,11 +186,13 @@ int attempt(Value* timeout, bool is_untimed) {
 // After a refusal from the library, the engine would take the other server's answer for one to its cancel.
 void check_has_one_server() {
   if (!has_other_server() || running.names.size() < 2) return;
-  interpreter->local_names() = 0;
+  const uint16_t local_names = std::exchange(interpreter->local_names(), 0);
   const bool has_both = would_reach_both([] {
     Value at_once = Value::of("0");
     interpreter->original<Finish>(Operation::unlock)(&at_once);
   });
+  // Until a command has run on them, the engine takes them for repeats, which it leaves out of every list.
+  if (local_names > 0) lock_and_unlock_local(local_names);
   if (has_both)
     or_raise([] {
       throw Error(Status::invalid, "one LOCK can't name both Larch's globals and another server's");
