@@ -5,6 +5,7 @@ import os
 import signal
 import subprocess
 import termios
+import time
 
 import pytest
 
@@ -80,3 +81,51 @@ def test_an_event_takes_the_place_of_the_error_that_ends_its_wait(cluster, gtm):
     wait_for(lambda: not cluster.listing("sessions"))
     cluster.agents[0].resume()
     assert {wait: m.result() for wait, m in programs.items()} == dict.fromkeys(waits, "undone")
+
+
+def stop_in_a_wait(cluster, m, line, name):
+    m.start(line)
+    await_waiter(cluster, name)
+    m.process.send_signal(signal.SIGSTOP)
+    os.waitpid(m.process.pid, os.WUNTRACED)
+
+
+@pytest.mark.parametrize("event", ["timeout", "interrupt"])
+def test_a_grant_that_meets_another_event_is_held_just_if_the_program_is_told_so(cluster, gtm, event):
+    holder, m = gtm.mumps(), gtm.mumps()
+    holder.run("lock +^L")
+    m.run('set $zinterrupt="set n=1" lock +^OWN')
+    stop_in_a_wait(cluster, m, f"lock +^L:{4 if event == 'timeout' else 1000} write $test", "^L")
+    holder.run("lock")
+    if event == "timeout":
+        time.sleep(4.1)
+    else:
+        m.process.send_signal(signal.SIGUSR1)
+    m.process.send_signal(signal.SIGCONT)
+    said = m.result()
+    assert said in (["0", "1"] if event == "timeout" else ["1"])
+    assert holder.run("lock +^OWN:0 write $test lock +^L:0 write '$test lock") == "0" + said
+    assert m.run("lock -^L") + holder.run("lock +^L:0 write $test") == "1"
+
+
+def test_a_process_that_sleeps_through_its_lock_and_its_lease_never_writes_again(cluster, gtm):
+    holder, rival, *sleepers = (gtm.mumps() for _ in range(4))
+    holder.run("lock +^Kept,+^Freed")
+    for m, name in zip(sleepers, ["^Kept", "^Freed"]):
+        stop_in_a_wait(cluster, m, f"lock +^OWN($job),+{name}:8 set ^A=1", name)
+    assert holder.run("lock -^Freed") + rival.run("lock +(^OWN,^Freed):50 write $test") == "1"
+    for m in sleepers:
+        m.process.send_signal(signal.SIGCONT)
+        assert "%LARCH-E-EXPIRED" in m.result()
+        assert "%LARCH-E-EXPIRED" in m.run("set ^A=1")
+    assert holder.run("write $data(^A)") == "0"
+
+
+def test_a_vector_in_a_wait_for_larch_changes_no_count_of_a_local_name(mixed):
+    holder, m = mixed.mumps(), mixed.mumps()
+    holder.run("lock +^A")
+    m.start('set $ztimeout=".2:set ^RANG=1" lock +(^TMP,^TMP,^A) lock -^TMP')
+    wait_for(lambda: holder.run("write $data(^RANG)") == "1")
+    assert holder.run("lock") == m.result() == ""
+    assert holder.run("lock +^TMP:0 write $test") == "0"
+    assert m.run("lock -(^TMP,^A)") + holder.run("lock +(^TMP,^A):0 write $test") == "1"
