@@ -16,7 +16,7 @@ The directory's file is `0:/larch-for/ID/larch.dat`, and the environment has the
 So a saved environment whose socket has come to lead elsewhere fails at once, which 0.7.0 never noticed.
 
 **The cost** is that `gtm-env` needs the agent. Keeping the folder's old id while the agent is away would bring back the block copy, so it waits, as the program would have. `--cluster` serves the building of an image.
-The guard for directories from 0.6.0 went too. They say `/larch.dat`, as a site's own does, and only their file's name told them apart.
+Directories from 0.6.0 say `/larch.dat`, as a site's own does. Their guard went at first too, but then a `KILL` through a forgotten test folder reached production again. So a file that is called `larch.gld` and names no cluster is still refused.
 
 ## The login
 

@@ -11,10 +11,6 @@
 namespace larch::gtm {
 namespace {
 
-// What a site's own global directory calls the tree, of whichever cluster its process uses.
-constexpr std::string_view kAnyCluster = "/larch.dat";
-constexpr std::string_view kMadeName = "/larch-for/";
-
 std::string variable(const char* name) {
   const char* value = std::getenv(name);  // NOLINT(concurrency-mt-unsafe)
   if (value == nullptr)

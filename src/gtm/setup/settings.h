@@ -19,6 +19,9 @@ using Environment = std::map<std::string, std::string>;
 inline constexpr std::string_view kInProcessAddress = "[]";
 // In the settings' folder.
 inline constexpr std::string_view kDirectoryFile = "larch.gld";
+// A region's file: in a site's own directory, and the start of the one that gtm-env writes.
+inline constexpr std::string_view kAnyCluster = "/larch.dat";
+inline constexpr std::string_view kMadeName = "/larch-for/";
 inline constexpr std::string_view kJobsFile = "jobs";
 
 // Compiled M code calls each of the engine's operations through one table. These are the ones that get hooks.

@@ -45,6 +45,18 @@ def test_a_sites_own_directory_means_the_cluster_of_its_process(gtm):
     assert gtm.mumps().run("write $increment(^Other)") == "1"
 
 
+def test_a_directory_from_before_they_named_their_cluster_is_refused(gtm, folder, foreign):
+    old = Directory(LARCH, NO_AGENT, foreign.parent)
+    del old.environment["LD_PRELOAD"]
+    old.tool("mumps", "-run", "GDE", commands="change -segment DEFAULT -file=0:/larch.dat\nexit\n")
+    (folder / "link.gld").symlink_to(foreign)
+    shutil.copy(foreign, folder / "site.gld")
+    m = gtm.mumps()
+    for path in foreign, folder / "link.gld":
+        assert "earlier release" in m.run(f'set ^PAT=1 kill ^|"{path}"|PAT')
+    assert m.run(f'write ^|"{folder}/site.gld"|PAT') == "1"
+
+
 def test_a_refused_directory_raises_an_error_at_the_first_reference(gtm, foreign):
     other = foreign
     for code in ['write $get(^|"%s"|PAT(7))', 'set ^|"%s"|PAT=1', 'lock +^|"%s"|PAT', 'lock ^|"%s"|PAT:1',
