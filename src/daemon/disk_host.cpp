@@ -39,7 +39,7 @@ DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFol
       options_(options),
       tls_(std::move(tls)),
       files_(folder),
-      replica_(std::make_shared<Replica>(folder.store(), options)),
+      replica_(std::make_shared<Replica>(folder.store(), *this)),
       chores_({.name = "chores", .threads = kChoreThreads, .niceness = 10}),
       digesters_({.name = "digester", .threads = kDigesterThreads, .niceness = 10}),
       file_senders_({.name = "file-sender", .threads = kFileSenderThreads, .niceness = 10}),
@@ -110,7 +110,7 @@ void DiskHost::apply(std::vector<consensus::Entry> entries) {
 // The leader warmed these keys in its own store, if at all. So once reads reach the disk, every server makes
 // its applier's reads ahead of it, many at once.
 Instant DiskHost::poll(Instant now) {
-  while (!unwarmed_.empty() && unwarmed_.front().index <= applied_.load()) unwarmed_.pop_front();
+  while (!unwarmed_.empty() && unwarmed_.front().index <= stored_.load()) unwarmed_.pop_front();
   if (!unwarmed_.empty() && reads_disk(now)) {
     entry_reader_.submit(
         [this, entries = Entries(unwarmed_.begin(), unwarmed_.end())] { warm_entries(entries); });
@@ -123,29 +123,27 @@ bool DiskHost::reads_disk(Instant now) const {
   return storage::last_disk_read() > now - kWarmingAfterDiskRead;
 }
 
-// Whatever has applied meanwhile is passed over, so these queues are no longer than the applier's for long.
+// Whatever has been stored meanwhile is passed over, so these queues are no longer than the applier's for
+// long.
 void DiskHost::warm_entries(const Entries& entries) {
   for (const consensus::Entry& entry : entries) {
-    if (entry.index <= applied_.load()) continue;
-    std::vector<state::Touch> touches = touches_of(contents_of(entry));
-    if (touches.empty()) continue;
-    warmers_.submit({.touches = std::move(touches),
-                     .make =
-                         [this, index = entry.index, current = replica()](const state::Touch& touch) {
-                           if (index > applied_.load()) current->machine.warm(touch);
-                         },
-                     .on_done = [](std::vector<state::Touch>&& /*touches*/) {}});
+    if (entry.index > stored_.load()) warm_for_entry(entry.index, touches_of(contents_of(entry)));
   }
 }
 
+void DiskHost::warm_for_entry(Index index, std::vector<state::Touch>&& touches) {
+  if (touches.empty()) return;
+  warmers_.warm_in_order(std::move(touches), [this, index, current = replica()](const state::Touch& touch) {
+    if (index > stored_.load()) current->warm(touch);
+  });
+}
+
 void DiskHost::warm_keys(Term term, Scouting::OfKeys keys) {
-  warmers_.submit(
-      {.touches = std::move(keys.touches),
-       .make = [current = replica()](const state::Touch& touch) { current->machine.warm(touch); },
-       .on_done =
-           [this, term, session = keys.session, place = keys.place](std::vector<state::Touch>&& touches) {
-             report({term, Scouting::OfKeys{session, place, std::move(touches)}});
-           }});
+  warmers_.warm_in_turns(
+      std::move(keys.touches), [current = replica()](const state::Touch& touch) { current->warm(touch); },
+      [this, term, session = keys.session, place = keys.place](Warmers::Touches&& touches) {
+        report({term, Scouting::OfKeys{session, place, std::move(touches)}});
+      });
 }
 
 void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {
@@ -155,7 +153,8 @@ void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {
     if (joined.empty()) return;
     const Instant began = BootClock::now();
     Applied applied = replica_->applier.apply(joined);
-    applied_ = applied.index;
+    // A batch's kills are read as it is written, which may last until the next has applied.
+    stored_ = std::exchange(applied_, applied.index);
     keep_roster();
     if (standing_ != applied.outcome.standing) {
       standing_ = applied.outcome.standing;
@@ -260,7 +259,7 @@ Index DiskHost::stop_applying(const std::stop_token& stop) {
 
 void DiskHost::install_snapshot() {
   storage::or_stop(folder_.store()->folder(), [this] { folder_.install_incoming(); });
-  auto other = std::make_shared<Replica>(folder_.store(), options_);
+  auto other = std::make_shared<Replica>(folder_.store(), *this);
   {
     const std::lock_guard lock(mutex_);
     replica_.swap(other);

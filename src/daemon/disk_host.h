@@ -54,8 +54,14 @@ class DiskHost final : public Host, private net::Loop::Poller {
  private:
   // A store and what runs on it. A rebuild replaces it whole.
   struct Replica {
-    Replica(std::shared_ptr<storage::RocksStore> opened, const Options& options)
-        : store(std::move(opened)), behind(*store), machine(behind), applier(behind, machine, options) {}
+    Replica(std::shared_ptr<storage::RocksStore> opened, DiskHost& host)
+        : store(std::move(opened)),
+          behind(*store),
+          machine(behind, {}, std::bind_front(&DiskHost::warm_for_entry, &host)),
+          applier(behind, machine, host.options_) {}
+    // Not through `behind`, where a cursor would wait for the very batch that needs it.
+    void warm(const state::Touch& touch) const { state::warm(*store, touch, {}); }
+
     std::shared_ptr<storage::RocksStore> store;
     storage::WriteBehind behind;
     state::Machine machine;
@@ -72,6 +78,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void walk(std::vector<ReadJobPtr>& jobs);
   void warm_keys(Term term, Scouting::OfKeys keys);
   void warm_entries(const Entries& entries);
+  void warm_for_entry(Index index, std::vector<state::Touch>&& touches);
   void report(Scouting scouting);
   void write_revocations(const std::set<std::string>& certificates);
   void keep_roster();
@@ -92,11 +99,12 @@ class DiskHost final : public Host, private net::Loop::Poller {
   std::shared_ptr<Replica> replica_;
   std::atomic<size_t> admin_calls_ = 0;
   std::map<wire::ConnectionId, std::stop_source> verifiers_;  // The loop's.
-  std::deque<consensus::Entry> unwarmed_;  // The loop's. They are with the applier, and have yet to apply.
-  std::atomic<Index> applied_;
+  std::deque<consensus::Entry> unwarmed_;                     // The loop's. They are with the applier.
+  std::atomic<Index> stored_;     // No read is still to be made for this entry, or an earlier one.
   std::atomic<ServerId> leader_;  // The last that was known.
   // The applying thread's.
   CommitSize commit_size_;
+  Index applied_;
   std::shared_ptr<const state::Standing> standing_;
   std::set<std::string> revoked_ = DiskHost::kept_revocations();
 
@@ -107,11 +115,11 @@ class DiskHost final : public Host, private net::Loop::Poller {
   Chores act_keeper_;
   Chores log_reader_;
   Workers<consensus::WriteBatch> log_writer_;
+  Warmers warmers_;
   Workers<ApplyJob> applier_;
   Workers<ReadJobPtr> readers_;
   // For the pages of views, which take milliseconds that no small read should wait.
   Workers<ReadJobPtr> walkers_;
-  Warmers warmers_;
   Chores entry_reader_;
   Chores scouts_;
   std::jthread fetcher_;

@@ -11,22 +11,31 @@ constexpr Duration kTurn = 100us;
 }  // namespace
 
 Warmers::Warmers()
-    : threads_({.name = "warmer", .threads = kThreads, .batch = 1, .niceness = 3},
-               [this](auto& jobs) { take_turn(jobs.front()); }) {}
+    : threads_({.name = "warmer", .threads = kThreads, .batch = 1, .niceness = 3}, [this](auto& lists) {
+        List& list = *lists.front();
+        if (list.on_done) return take_turn(lists.front());
+        for (size_t next = list.begun++; next < list.size; next = list.begun++) list.make(list.touches[next]);
+      }) {}
 
-void Warmers::submit(List list) {
-  LARCH_CHECK(!list.touches.empty());
-  const size_t size = list.touches.size();
-  threads_.submit(std::make_shared<Job>(size, std::move(list)));
+void Warmers::warm_in_turns(Touches touches, Make make, std::function<void(Touches&&)> on_done) {
+  const size_t size = touches.size();
+  LARCH_CHECK(size > 0 && on_done);
+  threads_.submit(std::make_shared<List>(size, std::move(touches), std::move(make), std::move(on_done)));
 }
 
-void Warmers::take_turn(const std::shared_ptr<Job>& job) {
-  size_t next = job->begun++;
+void Warmers::warm_in_order(Touches touches, Make make) {
+  const size_t size = touches.size();
+  const auto list = std::make_shared<List>(size, std::move(touches), std::move(make));
+  threads_.submit_all(std::vector(std::min(size, kThreads), list));
+}
+
+void Warmers::take_turn(const std::shared_ptr<List>& list) {
+  size_t next = list->begun++;
   // Before the touch, which may wait for the disk.
-  if (next + 1 < job->size) threads_.submit(job);
-  for (const Instant end = BootClock::now() + kTurn; next < job->size; next = job->begun++) {
-    job->list.make(job->list.touches[next]);
-    if (++job->ended == job->size) return job->list.on_done(std::move(job->list.touches));
+  if (next + 1 < list->size) threads_.submit(list);
+  for (const Instant end = BootClock::now() + kTurn; next < list->size; next = list->begun++) {
+    list->make(list->touches[next]);
+    if (++list->ended == list->size) return list->on_done(std::move(list->touches));
     if (BootClock::now() >= end) return;
   }
 }

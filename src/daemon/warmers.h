@@ -9,33 +9,35 @@
 
 namespace larch::server {
 
-// Threads that make many touches at once. Lists take turns, so a short one never waits for a long one.
+// Threads that make many touches at once. Any thread may call. A list must not be empty, and the callers
+// bound how many there are.
 class Warmers {
  public:
   // They mostly wait. A cold key takes about six reads, so at 1 ms each these warm 10,000 keys a second.
   static constexpr size_t kThreads = 64;
 
-  struct List {
-    std::vector<state::Touch> touches;
-    std::function<void(const state::Touch&)> make;
-    std::function<void(std::vector<state::Touch>&&)> on_done;  // Gets them back, on one of these threads.
-  };
+  using Touches = std::vector<state::Touch>;
+  using Make = std::function<void(const state::Touch&)>;
 
   Warmers();
-  // Any thread's call. The list must not be empty, and the caller bounds how many there are.
-  void submit(List list);
+  // Such lists take turns, so a short one never waits for a long one. `on_done` runs on one of the threads.
+  void warm_in_turns(Touches touches, Make make, std::function<void(Touches&&)> on_done);
+  // For one who needs them in the order of these calls, and would make each missing read alone.
+  void warm_in_order(Touches touches, Make make);
 
  private:
-  struct Job {
+  struct List {
     const size_t size;
-    List list;
+    Touches touches;
+    Make make;
+    std::function<void(Touches&&)> on_done;  // None, if it takes no turns.
     std::atomic<size_t> begun = 0;
     std::atomic<size_t> ended = 0;
   };
 
-  void take_turn(const std::shared_ptr<Job>& job);
+  void take_turn(const std::shared_ptr<List>& list);
 
-  Workers<std::shared_ptr<Job>> threads_;
+  Workers<std::shared_ptr<List>> threads_;
 };
 
 }  // namespace larch::server

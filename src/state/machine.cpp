@@ -47,6 +47,22 @@ bool opens_view(const Input& input) {
   return request != nullptr && std::holds_alternative<OpenView>(request->command);
 }
 
+std::vector<Touch> touches_of_staged_parts(StagedParts& parts, const Entry& entry) {
+  std::vector<Touch> touches;
+  for (const Input& input : entry.inputs) {
+    const wire::Request* request = request_in(input);
+    const auto* commit = request == nullptr ? nullptr : std::get_if<Commit>(&request->command);
+    const auto* staged =
+        commit == nullptr || commit->parts == 0 ? nullptr : parts.find(request->session.id, commit->parts);
+    if (staged == nullptr) continue;
+    for (const Update& update : *staged) {
+      if (!std::holds_alternative<Set>(update))
+        std::ranges::move(touches_of(update), std::back_inserter(touches));
+    }
+  }
+  return touches;
+}
+
 void add_deadlines(const Tables& tables, const LockCounts& locks, Outcome& outcome) {
   if (locks.has_work_left) outcome.next_timeout = kTickWhileFreeing;
   // A session that waits has a lease.
@@ -103,7 +119,8 @@ class Machine::Parts {
   std::optional<Bookmark> unwritten;  // Of the last entry, until the store has it.
 };
 
-Machine::Machine(Store& store, const Options& options) : parts_(std::make_unique<Parts>(store, options)) {}
+Machine::Machine(Store& store, const Options& options, OnHiddenReads on_hidden_reads)
+    : parts_(std::make_unique<Parts>(store, options)), on_hidden_reads_(std::move(on_hidden_reads)) {}
 
 Machine::~Machine() = default;
 
@@ -113,6 +130,10 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
   // A view keeps a copy of the pending changes, so there should be few.
   if (std::any_of(entry.inputs.begin(), entry.inputs.end(), opens_view)) parts_->write_pending();
 
+  if (on_hidden_reads_) {
+    if (std::vector<Touch> touches = touches_of_staged_parts(tables.parts, entry); !touches.empty())
+      on_hidden_reads_(bookmark.index, std::move(touches));
+  }
   tables.sessions.expect(entry);
   if (entry.starts_term && tables.ledger.format() >= kFormatWithHandovers) tables.locks->begin_term();
   executor.begin_entry(entry.elapsed);

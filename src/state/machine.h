@@ -145,8 +145,12 @@ inline constexpr size_t kRowsInListing = 4096;
 // Sessions, leases, locks and the tree, as a function of the log alone.
 class Machine {
  public:
+  // Hears, on the applying thread, of reads that are about to be made for that entry, and that it doesn't
+  // name.
+  using OnHiddenReads = std::function<void(Index, std::vector<Touch>&&)>;
+
   // Resumes from the store's bookmark.
-  explicit Machine(Store& store, const Options& options = {});
+  explicit Machine(Store& store, const Options& options = {}, OnHiddenReads on_hidden_reads = {});
   ~Machine();
 
   // The applying thread's calls. Entries take effect one by one, and reach the store and readers together,
@@ -189,6 +193,7 @@ class Machine {
  private:
   class Parts;
   std::unique_ptr<Parts> parts_;
+  const OnHiddenReads on_hidden_reads_;
 };
 
 }  // namespace larch::state

@@ -4,6 +4,7 @@
 //   stall:TEXT  syncs wait until the link is removed
 //   slow:TEXT   each sync takes 0.2 s
 //   crawl:TEXT  each read takes 0.5 s, and first makes a file that is named as the link with .read added
+//   drag:TEXT   each read takes 5 ms
 //   size:MIB:FOLDER  the folder is on a disk of that size
 //   leap:SECONDS     the wall clock is that far ahead, as when a snapshot is resumed
 // Only files with TEXT in their paths are affected.
@@ -117,6 +118,7 @@ ssize_t pread(int descriptor, void* bytes, size_t size, off_t offset) {
     close(creat((std::string(control()) + ".read").c_str(), 0600));
     usleep(500'000);
   }
+  if (shows("drag:", descriptor)) usleep(5'000);
   return call_real<ssize_t>("pread", descriptor, bytes, size, offset);
 }
 int statvfs(const char* path, struct statvfs* found) noexcept {
