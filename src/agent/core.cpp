@@ -205,6 +205,13 @@ bool Core::is_idle() const {
   return !cache_->has_requests_in_flight() && std::ranges::none_of(clients_, is_reading);
 }
 
+std::string_view Core::leftover() const {
+  if (!std::ranges::all_of(clients_, [](const auto& client) { return client.second.reading.empty(); }))
+    return "a read";
+  if (escrow_.awaits_replies()) return "a deposit";
+  return cache_ ? cache_->leftover() : "";
+}
+
 void Core::on_receipt(const wire::Receipt& receipt) {
   if (escrow_.on_receipt(receipt)) wake_ahead(receipt.route);
   pass_on_early_replies();

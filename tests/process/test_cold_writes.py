@@ -23,11 +23,11 @@ with db.atomic():
 """
 
 
-def bytes_read_by_thread(server):
+def io_by_thread(server, figure):
     counts = collections.Counter()
     for thread in Path(f"/proc/{server.pid}/task").iterdir():
         figures = dict(line.split(": ") for line in (thread / "io").read_text().splitlines())
-        counts[(thread / "comm").read_text().strip()] += int(figures["read_bytes"])
+        counts[(thread / "comm").read_text().strip()] += int(figures[figure])
     return counts
 
 
@@ -46,16 +46,16 @@ def test_every_server_reads_the_keys_of_a_group_on_other_threads(make_cluster, f
     for server in cluster.servers.values():
         server.start(faulty_disk(folder / "fault"))
     cluster.await_sound()
-    if not bytes_read_by_thread(cluster.leader()).total():
+    if not io_by_thread(cluster.leader(), "read_bytes").total():
         pytest.skip("this file system counts no reads of a disk")
     (folder / "fault").symlink_to("drag:.sst")
 
-    before = {server: bytes_read_by_thread(server) for server in cluster.servers.values()}
+    before = {server: io_by_thread(server, "syscr") for server in cluster.servers.values()}
     env = {**cluster.environment(), "PYTHONPATH": str(Path(LARCH).parent / "python")}
     subprocess.run([sys.executable, "-c", PROGRAM.format(write, padding)], env=env, check=True)
     cluster.client("set", "^AFTER", "1")
     done = max(server["applied_index"] for server in cluster.status()["servers"])
     wait_for(lambda: all(server["applied_index"] > done for server in cluster.status()["servers"]))
     for server, earlier in before.items():
-        read = bytes_read_by_thread(server) - earlier
+        read = io_by_thread(server, "syscr") - earlier
         assert read["warmer"] > 3 * (read["applier"] + read["store-writer"]), (server.id, read)

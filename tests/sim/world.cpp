@@ -151,6 +151,21 @@ void World::audit() {
   audit_tree();
   demand_proofs();  // The auditor's writes came after every answer.
   audit_replicas();
+  audit_leftovers();
+}
+
+// A leak of one entry at a rare fault shows in no short run, and fills a table in months.
+void World::audit_leftovers() {
+  for (AgentProcess& agent : agents_) {
+    timeline_.run_until([&] { return agent.leftover().empty(); }, kRecovery);
+    if (!agent.leftover().empty()) timeline_.fail("{} never forgot {}", agent.name(), agent.leftover());
+  }
+  demand("the leader never forgot a write or a read", kRecovery, [this] {
+    ServerProcess* leading = leader();
+    if (leading == nullptr) return false;
+    const server::LeaderTerm::Load load = leading->core().health(leading->now()).load;
+    return load.held_requests == 0 && load.reads == 0 && load.agents <= agents_.size();
+  });
 }
 
 void World::audit_tree() {

@@ -47,6 +47,7 @@ class World {
   void demand_proofs();
   void audit_tree();
   void audit_replicas();
+  void audit_leftovers();
 
   Timeline& timeline_;
   Setup setup_;

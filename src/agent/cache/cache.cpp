@@ -110,6 +110,12 @@ void Cache::before_forwarding(Instant now, wire::Reads& reads) {
   if (auto missed = std::exchange(missed_, {})) fetcher_.on_miss(now, std::move(*missed), reads);
 }
 
+std::string_view Cache::leftover() const {
+  if (!writes_.empty()) return "a request";
+  if (fetcher_.busy()) return "a fetch";
+  return turns_.empty() ? "" : "a turn under a lock";
+}
+
 bool Cache::is_in_flight(const wire::Request& request) const {
   return writes_.contains(Exchange{request.route, request.session.id, request.number});
 }

@@ -33,6 +33,7 @@ class Cache {
   }
 
   bool has_requests_in_flight() const { return !writes_.empty(); }
+  std::string_view leftover() const;
   bool is_in_flight(const wire::Request& request) const;
   // Before the request leaves this process.
   void on_request(Instant now, const wire::Request& request);

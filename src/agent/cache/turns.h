@@ -32,6 +32,7 @@ class Turns {
 
   // Whether a session awaits a lock that has brought ranges before. A lapse would hold up its whole queue.
   bool needs_lease() const { return !expectant_.empty(); }
+  bool empty() const { return turns_.empty() && expectant_.empty(); }
   void on_client_gone(wire::Route route);
   void on_detached();
 

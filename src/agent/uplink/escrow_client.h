@@ -27,6 +27,7 @@ class EscrowClient {
 
   void on_escrow(wire::Escrow escrow) { escrow_ = std::move(escrow); }
   void on_detached();
+  bool awaits_replies() const { return !awaited_.empty(); }
   // Sends it to the leader through `forward`, and to the keepers. False, and nothing is sent, if it can't go
   // into escrow.
   bool deposit(const wire::Request& request, absl::FunctionRef<void(const wire::Message&)> forward);

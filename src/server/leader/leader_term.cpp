@@ -95,6 +95,7 @@ void LeaderTerm::on_path_closed(Instant now, Path path) {
 
 void LeaderTerm::on_connection_closed(Instant now, wire::ConnectionId connection) {
   for (const AttachmentId attachment : attachments_.on(connection)) detach(now, attachment, false);
+  router_.on_close(connection);
 }
 
 void LeaderTerm::detach_all() {

@@ -25,6 +25,7 @@ class AgentRouter {
         packets_(outbox.packets()) {}
 
   void poll(Instant now);
+  void on_close(wire::ConnectionId connection) { sent_away_.erase(connection); }
   // Half the agents or more are away, so the followers' links are filling too.
   bool is_short_of_packets() const;
 

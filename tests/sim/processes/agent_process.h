@@ -16,6 +16,7 @@ class AgentProcess final : public Process {
 
   const cache::LeaseTable& lease_table() const { return options_.table; }
   const agent::Counters& counters() const { return core_->counters(); }
+  std::string_view leftover() const { return running() ? core_->leftover() : ""; }
   wire::Endpoint& endpoint() override { return *core_; }
 
  private:
