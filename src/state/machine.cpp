@@ -55,7 +55,7 @@ std::vector<Touch> touches_of_staged_parts(StagedParts& parts, const Entry& entr
     const auto* staged =
         commit == nullptr || commit->parts == 0 ? nullptr : parts.find(request->session.id, commit->parts);
     if (staged == nullptr) continue;
-    for (const Update& update : *staged) {
+    for (const Update& update : staged->others) {
       if (!std::holds_alternative<Set>(update))
         std::ranges::move(touches_of(update), std::back_inserter(touches));
     }

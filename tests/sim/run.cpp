@@ -16,6 +16,7 @@ void run_world(Timeline& timeline) {
   world.heal();
   timeline.run_for(500ms);
   world.audit();
+  if (timeline.failure().empty()) world.audit_leftovers();
   for (const Diary& diary : world.history().diaries()) {
     if (spared && diary.expired_in_use)
       timeline.fail("faults of servers cost session #{} its lease", diary.number);

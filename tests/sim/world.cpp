@@ -151,7 +151,6 @@ void World::audit() {
   audit_tree();
   demand_proofs();  // The auditor's writes came after every answer.
   audit_replicas();
-  audit_leftovers();
 }
 
 // A leak of one entry at a rare fault shows in no short run, and fills a table in months.

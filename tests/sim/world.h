@@ -40,6 +40,8 @@ class World {
   // Demands progress: every action ends, every lock comes free, the whole tree reads right, and every
   // member reaches the same state.
   void audit();
+  // After that, if no call is under way and no lock is held.
+  void audit_leftovers();
 
  private:
   void demand(const char* what, Duration limit, const std::function<bool()>& done);
@@ -47,7 +49,6 @@ class World {
   void demand_proofs();
   void audit_tree();
   void audit_replicas();
-  void audit_leftovers();
 
   Timeline& timeline_;
   Setup setup_;
