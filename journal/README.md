@@ -48,6 +48,7 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 ## The cache
 
 - [The leader's side of the cache](cache-leases.md)
+- [What grows with time](lease-table-over-time.md)
 - [How much to read ahead, and when to stop leasing](read-ahead.md)
 - [The record as the unit of caching, and holes](records-and-holes.md)
 - [Reads of hot records, after the cuts](hot-records.md)
@@ -84,7 +85,10 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [Cuts in storage](storage-cuts.md)
 - [Pacing bulk loads, and a session that was born expired](bulk-load-pace.md)
 - [Disks that fill together](full-disks.md)
+- [One policy for the store's own compactions](compaction-policy.md)
 - [A flipped bit that hid half the database](damaged-blocks.md)
+- [A bad block must not cost a vote](damaged-stores.md)
+- [Reads that the applier must not make](cold-keys.md)
 - [How large a database has been run](big-databases.md)
 
 ## Backups and tools
