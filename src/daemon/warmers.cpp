@@ -18,15 +18,13 @@ Warmers::Warmers()
       }) {}
 
 void Warmers::warm_in_turns(Touches touches, Make make, std::function<void(Touches&&)> on_done) {
-  const size_t size = touches.size();
-  LARCH_CHECK(size > 0 && on_done);
-  threads_.submit(std::make_shared<List>(size, std::move(touches), std::move(make), std::move(on_done)));
+  LARCH_CHECK(!touches.empty() && on_done);
+  threads_.submit(std::make_shared<List>(std::move(touches), std::move(make), std::move(on_done)));
 }
 
 void Warmers::warm_in_order(Touches touches, Make make) {
-  const size_t size = touches.size();
-  const auto list = std::make_shared<List>(size, std::move(touches), std::move(make));
-  threads_.submit_all(std::vector(std::min(size, kThreads), list));
+  const auto list = std::make_shared<List>(std::move(touches), std::move(make));
+  threads_.submit_all(std::vector(std::min(list->size, kThreads), list));
 }
 
 void Warmers::take_turn(const std::shared_ptr<List>& list) {

@@ -27,8 +27,11 @@ class Warmers {
 
  private:
   struct List {
-    const size_t size;
+    List(Touches all, Make how, std::function<void(Touches&&)> then = {})
+        : touches(std::move(all)), make(std::move(how)), on_done(std::move(then)) {}
+
     Touches touches;
+    const size_t size = touches.size();
     Make make;
     std::function<void(Touches&&)> on_done;  // None, if it takes no turns.
     std::atomic<size_t> begun = 0;

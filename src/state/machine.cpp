@@ -47,19 +47,15 @@ bool opens_view(const Input& input) {
   return request != nullptr && std::holds_alternative<OpenView>(request->command);
 }
 
-std::vector<Touch> touches_of_staged_parts(StagedParts& parts, const Entry& entry) {
+std::vector<Touch> touches_of_staged_parts(StagedParts& parts, const Input& input) {
+  const wire::Request* request = request_in(input);
+  const auto* commit = request == nullptr ? nullptr : std::get_if<Commit>(&request->command);
+  const auto* staged =
+      commit == nullptr || commit->parts == 0 ? nullptr : parts.find(request->session.id, commit->parts);
   std::vector<Touch> touches;
-  for (const Input& input : entry.inputs) {
-    const wire::Request* request = request_in(input);
-    const auto* commit = request == nullptr ? nullptr : std::get_if<Commit>(&request->command);
-    const auto* staged =
-        commit == nullptr || commit->parts == 0 ? nullptr : parts.find(request->session.id, commit->parts);
-    if (staged == nullptr) continue;
-    for (const Update& update : staged->others) {
-      if (!std::holds_alternative<Set>(update))
-        std::ranges::move(touches_of(update), std::back_inserter(touches));
-    }
-  }
+  if (staged == nullptr) return touches;
+  for (const Update& update : staged->others)
+    std::ranges::move(touches_of(update), std::back_inserter(touches));
   return touches;
 }
 
@@ -130,16 +126,16 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
   // A view keeps a copy of the pending changes, so there should be few.
   if (std::any_of(entry.inputs.begin(), entry.inputs.end(), opens_view)) parts_->write_pending();
 
-  if (on_hidden_reads_) {
-    if (std::vector<Touch> touches = touches_of_staged_parts(tables.parts, entry); !touches.empty())
-      on_hidden_reads_(bookmark.index, std::move(touches));
-  }
   tables.sessions.expect(entry);
   if (entry.starts_term && tables.ledger.format() >= kFormatWithHandovers) tables.locks->begin_term();
   executor.begin_entry(entry.elapsed);
   parts_->marks.drop_old(tables.now);
   std::vector<VerifyToken> marks;
   for (Input& input : entry.inputs) {
+    // Only now, since the last part may be in this entry too.
+    if (std::vector<Touch> touches = touches_of_staged_parts(tables.parts, input);
+        on_hidden_reads_ && !touches.empty())
+      on_hidden_reads_(bookmark.index, std::move(touches));
     std::visit(Overloaded{[&](wire::Request& request) {
                             executor.handle(input.attachment, std::move(request), {},
                                             {.is_deposit = !input.attachment});

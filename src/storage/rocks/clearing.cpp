@@ -17,6 +17,7 @@ constexpr size_t kSkipsPerKey = 8;
 // small.
 constexpr size_t kFewKeys = 8;
 constexpr size_t kMostFailedTries = 64;
+constexpr size_t kSpansAlwaysTried = 256;  // So that a pause of the thread leaves an ordinary write as it is.
 // A seek unpacks a block of each level, and a long value is a block. Less than this is ordinary.
 constexpr uint64_t kBytesOfCostlySeek = 64 << 10;
 // A range delete of keys in the memtable needs a switch, which makes a file. Point deletes of this many times
@@ -53,11 +54,14 @@ std::vector<Clearing::Cleared> Clearing::add(Instant now, const std::vector<Span
   Seeker& nodes = cursor.seeker();
   failed_tries_ = 0;
   bool switched = false;
+  const Instant deadline = BootClock::now() + patience_;
   for (const Span& span : spans) {
     const uint32_t before = batch.Count();
-    const auto has_ration = [&] { return paid_until_ < now + kBurst; };
+    const bool has_time = cleared.size() < kSpansAlwaysTried || BootClock::now() < deadline;
+    const auto has_ration = [&] { return has_time && paid_until_ < now + kBurst; };
     bool done = has_ration() ? delete_each(nodes, span, most_point_deletes_, batch)
-                             : failed_tries_ < kMostFailedTries && delete_each(nodes, span, kFewKeys, batch);
+                             : has_time && failed_tries_ < kMostFailedTries &&
+                                   delete_each(nodes, span, kFewKeys, batch);
     // A seek crawls over killed keys that share a memtable with their range delete.
     if (const uint64_t fresh = done || switched ? 0 : keys_in_memory(span); fresh > most_point_deletes_ / 4) {
       done = has_ration() && delete_each(nodes, span, most_point_deletes_ * kMiddlingFactor, batch);

@@ -20,8 +20,9 @@ class Clearing {
     bool by_range = false;
   };
 
-  Clearing(Engine& engine, size_t most_point_deletes)
-      : engine_(engine), most_point_deletes_(most_point_deletes) {}
+  // Every session waits for a write. So once one of very many spans has taken `patience`, the rest go unread.
+  Clearing(Engine& engine, size_t most_point_deletes, Duration patience = 250ms)
+      : engine_(engine), most_point_deletes_(most_point_deletes), patience_(patience) {}
 
   // The spans are those of one write, which must be followed by after_write().
   std::vector<Cleared> add(Instant now, const std::vector<Span>& spans, rocksdb::WriteBatch& batch);
@@ -35,6 +36,7 @@ class Clearing {
 
   Engine& engine_;
   const size_t most_point_deletes_;
+  const Duration patience_;
   Instant paid_until_;  // For the keys that have been read for point deletes.
   size_t range_deletes_in_memtable_ = 0;
   uint64_t killed_in_memtable_ = 0;  // Keys, by those range deletes.

@@ -51,8 +51,8 @@ TEST_P(ColdKeys, AreWarmedOnceForABusyCounter) {
 
 TEST_P(ColdKeys, OfAPipelineThatFindsNoRoomApplyOnceAndLeaveRoomForOthers) {
   leader().stall_scouts(500ms);
-  std::vector<Pending> doses;
-  for (int count = 0; count < 200; ++count) doses.push_back(start(*job, dose(7)));
+  std::vector<Pending> doses(200);
+  for (Pending& each : doses) each = start(*job, dose(7));
   run(100ms);
   ASSERT_GT(leader().core().counters().refusals, 0);
   const uint64_t warmed = leader().core().counters().requests_warmed;

@@ -60,6 +60,20 @@ TEST_F(FreshKills, ALargeOneLeavesNoKeysToCrawlOverAndThoseSoonAfterItShareAFlus
   EXPECT_EQ(entries_in_memtable(), 0);
 }
 
+TEST(ManyKills, InOneWriteAreNotReadOnceItHasTakenTooLong) {
+  const Scratch scratch;
+  Engine engine(scratch / "store", {.create = true});
+  std::vector<Span> spans(1000);
+  for (size_t at = 0; at < spans.size(); ++at) spans[at] = Span::node({fmt::format("K{:04}", at)});
+  const auto range_deletes_within = [&](Duration patience) {
+    rocksdb::WriteBatch batch;
+    const auto cleared = Clearing(engine, 1000, patience).add(BootClock::now(), spans, batch);
+    return std::ranges::count(cleared, true, &Clearing::Cleared::by_range);
+  };
+  EXPECT_EQ(range_deletes_within(1h), 0);
+  EXPECT_EQ(range_deletes_within(0s), 1000 - 256);
+}
+
 TEST_F(FreshKills, AHugeOneDoesNotWaitToShareAFlush) {
   kill(write_subtree(10'000));
   kill(write_subtree(300'000));
