@@ -5,9 +5,16 @@ for a key. At 1 ms each, one legal group of 4,000 increments froze every write f
 Four threads did read ahead, but each took whole entries, so one of them only walked beside the applier.
 
 **Method.** Three servers on phantom tables: sparse files that a preloaded library serves from four real tables, as 2 TB in four levels. It adds 1 ms to each read.
-`memory` was 4 GiB, without the page cache. A bystander sets one node every 2 ms. These are single runs on 32 cores with a load of 25 to 50, so trust the counts over the waits.
+`memory` was 4 GiB, without the page cache. A bystander sets one node every 2 ms. These are single runs on 32 cores with a load of 25 to 75, so trust the counts over the waits.
 
-TABLE
+| | 0.7.0 | Now |
+|---|---|---|
+| The bystander's longest wait: one group of 1,000 increments | 9.1 s, and 9 elections | 0.05 s |
+| Of 1,000 kills | 5.6 s, and 4 elections | 0.07 s |
+| Of 4,000 increments | 47 s, in an earlier run | 0.16 s |
+| Reads by the leader's applier, for the 1,000 | 6,032 | Under 20 |
+| Single increments a second, from 64 sessions | 168 | 5,600 to 9,100 at a load under 50, and 2,100 to 5,200 above 60 |
+| The bystander's p99 beside those | 510 ms | 4 to 39 ms |
 
 | Option | Verdict |
 |---|---|
@@ -29,10 +36,23 @@ We made that change to cure a follower that was 35 s behind. It was the wrong gu
   they were to read. The leader looked perfect, and only counts of reads by thread showed the follower making all 30,000 alone. Reading the store directly left it 500, and 0.4 s behind.
 - Warming stopped once an entry had applied. But kills are read later, as the batch is written. And a transaction's part applies without reading at all, so the state machine now announces its keys at the commit.
 
+## The largest transactions
+
+These still hold others up, by their computing and no longer by their reads. At a load of 50 to 65:
+
+| In one transaction | The bystander's longest wait |
+|---|---|
+| 20,000 cold `set_piece` | 2.6 s |
+| 20,000 cold kills | 2.2 s, and 0.7 s with the limit below |
+| 100,000 cold kills | 4.0 s with that limit |
+
+A kill's seeks cost the store's writer about 100 µs even when all is cached. So once a write has spent 250 ms on them, the rest go by range deletes, which read nothing.
+And 100,000 cold keys fill more than 4 GiB of cache, so the first are gone before the last arrive. Keeping the values would cure that, and has not been built.
+
 ## Merges of nothing
 
 15,000 merges of missing sources held a bystander for 1.8 s. To learn that a span is empty, a seek unpacks the next value, here 1 MB, and those didn't fit in the cache.
-Weighing merges by the clock had been tried, and made ordinary ones take turns with large writes. But each merge has a scout, and the store already remembers the runs
+Weighing merges by the clock would make ordinary ones take turns with large writes. But each merge has a scout, and the store already remembers the runs
 of deleted keys that scouts cross. It now also remembers that nothing lies between the last node and the span's end. The applier then reads nothing: 0.01 s, by this change alone.
 A follower has no scouts, and still unpacks them.
 

@@ -11,7 +11,7 @@ and they called one another in loops five deep. The engine had 545 lines and thr
 | **A state machine that asks the disk what it needs, and returns one action** | Chosen. |
 
 The thresholds are unchanged, and the tests on real tables pass as they were. `Compactor` has the thread, the notes and the calls of RocksDB. A test of 100 random histories, with refusals, full disks and
-readers that keep tables, runs against a model of two levels and demands that every kill is freed in the end. The policy's tests take POLICYTIME in all.
+readers that keep tables, runs against a model of two levels and demands that every kill is freed in the end. The policy's tests take 0.13 s in all.
 
 It is not shorter: the states that the loops held on the stack are now fields. Hearing news between actions also made one new hazard. A span that is killed again during its own compaction must keep its note, so a stretch
 now leaves the table while it is worked on.
