@@ -33,6 +33,7 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 
 ## Locks
 
+- [The lock table: one tree, and a referee](lock-table.md)
 - [Lock queues: one watch a waiter, and cycles through queue order](lock-queues.md)
 - [Many locks at once](many-locks.md)
 - [Handing over a hot lock](hot-lock.md)

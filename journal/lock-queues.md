@@ -1,5 +1,7 @@
 # Lock queues: one watch a waiter, and cycles through queue order
 
+This is the table of formats 1 to 5. [Another](lock-table.md) has replaced it.
+
 **Problem.** A file's header lock can have hundreds of waiters, and each unlock runs on the thread that applies
 every write. Lists, subtrees and the rules for passing mean that the next to go is not simply the head of one queue.
 

@@ -1,5 +1,7 @@
 # Many locks at once
 
+This is the table of formats 1 to 5. [Another](lock-table.md) has replaced it.
+
 **Problem.** Several legal uses of locks stopped the applying thread for seconds. `bench/stalls` reproduces them beside a bystander. These are single runs on a busy
 32-core machine (load 20 to 60), so they show orders of magnitude.
 

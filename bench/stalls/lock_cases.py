@@ -171,15 +171,18 @@ def lists_in_turn(stage: Stage) -> None:
     """3,000 lists wait for two of three globals, whose parts are locked in turn, and are then all granted."""
     async def run() -> None:
         one, other, *readers = await crowd(stage, 2 + stage.scaled(3000))
-        turns = [(one, [("PAT", 1)]), (other, [("G0", 1), ("G1", 1)])]
+        turns = [(one, ["PAT"]), (other, ["G0", "G1"])]
         await one.lock(("PAT", 1))
         waits = asyncio.gather(*(reader.lock([("PAT",), (f"G{number % 2}",), ("X", number)], shared=True)
                                  for number, reader in enumerate(readers)))
         await until_waiting(stage, len(readers))
         with stage.watch("lists of differing ancestors") as scene:
             until, count = time.monotonic() + 5, 0
-            while time.monotonic() < until and await turns[1][0].lock(turns[1][1], timeout=0):
-                await turns[0][0].unlock_all()
+            while time.monotonic() < until:
+                (holder, _), (following, names) = turns
+                if not await following.lock([(name, 1) for name in names], timeout=0):
+                    break  # A list insists.
+                await holder.unlock_all()
                 turns.reverse()
                 count += 1
             scene.figures["turns"] = count

@@ -50,14 +50,13 @@ struct CloseView {
 struct CloseSession {
   LARCH_FIELDS()
 };
-// The session's last grant had its `flag` set, but the caller had given up, so the next holder is told too.
-// It must come before the session's next lock, unlock or close.
+// Only in logs of formats 4 and 5: a RestoreWarning for the last grant.
 struct PassOnWarning {
   LARCH_FIELDS()
 };
 
-// The same for an earlier exclusive grant, of which these names are still held. Send nothing behind it until
-// it is answered, or an heir might be told of its grant with no warning.
+// The session's program never saw the warning of an expiry on these names, which it holds. So unlocking them
+// leaves that warning for the next holder.
 struct RestoreWarning {
   std::vector<Key> names;
   LARCH_FIELDS(names)

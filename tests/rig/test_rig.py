@@ -50,6 +50,9 @@ LEFT_TO_THE_SIMULATOR += ["use_ended_lease", "refill_past_writes"]
 # These need a race between the leader's and a keeper's view of the same calls, which it can aim at too.
 LEFT_TO_THE_SIMULATOR += ["keep_conflicts", "preview_past_lock", "fence_too_low", "replay_waiting_lock",
                           "answer_out_of_turn"]
+# These need a lock to change hands, or a wait to end, within one commit of another event.
+LEFT_TO_THE_SIMULATOR += ["pass_heir", "put_off_heir", "trust_stale_ruling", "clear_unheard_warning"]
+LEFT_TO_THE_SIMULATOR += ["keep_deadlock"]  # queues.py makes rings, but plants nothing.
 # The rig moves no name.
 LEFT_TO_THE_SIMULATOR += ["count_old_process"]
 # It makes no transactions.

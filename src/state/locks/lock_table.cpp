@@ -171,12 +171,6 @@ void LockTable::restore_warning(SessionId session, const std::vector<Key>& names
   }
 }
 
-void LockTable::pass_on_warning(SessionId session) {
-  const Holder* holder = holds_.of(session);
-  if (holder == nullptr) return;
-  for (Stake& hold : holder->holds) holds_.keep_warning(hold);
-}
-
 void LockTable::begin_entry(ClusterTime elapsed) {
   freeing_left_ = options_.lock_work_per_entry;
   work_left_for_waits_ = work_left_for_lists_ =

@@ -25,7 +25,6 @@ class LockTable final : public Locks {
   void unlock_all(SessionId session, Freeing why) override;
   void drop_wait(SessionId session) override;
   void restore_warning(SessionId session, const std::vector<Key>& names) override;
-  void pass_on_warning(SessionId session) override;
   void begin_entry(ClusterTime elapsed) override;
   void remove_freed_holds(ClusterTime elapsed) override;
   std::optional<Grant> next_grant(ClusterTime now) override;

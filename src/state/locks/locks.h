@@ -45,9 +45,8 @@ class Locks {
   virtual void unlock(SessionId session, const Unlock& request) = 0;
   virtual void unlock_all(SessionId session, Freeing why) = 0;  // And drops its wait.
   virtual void drop_wait(SessionId session) = 0;
-  // The session's program never saw the warning on those names, or on its last grant.
+  // The session's program never saw the warning on those names.
   virtual void restore_warning(SessionId session, const std::vector<Key>& names) = 0;
-  virtual void pass_on_warning(SessionId session) = 0;
   virtual void begin_entry(ClusterTime elapsed) = 0;
   virtual void remove_freed_holds(ClusterTime elapsed) = 0;
   virtual std::optional<Grant> next_grant(ClusterTime now) = 0;
@@ -62,12 +61,15 @@ class Locks {
 
   // Whether another session holds a conflicting lock, or any awaits an overlapping one.
   virtual bool is_contended(SessionId session, const Lock& request) const = 0;
-  virtual bool puts_off_batches() const { return false; }  // Those that take locks.
   virtual Fence last_fence() const = 0;
   virtual LockCounts counts() const = 0;
   virtual size_t hold_count_of(SessionId session) const = 0;
   virtual bool is_waiting(SessionId session) const = 0;
   virtual void check_invariants() const = 0;
+
+  // Only the old rules have these.
+  virtual void pass_on_warning(SessionId /*session*/) {}
+  virtual bool puts_off_batches() const { return false; }  // Those that take locks.
 
   // For all that only a leader asks or logs. None before format 6, which its first entry brings.
   virtual LockTable* table() { return nullptr; }

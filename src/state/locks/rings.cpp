@@ -77,8 +77,8 @@ class Graph {
 
   // To those of the line that are before the wait, and perhaps those after it.
   void link(Id from, const Line& line, const Wait& wait, bool also_after) {
-    const auto [own, after] =
-        std::ranges::equal_range(line.waits, wait.ticket, {}, [](const Wait* each) { return each->ticket; });
+    const auto own = std::ranges::lower_bound(line.waits, wait.ticket, {}, &Wait::ticket);
+    const auto after = std::ranges::upper_bound(line.waits, wait.ticket, {}, &Wait::ticket);
     const auto vertex_at = [&](auto place) {
       return line.first + 2 * static_cast<Id>(place - line.waits.begin());
     };
@@ -95,7 +95,7 @@ class Graph {
            stake = node.next_live(*stake), ++steps) {
         if (stake->holder->wait != nullptr) line.waits.push_back(stake->holder->wait);
       }
-      std::ranges::sort(line.waits, {}, [](const Wait* each) { return each->ticket; });
+      std::ranges::sort(line.waits, {}, &Wait::ticket);
     } else {
       for (const Spot& spot : node.queue->standing[kind]) line.waits.push_back(spot.wait);
     }

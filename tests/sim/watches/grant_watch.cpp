@@ -45,9 +45,6 @@ void GrantWatch::on_outcome(const Diary& diary, RequestNumber number, const Resu
     }
     std::ranges::for_each(batch->unlocks, release);
     if (batch->unlock_all) on_unlock_all(session);
-  } else if (std::holds_alternative<PassOnWarning>(command)) {
-    timeline_.tally("warnings that were passed on");
-    session.warned.clear();
   } else if (const auto* unheard = std::get_if<RestoreWarning>(&command)) {
     timeline_.tally("warnings that were passed on");
     for (const Key& name : unheard->names) session.warned.erase(name);

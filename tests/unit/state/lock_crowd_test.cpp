@@ -175,6 +175,15 @@ TEST_F(LockCrowds, AHolderPassesALongListThatInsistsOnItsLock) {
   holds(1, list);
 }
 
+TEST_F(LockCrowds, ARequestThatUnlocksAndLocksAgainDoesNotPassTheQueue) {
+  holds(1, shared(all));
+  holds(2, shared(all));
+  EXPECT_TRUE(bed->can_grant(id(1), shared(all), /*after_unlock=*/true));
+  writers_wait();
+  EXPECT_TRUE(bed->can_grant(id(1), shared(all), /*after_unlock=*/false));
+  EXPECT_FALSE(bed->can_grant(id(1), shared(all), /*after_unlock=*/true));
+}
+
 TEST_F(LockCrowds, RingsThroughQueueOrderAreAllUndoneByOneSearch) {
   holds(1, shared(all));
   waits(2, exclusive(all));
