@@ -20,7 +20,7 @@ import larch
 GLOBALS = ["Busy", "Quiet", "Still"]  # Written less and less, so that the last is mostly read from caches.
 BULK = 4200  # Updates, which is too many for one request.
 CELL_SECONDS, CELLS_AT_ONCE = 2, 3
-LOST_SESSION = re.compile("%LARCH-E-EXPIRED|%LARCH-F-SETUP.*(expired|lease)")
+LOST_SESSION = re.compile("%LARCH-E-EXPIRED|%LARCH-F-UNSAVED|%LARCH-F-SETUP.*(expired|lease)")
 
 stopping = threading.Event()
 
