@@ -1,6 +1,7 @@
 #include "server/transactions/claims.h"
 
 #include <algorithm>
+#include <iterator>
 
 #include "base/planted.h"
 
@@ -148,6 +149,27 @@ Claims::Ticket Claims::obstacle_of(Ticket ticket, const Entry& entry) const {
   return latest;
 }
 
+// Later claims that only read would pass this one, and could keep some write in its way for ever. So it
+// counts as writing what those writes do, and such claims wait for it.
+void Claims::adopt_held_writes(Ticket ticket, Entry& entry) {
+  std::set<Ticket> held;
+  for (const Span& read : entry.reads) {
+    writes_.for_overlapping(read, [&](const Span& /*span*/, Ticket other) {
+      if (entries_.at(other).stage == Stage::write) held.insert(other);
+    });
+  }
+  std::vector<Span> more;
+  for (const Ticket write : held) {
+    std::ranges::copy_if(entries_.at(write).writes, std::back_inserter(more),
+                         [&](const Span& span) { return !is_within_one(entry.writes, span); });
+  }
+  if (more.empty()) return;
+  for (const Span& span : entry.writes) writes_.erase(span, ticket);
+  std::ranges::move(entry.writes, std::back_inserter(more));
+  entry.writes = coarsened(united(std::move(more)), kMostOfOneWrite);
+  for (const Span& span : entry.writes) writes_.insert(span, ticket);
+}
+
 std::vector<Claims::Turn> Claims::grant(Instant now) {
   std::vector<Turn> turns;
   for (const Ticket ticket : std::exchange(unsettled_, {})) {
@@ -155,6 +177,7 @@ std::vector<Claims::Turn> Claims::grant(Instant now) {
     if (entry.stage != Stage::waiting) continue;
     if (const Ticket obstacle = obstacle_of(ticket, entry)) {
       entries_.at(obstacle).behind.push_back(ticket);
+      if (entries_.at(obstacle).stage == Stage::write) adopt_held_writes(ticket, entry);
       continue;
     }
     ++counters_.claims;

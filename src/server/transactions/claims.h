@@ -72,6 +72,7 @@ class Claims {
   void set_deadline(Ticket ticket, Entry& entry, Instant deadline);
   void wake_behind(Entry& entry);
   Ticket obstacle_of(Ticket ticket, const Entry& entry) const;
+  void adopt_held_writes(Ticket ticket, Entry& entry);
   void call_the_roll(Instant now);
   void answer(const Turn& turn, Status status);
 
