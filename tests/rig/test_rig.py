@@ -55,10 +55,12 @@ LEFT_TO_THE_SIMULATOR += ["pass_heir", "put_off_heir", "trust_stale_ruling", "cl
 LEFT_TO_THE_SIMULATOR += ["keep_deadlock"]  # queues.py makes rings, but plants nothing.
 # The rig moves no name.
 LEFT_TO_THE_SIMULATOR += ["count_old_process"]
-# It makes no transactions.
-LEFT_TO_THE_SIMULATOR += ["restamp_recalled", "stamp_answer_late", "judge_before_recalls", "trust_other_term",
-                          "forget_window", "ignore_removals", "trust_guesses", "replay_unproven",
-                          "refuse_replay", "keeper_ignores_reads", "commit_past_holder", "write_past_claim"]
+# These need a flood that outruns the leader's window, a keeper's race, or a lock that a commit takes.
+LEFT_TO_THE_SIMULATOR += ["forget_window", "keeper_ignores_reads", "commit_past_holder"]
+LEFT_TO_TRANSACTIONS = {  # Each with the faults that bring it out.
+    "restamp_recalled": [], "stamp_answer_late": [], "judge_before_recalls": [], "ignore_removals": [],
+    "trust_guesses": [], "write_past_claim": [], "trust_other_term": ["transfer"],
+    "replay_unproven": ["strand_leader"], "refuse_replay": ["strand_leader"]}
 LEFT_TO_THE_LEDGER = ["preview_past_write", "outlive_failed_batch"]
 LEFT_TO_THE_OBSERVER = ["unguarded_output"]
 
@@ -190,7 +192,8 @@ def test_agents_that_nap_beside_a_busy_leader_break_no_promise(folder):
 def test_every_planted_bug_has_its_faults_here():
     header = (ROOT / "src" / "base" / "planted.h").read_text()
     assert set(re.findall(r"^  (\w+),$", header, re.MULTILINE)) == {
-        "none", *PLANTS, *LEFT_TO_THE_SIMULATOR, *LEFT_TO_THE_LEDGER, *LEFT_TO_THE_OBSERVER}
+        "none", *PLANTS, *LEFT_TO_THE_SIMULATOR, *LEFT_TO_THE_LEDGER, *LEFT_TO_THE_OBSERVER,
+        *LEFT_TO_TRANSACTIONS}
 
 
 def assert_caught(folder, bug, faults, *words):

@@ -11,10 +11,6 @@ from serial_order import Step, check
 
 folder = test_rig.folder
 A, B, A1, A2 = ["A"], ["B"], ["A", 1], ["A", 2]
-# The faults that bring each bug out.
-PLANTS = {"restamp_recalled": [], "stamp_answer_late": [], "judge_before_recalls": [], "ignore_removals": [],
-          "trust_guesses": [], "write_past_claim": [], "trust_other_term": ["transfer"],
-          "replay_unproven": ["strand_leader"], "refuse_replay": ["strand_leader"]}
 
 
 def step(began, ended, *calls, **fields):
@@ -98,10 +94,10 @@ def test_with_no_fault_the_fourth_try_succeeds(folder):
 
 
 @pytest.mark.planted
-@pytest.mark.parametrize("bug", PLANTS)
+@pytest.mark.parametrize("bug", test_rig.LEFT_TO_TRANSACTIONS)
 def test_the_rig_catches_a_planted_bug(folder, bug):
     """Each needs a race, so short runs follow each other until one meets it."""
     verdict = "fourth-try-succeeds" if bug == "write_past_claim" else "strictly-serializable"
-    faults = PLANTS[bug]
+    faults = test_rig.LEFT_TO_TRANSACTIONS[bug]
     assert any(f"BROKEN {verdict}" in rig(folder, 15 if faults else 8, faults, seed, bug).stdout
                for seed in range(1, 21))
