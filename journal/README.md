@@ -114,6 +114,9 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [Naming the cluster in `larch.gld`, and a quick login](cluster-id.md)
 - [Hosts that load the engine, and YottaDB's C API](hosts-and-apis.md)
 - [One error for Ctrl-C in a wait](events-in-waits.md)
+- [Taking M's references before they become messages](m-references.md)
+- [Scratch globals without a local file](scratch-globals.md)
+- [`TSTART` in an unmodified engine](m-transactions.md)
 - [Real FileMan](fileman.md)
 
 ## Tests
