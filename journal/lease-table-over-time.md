@@ -39,4 +39,13 @@ Reading can't show an entry that only a rare fault leaves behind, such as a fetc
 So each random run of the simulator now ends by demanding that agents have no fetch, request, deposit or turn left, and the leader no held write or read.
 It found nothing in 3,000 seeds. With one `clear()` taken out, it failed within 15.
 
-SOAK
+We also ran the clinic on 300 patients for 18 minutes, offered 50,000 requests a second, with `memory` at 32 MiB, beside a client that opened one session after another. These are private memory:
+
+| | |
+|---|---|
+| The leader | Level at about 325 MB from the 7th minute on |
+| A follower | Level at about 210 MB, likewise |
+| An agent | Rose with its cache, to 77 MB. With a cache of 2 MiB it stayed at 5 to 7 MB for five minutes. |
+| That client | 12 MB throughout, also after 53,000 sessions in another run |
+
+So a slow leak of under a megabyte a minute would have gone unseen. Nothing has been run for days.
