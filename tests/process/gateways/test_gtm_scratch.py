@@ -5,6 +5,7 @@ import signal
 import pytest
 
 from cluster import wait_for
+from known_issues import known_issue, promised
 from test_gtm_deferred import outage
 
 
@@ -105,3 +106,12 @@ def test_private_nodes_have_a_limit_and_give_their_memory_back(make_directory):
     assert 50 < resident_mib() - before < 80
     assert m.run('write $order(^TMP($job,""),-1)=(i-1) kill ^TMP($job) set ^TMP($job)=2') == "1"
     assert resident_mib() - before < 10
+
+
+@known_issue("a process's private nodes are in its memory, and nothing in Larch marks their place")
+def test_a_walk_from_above_finds_a_live_jobs_nodes_or_fails(gtm):
+    ward, desk = gtm.mumps(), gtm.mumps()
+    job = ward.run('set ^TMP("LIST",$job)=1 write $job')
+    assert job.isdigit()
+    found = desk.run('write $order(^TMP("LIST",""))')
+    promised(found == job or "LARCH-E" in found, found)
