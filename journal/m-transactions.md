@@ -38,6 +38,9 @@ Such a value can be lost with its leader. A commit checks it, and so does a `TRO
 Those are single runs. The second way is in "Give an M transaction that has lost its turn, and its locks beforehand". It gathered the names of new records, which every rival was also about to make. Waits timed out, and each that did went on to take names singly and hold up the rest.
 It could also close a cycle with names that the program had not asked for. The third costs VistA something, and is kept because only it lets such a fourth try succeed.
 
+**A miss.** Those cancellations still nearly starve on a very busy machine: another run had a median of 4.5 s and a worst of 81 s, where one alone takes 0.4 s. Each try locks the next record's name, which is new to it, and which a rival that is about to lose may hold.
+We believe that this wait ends its turn, but have not traced it. An attempt to compare the ways again, with a load of 80, finished for none of them in 130 s.
+
 ## `TSTART` with no list
 
 It forbids a restart, so a conflict raises `TRESTNOT`. VistA's scheduling was written for a system that has no conflicts, and uses that form. With 16 users at one clinic, 61 of 64 cancellations failed on a local file, and 63 on Larch.
