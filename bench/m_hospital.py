@@ -112,18 +112,19 @@ def positive(kind: type) -> Any:
     return number
 
 
-def add_numbers(parser: argparse.ArgumentParser, defaults: object, meanings: Iterable[tuple[str, type,
-                                                                                            str]]) -> None:
+def add_numbers(parser: argparse.ArgumentParser, defaults: object,
+                meanings: Iterable[tuple[str, type, str]]) -> None:
     for name, kind, meaning in meanings:
-        parser.add_argument(f"--{name}", type=positive(kind), default=getattr(defaults, name),
-                            help=meaning + " (%(default)s)")
+        parser.add_argument(f"--{name.replace('_', '-')}", type=positive(kind),
+                            default=getattr(defaults, name), help=meaning + " (%(default)s)")
 
 
 def make_parser() -> argparse.ArgumentParser:
     size, load, output = (argparse.ArgumentParser(add_help=False) for _ in range(3))
     add_numbers(size, Size(), [
         ("seed", int, "of the data and the traffic"), ("patients", int, "and as many users"),
-        ("records", int, "that the batch job and the report go through"), ("backlog", int, "of tasks")])
+        ("records", int, "that the batch job and the report go through"), ("backlog", int, "of tasks"),
+        ("lock_seconds", int, "GT.CM needs 600")])
     add_numbers(load, Options(), [("seconds", float, "for which each steady load is measured"),
                                   ("terminals", int, "in the mix, over all parts"),
                                   ("rate", float, "the mix's actions a second, over all parts"),

@@ -129,6 +129,8 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 
 - [The clinic workload, and how peers are compared](clinic-workload.md)
 - [The clinic in M](m-clinic.md)
+- [A benchmark with the shape of VistA](hospital.md)
+- [Real VistA, by hand](real-vista.md)
 - [The baseline: 09bc493](baseline.md)
 - [The clinic's peak did not fall in 0.4.0](clinic-peak.md)
 - [What the runs on many machines taught](many-machines.md)

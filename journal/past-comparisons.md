@@ -2,6 +2,107 @@
 
 [The manual](../docs/benchmarks.md) has only today's figures. This file says which commits those are of, and keeps the tables that they replaced.
 
+## 0.6.0's results
+
+All the systems [took turns](../docs/benchmarks.md#the-comparison) on one 32-core AMD EPYC virtual machine with one virtual disk, which ran nothing else. Each figure is the median of three runs,
+with the worst in brackets. A ratio says how many times better Larch is than the best peer, and is bold where it misses its goal.
+The first version, the cached gets, the last three rows, ZooKeeper's pipelined save and the plots are from another machine of that kind, and from [slightly earlier code](#for-060).
+
+| 2 ms apart | Larch | 0.5.0 | First version | Best peer | Ratio | Goal |
+|---|---|---|---|---|---|---|
+| View: p99 ms | 4.1 (4.7) | 3.9 (4.5) | 738 (755) | ZooKeeper 654 (671) | 158 | 10 |
+| Open: p99 ms | 4.6 (5.2) | 6.9 (7.5) | 721 (738) | ZooKeeper 669 (671) | 146 | 10 |
+| Serial save: p99 ms | 71 (101) | 76 (80) | 159 (159) | ZooKeeper 151 (210) | **2.1** | 2.2 |
+| The same calls, [deferred](../docs/deferred-writes.md) | 15.7 (17.3) | | | PostgreSQL, pipelined, 46 (49) | 2.9 | 2 |
+| Pipelined save, with `atomic` | 12.3 (13.1) | 16 (18.4) | | The same | 3.7 | |
+| Hand-overs/s of a hot lock | 205 (187) | 194 (193) | 78 (77) | PostgreSQL 97 (96) | 2.1 | 2 |
+
+PostgreSQL's serial save took 176 ms (214), and ZooKeeper's pipelined one 62 (65). About 96% of Larch's reads were answered in the client's process.
+
+| With no added delay | Larch | 0.5.0 | First version | Best peer | Ratio | Goal |
+|---|---|---|---|---|---|---|
+| Clinic, p99 within 5 ms: requests/s | 499,000 (463,000) | 644,000 (552,000) | 146,000 (144,000) | ZooKeeper 74,000 (73,000) | 6.7 | 5 |
+| Mix, p99 within 5 ms: requests/s | 224,000 (135,000) | 274,000 (272,000) | 154,000 (151,000) | ZooKeeper 92,000 (85,000) | 2.4 | 2 |
+| Durable writes/s | 291,000 (275,000) | 383,000 (377,000) | 239,000 (237,000) | ZooKeeper 93,000 (89,000) | 3.1 | 2 |
+| Lone durable set: p50 µs | 352 (393) | 352 (385) | 885 (950) | ZooKeeper 819 (885) | 2.3 | 1.7 |
+| Lone cached get: p50 µs | 0.67 (0.67) | 0.66 (0.67) | 217 (229) | Valkey 63 (63) | 93 | 4 |
+| The same, with the process's own copies off | 5.3 (5.4) | 4.9 (5.3) | | The same | 12 | 4 |
+| Hand-overs/s of a hot lock | 1,775 (1,775) | 1,940 (1,782) | 491 (454) | PostgreSQL 593 (497) | 3.0 | 2 |
+| Longest stall, leader killed at 80,000/s: ms | 570 (571) | 570 (571) | | | | 1,000 ms |
+| Longest write after an agent is killed: ms | 473 (489) | 384 (483) | | | | 1,000 ms |
+| Busiest idle process: % of a core | 1.3 (2.0) | 2.0 (2.7) | | | | 5% |
+
+The first plot has every trial of one search for the clinic's capacity, which for Larch was the best of its three. `release` is 0.5.0, and `baseline` the first version. The second is the worst of the three failovers. No session was lost in any.
+
+![The p99 of views, opens and saves against the load, with no added delay](../docs/images/wait-against-load.png)
+
+![Waits and requests/s at 80,000 requests/s, with the leader killed near the third second](../docs/images/failover.png)
+
+### In trips
+
+These are 2 ms apart, where a [trip](../docs/benchmarks.md#trips) took 2.6 to 3.1 ms. The deferred saves are of the runs above, and the rest of this section is from other machines of the same kind.
+Release 0.5.0 lacks these workloads, so it was built with a later `larch bench`.
+
+| | Larch | 0.5.0 | Goal |
+|---|---|---|---|
+| Serial save: p50 for each write and lock call | 0.99 (0.99) | | 1.3 |
+| Deferred save: p99 | 5.9 (**6.1**) | | 6 |
+| Lone set or unlock: p50 | 1.0 (1.0) | 1.0 (1.0) | 1.2 |
+| Lone kill, atomic group, increment or lock: p50 | 1.0 (1.0) | 1.8 (1.9) | 1.2 |
+| Lone set, kill, increment or lock call from GT.M: mean | 0.96 (0.98) | | 1.2 |
+| A turn at a header lock, with three reads and two sets, by 3 sessions | 2.9 (2.9) | 4.5 (4.6) | 3.5 |
+| By 40 | 3.2 (3.2) | 3.1 (3.1) | 3.5 |
+| By 300 | 2.8 (2.8) | 2.8 (2.8) | 3.5 |
+| The same turn, deferred, by 3, 40 and 300 | 1.8, 2.4 (2.5) and 1.8 | | 2.5 |
+
+They come from `bench/compare.py --rows each-write adds` and `bench/primitives/run.py --apart GT.M`. [Locks](../docs/locks.md#hot-locks) has the turn from GT.M.
+
+### Other shapes of traffic
+
+`bench/compare.py --rows mixes depths --mixes 101 102 103` runs [other hospitals' traffic](../docs/benchmarks.md#other-hospitals-traffic), 2 ms apart. Nothing was tuned on these seeds.
+
+| | View, p99 ms | Open, p99 ms | Save, p99 ms | Save, p50 trips a call |
+|---|---|---|---|---|
+| `--mix 101` | 5.6 (6.3) | 6.4 (6.6) | 92 (92) | 0.96 (0.98) |
+| On 0.5.0 | 3.5 (3.7) | 7.3 (7.5) | 107 (109) | 1.22 (1.22) |
+| `--mix 102` | 8.1 (8.1) | 6.3 (6.8) | 107 (107) | 1.05 (1.07) |
+| On 0.5.0 | 22 (26) | 18 (24) | 101 (107) | 1.05 (1.07) |
+| `--mix 103` | 11.5 (12.6) | 7.5 (10.2) | 147 (176) | 1.04 (1.17) |
+| On 0.5.0 | 26 (29) | 23 (25) | 117 (120) | 1.21 (1.21) |
+
+Each save meets the goal of 1.3 trips a call. Against 0.5.0, the first mix's views and the last one's slowest saves are worse, though the host was busier during Larch's runs.
+
+Records at the second subscript cost what those at the first do. A view's p99 was 5.4 ms (6.0) against 5.5 (5.6), and a run sent 5.3 MB (5.6) to the caches against 5.5 (5.7).
+
+### With 1,000 agents
+
+`bench/packet_link/many_agents.py --seconds 8` ran 80,000 requests/s on [the modelled link](../docs/network.md#the-packet-budget), for each release in turn. Each cell has all three runs.
+
+| | View, p99 ms | Open, p99 ms | Serial save, p99 ms | The leader's packets/s |
+|---|---|---|---|---|
+| Larch, with `--budget 20000` | 25, 26, 23 | 24, 27, 24 | 117, 134, 105 | 27,000 to 27,900 |
+| 0.5.0 | 26, 25, 25 | 28, 27, 28 | 143, 109, 124 | 26,800 to 27,000 |
+
+The waits are level, though Larch's leader used 3.4 cores against 2.6.
+
+### Where Larch wins least
+
+- **The mix carries a fifth less than 0.5.0 did, and half in its worst run.** A fifth of its requests write to the hottest patients, so no cache helps, and the leader [no longer keeps hot records in memory](hot-records.md).
+- **With no added delay, durable writes and the clinic's capacity are about a quarter lower than 0.5.0's.** Taking in a write costs the leader's thread about a third more.
+- **A hot lock** 2 ms apart takes two trips for a turn of a get and a set. On loopback PostgreSQL did 857 a second on another machine, against which the ratio is 2.1.
+  PostgreSQL's advisory locks are lost in a failover. ZooKeeper's survive one, and it did 507 and 75 a second.
+- **A serial save is at its floor,** which is one trip for each of its calls. The peers take two, so the ratio of the medians is 1.9, and only deferring or pipelining goes further.
+  The peers' p99 is noisy: on another machine the best was 180 ms, and the ratio 2.4.
+- A client with fewer than four cores reaches its agent by a Unix socket and not shared memory, which makes a get that only the agent has about three times slower.
+
+### Limits of the figures
+
+- The search for a capacity is coarse, since one slow trial costs it 15% or more.
+- The virtual cores waited for their host for under 0.2% of the CPU time used. A lone set or a hand-over passes a dozen threads that [spin](../docs/network.md#spinning), which the peers' don't.
+  So on a host that is short of cores Larch can lose those two rows, as [an earlier version did](#on-a-busy-host).
+- [Escrow](../docs/escrow.md) stays closed on loopback, so the second table gains nothing from it.
+- The pipelined save puts the write of the orders' header in its atomic group, and not in a call of its own.
+
 ## For 0.6.0
 
 | Figures | Of |

@@ -28,12 +28,13 @@ class Size:
     patients: int = 2000  # And as many users.
     records: int = 500  # That the batch job re-indexes, and that the report lists.
     backlog: int = 2000  # Tasks that wait for the workload `tasks`.
+    lock_seconds: int = 3  # After which a program asks for a lock again. GT.CM can hang when one runs out.
 
 
 def initial_nodes(size: Size) -> Nodes:
     chance = random.Random(size.seed)
     return {
-        **_dictionary(),
+        **_dictionary(size),
         **_parameters(chance),
         **_events(chance),
         **_records(chance, size),
@@ -41,8 +42,8 @@ def initial_nodes(size: Size) -> Nodes:
     }
 
 
-def _dictionary() -> Nodes:
-    nodes: Nodes = {("ZHDD", "WAIT"): "3"}
+def _dictionary(size: Size) -> Nodes:
+    nodes: Nodes = {("ZHDD", "WAIT"): str(size.lock_seconds)}
     for name, file in FILES.items():
         root = reference_to(file.root)
         nodes["ZHDD", name, "0"] = name
