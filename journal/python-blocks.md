@@ -13,6 +13,7 @@ Another's write also fails the block, since nobody may look at its exception. We
 That needs a wrapper on each method and a count of calls not yet run, which were among the old guesses. `gather(block.set(...))` is as short.
 
 An asyncio block lets the loop take one turn before it frees the session. Otherwise a task that it had only just made would run after it, and its write would stand even if the block had failed.
+A task may also wait before its first call. So it inherits its block in a context variable, and is refused for good if that fails, as in 0.7.0. A plain thread inherits nothing, and nothing tells it from any other.
 
 ## Generators
 
@@ -33,16 +34,17 @@ Now a block refuses such a walk at every step, and walks are classes whose failu
 | Always raise, and add `try_lock` | Every `if not db.lock(...)` |
 | Always `False` | `with` raises `TypeError`, and not `LockTimeout`. |
 | A false object that raises in `with` | Only `is False`, but silently: the program goes on without the lock. |
-| **That, and until it has been tested the thread's next write raises** | `is False`, before it can write |
+| **That, and until it has been tested the thread's next read or write raises** | `is False`, before it can touch data |
 
-At first any next call raised. Our own tests showed that to be too strict, since they unlock before they look.
+At first any next call raised. Our own tests showed that to be too strict, since they unlock before they look. Then only a write raised, which let a report read a half-edited chart.
+Testing any one timeout serves for the thread, since `all(...)` stops at the first.
 
 The bytecode also let a grant be given back if a signal's handler raised between `lock(**options)` and its `with`. That window of one instruction is open again, as it is for Python's own locks.
 Freeing every grant that an exception drops would close it, but would also free locks that a program means to keep.
 
 ## Finalizers
 
-Ending a scope set a context variable, even from the collector, and that crashes Python 3.11 if it interrupts another `set`. Blocks now use none. A deferred scope sets one only as it opens, and prunes ended scopes then.
+Ending a scope set a context variable, even from the collector, and that crashes Python 3.11 if it interrupts another `set`. A deferred scope now sets one only as it opens, and prunes ended scopes then. A block does that too, and sets it again at any end but an abandonment.
 A forked `multiprocessing` worker skips `atexit`, so it gets a finalizer. That runs before the worker joins its threads, so it waits for them first.
 
 ## The shortcut for lone reads

@@ -145,7 +145,7 @@ class AsyncCalls(BaseCalls):
         return LockCall(LockRequest(self._route, ref, shared), timeout)
 
     async def unlock(self, ref: Names, *, shared: bool = False) -> None:
-        await answer(self._route.here().unlock(names_of(ref), shared))
+        await answer(self._route.for_locking().unlock(names_of(ref), shared))
 
     async def unlock_all(self) -> None:
-        await answer(self._route.here().unlock_all())
+        await answer(self._route.for_locking().unlock_all())

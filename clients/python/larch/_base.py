@@ -51,22 +51,22 @@ class BaseCalls:
 
     def _apply(self, update: Update) -> Call[Any]:
         try:
-            return self._route.for_writing().apply(update)
+            return self._route.here().apply(update)
         except Exception as error:
             self._route.fail(error)
             raise
 
     def _add(self, ref: Ref, by: Value) -> Call[None]:
         with self._writing():
-            return self._route.for_writing().add(ref, by)
+            return self._route.here().add(ref, by)
 
     def _apply_together(self, updates: Iterable[Update], *conditions: Condition) -> Call[Any]:
         with self._writing():
-            return self._route.for_writing().atomic(conditions, tuple(updates))
+            return self._route.here().atomic(conditions, tuple(updates))
 
     def _merge(self, dst: Ref, src: Ref) -> Call[None]:
         with self._writing():
-            return self._route.for_writing().merge(dst, src)
+            return self._route.here().merge(dst, src)
 
     def _check_source(self, source: "BaseCalls") -> None:
         """Only the source's name is sent."""

@@ -105,10 +105,10 @@ class Calls(BaseCalls):
 
     def unlock(self, ref: Names, *, shared: bool = False) -> None:
         """Undo one lock of exactly this name, or of each in a list."""
-        self._route.here().unlock(names_of(ref), shared).result()
+        self._route.for_locking().unlock(names_of(ref), shared).result()
 
     def unlock_all(self) -> None:
-        self._route.here().unlock_all().result()
+        self._route.for_locking().unlock_all().result()
 
 
 def _withdraw(request: LockRequest) -> None:

@@ -25,7 +25,7 @@ class LockRequest:
     def start(self, timeout: float | None) -> None:
         self.seat = self.route.seat
         level = self.route.current()
-        self._block = None if level is None else level.here()
+        self._block = None if level is None else level.for_locking()
         lock = (self._block or self.seat.outside_blocks()).lock
         self.calls.extend(map(lock, [self._names], [self._shared], [milliseconds(timeout)]))
 
@@ -77,18 +77,20 @@ class Grant(_native.Held):
 class NoGrant:
     """What a lock call returns if its time runs out. It is false, and `with` raises LockTimeout.
 
-    `is False` would take it for a grant, so until it has been tested the thread's next write raises.
+    `is False` would take it for a grant, so until it is tested the thread's next read or write raises.
     """
 
     def __init__(self, seat: Seat, timeout: float | None) -> None:
         self._timeout = timeout
+        self._was_tested = False
         self._untested = seat.untested
         self._thread = threading.get_ident()
-        self._untested[self._thread] = self._token = object()
+        self._untested.add(self._thread)
 
     def __bool__(self) -> Literal[False]:
-        if self._untested.get(self._thread) is self._token:
-            self._untested.pop(self._thread, None)
+        if not self._was_tested:
+            self._was_tested = True
+            self._untested.discard(self._thread)
         return False
 
     def __eq__(self, other: object) -> bool:

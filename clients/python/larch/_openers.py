@@ -54,6 +54,9 @@ class BlockOpener:
         if isinstance(error, GeneratorExit):
             level.abandon()
         level.is_leaving = True
+        level.leave_context()
+        if error is not None:
+            level.refuse_orphans()
         return level
 
     def _commit(self, level: Level) -> Call[list[Number]]:

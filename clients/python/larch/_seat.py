@@ -6,7 +6,8 @@ A signal's handler may raise between any two calls here, and the collector may e
 import asyncio
 import threading
 import weakref
-from contextvars import ContextVar
+from contextlib import suppress
+from contextvars import ContextVar, Token
 from typing import Any
 
 from . import _native
@@ -18,6 +19,8 @@ TAKEN = ("another thread or task has an atomic block open on this session: use a
 ABANDONED = ("an atomic block was left unfinished, as by a generator that yielded in it: "
              "its writes were dropped, and its reads were never checked")
 ENDED = "the atomic block has ended"
+ORPHANED = ("this task was started in an atomic block that failed, so its calls would apply without the "
+            "rest: use a session of your own, or start the task outside the block")
 
 
 def _current_task() -> asyncio.Task[Any] | None:
@@ -55,6 +58,9 @@ class Level:
         # Once it has ended these are None, so that a leftover handle doesn't keep the session open.
         self._held: tuple[Seat, _native.Session] | None = seat, handle
         self._opener: weakref.ref[object] | None = None
+        self._token: Token[tuple[Level, ...]] | None = None
+        self._seat_at_end: weakref.ref[Seat] | None = None  # Once only what it started still has it.
+        self.failed_on: weakref.ref[Seat] | None = None
 
     @property
     def seat(self) -> "Seat":
@@ -63,20 +69,25 @@ class Level:
         return self._held[0]
 
     def current(self) -> "Level":
-        return self
-
-    def here(self) -> _native.Session:
-        held = self._held
-        if held is None or self.is_leaving:
+        """The innermost level, since that is where the library puts a call."""
+        innermost = self.seat.level
+        if self.is_leaving or innermost is None:
             raise Invalid(ENDED)
-        if held[0].level is not self and not self.owner.is_caller():
+        if innermost is not self and not self.owner.is_caller():
             raise Invalid("a block is open inside this one, so use the inner one's handle")
-        self.has_calls = True
+        return innermost
+
+    def for_locking(self) -> _native.Session:
+        held = self._held
+        if held is None:
+            raise Invalid(ENDED)
+        self.current().has_calls = True
         return held[1]
 
-    def for_writing(self) -> _native.Session:
-        self.seat.tell_of_untested()
-        return self.here()
+    def here(self) -> _native.Session:
+        if self.seat.untested:
+            self.seat.tell_of_untested()
+        return self.for_locking()
 
     def fail(self, error: Exception) -> None:
         """So that its other writes never apply without this one."""
@@ -97,9 +108,28 @@ class Level:
     def open(self, opener: object) -> None:
         """It is abandoned if `opener` is dropped, as with an `ExitStack` that is never closed."""
         self._opener = weakref.ref(opener, lambda _: self.abandon())
+        handle = None if self.parent is None else self.parent.here()
         self.seat.admit(self)
-        if self.parent is not None:
-            self.parent.here().step(BEGIN_LEVEL)
+        if handle is not None:
+            handle.step(BEGIN_LEVEL)
+        around = [level for level in _started_in.get() if level._held or level.failed_on]
+        self._token = _started_in.set((*around, self))
+
+    def leave_context(self) -> None:
+        """Never from a finalizer, where a change of the context can crash Python 3.11."""
+        token, self._token = self._token, None
+        if token is not None and (held := self._held):
+            others = tuple(level for level in _started_in.get() if level is not self)
+            with suppress(ValueError):  # It was opened in another context.
+                _started_in.reset(token)
+                _started_in.set(others)  # The blocks of two sessions may end in any order.
+                self._seat_at_end = weakref.ref(held[0])
+
+    def refuse_orphans(self) -> None:
+        """It has failed, so what it started must not go on to apply its part."""
+        if self._seat_at_end is not None and (seat := self._seat_at_end()):
+            self.failed_on = self._seat_at_end
+            seat.has_failed = True
 
     def end(self) -> None:
         """Frees the session, and ends any level inside this one. It may be repeated."""
@@ -112,7 +142,7 @@ class Level:
                 innermost.abandon()
             if inner is self:
                 seat.level = self.parent
-        self._held = self._opener = None
+        self._held = self._opener = self._token = None
 
     def undo(self) -> None:
         """An interrupt may make it miss or repeat a level's end, and then the library refuses to commit."""
@@ -154,6 +184,7 @@ class Scope:
 
 
 _scopes: ContextVar[tuple[Scope, ...]] = ContextVar("larch_scopes", default=())  # Innermost first.
+_started_in: ContextVar[tuple[Level, ...]] = ContextVar("larch_started_in", default=())
 
 
 class Seat:
@@ -165,7 +196,8 @@ class Seat:
         self.scopes: set[Scope] = set()
         self.has_abandoned = False
         self.must_tell = False  # The next call, of that.
-        self.untested: dict[int, object] = {}  # By thread, a lock's timeout that it has not looked at.
+        self.has_failed = False  # Whether any of its blocks has.
+        self.untested: set[int] = set()  # The threads that have not looked at a lock's timeout.
         self._admitting = threading.RLock()
 
     @property
@@ -177,6 +209,9 @@ class Seat:
         if self.must_tell:
             self.must_tell = False
             raise Invalid(ABANDONED)
+        for started_in in _started_in.get() if self.has_failed else ():
+            if started_in.failed_on is not None and started_in.failed_on() is self:
+                raise Invalid(ORPHANED)
         while (level := self.level) is not None:
             if not level.owner.is_caller():
                 raise Invalid(TAKEN)
@@ -186,18 +221,20 @@ class Seat:
         return None
 
     def here(self) -> _native.Session:
-        if self.level is None and not (self.scopes or self.must_tell):
+        if self.level is None and not (self.scopes or self.must_tell or self.untested or self.has_failed):
             return self.handle
-        level = self.current()
-        return self.outside_blocks() if level is None else level.here()
-
-    def for_writing(self) -> _native.Session:
         if self.untested:
             self.tell_of_untested()
-        return self.here()
+        return self.for_locking()
+
+    def for_locking(self) -> _native.Session:
+        """A program may make several lock calls, and unlock, before it tests them."""
+        level = self.current()
+        return self.outside_blocks() if level is None else level.for_locking()
 
     def tell_of_untested(self) -> None:
-        if self.untested.pop(threading.get_ident(), None) is not None:
+        if threading.get_ident() in self.untested:
+            self.untested.discard(threading.get_ident())
             raise LockTimeout("an earlier lock() ran out of time, and its result was never tested: "
                               "write `if not db.lock(...)`, and not `is False`")
 

@@ -131,11 +131,13 @@ class AtomicContext(
             if not isinstance(error, GeneratorExit):
                 # A task that the body has only just made must be refused, and not run once the block is over.
                 await asyncio.sleep(0)
-            commit = self._commit(level) if error is None else None
+            if error is None:
+                level.sums = await answer(self._commit(level))
+        except BaseException:
+            level.refuse_orphans()
+            raise
         finally:
             level.undo()
-        if commit is not None:
-            level.sums = await answer(commit)
 
     async def _has_conflict(self) -> bool:
         if self._came_to_commit:

@@ -70,7 +70,7 @@ class AtomicContext(BlockOpener, _native.Ending, AbstractContextManager[Atomic])
 
     def _end(self, error: BaseException | None) -> Level:
         level = super()._end(error)
-        if error is not None:
+        if error is not None:  # Also after a commit that failed.
             level.undo()
         return level
 

@@ -7,7 +7,7 @@ import inspect
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AsyncExitStack, ExitStack, contextmanager, suppress
+from contextlib import AsyncExitStack, ExitStack, contextmanager, nullcontext, suppress
 
 import pytest
 
@@ -351,3 +351,91 @@ def test_a_timeout_that_is_taken_for_a_grant_stops_the_next_write(larch, db, oth
     with pytest.raises(larch.LockTimeout, match="never tested"):
         db.set(("A",), 1)
     assert not db.lock(("A",), timeout=0) and db.increment(("A",)) == 1
+
+
+@pytest.mark.parametrize("read", [lambda db: db.get(("A",)), lambda db: db["A"].to_dict(),
+                                  lambda db: db.atomic().__enter__()], ids=["get", "walk", "block"])
+def test_a_timeout_that_is_taken_for_a_grant_stops_the_next_read(larch, db, other, read):
+    assert other.lock(("A",))
+    assert db.lock(("A",), timeout=0) is not False
+    with pytest.raises(larch.LockTimeout, match="never tested"):
+        read(db)
+    with db.atomic() as block:
+        assert block.lock(("A",), timeout=0) is not False
+        with pytest.raises(larch.LockTimeout, match="never tested"):
+            block.get(("A",))
+
+
+def test_a_test_of_one_timeout_serves_for_all_of_its_thread(db, other):
+    assert other.lock(("A",))
+    assert not all([db.lock(("A", bed), timeout=0) for bed in range(3)])
+    db.unlock_all()
+    assert db.increment(("BUSY",)) == 1
+
+
+@pytest.mark.parametrize("ending", ["raises", "level raises", "conflict", "commits"])
+def test_a_task_that_a_failed_block_started_never_writes(larch, in_asyncio, other, ending):
+    async def work(db):
+        over = asyncio.Event()
+
+        async def index():
+            await over.wait()
+            await db.set(("INDEX",), 1)
+
+        with suppress(KeyError, larch.Conflict):
+            async with db.atomic():
+                await db.increment(("ORD",))
+                with suppress(IndexError):
+                    async with db.atomic():
+                        late = asyncio.create_task(index())
+                        if ending == "level raises":
+                            raise IndexError
+                if ending == "raises":
+                    raise KeyError
+                if ending == "conflict":
+                    other.increment(("ORD",))
+        over.set()
+        await asyncio.gather(db.set(("NEXT",), 1))
+        with nullcontext() if ending == "commits" else pytest.raises(larch.Invalid, match="that failed"):
+            await late
+
+    in_asyncio(work)
+    assert bool(other["INDEX"]) == (ending == "commits") and other["NEXT"]
+
+
+def test_nor_does_a_thread_that_has_its_context(larch, db, other):
+    with suppress(KeyError), db.atomic():
+        context = contextvars.copy_context()
+        raise KeyError
+    with ThreadPoolExecutor(1) as thread:
+        with pytest.raises(larch.Invalid, match="that failed"):
+            thread.submit(context.run, db.set, ("A",), 1).result()
+        thread.submit(context.run, other.set, ("B",), 1).result()
+    assert not db["A"] and db["B"]
+
+
+def test_an_outer_handles_calls_belong_to_the_level_that_is_open(larch, db):
+    with pytest.raises(larch.Invalid, match="left unfinished"), db.atomic() as block:
+        for bed in plain_beds(db):
+            block.set(("BED", bed), "Ada")
+            break
+    with pytest.raises(larch.Invalid, match="left unfinished"):
+        db.get(("BED",))
+    with db.atomic() as block:
+        with suppress(KeyError), db.atomic():
+            block["BED"] = {1: "undone", 2: "undone"}
+            beds = block["BED"].items()
+            next(beds)
+            raise KeyError
+        with pytest.raises(larch.Invalid, match="has ended"):
+            next(beds)
+    with pytest.raises(larch.Invalid, match="left unfinished"):
+        db.close()
+
+
+def test_the_blocks_of_two_sessions_may_fail_in_any_order(db, other):
+    first, second = db.atomic(), other.atomic()
+    first.__enter__(), second.__enter__()
+    for block in first, second:
+        block.__exit__(KeyError, KeyError(), None)
+    assert [db.increment(("N",)), other.increment(("N",))] == [1, 2]
