@@ -98,8 +98,7 @@ void Completions::serve() {
     lock.unlock();
     std::exchange(entry.done, nullptr)(std::move(entry.result));
     lock.lock();
-    running_early_ = false;
-    ++finished_;
+    if (std::exchange(running_early_, false)) ++finished_;
   }
 }
 

@@ -38,7 +38,7 @@ class Completions : public std::enable_shared_from_this<Completions> {
 
   void enter(Stage stage);
   bool owes_early_callback() const;
-  uint64_t finished() const;
+  uint64_t finished() const;  // Early ones only, since there may be no end to the others.
 
  private:
   struct Entry {

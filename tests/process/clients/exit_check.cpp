@@ -108,6 +108,20 @@ void leave_a_callback_behind() {
   local.submit(any_call(), {});  // So that letting go doesn't cancel the lock call.
 }
 
+// One client's callback never returns, while a worker goes on using another's.
+void leave_a_worker_running() {
+  static std::atomic<bool> is_stuck = false;
+  (new Session(Client().open()))->submit(any_call(), [](const Result& /*result*/) {
+    is_stuck = true;
+    std::this_thread::sleep_for(1h);
+  });
+  std::thread([] {
+    for (Session session = Client().open();; std::this_thread::sleep_for(10ms))
+      session.submit(any_call(), [](const Result& /*result*/) { ++callbacks; });
+  }).detach();
+  while (!is_stuck || callbacks == 0) std::this_thread::sleep_for(1ms);
+}
+
 // NOLINTBEGIN(concurrency-mt-unsafe): exit() is what is tested.
 // The second time, this thread's thread_locals, and the statics that the client made, are gone.
 void write_much_at_exit() {
@@ -138,6 +152,7 @@ void run(std::string_view way) {
     return;
   }
   if (way == "local") return leave_a_callback_behind();
+  if (way == "worker") return leave_a_worker_running();
   if (way == "pool") {
     static Pool pool;
     return;

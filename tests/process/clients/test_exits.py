@@ -31,6 +31,10 @@ def test_a_statics_destructor_may_wait_for_the_callback_of_a_call_that_never_end
     exits_cleanly(shared, PROGRAM, "stuck")
 
 
+def test_an_exit_ends_though_one_callback_stays_and_others_keep_coming(shared):
+    exits_cleanly(shared, PROGRAM, "worker")
+
+
 def test_an_exit_runs_no_callback_of_a_session_that_was_let_go(shared):
     exits_cleanly(shared, PROGRAM, "local")
 
