@@ -1,4 +1,6 @@
 // The blocking client's calls on a block, and the choice between a block and the session's queue.
+#include <cxxabi.h>
+
 #include "client/session_link.h"
 #include "client/transaction/block.h"
 
@@ -39,7 +41,9 @@ Result run_as_level(Session& block, const std::function<bool(Session&)>& work) {
   if (Result begun = block.step(BlockStep::begin_level); !begun.ok()) return begun;
   try {
     if (work(block)) return block.step(BlockStep::keep_level);
-  } catch (const std::exception&) {
+  } catch (const abi::__forced_unwind&) {  // A thread that is cancelled must not wait.
+    throw;
+  } catch (...) {
     block.step(BlockStep::undo_level);
     throw;
   }
@@ -56,7 +60,9 @@ Result try_once(Session& block, const std::function<bool(Session&)>& work) {
   };
   try {
     if (work(block)) return block.step(BlockStep::commit);
-  } catch (const std::exception&) {
+  } catch (const abi::__forced_unwind&) {
+    throw;
+  } catch (...) {
     if (Result checked = give_up(); checked.status == Status::conflict) return checked;
     throw;
   }

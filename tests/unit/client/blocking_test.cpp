@@ -221,6 +221,18 @@ TEST_F(BlockingClient, ACallbackMayMakeCallsThatBlock) {
   EXPECT_EQ(agent_.unlocks, 1);
 }
 
+TEST_F(BlockingClient, ALevelIsUndoneWhateverItThrows) {
+  struct Refusal {};
+  Client(options_).open().transact([&](Session& block) {
+    const auto refuse = [&](Session& level) {
+      level.set(key_, "undone");
+      throw Refusal();  // NOLINT(hicpp-exception-baseclass)
+    };
+    EXPECT_THROW(block.transact(refuse), Refusal);
+    EXPECT_EQ(block.get(key_), std::nullopt);
+  });
+}
+
 TEST_F(BlockingClient, RunsNoTestOfTheProgramsBeforeARenewal) {
   EXPECT_EQ(failure_of([&] { Client(options_).open({.is_alive = [] { return true; }}); }), Status::invalid);
 }
