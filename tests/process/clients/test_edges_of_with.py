@@ -6,7 +6,7 @@ import gc
 import itertools
 import signal
 import sys
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from contextvars import copy_context
 from functools import partial
 
@@ -131,7 +131,7 @@ def test_an_asyncio_scope_has_ended_when_its_interrupt_is_handled(in_asyncio, ot
 
         async def check(place):
             assert db._seat.here() is db._handle, place
-            await db.set(("LATER",), place)
+            await asyncio.gather(db.set(("LATER",), place))
             assert int(other.get(("LATER",))) == place
 
         await interrupt_everywhere_in_asyncio(work, check)
@@ -226,7 +226,8 @@ def test_a_lock_that_a_block_takes_is_given_back(db, other):
     interrupt_everywhere(work, check)
 
 
-def test_an_asyncio_lock_is_given_back(in_asyncio, other):
+@pytest.mark.parametrize("began_in_block", [False, True])
+def test_an_asyncio_lock_is_given_back(in_asyncio, other, began_in_block):
     async def main(db):
         async def work(place):
             async with db.lock(("PAT", place)):
@@ -236,7 +237,9 @@ def test_an_asyncio_lock_is_given_back(in_asyncio, other):
             await db.set(("LATER",), 1)
             assert other.lock(("PAT", place), timeout=0), place
 
-        await interrupt_everywhere_in_asyncio(work, check)
+        async with db.atomic() if began_in_block else nullcontext():
+            context = copy_context()
+        await asyncio.create_task(interrupt_everywhere_in_asyncio(work, check), context=context)
 
     in_asyncio(main)
 

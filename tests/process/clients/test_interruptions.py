@@ -174,6 +174,7 @@ def test_a_warning_counts_as_heard_only_once_a_task_has_its_grant(larch, shared,
             assert (await db.lock(("PAT", "heard"))).after_expiry
             assert (await db.lock(("PAT", "heard", 1))).after_expiry  # It stands while the lock is held.
         assert not other.lock(("PAT", "heard"), timeout=30).after_expiry
+        assert not other.lock(("PAT", "heard", 1)).after_expiry
 
     with lock_holder(shared, "^PAT") as (dead, _):
         pass

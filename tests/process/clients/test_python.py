@@ -145,6 +145,7 @@ def test_every_read_in_a_block_sees_its_writes_and_is_a_condition(larch, db, oth
     with pytest.raises(larch.Conflict), db.atomic():
         before = read(node)
         other.set(("SLOT", 2), "theirs")
+        read(node)  # It may be newer, but the first must still count.
         db.set(("DONE",), 1)
     assert not db["DONE"]
 

@@ -67,6 +67,13 @@ TEST_F(UnheardWarning, IsRepeatedByACoveredGrantWhetherOrNotItWasHeard) {
   EXPECT_TRUE(session_->try_execute(inner, Deferral::no).value().flag);
 }
 
+TEST_F(UnheardWarning, IsNotMadeUpByACoveredGrant) {
+  send_lock();
+  reply(1);
+  Command inner = Lock{{key_.child(1)}};
+  EXPECT_FALSE(session_->try_execute(inner, Deferral::no).value().flag);
+}
+
 TEST_F(UnheardWarning, IsNotPassedOnOnceTheCallerHasGoneOn) {
   send_lock();
   reply(1, kWarningGrant);

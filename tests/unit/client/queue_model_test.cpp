@@ -32,6 +32,7 @@ class QueueModel : public ClientTest, public testing::WithParamInterface<uint64_
   };
 
   void SetUp() override {
+    cluster_.apply({{state::kAttachment, state::RaiseFormat{state::kFormat6}}});
     cluster_.call(other_, state::exclusive(kBusy));
     core_.emplace(transport_, *this, ClientOptions{{"a"}}, wire::Owner{}, 1);
     session_ = core_->open({.give_up_after = kPatience});
