@@ -104,6 +104,12 @@ Claim ReadSet::next_try(std::span<const Update> updates, Duration took) {
   return claim_;
 }
 
+std::optional<Claim> ReadSet::claim_again() {
+  if (!empty()) return std::nullopt;
+  try_ = {};
+  return claim_;
+}
+
 // What it both reads and writes comes first, since no cache holds a busy node.
 std::string ReadSet::questions_for(const std::vector<Span>& writes) const {
   std::vector<Read> reads = ReadList::unpack(try_.first_reads.packed(), kMaxProofReads);

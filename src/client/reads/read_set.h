@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <array>
+#include <optional>
 #include <span>
 #include <string>
 #include <unordered_map>
@@ -36,6 +37,8 @@ class ReadSet {
   // result, which covers all the tries so far, and pass the answer to on_claimed().
   Claim next_try(std::span<const Update> updates, Duration took);
   void on_claimed(const Result& answer);
+  // The same claim, to be read in the same way, unless this try has read anything.
+  std::optional<Claim> claim_again();
 
  private:
   struct Try {

@@ -245,6 +245,7 @@ void Block::lock(Lock lock, Callback done, Enqueue enqueue) {
     --unanswered_;
     if (grant.ok() && locks_.may_take(lock)) {
       locks_.on_granted(lock);
+      claim_after_lock();
     } else if (grant.ok()) {
       session_.follow_up(Command(Unlock{lock.names, lock.mode}), Place::last, nullptr);
       grant =

@@ -84,6 +84,8 @@ class Block : public std::enable_shared_from_this<Block> {
   void on_verdict(Result verdict, const std::shared_ptr<Ending>& ending);
   void roll_back(const std::shared_ptr<Ending>& ending);
   void retry(const std::shared_ptr<Ending>& ending);
+  void await_claim(Claim claim, Place place, const std::shared_ptr<Ending>& ending);
+  void claim_after_lock();
   void request(std::vector<Command> requests, Callback done, Send send);
   void release(std::vector<Unlock> unlocks, const std::shared_ptr<Ending>& ending);
   std::shared_ptr<Ending> ending_with(Callback done);

@@ -183,12 +183,25 @@ void Block::retry(const std::shared_ptr<Ending>& ending) {
   conditions_ = 0;
   positions_.clear();
   has_claim_ = true;
-  // It only improves the chances, so its failure is none of the block's.
-  session_.follow_up(Read(transaction_.restart(BootClock::now() - began_)), Place::kept,
-                     Ending::awaiting(ending, [this](const Result& answer) {
+  await_claim(transaction_.restart(BootClock::now() - began_), Place::kept, ending);
+}
+
+// It only improves the chances, so its failure is none of the block's.
+void Block::await_claim(Claim claim, Place place, const std::shared_ptr<Ending>& ending) {
+  session_.follow_up(Read(std::move(claim)), place, Ending::awaiting(ending, [this](const Result& answer) {
                        transaction_.on_claimed(answer);
                        began_ = BootClock::now();
                      }));
+}
+
+// A wait for a lock ends the claim, and outdates its answers. Then every try would lose to the lock's holder.
+void Block::claim_after_lock() {
+  if (!has_claim_ || unanswered_ > 0) return;
+  if (std::optional<Claim> claim = transaction_.claim_again()) {
+    const std::shared_ptr<Ending> ending = ending_with(nullptr);
+    await_claim(std::move(*claim), Place::last, ending);
+    ending->count_down();
+  }
 }
 
 void Block::request(std::vector<Command> requests, Callback done, Send send) {

@@ -63,6 +63,7 @@ class Transaction {
   // what the tries so far have needed, and pass on its answer. Reading an empty Claim gives the turn up.
   Claim restart(Duration took);
   void on_claimed(const Result& answer) { reads_.on_claimed(answer); }
+  std::optional<Claim> claim_again() { return reads_.claim_again(); }
 
  private:
   struct Level {

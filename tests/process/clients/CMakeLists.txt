@@ -8,3 +8,6 @@ target_link_libraries(exit_check PRIVATE larch_capi)
 
 add_executable(fork_check fork_check.cpp)
 target_link_libraries(fork_check PRIVATE larch_capi)
+
+add_executable(chart_edits chart_edits.cpp)
+target_link_libraries(chart_edits PRIVATE larch_client)

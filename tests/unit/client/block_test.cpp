@@ -175,6 +175,22 @@ TEST_F(Blocks, ARetryClaimsWhatWasReadAndARollbackGivesThatUp) {
   EXPECT_TRUE(claims_[1].reads.empty());
 }
 
+TEST_F(Blocks, ARetryClaimsAgainAfterALockUnlessItHasRead) {
+  verdict_ = Status::conflict;
+  block_->execute(Increment{key_}, nullptr);
+  take(BlockStep::commit, Status::conflict);
+  take(BlockStep::retry);
+  for (const int name : {0, 1}) {
+    block_->execute(Lock{{Key::of("L", name)}}, expecting({}));
+    serve_all();
+    block_->read(Get{key_}, expecting({}));
+    serve_all();
+    ASSERT_EQ(claims_.size(), 2);
+    EXPECT_EQ(claims_[1].reads, claims_[0].reads);
+  }
+  EXPECT_EQ(unanswered_, 0);
+}
+
 TEST_F(Blocks, WhatHasAppliedCannotBeRetried) {
   block_->execute(Increment{key_}, nullptr);
   take(BlockStep::commit);
