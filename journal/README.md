@@ -136,5 +136,6 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [What the runs on many machines taught](many-machines.md)
 - [Why long runs slowed down](slow-hosts.md)
 - [The stalls that 0.5.0 measured](stalls-of-0.5.0.md)
+- [Heavy uses beside a bystander, on release 0.6.0](stalls-of-0.6.0.md)
 - [Past comparisons](past-comparisons.md)
-- [Runs on many machines, up to release 0.5.0](past-machine-runs.md)
+- [Runs on many machines, up to release 0.6.0](past-machine-runs.md)

@@ -237,3 +237,75 @@ In the first run a slip in the set-up left one server of the three unstarted, so
 The tables of runs on one machine are of `56b0b9c`. The same runs, with seeds lower by 1,000, had passed on `64e298f`. The stalls and the runs on separate machines are of `64e298f`.
 Between the two, `6c3b12a` changed the reserve of a disk that fills, and nothing else in `src/`. At a load average of 38 to 83, an earlier measurement of the stalls
 had missed the 100 ms targets in 3 of 10 clean stops and 1 of 10 losses of a relaying follower.
+
+### The runs of 0.6.0 on one machine
+
+All these passed, seven at a time on a busy 32-core AMD EPYC virtual machine, with the folders in memory. Runs of `rig.py` and `ledger.py` had `--seconds 120` unless they say otherwise,
+and each upgrade was from the last release. `rig.py` counts receipts only in far rounds.
+
+| Seed | `rig.py` or `upgrade.py` | Calls | Faults | Leaders' receipts |
+|---|---|---:|---:|---:|
+| 94001 | `--seconds 240` | 3,852,689 | 355 | 47,905 |
+| 94002 | `--seconds 240 --servers 5 --packet-budget 4000` | 3,648,072 | 334 | 60,703 |
+| 94003 | `--servers 5 --far only --hot-locks --pause 2 --clinic-rate 0` | 192,233 | 105 | 13,018 |
+| 94004 | `--far only --through-followers --clinic-rate 0` | 840,920 | 115 | 35,990 |
+| 94005 | `--far only --crowded` | 809,774 | 89 | 243,940 |
+| 94006 | `--far only --faults thin_agent_link thin_server_links transfer crash crash_agent strand_leader flood` | 1,104,447 | 115 | 74,425 |
+| 94007 | `--far only --clinic-rate 0 --clients library --faults nearly_full strand_leader strand_in_blackout transfer reset_connections crash_agent crash isolate` | 522,274 | 124 | 9,331 |
+| 94008 | `--faults disk_errors damage clone revoke empty_disk flood backup bounce isolate` | 1,730,173 | 116 | 37,775 |
+| 94009 | `--packet-budget 4000 --faults pause_server pause_agent transfer isolate bounce` | 1,420,889 | 169 | 21,036 |
+| 94010 | `--far only --packet-budget 4000 --agents 2 --clinic-rate 1000 --faults hide_leader strand_leader cut_agent crash_client` | 1,197,683 | 121 | 48,205 |
+| 94031 | `upgrade.py --ending stop` | 470,093 | 63 | 10,519 |
+| 94032 | `upgrade.py --ending kill` | 504,409 | 55 | 9,042 |
+| 94033 | `upgrade.py --ending power_loss` | 459,734 | 56 | 10,929 |
+| 94034 | `upgrade.py --ending strand_leader` | 595,460 | 60 | 15,359 |
+
+In those runs GT.M programs made 1,334,691 successful calls with the library and 1,567,427 on the port, and OMI programs 1,873,704.
+179,411 calls were deferred, 401 sessions expired, and 137 backups were restored.
+
+| Seed | `ledger.py` | Steps completed | Faults | Leaders' receipts |
+|---|---|---:|---:|---:|
+| 94011 | `--moments 30` | 14,950 | 127 | 12,199 |
+| 94012 | `--moments 30 --servers 5 --packet-budget 3000` | 20,759 | 128 | 16,415 |
+| 94013 | `--moments 30 --near` | 27,521 | 135 | 24,258 |
+| 94014 | `--seconds 60 --moments 100 --jobs tickets turns blocks --faults strand_leader strand_in_blackout strand_with_agent backup` | 20,512 | 47 | 21,131 |
+
+Those steps include 26,896 atomic blocks and 692 merges. Another 271 had a deferred write that failed. 210 copies were checked.
+
+| Run | Checked |
+|---|---|
+| `crowd.py --seconds 90` | 991,012 calls |
+| `observer.py --seed 94021 --seconds 180` | 16,348 rounds of writes, under 117 faults |
+| `queues.py --seed 94022 --seconds 180` | 63 lines and 63 rings, under 119 faults |
+
+### The runs of 0.6.0 on separate machines
+
+Ten virtual machines, about 2 ms apart, carried two clusters at once, so the same faults struck both. One had three servers, and the other five with a packet budget of 4,000.
+A server's machine had two cores, which were up to 86% busy. The machines' speeds vary from run to run, and their network costs them CPU.
+
+For each cluster, four machines ran an agent with ten recorded sessions of the library, and four of GT.M and two of OMI. On two of those machines, agents and recorders were killed
+and frozen at random. One was spared, and also ran the clinic load at 3,000 requests/s. A fifth ran the ledger's programs and the archive during the first run.
+
+Two runs, of 440 s and 140 s, passed with `--align --skew 3`, which allowed 7 to 9 ms in all. So a read that was stale by less than that would show only on the writer's own machine.
+The clinic lost no session, and its own checks and `larch verify` passed. So did 15 restores to random moments, which were allowed 0.1 s for the clocks.
+
+| Servers | Recorded calls | Of those, deferred | Ledger's steps | Leaders' receipts | Sessions expired |
+|---|---:|---:|---:|---:|---:|
+| 3 | 2,452,726 | 42,437 | 63,347 | 521,785 | 176 |
+| 5 | 2,645,816 | 46,547 | 73,577 | 384,462 | 192 |
+
+A fault's figure is the longest call of the spared machine's library and `gtm` sessions, leaving out lock calls and those behind one. Each fault struck one to four times. Between faults that reached 0.4 s.
+
+| Fault | 3 servers, s | 5 servers, s |
+|---|---:|---:|
+| The leader is killed, or loses power | 0.7 | 0.7 |
+| It is cut off from its followers but not its agents, and then loses power | 0.6 | 0.7 |
+| It is frozen, or cut off one way or both, with or without an agent | 0.7 | 0.7 |
+| It is cut off from all, and then loses power | 1.3 | 0.6 |
+| It is hidden from every agent for 16 s | 1.0 | 1.1 |
+| Meanwhile a follower loses power | 0.7 | 1.3 |
+| Its link has 10 Mbit/s, 20 ms of delay and 3% loss | 0.9 | 0.9 |
+| Its disk does 20 operations a second | 0.2 | 0.2 |
+| Every server loses power for 3 s | 4.6 | 5.1 |
+| The same for 4 s, just after the leader is cut off, and it loses its disk | 5.9 | 6.6 |
+| Another agent's machine is cut off for 4 to 15 s, has 2 Mbit/s, is frozen for 17 s or loses power | 0.6 | 0.6 |

@@ -73,3 +73,20 @@ Each was traced at its commit, and passes there with only the simulator mended.
 | 24371 at `10148eb1` | A set had its leader's receipt, but reached the keeper 118 ms later, behind another session's increment of that key. The keeper may take a set that overwrites, and both were recovered in its order. | The model placed both at the leader's receipt, before the increment had begun. It now places a request at its last receipt. |
 | 40644 at `10148eb1` | A server with a bad disk caught up, and died between syncing its log and writing its new admission. Its old witness verified it, until it heard the roll and took itself for replaced. By then two more disks were spoilt, and with three bad disks of five nobody may lead. | It counted as mended once its own roll admitted it. Now every roll must. |
 | 71021367 at `496efd4b` | A lock on two names was granted with a warning as it was cancelled. The session's next lock overlapped only the other name, and the library repeated the warning. | `docs/locks.md` allows that, and the model didn't. It now does, while the session holds such a name. |
+
+## The long run of 0.6.0
+
+`larch_sim --seed 32000001 --seeds 100000 --jobs 16 --tallies` passed in seven minutes on a busy 32-core AMD EPYC virtual machine.
+
+| Those 100,000 seeds cover | |
+|---|---:|
+| Simulated hours | 325 |
+| Faults | 1,706,936 |
+| Reads and writes checked | 94,491,005 |
+| Writes told before their commit | 2,514,633 |
+| Locks told from escrow | 863,223 |
+| Requests with a receipt that a new leader recovered | 88,211 |
+| Early grants that a new leader inherited | 13,825 |
+| Reads that a follower answered | 1,213,341 |
+| Batches that failed | 32,017 |
+| Sessions that expired | 70,649 |
