@@ -59,6 +59,7 @@ void Block::take(BlockStep step, Callback done, Enqueue enqueue) {
     if (step == BlockStep::commit) note(Kind::write, turn);
     carry_out(step, next_walk, ending, [this, &turn](Entry entry, Callback then) {
       auto* command = std::get_if<Command>(&entry);
+      if (std::holds_alternative<std::monostate>(entry)) return then(turn);
       // A turn that failed has told the barrier by itself, and may have no place any more.
       if (command == nullptr && !turn.ok()) return then(std::get<Result>(std::move(entry)));
       if (command == nullptr)
@@ -137,6 +138,8 @@ void Block::commit(const std::shared_ptr<Ending>& ending, Send send) {
   std::vector<Unlock> certain = locks_.take_certain();
   if (requests.empty() && failure_) {
     send(*failure_, std::move(judge));
+  } else if (requests.empty()) {  // It still takes its place, so that a failed lock aborts it.
+    send(std::monostate(), std::move(judge));
   } else {
     request(std::move(requests), std::move(judge), send);
   }

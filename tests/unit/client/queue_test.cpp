@@ -315,6 +315,15 @@ TEST_F(Queue, ABlocksReadThatWasAbortedFailsItsCommit) {
   EXPECT_THAT(statuses_, ElementsAre(Status::aborted, Status::aborted));
 }
 
+TEST_F(Queue, ACommitWithNothingToSendIsAbortedToo) {
+  start();
+  session_->execute(Lock{{key_}}, nullptr);
+  std::make_shared<Block>(*session_)->take(BlockStep::commit, record());
+  run();
+  reply(1, {Status::lock_timeout});
+  EXPECT_THAT(statuses_, ElementsAre(Status::aborted));
+}
+
 TEST_F(Queue, AWriteThatFailedIsReportedByItsOwnScopeUnlessTheProgramHasSeenThat) {
   start();
   const auto own = std::make_shared<MissedWrites>();
