@@ -41,6 +41,8 @@ Testing any one timeout serves for the thread, since `all(...)` stops at the fir
 
 The bytecode also let a grant be given back if a signal's handler raised between `lock(**options)` and its `with`. That window of one instruction is open again, as it is for Python's own locks.
 Freeing every grant that an exception drops would close it, but would also free locks that a program means to keep.
+In a loop of nothing but such locks, 1 of 1,798 timed interrupts met the window. A native wrapper could mark the grant until a pending call of the interpreter has run, since that follows
+the signal handlers. We didn't build it: where pending calls don't run, as on other threads and interpreters, a mark that stayed would free a lock in use.
 
 ## Finalizers
 

@@ -12,6 +12,8 @@ from functools import partial
 
 import pytest
 
+from known_issues import known_issue, promised
+
 # A coroutine may be interrupted between its call and its `await`.
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 
@@ -175,6 +177,19 @@ def test_a_lock_is_given_back_once(db, other, how):
 
     db.lock(("PAT", "held"))
     interrupt_everywhere(lambda place: work("held"), check_still_held)
+
+
+@known_issue("Python runs a signal's handler between a call with `**` and its `with`")
+def test_a_lock_that_is_called_with_starred_options_is_given_back(db, other):
+    def work(place):
+        with db.lock(("PAT", place), **{"timeout": 60}):
+            pass
+
+    def check(place):
+        db.set(("LATER",), 1)
+        promised(other.lock(("PAT", place), timeout=0), place)
+
+    interrupt_everywhere(work, check)
 
 
 def test_a_named_grant_is_given_back_if_an_interrupt_follows_its_enter(larch, db, other, monkeypatch):
