@@ -123,8 +123,10 @@ void RaftImpl::on(const Message& message, const AppendReply& reply) {
 }
 
 void RaftImpl::rewind(Progress& progress, const Mismatch& mismatch) {
+  // It may refuse what it had accepted, if a copy of a store has since taken its log's start past that.
+  const Index furthest = std::max(mismatch.refused, mismatch.hint.index);
   const bool stale = progress.probing ? mismatch.refused + 1 != progress.next
-                                      : progress.accepted && mismatch.refused <= progress.accepted;
+                                      : progress.accepted && furthest <= progress.accepted;
   if (stale) return;
   const EntryId nearest = log_.last_within(mismatch.hint);
   const Index next = std::max(nearest.index, progress.accepted) + 1;

@@ -136,6 +136,19 @@ TEST(Snapshots, OneSlowCopyIsEnoughBecauseTheLogIsHeld) {
   EXPECT_LT(story.server(1).folder.log.entries.size(), 100);
 }
 
+TEST(Snapshots, AFollowerWhoseCopyPassesItsLogGoesOnThoughItsWindowWasFull) {
+  Options options;
+  options.in_flight_bytes = options.append_bytes = 500;
+  Story story(3, options);
+  story.server(3).disk_stalled = true;
+  write_many(story, 50, "a");
+  story.raft(3).set_store_flawed(true);
+  ASSERT_TRUE(story.run_until([&] { return story.server(3).snapshots == 1; }));
+  story.server(3).disk_stalled = false;
+  ASSERT_TRUE(story.write(1, "after"));
+  EXPECT_TRUE(story.run_until([&] { return story.has(3, "after"); }));
+}
+
 // Servers 1 and 2 go on without server 3, until they have dropped the log that it needs.
 void force_and_leave_third_behind(Story& story) {
   story.in_flight.clear();
