@@ -102,10 +102,9 @@ std::optional<Set> Parser::next() {
       throw Error(Status::invalid,
                   "the line has no end, so the extract may be cut short. If it is whole, add a line feed");
     }
-    // So would the first part of a wrapped line.
-    if (wraps_lines_ && has_width(*line, kWidthOfPercentGo)) refuse_wrapped(kWidthOfPercentGo);
+    // So would the first part of a wrapped ZWR line, but then its rest can't start with a node.
     for (const size_t width : {kWidthOfPercentGo, kWidthOfAFile}) {
-      if (nodes_promised_ > 0 || !has_width(*line, width)) continue;
+      if (nodes_promised_ > 0 || format_ == Format::go || !has_width(*line, width)) continue;
       current_ = std::string(*line);
       const std::string_view next = peek_text();
       if (!next.empty() && !is_end_marker(next) && !starts_with_zwr_node(next)) refuse_wrapped(width);

@@ -203,10 +203,12 @@ TEST(Parser, NoPartOfAWrappedLineIsGivenOut) {
   const std::string joined = "^N(1)=\"" + std::string(32759, 'x') + '"';
   for (const std::string& file :
        {go + "^N(1)\n" + full + "\n^REST\n^N(2)\nshort\n", go + "^N(1)\n" + wide + "\nrest\n",
-        "^N(1)\n" + full + "\n^1^2\n", digits + "\n23\n", joined + "\n_$C(9)\n^N(2)=2\n"}) {
+        "^N(1)\n" + full + "\n^1^2\n", digits + "\n23\n", go + digits + "\n23\n",
+        joined + "\n_$C(9)\n^N(2)=2\n"}) {
     EXPECT_THAT(parsed(file, 999), AllOf(StartsWith("line "), HasSubstr("wrapped"))) << file.substr(0, 60);
   }
-  for (const std::string& file : {"^N(1)\n" + full + "\n^N(2)\nshort\n", joined + "\n\n^N(2)=2\n", joined})
+  for (const std::string& file : {"^N(1)\n" + full + "\n^N(2)\nshort\n", joined + "\n\n^N(2)=2\n", joined,
+                                  go + "^N(1)=\"" + std::string(2036, 'x') + "\"\n^N(2)=2\n"})
     EXPECT_THAT(parsed(file, 999), AllOf(StartsWith("^N(1)="), Not(HasSubstr("line "))));
 }
 
