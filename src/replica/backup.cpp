@@ -95,9 +95,11 @@ std::vector<Source> sources_among(const std::vector<admin::Answer>& answers, Ser
     return cluster.leader && server.verified ? furthest : server.applied_index;
   };
   std::ranges::stable_sort(cluster.servers, std::greater(), [&](const admin::ServerStatus& server) {
+    const auto health = server.counters.find("store_health");
+    const bool has_sound_store = health == server.counters.end() || health->second == 0;
     return std::tuple(server.reachable, cluster.leader && server.verified, reach(server), server.verified,
-                      server.voter.value_or(false), server.id != cluster.leader, server.id == previous,
-                      server.applied_index);
+                      has_sound_store, server.voter.value_or(false), server.id != cluster.leader,
+                      server.id == previous, server.applied_index);
   });
   std::vector<Source> sources;
   for (const admin::ServerStatus& server : cluster.servers) {
@@ -162,6 +164,25 @@ std::unique_ptr<Download> open_first(admin::Client& client, std::span<const Sour
   return open_next();
 }
 
+// Returns the bytes received from the source that served. A bad block shows only once it has been copied.
+uint64_t copy_first_sound(admin::Client& client, std::vector<Source> sources, const FetchOptions& options,
+                          const Archive& archive, Backup& backup) {
+  for (;;) {
+    const std::unique_ptr<Download> download = open_first(client, sources, options, archive, backup);
+    archive.note_source(backup);
+    try {
+      copy_files(*download, archive);
+      return download->bytes_received();
+    } catch (const storage::Damaged& damage) {
+      const std::string cause =
+          fmt::format("cannot copy from server {}: {}", backup.source.value, damage.what());
+      sources.erase(sources.begin(), std::next(std::ranges::find(sources, backup.source, &Source::id)));
+      if (sources.empty()) throw storage::Damaged(cause);
+      log::warning("{}, so server {} is tried", cause, sources.front().id.value);
+    }
+  }
+}
+
 // The new authority's date is a time on which all founders agree.
 Fence fence_after_every_earlier_cluster(const config::Config& config) {
   return state::fence_beyond(
@@ -190,13 +211,11 @@ BackupReport take_backup(const config::Config& config, const Archive& archive, c
                            .patience = options.patience,
                            .allow_stale = options.allow_stale,
                            .stop = options.stop};
-  const std::unique_ptr<Download> download = open_first(
+  const uint64_t received = copy_first_sound(
       client, sources_among(answers, last_source(archive, backup.cluster), options), fetch, archive, backup);
-  archive.note_source(backup);
-  copy_files(*download, archive);
   archive.add(backup);
   if (options.keep) archive.keep_newest(backup.cluster, *options.keep);
-  return {backup, download->bytes_received()};
+  return {backup, received};
 }
 
 void restore_server(const Archive& archive, const Point& point, const config::Config& config, ServerId id) {

@@ -69,6 +69,14 @@ def test_a_cluster_whose_every_store_is_damaged_serves_on_and_says_so(charts):
     assert charts.client("incr", "^DOSE") == "1"
 
 
+def test_a_backup_turns_from_a_damaged_source_to_a_sound_one(charts, folder):
+    for server in charts.followers():
+        flip_a_byte(server, 5)
+    charts.admin("backup", folder / "later")
+    with restored(folder / "later", folder / "again") as copy:
+        check_mended(copy)
+
+
 def test_a_replaced_disk_is_filled_though_the_leader_has_a_bad_block(charts):
     leader, replaced = charts.leader(), charts.followers()[0]
     replaced.kill()
