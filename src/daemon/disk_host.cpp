@@ -365,6 +365,7 @@ void DiskHost::run_admin(wire::ConnectionId connection, wire::AdminCall call) {
   applier_.submit(Task([this, connection, tag, digests, stop, call = std::move(call)] {
     std::function<std::string()> body;
     try {
+      if (!digests && folder_.has_lost_store()) throw Error(Status::unavailable, "its store is lost");
       body = prepare_listing(replica_->machine, *replica_->store, call, stop);
     } catch (...) {
       body = [failure = std::current_exception()]() -> std::string { std::rethrow_exception(failure); };

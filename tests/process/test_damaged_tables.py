@@ -105,7 +105,9 @@ def test_a_write_that_only_servers_without_stores_have_is_kept(charts):
     for server in leader, second:
         server.kill()
         largest_table(server).unlink()
-    for server in leader, second, behind:
+    for server in leader, second:
         server.start()
+    assert "its store is lost" in charts.admin("sessions", check=False).stderr  # And not an empty list.
+    behind.start()
     check_mended(charts)
     assert charts.client("get", "^DOSE") == "1"
