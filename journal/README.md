@@ -27,6 +27,9 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 ## Transactions and deferred writes
 
 - [Serializable blocks](serializable-blocks.md)
+- [One transaction, checked by spans](transactions.md)
+- [The client's transaction](client-transaction.md)
+- [Python's blocks](python-blocks.md)
 - [Deferred writes](deferred-writes.md)
 - [Bounding stored replies by bytes](large-replies.md)
 - [Counting the round trips that are left in a save](trips-in-a-save.md)

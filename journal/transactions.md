@@ -1,0 +1,83 @@
+# One transaction, checked by spans
+
+In 0.7.0 an atomic block sent a hash of each answer, and every replica repeated the reads while applying. That capped a block at 4,096 steps. Its cost was unknown until it had run, so the leader had grown scouts' findings,
+two-stage cordons and six queues to predict it. A loser had no way to its turn: in a throwaway, a slow M transaction failed its fourth try beside a plain `$INCREMENT`, even under a gate over the whole cluster.
+
+Figures are from `bench/transactions/measure.py`, with 2 ms between all machines. Rates and waits are medians of three runs. [The manual](../docs/transactions.md#speed) has the hardware.
+
+## Dating a read
+
+| Option | Verdict |
+|---|---|
+| One point in the log for the whole transaction | A program that reads, waits for a lock and reads again would always conflict with the last holder. |
+| A version for each node | The store keeps none, and absence would need them too. |
+| The point at which a range was fetched | A dictionary that has been cached for hours would need hours of history. |
+| **A point for each read. A cached one takes the leader's last input as the agent last heard it.** | Recalls come earlier on the same ordered lane, so a range that is still held has missed no write up to there. |
+
+The point rides in `Result`, outside its encoding. So no call of the session changed, and a claim could be one more kind of read.
+Answers without a range travel in their session's lane and may pass a recall, so they must not date the agent's cache. They carry a point of their own.
+
+`$DATA(^DPT)` and the child that `$ORDER` finds say only that a subtree is not empty. As plain spans they would conflict with every write to a file, so they are a second list, which only removals touch.
+
+## The window
+
+An ordered map of boundaries, as FoundationDB has, would coarsen gracefully. We estimated 1.5 µs a write for it, on a core thread that spends 5.4, and didn't build it.
+Instead writes are appended to chunks, and chained by the hash of each enclosing subtree. A check walks each distinct chain once, and looks each write up among the sorted reads.
+
+| Under a flood of plain sets | Share of the leader's core thread, by `perf` |
+|---|---|
+| Each write linked as it comes | 9.3% |
+| Linked 32 at a time with prefetches, and chunks used again | 3.5% |
+
+A long transaction has three ways past the window's end. Its copies that still hold are dated anew at the commit. A global's chain says for ever that it has been quiet, to within a chunk. And a small one has its proof.
+Only a large one that reads a busy global without caching it, for longer than 524,288 writes take, is refused.
+
+## Escrow
+
+A keeper's deposit may be replayed by a leader that has no history, and must then succeed if it was told, and fail if it is stale. The keeper could judge it by its own log, but the winner's log may hold later writes that the keeper never saw.
+So the deposit carries the reads and one hash of their answers. That is the old test by value, but only after a failover or past the window, and at most 32 KiB of it is unapplied at once.
+
+The leader need not count a transaction's spans among escrow's conflicts, since the window has covered every earlier write. A keeper must, and joins them into 128 to keep that cheap.
+
+A commit of 50 writes, 1,000 reads and 5 locks first took 5.6 ms, or 1.8 trips. The process asked about each copy once for nearly every read, and six places unpacked the spans to check them.
+Mending both, which we measured only together, gave 4.1 ms, or 1.34 trips. What is left over a lone set is about 1.4 ms of sorting, packing and checking 1,200 spans, at three hops.
+
+## Large transactions
+
+Parts are ordinary requests, so exactly-once and resending came free. The question was the commit.
+
+| A bystander's longest wait, ms | 100,000 short sets | 64 MiB of them | 100,000 kills |
+|---|---|---|---|
+| Parts kept aside, and all applied at the commit | 238 | 541 | |
+| **Sets staged in the store, and merged** | 56 | 44 | 1,004 |
+
+The first is in the commit "Check, log and apply transactions, and give losers their turns". The second writes each part's sets under hidden keys, and starts one copy-on-write merge for each global.
+Readers, views, backups and restarts already knew running merges, so it took little code. Kills and blind increments can't be staged so, and are still applied at once. Each kill is a seek in the store, so 100,000 of them hold up every write for a second: that is not solved.
+
+The simulator found the one bug here within 600 seeds: a commit in parts has no updates of its own, so escrow previewed another session's increment ahead of it.
+
+## Claims
+
+| Eight machines that each read and set one node | Commits/s | p99 ms | Most tries |
+|---|---|---|---|
+| Retry with no claim | 174 | 332 | 95 |
+| Claims that wait for the last holder's commit | 181 | 51 | 2 |
+| **Claims that take its value as soon as it is logged** | 356 | 30 | 2 |
+
+We expected claims alone to raise the rate. They only make it fair: a turn that waits for the last one's commit takes two round trips and a sync, which is no quicker than letting losers race.
+The gain is all from handing on the value as soon as it is logged. The price is that a try may see a value that is then lost, so its commit tests the value, and a rollback is checked first.
+The fourth try takes no such value, since it must not fail.
+
+- **A failed guess would fail for ever.** Its successor has started on its value before the failure is known, and so on. So one failure stops all handing on for 250 ms.
+- **Writers don't queue behind waiting claims.** They wait only for holders, and no claim in their way is granted meanwhile. That bounds their wait by one hold, however long the line is.
+- **Ten frozen claimants would take ten holds.** Asking every waiter to confirm four times a second would cost most when the line is longest. So the roll is called only when a claim has run out unused.
+- **Two holders could wait for each other's claims.** The older passes the younger.
+
+Claims cover nodes, and not lock names. A commit whose lock is busy just fails, and its program must wait for the lock in the usual way.
+
+## What went
+
+Range conditions, findings and cordons went, but for the rules by which old entries replay. `large_writes.cpp` fell from 373 lines to 195.
+Findings had also spared the applying thread one case that no count of bytes can see: a test of a missing node unpacks its neighbour, which may be a megabyte. Such a group is now refused if its scout is slow twice running.
+
+`Atomic` and `Batch` remain commands of their own. They share the code that applies a group, but a failed `Batch` dooms its session, and old logs hold both.
