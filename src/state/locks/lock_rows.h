@@ -68,7 +68,9 @@ struct WaitRow {
   bool is_excused = false;
   std::optional<Ticket> insists_after;  // It holds up waits with later tickets.
   bool is_doubted = false;  // An earlier leader may have told it that it has the lock, so it can't time out.
-  LARCH_FIELDS(id, names, mode, since, deadline, position, ticket, is_excused, insists_after, is_doubted)
+  bool only_reserves = false;  // Of those later waits, it lets the ones for its names' descendants pass.
+  LARCH_FIELDS(id, names, mode, since, deadline, position, ticket, is_excused, insists_after, is_doubted,
+               only_reserves)
 };
 
 // It speaks for its name's subtree, but for the parts that have later marks.

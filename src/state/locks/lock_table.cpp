@@ -91,6 +91,7 @@ std::optional<Grant> LockTable::next_grant(ClusterTime now) {
         wait->is_list() ? waits_.first_held_up(Asker::of(*wait), wait->names) : std::nullopt;
     if (!position) return grant(*wait, now);
     waits_.move(*wait, *position, ++counters_.last_ticket);
+    waits_.reserve_if_allowed(*wait);
   }
   return std::nullopt;
 }

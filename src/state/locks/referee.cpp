@@ -66,11 +66,16 @@ void Referee::look_for_rings(Waits& waits, ClusterTime now, std::vector<Ruling>&
 // A wait insists for twice as long each time, so in the end for longer than the locks in its way are held.
 void Referee::look_for_passed_waits(const Waits& waits, ClusterTime now, std::vector<Ruling>& rulings) {
   absl::flat_hash_map<Ticket, History> before = std::exchange(histories_, {});
-  size_t insisting = waits.insisting().size();
+  size_t insisting = waits.insisting().size() - waits.reserving_count();
   size_t steps = 0;
   for (const Wait& wait : waits.by_arrival()) {
     if (now - wait.since < kPatience) break;
     steps += 2 * wait.names.size();
+    if (wait.only_reserves) {
+      // That has not been enough, and others need the room.
+      rulings.push_back({Ruling::What::relent, wait.id});
+      continue;
+    }
     const auto known = before.find(wait.id.arrival);
     History history = known == before.end() ? History{} : known->second;
     if (history.insists != wait.insists_after.has_value())

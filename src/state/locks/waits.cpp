@@ -40,8 +40,10 @@ bool waits_for_locks_of(const Wait& wait, Holder& holder) {
 size_t first_stopped_by(const Wait& insisting, const Asker& asker, std::span<const Key> names) {
   if (asker.is_excused || asker.ticket <= insisting.insists_after || !conflict(asker.mode, insisting.mode))
     return names.size();
-  const auto first =
-      std::ranges::find_if(names, [&](const Key& name) { return overlaps_any(insisting.names, name.bytes); });
+  const auto first = std::ranges::find_if(names, [&](const Key& name) {
+    return insisting.only_reserves ? any_at_or_below(insisting.names, name.bytes)
+                                   : overlaps_any(insisting.names, name.bytes);
+  });
   const bool passes = first != names.end() && asker.counts_on_own_locks && asker.holder != nullptr &&
                       waits_for_locks_of(insisting, *asker.holder);
   return passes ? names.size() : static_cast<size_t>(first - names.begin());
@@ -119,6 +121,23 @@ void Waits::move(Wait& wait, uint32_t position, Ticket ticket) {
   save(wait);
 }
 
+// It is excused by this, so it must have met a lock and not just a queue, and must yield to all that insist.
+void Waits::reserve_if_allowed(Wait& wait) {
+  if (wait.is_excused || wait.names.size() > kShortList || reserving_count() >= kMostReserving) return;
+  const auto is_held = [&](LockNode& at, Kind kind) { return at.first_live(kind, wait.holder) != nullptr; };
+  const auto stops_it = [&](const Wait* each) {
+    return !each->only_reserves && first_stopped_by(*each, Asker::of(wait), wait.names) < wait.names.size();
+  };
+  if (!Place{&wait.node()}.any_against(wait.mode, is_held) || std::ranges::any_of(insisting_, stops_it))
+    return;
+  wait.only_reserves = true;
+  set_insisting(wait, wait.ticket);
+}
+
+size_t Waits::reserving_count() const {
+  return static_cast<size_t>(std::ranges::count_if(insisting_, &Wait::only_reserves));
+}
+
 void Waits::excuse(Wait& wait) {
   wait.is_excused = true;
   unpark(wait);
@@ -133,6 +152,7 @@ void Waits::set_insisting(Wait& wait, std::optional<Ticket> after) {
     insisting_.push_back(&wait);
     excuse(wait);
   } else {
+    wait.only_reserves = false;
     stop_insisting(wait);
     save(wait);
   }

@@ -37,6 +37,8 @@ class Waits {
   void add(WaitRow row, Holder* holder);
   void remove(Wait& wait);
   void move(Wait& wait, uint32_t position, Ticket ticket);
+  // For a list that has just moved. On busy names it would otherwise seldom find them all free together.
+  void reserve_if_allowed(Wait& wait);
   void excuse(Wait& wait);
   void set_insisting(Wait& wait, std::optional<Ticket> after);
   void set_doubted(Wait& wait, bool is_doubted);
@@ -62,6 +64,7 @@ class Waits {
   static size_t names_beyond_short_list(size_t names) { return std::max(names, kShortList) - kShortList; }
   const ByArrival& by_arrival() const { return by_arrival_; }
   const std::vector<Wait*>& insisting() const { return insisting_; }
+  size_t reserving_count() const;                                             // Of those.
   const absl::btree_map<Ticket, Wait*>& doubted() const { return doubted_; }  // By arrival.
   const Wait* first_to_time_out() const { return deadlines_.empty() ? nullptr : deadlines_.begin()->second; }
   // Holders that have begun to wait, or moved, since the last search for rings. Only they can close one.
@@ -70,6 +73,7 @@ class Waits {
   void check_invariants() const;
 
   static constexpr size_t kShortList = 16;
+  static constexpr size_t kMostReserving = 32;  // Every call is compared with each.
 
  private:
   Wait& insert(WaitRow row, Holder* holder);
@@ -94,7 +98,7 @@ class Waits {
   absl::btree_map<std::pair<ClusterTime, Ticket>, Wait*> deadlines_;
   absl::btree_map<Ticket, Wait*> doubted_;
   absl::btree_map<std::pair<bool, Ticket>, Wait*> woken_;
-  std::vector<Wait*> insisting_;        // The Referee keeps them few.
+  std::vector<Wait*> insisting_;        // They are kept few.
   absl::flat_hash_set<Wait*> stopped_;  // Parked behind those.
   LockLoad load_;
   size_t names_in_long_lists_ = 0;

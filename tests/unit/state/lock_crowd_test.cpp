@@ -201,6 +201,18 @@ TEST_F(LockCrowds, OfSharersThatAllWantItForThemselvesOnlyTheFirstIsLeft) {
   EXPECT_TRUE(bed->is_waiting(id(kHolders)));
 }
 
+TEST_F(LockCrowds, MarksThatWereOverruledWarnNobodyButANewOneDoes) {
+  for (int64_t each = 0; each < kCrowd; ++each) holds(1, exclusive(all.child(each)));
+  bed.begin_entry(100ms);
+  bed->unlock_all(id(1), Freeing::expired);
+  holds(2, exclusive(all));
+  leaves(2);
+  EXPECT_FALSE(bed.lock(id(3), shared(all)).value().flag);
+  holds(3, exclusive(all.child(kCrowd)));
+  bed->unlock_all(id(3), Freeing::expired);
+  EXPECT_TRUE(bed.lock(id(4), shared(all)).value().flag);
+}
+
 TEST_F(LockCrowds, ASearchCountsHoldersAndNotTheirLocks) {
   for (int64_t name = 0; name < 10'000; ++name) holds(1, exclusive(all.child(name)));
   holds(2, exclusive(other));

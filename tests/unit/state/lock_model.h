@@ -5,7 +5,7 @@
 #include <set>
 #include <tuple>
 
-#include "state/locks/lock_tree.h"
+#include "state/locks/waits.h"
 
 namespace larch::state {
 
@@ -18,6 +18,7 @@ struct LockModel {
     uint64_t ticket = UINT64_MAX;
     bool is_excused = false;
     std::optional<uint64_t> insists_after;
+    bool only_reserves = false;
     const Key& name() const { return lock.names[position]; }
   };
   struct Hold {
@@ -50,16 +51,33 @@ struct LockModel {
     if (other.ticket < waiter.ticket && name.contains(other.name()) &&
         !bars(waiter.session, LockMode::exclusive, name))
       return true;
-    return other.insists_after && waiter.ticket > *other.insists_after &&
-           !waits_for_locks_of(other, waiter.session) &&
-           std::ranges::any_of(other.lock.names, [&](const Key& each) { return overlap(each, name); });
+    return stops(other, waiter, name);
   }
-  bool is_held_up(const Waiter& waiter, const Key& name) const {
-    const auto by_hold = [&](const auto& hold) {
+  bool stops(const Waiter& other, const Waiter& waiter, const Key& name) const {
+    return other.insists_after && waiter.ticket > *other.insists_after &&
+           conflict(waiter.lock.mode, other.lock.mode) && !waits_for_locks_of(other, waiter.session) &&
+           std::ranges::any_of(other.lock.names, [&](const Key& each) {
+             return other.only_reserves ? name.contains(each) : overlap(each, name);
+           });
+  }
+  bool is_locked(const Waiter& waiter, const Key& name) const {
+    return std::ranges::any_of(holds, [&](const auto& hold) {
       const auto& [session, mode, held] = hold.first;
       return session != waiter.session && conflict(mode, waiter.lock.mode) && overlap(held, name);
-    };
-    return std::ranges::any_of(holds, by_hold) || std::ranges::any_of(waits, [&](const auto& other) {
+    });
+  }
+  bool may_reserve(const Waiter& list) const {
+    size_t reserving = 0;
+    for (const auto& [session, other] : waits) {
+      reserving += other.only_reserves ? 1 : 0;
+      for (const Key& name : list.lock.names) {
+        if (!other.only_reserves && stops(other, list, name)) return false;
+      }
+    }
+    return !list.is_excused && reserving < Waits::kMostReserving && is_locked(list, list.name());
+  }
+  bool is_held_up(const Waiter& waiter, const Key& name) const {
+    return is_locked(waiter, name) || std::ranges::any_of(waits, [&](const auto& other) {
              return yields_to(waiter, name, other.second);
            });
   }
@@ -97,6 +115,10 @@ struct LockModel {
       first->position = *position;
       first->ticket = ++last_ticket;
       ++moves;
+      if (!may_reserve(*first)) continue;
+      first->is_excused = first->only_reserves = true;
+      first->insists_after = last_ticket;
+      ++reservations;
     }
   }
 
@@ -152,6 +174,7 @@ struct LockModel {
   std::vector<SessionId> heirs;  // Of the holds that have just ended.
   std::array<size_t, 2> work{};  // What is left for single names, and for lists.
   size_t moves = 0;
+  size_t reservations = 0;
   size_t put_off = 0;
 };
 

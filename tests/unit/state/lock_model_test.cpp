@@ -42,6 +42,7 @@ class Comparison {
     both([](LockBed& bed) { bed.save(); });
     EXPECT_EQ(digest_of(steady_.store), digest_of(restarting_.store));
     seen_["moves"] += model_.moves;
+    seen_["reservations"] += model_.reservations;
     seen_["waits put off"] += model_.put_off;
   }
 
@@ -185,6 +186,7 @@ class Comparison {
     LockModel::Waiter& waiter = model_.waits.at(ruling.wait.session);
     if (ruling.what == Ruling::What::relent) {
       waiter.insists_after.reset();
+      waiter.only_reserves = false;
     } else if (ruling.what != Ruling::What::deadlock) {
       waiter.is_excused = true;
       if (ruling.what == Ruling::What::insist && !waiter.insists_after)
@@ -284,7 +286,7 @@ Seen compare(uint64_t seeds, size_t fewest_sessions) {
 
 TEST(LockRules, TheTableAgreesWithTheModelAndNoRingIsLeft) {
   const Seen seen = compare(60, 3);
-  EXPECT_EQ(seen.size(), 9U);
+  EXPECT_EQ(seen.size(), 10U);
   for (const auto& [what, count] : seen) EXPECT_GT(count, 10U) << what;
 }
 

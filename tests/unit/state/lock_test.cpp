@@ -155,10 +155,30 @@ TEST_F(BusyNames, AWaitForTheirAncestorEndsSoonAfterASecond) {
   EXPECT_LT(turns_until_granted(20ms, patient(1), patient(2)), 1200ms);
 }
 
-TEST_F(BusyNames, SoDoesAWaitForAListOfThem) {
+TEST_F(BusyNames, AWaitForAListOfThemLosesOnlyOneTurn) {
   driver.call(a, exclusive(patient(1)));
   ASSERT_TRUE(waits(b, Lock{{patient(1), patient(2)}}));
+  EXPECT_EQ(turns_until_granted(20ms, patient(1), patient(2)), 20ms);
+}
+
+TEST_F(BusyNames, AWaitForALongListOfThemEndsSoonAfterASecond) {
+  driver.call(a, exclusive(patient(1)));
+  Lock list;
+  for (int64_t number = 1; number <= 17; ++number) list.names.push_back(patient(number));
+  ASSERT_TRUE(waits(b, list));
   EXPECT_LT(turns_until_granted(20ms, patient(1), patient(2)), 1200ms);
+}
+
+TEST_F(BusyNames, AListReservesNoDescendantAndNothingForLong) {
+  driver.call(a, exclusive(patient(1)));
+  ASSERT_TRUE(waits(b, Lock{{patient(1), patient(2)}}));
+  driver.call(c, exclusive(patient(2)));
+  driver.call(a, UnlockAll{});
+  EXPECT_FALSE(granted_now(a, exclusive(patient(1))));
+  EXPECT_TRUE(granted_now(a, exclusive(patient(1, 1))));
+  driver.call(a, UnlockAll{});
+  for (int round = 0; round < 40; ++round) referee(50ms);
+  EXPECT_TRUE(granted_now(a, exclusive(patient(1))));
 }
 
 TEST_F(BusyNames, ItEndsAlsoIfTheyAreHeldForLong) {
