@@ -16,6 +16,7 @@ constexpr ClusterTime kPausePerStep = 1us;
 constexpr ClusterTime kRound = 50ms;
 constexpr ClusterTime kPatience = 1s;
 constexpr ClusterTime kFirstInsisting = 250ms;
+constexpr int kMarginOverHolds = 4;
 constexpr int kMostDoublings = 20;
 constexpr size_t kMostInsisting = 8;  // Every call is compared with each.
 
@@ -37,6 +38,17 @@ bool is_being_passed(const Waits& waits, const Wait& wait) {
       return oldest != nullptr && (oldest->since <= old || (kind == exclusive_here && !wait.is_list()));
     });
   });
+}
+
+ClusterTime age_of_oldest_obstacle(const Wait& wait, ClusterTime now) {
+  ClusterTime oldest = now;
+  for (const Spot& spot : wait.wanted) {
+    Place{spot.node}.any_against(wait.mode, [&](LockNode& at, Kind kind) {
+      if (const Stake* stake = at.first_live(kind, wait.holder)) oldest = std::min(oldest, stake->since);
+      return false;
+    });
+  }
+  return now - oldest;
 }
 
 }  // namespace
@@ -64,6 +76,7 @@ void Referee::look_for_rings(Waits& waits, ClusterTime now, std::vector<Ruling>&
 }
 
 // A wait insists for twice as long each time, so in the end for longer than the locks in its way are held.
+// But for little more, since their holders may need a call that it stops, and then no time is enough.
 void Referee::look_for_passed_waits(const Waits& waits, ClusterTime now, std::vector<Ruling>& rulings) {
   absl::flat_hash_map<Ticket, History> before = std::exchange(histories_, {});
   size_t insisting = waits.insisting().size() - waits.reserving_count();
@@ -78,11 +91,18 @@ void Referee::look_for_passed_waits(const Waits& waits, ClusterTime now, std::ve
     }
     const auto known = before.find(wait.id.arrival);
     History history = known == before.end() ? History{} : known->second;
-    if (history.insists != wait.insists_after.has_value())
-      history = {!history.insists, now, history.times + (history.insists ? 0 : 1)};
+    if (history.insists != wait.insists_after.has_value()) {
+      history.insists = !history.insists;
+      history.since = now;
+      if (history.insists) {
+        ++history.times;
+        const ClusterTime enough = kMarginOverHolds * age_of_oldest_obstacle(wait, now);
+        history.length = std::max(kFirstInsisting, std::min(2 * history.length, enough));
+      }
+    }
     if (history.times > 0) histories_[wait.id.arrival] = history;
-    const ClusterTime length = kFirstInsisting * (1 << std::clamp(history.times - 1, 0, kMostDoublings));
-    if (now - history.since < length) continue;
+    const ClusterTime rest = kFirstInsisting * (1 << std::clamp(history.times - 1, 0, kMostDoublings));
+    if (now - history.since < (history.insists ? history.length : rest)) continue;
     if (history.insists) {
       for (const Spot& spot : wait.wanted) spot.node->queue->last_relented = now;
       rulings.push_back({Ruling::What::relent, wait.id});

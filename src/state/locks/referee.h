@@ -25,6 +25,7 @@ class Referee {
     bool insists = false;
     ClusterTime since{};  // Of that.
     int times = 0;
+    ClusterTime length{};  // For which it insists, or last did.
   };
 
   void look_for_rings(Waits& waits, ClusterTime now, std::vector<Ruling>& rulings);

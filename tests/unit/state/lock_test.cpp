@@ -196,6 +196,27 @@ TEST_F(BusyNames, ItEndsAlsoIfTheyAreHeldForLong) {
   }
 }
 
+TEST_F(BusyNames, ItsStopsStayShortIfAHolderNeedsACallThatItStops) {
+  driver.call(a, exclusive(patient(1)));
+  ASSERT_TRUE(waits(b, exclusive(patient())));
+  std::pair<Client*, Key> holder{&a, patient(1)};
+  std::pair<Client*, Key> next{&c, patient(2)};
+  Duration stop{};
+  Duration longest{};
+  for (int turn = 0; turn < 1500; ++turn) {
+    referee(20ms);
+    if (granted_now(*next.first, exclusive(next.second))) {
+      driver.call(*holder.first, UnlockAll{});
+      std::swap(holder, next);
+      stop = {};
+    } else {
+      longest = std::max(longest, stop += 20ms);
+    }
+  }
+  EXPECT_GT(longest, 0ms);
+  EXPECT_LT(longest, 1s);
+}
+
 TEST_F(BusyNames, ItStopsNobodyWhileAnOlderLockIsInItsWay) {
   driver.call(a, exclusive(patient(1)));
   ASSERT_TRUE(waits(b, exclusive(patient())));
