@@ -32,4 +32,9 @@ One run of each, with seed 1, at a load average of 35 to 50 on 32 cores. About 2
 
 That last one is left to the simulator. So is `forget_window`, which needs 524,288 writes during one try, and `commit_past_holder`, since these clients take their locks before the commit.
 
+Two of those catches were luck. `trust_guesses` then went uncaught in 20 runs of 8 s. The naps that were meant to outlast a claim came in every try, and a claim lasts twice the last try, so only a busy machine ever made one run out.
+With a stall in the second try alone it was caught in 7 of 8 such runs. `ignore_removals` got a transaction of its own, which tests `$DATA` and kills the children. Killing the node itself showed nothing, since that conflicts as a plain write.
+`restamp_recalled` got one that repeats a walk. A run of 8 s now catches each of the three one to two times in three, so the test makes up to 20.
+
 The first run under all faults failed `calls-are-answered`, and the rig was wrong: an M program that starts in an outage prints `%LARCH-I-WAITING`, and the rig took that for its last words and waited for its end.
+So it was in a later run, whose record shows calls being answered until the end: a Python process had missed its `SIGTERM`, as happens if the signal goes to another thread while the main one is in a `join`.

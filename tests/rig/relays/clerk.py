@@ -214,6 +214,8 @@ def main():
                                 args=[getattr(Clerk, job)]) for number, job in enumerate(jobs.split(","))]
     for thread in threads:
         thread.start()
+    while not stopping.is_set():
+        time.sleep(0.1)  # A signal that another thread gets wouldn't wake a join.
     for thread in threads:
         thread.join()
 

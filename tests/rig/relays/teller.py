@@ -47,7 +47,7 @@ class PythonSession:
         with contextlib.suppress(larch.Expired):
             self._db.close()
 
-    def run(self, kind, cell, calls, naps):
+    def run(self, kind, cell, calls, naps, stall):
         """Returns the answers, and the number of tries."""
         tries = []
 
@@ -56,6 +56,7 @@ class PythonSession:
             for call, nap in zip(calls, naps):
                 tries[-1].append(self._call(cell, *call))
                 time.sleep(nap)
+            time.sleep(stall * (len(tries) == 2))
 
         try:
             if kind == "python_transact":
@@ -94,19 +95,21 @@ class MSession:
             "fill": f'xecute "for n=1:1:{BULK} set @$name({{0}})@(n)={{1}}" do tell("")'}
 
     def __init__(self, command):
-        self._process = subprocess.Popen(command, shell=True, text=True, bufsize=1, stdin=subprocess.PIPE,
-                                         stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        self._process = subprocess.Popen(
+            ["setpriv", "--pdeathsig", "KILL", "sh", "-c", command],  # It is killed with this process.
+            text=True, bufsize=1, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
 
     def close(self):
         self._process.communicate()
 
-    def run(self, kind, cell, calls, naps):
+    def run(self, kind, cell, calls, naps, stall):
         def name(path):
             return f"^{path[0]}({','.join(map(str, [cell, *path[1:]]))})"
 
         code = " ".join(
             self.CODE[verb].format(name(path), *(map(name, words) if verb == "merge" else words))
             + f" hang {nap:.3f}" * (nap > 0) for (verb, path, *words), nap in zip(calls, naps))
+        code += f" hang:tries=2 {stall}" * (stall > 0)
         with contextlib.suppress(BrokenPipeError):
             os.write(self._process.stdin.fileno(), f"{'T' if kind == 'm_tstart' else 'P'}{code}\n".encode())
         said = ""
@@ -138,11 +141,12 @@ class Teller:
                     time.sleep(self._random.uniform(0, 0.004))
 
     def step(self, session, kind, cell, calls):
-        # The longest outlasts a short claim.
-        naps = self._random.choices([0, 0.002, 0.01, 0.15], [400, 60, 20, 1], k=len(calls))
+        naps = self._random.choices([0, 0.002, 0.01], [20, 3, 1], k=len(calls))
+        # In the second try alone, which then outlasts its claim, so that its guess goes wrong.
+        stall = 0.25 * (calls[0] == ["get", ["Busy", 1]] and self._random.random() < 0.25)
         self._note("begin", cell, kind, calls)
         try:
-            self._note("ok", *session.run(kind, cell, calls, [0] if kind.endswith("plain") else naps))
+            self._note("ok", *session.run(kind, cell, calls, naps, stall))
         except (Refused, larch.Expired) as error:
             self._note("refused", repr(error.__cause__ or error))
             if isinstance(error, larch.Expired):
@@ -185,11 +189,13 @@ class Teller:
         random, path, value = self._random, self._path(cell, [1, 0, 0]), self._random.randrange(1, 10 ** 9)
         return random.choices([
             [["get", path], ["set", path, value]],
+            [["data", ["Busy"]], ["kill", ["Busy", 1]], ["kill", ["Busy", 2]]],  # Conflicts by removals.
+            [["walk", [random.choice(GLOBALS[1:])]]] * 12,  # Long enough for a copy to be recalled.
             some(self._read, 2) + some(self._write, 1),  # Write skew and phantoms.
             some(self._read, 3) + some(self._read, 3),
             some(lambda cell: random.choice([self._read, self._write])(cell), 8),
             some(self._read, 2) + some(self._write, 2) + [["fill", ["Bulk"], value]] + some(self._write, 2),
-        ], [60, 120, 50, 50, 1])[0]
+        ], [60, 40, 40, 120, 50, 50, 1])[0]
 
 
 def main():
@@ -208,6 +214,8 @@ def main():
                                 args=[connect]) for number, connect in enumerate(connects)]
     for thread in threads:
         thread.start()
+    while not stopping.is_set():
+        time.sleep(0.1)  # A signal that another thread gets wouldn't wake a join.
     for thread in threads:
         thread.join()
 
