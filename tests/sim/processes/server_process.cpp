@@ -281,7 +281,10 @@ void ServerProcess::install(const std::shared_ptr<state::MemoryStore>& copy) {
   open_store();
   ++snapshots_;
   timeline().tally("snapshots installed");
-  after(work_time(setup_.sync_time), [this] { core_->on_snapshot_installed(now(), applier_->resumed()); });
+  after(work_time(setup_.sync_time), [this] {
+    core_->on_snapshot_installed(now(), applier_->resumed());
+    raft_->set_store_flawed(folder_.store_is_flawed);  // A real server looks again and again.
+  });
 }
 
 void ServerProcess::run_admin(wire::ConnectionId connection, wire::AdminCall call) {
