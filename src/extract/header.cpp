@@ -11,6 +11,8 @@
 namespace larch::extract {
 namespace {
 
+using namespace std::string_view_literals;
+
 constexpr size_t kUsualHeaderLines = 2;  // A label and a date.
 constexpr size_t kLongestDateLine = 200;
 
@@ -179,10 +181,10 @@ void check_kind(const Lines& first) {
   for (const OtherKind& kind : kOtherKinds) {
     if (start.starts_with(upper_case(kind.start))) refuse(kind.cause);
   }
-  if (first.front().substr(0, kLongestDateLine).find("~%GOF~") != std::string::npos) refuse(kBlockExport);
   for (const std::string& line : first) {
     if (starts_with_caret(line)) break;
     if (line.starts_with("**KIDS**")) refuse(kKids);
+    if (line.find("\0~%GOF~"sv) != std::string::npos) refuse(kBlockExport);
     if (line.find('\0') != std::string::npos)
       refuse(
           "the file is not text; unpack it if it is packed, and else export the globals again as ZWR or with "

@@ -158,7 +158,8 @@ void Executor::handle(const RaiseFormat& raise) {
 }
 
 void Executor::handle(const Ruling& ruling) {
-  if (tables_.locks->table()->follow(ruling)) {
+  LockTable* table = tables_.locks->table();
+  if (table != nullptr && table->follow(ruling)) {
     fail_wait(*tables_.sessions.find(ruling.wait.session),
               Result::failure(Status::deadlock, "the lock's holder is waiting for this session's locks"));
   }

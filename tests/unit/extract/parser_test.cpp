@@ -220,6 +220,7 @@ TEST(Parser, AGoValueThatNoReferenceFollowsIsNotGivenOut) {
 
 TEST(Parser, ABlockExportIsNamed) {
   EXPECT_THAT(parsed("\x06\0\0\0~%GOF~\x0f\0\x01\0\x03\x01\0\n\r"s), HasSubstr("block export (%GOF)"));
+  EXPECT_EQ(parsed("^A=\"~%GOF~\"\n"), "^A=\"~%GOF~\"\n");
 }
 
 }  // namespace
