@@ -171,7 +171,8 @@ def test_a_zgoto_within_an_interrupts_handler_leaves_the_locks_time_running(clus
         if m.finished(within=0.5):
             break
         m.process.send_signal(signal.SIGUSR1)
-    assert m.result(within=0) == "0"
+    assert m.finished(within=0), "the interrupts kept the lock from timing out"
+    assert m.result() == "0"  # The line's end is written after its text.
 
 
 @contextlib.contextmanager
