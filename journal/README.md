@@ -105,6 +105,8 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 ## Clients
 
 - [The C API and the Python package](language-bindings.md)
+- [The client's loop runs none of the program's code](client-loop.md)
+- [What a session's queue knows of its program](queue-without-threads.md)
 
 ## M
 
