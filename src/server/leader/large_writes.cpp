@@ -21,6 +21,8 @@ constexpr size_t kMostLongScouts = 4;
 // An increment leaves a short value, so a long one is read only once unless it fails.
 constexpr size_t kIncrementsPerCondition = 16;
 constexpr Duration kWariness = 1s;
+// Of other writes, between two groups with heavy conditions.
+constexpr size_t kMostWindowsOwed = 2;
 
 wire::Request* request_in(wire::Message& message) {
   auto* escrowed = std::get_if<wire::Escrowed>(&message);
@@ -46,7 +48,7 @@ void LargeWrites::submit(Instant now, AttachmentId attachment, wire::Message&& m
   const SessionId session = request->session.id;
   const size_t bytes = codec::size_of(*request);
   if (!held_.contains(session) && !must_await_term(request->command) && !needs_scout(now, request->command) &&
-      (bytes <= parts_.options.large_write || (turns_.empty() && !is_shut(now))))
+      (bytes <= parts_.options.large_write || (!is_turn_awaited() && !is_shut(now))))
     return pass(now, {attachment, std::move(message), bytes});
   if (!has_room_for(session, bytes)) {
     ++parts_.counters.refusals;
@@ -125,6 +127,7 @@ void LargeWrites::on_scouted(Instant now, const Scouting::OfRequest& scouted, Du
 void LargeWrites::weigh(Instant now, Held& held, const state::Report& report, Duration took) {
   held.is_scouted = true;
   held.is_large_merge = report.is_large_merge;
+  held.has_heavy_conditions = report.of_conditions > kHeavy;
   held.weight = report.weight + report.of_conditions;
   if (report.of_conditions > 0) held.timed_weight = static_cast<size_t>(took / 1us) * kWeightOfMicrosecond;
   if (held.weight > kHeavy && !state::needs_scout(request_in(held.message)->command, merging_))
@@ -142,7 +145,7 @@ void LargeWrites::advance(Instant now, SessionId session) {
     if (!takes_turns(first)) continue;
     if (first.weight > kHeavy && is_shut(now) && std::holds_alternative<wire::Escrowed>(first.message))
       deposits_heavy_until_ = now + kWariness;
-    return turns_.push_back(session);
+    return (first.has_heavy_conditions ? turns_of_conditions_ : turns_).push_back(session);
   }
   held_.erase(session);
 }
@@ -171,6 +174,20 @@ void LargeWrites::pass(Instant now, Held&& held) {
   unapplied_.add(session, work, std::move(large_merge));
 }
 
+// One group with heavy conditions may fill the window. In a single line, a write would wait for them all.
+SessionId LargeWrites::take_next_turn() {
+  const bool is_group = turns_.empty() || (owed_to_writes_ == 0 && !turns_of_conditions_.empty());
+  const SessionId session = take_first(is_group ? turns_of_conditions_ : turns_);
+  const Held& held = held_.at(session).front();
+  const size_t work = held.bytes + held.weight;
+  if (is_group) {
+    owed_to_writes_ = std::min(work, kMostWindowsOwed * parts_.options.large_write_window);
+  } else {
+    owed_to_writes_ -= std::min(work, owed_to_writes_);
+  }
+  return session;
+}
+
 void LargeWrites::poll(Instant now, bool followers_lag) {
   followers_lag_ = followers_lag;
   unapplied_.forget_applied();
@@ -185,8 +202,8 @@ void LargeWrites::poll(Instant now, bool followers_lag) {
       advance(now, session);
     }
   }
-  for (; !turns_.empty() && !is_shut(now); unapplied_.forget_applied()) {
-    const SessionId session = take_first(turns_);
+  for (; is_turn_awaited() && !is_shut(now); unapplied_.forget_applied()) {
+    const SessionId session = take_next_turn();
     pass_first(now, held_.at(session));
     advance(now, session);
   }

@@ -49,6 +49,7 @@ class LargeWrites {
     bool is_scouted = false;
     bool is_large_merge = false;
     bool was_slow = false;
+    bool has_heavy_conditions = false;
     size_t weight = 0;        // Beyond its bytes.
     size_t timed_weight = 0;  // The same, judged by the clock. Too unsure to make it take turns.
   };
@@ -59,6 +60,8 @@ class LargeWrites {
   bool must_await_term(const Command& command) const;
   bool needs_scout(Instant now, const Command& command) const;
   bool takes_turns(const Held& held) const;
+  bool is_turn_awaited() const { return !turns_.empty() || !turns_of_conditions_.empty(); }
+  SessionId take_next_turn();
   void send_scout(SessionId session, size_t patience);
   void weigh(Instant now, Held& held, const state::Report& report, Duration took);
   void advance(Instant now, SessionId session);
@@ -78,7 +81,9 @@ class LargeWrites {
   std::deque<SessionId> awaiting_term_;
   std::deque<SessionId> awaiting_long_scout_;
   std::deque<SessionId> turns_;
+  std::deque<SessionId> turns_of_conditions_;
   size_t long_scouts_ = 0;
+  size_t owed_to_writes_ = 0;  // The work that `turns_` may pass before the other line's next turn.
 
   bool followers_lag_ = false;
   Instant next_trickle_;

@@ -160,6 +160,18 @@ TEST_P(HiddenWork, AWriteThatTheScoutMissedCounts) {
   EXPECT_EQ(failed.number, 5U);
 }
 
+TEST_P(HiddenWork, AndOneThatLeavesTheConditionsTrueDoesNoHarm) {
+  store_documents(8, 300'000);
+  leader().stall_store(300ms);
+  Atomic notes;
+  for (int64_t number = 0; number < 8; ++number)
+    notes.updates.emplace_back(Set{document(number).child("note"), ""});
+  start(*burst[0], notes);
+  run(20ms);
+  const Pending group = start(*clerk, all_exist(8));
+  EXPECT_TRUE(await(group).ok());
+}
+
 TEST_P(HiddenWork, SteadyWritesInTheirRangeOnlyDelayGroups) {
   store_documents(8, 300'000);
   const Atomic group = all_exist(8);
@@ -229,7 +241,7 @@ TEST_P(HiddenWork, SoDoManyGroupsBesideLargeWritesInTheirRange) {
     groups.push_back(start(*burst[session], group));
   ASSERT_TRUE(are_answered_beside(groups, load));
   for (const Pending& pending : groups) EXPECT_EQ(await(pending).status, Status::ok);
-  EXPECT_GE(std::ranges::min(written), 1) << "each writer has had as many turns as each group";
+  EXPECT_GE(std::ranges::min(written), 4) << "the groups starve no writer";
 }
 
 TEST_P(HiddenWork, AndAGroupThatIsOvertakenWhileItAwaitsARecall) {
@@ -273,6 +285,102 @@ TEST_P(HiddenWork, SmallMergesPassLargeWritesThoughTheirScoutsWereSlow) {
   for (const Pending& merge : merges) EXPECT_TRUE(await(merge).ok());
   EXPECT_LT(std::ranges::count_if(writes, is_answered), 8);
   for (const Pending& write : writes) EXPECT_TRUE(await(write).ok());
+}
+
+// Many sessions send groups with costly conditions, beside a pipeline whose writes each need a scout.
+class PipelineAmongGroups : public HiddenWork {
+ protected:
+  void SetUp() override {
+    HiddenWork::SetUp();
+    store_documents(8, 300'000);
+    leader().slow_disk(10ms);
+    group.updates = {Set{Key::of("SEEN"), std::string(10'000, 'x')}};
+    keep_up([this] { load(); }, 300ms);
+    committed = 0;
+  }
+  void load() {
+    leader().stall_scouts(1ms);
+    for (size_t session = 0; session < groups.size(); ++session) {
+      if (groups[session] && is_answered(groups[session])) ++committed;
+      keep_calling(*burst[session], groups[session], group);
+    }
+    keep_calling(*burst[22], note, notes_below(8, 1));
+  }
+  Pending start_piece() { return start(*clerk, Update(SetPiece{document(0).child("list"), "x", "^", 2, 2})); }
+
+  Atomic group = all_exist(8);
+  std::vector<Pending> groups = std::vector<Pending>(22);
+  Pending note;
+  int committed = 0;
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, PipelineAmongGroups, some_seeds());
+
+TEST_P(PipelineAmongGroups, DoesNotWaitForOneAtEachWrite) {
+  std::vector<Pending> pieces(60);
+  std::ranges::generate(pieces, [this] { return start_piece(); });
+  ASSERT_TRUE(are_answered_beside(pieces, [this] { load(); }));
+  for (const Pending& piece : pieces) EXPECT_TRUE(await(piece).ok());
+  EXPECT_LT(committed, std::ssize(pieces));
+}
+
+TEST_P(PipelineAmongGroups, NorDoesAnEndlessOneStarveTheGroups) {
+  std::vector<Pending> pieces(60);
+  keep_up(
+      [&] {
+        load();
+        for (Pending& piece : pieces) {
+          if (!piece || is_answered(piece)) piece = start_piece();
+        }
+      },
+      1s);
+  EXPECT_GT(committed, 50);
+}
+
+// Writes in a group's range take turns, so a long queue of them is always waiting.
+class QueueInAGroupsRange : public HiddenWork {
+ protected:
+  // How many of those writes are answered during the longest wait of a small one in the same range.
+  int most_passing_a_small_write(const std::function<Command(int64_t)>& write_of) {
+    store_documents(8, 300'000);
+    leader().slow_disk(20ms);
+    std::vector<Pending> writes(kSessions - 2);
+    Pending flag;
+    int passing = 0;
+    int most = 0;
+    const auto load = [&] {
+      leader().stall_scouts(5ms);
+      for (size_t writer = 0; writer < writes.size(); ++writer) {
+        if (writes[writer] && !is_answered(writes[writer])) continue;
+        if (writes[writer]) most = std::max(most, ++passing);
+        writes[writer] = start(*burst[writer], write_of(static_cast<int64_t>(writer)));
+      }
+      if (flag && is_answered(flag)) passing = 0;
+      keep_calling(*clerk, flag, notes_below(8, 1));
+    };
+    keep_up(load, 300ms);
+    most = 0;
+    const std::vector<Pending> groups{start(*burst[22], all_exist(8)), start(*burst[23], all_exist(8))};
+    EXPECT_TRUE(are_answered_beside(groups, load));
+    for (const Pending& group : groups) EXPECT_EQ(await(group).status, Status::ok);
+    for (const Pending& write : writes) EXPECT_TRUE(await(write).ok());
+    return most;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, QueueInAGroupsRange, some_seeds());
+
+TEST_P(QueueInAGroupsRange, SmallWritesDoNotWaitForAllTheLargeOnes) {
+  const auto text = [](int64_t writer) {
+    return Update(Set{document(writer % 8).child("text"), std::string(270'000, 't')});
+  };
+  EXPECT_LT(most_passing_a_small_write(text), kSessions / 2);
+}
+
+TEST_P(QueueInAGroupsRange, NorForShortOnesThatProveHeavy) {
+  const auto pad = [](int64_t writer) {
+    return Update(SetExtract{document(writer % 8).child("text"), "x", 300'000, 300'000});
+  };
+  EXPECT_LT(most_passing_a_small_write(pad), kSessions / 2);
 }
 
 // The leader's store is stalled, so nothing that takes turns leaves the queue.
@@ -323,6 +431,49 @@ TEST_P(FullQueue, SoHasOneOfPipelinesOfSmallWrites) {
 TEST_P(FullQueue, WhichLeaveLargeWritesTheirRoomToo) {
   fill_with(pad, 4);
   expect_no_refusal_of(scan);
+}
+
+TEST_P(HiddenWork, ASlowGroupDoesNotHoldUpWritesInItsRange) {
+  store_documents(8, 300'000);
+  const Key log = Key::of("LOG");
+  ASSERT_TRUE(call(*clerk, Update(Set{log, "1"})).ok());
+  Atomic group = all_exist(8);
+  group.conditions.push_back({log, larch::Test::exists});
+  const std::vector<Pending> groups{start(*clerk, group)};
+  Pending note;
+  Pending line;
+  Time asked = now();
+  Duration longest{};
+  ASSERT_TRUE(are_answered_beside(groups, [&] {
+    leader().stall_scouts(200ms);
+    keep_calling(*burst[0], note, notes_below(8, 1));
+    if (line && is_answered(line)) asked = now();
+    longest = std::max(longest, now() - asked);
+    keep_calling(*burst[1], line, Update(Set{log.child("line"), "x"}));
+  }));
+  EXPECT_EQ(await(groups[0]).status, Status::ok);
+  EXPECT_LT(longest, 100ms);
+}
+
+class LowLimit : public HiddenWork {
+ protected:
+  void SetUp() override {
+    sim::Setup setup = quiet();
+    setup.state.max_atomic_output = 1 << 20;
+    begin_with(setup);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LowLimit, some_seeds());
+
+TEST_P(LowLimit, AGroupIsNotOverItIfAWriteThatTheScoutMissedShortensWhatItReads) {
+  store_documents(4, 300'000);
+  Atomic group{.conditions = {{Key::of("NONE"), larch::Test::absent}}};  // So that it is scouted.
+  for (int64_t number = 0; number < 4; ++number)
+    group.conditions.push_back({document(number), larch::Test::has_value});
+  leader().stall_store(300ms);
+  start(*clerk, Update(Set{document(0), "short"}));
+  run(50ms);
+  EXPECT_EQ(call(*clerk, group).status, Status::ok);
 }
 
 class HiddenWorkInEscrow : public HiddenWork {
