@@ -54,6 +54,21 @@ Parts are ordinary requests, so exactly-once and resending came free. The questi
 The first is in the commit "Check, log and apply transactions, and give losers their turns". The second writes each part's sets under hidden keys, and starts one copy-on-write merge for each global.
 Readers, views, backups and restarts already knew running merges, so it took little code. Kills and blind increments can't be staged so, and are still applied at once. Each kill is a seek in the store, so 100,000 of them hold up every write for a second: that is not solved.
 
+We feared that the limit of 262,144 such updates would pass the leader's 2 s hand-over, and set off a loop of elections or end sessions. Each row is one commit from Python, on three servers of one overloaded machine,
+beside a session that held a lock and incremented, and one that held a lock and was idle.
+
+| 262,144 updates | The bystander's longest wait, s | Changes of leader |
+|---|---|---|
+| Kills, increments, pieces, and kills of long keys, with 1 GiB of memory | 2.1, 1.3, 1.9, 2.2 | 0 |
+| From here with 128 MiB, in random order: kills of subtrees of four nodes | 1.6 | 0 |
+| Kills in the source of four running merges. The commit itself took 30 s. | 1.7 | 0 |
+| Increments, and kills, of missing nodes among 400 values of 1 MB | 1.0, 4.0 | 0, 1 |
+| Pieces of values of 560 bytes | 3.1 | 1 |
+| The same, with all three servers on one core | 8.3 | 0 |
+| Increments, with the leader killed 0.9 s into the bystander's wait | 2.2 | 2 |
+
+No session or lock was lost, and a counter in each commit rose by exactly one. A leader hands over only to a server that is already past the entry, so there is no loop. So the limit stays. We never reached a stall as long as a session's 10 s lease.
+
 The simulator found the one bug here within 600 seeds: a commit in parts has no updates of its own, so escrow previewed another session's increment ahead of it.
 
 ## Claims
@@ -79,5 +94,14 @@ Claims cover nodes, and not lock names. A commit whose lock is busy just fails, 
 
 Range conditions, findings and cordons went, but for the rules by which old entries replay. `large_writes.cpp` fell from 373 lines to 195.
 Findings had also spared the applying thread one case that no count of bytes can see: a test of a missing node unpacks its neighbour, which may be a megabyte. Such a group is now refused if its scout is slow twice running.
+
+Without findings, the applying thread tests heavy conditions itself, and one such group fills the window of large writes. In a single line, every large write then waited for all the groups.
+We first took that for fair, and lowered the story's bound from four writes to one. That hid a regression. Here twelve groups that each read 2.4 MB meet six writers, over five seeds of the simulator:
+
+| | Fewest writes by a writer | A write's longest wait, ms | All groups done, ms |
+|---|---|---|---|
+| 0.7.0 | 8 to 9 | 51 | 355 to 431 |
+| One line | 1 | 190 | 176 to 190 |
+| **A line for such groups, and as much work for the writes between two** | 7 to 8 | 63 | 438 to 444 |
 
 `Atomic` and `Batch` remain commands of their own. They share the code that applies a group, but a failed `Batch` dooms its session, and old logs hold both.
