@@ -115,6 +115,7 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [The library inside YottaDB](inside-yottadb.md)
 - [Deferring an unmodified M program's writes](gtm-deferred-writes.md)
 - [Two ways in which an M `LOCK` lied](stray-lock-timer.md)
+- [What the ports still got wrong in 0.7.0](ports-next-steps.md)
 - [Removing the GNP port, and what OMI assumes](no-gnp-port.md)
 - [Naming the cluster in `larch.gld`, and a quick login](cluster-id.md)
 - [Hosts that load the engine, and YottaDB's C API](hosts-and-apis.md)
