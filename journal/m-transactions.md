@@ -27,7 +27,7 @@ One node that is read and set from 8 machines, 2 ms from the servers. Two undist
 
 Such a value can be lost with its leader. A commit checks it, and so does a `TROLLBACK`, which restarts if it was wrong.
 
-**Locks undo turns.** A claim ends when its session waits for a lock, since the holder may need to write. So a transaction that locked a name which two plain writers kept taking made no five commits in a minute.
+**Locks undo turns.** At first a claim ended when its session waited for a lock, since the holder may need to write. So a transaction that locked a name which two plain writers kept taking made no five commits in a minute.
 
 | Taking names beforehand | That test | 64 of VistA's cancellations by 16 users, on a busy machine |
 |---|---|---|
@@ -38,8 +38,7 @@ Such a value can be lost with its leader. A commit checks it, and so does a `TRO
 Those are single runs. The second way is in "Give an M transaction that has lost its turn, and its locks beforehand". It gathered the names of new records, which every rival was also about to make. Waits timed out, and each that did went on to take names singly and hold up the rest.
 It could also close a cycle with names that the program had not asked for. The third costs VistA something, and is kept because only it lets such a fourth try succeed.
 
-**A miss.** Those cancellations still nearly starve on a very busy machine: another run had a median of 4.5 s and a worst of 81 s, where one alone takes 0.4 s. Each try locks the next record's name, which is new to it, and which a rival that is about to lose may hold.
-We believe that this wait ends its turn, but have not traced it. An attempt to compare the ways again, with a load of 80, finished for none of them in 130 s.
+Those cancellations still nearly starved: another run had a median of 4.5 s and a worst of 81 s. Each try locks the next record's name, which is new to it. So [a wait now only pauses a claim](turns-and-locks.md), and the names are taken in the turn.
 
 ## `TSTART` with no list
 

@@ -27,7 +27,7 @@ Sixteen users book and cancel in one clinic, four times each. `APPDEL^SDEC08` ha
 | With `gtm-env --restart-all` | 64 | | 4.5, 81 |
 | The same, while 12 leaders were killed | 64 | | 6.8, 48 |
 
-These are single runs on a busy machine. The slowest nearly starved.
+These are single runs on a busy machine. The slowest nearly starved, which [has since been traced and fixed](turns-and-locks.md).
 
 No cancellation was found half done: the appointment file, the patient's and the clinic's always agreed.
 

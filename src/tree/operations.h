@@ -89,8 +89,8 @@ inline constexpr size_t kMaxClaimedReads = 256;
 inline constexpr Duration kLongestClaim = 1500ms;
 
 // Waits for a transaction's turn, and then keeps other sessions from writing in `reads` until this one
-// writes, waits for a lock, claims again, or `hold` has passed. So an empty one ends the last. Only the
-// leader knows of it, and safety never rests on it. `value`: an encoded wire::Claimed.
+// writes, claims again, or `hold` has passed, except while it waits for a lock. So an empty one ends the
+// last. Only the leader knows of it, and safety never rests on it. `value`: an encoded wire::Claimed.
 struct Claim {
   std::vector<Span> reads;
   std::vector<Span> writes;

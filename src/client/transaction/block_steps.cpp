@@ -197,7 +197,7 @@ void Block::await_claim(Claim claim, Place place, const std::shared_ptr<Ending>&
                      }));
 }
 
-// A wait for a lock ends the claim, and outdates its answers. Then every try would lose to the lock's holder.
+// A wait for a lock outdates the claim's answers, or ends it. Then every try would lose to the lock's holder.
 void Block::claim_after_lock() {
   if (!has_claim_ || unanswered_ > 0) return;
   if (std::optional<Claim> claim = transaction_.claim_again()) {

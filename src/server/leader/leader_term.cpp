@@ -115,6 +115,8 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
   large_writes_.on_applied(outcome);
   if (applied.index >= parts_.raft.term_start() && applied.inherited_clear_caches) gate_.open_early(now);
   reads_.on_applied(now, applied.index);
+  // Before the replies, among which the same call's may be.
+  for (const auto& [session, lock] : outcome.queued) claims_.on_lock_queued(now, session, lock);
   // Replies before the rest of the outcome, which describes the state after them.
   for (state::Outgoing& outgoing : outcome.outgoing) send_outcome(now, outgoing);
   escrow_.on_applied(outcome);
@@ -124,13 +126,12 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
     lock_prefetch_.on_ended(session);
     claims_.end(session);
   }
-  // The lock's holder may be waiting for that claim.
-  for (const auto& [session, lock] : outcome.queued) claims_.end(session);
   uncommitted_.forget_applied();
 }
 
 void LeaderTerm::send_outcome(Instant now, state::Outgoing& outgoing) {
   if (auto* reply = std::get_if<wire::Reply>(&outgoing.message)) {
+    claims_.on_reply(*reply);
     reply->logged = proposer_.logged();
     if (reply->result.status == Status::conflict) uncommitted_.on_conflict(now, *reply);
     if (early_grants_.on_reply(outgoing.attachment, *reply)) return;

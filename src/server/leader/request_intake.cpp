@@ -78,6 +78,7 @@ bool RequestIntake::grant_early(Instant now, AttachmentId attachment, wire::Requ
             .haste = wish ? Haste::at_once : Haste::with_next,
             .wish = wish});
   parts_.lock_prefetch.on_reply(grant->reply);
+  parts_.claims.on_reply(grant->reply);
   parts_.attachments.send(grant->attachment, grant->reply);
   return true;
 }

@@ -9,6 +9,10 @@ namespace larch::server {
 namespace {
 
 constexpr Duration kLongestAbsence = 2s;
+// The lock's holder may be waiting for a turn, and the leader can't tell. With a frozen claimant's turn
+// after it, this must stay under 2 s.
+constexpr Duration kLongestPause = 300ms;
+constexpr Duration kLongestPlace = 2 * kLongestClaim;
 constexpr SpanBudget kMostOfOneWrite{kMaxClaimedSpans, 32 << 10};
 
 const Claim& claim_in(const wire::Reads& reads) { return std::get<Claim>(reads.reads.front()); }
@@ -30,7 +34,9 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
   const SessionId session = reads.session.id;
   Turn turn{attachment, std::move(reads)};
   const auto last = claims_.find(session);
-  const bool keeps_place = last != claims_.end() && entries_.at(last->second).stage == Stage::absent;
+  // A holder claims again once it has its locks. At the back of the line it would keep those from the others.
+  const bool keeps_place = last != claims_.end() && entries_.at(last->second).stage != Stage::waiting;
+  const Instant latest_end = keeps_place ? entries_.at(last->second).latest_end : kNever;
   const Ticket ticket = keeps_place ? last->second : ++last_ticket_;
   end(session);
 
@@ -43,6 +49,7 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
   claims_[session] = ticket;
   unsettled_.insert(ticket);
   add(ticket, {session, Stage::waiting, claim.reads, claim.writes, weight_of(turn.reads), std::move(turn)});
+  entries_.at(ticket).latest_end = latest_end;
 }
 
 void Claims::add(Ticket ticket, Entry&& entry) {
@@ -88,6 +95,31 @@ void Claims::end(SessionId session) {
   if (const Entry& entry = entries_.at(found->second); entry.stage == Stage::waiting)
     answer(entry.turn, Status::retry);
   remove(found->second);
+}
+
+void Claims::on_lock_queued(Instant now, SessionId session, RequestNumber lock) {
+  if (!is_holder(session) || claims_.at(session) <= last_without_pause_) return end(session);
+  const Ticket ticket = claims_.at(session);
+  Entry& entry = entries_.at(ticket);
+  for (const Span& span : entry.reads) held_.erase(span, ticket);
+  entry.stage = Stage::paused;
+  entry.lock = lock;
+  set_deadline(ticket, entry, std::min(entry.end_of_turn, now + kLongestPause));
+  wake_behind(entry);
+}
+
+void Claims::on_reply(const wire::Reply& reply) {
+  const auto found = claims_.find(reply.session);
+  if (found == claims_.end() || reply.result.status == Status::retry) return;
+  Entry& entry = entries_.at(found->second);
+  if (entry.stage != Stage::paused || entry.lock != reply.number) return;
+  hold(found->second, entry);
+}
+
+void Claims::hold(Ticket ticket, Entry& entry) {
+  entry.stage = Stage::holding;
+  for (const Span& span : entry.reads) held_.insert(span, ticket);
+  set_deadline(ticket, entry, entry.end_of_turn);
 }
 
 void Claims::on_detached(AttachmentId attachment) {
@@ -181,9 +213,9 @@ std::vector<Claims::Turn> Claims::grant(Instant now) {
       continue;
     }
     ++counters_.claims;
-    entry.stage = Stage::holding;
-    for (const Span& span : entry.reads) held_.insert(span, ticket);
-    set_deadline(ticket, entry, now + claim_in(entry.turn.reads).hold);
+    entry.latest_end = std::min(entry.latest_end, now + kLongestPlace);
+    entry.end_of_turn = std::min(entry.latest_end, now + claim_in(entry.turn.reads).hold);
+    hold(ticket, entry);
     turns.push_back({entry.turn.attachment, std::move(entry.turn.reads)});
   }
   return turns;
@@ -193,7 +225,10 @@ void Claims::expire(Instant now) {
   bool has_lost_holder = false;
   while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
     const Ticket ticket = deadlines_.begin()->second;
-    if (entries_.at(ticket).stage == Stage::holding) {
+    const Stage stage = entries_.at(ticket).stage;
+    // The lock's holder may be in the line, and each claim ahead of it would wait as long.
+    if (stage == Stage::paused) last_without_pause_ = last_ticket_;
+    if (stage == Stage::holding) {
       ++counters_.claims_expired;
       has_lost_holder = true;
     }

@@ -32,6 +32,10 @@ class Claims {
   void submit(AttachmentId attachment, wire::Reads&& reads);
   // Its claim has been used, or is of no more use.
   void end(SessionId session);
+  // The lock's holder may need to write, so until the call is answered the claim holds back only other
+  // claims.
+  void on_lock_queued(Instant now, SessionId session, RequestNumber lock);
+  void on_reply(const wire::Reply& reply);
   void on_detached(AttachmentId attachment);
   bool empty() const { return claims_.empty(); }
   bool is_holder(SessionId session) const;
@@ -54,7 +58,8 @@ class Claims {
     waiting,
     absent,  // It keeps its place, but is passed until its client asks again.
     holding,
-    write,  // No claim, but a write that one holds back.
+    paused,  // In its turn, but waiting for a lock.
+    write,   // No claim, but a write that one holds back.
   };
   struct Entry {
     SessionId session;
@@ -64,10 +69,14 @@ class Claims {
     size_t bytes = 0;
     Turn turn;
     Instant deadline = kNever;
-    std::vector<Ticket> behind;  // To be looked at again when it goes.
+    Instant end_of_turn;
+    Instant latest_end = kNever;  // However often its session claims again.
+    RequestNumber lock;           // The last that it has been paused for.
+    std::vector<Ticket> behind;   // To be looked at again when it goes.
   };
 
   void add(Ticket ticket, Entry&& entry);
+  void hold(Ticket ticket, Entry& entry);
   void remove(Ticket ticket);
   void set_deadline(Ticket ticket, Entry& entry, Instant deadline);
   void wake_behind(Entry& entry);
@@ -80,6 +89,7 @@ class Claims {
   const Options& options_;
   Counters& counters_;
   Ticket last_ticket_;
+  Ticket last_without_pause_;  // It and earlier claims end if they wait for a lock.
   std::map<Ticket, Entry> entries_;
   size_t bytes_ = 0;
   absl::flat_hash_map<SessionId, Ticket> claims_;

@@ -69,6 +69,17 @@ def test_the_fourth_try_commits_though_others_never_stop_writing(make_directory,
     assert m.run("set ^STOP=1 write ^A\\1E6") == "5"
 
 
+def test_a_fourth_try_leaves_its_names_to_the_turn_ahead_of_it(pair):
+    ahead, behind = pair
+    assert pause(behind, "tstart () set ^A=$get(^A)+1 lock +^L,-^L trestart:$trestart<2  "
+                         "write:$trestart=2 ! read:$trestart=2 typed trestart:$trestart=2  tcommit") == ""
+    assert pause(ahead, "tstart () set ^A=$get(^A)+1 trestart:$trestart<3  PAUSE "
+                        "lock +^L:.2 write $test lock -^L tcommit") == ""
+    behind.start("")
+    behind.finished(within=0.2)
+    assert ahead.run("") == "1"
+
+
 def test_the_names_that_a_fourth_try_takes_early_never_close_a_cycle(pair):
     m, other = pair
     other.run("lock +^NEW")

@@ -100,7 +100,7 @@ TEST_P(Claims, ManyFrozenClaimantsTogetherDelayNobodyForTwoSeconds) {
   EXPECT_LT(now() - began, 2s);
 }
 
-TEST_P(Claims, OneEndsWhenItsHolderWaitsForALock) {
+TEST_P(Claims, WritesGoAheadWhileTheHolderWaitsForALock) {
   ASSERT_TRUE(call(*clerk, Lock{{a}}).ok());
   Program& holder = loser(3);
   ASSERT_TRUE(await(start_claim(holder)).ok());
@@ -112,6 +112,81 @@ TEST_P(Claims, OneEndsWhenItsHolderWaitsForALock) {
   ASSERT_TRUE(call(*clerk, UnlockAll{}).ok());
   EXPECT_TRUE(await(lock).ok());
   EXPECT_TRUE(call(holder.caller, UnlockAll{}).ok());
+}
+
+// As when each adds a record, and locks its number. The first finds that name with a rival that will lose.
+TEST_P(Claims, LosersKeepTheirTurnsThroughShortWaitsForTheNextRecordsLock) {
+  std::vector<Program*> losers;
+  for (size_t number = 0; number < 6; ++number) losers.push_back(&loser(3, number % 2));
+  std::vector<Pending> claims;
+  for (Program* each : losers) {
+    claims.push_back(start_claim(*each));
+    run(3ms);
+  }
+  for (size_t number = 0; number < losers.size(); ++number) {
+    Program& program = *losers[number];
+    ASSERT_TRUE(await(claims[number]).ok());
+    const Key record = Key::of("T", std::stoi(read(program, Get{a}).value.value()) + 1);
+    ASSERT_TRUE(call(*clerk, Lock{{record}}).ok());
+    const Pending lock = start(program.caller, Lock{{record}});
+    run(100ms);
+    ASSERT_TRUE(number + 1 == losers.size() || !claims[number + 1]->has_value()) << "two turns overlap";
+    ASSERT_TRUE(call(*clerk, UnlockAll{}).ok());
+    ASSERT_TRUE(await(lock).ok());
+    const Pending write = start(*clerk, Update(Increment{a}));
+    run(800ms);
+    EXPECT_TRUE(await(start_adding(program)).ok());
+    EXPECT_TRUE(await(write).ok());
+    EXPECT_TRUE(call(program.caller, UnlockAll{}).ok());
+  }
+  EXPECT_EQ(value_of(a), "30");
+}
+
+TEST_P(Claims, ALocksHolderInTheLineWaitsForOnlyOnePause) {
+  std::vector<Program*> ahead(4);
+  std::ranges::generate(ahead, [this] { return &loser(3); });
+  Program& owner = loser(3, 1);
+  const Key name = Key::of("L");
+  ASSERT_TRUE(call(owner.caller, Lock{{name}}).ok());
+  std::vector<Pending> claims;
+  for (Program* each : ahead) {
+    claims.push_back(start_claim(*each));
+    run(3ms);
+  }
+  const Pending turn = start_claim(owner);
+  const Time began = now();
+  std::vector<Pending> locks;
+  for (size_t number = 0; number < ahead.size(); ++number) {
+    ASSERT_TRUE(await(claims[number]).ok());
+    locks.push_back(start(ahead[number]->caller, Lock{{name}}));
+  }
+  ASSERT_TRUE(await(turn).ok());
+  EXPECT_LT(now() - began, 600ms);
+  EXPECT_TRUE(await(start_adding(owner)).ok());
+  EXPECT_TRUE(call(owner.caller, UnlockAll{}).ok());
+  for (size_t number = 0; number < ahead.size(); ++number) {
+    EXPECT_TRUE(await(locks[number]).ok());
+    EXPECT_TRUE(call(ahead[number]->caller, UnlockAll{}).ok());
+  }
+}
+
+TEST_P(Claims, AHolderThatClaimsAgainKeepsItsPlaceForThreeSeconds) {
+  Program& first = loser(3);
+  Program& second = loser(3, 1);
+  ASSERT_TRUE(await(start_claim(first)).ok());
+  const Time began = now();
+  const Pending turn = start_claim(second);
+  while (now() - began < 2400ms) {
+    run(400ms);
+    const Pending write = start(*clerk, Update(Increment{a}));
+    run(10ms);
+    ASSERT_TRUE(await(start_claim(first), 100ms).ok());
+    EXPECT_TRUE(await(write, 100ms).ok());
+  }
+  EXPECT_FALSE(turn->has_value());
+  ASSERT_TRUE(await(turn).ok());
+  EXPECT_LT(now() - began, 3300ms);
+  EXPECT_TRUE(await(start_adding(second)).ok());
 }
 
 }  // namespace

@@ -32,6 +32,12 @@ void EarlyLocks::on_restart() {
   last_try_ = std::exchange(this_try_, {});
 }
 
+bool EarlyLocks::take_if_free() {
+  if (wanted_.empty()) return true;
+  if (process_.lock(wanted_, LockMode::exclusive, LockWait{[] { return true; }}).ok()) held_ = wanted_;
+  return !held_.empty();
+}
+
 void EarlyLocks::take() {
   const LockWait wait{[last = BootClock::now() + kPatience] { return BootClock::now() >= last; }};
   if (!wanted_.empty() && process_.lock(wanted_, LockMode::exclusive, wait).ok()) held_ = wanted_;

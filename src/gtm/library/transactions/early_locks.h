@@ -7,7 +7,7 @@
 
 namespace larch::gtm {
 
-// A transaction loses its turn if it waits for a lock, since the holder may need to write. So its fourth try
+// Others may write while a transaction waits for a lock, since the holder may need to. So its fourth try
 // first takes the names that the two before it both did. The program knows nothing of these holds.
 class EarlyLocks {
  public:
@@ -16,6 +16,7 @@ class EarlyLocks {
   // For the program's own command, as Process::lock.
   Result lock(const std::vector<Key>& names, const LockWait& wait);
   void on_restart();
+  bool take_if_free();
   void take();  // It does without them if they stay busy.
   void give_back();
   void end();

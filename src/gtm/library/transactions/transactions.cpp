@@ -92,9 +92,15 @@ bool Transactions::commit(uintptr_t depth) {
 void Transactions::take_turn() {
   std::optional<Claim> claim = std::exchange(claim_, std::nullopt);
   if (!claim || (claim->reads.empty() && claim->writes.empty())) return;
-  if (restarts_ >= kLastTry) early_locks_.take();
   has_turn_ = true;
-  shared_.on_claimed(or_throw(process_.read(std::move(*claim))));
+  Result turn = or_throw(process_.read(*claim));
+  // The locks come second, since those ahead in the line may need them. If it must wait for them, their
+  // holder may write, so the turn begins again.
+  if (restarts_ >= kLastTry && !early_locks_.take_if_free()) {
+    early_locks_.take();
+    turn = or_throw(process_.read(*claim));
+  }
+  shared_.on_claimed(turn);
   began_ = BootClock::now();
 }
 
