@@ -217,7 +217,7 @@ def test_the_lease_ends_the_locks_of_killed_and_stopped_processes_but_not_of_qui
     assert quiet.run("write $data(^A),$data(^Other)") == "00"
 
 
-def test_long_values_arrive_whole(gtm):
+def test_long_values_arrive_whole(gtm, omi):
     m = gtm.mumps()
     m.run('set bytes="" for i=0:1:2**20-1 set bytes=bytes_$char(i#256)')
     m.run('set key=$justify("",1000)')
@@ -225,6 +225,8 @@ def test_long_values_arrive_whole(gtm):
         assert m.run(f"set v=$extract(bytes,1,{size}),^V=v,^V(key)=v write ^V=v,^V(key)=v") == "11"
         assert m.run('merge ^W=^V,w=^V set @"^X(1)=v" write ^W(key)=v,w(key)=v,@$query(^X)=v') == "111"
         assert gtm.mumps().run("write $length(^V)") == str(size)
+        if size <= 32768:
+            assert omi.get(["^V"]) == (bytes(range(256)) * 128)[:size]
     assert gtm.mumps().run("write $ascii(^V,2**20)") == "255"
     # This may be the first reference, at which the region opens.
     assert gtm.mumps().run('set ^Y=$justify("",2**20) write $length(^Y)') == str(2**20)
