@@ -80,7 +80,6 @@ def test_a_lock_in_two_regions_ends_cleanly_if_an_outage_outlasts_its_timeout(cl
     assert holder.run("lock +(^A,^Other):0 write $test") == "1"
 
 
-@pytest.mark.sanitized
 def test_contended_locks_exclude_each_other(gtm):
     workers = [gtm.mumps() for _ in range(6)]
     for number, worker in enumerate(workers):
