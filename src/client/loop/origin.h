@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <utility>
 
 namespace larch::client {
@@ -18,7 +19,13 @@ class Origin {
 // What a forked child has inherited is never destroyed, since that would act on the parent's connection.
 template <class Owner>
 void leak(Owner& owner) {
-  static_cast<void>(new Owner(std::move(owner)));
+  struct Kept {
+    Owner owner;
+    Kept* next;
+  };
+  static std::atomic<Kept*> last;  // So that a program's leak checker finds them all in use.
+  auto* kept = new Kept{std::move(owner), nullptr};
+  kept->next = last.exchange(kept);
 }
 
 }  // namespace larch::client
