@@ -232,23 +232,23 @@ class Postgres(System):
             self.machines.start_server(server,
                                        [self.bin / "postgres", "-D", f"data-{server}", "-p", port.own],
                                        **user)
-            wait_until("PostgreSQL", lambda: self._sql("select 1"))
-        self._sql("create table nodes (key bytea primary key, value bytea) with (fillfactor = 80)",
-                  "create table locks (name bytea primary key)",
-                  "alter system set synchronous_standby_names = 'ANY 1 (*)'", "select pg_reload_conf()")
+            wait_until("PostgreSQL", lambda: self.sql("select 1"))
+        self.sql("create table nodes (key bytea primary key, value bytea) with (fillfactor = 80)",
+                 "create table locks (name bytea primary key)",
+                 "alter system set synchronous_standby_names = 'ANY 1 (*)'", "select pg_reload_conf()")
         wait_until(
-            "the standbys", lambda: self._sql(
+            "the standbys", lambda: self.sql(
                 "select count(*) from pg_stat_replication where sync_state = 'quorum' and state = 'streaming'"
             ) == "2")
 
-    def _sql(self, *statements: str) -> str:
+    def sql(self, *statements: str) -> str:
         return run([
             self.bin / "psql", "-XAtq", "-h", "127.0.0.1", "-p", self.ports[0].own, "-U", "postgres",
             *(f"--command={statement}" for statement in statements)
         ]).strip()
 
     def after_load(self) -> None:
-        self._sql("vacuum analyze nodes")
+        self.sql("vacuum analyze nodes")
 
     def generator(self, workload: str, light: bool) -> Argv:
         # Over a network, or when every request waits for a commit, backends mostly idle, so more are better.

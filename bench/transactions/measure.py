@@ -14,7 +14,7 @@ from machines import Machines, pinned, run  # noqa: E402
 from systems import AGENTS, Larch, Programs  # noqa: E402
 
 WORKLOADS = ["save", "save-recalling", "busy", "busy-64", "busy-committed-only", "busy-no-claims",
-             "transfers", "large-short", "large-long", "large-kills"]
+             "large-short", "large-long", "large-kills"]
 
 
 def main() -> None:

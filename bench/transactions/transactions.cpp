@@ -1,6 +1,6 @@
 // Times transactions on a running cluster: transactions_bench WORKLOAD SOCKET...
-// It builds the requests itself, so that it can turn claims and their parts off. Each workload checks its
-// data.
+// Except for transfers, it builds the requests itself, so that it can turn claims and their parts off. Each
+// workload checks its data.
 
 #include <fmt/core.h>
 
@@ -165,27 +165,49 @@ void busy_node(Clients& clients, size_t sessions, Claims claims) {
   fmt::print("{:.0f} commits/s; {}; at most {} tries\n", rate, waits.summary(), most_tries.load());
 }
 
-void transfers(Clients& clients, size_t sessions) {
+void move_by_reading(Session& block, const Key& from, const Key& to) {
+  const int64_t from_balance = std::stoll(block.get(from).value());
+  const int64_t to_balance = std::stoll(block.get(to).value());
+  block.set(from, std::to_string(from_balance - 1));
+  block.set(to, std::to_string(to_balance + 1));
+}
+
+void move_by_adding(Session& block, const Key& from, const Key& to) {
+  block.add(from, "-1");
+  block.add(to, "1");
+}
+
+// transfers.py gives PostgreSQL the same work.
+void transfers(Clients& clients, size_t sessions, void (*move)(Session&, const Key&, const Key&)) {
   constexpr uint64_t kAccounts = 100'000;
+  Session checker = clients[0].open();
+  checker.transact([&](Session& block) {
+    for (uint64_t account = 0; account < kAccounts; ++account) block.set(Key::of("Account", account), "0");
+  });
+  std::this_thread::sleep_for(1s);  // So large a commit ends with a merge in the background.
   Waits waits;
+  std::atomic<size_t> tries = 0;
+  const Instant start = BootClock::now();
   in_threads(clients, sessions, [&](Session& session, std::mt19937_64& random) {
     const uint64_t first = random() % kAccounts;
     const Key from = Key::of("Account", first);
     const Key to = Key::of("Account", (first + 1 + random() % (kAccounts - 1)) % kAccounts);
     timed(waits, [&] {
-      Try attempt(session);
-      attempt.until_committed(Claims::all, [&] {
-        return std::vector<Update>{Set{from, std::to_string(attempt.number(from) - 1)},
-                                   Set{to, std::to_string(attempt.number(to) + 1)}};
+      session.transact([&](Session& block) {
+        ++tries;
+        move(block, from, to);
       });
     });
   });
+  const double rate = 1000 * static_cast<double>(waits.size()) / milliseconds(BootClock::now() - start);
   int64_t sum = 0;
-  for (const NodeView& node : clients[0].open().walk({.root = Key::of("Account")}))
+  bool has_moved = false;
+  for (const NodeView& node : checker.walk({.root = Key::of("Account")})) {
     sum += std::stoll(std::string(node.value));
-  LARCH_CHECK(sum == 0);
-  fmt::print("{:.0f} commits/s; {}\n", 1000 * static_cast<double>(waits.size()) / milliseconds(kRun),
-             waits.summary());
+    has_moved |= node.value != "0";
+  }
+  LARCH_CHECK(sum == 0 && has_moved);
+  fmt::print("{:.0f} commits/s; {}; {} retries\n", rate, waits.summary(), tries - waits.size());
 }
 
 // Beside a session on another machine that keeps incrementing. With no bytes, it kills instead.
@@ -223,7 +245,10 @@ bool run(std::string_view workload, Clients& clients) {
       {"busy-64", [&] { busy_node(clients, 64, Claims::all); }},
       {"busy-committed-only", [&] { busy_node(clients, clients.size(), Claims::committed); }},
       {"busy-no-claims", [&] { busy_node(clients, clients.size(), Claims::none); }},
-      {"transfers", [&] { transfers(clients, 64); }},
+      {"transfers-reading-16", [&] { transfers(clients, 16, move_by_reading); }},
+      {"transfers-reading-256", [&] { transfers(clients, 256, move_by_reading); }},
+      {"transfers-adding-16", [&] { transfers(clients, 16, move_by_adding); }},
+      {"transfers-adding-256", [&] { transfers(clients, 256, move_by_adding); }},
       {"large-short", [&] { large(clients, 20); }},
       {"large-kills", [&] { large(clients, 0); }},
       {"large-long", [&] { large(clients, 672); }}};
