@@ -18,6 +18,7 @@ from systems import AGENTS, THREADS, Larch, Postgres, Programs  # noqa: E402
 ACCOUNTS = 100_000
 SESSIONS = [16, 256]
 SECONDS = 5
+WARM_UP_S = 2  # Not counted: pgbench connects and prepares one session after another.
 
 PICK = rf"""
 \set payer random(0, {ACCOUNTS - 1})
@@ -75,13 +76,23 @@ def pgbench(cluster: Postgres, form: str, sessions: int) -> str:
         pinned(cluster.machines.cores.clients, [
             cluster.bin / "pgbench", "-h", "127.0.0.1", "-p", cluster.ports[0].far, "-U", "postgres",
             "--no-vacuum", "--protocol=prepared", "--max-tries=100", f"--client={sessions}",
-            f"--jobs={THREADS}", f"--time={SECONDS}", f"--file={script}", "postgres"
+            f"--jobs={THREADS}", f"--time={WARM_UP_S + SECONDS}", f"--file={script}", "--log",
+            f"--log-prefix={cluster.folder}/commits", "postgres"
         ]))
     if cluster.sql("select sum(balance) = 0 and max(balance) > 0 from accounts") != "t":
         raise BenchError("PostgreSQL's accounts don't add up")
-    rate, mean, retries = (float(re.findall(rf"{label} ([0-9.]+)", report)[0])
-                           for label in ("tps =", "latency average =", "total number of retries:"))
-    return f"{rate:.0f} commits/s; mean {mean:.2f} ms; {retries:.0f} retries"
+    commits = []  # When each ended, in s, and its wait, in ms.
+    for log in cluster.folder.glob("commits.*"):
+        for line in log.read_text().splitlines():
+            _, _, wait_us, _, end_s, end_us, _ = line.split()
+            commits.append((int(end_s) + int(end_us) / 1e6, int(wait_us) / 1000))
+        log.unlink()
+    # Sessions stop one by one at the very end.
+    until = max(commits)[0] - 0.2
+    waits = sorted(wait for end, wait in commits if until - SECONDS < end <= until)
+    retries = re.findall(r"total number of retries: ([0-9]+)", report)[0]
+    return (f"{len(waits) / SECONDS:.0f} commits/s; p50 {waits[len(waits) // 2]:.2f} ms, "
+            f"p99 {waits[len(waits) * 99 // 100]:.2f}; {retries} retries")
 
 
 def measure_postgres(machines: Machines, programs: Programs) -> None:
