@@ -28,6 +28,7 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 
 - [Serializable blocks](serializable-blocks.md)
 - [One transaction, checked by spans](transactions.md)
+- [What 0.8.0 costs plain work](cost-of-0.8.0.md)
 - [A turn that outlasts a wait for a lock](turns-and-locks.md)
 - [The client's transaction](client-transaction.md)
 - [Python's blocks](python-blocks.md)

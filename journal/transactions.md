@@ -90,6 +90,35 @@ The fourth try takes no such value, since it must not fail.
 
 Claims cover nodes, and not lock names. A commit whose lock is busy just fails, and its program must wait for the lock in the usual way.
 
+## Beside PostgreSQL
+
+The goal was twice PostgreSQL's rate of unrelated transfers. It is met against separate statements, and missed against a stored procedure.
+
+`bench/transactions/transfers.py` moves 1 between two of 100,000 accounts, picked evenly. Each system has three servers of four cores, with 2 ms between all machines, and answers once two servers have a commit on disk.
+Larch's sessions call `transact` through eight agents. PostgreSQL 18.6 is at `SERIALIZABLE` with any one of two standbys synchronous, and `pgbench` sends it prepared statements. Both retry conflicts, and the accounts must add up afterwards.
+These are medians of three alternate runs of 5 s on a 32-core AMD EPYC virtual machine, with the worst run in brackets.
+
+| | Commits/s, 16 sessions | p50 ms | Commits/s, 256 sessions | p50 ms | p99 ms |
+|---|---|---|---|---|---|
+| Larch: two gets and two sets | 2,062 (2,033) | 7.4 | 17,769 (17,444) | 12.4 | 18 |
+| PostgreSQL: the same, statement by statement | 976 (950) | 16.4 | 6,458 (5,682) | 38.0 | 77 |
+| PostgreSQL: the same in a procedure | 2,990 (2,870) | 5.3 | 10,611 (10,563) | 21.8 | 59 |
+| Larch: two adds | 5,713 (5,699) | 2.8 | 37,838 (33,936) | 5.8 | 9 |
+| PostgreSQL: one `UPDATE` of both rows | 3,005 (2,992) | 5.3 | 12,647 (11,066) | 18.5 | 49 |
+
+| Larch's rate over PostgreSQL's | 16 sessions | 256 sessions |
+|---|---|---|
+| Gets and sets, against statements | 2.1 | 2.8 |
+| Gets and sets, against the procedure | **0.7** | **1.7** |
+| Adds, against one `UPDATE` | **1.9** | 3.0 |
+
+With few sessions, round trips explain every row. Larch's commit takes one, by escrow, and PostgreSQL's takes two: to the primary, and on to a standby. Statements add five more.
+But Larch's two gets take one each, since next to nothing was cached (under 1 MiB in a run), while a procedure reads beside the data. Asking for both accounts at once should save a trip, which we didn't measure.
+With 256 sessions both systems queue, and we profiled neither.
+
+Our first trial, of 1 s, gave PostgreSQL a half to a sixth of these rates at 256 sessions. `pgbench` connects and prepares its sessions one by one, so its first 2 s are now left out. Larch has no such warm-up.
+In a later short trial on a busy machine, PostgreSQL was 3 to 10% quicker with 128 sessions than with 256.
+
 ## What went
 
 Range conditions, findings and cordons went, but for the rules by which old entries replay. `large_writes.cpp` fell from 373 lines to 195.
