@@ -4,6 +4,7 @@ import pytest
 
 from cluster import wait_for
 from test_gtm_deferred import outage
+from known_issues import known_issue, promised
 
 
 @pytest.fixture
@@ -218,3 +219,16 @@ def test_contended_transfers_apply_once_each_through_the_death_of_the_leader(clu
     done, private, counted, wrong, worst = zip(*(map(int, m.result().split()) for m in tellers))
     assert done == private == counted and not any(wrong) and max(worst) > 0
     assert auditor.run('write ^LOG," " do replay^bank') == f"{sum(done)} 1111"
+
+
+@known_issue("an unlock acts at once, as on a file, so the next holder can read before the commit")
+def test_a_counter_that_a_transaction_changed_under_a_lock_is_not_given_out_twice(gtm):
+    (gtm.folder / "take.m").write_text(
+        "take tstart () lock +^N set ^N=^N+1 lock -^N write ^N,! read go tcommit  quit\n")
+    first, second = gtm.mumps(), gtm.mumps()
+    second.run("set ^N=0")
+    assert first.run("do ^take") == "1"
+    has_lock = second.run("lock +^N:0 set mine=^N+1 write $test") == "1"
+    assert first.run("") == ""
+    second.run("if '$test lock +^N set mine=^N+1")
+    promised(second.run("set ^N=mine write ^N") == "2", f"had the lock before the commit: {has_lock}")
