@@ -1,0 +1,98 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/async_client.h"
+#include "client/transaction/transaction.h"
+
+namespace larch {
+
+// What a run needs of its session.
+class RunSource {
+ public:
+  virtual ~RunSource() = default;
+  // As AsyncSession::try_read. An answer with `provenance.is_guess` may be false.
+  virtual std::optional<Result> try_read(const Read& read) = 0;
+  // As Transaction::Database: it may wait, fail or throw.
+  virtual Result read(const Read& read) = 0;
+  virtual LogPoint restamp(const Provenance& provenance) = 0;  // As AsyncSession::restamp.
+  virtual Instant now() = 0;
+};
+
+// A stretch of one session's calls that applies at one instant, for a program that can be rewound;
+// docs/transactions.md has the rules. Locks are assumed free and reads may be guessed, so the program must
+// show nobody anything until the run has applied. Keep one for the session's life, since it learns what to
+// guess. It sends nothing by itself, except for reads.
+class Run {
+ public:
+  // What the caller must do after end(), and after each answer.
+  struct Next {
+    enum class Step : uint8_t {
+      ask,    // Make `calls` back to back, and give the last one's result to on_answer().
+      go_on,  // The run has applied. `result.value` is the sum of its last increment.
+      // Rewind, and make the same calls again, with no begin(). `calls` has the claim, which may travel
+      // during the rewind. Give its result to on_claimed() before any other call, and before the clock is
+      // read.
+      try_again,
+      // Nothing has applied. Rewind, and await each call up to where this try ended, so that an error is
+      // raised in its place.
+      await_calls,
+      fail,  // The session has ended, or the outcome is unknown. Rewind, and raise `result`.
+    };
+
+    Step step = Step::go_on;
+    std::vector<Call> calls;  // Unless the step says otherwise, send them and await nothing.
+    Result result;            // After a lost try, `key` is the node or lock at fault, if that is known.
+  };
+
+  static constexpr int kMostTries = 4;
+
+  explicit Run(RunSource& source);
+  ~Run();
+
+  void begin();  // At the checkpoint. The session must have no write or lock call unanswered.
+  bool is_open() const;
+  int lost_tries() const;
+
+  // As those of Transaction. After a failure, end the run before the program hears of it.
+  Result read(const Read& read);
+  Result write(Update update);  // An Increment reads its node, so give a busy counter's to end().
+  Result merge(const Merge& merge);
+  // Levels, for transactions inside the run. They undo only writes, so unlock what a rollback drops.
+  size_t level() const;
+  void begin_level();
+  void commit_level();
+  void roll_back(size_t level);
+
+  // True: it is granted, with no warning and no fencing number. False: end the run, and then await this call
+  // with its whole timeout, since an earlier try found it taken, or it is invalid, or the run has no room.
+  [[nodiscard]] bool lock(const Lock& lock);
+  // Also of locks from before the run. False: end the run, and then make the call.
+  [[nodiscard]] bool unlock(const Unlock& unlock);
+  [[nodiscard]] bool unlock_all();
+
+  void before_clock();  // Call it before each reading of the clock. It never waits.
+
+  // Whether anything that the program has been told may be false.
+  bool has_assumed() const;
+  // From then on, end it at the first place where it may be cut: it is full, or holds others up. Any call
+  // may bring this forward.
+  Instant due() const;
+
+  // At level 0. `last` applies after all the rest, reads nothing, and so meets no conflict.
+  Next end(std::optional<Increment> last = {});
+  Next on_answer(Result answer);
+  void on_claimed(const Result& answer);
+  // For a rewind of the caller's own: forgets this try's calls, and keeps its claim. It is no lost try.
+  void start_over();
+  // Ends it with nothing applied. Send the calls, and await nothing.
+  std::vector<Call> abandon();
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace larch
