@@ -57,6 +57,8 @@ void add(CLI::App& larch) {
             "Other files that mean Larch, in a directory of your own");
   command->add_flag("--restart-all", settings.restart_all,
                     "Take a TSTART with no list of variables for TSTART *, so that it can restart");
+  command->add_flag("--runs", settings.runs,
+                    "Go on to the next output without waiting, and rewind if need be");
   command->add_flag("--defer-writes", settings.defer_writes, "Run ahead of each write until the next output");
   command->add_option("--gtm-dist", options->gtm_dist, "The folder of `mumps`; by default, Debian's")
       ->type_name("DIR")

@@ -105,6 +105,7 @@ Environment Settings::environment() const {
           {"larch_gtm_local", joined(local_globals)},
           {"larch_gtm_local_mib", std::to_string(local_mib)},
           {"larch_gtm_restarts", restart_all ? "all" : "listed"},
+          {"larch_gtm_runs", runs ? "on" : "off"},
           {"larch_gtm_writes", defer_writes ? "defer" : "await"}};
 }
 
@@ -117,7 +118,8 @@ Settings Settings::from_environment() {
           .local_globals = split(variable("larch_gtm_local")),
           .local_mib = std::stoul(variable("larch_gtm_local_mib")),
           .defer_writes = variable("larch_gtm_writes") == "defer",
-          .restart_all = variable("larch_gtm_restarts") == "all"};
+          .restart_all = variable("larch_gtm_restarts") == "all",
+          .runs = variable("larch_gtm_runs") == "on"};
 }
 
 }  // namespace larch::gtm

@@ -132,6 +132,10 @@ struct Settings {
   // TRESTNOT. It is off because a restart repeats any output, which such a TSTART forbids. Turn it on if no
   // such transaction has any, as in VistA. See journal/m-transactions.md.
   bool restart_all = false;
+  // Lets a program go on to its next output without waiting, and rewinds it if that was wrong, which saves
+  // most of an action's round trips. It is off until it has been tuned. Turn it on to try it where the
+  // servers are over 0.5 ms away. See journal/rewinding.md.
+  bool runs = false;
 
   bool is_local(std::string_view global) const;
   // The file in larch.gld. It names the cluster, so that another's directory is not taken for this one's.

@@ -1,0 +1,109 @@
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <optional>
+#include <string_view>
+
+#include "base/time.h"
+#include "gtm/library/engine/interpreter.h"
+
+// Takes the engine back to an earlier state, so that nothing can tell that it ever went on. While there is a
+// checkpoint, the engine does nothing that can't be undone, and none of its signal handlers runs.
+// Only the engine's thread may call these, and all but the questions need signals postponed.
+namespace larch::gtm::rewind {
+
+// The two checkpoints that there can be. A mark comes after the start.
+enum class Point : uint8_t { start, mark };
+
+enum class Cause : uint8_t {
+  // For these the owner must call drop() or go_back().
+  barrier,  // The engine is about to do what can't be undone: input, output, a wait, a call-out, the exit.
+  fault,    // It has crashed. After drop() its own handler runs. Going back is wiser, whatever was guessed.
+  memory,   // It has taken much memory since the start.
+  // For these it may also do neither.
+  signal,    // A handler is waiting to run. If the checkpoint stays, the owner is asked again soon.
+  deadline,  // See set_deadline(). It is told once.
+};
+
+// Whoever takes the checkpoints.
+class Owner {
+ public:
+  // Called only while there is a checkpoint, with signals postponed, and where the owner may allocate, wait
+  // and go back. `what` is a constant word for metrics, such as "write", "hang" or "SIGINT".
+  // A signal or the deadline is told only where the engine's own code was running and signals were not
+  // postponed. The others are told even if it is the library that has called the engine.
+  virtual void must_settle(Cause cause, std::string_view what) = 0;
+
+ protected:
+  ~Owner() = default;
+};
+
+// Before the engine starts, and before any other hook but that of signals, so that what the library answers
+// by itself is no barrier. It does nothing unless the settings ask for runs, and `is_mumps`.
+void prepare(const Interpreter& interpreter, const Settings& settings, bool is_mumps);
+bool is_prepared();
+void set_owner(Owner& owner);
+
+// Empty if a checkpoint may be taken now. Otherwise a constant clause for an operator, to follow "as".
+std::string_view why_impossible();
+
+bool has(Point point);
+
+// Returns false, and then true again after each go_back() to that point, with errno and the postponing of
+// signals as they were. The start needs there to be no checkpoint. A mark needs a start, and replaces any
+// mark. The whole C stack is restored but not the library's heap, so no caller's frame may own memory: it
+// would free that once for each return.
+[[nodiscard]] bool checkpoint(Point point);
+// The checkpoint stays, but going back to the start forgets the mark. Callers' destructors don't run.
+// The deadline is cleared.
+[[noreturn]] void go_back(Point point);
+// Makes everything final, and clears the deadline. Waiting handlers run once signals are no longer postponed.
+void drop();
+
+// Replaces any earlier one. kNever clears it. Moving it later costs no system call.
+void set_deadline(Instant deadline);
+// Whether a handler is waiting to run. A long wait in the library should look, since
+// run_postponed_handlers() does nothing while there is a checkpoint.
+bool has_waiting_signal();
+// Tells the owner of a waiting signal or a passed deadline now, and costs a load if there is none. Call it
+// at the top of each request: a program that lives in the library is seldom caught in the engine's code.
+void safe_point();
+
+// The readings of the time of day since the start, leaving out those that have been undone.
+struct ClockReadings {
+  uint64_t count = 0;
+  std::chrono::system_clock::time_point first, last;  // What the engine was told.
+};
+const ClockReadings& clock_readings();
+
+// State of the library's that mirrors the engine's, and so must go back with it.
+class State {
+ public:
+  virtual void save(Point point) = 0;
+  virtual void restore(Point point) = 0;  // There may be several for one save().
+  virtual void drop() {}
+
+ protected:
+  ~State() = default;
+};
+// For good, and while there is no checkpoint. It may come before prepare().
+void keep(State& state);
+
+// The same for variables that are never destroyed and are cheap to copy, as each checkpoint does that.
+template <class... T>
+void keep_values(T&... variables) {
+  const auto keep_one = []<class V>(V& variable) {
+    struct Copies final : State {
+      explicit Copies(V& of) : variable(of) {}
+      void save(Point point) override { copies[static_cast<size_t>(point)].emplace(variable); }
+      void restore(Point point) override { variable = *copies[static_cast<size_t>(point)]; }
+      V& variable;
+      std::array<std::optional<std::remove_volatile_t<V>>, 2> copies;
+    };
+    keep(*new Copies(variable));
+  };
+  (keep_one(variables), ...);
+}
+
+}  // namespace larch::gtm::rewind
