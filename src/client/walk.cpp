@@ -65,6 +65,7 @@ class AsyncWalk::FromView final : public Source, public std::enable_shared_from_
   void on_page(Result page) {
     if (finished_) return;
     if (page.ok() && page.flag) {
+      renew_view();
       next_.after = page.key;
       ready_.push_back(std::move(page));
     } else {
@@ -77,6 +78,13 @@ class AsyncWalk::FromView final : public Source, public std::enable_shared_from_
     if (!last.ok()) failure_ = last;
     ready_.push_back(std::move(last));
     close_view();
+  }
+
+  void renew_view() {
+    const Instant now = BootClock::now();
+    if (now - renewed_ < RenewView::kEvery) return;
+    renewed_ = now;
+    session_.follow_up(Command(RenewView{next_.view}), Place::last, nullptr);
   }
 
   void close_view() {
@@ -102,6 +110,7 @@ class AsyncWalk::FromView final : public Source, public std::enable_shared_from_
   std::deque<Result> ready_;
   Result failure_;  // Or, if there was none, the empty last page.
   Callback taker_;
+  Instant renewed_ = BootClock::now();
   bool busy_ = false;
   bool finished_ = false;
 };

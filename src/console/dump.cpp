@@ -26,6 +26,7 @@ void write(std::ostream& out, std::string_view text) {
 
 void for_each_page(Session& session, ViewId view, const std::vector<Key>& roots, bool values,
                    const std::function<void(const Result&)>& visit) {
+  Instant renewed = BootClock::now();
   for (const Key& root : roots) {
     const auto fetch = [&](Key after) {
       return submit(session,
@@ -33,6 +34,10 @@ void for_each_page(Session& session, ViewId view, const std::vector<Key>& roots,
     };
     for (auto pending = fetch({}); pending.valid();) {
       const Result page = or_throw(pending.get());
+      if (const Instant now = BootClock::now(); now - renewed >= RenewView::kEvery) {
+        renewed = now;
+        session.execute(RenewView{view});  // If one fails, the next will do.
+      }
       if (page.flag) pending = fetch(page.key);
       visit(page);
     }

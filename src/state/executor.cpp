@@ -227,6 +227,10 @@ std::optional<Result> Executor::execute_checked(Session& session, Command&& comm
             return tables_.views.open(session.id, tables_.now, tables_.store, tables_.tree.pending(),
                                       tables_.merges.running());
           },
+          [&](RenewView& renew) -> Answer {
+            tables_.views.renew(session.id, renew.view, tables_.now);
+            return Result{};
+          },
           [&](CloseView& close) -> Answer {
             tables_.views.close(session.id, close.view);
             return Result{};

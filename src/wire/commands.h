@@ -47,6 +47,14 @@ struct CloseView {
   ViewId view;
   LARCH_FIELDS(view)
 };
+// A view is closed an hour after it was opened or last renewed. Reads skip the log, so their reader says
+// this.
+struct RenewView {
+  static constexpr std::chrono::minutes kEvery{1};
+
+  ViewId view;
+  LARCH_OPEN_FIELDS(view)
+};
 struct CloseSession {
   LARCH_FIELDS()
 };
@@ -127,7 +135,7 @@ struct UnknownCommand {
 // Positions are stored, so new ones go last. They must be open records.
 using Command =
     std::variant<Update, Merge, Atomic, Lock, Unlock, UnlockAll, OpenView, CloseView, CloseSession,
-                 PassOnWarning, Batch, RestoreWarning, Commit, CommitPart, UnknownCommand>;
+                 PassOnWarning, Batch, RestoreWarning, Commit, CommitPart, RenewView, UnknownCommand>;
 
 // Throws Error, `invalid` or `limit`, if the command can't be carried out on any database.
 void check(const Command& command);

@@ -63,6 +63,7 @@ RangeCondition RangeCondition::on(Read read, const Result& answer) {
 }
 
 void check_by_old_rules(const Command& command) {
+  if (std::holds_alternative<RenewView>(command)) return check(UnknownCommand{});
   const auto* group = std::get_if<Atomic>(&command);
   if (group == nullptr) return check(command);
   check_limit(group->conditions.size() + group->updates.size(), "steps", kMaxAtomicSteps);

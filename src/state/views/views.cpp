@@ -18,6 +18,7 @@ Views::Views(const Options& options, Ledger& ledger, const Rows& rows)
     : options_(options), ledger_(ledger), last_id_(rows.only<ViewId>(Table::view_counter)) {
   rows.for_each<ViewId, View>(Table::views, [this](ViewId id, View view) {
     views_[id] = view;
+    by_age_.emplace(view.renewed, id);
     by_session_.emplace(view.session, id);
   });
 }
@@ -38,6 +39,7 @@ Result Views::open(SessionId session, ClusterTime now, Store& store, const Overl
   }
   const ViewId id = ++last_id_;
   views_[id] = {session, now};
+  by_age_.emplace(now, id);
   by_session_.emplace(session, id);
   ledger_.put(Table::view_counter, OnlyRow{}, id);
   ledger_.insert(Table::views, id, views_[id]);
@@ -55,8 +57,17 @@ Result Views::open(SessionId session, ClusterTime now, Store& store, const Overl
   return {.number = id.value};
 }
 
+void Views::renew(SessionId session, ViewId view, ClusterTime now) {
+  if (!by_session_.contains({session, view})) return;
+  View& row = views_.at(view);
+  by_age_.erase({std::exchange(row.renewed, now), view});
+  by_age_.emplace(now, view);
+  ledger_.put(Table::views, view, row);
+}
+
 void Views::close(SessionId session, ViewId view) {
   if (by_session_.erase({session, view}) == 0) return;
+  by_age_.erase({views_.at(view).renewed, view});
   views_.erase(view);
   ledger_.erase(Table::views, view);
   drop_contents({session, view});
@@ -79,8 +90,9 @@ void Views::close_all(SessionId session) {
 }
 
 void Views::close_old(ClusterTime now) {
-  while (!views_.empty() && now - views_.begin()->second.opened >= options_.max_view_age) {
-    close(views_.begin()->second.session, views_.begin()->first);
+  while (!by_age_.empty() && now - by_age_.begin()->first >= options_.max_view_age) {
+    const ViewId oldest = by_age_.begin()->second;
+    close(views_.at(oldest).session, oldest);
   }
 }
 

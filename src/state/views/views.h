@@ -22,6 +22,7 @@ class Views {
   // and while such copies pass the store's room for them, this replica loses the oldest of the largest.
   Result open(SessionId session, ClusterTime now, Store& store, const Overlay& pending,
               const Running& merges);
+  void renew(SessionId session, ViewId view, ClusterTime now);
   void close(SessionId session, ViewId view);
   void close_all(SessionId session);
   void close_old(ClusterTime now);
@@ -33,8 +34,8 @@ class Views {
  private:
   struct View {
     SessionId session;
-    ClusterTime opened{};
-    LARCH_FIELDS(session, opened)
+    ClusterTime renewed{};  // Or opened.
+    LARCH_FIELDS(session, renewed)
   };
   using Name = std::pair<SessionId, ViewId>;
 
@@ -43,7 +44,8 @@ class Views {
   const Options& options_;
   Ledger& ledger_;
   ViewId last_id_;
-  std::map<ViewId, View> views_;  // So also by age.
+  std::map<ViewId, View> views_;
+  std::set<std::pair<ClusterTime, ViewId>> by_age_;
   std::set<Name> by_session_;
   const ViewContents::Room room_ = std::make_shared<std::atomic<int>>(options_.pages_read_ahead);
   // The views that keep a copy of pending changes, by the power of two of its size, negated, and then by age.

@@ -71,6 +71,24 @@ TEST(Views, TheyAreBoundedInNumberAndAge) {
   EXPECT_EQ(driver.status(other, OpenView{}), Status::ok);
 }
 
+TEST(Views, OneLivesForAsLongAsItsOwnerRenewsIt) {
+  Driver driver({.max_view_age = 2s});
+  driver.apply({{kAttachment, RaiseFormat{kFormat6}}});
+  Client owner = driver.open();
+  Client other = driver.open();
+  const Result renewed = driver.call(owner, OpenView{});
+  const Result idle = driver.call(owner, OpenView{});
+  for (int second = 0; second < 5; ++second) {
+    driver.pass(1s);
+    ASSERT_EQ(driver.status(owner, RenewView{{renewed.number}}), Status::ok);
+    driver.call(other, RenewView{{idle.number}});
+  }
+  EXPECT_EQ(read_view(driver, owner, renewed).status, Status::ok);
+  EXPECT_EQ(read_view(driver, owner, idle).status, Status::view_lost);
+  driver.pass(2s);
+  EXPECT_EQ(read_view(driver, owner, renewed).status, Status::view_lost);
+}
+
 TEST(ViewRoom, AFirstViewWaitsForItAndASecondNeedNot) {
   Driver driver({.max_views = 1});
   driver.apply({{kAttachment, RaiseFormat{kFormat4}}});
