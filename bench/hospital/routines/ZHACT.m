@@ -137,14 +137,12 @@ book(clinic)    new record do lock^ZHTERM($name(^ZHPAT(patient))),event^ZHKERN("
 cancel  write "Reason: ",! if $$param^ZHKERN("P1")
         write "Remarks: ",! do event^ZHKERN("REASON","APPOINTMENT",appointment)
         write "Cancelling",!
-        new kept,name
-        tstart:transactions (kept,made,screen,sum)
+        tstart:transactions (made,screen,sum)
         do lock^ZHTERM($name(^ZHPAT(patient))),put^ZHFILE("APPOINTMENT",appointment,"STATUS","cancelled")
         do list^ZHFILE("APPOINTMENT",appointment,3,3,1),list^ZHFILE("APPOINTMENT",appointment,4,10,0),diary("CANCELLED")
         do queue^ZHTASK
         lock -^ZHPAT(patient)
         tcommit:transactions
-        set name="" for  set name=$order(kept(name)) quit:name=""  lock -@name
         do event^ZHKERN("CANCEL","APPOINTMENT",appointment)
         quit
         ;

@@ -59,7 +59,6 @@ audit   ; The header is only a hint, which is read and set outside every lock.
 claim(name,seconds)     ; Locks a record, if it is still free by then.
         lock +@name:seconds else  quit 0
         if $data(@name) lock -@name quit 0
-        do:$tlevel keep^ZHTERM(name)
         quit 1
         ;
 add(file,item,texts)    ; Adds a record, whose number it chooses under the header's lock.

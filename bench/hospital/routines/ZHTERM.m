@@ -21,11 +21,6 @@ say(kind,words) ; Shows what depends on other users. actions.py lists the kinds.
         quit
         ;
 lock(name)      for  lock +@name:^ZHDD("WAIT") quit:$test
-        do:$tlevel keep(name)
-        quit
-        ;
-keep(name)      ; An unlock acts at once, so a transaction must hold on until its writes show.
-        if '$data(kept(name)) lock +@name set kept(name)=""
         quit
         ;
 now()   new now set now=$horolog

@@ -4,7 +4,6 @@ import pytest
 
 from cluster import wait_for
 from test_gtm_deferred import outage
-from known_issues import known_issue, promised
 
 
 @pytest.fixture
@@ -190,6 +189,12 @@ move(from,to,amount) tstart ():serial
  tcommit
  set:total'=400 wrong=1
  quit
+plain for done=0:1 quit:$data(^STOP)  set ^LOG($increment(^LOG))="0 0 0"
+ write done
+ quit
+moved set (job,n)=0 for  set job=$order(^COUNT(job)) quit:'job  set n=n+^(job)
+ write n
+ quit
 replay for i=0:1:3 set bank(i)=100
  for n=1:1:^LOG set from=+^LOG(n),to=$piece(^(n)," ",2),amount=$piece(^(n)," ",3) do
  . set bank(from)=bank(from)-amount,bank(to)=bank(to)+amount
@@ -207,10 +212,12 @@ def test_contended_transfers_apply_once_each_through_the_death_of_the_leader(clu
     auditor.run("set ^LOG=0 for i=0:1:3 set ^BANK(i)=100")
     for m in tellers:
         m.start("do ^bank")
+    plain = machines[1].mumps()
+    plain.start("do plain^bank")
 
     def await_transfers():
-        wanted = int(auditor.run("write ^LOG")) + 200
-        wait_for(lambda: int(auditor.run("write ^LOG")) > wanted, 120)
+        wanted = int(auditor.run("do moved^bank")) + 200
+        wait_for(lambda: int(auditor.run("do moved^bank")) > wanted, 120)
 
     await_transfers()
     cluster.leader().kill()
@@ -218,17 +225,43 @@ def test_contended_transfers_apply_once_each_through_the_death_of_the_leader(clu
     auditor.run("set ^STOP=1")
     done, private, counted, wrong, worst = zip(*(map(int, m.result().split()) for m in tellers))
     assert done == private == counted and not any(wrong) and max(worst) > 0
-    assert auditor.run('write ^LOG," " do replay^bank') == f"{sum(done)} 1111"
+    entries = sum(done) + int(plain.result())
+    assert auditor.run('write ^LOG," " do replay^bank') == f"{entries} 1111"
 
 
-@known_issue("an unlock acts at once, as on a file, so the next holder can read before the commit")
-def test_a_counter_that_a_transaction_changed_under_a_lock_is_not_given_out_twice(gtm):
-    (gtm.folder / "take.m").write_text(
-        "take tstart () lock +^N set ^N=^N+1 lock -^N write ^N,! read go tcommit  quit\n")
-    first, second = gtm.mumps(), gtm.mumps()
-    second.run("set ^N=0")
-    assert first.run("do ^take") == "1"
-    has_lock = second.run("lock +^N:0 set mine=^N+1 write $test") == "1"
-    assert first.run("") == ""
-    second.run("if '$test lock +^N set mine=^N+1")
-    promised(second.run("set ^N=mine write ^N") == "2", f"had the lock before the commit: {has_lock}")
+@pytest.mark.parametrize("unlock", ["lock -^N", "lock ", "lock ^OTHER"])
+def test_an_unlock_after_a_write_waits_for_the_commit(pair, tmp_path, unlock):
+    m, other = pair
+    m.run("set ^N=0")
+    m.run(f'set spin="for  quit:$length($zsearch(go))",go="{tmp_path}/go"')
+    assert m.run(f"tstart  lock +^N set ^N=^N+1 {unlock} write ! xecute spin tcommit") == ""
+    assert other.run("lock +^N:0 write $test") == "0"
+    (tmp_path / "go").touch()
+    assert other.run("lock +^N write ^N") == "1"
+    assert m.result() == ""
+
+
+# The wait for input gives the name back. The commit waits for it again, and restarts if that takes too long.
+@pytest.mark.parametrize("held_for", [0.2, 3])
+def test_a_counter_that_a_transaction_changed_under_a_lock_is_not_given_out_twice(pair, held_for):
+    m, other = pair
+    m.run("set ^N=0")
+    m.run("tstart () lock +^N set (mine,^N)=^N+1 lock -^N write:'$trestart ! read:'$trestart go "
+          "tcommit  write mine")
+    assert other.run("lock +^N set mine=^N+1 write mine") == "1"
+    m.start("")
+    assert not m.finished(within=held_for)
+    other.run("set ^N=mine lock -^N")
+    assert m.result() == "2"
+    assert other.run("lock +^N write ^N") == "2"
+
+
+@pytest.mark.parametrize("lock", ["lock +^B", "xecute \"for  lock +^B:0 quit:$test\""])
+def test_an_unlock_that_waits_for_the_commit_never_closes_a_cycle(pair, lock):
+    m, other = pair
+    other.run("lock +^B")
+    m.start(f"tstart  lock +^A set ^A=1 lock -^A,+^AT {lock} tcommit  lock")
+    wait_for(lambda: other.run("lock +^AT:0 write $test lock -^AT") == "0")
+    assert other.run("lock +^A:30 write $test,$data(^A) lock") == "10"
+    assert m.result() == ""
+    assert other.run("lock +^A write ^A") == "1"

@@ -151,7 +151,7 @@ std::string Conversation::handle(const gnp::Release& request) {
       old != nullptr && locks_.holds.would_undercut(*old, request.claim, names))
     throw EngineError::old_lock(process_.engine());
   locks_.grants.clear();
-  unlock(locks_.holds.release(request.claim, names));
+  unlock(transactions_.on_unlock(locks_.holds.release(request.claim, names)));
   return lock_reply(LockReply::released);
 }
 
@@ -160,7 +160,7 @@ std::string Conversation::handle(gnp::ReleaseAll request) try {
   if (const gnp::Holds* old = old_locks(); old != nullptr && !old->empty())
     throw EngineError::old_lock(process_.engine());
   locks_.grants.clear();
-  std::vector<Key> names = locks_.holds.release_all(request.claim);
+  std::vector<Key> names = transactions_.on_unlock(locks_.holds.release_all(request.claim));
   // The timeout of that LOCK has yet to start.
   if (request.claim != gnp::Claim::mark && is_unlock_before_lock() && !process_.is_exiting())
     process_.give_back(std::exchange(names, {}));

@@ -36,7 +36,7 @@ void Transactions::catch_up() {
   if (level > 0 && has_restarted) {
     undo(0);
     levels_.resize(1);
-    early_locks_.on_restart();
+    unseen_locks_.on_restart();
     reads_ = 0;
     claim_ = shared_.restart(BootClock::now() - began_);
     if (restarts_ == 0) claim_.reset();  // What follows is an error trap.
@@ -82,6 +82,10 @@ bool Transactions::commit(uintptr_t depth) {
     throw Error(Status::invalid, "a transaction that changes Larch's nodes can't use a local file too");
   // A lone read would pass unchecked. But M may rely on it until now, with a lock or a local file.
   if (reads_ == 1 && !shared_.has_writes()) read(first_read_);
+  if (shared_.has_writes() && !unseen_locks_.retake_for_commit()) {
+    allow_restart();
+    return false;
+  }
   if (!succeeds(shared_.commit_requests(process_.restamp()))) return false;
   awaits_local_commit_ = has_used_file;
   if (!has_used_file) end();
@@ -96,8 +100,8 @@ void Transactions::take_turn() {
   Result turn = or_throw(process_.read(*claim));
   // The locks come second, since those ahead in the line may need them. If it must wait for them, their
   // holder may write, so the turn begins again.
-  if (restarts_ >= kLastTry && !early_locks_.take_if_free()) {
-    early_locks_.take();
+  if (restarts_ >= kLastTry && !unseen_locks_.take_early_if_free()) {
+    unseen_locks_.take_early();
     turn = or_throw(process_.read(*claim));
   }
   shared_.on_claimed(turn);
@@ -150,7 +154,7 @@ void Transactions::end() {
   shared_ = {};
   reads_ = 0;
   claim_.reset();
-  early_locks_.end();
+  unseen_locks_.end();
   if (std::exchange(has_turn_, false) && !process_.is_exiting()) process_.send(Read(Claim{}));
   scratch_.nodes().keep();
   if (!std::exchange(has_started_job_, false) || process_.is_exiting()) return;
@@ -274,7 +278,7 @@ void Transactions::intercept_commands() {
     follow(call);
     if (!is_open() || process_.is_forked()) return;
     const SignalsPostponed postponed;
-    early_locks_.give_back();
+    unseen_locks_.give_back();
   };
   process_.engine().before("fork", before_wait);
   interpreter.before(Operation::call_out, before_wait);

@@ -7,7 +7,7 @@
 #include "gateway/gnp/holds.h"
 #include "gtm/library/process.h"
 #include "gtm/library/scratch/scratch.h"
-#include "gtm/library/transactions/early_locks.h"
+#include "gtm/library/transactions/unseen_locks.h"
 
 namespace larch::gtm {
 
@@ -45,7 +45,11 @@ class Transactions {
 
   Locks& locks() { return locks_; }
   Result lock(const std::vector<Key>& names, const LockWait& wait) {
-    return is_open() ? early_locks_.lock(names, wait) : process_.lock(names, LockMode::exclusive, wait);
+    return is_open() ? unseen_locks_.lock(names, wait) : process_.lock(names, LockMode::exclusive, wait);
+  }
+  // The program has let go of these. Returns those that the cluster is to free now.
+  std::vector<Key> on_unlock(std::vector<Key> names) {
+    return shared_.has_writes() ? unseen_locks_.keep_until_commit(std::move(names)) : names;
   }
   // Those that were held at the last TSTART, or null.
   const gnp::Holds* old_locks() const { return is_open() ? &levels_.back().holds : nullptr; }
@@ -80,7 +84,7 @@ class Transactions {
   Process& process_;
   Scratch& scratch_;
   Locks locks_;
-  EarlyLocks early_locks_{process_};
+  UnseenLocks unseen_locks_{process_};
   std::vector<Level> levels_;
   Transaction shared_;          // Its part in Larch, which has one level fewer.
   uintptr_t first_depth_ = 0;   // Of the outermost TSTART.

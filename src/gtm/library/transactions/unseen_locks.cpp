@@ -1,0 +1,81 @@
+#include "gtm/library/transactions/unseen_locks.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace larch::gtm {
+namespace {
+
+constexpr Duration kPatience = 2s;
+
+}  // namespace
+
+Result UnseenLocks::lock(const std::vector<Key>& names, const LockWait& wait) {
+  const bool may_wait = !held_.empty() && !wait.has_timed_out();
+  Result result = process_.lock(names, LockMode::exclusive, may_wait ? LockWait{[] { return true; }} : wait);
+  if (!result.ok()) give_back();  // A program may also wait by asking again and again.
+  if (may_wait && !result.ok()) result = process_.lock(names, LockMode::exclusive, wait);
+  for (const Key& name : names) {
+    if (result.ok() && this_try_.size() < kMaxLockNames) this_try_.insert(name);
+  }
+  return result;
+}
+
+std::vector<Key> UnseenLocks::keep_until_commit(std::vector<Key> names) {
+  unlocked_.insert(names.begin(), names.end());
+  std::erase_if(names, [this](const Key& name) { return held_.insert(name).second; });
+  return names;
+}
+
+// Whoever has held them meanwhile has finished. If it wrote what this try read, the commit will conflict.
+bool UnseenLocks::retake_for_commit() {
+  if (std::ranges::includes(held_, unlocked_)) return true;
+  std::vector<Key> lacking;
+  std::ranges::set_difference(unlocked_, held_, std::back_inserter(lacking));
+  if (take(lacking, 0s).ok()) return true;
+  give_back();
+  Result result = take({unlocked_.begin(), unlocked_.end()}, kPatience);
+  if (result.status == Status::lock_timeout || result.status == Status::cancelled) return false;
+  return or_throw(std::move(result)).ok();
+}
+
+Result UnseenLocks::take(const std::vector<Key>& names, Duration patience) {
+  const LockWait wait{[last = BootClock::now() + patience] { return BootClock::now() >= last; }};
+  for (auto next = names.begin(); next != names.end();) {
+    const auto end = next + std::min<ptrdiff_t>(names.end() - next, kMaxLockNames);
+    Result result = process_.lock({next, end}, LockMode::exclusive, wait);
+    if (!result.ok()) return result;
+    process_.pass_on_warning();
+    held_.insert(std::exchange(next, end), end);
+  }
+  return {};
+}
+
+// A name that changes with each try, such as a new record's, would only get in other transactions' way.
+void UnseenLocks::on_restart() {
+  give_back();
+  unlocked_.clear();
+  early_.clear();
+  std::ranges::set_intersection(this_try_, last_try_, std::back_inserter(early_));
+  last_try_ = std::exchange(this_try_, {});
+}
+
+bool UnseenLocks::take_early_if_free() { return take(early_, 0s).ok(); }
+
+void UnseenLocks::take_early() { take(early_, kPatience); }
+
+void UnseenLocks::give_back() {
+  if (held_.empty() || process_.is_exiting()) return;
+  const std::set<Key> names = std::exchange(held_, {});
+  process_.give_back({names.begin(), names.end()});
+}
+
+void UnseenLocks::end() {
+  give_back();
+  this_try_.clear();
+  last_try_.clear();
+  early_.clear();
+  unlocked_.clear();
+}
+
+}  // namespace larch::gtm
