@@ -134,8 +134,8 @@ LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire
 // The clock outruns elections and leaps alike, so this is beyond any earlier forcing, also one that nobody
 // here saw.
 Term term_beyond_reach(const ClusterStatus& cluster, std::chrono::system_clock::time_point now) {
-  const Term by_clock{
-      static_cast<uint64_t>(std::clamp<int64_t>((now - consensus::kForcedEpoch) / 1us, 0, int64_t{1} << 52))};
+  const Term by_clock{static_cast<uint64_t>(
+      std::clamp<int64_t>((now - consensus::kForcedTermsBegin) / 1us, 0, int64_t{1} << 52))};
   Term least;
   for (const ServerStatus& server : cluster.servers)
     least = std::max(least, server.term + consensus::kForcedLeap);

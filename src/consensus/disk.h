@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-#include <chrono>
 #include <memory>
 #include <optional>
 #include <string>
@@ -9,83 +7,11 @@
 #include <vector>
 
 #include "base/id.h"
+#include "consensus/membership.h"
 #include "consensus/roll.h"
 
 // What Raft keeps on disk, and what it asks of the disk.
 namespace larch::consensus {
-
-enum class Seat : uint8_t { learner, voter, new_learner };
-constexpr Seat last_value(Seat /*tag*/) { return Seat::new_learner; }
-
-struct Member {
-  ServerId id;
-  std::string address;  // host:port
-  bool voter = true;    // Else a learner.
-  // A learner that can't be promoted until a committed entry has taken this mark away. So whoever still has
-  // the mark knows that it has never voted.
-  bool is_new = false;
-  bool operator==(const Member&) const = default;
-
-  // The two flags share a byte, of which earlier formats used only the first bit.
-  void fields(auto visit) const { visit(id, address, seat()); }
-  void fields(auto visit) {
-    Seat stored = seat();
-    visit(id, address, stored);
-    voter = stored == Seat::voter;
-    is_new = stored == Seat::new_learner;
-  }
-  LARCH_ADDED_FIELDS()
-  Seat seat() const {
-    if (voter) return Seat::voter;
-    return is_new ? Seat::new_learner : Seat::learner;
-  }
-};
-
-// Random numbers that only members learn. By them a server that was away knows the members that were added
-// since.
-struct Passwords {
-  std::vector<uint64_t> all;  // Oldest first.
-  bool is_spent = false;      // A server that knows the last has been removed.
-  LARCH_FIELDS(all, is_spent)
-  bool operator==(const Passwords&) const = default;
-};
-
-struct Membership {
-  std::vector<Member> members;
-  // Removed by this entry. It counts for no quorum, and a further entry drops it once this one is committed.
-  std::optional<Member> leaving;
-  Passwords passwords;
-  bool operator==(const Membership&) const = default;
-
-  // Earlier formats had no passwords, and so used only the first bit of `parts`.
-  void fields(auto visit) const { visit_fields(*this, visit); }
-  void fields(auto visit) { visit_fields(*this, visit); }
-  template <class Self>
-  static void visit_fields(Self& self, auto visit) {
-    constexpr uint8_t kLeaving = 1;
-    constexpr uint8_t kPasswords = 2;
-    uint8_t parts = (self.leaving ? kLeaving : 0) | (self.passwords.all.empty() ? 0 : kPasswords);
-    visit(self.members, parts);
-    if ((parts & kLeaving) != 0) {
-      if constexpr (!std::is_const_v<Self>) self.leaving = self.leaving.value_or(Member{});
-      visit(*self.leaving);
-    }
-    if ((parts & kPasswords) != 0) visit(self.passwords);
-  }
-
-  const Member* find(ServerId id) const;
-  // These two include the one that is leaving.
-  const Member* find_any(ServerId id) const;
-  std::vector<Member> everyone() const;
-  bool is_voter(ServerId id) const;
-  size_t voters() const;
-  // A majority of the voters, and never fewer than two.
-  size_t quorum() const;
-};
-
-// The quorum once one of so many voters is removed. That is enough to commit the removal, and all that
-// follows.
-constexpr size_t least_quorum(size_t voters) { return std::max<size_t>(2, (voters + 1) / 2); }
 
 // Immutable bytes, shared by the log, the disk thread, messages and the state machine. Encodes as a string.
 class Payload {
@@ -149,6 +75,13 @@ struct SnapshotPosition {
   bool operator==(const SnapshotPosition&) const = default;
 };
 
+// What a server can't vote or stand without, and the log may have dropped. So it is kept beside the store.
+struct Roster {
+  SnapshotPosition position;  // Any since the members last changed.
+  uint64_t origin = 0;        // Standing::origin, which Raft leaves to its host.
+  LARCH_FIELDS(position, origin)
+};
+
 // A request that an agent sent straight to a follower, in case the leader is lost before it commits.
 struct Deposit {
   SessionId session;
@@ -184,13 +117,6 @@ struct Forcing {
   LARCH_FIELDS(present, term)
   bool operator==(const Forcing&) const = default;
 };
-
-// A forced term counts the microseconds since this day, by the operator's clock.
-inline constexpr std::chrono::sys_days kForcedEpoch = std::chrono::year(2025) / 1 / 1;
-// But it is at least this far beyond those that the forced servers knew.
-inline constexpr uint64_t kForcedLeap = 1'000'000;
-// `earlier` may be of a lost history, and so be beyond what they knew.
-inline bool was_forced_between(Term earlier, Term later) { return later > earlier + kForcedLeap / 2; }
 
 // What a disk held when its server last answered for it.
 struct Promises {
@@ -229,6 +155,7 @@ struct Witness {
 // share one sync. A crash may keep any prefix of the steps, but never a later step without an earlier one.
 struct WriteBatch {
   uint64_t sequence = 0;  // Rises by one. Raft::on_written takes it once every step is done and synced.
+  std::optional<Roster> roster;  // An arbiter's, which has no store to take the place of dropped entries.
   std::optional<HardState> hard_state;
   std::optional<Deposits> deposits;  // In place of the earlier ones.
   // Drop the whole log. The next entry follows this one.

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "consensus/old_forcing.h"
 #include "consensus/raft_impl.h"
 
 namespace larch::consensus {

@@ -6,8 +6,6 @@
 
 namespace larch::consensus {
 
-inline constexpr size_t kMaxMembers = 9;
-
 // `election_timeout`, `lease` and `vote_window` must be the same on all servers of a cluster.
 struct Options {
   Duration heartbeat = 50ms;
@@ -31,6 +29,9 @@ struct Options {
   Duration transfer_timeout = 300ms;
   // The log is held for a follower until it has been silent for this long.
   Duration hold_grace = 10s;
+  // A voter that is silent for this long loses its vote, if that lets the rest outlast a reboot. From then on
+  // it can't stand in for another that fails, until it is back. See journal/vouching.md.
+  Duration suspension = 30s;
 
   // Sizes count each entry's payload and a small fixed overhead.
   size_t append_bytes = size_t{1} << 20;      // In one message or load, unless a single entry is larger.

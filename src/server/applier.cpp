@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "consensus/old_forcing.h"
 
 namespace larch::server {
 
@@ -37,10 +38,7 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
     short_terms_.on_entry(starts_term, decoded.elapsed);
     if (!entry.payload.empty()) caches_clear_ = decoded.caches_clear;
     decoded.starts_term = starts_term;
-    if (follows_forcing) {
-      decoded.forced_at = std::chrono::floor<std::chrono::seconds>(
-          consensus::kForcedEpoch + std::chrono::microseconds(entry.term.value));
-    }
+    if (follows_forcing) decoded.forced_at = consensus::time_of_forced(entry.term);
     machine_.apply(std::move(decoded), {entry.index, codec::encode(position_)});
     bytes += weight_of(entry);
   }

@@ -130,10 +130,10 @@ void set_aside(const Path& folder, const std::vector<Path>& parts) {
   for (const Path& part : parts) rename_durably(part, place_of(part));
 }
 
-std::optional<Roster> read_roster(const Path& folder) {
+std::optional<consensus::Roster> read_roster(const Path& folder) {
   if (!fs::exists(folder / kRoster)) return std::nullopt;
   try {
-    return codec::decode<Roster>(read_sealed(folder / kRoster));
+    return codec::decode<consensus::Roster>(read_sealed(folder / kRoster));
   } catch (const Damaged&) {
     return std::nullopt;  // The store gives it again.
   }

@@ -23,13 +23,6 @@ struct FolderOptions {
   LogOptions log;
 };
 
-// What a server can't vote or stand without, and the log may have dropped. So it is kept beside the store.
-struct Roster {
-  consensus::SnapshotPosition position;  // Any since the members last changed.
-  uint64_t origin = 0;                   // Standing::origin.
-  LARCH_FIELDS(position, origin)
-};
-
 // All that one server keeps on disk; docs/disk-format.md describes it. Calls throw std::runtime_error with a
 // message for the operator.
 class DataFolder {
@@ -92,7 +85,7 @@ class DataFolder {
   std::unique_ptr<WitnessFile> witness_;
   std::unique_ptr<Log> log_;
   consensus::Recovered recovered_;
-  std::optional<Roster> roster_;
+  std::optional<consensus::Roster> roster_;
   std::atomic<bool> has_lost_store_ = false;
   std::atomic<bool> log_has_been_whole_ = false;
   Mutex mutex_;

@@ -6,6 +6,7 @@
 #include "admin/times.h"
 #include "base/log.h"
 #include "base/threads/mutex.h"
+#include "consensus/old_forcing.h"
 #include "replica/copy/download.h"
 #include "replica/log/log_archive.h"
 #include "replica/log/log_source.h"

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <chrono>
+#include <vector>
+
+#include "base/id.h"
+
+namespace larch::consensus {
+
+// Begins where an operator had the cluster go on from a log that may lack acknowledged writes.
+struct Epoch {
+  enum class Cause : uint8_t { restore, forced_election };
+
+  uint64_t number = 0;  // The first is 1: a cluster is founded in epoch 0.
+  Cause cause = Cause::restore;
+  Index follows;  // The last entry that it took over. Another history may go on from there.
+  Term term;      // No entry of this epoch has a lower one, and none that it took over has one as high.
+  std::chrono::seconds time{};  // Since 1970. Fences and session ids leap beyond any given out before it.
+  LARCH_OPEN_FIELDS(number, cause, follows, term, time)
+  bool operator==(const Epoch&) const = default;
+};
+constexpr Epoch::Cause last_value(Epoch::Cause /*tag*/) { return Epoch::Cause::forced_election; }
+
+// The latest, oldest first.
+struct Epochs {
+  static constexpr size_t kMost = 16;
+
+  std::vector<Epoch> all;
+  LARCH_FIELDS(all)
+  bool operator==(const Epochs&) const = default;
+
+  Epoch current() const { return all.empty() ? Epoch{} : all.back(); }
+  void begin(Epoch::Cause cause, Index follows, Term term, std::chrono::sys_seconds time);
+  // Whether a log of this cluster that ends in term `earlier` may have entries that were lost by `later`.
+  bool may_have_lost(Term earlier, Term later) const;
+};
+
+// A forced term must be one that no missing server has reached. So it counts the microseconds since this day
+// by the operator's clock, and is at least this far beyond those that the forced servers knew.
+inline constexpr std::chrono::sys_days kForcedTermsBegin = std::chrono::year(2025) / 1 / 1;
+inline constexpr uint64_t kForcedLeap = 1'000'000;
+
+inline std::chrono::sys_seconds time_of_forced(Term term) {
+  return std::chrono::floor<std::chrono::seconds>(kForcedTermsBegin + std::chrono::microseconds(term.value));
+}
+
+}  // namespace larch::consensus
