@@ -39,10 +39,13 @@ Now a block refuses such a walk at every step, and walks are classes whose failu
 At first any next call raised. Our own tests showed that to be too strict, since they unlock before they look. Then only a write raised, which let a report read a half-edited chart.
 Testing any one timeout serves for the thread, since `all(...)` stops at the first.
 
-The bytecode also let a grant be given back if a signal's handler raised between `lock(**options)` and its `with`. That window of one instruction is open again, as it is for Python's own locks.
-Freeing every grant that an exception drops would close it, but would also free locks that a program means to keep.
-In a loop of nothing but such locks, 1 of 1,798 timed interrupts met the window. A native wrapper could mark the grant until a pending call of the interpreter has run, since that follows
-the signal handlers. We didn't build it: where pending calls don't run, as on other threads and interpreters, a mark that stayed would free a lock in use.
+The bytecode also let a grant be given back if a signal's handler raised between `lock(**options)` and its `with`. Without it, 1 of 1,798 timed interrupts left a lock held.
+
+| Option | Result |
+|---|---|
+| Free every grant that an exception drops | It also frees locks that a program means to keep. |
+| Mark the grant as `lock` returns, until the interpreter has run a pending call, which follows the handlers | A plain call of Python code is followed by neither. So the mark stayed, and `(db.lock(a), 1 / 0)` freed the lock. |
+| **The same, from a native wrapper, on the main thread** | Every native call is followed by both, so the mark lasts for just that window. We had thought that pending calls wait for a handler to end, but they run inside it. So the call puts itself off until the caller is running again. |
 
 ## Finalizers
 

@@ -4,7 +4,7 @@ from collections.abc import Iterable, Iterator
 from typing import Any, overload
 
 from ._base import BaseCalls, walk_flags
-from ._grant import Grant, LockRequest, NoGrant, names_of
+from ._grant import Grant, LockRequest, NoGrant, hands_over, names_of
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
 from ._types import Names, Number, Ref, Subscript, Value
 from ._walks import Walk
@@ -86,6 +86,7 @@ class Calls(BaseCalls):
     def lock(self, ref: Names, timeout: float | None, *, shared: bool = False) -> Grant | NoGrant:
         ...
 
+    @hands_over
     def lock(self, ref: Names, timeout: float | None = None, *, shared: bool = False) -> Grant | NoGrant:
         """Lock a subtree, or a list of them all at once. The result is false if `timeout` seconds pass first.
 

@@ -3,7 +3,9 @@
 import threading
 from collections.abc import Callable
 from dataclasses import InitVar, dataclass
-from typing import Any, Literal, NoReturn
+from functools import update_wrapper
+from types import MethodType
+from typing import Any, Literal, NoReturn, TypeVar, cast
 
 from . import _native
 from ._seat import Route, Seat
@@ -11,6 +13,7 @@ from ._types import Call, Names, milliseconds
 from .errors import Error, LockTimeout
 
 GiveBack = Callable[[list[Call[None]]], None]  # Makes the call, and puts it in the list.
+Method = TypeVar("Method", bound=Callable[..., object])
 
 
 class LockRequest:
@@ -68,6 +71,11 @@ class Grant(_native.Held):
 
     def __post_init__(self, on_exit: GiveBack | None) -> None:
         vars(self)["_unlock"] = on_exit  # Not a field, so that a grant compares and converts as its numbers.
+        vars(self)["_is_of_main_thread"] = threading.get_ident() == threading.main_thread().ident
+
+    def _on_dropped_by_exception(self) -> None:
+        if not self._entered:
+            vars(self)["_unlock"]([])
 
     def __reduce__(self) -> tuple[Any, ...]:
         """A copy, or a pickle for another process, is only the numbers."""
@@ -79,6 +87,8 @@ class NoGrant:
 
     `is False` would take it for a grant, so until it is tested the thread's next read or write raises.
     """
+
+    _is_of_main_thread = False
 
     def __init__(self, seat: Seat, timeout: float | None) -> None:
         self._timeout = timeout
@@ -111,6 +121,16 @@ class NoGrant:
 
     def __repr__(self) -> str:
         return "NoGrant"
+
+
+class _HandOver(_native.HandOver):
+    def __get__(self, instance: object, owner: type | None = None) -> object:
+        return self if instance is None else MethodType(self, instance)
+
+
+def hands_over(lock: Method) -> Method:
+    """Give its grant back if a signal's handler raises before the caller has that."""
+    return cast(Method, update_wrapper(_HandOver(), lock))
 
 
 def timed_out(timeout: float | None) -> LockTimeout:

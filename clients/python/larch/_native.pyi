@@ -15,6 +15,11 @@ class Held:
     def __enter__(self) -> Self: ...
     def __exit__(self, *exception: object) -> None: ...
 
+class HandOver:
+    """Calls its `__wrapped__`. Until the caller has the Held that it returns, that does as a Watch."""
+
+    def __call__(self, *args: object, **options: object) -> object: ...
+
 class Watch:
     """If an exception drops it, it calls its `_on_dropped_by_exception`."""
 

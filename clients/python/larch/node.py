@@ -6,7 +6,7 @@ from typing import Any
 
 from ._base import BaseNode, as_text
 from ._calls import Calls
-from ._grant import Grant, timed_out
+from ._grant import Grant, hands_over, timed_out
 from ._trees import batches, flatten, nest
 from ._types import KILL, Number, Ref, Subscript, Tree, Value
 
@@ -58,6 +58,7 @@ class Node(BaseNode[Calls]):
         self._session._check_source(source._session)
         self._session.merge(self._ref, source._ref)
 
+    @hands_over
     def lock(self, timeout: float | None = None, *, shared: bool = False) -> Grant:
         """Lock the subtree. `with` unlocks it again. Raises LockTimeout if `timeout` seconds pass first."""
         grant = self._session.lock(self._ref, timeout, shared=shared)

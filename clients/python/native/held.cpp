@@ -1,5 +1,7 @@
 #include "native/held.h"
 
+#include <utility>
+
 namespace larch::python {
 namespace {
 
@@ -79,6 +81,37 @@ void finalize(PyObject* self) {
   if (PyErr_Occurred() != nullptr) during_exception([&] { try_method(self, "_on_dropped_by_exception"); });
 }
 
+// After a native call or one with `**`, Python runs signals' handlers and pending calls before the program
+// has the result. So an exception that drops a grant which is still marked here has hidden it.
+PyObject* in_transit = nullptr;
+const void* receiver = nullptr;
+int delays_left = 0;  // In case that frame never runs again.
+
+int end_transit(void* /*nothing*/) {
+  const bool is_in_handler = in_transit != nullptr && PyEval_GetFrame() != receiver && --delays_left > 0;
+  if (!is_in_handler || Py_AddPendingCall(end_transit, nullptr) != 0) in_transit = nullptr;
+  return 0;
+}
+
+// Only the main thread runs either.
+PyObject* hand_over(PyObject* self, PyObject* args, PyObject* options) try {
+  const Object lock = own(PyObject_GetAttrString(self, "__wrapped__"));
+  Object grant = own(or_sleep_at_exit([&] { return PyObject_Call(lock.get(), args, options); }));
+  if (own(PyObject_GetAttrString(grant.get(), "_is_of_main_thread")).get() == Py_True &&
+      Py_AddPendingCall(end_transit, nullptr) == 0) {
+    receiver = PyEval_GetFrame();
+    delays_left = 1 << 20;
+    in_transit = grant.get();
+  }
+  return grant.release();
+} catch (const Raised&) {
+  return nullptr;
+}
+
+void finalize_grant(PyObject* self) {
+  if (self == in_transit) finalize(std::exchange(in_transit, nullptr));
+}
+
 Object end_surely(PyObject* self, Args exception) {
   if (const Object ended = try_method(self, "_end", "(O)", exception[1])) {
     if (Object result = try_method(self, "_finish", "(OO)", ended.get(), exception[1])) return result;
@@ -104,7 +137,10 @@ void add_held_types(PyObject* module) {
   static std::array<PyMethodDef, 3> held = {function<0, enter>("__enter__"), function<3, leave>("_leave")};
   static std::array<PyMethodDef, 2> ending = {function<3, end_surely>("__exit__")};
   static std::array<PyMethodDef, 2> async_ending = {function<3, end_surely>("__aexit__")};
-  const Object grant = add_base(module, "larch._native.Held", {{Py_tp_methods, held.data()}});
+  const Object grant =
+      add_base(module, "larch._native.Held",
+               {{Py_tp_methods, held.data()}, {Py_tp_finalize, reinterpret_cast<void*>(finalize_grant)}});
+  add_base(module, "larch._native.HandOver", {{Py_tp_call, reinterpret_cast<void*>(hand_over)}});
   add_base(module, "larch._native.Watch", {{Py_tp_finalize, reinterpret_cast<void*>(finalize)}});
   const Object binder =
       add_base(module, "larch._native.ExitBinder", {{Py_tp_descr_get, reinterpret_cast<void*>(bind_exit)}});

@@ -12,8 +12,6 @@ from functools import partial
 
 import pytest
 
-from known_issues import known_issue, promised
-
 # A coroutine may be interrupted between its call and its `await`.
 pytestmark = pytest.mark.filterwarnings("ignore:coroutine .* was never awaited")
 
@@ -179,17 +177,28 @@ def test_a_lock_is_given_back_once(db, other, how):
     interrupt_everywhere(lambda place: work("held"), check_still_held)
 
 
-@known_issue("Python runs a signal's handler between a call with `**` and its `with`")
-def test_a_lock_that_is_called_with_starred_options_is_given_back(db, other):
+@pytest.mark.parametrize("of_node", [False, True])
+def test_a_lock_that_is_called_with_starred_options_is_given_back(db, other, of_node):
     def work(place):
-        with db.lock(("PAT", place), **{"timeout": 60}):
+        lock = db["PAT", place].lock if of_node else partial(db.lock, ("PAT", place))
+        with lock(**{"timeout": 60}):
             pass
 
     def check(place):
         db.set(("LATER",), 1)
-        promised(other.lock(("PAT", place), timeout=0), place)
+        assert other.lock(("PAT", place), timeout=0), place
 
     interrupt_everywhere(work, check)
+
+
+def test_an_exception_that_drops_a_grant_later_leaves_its_lock(db, other):
+    def fail():
+        raise Interrupt
+
+    with pytest.raises(Interrupt):
+        print(db.lock(("PAT", 1)), db.lock(("PAT", 2), **{"timeout": 60}), db.lock(("PAT", 3)), fail())
+    db.set(("LATER",), 1)
+    assert not any(other.lock(("PAT", number), timeout=0) for number in (1, 2, 3))
 
 
 def test_a_named_grant_is_given_back_if_an_interrupt_follows_its_enter(larch, db, other, monkeypatch):
