@@ -20,8 +20,6 @@ namespace {
 constexpr Duration kStopPatience = 2s;
 constexpr Duration kSpinAfterRequest = 10ms;  // Covers its commit.
 constexpr Duration kStopCheck = 10ms;
-constexpr size_t kCoresPerSendingThread = 4;
-constexpr size_t kMostSendingThreads = 4;
 
 void collect(const Health& health, storage::DataFolder& folder, metrics::Page& page) {
   const auto gauge = [&](std::string_view name, std::string_view help, uint64_t value) {
@@ -77,9 +75,7 @@ void run_server(const config::Config& config, ServerId id) {
 
   const Options options{.wall_clock = admin::wall_time, .packet_budget = config.packet_budget};
   net::Loop loop({.spin = Spinner::kLong});
-  net::Network network(
-      loop, {.tls = tls,
-             .sending_threads = std::min(usable_cores() / kCoresPerSendingThread, kMostSendingThreads)});
+  net::Network network(loop, {.tls = tls, .cores = std::max<size_t>(usable_cores(), 1)});
   DiskHost host(loop, network, folder, options, tls);
   consensus::Raft raft(id, {}, folder.take_recovered(), random_number(), folder.locked_at());
   Core core(raft, network, host, options, host.resumed());

@@ -21,6 +21,20 @@ class ByteQueue {
     if (bytes_.empty() && bytes_.capacity() > kIdleCapacity) bytes_.shrink_to_fit();
   }
 
+  // Shows `parse` what is here followed by `more`, and keeps what it leaves. Usually that copies nothing.
+  template <class Parse>
+  void parse_with(std::string_view more, const Parse& parse) {
+    if (empty()) {
+      parse(more);
+      bytes_ += more;
+      return;
+    }
+    bytes_ += more;
+    std::string_view rest = view();
+    parse(rest);
+    take(size() - rest.size());
+  }
+
  private:
   static constexpr size_t kIdleCapacity = 256 << 10;
 

@@ -14,12 +14,7 @@ namespace {
 
 // What one connection may move in a turn, so that none crowds out the others.
 constexpr size_t kFirstReadBytes = 4 << 10;
-constexpr size_t kMostLocalReadBytes = 64 << 10;
-constexpr size_t kMostReadBytes = 512 << 10;
-constexpr size_t kMostEncryptedBytes = 512 << 10;
-
-// After a little longer, Linux acknowledges each answer in a packet of its own, even if a request follows.
-constexpr Duration kPause = 30ms;
+constexpr size_t kMostReadBytes = 64 << 10;
 
 // An empty frame. The sender's later frames are in its ring, and its later bytes on the socket are bells.
 constexpr std::string_view kMovedToRing{"\0\0\0\0", 4};
@@ -33,7 +28,6 @@ void Connection::attempt(Step step) {
     step();
   } catch (const TlsError& error) {
     tls_failed_ = true;
-    frames_out_ = {};  // Only the alert can still leave.
     fail(error.what());
   } catch (const std::exception& error) {
     fail(error.what());
@@ -110,7 +104,7 @@ void Connection::start(int descriptor_to_pass) {
     if (!options_.tls) throw std::runtime_error("TCP needs a certificate; a socket's path needs a slash");
     tune_tcp(socket_, options_.dead_peer_timeout);
     phase_ = Phase::handshake;
-    return owner_.wants_handshake(*this);
+    return ask_for_handshake();
   }
   phase_ = Phase::preamble;
   // A client must not send, and then move to another agent, before this one knows of it: an agent that
@@ -174,22 +168,36 @@ void Connection::read_ring() {
   consume(BootClock::now(), {});
 }
 
-void Connection::continue_handshake() {
+void Connection::ask_for_handshake() {
+  reading_ = true;  // So that none starts while the session is away.
+  owner_.wants_handshake({weak_from_this(), dialled_, std::exchange(tls_, std::nullopt), peer_});
+}
+
+void Connection::Handshake::run(const NetworkOptions& options) try {
+  if (of.expired()) return;
+  if (!tls) tls.emplace(*options.tls, dialled, options.records_per_key);
+  if (!tls->handshake()) return;
+  tls->identify(peer);
+  if (dialled && peer.role != wire::Role::server) {
+    throw std::runtime_error(
+        fmt::format("the peer's certificate has the role {}, not server", openssl::name_of(peer.role)));
+  }
+  tls->encrypt(wire::kPreamble);
+  is_complete = true;
+} catch (const std::exception&) {
+  failure = std::current_exception();
+}
+
+void Connection::continue_handshake(Handshake& step) {
   if (phase_ != Phase::handshake) return;
-  attempt([this] {
-    if (!tls_) tls_.emplace(*options_.tls, dialled_, options_.records_per_key);
-    ask_for_flush();
-    reading_ = false;
-    if (!tls_->handshake()) return;
-    tls_->identify(peer_);
-    if (dialled_ && peer_.role != wire::Role::server) {
-      throw std::runtime_error(
-          fmt::format("the peer's certificate has the role {}, not server", openssl::name_of(peer_.role)));
-    }
-    phase_ = Phase::preamble;
-    frames_out_.tail() += wire::kPreamble;
-  });
-  if (phase_ == Phase::preamble) decrypt(BootClock::now());
+  tls_ = std::move(step.tls);
+  peer_ = std::move(step.peer);
+  if (step.failure) return attempt([&] { std::rethrow_exception(step.failure); });
+  reading_ = false;
+  ask_for_flush();
+  if (!step.is_complete) return;
+  phase_ = Phase::preamble;
+  read_preamble_by_tls();
 }
 
 void Connection::read() {
@@ -211,69 +219,68 @@ void Connection::on_read(asio::error_code error, size_t size) {
   if (error) {
     if (ring_in_) read_ring();  // The peer's last messages.
     if (!parting_reason_.empty()) return fail(parting_reason_);
-    return fail(error == asio::error::eof ? "the peer closed the connection" : error.message());
+    return fail(error == asio::error::eof ? kClosedByPeer : error.message());
   }
   has_spoken_ = true;
   const std::string_view bytes(read_space_.data(), size);
   if (tls_) tls_->add_input(bytes);
-  if (phase_ == Phase::handshake) return owner_.wants_handshake(*this);
+  if (phase_ == Phase::handshake) return ask_for_handshake();
 
-  if (!ring_in_) tls_ ? decrypt(BootClock::now()) : consume(BootClock::now(), bytes);
+  if (!ring_in_) tls_ ? read_preamble_by_tls() : consume(BootClock::now(), bytes);
   watch();
-  if (size == read_space_.size() && size < (local_ ? kMostLocalReadBytes : kMostReadBytes)) {
-    read_space_.resize(2 * size);
-  }
+  if (size == read_space_.size() && size < kMostReadBytes) read_space_.resize(2 * size);
   reading_ = false;
   ask_for_flush();  // The next read starts there, after the answers have left.
 }
 
-void Connection::decrypt(Instant now) {
+void Connection::read_preamble_by_tls() {
   std::array<char, kTlsRecordBytes> space;
-  while (phase_ != Phase::closed) {
+  while (phase_ == Phase::preamble) {
     size_t size = 0;
     attempt([&] { size = tls_->decrypt(space); });
     if (size == 0) return;
-    consume(now, {space.data(), size});
+    partial_frame_.tail().append(space.data(), size);
+    std::string_view bytes = partial_frame_.view();
+    if (!take_preamble(bytes)) continue;
+    partial_frame_.take(wire::kPreamble.size());
+    open(BootClock::now());
   }
+}
+
+std::unique_ptr<Link> Connection::become_link() {
+  phase_ = Phase::closed;
+  tls_->take_output(records_out_.tail());
+  return std::make_unique<Link>(Descriptor(socket_.release()), *std::exchange(tls_, std::nullopt),
+                                std::move(partial_frame_), std::move(records_out_));
 }
 
 void Connection::consume(Instant now, std::string_view bytes) {
-  const bool joined = !partial_frame_.empty();
-  if (joined) {
-    partial_frame_.tail() += bytes;
-    bytes = partial_frame_.view();
-  }
-  if (phase_ == Phase::preamble) check_preamble(now, bytes);
-  while (is_open() && !bytes.empty()) {
-    if (rings_ && !ring_in_ && bytes.starts_with(kMovedToRing)) {
-      move_input_to_ring();
-      bytes = {};
-      break;
+  partial_frame_.parse_with(bytes, [&](std::string_view& rest) {
+    if (phase_ == Phase::preamble && take_preamble(rest)) open(now);
+    while (is_open() && !rest.empty()) {
+      if (rings_ && !ring_in_ && rest.starts_with(kMovedToRing)) {
+        rest = {};
+        return move_input_to_ring();
+      }
+      auto message = next_message(rest);
+      if (!message) return;
+      note_parting_words(*message, parting_reason_);
+      owner_.received(now, id_, peer_, std::move(*message));
     }
-    auto message = next_message(now, bytes);
-    if (!message) break;
-    if (const auto* goodbye = std::get_if<wire::Goodbye>(&*message)) {
-      parting_reason_ = "the peer said: " + goodbye->reason;
-    }
-    owner_.received(now, *this, std::move(*message));
-  }
-  if (joined) {
-    partial_frame_.take(partial_frame_.size() - bytes.size());
-  } else {
-    partial_frame_.tail() += bytes;
-  }
+  });
 }
 
-void Connection::check_preamble(Instant now, std::string_view& bytes) {
+bool Connection::take_preamble(std::string_view& bytes) {
   constexpr size_t kVersionAt = wire::kPreamble.size() - 1;
   if (owed_descriptor_ >= 0 && bytes.size() > kVersionAt) {
     attempt([this] { send_with_descriptor(socket_, wire::kPreamble, std::exchange(owed_descriptor_, -1)); });
-    if (phase_ == Phase::closed) return;
+    if (phase_ == Phase::closed) return false;
   }
   if (!wire::kPreamble.starts_with(bytes.substr(0, kVersionAt))) {
-    return fail("the peer doesn't speak Larch's protocol");
+    fail("the peer doesn't speak Larch's protocol");
+    return false;
   }
-  if (bytes.size() <= kVersionAt) return;
+  if (bytes.size() <= kVersionAt) return false;
   const auto theirs = static_cast<uint8_t>(bytes[kVersionAt]);
   if (theirs < wire::kOldestVersion) {
     const std::string reason = fmt::format(
@@ -281,10 +288,15 @@ void Connection::check_preamble(Instant now, std::string_view& bytes) {
         "upgrade the older program",
         theirs, wire::kOldestVersion);
     wire::append_frame(frames_out_.tail(), wire::Goodbye{reason});
-    return fail(reason);
+    fail(reason);
+    return false;
   }
   peer_.version = std::min(theirs, wire::kNewestVersion);
   bytes.remove_prefix(wire::kPreamble.size());
+  return true;
+}
+
+void Connection::open(Instant now) {
   phase_ = Phase::open;
   was_open_ = true;
   deadline_.cancel();
@@ -296,26 +308,21 @@ void Connection::check_preamble(Instant now, std::string_view& bytes) {
   owner_.opened(now, *this);
 }
 
-std::optional<wire::Message> Connection::next_message(Instant now, std::string_view& bytes) {
+std::optional<wire::Message> Connection::next_message(std::string_view& bytes) {
   try {
-    if (!local_) return multiplexer_.take(now, bytes, frames_out_.tail());
     return wire::take_frame(bytes, !dialled_ ? wire::kMaxClientFrameBytes : wire::kMaxFrameBytes);
   } catch (const codec::Malformed& error) {
-    const std::string reason = std::string("malformed frame: ") + error.what();
-    send(wire::Goodbye{reason});
-    fail(reason);
+    const wire::Goodbye goodbye = goodbye_for(error);
+    send(goodbye);
+    fail(goodbye.reason);
     return std::nullopt;
   }
 }
 
 void Connection::send(const wire::Message& message) {
   if (!is_open() || overflowed_ || write_failed_) return;
-  if (local_) {
-    wire::append_frame(frames_out_.tail(), message);
-  } else {
-    multiplexer_.send(message, frames_out_.tail());
-  }
-  overflowed_ = backlog() > (local_ && !dialled_ ? options_.max_local_backlog : options_.max_backlog);
+  wire::append_frame(frames_out_.tail(), message);
+  overflowed_ = backlog() > (dialled_ ? options_.max_backlog : options_.max_local_backlog);
   ask_for_flush();
 }
 
@@ -328,34 +335,19 @@ void Connection::ask_for_flush() {
   if (phase_ != Phase::closed && !std::exchange(flush_asked_, true)) owner_.wants_flush(*this);
 }
 
-void Connection::flush(std::vector<Parcel>* parcels) {
+void Connection::flush() {
   flush_asked_ = false;
   if (phase_ == Phase::closed) return;
-  if (overflowed_) return fail("the peer is not reading what it is sent");
-  if (multiplexer_.waiting_bytes() > 0) multiplexer_.pump(BootClock::now(), frames_out_.tail());
-  if (!awaiting_room_ && !write_failed_ && !parcel_out_) {
+  if (overflowed_) return fail(kNotReading);
+  if (!awaiting_room_ && !write_failed_) {
     attempt([&] {
-      // Without TLS, send() would add to the parcel's own bytes.
-      if (parcels != nullptr && tls_ && is_open() && ready_bytes() > 0) {
-        parcels->emplace_back(pack()).from = shared_from_this();
-        parcel_out_ = true;
-      } else {
-        write();
-        if (ring_out_ ? !records_out_.empty() : ready_bytes() > 0) wait_for_room();
-      }
+      write();
+      if (!outgoing().empty()) wait_for_room();
     });
     if (phase_ == Phase::closed) return;
   }
   watch();
   if (!reading_ && (!paused_ || write_failed_)) read();
-}
-
-void Connection::take_back(const Parcel& parcel) {
-  parcel_out_ = false;
-  note_sent(parcel);
-  if (phase_ == Phase::closed) return shut();
-  if (!outgoing().empty()) wait_for_room();
-  if (ready_bytes() > 0 || write_failed_) ask_for_flush();
 }
 
 void Connection::wait_for_room() {
@@ -367,67 +359,40 @@ void Connection::wait_for_room() {
                      }));
 }
 
-Connection::Parcel Connection::pack() {
-  if (tls_ && records_out_.size() < kMostEncryptedBytes) {
-    const std::string_view frames = frames_out_.view().substr(0, kMostEncryptedBytes);
-    tls_->encrypt(frames);
-    frames_out_.take(frames.size());
+void Connection::write() {
+  if (tls_) {
+    tls_->encrypt(std::exchange(frames_out_, {}).view());
     tls_->take_output(records_out_.tail());
   }
   if (ring_out_) {
     frames_out_.take(rings_->write(frames_out_.view()));
     if (rings_->take_owed_bell()) records_out_.tail() += '\0';
   }
-  Parcel parcel{.descriptor = socket_.native_handle(), .bytes = outgoing().view()};
-  if (tls_ && !parcel.bytes.empty()) {
-    const Instant now = BootClock::now();
-    parcel.after_pause = now - std::exchange(packed_at_, now) > kPause;
-  }
-  return parcel;
-}
-
-void Connection::Parcel::send() {
+  const std::string_view bytes = outgoing().view();
   if (bytes.empty()) return;
-  if (after_pause) delay_acknowledgements(descriptor);
-  const ssize_t count = ::send(descriptor, bytes.data(), bytes.size(), MSG_NOSIGNAL);
-  if (count < 0) error = {errno, asio::error::get_system_category()};
-  sent = std::max<ssize_t>(count, 0);
-}
-
-void Connection::note_sent(const Parcel& parcel) {
-  outgoing().take(parcel.sent);
-  if (!parcel.error || parcel.error == asio::error::would_block) return;
+  const ssize_t count = ::send(socket_.native_handle(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+  if (count >= 0) return outgoing().take(count);
+  if (errno == EAGAIN) return;
   // The reading side ends the connection, after the peer's last messages.
   write_failed_ = true;
-  if (parting_reason_.empty()) parting_reason_ = parcel.error.message();
-}
-
-void Connection::write() {
-  Parcel parcel = pack();
-  parcel.send();
-  note_sent(parcel);
+  if (parting_reason_.empty()) parting_reason_ = std::generic_category().message(errno);
 }
 
 void Connection::close() {
   if (std::exchange(phase_, Phase::closed) == Phase::closed) return;
-  if (!parcel_out_) shut();
-  deadline_.cancel();
-  race_.reset();
-}
-
-void Connection::shut() {
-  if (!tls_failed_) multiplexer_.drain(frames_out_.tail());
   try {
     do {
-      const size_t before = ready_bytes();
+      const size_t before = backlog();
       write();
-      if (ready_bytes() >= before) break;
+      if (backlog() >= before) break;
     } while (!write_failed_);
   } catch (const std::runtime_error&) {  // TLS or the ring has failed, and takes no more frames.
     frames_out_ = {};
   }
   asio::error_code ignored;
   socket_.close(ignored);
+  deadline_.cancel();
+  race_.reset();
 }
 
 void Connection::fail(const std::string& reason) {

@@ -7,43 +7,43 @@
 #include <vector>
 
 #include "net/byte_queue.h"
+#include "net/links/link.h"
 #include "net/names.h"
 #include "net/race.h"
 #include "net/rings.h"
 #include "net/sockets.h"
-#include "net/tls/tls_session.h"
-#include "wire/multiplexer.h"
 
 namespace larch::net {
 
-// One socket, from its dial or accept to its close. It reads at most once and writes at most once a turn.
-// A local one may move its frames to Rings. The socket then carries their bells, and tells of the peer's end.
+// One socket, from its dial or accept. One between machines becomes a Link as it opens.
+// A local one stays until its close, and reads at most once and writes at most once a turn. It may move its
+// frames to Rings. The socket then carries their bells, and tells of the peer's end.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
+  // One step of a TLS handshake. It has the session meanwhile, so that any thread may run it.
+  struct Handshake {
+    void run(const NetworkOptions& options);
+
+    std::weak_ptr<Connection> of;
+    bool dialled = false;
+    std::optional<TlsSession> tls;
+    Peer peer;
+    bool is_complete = false;
+    std::exception_ptr failure;
+  };
+
   // Hears nothing from a connection that it has closed.
   class Owner {
    public:
     virtual ~Owner() = default;
     virtual void opened(Instant now, Connection& connection) = 0;
-    virtual void received(Instant now, Connection& connection, wire::Message&& message) = 0;
+    virtual void received(Instant now, wire::ConnectionId id, const Peer& peer, wire::Message&& message) = 0;
     virtual void failed(Connection& connection, const std::string& reason) = 0;
     // Asks for one call of flush(), or of continue_handshake().
     virtual void wants_flush(Connection& connection) = 0;
-    virtual void wants_handshake(Connection& connection) = 0;
+    virtual void wants_handshake(Handshake step) = 0;
     // Asks for calls of look() until rely_on_bell() agrees. Never from inside either.
     virtual void wants_watching(Connection& connection) = 0;
-  };
-
-  // Bytes that are ready for the socket. The connection leaves both alone until it has the parcel back.
-  struct Parcel {
-    void send();  // On any thread.
-
-    std::shared_ptr<Connection> from;
-    int descriptor = -1;
-    std::string_view bytes;
-    bool after_pause = false;
-    size_t sent = 0;
-    asio::error_code error;
   };
 
   Connection(Owner& owner, const NetworkOptions& options, wire::ConnectionId id, Socket socket);
@@ -52,11 +52,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void dial(Names& names, const std::string& address);
   void accept(bool local, int descriptor_to_pass);
 
-  void continue_handshake();
+  void continue_handshake(Handshake& step);
   void send(const wire::Message& message);
-  // With `parcels`, what is ready goes there and not to the socket.
-  void flush(std::vector<Parcel>* parcels = nullptr);
-  void take_back(const Parcel& parcel);
+  void flush();
   void pause_reading(bool paused);
   void close();
 
@@ -80,9 +78,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   }
   const Peer& peer() const { return peer_; }
   std::optional<Duration> dial_trip() const { return dial_trip_; }
-  Instant last_progress() const { return multiplexer_.last_progress(); }
-  bool is_congested() const { return multiplexer_.is_congested(); }
-  size_t backlog() const { return ready_bytes() + multiplexer_.waiting_bytes(); }
+  size_t backlog() const { return frames_out_.size() + records_out_.size(); }
+  bool is_local() const { return local_; }
+  // From inside Owner::opened. This then counts as closed.
+  std::unique_ptr<Link> become_link();
   Descriptor take_descriptor() { return std::move(descriptor_); }
 
  private:
@@ -98,6 +97,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void connect(const std::vector<SocketAddress>& addresses);
   void set_deadline(Duration delay, const char* reason);
   void start(int descriptor_to_pass);
+  void ask_for_handshake();
 
   bool offer_rings();
   void move_output_to_ring();
@@ -113,19 +113,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void read();
   void on_read(asio::error_code error, size_t size);
-  void decrypt(Instant now);
+  void read_preamble_by_tls();
   void consume(Instant now, std::string_view bytes);
-  void check_preamble(Instant now, std::string_view& bytes);
-  std::optional<wire::Message> next_message(Instant now, std::string_view& bytes);
+  bool take_preamble(std::string_view& bytes);
+  void open(Instant now);
+  std::optional<wire::Message> next_message(std::string_view& bytes);
 
-  size_t ready_bytes() const { return frames_out_.size() + records_out_.size(); }
   void ask_for_flush();
-  ByteQueue& outgoing() { return tls_ || ring_out_ ? records_out_ : frames_out_; }
-  Parcel pack();
-  void note_sent(const Parcel& parcel);
+  ByteQueue& outgoing() { return !local_ || ring_out_ ? records_out_ : frames_out_; }
   void write();
   void wait_for_room();
-  void shut();
 
   Owner& owner_;
   const NetworkOptions& options_;
@@ -160,13 +157,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool reading_ = false;
   bool paused_ = false;
 
-  wire::Multiplexer multiplexer_;  // Unless local.
   ByteQueue frames_out_;
-  ByteQueue records_out_;  // Frames that TLS has encrypted, or what goes by the socket beside a ring.
-  Instant packed_at_;
+  ByteQueue records_out_;  // Those of a TLS handshake, or what goes by the socket beside a ring.
   bool flush_asked_ = false;
   bool awaiting_room_ = false;
-  bool parcel_out_ = false;
   bool write_failed_ = false;
   bool overflowed_ = false;
 };

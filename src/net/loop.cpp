@@ -35,12 +35,14 @@ struct Loop::State {
   explicit State(Duration spin) : spinner(spin) {}
 
   Instant take_turn() {
+    const Instant began = BootClock::now();
     woken = false;
     run_posted_tasks();
     Instant due = kNever;
     std::erase(pollers, &vacancy);
     for_each_poller([&](Poller& poller) { due = std::min(due, poller.poll(BootClock::now())); });
     for_each_poller([](Poller& poller) { poller.flush(); });
+    time_worked += BootClock::now() - began;
     return due;
   }
 
@@ -109,6 +111,7 @@ struct Loop::State {
 
   Spinner spinner;
   Instant last_spin = kNever;
+  Duration time_worked{};
 
   std::atomic<bool> woken = false;
   std::atomic<bool> sleeping = false;
@@ -177,6 +180,10 @@ bool Loop::may_spin() const { return state_->spinner.may_spin(); }
 void Loop::spin_until(Instant time) { state_->last_spin = time; }
 
 void Loop::note_occasion(uint8_t occasion) { state_->spinner.note_occasion(occasion); }
+
+Duration Loop::time_worked() const { return state_->time_worked; }
+
+void Loop::note_work(Duration took) { state_->time_worked += took; }
 
 asio::io_context& Loop::context() { return state_->context; }
 

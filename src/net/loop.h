@@ -68,6 +68,10 @@ class Loop {
   // Says what the thread has just done. How long it spins is learnt for each such occasion.
   void note_occasion(uint8_t occasion);
 
+  // How long its turns have taken in all, and the work between them that it was told of.
+  Duration time_worked() const;
+  void note_work(Duration took);
+
   // For other protocols' sockets. Include <asio.hpp> to use it. Their handlers are events like any other.
   asio::io_context& context();
 

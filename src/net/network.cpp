@@ -10,16 +10,14 @@
 #include "base/log.h"
 #include "base/threads/workers.h"
 #include "net/connection.h"
+#include "net/links/switchboard.h"
 
 namespace larch::net {
 namespace {
 
 // Handshakes are slow, and all of a cluster's agents may arrive at once.
-constexpr Duration kHandshakeTimePerTurn = 500us;
-// A commit takes several turns, so none may last as long as writing to a thousand agents does.
-constexpr Duration kFlushTimePerTurn = 1ms;
-constexpr size_t kFewestParcelsToHandOver = 12;
-constexpr size_t kParcelsAtATime = 16;
+constexpr size_t kCoresPerGreeter = 4;
+constexpr size_t kMostGreeters = 4;
 // A ring that has been quiet for this long must ring its bell, so that idle clients cost a busy loop nothing.
 constexpr Duration kWatchTime = 1ms;
 constexpr Duration kReloadPeriod = 1s;
@@ -41,17 +39,18 @@ uint8_t occasion_of(const wire::Message& message, Way way) {
 
 }  // namespace
 
-class Network::Hub final : public Loop::Poller, public Connection::Owner {
+class Network::Hub final : public Loop::Poller, public Connection::Owner, public Switchboard::Owner {
  public:
   Hub(Loop& loop, NetworkOptions options)
       : loop_(loop),
         options_(std::move(options)),
         names_(loop.context(), options_.look_up),
-        senders_({.name = "sender",
-                  .threads = options_.sending_threads,
-                  .batch = kParcelsAtATime,
-                  .spin = Spinner::kLong},
-                 [this](auto& parcels) { send_parcels(parcels); }) {
+        links_(loop, options_, *this),
+        greeters_(
+            {.name = "greeter",
+             .threads = std::min((options_.cores + kCoresPerGreeter - 1) / kCoresPerGreeter, kMostGreeters),
+             .batch = 1},
+            [this](auto& steps) { shake_hands(std::move(steps.front())); }) {
     loop_.add(*this);
   }
   ~Hub() override {
@@ -61,6 +60,7 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
 
   asio::io_context& context() { return loop_.context(); }
   Names& names() { return names_; }
+  const Switchboard::Line* line(wire::ConnectionId id) const { return links_.find(id); }
   void serve(wire::Endpoint& endpoint) {
     endpoint_ = &endpoint;
     loop_.wake();
@@ -108,10 +108,12 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
 
   void send(wire::ConnectionId id, const wire::Message& message) {
     loop_.note_occasion(occasion_of(message, Way::out));
+    if (links_.send(id, message)) return;
     if (Connection* open = find_open(id)) open->send(message);
   }
 
   void close(wire::ConnectionId id) {
+    if (links_.close(id)) return;
     strangers_.erase(id);
     if (const auto entry = connections_.extract(id)) entry.mapped()->close();
   }
@@ -119,157 +121,138 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner {
   Instant poll(Instant now) override {
     if (endpoint_ == nullptr) return kNever;
     stop_watching(now - kWatchTime);
-    if (handshakes_.empty()) return endpoint_->poll(now);
-    continue_handshakes(now);
-    const Instant due = endpoint_->poll(BootClock::now());
-    return handshakes_.empty() ? due : now;
+    return endpoint_->poll(links_.poll(now) ? BootClock::now() : now);
   }
 
   void flush() override {
-    flush_some(servers_to_flush_, kNever);
-    if (others_to_flush_.empty()) return;
-    Parcels parcels;
-    flush_some(others_to_flush_, BootClock::now() + kFlushTimePerTurn,
-               options_.sending_threads > 0 ? &parcels : nullptr);
-    if (parcels.size() >= kFewestParcelsToHandOver) {
-      senders_.submit_all(std::move(parcels));
-    } else {
-      for (Connection::Parcel& parcel : parcels) parcel.send();
-      take_back(parcels);
+    links_.flush();
+    // Those that ask again meanwhile wait for the next turn.
+    for (size_t left = to_flush_.size(); left > 0; --left) {
+      const auto connection = std::move(to_flush_.front());
+      to_flush_.pop_front();
+      connection->flush();
     }
-    if (!others_to_flush_.empty()) loop_.wake();
+    if (!to_flush_.empty()) loop_.wake();
   }
 
   bool look() override {
-    bool found = false;
+    bool found = links_.look();
     for (const auto& connection : watched_) found |= connection->look();
     return found;
   }
 
   bool prepare_to_sleep() override {
+    if (links_.has_news()) return false;
     stop_watching(kNever);
     return watched_.empty();
   }
 
   void opened(Instant now, Connection& connection) override {
     LARCH_CHECK(endpoint_ != nullptr);
-    strangers_.erase(connection.id());
-    if (!refuse_if_revoked(connection)) endpoint_->on_open(now, connection.id(), connection.peer().role);
+    const wire::ConnectionId id = connection.id();
+    strangers_.erase(id);
+    if (const auto revocation = revocation_of(connection.peer())) return connection.fail(*revocation);
+    if (!connection.is_local()) {
+      links_.add(id, connection.peer(), connection.dial_trip(), connection.become_link());
+      connections_.erase(id);
+    }
+    endpoint_->on_open(now, id, connection.peer().role);
   }
 
-  void received(Instant now, Connection& connection, wire::Message&& message) override {
+  void received(Instant now, wire::ConnectionId id, const Peer& peer, wire::Message&& message) override {
     loop_.note_occasion(occasion_of(message, Way::in));
     const auto* revoked = std::get_if<wire::RevokedServers>(&message);
-    if (revoked != nullptr && revocations_for(connection) != nullptr) return heed(*revoked);
-    endpoint_->on_message(now, connection.id(), std::move(message));
+    if (revoked != nullptr && revocations_for(peer) != nullptr) return heed(*revoked);
+    endpoint_->on_message(now, id, std::move(message));
   }
 
-  Revocations* revocations_for(const Connection& connection) const {
-    return options_.tls && connection.peer().role == wire::Role::server ? options_.tls->revocations()
-                                                                        : nullptr;
+  Revocations* revocations_for(const Peer& peer) const {
+    return options_.tls && peer.role == wire::Role::server ? options_.tls->revocations() : nullptr;
   }
 
-  bool refuse_if_revoked(Connection& connection) const {
-    const Revocations* revocations = revocations_for(connection);
-    if (revocations == nullptr || !revocations->covers(connection.peer())) return false;
-    const std::string& name = connection.peer().name;
-    connection.fail(
-        fmt::format("the certificate {} is revoked ({})", name, revocations->mark_of(name).string()));
-    return true;
+  std::optional<std::string> revocation_of(const Peer& peer) const {
+    const Revocations* revocations = revocations_for(peer);
+    if (revocations == nullptr || !revocations->covers(peer)) return std::nullopt;
+    return fmt::format("the certificate {} is revoked ({})", peer.name,
+                       revocations->mark_of(peer.name).string());
   }
 
   void heed(const wire::RevokedServers& revoked) {
     for (const ServerId id : revoked.servers) options_.tls->revocations()->add(id);
-    for (const auto& [id, connection] : decltype(connections_)(connections_)) {
-      if (connection->is_open()) refuse_if_revoked(*connection);
+    for (const wire::ConnectionId id : links_.all()) {
+      if (line(id) == nullptr) continue;
+      if (const auto revocation = revocation_of(line(id)->peer)) links_.fail(id, {*revocation});
     }
   }
 
   void failed(Connection& connection, const std::string& reason) override {
     strangers_.erase(connection.id());
     connections_.erase(connection.id());
-    const Instant now = BootClock::now();
     connection.report_failure(names_);
-    const Peer& peer = connection.peer();
-    if ((connection.is_known() ? connection.tls_failed() : connection.has_spoken()) && may_complain(now)) {
-      log::warning("{} {}{}{}: {}",
-                   connection.is_known() ? "lost the connection with" : "refused a connection from",
-                   peer.name, peer.name.empty() ? "" : " at ", peer.address, reason);
-    }
-    if (!connection.is_known()) return;
-    loop_.wake();  // This may be a flush, with the poll already past.
-    endpoint_->on_close(now, connection.id(), reason);
+    if (connection.is_known())
+      return lost(connection.id(), connection.peer(), {reason, connection.tls_failed()});
+    if (connection.has_spoken()) complain("refused a connection from", connection.peer(), reason);
   }
 
-  void wants_flush(Connection& connection) override {
-    const bool server = connection.peer().role == wire::Role::server;
-    (server ? servers_to_flush_ : others_to_flush_).push_back(connection.shared_from_this());
+  void lost(wire::ConnectionId id, const Peer& peer, const Carrier::Failure& failure) override {
+    if (failure.is_of_tls) complain("lost the connection with", peer, failure.reason);
+    loop_.wake();  // This may be a flush, with the poll already past.
+    endpoint_->on_close(BootClock::now(), id, failure.reason);
   }
-  void wants_handshake(Connection& connection) override {
-    handshakes_.push_back(connection.shared_from_this());
+
+  void wants_flush(Connection& connection) override { to_flush_.push_back(connection.shared_from_this()); }
+  void wants_handshake(Connection::Handshake step) override {
+    options_.cores > 0 ? greeters_.submit(std::move(step)) : shake_hands(std::move(step));
   }
   void wants_watching(Connection& connection) override { watched_.push_back(connection.shared_from_this()); }
 
  private:
-  using Queue = std::deque<std::shared_ptr<Connection>>;
-  using Parcels = std::vector<Connection::Parcel>;
-
   bool may_complain(Instant now) {
     if (now < next_complaint_) return false;
     next_complaint_ = now + kComplaintPeriod;
     return true;
   }
 
-  void send_parcels(Parcels& parcels) {
-    for (Connection::Parcel& parcel : parcels) parcel.send();
-    loop_.post([sent = std::move(parcels)] { take_back(sent); });
-  }
-
-  static void take_back(const Parcels& parcels) {
-    for (const Connection::Parcel& parcel : parcels) parcel.from->take_back(parcel);
-  }
-
-  // Those that ask again meanwhile wait for the next turn.
-  static void flush_some(Queue& queue, Instant until, Parcels* parcels = nullptr) {
-    for (size_t left = queue.size(); left > 0 && BootClock::now() < until; --left) {
-      const auto connection = std::move(queue.front());
-      queue.pop_front();
-      connection->flush(parcels);
-    }
+  void complain(std::string_view what, const Peer& peer, const std::string& reason) {
+    if (may_complain(BootClock::now()))
+      log::warning("{} {}{}{}: {}", what, peer.name, peer.name.empty() ? "" : " at ", peer.address, reason);
   }
 
   void stop_watching(Instant quiet_since) {
     std::erase_if(watched_, [&](const auto& connection) { return connection->rely_on_bell(quiet_since); });
   }
 
-  void continue_handshakes(Instant now) {
-    if (now >= next_reload_) {
-      next_reload_ = now + kReloadPeriod;
-      options_.tls->reload();
+  // On any thread.
+  void shake_hands(Connection::Handshake step) {
+    if (!step.tls) {
+      const MutexLock lock(reloading_);
+      if (const Instant now = BootClock::now(); now >= next_reload_) {
+        next_reload_ = now + kReloadPeriod;
+        options_.tls->reload();
+      }
     }
-    do {
-      const auto connection = std::move(handshakes_.front());
-      handshakes_.pop_front();
-      connection->continue_handshake();
-    } while (!handshakes_.empty() && BootClock::now() < now + kHandshakeTimePerTurn);
+    step.run(options_);
+    loop_.post([done = std::make_shared<Connection::Handshake>(std::move(step))] {
+      if (const auto connection = done->of.lock()) connection->continue_handshake(*done);
+    });
   }
 
   Loop& loop_;
   const NetworkOptions options_;
   Names names_;
+  Switchboard links_;
   wire::Endpoint* endpoint_ = nullptr;
   std::vector<std::shared_ptr<Acceptor>> acceptors_;
-  std::unordered_map<wire::ConnectionId, std::shared_ptr<Connection>> connections_;
+  std::unordered_map<wire::ConnectionId, std::shared_ptr<Connection>> connections_;  // All but the links.
   std::set<wire::ConnectionId> strangers_;  // Accepted over TCP and not yet open, oldest first.
   wire::ConnectionId last_id_;
   // Each holds a connection at most once.
-  Queue servers_to_flush_;
-  Queue others_to_flush_;
-  Queue handshakes_;
+  std::deque<std::shared_ptr<Connection>> to_flush_;
   std::vector<std::shared_ptr<Connection>> watched_;
-  Instant next_reload_;
   Instant next_complaint_;
-  Workers<Connection::Parcel> senders_;
+  Mutex reloading_;
+  Instant next_reload_ ABSL_GUARDED_BY(reloading_);
+  Workers<Connection::Handshake> greeters_;  // Each connection has one step there at most.
 };
 
 Network::Network(Loop& loop, NetworkOptions options)
@@ -297,6 +280,7 @@ wire::ConnectionId Network::dial(const std::string& address) {
 }
 
 std::optional<Duration> Network::dial_trip(wire::ConnectionId connection) const {
+  if (const Switchboard::Line* line = hub_->line(connection)) return line->dial_trip;
   const Connection* found = hub_->find(connection);
   return found != nullptr ? found->dial_trip() : std::nullopt;
 }
@@ -306,25 +290,27 @@ void Network::send(wire::ConnectionId connection, const wire::Message& message) 
 }
 
 size_t Network::backlog(wire::ConnectionId connection) const {
+  if (const Switchboard::Line* line = hub_->line(connection)) return line->backlog();
   const Connection* open = hub_->find_open(connection);
   return open != nullptr ? open->backlog() : 0;
 }
 
 bool Network::is_congested(wire::ConnectionId connection) const {
-  const Connection* open = hub_->find_open(connection);
-  return open != nullptr && open->is_congested();
+  const Switchboard::Line* line = hub_->line(connection);
+  return line != nullptr && line->is_congested();
 }
 
 void Network::close(wire::ConnectionId connection) { hub_->close(connection); }
 
 const Peer* Network::peer(wire::ConnectionId connection) const {
+  if (const Switchboard::Line* line = hub_->line(connection)) return &line->peer;
   const Connection* open = hub_->find_open(connection);
   return open != nullptr ? &open->peer() : nullptr;
 }
 
 Instant Network::last_progress(wire::ConnectionId connection) const {
-  const Connection* open = hub_->find_open(connection);
-  return open != nullptr ? open->last_progress() : Instant{};
+  const Switchboard::Line* line = hub_->line(connection);
+  return line != nullptr ? line->gauges.last_progress : Instant{};
 }
 
 Descriptor Network::take_descriptor(wire::ConnectionId connection) {

@@ -22,9 +22,10 @@ struct NetworkOptions {
   uint64_t records_per_key = 1 << 20;
   size_t max_backlog = 256 << 20;       // Bytes queued on one connection.
   size_t max_local_backlog = 16 << 20;  // The same, for one accepted on a Unix socket.
-  // They take over the system calls of a turn that writes to many agents. Servers' messages never wait for
-  // them.
-  size_t sending_threads = 0;
+  // Threads that help the loop are made to suit so many cores. They do all handshakes, and from four cores
+  // also the sockets, TLS and coding, whenever the loop would else be busy for `load_to_share` of its time.
+  size_t cores = 0;
+  double load_to_share = 0.7;
   // A dialled Unix connection moves to shared memory, if the listener agrees. That saves system calls only
   // while a side is awake, so it is for loops that spin.
   bool offer_rings = false;
@@ -71,8 +72,8 @@ class Network final : public wire::Transport {
 
   // What came with the preamble of a dialled Unix socket, if anything. There from on_open.
   Descriptor take_descriptor(wire::ConnectionId connection);
-  // Stops or resumes reading, so that a peer that sends too much stalls only itself. Messages already read
-  // still arrive.
+  // Stops or resumes reading, so that a local peer that sends too much stalls only itself. Messages already
+  // read still arrive.
   void pause_reading(wire::ConnectionId connection, bool paused);
 
  private:

@@ -34,4 +34,15 @@ void send_with_descriptor(Socket& socket, std::string_view bytes, int descriptor
 size_t receive_with_descriptor(Socket& socket, std::span<char> space, Descriptor& descriptor,
                                asio::error_code& error);
 
+// Why connections end.
+inline constexpr const char* kClosedByPeer = "the peer closed the connection";
+inline constexpr const char* kNotReading = "the peer is not reading what it is sent";
+inline wire::Goodbye goodbye_for(const std::exception& malformed) {
+  return {std::string("malformed frame: ") + malformed.what()};
+}
+inline void note_parting_words(const wire::Message& message, std::string& reason) {
+  if (const auto* goodbye = std::get_if<wire::Goodbye>(&message))
+    reason = "the peer said: " + goodbye->reason;
+}
+
 }  // namespace larch::net

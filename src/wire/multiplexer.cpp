@@ -25,7 +25,7 @@ constexpr uint8_t kWantsAcknowledgement = 2;
 constexpr size_t kPiecesInRange = 64;  // At most.
 
 // A second's bytes on the thinnest links that docs/network.md allows.
-constexpr size_t kSecondToAnAgent = 128 << 10;
+constexpr size_t kSecondToAnAgent = Multiplexer::kLeastCongestion;
 constexpr size_t kSecondBetweenServers = 10 * kSecondToAnAgent;
 // Nothing can pass what is on its way, and a link may fall to its thinnest at any moment. So however fast it
 // has been, a renewal must find no more ahead of it than half a lease would carry then.
@@ -86,10 +86,6 @@ void Multiplexer::pump(Instant now, std::string& out) {
 
 void Multiplexer::drain(std::string& out) {
   while (!queues_.empty()) small_turns_.empty() ? send_piece(std::nullopt, out) : send_small(out);
-}
-
-bool Multiplexer::is_congested() const {
-  return waiting_bytes_ > kSecondToAnAgent + pieces_delivered_.total() + allowance_.delivered();
 }
 
 // An agent's connection begins with a Directory, and one that relays agents has nothing but Relayed. No other

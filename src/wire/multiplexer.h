@@ -18,6 +18,7 @@ namespace larch::wire {
 class Multiplexer {
  public:
   static constexpr size_t kPieceBytes = 4 << 10;  // 7 ms at 5 Mbit/s.
+  static constexpr size_t kLeastCongestion = 128 << 10;
 
   explicit Multiplexer(size_t piece_bytes = kPieceBytes)
       : piece_bytes_(piece_bytes), window_(2 * piece_bytes), allowance_(16 * piece_bytes) {}
@@ -33,7 +34,10 @@ class Multiplexer {
 
   size_t waiting_bytes() const { return waiting_bytes_; }
   // Whether more waits than the link is likely to take within a second.
-  bool is_congested() const;
+  bool is_congested() const { return waiting_bytes_ > congested_above(); }
+  size_t congested_above() const {
+    return kLeastCongestion + pieces_delivered_.total() + allowance_.delivered();
+  }
   // When a piece or an acknowledgement last arrived.
   Instant last_progress() const { return last_progress_; }
 

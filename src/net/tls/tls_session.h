@@ -38,7 +38,7 @@ class TlsSession {
   void throw_unless_waiting(int result);
 
   openssl::Owned<SSL> ssl_;
-  const uint64_t records_per_key_;
+  uint64_t records_per_key_;
   uint64_t records_ = 0;  // Sent under the present key.
 };
 

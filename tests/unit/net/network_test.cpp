@@ -2,8 +2,6 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
-#include <list>
-
 #include "unit/net/fixture.h"
 
 namespace larch::net {
@@ -60,41 +58,6 @@ TEST_F(NetworkTest, MessagesOfAnySizeArriveInOrderOverAUnixSocket) {
   server.network.listen_unix({.path = socket_path()});
   expect_ordered_delivery(client, server, socket_path());
   EXPECT_EQ(server.network.peer(server.latest)->address, "process " + std::to_string(getpid()));
-}
-
-TEST_F(NetworkTest, SendingThreadsKeepEachConnectionsOrderThroughFullSocketsAndACloseInMidSend) {
-  NetworkOptions options = as(Role::server, "server-1");
-  options.sending_threads = 2;
-  Recorder server(loop_, options);
-  const std::string address = listen(server);
-  const NetworkOptions as_agent = as(Role::agent, "agent");
-  std::list<Recorder> agents;
-  while (agents.size() < 40) connect(agents.emplace_back(loop_, as_agent), address);
-  ASSERT_TRUE(run_until([&] { return server.opened.size() == agents.size(); }));
-
-  std::vector<std::string> sent;
-  const auto tell_all_and_take_a_turn = [&](size_t size) {
-    sent.emplace_back(size, static_cast<char>(sent.size()));
-    for (const auto& [connection, role] : server.opened) server.say(connection, sent.back());
-    loop_.stop();
-    loop_.run();
-  };
-  const auto all_have_it = [&] {
-    return std::ranges::all_of(agents,
-                               [&](const Recorder& agent) { return agent.texts.size() == sent.size(); });
-  };
-  for (size_t size = 0; size < (2 << 20); size += size / 2 + 1) tell_all_and_take_a_turn(size);
-  ASSERT_TRUE(run_until(all_have_it));
-  tell_all_and_take_a_turn(10);
-  sent.emplace_back("last");
-  for (const auto& [connection, role] : server.opened) {
-    server.say(connection, sent.back());
-    server.network.close(connection);
-  }
-  ASSERT_TRUE(run_until([&] {
-    return std::ranges::none_of(agents, [](const Recorder& agent) { return agent.closed.empty(); });
-  }));
-  for (const Recorder& agent : agents) EXPECT_TRUE(agent.texts == sent);
 }
 
 TEST_F(NetworkTest, EachSideLearnsTheOthersRoleAndName) {
