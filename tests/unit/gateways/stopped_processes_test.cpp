@@ -1,6 +1,7 @@
 #include "gateway/omi/port/stopped_processes.h"
 
 #include <gtest/gtest.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <asio/ip/tcp.hpp>
@@ -44,7 +45,7 @@ TEST_F(FrozenProcesses, AreFoundUnderEitherVersionOfCgroups) {
   EXPECT_FALSE(is_frozen("6:freezer:/running\n4:memory:/paused\n0::/\n"));
 }
 
-TEST_F(FrozenProcesses, CountAsStopped) {
+TEST_F(FrozenProcesses, CountAsStoppedUnlessTheProgramIsAnotherThatHasTheSocket) {
   asio::io_context context;
   const tcp::acceptor listener(context, {asio::ip::address_v4::loopback(), 0});
   tcp::socket own(context);
@@ -55,6 +56,20 @@ TEST_F(FrozenProcesses, CountAsStopped) {
   StoppedProcesses stopped(root.path());
   for (int look = 0; look < 600 && !stopped.include(end); ++look) std::this_thread::sleep_for(100ms);
   EXPECT_TRUE(stopped.include(end));
+
+  const auto is_stopped_if_named = [&](pid_t process) {
+    FarEnd named = end;
+    named.claimed_process = process;
+    return stopped.include(named);
+  };
+  const pid_t child = ::fork();
+  if (child == 0) ::_exit(::pause());
+  ASSERT_GT(child, 0);
+  EXPECT_FALSE(is_stopped_if_named(child));
+  EXPECT_TRUE(is_stopped_if_named(::getpid()));
+  EXPECT_TRUE(is_stopped_if_named(::getppid()));
+  ::kill(child, SIGKILL);
+  ::waitpid(child, nullptr, 0);
 }
 
 }  // namespace

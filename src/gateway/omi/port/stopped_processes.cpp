@@ -166,7 +166,14 @@ StoppedProcesses::~StoppedProcesses() {
 bool StoppedProcesses::include(const FarEnd& end) {
   const MutexLock lock(mutex_);
   scans_wanted_ = kScansAfterAsking;
-  if (latest_.connections.contains({end.port, end.listener_port})) return true;
+  if (const auto own = latest_.connections.find({end.port, end.listener_port});
+      own != latest_.connections.end()) {
+    // The program may have been given its socket by the process that is stopped.
+    std::set<uint64_t> inodes;
+    if (end.claimed_process != 0 && !latest_.processes.contains(end.claimed_process))
+      add_sockets(end.claimed_process, inodes);
+    return !inodes.contains(own->second);
+  }
   // Linux doesn't say which of another user's processes has a socket. So the one that is stopped must be the
   // one that the program has named, or else that user must have none that runs.
   const bool is_all_stopped = !latest_.running_users.contains(end.user);
@@ -202,6 +209,7 @@ StoppedProcesses::Scan StoppedProcesses::scan(const Scan& previous) const {
   std::set<uint64_t> inodes;
   std::set<uint64_t> inherited;  // Such a socket is its parent's, for as long as that runs.
   for (const auto& [id, status] : stopped) {
+    found.processes.insert(id);
     if (add_sockets(id, inodes)) {
       if (!stopped.contains(status.parent)) add_sockets(status.parent, inherited);
       continue;

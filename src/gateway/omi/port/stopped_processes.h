@@ -63,6 +63,7 @@ class StoppedProcesses {
     bool may_hold(const FarEnd& end) const;
   };
   struct Scan {
+    std::set<uint32_t> processes;
     Connections connections;
     std::map<uint32_t, Unlisted> unlisted;
     std::set<uid_t> running_users;  // Known only if some process is unlisted.
