@@ -191,7 +191,8 @@ def test_agents_that_nap_beside_a_busy_leader_break_no_promise(folder):
 
 def test_every_planted_bug_has_its_faults_here():
     header = (ROOT / "src" / "base" / "planted.h").read_text()
-    assert set(re.findall(r"^  (\w+),$", header, re.MULTILINE)) == {
+    # test_gtm_rewind.py has the rest.
+    assert set(re.findall(r"^  (?!rewind_)(\w+),$", header, re.MULTILINE)) == {
         "none", *PLANTS, *LEFT_TO_THE_SIMULATOR, *LEFT_TO_THE_LEDGER, *LEFT_TO_THE_OBSERVER,
         *LEFT_TO_TRANSACTIONS}
 

@@ -113,7 +113,8 @@ def test_seeds_replay_exactly_in_another_process():
 
 def test_every_planted_bug_has_a_symptom_here():
     header = (ROOT / "src" / "base" / "planted.h").read_text()
-    assert set(re.findall(r"^  (\w+),$", header, re.MULTILINE)) == {
+    # test_gtm_rewind.py has the rest.
+    assert set(re.findall(r"^  (?!rewind_)(\w+),$", header, re.MULTILINE)) == {
         "none", *SYMPTOMS, *STORIES, *NOT_SIMULATED}
 
 

@@ -17,6 +17,7 @@
 #include "gtm/library/jobs/jobs.h"
 #include "gtm/library/locks/lock_commands.h"
 #include "gtm/library/package/call_outs.h"
+#include "gtm/library/rewind/rewind.h"
 #include "gtm/setup/agent.h"
 
 namespace larch::gtm {
@@ -70,6 +71,7 @@ extern "C" void larch_attach(int is_mumps) try {
   const Interpreter& interpreter = *new Interpreter(settings.layout);
   guard_api_errors(interpreter);
   intercept_signal_handlers(interpreter.engine());
+  rewind::prepare(interpreter, settings, is_mumps != 0);
   guard_interrupts(interpreter);
   guard_lock_commands(interpreter);
   guard_views(interpreter);
@@ -92,6 +94,7 @@ extern "C" void larch_attach(int is_mumps) try {
   transactions->intercept_commands();
   intercept_jobs(*process);
   enable_call_outs(*process);
+  rewind::enclose();
 } catch (const std::exception& error) {
   give_up("F-SETUP", error.what());
 }

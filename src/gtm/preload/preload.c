@@ -50,7 +50,8 @@ __attribute__((visibility("default"))) void __gmon_start__(void) {
 
   is_attached = 1;
   void* library = dlopen(path, RTLD_NOW);
-  void (*attach)(int) = library != NULL ? (void (*)(int))dlsym(library, "larch_attach") : NULL;
+  const char* entry = getenv("larch_gtm_proof") != NULL ? "larch_attach_proof" : "larch_attach";
+  void (*attach)(int) = library != NULL ? (void (*)(int))dlsym(library, entry) : NULL;
   if (attach == NULL) {
     (void)fprintf(stderr, "%%LARCH-F-SETUP, %s\n", dlerror());
     _exit(EXIT_FAILURE);

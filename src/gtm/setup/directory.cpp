@@ -9,6 +9,7 @@
 #include "gtm/setup/build_id.h"
 #include "gtm/setup/call_out_table.h"
 #include "gtm/setup/probe.h"
+#include "gtm/setup/proof.h"
 #include "gtm/setup/shared_folder.h"
 #include "tree/operations.h"
 
@@ -19,9 +20,11 @@ namespace fs = std::filesystem;
 
 constexpr size_t kClusterDigits = 16;
 constexpr std::string_view kLibrary = "liblarch-gtm.so";
+constexpr std::string_view kPreload = "liblarch-preload.so";
 constexpr std::string_view kCallOutFile = "larch.xc";
 // What took GT.M's tools to make, so that later logins run none.
 constexpr std::string_view kLayoutMemo = "layout.memo";
+constexpr std::string_view kProofMemo = "proof.memo";
 constexpr std::string_view kDirectoryMemo = "directory.memo";
 
 std::string name_pattern(std::string_view option, std::string_view text) {
@@ -76,12 +79,27 @@ Environment prepare_library(const SharedFolder& shared, const Settings& settings
   return environment;
 }
 
+std::string builds_of(const Installation& gtm) {
+  return fmt::format("{} {} {}", gtm.build(), build_id_of(find_library(kLibrary)),
+                     build_id_of("/proc/self/exe"));
+}
+
+// A failure isn't remembered, since it may be this user's or this container's alone.
+bool can_rewind(const Installation& gtm, const SharedFolder& shared, const Layout& layout) try {
+  shared.remembered(kProofMemo, builds_of(gtm), [&] {
+    prove_rewinding(gtm, layout, find_library(kPreload), find_library(kLibrary));
+    return "proved";
+  });
+  return true;
+} catch (const std::runtime_error& error) {
+  fmt::print(stderr, "larch: each call will be awaited, as this GT.M was not shown to rewind: {}\n",
+             error.what());
+  return false;
+}
+
 Layout layout_of(const Installation& gtm, const SharedFolder& shared) try {
-  const fs::path library = find_library(kLibrary);
-  const std::string builds =
-      fmt::format("{} {} {}", gtm.build(), build_id_of(library), build_id_of("/proc/self/exe"));
-  return Layout::parse(
-      shared.remembered(kLayoutMemo, builds, [&] { return probe_layout(gtm, library).text(); }));
+  return Layout::parse(shared.remembered(kLayoutMemo, builds_of(gtm),
+                                         [&] { return probe_layout(gtm, find_library(kLibrary)).text(); }));
 } catch (const std::runtime_error& error) {
   throw std::runtime_error(fmt::format("can't fit Larch to this GT.M: {}", error.what()));
 }
@@ -123,7 +141,7 @@ std::string shell_commands(const Environment& environment, const fs::path& routi
   return commands + fmt::format(
                         "case \":${{LD_PRELOAD-}}:\" in *:{0}:*) ;; "
                         "*) export LD_PRELOAD={0}\"${{LD_PRELOAD:+:$LD_PRELOAD}}\" ;; esac\n",
-                        shell_quoted(find_library("liblarch-preload.so").string()));
+                        shell_quoted(find_library(kPreload).string()));
 }
 
 }  // namespace
@@ -144,6 +162,7 @@ std::string write_global_directory(DirectoryOptions options) {
 
   const std::string directory = directory_for(gtm, shared, settings);
   settings.layout = layout_of(gtm, shared);
+  settings.has_failed_proof = settings.runs && !can_rewind(gtm, shared, settings.layout);
   Environment environment = prepare_library(shared, settings);
   environment.insert({{"gtm_dist", gtm.folder()}, {"GTCM_0", std::string(kInProcessAddress)}});
   // Until this last command, kShellGuard holds.

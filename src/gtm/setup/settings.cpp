@@ -105,11 +105,14 @@ Environment Settings::environment() const {
           {"larch_gtm_local", joined(local_globals)},
           {"larch_gtm_local_mib", std::to_string(local_mib)},
           {"larch_gtm_restarts", restart_all ? "all" : "listed"},
-          {"larch_gtm_runs", runs ? "on" : "off"},
+          {"larch_gtm_runs", !runs              ? "off"
+                             : has_failed_proof ? "unproven"
+                                                : "on"},
           {"larch_gtm_writes", defer_writes ? "defer" : "await"}};
 }
 
 Settings Settings::from_environment() {
+  const std::string runs = variable("larch_gtm_runs");
   return {.folder = variable("larch_gtm_folder"),
           .agent = variable("larch_gtm_agent"),
           .cluster = variable("larch_gtm_cluster"),
@@ -119,7 +122,8 @@ Settings Settings::from_environment() {
           .local_mib = std::stoul(variable("larch_gtm_local_mib")),
           .defer_writes = variable("larch_gtm_writes") == "defer",
           .restart_all = variable("larch_gtm_restarts") == "all",
-          .runs = variable("larch_gtm_runs") == "on"};
+          .runs = runs == "on" || runs == "unproven",
+          .has_failed_proof = runs == "unproven"};
 }
 
 }  // namespace larch::gtm

@@ -136,6 +136,7 @@ struct Settings {
   // most of an action's round trips. It is off until it has been tuned. Turn it on to try it where the
   // servers are over 0.5 ms away. See journal/rewinding.md.
   bool runs = false;
+  bool has_failed_proof = false;  // This engine could not be shown to rewind.
 
   bool is_local(std::string_view global) const;
   // The file in larch.gld. It names the cluster, so that another's directory is not taken for this one's.

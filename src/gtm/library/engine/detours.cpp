@@ -12,7 +12,7 @@ asm(R"(
   .p2align 4
 larch_detour_stubs:
   .set larch_index, 0
-  .rept 512
+  .rept 2048
   .p2align 4
   endbr64
   mov $larch_index, %r11d
@@ -53,7 +53,7 @@ larch_noting_stub:
 namespace larch::gtm {
 namespace {
 
-constexpr size_t kStubs = 512;
+constexpr size_t kStubs = 2048;
 using Stub = std::array<char, 16>;
 
 struct Detour {

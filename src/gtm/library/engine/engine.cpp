@@ -123,6 +123,7 @@ Engine::Engine() {
     if (part.p_type == PT_NOTE && build_.empty()) build_ = build_id_in(memory);
     if (part.p_type == PT_LOAD && (part.p_flags & PF_W) != 0) variables_ = memory;
     if (part.p_type == PT_LOAD && (part.p_flags & PF_X) != 0) code_ = memory;
+    if (part.p_type == PT_TLS) has_thread_locals_ = true;
     if (part.p_type == PT_DYNAMIC) imports_ = imports_in(image.dlpi_addr, at<Elf64_Dyn>(start));
     if (part.p_type == PT_GNU_RELRO)
       sealed_ = {at<uint8_t>(start / page * page), at<uint8_t>((start + part.p_memsz) / page * page)};
@@ -142,9 +143,28 @@ std::optional<size_t> Engine::timer_named(uintptr_t address) const {
   return address - base_;
 }
 
+std::span<uint8_t> Engine::writable_pages() const {
+  const auto page = static_cast<uintptr_t>(::getpagesize());
+  const auto first = reinterpret_cast<uintptr_t>(&variables_.front()) / page * page;
+  const auto last = reinterpret_cast<uintptr_t>(&variables_.back()) / page * page;
+  return {std::max(at<uint8_t>(first), sealed_.data() + sealed_.size()), at<uint8_t>(last + page)};
+}
+
+bool Engine::has_import(std::string_view name) const {
+  return std::ranges::count(imports_, name, &Import::name) != 0;
+}
+
 // A build that checks its buffers calls the first.
 std::string_view Engine::long_jump() const {
-  return std::ranges::count(imports_, "__longjmp_chk", &Import::name) != 0 ? "__longjmp_chk" : "longjmp";
+  return has_import("__longjmp_chk") ? "__longjmp_chk" : "longjmp";
+}
+
+void Engine::before_each_import(Hook (*hook_for)(std::string_view name)) const {
+  protect(sealed_, PROT_READ | PROT_WRITE);
+  for (const Import& import : imports_) {
+    if (Hook hook = hook_for(import.name)) *import.slot = detour(*import.slot, std::move(hook));
+  }
+  protect(sealed_, PROT_READ);
 }
 
 void Engine::before(std::string_view name, Hook hook) const {

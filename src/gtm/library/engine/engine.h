@@ -24,9 +24,12 @@ class Engine {
   Engine();  // Throws std::runtime_error if it isn't loaded.
 
   bool is_yottadb() const { return is_yottadb_; }
+  bool has_thread_locals() const { return has_thread_locals_; }
   const std::string& build() const { return build_; }
   std::span<uint8_t> variables() const { return variables_; }
+  std::span<uint8_t> writable_pages() const;  // Those of its variables.
   const std::vector<Import>& imports() const { return imports_; }
+  bool has_import(std::string_view name) const;
 
   // The engine names each of its timers by an address of its own. These give it as an offset into its image.
   void cancel_timer(size_t name) const;
@@ -47,6 +50,8 @@ class Engine {
   std::string_view long_jump() const;
   // Runs the hook whenever the engine is about to call that import.
   void before(std::string_view name, Hook hook) const;
+  // The same for every import for which this gives a hook.
+  void before_each_import(Hook (*hook_for)(std::string_view name)) const;
 
   // Functions, too, are named by offsets into its image. This gives the one that has that address in it.
   std::optional<size_t> function_around(void* address) const;
@@ -80,6 +85,7 @@ class Engine {
   void* handle_ = nullptr;
   uintptr_t base_ = 0;
   bool is_yottadb_ = false;
+  bool has_thread_locals_ = false;
   std::string build_;
   std::span<uint8_t> code_;
   std::span<uint8_t> variables_;

@@ -26,6 +26,7 @@ std::atomic<uint32_t> postponed = 0;  // A bit for each signal.
 // A host may call the engine from several threads, and the engine passes signals between them by itself.
 [[gnu::tls_model("initial-exec")]] thread_local std::atomic<bool> postponing = false;
 std::atomic<bool> told_to_stop = false;
+std::atomic<void (*)(void*)> holder = nullptr;
 
 // Returning from a fault's handler would only repeat the fault.
 bool can_postpone(int signal) {
@@ -41,7 +42,7 @@ uint32_t stopping_signals() {
 
 void on_signal(int signal, siginfo_t* detail, void* context) {
   if ((stopping_signals() & (1U << signal)) != 0) told_to_stop = true;
-  if (!postponing.load(std::memory_order_relaxed)) {
+  if (!are_signals_postponed() && holder.load() == nullptr) {
     if (gate != nullptr && !gate(signal)) return;
     engine_actions[signal].sa_sigaction(signal, detail, context);
     for (const auto then : followers) then(signal);
@@ -49,6 +50,7 @@ void on_signal(int signal, siginfo_t* detail, void* context) {
   }
   details[signal] = *detail;
   postponed |= 1U << signal;
+  if (const auto on_held = holder.load()) on_held(context);
 }
 
 int install_handler(int signal, const Action* wanted, Action* old) {
@@ -77,6 +79,7 @@ bool set_postponing(bool value) {
 // Through the kernel, so that each handler gets the mask and the sender's name that it would have had.
 void raise_postponed(uint32_t wanted) {
   while (const uint32_t signals = postponed.load(std::memory_order_relaxed) & wanted) {
+    if (holder.load() != nullptr) return;
     const int signal = std::countr_zero(signals);
     postponed &= ~(1U << signal);
     ::syscall(SYS_rt_tgsigqueueinfo, ::getpid(), ::gettid(), signal, &details[signal]);
@@ -103,6 +106,12 @@ bool postpone_signals(bool on) {
   if (!on) raise_postponed(~0U);
   return before;
 }
+
+bool are_signals_postponed() { return postponing.load(std::memory_order_relaxed); }
+
+int first_postponed_signal() { return std::countr_zero(postponed.load()) % kSignals; }
+
+void hold_signals(void (*on_held)(void* context)) { holder = on_held; }
 
 bool is_told_to_stop() { return told_to_stop; }
 

@@ -30,6 +30,12 @@ class SignalsPostponed {
 // For a stretch of the engine's own code. Switching it off runs the postponed handlers.
 // Returns whether it was on.
 bool postpone_signals(bool on);
+bool are_signals_postponed();
+int first_postponed_signal();  // Or 0.
+
+// Until it is called with null, no handler runs at all. Each signal is postponed, and then `on_signal` gets
+// the context that it interrupted. Call it with signals postponed.
+void hold_signals(void (*on_signal)(void* context));
 
 // Runs the postponed handlers now, from a place where the library may be entered again. That leaves out those
 // that end the process, which can't do so cleanly in the middle of a request.

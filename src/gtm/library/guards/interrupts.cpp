@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "gtm/library/engine/signals.h"
+#include "gtm/library/rewind/rewind.h"
 
 namespace larch::gtm {
 namespace {
@@ -134,6 +135,8 @@ void guard_interrupts(const Interpreter& this_interpreter) {
   const Layout& layout = interpreter->layout();
   for (const size_t function : layout.restarting)
     interpreter->engine().redirect_variable(function, layout.event, final_event);
+  // Not owes_interrupt: the signal that pays it outlasts a rewind.
+  rewind::keep_values(*final_event, has_lost_terminal, timeout_has_vector);
   before_each_handler(before_handler);
   after_each_handler(after_handler);
   next_write = interpreter->engine().redirect("write", write_bytes);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <chrono>
 #include <optional>
 #include <string_view>
 
@@ -34,18 +33,25 @@ class Owner {
   // A signal or the deadline is told only where the engine's own code was running and signals were not
   // postponed. The others are told even if it is the library that has called the engine.
   virtual void must_settle(Cause cause, std::string_view what) = 0;
+  // The engine is about to read the time of day, and there is a checkpoint. Signals are postponed.
+  virtual void before_clock() {}
+  // The engine is going past a barrier, whether or not there was a checkpoint. It may be in a signal handler,
+  // so this should only set a flag.
+  virtual void after_barrier() {}
 
  protected:
   ~Owner() = default;
 };
 
-// Before the engine starts, and before any other hook but that of signals, so that what the library answers
-// by itself is no barrier. It does nothing unless the settings ask for runs, and `is_mumps`.
+// Call both before the engine starts: the first before any hook but that of signals, and the second after
+// all. They do nothing unless the settings ask for runs, and `is_mumps`.
 void prepare(const Interpreter& interpreter, const Settings& settings, bool is_mumps);
+void enclose();
 bool is_prepared();
 void set_owner(Owner& owner);
 
 // Empty if a checkpoint may be taken now. Otherwise a constant clause for an operator, to follow "as".
+// The first call opens a few descriptors.
 std::string_view why_impossible();
 
 bool has(Point point);
@@ -60,6 +66,8 @@ bool has(Point point);
 [[noreturn]] void go_back(Point point);
 // Makes everything final, and clears the deadline. Waiting handlers run once signals are no longer postponed.
 void drop();
+// For what the library itself is about to do. It needs no postponing.
+void barrier(std::string_view what);
 
 // Replaces any earlier one. kNever clears it. Moving it later costs no system call.
 void set_deadline(Instant deadline);
@@ -69,13 +77,6 @@ bool has_waiting_signal();
 // Tells the owner of a waiting signal or a passed deadline now, and costs a load if there is none. Call it
 // at the top of each request: a program that lives in the library is seldom caught in the engine's code.
 void safe_point();
-
-// The readings of the time of day since the start, leaving out those that have been undone.
-struct ClockReadings {
-  uint64_t count = 0;
-  std::chrono::system_clock::time_point first, last;  // What the engine was told.
-};
-const ClockReadings& clock_readings();
 
 // State of the library's that mirrors the engine's, and so must go back with it.
 class State {

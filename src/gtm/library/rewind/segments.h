@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string_view>
+
+#include "gtm/library/engine/engine.h"
+
+// Memory that the engine shares with other processes. A store to it is output that no import shows.
+namespace larch::gtm::rewind {
+
+// Auto-relink's segments are read-only while there is a checkpoint, so that the first store faults.
+void watch_segments(const Engine& engine);
+bool is_in_guarded_segment(const void* address);
+// Even a load from one of its segments is input, and they are too large to protect for each checkpoint.
+bool has_database_file();
+void note_opening(std::string_view path);
+
+}  // namespace larch::gtm::rewind
