@@ -136,6 +136,11 @@ void Core::fill_holes(Instant now, const wire::Credentials& session) {
   for (wire::Reads& refill : cache_->fill_holes(now, session)) uplink_.send(std::move(refill));
 }
 
+void Core::fetch_ahead(Instant now, const wire::Credentials& session) {
+  if (!cache_ || uplink_.backlog() >= kShareBytes) return;
+  for (const wire::Reads& fetch : cache_->fetch_ahead(now, session)) uplink_.forward(fetch);
+}
+
 void Core::on_pause(Instant now) {
   distrust_until_ = now + kDistrustAfterPause;
   if (cache_) cache_->end_lease();
@@ -356,7 +361,7 @@ void Core::on_reads(Instant now, Client& client, wire::Message& message) {
   auto& reads = std::get<wire::Reads>(message);
   reads.route = client.route;
   const bool is_reading = transport_.backlog(connection_of(client.route)) <= kMaxUnreadBytes;
-  if (is_reading && answer_from_cache(now, client, reads)) return;
+  if (is_reading && answer_from_cache(now, client, reads)) return fetch_ahead(now, reads.session);
   if (!is_reading || !admits_reads(client, reads)) {
     send_to(client.route,
             wire::Answers{.session = reads.session.id, .tag = reads.tag, .status = Status::retry});
@@ -364,7 +369,10 @@ void Core::on_reads(Instant now, Client& client, wire::Message& message) {
   }
   counters_.reads_forwarded += reads.reads.size();
   if (cache_) cache_->before_forwarding(now, reads);
-  if (reads.allow_cached) fill_holes(now, reads.session);
+  if (reads.allow_cached) {
+    fill_holes(now, reads.session);
+    fetch_ahead(now, reads.session);
+  }
   forward(client, message);
 }
 

@@ -71,6 +71,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void send_releases();
   void reassure_clients(Instant now);
   void end_wait(wire::Route route, const wire::Message& answer);
+  void fetch_ahead(Instant now, const wire::Credentials& session);
   void fill_holes(Instant now, const wire::Credentials& session);
   void on_recall(Instant now, const wire::Recall& recall);
   bool is_idle() const;

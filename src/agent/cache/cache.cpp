@@ -16,6 +16,8 @@ constexpr uint32_t kHitsBeforeCopy = 4;
 constexpr size_t kMaxCopiesInAnswer = 4;
 constexpr uint32_t kMaxUnreadPatches = 64;
 constexpr size_t kMaxPatchedBytes = 512 << 10;
+constexpr size_t kMaxScouts = 2048;
+constexpr Duration kSweepPeriod = 2s;
 
 }  // namespace
 
@@ -61,7 +63,13 @@ std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& 
   const Key& key = subject_of(read);
   const auto place = policy_.place_of(key.bytes);
   const uint32_t streak = policy_.on_read(session, place, key);
-  if (auto* miss = std::get_if<cache::Miss>(&outcome)) {
+  auto* miss = std::get_if<cache::Miss>(&outcome);
+  const bool walks = !std::holds_alternative<Get>(read) && !std::holds_alternative<Data>(read);
+  if (Scout* scout = is_miss || !used.empty() ? scout_for(now, session, is_miss || walks) : nullptr) {
+    const auto reached = is_miss ? miss->position() : cache::Position{used.back()->range->span().begin};
+    scout->on_read(now, holdings_, {key, place, walks, is_miss, reached});
+  }
+  if (is_miss) {
     missed_ = {std::move(*miss), place, streak};
     return std::nullopt;
   }
@@ -72,6 +80,26 @@ std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& 
   policy_.on_hit(place, result.nodes.packed.size());
   for (Holdings::Entry* entry : used) on_hit(now, *entry, streak, largest_copy, copies);
   return std::move(result);
+}
+
+Scout* Cache::scout_for(Instant now, SessionId session, bool starts) {
+  if (const auto found = scouts_.find(session); found != scouts_.end()) return &found->second;
+  if (!starts) return nullptr;
+  if (now > scouts_swept_at_ + kSweepPeriod) {
+    scouts_swept_at_ = now;
+    absl::erase_if(scouts_, [&](const auto& each) { return each.second.is_idle(now); });
+  }
+  return scouts_.size() < kMaxScouts ? &scouts_[session] : nullptr;
+}
+
+std::vector<wire::Reads> Cache::fetch_ahead(Instant now, const wire::Credentials& session) {
+  std::vector<wire::Reads> asks;
+  if (Scout* scout = scout_for(now, session.id, false)) {
+    scout->fetch_ahead(holdings_, [&](const Key& record, size_t bytes) {
+      return fetcher_.fetch_ahead(now, session, record, bytes, asks);
+    });
+  }
+  return asks;
 }
 
 void Cache::on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t largest_copy,

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "agent/cache/fetcher.h"
+#include "agent/cache/scout.h"
 #include "agent/cache/turns.h"
 #include "agent/counters.h"
 #include "tree/span_index.h"
@@ -27,6 +28,8 @@ class Cache {
   Served serve(Instant now, const wire::Reads& reads, size_t largest_copy);
   // For reads that serve() could not answer, as they are forwarded. May add a FillRequest.
   void before_forwarding(Instant now, wire::Reads& reads);
+  // Fetches of the records that the session is expected to read next, after a serve().
+  std::vector<wire::Reads> fetch_ahead(Instant now, const wire::Credentials& session);
   // Takes the Fill out, if there is one. Returns the grant that was kept for it.
   std::optional<wire::Reply> on_answers(Instant now, wire::Answers& answers) {
     return fetcher_.on_answers(now, answers);
@@ -72,6 +75,7 @@ class Cache {
   void on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t largest_copy,
               std::vector<wire::Copy>& copies);
   bool copy(Instant now, Holdings::Entry& entry, size_t largest_copy, std::vector<wire::Copy>& copies);
+  Scout* scout_for(Instant now, SessionId session, bool starts);
   bool is_being_written(const Span& span) const;
   void patch(const Update& update);
 
@@ -81,6 +85,8 @@ class Cache {
   Fetcher fetcher_;
   Turns turns_{holdings_, counters_};
   absl::flat_hash_map<Exchange, Write> writes_;  // Every Request in flight.
+  absl::flat_hash_map<SessionId, Scout> scouts_;
+  Instant scouts_swept_at_;
   SpanIndex<Exchange> being_written_;
   std::optional<Fetcher::Missed> missed_;  // By the last serve().
 };

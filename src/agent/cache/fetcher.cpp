@@ -10,6 +10,9 @@ namespace larch::agent {
 namespace {
 
 constexpr size_t kMaxFetches = 256;
+constexpr size_t kMaxFetchesAhead = 1024;
+constexpr size_t kBytesPerFetch = 128;  // Beside its nodes.
+constexpr Duration kLongestLead = 2s;   // A record that is unread by then has been passed over.
 constexpr size_t kMaxHoles = 128;
 constexpr int kMostUnreadRefills = 16;  // A hole then waits for a miss.
 // A shorter one has only held up a writer. One may be chance, but two in a row are a counter.
@@ -60,7 +63,8 @@ const Key& subject_of(const Read& read) {
 }
 
 void Fetcher::on_miss(Instant now, Missed missed, wire::Reads& reads) {
-  Fetch fetch{.miss = std::move(missed.miss), .place = missed.place};
+  Fetch fetch{.miss = std::move(missed.miss), .place = missed.place, .asked_at = now};
+  if (records_ahead_.contains(missed.place.record)) return;
   if (can_fetch(fetch.miss.position()) && choose_bounds(now, reads, missed.streak, fetch)) {
     fetches_.push_back(ask(std::move(fetch), reads));
   }
@@ -114,19 +118,41 @@ std::optional<wire::Reads> Fetcher::fetch_for_lock(const wire::Request& request,
   if (!plan) return std::nullopt;
 
   Fetch fetch{.miss = {name.bytes}, .place = place};
-  if (known && !held->second.wide) {
-    bound_by_stale(held, fetch);
-  } else {
-    fetch.bounds = record_of(name, place);
-    follow(*plan, fetch);
-    narrow(fetch);
-  }
+  bound_by_record(name, *plan, fetch);
+  if (!fetch.stale) narrow(fetch);
   ++counters_.fetches_with_locks;
   wire::Reads reads = own_reads(request.session, tag, name);
   reads.for_lock = request.number;
   fetch = ask(std::move(fetch), reads);
   for_locks_.emplace(Exchange(fetch.exchange), std::move(fetch));
   return reads;
+}
+
+void Fetcher::bound_by_record(const Key& key, const FillPolicy::Plan& plan, Fetch& fetch) {
+  const auto stale = holdings_.ranges().find({key.bytes});
+  if (stale != holdings_.ranges().end() && !stale->second.borrowed && !stale->second.wide)
+    return bound_by_stale(stale, fetch);
+  fetch.bounds = record_of(key, fetch.place);
+  follow(plan, fetch);
+}
+
+Trail::Outcome Fetcher::fetch_ahead(Instant now, const wire::Credentials& session, const Key& record,
+                                    size_t bytes, std::vector<wire::Reads>& asks) {
+  if (record.bytes.size() >= kMaxKeyBytes || holdings_.holds({record.bytes})) return Trail::Outcome::needless;
+  const auto place = policy_.place_of(record.bytes);
+  if (place.record == place.file || records_ahead_.contains(place.record)) return Trail::Outcome::needless;
+  const auto plan = policy_.plan_for_trail(now, place);
+  bytes += kBytesPerFetch;
+  if (!plan || ahead_.size() == kMaxFetchesAhead || !window_.has_room(bytes)) return Trail::Outcome::no_room;
+
+  Fetch fetch{.miss = {record.bytes}, .place = place, .asked_at = now, .bytes_ahead = bytes};
+  bound_by_record(record, *plan, fetch);
+  fetch = ask(std::move(fetch), asks.emplace_back(own_reads(session, ++last_tag_, record)));
+  ahead_.emplace(Exchange(fetch.exchange), std::move(fetch));
+  records_ahead_.insert(place.record);
+  window_.on_asked(bytes);
+  ++counters_.fetches_ahead;
+  return Trail::Outcome::asked;
 }
 
 bool Fetcher::keep_grant(wire::Reply& reply) {
@@ -202,6 +228,7 @@ Fetcher::Fetch Fetcher::ask(Fetch fetch, wire::Reads& reads) const {
 
 std::optional<Fetcher::Fetch> Fetcher::take(const Exchange& exchange) {
   if (auto for_lock = for_locks_.extract(exchange)) return std::move(for_lock.mapped());
+  if (auto ahead = ahead_.extract(exchange)) return std::move(ahead.mapped());
   const auto found = std::find_if(fetches_.begin(), fetches_.end(),
                                   [&](const Fetch& each) { return each.exchange == exchange; });
   if (found == fetches_.end()) return std::nullopt;
@@ -217,7 +244,16 @@ std::optional<wire::Reply> Fetcher::on_answers(Instant now, wire::Answers& answe
     if (fill) on_unasked(now, *fill);
     return {};
   }
-  if (fill) {
+  if (fetch->asked_at) window_.on_round_trip(now - *fetch->asked_at);
+  const bool is_ahead = fetch->bytes_ahead > 0;
+  if (is_ahead) {
+    records_ahead_.erase(fetch->place.record);
+    window_.on_answered(now, fetch->bytes_ahead,
+                        fill ? now - fetch->asked_at.value_or(now) : Duration::max());
+  }
+  if (fill && is_ahead && holdings_.holds(fetch->miss.position())) {
+    release(*fill);  // It would take the place of a wider range that has come meanwhile.
+  } else if (fill) {
     install(now, *fetch, *fill);
   } else if (answers.status == Status::ok) {
     ++counters_.fills_declined;
@@ -247,8 +283,10 @@ void Fetcher::install(Instant now, Fetch& fetch, const wire::Fill& fill) {
   Holding holding{.place = overflowed ? policy_.place_of(fetch.miss.key) : fetch.place,
                   .wide = fetch.plan.wide || overflowed,
                   .refilled = fetch.stale.has_value(),
+                  .ahead = fetch.bytes_ahead > 0,
                   .unread_refills = fetch.unread_refills,
-                  .since = now};
+                  .since = now,
+                  .viewed = fetch.bytes_ahead > 0};
   for (const Span& hole : fill.left_out) {
     ++counters_.keys_left_out;
     if (!holding.wide) continue;
@@ -269,6 +307,7 @@ void Fetcher::release(const wire::Fill& fill) {
 
 void Fetcher::on_recall(Instant now, Holdings::Iterator range) {
   Holdings::Entry& entry = range->second;
+  if (entry.ahead && !entry.was_read && now < entry.since + kLongestLead) policy_.on_spoilt(now, entry.place);
   const bool is_churning = now < entry.since + kShortestUsefulLease;
   if (!entry.wide || !entry.refilled || is_churning) policy_.on_loss(entry.place, entry.range->bytes());
   if (!entry.wide) return holdings_.forget(range);
@@ -312,6 +351,9 @@ std::vector<wire::Reads> Fetcher::fill_holes(Instant now, const wire::Credential
 void Fetcher::clear() {
   fetches_.clear();
   for_locks_.clear();
+  ahead_.clear();
+  records_ahead_.clear();
+  window_ = {};
   holes_.clear();
 }
 

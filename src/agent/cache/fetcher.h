@@ -1,12 +1,15 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <optional>
 #include <tuple>
 #include <vector>
 
+#include "agent/cache/ahead_window.h"
 #include "agent/cache/holdings.h"
+#include "agent/cache/trail.h"
 #include "agent/counters.h"
 #include "cache/lookup.h"
 
@@ -40,7 +43,11 @@ class Fetcher {
   // only sessions, so they borrow the caller's.
   std::vector<wire::Reads> fill_holes(Instant now, const wire::Credentials& session);
 
-  bool busy() const { return !fetches_.empty() || !for_locks_.empty(); }
+  // Adds to `asks` a fetch of a record of about that size, which the session is expected to read.
+  Trail::Outcome fetch_ahead(Instant now, const wire::Credentials& session, const Key& record, size_t bytes,
+                             std::vector<wire::Reads>& asks);
+
+  bool busy() const { return !fetches_.empty() || !for_locks_.empty() || !ahead_.empty(); }
   void clear();
 
  private:
@@ -54,10 +61,13 @@ class Fetcher {
     std::optional<Nodes> stale;  // What was once held for the bounds.
     int unread_refills = 0;
     std::optional<wire::Reply> grant;
+    std::optional<Instant> asked_at;  // If the leader answers it at once.
+    size_t bytes_ahead = 0;           // Its share of the window, if it is along a trail.
   };
 
   bool can_fetch(cache::Position position) const;
   bool choose_bounds(Instant now, const wire::Reads& reads, uint32_t streak, Fetch& fetch);
+  void bound_by_record(const Key& key, const FillPolicy::Plan& plan, Fetch& fetch);
   void bound_by_stale(Holdings::Iterator stale, Fetch& fetch);
   void follow(const FillPolicy::Plan& plan, Fetch& fetch) const;
   void narrow(Fetch& fetch);
@@ -76,6 +86,10 @@ class Fetcher {
   std::vector<Fetch> fetches_;
   // These may last as long as a lock is waited for, so they stand in the way of no other.
   absl::flat_hash_map<Exchange, Fetch> for_locks_;
+  // Nor do these, which are many, but for a miss of the same record.
+  absl::flat_hash_map<Exchange, Fetch> ahead_;
+  absl::flat_hash_set<uint64_t> records_ahead_;
+  AheadWindow window_;
   std::vector<std::string> holes_;  // Where those begin that are to be filled before they are missed.
   wire::ReadsId last_tag_;
 };

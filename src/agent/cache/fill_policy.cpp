@@ -35,6 +35,8 @@ constexpr Duration kAllowancePerPiece = 4ms;
 constexpr Duration kMostAllowance = 4s;
 constexpr int kPiecesInWideFill = 40;
 
+constexpr Duration kSpoiltFor = 2s;
+
 constexpr size_t kMaxFiles = 1 << 14;
 constexpr size_t kStreaks = 1 << 14;
 
@@ -122,6 +124,14 @@ bool FillPolicy::may_fetch_ahead(Instant now, Place place, int pieces) {
   spent_until = then;
   return true;
 }
+
+std::optional<FillPolicy::Plan> FillPolicy::plan_for_trail(Instant now, Place place) {
+  const Account& file = account(place.file);
+  if (file.credit <= 0 || now < file.spoilt_until) return std::nullopt;
+  return Plan{.budget = kRecordBudget};
+}
+
+void FillPolicy::on_spoilt(Instant now, Place place) { account(place.file).spoilt_until = now + kSpoiltFor; }
 
 bool FillPolicy::is_scattering(Instant now, const Miss& miss) {
   Streak& run = streak(miss.session, miss.place);

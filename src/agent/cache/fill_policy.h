@@ -52,6 +52,10 @@ class FillPolicy {
   std::optional<Plan> plan_for_lock(SessionId session, Place place);
   // Takes so many pieces, which no read has asked for, from the file's allowance.
   bool may_fetch_ahead(Instant now, Place place, int pieces = 1);
+  // For a record that a session is expected to read. None in a file that is in debt, or lately spoilt.
+  std::optional<Plan> plan_for_trail(Instant now, Place place);
+  // Such a record has held up a writer before anybody read it, as when several machines serve one queue.
+  void on_spoilt(Instant now, Place place);
 
   void on_hit(Place place, size_t bytes);
   // Hits on a client's copy aren't seen here, so the reads that earned the copy stand for them.
@@ -68,6 +72,7 @@ class FillPolicy {
     uint64_t last_filled_in_debt = 0;  // A record.
     uint32_t wide_fills_left = 0;
     Instant allowance_spent_until;
+    Instant spoilt_until;
     uint32_t locks_read = 0;  // Falls with each lock, and rises faster if its session reads on under it.
   };
   struct Streak {

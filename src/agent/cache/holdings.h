@@ -20,6 +20,7 @@ struct Holding {
   bool wide = false;      // A piece of something larger than a record.
   bool borrowed = false;  // For one turn under a lock, whose next holder would have to recall it.
   bool refilled = false;  // It has taken the place of a stale range.
+  bool ahead = false;     // It was fetched along a trail.
   int unread_refills = 0;
   Instant since;
   uint32_t hits = 0;     // Since it last changed or was copied.
@@ -41,6 +42,10 @@ class Holdings {
   Map& ranges() { return ranges_; }
   size_t largest_range() const { return max_bytes_ / 4; }
   Iterator find(wire::RangeId id);  // Or the end of the ranges.
+  bool holds(cache::Position position) {
+    const auto at = ranges_.find(position);
+    return at != ranges_.end() && at->second.id;
+  }
 
   // It takes the place of any that it overlaps.
   void add(std::shared_ptr<const cache::Range> range, const Holding& holding);

@@ -1,3 +1,5 @@
+#include <fmt/core.h>
+
 #include "fill/pieces.h"
 #include "server/reads/read_job.h"
 #include "tree/map_reader.h"
@@ -392,7 +394,7 @@ TEST_F(AgentCache, RecordsCostTheSameAtAnyDepth) {
         tree_[file.child(record, number).bytes] = std::string(100, 'x');
     }
     read(Get{file.child(200, 1)});
-    for (int record = 1; record <= 10; ++record) {
+    for (const int record : {150, 3, 320, 41, 107, 390, 9, 177, 350, 64}) {  // None can be foreseen.
       run(50ms);
       renew();
       const int trips = round_trips_;
@@ -449,6 +451,104 @@ TEST_F(AgentCache, AChartThatIsRecalledAfterEveryViewStillCostsOneRoundTrip) {
     ASSERT_EQ(round_trips_of_view(1), 1);
     recall_latest();
   }
+}
+
+// ^INDEX(n,order) leads all over ^ORDER, and a piece of each order leads all over ^DRUG.
+class AgentAhead : public AgentCache {
+ protected:
+  static constexpr int kRecords = 5003;
+
+  static int order_at(int n) { return 1000 + n * 1237 % kRecords; }
+  static std::string drug_of(int order) { return fmt::format("d-{}", order * 733 % kRecords); }
+
+  void SetUp() override {
+    for (int n = 0; n < kRecords; ++n) {
+      const int order = order_at(n);
+      tree_[Key::of("INDEX", n + 100'000, order).bytes] = "";
+      tree_[Key::of("ORDER", order, 0).bytes] = fmt::format("x^y^{};DRUG(^z", drug_of(order));
+      tree_[Key::of("NOTE", order).bytes] = "note";
+      tree_[Key::of("DRUG", drug_of(order)).bytes] = "drug";
+    }
+    start(64 << 20);
+  }
+
+  // Nothing is answered until the reader must wait. The link is too long for wide fills.
+  Result read_far(const Read& read) {
+    receive(client_,
+            wire::Reads{.session = kSession, .tag = ++last_reads_, .allow_cached = true, .reads = {read}});
+    if (auto cached = sent<wire::Answers>(client_); !cached.empty()) return cached.at(0).results.at(0);
+    ++waits_;
+    wait();
+    return sent<wire::Answers>(client_).at(0).results.at(0);
+  }
+  void wait() {
+    const uint64_t queued = asked() - std::exchange(answered_, asked());
+    most_queued_ = std::max(most_queued_, queued);
+    now_ += 25ms + static_cast<int>(queued) * time_per_record_;
+    answer_forwarded();
+    renew();
+  }
+  void list(int n, bool in_full = false) {
+    const int order = order_at(n);
+    read_far(Order{Key::of("INDEX", n + 100'000 + (backwards_ ? 1 : -1)), backwards_});
+    EXPECT_EQ(read_far(Get{Key::of("ORDER", order, 0)}).value, tree_[Key::of("ORDER", order, 0).bytes]);
+    if (!in_full) return;
+    EXPECT_EQ(read_far(Get{Key::of("NOTE", order)}).value, "note");
+    EXPECT_EQ(read_far(Get{Key::of("DRUG", drug_of(order))}).value, "drug");
+  }
+  uint64_t asked() { return core_->counters().fetches_ahead; }
+
+  Duration time_per_record_{};
+  bool backwards_ = false;
+  int waits_ = 0;
+  uint64_t answered_ = 0;
+  uint64_t most_queued_ = 0;
+};
+
+TEST_F(AgentAhead, FollowsAnIndexToSeveralFilesAndAPointerInEachRecord) {
+  for (int n = 0; n < 2000; ++n) list(n, true);
+  EXPECT_LT(waits_, 6000 / 100);
+}
+
+TEST_F(AgentAhead, FollowsAnIndexBackwardsPastEntriesThatAreNotWanted) {
+  backwards_ = true;
+  for (int n = 4000; n > 0; n -= 2) list(n);
+  EXPECT_LT(waits_, 2000 / 50);
+}
+
+TEST_F(AgentAhead, FetchesNothingForReadsThatFollowNoOrder) {
+  for (int n = 1; n < 300; ++n) list(n * n * 911 % kRecords);
+  EXPECT_EQ(asked(), 0);
+}
+
+TEST_F(AgentAhead, AShortListWastesLittle) {
+  for (int n = 0; n < 5; ++n) list(n);
+  EXPECT_GT(asked(), 0);
+  EXPECT_LE(asked(), 16);
+  wait();
+  EXPECT_EQ(core_->leftover(), "");
+}
+
+TEST_F(AgentAhead, BuildsNoLongQueueOnAThinLink) {
+  for (int n = 0; n < kRecords; ++n) tree_[Key::of("ORDER", order_at(n), 1).bytes] = std::string(2000, 'x');
+  time_per_record_ = 4ms;
+  for (int n = 0; n < 1000; ++n) list(n);
+  EXPECT_GT(asked(), 900);
+  EXPECT_LE(most_queued_, 16);
+}
+
+TEST_F(AgentAhead, ARecallEndsWhatWasFetchedAheadAndPausesTheFetching) {
+  for (int n = 0; n < 2; ++n) list(n);
+  const wire::RangeId before = last_range_;
+  list(2);
+  for (wire::RangeId id = before + 1; id <= last_range_; ++id)
+    receive(uplink_, wire::Recall{++last_recall_, false, {id}});
+  tree_[Key::of("ORDER", order_at(4), 0).bytes] = "changed";
+  const uint64_t until_then = asked();
+  for (int n = 3; n < 20; ++n) list(n);
+  EXPECT_EQ(asked(), until_then);
+  for (int n = 20; n < 400; ++n) list(n);
+  EXPECT_LT(waits_, 120);
 }
 
 }  // namespace
