@@ -98,6 +98,7 @@ void Core::on_close(Instant now, wire::ConnectionId connection, const std::strin
 Instant Core::poll(Instant now) {
   if (stopping_) return kNever;
   const Instant wake = uplink_.poll(now);
+  if (cache_) cache_->turns().end_long_turns(now);
   if (cache_ && uplink_.take_sent()) send_releases();
   reassure_clients(now);
   return std::min(wake, uplink_.flush(now));

@@ -11,6 +11,8 @@ namespace larch::agent {
 namespace {
 
 constexpr size_t kMostBringingNames = 4096;
+constexpr Duration kLongestTurn = 5s;  // Beside that, a round trip saved is nothing.
+constexpr Duration kSweepPeriod = 1s;
 
 }  // namespace
 
@@ -81,6 +83,17 @@ std::optional<wire::Reply> Turns::on_brought(const wire::Brought& brought) {
 void Turns::on_client_gone(wire::Route route) {
   for (auto next = turns_.begin(); next != turns_.end();)
     end_turns((next++)->first, [&](Turn& turn) { return turn.route == route; });
+}
+
+void Turns::end_long_turns(Instant now) {
+  if (now < next_sweep_) return;
+  next_sweep_ = now + kSweepPeriod;
+  for (auto next = turns_.begin(); next != turns_.end();) {
+    end_turns((next++)->first, [&](Turn& turn) {
+      if (turn.is_reported) turn.swept_at = std::min(turn.swept_at, now);
+      return turn.swept_at < now - kLongestTurn;
+    });
+  }
 }
 
 void Turns::on_detached() {

@@ -34,6 +34,8 @@ class Turns {
   bool needs_lease() const { return !expectant_.empty(); }
   bool empty() const { return turns_.empty() && expectant_.empty(); }
   void on_client_gone(wire::Route route);
+  // A session that its client has abandoned never unlocks. Call this often.
+  void end_long_turns(Instant now);
   void on_detached();
 
  private:
@@ -43,6 +45,7 @@ class Turns {
     wire::Route route;
     bool is_reported = false;  // The leader wants to hear of it.
     bool awaits_ranges = false;
+    Instant swept_at = kNever;  // First, since it was reported.
     std::optional<wire::Reply> grant;
     std::vector<wire::RangeId> ranges;
     std::vector<Read> reads;
@@ -58,6 +61,7 @@ class Turns {
   absl::flat_hash_map<SessionId, std::vector<Turn>> turns_;  // The innermost last.
   absl::flat_hash_set<SessionId> expectant_;
   absl::flat_hash_set<std::string> bringing_names_;
+  Instant next_sweep_;
 };
 
 }  // namespace larch::agent

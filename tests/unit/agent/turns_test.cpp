@@ -59,6 +59,18 @@ TEST_F(AgentTurns, ItsClientWakesMeanwhile) {
   EXPECT_THAT(sent<wire::Soon>(client_), SizeIs(1));
 }
 
+TEST_F(AgentTurns, ATurnThatIsNeverUnlockedIsForgotten) {
+  begin_turn();
+  EXPECT_EQ(core_->leftover(), "a turn under a lock");
+  for (int step = 0; step < 80; ++step) {
+    run(100ms);
+    for (const auto& beat : sent<wire::Heartbeat>(uplink_))
+      receive(uplink_, wire::HeartbeatReply{beat.tag, 500ms});
+  }
+  EXPECT_EQ(core_->counters().silences, 0);
+  EXPECT_EQ(core_->leftover(), "");
+}
+
 TEST_F(AgentTurns, ATimeoutDoesNotWaitAndItsRangesGoBack) {
   reply({Status::lock_timeout});
   EXPECT_THAT(sent<wire::Reply>(client_), SizeIs(1));
