@@ -221,11 +221,11 @@ void report(const replica::Comparison& comparison) {
 }
 
 void add_verify(CLI::App& larch) {
-  auto seconds = std::make_shared<uint32_t>(std::chrono::seconds(12h).count());
+  auto seconds = std::make_shared<uint32_t>(INT32_MAX);
   CLI::App& command = *larch.add_subcommand("verify", "Compare the replicas' contents at one log entry");
   const auto cluster = ClusterOptions::add_to(command);
-  command.add_option("--timeout", *seconds, "Seconds that the servers may take to read their stores")
-      ->capture_default_str();
+  command.add_option("--timeout", *seconds,
+                     "Seconds that the servers may take to read their stores; no limit by default");
   command.footer("Exits 0 if all are the same, 3 if they differ, and 1 if any could not be compared.");
   command.callback([cluster, seconds] {
     report(replica::compare_replicas(cluster->load(), std::chrono::seconds(*seconds)));

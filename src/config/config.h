@@ -36,10 +36,10 @@ struct Agent {
 
 struct Config {
   std::filesystem::path certificates;
-  std::filesystem::path witness;              // A folder; see prepare_witness_folder.
-  uint64_t memory_bytes = uint64_t{1} << 30;  // For each server's caches and write buffers together.
-  bool page_cache = true;                     // Whether the store also uses the kernel's cache.
-  uint32_t packet_budget = 0;                 // What a server may send a second. Zero is no limit.
+  std::filesystem::path witness;  // A folder; see prepare_witness_folder.
+  uint64_t memory_bytes = 0;      // Zero if the file doesn't say. See memory.h.
+  bool page_cache = true;         // Whether the store also uses the kernel's cache.
+  uint32_t packet_budget = 0;     // What a server may send a second. Zero is no limit.
   std::vector<Server> servers;
   Agent agent;
 

@@ -6,6 +6,7 @@
 
 #include "base/file.h"
 #include "config/config.h"
+#include "config/memory.h"
 #include "net/address.h"
 
 namespace larch::config {
@@ -15,7 +16,6 @@ namespace fs = std::filesystem;
 
 constexpr int64_t kLastPort = 65535;
 constexpr int64_t kLastServerId = 1'000'000;
-constexpr uint64_t kLeastMemory = 32 << 20;
 
 [[noreturn]] void refuse(const fs::path& file, const toml::source_region& where, std::string_view cause) {
   throw std::runtime_error(fmt::format("{}:{}: {}", file.string(), where.begin.line, cause));
@@ -156,7 +156,8 @@ Config read_config(const fs::path& file, const toml::table& table) {
   config.certificates = section.required(&Section::path, "certificates");
   config.witness = section.path("witness").value_or(default_witness_folder());
   config.memory_bytes = section.size("memory").value_or(config.memory_bytes);
-  if (config.memory_bytes < kLeastMemory) section.refuse("memory", "a server needs at least 32MiB");
+  if (section.size("memory").value_or(kLeastMemory) < kLeastMemory)
+    section.refuse("memory", "a server needs at least 32MiB");
   config.page_cache = section.flag("page_cache").value_or(config.page_cache);
   config.packet_budget = static_cast<uint32_t>(
       section.number("packet_budget", kLeastPacketBudget, kMostPacketBudget).value_or(0));
@@ -215,10 +216,10 @@ std::string to_toml(const Config& config) {
   toml::array servers;
   for (const Server& server : config.servers) servers.push_back(to_table(server));
   toml::table table{{"certificates", config.certificates.string()},
-                    {"memory", size_text(config.memory_bytes)},
                     {"page_cache", config.page_cache},
                     {"server", servers},
                     {"agent", to_table(config.agent)}};
+  if (config.memory_bytes != 0) table.insert("memory", size_text(config.memory_bytes));
   if (config.packet_budget != 0) table.insert("packet_budget", int64_t{config.packet_budget});
   if (!config.witness.empty() && config.witness != default_witness_folder()) {
     table.insert("witness", config.witness.string());

@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "base/threads/cores.h"
+#include "config/memory.h"
 #include "daemon/disk_host.h"
 #include "daemon/machine_watch.h"
 #include "metrics/exporter.h"
@@ -53,10 +54,11 @@ std::string trouble_in(const Health& health) {
 // its.
 storage::DataFolder open_data_folder(const config::Config& config, ServerId id) {
   try {
-    return {config.server(id).data,
-            {config.cluster_id(), id},
-            {.witness_folder = config.witness,
-             .store = {.memory_bytes = config.memory_bytes, .page_cache = config.page_cache}}};
+    return {
+        config.server(id).data,
+        {config.cluster_id(), id},
+        {.witness_folder = config.witness,
+         .store = {.memory_bytes = memory_of(config, id), .page_cache = config.page_cache, .serves = true}}};
   } catch (const std::system_error& error) {
     const int code = error.code().value();
     if (code == EIO || code == ENOSPC || code == EDQUOT) storage::stop_on_disk_error(error.what());

@@ -9,6 +9,7 @@
 #include "admin/status.h"
 #include "base/codec.h"
 #include "base/log.h"
+#include "config/memory.h"
 #include "launch/setup.h"
 #include "net/descriptor.h"
 #include "net/tls/authority.h"
@@ -225,12 +226,12 @@ void restore_server(const Archive& archive, const Point& point, const config::Co
         "one; make new certificates in an empty folder with `larch init`");
   }
   launch::check_never_ran(config, id);
-  net::raise_descriptor_limit();  // A store keeps every table open.
+  net::raise_descriptor_limit();
   const consensus::Membership founders = launch::founders_of(config);
   storage::DataFolder::form_from(
       config.server(id).data, {config.cluster_id(), id}, [&](const storage::Path& into) {
         archive.check(point.backup, into);
-        storage::RocksStore store(into, {.memory_bytes = config.memory_bytes});
+        storage::RocksStore store(into, {.memory_bytes = memory_of(config, id)});
         Replay(store).run_to(archive, point);
         consensus::SnapshotPosition position = storage::position_of(store.bookmark());
         position.membership = founders;

@@ -37,6 +37,8 @@ struct Changes {
 // A store that is short of memory revokes what is pinned, but spares a scan of everything, which may take
 // hours.
 enum class Grip { walk, whole_scan };
+// So many cursors of a whole scan, made one after another, can move at once.
+inline constexpr size_t kLanesOfScan = 16;
 
 // The tree and the state machine's own records, whose keys start with a zero byte and then a letter.
 // One thread writes while any number read. An I/O error stops the process.
@@ -53,9 +55,22 @@ class Store : public Reader {
   virtual std::shared_ptr<Reader> pin(Grip grip) = 0;
   // The memory that views may take for changes that they show and their pins don't.
   virtual size_t room_for_views() const { return SIZE_MAX; }
+  // Sorted positions, about a table apart, at which to divide a scan. Any thread's call, and a slow one.
+  virtual std::vector<std::string> landmarks() { return {}; }
   // A cursor that leaves the way clear for those that follow within seconds: they need not step over the
   // deleted keys that it did. Any thread's call.
   virtual std::unique_ptr<Cursor> scout(Span span) { return cursor(std::move(span)); }
 };
+
+// The span, in order, cut at each of the store's landmarks.
+inline std::vector<Span> ranges_of(const Span& span, const std::vector<std::string>& landmarks) {
+  std::vector<Span> ranges{span};
+  for (auto cut = std::ranges::upper_bound(landmarks, span.begin); cut != landmarks.end() && *cut < span.end;
+       ++cut) {
+    ranges.back().end = *cut;
+    ranges.push_back({*cut, span.end});
+  }
+  return ranges;
+}
 
 }  // namespace larch::state

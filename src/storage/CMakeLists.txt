@@ -1,4 +1,4 @@
-larch_library(storage larch_consensus larch_state dep_rocksdb dep_xxhash dep_absl)
+larch_library(storage larch_consensus larch_net larch_state dep_rocksdb dep_xxhash dep_absl)
 
 # See rocks/damage_watch.cpp. The link fails if RocksDB has no such function.
 set(read_block _ZN7rocksdb12BlockFetcher17ReadBlockContentsEv)

@@ -25,6 +25,7 @@ class WriteBehind final : public state::Store {
   void start_flush() override;
   std::shared_ptr<Reader> pin(state::Grip grip) override;
   size_t room_for_views() const override { return below_.room_for_views(); }
+  std::vector<std::string> landmarks() override { return below_.landmarks(); }
   std::unique_ptr<Cursor> scout(Span span) override;
 
  private:

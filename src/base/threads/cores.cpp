@@ -8,6 +8,8 @@
 #include <fstream>
 #include <string>
 
+#include "base/control_groups.h"
+
 namespace larch {
 namespace {
 
@@ -28,19 +30,9 @@ std::optional<size_t> cores_of_group(const fs::path& folder) {
 
 std::optional<size_t> cores_in_quota(const fs::path& root) {
   std::optional<size_t> fewest;
-  std::ifstream groups(root / "proc/self/cgroup");
-  std::string number;
-  std::string controllers;  // None in version 2.
-  std::string group;
-  while (std::getline(groups, number, ':') && std::getline(groups, controllers, ':') &&
-         std::getline(groups, group)) {
-    if (!controllers.empty() && ("," + controllers + ",").find(",cpu,") == std::string::npos) continue;
-    // A container may be told the host's name for its group, yet have that group mounted at the top.
-    for (fs::path below = fs::path(group).relative_path();; below = below.parent_path()) {
-      const std::optional<size_t> cores = cores_of_group(root / "sys/fs/cgroup" / controllers / below);
-      if (cores && (!fewest || *cores < *fewest)) fewest = cores;
-      if (below.empty()) break;
-    }
+  for (const fs::path& folder : control_groups("cpu", root)) {
+    const std::optional<size_t> cores = cores_of_group(folder);
+    if (cores && (!fewest || *cores < *fewest)) fewest = cores;
   }
   return fewest;
 }

@@ -66,7 +66,7 @@ ScratchStore::ScratchStore(const Archive& archive, const Backup& backup, const s
   storage::make_folder(folder_);
   lock_ = storage::lock_folder(folder_);
   storage::delete_at_a_stop(folder_);
-  net::raise_descriptor_limit();  // A store keeps every table open.
+  net::raise_descriptor_limit();
   storage::set_damage_advice(
       fmt::format("That is a table of backup {0}. `larch restore --check --backup {0}` names its file, and "
                   "an earlier backup may serve.",

@@ -10,6 +10,8 @@ namespace {
 
 constexpr uint64_t kTablesBetweenJoins = 32;
 constexpr uint64_t kMostTablesTidied = 48;  // At a time, since a large kill's space may be waiting.
+// A large store is listed the less often, so that a slice or a new table costs the same at any size.
+constexpr uint64_t kTablesListedPerUse = 256;
 constexpr uint64_t kTablesInSlice = 2;
 // A slice has a table of the level above at each end, and both must fit.
 constexpr uint64_t kWideTablesInRoom = 3;
@@ -31,7 +33,8 @@ void CompactionPolicy::want(Chore chore) {
 CompactionPolicy::Action CompactionPolicy::next(Instant now) {
   if (now >= reclaim_again_at_) want(Chore::reclaim);
   if (disk_.refusals() != refusals_seen_) want(Chore::split);
-  if (disk_.tables_written() >= tables_at_last_join_ + kTablesBetweenJoins) want(Chore::join);
+  if (disk_.tables_written() >= tables_at_last_join_ + kTablesBetweenJoins + tables_ / kTablesListedPerUse)
+    want(Chore::join);
   for (;;) {
     std::optional<Action> action;
     if (splitting_) {
@@ -43,8 +46,9 @@ CompactionPolicy::Action CompactionPolicy::next(Instant now) {
     } else if (chore_ == Chore::tidy) {
       action = go_on_tidying();
     } else if (std::exchange(chore_, std::nullopt) == Chore::join) {
-      if (auto runs = runs_of_small_tables(disk_.levels(), table_bytes_); !runs.empty())
-        return Join{std::move(runs)};
+      const Levels levels = disk_.levels();
+      tables_ = levels.empty() ? 0 : levels.back().size();
+      if (auto runs = runs_of_small_tables(levels, table_bytes_); !runs.empty()) return Join{std::move(runs)};
     } else if (wanted_.empty()) {
       return Rest{reclaim_again_at_};
     } else {
@@ -180,16 +184,18 @@ bool CompactionPolicy::has_room_for_copy(uint64_t bytes) const {
          space.free > space.unflushed + std::min(space.stored, bytes);
 }
 
-std::string CompactionPolicy::last_key_of_slice(const std::string& begin) const {
-  std::vector<std::pair<std::string, uint64_t>> ends;
-  for (Level& level : disk_.levels()) {
-    for (Table& table : level) {
-      if (table.last >= begin) ends.emplace_back(std::move(table.last), table.bytes);
+std::string CompactionPolicy::last_key_of_slice(const std::string& begin) {
+  if (slices_of_listing_++ >= table_ends_.size() / kTablesListedPerUse) {
+    slices_of_listing_ = 0;
+    table_ends_.clear();
+    for (Level& level : disk_.levels()) {
+      for (Table& table : level) table_ends_.emplace_back(std::move(table.last), table.bytes);
     }
+    std::ranges::sort(table_ends_);
   }
-  std::ranges::sort(ends);
+  const auto first = std::ranges::lower_bound(table_ends_, begin, {}, &TableEnd::first);
   uint64_t passed = 0;
-  for (const auto& [last, bytes] : ends) {
+  for (const auto& [last, bytes] : std::span(first, table_ends_.end())) {
     passed += bytes;
     if (passed >= kTablesInSlice * table_bytes_) return last;
   }

@@ -100,7 +100,7 @@ class CompactionPolicy {
   std::optional<Action> go_on_tidying();
   void put_off_stretch(Instant now);
   bool has_room_for_copy(uint64_t bytes) const;
-  std::string last_key_of_slice(const std::string& begin) const;
+  std::string last_key_of_slice(const std::string& begin);
 
   const Disk& disk_;
   const uint64_t table_bytes_;
@@ -111,6 +111,11 @@ class CompactionPolicy {
   std::optional<Splitting> splitting_;  // For that job, if there is one.
   uint64_t refusals_seen_ = 0;
   uint64_t tables_at_last_join_ = 0;
+  uint64_t tables_ = 0;  // In the last level, then.
+
+  using TableEnd = std::pair<std::string, uint64_t>;  // Its last key, and its size.
+  std::vector<TableEnd> table_ends_;                  // Sorted, and in a large store somewhat stale.
+  size_t slices_of_listing_ = 0;
 
   KilledSpans killed_;
   std::vector<KilledSpans::Stretch> stretches_;  // The last is next.

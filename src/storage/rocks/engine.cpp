@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include "base/codec.h"
+#include "base/log.h"
 #include "storage/files/stop.h"
 #include "storage/rocks/rocks_options.h"
 
@@ -47,7 +48,7 @@ class Engine::Listener final : public rocksdb::EventListener {
     engine_.flushed_bytes_ += flush.table_properties.data_size;
     engine_.measure_backlog();
     engine_.pins_.revoke_oldest_while(
-        [&] { return engine_.pinned_memtable_bytes() > engine_.most_pinned_bytes_; }, Pins::Spare::some);
+        [&] { return engine_.pinned_memtable_bytes() > engine_.memory_bytes_ / 2; }, Pins::Spare::some);
   }
   void OnCompactionCompleted(rocksdb::DB* /*db*/, const rocksdb::CompactionJobInfo& compaction) override {
     engine_.compacted_bytes_ += compaction.stats.total_output_bytes;
@@ -82,9 +83,10 @@ class Engine::Listener final : public rocksdb::EventListener {
 Engine::Engine(Path folder, const StoreOptions& options)
     : folder_(std::move(folder)),
       most_skips_(std::max(options.most_skips, kSkipsToPassOneKey)),
-      most_pinned_bytes_(options.memory_bytes / 2),
+      memory_bytes_(options.memory_bytes),
       table_bytes_(memtable_bytes(options.memory_bytes)),
       most_free_bytes_(options.most_free_bytes),
+      may_warn_of_memory_(options.serves),
       pace_(memtable_bytes(options.memory_bytes)),
       gap_cache_(options.most_gaps),
       trails_(options.least_runs_on_trails) {
@@ -101,6 +103,9 @@ Engine::Engine(Path folder, const StoreOptions& options)
   rocksdb::DB* opened = nullptr;
   throw_if_failed(rocksdb::DB::Open(settings, folder_, &opened));
   db_.reset(opened);
+  // RocksDB has cut it down to the limit on descriptors, but an open table needn't keep one.
+  if (db_->GetDBOptions().max_open_files != settings.max_open_files)
+    throw_if_failed(db_->SetDBOptions({{"max_open_files", std::to_string(settings.max_open_files)}}));
   damage_watch_.arm();
   largest_old_table_bytes_ = bytes_of_largest_table(*db_);
   measure_backlog();
@@ -193,7 +198,22 @@ void Engine::measure_backlog() {
   db.GetIntProperty(rocksdb::DB::Properties::kLiveSstFilesSize, &stored);
   pace_.set_backlog(level0_files_, backlog - std::min(backlog, stored));
   lock.unlock();
+  count_tables();
   limit_compactions();
+}
+
+void Engine::count_tables() {
+  uint64_t tables = 0;
+  std::string files;
+  for (int level = 0;
+       db_->GetProperty(rocksdb::DB::Properties::kNumFilesAtLevelPrefix + std::to_string(level), &files);
+       ++level)
+    tables += std::stoull(files);
+  tables_ = tables;
+  if (tables * kMemoryPerTable <= memory_bytes_ || !may_warn_of_memory_.exchange(false)) return;
+  log::warning(
+      "too little memory: {} tables need {} MiB, and the store has {} MiB, so cold reads will be slow",
+      tables, (tables * kMemoryPerTable >> 20) + 1, memory_bytes_ >> 20);
 }
 
 void Engine::limit_compactions() {
@@ -218,6 +238,9 @@ std::map<std::string, uint64_t> Engine::counters() {
   using Properties = rocksdb::DB::Properties;
   return {{"file_bytes", property(Properties::kLiveSstFilesSize)},
           {"memory_bytes", property(Properties::kBlockCacheUsage)},
+          {"memory_limit_bytes", memory_bytes_},
+          {"memory_needed_bytes", tables_ * kMemoryPerTable},
+          {"tables", tables_},
           {"memtable_bytes", property(Properties::kSizeAllMemTables)},
           {"compaction_backlog_bytes", property(Properties::kEstimatePendingCompactionBytes)},
           {"write_limit_bytes_per_second", property(Properties::kActualDelayedWriteRate)},

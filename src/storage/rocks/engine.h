@@ -86,13 +86,14 @@ class Engine {
 
   uint64_t property(const std::string& name) const;
   void measure_backlog();
+  void count_tables();
   void limit_compactions();
   uint64_t pinned_memtable_bytes() const;
 
   const Path folder_;
   DamageWatch damage_watch_{folder_};
   const uint64_t most_skips_;
-  const uint64_t most_pinned_bytes_;
+  const uint64_t memory_bytes_;
   const uint64_t table_bytes_;
   const uint64_t most_free_bytes_;
   std::atomic<bool> closing_ = false;
@@ -100,6 +101,8 @@ class Engine {
   std::atomic<uint64_t> durable_index_ = 0;
   std::atomic<uint64_t> flushed_bytes_ = 0;
   std::atomic<uint64_t> compacted_bytes_ = 0;
+  std::atomic<uint64_t> tables_ = 0;
+  std::atomic<bool> may_warn_of_memory_;
   std::atomic<uint64_t> level0_files_ = 0;
   std::atomic<uint64_t> top_levels_bytes_ = 0;
   std::atomic<uint64_t> largest_old_table_bytes_ = 0;

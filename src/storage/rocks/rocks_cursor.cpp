@@ -1,7 +1,6 @@
 #include "storage/rocks/rocks_cursor.h"
 
 #include <algorithm>
-#include <array>
 #include <mutex>
 #include <utility>
 
@@ -21,9 +20,10 @@ class PinnedReader final : public Reader,
                            private Pins::Pin,
                            public std::enable_shared_from_this<PinnedReader> {
  public:
-  PinnedReader(std::shared_ptr<Engine> engine, state::Grip grip) : engine_(std::move(engine)) {
-    std::vector<View> views = engine_->views_of_one_instant(kLanes);
-    for (size_t lane = 0; lane < kLanes; ++lane) lanes_.at(lane).view = std::move(views[lane]);
+  PinnedReader(std::shared_ptr<Engine> engine, state::Grip grip)
+      : engine_(std::move(engine)), lanes_(grip == state::Grip::walk ? kLanes : state::kLanesOfScan) {
+    std::vector<View> views = engine_->views_of_one_instant(lanes_.size());
+    for (size_t lane = 0; lane < lanes_.size(); ++lane) lanes_.at(lane).view = std::move(views[lane]);
     engine_->pins().add(*this, grip);
   }
   PinnedReader(const PinnedReader&) = delete;
@@ -35,7 +35,7 @@ class PinnedReader final : public Reader,
     return node->seek(key) ? std::optional<std::string>(node->value()) : std::nullopt;
   }
   std::unique_ptr<Cursor> cursor(Span span) override {
-    Lane& lane = lanes_.at(cursors_made_++ % kLanes);
+    Lane& lane = lanes_.at(cursors_made_++ % lanes_.size());
     const std::unique_lock lock = lane.hold();
     return std::make_unique<SharingCursor>(shared_from_this(), lane, within_all_keys(std::move(span)));
   }
@@ -119,7 +119,7 @@ class PinnedReader final : public Reader,
   };
 
   const std::shared_ptr<Engine> engine_;
-  std::array<Lane, kLanes> lanes_;
+  std::vector<Lane> lanes_;
   std::atomic<size_t> cursors_made_ = 0;
 };
 

@@ -14,6 +14,7 @@
 #include "storage/compaction/write_pace.h"
 #include "storage/files/checksum.h"
 #include "storage/memtable/memtable.h"
+#include "storage/rocks/lazy_tables.h"
 #include "storage/rocks/spent_tables.h"
 #include "storage/rocks/stopping_file_system.h"
 
@@ -21,6 +22,7 @@ namespace larch::storage {
 namespace {
 
 constexpr uint64_t kMiB = 1 << 20;
+constexpr uint64_t kFewestOpenTables = 256;
 constexpr int kMostMemtables = 8;
 
 // RocksDB's own log would hold keys.
@@ -80,6 +82,7 @@ rocksdb::BlockBasedTableOptions table_options(std::shared_ptr<rocksdb::Cache> ca
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.optimize_filters_for_memory = true;
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.index_block_restart_interval = 16;  // Its keys then share prefixes, and it takes a third of the room.
   table.partition_filters = true;
   table.cache_index_and_filter_blocks = true;
   table.pin_top_level_index_and_filter = true;
@@ -109,6 +112,12 @@ rocksdb::Options rocks_options(uint64_t memory_bytes) {
   const std::shared_ptr<rocksdb::Cache> cache = rocksdb::NewLRUCache(memory_bytes);
   options.write_buffer_manager = std::make_shared<rocksdb::WriteBufferManager>(0, cache);
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table_options(cache)));
+  options.table_factory = watching_opens(options.table_factory);
+  options.max_open_files = static_cast<int>(std::max(memory_bytes / kMemoryPerTable, kFewestOpenTables));
+  options.table_cache_numshardbits = 4;
+  // The last level's filters would be nine tenths of all, and to read one costs as much as the block it
+  // spares.
+  options.optimize_filters_for_hits = true;
   options.write_buffer_size = memtable_bytes(memory_bytes);
   options.max_write_buffer_number = kMostMemtables;
   options.memtable_factory = entry_tree_memtables();

@@ -37,6 +37,7 @@ class RocksStore final : public state::Store {
   // throw `view_lost`.
   std::shared_ptr<Reader> pin(state::Grip grip) override;
   size_t room_for_views() const override { return options_.memory_bytes / 2; }
+  std::vector<std::string> landmarks() override;
   std::unique_ptr<Cursor> scout(Span span) override;
 
   // Any thread's calls.

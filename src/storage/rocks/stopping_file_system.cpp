@@ -5,6 +5,7 @@
 #include "storage/files/disk_reads.h"
 #include "storage/files/stop.h"
 #include "storage/rocks/damage_watch.h"
+#include "storage/rocks/lazy_tables.h"
 
 namespace larch::storage {
 namespace {
@@ -101,7 +102,7 @@ IOStatus wrap(const IOStatus& status, std::unique_ptr<Opened>* opened, const Mor
 }
 
 struct StoppingFileSystem final : rocksdb::FileSystemWrapper {
-  StoppingFileSystem() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+  StoppingFileSystem() : FileSystemWrapper(sparing_file_system()) {}
   const char* Name() const override { return "LarchStoppingFileSystem"; }
 
   IOStatus NewSequentialFile(const std::string& name, const FileOptions& options,
@@ -111,7 +112,10 @@ struct StoppingFileSystem final : rocksdb::FileSystemWrapper {
   IOStatus NewRandomAccessFile(const std::string& name, const FileOptions& options,
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* file, Debug* debug) override {
     uint64_t size = 0;
-    if (IOStatus status = GetFileSize(name, {}, &size, debug); !status.ok()) return status;
+    if (IOStatus status = GetFileSize(name, {}, &size, debug); !status.ok()) {
+      if (name.ends_with(".sst")) DamageWatch::report(name + " is missing");
+      return status;
+    }
     return wrap<RandomAccessFile>(target()->NewRandomAccessFile(name, options, file, debug), file, name,
                                   size);
   }

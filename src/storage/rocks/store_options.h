@@ -9,6 +9,7 @@ struct StoreOptions {
   uint64_t memory_bytes = uint64_t{1} << 30;  // For memtables, indexes, filters and cached blocks together.
   bool page_cache = true;                     // Else tables are read and written with O_DIRECT.
   bool create = false;                        // Else a missing store counts as damage.
+  bool serves = false;                        // It then warns if it has too little memory.
 
   // Tests shrink these, to reach the rare paths.
   size_t most_point_deletes = 1000;  // A larger span is cleared by one range delete.

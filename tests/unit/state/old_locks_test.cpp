@@ -1,3 +1,4 @@
+#include <fmt/core.h>
 #include <gtest/gtest.h>
 #include <xxhash.h>
 
@@ -7,12 +8,26 @@
 
 #include "state/locks/lock_rows.h"
 #include "state/machine.h"
+#include "state/merges/merged_reader.h"
 #include "state/old_locks/lock_index.h"
-#include "state/views/verify_marks.h"
 #include "support/memory_store.h"
 
 namespace larch::state {
 namespace {
+
+// As `larch verify` had it in release 0.7.0.
+std::string old_digest_of(Reader& store) {
+  Nodes all;
+  const Rows rows(store);
+  for (const auto& [key, value] : rows.all()) all.add({key, false, value});
+  for (const Span& span : {all_marks(), all_hidden(), Span::subtree({})}) {
+    const auto cursor = store.cursor(span);
+    for (bool found = cursor->seek(span.begin); found; found = cursor->next())
+      all.add({cursor->key(), true, cursor->value()});
+  }
+  const XXH128_hash_t sum = XXH3_128bits(all.packed.data(), all.packed.size());
+  return fmt::format("{:016x}{:016x}", sum.high64, sum.low64);
+}
 
 // Random lock calls in an older format, with every ration so small that it matters. The digests below are
 // those of release 0.7.0, so this must not change, and uses nothing that other tests might.
@@ -64,7 +79,7 @@ class OldLog {
   void restart() { machine_.emplace(store_, options_); }
   Machine& machine() { return *machine_; }
   MemoryStore& store() { return store_; }
-  std::string transcript() { return answers_ + digest_of(store_); }
+  std::string transcript() { return answers_ + old_digest_of(store_); }
 
  private:
   uint64_t below(uint64_t bound) { return random_() % bound; }
