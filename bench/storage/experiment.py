@@ -34,6 +34,7 @@ class Experiment:
             self.fail("the cluster didn't start")
         manifest = json.loads((options.dir / "cluster.json").read_text())
         self.servers = {server["id"]: server for server in manifest["servers"]}
+        self.socket = manifest["agents"][0]["socket"]
 
     def spawn(self, argv: list[Any]) -> "subprocess.Popen[str]":
         process = self.cleanup.enter_context(

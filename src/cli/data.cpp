@@ -7,6 +7,7 @@
 #include <iostream>
 
 #include "cli/subcommand.h"
+#include "cli/without_cluster.h"
 #include "console/dump.h"
 #include "console/expression.h"
 #include "console/load.h"
@@ -35,6 +36,8 @@ struct Arguments {
   bool gentle = false;
   bool missing_only = false;
   extract::Hints hints;
+  WithoutCluster load_to;
+  WithoutCluster extract_from;
 
   Key key() const { return parse_reference(reference); }
 
@@ -155,12 +158,14 @@ std::string load_file(Session& session, const std::string& path, const Arguments
 }
 
 void load(const Arguments& arguments) {
+  if (arguments.load_to(arguments.list, arguments.hints)) return;
   Session session = arguments.open();
   for (const std::string& path : arguments.list)
     print(fmt::format("{}: {}", path, load_file(session, path, arguments)));
 }
 
 void extract(const Arguments& arguments) {
+  if (arguments.extract_from(arguments.list, arguments.hints)) return;
   std::vector<Key> roots;
   std::transform(arguments.list.begin(), arguments.list.end(), std::back_inserter(roots), parse_reference);
   Session session = arguments.open();
@@ -254,10 +259,12 @@ void add_data_subcommands(CLI::App& larch) {
   command->add_option("FILE", arguments->list, "An extract, or - for standard input")
       ->required()
       ->check((CLI::ExistingFile | CLI::IsMember({"-"})).description(""));
+  arguments->load_to = add_load_to(*command);
   command = add("extract", "Write a ZWR extract of one instant to standard output", extract);
   add_charset(*command, arguments->hints,
               "The character set of the M system that will load it; M by default");
   command->add_option("REF", arguments->list, "A subtree, such as '^PAT(7)'. The default is every global");
+  arguments->extract_from = add_extract_from(*command);
   add("shell", "Run M-style commands: set, write, zwrite, kill, merge and lock", shell);
 }
 

@@ -12,6 +12,7 @@
 #include "cli/archive_options.h"
 #include "cli/cluster_options.h"
 #include "cli/subcommand.h"
+#include "replica/extracting.h"
 #include "tree/zwr.h"
 
 namespace larch::cli {
@@ -114,9 +115,9 @@ void recover(const Arguments& arguments) {
   if (!arguments.moment) throw CLI::RequiredError("--at or --at-entry");
   const Key root = arguments.root();
   const replica::Point point = arguments.point();
-  const uint64_t nodes = replica::recover_subtree(
-      replica::Archive(arguments.folder), point, root, arguments.scratch_folder(),
-      arguments.charset == "M" ? Dialect::extract : Dialect::utf8_extract, std::cout);
+  const Dialect dialect = arguments.charset == "M" ? Dialect::extract : Dialect::utf8_extract;
+  const uint64_t nodes = replica::write_extract(replica::Archive(arguments.folder), point,
+                                                {{root}, dialect, arguments.scratch_folder()}, std::cout);
   std::cerr << fmt::format("recovered {} nodes from {}\n", nodes, describe(point));
 }
 

@@ -8,22 +8,6 @@
 namespace larch::console {
 namespace {
 
-std::vector<Key> outermost(std::vector<Key> roots) {
-  if (roots.empty()) return {Key()};
-  std::sort(roots.begin(), roots.end());
-  std::vector<Key> kept;
-  for (Key& root : roots) {
-    check_node(root.bytes);
-    if (kept.empty() || !kept.back().contains(root)) kept.push_back(std::move(root));
-  }
-  return kept;
-}
-
-void write(std::ostream& out, std::string_view text) {
-  if (!(out << text << std::flush))
-    throw std::system_error(errno, std::generic_category(), "can't write the extract");
-}
-
 void for_each_page(Session& session, ViewId view, const std::vector<Key>& roots, bool values,
                    const std::function<void(const Result&)>& visit) {
   Instant renewed = BootClock::now();
@@ -46,6 +30,17 @@ void for_each_page(Session& session, ViewId view, const std::vector<Key>& roots,
 
 }  // namespace
 
+std::vector<Key> outermost(std::vector<Key> roots) {
+  if (roots.empty()) return {Key()};
+  std::sort(roots.begin(), roots.end());
+  std::vector<Key> kept;
+  for (Key& root : roots) {
+    check_node(root.bytes);
+    if (kept.empty() || !kept.back().contains(root)) kept.push_back(std::move(root));
+  }
+  return kept;
+}
+
 uint64_t dump(Session& session, std::vector<Key> roots, Dialect dialect, std::ostream& out,
               const OnProgress& on_progress) {
   roots = outermost(std::move(roots));
@@ -55,7 +50,7 @@ uint64_t dump(Session& session, std::vector<Key> roots, Dialect dialect, std::os
   for_each_page(session, view, roots, /*values=*/false, [&](const Result& page) {
     for ([[maybe_unused]] const NodeView& node : page.nodes) ++total;
   });
-  write(out, extract::zwr_header(dialect, total));
+  extract::write(out, extract::zwr_header(dialect, total));
   uint64_t nodes = 0;
   std::string text;
   for_each_page(session, view, roots, /*values=*/true, [&](const Result& page) {
@@ -64,7 +59,7 @@ uint64_t dump(Session& session, std::vector<Key> roots, Dialect dialect, std::os
       extract::append_zwr_line(node, text, dialect);
       ++nodes;
     }
-    write(out, text);
+    extract::write(out, text);
     on_progress(nodes);
   });
   session.execute(CloseView{view});  // The extract is whole even if this fails.

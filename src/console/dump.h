@@ -6,6 +6,9 @@
 
 namespace larch::console {
 
+// Sorted, without those that lie within others. If there are none, the empty key. Throws Error for a bad one.
+std::vector<Key> outermost(std::vector<Key> roots);
+
 // Writes a ZWR extract of these subtrees as they were at one instant, in collation order and each node once.
 // With no roots it writes every global. Returns the count of nodes.
 uint64_t dump(Session& session, std::vector<Key> roots, Dialect dialect, std::ostream& out,

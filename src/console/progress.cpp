@@ -16,13 +16,16 @@ Progress::~Progress() {
   if (shown_) std::cerr << kEraseLine;
 }
 
-void Progress::show(uint64_t nodes) {
+void Progress::show(uint64_t nodes, const std::string& stage) {
   const Instant now = BootClock::now();
-  if (now < next_update_ || isatty(STDERR_FILENO) == 0) return;
-  next_update_ = now + 200ms;
-  shown_ = true;
+  if (now < next_update_) return;
+  shown_ = isatty(STDERR_FILENO) != 0;
+  next_update_ = now + (shown_ ? Duration(200ms) : 1min);
+  if (!shown_ && (stage.empty() || now < start_ + 1min)) return;
   const double rate = static_cast<double>(nodes) / seconds_in(now - start_);
-  std::cerr << fmt::format("{}{}: {} nodes, {:.0f} a second", kEraseLine, label_, nodes, rate);
+  const std::string line =
+      fmt::format("{}: {} nodes, {:.0f} a second{}{}", label_, nodes, rate, stage.empty() ? "" : "; ", stage);
+  std::cerr << (shown_ ? std::string(kEraseLine) + line : line + '\n');
 }
 
 }  // namespace larch::console

@@ -15,7 +15,8 @@ class Progress {
   Progress(const Progress&) = delete;
   Progress& operator=(const Progress&) = delete;
 
-  void show(uint64_t nodes);
+  // With a stage, it also adds a line each minute if standard error is no terminal.
+  void show(uint64_t nodes, const std::string& stage = {});
 
  private:
   std::string label_;

@@ -3,6 +3,7 @@
 #include <fmt/chrono.h>
 
 #include <algorithm>
+#include <ostream>
 #include <utility>
 
 #include "tree/utf8.h"
@@ -40,7 +41,7 @@ bool starts_with_zwr_node(std::string_view line) try {
 
 void Parser::skip_header() {
   while (lookahead_.size() < kMaxHeaderLines) {
-    line_number_ = lookahead_.size() + 1;
+    at_.line = lookahead_.size() + 1;
     std::optional<std::string_view> line;
     try {
       line = lines_.next();
@@ -49,32 +50,37 @@ void Parser::skip_header() {
       bad_line_after_lookahead_ = std::current_exception();
     }
     if (!line) break;
-    if (lookahead_.empty() && line->starts_with(kByteOrderMark)) line->remove_prefix(kByteOrderMark.size());
+    if (lookahead_.empty() && line->starts_with(kByteOrderMark)) {
+      line->remove_prefix(kByteOrderMark.size());
+      at_.offset = kByteOrderMark.size();
+    }
     lookahead_.emplace_back(*line);
     if (lookahead_.size() == 1) check_kind(lookahead_);  // A binary file's next line may have no end.
   }
-  line_number_ = 1;
+  at_.line = 1;
   check_kind(lookahead_);
   const Header header = hints_.no_header ? Header{} : find_header(lookahead_);
-  if (header.names_zwr) format_ = Format::zwr;
-  is_extract_ = header.is_certain;
-  nodes_promised_ = header.nodes;
-  wraps_lines_ = header.wraps_lines;
+  if (header.names_zwr) at_.format = Format::zwr;
+  at_.is_extract = header.is_certain;
+  at_.nodes_promised = header.nodes;
+  at_.wraps_lines = header.wraps_lines;
   const Dialect unnamed = header.is_certain ? Dialect::extract : Dialect::either_extract;
-  dialect_ = hints_.dialect.value_or(header.names_utf8 ? Dialect::utf8_extract : unnamed);
-  for (line_number_ = 0; line_number_ < header.lines; ++line_number_) lookahead_.pop_front();
+  at_.dialect = hints_.dialect.value_or(header.names_utf8 ? Dialect::utf8_extract : unnamed);
+  for (at_.line = 0; at_.line < header.lines;) next_line();
 }
 
 std::optional<std::string_view> Parser::next_line() {
-  ++line_number_;
+  ++at_.line;
   if (lookahead_.empty()) {
     if (bad_line_after_lookahead_) std::rethrow_exception(bad_line_after_lookahead_);
     const auto line = lines_.next();
-    if (!line) --line_number_;
+    if (!line) --at_.line;
+    if (line) at_.offset += line->size() + 1;
     return line;
   }
   current_ = std::move(lookahead_.front());
   lookahead_.pop_front();
+  at_.offset += current_.size() + 1;
   return current_;
 }
 
@@ -93,18 +99,18 @@ std::string_view Parser::peek_text() {
 }
 
 std::optional<Set> Parser::next() {
-  if (line_number_ == 0) skip_header();
+  if (at_.line == 0) skip_header();
   while (const auto line = next_line()) {
     const std::string_view text = trim_end(*line);
     if (text.empty() || is_end_marker(text)) continue;
     // Half of a value that is joined from parts would still parse.
-    if (++nodes_ <= nodes_promised_ && lookahead_.empty() && lines_.has_given_a_line_with_no_end()) {
+    if (++at_.nodes <= at_.nodes_promised && lookahead_.empty() && lines_.has_given_a_line_with_no_end()) {
       throw Error(Status::invalid,
                   "the line has no end, so the extract may be cut short. If it is whole, add a line feed");
     }
     // So would the first part of a wrapped ZWR line, but then its rest can't start with a node.
     for (const size_t width : {kWidthOfPercentGo, kWidthOfAFile}) {
-      if (nodes_promised_ > 0 || format_ == Format::go || !has_width(*line, width)) continue;
+      if (at_.nodes_promised > 0 || at_.format == Format::go || !has_width(*line, width)) continue;
       current_ = std::string(*line);
       const std::string_view next = peek_text();
       if (!next.empty() && !is_end_marker(next) && !starts_with_zwr_node(next)) refuse_wrapped(width);
@@ -112,14 +118,14 @@ std::optional<Set> Parser::next() {
     }
     return parse_node(*line);
   }
-  if (nodes_ < nodes_promised_) {
-    ++line_number_;
+  if (at_.nodes < at_.nodes_promised) {
+    ++at_.line;
     throw Error(Status::invalid,
                 fmt::format("the extract is cut short: its first line counts {} nodes, and it has {}. If you "
                             "took nodes out on purpose, correct that count",
-                            nodes_promised_, nodes_));
+                            at_.nodes_promised, at_.nodes));
   }
-  if (!is_extract_)
+  if (!at_.is_extract)
     throw Error(Status::invalid,
                 "the file is not an extract: it has no node, nor a header with a date or ZWR");
   return {};
@@ -127,17 +133,17 @@ std::optional<Set> Parser::next() {
 
 Set Parser::parse_node(std::string_view line) {
   // A UTF-8 process writes nothing but UTF-8.
-  if (dialect_ == Dialect::either_extract && !utf8::is_valid(line)) dialect_ = Dialect::extract;
-  Scanner scanner(trim_end(line), dialect_);
+  if (at_.dialect == Dialect::either_extract && !utf8::is_valid(line)) at_.dialect = Dialect::extract;
+  Scanner scanner(trim_end(line), at_.dialect);
   while (scanner.skip(' ') || scanner.skip('\t')) continue;
-  if (format_ == Format::unknown && !scanner.rest().starts_with('^'))
+  if (at_.format == Format::unknown && !scanner.rest().starts_with('^'))
     scanner.fail("the file is not an extract of globals: expected a reference such as ^PAT(7,\"name\")");
-  is_extract_ = true;
+  at_.is_extract = true;
   Set node{scanner.reference()};
   check_node(node.key.bytes);
-  if (format_ == Format::unknown) format_ = scanner.rest().empty() ? Format::go : Format::zwr;
+  if (at_.format == Format::unknown) at_.format = scanner.rest().empty() ? Format::go : Format::zwr;
 
-  if (format_ == Format::zwr) {
+  if (at_.format == Format::zwr) {
     scanner.expect('=');
     node.value = scanner.literal();
     scanner.expect_end();
@@ -160,7 +166,7 @@ Set Parser::parse_node(std::string_view line) {
 
 // Nothing marks a GO value's end but the reference after it.
 void Parser::check_go_value_is_whole(std::string_view value) {
-  if (wraps_lines_ && has_width(value, kWidthOfPercentGo)) refuse_wrapped(kWidthOfPercentGo);
+  if (at_.wraps_lines && has_width(value, kWidthOfPercentGo)) refuse_wrapped(kWidthOfPercentGo);
   const std::string_view next = peek_text();
   if (next.empty() || is_end_marker(next) || is_reference_alone(next)) return;
   for (const size_t width : {kWidthOfPercentGo, kWidthOfAFile}) {
@@ -187,6 +193,11 @@ void append_zwr_line(const NodeView& node, std::string& out, Dialect dialect) {
   out.push_back('=');
   append_string(node.value, out, dialect);
   out.push_back('\n');
+}
+
+void write(std::ostream& out, std::string_view text) {
+  if (!(out << text << std::flush))
+    throw std::system_error(errno, std::generic_category(), "can't write the extract");
 }
 
 }  // namespace larch::extract

@@ -1,11 +1,16 @@
 #pragma once
 
 #include <exception>
+#include <iosfwd>
 
 #include "extract/header.h"
 #include "extract/line_reader.h"
 #include "tree/operations.h"
 #include "tree/zwr.h"
+
+namespace larch {
+constexpr Dialect last_value(Dialect /*any*/) { return Dialect::either_extract; }
+}  // namespace larch
 
 namespace larch::extract {
 
@@ -18,17 +23,33 @@ struct Hints {
 // Reads the nodes of a ZWR or GO extract, and tells which it is. docs/import-export.md lists what it accepts.
 class Parser {
  public:
+  enum class Format { unknown, zwr, go };
+  // All that a parser knows between two nodes.
+  struct Place {
+    uint64_t offset = 0;  // Of the next line. One too many after a last line with no end.
+    uint64_t line = 0;
+    uint64_t nodes = 0;
+    uint64_t nodes_promised = 0;
+    Format format = Format::unknown;
+    Dialect dialect = Dialect::extract;
+    bool wraps_lines = false;
+    bool is_extract = false;  // An exporter's header or a node has been seen.
+    LARCH_FIELDS(offset, line, nodes, nodes_promised, format, dialect, wraps_lines, is_extract)
+  };
+
   explicit Parser(Source source, Hints hints = {}) : lines_(std::move(source)), hints_(hints) {}
+  // Goes on where another stopped. The source starts at the place's offset.
+  Parser(Source source, const Place& place) : lines_(std::move(source)), at_(place) {}
 
   // The next node, which has passed check(), or none at the end. Throws Error for a bad line, or at the
   // end of an extract that is cut short.
   std::optional<Set> next();
   // The last line read, which after an error is the bad one.
-  uint64_t line_number() const { return line_number_; }
+  uint64_t line_number() const { return at_.line; }
+  uint64_t offset() const { return at_.offset; }
+  const Place& place() const { return at_; }
 
  private:
-  enum class Format { unknown, zwr, go };
-
   void skip_header();
   std::optional<std::string_view> next_line();
   std::string_view peek_text();
@@ -40,18 +61,15 @@ class Parser {
   Lines lookahead_;
   std::exception_ptr bad_line_after_lookahead_;
   std::string current_;  // The line last taken from lookahead_.
-  uint64_t line_number_ = 0;
-  uint64_t nodes_ = 0;
-  uint64_t nodes_promised_ = 0;
-  Format format_ = Format::unknown;
-  Dialect dialect_ = Dialect::extract;
-  bool wraps_lines_ = false;
-  bool is_extract_ = false;  // An exporter's header or a node has been seen.
+  Place at_;
 };
+constexpr Parser::Format last_value(Parser::Format /*any*/) { return Parser::Format::go; }
 
 // The two lines with which an extract made now begins.
 std::string zwr_header(Dialect dialect, uint64_t nodes);
 // Appends a node's line as `mupip extract -format=zwr` writes it.
 void append_zwr_line(const NodeView& node, std::string& out, Dialect dialect = Dialect::extract);
+// Flushes too. Throws std::system_error.
+void write(std::ostream& out, std::string_view text);
 
 }  // namespace larch::extract

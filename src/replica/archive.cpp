@@ -11,6 +11,7 @@
 #include "admin/times.h"
 #include "base/file.h"
 #include "base/log.h"
+#include "base/threads/in_order.h"
 #include "replica/log/log_archive.h"
 #include "storage/files/checksum.h"
 #include "storage/files/sealed.h"
@@ -26,6 +27,7 @@ using storage::Path;
 constexpr int kOldestFormat = 1;  // It has no "fingerprint" or "may_be_stale".
 constexpr int kFormat = 2;
 constexpr const char* kSourcePrefix = "source-";
+constexpr size_t kFilesAtOnce = 8;
 constexpr uint64_t kCopyStepBytes = 1 << 20;
 constexpr std::chrono::minutes kLongestStart{1};  // From when a backup began to its checkpoint.
 
@@ -226,7 +228,13 @@ std::vector<Backup> Archive::backups_of_one(const std::string& cluster) const {
 }
 
 void Archive::check(const Backup& backup, const Path& copy_into) const {
-  for (const storage::CheckpointFile& file : backup.listing.files) check(backup, file, copy_into);
+  const std::vector<storage::CheckpointFile>& files = backup.listing.files;
+  const auto check_one = [&](size_t at, const std::stop_token& /*stop*/) {
+    check(backup, files[at], copy_into);
+    return at;
+  };
+  in_order(files.size(), {.name = "checker", .threads = kFilesAtOnce}, 2 * kFilesAtOnce, check_one,
+           [](size_t /*at*/) {});
   if (!copy_into.empty()) storage::sync_folder(copy_into);
 }
 

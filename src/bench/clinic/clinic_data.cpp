@@ -34,13 +34,18 @@ ClinicData::ClinicData(uint64_t seed, int64_t patients, ChartLayout layout)
   if (layout.depth > 2) charts_.append("PT");
 }
 
+Key ClinicData::chart(int64_t patient) const {
+  if (!layout_.shelved) return charts_.child(patient);
+  return keys::shelf(fmt::format("{:09}", (patient - 1) / kChartsOnShelf)).append(twin_of(patient));
+}
+
 Key ClinicData::name(int64_t patient) const {
   return charts_.child("B", fmt::format("N{:016X}", hash_of(seed_, 'n', patient)));
 }
 
 // From 2 to 249 entries, which with the header is about 20 to 2,000 nodes. Most charts are short.
 int64_t ClinicData::loaded_entries(int64_t patient) const {
-  return static_cast<int64_t>(Random(hash_of(seed_, 'c', patient)).power_law(2, 250, 1.7));
+  return static_cast<int64_t>(Random(hash_of(seed_, 'c', twin_of(patient))).power_law(2, 250, 1.7));
 }
 
 int64_t ClinicData::file_of(int64_t patient, int64_t entry) const {

@@ -17,6 +17,7 @@ inline constexpr int64_t kOrderFields = 7;
 inline constexpr int64_t kDictionaryFiles =
     200;  // Numbered from 1. Each defines the fields of one kind of entry.
 inline constexpr int64_t kDefinitions = kDictionaryFiles * kEntryFields;
+inline constexpr int64_t kChartsOnShelf = 15000;  // They fill one table.
 
 namespace keys {
 
@@ -26,8 +27,9 @@ inline constexpr std::string_view kOrders = "ZBOR";
 inline constexpr std::string_view kQueue = "ZBQ";
 inline constexpr std::string_view kFiles = "ZBFILE";
 inline constexpr std::string_view kAudit = "ZBAUDIT";
-inline constexpr std::string_view kShape = "ZBCLINIC";  // "seed^patients^depth^indexed"
+inline constexpr std::string_view kShape = "ZBCLINIC";  // "seed^patients^depth^indexed^shelved"
 
+inline Key shelf(const std::string& nine_digits) { return Key::of(kCharts, "S" + nine_digits); }
 inline Key definition(int64_t file, int64_t field) { return Key::of(kDictionary, file, field, 0); }
 inline Key screen(int64_t file, int64_t field) { return Key::of(kDictionary, file, field, "V"); }
 inline Key order_header() { return Key::of(kOrders, 0); }
@@ -61,13 +63,12 @@ class ClinicData {
   int64_t patients() const { return patients_; }
   ChartLayout layout() const { return layout_; }
 
-  const Key& charts() const { return charts_; }
-  Key chart(int64_t patient) const { return charts_.child(patient); }
-  Key identity_key(int64_t patient) const { return charts_.child(patient, 0); }
-  Key doses(int64_t patient) const { return charts_.child(patient, "DOSE"); }
-  Key draft(int64_t patient) const { return charts_.child(patient, "DRAFT"); }
-  Key entries(int64_t patient) const { return charts_.child(patient, "ORD"); }
-  Key entry_count(int64_t patient) const { return charts_.child(patient, "ORD", 0); }
+  Key chart(int64_t patient) const;
+  Key identity_key(int64_t patient) const { return chart(patient).append(0); }
+  Key doses(int64_t patient) const { return chart(patient).append("DOSE"); }
+  Key draft(int64_t patient) const { return chart(patient).append("DRAFT"); }
+  Key entries(int64_t patient) const { return chart(patient).append("ORD"); }
+  Key entry_count(int64_t patient) const { return chart(patient).append("ORD").append(0); }
   // In the index of an indexed layout. Its one child is the patient's number.
   Key name(int64_t patient) const;
 
@@ -81,10 +82,10 @@ class ClinicData {
   int64_t file_of(int64_t patient, int64_t entry) const;
   bool has_screen(int64_t file, int64_t field) const { return hash_of(seed_, 's', file, field) % 3 == 0; }
 
-  std::string_view identity(int64_t patient) const { return text('i', patient); }
+  std::string_view identity(int64_t patient) const { return text('i', twin_of(patient)); }
   // Field 0 has an order number and a caret before this, and a definition has its version.
   std::string_view entry_field(int64_t patient, int64_t entry, int64_t field) const {
-    return text('e', patient, entry, field);
+    return text('e', twin_of(patient), entry, field);
   }
   std::string_view definition(int64_t file, int64_t field, int64_t version) const {
     return text('d', file, field, version);
@@ -100,6 +101,10 @@ class ClinicData {
   void add_dictionary_file(int64_t file, std::vector<Update>& updates) const;
 
  private:
+  // The one on the first shelf whose chart was loaded alike.
+  int64_t twin_of(int64_t patient) const {
+    return layout_.shelved ? (patient - 1) % kChartsOnShelf + 1 : patient;
+  }
   // Nineteen values in twenty have 4 to 44 bytes, and none has over 240.
   template <class... Parts>
   std::string_view text(Parts... parts) const {

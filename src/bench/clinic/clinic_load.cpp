@@ -42,7 +42,7 @@ ClinicData loaded_clinic(Target& target) {
   if (patients < 1) throw std::runtime_error("the clinic's data isn't loaded: run with --phase load first");
   return {static_cast<uint64_t>(number_in(shape)),
           patients,
-          {static_cast<int>(std::max<int64_t>(next(), 1)), next() != 0}};
+          {static_cast<int>(std::max<int64_t>(next(), 1)), next() != 0, next() != 0}};
 }
 
 }  // namespace larch::bench

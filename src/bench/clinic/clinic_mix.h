@@ -12,6 +12,7 @@ namespace larch::bench {
 struct ChartLayout {
   int depth = 1;         // The patient's number is this subscript, from 1 to 3.
   bool indexed = false;  // Each action first looks its patient up by name.
+  bool shelved = false;  // They lie on shelves that are all alike, as in phantom tables.
 };
 
 // The ways in which one hospital's traffic differs from another's. The defaults are the plain clinic.

@@ -8,14 +8,11 @@
 #include "base/log.h"
 #include "base/overloaded.h"
 #include "base/parts.h"
-#include "extract/parser.h"
 #include "replica/log/replay.h"
 #include "tree/zwr.h"
 
 namespace larch::replica {
 namespace {
-
-constexpr size_t kOutputBytes = 1 << 20;
 
 bool is_related(const Key& one, const Key& other) { return one.contains(other) || other.contains(one); }
 
@@ -100,12 +97,6 @@ std::set<RequestName> carried_out(const state::Outcome& outcome) {
   return done;
 }
 
-void write(std::ostream& out, std::string& text) {
-  if (!(out << text << std::flush))
-    throw std::system_error(errno, std::generic_category(), "can't write the extract");
-  text.clear();
-}
-
 }  // namespace
 
 void list_changes(const Archive& archive, const Point& point, const Key& root, const storage::Path& scratch,
@@ -157,27 +148,6 @@ void list_acts(const storage::Path& folder, Index first,
       if (seen.insert(act).second) visit(act);
     });
   }
-}
-
-uint64_t recover_subtree(const Archive& archive, const Point& point, const Key& root,
-                         const storage::Path& scratch, Dialect dialect, std::ostream& out) {
-  ScratchStore store(archive, point.backup, scratch);
-  Replay replay(store.store());
-  replay.run_to(archive, point);
-  uint64_t nodes = 0;
-  std::string text;
-  replay.machine().read_tree([&](Reader& tree) {
-    const Span subtree = Span::subtree(root);
-    const auto cursor = tree.cursor(subtree);
-    for (bool found = cursor->seek(subtree.begin); found; found = cursor->next()) ++nodes;
-    text = extract::zwr_header(dialect, nodes);
-    for (bool found = cursor->seek(subtree.begin); found; found = cursor->next()) {
-      extract::append_zwr_line({cursor->key(), true, cursor->value()}, text, dialect);
-      if (text.size() >= kOutputBytes) write(out, text);
-    }
-  });
-  write(out, text);
-  return nodes;
 }
 
 }  // namespace larch::replica

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <ostream>
 
 #include "replica/log/moment.h"
 #include "tree/zwr.h"
@@ -27,9 +26,5 @@ void list_changes(const Archive& archive, const Point& point, const Key& root, c
 
 // Visits the operators' actions in the log in that folder, from that entry on, each once.
 void list_acts(const storage::Path& folder, Index first, const std::function<void(const state::Act&)>& visit);
-
-// Writes the subtree as it was at the point, as a ZWR extract. Returns the count of nodes.
-uint64_t recover_subtree(const Archive& archive, const Point& point, const Key& root,
-                         const storage::Path& scratch, Dialect dialect, std::ostream& out);
 
 }  // namespace larch::replica

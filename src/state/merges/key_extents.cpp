@@ -55,4 +55,18 @@ KeyExtents::Extent KeyExtents::extent_in(uint64_t slot) const {
   return found == slots_.end() ? kOrdinary : found->second;
 }
 
+void ExtremeKeys::note(std::string_view key) {
+  // A subscript takes two bytes or more, so most keys need no counting.
+  if (key.size() <= 2 * KeyExtents::kOrdinary.subscripts) return;
+  if (key.size() <= KeyExtents::kOrdinary.bytes && subscripts_in(key) <= KeyExtents::kOrdinary.subscripts)
+    return;
+  const auto covers = [](std::string_view one, std::string_view other) {
+    return slot_of(one) == slot_of(other) && one.size() >= other.size() &&
+           subscripts_in(one) >= subscripts_in(other);
+  };
+  if (std::ranges::any_of(keys, [&](const std::string& kept) { return covers(kept, key); })) return;
+  std::erase_if(keys, [&](const std::string& kept) { return covers(key, kept); });
+  keys.emplace_back(key);
+}
+
 }  // namespace larch::state

@@ -21,6 +21,8 @@ class KeyExtents {
   bool surely_fits(const Merge& merge) const;
 
  private:
+  friend struct ExtremeKeys;
+
   struct Extent {
     size_t bytes = 0;
     size_t subscripts = 0;
@@ -32,6 +34,14 @@ class KeyExtents {
 
   Ledger& ledger_;
   std::map<uint64_t, Extent> slots_;
+};
+
+// For nodes that reach a store without the log: a few of their keys, which teach KeyExtents as much as all.
+struct ExtremeKeys {
+  std::vector<std::string> keys;
+  LARCH_FIELDS(keys)
+
+  void note(std::string_view key);
 };
 
 }  // namespace larch::state

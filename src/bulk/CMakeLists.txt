@@ -1,0 +1,1 @@
+larch_library(bulk larch_replica)

@@ -1,0 +1,78 @@
+#include "bulk/load.h"
+
+#include <fmt/chrono.h>
+
+#include "bulk/merging.h"
+#include "bulk/reading.h"
+#include "storage/files/as_owner.h"
+#include "storage/rocks/rocks_store.h"
+
+namespace larch::bulk {
+namespace fs = std::filesystem;
+namespace {
+
+void check_unchanged(std::span<const Input> inputs, const extract::Hints& hints) {
+  for (const Input& input : inputs) {
+    if (input.bytes && examine(input.path, hints).version != input.version)
+      throw std::runtime_error(input.path + " changed while it was being read");
+  }
+}
+
+void add_records(const storage::Path& folder, const state::ExtremeKeys& extremes) {
+  storage::RocksStore store(folder, {});
+  const state::Options options;
+  const state::Rows rows(store);
+  state::Ledger ledger(options, rows);
+  state::KeyExtents extents(ledger, rows);
+  for (const std::string& key : extremes.keys) extents.note(key);
+  // At entry 0, an empty server would think that the log alone could bring it up to date.
+  const consensus::SnapshotPosition position{.index = {1}, .term = {1}};
+  state::Changes changes{.bookmark = {position.index, codec::encode(position)}};
+  ledger.write_into(changes);
+  store.write(changes);
+}
+
+// Links the files of a store of these tables into the archive.
+replica::Listing shelve(const Series& series, Workshop& workshop, const replica::Archive& archive) {
+  std::vector<storage::LooseTable> tables;
+  for (const Table& table : series) tables.push_back({workshop.path_of(table), table.checksum});
+  const storage::Path store = workshop.shape().folder / "store";
+  storage::make_store_of(tables, store);
+  add_records(store, workshop.stock().extremes);
+  storage::Checkpoint checkpoint = storage::describe_checkpoint(store);
+  for (const storage::CheckpointFile& file : checkpoint.files) {
+    fs::permissions(store / file.name, fs::perms::owner_read | fs::perms::owner_write);
+    fs::rename(store / file.name, archive.place_of(file));
+  }
+  return {checkpoint.bookmark.index, std::move(checkpoint.files)};
+}
+
+}  // namespace
+
+replica::Backup load(const Options& options, const replica::Archive& archive, Progress& progress) {
+  replica::Backup backup{.began = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr))),
+                         .cluster = std::string(kNoCluster)};
+  std::vector<Input> inputs(options.files.size());
+  std::ranges::transform(options.files, inputs.begin(),
+                         [&](const auto& path) { return examine(path, options.hints); });
+  net::raise_descriptor_limit();
+  storage::make_folder(archive.folder());
+  const storage::AsOwner as_owner(archive.owned_folder());
+  storage::make_folder(archive.files_folder());
+  const storage::File lock = storage::lock_folder(archive.folder());
+
+  Workshop workshop(archive.folder() / "larch-loading", inputs, options);
+  try {
+    read_inputs(inputs, options, workshop, progress);
+    check_unchanged(inputs, options.hints);
+    backup.listing = shelve(merge_all(options, workshop, progress), workshop, archive);
+    archive.add(backup);
+  } catch (const std::exception&) {
+    workshop.save_if_possible();
+    throw;
+  }
+  fs::remove_all(workshop.shape().folder);
+  return backup;
+}
+
+}  // namespace larch::bulk

@@ -1,0 +1,88 @@
+#include "replica/extracting.h"
+
+#include "base/check.h"
+#include "base/threads/cores.h"
+#include "base/threads/in_order.h"
+#include "extract/parser.h"
+#include "replica/log/replay.h"
+
+namespace larch::replica {
+namespace {
+
+// A part is a range whose text waits in memory for its turn.
+constexpr uint64_t kLeastPartBytes = 1 << 20;
+constexpr uint64_t kPartsInStore = 1 << 18;  // Times what compression has saved.
+constexpr size_t kPartsPerThread = 2;
+
+struct Parts {
+  std::vector<Span> spans;
+  uint64_t nodes = 0;
+};
+
+struct Text {
+  std::string lines;
+  uint64_t nodes = 0;
+};
+
+Parts count(Reader& tree, const Span& range, uint64_t part_bytes) {
+  std::vector<std::string> cuts;
+  uint64_t nodes = 0;
+  uint64_t bytes = 0;
+  const auto cursor = tree.cursor(range);
+  for (bool found = cursor->seek(range.begin); found; found = cursor->next(), ++nodes) {
+    if (bytes >= part_bytes * (cuts.size() + 1)) cuts.emplace_back(cursor->key());
+    bytes += cursor->key().size() + cursor->value().size();
+  }
+  return {state::ranges_of(range, cuts), nodes};
+}
+
+Text print(Reader& tree, const Span& part, Dialect dialect) {
+  Text text;
+  const auto cursor = tree.cursor(part);
+  for (bool found = cursor->seek(part.begin); found; found = cursor->next(), ++text.nodes)
+    extract::append_zwr_line({cursor->key(), true, cursor->value()}, text.lines, dialect);
+  return text;
+}
+
+}  // namespace
+
+uint64_t write_extract(const Archive& archive, const Point& point, const Extract& extract,
+                       std::ostream& out) {
+  ScratchStore store(archive, point.backup, extract.scratch);
+  Replay replay(store.store());
+  replay.run_to(archive, point);
+  const std::vector<std::string> landmarks = store.store().landmarks();
+  std::vector<Span> ranges;
+  for (const Key& root : extract.roots)
+    std::ranges::move(state::ranges_of(Span::subtree(root), landmarks), std::back_inserter(ranges));
+
+  const WorkerOptions threads{.name = "extractor", .threads = usable_cores()};
+  const size_t window = kPartsPerThread * threads.threads;
+  const uint64_t part_bytes = std::max(point.backup.listing.bytes() / kPartsInStore, kLeastPartBytes);
+  uint64_t written = 0;
+  replay.machine().read_tree([&](Reader& tree) {
+    // The count must come first, since `mupip load` takes no trailer and a pipe can't be rewound.
+    Parts all;
+    in_order(
+        ranges.size(), threads, window,
+        [&](size_t at, const std::stop_token& /*stop*/) { return count(tree, ranges[at], part_bytes); },
+        [&](Parts some) {
+          std::ranges::move(some.spans, std::back_inserter(all.spans));
+          all.nodes += some.nodes;
+        });
+    extract::write(out, extract::zwr_header(extract.dialect, all.nodes));
+    in_order(
+        all.spans.size(), threads, window,
+        [&](size_t at, const std::stop_token& /*stop*/) {
+          return print(tree, all.spans[at], extract.dialect);
+        },
+        [&](const Text& text) {
+          extract::write(out, text.lines);
+          extract.on_progress(written += text.nodes);
+        });
+    LARCH_CHECK(written == all.nodes);
+  });
+  return written;
+}
+
+}  // namespace larch::replica

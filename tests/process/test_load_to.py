@@ -1,0 +1,69 @@
+"""`larch load --to` and `larch extract --from`, which need no cluster."""
+
+import random
+import shutil
+import subprocess
+import time
+
+import pytest
+
+from archiving import restored
+from cluster import LARCH, larch
+
+
+def nodes_in(extract):
+    return extract.splitlines()[2:]
+
+
+@pytest.mark.sanitized
+def test_a_cluster_formed_of_files_is_like_one_that_loaded_them(cluster, folder):
+    files = [folder / "first.zwr", folder / "second.go"]
+    files[0].write_text("".join(f'^A({n * 7 % 3000})="{n}"\n' for n in range(5000)))
+    files[1].write_text(f'^A(7)\nlater\n^A("{"z" * 1000}")\nlong\n')
+    piped = '^A(8)="piped"\n^B=1\n'
+    cluster.client("load", *files, "-", input=piped)
+    expected = nodes_in(cluster.client("extract"))
+    assert "loaded 5004 nodes" in larch("load", "--to", folder / "backups", *files, "-", input=piped).stdout
+    assert nodes_in(larch("extract", "--from", folder / "backups").stdout) == expected
+    assert nodes_in(larch("extract", "--from", folder / "backups", "^B", "^A(7)").stdout) == [
+        '^A(7)="later"', '^B="1"']
+
+    with restored(folder / "backups", folder / "restored") as new:
+        assert nodes_in(new.client("extract")) == expected
+        # The long key never passed through the log, and yet the merge knows that it wouldn't fit.
+        merge = larch("merge", f'^C("{"y" * 100}")', "^A", env=new.environment(), check=False)
+        assert merge.returncode == 1 and new.client("data", "^C") == "0"
+        server = new.followers()[0]
+        server.stop()
+        shutil.rmtree(server.data)
+        server.start()
+        new.await_sound()
+        new.admin("verify")
+
+
+def test_a_load_that_is_killed_again_and_again_ends_with_every_last_value(folder):
+    numbers = random.Random(1).choices(range(20_000), k=30_000)
+    files = [folder / f"part-{part}.zwr" for part in range(100)]
+    last = {}
+    for part, file in enumerate(files):
+        lines = [(n, f'^A({n})="{random.randbytes(100).hex()}"') for n in numbers[part::len(files)]]
+        file.write_text("".join(line + "\n" for _, line in lines))
+        last.update(lines)
+    argv = [LARCH, "load", "--to", folder / "backups", "--memory", "16MiB", *files]
+    kills = 0
+    while True:
+        with subprocess.Popen(argv) as load:
+            time.sleep(0.05 * 1.5 ** kills)
+            load.kill()
+        if load.returncode >= 0:
+            break
+        kills += 1
+    assert load.returncode == 0
+    assert nodes_in(larch("extract", "--from", folder / "backups").stdout) == [last[n] for n in sorted(last)]
+    assert not (folder / "backups" / "larch-loading").exists()
+
+
+def test_a_bad_line_makes_no_backup(folder):
+    done = larch("load", "--to", folder, "-", input='^A=1\n^B="\n', check=False)
+    assert done.returncode == 1 and "-: line 2: no closing quote" in done.stderr
+    assert "holds no backup" in larch("restore", "--list", folder, check=False).stderr

@@ -1,0 +1,1 @@
+larch_test(bulk larch_bulk)
