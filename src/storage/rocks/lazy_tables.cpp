@@ -109,9 +109,10 @@ class WatchedTables final : public rocksdb::TableFactory {
                                  const rocksdb::TableReaderOptions& options,
                                  std::unique_ptr<rocksdb::RandomAccessFileReader>&& file, uint64_t size,
                                  std::unique_ptr<rocksdb::TableReader>* reader,
-                                 bool prefetch) const override {
-    rocksdb::Status status =
-        inner_->NewTableReader(reading, options, std::move(file), size, reader, prefetch);
+                                 bool /*prefetch*/) const override {
+    // Else the first read of a table would wait for megabytes of filters, and they would flood the cache.
+    rocksdb::Status status = inner_->NewTableReader(reading, options, std::move(file), size, reader,
+                                                    /*prefetch_index_and_filter_in_cache=*/false);
     if (!status.ok()) DamageWatch::report(last_opened() + " can't be opened: " + status.ToString());
     return status;
   }
