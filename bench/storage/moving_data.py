@@ -38,8 +38,8 @@ def timed(options: argparse.Namespace, what: str, *words: Any, into: IO[bytes] |
 
 def time_plain_reading(files: list[Path]) -> None:
     began = time.monotonic()
-    subprocess.run(["xargs", "-0", "-P", "8", "-I", "{}", "dd", "if={}", "of=/dev/null", "bs=4M", "iflag=direct",
-                    "status=none"], input="\0".join(map(str, files)), text=True, check=True)
+    subprocess.run(["xargs", "-0", "-P", "8", "-I", "{}", "dd", "if={}", "of=/dev/null", "bs=4M",
+                    "iflag=direct", "status=none"], input="\0".join(map(str, files)), text=True, check=True)
     megabytes = sum(file.stat().st_size for file in files) / 1e6
     print(f"dd reads the servers' {megabytes:.0f} MB in {time.monotonic() - began:.1f} s", flush=True)
 
@@ -72,7 +72,8 @@ def serve(options: argparse.Namespace, cleanup: ExitStack) -> None:
     cluster.result(cluster.start("verify"))
     print(f"verify: {time.monotonic() - began:.1f} s")
     began = time.monotonic()
-    subprocess.run([options.larch, "extract", "--agent", cluster.socket], stdout=subprocess.DEVNULL, check=True)
+    subprocess.run([options.larch, "extract", "--agent", cluster.socket],
+                   stdout=subprocess.DEVNULL, check=True)
     print(f"extract from the cluster: {time.monotonic() - began:.1f} s")
     for verifying in False, True:
         clinic = cluster.start("bench", "clinic", "--phase", "run", "--seconds", options.seconds,

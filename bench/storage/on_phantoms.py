@@ -27,10 +27,11 @@ def prepare(options: argparse.Namespace) -> None:
         print(plain.result(moulds), end="")
         cleanup.close()
         (options.dir / "disk").write_bytes(bytes(16))
-        os.environ.update(LD_PRELOAD=str(tools / "libphantom_disk.so"), PHANTOM_FOLDER=str(options.dir.resolve()))
+        os.environ.update(LD_PRELOAD=str(tools / "libphantom_disk.so"),
+                          PHANTOM_FOLDER=str(options.dir.resolve()))
         folders = [Path(server["data"]) for server in plain.servers.values()]
-        grafts = [plain.spawn([tools / "phantom_tables", options.dir, *folder.glob("store-*"), options.shelves])
-                  for folder in folders]
+        grafts = [plain.spawn([tools / "phantom_tables", options.dir, store, options.shelves])
+                  for folder in folders for store in folder.glob("store-*")]
         for folder, graft in zip(folders, grafts):
             plain.result(graft)
             (folder / "pause-scrub").touch()  # Phantoms have no checksums.
@@ -44,7 +45,8 @@ class OnPhantoms(Experiment):
             self.disk = mmap.mmap(file.fileno(), 0)
         store = self.store(1)
         print(f"started on {store['file_bytes'] / 1e12:.2f} TB in {time.monotonic() - began:.1f} s,",
-              f"with {self.reads() // len(self.servers)} reads and {store['memory_bytes'] / 1e6:.0f} MB a server")
+              f"with {self.reads() // len(self.servers)} reads",
+              f"and {store['memory_bytes'] / 1e6:.0f} MB a server")
 
     def reads(self) -> int:
         return int(struct.unpack_from("Q", self.disk)[0])
