@@ -274,6 +274,7 @@ void Core::on_answers(Instant now, wire::Message& message) {
     if (const auto done = client->second.reading.extract(answers.session))
       client->second.reading_bytes -= done.mapped();
   }
+  if (cache_) cache_->guesser().on_answers(answers);
   std::optional<wire::Reply> grant = cache_ ? cache_->on_answers(now, answers) : std::nullopt;
   if (transport_.backlog(connection_of(answers.route)) > 2 * kMaxUnreadBytes) {
     answers.status = Status::retry;
@@ -362,14 +363,19 @@ void Core::on_reads(Instant now, Client& client, wire::Message& message) {
   auto& reads = std::get<wire::Reads>(message);
   reads.route = client.route;
   const bool is_reading = transport_.backlog(connection_of(client.route)) <= kMaxUnreadBytes;
+  const std::optional<Guess> guess = Guesser::unwrap(reads);
   if (is_reading && answer_from_cache(now, client, reads)) return fetch_ahead(now, reads.session);
+  if (is_reading && guess && answer_by_guess(now, client, reads, *guess)) return;
   if (!is_reading || !admits_reads(client, reads)) {
     send_to(client.route,
             wire::Answers{.session = reads.session.id, .tag = reads.tag, .status = Status::retry});
     return;
   }
   counters_.reads_forwarded += reads.reads.size();
-  if (cache_) cache_->before_forwarding(now, reads);
+  if (cache_) {
+    cache_->guesser().on_forwarded(reads, guess.has_value());
+    cache_->before_forwarding(now, reads);
+  }
   if (reads.allow_cached) {
     fill_holes(now, reads.session);
     fetch_ahead(now, reads.session);
@@ -387,6 +393,22 @@ bool Core::answer_from_cache(Instant now, const Client& client, const wire::Read
                                       .cached = true,
                                       .results = std::move(served.results),
                                       .as_of = cache_->as_of()});
+  return true;
+}
+
+bool Core::answer_by_guess(Instant now, Client& client, const wire::Reads& reads, const Guess& guess) {
+  std::optional<Result> answer = cache_ ? cache_->guesser().answer(guess) : std::nullopt;
+  if (!answer) return false;
+  send_to(client.route, wire::Answers{.session = reads.session.id,
+                                      .tag = reads.tag,
+                                      .cached = true,
+                                      .results = {*std::move(answer)},
+                                      .guessed = true});
+  if (!guess.wants_lease) return true;
+  // Else a node that has changed once would be guessed for ever.
+  wire::Reads own{.session = reads.session, .tag = ++last_fetch_for_guess_, .reads = {reads.reads.front()}};
+  cache_->before_forwarding(now, own);
+  if (own.fill) forward(client, std::move(own));
   return true;
 }
 

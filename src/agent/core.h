@@ -88,6 +88,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void on_request(Instant now, Client& client, wire::Message& message);
   void on_reads(Instant now, Client& client, wire::Message& message);
   bool answer_from_cache(Instant now, const Client& client, const wire::Reads& reads);
+  bool answer_by_guess(Instant now, Client& client, const wire::Reads& reads, const Guess& guess);
   bool admits(Client& client);
   bool admits_reads(Client& client, const wire::Reads& reads);
   void forward(Client& client, const wire::Message& message);
@@ -106,6 +107,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   Instant heard_at_;        // From the leader, or of it.
   Instant next_reassurance_;
   uint64_t spell_ = 0;
+  wire::ReadsId last_fetch_for_guess_{1ULL << 62};  // Apart from the tags of the cache's own.
   bool stopping_ = false;
 };
 

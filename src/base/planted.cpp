@@ -79,6 +79,13 @@ bool planted(Bug bug) {
       "keeper_ignores_reads",
       "commit_past_holder",
       "write_past_claim",
+      "relock_past_waiter",
+      "unlock_though_refused",
+      "swallow_warning",
+      "clock_ignores_locks",
+      "clock_ignores_guesses",
+      "clock_ignores_unlock_all",
+      "lock_past_claim",
   });
   static const char* const chosen = std::getenv("LARCH_PLANT");
   return chosen != nullptr && kNames.at(static_cast<size_t>(bug)) == chosen;

@@ -74,6 +74,13 @@ enum class Bug {
   keeper_ignores_reads,
   commit_past_holder,
   write_past_claim,
+  relock_past_waiter,
+  unlock_though_refused,
+  swallow_warning,
+  clock_ignores_locks,
+  clock_ignores_guesses,
+  clock_ignores_unlock_all,
+  lock_past_claim,
 };
 
 #ifdef LARCH_PLANTED_BUGS

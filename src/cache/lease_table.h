@@ -42,7 +42,10 @@ class LeaseTable {
 
   void set_lease_end(Instant end) { words_[0] = end.time_since_epoch().count(); }
   void set_as_of(LogPoint point) {
-    if (words_[kTerm] != point.term.value) words_[kTerm] = point.term.value;
+    if (words_[kTerm] != point.term.value) {
+      words_[kInput] = 0;  // Or a reader could pair the new term with the old one's input.
+      words_[kTerm] = point.term.value;
+    }
     words_[kInput] = point.input.value;
   }
   void set_generation(uint32_t slot, uint64_t generation) { words_[kFirstSlot + slot] = generation; }

@@ -176,7 +176,7 @@ std::variant<Result, Miss> look_up(RangeFinder find, const Read& read, Span* tou
 }
 
 bool is_cacheable(const Read& read) {
-  if (std::holds_alternative<Claim>(read)) return false;
+  if (!is_plain(read)) return false;
   if (const auto* page = std::get_if<Page>(&read); page != nullptr && page->view) return false;
   try {
     check(read);

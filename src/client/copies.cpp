@@ -90,6 +90,7 @@ std::optional<Result> Copies::answer_anywhere(const Read& read) {
 
 LogPoint Copies::restamp(Instant now, const Provenance& provenance) const {
   const CopyId& copy = provenance.copy;
+  if (copy == kRestsOnNothing.copy && table_) return table_.as_of();
   if (!copy || copy.table != tables_ || !table_ || !is_leased(now)) return {};
   const LogPoint as_of = table_.as_of();
   return table_.generation(copy.slot) == copy.generation || planted(Bug::restamp_recalled) ? as_of

@@ -194,6 +194,10 @@ std::optional<Result> Machine::preview(const wire::Request& request) {
   return state::preview(parts_->tables, request);
 }
 
+std::vector<TakenLock> Machine::find_taken(SessionId session, const std::vector<ClaimedLock>& locks) const {
+  return state::find_taken(parts_->tables, session, locks);
+}
+
 uint32_t Machine::format() const { return parts_->tables.ledger.format(); }
 
 std::vector<OpenSession> Machine::open_sessions() const {

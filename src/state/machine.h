@@ -79,6 +79,13 @@ struct Succession {
   std::vector<Heir> heirs;
 };
 
+// One of a list of locks, which a commit could not take now.
+struct TakenLock {
+  size_t position = 0;
+  SessionId holder;     // None if only a waiter is in its way.
+  Duration held_for{};  // For ever, if a grant would warn of an expiry.
+};
+
 // What the steps of one merge will read, in order.
 struct Front {
   std::string name;  // The same for as long as they go on from where they were.
@@ -161,6 +168,7 @@ class Machine {
   // fencing number. Nothing changes. None if it would fail, has applied, or is a lock that anything but a
   // conflicting call could yet delay.
   std::optional<Result> preview(const wire::Request& request);
+  std::vector<TakenLock> find_taken(SessionId session, const std::vector<ClaimedLock>& locks) const;
   uint32_t format() const;
   std::vector<OpenSession> open_sessions() const;  // But for doomed ones.
   std::vector<SessionInfo> sessions(SessionId after = {}, size_t most = kRowsInListing) const;  // By id.

@@ -34,4 +34,23 @@ std::optional<Result> preview(Tables& tables, const wire::Request& request) {
   }
 }
 
+std::vector<TakenLock> find_taken(const Tables& tables, SessionId session,
+                                  const std::vector<ClaimedLock>& locks) {
+  std::vector<TakenLock> all;
+  const LockTable* table = tables.locks->table();
+  for (size_t position = 0; table != nullptr && position < locks.size(); ++position) {
+    const Key& name = locks[position].name;
+    const LockMode mode = locks[position].is_shared ? LockMode::shared : LockMode::exclusive;
+    if (table->can_grant(session, {{name}, mode}, false)) continue;
+    TakenLock& taken = all.emplace_back(TakenLock{position});
+    table->tree().find(name.bytes).any_against(mode, [&](LockNode& at, Kind kind) {
+      const Stake* hold = at.first_live(kind, table->holds().of(session));
+      if (hold != nullptr) taken = {position, hold->holder->key.session, tables.now - hold->since};
+      return hold != nullptr;
+    });
+    if (table->holds().warns(mode, name.bytes)) taken.held_for = Duration::max();
+  }
+  return all;
+}
+
 }  // namespace larch::state

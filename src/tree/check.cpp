@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "tree/guesses.h"
 #include "tree/operations.h"
 #include "tree/read_list.h"
 #include "tree/subscript.h"
@@ -65,6 +66,8 @@ void check_claim(const Claim& claim) {
     if (!std::ranges::all_of(*spans, &Span::is_sound)) throw_invalid("a claimed span is malformed");
   }
   if (claim.hold < 0ms || claim.hold > kLongestClaim) throw_invalid("a claim can't be held for that long");
+  check_limit("the claim", claim.locks.size(), "lock names", kMaxClaimedLocks);
+  for (const ClaimedLock& lock : claim.locks) check_lock_name(lock.name);
   ReadList::unpack(claim.questions, kMaxClaimedReads);
 }
 
@@ -82,7 +85,7 @@ size_t argument_bytes(const Update& update) {
 size_t bytes_of(const Update& update) { return key_of(update).bytes.size() + argument_bytes(update); }
 
 void check(const Condition& condition) {
-  if (condition.test == Test::same_answer) throw_invalid("a condition tests one node");
+  if (condition.test >= Test::same_answer) throw_invalid("a condition tests one node");
   check_node(condition.key.bytes);
   check_value(condition.value);
 }
@@ -91,13 +94,14 @@ void check_node(std::string_view key) { check_key(key, EmptySubscript::nowhere);
 
 void check_value(std::string_view value) { check_limit("the value", value.size(), "bytes", kMaxValueBytes); }
 
-void check(const Read& read) {
+void check(const Read& read) {  // NOLINT(misc-no-recursion): a guess holds no guess.
   std::visit(
       Overloaded{[](const Order& order) {
                    if (!order.key.empty()) check_key(order.key.bytes, EmptySubscript::last);
                  },
                  [](const Query& query) { check_key(query.key.bytes, EmptySubscript::last); },
                  [](const Page& page) { check_page(page); }, [](const Claim& claim) { check_claim(claim); },
+                 [](const Guess& guess) { check(question_of(guess)); },  // NOLINT(misc-no-recursion)
                  [](const auto& get_or_data) { check_node(get_or_data.key.bytes); }},
       read);
 }

@@ -86,7 +86,15 @@ struct Page {
 
 inline constexpr size_t kMaxClaimedSpans = 256;  // Of each kind.
 inline constexpr size_t kMaxClaimedReads = 256;
+inline constexpr size_t kMaxClaimedLocks = 64;
 inline constexpr Duration kLongestClaim = 1500ms;
+
+struct ClaimedLock {
+  Key name;
+  bool is_shared = false;
+  bool waits = true;  // Else its holder is no reason to put off the turn.
+  LARCH_OPEN_FIELDS(name, is_shared, waits)
+};
 
 // Waits for a transaction's turn, and then keeps other sessions from writing in `reads` until this one
 // writes, claims again, or `hold` has passed, except while it waits for a lock. So an empty one ends the
@@ -96,11 +104,23 @@ struct Claim {
   std::vector<Span> writes;
   std::string questions;  // A ReadList, whose answers come with the turn.
   Duration hold{};
-  bool takes_uncommitted = false;  // A Get may be answered from a write that is logged, but may yet be lost.
-  LARCH_OPEN_FIELDS(reads, writes, questions, hold, takes_uncommitted)
+  bool takes_uncommitted = false;  // They may be answered from writes that are logged, but may yet be lost.
+  std::vector<ClaimedLock> locks;  // The turn waits briefly for their holders, and keeps them free.
+  LARCH_OPEN_FIELDS(reads, writes, questions, hold, takes_uncommitted, locks)
 };
 
-using Read = std::variant<Get, Data, Order, Query, Page, Claim>;
+// A run's read. If the agent's cache can't answer it, a stale copy may, with `provenance.is_guess`.
+struct Guess {
+  std::variant<Get, Data, Order, Query> read;
+  bool wants_lease = false;      // The agent may also fetch the range, for later reads.
+  bool expects_nothing = false;  // It guesses that no node is there, whatever its stale copies say.
+  LARCH_OPEN_FIELDS(read, wants_lease, expects_nothing)
+};
+
+using Read = std::variant<Get, Data, Order, Query, Page, Claim, Guess>;
+inline bool is_plain(const Read& read) {
+  return !std::holds_alternative<Claim>(read) && !std::holds_alternative<Guess>(read);
+}
 
 struct Set {
   Key key;
@@ -152,8 +172,14 @@ enum class Test : uint8_t {
   exists,       // $DATA is not 0.
   absent,       // It is 0.
   same_answer,  // Only in entries from before state format 6.
+  // Only in guesses. See test_of().
+  data_gives,
+  order_gives,
+  order_back_gives,
+  query_gives,
+  query_back_gives,
 };
-constexpr Test last_value(Test /*any*/) { return Test::same_answer; }
+constexpr Test last_value(Test /*any*/) { return Test::query_back_gives; }
 
 struct Condition {
   Key key;

@@ -33,7 +33,9 @@ struct CopyId {
 struct Provenance {
   LogPoint as_of;         // The answer is true for as long as no later input writes what it rests on.
   CopyId copy;            // If one copy gave it all.
-  bool is_guess = false;  // It came from a write that may yet be lost, so only its value can be checked.
+  bool is_guess = false;  // It may be false, so only its value can be checked.
 };
+// That of an answer which no write can change. So it holds as of the latest point that is known.
+inline constexpr Provenance kRestsOnNothing{.copy = {.generation = UINT64_MAX}};
 
 }  // namespace larch

@@ -1,5 +1,6 @@
 #include "tree/reach.h"
 
+#include "tree/guesses.h"
 #include "tree/reader.h"
 
 namespace larch {
@@ -36,10 +37,6 @@ Span span_within_reach(const Read& read) {
   return reach_of(read);
 }
 
-Span span_of(const Condition& condition) {
-  if (condition.test == Test::exists || condition.test == Test::absent)
-    return span_within_reach(Data{condition.key});
-  return span_within_reach(Get{condition.key});
-}
+Span span_of(const Condition& condition) { return span_within_reach(question_of(condition)); }
 
 }  // namespace larch

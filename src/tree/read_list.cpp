@@ -49,7 +49,7 @@ void ReadList::add(const Read& read) {
                    encoder.put(Kind::page);
                    encoder.put(page);
                  },
-                 [](const Claim& /*claim*/) { throw_malformed(); }},
+                 [](const auto& /*claim_or_guess*/) { throw_malformed(); }},
       read);
   ++size_;
 }

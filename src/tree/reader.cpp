@@ -79,6 +79,9 @@ Span reach(const Page& page) {
                                                                         page.reverse);
 }
 Span reach(const Claim& /*claim*/) { return {}; }
+Span reach(const Guess& guess) {
+  return std::visit([](const auto& held) { return reach(held); }, guess.read);
+}
 
 Result answer(Reader& /*reader*/, const Claim& /*claim*/) { return {}; }
 
@@ -101,6 +104,10 @@ Result answer(Reader& reader, const Query& query) {
   const auto cursor = enter(reader, reach(query), query.reverse);
   if (!cursor) return {};
   return {.value = std::string(cursor->value()), .key = {std::string(cursor->key())}};
+}
+
+Result answer(Reader& reader, const Guess& guess) {
+  return std::visit([&](const auto& held) { return answer(reader, held); }, guess.read);
 }
 
 class PageFiller {

@@ -6,6 +6,8 @@
 #include <utility>
 
 #include "base/overloaded.h"
+#include "base/parts.h"
+#include "tree/guesses.h"
 #include "tree/spans.h"
 
 namespace larch {
@@ -55,10 +57,14 @@ void check_commit(const Commit& commit) {
   check_limit(commit.conditions.size(), kMaxAtomicSteps, "conditions");
   check_limit(commit.guesses.size(), kMaxAtomicSteps, "guesses");
   for (const Condition& condition : commit.conditions) check(condition);
-  for (const Condition& guess : commit.guesses) check(guess);
+  for (const Condition& guess : commit.guesses) check_guess(guess);
   size_t names = 0;
   for (const LockStep& step : commit.locks) {
     std::visit(Overloaded{[&](const UnlockAll& /*all*/) { ++names; },
+                          [&](const BriefLock& brief) {
+                            check_names(brief.lock.names);
+                            names += brief.lock.names.size();
+                          },
                           [&](const auto& call) {
                             check_names(call.names);
                             names += call.names.size();
@@ -74,6 +80,12 @@ void check_commit(const Commit& commit) {
   check_limit(codec::size_of(commit), kMaxRequestBytes, "bytes in one request");
 }
 
+size_t bytes_in(std::span<const Update> updates) {
+  size_t bytes = 0;
+  for (const Update& update : updates) bytes += bytes_of(update);
+  return bytes;
+}
+
 void check_part(const CommitPart& part) {
   check_limit(part.bytes_in_all, kMaxCommitBytes, "bytes of keys and values");
   if (part.updates.empty()) throw Error(Status::invalid, "a part of a transaction is empty");
@@ -83,14 +95,17 @@ void check_part(const CommitPart& part) {
 
 }  // namespace
 
+bool needs_parts(std::span<const Update> updates) {
+  return updates.size() > kMaxAtomicSteps || bytes_in(updates) > kMaxAtomicBytes / 2;
+}
+
 std::vector<Command> in_parts(Commit&& commit) {
-  size_t bytes = 0;
-  for (const Update& update : commit.updates) bytes += bytes_of(update);
+  const size_t bytes = bytes_in(commit.updates);
   check_limit(commit.updates.size(), kMaxCommitUpdates, "updates");
   check_limit(bytes, kMaxCommitBytes, "bytes of keys and values");
 
   std::vector<Command> requests;
-  if (commit.updates.size() > kMaxAtomicSteps || bytes > kMaxAtomicBytes / 2) {
+  if (needs_parts(commit.updates)) {
     std::vector<Span> spans;
     size_t in_part = 0;
     CommitPart* part = nullptr;
@@ -146,6 +161,13 @@ bool frees_locks(const Command& command) {
          std::holds_alternative<CloseSession>(command);
 }
 
+bool frees_every_lock(const Command& command) {
+  const auto* batch = std::get_if<Batch>(&command);
+  bool found = batch != nullptr ? batch->unlock_all : std::holds_alternative<CloseSession>(command);
+  for_each_part<UnlockAll>(command, [&](const UnlockAll& /*all*/) { found = true; });
+  return found;
+}
+
 std::span<const Update> updates_of(const Command& command) {
   if (const auto* update = std::get_if<Update>(&command)) return {update, 1};
   if (const auto* atomic = std::get_if<Atomic>(&command)) return atomic->updates;
@@ -162,6 +184,12 @@ size_t conditions_in(const Command& command) {
 }
 
 size_t locks_in(const Command& command) {
+  size_t count = 0;
+  for_each_part<Lock>(command, [&](const Lock& /*lock*/) { ++count; });
+  return count;
+}
+
+size_t grants_in(const Command& command) {
   if (const auto* batch = std::get_if<Batch>(&command)) return batch->locks.size();
   const auto* commit = std::get_if<Commit>(&command);
   if (commit == nullptr) return std::holds_alternative<Lock>(command) ? 1 : 0;

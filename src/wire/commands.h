@@ -85,12 +85,21 @@ inline constexpr size_t kMaxCommitUpdates = 1 << 18;
 inline constexpr size_t kMaxCommitBytes = 80 << 20;
 inline constexpr size_t kMaxCoverSpans = 1024;
 
-using LockStep = std::variant<Lock, Unlock, UnlockAll>;
+// A lock that a commit takes and frees again. It is only tested, and gets no fencing number.
+struct BriefLock {
+  Lock lock;
+  LARCH_OPEN_FIELDS(lock)
+};
+using LockStep = std::variant<Lock, Unlock, UnlockAll, BriefLock>;
+// The `number` of a conflict whose `key` is a lock's name.
+inline constexpr uint64_t kLockIsTaken = 1;
+inline constexpr uint64_t kLockWasFreed = 2;  // See Commit::unfreed.
+inline constexpr size_t kMostFreedSpans = 16;
 
 // Why the leader has turned a request down. `too_slow` is for conditions, and is told as `limit`.
 struct Refusal {
-  enum class Cause : uint8_t { written, too_old, other_leader, too_slow };
-  friend constexpr Cause last_value(Cause /*any*/) { return Cause::too_slow; }
+  enum class Cause : uint8_t { written, too_old, other_leader, too_slow, lock_freed };
+  friend constexpr Cause last_value(Cause /*any*/) { return Cause::lock_freed; }
 
   Cause cause = Cause::written;
   Key key;  // Where the write began. Not always a well-formed key.
@@ -116,7 +125,10 @@ struct Commit {
   std::vector<Span> cover;
 
   std::optional<Refusal> refusal;  // From the leader, in place of all the rest.
-  LARCH_OPEN_FIELDS(conditions, updates, locks, reads, proof, guesses, parts, cover, refusal)
+
+  // Lock names that no other session may have freed since their dates. The leader takes them out if so.
+  ReadSpans unfreed;
+  LARCH_OPEN_FIELDS(conditions, updates, locks, reads, proof, guesses, parts, cover, refusal, unfreed)
 };
 // Changes nothing by itself. The updates are kept for a Commit that comes right after the last part.
 struct CommitPart {
@@ -144,14 +156,17 @@ bool is_valid(const Command& command);  // Whether it passes that check.
 // The requests to send, in order and with no other between them. The last one's Result is the transaction's.
 // Throws Error if it is invalid or too large.
 std::vector<Command> in_parts(Commit&& commit);
+bool needs_parts(std::span<const Update> updates);
 
 // Such commands go first under overload.
 bool frees_locks(const Command& command);
+bool frees_every_lock(const Command& command);  // Also as part of a Batch or a Commit.
 
 // Those of an Update, an Atomic, a Batch or a Commit, in order, but not of its parts.
 std::span<const Update> updates_of(const Command& command);
 size_t conditions_in(const Command& command);  // With guesses.
-size_t locks_in(const Command& command);       // How many grants it may make.
+size_t locks_in(const Command& command);       // How many lock calls it tests.
+size_t grants_in(const Command& command);      // Those that get a fencing number.
 
 // The keys that a command may change, as spans that don't overlap. Accepts unchecked commands.
 std::vector<Span> spans_written(const Command& command);

@@ -8,13 +8,15 @@
 namespace larch::wire {
 namespace {
 
-// A replay can test its reads only by their proof.
+// A replay can test its reads only by their proof, and can't tell who has freed a lock.
 std::optional<size_t> steps_in(const Commit& commit) {
-  if (commit.parts > 0 || commit.refusal || (!commit.reads.empty() && commit.proof.empty()))
+  if (commit.parts > 0 || commit.refusal || !commit.unfreed.empty() ||
+      (!commit.reads.empty() && commit.proof.empty()))
     return std::nullopt;
   size_t steps = commit.guesses.size() + commit.conditions.size() + commit.updates.size();
   for (const LockStep& step : commit.locks) {
-    const auto* lock = std::get_if<Lock>(&step);
+    const auto* brief = std::get_if<BriefLock>(&step);
+    const Lock* lock = brief != nullptr ? &brief->lock : std::get_if<Lock>(&step);
     steps += lock != nullptr ? lock->names.size() : 1;
   }
   return steps;

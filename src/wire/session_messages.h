@@ -70,8 +70,10 @@ struct Request {
   RequestNumber number;     // From 1, without gaps.
   RequestNumber confirmed;  // The client has every reply up to this one.
   Command command;
+  // If that frees every lock, these hold their names. Only for the leader, which takes none to mean any name.
+  std::optional<std::vector<Span>> frees;
   LARCH_FIELDS(route, session, number, confirmed, command)
-  LARCH_ADDED_FIELDS()
+  LARCH_ADDED_FIELDS(frees)
 };
 // Only confirms. Number zero counts as used, so the command is never carried out and the Reply is `invalid`.
 inline Request confirmation(const Credentials& session, RequestNumber confirmed) {
@@ -152,13 +154,16 @@ struct Answers {
   std::vector<Result> results;
   std::optional<Fill> fill;  // To agents only.
   LogPoint as_of;            // The results show every input up to this one.
-  LARCH_OPEN_FIELDS(route, session, tag, status, cached, results, fill, as_of)
+  bool guessed = false;      // From agents only, for a Guess.
+  LARCH_OPEN_FIELDS(route, session, tag, status, cached, results, fill, as_of, guessed)
 };
 // The answers to the first of a Claim's questions.
 struct Claimed {
   std::vector<Result> answers;
   std::vector<uint32_t> uncommitted;  // The positions of those that are only guesses.
-  LARCH_OPEN_FIELDS(answers, uncommitted)
+  std::vector<Key> taken;             // The claim's locks that it has stopped waiting for.
+  LogPoint logged;                    // The leader's last input when the turn began.
+  LARCH_OPEN_FIELDS(answers, uncommitted, taken, logged)
 };
 
 // Permits one renewal of each session. The Pong says that it has been committed.

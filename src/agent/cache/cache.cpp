@@ -186,6 +186,7 @@ void Cache::on_reply(const wire::Reply& reply) {
       for (const Update& update : updates_of(write.command)) patch(update);
     }
     holdings_.evict_to_fit(policy_);
+    if (!reply.repeat) guesser_.on_applied(write.command);
   }
   writes_.erase(found);
 }
@@ -212,6 +213,7 @@ void Cache::on_recall(Instant now, const wire::Recall& recall) {
     const auto range = holdings_.find(id);
     if (range == holdings_.ranges().end()) continue;
     ++counters_.recalls;
+    guesser_.on_recall(*range->second.range);
     range->second.borrowed ? holdings_.forget(range) : fetcher_.on_recall(now, range);
   }
 }
@@ -222,6 +224,7 @@ void Cache::on_detached() {
   being_written_ = {};
   fetcher_.clear();
   turns_.on_detached();
+  guesser_.on_detached();
 }
 
 void Cache::on_lease(Instant end) {

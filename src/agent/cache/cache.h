@@ -8,6 +8,7 @@
 #include "agent/cache/scout.h"
 #include "agent/cache/turns.h"
 #include "agent/counters.h"
+#include "agent/guesser.h"
 #include "tree/span_index.h"
 #include "wire/message.h"
 
@@ -46,6 +47,7 @@ class Cache {
   // If true, on_answers() gives it back.
   bool keep_grant(wire::Reply& reply) { return fetcher_.keep_grant(reply) || turns_.keep_grant(reply); }
   Turns& turns() { return turns_; }
+  Guesser& guesser() { return guesser_; }
 
   void on_recall(Instant now, const wire::Recall& recall);
   // What to send ahead of a read or a lock call that goes to the leader.
@@ -84,6 +86,7 @@ class Cache {
   FillPolicy policy_;
   Fetcher fetcher_;
   Turns turns_{holdings_, counters_};
+  Guesser guesser_;
   absl::flat_hash_map<Exchange, Write> writes_;  // Every Request in flight.
   absl::flat_hash_map<SessionId, Scout> scouts_;
   Instant scouts_swept_at_;

@@ -58,6 +58,7 @@ const Key& subject_of(const Read& read) {
   static const Key kNone;
   return std::visit(Overloaded{[](const Page& page) -> const Key& { return page.root; },
                                [](const Claim& /*claim*/) -> const Key& { return kNone; },
+                               [](const Guess& /*guess*/) -> const Key& { return kNone; },
                                [](const auto& other) -> const Key& { return other.key; }},
                     read);
 }

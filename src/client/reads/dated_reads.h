@@ -14,6 +14,11 @@ class DatedReads {
   // Dates each read anew by `now_as_of[copy]`, unless that is earlier or the read has been joined already.
   void refresh(const std::vector<InputNumber>& now_as_of);
   DatedSpans within(SpanBudget most) const;
+  // Calls visit(span, copy) for each.
+  template <class Visit>
+  void for_each(const Visit& visit) const {
+    for (const Entry& entry : entries_) visit(entry.span, entry.copy);
+  }
 
  private:
   struct Entry {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <unordered_set>
 
-#include "tree/reach.h"
+#include "tree/guesses.h"
 
 namespace larch::client {
 namespace {
@@ -23,20 +23,16 @@ void widen(std::vector<Span>& claimed, std::vector<Span> more) {
 
 void ReadSet::add(const Read& read, const Result& answer) {
   const Provenance& provenance = answer.provenance;
-  if (try_.count++ == 0) try_.term = provenance.as_of.term;
-  try_.spans_terms |= provenance.as_of.term != try_.term;
+  ++try_.count;
+  const uint32_t copy = provenance.is_guess ? 0 : number_of(provenance.copy);
   if (try_.first_reads.size() < kMaxProofReads && try_.first_reads.packed().size() <= kMaxProofBytes) {
     try_.first_reads.add(read);
+    try_.their_copies.push_back(static_cast<uint16_t>(copy));
     try_.answer_bytes += Proof::bytes_of(answer);
     if (try_.answer_bytes <= kMaxProvenBytes) try_.hash = Proof::hash_after(try_.hash, answer);
   }
-  if (provenance.is_guess) {
-    const Key& key = std::get<Get>(read).key;
-    if (std::ranges::find(try_.guesses, key, &Condition::key) == try_.guesses.end())
-      try_.guesses.push_back({key, answer.value ? Test::equals : Test::no_value, answer.value.value_or("")});
-    return;
-  }
-  const uint32_t copy = number_of(provenance.copy);
+  if (provenance.is_guess) return add_guess(read, answer);
+  note_term(provenance.as_of.term);
   if (copy != 0) ++try_.from_copies;
   const InputNumber as_of = provenance.as_of.term == try_.claimed.term
                                 ? std::max(provenance.as_of.input, try_.claimed.input)
@@ -44,6 +40,32 @@ void ReadSet::add(const Read& read, const Result& answer) {
   Seen seen = seen_by(read, answer);
   try_.keys.add(std::move(seen.keys), as_of, copy);
   try_.occupied.add(std::move(seen.occupied), as_of, copy);
+}
+
+void ReadSet::note_term(Term term) {
+  if (!try_.term) try_.term = term;
+  try_.spans_terms |= term != try_.term;
+}
+
+void ReadSet::add_guess(const Read& read, const Result& answer) {
+  std::optional<Condition> test = test_of(read, answer);
+  try_.has_guessed_page |= !test;
+  const auto is_same = [&](const Condition& each) {
+    return each.test == test->test && each.key == test->key && each.value == test->value;
+  };
+  if (!test || std::ranges::any_of(try_.guesses, is_same)) return;
+  try_.guesses.push_back(*std::move(test));
+  try_.seen_by_guesses.push_back(seen_by(read, answer));
+  // Asking again would take time, and a second answer could only differ if the try is lost.
+  try_.guessed.emplace(codec::encode(read), answer);
+}
+
+void ReadSet::date_guess(size_t position, LogPoint since) {
+  note_term(since.term);
+  try_.has_dated_guess = true;
+  Seen seen = try_.seen_by_guesses.at(position);
+  try_.keys.add(std::move(seen.keys), since.input, 0);
+  try_.occupied.add(std::move(seen.occupied), since.input, 0);
 }
 
 // A copy may get several numbers, which costs less than a map.
@@ -58,14 +80,18 @@ uint32_t ReadSet::number_of(const CopyId& copy) {
 }
 
 const Result* ReadSet::brought(const Read& read) const {
-  if (try_.brought.empty()) return nullptr;
-  const auto found = try_.brought.find(codec::encode(read));
-  return found == try_.brought.end() ? nullptr : &found->second;
+  if (try_.brought.empty() && try_.guessed.empty()) return nullptr;
+  question_.clear();
+  codec::Encoder(question_).put(read);
+  for (const auto* answers : {&try_.brought, &try_.guessed}) {
+    if (const auto found = answers->find(question_); found != answers->end()) return &found->second;
+  }
+  return nullptr;
 }
 
 bool ReadSet::holds_here(Restamp restamp) const {
   // A claim's answers may be older than a write that this session has been told of since.
-  if (try_.count <= 1 && try_.brought.empty()) return true;
+  if (try_.count <= 1 && try_.brought.empty() && try_.guesses.empty()) return true;
   return try_.from_copies == try_.count &&
          std::ranges::all_of(try_.copies, [&](const CopyId& copy) { return !!restamp({.copy = copy}); });
 }
@@ -75,25 +101,39 @@ void ReadSet::describe(Commit& commit, Restamp restamp) {
   for (const CopyId& copy : try_.copies) now_as_of.push_back(restamp({.copy = copy}).input);
   try_.keys.refresh(now_as_of);
   try_.occupied.refresh(now_as_of);
-  commit.reads = ReadSpans::pack(try_.spans_terms ? Term{} : try_.term,
+  commit.reads = ReadSpans::pack(try_.spans_terms ? Term{} : try_.term.value_or(Term{}),
                                  {try_.keys.within(kMostReadSpans), try_.occupied.within(kMostReadSpans)});
   commit.guesses = try_.guesses;
   const ReadList& reads = try_.first_reads;
-  const bool is_provable = !commit.reads.empty() && reads.size() == try_.count &&
+  const bool is_provable = !commit.reads.empty() && !try_.has_dated_guess && reads.size() == try_.count &&
                            reads.packed().size() <= kMaxProofBytes && try_.answer_bytes <= kMaxProvenBytes;
   commit.proof = is_provable ? Proof{reads.packed(), try_.hash} : Proof{};
 }
 
-Claim ReadSet::next_try(std::span<const Update> updates, Duration took) {
-  std::vector<Span> reads = try_.keys.within(kMostClaimed).spans;
-  for (Span& span : try_.occupied.within(kMostClaimed).spans) reads.push_back(std::move(span));
-  for (const Condition& guess : try_.guesses) reads.push_back(Span::node(guess.key));
-  widen(claim_.reads, std::move(reads));
+Claim ReadSet::next_try(std::span<const Update> updates, Duration took, std::optional<Restamp> restamp) {
   std::vector<Span> writes;
   for (const Update& update : updates) writes.push_back(span_of(update));
   widen(claim_.writes, std::move(writes));
 
-  claim_.questions = questions_for(claim_.writes);
+  const bool is_narrow = restamp && lost_tries_ + 1 < kLostTriesBeforeLongestClaim;
+  std::vector<bool> is_cached(1);
+  for (const CopyId& copy : try_.copies) is_cached.push_back(is_narrow && (*restamp)({.copy = copy}));
+  std::vector<Span> reads;
+  const auto add = [&](const Span& span, uint32_t copy) {
+    if (!span.empty() && (!is_cached[copy] || overlaps_any(claim_.writes, span))) reads.push_back(span);
+  };
+  try_.keys.for_each(add);
+  try_.occupied.for_each([&](const Span& span, uint32_t copy) {
+    // It would be a whole file, in which only a kill could matter.
+    if (!is_narrow) add(span, copy);
+  });
+  for (const Seen& seen : try_.seen_by_guesses) {
+    add(seen.keys, 0);
+    if (!is_narrow) add(seen.occupied, 0);
+  }
+  widen(claim_.reads, std::move(reads));
+
+  claim_.questions = questions_for(claim_.writes, is_cached);
   claim_.hold =
       ++lost_tries_ >= kLostTriesBeforeLongestClaim
           ? kLongestClaim
@@ -110,11 +150,22 @@ std::optional<Claim> ReadSet::claim_again() {
   return claim_;
 }
 
-// What it both reads and writes comes first, since no cache holds a busy node.
-std::string ReadSet::questions_for(const std::vector<Span>& writes) const {
-  std::vector<Read> reads = ReadList::unpack(try_.first_reads.packed(), kMaxProofReads);
-  std::stable_partition(reads.begin(), reads.end(),
-                        [&](const Read& read) { return overlaps_any(writes, reach_of(read)); });
+// Guesses come first, and then what it both reads and writes, since no cache holds a busy node.
+std::string ReadSet::questions_for(const std::vector<Span>& writes,
+                                   const std::vector<bool>& is_cached) const {
+  std::vector<Read> reads;
+  for (const Condition& guess : try_.guesses) reads.push_back(question_of(guess));
+  std::vector<Read> others;
+  auto copy = try_.their_copies.begin();
+  for (Read& read : ReadList::unpack(try_.first_reads.packed(), kMaxProofReads)) {
+    if (overlaps_any(writes, reach_of(read))) {
+      reads.push_back(std::move(read));
+    } else if (!is_cached[*copy]) {
+      others.push_back(std::move(read));
+    }
+    ++copy;
+  }
+  std::ranges::move(others, std::back_inserter(reads));
   ReadList questions;
   std::unordered_set<std::string> asked;
   for (const Read& read : reads) {
@@ -124,8 +175,10 @@ std::string ReadSet::questions_for(const std::vector<Span>& writes) const {
   return questions.packed();
 }
 
-void ReadSet::on_claimed(const Result& answer) {
-  if (!answer.ok() || !answer.value) return;
+void ReadSet::start_over() { try_ = {.claimed = try_.claimed, .brought = std::move(try_.brought)}; }
+
+wire::Claimed ReadSet::on_claimed(const Result& answer) {
+  if (!answer.ok() || !answer.value) return {};
   try_.claimed = answer.provenance.as_of;
   auto claimed = codec::decode<wire::Claimed>(*answer.value);
   const std::vector<Read> questions = ReadList::unpack(claim_.questions, kMaxClaimedReads);
@@ -135,6 +188,8 @@ void ReadSet::on_claimed(const Result& answer) {
                          .is_guess = std::ranges::count(claimed.uncommitted, position) > 0};
     if (result.ok()) try_.brought.emplace(codec::encode(questions[position]), std::move(result));
   }
+  claimed.answers.clear();
+  return claimed;
 }
 
 }  // namespace larch::client

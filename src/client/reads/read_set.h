@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "client/reads/dated_reads.h"
+#include "tree/reach.h"
 #include "wire/session_messages.h"
 
 namespace larch::client {
@@ -23,10 +24,18 @@ class ReadSet {
   // A checked read of live data, and the ok answer that the session or brought() gave, unchanged.
   void add(const Read& read, const Result& answer);
   bool empty() const { return try_.count == 0; }
-  // The answer that came with this try's claim, if any. Ask here before the session.
+  // The answer that came with this try's claim, or that it has guessed. Ask here before the session.
   const Result* brought(const Read& read) const;
   // Then the reads must be checked before the program is shown any outcome, even a rollback.
   bool saw_uncommitted() const { return !try_.guesses.empty(); }
+  const std::vector<Condition>& guesses() const { return try_.guesses; }
+  // That guess must also have been true ever since that point, which no proof can show.
+  void date_guess(size_t position, LogPoint since);
+  bool can_be_checked() const { return !try_.has_guessed_page; }
+  // Whether each answer was true when it was given.
+  bool are_plain() const {
+    return empty() || (try_.guesses.empty() && try_.brought.empty() && can_be_checked());
+  }
 
   // Whether all the answers are known to have been true at one instant, without asking the cluster.
   bool holds_here(Restamp restamp) const;
@@ -35,35 +44,45 @@ class ReadSet {
 
   // Ends a try that made those updates, if they are known, in that time. The next should begin by reading the
   // result, which covers all the tries so far, and pass the answer to on_claimed().
-  Claim next_try(std::span<const Update> updates, Duration took);
-  void on_claimed(const Result& answer);
+  // With `restamp`, it leaves out reads of copies that still hold, until the fourth try.
+  Claim next_try(std::span<const Update> updates, Duration took, std::optional<Restamp> restamp = {});
+  wire::Claimed on_claimed(const Result& answer);  // Returns all but the answers.
   // The same claim, to be read in the same way, unless this try has read anything.
   std::optional<Claim> claim_again();
+  void start_over();  // Forgets this try's reads, and keeps its claim's answers.
 
  private:
   struct Try {
     size_t count = 0;
     size_t from_copies = 0;
     LogPoint claimed;  // It had applied before any read of this try was made.
-    Term term;
+    std::optional<Term> term;
     bool spans_terms = false;
     DatedReads keys;
     DatedReads occupied;
     std::vector<CopyId> copies;  // Each is numbered by its position, from 1.
     std::array<uint16_t, 256> number_by_slot{};
     std::vector<Condition> guesses;
+    std::vector<Seen> seen_by_guesses;
+    bool has_dated_guess = false;
+    bool has_guessed_page = false;
     ReadList first_reads;
+    std::vector<uint16_t> their_copies;
     uint64_t hash = 0;  // Of their answers.
     size_t answer_bytes = 0;
     std::unordered_map<std::string, Result> brought;  // By the encoded read.
+    std::unordered_map<std::string, Result> guessed;
   };
 
   uint32_t number_of(const CopyId& copy);
-  std::string questions_for(const std::vector<Span>& writes) const;
+  void note_term(Term term);
+  void add_guess(const Read& read, const Result& answer);
+  std::string questions_for(const std::vector<Span>& writes, const std::vector<bool>& is_cached) const;
 
   Try try_;
   size_t lost_tries_ = 0;
   Claim claim_;
+  mutable std::string question_;  // Spares brought() an allocation.
 };
 
 }  // namespace larch::client

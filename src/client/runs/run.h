@@ -31,7 +31,7 @@ class Run {
   struct Next {
     enum class Step : uint8_t {
       ask,    // Make `calls` back to back, and give the last one's result to on_answer().
-      go_on,  // The run has applied. `result.value` is the sum of its last increment.
+      go_on,  // The run has applied. `result` is that of its last increment, which may have failed.
       // Rewind, and make the same calls again, with no begin(). `calls` has the claim, which may travel
       // during the rewind. Give its result to on_claimed() before any other call, and before the clock is
       // read.
@@ -51,6 +51,12 @@ class Run {
 
   explicit Run(RunSource& source);
   ~Run();
+
+  // Between runs, for a read that this process's cache can't answer. It may wait. None: there is a guess, so
+  // begin a run, and read it there.
+  std::optional<Result> read_unless_guessed(const Read& read);
+  // Of an increment that was awaited. The record with that number is probably new.
+  void on_sum(const Key& counter, std::string_view sum);
 
   void begin();  // At the checkpoint. The session must have no write or lock call unanswered.
   bool is_open() const;

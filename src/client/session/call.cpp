@@ -20,12 +20,13 @@ std::vector<Lock> QueuedCall::locks_taken() const {
     }
   };
   for (const LockStep& step : settled ? lock_steps : commit->locks) {
-    std::visit(Overloaded{[&](const Lock& lock) { taken.push_back(lock); },
-                          [&](const Unlock& unlock) {
-                            for (const Key& name : unlock.names) undo(name, unlock.mode);
-                          },
-                          [&](const UnlockAll& /*all*/) { taken.clear(); }},
-               step);
+    std::visit(
+        Overloaded{[&](const Lock& lock) { taken.push_back(lock); },
+                   [&](const Unlock& unlock) {
+                     for (const Key& name : unlock.names) undo(name, unlock.mode);
+                   },
+                   [](const BriefLock& /*brief*/) {}, [&](const UnlockAll& /*all*/) { taken.clear(); }},
+        step);
   }
   std::erase_if(taken, [](const Lock& lock) { return lock.names.empty(); });
   return taken;

@@ -46,7 +46,8 @@ struct QueuedCall {
   bool settled = false;  // The command is as the cluster is to get it.
   bool in_flight = false;
   bool resent = false;
-  std::vector<LockStep> lock_steps;  // Of a settled Commit, as the program gave them.
+  std::vector<LockStep> lock_steps;        // Of a settled Commit, as the program gave them.
+  std::optional<std::vector<Span>> frees;  // For wire::Request.
 
   // Its caller has been told `outcome_unknown`. A number can't be taken back, so it is carried through.
   bool is_orphan = false;

@@ -1,6 +1,7 @@
 #include "client/session/held_locks.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/check.h"
 #include "base/planted.h"
@@ -136,8 +137,18 @@ Lock HeldLocks::uncovered_below(const std::vector<Key>& freed, LockMode mode) {
 }
 
 Batch HeldLocks::release_all() {
+  std::vector<Span> released = take_spans_to_free();
   *this = {};
+  released_ = std::move(released);
   return {.unlock_all = true};
+}
+
+std::vector<Span> HeldLocks::take_spans_to_free() {
+  std::vector<Span> spans = std::exchange(released_, {});
+  for (const Holds* holds : {&exclusive_, &shared_}) {
+    for (const auto& [name, hold] : *holds) spans.push_back(Span::subtree({name}));
+  }
+  return coarsened(united(std::move(spans)), {kMostFreedSpans, 4 << 10});
 }
 
 std::vector<LockStep> HeldLocks::for_cluster(const std::vector<LockStep>& steps) const {
@@ -155,8 +166,8 @@ std::vector<LockStep> HeldLocks::on_committed(const std::vector<LockStep>& steps
       sent.insert(sent.end(), rest.unlocks.begin(), rest.unlocks.end());
       continue;
     }
-    const auto* lock = std::get_if<Lock>(&step);
-    lock != nullptr ? on_granted(*lock, grant, 0, is_orphan) : void(release_all());
+    if (const auto* lock = std::get_if<Lock>(&step)) on_granted(*lock, grant, 0, is_orphan);
+    if (std::holds_alternative<UnlockAll>(step)) *this = {};
     sent.push_back(step);
   }
   return sent;

@@ -26,6 +26,8 @@ class HeldLocks {
   // Each returns what the cluster has to do, which includes counting the locks that lose their cover.
   Batch release(const Unlock& unlock);
   Batch release_all();
+  // For a request that frees every lock: a few spans with all that it holds, or has released at once.
+  std::vector<Span> take_spans_to_free();
   // A commit's steps, as the cluster is to get them. Nothing changes unless it applies.
   std::vector<LockStep> for_cluster(const std::vector<LockStep>& steps) const;
   // Returns the same.
@@ -49,6 +51,7 @@ class HeldLocks {
   Holds exclusive_;
   Holds shared_;
   size_t covered_ = 0;
+  std::vector<Span> released_;
 };
 
 }  // namespace larch::client

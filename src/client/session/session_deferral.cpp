@@ -102,6 +102,7 @@ void Session::settle(Call& call) {
   } else if (auto* commit = std::get_if<Commit>(&command)) {
     call.lock_steps = std::exchange(commit->locks, locks_.for_cluster(commit->locks));
   }
+  if (frees_every_lock(command)) call.frees = locks_.take_spans_to_free();
 }
 
 void Session::answer_if_covered(Call& call) {

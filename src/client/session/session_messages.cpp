@@ -86,7 +86,8 @@ void Session::send_request(Call& call) {
   confirm_at_ = kNever;
   // The command is lent to the message, to save a copy.
   auto& command = std::get<Command>(call.work);
-  wire::Message message = wire::Request{{}, credentials_, call.number, confirmed_, std::move(command)};
+  wire::Message message =
+      wire::Request{{}, credentials_, call.number, confirmed_, std::move(command), call.frees};
   core_.send(message);
   command = std::move(std::get<wire::Request>(message).command);
 }
@@ -152,7 +153,7 @@ void Session::on_answers(Instant now, wire::Answers&& answers) {
     for (size_t i = 0; i < std::min(asked, answers.results.size()); ++i) {
       LARCH_CHECK(calls_[i].is_read());
       calls_[i].result = std::move(answers.results[i]);
-      calls_[i].result->provenance.as_of = answers.as_of;
+      calls_[i].result->provenance = {.as_of = answers.as_of, .is_guess = answers.guessed};
     }
   } else if (answers.status == Status::expired || answers.status == Status::unknown_session) {
     end(Phase::expired, expired());

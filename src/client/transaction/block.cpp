@@ -6,20 +6,12 @@
 #include <utility>
 
 #include "base/overloaded.h"
+#include "tree/guesses.h"
 
 namespace larch {
 namespace {
 
 using Database = Transaction::Database;
-
-bool is_about_subtree(Test test) { return test == Test::exists || test == Test::absent; }
-
-// `answer` is that of a Data if the condition is about a subtree, and else of a Get.
-bool meets(const Result& answer, const Condition& condition) {
-  if (is_about_subtree(condition.test)) return (answer.number != 0) == (condition.test == Test::exists);
-  if (condition.test == Test::equals) return answer.value == condition.value;
-  return answer.value.has_value() == (condition.test == Test::has_value);
-}
 
 const Increment* increment_in(const Command& command) {
   const auto* update = std::get_if<Update>(&command);
@@ -117,7 +109,7 @@ std::optional<Result> Block::try_read(const Read& read) {
 
 void Block::read(Read read, Callback done) {
   std::optional<Read> likely;
-  if (!std::holds_alternative<Claim>(read)) likely = read;
+  if (is_plain(read)) likely = read;
   run(
       Kind::read,
       [this, read = std::move(read)](Database database) { return transaction_.read(read, database); },
@@ -212,10 +204,9 @@ Result Block::require(const Condition& condition, bool sees_writes, Database dat
     if (result.ok()) positions_.push_back(conditions_++);
     return result;
   }
-  Result answer = transaction_.read(
-      is_about_subtree(condition.test) ? Read(Data{condition.key}) : Read(Get{condition.key}), database);
+  Result answer = transaction_.read(question_of(condition), database);
   if (!answer.ok()) return answer;
-  if (!meets(answer, condition)) note(Kind::write, failed_condition(conditions_));
+  if (!is_met(condition, answer)) note(Kind::write, failed_condition(conditions_));
   ++conditions_;
   return {};
 }

@@ -31,7 +31,7 @@ bool Overlay::differs_from_stored(const Read& read) const {
                  [&](const Order& order) { return writes_.touches(order.key.parent_bytes()); },
                  [&](const Query& query) { return writes_.touches(ancestor_of(query.key.bytes, 0)); },
                  [&](const Page& page) { return writes_.touches(page.root.bytes); },
-                 [](const Claim& /*claim*/) { return false; }},
+                 [](const auto& /*claim_or_guess*/) { return false; }},
       read);
 }
 

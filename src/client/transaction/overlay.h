@@ -23,6 +23,7 @@ class Overlay {
  private:
   bool differs_from_stored(const Read& read) const;
   Result answer(const Claim& claim) { return stored_(claim); }
+  Result answer(const Guess& guess) { return stored_(guess); }
   Result answer(const Get& get);
   Result answer(const Data& data);
   Result answer(const Order& order);

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "client/transaction/overlay.h"
+#include "tree/guesses.h"
 
 namespace larch {
 namespace {
@@ -56,8 +57,6 @@ void record(Update update, Writes& writes) {
   writes.add(std::move(update));
 }
 
-bool is_about_subtree(Test test) { return test == Test::exists || test == Test::absent; }
-
 }  // namespace
 
 template <class Work>
@@ -75,8 +74,7 @@ Result Transaction::with_overlay(Writes& writes, Database database, const Work& 
 }
 
 Result Transaction::read_as_of(Snapshot& snapshot, const Read& read, Database database) {
-  if (const auto* page = std::get_if<Page>(&read);
-      (page != nullptr && page->view) || std::holds_alternative<Claim>(read))
+  if (const auto* page = std::get_if<Page>(&read); (page != nullptr && page->view) || !is_plain(read))
     return Result::failure(Status::invalid, "a transaction reads only live nodes");
   Result result = with_overlay(snapshot, database, [&](Overlay& overlay) { return overlay.answer(read); });
   // Blind updates that have been worked out become a set, or each read would work through them all again.
@@ -147,7 +145,7 @@ Result Transaction::expect(Condition condition) {
 
 bool Transaction::bears_on(const Condition& condition) const {
   const std::string& key = condition.key.bytes;
-  return is_about_subtree(condition.test) ? writes_.touches(key) : writes_.owns(key) || writes_.hides(key);
+  return tests_one_value(condition.test) ? writes_.owns(key) || writes_.hides(key) : writes_.touches(key);
 }
 
 void Transaction::begin_level() { levels_.push_back({writes_, expected_.size()}); }
@@ -181,10 +179,17 @@ std::vector<Command> Transaction::requests_for(Commit commit, Restamp restamp) {
   return in_parts(std::move(commit));
 }
 
-Claim Transaction::restart(Duration took) {
+Claim Transaction::restart(Duration took, std::optional<Restamp> restamp) {
   expected_.clear();
   levels_.clear();
-  return reads_.next_try(std::exchange(writes_, {}).updates(), took);
+  return reads_.next_try(std::exchange(writes_, {}).updates(), took, restamp);
+}
+
+void Transaction::start_over() {
+  expected_.clear();
+  levels_.clear();
+  writes_ = {};
+  reads_.start_over();
 }
 
 }  // namespace larch

@@ -61,9 +61,18 @@ class Transaction {
 
   // Ends a try that took that long, and starts the next at level 0. Read the claim, which waits for a turn at
   // what the tries so far have needed, and pass on its answer. Reading an empty Claim gives the turn up.
-  Claim restart(Duration took);
-  void on_claimed(const Result& answer) { reads_.on_claimed(answer); }
+  // With `restamp`, it leaves out what is still cached, until the fourth try.
+  Claim restart(Duration took, std::optional<Restamp> restamp = {});
+  wire::Claimed on_claimed(const Result& answer) { return reads_.on_claimed(answer); }
+  void start_over();  // The same try, with the same turn.
   std::optional<Claim> claim_again() { return reads_.claim_again(); }
+
+  // For a run, which makes its own commit.
+  const client::Writes& writes() const { return writes_; }
+  client::ReadSet& reads() { return reads_; }
+  const client::ReadSet& reads() const { return reads_; }
+  // Its reads must show that. Further reads there then need no answer.
+  void on_found_empty(const Key& root) { writes_.hide(Span::subtree(root)); }
 
  private:
   struct Level {

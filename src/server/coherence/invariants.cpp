@@ -75,8 +75,8 @@ void WriteGate::check(Invariants& rules) const {
   size_t count = 0;
   size_t bytes = 0;
   for (const auto& [session, queue] : held_) {
-    rules.require(!queue.empty() && !queue.front().submission.writes.empty(),
-                  "only a write keeps a session at the gate");
+    rules.require(!queue.empty() && (!queue.front().submission.writes.empty() || claims_.will_wake(session)),
+                  "only a write, or a claim, keeps a session at the gate");
     rules.require(leases_.will_wake(session) || claims_.will_wake(session) ||
                       std::ranges::count(stopped_, session) > 0 || std::ranges::count(woken_, session) > 0,
                   "every held session will be woken");

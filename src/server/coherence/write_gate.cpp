@@ -6,6 +6,16 @@
 #include "base/codec.h"
 
 namespace larch::server {
+namespace {
+
+void shorten_timeout(Submission& submission, Duration waited) {
+  auto* request = std::get_if<wire::Request>(&submission.input.what);
+  auto* lock = request != nullptr ? std::get_if<Lock>(&request->command) : nullptr;
+  if (lock != nullptr && lock->timeout && *lock->timeout > 0ms)
+    *lock->timeout -= std::min(*lock->timeout, std::chrono::floor<std::chrono::milliseconds>(waited));
+}
+
+}  // namespace
 
 bool WriteGate::submit(Instant now, Submission&& submission) {
   const SessionId session = submission.session;
@@ -15,7 +25,7 @@ bool WriteGate::submit(Instant now, Submission&& submission) {
     return true;
   }
   if (held_count_ >= options_.max_held_requests || held_bytes_ >= options_.max_held_bytes) {
-    if (!is_behind_another) claims_.on_write_gone(session);
+    if (!is_behind_another) claims_.on_request_gone(session);
     return false;
   }
   const size_t bytes = codec::size_of(submission.input);
@@ -24,7 +34,7 @@ bool WriteGate::submit(Instant now, Submission&& submission) {
     // Else a pipeline would wait for its writes' recalls one after another.
     if (is_behind_another) leases_.recall_ahead(now, submission.input.attachment, span);
   }
-  held_[session].push_back({std::move(submission), bytes});
+  held_[session].push_back({std::move(submission), bytes, now});
   ++held_count_;
   held_bytes_ += bytes;
   return true;
@@ -32,7 +42,11 @@ bool WriteGate::submit(Instant now, Submission&& submission) {
 
 bool WriteGate::may_pass(Instant now, const Submission& submission) {
   const std::vector<Span>& writes = submission.writes;
-  if (writes.empty()) return true;
+  const auto is_unclaimed = [&] {
+    const wire::Request* request = claims_.empty() ? nullptr : state::request_in(submission.input);
+    return request == nullptr || !claims_.holds_back(now, submission.session, request->command, writes);
+  };
+  if (writes.empty()) return is_unclaimed();
   if (!open_) {
     // Refused requests come here again and again, so the list is kept from growing.
     if (stopped_.size() > 2 * options_.max_held_requests) retry_stopped_ = true;
@@ -40,7 +54,7 @@ bool WriteGate::may_pass(Instant now, const Submission& submission) {
     return false;
   }
   return leases_.clear_for_write(now, submission.input.attachment, submission.session, writes) &&
-         !claims_.holds_back(submission.session, writes);
+         is_unclaimed();
 }
 
 size_t WriteGate::resume(Instant now, SessionId session) {
@@ -55,7 +69,8 @@ size_t WriteGate::resume(Instant now, SessionId session) {
     const bool wanted = attachments_.attached(first.input.attachment);
     if (wanted && !may_pass(now, first)) return spans;
     for (const Span& span : first.writes) history_.stop_expecting(span, session);
-    claims_.on_write_gone(session);
+    claims_.on_request_gone(session);
+    shorten_timeout(first, now - queue.front().since);
     --held_count_;
     held_bytes_ -= queue.front().bytes;
     if (wanted) on_pass_(now, std::move(first));
@@ -68,7 +83,6 @@ Instant WriteGate::poll(Instant now) {
   if (!open_ && now >= opens_at_) open_ = retry_stopped_ = true;
   const Instant next_recall_end = leases_.expire(now);
   std::vector<SessionId> woken = leases_.take_woken();
-  std::ranges::copy(claims_.take_woken(), std::back_inserter(woken));
   if (std::exchange(retry_stopped_, false)) {
     woken.insert(woken.end(), stopped_.begin(), stopped_.end());
     stopped_.clear();
@@ -76,6 +90,7 @@ Instant WriteGate::poll(Instant now) {
   std::sort(woken.begin(), woken.end());
   woken.erase(std::unique(woken.begin(), woken.end()), woken.end());
   woken_.insert(woken_.end(), woken.begin(), woken.end());
+  std::ranges::copy(claims_.take_woken(), std::back_inserter(woken_));  // Lock calls keep their order.
   if (woken_.empty()) return open_ ? next_recall_end : std::min(next_recall_end, opens_at_);
 
   for (size_t spans = 0; !woken_.empty() && spans < kSpansPerPoll; woken_.pop_front())

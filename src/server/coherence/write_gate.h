@@ -14,6 +14,7 @@
 namespace larch::server {
 
 // Keeps a write out of the log while any other agent's cache could hide it, or a claim holds it back.
+// A claim may hold back a lock call too.
 // Only that session waits, and its later inputs stay in order behind it.
 class WriteGate {
  public:
@@ -48,6 +49,7 @@ class WriteGate {
   struct Held {
     Submission submission;
     size_t bytes = 0;
+    Instant since;
   };
 
   // If not, the session will be woken.

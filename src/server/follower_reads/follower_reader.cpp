@@ -9,7 +9,7 @@ namespace {
 
 // A server that has restarted lacks the views from before.
 bool is_for_leader(const Read& read) {
-  if (std::holds_alternative<Claim>(read)) return true;
+  if (!is_plain(read)) return true;
   const auto* page = std::get_if<Page>(&read);
   return page != nullptr && page->view;
 }

@@ -125,15 +125,24 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
   for (const SessionId session : outcome.ended) {
     lock_prefetch_.on_ended(session);
     claims_.end(session);
+    uncommitted_.on_ended(session);
   }
   uncommitted_.forget_applied();
+  lock_probes_.on_applied(proposer_.last_applied());
+  claims_.on_news_of_locks();
+}
+
+void LeaderTerm::on_preview(Preview&& preview) {
+  if (!preview.probe) return escrow_.on_preview(std::move(preview));
+  lock_probes_.on_probed(*std::move(preview.probe));
+  claims_.on_news_of_locks();
 }
 
 void LeaderTerm::send_outcome(Instant now, state::Outgoing& outgoing) {
   if (auto* reply = std::get_if<wire::Reply>(&outgoing.message)) {
     claims_.on_reply(*reply);
     reply->logged = proposer_.logged();
-    if (reply->result.status == Status::conflict) uncommitted_.on_conflict(now, *reply);
+    if (!reply->result.ok()) uncommitted_.on_failed(*reply);
     if (early_grants_.on_reply(outgoing.attachment, *reply)) return;
     lock_prefetch_.on_reply(*reply);
     // Most likely its caller has moved on, and it can share a packet with the next Receipt.
@@ -220,7 +229,7 @@ Instant LeaderTerm::poll(Instant now) {
   for (const state::Waiter& waiter : early_grants_.take_waiters_to_wake()) {
     if (parts_.options.packet_budget == 0) attachments_.send(waiter.attachment, wire::Soon{waiter.route});
   }
-  for (Claims::Turn& turn : claims_.grant(now)) reads_.on_turn(now, std::move(turn));
+  for (Claims::Turn& turn : claims_.grant(now)) reads_.on_turn(std::move(turn));
   wake = std::min(wake, claims_.next_due(now));
   grant_fills_.poll(now);
   reads_.poll(now, applied_);

@@ -48,7 +48,7 @@ class LeaderTerm {
   void on_path_closed(Instant now, Path path);
   void on_connection_closed(Instant now, wire::ConnectionId connection);
   void on_applied(Instant now, Applied&& applied);
-  void on_preview(Preview&& preview) { escrow_.on_preview(std::move(preview)); }
+  void on_preview(Preview&& preview);
   void on_scouted(Instant now, Scouting&& scouting);
   void on_read(ReadJobPtr job);
   Instant poll(Instant now);
@@ -92,12 +92,17 @@ class LeaderTerm {
   RangeLeases leases_;
   LeaseGrants lease_grants_;
   WriteHistory history_{proposer_};
-  Claims claims_{attachments_, parts_.options, parts_.counters};
+  LockHistory lock_history_{parts_.options.write_window / 8};
+  LockProbes lock_probes_{lock_history_, [this](Preview&& probe) {
+                            probe.term = term_;
+                            parts_.host.preview(std::move(probe));
+                          }};
+  Claims claims_{attachments_, lock_probes_, parts_.options, parts_.counters};
   WriteGate gate_;
   EarlyRecalls early_recalls_{leases_};
   // Transactions.
-  Resolver resolver_{proposer_, parts_.options, parts_.counters};
-  UncommittedValues uncommitted_{proposer_, history_};
+  Resolver resolver_{proposer_, lock_history_, parts_.options, parts_.counters};
+  UncommittedValues uncommitted_{proposer_};
   // Answers ahead of the commit.
   EscrowLeader escrow_;
   Fences fences_;

@@ -33,7 +33,7 @@ void RequestIntake::on_request(Instant now, AttachmentId attachment, wire::Reque
       if (grant_early(now, attachment, request, wish)) return;
     }
     Submission submission = submission_of(attachment, std::move(request), haste, wish);
-    parts_.resolver.on_arrival(submission);
+    parts_.resolver.on_arrival(now, submission);
     if (parts_.gate.submit(now, std::move(submission))) return;
   }
   parts_.lock_prefetch.on_reply(refusal);
@@ -71,12 +71,14 @@ bool RequestIntake::grant_early(Instant now, AttachmentId attachment, wire::Requ
   const std::optional<EarlyGrants::Grant> grant = parts_.early_grants.grant_for(unlock);
   if (!grant) return false;
   ++parts_.counters.early_grants;
+  std::optional<std::vector<Span>> frees = std::exchange(unlock.frees, {});
   // Where escrow pays, the heir's first write is too far off to share a sync, and its Receipt awaits this
   // commit.
   log(now, {.session = unlock.session.id,
             .input = {attachment, state::Fenced{std::move(unlock), Fence{grant->reply.result.number}}},
             .haste = wish ? Haste::at_once : Haste::with_next,
-            .wish = wish});
+            .wish = wish,
+            .frees = std::move(frees)});
   parts_.lock_prefetch.on_reply(grant->reply);
   parts_.claims.on_reply(grant->reply);
   parts_.attachments.send(grant->attachment, grant->reply);
@@ -96,6 +98,7 @@ void RequestIntake::on_ping(Instant now, AttachmentId attachment, wire::Ping&& p
 }
 
 void RequestIntake::on_cancel(Instant now, AttachmentId attachment, const wire::Cancel& cancel) {
+  if (parts_.sessions.admits(cancel.session)) parts_.claims.hurry(cancel.session.id);
   if (parts_.proposer.has_room(kUrgentShare))
     parts_.gate.submit(now, {cancel.session.id, {attachment, cancel}});
 }
@@ -103,7 +106,7 @@ void RequestIntake::on_cancel(Instant now, AttachmentId attachment, const wire::
 // A grant that is told early must have its number in the log.
 void RequestIntake::fence_if_lock(Submission& submission) {
   auto* request = std::get_if<wire::Request>(&submission.input.what);
-  if (request == nullptr || locks_in(request->command) == 0) return;
+  if (request == nullptr || grants_in(request->command) == 0) return;
   if (const std::optional<Fence> fence = parts_.fences.reserve()) {
     submission.input.what = state::Fenced{std::move(*request), *fence};
   } else {
@@ -112,23 +115,27 @@ void RequestIntake::fence_if_lock(Submission& submission) {
 }
 
 void RequestIntake::log(Instant now, Submission&& submission) {
-  parts_.resolver.decide(submission);
+  parts_.resolver.decide(now, submission);
+  if (auto* request = std::get_if<wire::Request>(&submission.input.what))
+    submission.frees.swap(request->frees);
   if (submission.wish) fence_if_lock(submission);
   advise(submission, parts_.raft.has_room_to_grow());
   const InputNumber input = parts_.proposer.add(now, submission.input, submission.haste);
   if (const wire::Request* request = state::request_in(submission.input)) {
     parts_.fences.on_logged(input, request->command);
-    if (!parts_.claims.empty()) end_turn(input, *request, !submission.writes.empty());
+    end_turn(input, submission, request->command);
+    parts_.resolver.on_logged(now, input, submission);
   }
-  parts_.resolver.on_logged(input, submission);
   parts_.escrow.on_logged(input, submission);
   for (Span& span : submission.writes)
     parts_.early_recalls.on_write(parts_.history.on_logged(std::move(span)));
 }
 
-void RequestIntake::end_turn(InputNumber input, const wire::Request& request, bool writes) {
-  if (writes) parts_.uncommitted.on_logged(input, request);
-  if (writes || std::holds_alternative<Commit>(request.command)) parts_.claims.end(request.session.id);
+void RequestIntake::end_turn(InputNumber input, const Submission& submission, const Command& command) {
+  const bool writes = !submission.writes.empty();
+  if (parts_.claims.empty()) return writes ? parts_.uncommitted.pass_over(input) : void();
+  if (writes) parts_.uncommitted.on_logged(input, submission);
+  if (writes || std::holds_alternative<Commit>(command)) parts_.claims.end(submission.session);
 }
 
 void RequestIntake::refuse(AttachmentId attachment, const wire::Message& refusal) {

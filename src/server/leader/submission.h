@@ -24,6 +24,8 @@ struct Submission {
   Haste haste = Haste::at_once;
   std::optional<ReceiptWish> wish;
   std::unique_ptr<Reading> reading;
+  InputNumber assumptions_checked;         // A run's guesses and clock.
+  std::optional<std::vector<Span>> frees;  // Taken out of its wire::Request.
 };
 
 }  // namespace larch::server

@@ -14,7 +14,7 @@ std::optional<Fence> Fences::reserve() {
 }
 
 void Fences::on_logged(InputNumber input, const Command& command) {
-  unapplied_locks_.insert(unapplied_locks_.end(), std::min(locks_in(command), 2 * kMaxLockNames), input);
+  unapplied_locks_.insert(unapplied_locks_.end(), std::min(grants_in(command), 2 * kMaxLockNames), input);
 }
 
 void Fences::on_applied(InputNumber last_applied, const state::Outcome& outcome) {

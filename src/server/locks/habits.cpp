@@ -23,7 +23,7 @@ auto& key_in(SomeRead& read) {
 }
 
 bool can_be_brought(const Read& read) {
-  if (std::holds_alternative<Claim>(read)) return false;
+  if (!is_plain(read)) return false;
   if (const auto* page = std::get_if<Page>(&read); page != nullptr && page->view) return false;
   try {
     check(read);

@@ -5,6 +5,7 @@
 #include "fill/packing.h"
 #include "fill/pieces.h"
 #include "server/reads/read_set.h"
+#include "state/data/overlay.h"
 
 namespace larch::server {
 namespace {
@@ -92,17 +93,23 @@ constexpr size_t kMostClaimedBytes = 16 << 10;
 Result answer_claim(const state::Machine& machine, ReadJob& job, const Claim& claim) {
   const SessionId session = job.reads.session.id;
   if (Result checked = machine.read(session, claim); !checked.ok()) return checked;
-  wire::Claimed claimed;
-  size_t bytes = 0;
-  for (const Read& question : ReadList::unpack(claim.questions, kMaxClaimedReads)) {
-    const auto position = static_cast<uint32_t>(claimed.answers.size());
-    auto known = job.uncommitted.extract(position);
-    Result answer = known ? std::move(known.mapped()) : machine.read(session, question);
-    bytes += Proof::bytes_of(answer);
-    if (bytes > kMostClaimedBytes) break;
-    if (!known.empty()) claimed.uncommitted.push_back(position);
-    claimed.answers.push_back(std::move(answer));
-  }
+  wire::Claimed claimed = job.claimed;
+  machine.read_tree([&](Reader& stored) {
+    // Some may have applied by now, but a set or a kill does the same again.
+    state::Overlay tree(stored);
+    for (const Update& update : job.uncommitted) {
+      const auto* set = std::get_if<Set>(&update);
+      set != nullptr ? tree.put(set->key.bytes, set->value) : tree.clear(span_of(update));
+    }
+    size_t bytes = 0;
+    for (const Read& question : ReadList::unpack(claim.questions, kMaxClaimedReads)) {
+      const bool is_guess = std::ranges::binary_search(claimed.uncommitted, claimed.answers.size());
+      Result answer = evaluate(is_guess ? tree : stored, question);
+      bytes += Proof::bytes_of(answer);
+      if (bytes > kMostClaimedBytes) break;
+      claimed.answers.push_back(std::move(answer));
+    }
+  });
   return {.value = codec::encode(claimed)};
 }
 

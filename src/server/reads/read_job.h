@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 
 #include "base/codec.h"
@@ -28,8 +27,9 @@ struct ReadJob {
   // Of the agent's cache. Their fills go ahead of the answers.
   std::vector<Span> holes;
   std::vector<wire::Fill> refills;
-  // For a claim: the questions that are answered already, by position.
-  std::map<uint32_t, Result> uncommitted;
+  // For a claim: all but its answers, and the logged writes that those must show.
+  wire::Claimed claimed;
+  std::vector<Update> uncommitted;
   // For a grant, in place of `reads`.
   std::vector<Habit> habits;
   std::optional<wire::Brought> brought;

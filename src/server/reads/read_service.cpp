@@ -41,21 +41,31 @@ ReadJobPtr ReadService::admit(AttachmentId attachment, wire::Reads&& reads) {
   return make_job({.attachment = attachment, .bytes = bytes, .reads = std::move(reads)});
 }
 
-void ReadService::on_turn(Instant now, Claims::Turn&& turn) {
+void ReadService::on_turn(Claims::Turn&& turn) {
   ReadJobPtr job = admit(turn.attachment, std::move(turn.reads));
+  job->claimed = {.taken = std::move(turn.taken), .logged = parts_.proposer.logged()};
   const auto& claim = std::get<Claim>(job->reads.reads.front());
-  bool must_wait = !claim.takes_uncommitted && std::ranges::any_of(claim.reads, [this](const Span& span) {
-    return parts_.history.has_unapplied_write(span);
-  });
+  const auto is_being_written = [this](const Span& span) {
+    return !span.empty() && parts_.history.has_unapplied_write(span);
+  };
+  std::vector<Span> changing;
+  std::vector<uint32_t> positions;
   const std::vector<Read> questions = ReadList::unpack(claim.questions, kMaxClaimedReads);
-  for (uint32_t position = 0; position < questions.size() && !must_wait; ++position) {
-    if (!could_miss_logged_write(questions[position])) continue;
-    std::optional<Result> value = parts_.uncommitted.answer(now, questions[position]);
-    must_wait = !value || !claim.takes_uncommitted;
-    if (value) job->uncommitted.emplace(position, *std::move(value));
+  for (uint32_t position = 0; position < questions.size(); ++position) {
+    Span reach = reach_of(questions[position]);
+    if (!is_being_written(reach)) continue;
+    changing.push_back(std::move(reach));
+    positions.push_back(position);
   }
-  if (!must_wait) return line_up(std::move(job));
-  job->uncommitted.clear();
+  if (changing.empty() && (claim.takes_uncommitted || std::ranges::none_of(claim.reads, is_being_written)))
+    return line_up(std::move(job));
+  if (claim.takes_uncommitted) {
+    if (auto updates = parts_.uncommitted.hand_on(job->reads.session.id, united(std::move(changing)))) {
+      job->uncommitted = *std::move(updates);
+      job->claimed.uncommitted = std::move(positions);
+      return line_up(std::move(job));
+    }
+  }
   parked_.push_back({std::move(job), parts_.history.last_write()});
 }
 
@@ -198,7 +208,11 @@ bool ReadService::is_large_and_out_of_turn(const ReadJob& job) const {
 // To keep the answer meanwhile would let every session hold a megabyte here.
 void ReadService::read_again_in_turn(ReadJob& job) {
   if (has_fills(job)) parts_.history.unpin(job.last_applied);
-  pages_.add(make_job({.attachment = job.attachment, .bytes = job.bytes, .reads = std::move(job.reads)}));
+  pages_.add(make_job({.attachment = job.attachment,
+                       .bytes = job.bytes,
+                       .reads = std::move(job.reads),
+                       .claimed = std::move(job.claimed),
+                       .uncommitted = std::move(job.uncommitted)}));
 }
 
 void ReadService::answer(Instant now, ReadJob& job) {

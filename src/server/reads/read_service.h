@@ -31,13 +31,13 @@ class ReadService {
     WriteHistory& history;
     const EscrowLeader& escrow;
     const Claims& claims;
-    const UncommittedValues& uncommitted;
+    UncommittedValues& uncommitted;
   };
   explicit ReadService(const Parts& parts)
       : parts_(parts), drafts_(parts.history, parts.attachments, parts.options) {}
 
   void submit(AttachmentId attachment, wire::Reads&& reads);
-  void on_turn(Instant now, Claims::Turn&& turn);
+  void on_turn(Claims::Turn&& turn);
   void on_draft(Instant now, AttachmentId attachment, wire::Draft&& draft);
   void on_applied(Instant now, Index index);
   void on_read(ReadJobPtr job);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/parts.h"
 #include "base/planted.h"
 
 namespace larch::server {
@@ -13,9 +14,13 @@ constexpr Duration kLongestAbsence = 2s;
 // after it, this must stay under 2 s.
 constexpr Duration kLongestPause = 300ms;
 constexpr Duration kLongestPlace = 2 * kLongestClaim;
+constexpr std::chrono::milliseconds kAsGoodAsEver = 1h;
 constexpr SpanBudget kMostOfOneWrite{kMaxClaimedSpans, 32 << 10};
 
 const Claim& claim_in(const wire::Reads& reads) { return std::get<Claim>(reads.reads.front()); }
+
+// It sorts before every node.
+Span span_of_lock(const Key& name) { return Span::subtree({'\1' + name.bytes}); }
 
 }  // namespace
 
@@ -41,15 +46,24 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
   end(session);
 
   const Claim& claim = claim_in(turn.reads);
-  if (claim.reads.empty()) return answer(turn, Status::ok);
+  if (claim.reads.empty() && claim.locks.empty()) return answer(turn, Status::ok);
   if (claims_.size() >= options_.max_claims || bytes_ >= options_.max_held_bytes) {
     ++counters_.refusals;
     return answer(turn, Status::retry);
   }
   claims_[session] = ticket;
   unsettled_.insert(ticket);
-  add(ticket, {session, Stage::waiting, claim.reads, claim.writes, weight_of(turn.reads), std::move(turn)});
-  entries_.at(ticket).latest_end = latest_end;
+  probes_.begin(session, claim);
+  Entry entry{session, Stage::waiting, claim.reads, claim.writes, weight_of(turn.reads)};
+  for (const ClaimedLock& lock : claim.locks) {
+    entry.reads.push_back(span_of_lock(lock.name));
+    if (!lock.is_shared) entry.writes.push_back(entry.reads.back());
+  }
+  entry.reads = united(std::move(entry.reads));
+  entry.writes = united(std::move(entry.writes));
+  entry.turn = std::move(turn);
+  entry.latest_end = latest_end;
+  add(ticket, std::move(entry));
 }
 
 void Claims::add(Ticket ticket, Entry&& entry) {
@@ -69,8 +83,12 @@ void Claims::remove(Ticket ticket) {
   bytes_ -= entry.bytes;
   set_deadline(ticket, entry, kNever);
   unsettled_.erase(ticket);
+  awaiting_locks_.erase(ticket);
+  await_holder(entry, {});
   wake_behind(entry);
-  (entry.stage == Stage::write ? held_writes_ : claims_).erase(entry.session);
+  if (entry.stage == Stage::paused) --paused_;
+  if (entry.is_claim()) probes_.end(entry.session);
+  (entry.is_claim() ? claims_ : held_requests_).erase(entry.session);
   entries_.erase(ticket);
 }
 
@@ -78,7 +96,7 @@ void Claims::wake_behind(Entry& entry) {
   for (const Ticket ticket : std::exchange(entry.behind, {})) {
     const auto found = entries_.find(ticket);
     if (found == entries_.end()) continue;
-    if (found->second.stage == Stage::write) woken_.push_back(found->second.session);
+    if (!found->second.is_claim()) woken_.push_back(found->second.session);
     if (found->second.stage == Stage::waiting) unsettled_.insert(ticket);
   }
 }
@@ -106,6 +124,11 @@ void Claims::on_lock_queued(Instant now, SessionId session, RequestNumber lock) 
   entry.lock = lock;
   set_deadline(ticket, entry, std::min(entry.end_of_turn, now + kLongestPause));
   wake_behind(entry);
+  // The lock's holder may be waiting in the line for another.
+  if (paused_++ > 0) return;
+  for (const auto& [each, other] : entries_) {
+    if (other.stage == Stage::call) hurry(other.session);
+  }
 }
 
 void Claims::on_reply(const wire::Reply& reply) {
@@ -135,50 +158,120 @@ bool Claims::is_holder(SessionId session) const {
   return found != claims_.end() && entries_.at(found->second).stage == Stage::holding;
 }
 
-// A holder passes those that came after it, so that no two wait for each other.
-bool Claims::holds_back(SessionId session, const std::vector<Span>& writes) {
-  if (held_.empty() || planted(Bug::write_past_claim)) return false;
-  const Ticket own = is_holder(session) ? claims_.at(session) : last_ticket_ + 1;
-  Ticket holder;
-  for (const Span& span : writes) {
-    held_.for_overlapping(span, [&](const Span& /*span*/, Ticket ticket) {
-      if (ticket < own) holder = ticket;
-    });
+bool Claims::holds_back(Instant now, SessionId session, const Command& command,
+                        const std::vector<Span>& writes) {
+  if (empty() || planted(Bug::write_past_claim)) return false;
+  std::vector<Span> with_locks;
+  for_each_part<Lock>(command, [&](const Lock& lock) {
+    if (!planted(Bug::lock_past_claim))
+      std::ranges::transform(lock.names, std::back_inserter(with_locks), span_of_lock);
+  });
+  if (!with_locks.empty()) {
+    with_locks.insert(with_locks.end(), writes.begin(), writes.end());
+    with_locks = united(std::move(with_locks));
   }
-  if (!holder) return false;
-  const auto [write, is_new] = held_writes_.try_emplace(session, last_ticket_ + 1);
-  if (is_new) {
-    ++counters_.writes_behind_claims;
-    add(++last_ticket_,
-        {.session = session, .stage = Stage::write, .writes = coarsened(writes, kMostOfOneWrite)});
-  }
-  entries_.at(holder).behind.push_back(write->second);
+  const std::vector<Span>& spans = with_locks.empty() ? writes : with_locks;
+
+  const auto held = held_requests_.find(session);
+  const bool is_new = held == held_requests_.end();
+  const Ticket ticket = is_new ? last_ticket_ + 1 : held->second;
+  const auto* lock = std::get_if<Lock>(&command);
+  const std::chrono::milliseconds timeout = lock != nullptr ? lock->timeout.value_or(kAsGoodAsEver) : 0ms;
+  Stage stage = timeout > 0ms && paused_ == 0 && !is_holder(session) ? Stage::call : Stage::write;
+  if (!is_new) stage = entries_.at(ticket).stage;
+  const Ticket obstacle = obstacle_of_request(ticket, session, stage, spans);
+  if (!obstacle) return false;
+  entries_.at(obstacle).behind.push_back(ticket);
+  if (!is_new) return true;
+  ++counters_.writes_behind_claims;
+  held_requests_[session] = ++last_ticket_;
+  add(ticket, {.session = session, .stage = stage, .writes = coarsened(spans, kMostOfOneWrite)});
+  if (stage == Stage::call && timeout < kAsGoodAsEver)
+    set_deadline(ticket, entries_.at(ticket), now + timeout);
   return true;
 }
 
-void Claims::on_write_gone(SessionId session) {
-  if (const auto found = held_writes_.find(session); found != held_writes_.end()) remove(found->second);
+// A holder passes those that came after it, so that no two wait for each other.
+Claims::Ticket Claims::obstacle_of_request(Ticket ticket, SessionId session, Stage stage,
+                                           const std::vector<Span>& spans) const {
+  const Ticket own = is_holder(session) ? claims_.at(session) : last_ticket_ + 1;
+  Ticket latest;
+  for (const Span& span : spans) {
+    (stage == Stage::call ? reads_ : held_).for_overlapping(span, [&](const Span& /*span*/, Ticket other) {
+      if (other > latest && other < own && entries_.at(other).stage != Stage::paused &&
+          is_in_way_of(other, ticket, session, spans))
+        latest = other;
+    });
+  }
+  return latest;
+}
+
+void Claims::on_request_gone(SessionId session) {
+  if (const auto found = held_requests_.find(session); found != held_requests_.end()) remove(found->second);
+}
+
+void Claims::hurry(SessionId session) {
+  const auto held = held_requests_.find(session);
+  if (held == held_requests_.end()) return;
+  Entry& entry = entries_.at(held->second);
+  if (std::exchange(entry.stage, Stage::write) == Stage::write) return;
+  set_deadline(held->second, entry, kNever);
+  woken_.push_back(session);
 }
 
 bool Claims::will_wake(SessionId session) const {
-  const auto write = held_writes_.find(session);
-  return write != held_writes_.end() &&
+  const auto held = held_requests_.find(session);
+  return held != held_requests_.end() &&
          (std::ranges::count(woken_, session) > 0 || std::ranges::any_of(entries_, [&](const auto& each) {
-            return std::ranges::count(each.second.behind, write->second) > 0;
+            return std::ranges::count(each.second.behind, held->second) > 0;
           }));
+}
+
+// For one that overlaps those spans.
+bool Claims::is_in_way_of(Ticket other, Ticket ticket, SessionId session,
+                          const std::vector<Span>& spans) const {
+  const Entry& entry = entries_.at(other);
+  if (entry.stage != Stage::waiting && entry.stage != Stage::call) return entry.stage != Stage::absent;
+  if (other > ticket || awaited_holders_.contains(session)) return false;
+  return entry.awaited.empty() ||
+         std::ranges::any_of(entry.awaited, [&](const Span& name) { return overlaps_any(spans, name); });
 }
 
 // The latest, so that each in a line waits for the one just ahead.
 Claims::Ticket Claims::obstacle_of(Ticket ticket, const Entry& entry) const {
   Ticket latest;
   const auto consider = [&](const Span& /*span*/, Ticket other) {
-    if (other <= latest || other == ticket) return;
-    const Stage stage = entries_.at(other).stage;
-    if (stage == Stage::waiting ? other < ticket : stage != Stage::absent) latest = other;
+    if (other > latest && other != ticket && is_in_way_of(other, ticket, entry.session, entry.reads))
+      latest = other;
   };
   for (const Span& span : entry.reads) writes_.for_overlapping(span, consider);
   for (const Span& span : entry.writes) reads_.for_overlapping(span, consider);
   return latest;
+}
+
+bool Claims::has_its_locks(Instant now, Ticket ticket, Entry& entry) {
+  LockProbes::Finding finding = probes_.look(now, entry.session);
+  await_holder(entry, finding.holder);
+  if (finding.is_ready) {
+    entry.turn.taken = std::move(finding.names);
+    return true;
+  }
+  std::vector<Span> awaited;
+  std::ranges::transform(finding.names, std::back_inserter(awaited), span_of_lock);
+  if (std::exchange(entry.awaited, awaited) != awaited) wake_behind(entry);
+  awaiting_locks_.insert(ticket);
+  set_deadline(ticket, entry, finding.ready_by);
+  return false;
+}
+
+// That session may need a turn, or another lock, before it can unlock.
+void Claims::await_holder(Entry& entry, SessionId holder) {
+  const SessionId before = std::exchange(entry.awaited_holder, holder);
+  if (before == holder) return;
+  if (before && --awaited_holders_.at(before) == 0) awaited_holders_.erase(before);
+  if (!holder || awaited_holders_[holder]++ > 0) return;
+  if (const auto claim = claims_.find(holder); claim != claims_.end()) unsettled_.insert(claim->second);
+  hurry(holder);
 }
 
 // Later claims that only read would pass this one, and could keep some write in its way for ever. So it
@@ -212,11 +305,12 @@ std::vector<Claims::Turn> Claims::grant(Instant now) {
       if (entries_.at(obstacle).stage == Stage::write) adopt_held_writes(ticket, entry);
       continue;
     }
+    if (!has_its_locks(now, ticket, entry)) continue;
     ++counters_.claims;
     entry.latest_end = std::min(entry.latest_end, now + kLongestPlace);
     entry.end_of_turn = std::min(entry.latest_end, now + claim_in(entry.turn.reads).hold);
     hold(ticket, entry);
-    turns.push_back({entry.turn.attachment, std::move(entry.turn.reads)});
+    turns.push_back({entry.turn.attachment, std::move(entry.turn.reads), std::move(entry.turn.taken)});
   }
   return turns;
 }
@@ -225,7 +319,13 @@ void Claims::expire(Instant now) {
   bool has_lost_holder = false;
   while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
     const Ticket ticket = deadlines_.begin()->second;
-    const Stage stage = entries_.at(ticket).stage;
+    Entry& entry = entries_.at(ticket);
+    const Stage stage = entry.stage;
+    if (stage == Stage::call || stage == Stage::waiting) {
+      set_deadline(ticket, entry, kNever);
+      stage == Stage::call ? hurry(entry.session) : void(unsettled_.insert(ticket));
+      continue;
+    }
     // The lock's holder may be in the line, and each claim ahead of it would wait as long.
     if (stage == Stage::paused) last_without_pause_ = last_ticket_;
     if (stage == Stage::holding) {
@@ -242,7 +342,7 @@ void Claims::call_the_roll(Instant now) {
   for (auto& [ticket, entry] : entries_) {
     if (entry.stage != Stage::waiting) continue;
     entry.stage = Stage::absent;
-    entry.behind.clear();
+    wake_behind(entry);
     set_deadline(ticket, entry, now + kLongestAbsence);
     answer(entry.turn, Status::retry);
   }

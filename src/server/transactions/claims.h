@@ -9,41 +9,46 @@
 #include "server/admin/counters.h"
 #include "server/leader/attachments.h"
 #include "server/options.h"
+#include "server/transactions/lock_probes.h"
 #include "tree/span_index.h"
 
 namespace larch::server {
 
-// Gives transactions that have lost their turns, in order of arrival; docs/transactions.md has the rules.
-// Two claims are in each other's way if one writes what the other reads. Whatever this decides, the Resolver
-// keeps histories serial.
+// Gives transactions and runs that have lost their turns, in one line with lock calls and writes;
+// docs/transactions.md has the rules. Two claims are in each other's way if one writes what the other reads.
+// A lock name is a node of another tree here, which an exclusive lock reads and writes. Whatever this
+// decides, the Resolver and the state machine keep histories serial.
 class Claims {
  public:
   // A Reads whose one read is the Claim.
   struct Turn {
     AttachmentId attachment;
     wire::Reads reads;
+    std::vector<Key> taken;  // As in wire::Claimed.
   };
 
-  Claims(Attachments& attachments, const Options& options, Counters& counters)
-      : attachments_(attachments), options_(options), counters_(counters) {}
+  Claims(Attachments& attachments, LockProbes& probes, const Options& options, Counters& counters)
+      : attachments_(attachments), probes_(probes), options_(options), counters_(counters) {}
 
   static bool is_for(const wire::Reads& reads);  // Whether the first of them is a valid Claim.
   // In place of the session's last. Any further reads are left for the client to send again.
   void submit(AttachmentId attachment, wire::Reads&& reads);
   // Its claim has been used, or is of no more use.
   void end(SessionId session);
-  // The lock's holder may need to write, so until the call is answered the claim holds back only other
-  // claims.
+  // For a name that it has not claimed. The lock's holder may need to write, so until the call is answered
+  // the claim holds back only other claims.
   void on_lock_queued(Instant now, SessionId session, RequestNumber lock);
   void on_reply(const wire::Reply& reply);
+  void on_news_of_locks() { unsettled_.merge(awaiting_locks_); }
   void on_detached(AttachmentId attachment);
   bool empty() const { return claims_.empty(); }
   bool is_holder(SessionId session) const;
 
-  // If so, take_woken() will name the session, which must then ask again, or call on_write_gone(). Until then
-  // no claim that could hold it back is granted.
-  bool holds_back(SessionId session, const std::vector<Span>& writes);
-  void on_write_gone(SessionId session);
+  // If so, take_woken() will name the session, which must then ask again, or call on_request_gone(). Until
+  // then no claim that could hold it back is granted, but for those that came before a lock call.
+  bool holds_back(Instant now, SessionId session, const Command& command, const std::vector<Span>& writes);
+  void on_request_gone(SessionId session);
+  void hurry(SessionId session);  // Its lock call then waits only for holders.
   bool will_wake(SessionId session) const;
   std::vector<SessionId> take_woken() { return std::exchange(woken_, {}); }
 
@@ -59,9 +64,12 @@ class Claims {
     absent,  // It keeps its place, but is passed until its client asks again.
     holding,
     paused,  // In its turn, but waiting for a lock.
-    write,   // No claim, but a write that one holds back.
+    write,   // No claim, but a request that waits for a holder.
+    call,    // No claim, but a lock call that waits for all that came before it.
   };
   struct Entry {
+    bool is_claim() const { return stage < Stage::write; }
+
     SessionId session;
     Stage stage = Stage::waiting;
     std::vector<Span> reads;
@@ -73,6 +81,9 @@ class Claims {
     Instant latest_end = kNever;  // However often its session claims again.
     RequestNumber lock;           // The last that it has been paused for.
     std::vector<Ticket> behind;   // To be looked at again when it goes.
+    // The locks for which alone it waits. Meanwhile it is passed by all that want none of them.
+    std::vector<Span> awaited;
+    SessionId awaited_holder;
   };
 
   void add(Ticket ticket, Entry&& entry);
@@ -80,25 +91,35 @@ class Claims {
   void remove(Ticket ticket);
   void set_deadline(Ticket ticket, Entry& entry, Instant deadline);
   void wake_behind(Entry& entry);
+  bool is_in_way_of(Ticket other, Ticket ticket, SessionId session, const std::vector<Span>& spans) const;
   Ticket obstacle_of(Ticket ticket, const Entry& entry) const;
+  Ticket obstacle_of_request(Ticket ticket, SessionId session, Stage stage,
+                             const std::vector<Span>& spans) const;
+  bool has_its_locks(Instant now, Ticket ticket, Entry& entry);
+  void await_holder(Entry& entry, SessionId holder);
   void adopt_held_writes(Ticket ticket, Entry& entry);
   void call_the_roll(Instant now);
   void answer(const Turn& turn, Status status);
 
   Attachments& attachments_;
+  LockProbes& probes_;
   const Options& options_;
   Counters& counters_;
   Ticket last_ticket_;
   Ticket last_without_pause_;  // It and earlier claims end if they wait for a lock.
+  size_t paused_ = 0;
   std::map<Ticket, Entry> entries_;
   size_t bytes_ = 0;
   absl::flat_hash_map<SessionId, Ticket> claims_;
-  absl::flat_hash_map<SessionId, Ticket> held_writes_;
+  absl::flat_hash_map<SessionId, Ticket> held_requests_;
+  // Sessions for whose locks claims wait, and how many. They pass all that is waiting.
+  absl::flat_hash_map<SessionId, size_t> awaited_holders_;
   SpanIndex<Ticket> reads_;
   SpanIndex<Ticket> writes_;
   SpanIndex<Ticket> held_;  // The reads of holders.
   std::set<std::pair<Instant, Ticket>> deadlines_;
   std::set<Ticket> unsettled_;  // Claims that may be grantable.
+  std::set<Ticket> awaiting_locks_;
   std::vector<SessionId> woken_;
 };
 

@@ -26,10 +26,12 @@ std::vector<Span> spans_removed(const Command& command) {
 
 }  // namespace
 
-void Resolver::on_arrival(Submission& submission) {
+void Resolver::on_arrival(Instant now, Submission& submission) {
   const Commit* commit = commit_in(submission);
   if (commit == nullptr) return;
   ++counters_.transactions;
+  check_assumptions(now, submission);
+  commit = commit_in(submission);
   if (commit->reads.empty()) return;
   try {
     submission.reading = std::make_unique<Reading>(Reading{commit->reads.unpack()});
@@ -54,8 +56,25 @@ void Resolver::check(Submission& submission) {
     refuse(submission, *std::move(reading.doubt));
 }
 
+void Resolver::check_assumptions(Instant now, Submission& submission) {
+  const Commit& commit = *commit_in(submission);
+  submission.assumptions_checked = proposer_.last_added();
+  if (const Condition* wrong = values_.first_wrong(now, submission.session, commit.guesses))
+    return refuse(submission, {Refusal::Cause::written, wrong->key});
+  if (commit.unfreed.empty() || planted(Bug::clock_ignores_locks)) return;
+  std::optional<Refusal> use = Refusal{};
+  try {
+    if (commit.unfreed.term == proposer_.logged().term)
+      use = locks_.find_use(submission.session, commit.unfreed.unpack().keys);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): what is malformed can't be checked.
+  }
+  if (use) refuse(submission, {Refusal::Cause::lock_freed, std::move(use->key)});
+}
+
 void Resolver::refuse(Submission& submission, Refusal refusal) {
-  ++(refusal.cause == Refusal::Cause::written ? counters_.conflicts : counters_.transactions_too_old);
+  const bool is_conflict =
+      refusal.cause == Refusal::Cause::written || refusal.cause == Refusal::Cause::lock_freed;
+  ++(is_conflict ? counters_.conflicts : counters_.transactions_too_old);
   request_of(submission).command = Commit{.refusal = std::move(refusal)};
   submission.reading.reset();
   submission.writes.clear();
@@ -63,7 +82,10 @@ void Resolver::refuse(Submission& submission, Refusal refusal) {
   submission.wish.reset();
 }
 
-void Resolver::decide(Submission& submission) {
+void Resolver::decide(Instant now, Submission& submission) {
+  if (commit_in(submission) == nullptr) return;
+  if (submission.assumptions_checked != proposer_.last_added()) check_assumptions(now, submission);
+  commit_in(submission)->unfreed = {};
   if (submission.reading && submission.reading->checked != proposer_.last_added() &&
       !planted(Bug::judge_before_recalls))
     check(submission);
@@ -86,9 +108,11 @@ bool Resolver::has_room_for_proof() {
   return proof_bytes_ < kMostUnappliedProofBytes;
 }
 
-void Resolver::on_logged(InputNumber input, const Submission& submission) {
-  if (submission.writes.empty()) return;
+void Resolver::on_logged(Instant now, InputNumber input, const Submission& submission) {
   const wire::Request& request = *state::request_in(submission.input);
+  locks_.on_logged(input, request, submission.frees);
+  if (submission.writes.empty()) return;
+  values_.on_logged(now, request);
   const std::vector<Span> removed = spans_removed(request.command);
   for (const Span& span : submission.writes)
     window_.add(input, {request.session.id, request.number}, span, overlaps_any(removed, span));

@@ -3,7 +3,8 @@
 #include <deque>
 
 #include "server/leader/submission.h"
-#include "server/transactions/write_window.h"
+#include "server/transactions/lock_history.h"
+#include "server/transactions/recent_values.h"
 
 namespace larch::server {
 
@@ -11,23 +12,26 @@ namespace larch::server {
 // request, so that no replica reads it again.
 class Resolver {
  public:
-  Resolver(const Proposer& proposer, const Options& options, Counters& counters)
-      : proposer_(proposer), counters_(counters), window_(options.write_window) {}
+  Resolver(const Proposer& proposer, LockHistory& locks, const Options& options, Counters& counters)
+      : proposer_(proposer), locks_(locks), counters_(counters), window_(options.write_window) {}
 
   // For every request, as it arrives. One that has lost already then waits for no recall and no claim.
-  void on_arrival(Submission& submission);
-  // For every input of a session, just before it is logged and just after.
-  void decide(Submission& submission);
-  void on_logged(InputNumber input, const Submission& submission);
+  void on_arrival(Instant now, Submission& submission);
+  // For every request, just before it is logged and just after.
+  void decide(Instant now, Submission& submission);
+  void on_logged(Instant now, InputNumber input, const Submission& submission);
 
  private:
   void check(Submission& submission);
+  void check_assumptions(Instant now, Submission& submission);
   void refuse(Submission& submission, Refusal refusal);
   bool has_room_for_proof();
 
   const Proposer& proposer_;
+  LockHistory& locks_;
   Counters& counters_;
   WriteWindow window_;
+  RecentValues values_;
   std::deque<std::pair<InputNumber, size_t>> proofs_;  // The sizes of those left to the state machine.
   size_t proof_bytes_ = 0;
 };

@@ -3,50 +3,65 @@
 namespace larch::server {
 namespace {
 
-constexpr size_t kMostValues = 1024;
-constexpr size_t kLongestValue = 4 << 10;
-constexpr size_t kMostWritesSearched = 256;
-constexpr Duration kDistrust = 250ms;  // Several commits, even on a long link.
+constexpr size_t kMostUpdates = 2048;
+constexpr size_t kLongestUpdate = 4 << 10;
 
 bool is_likely_to_apply(const Command& command) {
   const auto* commit = std::get_if<Commit>(&command);
   if (commit == nullptr) return std::holds_alternative<Update>(command);
-  return commit->conditions.empty() && commit->reads.empty() && locks_in(command) == 0;
+  return commit->conditions.empty() && commit->reads.empty() && commit->parts == 0;
 }
 
 }  // namespace
 
-void UncommittedValues::on_logged(InputNumber input, const wire::Request& request) {
-  const Command& command = request.command;
-  if (const auto* commit = std::get_if<Commit>(&command); commit != nullptr && !commit->guesses.empty())
-    guessers_[request.session.id] = input;
-  if (!is_likely_to_apply(command) || values_.size() + updates_of(command).size() > kMostValues) return;
-  for (const Update& update : updates_of(command)) {
-    if (const auto* set = std::get_if<Set>(&update); set != nullptr && set->value.size() <= kLongestValue) {
-      values_[set->key.bytes] = {input, set->value};
-    } else if (const Span span = span_of(update); !span.empty()) {
-      values_.erase(values_.lower_bound(span.begin), values_.lower_bound(span.end));
+void UncommittedValues::on_logged(InputNumber input, const Submission& submission) {
+  const wire::Request& request = *state::request_in(submission.input);
+  const std::span<const Update> updates = updates_of(request.command);
+  const auto turn = failures_at_turn_.extract(submission.session);
+  if (size_ + std::max(updates.size(), submission.writes.size()) > kMostUpdates) return pass_over(input);
+
+  Write& write = writes_.emplace_back(Write{input, submission.session, request.number});
+  if (!is_likely_to_apply(request.command) || (turn && turn.mapped() != failures_)) {
+    write.unknown = submission.writes;
+  } else {
+    for (const Update& update : updates) {
+      if (needs_old_value(update) || bytes_of(update) > kLongestUpdate) {
+        write.unknown.push_back(span_of(update));
+      } else {
+        write.updates.emplace_back(span_of(update), update);
+      }
     }
   }
+  size_ += write.unknown.size() + write.updates.size();
 }
 
-void UncommittedValues::on_conflict(Instant now, const wire::Reply& reply) {
-  if (guessers_.contains(reply.session)) trusted_from_ = now + kDistrust;
+void UncommittedValues::on_failed(const wire::Reply& reply) {
+  const auto is_it = [&](const Write& write) {
+    return write.session == reply.session && write.number == reply.number && !write.updates.empty();
+  };
+  if (std::ranges::none_of(writes_, is_it)) return;
+  ++failures_;
+  pass_over(proposer_.last_added());
 }
 
 void UncommittedValues::forget_applied() {
-  std::erase_if(guessers_, [this](const auto& each) { return proposer_.has_applied(each.second); });
-  std::erase_if(values_, [this](const auto& each) { return proposer_.has_applied(each.second.input); });
+  for (; !writes_.empty() && proposer_.has_applied(writes_.front().input); writes_.pop_front())
+    size_ -= writes_.front().unknown.size() + writes_.front().updates.size();
 }
 
-std::optional<Result> UncommittedValues::answer(Instant now, const Read& read) const {
-  const auto* get = std::get_if<Get>(&read);
-  const auto found = get != nullptr && now >= trusted_from_ ? values_.find(get->key.bytes) : values_.end();
-  size_t steps = kMostWritesSearched;
-  if (found == values_.end() || proposer_.has_applied(found->second.input) ||
-      history_.may_have_written(Span::node(get->key), found->second.input, steps))
-    return std::nullopt;
-  return Result{.value = found->second.bytes};
+std::optional<std::vector<Update>> UncommittedValues::hand_on(SessionId session,
+                                                              const std::vector<Span>& spans) {
+  if (!proposer_.has_applied(last_passed_over_)) return std::nullopt;
+  const auto is_asked = [&](const Span& span) { return overlaps_any(spans, span); };
+  std::vector<Update> found;
+  for (const Write& write : writes_) {
+    if (std::ranges::any_of(write.unknown, is_asked)) return std::nullopt;
+    for (const auto& [span, update] : write.updates) {
+      if (is_asked(span)) found.push_back(update);
+    }
+  }
+  failures_at_turn_[session] = failures_;
+  return found;
 }
 
 }  // namespace larch::server

@@ -71,12 +71,12 @@ void WriteWindow::add(InputNumber input, Writer writer, const Span& span, bool m
   prefetch(chunks_.back().writes.data() + std::min(chunks_.back().writes.size() + 4, chunk_writes_ - 1),
            sizeof(Write));
   Chunk& chunk = chunks_.back();
-  Write& write = chunk.writes.emplace_back(Write{.input = input,
-                                                 .writer = writer,
-                                                 .offset = static_cast<uint32_t>(chunk.bounds.size()),
-                                                 .begin_size = static_cast<uint16_t>(span.begin.size()),
-                                                 .end_size = static_cast<uint16_t>(span.end.size()),
-                                                 .may_remove = may_remove});
+  chunk.writes.push_back({.input = input,
+                          .writer = writer,
+                          .offset = static_cast<uint32_t>(chunk.bounds.size()),
+                          .begin_size = static_cast<uint16_t>(span.begin.size()),
+                          .end_size = static_cast<uint16_t>(span.end.size()),
+                          .may_remove = may_remove});
   chunk.bounds.append(span.begin).append(span.end);
   bytes_ += span.begin.size() + span.end.size();
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "tree/guesses.h"
+
 namespace larch::state {
 
 class MeteredReader::MeteredCursor final : public Cursor {
@@ -61,10 +63,9 @@ bool holds(const Condition& condition, Reader& tree) {
       return tree.cursor(Span::subtree(condition.key))->seek(key);
     case Test::absent:
       return !tree.cursor(Span::subtree(condition.key))->seek(key);
-    case Test::same_answer:
-      break;
+    default:
+      return is_met(condition, evaluate(tree, question_of(condition)));
   }
-  return false;
 }
 
 Result failed_condition(size_t position) {

@@ -29,8 +29,7 @@ RangeCondition range_in(const Condition& condition) {
   } catch (const codec::Malformed&) {
     range.read = Claim{};
   }
-  if (std::holds_alternative<Claim>(range.read))
-    throw Error(Status::invalid, "a range condition is malformed");
+  if (!is_plain(range.read)) throw Error(Status::invalid, "a range condition is malformed");
   check(range.read);
   if (const auto* page = std::get_if<Page>(&range.read); page != nullptr && page->view)
     throw Error(Status::invalid, "a condition can't be about a view");

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/parts.h"
+#include "tree/guesses.h"
 
 namespace larch::state {
 namespace {
@@ -88,9 +89,8 @@ bool needs_scout(const Command& command, const std::vector<Span>& merging) {
   if (std::holds_alternative<Merge>(command) || std::ranges::any_of(updates_of(command), changes_part))
     return true;
   bool tests_range = false;
-  for_each_part<Condition>(command, [&](const Condition& condition) {
-    tests_range |= condition.test == Test::exists || condition.test == Test::absent;
-  });
+  for_each_part<Condition>(
+      command, [&](const Condition& condition) { tests_range |= !tests_one_value(condition.test); });
   if (tests_range) return true;
   return !merging.empty() && std::ranges::any_of(updates_of(command), [&](const Update& update) {
     const Span written = span_of(update);

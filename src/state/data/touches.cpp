@@ -2,6 +2,7 @@
 
 #include "base/parts.h"
 #include "state/data/scout.h"
+#include "tree/guesses.h"
 
 namespace larch::state {
 namespace {
@@ -15,9 +16,7 @@ void add_touches(const Command& command, std::vector<Touch>& touches) {
   };
   if (const auto* merge = std::get_if<Merge>(&command)) add(Touch::Of::merged, merge->source);
   for_each_part<Condition>(command, [&](const Condition& condition) {
-    const Test test = condition.test;
-    add(test == Test::exists || test == Test::absent ? Touch::Of::first_node : Touch::Of::value,
-        condition.key);
+    add(tests_one_value(condition.test) ? Touch::Of::value : Touch::Of::first_node, condition.key);
   });
   // Those of a transaction's part too, though they are read only with its commit.
   for_each_part<Update>(command, [&](const Update& update) {

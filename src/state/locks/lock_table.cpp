@@ -250,7 +250,8 @@ bool LockTable::is_sure(SessionId session, const Lock& request) const {
 bool LockTable::can_grant(SessionId session, const Lock& request, bool after_unlock) const {
   const Asker asker{.mode = request.mode, .holder = holds_.of(session), .counts_on_own_locks = !after_unlock};
   return !waits_.first_held_up(asker, request.names) &&
-         !exceeded_limit(session, sorted(request), Limits::usual) && !warns(request);
+         !exceeded_limit(session, sorted(request), Limits::usual) &&
+         (!warns(request) || planted(Bug::swallow_warning));
 }
 
 Fence LockTable::take(SessionId session, Lock request, ClusterTime now) {

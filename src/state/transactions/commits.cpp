@@ -10,23 +10,25 @@
 namespace larch::state {
 namespace {
 
-Result conflict(const char* why, Key key = {}) {
+Result conflict(const char* why, Key key = {}, uint64_t kind = 0) {
   // A span's bound need not be a key.
   try {
     check_lock_name(key);
   } catch (const Error&) {
     key = {};
   }
-  return {.status = Status::conflict, .value = why, .key = std::move(key)};
+  return {.status = Status::conflict, .value = why, .number = kind, .key = std::move(key)};
 }
 
 constexpr const char* kChanged = "what the transaction read has changed";
+constexpr const char* kFreed = "another session has held a lock since the run read the clock";
 
 Result result_of(const Refusal& found) {
   if (found.cause == Refusal::Cause::too_slow)
     return Result::failure(Status::limit,
                            "the conditions take too long to test; make them reads of a transaction");
   if (found.cause == Refusal::Cause::written) return conflict(kChanged, found.key);
+  if (found.cause == Refusal::Cause::lock_freed) return conflict(kFreed, found.key, kLockWasFreed);
   return conflict(found.cause == Refusal::Cause::too_old
                       ? "the transaction ran for too long beside other writes for its reads to be checked"
                       : "the leader changed while the transaction ran");
@@ -43,9 +45,10 @@ bool is_proven(Tables& tables, const Proof& proof) {
 const Lock* first_blocked(const std::vector<LockStep>& steps, const auto& is_free) {
   bool after_unlock = false;
   for (const LockStep& step : steps) {
-    const auto* lock = std::get_if<Lock>(&step);
+    const auto* brief = std::get_if<BriefLock>(&step);
+    const Lock* lock = brief != nullptr ? &brief->lock : std::get_if<Lock>(&step);
     if (lock != nullptr && !is_free(*lock, after_unlock)) return lock;
-    after_unlock |= lock == nullptr;
+    after_unlock |= lock == nullptr && !planted(Bug::relock_past_waiter);
   }
   return nullptr;
 }
@@ -59,6 +62,7 @@ Fence take_steps(Tables& tables, SessionId session, std::vector<LockStep>&& step
                      const Fence fence = tables.locks->table()->take(session, std::move(lock), tables.now);
                      if (!first) first = fence;
                    },
+                   [](const BriefLock& /*tested*/) {},
                    [&](const Unlock& unlock) { tables.locks->unlock(session, unlock); },
                    [&](const UnlockAll& /*all*/) { tables.locks->unlock_all(session, Freeing::unlocked); }},
         step);
@@ -104,13 +108,15 @@ std::optional<Result> apply(Tables& tables, SessionId session, Commit&& commit, 
   if (tables.ledger.format() < kFormat6) throw Error(Status::invalid, "transactions need state format 6");
   commit.reads.unpack();  // A leader leaves malformed ones in.
   if (!commit.reads.empty() && !is_proven(tables, commit.proof)) return conflict(kChanged);
+  if (!commit.unfreed.empty()) return conflict(kFreed, {}, kLockWasFreed);
   const Lock* blocked = first_blocked(commit.locks, [&](const Lock& lock, bool after_unlock) {
     return tables.locks->table()->can_grant(session, lock, after_unlock);
   });
   if (blocked != nullptr && planted(Bug::commit_past_holder)) {
     commit.locks.clear();
   } else if (blocked != nullptr) {
-    return conflict("a lock that the transaction takes is not free", blocked->names.front());
+    if (planted(Bug::unlock_though_refused)) tables.locks->unlock_all(session, Freeing::unlocked);
+    return conflict("a lock that the transaction takes is not free", blocked->names.front(), kLockIsTaken);
   }
   if (planted(Bug::trust_guesses)) commit.guesses.clear();
 

@@ -15,7 +15,9 @@ TEST(Claims, AWideOneGetsItsTurnThoughReadersKeepSomeWriteInItHeldBack) {
   wire::Outbox outbox{transport};
   Attachments attachments{outbox, {1}};
   const AttachmentId agent = attachments.attach({transport.accept()}, wire::Epoch{1});
-  Claims claims{attachments, options, counters};
+  LockHistory history{16};
+  LockProbes probes{history, [](const Preview& /*unanswered*/) {}};
+  Claims claims{attachments, probes, options, counters};
   const auto claim = [&](SessionId session, const Span& span) {
     wire::Reads reads;
     reads.session.id = session;
@@ -31,10 +33,10 @@ TEST(Claims, AWideOneGetsItsTurnThoughReadersKeepSomeWriteInItHeldBack) {
     const Span span = Span::node(Key::of("A", static_cast<int64_t>(node)));
     claims.end(reader);
     claims.take_woken();
-    claims.on_write_gone(writer);
+    claims.on_request_gone(writer);
     claims.grant(now);
     claim(reader, span);
-    claims.holds_back(writer, {span});
+    claims.holds_back(now, writer, Update(Kill{{span.begin}}), {span});
   };
 
   const SessionId wide{1};

@@ -21,7 +21,9 @@ TEST(WriteGate, LetsAFloodOfGroupsPassOverSeveralPollsAndInOrder) {
   const Proposer proposer{raft, options, counters, clocks, start};
   WriteHistory history{proposer};
   std::vector<SessionId> passed;
-  Claims claims{attachments, options, counters};
+  LockHistory locks{16};
+  LockProbes probes{locks, nullptr};
+  Claims claims{attachments, probes, options, counters};
   WriteGate gate(attachments, leases, history, claims, options, opening,
                  [&](Instant /*now*/, Submission&& submission) { passed.push_back(submission.session); });
 

@@ -1,0 +1,65 @@
+#include "agent/guesser.h"
+
+#include "cache/lookup.h"
+#include "tree/guesses.h"
+
+namespace larch::agent {
+
+std::optional<Guess> Guesser::unwrap(wire::Reads& reads) {
+  std::optional<Guess> first;
+  for (Read& read : reads.reads) {
+    const auto* guess = std::get_if<Guess>(&read);
+    if (guess == nullptr) continue;
+    if (&read == reads.reads.data()) first = *guess;
+    read = question_of(*guess);
+  }
+  return first && reads.allow_cached && cache::is_cacheable(reads.reads.front()) ? first : std::nullopt;
+}
+
+std::optional<Result> Guesser::answer(const Guess& guess) {
+  is_in_use_ = true;
+  return guess.expects_nothing ? Result{} : sketch_.guess(question_of(guess));
+}
+
+void Guesser::on_forwarded(const wire::Reads& reads, bool was_guess) {
+  if (!is_in_use_) return;
+  if (const auto* claim = std::get_if<Claim>(&reads.reads.front())) {
+    asked_[{reads.route, reads.session.id}] = {claim->questions, true};
+  } else if (was_guess) {
+    ReadList one;
+    one.add(reads.reads.front());
+    asked_[{reads.route, reads.session.id}] = {one.packed()};
+  }
+}
+
+void Guesser::on_answers(const wire::Answers& answers) {
+  if (asked_.empty()) return;
+  const auto asked = asked_.extract({answers.route, answers.session});
+  if (!asked || answers.results.empty() || !answers.results.front().ok()) return;
+  const Result& first = answers.results.front();
+  const bool is_claim = asked.mapped().is_claim;
+  if (is_claim && !first.value) return;
+  // The leader has checked them.
+  const std::vector<Read> questions = ReadList::unpack(asked.mapped().questions, kMaxClaimedReads);
+  if (!is_claim) return sketch_.on_answer(questions.front(), first);
+  const std::vector<Result> results = codec::decode<wire::Claimed>(*first.value).answers;
+  for (size_t position = 0; position < std::min(questions.size(), results.size()); ++position) {
+    if (results[position].ok()) sketch_.on_answer(questions[position], results[position]);
+  }
+}
+
+void Guesser::on_applied(const Command& command) {
+  if (!is_in_use_) return;
+  if (const auto* commit = std::get_if<Commit>(&command)) {
+    for (const Condition& guess : commit->guesses) {
+      if (guess.test == Test::absent) sketch_.on_update(Kill{guess.key});
+    }
+  }
+  for (const Update& update : updates_of(command)) sketch_.on_update(update);
+}
+
+void Guesser::on_recall(const cache::Range& range) {
+  if (is_in_use_) sketch_.on_recall(range);
+}
+
+}  // namespace larch::agent

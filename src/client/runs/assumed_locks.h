@@ -1,0 +1,39 @@
+#pragma once
+
+#include <vector>
+
+#include "wire/commands.h"
+
+namespace larch::client {
+
+// The lock calls of one try, as the fewest steps that test the same names and leave the same counts.
+class AssumedLocks {
+ public:
+  // Each is false, and changes nothing, if the call is invalid or there is no room for it.
+  bool lock(const Lock& lock);
+  bool unlock(const Unlock& unlock);
+  void unlock_all();
+
+  bool empty() const { return steps_.empty(); }
+  bool keeps_any() const;
+  bool frees_earlier() const;  // Whether it unlocks anything that it didn't lock.
+  std::vector<LockStep> steps() const;
+  const std::vector<ClaimedLock>& names() const { return names_; }  // Each once, in the order first locked.
+
+ private:
+  enum class Kind : uint8_t { kept, brief, unlock, unlock_all };
+  struct Step {
+    Kind kind = Kind::kept;
+    LockMode mode = LockMode::exclusive;
+    Key name;
+    bool operator==(const Step&) const = default;
+  };
+
+  bool has_room_for(const std::vector<Key>& names) const;
+
+  std::vector<Step> steps_;
+  std::vector<ClaimedLock> names_;
+  bool has_freed_all_ = false;  // Then it holds nothing but what it has locked.
+};
+
+}  // namespace larch::client

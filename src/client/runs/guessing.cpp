@@ -1,0 +1,140 @@
+#include "client/runs/guessing.h"
+
+#include <algorithm>
+
+#include "cache/lookup.h"
+#include "tree/guesses.h"
+
+namespace larch::client {
+namespace {
+
+// So that one claim can bring the truth about them all.
+constexpr size_t kMostGuesses = kMaxClaimedReads * 3 / 4;
+constexpr size_t kMostGuessedBytes = 12 << 10;
+// A wrong guess costs two trips more than a right one, and a needless claim only one.
+constexpr int kDoubtAfterMistake = 3;
+constexpr int kPlainReadsAfterFruitlessRun = 4;
+constexpr size_t kGuessesThatPayForRun = 3;
+
+std::string name_of(const Read& question) { return codec::encode(question); }
+
+// The key whose subtree holds all that the answer rests on.
+std::string_view scope_of(const Read& read) {
+  if (const auto* get = std::get_if<Get>(&read)) return get->key.bytes;
+  if (const auto* data = std::get_if<Data>(&read)) return data->key.bytes;
+  if (const auto* order = std::get_if<Order>(&read)) return order->key.parent_bytes();
+  if (const auto* page = std::get_if<Page>(&read)) return page->root.bytes;
+  return {};
+}
+
+}  // namespace
+
+Result Guessing::answer(const Read& read, int lost_tries) {
+  std::optional<Result> cached = source_.try_read(read);
+  return cached ? std::move(*cached) : answer_miss(read, lost_tries);
+}
+
+Result Guessing::answer_miss(const Read& read, int lost_tries) {
+  const size_t guesses = transaction_.reads().guesses().size();
+  if (lost_tries + 1 >= Run::kMostTries || guesses >= kMostGuesses || guessed_bytes_ >= kMostGuessedBytes ||
+      !cache::is_cacheable(read))
+    return source_.read(read);
+  if (std::optional<Result> nothing = answer_if_new(read)) return *std::move(nothing);
+
+  std::optional<Guess> guess = guess_at(read);
+  const bool is_changing = changing_.has(name_of(read));
+  // A turn is too dear to stake on such a guess.
+  if (!guess || (is_changing && lost_tries > 0)) return source_.read(read);
+  guess->wants_lease = !is_changing && !changing_.has(name_of(Get{subject_of(*guess)}));
+  Result answer = source_.read(*guess);
+  if (!answer.provenance.is_guess) return answer;
+  is_probably_stale_ |= is_changing;
+  guessed_bytes_ += Proof::bytes_of(answer);
+  most_guesses_ = std::max(most_guesses_, guesses + 1);
+  return answer;
+}
+
+std::optional<Result> Guessing::answer_if_new(const Read& read) {
+  const std::optional<NewRecords::Candidate> candidate = new_records_.candidate_in(scope_of(read));
+  if (!candidate) return std::nullopt;
+  const Data whole{candidate->root};
+  const auto* data = std::get_if<Data>(&read);
+  const bool asks_the_same = data != nullptr && data->key == whole.key;
+  const Result* brought = transaction_.reads().brought(whole);
+  if (brought == nullptr && !candidate->is_likely && !asks_the_same) {
+    Result answer = source_.read(read);
+    if (answer == Result{}) new_records_.on_empty(*candidate);
+    return answer;
+  }
+  Result found = brought != nullptr ? *brought : source_.read(Guess{whole, false, candidate->is_likely});
+  if (!found.ok()) return found;
+  if (found.number != 0) {
+    new_records_.on_taken(whole.key);
+    return asks_the_same ? std::optional(std::move(found)) : std::nullopt;
+  }
+  new_records_.on_empty(*candidate);
+  if (!asks_the_same) transaction_.reads().add(whole, found);
+  assumed_empty_.push_back(whole.key);
+  return found;
+}
+
+void Guessing::hide_empty_subtrees() {
+  for (; hidden_ < assumed_empty_.size(); ++hidden_) transaction_.on_found_empty(assumed_empty_[hidden_]);
+}
+
+std::optional<Result> Guessing::answer_outside_run(const Read& read) {
+  std::optional<Guess> guess = cache::is_cacheable(read) ? guess_at(read) : std::nullopt;
+  if (!guess) return source_.read(read);
+  Result answer = source_.read(*guess);
+  if (answer.provenance.is_guess && fruitless_.lessen(name_of(read))) answer = source_.read(read);
+  if (answer.provenance.is_guess) {
+    first_question_ = name_of(read);
+    return std::nullopt;
+  }
+  if (answer.ok()) new_records_.on_answer(read, answer);
+  return answer;
+}
+
+void Guessing::begin_try() {
+  assumed_empty_.clear();
+  hidden_ = guessed_bytes_ = 0;
+  is_probably_stale_ = false;
+}
+
+void Guessing::on_lost(const Key& changed) {
+  lost_guesses_ = transaction_.reads().guesses();
+  lost_for_ = changed;
+  if (!changed.empty()) changing_.raise(name_of(Get{changed}), kDoubtAfterMistake);
+}
+
+void Guessing::on_claimed() {
+  // A header that was read, and not guessed, can be stale too.
+  bool was_misled = !lost_for_.empty() && std::ranges::count(assumed_empty_, lost_for_) == 0;
+  for (const Condition& guess : std::exchange(lost_guesses_, {})) {
+    const Read question = question_of(guess);
+    const Result* truth = transaction_.reads().brought(question);
+    if (truth == nullptr) continue;
+    if (is_met(guess, *truth)) {
+      changing_.lessen(name_of(question));
+      continue;
+    }
+    const auto root =
+        std::ranges::find_if(assumed_empty_, [&](const Key& each) { return each.contains(guess.key); });
+    if (root == assumed_empty_.end()) {
+      changing_.raise(name_of(question), kDoubtAfterMistake);
+    } else if (!was_misled) {  // A stale header gives the number of a record that is no longer new.
+      new_records_.on_mistake(*root);
+    }
+    was_misled = true;
+  }
+}
+
+void Guessing::on_applied(bool only_read) {
+  if (only_read && most_guesses_ < kGuessesThatPayForRun && !first_question_.empty())
+    fruitless_.raise(first_question_, kPlainReadsAfterFruitlessRun);
+  first_question_.clear();
+  most_guesses_ = 0;
+  new_records_.forget_numbers();
+}
+
+}  // namespace larch::client

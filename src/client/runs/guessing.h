@@ -1,0 +1,48 @@
+#pragma once
+
+#include <span>
+
+#include "client/runs/doubts.h"
+#include "client/runs/new_records.h"
+#include "client/runs/run.h"
+
+namespace larch::client {
+
+// Answers what a run asks of the database: from the cache, by a guess, or by waiting. It learns which guesses
+// to distrust. Only speed depends on its choices.
+class Guessing {
+ public:
+  Guessing(RunSource& source, Transaction& transaction) : source_(source), transaction_(transaction) {}
+
+  Result answer(const Read& read, int lost_tries);
+  std::optional<Result> answer_outside_run(const Read& read);
+  // After each call of the transaction, which can't be changed inside one.
+  void hide_empty_subtrees();
+  bool is_probably_stale() const { return is_probably_stale_; }
+
+  void begin_try();
+  void on_lost(const Key& changed);  // Before the transaction restarts.
+  void on_claimed();                 // After it has its claim's answers.
+  void on_applied(bool only_read);
+  NewRecords& new_records() { return new_records_; }
+
+ private:
+  Result answer_miss(const Read& read, int lost_tries);
+  std::optional<Result> answer_if_new(const Read& read);
+
+  RunSource& source_;
+  Transaction& transaction_;
+  NewRecords new_records_;
+  Doubts changing_;   // Questions whose guesses have been wrong.
+  Doubts fruitless_;  // Those that began a run which would have been quicker as plain reads.
+  std::string first_question_;
+  std::vector<Condition> lost_guesses_;
+  Key lost_for_;
+  std::vector<Key> assumed_empty_;  // By this try, or until its claim is answered by the last.
+  size_t hidden_ = 0;               // Of those.
+  size_t guessed_bytes_ = 0;
+  size_t most_guesses_ = 0;  // In one try of this run.
+  bool is_probably_stale_ = false;
+};
+
+}  // namespace larch::client

@@ -1,0 +1,131 @@
+#include "client/runs/new_records.h"
+
+#include <algorithm>
+#include <charconv>
+
+#include "tree/subscript.h"
+
+namespace larch::client {
+namespace {
+
+constexpr size_t kLongestSource = 128;
+constexpr size_t kMostNumbers = 32;
+constexpr size_t kMostPlaces = 1024;
+constexpr int kDistrustAfterMistake = 4;
+
+std::string number_before(std::string_view encoded) {
+  const std::string text = subscript::decode(encoded);
+  uint64_t number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  return error == std::errc() && end == text.data() + text.size() && number > 0 ? std::to_string(number - 1)
+                                                                                : "";
+}
+
+bool has_number(std::string_view text, std::string_view number) {
+  for (size_t at = text.find(number); at != std::string_view::npos; at = text.find(number, at + 1)) {
+    const size_t end = at + number.size();
+    if ((at == 0 || !is_digit(text[at - 1])) && (end == text.size() || !is_digit(text[end]))) return true;
+  }
+  return false;
+}
+
+// A counter is a sibling of its records, or else the root of their global.
+std::string file_of(const Key& counter) {
+  return counter.depth() == 0 ? counter.bytes : counter.parent().bytes;
+}
+
+}  // namespace
+
+void NewRecords::remember(std::string_view key, std::string_view text) {
+  if (text.size() > kLongestSource) return;
+  Source& source = sources_.at(next_source_++ % sources_.size());
+  source.key = key;
+  source.text = text;
+}
+
+void NewRecords::on_answer(const Read& read, const Result& answer) {
+  if (const auto* get = std::get_if<Get>(&read); get != nullptr && answer.value) {
+    remember(get->key.bytes, *answer.value);
+  } else if (const auto* order = std::get_if<Order>(&read); order != nullptr && order->reverse) {
+    if (!answer.key.empty()) on_taken(answer.key);
+  }
+}
+
+void NewRecords::on_taken(const Key& root) { remember(root.bytes, root.last_subscript()); }
+
+void NewRecords::on_sum(const Key& counter, std::string_view sum) {
+  NewNumber number{.file = file_of(counter)};
+  subscript::encode(sum, number.subscript);
+  add_number(std::move(number));
+}
+
+std::optional<NewRecords::Candidate> NewRecords::candidate_in(std::string_view key) const {
+  std::string_view rest = key;
+  for (subscript::take(rest); !rest.empty();) {
+    const std::string_view parent = key.substr(0, key.size() - rest.size());
+    const std::string_view encoded = subscript::take(rest);
+    const std::string before = number_before(encoded);
+    if (before.empty()) continue;
+    bool is_new = false;
+    bool is_near = false;
+    const auto note = [&](std::string_view file) {
+      is_new = true;
+      is_near |= parent.starts_with(file);
+    };
+    for (const NewNumber& number : numbers_) {
+      if (number.subscript == encoded) note(number.file);
+    }
+    for (const Source& source : sources_) {
+      if (has_number(source.text, before)) note(file_of({source.key}));
+    }
+    if (!is_new) continue;
+    Key root{std::string(key.substr(0, key.size() - rest.size()))};
+    const bool is_likely = distrust_of(root, is_near) == 0;
+    return Candidate{std::move(root), is_likely, is_near};
+  }
+  return std::nullopt;
+}
+
+int NewRecords::distrust_of(const Key& root, bool is_near) const {
+  const auto found = distrust_.find({std::string(root.name()), root.depth()});
+  if (found != distrust_.end()) return found->second;
+  return is_near ? 0 : 1;
+}
+
+void NewRecords::set_distrust(const Key& root, int count) {
+  if (distrust_.size() == kMostPlaces) distrust_.clear();
+  distrust_[{std::string(root.name()), root.depth()}] = count;
+}
+
+void NewRecords::on_empty(const Candidate& candidate) {
+  const Key& root = candidate.root;
+  if (!candidate.is_likely) set_distrust(root, distrust_of(root, candidate.is_near) - 1);
+  std::string file = root.parent().bytes;
+  std::string encoded = root.bytes.substr(file.size(), root.bytes.size() - file.size() - 1);
+  add_number({std::move(encoded), std::move(file)});
+}
+
+void NewRecords::add_number(NewNumber number) {
+  std::erase_if(numbers_, [&](const NewNumber& each) {
+    return each.subscript == number.subscript && each.file == number.file;
+  });
+  if (numbers_.size() == kMostNumbers) numbers_.erase(numbers_.begin());
+  numbers_.push_back(std::move(number));
+}
+
+void NewRecords::on_mistake(const Key& root) { set_distrust(root, kDistrustAfterMistake); }
+
+bool NewRecords::has_new_number(const Key& key) const {
+  std::string_view rest = key.bytes;
+  for (subscript::take(rest); !rest.empty();) {
+    if (std::ranges::count(numbers_, subscript::take(rest), &NewNumber::subscript) > 0) return true;
+  }
+  return false;
+}
+
+void NewRecords::forget_numbers() {
+  numbers_.clear();
+  for (Source& source : sources_) source.text.clear();
+}
+
+}  // namespace larch::client

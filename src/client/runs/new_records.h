@@ -1,0 +1,53 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tree/operations.h"
+
+namespace larch::client {
+
+// Tells a record that a program is about to add from an old one that merely isn't cached. A new record's
+// number is one more than a number that the program has just read, as from its file's header.
+class NewRecords {
+ public:
+  struct Candidate {
+    Key root;                // The key as far as that number.
+    bool is_likely = false;  // That nothing is there.
+    bool is_near = false;    // The number came from the same file.
+  };
+
+  void on_answer(const Read& read, const Result& answer);  // For every read, so it only copies.
+  void on_sum(const Key& counter, std::string_view sum);
+  std::optional<Candidate> candidate_in(std::string_view key) const;
+  void on_empty(const Candidate& candidate);  // As assumed, or as found.
+  void on_taken(const Key& root);             // The program may go on to the next number.
+  void on_mistake(const Key& root);
+  bool has_new_number(const Key& key) const;  // One whose record on_empty() has seen.
+  void forget_numbers();
+
+ private:
+  struct Source {
+    std::string key;
+    std::string text;
+  };
+  struct NewNumber {
+    std::string subscript;  // Encoded.
+    std::string file;
+  };
+
+  void remember(std::string_view key, std::string_view text);
+  void add_number(NewNumber number);
+  void set_distrust(const Key& root, int count);
+  int distrust_of(const Key& root, bool is_near) const;
+
+  std::array<Source, 8> sources_;
+  size_t next_source_ = 0;
+  std::vector<NewNumber> numbers_;
+  std::map<std::pair<std::string, size_t>, int> distrust_;  // By global and depth.
+};
+
+}  // namespace larch::client

@@ -1,0 +1,42 @@
+#include "server/transactions/lock_history.h"
+
+#include "base/overloaded.h"
+#include "base/parts.h"
+#include "base/planted.h"
+
+namespace larch::server {
+
+void LockHistory::on_logged(InputNumber input, const wire::Request& request,
+                            const std::optional<std::vector<Span>>& frees) {
+  const WriteWindow::Writer session{request.session.id};
+  const auto add = [&](const std::vector<Key>& names, bool is_kept) {
+    if (names.size() > kMaxLockNames) return;
+    for (const Key& name : names) window_.add(input, session, Span::subtree(name), is_kept);
+  };
+  const Command& command = request.command;
+  for_each_part<Unlock>(command, [&](const Unlock& unlock) { add(unlock.names, false); });
+  if (const auto* commit = std::get_if<Commit>(&command)) {
+    for (const LockStep& step : commit->locks) {
+      std::visit(Overloaded{[&](const Lock& lock) { add(lock.names, true); },
+                            [&](const BriefLock& brief) { add(brief.lock.names, false); },
+                            [](const auto& /*unlock*/) {}},
+                 step);
+    }
+  } else {
+    for_each_part<Lock>(command, [&](const Lock& lock) { add(lock.names, true); });
+  }
+  if (!frees_every_lock(command) || planted(Bug::clock_ignores_unlock_all)) return;
+  if (!frees || frees->size() > kMostFreedSpans)
+    return window_.add(input, session, {{kLocalLockMark}, Span::subtree({}).end}, false);
+  for (const Span& span : *frees) window_.add(input, session, span, false);
+}
+
+std::optional<Refusal> LockHistory::find_use(SessionId session, const DatedSpans& names) {
+  return window_.check({.keys = names}, {session}, {});
+}
+
+bool LockHistory::may_be_kept(SessionId session, const DatedSpans& names) {
+  return window_.check({.occupied = names}, {session}, {}).has_value();
+}
+
+}  // namespace larch::server

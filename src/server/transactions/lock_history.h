@@ -1,0 +1,25 @@
+#pragma once
+
+#include "server/transactions/write_window.h"
+#include "wire/session_messages.h"
+
+namespace larch::server {
+
+// The lock names that this term's latest requests have asked for or freed, whether or not they succeeded.
+class LockHistory {
+ public:
+  explicit LockHistory(size_t most_names) : window_(most_names) {}
+
+  // `frees` was the request's own, which isn't logged.
+  void on_logged(InputNumber input, const wire::Request& request,
+                 const std::optional<std::vector<Span>>& frees);
+
+  // Each looks for another session's request after the names' dates. If it can't tell, it finds one.
+  std::optional<Refusal> find_use(SessionId session, const DatedSpans& names);
+  bool may_be_kept(SessionId session, const DatedSpans& names);  // Only one that leaves a name locked.
+
+ private:
+  WriteWindow window_;  // A lock that is kept counts there as a removal.
+};
+
+}  // namespace larch::server

@@ -1,0 +1,63 @@
+#include "server/transactions/lock_probes.h"
+
+namespace larch::server {
+namespace {
+
+constexpr Duration kLongestPatience = 300ms;
+
+}  // namespace
+
+void LockProbes::begin(SessionId session, const Claim& claim) {
+  if (claim.locks.empty()) return;
+  std::vector<Span> spans;
+  spans.reserve(claim.locks.size());
+  for (const ClaimedLock& lock : claim.locks) spans.push_back(Span::subtree(lock.name));
+  probe(session, watches_[session] = {
+                     claim.locks, {united(std::move(spans))}, std::min(claim.hold, kLongestPatience)});
+}
+
+void LockProbes::probe(SessionId session, Watch& watch) {
+  watch.names.as_of.assign(watch.names.spans.size(), applied_);
+  watch.unanswered = ++last_serial_;
+  ask_({.probe = LockProbe{session, watch.unanswered, watch.locks}});
+}
+
+void LockProbes::on_probed(LockProbe&& probe) {
+  const auto found = watches_.find(probe.session);
+  if (found == watches_.end() || found->second.unanswered != probe.serial) return;
+  Watch& watch = found->second;
+  watch.unanswered = 0;
+  watch.taken = std::move(probe.taken);
+  watch.probed_at = kNever;
+}
+
+// Each holder gets the same patience, so a queue of them is awaited for as long as it moves.
+LockProbes::Finding LockProbes::look(Instant now, SessionId session) {
+  const auto found = watches_.find(session);
+  if (found == watches_.end()) return {.is_ready = true};
+  Watch& watch = found->second;
+  if (watch.first_look == kNever) watch.ready_by = (watch.first_look = now) + watch.patience;
+  watch.probed_at = std::min(watch.probed_at, now);
+
+  Finding awaited;
+  Finding ready{.is_ready = true};
+  for (const state::TakenLock& taken : watch.taken) {
+    const ClaimedLock& lock = watch.locks.at(taken.position);
+    ready.names.push_back(lock.name);
+    const Instant end = watch.probed_at + (watch.patience - std::min(taken.held_for, watch.patience));
+    if (!lock.waits || now >= end) continue;
+    awaited.names.push_back(lock.name);
+    if (!awaited.holder) awaited.holder = taken.holder;
+    watch.ready_by = std::max(watch.ready_by, std::min(end, watch.first_look + kLongestClaim));
+  }
+  if (now >= watch.ready_by) return ready;
+  awaited.ready_by = watch.ready_by;
+  if (watch.unanswered != 0) return awaited;
+  const bool is_current = watch.taken.empty() ? !history_.may_be_kept(session, watch.names)
+                                              : !history_.find_use(session, watch.names);
+  if (is_current && awaited.names.empty()) return ready;
+  if (!is_current && applied_ > watch.names.as_of.front()) probe(session, watch);
+  return awaited;
+}
+
+}  // namespace larch::server

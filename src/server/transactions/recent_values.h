@@ -1,0 +1,27 @@
+#pragma once
+
+#include <vector>
+
+#include "wire/session_messages.h"
+
+namespace larch::server {
+
+// What commits have lately set their nodes to. Only the state machine can tell that a guess is right, but
+// with this the leader can refuse most wrong ones. Those would hold up claims and mislead their holders.
+class RecentValues {
+ public:
+  void on_logged(Instant now, const wire::Request& request);
+  const Condition* first_wrong(Instant now, SessionId session, const std::vector<Condition>& guesses) const;
+
+ private:
+  struct Slot {
+    size_t key_hash = 0;
+    size_t value_hash = 0;
+    SessionId writer;
+    Instant until;
+  };
+
+  std::vector<Slot> slots_;  // None until the term's first guess.
+};
+
+}  // namespace larch::server
