@@ -37,6 +37,8 @@ struct Observation {
 struct Attempt {
   std::vector<Observation> observed;
   std::vector<Update> updates;  // With those of its parts.
+  // Of a run: all that its program did, with its readings of the clock.
+  std::vector<std::variant<Observation, Command, Time>> calls;
 };
 
 // What one session's caller has asked and been told.
@@ -65,6 +67,7 @@ struct Diary {
   std::vector<Hold> kept;     // The same, once for each count, until it begins to unlock that one.
   std::set<uint64_t> fences;  // That the cluster has told it.
   RequestNumber last_sent;
+  std::map<RequestNumber, Time> first_sent;
   RequestNumber last_lock_sent;
   size_t locks_sent = 0;
   size_t unlocks_sent = 0;

@@ -53,11 +53,13 @@ bool may_empty_what_is_read(const Command& writer, const Command& reader) {
          });
 }
 
-// The leader takes out the reads that it has checked.
+// The leader takes out the reads that it has checked, and the library the unlocks that it counts itself.
 std::string identity_of(Command command) {
   if (auto* commit = std::get_if<Commit>(&command)) {
     commit->reads = {};
     commit->proof = {};
+    commit->unfreed = {};
+    commit->locks = {};
   }
   return codec::encode(command);
 }
@@ -141,6 +143,7 @@ void History::on_sent(const wire::Request& request) {
   diary->confirmed = std::max(diary->confirmed, request.confirmed);
   if (request.number <= diary->last_sent) return;
   diary->last_sent = request.number;
+  diary->first_sent[request.number] = timeline_.now();
   expect_refused_writes_again(*diary);
   if (std::holds_alternative<Lock>(request.command)) {
     ++diary->locks_sent;
@@ -216,7 +219,12 @@ void History::note_inputs(const state::Entry& entry) {
     } else if (const wire::Request* request = request_in(input)) {
       Diary* diary = find(request->session.id);
       if (diary == nullptr) continue;
-      diary->logged[request->number] = request->command;
+      // A later copy of a commit may be refused, and be answered only as a repeat.
+      const auto* commit = std::get_if<Commit>(&request->command);
+      const bool is_in_conflict =
+          commit != nullptr && commit->refusal && commit->refusal->cause != Refusal::Cause::too_slow;
+      if (!is_in_conflict || !diary->logged.contains(request->number))
+        diary->logged[request->number] = request->command;
       asked_now_.push_back(diary);
     }
   }
@@ -311,7 +319,37 @@ Result History::apply_transaction(const Diary& diary, const Diary::Write& write,
   timeline_.tally(commit.parts > 0 ? "transactions committed in parts" : "transactions committed");
   Result result = sim::apply(tree, Atomic{commit.conditions, write.attempt.updates});
   if (commit.parts > 0) result.nodes = {};
+  if (!write.attempt.calls.empty()) replay_run(diary, write.attempt, tree);
   return result;
+}
+
+// Its program must have been told just what it would have been if it had made its calls alone, here.
+void History::replay_run(const Diary& diary, const Attempt& attempt, const Model& after) {
+  timeline_.tally("runs committed");
+  Model tree = latest();
+  std::vector<Hold> locked;
+  for (const auto& call : attempt.calls) {
+    if (const auto* seen = std::get_if<Observation>(&call)) {
+      Read read = seen->read;
+      // It may be short though more follows.
+      if (auto* page = std::get_if<Page>(&read); page != nullptr && seen->answer.flag) {
+        const uint32_t most = std::exchange(page->limit, 0);
+        for ([[maybe_unused]] const NodeView& node : seen->answer.nodes)
+          page->limit = std::min(page->limit + 1, most);
+      }
+      if (MapReader reader(tree); evaluate(reader, read) == seen->answer) continue;
+      timeline_.fail("not serial: a run of session #{} committed, though {} does not give {}", diary.number,
+                     describe(seen->read), describe(seen->answer));
+    } else if (const auto* reading = std::get_if<Time>(&call)) {
+      for (const Hold& hold : locked) grants_.check_clock(diary, hold, *reading);
+    } else if (const auto* lock = std::get_if<Lock>(&std::get<Command>(call))) {
+      grants_.check_assumed(diary, *lock);
+      for (const Key& name : lock->names) locked.push_back({name, lock->mode});
+    } else if (writes_tree(std::get<Command>(call))) {
+      apply(tree, std::get<Command>(call));
+    }
+  }
+  if (tree != after) timeline_.fail("a run of session #{} wrote otherwise than its program", diary.number);
 }
 
 void History::on_batch(Diary& diary, const wire::Reply& reply, const Batch& batch) {
@@ -516,6 +554,13 @@ void History::on_covered(Diary& diary, const GrantWatch::Start& start, const Loc
     timeline_.fail("session #{} made up the fencing number {}", diary.number, result.number);
   if (!is_live(diary)) timeline_.fail("session #{} granted itself a lock while in doubt", diary.number);
   believe(diary, start, lock);
+}
+
+void History::on_kept(Diary& diary, const std::vector<Lock>& locks, const Result& result) {
+  if (locks.empty()) return;
+  timeline_.tally("commits that kept locks");
+  diary.fences.insert(result.number);
+  for (const Lock& lock : locks) believe(diary, begin_lock(diary), lock);
 }
 
 void History::believe(Diary& diary, const GrantWatch::Start& start, const Lock& lock) {

@@ -54,6 +54,7 @@ class History {
   void on_granted(Diary& diary, const GrantWatch::Start& start, const Lock& lock, const Result& result);
   // For a grant that the library made by itself.
   void on_covered(Diary& diary, const GrantWatch::Start& start, const Lock& lock, const Result& result);
+  void on_kept(Diary& diary, const std::vector<Lock>& locks, const Result& result);  // By a commit.
   // Call whenever the library says that the session is live.
   void check_live(const Diary& diary);
 
@@ -95,6 +96,7 @@ class History {
   void on_no_room(Diary& diary, const wire::Reply& reply);
   void on_conflict(Diary& diary, const wire::Reply& reply);
   Result apply_transaction(const Diary& diary, const Diary::Write& write, Model& tree);
+  void replay_run(const Diary& diary, const Attempt& attempt, const Model& after);
   void on_batch(Diary& diary, const wire::Reply& reply, const Batch& batch);
   void take_effect(Diary& diary, RequestNumber number, const Command& command);
   void on_ended(Diary& diary);

@@ -119,6 +119,7 @@ Setup draw_setup(Random& random) {
   vary_raft(random, setup.raft);
   vary_server(random, setup.server);
   vary_state(random, setup.state);
+  setup.workload.run_odds = random.one_of({0, 0, 0, 1, 2, 5});
   return setup;
 }
 

@@ -15,6 +15,7 @@ struct Workload {
   uint64_t lock_odds = 4;         // One action in so many takes locks.
   uint64_t defer_odds = 0;        // One action in so many defers its writes, or nests its locks.
   uint64_t transaction_odds = 0;  // One action in so many is a transaction.
+  uint64_t run_odds = 0;          // And one in so many is a program that makes runs.
   bool impatient = true;          // Some sessions give up on slow calls.
   int64_t hot_locks = 0;          // If there are any, most actions queue for one of them.
   uint64_t meddle_odds = 0;       // One such action in so many uses the node without its lock.

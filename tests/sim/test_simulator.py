@@ -63,6 +63,13 @@ STORIES = {
     "trust_guesses": ("AValueThatWasHandedOnCountsForNothingIfItsWriteFails", "not serial"),
     "keeper_ignores_reads": ("NoneIsToldBehindAWriteOfItsReadsThatOnlyTheKeeperHas", "it never applied"),
     "write_past_claim": ("ASlowFourthTrySucceedsAmongPlainIncrementsAndOthersPass", "the fourth try failed"),
+    "relock_past_waiter": ("ALoopOfUnlockAndRelockLetsAWaiterIn", "the waiter was passed"),
+    "unlock_though_refused": ("ARefusedRunsUnlockGrantsNothing", "a refused run unlocked"),
+    "swallow_warning": ("NoWarningIsSwallowed", "had no warning"),
+    "clock_ignores_locks": ("TimeRisesUnderALockPastAnUnlock/", "time ran backwards"),
+    "clock_ignores_unlock_all": ("TimeRisesUnderALockPastAClose", "time ran backwards"),
+    "clock_ignores_guesses": ("TheClockIsNotReadBeforeAGuessHasComeTrue", "before its guess was true"),
+    "lock_past_claim": ("AClaimDelaysALockCallWithNoTimeoutButNeverFailsIt", "a lock call passed a claim"),
     "use_ended_lease": ("AnAgentThatIsRecalledOftenEndsItsLease", "stale or wrong read"),
 }
 NOT_SIMULATED = ["unguarded_output"]  # It is in the library inside GT.M.
@@ -100,6 +107,9 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
                  "transactions committed in parts", "transactions in conflict", "tries on uncommitted values",
                  "transactions tested by their proofs", "transactions told before their commit",
                  "read-only transactions that took no trip",
+                 "runs committed", "runs tried again", "runs that ended before a call",
+                 "runs that fell back to awaited calls", "guesses from agents", "commits that kept locks",
+                 "readings of the clock under assumed locks",
                  "agents called back from a silent follower",
                  "requests recovered after a receipt", "requests recovered without a receipt"]:
         assert tallies.get(what, 0) > 0, what

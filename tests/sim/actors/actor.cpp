@@ -7,7 +7,9 @@ constexpr int64_t kFanOut = 3;
 
 }  // namespace
 
-std::vector<Key> workload_roots() { return {Key::of("A"), Key::of("B"), Key::of("D"), Key::of("H")}; }
+std::vector<Key> workload_roots() {
+  return {Key::of("A"), Key::of("B"), Key::of("D"), Key::of("H"), Key::of("R")};
+}
 
 Actor::Actor(Timeline& timeline, History& history, Process& process, client::Core& core,
              const Workload& workload)
@@ -46,12 +48,15 @@ void Actor::act() {
   retired_ = retiring_;
   if (retired_) return;
   if (!caller_) {
+    runner_.reset();
     const bool impatient = workload_.impatient && random_.one_in(3);
     caller_ = std::make_unique<Caller>(timeline_, history_, core_, process_.name(),
                                        impatient ? std::optional(random_.spread(20ms, 2s)) : std::nullopt);
   }
   const Callback begun = counted();
-  if (random_.one_in(workload_.transaction_odds)) {
+  if (random_.one_in(workload_.run_odds)) {
+    run_program();
+  } else if (random_.one_in(workload_.transaction_odds)) {
     transact();
   } else if (random_.one_in(workload_.defer_odds)) {
     run_ahead();

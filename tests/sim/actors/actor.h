@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "sim/actors/caller.h"
+#include "sim/actors/runner.h"
 #include "sim/processes/process.h"
 #include "sim/setup.h"
 
@@ -44,6 +44,8 @@ class Actor {
   void transact();
   void continue_try(const std::shared_ptr<Plan>& plan, size_t step);
   void commit_try(const std::shared_ptr<Plan>& plan);
+  void run_program();
+  Runner::Program draw_piece_of_program(std::vector<Lock>& locked);
   void walk();
   void read_pages(Page page);
   void read_chart(const Key& locked, uint64_t fields);
@@ -70,6 +72,7 @@ class Actor {
   client::Core& core_;
   const Workload workload_;
   std::unique_ptr<Caller> caller_;
+  std::unique_ptr<Runner> runner_;
   uint64_t values_ = 0;
   size_t busy_ = 0;     // Calls unanswered and pauses unfinished in this action.
   uint64_t rests_ = 0;  // Only the latest ends in an action.

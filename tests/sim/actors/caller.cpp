@@ -50,7 +50,7 @@ void Caller::read(const Read& read, const Callback& done) {
                             done](Result result) {
     check_status(result);
     if (result.ok()) acknowledge(writes);
-    history_.end_read(diary_, start, read, result);
+    if (!result.provenance.is_guess) history_.end_read(diary_, start, read, result);
     done(std::move(result));
   };
   if (std::optional<Result> cached = session_->try_read(read)) {
@@ -66,8 +66,15 @@ void Caller::defer(const Command& command, const Callback& done) { send(command,
 
 void Caller::commit(const Commit& commit, Attempt attempt, const Callback& done) {
   const size_t write = diary_.writes.size();
-  execute(commit, done);
+  execute(commit, [this, kept = client::QueuedCall{Command(commit)}.locks_taken(), done](Result result) {
+    if (result.ok()) history_.on_kept(diary_, kept, result);
+    done(std::move(result));
+  });
   diary_.writes.at(write).attempt = std::move(attempt);
+  for (const LockStep& step : commit.locks) {
+    if (const auto* unlock = std::get_if<Unlock>(&step)) History::begin_unlock(diary_, *unlock);
+    if (std::holds_alternative<UnlockAll>(step)) History::begin_unlock(diary_, UnlockAll{});
+  }
 }
 
 void Caller::end_local_transaction(const History::Start& start, const std::vector<Observation>& observed) {

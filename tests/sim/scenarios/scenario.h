@@ -21,6 +21,7 @@ class Scenario : public testing::TestWithParam<uint64_t> {
   void begin(const sim::Setup& setup = quiet());
   void TearDown() override;
 
+  Timeline& timeline() { return timeline_; }
   World& world() { return *world_; }
   Time now() const { return timeline_.now(); }
   bool failed() const { return !timeline_.failure().empty(); }  // Time then stands still.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/codec.h"
+#include "base/parts.h"
 #include "sim/describe.h"
 
 namespace larch::sim {
@@ -45,6 +46,8 @@ void GrantWatch::on_outcome(const Diary& diary, RequestNumber number, const Resu
     }
     std::ranges::for_each(batch->unlocks, release);
     if (batch->unlock_all) on_unlock_all(session);
+  } else if (const auto* commit = std::get_if<Commit>(&command)) {
+    if (result.ok()) on_commit(session, *commit);
   } else if (const auto* unheard = std::get_if<RestoreWarning>(&command)) {
     timeline_.tally("warnings that were passed on");
     for (const Key& name : unheard->names) session.warned.erase(name);
@@ -59,12 +62,46 @@ void GrantWatch::on_unlock(Session& session, const Unlock& unlock) {
     const auto held = std::ranges::find(session.holds, hold);
     if (held == session.holds.end()) continue;
     session.holds.erase(held);
+    if (const auto sent = session.diary->first_sent.find(session.used);
+        sent != session.diary->first_sent.end())
+      session.freed[{name, unlock.mode}] = sent->second;
     if (unlock.mode == LockMode::shared || std::ranges::count(session.holds, hold) > 0 ||
         session.warned.erase(name) == 0)
       continue;
     std::erase_if(remains_, [&](const Remains& each) { return name.contains(each.hold.name); });
     for (Remains& each : remains_) {
       if (each.hold.name.contains(name)) each.taken_over.push_back(name);
+    }
+  }
+}
+
+void GrantWatch::on_commit(Session& session, const Commit& commit) {
+  for (const LockStep& step : commit.locks) {
+    for_each_part<Lock>(step, [&](const Lock& lock) {
+      for (const Key& name : lock.names) session.holds.push_back({name, lock.mode});
+      if (std::holds_alternative<BriefLock>(step)) on_unlock(session, {lock.names, lock.mode});
+    });
+    if (const auto* unlock = std::get_if<Unlock>(&step)) on_unlock(session, *unlock);
+    if (std::holds_alternative<UnlockAll>(step)) on_unlock_all(session);
+  }
+}
+
+void GrantWatch::check_assumed(const Diary& diary, const Lock& lock) const {
+  for (const Key& name : lock.names) {
+    if (is_held_by_another(diary, {name, lock.mode}))
+      timeline_.fail("not serial: session #{} ran under another's lock", diary.number);
+  }
+  if (work_left_under(lock) > Work::perhaps)
+    timeline_.fail("wrong word on the last holder: a run of session #{} had no warning", diary.number);
+}
+
+// Until it sent its unlock, the last holder may have read the clock.
+void GrantWatch::check_clock(const Diary& diary, const Hold& hold, Time reading) const {
+  timeline_.tally("readings of the clock under assumed locks");
+  for (const auto& [number, other] : sessions_) {
+    for (const auto& [freed, when] : other.freed) {
+      if (number != diary.number && when > reading && conflict(hold, {freed.first, freed.second}))
+        timeline_.fail("time ran backwards under a lock, from session #{} to #{}", number, diary.number);
     }
   }
 }
@@ -192,7 +229,10 @@ GrantWatch::Floor GrantWatch::on_told(Diary& diary, const Start& start, const Lo
   const bool from_escrow = diary.last_lock_sent > session.latest_lock;
   if (from_escrow) timeline_.tally("locks told from escrow");
   Call& call = from_escrow ? session.told_from_escrow[diary.last_lock_sent] = {lock} : session.call;
-  if (call.told || codec::encode(call.lock) != codec::encode(lock)) {
+  // The leader shortens the timeout of a call that has waited behind claims.
+  Lock logged = call.lock;
+  if (logged.timeout && logged.timeout < lock.timeout) logged.timeout = lock.timeout;
+  if (call.told || codec::encode(logged) != codec::encode(lock)) {
     timeline_.fail("session #{} was granted {}, which is not in the log", diary.number,
                    describe(Command(lock)));
     return {};

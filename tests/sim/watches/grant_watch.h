@@ -35,6 +35,9 @@ class GrantWatch {
   void on_expired(const Diary& diary);
 
   bool is_held_by_another(const Diary& diary, const Hold& hold) const;
+  // For a run that commits now: a lock that it took for granted, and then read the clock under.
+  void check_assumed(const Diary& diary, const Lock& lock) const;
+  void check_clock(const Diary& diary, const Hold& hold, Time reading) const;
 
   // From callers.
   Start begin_lock(const Diary& diary) const { return {highest_told_, diary.unlocks.size()}; }
@@ -66,6 +69,7 @@ class GrantWatch {
     Call call;  // The library sends nothing behind a lock call until it is answered.
     std::map<RequestNumber, Call> told_from_escrow;  // And not yet in the log.
     std::vector<Hold> holds;                         // As the log has it, once for each count.
+    std::map<std::pair<Key, LockMode>, Time> freed;  // When it sent the last request that did.
     std::set<Key> warned;  // Those whose unlock clears the warning that their grant gave.
   };
   // The latest grant of one name that a session was told.
@@ -88,6 +92,7 @@ class GrantWatch {
   void on_lock_outcome(const Diary& diary, Call& call, const Result& result, Version version);
   bool leads_back_to(const Session& asker, const Lock& asked);  // Through holders that wait.
   void on_unlock(Session& session, const Unlock& unlock);
+  void on_commit(Session& session, const Commit& commit);
   void on_unlock_all(Session& session);
   void compare(const Diary& diary, const Call& call);
   Work work_left_under(const Lock& lock) const;

@@ -1,0 +1,155 @@
+#include "sim/scenarios/run_story.h"
+
+// Times here are the simulator's, so they don't depend on the machine. Each story records its figures as
+// properties, which --gtest_output shows.
+namespace larch::sim {
+namespace {
+
+class BusyFile : public RunStory {
+ protected:
+  struct Crowd {
+    size_t sessions = 32;
+    Duration think{};  // On average.
+    Runner::Program program;
+    bool awaits = false;
+
+    std::vector<Duration> waits;
+    Runner::Counts counts;
+    Duration percentile(size_t share) const { return waits.at((waits.size() - 1) * share / 100); }
+    size_t rate() const { return waits.size() * 1s / kMeasured; }
+  };
+  static constexpr Duration kWarmUp = 2s;
+  static constexpr Duration kMeasured = 3s;
+
+  void SetUp() override {
+    sim::Setup setup = quiet();
+    setup.agents = 32;
+    setup.sync_time = 500us;
+    setup.store_time = 50us;
+    setup.checks_tables = false;
+    begin_with(setup);
+  }
+  void measure(const std::vector<Crowd*>& crowds) {
+    std::vector<std::pair<Runner*, Crowd*>> all;
+    for (Crowd* crowd : crowds) {
+      for (size_t number = 0; number < crowd->sessions; ++number)
+        all.emplace_back(&runner_at(all.size() % 32), crowd);
+    }
+    from_ = now() + kWarmUp;
+    for (const auto& [runner, crowd] : all) think(*runner, *crowd);
+    run(kWarmUp + kMeasured);
+    ASSERT_TRUE(run_until([this] { return busy_ == 0; }, 20s));
+    for (size_t number = 0; number < crowds.size(); ++number) {
+      Crowd& crowd = *crowds[number];
+      ASSERT_FALSE(crowd.waits.empty());
+      std::ranges::sort(crowd.waits);
+      const Runner::Counts& counts = crowd.counts;
+      RecordProperty(
+          fmt::format("crowd{}", number),
+          fmt::format("{}/s; p50 {} us, p99 {}, most {}; {} commits, {} claims, {} slow reads, {} awaited",
+                      crowd.rate(), crowd.percentile(50) / 1us, crowd.percentile(99) / 1us,
+                      crowd.percentile(100) / 1us, counts.commits, counts.claims, counts.slow_reads,
+                      counts.awaited));
+    }
+  }
+
+  const Key file = Key::of("R");
+  const Runner::Program add = [this](Runner& m) { add_record(m, file, 200us); };
+
+ private:
+  void think(Runner& runner, Crowd& crowd) {
+    if (now() >= from_ + kMeasured) return;
+    ++busy_;
+    world().clients().front().after(
+        timeline().random().between(0s, 2 * crowd.think), [this, &runner, &crowd] {
+          if (crowd.awaits) runner.await_calls();
+          runner.start(crowd.program, [this, &runner, &crowd, began = now()](const Result& result) {
+            EXPECT_TRUE(result.ok());
+            if (now() >= from_ && now() < from_ + kMeasured) {
+              crowd.waits.push_back(now() - began);
+              crowd.counts += runner.counts();
+            }
+            --busy_;
+            think(runner, crowd);
+          });
+        });
+  }
+
+  Time from_{};
+  size_t busy_ = 0;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, BusyFile, one_seed());
+
+TEST_P(BusyFile, ATurnTakesAboutOneTrip) {
+  Crowd crowd{.program = add};
+  measure({&crowd});
+  EXPECT_GT(crowd.rate(), 350U);
+  EXPECT_EQ(crowd.counts.awaited, 0);
+}
+
+TEST_P(BusyFile, AlsoIfEachRecordHasItsTime) {
+  Crowd crowd{.program = [this](Runner& m) {
+    const int64_t number = add_record(m, file, 200us);
+    m.execute(set(file.child(number, 1), std::to_string(m.clock().count())));
+  }};
+  measure({&crowd});
+  EXPECT_GT(crowd.rate(), 350U);
+}
+
+TEST_P(BusyFile, AlsoFarPastSaturation) {
+  Crowd crowd{.sessions = 200, .program = add};
+  measure({&crowd});
+  EXPECT_GT(crowd.rate(), 350U);
+}
+
+TEST_P(BusyFile, AtHalfOfThatRateNearlyAllTakeUnderTenTrips) {
+  Crowd crowd{.think = 170ms, .program = add};
+  measure({&crowd});
+  EXPECT_LT(crowd.percentile(99), 20ms);
+}
+
+TEST_P(BusyFile, AwaitedCallsGetTheirShareAndBreedNoFallbacks) {
+  Crowd running{.sessions = 24, .program = add};
+  Crowd awaiting{.sessions = 8, .program = add, .awaits = true};
+  measure({&running, &awaiting});
+  EXPECT_EQ(running.counts.awaited, 0);
+  EXPECT_LT(running.percentile(100), 2 * awaiting.percentile(50));
+  EXPECT_LT(awaiting.percentile(100), 2 * running.percentile(50));
+}
+
+TEST_P(BusyFile, PlainWritesNeitherStarveRunsNorWaitLong) {
+  Crowd running{.program = add};
+  Crowd plain{.sessions = 2, .think = 40ms, .program = [this](Runner& m) {
+                m.execute(Update(Increment{file.child(0)}));
+              }};
+  measure({&running, &plain});
+  EXPECT_GT(running.rate(), 300U);
+  EXPECT_LT(plain.percentile(100), 20ms);
+}
+
+TEST_P(BusyFile, AChartThatIsLockedForLongStallsNobodyElse) {
+  const Key chart = Key::of("E", 1);
+  ASSERT_TRUE(call(open(0), Lock{{chart}}).ok());
+  Crowd others{.think = 170ms, .program = add};
+  Crowd hopeless{.sessions = 4, .program = [&](Runner& m) {
+                   add(m);
+                   m.execute(Lock{{chart}, LockMode::exclusive, 200ms});
+                 }};
+  measure({&others, &hopeless});
+  EXPECT_LT(others.percentile(100), 40ms);
+}
+
+TEST_P(BusyFile, NorDoRecordsThatStayLockedOnceAdded) {
+  Crowd crowd{.program = [this](Runner& m) {
+    const Key record = file.child(add_record(m, file, 200us));
+    m.execute(Lock{{record}});
+    m.output();
+    m.compute(30ms);
+    m.execute(Unlock{{record}});
+  }};
+  measure({&crowd});
+  EXPECT_GT(crowd.rate(), 350U);
+}
+
+}  // namespace
+}  // namespace larch::sim

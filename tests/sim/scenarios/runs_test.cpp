@@ -1,0 +1,265 @@
+#include "sim/scenarios/run_story.h"
+
+// The History replays each run at its place in the log, so these stories mostly set the stage.
+namespace larch::sim {
+namespace {
+
+class Runs : public RunStory {
+ protected:
+  void SetUp() override {
+    begin_with(quiet());
+    one = &runner_at(0);
+    other = &runner_at(1);
+    clerk = &open(1);
+    ASSERT_TRUE(call(*clerk, Atomic{.updates = {set(a, "0"), set(b, "0")}}).ok());
+    run(1s);
+  }
+  void stamp(Runner& m, Duration computing = {}) const {
+    m.execute(Lock{{name}});
+    m.execute(set(a, std::to_string(m.clock().count())));
+    m.compute(computing);
+    m.execute(Unlock{{name}});
+  }
+  // Its agent then has a stale copy with that value, and no lease.
+  void make_stale(const Key& key, const std::string& value) {
+    ASSERT_TRUE(call(*clerk, set(key, value)).ok());
+    finish(*one, [&](Runner& m) {
+      m.execute(set(Key::of("G"), "x"));
+      m.ask(Get{key});
+    });
+    ASSERT_TRUE(call(*clerk, set(key, value)).ok());
+  }
+  void expect_time_to_rise_past(const Command& release) {
+    const Pending slow = launch(*one, [this](Runner& m) { stamp(m, 45ms); });
+    run(1ms);
+    ASSERT_TRUE(call(*clerk, Lock{{name}}).ok());
+    const Time later = now();
+    ASSERT_TRUE(call(*clerk, release).ok());
+    ASSERT_FALSE(slow->has_value());
+    await(slow);
+    EXPECT_GT(std::stoll(value_of(a).value()), later.count());
+  }
+
+  const Key file = Key::of("R");
+  const Key name = Key::of("L", 1);
+  Runner* one = nullptr;
+  Runner* other = nullptr;
+  Caller* clerk = nullptr;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Runs, some_seeds());
+
+TEST_P(Runs, AnAddWaitsOnceIfNothingIsStaleAndTwiceIfItsFileIsBusy) {
+  const auto add = [this](Runner& m) { add_record(m, file); };
+  for (int round = 0; round < 10; ++round) {
+    const int waits = finish(*one, add).waits();
+    EXPECT_TRUE(round < 3 || waits == 1) << round << ": " << waits;
+  }
+  for (int round = 0; round < 20; ++round) {
+    const int waits = finish(round % 2 == 0 ? *other : *one, add).waits();
+    EXPECT_TRUE(round < 6 || waits == 2) << round << ": " << waits;
+  }
+  EXPECT_EQ(value_of(file.child(0)), "30");
+}
+
+TEST_P(Runs, ReadingCachedDataCostsNoTripEvenOnceItHasChanged) {
+  make_stale(a, "1");
+  for (int round = 0; round < 12; ++round, run(100ms)) {
+    const int waits = finish(*one, [this](Runner& m) { m.ask(Get{a}); }).waits();
+    EXPECT_TRUE(round < 6 || waits == 0) << round;
+  }
+}
+
+TEST_P(Runs, OfTwoThatEachWriteWhatTheOtherReadsOneSeesTheOther) {
+  const auto copying = [](const Key& from, const Key& to) {
+    return [=](Runner& m) { m.execute(set(to, m.ask(Get{from}).value.value_or("") + "+")); };
+  };
+  for (Runner* second : {other, &runner_at(0)}) {
+    make_stale(a, "0");
+    make_stale(b, "0");
+    const auto locked = [](const Key& own, const Runner::Program& program) {
+      return [=](Runner& m) {
+        m.execute(Unlock{{own}});  // So that the run begins before the read.
+        program(m);
+      };
+    };
+    const Pending first = launch(*one, locked(a, copying(a, b)));
+    finish(*second, locked(b, copying(b, a)));
+    await(first);
+    EXPECT_EQ((std::set{value_of(a).value(), value_of(b).value()}), (std::set<std::string>{"0+", "0++"}));
+  }
+}
+
+TEST_P(Runs, AGuessAndACachedReadAreOfOneInstant) {
+  make_stale(a, "old");
+  ASSERT_TRUE(call(*clerk, set(b, "new")).ok());
+  ASSERT_TRUE(call(*clerk, Update(Kill{a})).ok());
+  std::string seen;
+  finish(*one, [&](Runner& m) {
+    seen = m.ask(Get{a}).value.value_or("gone");
+    seen += m.ask(Get{b}).value.value_or("");
+  });
+  EXPECT_EQ(seen, "gonenew");
+}
+
+TEST_P(Runs, ALoopThatAGuessCausesIsRewound) {
+  make_stale(a, "wait");
+  ASSERT_TRUE(call(*clerk, set(a, "go")).ok());
+  const Runner::Counts counts = finish(*one, [this](Runner& m) {
+    m.execute(set(b, "begun"));
+    while (m.ask(Get{a}).value == "wait") m.compute(1ms);
+  });
+  EXPECT_EQ(counts.rewinds, 1);
+}
+
+TEST_P(Runs, ALockedReaderNeverSeesAHoldersHalfDoneWork) {
+  ASSERT_TRUE(call(*clerk, Lock{{name}}).ok());
+  ASSERT_TRUE(call(*clerk, set(a, "half")).ok());
+  std::optional<std::string> seen;
+  const Pending reader = launch(*one, [&](Runner& m) {
+    m.execute(Lock{{name}});
+    seen = m.ask(Get{a}).value;
+    m.execute(Unlock{{name}});
+  });
+  run(GetParam() * 30ms);
+  ASSERT_TRUE(call(*clerk, set(a, "done")).ok());
+  ASSERT_TRUE(call(*clerk, UnlockAll{}).ok());
+  ASSERT_TRUE(await(reader).ok());
+  EXPECT_EQ(seen, "done");
+}
+
+TEST_P(Runs, ARefusedRunsUnlockGrantsNothingAndItsHeirSeesItsWrites) {
+  const Key second = Key::of("L", 2);
+  ASSERT_TRUE(call(one->caller(), Lock{{name}}).ok());
+  ASSERT_TRUE(call(other->caller(), Lock{{second}}).ok());
+  const Pending heir = start(*clerk, Lock{{name}});
+  const Pending ending = launch(*one, [&](Runner& m) {
+    m.execute(Lock{{second}});
+    m.execute(set(a, "done"));
+    m.execute(UnlockAll{});
+  });
+  run(1s);
+  EXPECT_FALSE(heir->has_value()) << "a refused run unlocked";
+  ASSERT_TRUE(call(other->caller(), UnlockAll{}).ok());
+  ASSERT_TRUE(await(heir).ok());
+  EXPECT_EQ(call(*clerk, Get{a}).value, "done");
+  EXPECT_TRUE(await(ending).ok());
+}
+
+TEST_P(Runs, ALoopOfUnlockAndRelockLetsAWaiterIn) {
+  ASSERT_TRUE(call(one->caller(), Lock{{name}}).ok());
+  const Pending waiter = start(*clerk, Lock{{name}});
+  run(20ms);
+  const Pending loop = launch(*one, [this](Runner& m) {
+    for (int round = 0; round < 5; ++round) {
+      m.execute(Unlock{{name}});
+      m.execute(Lock{{name}});
+    }
+  });
+  EXPECT_TRUE(await(waiter, 200ms).ok()) << "the waiter was passed";
+  start(*clerk, UnlockAll{});
+  EXPECT_TRUE(await(loop).ok());
+  EXPECT_TRUE(call(one->caller(), UnlockAll{}).ok());
+}
+
+TEST_P(Runs, AWaiterForItsOwnLockDoesNotStopItLockingBelowThat) {
+  ASSERT_TRUE(call(one->caller(), Lock{{name}}).ok());
+  start(*clerk, Lock{{name}});
+  run(20ms);
+  const Runner::Counts counts = finish(*one, [this](Runner& m) {
+    for (const Key& each : {Key::of("L", 2), name, name.child(1)}) {
+      m.execute(Lock{{each}});
+      m.execute(Unlock{{each}});
+    }
+    m.execute(Unlock{{name}});
+  });
+  EXPECT_EQ(counts.waits(), 1);
+}
+
+TEST_P(Runs, NoWarningIsSwallowed) {
+  ASSERT_TRUE(call(*clerk, Lock{{name}}).ok());
+  world().clients().back().pause();
+  run(12s);
+  Result grant;
+  finish(*one, [&](Runner& m) {
+    grant = m.execute(Lock{{name}});
+    m.execute(Unlock{{name}});
+  });
+  EXPECT_TRUE(grant.flag);
+  EXPECT_GT(grant.number, 0U);
+}
+
+TEST_P(Runs, OnlyTheClusterSaysThatALockFailedAndOnlyAfterItsWholeTimeout) {
+  ASSERT_TRUE(call(*clerk, Lock{{name}}).ok());
+  const Time began = now();
+  Result grant;
+  const Pending timed = launch(*one, [&](Runner& m) {
+    m.execute(set(a, "before"));
+    grant = m.execute(Lock{{name}, LockMode::exclusive, 1s});
+  });
+  run(500ms);
+  EXPECT_EQ(value_of(a), "before");
+  await(timed);
+  EXPECT_EQ(grant.status, Status::lock_timeout);
+  EXPECT_GE(now() - began, 1s);
+  EXPECT_LT(now() - began, 1400ms);
+}
+
+TEST_P(Runs, AClaimDelaysALockCallWithNoTimeoutButNeverFailsIt) {
+  ASSERT_TRUE(call(*clerk, Lock{{name}}).ok());
+  const Pending claimant = launch(*one, [this](Runner& m) { stamp(m, 40ms); });
+  run(70ms);
+  ASSERT_TRUE(call(*clerk, UnlockAll{}).ok());
+  run(20ms);
+  ASSERT_FALSE(claimant->has_value());
+  EXPECT_TRUE(call(*clerk, lock_now(name)).ok());
+  EXPECT_TRUE(await(claimant, 50ms).ok()) << "a lock call passed a claim";
+  EXPECT_TRUE(call(*clerk, UnlockAll{}).ok());
+  await(claimant);
+}
+
+TEST_P(Runs, TimeRisesUnderALockPastAnUnlock) { expect_time_to_rise_past(Unlock{{name}}); }
+TEST_P(Runs, TimeRisesUnderALockPastAnUnlockOfEverything) { expect_time_to_rise_past(UnlockAll{}); }
+TEST_P(Runs, TimeRisesUnderALockPastAClose) { expect_time_to_rise_past(CloseSession{}); }
+
+TEST_P(Runs, TheClockCostsNoTryIfOnlyOtherNamesAreFreed) {
+  finish(*one, [this](Runner& m) { stamp(m); });
+  run(1s);
+  Runner& fresh = runner_at(0);
+  const Pending slow = launch(fresh, [this](Runner& m) { stamp(m, 45ms); });
+  ASSERT_TRUE(call(*clerk, Lock{{Key::of("L", 2)}}).ok());
+  ASSERT_TRUE(call(*clerk, CloseSession{}).ok());
+  await(slow);
+  EXPECT_EQ(fresh.counts().waits(), 1);
+}
+
+TEST_P(Runs, TheClockIsNotReadBeforeAGuessHasComeTrue) {
+  make_stale(a, "free");
+  ASSERT_TRUE(call(*clerk, set(a, "busy")).ok());
+  Time reading{};
+  const Pending slow = launch(*one, [&](Runner& m) {
+    m.execute(set(b, "begun"));
+    if (m.ask(Get{a}).value == "free") reading = m.clock();
+    m.compute(45ms);
+  });
+  run(5ms);
+  const Time freed = now();
+  ASSERT_TRUE(call(*clerk, set(a, "free")).ok());
+  await(slow);
+  EXPECT_GT(reading, freed) << "it read the clock before its guess was true";
+}
+
+TEST_P(Runs, ItAppliesOnceThoughItsLeaderIsLost) {
+  finish(*one, [this](Runner& m) { add_record(m, file); });
+  const Pending adding = launch(*one, [this](Runner& m) {
+    add_record(m, file);
+    m.execute(Update(Increment{a}));
+  });
+  run(GetParam() * 1ms);
+  leader().cut_power();
+  ASSERT_TRUE(await(adding).ok());
+  EXPECT_EQ(value_of(file.child(0)), "2");
+  EXPECT_EQ(value_of(a), "1");
+}
+
+}  // namespace
+}  // namespace larch::sim
