@@ -13,6 +13,8 @@
 #include "net/network.h"
 #include "net/spin_gate.h"
 #include "storage/files/stop.h"
+#include "storage/scrub/parity.h"
+#include "storage/scrub/scrubber.h"
 #include "wire/pause_guard.h"
 
 namespace larch::server {
@@ -22,7 +24,8 @@ constexpr Duration kStopPatience = 2s;
 constexpr Duration kSpinAfterRequest = 10ms;  // Covers its commit.
 constexpr Duration kStopCheck = 10ms;
 
-void collect(const Health& health, storage::DataFolder& folder, metrics::Page& page) {
+void collect(const Health& health, storage::DataFolder& folder, const storage::Scrubber& scrubber,
+             metrics::Page& page) {
   const auto gauge = [&](std::string_view name, std::string_view help, uint64_t value) {
     page.gauge(name, help, static_cast<double>(value));
   };
@@ -38,6 +41,12 @@ void collect(const Health& health, storage::DataFolder& folder, metrics::Page& p
   for (const auto& [name, value] : folder.store()->counters()) gauge("store_" + name, "From RocksDB.", value);
   page.counter("stolen_seconds", "How long this virtual machine's host has kept its cores waiting.",
                seconds_in(stolen_time()));
+  page.counter("blocks_mended", "Bad blocks of tables that were made again from their parity.",
+               static_cast<double>(storage::blocks_mended()));
+  page.counter("scrub_bytes", "Bytes of tables that the scrub has read.",
+               static_cast<double>(scrubber.bytes_read()));
+  page.counter("scrub_passes", "Times that the scrub has been through the store.",
+               static_cast<double>(scrubber.passes()));
   const storage::DiskSpace space = folder.store()->space();
   gauge("disk_free_bytes", "Free space under the data folder.", space.free);
   gauge("disk_reserve_bytes", "With less free space than this, the database may not grow.", space.reserve());
@@ -83,6 +92,7 @@ void run_server(const config::Config& config, ServerId id) {
   Core core(raft, network, host, options, host.resumed());
   host.serve(core);
   const MachineWatch machine_watch(loop, folder, raft);
+  const storage::Scrubber scrubber(folder);
   wire::PauseGuard guard(core, [&](Instant now) { raft.on_pause(now); });
   net::SpinGate gate(loop, guard, kSpinAfterRequest);
   network.serve(gate);
@@ -90,7 +100,8 @@ void run_server(const config::Config& config, ServerId id) {
 
   const metrics::Exporter exporter(
       loop, self.metrics,
-      {.collect = [&](metrics::Page& page) { collect(core.health(BootClock::now()), folder, page); },
+      {.collect =
+           [&](metrics::Page& page) { collect(core.health(BootClock::now()), folder, scrubber, page); },
        .trouble = [&] { return trouble_in(core.health(BootClock::now())); },
        .tls = tls});
 

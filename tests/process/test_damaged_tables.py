@@ -1,4 +1,4 @@
-"""A bad block costs a server its store, but never its log or its vote."""
+"""A bad block is mended in place. Worse damage costs a server its store, but never its log or its vote."""
 
 import os
 import shutil
@@ -43,16 +43,39 @@ def flip_a_byte(server, tenths):
     flip_byte(table, table.stat().st_size * tenths // 10)
 
 
+def ruin(server, tenths):
+    """More than parity can mend."""
+    table = largest_table(server)
+    with table.open("r+b") as file:
+        file.seek(table.stat().st_size * tenths // 10)
+        file.write(bytes(500_000))
+
+
 def check_mended(cluster):
     wait_for(lambda: cluster.admin("verify", check=False).returncode == 0, what="sound copies")
     extract = cluster.client("extract")
     assert all(f'^PAT({n})="{note}"' in extract for n, note in enumerate(NOTES))
 
 
+@pytest.mark.parametrize("finder", ["scrub", "read"])
+def test_a_bad_block_on_every_server_is_mended_in_service(charts, finder):
+    tables = {server: largest_table(server) for server in charts.servers.values()}
+    whole = {server: table.read_bytes() for server, table in tables.items()}
+    wait_for(lambda: all(table.with_suffix(".parity").exists() for table in tables.values()), what="parity")
+    for server in tables:
+        flip_a_byte(server, 2 * server.id)
+    if finder == "read":
+        extract = charts.client("extract")
+        assert all(f'^PAT({n})="{note}"' in extract for n, note in enumerate(NOTES))
+        charts.admin("verify")
+    wait_for(lambda: all(table.read_bytes() == whole[server] for server, table in tables.items()), what="mending")
+    assert all(server.running and "rebuilding" not in server.log.read_text() for server in tables)
+
+
 def test_verify_names_two_damaged_servers_and_stops_neither(charts):
     damaged = [charts.leader(), charts.followers()[0]]
-    flip_a_byte(damaged[0], 3)
-    flip_a_byte(damaged[1], 7)
+    ruin(damaged[0], 3)
+    ruin(damaged[1], 7)
     verify = charts.admin("verify", check=False)
     assert verify.returncode == 1
     assert all(f"server {server.id}: no digest: its store is DAMAGED" in verify.stdout for server in damaged)
@@ -63,7 +86,7 @@ def test_verify_names_two_damaged_servers_and_stops_neither(charts):
 
 def test_a_cluster_whose_every_store_is_damaged_serves_on_and_says_so(charts):
     for server in charts.servers.values():
-        flip_a_byte(server, 2 * server.id)
+        ruin(server, 2 * server.id)
     assert charts.admin("verify", check=False).stdout.count("DAMAGED") == 3
     wait_for(lambda: charts.admin("status", check=False).stdout.count("store is damaged") == 3, what="advice")
     assert charts.client("incr", "^DOSE") == "1"
@@ -71,7 +94,7 @@ def test_a_cluster_whose_every_store_is_damaged_serves_on_and_says_so(charts):
 
 def test_a_backup_turns_from_a_damaged_source_to_a_sound_one(charts, folder):
     for server in charts.followers():
-        flip_a_byte(server, 5)
+        ruin(server, 5)
     charts.admin("backup", folder / "later")
     with restored(folder / "later", folder / "again") as copy:
         check_mended(copy)
@@ -81,7 +104,7 @@ def test_a_replaced_disk_is_filled_though_the_leader_has_a_bad_block(charts):
     leader, replaced = charts.leader(), charts.followers()[0]
     replaced.kill()
     shutil.rmtree(replaced.data)
-    flip_a_byte(leader, 5)
+    ruin(leader, 5)
     replaced.start()
     charts.await_sound()
     assert "fails its checksum" in leader.log.read_text() and leader.running
@@ -90,7 +113,7 @@ def test_a_replaced_disk_is_filled_though_the_leader_has_a_bad_block(charts):
 
 def test_a_read_of_a_bad_block_stops_the_leader_which_comes_back_with_its_log(charts):
     leader = charts.leader()
-    flip_a_byte(leader, 5)
+    ruin(leader, 5)
     charts.client("extract", check=False)
     wait_for(lambda: not leader.running, what="the leader to stop")
     leader.restart()

@@ -34,17 +34,16 @@ def await_leaderless(cluster, answering):
     wait_for(is_so, what="a cluster without a leader")
 
 
-def test_verify_finds_damage_in_a_block_that_no_read_would_fetch(cluster):
+def test_verify_mends_damage_in_a_block_that_no_read_would_fetch(cluster):
     cluster.client("set", "^A", "1")
     victim = back_up(cluster)
     table = max(victim.data.glob("store-*/*.sst"), key=lambda path: path.stat().st_size)
+    whole = table.read_bytes()
     with table.open("r+b") as file:
         file.seek(-1, os.SEEK_END)  # The footer is read only when a table is opened.
         file.write(b"\0")
-    verify = cluster.admin("verify", check=False)
-    assert verify.returncode == 1 and f"{table.name} fails its checksum" in verify.stdout
-    wait_for(lambda: not table.exists(), what="the damaged store to be replaced")
-    assert victim.running
+    cluster.admin("verify")
+    assert table.read_bytes() == whole and victim.running
 
 
 def test_a_backup_turns_to_another_follower_if_the_last_source_has_nothing_to_give(cluster):

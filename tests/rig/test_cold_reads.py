@@ -56,6 +56,7 @@ def damaged_tables(server, random):
     for table in server.data.glob("store-*/*.sst"):
         with contextlib.suppress(FileNotFoundError), table.open("r+b", buffering=0) as file:
             size = table.stat().st_size
+            table.with_suffix(".parity").unlink(missing_ok=True)
             for _ in range(size >> 18):
                 random.choice([flip_bit, zero_block])(file.fileno(), random.randrange(size), random)
     yield

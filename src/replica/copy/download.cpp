@@ -57,16 +57,14 @@ Download::~Download() {
 
 void Download::copy(const CheckpointFile& file, const Path& path) {
   keep_open();
-  const bool is_there = fs::exists(path);
-  if (is_there && fs::file_size(path) <= file.size && complete(file, path)) return;
+  if ((!fs::exists(path) || fs::file_size(path) <= file.size) && complete(file, path)) return;
+  // Either end may have the bad block, and the server can mend its own.
+  const admin::Answer doubted =
+      ask_("files_doubt", nlohmann::json{{"checkpoint", number_}, {"name", file.name}}.dump())();
   // Earlier backups may need that file, and a read that has failed may yet succeed.
   const Path draft = path.parent_path() / "draft";
   fs::remove(draft);
-  if (complete(file, is_there ? draft : path)) {
-    if (is_there) fs::rename(draft, path);
-    return;
-  }
-  ask_("files_doubt", nlohmann::json{{"checkpoint", number_}, {"name", file.name}}.dump())();
+  if (doubted.status != Status::unavailable && complete(file, draft)) return fs::rename(draft, path);
   throw storage::Damaged(fmt::format("the server's file {} arrived with the wrong checksum", file.name));
 }
 

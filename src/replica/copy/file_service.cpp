@@ -4,12 +4,14 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/codec.h"
 #include "replica/copy/listing.h"
 #include "replica/log/log_piece.h"
-#include "storage/files/checksum.h"
+#include "storage/files/direct.h"
 #include "storage/files/stop.h"
+#include "storage/scrub/parity.h"
 
 namespace larch::replica {
 
@@ -19,9 +21,23 @@ namespace {
 
 constexpr Duration kSpacePeriod = 250ms;
 
+// A checkpoint's tables are links to the store's, which have the parity.
+storage::Checkpoint describe_and_mend(const Path& folder, const Path& store) {
+  for (std::set<std::string> mended;;) {
+    try {
+      return storage::describe_checkpoint(folder);
+    } catch (const storage::Damaged& damage) {
+      const std::optional<std::string> table = storage::table_named_in(damage.what());
+      if (!table || !mended.insert(*table).second || !exists(folder / *table)) throw;
+      if (!exists(store / *table)) throw Error(Status::retry, "a table was replaced meanwhile");
+      storage::mend_table(store / *table);
+    }
+  }
+}
+
 // A running store never reads its MANIFEST back, and RocksDB takes some damage there for a torn tail.
-storage::Checkpoint describe(const Path& folder, Index applied) {
-  storage::Checkpoint checkpoint = storage::describe_checkpoint(folder);
+storage::Checkpoint describe(const Path& folder, const Path& store, Index applied) {
+  storage::Checkpoint checkpoint = describe_and_mend(folder, store);
   if (checkpoint.bookmark.index < applied) {
     throw storage::Damaged(fmt::format("the store has entry {}, but its MANIFEST on disk ends at entry {}",
                                        applied.value, checkpoint.bookmark.index.value));
@@ -49,19 +65,25 @@ struct FileService::Offer {
   }
 
   // A copy takes whole files, so damage in one has shaped no answer, and need not stop the server.
-  template <class Work>
-  std::string examine(const std::string& name, const Work& work) const {
-    const storage::File opened(folder / name, O_RDONLY);
-    std::string flaw;
+  void mend(const storage::CheckpointFile& listed) const {
+    const std::shared_ptr<storage::RocksStore> source = store.lock();
     try {
-      return work(opened);
+      if (source && listed.name.ends_with(".sst")) source->check_table(listed, [](uint64_t /*bytes*/) {});
     } catch (const storage::Damaged& damage) {
-      flaw = damage.what();
-    } catch (const std::system_error& error) {
-      flaw = error.what();
+      throw Error(Status::unavailable, fmt::format("this server's store is damaged: {}", damage.what()));
     }
-    if (const auto source = store.lock()) source->note_flaw(flaw);
-    throw Error(Status::unavailable, "this server's store is damaged: " + flaw);
+  }
+
+  std::string read(const storage::CheckpointFile& listed, uint64_t offset, uint64_t size) const {
+    // Past the page cache, which holds what the server's own reads need.
+    const storage::File opened = storage::open_direct(folder / listed.name, O_RDONLY);
+    thread_local std::string buffer;
+    try {
+      return std::string(storage::read_direct(opened, offset, size, buffer));
+    } catch (const std::system_error&) {
+      mend(listed);
+      return std::string(storage::read_direct(opened, offset, size, buffer));
+    }
   }
 
   const Path folder;
@@ -104,16 +126,13 @@ std::string FileService::answer(const wire::AdminCall& call) {
                 "the checkpoint has expired, or the server has restarted or run out of disk");
   const storage::CheckpointFile& listed = offer->file(arguments.at("name"));
   if (call.verb == "files_doubt") {
-    return offer->examine(listed.name, [&](const storage::File& file) {
-      if (storage::Checksum::of(file) != listed.checksum)
-        throw storage::Damaged(listed.name + " fails its checksum");
-      return "{}";
-    });
+    offer->mend(listed);
+    return "{}";
   }
   const uint64_t offset = arguments.at("offset");
   const uint64_t size = arguments.at("size");
   if (size > kMaxChunkBytes || offset > listed.size) throw Error(Status::limit, "the chunk is out of bounds");
-  return offer->examine(listed.name, [&](const storage::File& file) { return file.read(offset, size); });
+  return offer->read(listed, offset, size);
 }
 
 std::string FileService::read_log(Index first, Index last) {
@@ -149,7 +168,7 @@ std::string FileService::open(uint64_t number, Index at_least) {
   store->checkpoint(offer->folder);
   offer->store = store;
   storage::Checkpoint checkpoint =
-      storage::or_stop(store->folder(), [&] { return describe(offer->folder, applied); });
+      storage::or_stop(store->folder(), [&] { return describe(offer->folder, store->folder(), applied); });
   offer->listing = {checkpoint.bookmark.index, std::move(checkpoint.files)};
   offer->last_use = BootClock::now();
   const MutexLock lock(mutex_);

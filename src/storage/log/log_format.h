@@ -6,12 +6,12 @@
 #include <vector>
 
 #include "consensus/disk.h"
+#include "storage/files/direct.h"
 
 // The bytes of the log's segments; docs/disk-format.md specifies them. Parsing throws Damaged.
 namespace larch::storage {
 
-inline constexpr size_t kBlockBytes = 4096;  // A segment's header has the first block to itself.
-
+// It has the segment's first block to itself.
 struct SegmentHeader {
   uint64_t number = 0;
   uint64_t salt = 0;          // Random, so that neither a file's last use nor a value can pass for a frame.

@@ -19,30 +19,10 @@ constexpr uint64_t kFillStepBytes = 256 << 10;  // Short enough that a sync neve
 constexpr std::string_view kRetired = "retired";
 constexpr Duration kBetweenFillSteps = 8ms;
 
-uint64_t round_down(uint64_t offset) { return offset / kBlockBytes * kBlockBytes; }
-uint64_t round_up(uint64_t offset) { return round_down(offset + kBlockBytes - 1); }
-
-// Whole blocks at an address that O_DIRECT accepts. They are zeroed if `storage` was empty.
-class Blocks {
- public:
-  Blocks(size_t least, std::string& storage) : size_(round_up(least)) {
-    storage.resize(size_ + kBlockBytes);
-    void* start = storage.data();
-    size_t space = storage.size();
-    data_ = static_cast<char*>(std::align(kBlockBytes, size_, start, space));
-  }
-  char* data() { return data_; }
-  std::string_view view() const { return {data_, size_}; }
-
- private:
-  size_t size_;
-  char* data_;
-};
-
 File open_uncached(const Path& path, int flags) {
-  File file(path, flags);
-  ::fcntl(file.descriptor(), F_SETFL, O_DIRECT);  // Where this is refused or ignored, the page cache will do,
-  file.forget_cached();                           // but not what an earlier start left there.
+  File file = open_direct(path, flags);
+  file.forget_cached();  // Where O_DIRECT is ignored the page cache will do, but not what an earlier start
+                         // left.
   return file;
 }
 
@@ -84,10 +64,7 @@ std::string Segment::read(Extent extent) const {
 }
 
 std::string_view Segment::read(Extent extent, std::string& buffer) const {
-  const uint64_t lead = extent.offset - round_down(extent.offset);
-  Blocks blocks(lead + extent.size, buffer);
-  const size_t count = file_.read_into(extent.offset - lead, {blocks.data(), blocks.view().size()});
-  return blocks.view().substr(0, count).substr(std::min(lead, count), extent.size);
+  return read_direct(file_, extent.offset, extent.size, buffer);
 }
 
 void Segment::resume(uint64_t end) {

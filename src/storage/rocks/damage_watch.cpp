@@ -1,12 +1,15 @@
 #include "storage/rocks/damage_watch.h"
 
+#include <rocksdb/env.h>
 #include <rocksdb/io_status.h>
 
 #include <algorithm>
 #include <vector>
 
+#include "base/log.h"
 #include "base/threads/mutex.h"
 #include "storage/files/stop.h"
+#include "storage/scrub/parity.h"
 
 namespace larch::storage {
 namespace {
@@ -20,6 +23,11 @@ struct Watches {
 Watches& watches() {
   static auto* const kWatches = new Watches;
   return *kWatches;
+}
+
+bool& is_reading_again() {
+  thread_local bool again = false;
+  return again;
 }
 
 }  // namespace
@@ -38,6 +46,29 @@ void DamageWatch::arm() {
   const MutexLock lock(watches().mutex);
   if (noted_) throw Damaged(*noted_);
   armed_ = true;
+}
+
+std::optional<Path> DamageWatch::folder_named_in(const std::string& text) {
+  const MutexLock lock(watches().mutex);
+  for (const DamageWatch* watch : watches().newest_first) {
+    if (text.find(watch->folder_ / "") != std::string::npos) return watch->folder_;
+  }
+  return std::nullopt;
+}
+
+bool DamageWatch::covers(const Path& table) { return folder_named_in(table).has_value(); }
+
+bool DamageWatch::try_to_mend(const std::string& damage) {
+  const std::optional<Path> folder = folder_named_in(damage);
+  const std::optional<std::string> table = table_named_in(damage);
+  if (!folder || !table) return false;
+  try {
+    mend_table(*folder / *table);
+    return true;
+  } catch (const std::runtime_error& error) {
+    log::error("cannot mend a table: {}", error.what());
+    return false;
+  }
 }
 
 void DamageWatch::report(const std::string& damage) {
@@ -59,8 +90,26 @@ rocksdb::IOStatus read_block_or_stop(void* fetcher) asm("__wrap_" LARCH_READ_BLO
 
 rocksdb::IOStatus read_block_or_stop(void* fetcher) {
   rocksdb::IOStatus status = read_block(fetcher);
+  if (!status.ok() && DamageWatch::try_to_mend(status.ToString())) {
+    is_reading_again() = true;
+    status = read_block(fetcher);
+    is_reading_again() = false;
+  }
   if (!status.ok()) DamageWatch::report(status.ToString());
   return status;
+}
+
+// Likewise FilePrefetchBuffer::TryReadFromCache, since what was read ahead still has the bad bytes.
+using ReadAhead = bool(void*, const void*, void*, uint64_t, size_t, rocksdb::Slice*, rocksdb::Status*,
+                       rocksdb::Env::IOPriority, bool);
+ReadAhead take_read_ahead asm("__real_" LARCH_READ_AHEAD_SYMBOL);
+ReadAhead take_read_ahead_once asm("__wrap_" LARCH_READ_AHEAD_SYMBOL);
+
+bool take_read_ahead_once(void* buffer, const void* options, void* file, uint64_t offset, size_t size,
+                          rocksdb::Slice* result, rocksdb::Status* status, rocksdb::Env::IOPriority priority,
+                          bool for_compaction) {
+  return !is_reading_again() &&
+         take_read_ahead(buffer, options, file, offset, size, result, status, priority, for_compaction);
 }
 
 }  // namespace larch::storage

@@ -7,8 +7,9 @@
 
 namespace larch::storage {
 
-// Stops the process as soon as any thread reads a damaged block of the store in a folder, before RocksDB
-// hears of it. The iterators of version 7.8 can drop such an error, and go on without the rest of that level.
+// As soon as any thread reads a damaged block of the store in a folder, mends it or else stops the process,
+// before RocksDB hears of it. The iterators of version 7.8 can drop such an error, and go on without the rest
+// of that level.
 class DamageWatch {
  public:
   // Until arm(), damage is only noted, since a store that is being opened can still be set aside.
@@ -20,10 +21,14 @@ class DamageWatch {
   // Throws Damaged if any has been noted.
   void arm();
 
-  // Takes RocksDB's description of a block that it could not read.
+  static bool covers(const Path& table);
+  // Both take RocksDB's description of a block that it could not read. True if its table is whole now.
+  static bool try_to_mend(const std::string& damage);
   static void report(const std::string& damage);
 
  private:
+  static std::optional<Path> folder_named_in(const std::string& text);
+
   const Path folder_;
   // Guarded by the mutex of all watches.
   bool armed_ = false;

@@ -12,11 +12,12 @@
 #include <utility>
 
 #include "storage/compaction/write_pace.h"
-#include "storage/files/checksum.h"
 #include "storage/memtable/memtable.h"
+#include "storage/rocks/damage_watch.h"
 #include "storage/rocks/lazy_tables.h"
 #include "storage/rocks/spent_tables.h"
 #include "storage/rocks/stopping_file_system.h"
+#include "storage/scrub/parity.h"
 
 namespace larch::storage {
 namespace {
@@ -34,17 +35,26 @@ struct SilentLogger final : rocksdb::Logger {
 
 // Each table's checksum is taken as it is written, so a copy is checked against what the table should be.
 struct TableChecksum final : rocksdb::FileChecksumGenerator {
-  void Update(const char* bytes, size_t size) override { checksum.add(std::string_view(bytes, size)); }
-  void Finalize() override {}
-  std::string GetChecksum() const override { return checksum.text(); }
+  // After a crash, a table may get the number of one that never counted.
+  explicit TableChecksum(Path path) : table(std::move(path)) {
+    std::error_code none;
+    std::filesystem::remove(parity_path(table), none);
+  }
+  void Update(const char* bytes, size_t size) override { parity.add(std::string_view(bytes, size)); }
+  void Finalize() override {
+    if (DamageWatch::covers(table)) parity.write_beside(table);
+  }
+  std::string GetChecksum() const override { return parity.checksum(); }
   const char* Name() const override { return "XXH3-128"; }
-  Checksum checksum;
+
+  const Path table;
+  Parity parity;
 };
 
 struct TableChecksums final : rocksdb::FileChecksumGenFactory {
   std::unique_ptr<rocksdb::FileChecksumGenerator> CreateFileChecksumGenerator(
-      const rocksdb::FileChecksumGenContext& /*context*/) override {
-    return std::make_unique<TableChecksum>();
+      const rocksdb::FileChecksumGenContext& context) override {
+    return std::make_unique<TableChecksum>(context.file_name);
   }
   const char* Name() const override { return "LarchTableChecksums"; }
 };

@@ -1,25 +1,26 @@
 #include "storage/rocks/rocks_store.h"
 
-#include <fcntl.h>
 #include <rocksdb/utilities/checkpoint.h>
 
+#include <future>
 #include <thread>
 
 #include "base/codec.h"
 #include "base/file.h"
 #include "base/log.h"
-#include "storage/files/checksum.h"
 #include "storage/files/stop.h"
 #include "storage/rocks/clearing.h"
 #include "storage/rocks/compactor.h"
 #include "storage/rocks/engine.h"
 #include "storage/rocks/rocks_cursor.h"
 #include "storage/rocks/rocks_options.h"
+#include "storage/scrub/parity.h"
 
 namespace larch::storage {
 namespace {
 
 constexpr Duration kStall = 100ms;
+constexpr size_t kCheckingThreads = 4;
 constexpr const char* kFlawMark = "FLAWED";
 
 std::vector<Span> kills_in(const state::Changes& changes) {
@@ -128,35 +129,47 @@ void RocksStore::checkpoint(const Path& folder) {
   engine_->checkpoint_links().add(folder);
 }
 
+std::vector<CheckpointFile> RocksStore::tables() {
+  std::vector<rocksdb::LiveFileMetaData> live;
+  engine_->db().GetLiveFilesMetaData(&live);
+  std::ranges::sort(live, {}, &rocksdb::LiveFileMetaData::file_number);
+  std::vector<CheckpointFile> tables;
+  tables.reserve(live.size());
+  for (const auto& table : live) tables.push_back({table.relative_filename, table.size, table.file_checksum});
+  return tables;
+}
+
+void RocksStore::check_table(const CheckpointFile& table, const std::function<void(uint64_t)>& after_read) {
+  const Path path = folder() / table.name;
+  std::string flaw;
+  try {
+    return scrub_table(path, table.checksum, after_read);
+  } catch (const Damaged& damage) {
+    flaw = damage.what();
+  } catch (const std::system_error& error) {
+    const bool is_missing = error.code() == std::errc::no_such_file_or_directory;
+    if (!is_missing && error.code() != std::errc::io_error) throw;
+    flaw = is_missing ? path.string() + " is missing" : error.what();
+  }
+  if (std::ranges::count(tables(), table) == 0) return;  // A compaction has replaced it.
+  note_flaw(flaw);
+  throw Damaged(flaw);
+}
+
 void RocksStore::check_tables(const std::stop_token& stop) {
-  const auto live_tables = [&] {
-    std::vector<rocksdb::LiveFileMetaData> tables;
-    engine_->db().GetLiveFilesMetaData(&tables);
-    return tables;
-  };
-  const auto check = [&](const rocksdb::LiveFileMetaData& table) {
-    if (stop.stop_requested()) throw Error(Status::cancelled, "the check of the tables was given up");
-    const Path path = folder() / table.relative_filename;
-    try {
-      const File file(path, O_RDONLY);
-      file.forget_cached();
-      if (Checksum::of(file) != table.file_checksum) throw Damaged(path.string() + " fails its checksum");
-      if (!options_.page_cache) file.forget_cached();
-    } catch (const std::system_error& error) {
-      if (error.code() == std::errc::io_error) throw Damaged(error.what());
-      if (error.code() != std::errc::no_such_file_or_directory) throw;
-      // Else a compaction has replaced it.
-      if (std::ranges::count(live_tables(), table.file_number, &rocksdb::LiveFileMetaData::file_number) > 0)
-        throw Damaged(path.string() + " is missing");
+  const bool was_flawed = is_flawed_;
+  const std::vector<CheckpointFile> all = tables();
+  std::atomic<size_t> next = 0;
+  const auto check_some = [&] {
+    for (size_t place = next++; place < all.size(); place = next++) {
+      check_table(all[place], [&](uint64_t /*bytes*/) {
+        if (stop.stop_requested()) throw Error(Status::cancelled, "the check of the tables was given up");
+      });
     }
   };
-  const bool was_flawed = is_flawed_;
-  try {
-    std::ranges::for_each(live_tables(), check);
-  } catch (const Damaged& damage) {
-    note_flaw(damage.what());
-    throw;
-  }
+  std::array<std::future<void>, kCheckingThreads> checks;
+  for (std::future<void>& check : checks) check = std::async(std::launch::async, check_some);
+  for (std::future<void>& check : checks) check.get();
   if (!was_flawed) return;
   std::filesystem::remove(folder() / kFlawMark);
   is_flawed_ = false;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <map>
 #include <memory>
 #include <stop_token>
@@ -8,6 +9,7 @@
 
 #include "base/time.h"
 #include "state/store.h"
+#include "storage/checkpoint/checkpoint.h"
 #include "storage/files/disk_space.h"
 #include "storage/files/file.h"
 #include "storage/rocks/store_options.h"
@@ -44,8 +46,10 @@ class RocksStore final : public state::Store {
   // Makes `folder` a store of its own that has every write so far, mostly of hard links. Waits for a flush.
   // Throws std::runtime_error, and may then be tried again.
   void checkpoint(const Path& folder);
-  // Reads every table from the disk, whatever is cached. If one is damaged, notes the flaw and throws
-  // Damaged. If none is, an earlier flaw is forgotten. Throws Error once `stop` is requested.
+  std::vector<CheckpointFile> tables();  // Oldest first.
+  // See scrub_table. If it is beyond mending and still in use, notes the flaw and throws Damaged.
+  void check_table(const CheckpointFile& table, const std::function<void(uint64_t)>& after_read);
+  // Checks each. If all are sound, an earlier flaw is forgotten. Throws Error once `stop` is requested.
   void check_tables(const std::stop_token& stop);
   // For damage that was found beside RocksDB, and has shaped no answer. The note outlasts a restart.
   void note_flaw(std::string_view flaw);

@@ -6,6 +6,7 @@
 #include "storage/files/stop.h"
 #include "storage/rocks/damage_watch.h"
 #include "storage/rocks/lazy_tables.h"
+#include "storage/scrub/parity.h"
 
 namespace larch::storage {
 namespace {
@@ -38,9 +39,14 @@ struct RandomAccessFile final : rocksdb::FSRandomAccessFileOwnerWrapper {
   IOStatus Read(uint64_t offset, size_t size, const IOOptions& io, Slice* result, char* scratch,
                 Debug* debug) const override {
     const Instant began = BootClock::now();
-    IOStatus status = checked(target()->Read(offset, size, io, result, scratch, debug));
+    const uint64_t mended_before = blocks_mended();
+    const auto is_whole = [&] { return result->size() == size || offset + result->size() >= size_; };
+    IOStatus status = target()->Read(offset, size, io, result, scratch, debug);
     note_table_read(began, BootClock::now());
-    if (!status.ok() || result->size() == size || offset + result->size() >= size_) return status;
+    // An error that no bad block explains is the whole disk's.
+    if (!(status.ok() && is_whole()) && DamageWatch::try_to_mend(name_) && blocks_mended() != mended_before)
+      status = target()->Read(offset, size, io, result, scratch, debug);
+    if (!checked(status).ok() || is_whole()) return status;
     // A compaction's read-ahead doesn't notice that it got too little, and later aborts.
     const std::string damage = name_ + " has been cut short";
     DamageWatch::report(damage);
@@ -101,6 +107,13 @@ IOStatus wrap(const IOStatus& status, std::unique_ptr<Opened>* opened, const Mor
   return status;
 }
 
+void mend_end_of(const std::string& table) {
+  try {
+    if (table.ends_with(".sst") && has_bad_end(table)) DamageWatch::try_to_mend(table);
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): opening it meets the error again.
+  }
+}
+
 struct StoppingFileSystem final : rocksdb::FileSystemWrapper {
   StoppingFileSystem() : FileSystemWrapper(sparing_file_system()) {}
   const char* Name() const override { return "LarchStoppingFileSystem"; }
@@ -111,6 +124,7 @@ struct StoppingFileSystem final : rocksdb::FileSystemWrapper {
   }
   IOStatus NewRandomAccessFile(const std::string& name, const FileOptions& options,
                                std::unique_ptr<rocksdb::FSRandomAccessFile>* file, Debug* debug) override {
+    mend_end_of(name);
     uint64_t size = 0;
     if (IOStatus status = GetFileSize(name, {}, &size, debug); !status.ok()) {
       if (name.ends_with(".sst")) DamageWatch::report(name + " is missing");
@@ -130,6 +144,10 @@ struct StoppingFileSystem final : rocksdb::FileSystemWrapper {
   IOStatus RenameFile(const std::string& from, const std::string& to, const IOOptions& io,
                       Debug* debug) override {
     return checked(target()->RenameFile(from, to, io, debug));
+  }
+  IOStatus DeleteFile(const std::string& name, const IOOptions& io, Debug* debug) override {
+    if (name.ends_with(".sst")) target()->DeleteFile(parity_path(name), io, debug).PermitUncheckedError();
+    return target()->DeleteFile(name, io, debug);
   }
   // RocksDB would report a failure of these as corruption, or as a missing file.
   IOStatus GetFileSize(const std::string& name, const IOOptions& io, uint64_t* size, Debug* debug) override {

@@ -9,6 +9,7 @@
 #include "replica/copy/file_service.h"
 #include "replica/log/log_piece.h"
 #include "storage/files/stop.h"
+#include "storage/scrub/parity.h"
 #include "unit/storage/failed_write_back.h"
 #include "unit/storage/scratch.h"
 
@@ -234,12 +235,26 @@ TEST(Download, AnAbandonedCheckpointExpires) {
   EXPECT_THROW(download.copy_all(scratch / "copy"), std::runtime_error);
 }
 
+TEST_F(DownloadTest, ASourceMendsTheBadBlocksThatACopyMeets) {
+  const std::shared_ptr<storage::RocksStore> store = source_.folder.store();
+  store->checkpoint(scratch_ / "flushed");
+  const Path table = storage::files_ending(store->folder(), ".sst").at(0);
+  for (const uint64_t offset : {uint64_t{10}, uint64_t{100'000}, fs::file_size(table) - 1}) {
+    storage::flip_byte(table, offset);
+    fs::remove_all(copy());
+    Download(source_.ask(), {}, {}).copy_all(copy());
+    EXPECT_EQ(storage::describe_checkpoint(copy()).bookmark.index, Index{5});
+  }
+  EXPECT_FALSE(store->is_flawed());
+}
+
 TEST(RottenSource, GivesNoCopyAndKnowsOfItsFlawUntilItsTablesPassACheck) {
   const storage::Scratch scratch;
   Source source(scratch / "");
   const std::shared_ptr<storage::RocksStore> store = source.folder.store();
   Download download(source.ask(), {}, {});
   const storage::Path table = storage::files_ending(store->folder(), ".sst").at(0);
+  fs::remove(storage::parity_path(table));
   storage::flip_byte(table, 100'000);
   EXPECT_THROW(download.copy_all(scratch / "copy"), storage::Damaged);
   EXPECT_TRUE(store->is_flawed());

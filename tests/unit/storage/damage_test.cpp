@@ -6,6 +6,7 @@
 #include "storage/files/stop.h"
 #include "storage/rocks/engine.h"
 #include "storage/rocks/rocks_store.h"
+#include "storage/scrub/parity.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::storage {
@@ -54,12 +55,12 @@ void harm(const Path& table, uint64_t data_bytes, Harm how) {
   for (uint64_t at = data_bytes; at < std::filesystem::file_size(table); at += 64) flip_byte(table, at);
 }
 
-// Returns at the first wrong answer, or at the end.
-void read_all(RocksStore& store, Use use) {
+// Counts the answers before the first wrong one.
+uint64_t read_all(RocksStore& store, Use use) {
   uint64_t seen = 0;
   if (use == Use::gets) {
     while (seen < kKeys && store.get(key_of(seen))) ++seen;
-    return;
+    return seen;
   }
   const std::shared_ptr<Reader> pinned = store.pin(state::Grip::walk);
   const auto cursor = (use == Use::forward || use == Use::backward ? store : *pinned).cursor({"K", "L"});
@@ -68,16 +69,18 @@ void read_all(RocksStore& store, Use use) {
        found && cursor->key() == key_of(forward ? seen : kKeys - 1 - seen); ++seen) {
     found = forward ? cursor->next() : cursor->previous();
   }
+  return seen;
 }
 
 using DamageDeathTest = testing::TestWithParam<std::tuple<Harm, Use>>;
 
-TEST_P(DamageDeathTest, StopsTheProcessBeforeItShapesAnAnswer) {
+TEST_P(DamageDeathTest, WithoutParityStopsTheProcessBeforeItShapesAnAnswer) {
   const DeathScratch scratch;
   const auto read_damage = [&] {
     const Path table = fill(scratch / "store");
     const uint64_t data_bytes = data_bytes_in(table);
     RocksStore store(scratch / "store", {});
+    std::filesystem::remove(parity_path(table));
     harm(table, data_bytes, std::get<Harm>(GetParam()));
     read_all(store, std::get<Use>(GetParam()));
   };
@@ -118,9 +121,57 @@ TEST(CompactionDeathTest, ATableThatWasCutShortIsDamage) {
   EXPECT_THROW(RocksStore(scratch / "store", {}), Damaged);
 }
 
+class Mending : public testing::TestWithParam<bool> {
+ protected:
+  void expect_whole() const { EXPECT_TRUE(read_file(table_) == whole_); }
+
+  const Scratch scratch_;
+  const Path table_ = fill(scratch_ / "store");
+  const std::string whole_ = read_file(table_);
+  const uint64_t data_bytes_ = data_bytes_in(table_);
+  const StoreOptions options_{.page_cache = GetParam()};
+};
+
+TEST_P(Mending, AnyReadOfAnyBadBlockMendsItAndAnswers) {
+  for (const Harm how : {Harm::first_block, Harm::middle_block, Harm::last_block, Harm::filter_or_index}) {
+    for (const Use use : {Use::forward, Use::backward, Use::pinned_forward, Use::gets}) {
+      RocksStore store(table_.parent_path(), options_);
+      harm(table_, data_bytes_, how);
+      EXPECT_EQ(read_all(store, use), kKeys);
+      expect_whole();
+    }
+  }
+}
+
+TEST_P(Mending, ACompactionMendsWhatItHadReadAhead) {
+  {
+    Engine engine(table_.parent_path(), options_);
+    harm(table_, data_bytes_, Harm::middle_block);
+    rocksdb::CompactRangeOptions whole;
+    whole.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForce;
+    engine.check(engine.db().CompactRange(whole, nullptr, nullptr));
+  }
+  RocksStore store(table_.parent_path(), options_);
+  EXPECT_FALSE(exists(table_) || exists(parity_path(table_)));
+  EXPECT_EQ(read_all(store, Use::forward), kKeys);
+}
+
+TEST_P(Mending, ATableOpensWhicheverByteOfItsEndIsBadOrMissing) {
+  for (const uint64_t from_end : {1, 10, 48, 52, 53, 80, 200, 700, 1500, 9000}) {
+    from_end % 3 == 0 ? std::filesystem::resize_file(table_, whole_.size() - from_end)
+                      : flip_byte(table_, whole_.size() - from_end);
+    RocksStore store(table_.parent_path(), options_);
+    EXPECT_EQ(read_all(store, Use::forward), kKeys);
+    expect_whole();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(PageCache, Mending, testing::Bool());
+
 TEST(Damage, ThatIsMetWhileOpeningLetsTheServerSetTheStoreAside) {
   const Scratch scratch;
   const Path table = fill(scratch / "store");
+  std::filesystem::remove(parity_path(table));
   flip_byte(table, std::filesystem::file_size(table) - 200);
   EXPECT_THROW(RocksStore(scratch / "store", {}), Damaged);
 }

@@ -196,6 +196,7 @@ TEST_F(DamagedStore, IsSetAsideAloneWhicheverPartIsMissingOrGarbled) {
   for (size_t way = 0; way < 2 * parts.size(); ++way) {
     SCOPED_TRACE(way);
     begin(/*log_is_whole=*/false);
+    for (const Path& parity : files_ending(path(), ".parity")) fs::remove(parity);
     harm(parts[way / 2](), way % 2 == 0);
     const Recovered recovered = expect_log_without_store(/*is_lost=*/true);
     EXPECT_EQ(recovered.hard_state, kVoted);

@@ -399,6 +399,7 @@ TEST(StoreDeathTest, ADamagedBlockStopsTheProcessAndTheNextStartKnows) {
   const auto read_damage = [&] {
     RocksStore(scratch / "store", kTiny).write(sets(0, 20000, "value"));
     const Path table = files_ending(scratch / "store", ".sst").at(0);
+    std::filesystem::remove(files_ending(scratch / "store", ".parity").at(0));
     flip_byte(table, std::filesystem::file_size(table) / 3);
     RocksStore store(scratch / "store", {});
     const auto cursor = store.cursor(span_of(0, 20000));
