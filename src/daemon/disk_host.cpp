@@ -6,7 +6,6 @@
 #include "base/codec.h"
 #include "base/log.h"
 #include "daemon/listings.h"
-#include "replica/copy/download.h"
 #include "storage/files/disk_reads.h"
 #include "storage/files/sealed.h"
 #include "storage/files/stop.h"
@@ -23,11 +22,29 @@ constexpr size_t kScoutThreads = 8;
 constexpr Duration kWarmingAfterDiskRead = 10s;
 constexpr size_t kChoreThreads = 3;
 constexpr size_t kDigesterThreads = 3;
-constexpr size_t kFileSenderThreads = 2;
+constexpr size_t kFileSenderThreads = 4;
+constexpr size_t kPiecesWithApplier = 3;
+constexpr size_t kFetchedBatchBytes = 256 << 10;
 constexpr Duration kStopCheck = 100ms;
 constexpr int kContradictionExitCode = 65;  // EX_DATAERR
 constexpr size_t kMaxAdminCalls = 64;
 constexpr size_t kMaxBodyBytes = wire::kMaxFrameBytes - 64;
+
+// Gives `work` to another thread, through `submit`.
+template <class Submit, class Work>
+auto start_on(const Submit& submit, Work work) {
+  const auto task = std::make_shared<std::packaged_task<decltype(work())()>>(std::move(work));
+  auto result = task->get_future();
+  submit(Task([task] { (*task)(); }));
+  return result;
+}
+
+// Throws std::runtime_error once it is stopped.
+template <class Result>
+Result await(std::future<Result> result, const std::stop_token& stop) {
+  while (result.wait_for(kStopCheck) != std::future_status::ready) replica::pause_until({}, stop);
+  return result.get();
+}
 
 }  // namespace
 
@@ -146,20 +163,25 @@ void DiskHost::warm_keys(Term term, Scouting::OfKeys keys) {
       });
 }
 
+Applied DiskHost::apply_now(const Entries& entries) {
+  Applied applied = replica_->applier.apply(entries);
+  // A batch's kills are read as it is written, which may last until the next has applied.
+  stored_ = std::exchange(applied_, applied.index);
+  keep_roster();
+  if (standing_ != applied.outcome.standing) {
+    standing_ = applied.outcome.standing;
+    write_revocations(standing_->revoked);
+  }
+  return applied;
+}
+
 void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {
   std::vector<consensus::Entry> joined;
   size_t bytes = 0;
   const auto apply_joined = [&] {
     if (joined.empty()) return;
     const Instant began = BootClock::now();
-    Applied applied = replica_->applier.apply(joined);
-    // A batch's kills are read as it is written, which may last until the next has applied.
-    stored_ = std::exchange(applied_, applied.index);
-    keep_roster();
-    if (standing_ != applied.outcome.standing) {
-      standing_ = applied.outcome.standing;
-      write_revocations(standing_->revoked);
-    }
+    Applied applied = apply_now(joined);
     loop_.post([this, applied = std::move(applied)]() mutable {
       core_->on_applied(BootClock::now(), std::move(applied));
     });
@@ -229,15 +251,12 @@ void DiskHost::read_jobs(std::vector<ReadJobPtr>& jobs) {
 }
 
 void DiskHost::fetch_snapshot(const consensus::FetchSnapshot& fetch) {
-  note_leader(fetch.from);
   fetcher_ = std::jthread([this, fetch](const std::stop_token& stop) {
     adopt_thread({.name = "fetcher", .niceness = 5});
     try {
-      replica::fetch_checkpoint(folder_, {fetch.from, fetch.address}, tls_, fetch.at_least,
-                                {.keep_free = storage::kRoomToRun,
-                                 .stop = stop,
-                                 .is_replaced = [&] { return leader_.load() != fetch.from; },
-                                 .last_needed = [&] { return stop_applying(stop); }});
+      replica::Fetch attempt(folder_, {fetch.from, fetch.address}, tls_, fetch.at_least, stop);
+      if (catch_up(attempt, stop)) return;
+      attempt.copy_store([&] { return stop_applying(stop); });
       applier_.submit(Task([this] { install_snapshot(); }));
     } catch (const std::system_error& error) {
       storage::stop_on_disk_error(error.what());
@@ -248,13 +267,56 @@ void DiskHost::fetch_snapshot(const consensus::FetchSnapshot& fetch) {
   });
 }
 
-// On the fetching thread.
+// On the fetching thread. False if only a copy of another's store will do.
+bool DiskHost::catch_up(replica::Fetch& fetch, const std::stop_token& stop) {
+  if (folder_.has_lost_store() || folder_.store()->is_flawed()) return false;
+  const auto to_applier = [this](Task task) { applier_.submit(std::move(task)); };
+  stop_applying(stop);
+  const auto position = await(start_on(to_applier, [this] { return replica_->applier.position(); }), stop);
+  if (!position.index) return false;
+
+  std::deque<std::future<void>> applying;
+  const auto apply = [&](Entries entries) {
+    loop_.post([this, entries] { unwarmed_.insert(unwarmed_.end(), entries.begin(), entries.end()); });
+    // An entry that throws must end the process, as it would have if Raft had brought it.
+    applying.push_back(start_on(
+        to_applier, [this, entries = std::move(entries)]() mutable noexcept { apply_fetched(entries); }));
+    if (applying.size() < kPiecesWithApplier) return;
+    await(std::move(applying.front()), stop);
+    applying.pop_front();
+  };
+  try {
+    const CatchUp::End end = fetch.catch_up({position.index, position.term}, apply);
+    if (end == CatchUp::End::copy) return false;
+    if (end == CatchUp::End::give_up) throw std::runtime_error("no other server gives its log");
+  } catch (const std::exception&) {
+    if (applying.empty()) throw;  // Else Raft must hear how far the store has come.
+  }
+  std::error_code left_for_the_next_copy;
+  std::filesystem::remove_all(folder_.incoming_folder(), left_for_the_next_copy);
+  applier_.submit(Task([this] { end_catching_up(); }));
+  return true;
+}
+
+void DiskHost::apply_fetched(Entries& entries) {
+  Entries batch;
+  size_t bytes = 0;
+  for (consensus::Entry& entry : entries) {
+    bytes += weight_of(batch.emplace_back(std::move(entry)));
+    if (bytes < kFetchedBatchBytes && &entry != &entries.back()) continue;
+    apply_now(std::exchange(batch, {}));
+    bytes = 0;
+  }
+}
+
+void DiskHost::end_catching_up() {
+  while (!replica_->applier.flush()) std::this_thread::sleep_for(kStopCheck);
+  loop_.post([this, resumed = resumed()] { core_->on_caught_up(BootClock::now(), resumed); });
+}
+
 Index DiskHost::stop_applying(const std::stop_token& stop) {
-  const auto delivered = std::make_shared<std::promise<Index>>();
-  std::future<Index> answer = delivered->get_future();
-  loop_.post([this, delivered] { delivered->set_value(core_->stop_applying()); });
-  while (answer.wait_for(kStopCheck) != std::future_status::ready) replica::pause_until({}, stop);
-  return answer.get();
+  const auto to_loop = [this](Task task) { loop_.post(std::move(task)); };
+  return await(start_on(to_loop, [this] { return core_->stop_applying(); }), stop);
 }
 
 void DiskHost::install_snapshot() {

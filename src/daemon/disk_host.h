@@ -12,6 +12,7 @@
 #include "daemon/commit_size.h"
 #include "daemon/warmers.h"
 #include "net/loop.h"
+#include "replica/copy/fetch.h"
 #include "replica/copy/file_service.h"
 #include "server/core.h"
 #include "storage/data_folder.h"
@@ -38,7 +39,6 @@ class DiskHost final : public Host, private net::Loop::Poller {
   bool reads_disk(Instant now) const override;
   void read(std::vector<ReadJobPtr> jobs) override;
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
-  void note_leader(ServerId leader) override { leader_ = leader; }
   void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
   void abandon_admin(wire::ConnectionId connection) override;
   void keep_acts(const std::vector<state::Act>& unlogged) override;
@@ -73,6 +73,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   Instant poll(Instant now) override;
   std::shared_ptr<Replica> replica();
   void write_batches(std::vector<consensus::WriteBatch>& batches);
+  Applied apply_now(const Entries& entries);
   void apply_jobs(std::vector<ApplyJob>& jobs);
   void read_jobs(std::vector<ReadJobPtr>& jobs);
   void walk(std::vector<ReadJobPtr>& jobs);
@@ -82,6 +83,9 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void report(Scouting scouting);
   void write_revocations(const std::set<std::string>& certificates);
   void keep_roster();
+  bool catch_up(replica::Fetch& fetch, const std::stop_token& stop);
+  void apply_fetched(Entries& entries);
+  void end_catching_up();
   Index stop_applying(const std::stop_token& stop);
   void install_snapshot();
   void send_reply(wire::ConnectionId connection, wire::AdminReply reply);
@@ -100,8 +104,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   std::atomic<size_t> admin_calls_ = 0;
   std::map<wire::ConnectionId, std::stop_source> verifiers_;  // The loop's.
   std::deque<consensus::Entry> unwarmed_;                     // The loop's. They are with the applier.
-  std::atomic<Index> stored_;     // No read is still to be made for this entry, or an earlier one.
-  std::atomic<ServerId> leader_;  // The last that was known.
+  std::atomic<Index> stored_;  // No read is still to be made for this entry, or an earlier one.
   // The applying thread's.
   CommitSize commit_size_;
   Index applied_;

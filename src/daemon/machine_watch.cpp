@@ -14,6 +14,7 @@ namespace {
 // Shorter than the time for which a follower that has heard a leader votes for nobody.
 constexpr Duration kPeriod = 100ms;
 constexpr Duration kFreeingPeriod = 5s;
+constexpr Duration kTrimPeriod = 3s;
 constexpr Duration kTimeToBeginScan = 5s;
 constexpr int kRestartFailedExitCode = 75;  // EX_TEMPFAIL
 
@@ -59,6 +60,11 @@ void MachineWatch::check_space() {
   const std::shared_ptr<storage::RocksStore> store = folder_.store();
   const storage::DiskSpace space = store->space();
   const bool is_short = space.is_short(short_of_space_);
+  // Seldom enough that the disk has freed what was dropped the last time.
+  if (space.is_tight() || BootClock::now() >= next_trim_) {
+    next_trim_ = BootClock::now() + kTrimPeriod;
+    folder_.log().trim_kept(space.room_for_kept_log(folder_.log().kept().bytes()));
+  }
   store->compact_one_at_a_time(space.is_tight());
   store->set_short_of_space(is_short);
   if (std::exchange(short_of_space_, is_short) != is_short) {

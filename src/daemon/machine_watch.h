@@ -24,6 +24,7 @@ class MachineWatch {
   consensus::Raft& raft_;
   bool store_is_flawed_ = false;
   bool short_of_space_ = false;
+  Instant next_trim_;
   Instant next_freeing_;
   Instant next_look_at_scans_;
   std::jthread thread_;

@@ -47,6 +47,11 @@ void collect(const Health& health, storage::DataFolder& folder, const storage::S
                static_cast<double>(scrubber.bytes_read()));
   page.counter("scrub_passes", "Times that the scrub has been through the store.",
                static_cast<double>(scrubber.passes()));
+  storage::KeptLog& kept = folder.log().kept();
+  gauge("kept_log_bytes", "Log that is kept for servers that are away. It gives way to data.", kept.bytes());
+  gauge("kept_log_seconds", "How far back that reaches.", kept.age() / 1s);
+  page.counter("kept_log_damaged", "Files of it that were dropped as damaged.",
+               static_cast<double>(kept.rotten()));
   const storage::DiskSpace space = folder.store()->space();
   gauge("disk_free_bytes", "Free space under the data folder.", space.free);
   gauge("disk_reserve_bytes", "With less free space than this, the database may not grow.", space.reserve());

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/codec.h"
+#include "base/planted.h"
 #include "consensus/old_forcing.h"
 
 namespace larch::server {
@@ -52,6 +53,12 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
   pace_flushes(entries.size(), bytes);
   return {position_.index,   durable_, bytes, inherited_clear_caches_, short_terms_.endanger_leases(),
           std::move(outcome)};
+}
+
+bool Applier::flush() {
+  if (planted(Bug::catch_up_unflushed)) return true;
+  store_.start_flush();
+  return store_.durable_index() >= position_.index;
 }
 
 void Applier::pace_flushes(size_t entries, size_t bytes) {

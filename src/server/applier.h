@@ -42,6 +42,9 @@ class Applier {
   }
   const consensus::SnapshotPosition& position() const { return position_; }
   Applied apply(const std::vector<consensus::Entry>& entries);
+  // Starts to make position() durable, and says whether it is. Raft restarts its log after a catch-up, so the
+  // store must by then survive a crash without it.
+  bool flush();
 
  private:
   void pace_flushes(size_t entries, size_t bytes);

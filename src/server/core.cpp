@@ -219,11 +219,15 @@ void Core::on_read(ReadJobPtr job) {
 }
 
 void Core::on_snapshot_installed(Instant now, const Resumed& resumed) {
+  ++counters_.snapshots;
+  on_caught_up(now, resumed);
+}
+
+void Core::on_caught_up(Instant now, const Resumed& resumed) {
   LARCH_CHECK(applying_bytes_ == 0);
   applied_ = resumed.position.index;
   sessions_.reset(resumed.sessions);
   expel(now, gatekeeper_.update(resumed.standing));
-  ++counters_.snapshots;
   raft_.set_applied(applied_);
   raft_.on_snapshot_installed(resumed.position);
   follow_raft(now);
@@ -256,7 +260,6 @@ void Core::follow_raft(Instant now) {
 void Core::publish_directory(Instant now) {
   if (!directory_.update(now)) return;
   const bool follows = raft_.leader() && !raft_.is_leader();
-  if (raft_.leader()) host_.note_leader(raft_.leader());
   relay_.set_leader(raft_.term(), follows ? raft_.address_of(raft_.leader()) : "");
 }
 

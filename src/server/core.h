@@ -36,6 +36,7 @@ class Core final : public wire::Endpoint {
   void on_read(ReadJobPtr job);
   Index stop_applying() { return raft_.stop_delivery(); }
   void on_snapshot_installed(Instant now, const Resumed& resumed);
+  void on_caught_up(Instant now, const Resumed& resumed);  // In place of that. See CatchUp.
   void on_snapshot_failed(Instant now) { raft_.on_snapshot_failed(now); }
 
   // If this server leads, it starts to pass the lead on.

@@ -33,10 +33,8 @@ class Host {
   // In any order, through run(). Core::on_read for each.
   virtual void read(std::vector<ReadJobPtr> jobs) = 0;
   // Calls Core::stop_applying once it has nearly all, and installs it after every earlier apply has been
-  // reported. Core::on_snapshot_installed or on_snapshot_failed.
+  // reported. Core::on_snapshot_installed, on_caught_up or on_snapshot_failed.
   virtual void fetch_snapshot(const consensus::FetchSnapshot& fetch) = 0;
-  // A fetch from any other server need not wait for it to come back. Nothing follows.
-  virtual void note_leader(ServerId /*leader*/) {}
   // A verb that needs the state machine or the store. The host sends the AdminReply itself.
   virtual void run_admin(wire::ConnectionId connection, wire::AdminCall call) = 0;
   // Nobody waits for those replies any more.

@@ -174,7 +174,11 @@ void DataFolder::form_from(const Path& folder, const Identity& identity,
 }
 
 DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions options)
-    : folder_(std::move(folder)), options_(std::move(options)), lock_(make_and_lock(folder_)) {
+    : folder_(std::move(folder)),
+      server_(identity.server),
+      options_(std::move(options)),
+      lock_(make_and_lock(folder_)) {
+  if (fs::space(folder_).available < kRoomToRun) KeptLog::delete_all_in(folder_ / kLog);
   // The store can't open on a disk that an unfinished rebuild has filled.
   if (fs::space(folder_).available < kRoomToRun) fs::remove_all(incoming_folder());
   witness_ =

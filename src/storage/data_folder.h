@@ -43,6 +43,7 @@ class DataFolder {
   consensus::Recovered take_recovered() { return std::move(recovered_); }
   // No earlier start of this server ran after this.
   Instant locked_at() const { return locked_at_; }
+  ServerId server() const { return server_; }
   Log& log() { return *log_; }
   // Log::write. It also notes when the server has caught up, after which the next damage may delete the files
   // that were set aside at the last.
@@ -64,6 +65,8 @@ class DataFolder {
   Path acts_file() const { return folder_ / "acts"; }
   // Where a checkpoint from another server is gathered. It survives a restart, so that the copy can resume.
   Path incoming_folder() const { return folder_ / kIncoming; }
+  // Names the server that it comes from.
+  Path source_file() const { return folder_ / "source"; }
   // Makes the complete, synced checkpoint in incoming_folder() the store, in one step that survives a crash.
   // The old store stays usable until its last holder lets go, which deletes it and may take a while.
   consensus::SnapshotPosition install_incoming();
@@ -79,6 +82,7 @@ class DataFolder {
   void start_empty(const Identity& identity);
 
   const Path folder_;
+  const ServerId server_;
   const FolderOptions options_;
   File lock_;
   const Instant locked_at_ = BootClock::now();

@@ -68,7 +68,7 @@ def test_a_bad_block_on_every_server_is_mended_in_service(charts, finder):
         extract = charts.client("extract")
         assert all(f'^PAT({n})="{note}"' in extract for n, note in enumerate(NOTES))
         charts.admin("verify")
-    wait_for(lambda: all(table.read_bytes() == whole[server] for server, table in tables.items()), what="mending")
+    wait_for(lambda: all(table.read_bytes() == whole[server] for server, table in tables.items()))
     assert all(server.running and "rebuilding" not in server.log.read_text() for server in tables)
 
 

@@ -53,6 +53,9 @@ LEFT_TO_THE_SIMULATOR += ["keep_conflicts", "preview_past_lock", "fence_too_low"
 # These need a lock to change hands, or a wait to end, within one commit of another event.
 LEFT_TO_THE_SIMULATOR += ["pass_heir", "put_off_heir", "trust_stale_ruling", "clear_unheard_warning"]
 LEFT_TO_THE_SIMULATOR += ["keep_deadlock"]  # queues.py makes rings, but plants nothing.
+# Its rounds write too little for any log to be cut.
+LEFT_TO_THE_SIMULATOR += ["follow_other_history", "hide_partial_catch_up", "catch_up_unflushed",
+                          "serve_uncommitted_log"]
 # The rig moves no name.
 LEFT_TO_THE_SIMULATOR += ["count_old_process"]
 # These need a flood that outruns the leader's window, a keeper's race, or a lock that a commit takes.

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <limits>
+#include <map>
 
 #include "base/check.h"
 #include "consensus/disk.h"
@@ -14,6 +15,7 @@ struct MemoryLog {
   consensus::Deposits deposits;
   consensus::EntryId start;
   std::deque<consensus::Entry> entries;
+  std::map<Index, consensus::Entry> kept;
 
   static size_t steps_in(const consensus::WriteBatch& batch) { return batch.entries.size() + 4; }
 
@@ -36,7 +38,10 @@ struct MemoryLog {
       entries.push_back(entry);
     }
     if (!step() || !batch.discard_through) return;
-    for (; start.index < batch.discard_through->index; entries.pop_front()) start = entries.at(0).id();
+    for (; start.index < batch.discard_through->index; entries.pop_front()) {
+      start = entries.at(0).id();
+      kept[start.index] = entries.front();
+    }
   }
 
   std::vector<consensus::Entry> read(const consensus::Load& load) const {
@@ -44,6 +49,13 @@ struct MemoryLog {
     for (Index index = load.first; index > start.index && index <= std::min(load.last, last()); ++index) {
       found.push_back(entries[index - start.index - 1]);
     }
+    return found;
+  }
+
+  std::vector<consensus::Entry> read_with_kept(Index first, Index through) const {
+    if (first > start.index) return read({{}, first, through});
+    std::vector<consensus::Entry> found;
+    for (; first <= through && kept.contains(first); ++first) found.push_back(kept.at(first));
     return found;
   }
 

@@ -105,6 +105,7 @@ Setup draw_setup(Random& random) {
   vary(random, setup.weather.mischief_odds, {10, 100});
   setup.sync_time = random.spread(100us, 30ms);
   setup.store_time = random.spread(20us, 10ms);
+  setup.kept_log_rots = true;
   setup.copy_time = random.spread(1ms, 2s);
   vary(random, setup.hiccup_odds, {100, 1000});
 

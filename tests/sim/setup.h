@@ -34,8 +34,9 @@ struct Setup {
   Weather weather;
   Duration sync_time = 1ms;     // The longest.
   Duration store_time = 200us;  // The longest, for a read or an apply.
-  Duration copy_time = 200ms;   // The longest, for a snapshot.
-  uint64_t hiccup_odds = 0;     // That one of these takes far longer.
+  bool kept_log_rots = false;
+  Duration copy_time = 200ms;  // The longest, for a snapshot.
+  uint64_t hiccup_odds = 0;    // That one of these takes far longer.
 
   bool checks_tables = true;  // After each entry, which is too slow with thousands of locks.
   Workload workload;

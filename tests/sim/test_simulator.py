@@ -24,6 +24,7 @@ SYMPTOMS = {
     "lease_what_is_written": "stale or wrong read|can hide a logged write",
     "refill_past_writes": "stale or wrong read|can hide a logged write",
     "stale_cache_lease": "stale or wrong read",
+    "serve_uncommitted_log": "before it was on two disks|committed another entry",
     "trust_follower": "stale or wrong read",
     "time_out_heir": "a grant was undone|wrong word on the last holder",
     "pass_heir": "a grant was undone|conflicting locks|fencing number",
@@ -54,6 +55,9 @@ SYMPTOMS = {
 # Those that random seeds reach too seldom, and the scripted story that catches each.
 STORIES = {
     "recover_at_once": ("ADepositThatNoLeaderSawWaitsOutTheCachesThatHideIt", "stale or wrong read"),
+    "follow_other_history": ("IsNotAppliedToAStoreOfAnotherHistory", "two histories were joined"),
+    "hide_partial_catch_up": ("AGapOnEveryServerCostsACopy", "behind Raft's back"),
+    "catch_up_unflushed": ("ACrashJustAfterCatchingUpLosesNoStore", "ends before the log begins"),
     "keep_conflicts": ("NoSumIsToldBehindAnIncrementThatOnlyTheKeeperHas", "wrong reply"),
     "replay_waiting_lock": ("TheDepositOfAWaitDoesNotUndoItsEarlyGrant", "a grant was undone"),
     "put_off_heir": ("NobodyPassesItWhileOtherWaitsArePutOff", "hold conflicting locks"),
@@ -88,7 +92,7 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
                  "repeats answered from stored replies", "refusals for overload", "orders done: member_add",
                  "starts with the store ahead of the log", "digests compared", "ranges recalled",
                  "starts with a log and no store", "flawed stores replaced", "requests warmed",
-                 "ranges retired to make room",
+                 "ranges retired to make room", "catch-ups from kept log", "kept log found rotten",
                  "agents: refusals", "agents: reads_cached", "agents: revalidations",
                  "agents: keys_left_out", "agents: refills", "agents: ranges_brought",
                  "agents: refills_unasked",

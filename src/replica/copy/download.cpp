@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "replica/copy/file_service.h"
+#include "storage/scrub/parity.h"
 
 namespace larch::replica {
 namespace fs = std::filesystem;
@@ -19,10 +20,9 @@ using storage::Path;
 
 constexpr Duration kTimeoutOfOneTry = 5s;
 constexpr Duration kKeepOpenInterval = 5s;
-// Enough for 200 MiB/s over a round trip of 20 ms.
-constexpr size_t kChunksOnTheWay = 8;
-// Time that went unused, as in a sync, is made up for only this far back.
-constexpr Duration kLongestCatchingUp = 50ms;
+constexpr Duration kWaitForCheckpoint = 500ms;
+// Enough for 400 MiB/s over a round trip of 20 ms.
+constexpr size_t kChunksOnTheWay = 16;
 
 }  // namespace
 
@@ -34,15 +34,22 @@ Ask ask_of(admin::Client& client, ServerId server) {
 
 Download::Download(Ask ask, Index at_least, FetchOptions options)
     : ask_(std::move(ask)), options_(std::move(options)), number_(random_number()) {
-  listing_ = nlohmann::json::parse(call("files_open", {{"checkpoint", number_},
-                                                       {"at_least", at_least.value},
-                                                       {"stale", options_.allow_stale}}))
-                 .get<Listing>();
+  const nlohmann::json wanted{
+      {"checkpoint", number_}, {"at_least", at_least.value}, {"stale", options_.allow_stale}};
+  nlohmann::json opened;
+  while ((opened = nlohmann::json::parse(call("files_open", wanted))).empty())
+    pause_until(BootClock::now() + kWaitForCheckpoint, options_.stop);
+  while (listing_.files.size() < opened.at("count")) {
+    Listing page =
+        nlohmann::json::parse(call("files_list", {{"checkpoint", number_}, {"from", listing_.files.size()}}));
+    if (page.files.empty()) throw std::runtime_error("the server's list of files ends too soon");
+    listing_.index = page.index;
+    std::ranges::move(page.files, std::back_inserter(listing_.files));
+  }
   if (listing_.index < at_least) {
     throw std::runtime_error(fmt::format("the server offered a copy as of entry {}, and entry {} is needed",
                                          listing_.index.value, at_least.value));
   }
-  next_read_ = BootClock::now();
 }
 
 Download::~Download() {
@@ -57,30 +64,33 @@ Download::~Download() {
 
 void Download::copy(const CheckpointFile& file, const Path& path) {
   keep_open();
-  if ((!fs::exists(path) || fs::file_size(path) <= file.size) && complete(file, path)) return;
+  if (options_.with_parity) {
+    if (storage::checksum_in_parity(path) == file.checksum) return;
+    if (fs::remove(storage::parity_path(path))) storage::sync_folder(path.parent_path());
+  }
+  if ((!fs::exists(path) || fs::file_size(path) <= file.size) && complete(file, path, path)) return;
   // Either end may have the bad block, and the server can mend its own.
   const admin::Answer doubted =
       ask_("files_doubt", nlohmann::json{{"checkpoint", number_}, {"name", file.name}}.dump())();
   // Earlier backups may need that file, and a read that has failed may yet succeed.
   const Path draft = path.parent_path() / "draft";
   fs::remove(draft);
-  if (doubted.status != Status::unavailable && complete(file, draft)) return fs::rename(draft, path);
+  if (doubted.status != Status::unavailable && complete(file, draft, path)) return;
   throw storage::Damaged(fmt::format("the server's file {} arrived with the wrong checksum", file.name));
 }
 
-void Download::copy_all(const Path& folder, const Listing& checked) {
+void Download::copy_all(const Path& folder) {
   storage::make_folder(folder);
   std::set<Path> strays(fs::directory_iterator(folder), fs::directory_iterator{});
-  for (const CheckpointFile& file : listing_.files) strays.erase(folder / file.name);
+  for (const CheckpointFile& file : listing_.files) {
+    strays.erase(folder / file.name);
+    strays.erase(storage::parity_path(folder / file.name));
+  }
   for (const Path& stray : strays) fs::remove_all(stray);
   if (options_.keep_free)
     check_room(
         listing_.files, [&](const CheckpointFile& file) { return folder / file.name; }, *options_.keep_free);
-  std::set<std::pair<std::string, std::string>> present;
-  for (const CheckpointFile& file : checked.files) present.emplace(file.name, file.checksum);
-  for (const CheckpointFile& file : listing_.files) {
-    if (!present.contains({file.name, file.checksum})) copy(file, folder / file.name);
-  }
+  for (const CheckpointFile& file : listing_.files) copy(file, folder / file.name);
   storage::sync_folder(folder);
 }
 
@@ -97,40 +107,49 @@ void Download::check_room(std::span<const CheckpointFile> files,
       fmt::format("the copy needs {} MiB, and the disk has {} MiB free", needed >> 20, free >> 20));
 }
 
-// Appends what the file at `path` lacks, and says whether the whole is then right.
-bool Download::complete(const CheckpointFile& file, const Path& path) {
+// Appends what the file at `path` lacks. If the whole is then right, moves it to `place` and says so.
+bool Download::complete(const CheckpointFile& file, const Path& path, const Path& place) {
   const storage::File local(path, O_RDWR | O_CREAT);
   local.forget_cached();
   storage::Checksum checksum;
+  std::optional<storage::Parity> parity;
+  if (options_.with_parity && place.extension() == ".sst") parity.emplace();
+  const auto add = [&](std::string_view bytes) { parity ? parity->add(bytes) : checksum.add(bytes); };
   try {
-    checksum.add(local);
+    for (uint64_t offset = 0; offset < local.size(); offset += kMaxChunkBytes)
+      add(local.read(offset, kMaxChunkBytes));
   } catch (const std::system_error& error) {
     log::warning("{}, so it is copied again", error.what());  // Blocks whose write failed may do this.
     return false;
   }
   const uint64_t found = local.size();
   try {
-    return append_rest(file, local, checksum) && checksum.text() == file.checksum;
+    if (!append_rest(file, local, add)) return false;
   } catch (const std::system_error&) {
     // The cache may now hold bytes that the disk never will, and not every file system lets them be dropped.
     std::error_code ignored;
     if (found < file.size) fs::remove(path, ignored);
     throw;
   }
+  if ((parity ? parity->checksum() : checksum.text()) != file.checksum) return false;
+  if (path != place) fs::rename(path, place);
+  if (parity) parity->write_beside(place);
+  return true;
 }
 
 bool Download::append_rest(const CheckpointFile& file, const storage::File& local,
-                           storage::Checksum& checksum) {
+                           const std::function<void(std::string_view)>& on_chunk) {
   ReadAhead ahead;
   for (uint64_t offset = local.size(); offset < file.size;) {
     const uint64_t size = std::min(chunk_bytes(), file.size - offset);
     const std::string chunk = next_chunk(file, offset, ahead);
     if (chunk.size() != size) return false;
-    checksum.add(chunk);
+    on_chunk(chunk);
     local.write(offset, chunk);
     local.start_writeback(offset, size);
     offset += size;
     bytes_received_ += size;
+    pace_.on_received(BootClock::now(), size);
   }
   local.sync();
   return true;
@@ -138,7 +157,7 @@ bool Download::append_rest(const CheckpointFile& file, const storage::File& loca
 
 // At a low rate, smaller chunks keep the checkpoint from going idle.
 uint64_t Download::chunk_bytes() const {
-  return std::clamp<uint64_t>(options_.bytes_per_second, 1, kMaxChunkBytes);
+  return std::clamp<uint64_t>(options_.bytes_per_second.value_or(kMaxChunkBytes), 1, kMaxChunkBytes);
 }
 
 nlohmann::json Download::chunk_at(const CheckpointFile& file, uint64_t offset) const {
@@ -151,15 +170,13 @@ nlohmann::json Download::chunk_at(const CheckpointFile& file, uint64_t offset) c
 // Also asks for those after it that the rate allows, so that the server, the link and this disk all work at
 // once.
 std::string Download::next_chunk(const CheckpointFile& file, uint64_t offset, ReadAhead& ahead) {
-  pause_until(ahead.empty() ? next_read_ : Instant{}, options_.stop);
+  pause_until(ahead.empty() ? pace_.next() : Instant{}, options_.stop);
   const Instant now = BootClock::now();
-  next_read_ = std::max(next_read_, now - kLongestCatchingUp);
   for (uint64_t at = offset + ahead.size() * chunk_bytes();
-       at < file.size && ahead.size() < kChunksOnTheWay && next_read_ <= now; at += chunk_bytes()) {
+       at < file.size && ahead.size() < kChunksOnTheWay && pace_.next() <= now; at += chunk_bytes()) {
     const nlohmann::json chunk = chunk_at(file, at);
     ahead.push_back(ask_("files_read", chunk.dump()));
-    next_read_ +=
-        Duration(1s) * chunk.at("size").get<int64_t>() / std::max<uint64_t>(options_.bytes_per_second, 1);
+    pace_.on_asked(now, chunk.at("size"));
   }
   std::optional<std::string> bytes = body_of(ahead.front()(), kNever);
   ahead.pop_front();
@@ -180,8 +197,7 @@ std::optional<std::string> Download::body_of(admin::Answer answer, Instant deadl
   if (answer.reached) last_answer_ = BootClock::now();
   const Status status = answer.reached ? answer.status : Status::retry;
   if (status == Status::ok) return std::move(answer.body);
-  const bool is_gone = !answer.reached && options_.is_replaced();
-  if (status == Status::retry && !is_gone && BootClock::now() < deadline) return std::nullopt;
+  if (status == Status::retry && BootClock::now() < deadline) return std::nullopt;
   throw std::runtime_error(
       fmt::format("cannot copy from server {}: {}", answer.server.id.value, answer.body));
 }
@@ -203,14 +219,14 @@ void pause_until(Instant until, const std::stop_token& stop) {
 }
 
 void copy_recent_checkpoint(const Ask& ask, Index at_least, const FetchOptions& options, const Path& folder) {
-  Listing checked;
+  Index reached;
   const auto pass = [&](Index least) {
     const Instant start = BootClock::now();
     Download download(ask, least, options);
     log::info("copying a checkpoint of {} bytes, as of entry {}", download.listing().bytes(),
               download.listing().index.value);
-    download.copy_all(folder, checked);
-    checked = download.listing();
+    download.copy_all(folder);
+    reached = download.listing().index;
     const Duration took = BootClock::now() - start;
     log::info("copied {} bytes in {:.1f} s", download.bytes_received(), seconds_in(took));
     return took;
@@ -220,7 +236,7 @@ void copy_recent_checkpoint(const Ask& ask, Index at_least, const FetchOptions& 
     if (took < options.long_pass || took > previous / 4 * 3) break;
     previous = took;
   }
-  if (const Index needed = options.last_needed(); needed > checked.index) pass(needed);
+  if (const Index needed = options.last_needed(); needed > reached) pass(needed);
 }
 
 }  // namespace larch::replica

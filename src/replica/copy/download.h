@@ -5,13 +5,27 @@
 #include <optional>
 #include <span>
 #include <stdexcept>
+#include <stop_token>
 
 #include "admin/client.h"
-#include "replica/copy/fetch.h"
 #include "replica/copy/listing.h"
-#include "storage/files/checksum.h"
+#include "replica/copy/pace.h"
 
 namespace larch::replica {
+
+struct FetchOptions {
+  std::optional<uint64_t> bytes_per_second;  // See Pace.
+  // A copy of a whole checkpoint fails before it begins, unless it would leave this much of the disk free.
+  std::optional<uint64_t> keep_free;
+  Duration patience = 20s;   // For each answer of the source, through retries and broken connections.
+  Duration long_pass = 60s;  // A copy that took longer is brought up to date from a newer checkpoint.
+  bool allow_stale = false;  // Also from a server that has not caught up since it started.
+  // Each table gets its parity once it is whole and synced, and one that has it is not read again.
+  bool with_parity = false;
+  std::stop_token stop;  // Ends the fetch, within a few seconds if the source is silent.
+  // Called once, when the passes have become short. The copy then goes on until it reaches the result.
+  std::function<Index()> last_needed = [] { return Index{}; };
+};
 
 // Starts one try of one admin call on the server that is being copied.
 using Ask = std::function<admin::Pending(const std::string& verb, const std::string& arguments)>;
@@ -41,8 +55,8 @@ class Download {
   // Leaves the file whole, checked and synced at `path`. Right bytes that are on disk already aren't fetched,
   // and wrong ones stay until the whole has arrived. The caller syncs the folder.
   void copy(const storage::CheckpointFile& file, const storage::Path& path);
-  // Makes `folder` hold this checkpoint and nothing else. The files of `checked` are known to be there.
-  void copy_all(const storage::Path& folder, const Listing& checked = {});
+  // Makes `folder` hold this checkpoint and nothing else.
+  void copy_all(const storage::Path& folder);
 
  private:
   // The chunks of one file that have been asked for, in order.
@@ -51,9 +65,9 @@ class Download {
   uint64_t chunk_bytes() const;
   nlohmann::json chunk_at(const storage::CheckpointFile& file, uint64_t offset) const;
   std::string next_chunk(const storage::CheckpointFile& file, uint64_t offset, ReadAhead& ahead);
-  bool complete(const storage::CheckpointFile& file, const storage::Path& path);
+  bool complete(const storage::CheckpointFile& file, const storage::Path& path, const storage::Path& place);
   bool append_rest(const storage::CheckpointFile& file, const storage::File& local,
-                   storage::Checksum& checksum);
+                   const std::function<void(std::string_view)>& on_chunk);
   std::string call(const std::string& verb, const nlohmann::json& arguments);
   std::optional<std::string> body_of(admin::Answer answer, Instant deadline);
   void keep_open();
@@ -64,7 +78,7 @@ class Download {
   Listing listing_;
   uint64_t bytes_received_ = 0;
   Instant last_answer_;
-  Instant next_read_;
+  Pace pace_{options_.bytes_per_second};
 };
 
 // Throws std::runtime_error once it is stopped.

@@ -1,28 +1,137 @@
 #include "replica/copy/fetch.h"
 
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "base/codec.h"
+#include "base/file.h"
 #include "base/log.h"
-#include "replica/copy/download.h"
+#include "replica/copy/sources.h"
+#include "replica/log/log_piece.h"
+#include "storage/scrub/parity.h"
 
 namespace larch::replica {
+namespace fs = std::filesystem;
 namespace {
 
 constexpr Duration kPauseWithoutRoom = 5s;
+constexpr Duration kBetweenLooks = 250ms;
+constexpr Duration kBetweenReports = 30s;
+constexpr Duration kPatience = 10s;
+// A source that is away is waited for as long as it would take to copy again what it has given.
+constexpr uint64_t kUsualCopyRate = 200 << 20;
+constexpr Duration kLongestWaitForSource = 15min;
+// Pieces of log are sized to take about this long, so that they suit a distant link and a thin one.
+constexpr Duration kTimeForPiece = 500ms;
+constexpr Duration kLeastTimeout = 5s;
+constexpr Duration kMostTimeout = 2min;
+constexpr uint64_t kLeastPieceBytes = 16 << 10;
+
+Duration time_to_copy(const storage::Path& folder) {
+  uint64_t bytes = 0;
+  std::error_code missing;
+  for (const auto& file : fs::directory_iterator(folder, missing)) {
+    if (const uint64_t size = file.file_size(missing); !missing) bytes += size;
+  }
+  return std::clamp<Duration>(1s * (bytes / kUsualCopyRate), kPatience, kLongestWaitForSource);
+}
 
 }  // namespace
 
-consensus::SnapshotPosition fetch_checkpoint(storage::DataFolder& folder, const wire::ServerAddress& source,
-                                             const std::shared_ptr<net::Tls>& tls, Index at_least,
-                                             const FetchOptions& options) {
-  log::info("rebuilding this server from the files of server {}", source.id.value);
-  admin::Client client({source}, tls);
+Fetch::Fetch(storage::DataFolder& folder, const wire::ServerAddress& leader, std::shared_ptr<net::Tls> tls,
+             Index at_least, std::stop_token stop)
+    : folder_(folder), at_least_(at_least), stop_(std::move(stop)), client_({leader}, std::move(tls)) {
+  look_around();
+}
+
+void Fetch::look_around() { cluster_ = admin::summarize(client_.survey()); }
+
+server::CatchUp::End Fetch::catch_up(consensus::EntryId store, const Apply& apply) {
+  const Instant began = BootClock::now();
+  server::CatchUp catch_up(began, store, at_least_, sources_of_log(cluster_, folder_.server()),
+                           time_to_copy(folder_.store()->folder()));
+  uint64_t piece_bytes = kLeastPieceBytes;
+  uint64_t received = 0;
+  Duration timeout = kLeastTimeout;
+  Instant next_report = began;
+  for (ServerId source; (source = catch_up.source()) && !stop_.stop_requested();) {
+    const Instant asked = BootClock::now();
+    const nlohmann::json wanted{{"first", catch_up.position().value}, {"bytes", piece_bytes}};
+    const admin::Answer answer = client_.ask(source, "log_read", wanted.dump(), timeout);
+    const Instant now = BootClock::now();
+    const bool was_quick = answer.status == Status::ok && now - asked < kTimeForPiece;
+    piece_bytes =
+        std::clamp(was_quick ? 2 * piece_bytes : piece_bytes / 2, kLeastPieceBytes, kMaxLogPieceBytes);
+    if (answer.status != Status::ok && answer.status != Status::view_lost) {
+      // One entry may be too large for the link to bring in that time.
+      if (now - asked >= timeout && timeout < kMostTimeout && client_.ask(source, "status").reached) {
+        timeout *= 2;
+        continue;
+      }
+      catch_up.on_silence(now);
+      std::this_thread::sleep_for(admin::kRetryPause);
+      continue;
+    }
+    LogPiece piece = answer.status == Status::ok ? codec::decode<LogPiece>(answer.body) : LogPiece{};
+    std::vector<consensus::Entry> entries =
+        catch_up.on_entries(now, std::move(piece.entries), piece.has_more);
+    if (entries.empty()) continue;
+    if (now >= next_report) {
+      log::info("catching up from the log of server {}: at entry {} of at least {}", source.value,
+                entries.front().index.value, at_least_.value);
+      next_report = now + kBetweenReports;
+    }
+    received += answer.body.size();
+    apply(std::move(entries));
+  }
+  if (received > 0) {
+    log::info("caught up to entry {} with {} bytes of log in {:.1f} s", catch_up.position().value, received,
+              seconds_in(BootClock::now() - began));
+  }
+  return catch_up.end();
+}
+
+ServerId Fetch::choose_source() {
+  ServerId previous;
+  if (exists(folder_.incoming_folder())) std::ifstream(folder_.source_file()) >> previous.value;
+  const Instant deadline = BootClock::now() + time_to_copy(folder_.incoming_folder());
+  for (;; look_around()) {
+    const bool may_wait = previous && BootClock::now() < deadline;
+    if (const ServerId source = source_of_store(cluster_, folder_.server(), at_least_, previous, may_wait)) {
+      if (source != previous) replace_file(folder_.source_file(), std::to_string(source.value));
+      return source;
+    }
+    if (!may_wait) throw std::runtime_error("no server has a sound store to give");
+    pause_until(BootClock::now() + kBetweenLooks, stop_);
+  }
+}
+
+void Fetch::copy_store(std::function<Index()> last_needed) {
+  const ServerId source = choose_source();
+  const storage::Path incoming = folder_.incoming_folder();
+  log::info("rebuilding this server from the files of server {}", source.value);
   try {
-    copy_recent_checkpoint(ask_of(client, source.id), at_least, options, folder.incoming_folder());
+    copy_recent_checkpoint(ask_of(client_, source), at_least_,
+                           {.keep_free = storage::kRoomToRun,
+                            .patience = kPatience,
+                            .with_parity = true,
+                            .stop = stop_,
+                            .last_needed = std::move(last_needed)},
+                           incoming);
   } catch (const NoRoomForCopy&) {
+    folder_.log().trim_kept(0);
     // Each try has the source flush its store.
-    pause_until(BootClock::now() + kPauseWithoutRoom, options.stop);
+    pause_until(BootClock::now() + kPauseWithoutRoom, stop_);
     throw;
   }
-  return storage::position_of(storage::describe_checkpoint(folder.incoming_folder()).bookmark);
+  try {
+    storage::describe_checkpoint(incoming);
+  } catch (const storage::Damaged& damage) {
+    // It has rotted since it arrived, and would not be read again.
+    const std::optional<std::string> table = storage::table_named_in(damage.what());
+    fs::remove_all(table ? incoming / *table : incoming);
+    throw;
+  }
 }
 
 }  // namespace larch::replica

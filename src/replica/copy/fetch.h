@@ -1,36 +1,40 @@
 #pragma once
 
 #include <functional>
-#include <optional>
-#include <stop_token>
 
-#include "consensus/disk.h"
-#include "net/tls/tls.h"
+#include "admin/status.h"
+#include "replica/copy/download.h"
+#include "server/catch_up.h"
 #include "storage/data_folder.h"
-#include "wire/cluster_messages.h"
 
 namespace larch::replica {
 
-struct FetchOptions {
-  uint64_t bytes_per_second = 200 << 20;
-  // A copy of a whole checkpoint fails before it begins, unless it would leave this much of the disk free.
-  std::optional<uint64_t> keep_free;
-  Duration patience = 20s;   // For each answer of the source, through retries and broken connections.
-  Duration long_pass = 60s;  // A copy that took longer is brought up to date from a newer checkpoint.
-  bool allow_stale = false;  // Also from a server that has not caught up since it started.
-  std::stop_token stop;      // Ends the fetch, within a few seconds if the source is silent.
-  // Whether there is another source by now. If so, one that can't be reached gets no patience.
-  std::function<bool()> is_replaced = [] { return false; };
-  // Called once, when the passes have become short. The copy then goes on until it reaches the result.
-  std::function<Index()> last_needed = [] { return Index{}; };
-};
+// One try of a server to get what the leader's log no longer has. Calls block for as long as it takes, and
+// throw std::runtime_error if they fail.
+class Fetch {
+ public:
+  using Apply = std::function<void(std::vector<consensus::Entry>)>;
 
-// Rebuilds a replica: copies a checkpoint that stands at `at_least` or later into folder.incoming_folder(),
-// checks it, syncs it, and returns its position. The caller then calls folder.install_incoming().
-// Blocks for as long as it takes. Throws std::runtime_error if it fails or is stopped; the next call, also
-// after a restart, keeps what it can of the files that arrived.
-consensus::SnapshotPosition fetch_checkpoint(storage::DataFolder& folder, const wire::ServerAddress& source,
-                                             const std::shared_ptr<net::Tls>& tls, Index at_least,
-                                             const FetchOptions& options = {});
+  // Asks the leader who the members are.
+  Fetch(storage::DataFolder& folder, const wire::ServerAddress& leader, std::shared_ptr<net::Tls> tls,
+        Index at_least, std::stop_token stop);
+
+  // From the log that the others have kept.
+  server::CatchUp::End catch_up(consensus::EntryId store, const Apply& apply);
+  // Copies a checkpoint that stands at `at_least` or later into folder.incoming_folder(), checks it and syncs
+  // it. The caller then calls folder.install_incoming(). The next try, also after a restart, keeps to the
+  // same source, and keeps the files that arrived. See FetchOptions for `last_needed`.
+  void copy_store(std::function<Index()> last_needed);
+
+ private:
+  void look_around();
+  ServerId choose_source();
+
+  storage::DataFolder& folder_;
+  const Index at_least_;
+  const std::stop_token stop_;
+  admin::Client client_;
+  admin::ClusterStatus cluster_;
+};
 
 }  // namespace larch::replica

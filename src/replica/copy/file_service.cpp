@@ -1,5 +1,6 @@
 #include "replica/copy/file_service.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <fmt/core.h>
 
@@ -58,10 +59,17 @@ struct FileService::Offer {
   }
 
   const storage::CheckpointFile& file(const std::string& name) const {
-    for (const storage::CheckpointFile& one : listing.files) {
-      if (one.name == name) return one;
-    }
+    const auto found = std::ranges::lower_bound(listing.files, name, {}, &storage::CheckpointFile::name);
+    if (found != listing.files.end() && found->name == name) return *found;
     throw Error(Status::invalid, "the checkpoint has no such file");
+  }
+
+  std::string summary() const { return nlohmann::json{{"count", listing.files.size()}}.dump(); }
+
+  std::string page(size_t from) const {
+    const auto rest = std::span(listing.files).subspan(std::min(from, listing.files.size()));
+    const auto files = rest.first(std::min(rest.size(), kFilesInPage));
+    return nlohmann::json(Listing{listing.index, {files.begin(), files.end()}}).dump();
   }
 
   // A copy takes whole files, so damage in one has shaped no answer, and need not stop the server.
@@ -111,19 +119,24 @@ wire::AdminReply FileService::handle(const wire::AdminCall& call) {
 
 std::string FileService::answer(const wire::AdminCall& call) {
   const nlohmann::json arguments = nlohmann::json::parse(call.arguments);
-  if (call.verb == "log_read") return read_log({arguments.at("first")}, {arguments.at("last")});
+  if (call.verb == "log_read") {
+    return read_log({arguments.at("first")}, {arguments.at("last")},
+                    std::clamp<uint64_t>(arguments.value("bytes", kMaxChunkBytes), 1, kMaxLogPieceBytes));
+  }
   const uint64_t number = arguments.at("checkpoint");
   if (call.verb == "files_open") return open(number, Index{arguments.at("at_least")});
   if (call.verb == "files_close") {
     close(number);
     return "{}";
   }
-  if (call.verb != "files_read" && call.verb != "files_doubt") throw Error(Status::invalid, "unknown verb");
+  if (call.verb != "files_list" && call.verb != "files_read" && call.verb != "files_doubt")
+    throw Error(Status::invalid, "unknown verb");
 
   const std::shared_ptr<const Offer> offer = find(number);
   if (!offer)
     throw Error(Status::view_lost,
                 "the checkpoint has expired, or the server has restarted or run out of disk");
+  if (call.verb == "files_list") return offer->page(arguments.at("from"));
   const storage::CheckpointFile& listed = offer->file(arguments.at("name"));
   if (call.verb == "files_doubt") {
     offer->mend(listed);
@@ -135,14 +148,14 @@ std::string FileService::answer(const wire::AdminCall& call) {
   return offer->read(listed, offset, size);
 }
 
-std::string FileService::read_log(Index first, Index last) {
+std::string FileService::read_log(Index first, Index last, uint64_t bytes) {
   std::vector<consensus::Entry> entries =
-      folder_.log().read(first, std::min(last, first + (codec::kMaxElements - 1)), kMaxChunkBytes);
+      folder_.log().read_with_kept(first, std::min(last, first + codec::kMaxElements / 2), bytes);
   if (entries.empty()) throw Error(Status::view_lost, "this server has dropped that part of its log");
   // The caller asks again from the last that has a payload, so it must get a later one.
   while (entries.back().index < last && (entries.size() == 1 || entries.back().payload.empty())) {
     std::vector<consensus::Entry> next =
-        folder_.log().read(entries.back().index + 1, entries.back().index + 1);
+        folder_.log().read_with_kept(entries.back().index + 1, entries.back().index + 1, bytes);
     if (next.empty()) break;
     entries.push_back(std::move(next.front()));
   }
@@ -151,8 +164,11 @@ std::string FileService::read_log(Index first, Index last) {
 }
 
 std::string FileService::open(uint64_t number, Index at_least) {
+  if (number != 0 && number == being_made_) return "{}";  // A large store's takes longer than a try waits.
   const MutexLock one_at_a_time(opening_);
-  if (const auto repeated = find(number)) return nlohmann::json(repeated->listing).dump();
+  if (const auto repeated = find(number)) return repeated->summary();
+  being_made_ = number;
+  const absl::Cleanup done = [this] { being_made_ = 0; };
   const auto is_full = [&] {
     const MutexLock lock(mutex_);
     return offers_.size() >= kMaxCheckpoints;
@@ -169,11 +185,12 @@ std::string FileService::open(uint64_t number, Index at_least) {
   offer->store = store;
   storage::Checkpoint checkpoint =
       storage::or_stop(store->folder(), [&] { return describe(offer->folder, store->folder(), applied); });
+  std::ranges::sort(checkpoint.files, {}, &storage::CheckpointFile::name);
   offer->listing = {checkpoint.bookmark.index, std::move(checkpoint.files)};
   offer->last_use = BootClock::now();
   const MutexLock lock(mutex_);
   offers_[number] = offer;
-  return nlohmann::json(offer->listing).dump();
+  return offer->summary();
 }
 
 std::shared_ptr<const FileService::Offer> FileService::find(uint64_t number) {

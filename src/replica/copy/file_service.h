@@ -12,14 +12,16 @@
 namespace larch::replica {
 
 inline constexpr uint64_t kMaxChunkBytes = 512 << 10;
+inline constexpr size_t kFilesInPage = 4096;
 
 // Serves copies of this server's store to a replica that is being rebuilt, and to `larch backup`.
 // The caller picks the number of its `checkpoint`, so every verb is safe to repeat.
-//   files_open  {checkpoint, at_least, stale}    -> {index, files: [{name, size, checksum}]}, or `retry`
+//   files_open  {checkpoint, at_least, stale}    -> {count}, or {} while it is being made, or `retry`
+//   files_list  {checkpoint, from}               -> {index, files: [{name, size, checksum}]}, a page of them
 //   files_read  {checkpoint, name, offset, size} -> the bytes, or `view_lost` once the checkpoint is gone
-//   files_doubt {checkpoint, name}               -> checks that file here, and notes a flaw in the store
+//   files_doubt {checkpoint, name}               -> checks that file here, and mends it or notes a flaw
 //   files_close {checkpoint}
-//   log_read    {first, last}                    -> a LogPiece, encoded, or `view_lost`
+//   log_read    {first, last, bytes}             -> a LogPiece, encoded, or `view_lost`
 class FileService {
  public:
   static constexpr size_t kMaxCheckpoints = 4;
@@ -37,7 +39,7 @@ class FileService {
   struct Offer;
 
   std::string answer(const wire::AdminCall& call);
-  std::string read_log(Index first, Index last);
+  std::string read_log(Index first, Index last, uint64_t bytes);
   std::string open(uint64_t number, Index at_least);
   std::shared_ptr<const Offer> find(uint64_t number);
   void close(uint64_t number);
@@ -47,6 +49,7 @@ class FileService {
   storage::DataFolder& folder_;
   const Duration idle_limit_;
   Mutex opening_;  // One checkpoint is made at a time.
+  std::atomic<uint64_t> being_made_ = 0;
   uint64_t made_ ABSL_GUARDED_BY(opening_) = 0;
   Mutex mutex_;  // Guards offers_, and each one's time of last use.
   std::map<uint64_t, std::shared_ptr<Offer>> offers_ ABSL_GUARDED_BY(mutex_);

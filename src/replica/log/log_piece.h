@@ -6,6 +6,8 @@
 
 namespace larch::replica {
 
+inline constexpr uint64_t kMaxLogPieceBytes = 4 << 20;  // Unless its first two entries are larger.
+
 // The answer to `log_read`.
 struct LogPiece {
   std::vector<consensus::Entry> entries;

@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "server/catch_up.h"
+
 namespace larch::server {
 namespace {
 
@@ -75,7 +77,8 @@ std::string words_for(const std::string& verb, const nlohmann::json& arguments) 
 bool AdminService::permits(wire::Role role, const std::string& verb) {
   if (verb == "record") return role == wire::Role::server;
   return role == wire::Role::admin ||
-         (role == wire::Role::server && (verb == "status" || verb.starts_with("files_")));
+         (role == wire::Role::server &&
+          (verb == "status" || verb == "log_read" || verb.starts_with("files_")));
 }
 
 void AdminService::on_call(Instant now, wire::ConnectionId connection, wire::AdminCall&& call,
@@ -201,11 +204,12 @@ void AdminService::pass_to_host(Instant now, wire::ConnectionId connection, wire
     scribe_.record(now, connection, fmt::format("copy the store of server {}", raft_.self().value), leader);
   } else if (call.verb == "log_read") {
     scribe_.record(now, connection, fmt::format("copy the log of server {}", raft_.self().value), leader);
-    // Beyond its last sync, the disk may hold entries that were since replaced.
-    const Index last = std::min(raft_.commit_index(), raft_.synced_index());
-    const Index first{nlohmann::json::parse(call.arguments).at("first")};
+    const Index last = last_entry_to_give(raft_);
+    nlohmann::json arguments = nlohmann::json::parse(call.arguments);
+    const Index first{arguments.at("first")};
     if (!last || first > last) throw Error(Status::retry, "this server has not got that far");
-    call.arguments = nlohmann::json{{"first", (first ? first : last).value}, {"last", last.value}}.dump();
+    arguments.update({{"first", (first ? first : last).value}, {"last", last.value}});
+    call.arguments = arguments.dump();
   }
   host_.run_admin(connection, std::move(call));
 }

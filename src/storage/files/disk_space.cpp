@@ -13,6 +13,7 @@ constexpr uint64_t kTablesInCompaction = 48;
 // Writes go on beside a long compaction, so it gets only a part of what lies beyond the reserve.
 constexpr uint64_t kShareOfSpareRoom = 4;
 constexpr uint64_t kOldTablesInRoom = 6;
+constexpr uint64_t kMostKeptLog = uint64_t{512} << 30;
 
 uint64_t for_log_and_flushes(const DiskSpace& disk) {
   return std::min(kForLog, disk.capacity / kLogShareOfSmallDisk) + disk.unflushed;
@@ -35,6 +36,10 @@ uint64_t DiskSpace::room_for_compactions(uint64_t running) const {
                  top_levels + kTablesInCompaction * table_bytes);
   return std::max(
       {spare / kShareOfSpareRoom, std::min(running, spare) + ordinary, kOldTablesInRoom * largest_old_table});
+}
+
+uint64_t DiskSpace::room_for_kept_log(uint64_t kept) const {
+  return std::min((free + kept - std::min(free + kept, 2 * reserve())) / 2, kMostKeptLog);
 }
 
 bool DiskSpace::has_oversized_table() const {

@@ -33,6 +33,8 @@ struct DiskSpace {
   // Whether compactions must run one at a time. RocksDB deletes no table until every compaction that was
   // running during its life has ended, so what others discard beside a long one has no bound.
   bool is_tight() const { return free < 2 * reserve(); }
+  // For the log that is kept for other servers, which has `kept` now. It is gone before the disk is tight.
+  uint64_t room_for_kept_log(uint64_t kept) const;
   // Whether readers must let go of replaced tables, before those fill the disk and stop the server.
   bool is_desperate() const { return free < reserve() / 2; }
 };

@@ -202,10 +202,30 @@ void Log::retire_unneeded_segments() {
   const MutexLock lock(mutex_);
   const uint64_t needed = index_.first_segment().value_or(current_->header().number);
   while (segments_.begin()->first < needed) {
-    const Path path = segments_.begin()->second->path();
-    segments_.erase(segments_.begin());
-    spare_.retire(path, std::min(segments_.size(), kMostRetired));  // A short disk keeps a short log.
+    const std::shared_ptr<Segment> segment = segments_.extract(segments_.begin()).mapped();
+    if (const std::optional<Passed> passed = index_.take_passed(segment->header().number)) {
+      kept_.add(*passed, std::max(segment->size(), segment->end()));
+    } else {
+      spare_.retire(segment->path(), most_reused());
+    }
   }
+}
+
+// A short disk keeps a short log.
+size_t Log::most_reused() const { return std::min(segments_.size(), kMostRetired); }
+
+void Log::trim_kept(uint64_t most_bytes) {
+  const MutexLock lock(mutex_);
+  kept_.trim(most_bytes, most_reused());
+}
+
+std::vector<Entry> Log::read_with_kept(Index first, Index last, uint64_t most_bytes) {
+  if (std::vector<Entry> entries = read(first, last, most_bytes); !entries.empty()) return entries;
+  MutexLock lock(mutex_);
+  std::optional<Passed> passed = index_.find_passed(first);
+  lock.unlock();
+  if (!passed) passed = kept_.find(first);
+  return passed && first <= last ? kept_.read(*passed, first, last, most_bytes) : std::vector<Entry>{};
 }
 
 std::vector<Entry> Log::read(Index first, Index last, uint64_t most_bytes) {
@@ -223,20 +243,14 @@ bool Log::read_some(Index first, Index last, uint64_t& bytes_left, std::vector<E
   const std::shared_ptr<const Segment> segment = segments_.at(runs[0].segment);
   lock.unlock();
 
-  const Extent whole{runs[0].extent.offset, runs.back().extent.end() - runs[0].extent.offset};
+  const Extent whole = extent_of(runs);
   std::string buffer;
   const std::string_view bytes = segment->read(whole, buffer);
   lock.lock();
   if (!segments_.contains(runs[0].segment)) return false;  // Its file may have been reused meanwhile.
   lock.unlock();
-  if (bytes.size() < whole.size) throw Damaged(segment->path().string() + " has been cut short");
-  for (const LogIndex::Run& run : runs) {
-    const std::string_view frame = std::string_view(bytes).substr(run.extent.offset - whole.offset);
-    for (Entry& entry : parse_frame(frame, segment->header().salt, run.extent.offset).entries) {
-      if (entry.index >= first && entry.index <= std::min(last, run.last))
-        entries.push_back(std::move(entry));
-    }
-  }
+  std::ranges::move(entries_in(bytes, segment->header().salt, runs, first, last),
+                    std::back_inserter(entries));
   bytes_left -= std::min(bytes_left, whole.size);
   return true;
 }

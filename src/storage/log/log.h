@@ -7,8 +7,7 @@
 
 #include "base/threads/mutex.h"
 #include "consensus/disk.h"
-#include "storage/log/log_index.h"
-#include "storage/log/segment.h"
+#include "storage/log/kept_log.h"
 #include "storage/log/witness_file.h"
 
 namespace larch::storage {
@@ -34,7 +33,11 @@ class Log {
   // The entries from `first` to `last`, or a prefix of them if some are gone or they exceed about
   // `most_bytes`.
   std::vector<consensus::Entry> read(Index first, Index last, uint64_t most_bytes = 16 << 20);
-  uint64_t bytes_on_disk();
+  // The same, but also from before the log's start, as far as that is kept.
+  std::vector<consensus::Entry> read_with_kept(Index first, Index last, uint64_t most_bytes);
+  uint64_t bytes_on_disk();  // Without the kept segments.
+  KeptLog& kept() { return kept_; }
+  void trim_kept(uint64_t most_bytes);
 
  private:
   void replay(consensus::Recovered& recovered);
@@ -43,12 +46,14 @@ class Log {
   void roll_if_full();
   std::optional<DepositChange> take_deposit_change();
   void retire_unneeded_segments();
+  size_t most_reused() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
   bool read_some(Index first, Index last, uint64_t& bytes_left, std::vector<consensus::Entry>& entries);
 
   const Path folder_;
   const LogOptions options_;
   WitnessFile* const witness_;
   Spare spare_;
+  KeptLog kept_{folder_, spare_};
   SyncWriter polling_{Spinner::kLong};
   SyncWriter sleeping_;
   bool is_busy_ = false;  // Batches have queued up, so cores are worth more than a wake-up.

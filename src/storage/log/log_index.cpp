@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "storage/files/file.h"
 
@@ -11,8 +12,12 @@ namespace larch::storage {
 void LogIndex::add(const Frame& frame, uint64_t segment, Extent extent) {
   start_ = frame.start;
   if (frame.restart) runs_.clear();
-  while (!runs_.empty() && runs_.front().last <= start_.index) runs_.pop_front();
-  if (!runs_.empty()) runs_.front().first = std::max(runs_.front().first, start_.index + 1);
+  has_restarted_ = has_restarted_ || frame.restart;
+  while (!runs_.empty() && runs_.front().first <= start_.index) {
+    pass(runs_.front());
+    runs_.front().first = start_.index + 1;
+    if (runs_.front().last <= start_.index) runs_.pop_front();
+  }
   if (frame.entries.empty()) return;
 
   const Index first = frame.entries.front().index;
@@ -24,6 +29,25 @@ void LogIndex::add(const Frame& frame, uint64_t segment, Extent extent) {
     runs_.back().last = first - 1;
   }
   runs_.push_back({first, frame.entries.back().index, segment, extent});
+}
+
+void LogIndex::pass(const Run& run) {
+  Passed& passed = passed_[run.segment];
+  const bool follows_on = !std::exchange(has_restarted_, false) && passed.first;
+  passed = {run.segment, follows_on ? passed.first : run.first, std::min(run.last, start_.index),
+            run.extent.end()};
+}
+
+std::optional<Passed> LogIndex::find_passed(Index index) const {
+  for (const auto& [segment, passed] : passed_) {
+    if (passed.has(index)) return passed;
+  }
+  return std::nullopt;
+}
+
+std::optional<Passed> LogIndex::take_passed(uint64_t segment) {
+  const auto taken = passed_.extract(segment);
+  return taken ? std::optional(taken.mapped()) : std::nullopt;
 }
 
 std::optional<uint64_t> LogIndex::first_segment() const {
@@ -42,6 +66,26 @@ std::vector<LogIndex::Run> LogIndex::locate(Index first, Index last, uint64_t mo
     found.push_back(*run);
   }
   return found;
+}
+
+Extent extent_of(const std::vector<LogIndex::Run>& runs) {
+  return {runs.front().extent.offset, runs.back().extent.end() - runs.front().extent.offset};
+}
+
+std::vector<consensus::Entry> entries_in(std::string_view bytes, uint64_t salt,
+                                         const std::vector<LogIndex::Run>& runs, Index first, Index last) {
+  const Extent whole = extent_of(runs);
+  if (bytes.size() < whole.size)
+    throw Damaged(fmt::format("segment {} of the log has been cut short", runs.front().segment));
+  std::vector<consensus::Entry> entries;
+  for (const LogIndex::Run& run : runs) {
+    const std::string_view frame = bytes.substr(run.extent.offset - whole.offset);
+    for (consensus::Entry& entry : parse_frame(frame, salt, run.extent.offset).entries) {
+      if (entry.index >= first && entry.index <= std::min(last, run.last))
+        entries.push_back(std::move(entry));
+    }
+  }
+  return entries;
 }
 
 }  // namespace larch::storage

@@ -45,9 +45,13 @@ std::shared_ptr<Segment> Segment::begin(const Path& spare, const SegmentHeader& 
   const File file = open_uncached(spare, O_WRONLY);
   SyncWriter blocking;
   write_blocks(blocking, file, 0, encode_header(header), {});
-  const Path path = spare.parent_path() / fmt::format("{:012}.log", header.number);
+  const Path path = path_of(spare.parent_path(), header.number);
   rename_durably(spare, path);
   return std::make_shared<Segment>(path);
+}
+
+Path Segment::path_of(const Path& folder, uint64_t number) {
+  return folder / fmt::format("{:012}.log", number);
 }
 
 std::optional<uint64_t> Segment::number_in(const Path& path) {
@@ -116,11 +120,16 @@ void Spare::prepare(uint64_t current_size) {
 void Spare::retire(const Path& segment, size_t most_kept) {
   chores_.submit([this, segment, most_kept] {
     or_stop(path_.parent_path(), [&] {
+      if (!fs::exists(segment)) return;  // An operator may delete kept ones.
       retired_.push_back(path_.parent_path() / fmt::format("{}-{}", kRetired, segment.stem().string()));
       rename_durably(segment, retired_.back());
       for (; retired_.size() > most_kept; retired_.erase(retired_.begin())) fs::remove(retired_.front());
     });
   });
+}
+
+void Spare::move_away(const Path& segment, const Path& to) {
+  chores_.submit([segment, to] { or_stop(to.parent_path(), [&] { rename_durably(segment, to); }); });
 }
 
 void Spare::fill(uint64_t size, Duration pause) {

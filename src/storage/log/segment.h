@@ -20,6 +20,7 @@ class Segment {
   explicit Segment(const Path& path);
   // Gives the file at `spare` this header and its proper name.
   static std::shared_ptr<Segment> begin(const Path& spare, const SegmentHeader& header);
+  static Path path_of(const Path& folder, uint64_t number);
   static std::optional<uint64_t> number_in(const Path& path);
 
   const Path& path() const { return file_.path(); }
@@ -61,6 +62,7 @@ class Spare {
   // Segments retire in bursts, and freeing their blocks would hold up the disk. So up to `most_kept` wait to
   // be reused.
   void retire(const Path& segment, size_t most_kept);
+  void move_away(const Path& segment, const Path& to);
   void wait_until_idle() { chores_.wait_until_idle(); }
 
  private:

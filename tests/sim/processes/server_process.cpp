@@ -250,10 +250,6 @@ void ServerProcess::read(std::vector<server::ReadJobPtr> jobs) {
   }
 }
 
-void ServerProcess::fetch_snapshot(const consensus::FetchSnapshot& fetch) {
-  copy_store(fetch.from, fetch.at_least, false);
-}
-
 void ServerProcess::copy_store(ServerId from, Index at_least, bool is_last_pass) {
   after(work_time(setup_.weather.latency), [=, this] {
     auto& source = dynamic_cast<ServerProcess&>(network().listener(fmt::format("server{}", from.value)));

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "server/applier.h"
+#include "server/catch_up.h"
 #include "server/core.h"
 #include "sim/memory_log.h"
 #include "sim/processes/process.h"
@@ -92,6 +93,10 @@ class ServerProcess final : public Process, private server::Host {
   void start_sync();
   void start_apply();
   void keep_roster();
+  ServerProcess& server_at(ServerId id);
+  bool gives_to(ServerProcess& taker);
+  void catch_up(const std::shared_ptr<server::CatchUp>& progress, const Task& copy);
+  void take_piece_of_log(server::CatchUp& progress, ServerProcess& source);
   void copy_store(ServerId from, Index at_least, bool is_last_pass);
   void install(const std::shared_ptr<state::MemoryStore>& copy);
 

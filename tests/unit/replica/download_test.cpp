@@ -60,13 +60,32 @@ class DownloadTest : public testing::Test {
   Source source_{scratch_.path()};
 };
 
-TEST_F(DownloadTest, ASourceThatIsReplacedIsUsedForAsLongAsItAnswers) {
-  const FetchOptions options{.is_replaced = [] { return true; }};
-  int reads = 0;
-  source_.meddle = [&](admin::Answer& answer) { answer.reached = ++reads != 2; };
-  EXPECT_THROW(Download(source_.ask(), Index{5}, options).copy_all(copy()), std::runtime_error);
-  Download(source_.ask(), Index{5}, options).copy_all(copy());
+TEST_F(DownloadTest, ASlowCheckpointIsAwaitedAndItsListComesInPages) {
+  int opens = 0;
+  const Ask stingy = [&](const std::string& verb, const std::string& arguments) -> admin::Pending {
+    admin::Answer answer = source_.ask()(verb, arguments)();
+    if (verb == "files_open" && ++opens == 1) answer.body = "{}";
+    if (verb == "files_list") {
+      auto page = nlohmann::json::parse(answer.body).get<Listing>();
+      page.files.resize(1);
+      answer.body = nlohmann::json(page).dump();
+    }
+    return [answer] { return answer; };
+  };
+  Download(stingy, {}, {.patience = 0s}).copy_all(copy());
   EXPECT_EQ(storage::describe_checkpoint(copy()).bookmark.index, Index{5});
+}
+
+TEST_F(DownloadTest, ATableThatCameWithParityIsNotReadAgainButCanBeMended) {
+  Download(source_.ask(), {}, {.with_parity = true}).copy_all(copy());
+  const Path table = storage::files_ending(copy(), ".sst").at(0);
+  const std::string whole = read_file(table);
+  storage::flip_byte(table, 100'000);
+  Download second(source_.ask(), {}, {.with_parity = true});
+  second.copy_all(copy());
+  EXPECT_EQ(second.bytes_received(), 0);
+  storage::mend_table(table);
+  EXPECT_TRUE(read_file(table) == whole);
 }
 
 TEST_F(DownloadTest, RidesOutLostAnswersAndDropsStrayFiles) {

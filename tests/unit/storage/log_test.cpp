@@ -76,6 +76,7 @@ struct Model {
     if (random() % 12 == 0 && !entries.empty()) {
       const auto through = entries.begin() + static_cast<ptrdiff_t>(random() % entries.size());
       batch.discard_through = start = through->id();
+      for (auto each = entries.begin(); each <= through; ++each) discarded[each->index] = *each;
       entries.erase(entries.begin(), through + 1);
     }
     return batch;
@@ -97,6 +98,7 @@ struct Model {
   consensus::Deposits deposits;
   consensus::EntryId start;
   std::vector<Entry> entries;
+  std::map<Index, Entry> discarded;
 };
 
 TEST_F(LogTest, AgreesWithAListThroughTruncationsDiscardsAndRestarts) {
@@ -120,6 +122,54 @@ TEST_F(LogTest, AgreesWithAListThroughTruncationsDiscardsAndRestarts) {
       return one.term == other.term && one.payload_bytes == other.payload_bytes;
     }));
   }
+}
+
+TEST_F(LogTest, WhatIsKeptIsWhatWasDiscardedAndNeverWhatWasVoided) {
+  Model model;
+  size_t found = 0;
+  for (int step = 0; step < 1000; ++step) {
+    std::vector<WriteBatch> group(1 + model.random() % 4);
+    for (WriteBatch& batch : group) batch = model.change();
+    log_->write(group);
+    if (model.random() % 10 == 0) reopen();
+    if (!model.start.index) continue;
+    Index index = model.start.index - model.random() % std::min<uint64_t>(model.start.index.value, 200);
+    for (const Entry& entry : log_->read_with_kept(index, model.start.index, 5000)) {
+      ASSERT_EQ(entry, model.discarded.at(std::exchange(index, index + 1))) << step;
+      ++found;
+    }
+  }
+  EXPECT_GT(found, 200);
+}
+
+TEST_F(LogTest, KeptSegmentsOutliveAStartUntilTheyRotOrAreTooOldOrTooMany) {
+  fill_segments(8);
+  write({.discard_through = entry_of(last_ - 1).id()});
+  const auto kept = [&](size_t count) {
+    while (files_ending(folder(), ".kept").size() != count) std::this_thread::sleep_for(1ms);
+    return files_ending(folder(), ".kept");
+  };
+  const auto count_readable = [&] {
+    uint64_t count = 0;
+    for (uint64_t index = 1; index <= last_; ++index)
+      count += std::ranges::count(log_->read_with_kept({index}, {index}, 1), entry_of(index, 3000));
+    return count;
+  };
+  const std::vector<Path> files = kept(7);
+  fs::last_write_time(files[0], fs::last_write_time(files[0]) - KeptLog::kLongest);
+  reopen();
+  EXPECT_EQ(count_readable(), last_);
+
+  flip_byte(files[2], kBlockBytes + 100);
+  fs::remove(files[4]);
+  reopen();
+  EXPECT_LT(count_readable(), last_);
+  EXPECT_GT(count_readable(), 0);
+  EXPECT_EQ(log_->kept().rotten(), 1);
+  log_->trim_kept(UINT64_MAX);
+  EXPECT_EQ(kept(4).front(), files[1]);
+  log_->trim_kept(log_->kept().bytes() - 1);
+  EXPECT_EQ(kept(3).front(), files[3]);
 }
 
 TEST_F(LogTest, DiscardedSegmentsLeaveTheDisk) {

@@ -1,0 +1,39 @@
+#include "replica/copy/pace.h"
+
+#include <algorithm>
+
+namespace larch::replica {
+namespace {
+
+constexpr double kShare = 0.8;
+constexpr Duration kTrial = 400ms;
+constexpr Duration kLongestBetweenTrials = 60s;  // Then trials take under 1% of the time.
+// Time that went unused, as in a sync, is made up for only this far back.
+constexpr Duration kLongestCatchingUp = 50ms;
+
+}  // namespace
+
+void Pace::on_asked(Instant now, uint64_t bytes) {
+  if (!fixed_rate_ && now >= next_trial_) {
+    trial_began_ = trial_began_.value_or(now);
+    next_ = now;
+    return;
+  }
+  const double rate = fixed_rate_ ? static_cast<double>(*fixed_rate_) : kShare * std::ranges::max(measured_);
+  const std::chrono::duration<double> takes(static_cast<double>(bytes) / std::max(rate, 1.0));
+  next_ = (next_ == Instant{} ? now : std::max(next_, now - kLongestCatchingUp)) +
+          std::chrono::ceil<Duration>(takes);
+}
+
+void Pace::on_received(Instant now, uint64_t bytes) {
+  if (!trial_began_) return;
+  trial_bytes_ += bytes;
+  if (now - *trial_began_ < kTrial) return;
+  measured_ = {static_cast<double>(trial_bytes_) / seconds_in(now - *trial_began_), measured_[0]};
+  trial_began_.reset();
+  trial_bytes_ = 0;
+  next_trial_ = now + between_trials_;
+  between_trials_ = std::min(4 * between_trials_, kLongestBetweenTrials);
+}
+
+}  // namespace larch::replica

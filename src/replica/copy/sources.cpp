@@ -1,0 +1,50 @@
+#include "replica/copy/sources.h"
+
+#include <algorithm>
+
+#include "consensus/messages.h"
+
+namespace larch::replica {
+namespace {
+
+using admin::ServerStatus;
+using consensus::StoreHealth;
+
+constexpr uint64_t kMostLag = 10'000;  // Entries.
+
+StoreHealth store_of(const ServerStatus& server) {
+  const auto health = server.counters.find("store_health");
+  return health == server.counters.end() ? StoreHealth::absent : static_cast<StoreHealth>(health->second);
+}
+
+}  // namespace
+
+std::vector<ServerId> sources_of_log(const admin::ClusterStatus& cluster, ServerId self) {
+  std::vector<ServerId> sources;
+  for (const ServerStatus& server : cluster.servers) {
+    if (server.id != self && server.voter.has_value()) sources.push_back(server.id);
+  }
+  std::ranges::stable_sort(sources, {}, [&](ServerId id) {
+    const ServerStatus& server = *cluster.find(id);
+    return std::tuple(!server.verified, id == cluster.leader, server.voter);
+  });
+  return sources;
+}
+
+ServerId source_of_store(const admin::ClusterStatus& cluster, ServerId self, Index at_least,
+                         ServerId previous, bool may_wait) {
+  const auto is_ready = [&](ServerId id) {
+    const ServerStatus& server = *cluster.find(id);
+    return server.verified && server.follows == cluster.leader && store_of(server) == StoreHealth::sound &&
+           server.applied_index + kMostLag >= at_least;
+  };
+  const std::vector<ServerId> sources = sources_of_log(cluster, self);
+  if (std::ranges::count(sources, previous) > 0) {
+    if (is_ready(previous)) return previous;
+    if (may_wait && store_of(*cluster.find(previous)) != StoreHealth::flawed) return {};
+  }
+  const auto ready = std::ranges::find_if(sources, is_ready);
+  return ready == sources.end() ? ServerId{} : *ready;
+}
+
+}  // namespace larch::replica
