@@ -5,6 +5,7 @@
 #include <xxhash.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "admin/status.h"
 #include "base/codec.h"
@@ -19,6 +20,7 @@
 #include "state/ledger.h"
 #include "state/lost_numbers.h"
 #include "state/restore.h"
+#include "storage/data_folder.h"
 #include "storage/files/as_owner.h"
 
 namespace larch::replica {
@@ -28,6 +30,8 @@ namespace {
 constexpr int kTriesForAFingerprint = 3;
 constexpr Duration kLeastPatience = 5s;
 constexpr uint64_t kRoomForLog = 32 << 20;
+constexpr uint64_t kBackupsPerCheck = 32;
+constexpr uint64_t kAlwaysChecked = 64 << 20;
 
 struct Source {
   ServerId id;
@@ -64,10 +68,37 @@ void check_room(const Archive& archive, std::span<const storage::CheckpointFile>
   Download::check_room(files, std::bind_front(&Archive::place_of, &archive), kRoomForLog);
 }
 
+// The checksums of files that earlier backups have checked, and that this one need not read. So that rot is
+// still found and replaced, each has its turn in every 32 backups, and a small store's always do.
+std::set<std::string> trusted_among(const Listing& coming, const Archive& archive) {
+  std::set<std::string> checked;
+  uint64_t last = 0;
+  for (const uint64_t number : archive.numbers()) {
+    try {
+      for (const storage::CheckpointFile& file : archive.read(last = number).listing.files)
+        checked.insert(file.checksum);
+    } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): its files are read.
+    }
+  }
+  std::set<std::string> trusted;
+  uint64_t bytes = 0;
+  for (const storage::CheckpointFile& file : coming.files) {
+    std::error_code missing;
+    if (!checked.contains(file.checksum) || file_size(archive.place_of(file), missing) != file.size) continue;
+    const bool has_turn =
+        (XXH3_64bits(file.checksum.data(), file.checksum.size()) + last) % kBackupsPerCheck == 0;
+    bytes += file.size;
+    if (!has_turn && bytes > kAlwaysChecked) trusted.insert(file.checksum);
+  }
+  return trusted;
+}
+
 // The log grows meanwhile, and needs the room more than half a backup does.
 void copy_files(Download& download, const Archive& archive) {
+  const std::set<std::string> trusted = trusted_among(download.listing(), archive);
   try {
     for (const storage::CheckpointFile& file : download.listing().files) {
+      if (trusted.contains(file.checksum)) continue;
       check_room(archive, {&file, 1});
       download.copy(file, archive.place_of(file));
     }
@@ -81,7 +112,7 @@ void copy_files(Download& download, const Archive& archive) {
 }
 
 // The best first, and at least one. Each server has files of its own, so only a backup from the same one as
-// before is incremental.
+// before is incremental, even if that leads by now.
 std::vector<Source> sources_among(const std::vector<admin::Answer>& answers, ServerId previous,
                                   const BackupOptions& options) {
   const Index needed = options.allow_stale ? Index{} : least_entry_of_a_backup(answers);
@@ -99,8 +130,8 @@ std::vector<Source> sources_among(const std::vector<admin::Answer>& answers, Ser
     const auto health = server.counters.find("store_health");
     const bool has_sound_store = health == server.counters.end() || health->second == 0;
     return std::tuple(server.reachable, cluster.leader && server.verified, reach(server), server.verified,
-                      has_sound_store, server.voter.value_or(false), server.id != cluster.leader,
-                      server.id == previous, server.applied_index);
+                      has_sound_store, server.id == previous, server.voter.value_or(false),
+                      server.id != cluster.leader, server.applied_index);
   });
   std::vector<Source> sources;
   for (const admin::ServerStatus& server : cluster.servers) {

@@ -1,5 +1,6 @@
 import contextlib
 import itertools
+import os
 import re
 import shutil
 import subprocess
@@ -67,11 +68,31 @@ def test_a_restored_cluster_rebuilds_a_wiped_server_and_ignores_the_old_clusters
     assert refusal.returncode == 1 and "has already run" in refusal.stderr and not server.data.exists()
 
 
-def test_a_second_backup_copies_only_what_is_new_from_the_same_follower(cluster, restore, folder):
+def test_backups_take_turns_to_read_the_files_that_they_keep(cluster, folder):
+    (folder / "big.zwr").write_text("".join(f'^BIG({n})="{os.urandom(500_000).hex()}"\n' for n in range(130)))
+    cluster.client("load", "--no-header", folder / "big.zwr")
+    wait_for(lambda: back_up(cluster, "--keep", 1)[2] < 1e6, what="compactions to end")
+    files = [file for file in (folder / "backups/files").iterdir() if file.stat().st_size > 2e6]
+    for file in files:
+        with file.open("r+b") as opened:
+            opened.write(b"rotten")
+
+    def is_rotten(file):
+        with contextlib.suppress(FileNotFoundError), file.open("rb") as opened:
+            return opened.read(6) == b"rotten"
+    back_up(cluster, "--keep", 1)
+    assert any(map(is_rotten, files))
+    for _ in range(31):
+        back_up(cluster, "--keep", 1)
+    assert not any(map(is_rotten, files))
+
+
+def test_a_second_backup_copies_only_what_is_new_from_the_same_server_though_it_leads(cluster, restore, folder):
     cluster.admin("bench", "clinic", "--phase", "load", "--patients", 200)
     source, size, copied = back_up(cluster)
     assert source != cluster.leader().id and copied == size
     cluster.client("set", "^LATER", "1")
+    cluster.admin("member", "transfer", source)
     again, size, copied = back_up(cluster)
     assert again == source and copied < size / 10
     assert restore("--backup", 1).client("data", "^LATER") == "0"
