@@ -28,6 +28,8 @@ def charts(cluster, folder):
     wait_for(is_compacted, what="the charts to have a table of their own")
     cluster.stop()
     with restored(folder / "backups", folder / "restored") as copy:
+        for server in copy.servers.values():
+            (server.data / "pause-scrub").touch()  # So that each test chooses what finds the damage.
         copy.await_sound()
         yield copy
         for server in copy.servers.values():
@@ -61,6 +63,8 @@ def check_mended(cluster):
 def test_a_bad_block_on_every_server_is_mended_in_service(charts, finder):
     tables = {server: largest_table(server) for server in charts.servers.values()}
     whole = {server: table.read_bytes() for server, table in tables.items()}
+    for server in tables:
+        (server.data / "pause-scrub").unlink()
     wait_for(lambda: all(table.with_suffix(".parity").exists() for table in tables.values()), what="parity")
     for server in tables:
         flip_a_byte(server, 2 * server.id)
@@ -100,14 +104,14 @@ def test_a_backup_turns_from_a_damaged_source_to_a_sound_one(charts, folder):
         check_mended(copy)
 
 
-def test_a_replaced_disk_is_filled_though_the_leader_has_a_bad_block(charts):
-    leader, replaced = charts.leader(), charts.followers()[0]
+def test_a_replaced_disk_is_filled_though_its_source_is_damaged(charts):
+    source, replaced = charts.followers()
     replaced.kill()
     shutil.rmtree(replaced.data)
-    ruin(leader, 5)
+    ruin(source, 5)
     replaced.start()
     charts.await_sound()
-    assert "fails its checksum" in leader.log.read_text() and leader.running
+    assert "fails its checksum" in source.log.read_text() and source.running
     check_mended(charts)
 
 

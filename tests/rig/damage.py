@@ -1,5 +1,6 @@
 """What a bad disk does to a file."""
 
+import contextlib
 import os
 
 BLOCK = 4096
@@ -21,6 +22,10 @@ def misplace_block(file, offset, random):
     os.pwrite(file, os.pread(file, size, random.randrange(offset // BLOCK + 1) * BLOCK), start)
 
 
+def zero_stretch(file, offset, _random):
+    os.pwrite(file, bytes(len(os.pread(file, 16 * BLOCK, offset))), offset)
+
+
 def cut_short(file, offset, _random):
     os.ftruncate(file, offset)
 
@@ -40,3 +45,23 @@ def damage_a_file(data, random):
     except (IndexError, FileNotFoundError):
         return None
     return f"{harm.__name__} {path} {offset}"
+
+
+def rot_tables(data, random):
+    """Harms each finished table in a way that its parity can mend. Returns the bytes that each had."""
+    wholes = {}
+    for path in sorted(parity.with_suffix(".sst") for parity in data.glob("store-*/*.parity")):
+        with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+            wholes[path] = file.read()
+            harm = random.choice([flip_bit, zero_block, misplace_block, zero_stretch])
+            size = len(wholes[path])
+            # The last twentieth has the filter, the index and the footer.
+            harm(file.fileno(), random.randrange(random.choice([0, size * 19 // 20]), size), random)
+    return wholes
+
+
+def is_whole_or_gone(path, whole):
+    try:
+        return path.read_bytes() == whole
+    except FileNotFoundError:
+        return True

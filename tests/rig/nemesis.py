@@ -9,7 +9,7 @@ import time
 from backups import Backup, record_time
 from cluster import larch, wait_for
 from counters import Rise
-from damage import damage_a_file
+from damage import damage_a_file, is_whole_or_gone, rot_tables
 from testbed import Node
 
 LANES = {
@@ -27,7 +27,8 @@ ESCROW_FAULTS = ["strand_leader", "strand_in_blackout", "strand_with_agent"]
 KEEPER_FAULTS = ["slow_keeper"]  # Of that lane and those rounds too.
 CROWD_FAULTS = ["cut_agent_5s", "cut_agent_15s"]  # Of the network's lane, beside a crowd.
 LINK_FAULTS = ["thin_agent_link", "thin_server_links"]  # Of that lane too. The rig draws them only by name.
-MACHINE_FAULTS = ["disk_errors", "damage", "clone", "revoke"]  # Of the servers' lane, and only by name.
+# Of the servers' lane, and only by name.
+MACHINE_FAULTS = ["disk_errors", "damage", "rot", "clone", "revoke"]
 PAUSES = ["pause_server", "pause_agent"]  # Only by name too, since every reading of a clock then costs more.
 SPACE_FAULTS = ["nearly_full"]  # A lane of its own, drawn only by name, since the loads can't bear refusals.
 
@@ -245,6 +246,21 @@ class Nemesis:
                 self._keep_restarting(server)
             wait_for(lambda: self.bed.await_sound() or self.bed.admin("verify", check=False).returncode == 0,
                      180, "the replicas to agree")
+
+    def rot(self):
+        """In every table of every server at once. None may stop or need a copy, and nobody helps."""
+        for server in self.bed.servers:  # So that each has tables.
+            self.bed.admin("backup", self.bed.folder / "flushes", "--server", server.id, "--keep", 1,
+                           check=False)
+        with self._noted():
+            wholes = {path: whole for server in self.bed.servers
+                      for path, whole in rot_tables(server.data, self.random).items()}
+            self._server().bounce()  # Its cache is then cold, so that answers need reads.
+            wait_for(lambda: self.bed.check_alive() or all(map(is_whole_or_gone, wholes, wholes.values())),
+                     what="the tables to be mended")
+        self.bed.await_sound()
+        assert all(path.parent.exists() for path in wholes), "a store was replaced"
+        self.counts["tables_rotted"] += len(wholes)
 
     @contextlib.contextmanager
     def _nursing(self, server):

@@ -135,6 +135,13 @@ def test_a_write_that_is_refused_for_want_of_room_leaves_no_trace_through_failov
     assert counts["nearly_full"] and counts["unavailable"]
 
 
+def test_bad_blocks_on_every_server_at_once_need_no_operator(folder):
+    counts = counts_of_a_good_run(folder, "--seed", 15, "--seconds", 15, "--pause", 15, "--clinic-rate", 1000,
+                                  "--clients", "library", "--far", "never", "--faults", "rot",
+                                  "--until", "tables_rotted")
+    assert counts["tables_rotted"] >= 3
+
+
 def test_bad_disks_and_clones_shape_no_answer(folder):
     counts = counts_of_a_good_run(folder, "--seed", 14, "--seconds", 20, "--pause", 15, "--clinic-rate", 0,
                                   "--clients", "library", "--far", "never", "--faults", "disk_errors",

@@ -14,8 +14,13 @@ Blocks::Blocks(size_t least, std::string& storage) : size_(round_up(least)) {
 }
 
 File open_direct(const Path& path, int flags) {
+  try {
+    return {path, flags | O_DIRECT};
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::invalid_argument) throw;
+  }
   File file(path, flags);
-  if (::fcntl(file.descriptor(), F_SETFL, O_DIRECT) != 0) file.forget_cached();
+  file.forget_cached();
   return file;
 }
 

@@ -44,7 +44,7 @@ void Scrubber::run(const std::stop_token& stop) {
   for (Duration rest = kLeastRest; rest_until(BootClock::now() + rest, stop);) {
     const Instant began = BootClock::now();
     try {
-      make_pass(stop);
+      if (!folder_.is_scrub_paused()) make_pass(stop);
     } catch (const std::exception& error) {
       if (!stop.stop_requested()) log::warning("the scrub was cut short: {}", error.what());
     }
@@ -85,7 +85,7 @@ void Scrubber::make_pass(const std::stop_token& stop) {
 bool Scrubber::check(const Path& store, const CheckpointFile& table, uint64_t bytes_per_second,
                      const std::stop_token& stop) {
   const std::shared_ptr<RocksStore> opened = folder_.store();
-  if (opened->folder() != store) return false;
+  if (opened->folder() != store || folder_.is_scrub_paused()) return false;
   if (!exists(store / table.name)) return true;  // To ask why would list every table, each time.
   Instant due = BootClock::now();
   try {

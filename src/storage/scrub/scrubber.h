@@ -20,7 +20,7 @@ class Scrubber {
  private:
   void run(const std::stop_token& stop);
   void make_pass(const std::stop_token& stop);
-  // False if another store has taken that one's place.
+  // False if another store has taken that one's place, or the scrub is paused.
   bool check(const Path& store, const CheckpointFile& table, uint64_t bytes_per_second,
              const std::stop_token& stop);
 

@@ -19,7 +19,7 @@ class KeptLog : public Scenario {
     away->folder().store.start_flush();
     away->kill();
     left_at = away->folder().store.bookmark().index;
-    keep_writing(*clerk, 1s);
+    keep_writing(*clerk, 3s);
     for (ServerProcess* other : others()) other->folder().store.start_flush();
     keep_writing(*clerk, 100ms);
     ASSERT_GT(leader().folder().log.start.index, left_at + 100);

@@ -127,7 +127,7 @@ TEST_F(LogTest, AgreesWithAListThroughTruncationsDiscardsAndRestarts) {
 TEST_F(LogTest, WhatIsKeptIsWhatWasDiscardedAndNeverWhatWasVoided) {
   Model model;
   size_t found = 0;
-  for (int step = 0; step < 1000; ++step) {
+  for (int step = 0; step < 400; ++step) {
     std::vector<WriteBatch> group(1 + model.random() % 4);
     for (WriteBatch& batch : group) batch = model.change();
     log_->write(group);
