@@ -250,6 +250,9 @@ def test_servers_keep_the_log_for_a_stopped_archive_and_show_its_age(cluster, ar
     segments = [file for server in cluster.servers.values() for file in server.data.glob("log/*.log")]
     assert segments
     wait_for(lambda: write_more_than_servers_keep() or not any(map(Path.exists, segments)), timeout=600)
+    for server in cluster.servers.values():  # As if a day had passed.
+        for kept in server.data.glob("log/*.kept"):
+            kept.unlink(missing_ok=True)
     parted = archiver.segments()[0].with_name("parted")  # As if it had stopped because writes were lost.
     parted.touch()
     assert "has lost writes" in larch(*archiver.argv[1:], check=False).stderr

@@ -29,11 +29,12 @@ void Pace::on_received(Instant now, uint64_t bytes) {
   if (!trial_began_) return;
   trial_bytes_ += bytes;
   if (now - *trial_began_ < kTrial) return;
-  measured_ = {static_cast<double>(trial_bytes_) / seconds_in(now - *trial_began_), measured_[0]};
+  measured_ = {static_cast<double>(trial_bytes_) / seconds_in(now - *trial_began_), measured_[0],
+               measured_[1]};
   trial_began_.reset();
   trial_bytes_ = 0;
   next_trial_ = now + between_trials_;
-  between_trials_ = std::min(4 * between_trials_, kLongestBetweenTrials);
+  between_trials_ = std::min(2 * between_trials_, kLongestBetweenTrials);
 }
 
 }  // namespace larch::replica

@@ -21,7 +21,7 @@ class Pace {
  private:
   const std::optional<uint64_t> fixed_rate_;
   Instant next_;
-  std::array<double, 2> measured_{};  // Bytes a second, in the last two trials.
+  std::array<double, 3> measured_{};  // Bytes a second, in the last three trials.
   Instant next_trial_;
   Duration between_trials_ = 1s;
   std::optional<Instant> trial_began_;

@@ -61,7 +61,7 @@ TEST(Pace, TakesMostOfALinkOfAnySpeedAndFollowsItsChanges) {
       }
       return seconds_in(busy) / seconds_in(span);
     };
-    share_over(130s);
+    share_over(200s);
     EXPECT_NEAR(share_over(120s), 0.8, 0.02);
   }
 }
