@@ -69,7 +69,8 @@ def test_a_restored_cluster_rebuilds_a_wiped_server_and_ignores_the_old_clusters
 
 
 def test_backups_take_turns_to_read_the_files_that_they_keep(cluster, folder):
-    (folder / "big.zwr").write_text("".join(f'^BIG({n})="{os.urandom(500_000).hex()}"\n' for n in range(130)))
+    lines = (f'^BIG({n})="{os.urandom(500_000).hex()}"\n' for n in range(130))
+    (folder / "big.zwr").write_text("".join(lines))
     cluster.client("load", "--no-header", folder / "big.zwr")
     wait_for(lambda: back_up(cluster, "--keep", 1)[2] < 1e6, what="compactions to end")
     files = [file for file in (folder / "backups/files").iterdir() if file.stat().st_size > 2e6]
@@ -87,7 +88,7 @@ def test_backups_take_turns_to_read_the_files_that_they_keep(cluster, folder):
     assert not any(map(is_rotten, files))
 
 
-def test_a_second_backup_copies_only_what_is_new_from_the_same_server_though_it_leads(cluster, restore, folder):
+def test_a_second_backup_copies_only_what_is_new_though_its_source_now_leads(cluster, restore, folder):
     cluster.admin("bench", "clinic", "--phase", "load", "--patients", 200)
     source, size, copied = back_up(cluster)
     assert source != cluster.leader().id and copied == size
