@@ -293,6 +293,10 @@ void Core::on_client_message(Instant now, Client& client, wire::Message& message
     counters_.reads_on_copies += hits->reads;
     return;
   }
+  if (auto* runs = std::get_if<wire::RunCounts>(&message)) {
+    for (wire::RunCount& count : runs->counts) counters_.runs.add(std::move(count));
+    return;
+  }
   if (std::holds_alternative<wire::Resend>(message)) {
     if (client.resends_unechoed > 0) --client.resends_unechoed;
     return;

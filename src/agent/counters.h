@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <string_view>
 
+#include "wire/run_counts.h"
+
 namespace larch::agent {
 
 // What an agent has done since it started, and what it holds now.
@@ -32,6 +34,7 @@ struct Counters {
   uint64_t recalls = 0;
   uint64_t copies = 0;
   uint64_t copy_bytes = 0;
+  wire::RunCounts runs;
 
   uint64_t clients = 0;
   uint64_t attached = 0;

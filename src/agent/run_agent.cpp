@@ -24,6 +24,11 @@ metrics::Source metrics_of(const Counters& counters, std::shared_ptr<net::Tls> t
     for (const Metric& total : kTotals) {
       page.counter(total.name, total.help, static_cast<double>(counters.*total.value));
     }
+    std::vector<metrics::Page::Sample> runs;
+    for (const auto& [outcome, cause, global, tries] : counters.runs.counts)
+      runs.push_back(
+          {{{"outcome", outcome}, {"cause", cause}, {"global", global}}, static_cast<double>(tries)});
+    page.counters("run_tries", "Tries of M processes' runs, by how they ended.", runs);
     for (const Metric& gauge : kGauges) {
       page.gauge(gauge.name, gauge.help, static_cast<double>(counters.*gauge.value));
     }

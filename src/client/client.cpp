@@ -58,6 +58,16 @@ LogPoint Session::restamp(const Provenance& provenance) {
   return link_->handle().restamp(provenance);
 }
 
+void Session::count(wire::RunCount count) {
+  const Driver::Guard guard = link_->driver().guard();
+  link_->driver().core().count(std::move(count));
+}
+
+void Session::hurry_counts() {
+  const Driver::Guard guard = link_->driver().guard();
+  link_->driver().core().hurry_counts();
+}
+
 Result Session::execute(Command command) {
   Driver::Guard guard = link_->driver().guard();
   if (std::optional<Result> result = answer_at_once(command)) return std::move(*result);

@@ -10,6 +10,7 @@
 #include "client/async_client.h"
 #include "client/ticket.h"
 #include "client/transaction/block_step.h"
+#include "wire/run_counts.h"
 
 // The blocking client. Any thread may make any call, and so may a callback.
 // A call that fails throws larch::Error, unless it returns a Result.
@@ -155,6 +156,11 @@ class Session {
   void submit(Call call, Callback done);
   // Returns at once, with a ticket to wait on.
   Ticket start(Call call);
+
+  // For a binding that makes runs: adds to the agent's metrics within a second, or, after hurry_counts(),
+  // with the next call.
+  void count(wire::RunCount count);
+  void hurry_counts();
 
   // Waits for the earlier calls and frees every lock. Later calls fail as `expired`.
   // Throws as barrier() does if deferred writes were lost.

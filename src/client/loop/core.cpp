@@ -94,6 +94,8 @@ Instant Core::poll(Instant /*earlier*/) {
   const Instant now = this->now();
   keep_connected(now);
   for (; resends_to_echo_ > 0; --resends_to_echo_) send(wire::Resend{});
+  if (connected_ && !run_counts_.counts.empty() && (std::exchange(counts_are_due_, false) || now >= ping_at_))
+    send(std::exchange(run_counts_, {}));
   if (connected_ && now >= ping_at_) ping(now);
   turn_ends_ = now + kLongestTurn;
   report_doubts(now);

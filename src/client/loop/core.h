@@ -50,6 +50,10 @@ class Core final : public wire::Endpoint {
   // Whether any has deferred writes to carry through, for which no caller is waiting.
   bool has_batches() const { return batches_ > 0; }
 
+  // For the agent's metrics. It goes with the next ping, or after hurry_counts() with the next poll.
+  void count(wire::RunCount count) { run_counts_.add(std::move(count)); }
+  void hurry_counts() { counts_are_due_ = true; }
+
   // A turn moves few bytes, so slow turns would keep a ping or its answer behind large messages for a lease.
   // After one, the link has a turn if either is held up. Callbacks wait for its end, except for doubts.
   void note_callbacks(Instant began);
@@ -110,6 +114,8 @@ class Core final : public wire::Endpoint {
   Instant unheard_since_ = kNever;  // The oldest Ping or Open since the cluster was last heard.
   size_t resends_to_echo_ = 0;
   SharedCopies copies_;
+  wire::RunCounts run_counts_;
+  bool counts_are_due_ = false;
 
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;  // By nonce.
   std::unordered_map<SessionId, Session*> by_id_;

@@ -80,11 +80,13 @@ extern "C" void larch_attach(int is_mumps) try {
 
   process = new Process(interpreter, std::move(settings));
   scratch = new Scratch(*process);
-  transactions = new Transactions(*process, *scratch);
+  Runs& runs = *new Runs(*process);
+  transactions = new Transactions(*process, *scratch, runs);
   check_admitted(process->settings().agent);
   ::pthread_atfork(nullptr, nullptr, [] { process->on_fork(); });
   if (std::atexit(close_session) != 0) throw std::bad_alloc();
   if (is_mumps == 0) process->stop_deferring("a program that calls in to M does its own output");
+  if (rewind::is_prepared()) process->stop_deferring("runs take its place");
   if (process->is_deferring()) defer_behind_barriers(*process);
   if (is_mumps != 0) watch_for_last_quit();
   process->engine().redirect("exit", exit_process);
@@ -94,6 +96,8 @@ extern "C" void larch_attach(int is_mumps) try {
   transactions->intercept_commands();
   intercept_jobs(*process);
   enable_call_outs(*process);
+  runs.enable([] { return transactions->is_open() || has_half_merged(); },
+              [] { return !transactions->locks().holds.empty(); });
   rewind::enclose();
 } catch (const std::exception& error) {
   give_up("F-SETUP", error.what());

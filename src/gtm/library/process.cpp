@@ -75,22 +75,49 @@ Result Process::read(const Read& read) {
   return await_read(session().start(read));
 }
 
+Result Process::read(const Read& read, const Condition& gives_up) {
+  if (!settle(gives_up)) return interrupted();
+  Ticket ticket = start(read);
+  std::optional<Result> result = await_until(ticket, gives_up);
+  return result ? std::move(*result) : interrupted();
+}
+
+std::optional<Result> Process::try_read(const Read& read) {
+  return session_ ? session_->try_read(read) : std::nullopt;
+}
+
+bool Process::is_ready() {
+  if (!session_ || forked_ || exiting_ || session_->state() != SessionState::live) return false;
+  return settle([last = BootClock::now() + kLongestWait] { return BootClock::now() >= last; });
+}
+
 Result Process::read_page(Walk& walk) {
   return settle(ends_read()) ? await_read(walk.start_next_page()) : interrupted();
 }
 
 Result Process::execute(Command command) {
+  before_awaited_call();
   if (std::optional<Result> result = session().try_execute(command)) return std::move(*result);
   return await(session().start(std::move(command)));
 }
 
 Result Process::execute_all(std::vector<Command> commands) {
+  before_awaited_call();
   session();
+  return *exchange({std::make_move_iterator(commands.begin()), std::make_move_iterator(commands.end())});
+}
+
+std::optional<Result> Process::exchange(std::vector<larch::Call> calls, const Condition& gives_up) {
   std::list<Ticket> tickets;
-  for (Command& command : commands) tickets.push_back(session_->start(std::move(command)));
-  for (; tickets.size() > 1; tickets.pop_front()) await_until(tickets.front(), {});
-  // A process that is being stopped must know whether to leave the private part of its transaction.
-  return *await_until(tickets.back(), {}, /*outlasts_stop=*/true);
+  for (larch::Call& call : calls) tickets.push_back(start(std::move(call)));
+  std::optional<Result> result;
+  for (; !tickets.empty(); tickets.pop_front()) {
+    // A process that is being stopped must know whether to leave the private part of its transaction.
+    result = await_until(tickets.front(), gives_up, /*outlasts_stop=*/tickets.size() == 1);
+    if (!result) break;
+  }
+  for (Ticket& ticket : tickets) abandon(std::move(ticket));
+  return result;
 }
 
 // A job interrupt can wait, as the program is to go on afterwards as if nothing had happened.
@@ -119,6 +146,7 @@ Process::Condition Process::is_over(const LockWait& wait) const {
 }
 
 Result Process::lock(std::vector<Key> names, LockMode mode, const LockWait& wait) {
+  before_awaited_call();
   const Condition must_end = is_over(wait);
   const Condition gives_up = ends_lock(must_end);
   if (!settle(gives_up)) return unanswered(wait);
@@ -154,6 +182,7 @@ Result Process::lock(std::vector<Key> names, LockMode mode, const LockWait& wait
 // They are held only if the session still is, and any read finds that out.
 Result Process::confirm_locks(const LockWait& wait) {
   if (state() == SessionState::live) return {};
+  before_awaited_call();
   const Condition gives_up = ends_lock(is_over(wait));
   if (!settle(gives_up)) return unanswered(wait);
   Ticket ticket = session().start(Read(Get{Key::of("%")}));
@@ -217,6 +246,7 @@ std::optional<Result> Process::await_until(Ticket& ticket, const Condition& give
     }
     // The alarm may ring just after the handlers have run, and they may set another.
     patience = time_to_next_look();
+    if (speculation_ != nullptr) speculation_->while_waiting();
     run_postponed_handlers();
     patience = std::min(patience, time_to_next_look());
     if (gives_up && gives_up()) return std::nullopt;
@@ -253,6 +283,7 @@ Result Process::execute_at_exit(Command command) {
 void Process::close() {
   if (!session_ || forked_) return;
   barrier();
+  session_->hurry_counts();
   execute_at_exit(CloseSession{});
 }
 

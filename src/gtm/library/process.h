@@ -15,11 +15,23 @@ struct LockWait {
   std::function<bool()> must_yield = [] { return false; };  // The caller will ask again.
 };
 
+// Whatever lets the program go on ahead of the cluster.
+class Speculation {
+ public:
+  virtual void before_awaited_call() = 0;  // Of those that change something. It may throw.
+  virtual void while_waiting() = 0;        // Before postponed handlers are run.
+
+ protected:
+  ~Speculation() = default;
+};
+
 // This M process: its one session, and what the engine is in the middle of. It is never destroyed, since the
 // engine uses it until the very end. Except for the questions about the engine, call it with signals
 // postponed.
 class Process {
  public:
+  using Condition = std::function<bool()>;
+
   Process(const Interpreter& interpreter, Settings settings)
       : interpreter_(interpreter), settings_(std::move(settings)) {}
 
@@ -41,11 +53,16 @@ class Process {
   SessionState state() { return (session_ ? *session_ : session()).state(); }
   // In an outage, Ctrl-C and $ZTIMEOUT end either as `cancelled`.
   Result read(const Read& read);
+  Result read(const Read& read, const Condition& gives_up);
+  std::optional<Result> try_read(const Read& read);  // Never waits.
   Result read_page(Walk& walk);
   Result execute(Command command);
   // Sends them back to back, and gives the last one's result. None is deferred.
   Result execute_all(std::vector<Command> commands);
-  void send(larch::Call call) { abandon(session().start(std::move(call))); }  // Nobody wants its result.
+  // The same for any calls. If it gives up, they go on, and later ones wait for them.
+  std::optional<Result> exchange(std::vector<larch::Call> calls, const Condition& gives_up = {});
+  Ticket start(larch::Call call) { return session_->start(std::move(call)); }
+  void send(larch::Call call) { abandon(start(std::move(call))); }  // Nobody wants its result.
   // For a transaction's requests.
   auto restamp() {
     return [this](const Provenance& provenance) { return session_->restamp(provenance); };
@@ -62,6 +79,14 @@ class Process {
   void give_back(const std::vector<Key>& names);
   // Lets the engine's signal handlers run while it waits, and calls `meanwhile` after them.
   Result await(Ticket ticket, const std::function<void()>& meanwhile = {});
+  std::optional<Result> await_until(Ticket& ticket, const Condition& gives_up, bool outlasts_stop = false);
+
+  void count(wire::RunCount count) {
+    if (session_ && !forked_) session_->count(std::move(count));
+  }
+  void set_speculation(Speculation& speculation) { speculation_ = &speculation; }
+  // Whether the session is live, and has no call unanswered after a short wait.
+  bool is_ready();
 
   bool is_deferring() const { return deferring_; }
   void stop_deferring(std::string_view reason);
@@ -77,20 +102,21 @@ class Process {
   void close();
 
  private:
-  using Condition = std::function<bool()>;
-
+  void before_awaited_call() {
+    if (speculation_ != nullptr) speculation_->before_awaited_call();
+  }
   bool must_stop_waiting() const;
   Condition ends_read() const;
   Condition ends_lock(Condition is_over) const;
   Condition is_over(const LockWait& wait) const;
   void abandon(Ticket ticket);
   bool settle(const Condition& gives_up);
-  std::optional<Result> await_until(Ticket& ticket, const Condition& gives_up, bool outlasts_stop = false);
   Result await_read(Ticket ticket);
   void await_deferred();
 
   const Interpreter& interpreter_;
   const Settings settings_;
+  Speculation* speculation_ = nullptr;
   std::optional<Session> session_;
   std::optional<Session> deferring_session_;
   std::list<Ticket> abandoned_;  // Lock calls and their unlocks, for which the program didn't wait.

@@ -121,7 +121,7 @@ Answer Globals::read_shared(const Reference& reference, std::string_view node, S
   if (read == nullptr) return {};
   Merging* const merging = side != Side::above ? running_merge() : nullptr;
   const auto ask = [&](const Read& asked) {
-    last_ = merging != nullptr ? merging->read(asked) : transactions_.read(asked);
+    last_ = merging != nullptr ? merging->read(asked) : transactions_.read(asked, /*may_begin_run=*/true);
   };
   // ZWRITE gets a value once $DATA has said that there is one.
   const bool was_just_there = last_.number % 10 == 1 && std::get<Data>(reads_[1]).key.bytes == node;

@@ -14,6 +14,20 @@ void (*next_merge)() = nullptr;
 std::optional<Merging>& merging = *new std::optional<Merging>;
 bool has_jumped = false;
 
+// A run may begin at a MERGE's first set.
+class KeptMerging final : public rewind::State {
+ public:
+  void save(rewind::Point /*point*/) override { copy(merging, saved_); }
+  void restore(rewind::Point /*point*/) override { copy(saved_, merging); }
+
+ private:
+  static void copy(const std::optional<Merging>& from, std::optional<Merging>& to) {
+    to.reset();
+    if (from) to.emplace(*from);
+  }
+  std::optional<Merging> saved_;
+};
+
 // A trigger on a local destination may replace `merging`, which then has nothing to send.
 [[gnu::noinline]] void merge() {
   or_raise(*begin_merging);
@@ -80,13 +94,17 @@ Result Merging::read_start() {
 
 Result Merging::set(Set set) {
   if (transactions_.is_open()) return transactions_.update(std::move(set));
+  Runs& runs = transactions_.runs();
+  if (!has_written_) runs.before_section();
   if (std::optional<Key> source = std::exchange(source_, std::nullopt)) {
     const size_t below = last_read_.bytes.size() - source->bytes.size();
     Key destination{set.key.bytes.substr(0, set.key.bytes.size() - below)};
     // Otherwise some of the copy may belong in this process's memory, or in another's.
     is_read_ = scratch_.place_of(destination.bytes).side != Scratch::Side::above;
-    if (is_read_) return or_throw(process_.execute(Merge{std::move(destination), std::move(*source)}));
+    if (is_read_) return or_throw(runs.merge({std::move(destination), std::move(*source)}));
   }
+  has_written_ = true;
+  if (runs.is_open()) return or_throw(runs.update(std::move(set)));
   groups_.add(std::move(set));
   return {};
 }
@@ -95,6 +113,8 @@ void intercept_merges(Process& process, Scratch& scratch, Transactions& transact
   begin_merging = new std::function<void()>([&] { merging.emplace(process, scratch, transactions); });
   next_merge = process.interpreter().replace(Operation::merge, merge);
   process.engine().before(process.engine().long_jump(), [](Call&) { has_jumped = true; });
+  rewind::keep(*new KeptMerging);
+  rewind::keep_values(has_jumped);
 }
 
 // An error ends the command with a jump, but the engine also jumps within it, to read a local file again.
@@ -102,5 +122,7 @@ Merging* running_merge() {
   if (merging && std::exchange(has_jumped, false) && !is_called_from_merge()) merging.reset();
   return merging && !merging->is_in_trigger() ? &*merging : nullptr;
 }
+
+bool has_half_merged() { return merging && merging->has_written() && running_merge() != nullptr; }
 
 }  // namespace larch::gtm

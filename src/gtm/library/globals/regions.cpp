@@ -11,6 +11,7 @@ namespace larch::gtm {
 namespace {
 
 Process* process = nullptr;
+Runs* runs = nullptr;
 void (*serve_reference)(Access, Value*) = nullptr;
 MakeReference* next_reference = nullptr;
 OpenRegion* next_open = nullptr;
@@ -23,11 +24,12 @@ std::string& prepared_error = *new std::string;
 void* region_before_error = nullptr;
 
 void open_region(void* region, void* file) {
-  {
-    const SignalsPostponed postponed;
+  or_raise([region] {
+    runs->cut("region");
+    runs->end_guard();
     std::erase(own_regions, region);
     last_answer_was_own = false;
-  }
+  });
   next_open(region, file);
   if (!last_answer_was_own) return;
   const SignalsPostponed postponed;
@@ -42,7 +44,7 @@ void make_reference(Access access, uint8_t reply, Value* value) {
   next_reference(access, reply, value);
 }
 
-std::string answer(Conversation& conversation, std::string_view frame) {
+std::string answer(Conversation& conversation, std::string_view frame) try {
   if (process->is_forked()) return {};
   if (!prepared_error.empty()) {
     process->interpreter().region() = region_before_error;
@@ -51,9 +53,13 @@ std::string answer(Conversation& conversation, std::string_view frame) {
   std::string reply = conversation.answer(frame);
   last_answer_was_own = conversation.leads_to_larch();
   return reply;
+} catch (const Runs::Leave&) {
+  return {};  // The engine is rewound as it asks for this.
 }
 
 }  // namespace
+
+void checkpoint_or_rewind() { runs->at_edge(); }
 
 void prepare_error(const Error& error) {
   if (!own_regions.empty()) prepared_error = error_reply(error);
@@ -73,7 +79,9 @@ void raise_prepared_error() {
 
 void intercept_regions(Process& this_process, Transactions& transactions, void (*serve)(Access, Value*)) {
   process = &this_process;
+  runs = &transactions.runs();
   serve_reference = serve;
+  rewind::keep_values(prepared_error, region_before_error);
   const Engine& engine = process->engine();
   const Layout& layout = process->interpreter().layout();
   next_open = engine.redirect_calls(layout.opening_calls, open_region);

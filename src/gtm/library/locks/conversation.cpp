@@ -50,7 +50,7 @@ std::string Conversation::reply_to(std::string_view frame) try {
   gnp::Request request = gnp::parse(frame);
   return std::visit([this](auto& held) { return this->handle(held); }, request);
 } catch (const Error& error) {
-  parts_.clear();
+  locks_.parts.clear();
   return error_reply(error);
 }
 
@@ -83,7 +83,7 @@ std::string Conversation::handle(gnp::Reference /*request*/) {
 
 std::string Conversation::handle(gnp::LockRequest& request) {
   if (request.kind == gnp::LockRequest::Kind::more_follow) {
-    parts_ = whole_list(request.names);
+    locks_.parts = whole_list(request.names);
     return {};
   }
   request.names = whole_list(request.names);
@@ -96,8 +96,8 @@ std::string Conversation::handle(gnp::LockRequest& request) {
 }
 
 std::vector<gnp::LockName> Conversation::whole_list(const std::vector<gnp::LockName>& last_part) {
-  parts_.insert(parts_.end(), last_part.begin(), last_part.end());
-  return std::exchange(parts_, {});
+  locks_.parts.insert(locks_.parts.end(), last_part.begin(), last_part.end());
+  return std::exchange(locks_.parts, {});
 }
 
 bool Conversation::acquire(bool may_wait) {
@@ -136,11 +136,11 @@ std::string Conversation::handle(gnp::ResumeLock /*request*/) try {
 // An error here would leave the engine with some of its local names.
 void Conversation::undo_grants() {
   if (locks_.grants.empty()) return;
-  process_.pass_on_warning();
+  if (!runs_.is_open()) process_.pass_on_warning();
   std::vector<Key> dropped;
   for (; !locks_.grants.empty(); locks_.grants.pop_back())
     std::ranges::move(locks_.holds.undo(locks_.grants.back()), std::back_inserter(dropped));
-  process_.give_back(dropped);
+  runs_.give_back(dropped);
 }
 
 std::string Conversation::handle(const gnp::Release& request) {
@@ -163,7 +163,7 @@ std::string Conversation::handle(gnp::ReleaseAll request) try {
   std::vector<Key> names = transactions_.on_unlock(locks_.holds.release_all(request.claim));
   // The timeout of that LOCK has yet to start.
   if (request.claim != gnp::Claim::mark && is_unlock_before_lock() && !process_.is_exiting())
-    process_.give_back(std::exchange(names, {}));
+    runs_.give_back(std::exchange(names, {}));
   unlock(names);
   return request.answered ? lock_reply(LockReply::released) : "";
 } catch (const Error&) {
@@ -181,6 +181,7 @@ const gnp::Holds* Conversation::old_locks() const {
 void Conversation::unlock(const std::vector<Key>& names) {
   if (process_.is_exiting()) return;  // Closing the session frees them all at once.
   if (names.empty() && process_.state() == SessionState::expired) or_throw(gnp::expiry());
+  if (runs_.unlock(names)) return;
   for (auto part = names.begin(); part != names.end();) {
     const auto end = part + std::min<ptrdiff_t>(names.end() - part, kMaxLockNames);
     Result result = process_.execute(Unlock{{std::exchange(part, end), end}});

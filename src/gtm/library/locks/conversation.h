@@ -13,7 +13,10 @@ std::string error_reply(const Error& error);
 class Conversation {
  public:
   Conversation(Process& process, Transactions& transactions)
-      : process_(process), transactions_(transactions), locks_(transactions.locks()) {}
+      : process_(process),
+        transactions_(transactions),
+        runs_(transactions.runs()),
+        locks_(transactions.locks()) {}
 
   // Takes a frame without its length. Returns a whole frame, or nothing where GT.M expects no reply.
   std::string answer(std::string_view frame);
@@ -42,8 +45,8 @@ class Conversation {
 
   Process& process_;
   Transactions& transactions_;
+  Runs& runs_;
   Locks& locks_;
-  std::vector<gnp::LockName> parts_;  // A long list of names comes in several frames.
   // The last LOCK or ZALLOCATE. GT.M takes its grant back if the command also names a local lock that is
   // busy.
   gnp::LockRequest request_;

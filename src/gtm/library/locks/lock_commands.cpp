@@ -252,6 +252,8 @@ int api_lock(uint64_t nanoseconds, uint8_t kind) {
 
 void guard_lock_commands(const Interpreter& this_interpreter) {
   interpreter = &this_interpreter;
+  rewind::keep_values(unfinished, running, interrupted, has_returned, number, restart_point, hidden_locks,
+                      is_in_command, owes_event);
   // Most commands begin with it.
   interpreter->replace(Operation::restart_point,
                        noting_caller(interpreter->original<void>(Operation::restart_point), restart_point));

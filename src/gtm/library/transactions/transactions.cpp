@@ -24,6 +24,21 @@ int get_needed_value(Value* value) {
 
 }  // namespace
 
+void Transactions::save(rewind::Point /*point*/) {
+  locks_at_checkpoint_ = locks_;
+  scratch_at_checkpoint_ = scratch_.nodes().mark();
+}
+
+void Transactions::restore(rewind::Point /*point*/) {
+  levels_.clear();
+  locks_ = locks_at_checkpoint_;
+  scratch_.nodes().undo_to(scratch_at_checkpoint_);
+}
+
+void Transactions::drop() {
+  if (!is_open()) scratch_.nodes().keep();
+}
+
 void Transactions::catch_up() {
   const Interpreter& interpreter = process_.interpreter();
   const size_t level = interpreter.transaction_level();
@@ -34,24 +49,43 @@ void Transactions::catch_up() {
   tries_ = interpreter.tries();
   if (level == 0 && was_committing) return end();
   if (level > 0 && has_restarted) {
-    undo(0);
-    levels_.resize(1);
-    unseen_locks_.on_restart();
-    reads_ = 0;
-    claim_ = shared_.restart(BootClock::now() - began_);
+    restart();
     if (restarts_ == 0) claim_.reset();  // What follows is an error trap.
-    began_ = BootClock::now();
   } else if (level < levels_.size()) {
     roll_back(level);
   }
 }
 
+void Transactions::restart() {
+  undo(0);
+  levels_.resize(1);
+  if (runs_.is_open()) {
+    runs_.run().roll_back(0);
+    return runs_.run().begin_level();
+  }
+  unseen_locks_.on_restart();
+  reads_ = 0;
+  claim_ = shared_.restart(BootClock::now() - began_);
+  began_ = BootClock::now();
+}
+
+void Transactions::on_conflict(const Key& culprit) {
+  if (!runs_.is_guarding()) return allow_restart();
+  restart();
+  ++rewinds_;
+  runs_.restart_guarded(culprit);
+}
+
 void Transactions::begin(uintptr_t depth) {
   follow_engine();
   if (process_.interpreter().transaction_level() != levels_.size()) return;
-  if (is_open()) {
+  if (!is_open()) runs_.before_transaction();
+  if (runs_.is_open()) {
+    runs_.run().begin_level();
+  } else if (is_open()) {
     shared_.begin_level();
-  } else {
+  }
+  if (!is_open()) {
     restarts_ = tries_ = 0;
     first_depth_ = depth;
     began_ = BootClock::now();
@@ -69,6 +103,11 @@ bool Transactions::is_called_in(uintptr_t depth) const {
 bool Transactions::commit(uintptr_t depth) {
   follow_engine();
   if (!is_open()) return true;
+  if (runs_.is_open()) {
+    levels_.pop_back();
+    runs_.run().commit_level();
+    return true;
+  }
   if (levels_.size() > 1) {
     levels_.pop_back();
     shared_.commit_level();
@@ -83,7 +122,7 @@ bool Transactions::commit(uintptr_t depth) {
   // A lone read would pass unchecked. But M may rely on it until now, with a lock or a local file.
   if (reads_ == 1 && !shared_.has_writes()) read(first_read_);
   if (shared_.has_writes() && !unseen_locks_.retake_for_commit()) {
-    allow_restart();
+    on_conflict({});
     return false;
   }
   if (!succeeds(shared_.commit_requests(process_.restamp()))) return false;
@@ -100,7 +139,7 @@ void Transactions::take_turn() {
   Result turn = or_throw(process_.read(*claim));
   // The locks come second, since those ahead in the line may need them. If it must wait for them, their
   // holder may write, so the turn begins again.
-  if (restarts_ >= kLastTry && !unseen_locks_.take_early_if_free()) {
+  if (restarts_ + rewinds_ >= kLastTry && !unseen_locks_.take_early_if_free()) {
     unseen_locks_.take_early();
     turn = or_throw(process_.read(*claim));
   }
@@ -115,7 +154,7 @@ bool Transactions::succeeds(std::vector<Command> requests) {
   has_turn_ = false;
   Result verdict = process_.execute_all(std::move(requests));
   if (verdict.status != Status::conflict) return checked(std::move(verdict)).ok();
-  allow_restart();
+  on_conflict(verdict.key);
   return false;
 }
 
@@ -137,6 +176,7 @@ bool Transactions::roll_back_by_command(long level, uintptr_t depth) {
 void Transactions::roll_back(size_t level) {
   undo(level);
   levels_.resize(level);
+  if (runs_.is_open()) return runs_.run().roll_back(level);
   if (level == 0) return end();
   shared_.roll_back(level - 1);
 }
@@ -156,6 +196,8 @@ void Transactions::end() {
   claim_.reset();
   unseen_locks_.end();
   if (std::exchange(has_turn_, false) && !process_.is_exiting()) process_.send(Read(Claim{}));
+  rewinds_ = 0;
+  runs_.end_guard();
   scratch_.nodes().keep();
   if (!std::exchange(has_started_job_, false) || process_.is_exiting()) return;
   try {
@@ -197,23 +239,23 @@ Result Transactions::ask(const Read& read) {
   return process_.read(read);
 }
 
-Result Transactions::read(const Read& read) {
+Result Transactions::read(const Read& read, bool may_begin_run) {
   if (claim_) take_turn();
-  Result result =
-      is_open() ? shared_.read(read, std::bind_front(&Transactions::ask, this)) : process_.read(read);
+  Result result = is_awaited() ? shared_.read(read, std::bind_front(&Transactions::ask, this))
+                               : runs_.read(read, may_begin_run);
   if (!result.ok()) or_throw(Result(result));
   return result;
 }
 
 Result Transactions::update(Update update) {
-  if (!is_open()) return or_throw(process_.execute(std::move(update)));
+  if (!is_awaited()) return or_throw(runs_.update(std::move(update)));
   take_turn();
   return checked(shared_.write(std::move(update), std::bind_front(&Transactions::ask, this)));
 }
 
 // The node may have gone since this try found it, and then the error would be no fault of the program's.
 void Transactions::on_missing_value(bool was_just_there) {
-  if (is_open() && (needs_value || was_just_there) && !reads_hold()) throw EngineError::restart();
+  if (is_awaited() && (needs_value || was_just_there) && !reads_hold()) throw EngineError::restart();
 }
 
 void Transactions::check_may_update() const {
@@ -225,6 +267,8 @@ void Transactions::check_may_update() const {
 void Transactions::intercept_commands() {
   const Interpreter& interpreter = process_.interpreter();
   const Layout& layout = interpreter.layout();
+  rewind::keep(*this);
+  rewind::keep_values(needs_value);
   // M code and YottaDB's C API reach each command by their own calls. If `step` fails, the engine restarts.
   const auto intercept = [&](Operation operation, const std::vector<size_t>& api_calls, const auto& step) {
     interpreter.before(operation, [&interpreter, step](Call& call) {

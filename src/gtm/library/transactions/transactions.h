@@ -6,6 +6,7 @@
 #include "client/transaction/transaction.h"
 #include "gateway/gnp/holds.h"
 #include "gtm/library/process.h"
+#include "gtm/library/runs/runs.h"
 #include "gtm/library/scratch/scratch.h"
 #include "gtm/library/transactions/unseen_locks.h"
 
@@ -18,15 +19,17 @@ struct Locks {
   // Of the last command, which may have names in several regions.
   uint64_t command = 0;
   std::vector<gnp::Holds::Before> grants;
-  std::string error;  // The reply that failed it.
+  std::vector<gnp::LockName> parts;  // A long list of names comes in several frames.
+  std::string error;                 // The reply that failed it.
 };
 
 // What TSTART must be able to undo: Larch's nodes, the private ones, and the locks. The engine itself counts
-// the levels, and restores the variables and the stack.
+// the levels, and restores the variables and the stack. In a run, a transaction is only a level of that.
 // Call it with signals postponed. A call that fails throws Error, which may be the order to restart.
-class Transactions {
+class Transactions final : rewind::State {
  public:
-  Transactions(Process& process, Scratch& scratch) : process_(process), scratch_(scratch) {}
+  Transactions(Process& process, Scratch& scratch, Runs& runs)
+      : process_(process), scratch_(scratch), runs_(runs) {}
 
   // Hooks the commands. It must outlast the engine.
   void intercept_commands();
@@ -36,15 +39,17 @@ class Transactions {
   }
   bool is_open() const { return !levels_.empty(); }
 
-  // Outside a transaction, these go straight to the session.
-  Result read(const Read& read);
+  // Outside a transaction, these go straight to the run or the session.
+  Result read(const Read& read, bool may_begin_run = false);
   Result update(Update update);
   void on_missing_value(bool was_just_there);  // The last get found none.
   // Throws in a transaction that the engine began by itself, for a trigger on a local file.
   void check_may_update() const;
 
+  Runs& runs() { return runs_; }
   Locks& locks() { return locks_; }
   Result lock(const std::vector<Key>& names, const LockWait& wait) {
+    if (runs_.lock(names)) return {};
     return is_open() ? unseen_locks_.lock(names, wait) : process_.lock(names, LockMode::exclusive, wait);
   }
   // The program has let go of these. Returns those that the cluster is to free now.
@@ -63,7 +68,15 @@ class Transactions {
     gnp::Holds holds;
   };
 
+  // No checkpoint is taken in a transaction.
+  void save(rewind::Point point) override;
+  void restore(rewind::Point point) override;
+  void drop() override;
+
+  bool is_awaited() const { return is_open() && !runs_.is_open(); }
   void catch_up();
+  void restart();
+  void on_conflict(const Key& culprit);
   // `depth` is that of M code in the C stack, or 0 for YottaDB's C API.
   void begin(uintptr_t depth);
   bool commit(uintptr_t depth);                            // False if the engine must restart.
@@ -83,7 +96,10 @@ class Transactions {
 
   Process& process_;
   Scratch& scratch_;
+  Runs& runs_;
   Locks locks_;
+  Locks locks_at_checkpoint_;
+  PrivateNodes::Mark scratch_at_checkpoint_ = 0;
   UnseenLocks unseen_locks_{process_};
   std::vector<Level> levels_;
   Transaction shared_;          // Its part in Larch, which has one level fewer.
@@ -96,6 +112,7 @@ class Transactions {
   // The engine's counters, as they were last seen.
   uint32_t restarts_ = 0;
   uint32_t tries_ = 0;
+  uint32_t rewinds_ = 0;  // Restarts of which the engine knows nothing.
   bool awaits_local_commit_ = false;
   bool has_started_job_ = false;
 };

@@ -1,0 +1,387 @@
+#include "gtm/library/runs/runs.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/check.h"
+#include "gtm/library/engine/signals.h"
+
+namespace larch::gtm {
+namespace {
+
+using rewind::Cause;
+using Outcome = Tally::Outcome;
+using Step = Run::Next::Step;
+
+// A section holds up the timer and signals for this long. Then it is made again, with awaited calls.
+constexpr Duration kLongestSection = 500ms;
+constexpr Duration kNextLook = 1ms;
+// After this, a wait that can be given up is taken for an outage, in which timeouts and signals must work.
+constexpr Duration kOutage = 1s;
+// A fallback awaits no more calls than this, doubled for each one since a run last applied.
+constexpr size_t kAwaitedCalls = 64;
+constexpr size_t kMostDoublings = 12;
+// The servers copy a larger source more quickly by themselves.
+constexpr uint32_t kMostMergedNodes = 1024;
+
+Process::Condition after_outage(bool needs_signal) {
+  return [needs_signal, earliest = BootClock::now() + kOutage] {
+    return (!needs_signal || rewind::has_waiting_signal()) && BootClock::now() >= earliest;
+  };
+}
+
+}  // namespace
+
+Result Runs::Source::read(const Read& read) {
+  const Tally::Wait wait(tally, &read);
+  if (!rewind::has(rewind::Point::start)) return process.read(read);
+  return process.read(read, after_outage(/*needs_signal=*/true));
+}
+
+void Runs::enable(std::function<bool()> is_in_section, std::function<bool()> holds_locks) {
+  if (!process_.settings().runs) return;
+  is_in_section_ = std::move(is_in_section);
+  rewind::set_owner(*this);
+  process_.set_speculation(*this);
+  const Interpreter& interpreter = process_.interpreter();
+  const Hook before_lock = [this](Call&) {
+    const SignalsPostponed postponed;
+    rewind::safe_point();
+    if (should_begin()) begin(Mode::trying);
+    count_call();
+  };
+  for (const Operation operation : {Operation::lock, Operation::add_lock, Operation::zallocate})
+    interpreter.before(operation, before_lock);
+  for (const Operation operation : {Operation::unlock, Operation::unlock_all, Operation::zdeallocate}) {
+    interpreter.before(operation, [=](Call& call) {
+      if (holds_locks()) before_lock(call);
+    });
+  }
+  // The edge of a lock's exchange.
+  process_.engine().before("recv", [this](Call&) {
+    const SignalsPostponed postponed;
+    at_edge();
+  });
+}
+
+// For each call that would otherwise be awaited.
+bool Runs::should_begin() {
+  if (mode_ != Mode::idle || !is_in_section_ || failure_ || is_in_section_()) return false;
+  if (awaited_ > 0) {
+    --awaited_;
+    return false;
+  }
+  if (const std::string_view obstacle = rewind::why_impossible(); !obstacle.empty()) {
+    tally_.on_obstacle(obstacle);
+    return false;
+  }
+  return process_.is_ready();
+}
+
+void Runs::want() {
+  check_failure();
+  if (should_begin()) {
+    owed_ = Owed::run;
+    throw Leave();
+  }
+  count_call();
+}
+
+void Runs::count_call() {
+  if (is_open() && !is_in_section_()) ++try_.calls;
+}
+
+void Runs::check_failure() {
+  if (failure_) or_throw(*std::exchange(failure_, std::nullopt));
+}
+
+void Runs::pay() {
+  if (owed_ != Owed::run && owed_ != Owed::guard) rewind::go_back(rewind::Point::start);
+  begin(std::exchange(owed_, Owed::nothing) == Owed::run ? Mode::trying : Mode::guarding);
+}
+
+void Runs::begin(Mode mode) {
+  LARCH_CHECK(mode_ == Mode::idle);
+  mode_ = mode;
+  cut_before_ = 0;
+  tally_.begin_try();
+  if (mode == Mode::trying) {
+    drill_.begin_run();
+    run_.begin();
+  }
+  if (rewind::checkpoint(rewind::Point::start)) resume(std::exchange(owed_, Owed::nothing));
+  if (mode_ != Mode::idle) begin_try();
+}
+
+// The process has just been rewound.
+void Runs::resume(Owed owed) {
+  if (owed == Owed::same_try) run_.start_over();
+  if (std::optional<Ticket> claim = std::move(claim_)) {
+    claim_.reset();
+    const Tally::Wait wait(tally_);
+    if (const auto turn = process_.await_until(*claim, after_outage(/*needs_signal=*/false))) {
+      run_.on_claimed(*turn);
+    } else {
+      tally_.end_try(Outcome::fell_back, "outage");
+      owed = Owed::awaiting;
+      awaited_ = 1;
+    }
+  }
+  if (owed != Owed::awaiting) return;
+  if (run_.is_open()) send(run_.abandon());
+  become_idle();
+}
+
+void Runs::begin_try() {
+  try_ = {.section_began = BootClock::now()};
+  deadline_ = kNever;
+  tally_.on_rewound();
+  if (!is_open()) return;
+  counters_.begin_try();
+  drill_.begin_try();
+  after_call();
+}
+
+void Runs::become_idle() {
+  mode_ = Mode::idle;
+  rewind::drop();
+}
+
+void Runs::after_call() {
+  const Instant due = std::min(run_.due(), drill_.after_call());
+  if (due != deadline_) rewind::set_deadline(deadline_ = due);
+}
+
+bool Runs::is_patient() const { return BootClock::now() < try_.section_began + kLongestSection; }
+
+void Runs::must_settle(Cause cause, std::string_view what) {
+  at_edge();
+  const bool can_wait = cause == Cause::signal || cause == Cause::deadline;
+  if (is_guarding()) {
+    if (!can_wait || !is_patient()) become_idle();
+  } else if (cause == Cause::fault && !drill_.dooms_try()) {
+    fall_back(try_.calls, what);
+  } else if (can_wait && !drill_.dooms_try() && is_in_section_() && is_patient()) {
+    try_.overdue = what;
+    rewind::set_deadline(BootClock::now() + kNextLook);
+  } else {
+    end(what);
+  }
+  at_edge();
+}
+
+void Runs::before_clock() {
+  if (is_open()) run_.before_clock();
+}
+
+void Runs::before_awaited_call() {
+  cut("call");
+  tally_.on_awaited_call();
+}
+
+// The handler may be what ends the wait.
+void Runs::while_waiting() {
+  if (is_guarding() && rewind::has_waiting_signal()) become_idle();
+}
+
+void Runs::cut(std::string_view cause) {
+  if (is_open() && !end(cause)) throw Leave();
+}
+
+// Gives nothing if a rewind is owed.
+std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment> last) {
+  if (owed_ != Owed::nothing) return std::nullopt;
+  if (drill_.dooms_try()) {
+    lose(Owed::same_try, Outcome::drilled, cause);
+    return std::nullopt;
+  }
+  if (is_in_section_()) {
+    cut_before_ = try_.sections;
+    lose(Owed::same_try, Outcome::uncuttable, cause);
+    return std::nullopt;
+  }
+  try_.has_changed |= last.has_value();
+  Run::Next next = run_.end(std::move(last));
+  while (next.step == Step::ask) {
+    std::optional<Result> answer = exchange(std::move(next.calls));
+    if (!answer) {
+      fall_back(1, "outage");
+      return std::nullopt;
+    }
+    next = run_.on_answer(std::move(*answer));
+  }
+  if (next.step == Step::try_again && !next.calls.empty()) {
+    for (larch::Call& call : next.calls) claim_.emplace(process_.start(std::move(call)));
+    claim_->notify_on_loop([] {});
+  } else {
+    send(std::move(next.calls));
+  }
+  if (next.step == Step::go_on) {
+    tally_.end_try(Outcome::applied, cause, {}, try_.calls, next.result.provenance.as_of);
+    fallbacks_ = 0;
+    become_idle();
+    return std::move(next.result);
+  }
+  counters_.on_lost(next.result.key);
+  if (next.step == Step::try_again) {
+    lose(Owed::next_try, Outcome::refused, cause, next.result.key);
+  } else if (next.step == Step::await_calls) {
+    fall_back(try_.calls, cause, next.result.key);
+  } else {
+    failure_ = std::move(next.result);
+    lose(Owed::awaiting, Outcome::failed, cause);
+  }
+  return std::nullopt;
+}
+
+// As with awaited calls, an outage can end the wait for reads and locks, but not that for a write.
+std::optional<Result> Runs::exchange(std::vector<larch::Call> calls) {
+  const Tally::Wait wait(tally_);
+  if (try_.has_changed) return process_.exchange(std::move(calls));
+  std::optional<Result> answer = process_.exchange(std::move(calls), after_outage(/*needs_signal=*/false));
+  // They may yet be granted.
+  if (!answer && !try_.kept.empty()) process_.send(Command(Unlock{{try_.kept.begin(), try_.kept.end()}}));
+  return answer;
+}
+
+void Runs::send(std::vector<larch::Call> calls) {
+  for (larch::Call& call : calls) process_.send(std::move(call));
+}
+
+void Runs::lose(Owed then, Outcome outcome, std::string_view cause, const Key& culprit) {
+  owed_ = then;
+  tally_.end_try(outcome, cause, culprit, try_.calls);
+}
+
+void Runs::fall_back(size_t calls, std::string_view cause, const Key& culprit) {
+  awaited_ = std::clamp<size_t>(calls, 1, kAwaitedCalls << std::min(fallbacks_++, kMostDoublings));
+  lose(Owed::awaiting, Outcome::fell_back, cause, culprit);
+}
+
+Result Runs::read(const Read& read, bool may_begin) {
+  if (is_open()) return read_in_run(read);
+  if (std::optional<Result> cached = process_.try_read(read)) return std::move(*cached);
+  return read_uncached(read, may_begin);
+}
+
+Result Runs::read_uncached(const Read& read, bool may_begin) {
+  check_failure();
+  if (may_begin && should_begin()) {
+    if (std::optional<Result> answer = run_.read_unless_guessed(read)) return std::move(*answer);
+    owed_ = Owed::run;
+    throw Leave();
+  }
+  return source_.read(read);
+}
+
+Result Runs::read_in_run(const Read& read) {
+  Result result = run_.read(read);
+  if (result.ok()) {
+    drill_.falsify(read, result);
+    after_call();
+    return result;
+  }
+  if (result.status == Status::cancelled && owed_ == Owed::nothing) fall_back(1, "outage");
+  cut("error");
+  return process_.read(read);
+}
+
+Result Runs::update(Update update) {
+  if (auto* sum = std::get_if<Increment>(&update); sum != nullptr && is_in_section_ &&
+                                                   !(is_open() && is_in_section_()) &&
+                                                   !counters_.take_if_quiet(sum->key))
+    return increment(std::move(*sum));
+  want();
+  if (!is_open()) return process_.execute(std::move(update));
+  Result result = run_.write(update);
+  if (!result.ok()) {
+    cut("error");
+    return process_.execute(std::move(update));
+  }
+  try_.has_changed = true;
+  after_call();
+  return result;
+}
+
+// The servers add it, so that those who share a counter needn't take turns.
+Result Runs::increment(Increment increment) {
+  check_failure();
+  const bool ends_run = is_open();
+  std::optional<Result> result = ends_run ? end("increment", increment) : process_.execute(Update(increment));
+  if (!result) throw Leave();
+  if (result->ok()) {
+    counters_.on_sum(increment, result->value.value());
+    if (!ends_run) run_.on_sum(increment.key, *result->value);
+  }
+  return std::move(*result);
+}
+
+bool Runs::lock(const std::vector<Key>& names) {
+  check_failure();
+  if (!is_open()) return false;
+  if (!run_.lock(Lock{names})) {
+    cut("lock");
+    return false;
+  }
+  try_.kept.insert(names.begin(), names.end());
+  after_call();
+  return true;
+}
+
+bool Runs::unlock(const std::vector<Key>& names) {
+  check_failure();
+  if (!is_open()) return false;
+  if (!names.empty() && !run_.unlock(Unlock{names})) {
+    cut("unlock");
+    return false;
+  }
+  for (const Key& name : names) try_.has_changed |= try_.kept.erase(name) == 0;
+  after_call();
+  return true;
+}
+
+void Runs::give_back(const std::vector<Key>& names) try {
+  if (!is_open() || !unlock(names)) process_.give_back(names);
+} catch (const Leave&) {
+  rewind::set_deadline(BootClock::now());
+}
+
+void Runs::before_section() {
+  if (is_open() && !try_.overdue.empty()) cut(try_.overdue);
+  want();
+  if (!is_open()) return;
+  try_.section_began = BootClock::now();
+  if (++try_.sections == cut_before_) cut("section");
+}
+
+Result Runs::merge(Merge merge) {
+  if (is_open()) {
+    const Result start = run_.read(Page{.root = merge.source, .limit = kMostMergedNodes});
+    if (start.ok() && !start.flag && run_.merge(merge).ok()) {
+      try_.has_changed = true;
+      after_call();
+      return {};
+    }
+    cut("merge");
+  }
+  return process_.execute(std::move(merge));
+}
+
+void Runs::before_transaction() {
+  if (is_guarding()) return;
+  before_section();
+  if (is_open() || !is_in_section_ || !rewind::why_impossible().empty() || !process_.is_ready()) return;
+  owed_ = Owed::guard;
+  throw Leave();
+}
+
+void Runs::end_guard() {
+  if (is_guarding()) become_idle();
+}
+
+void Runs::restart_guarded(const Key& culprit) {
+  lose(Owed::guarded_try, Outcome::refused, "transaction", culprit);
+  throw Leave();
+}
+
+}  // namespace larch::gtm

@@ -1,0 +1,128 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <set>
+
+#include "client/runs/run.h"
+#include "gtm/library/process.h"
+#include "gtm/library/rewind/rewind.h"
+#include "gtm/library/runs/drill.h"
+#include "gtm/library/runs/quiet_counters.h"
+#include "gtm/library/runs/tally.h"
+
+namespace larch::gtm {
+
+// Lets the program go on past its writes and locks without waiting, and commits each such run as one
+// transaction. If that is refused, the process is rewound. docs/gtm-runs.md has the rules.
+// Outside a run, each call is awaited. Call it with signals postponed.
+class Runs final : rewind::Owner, Speculation {
+ public:
+  // No frame may own memory at a checkpoint or a rewind. So a call that needs either throws this, which
+  // leaves to the library's edge. That calls at_edge(), and then does its work again from the start.
+  struct Leave {};
+
+  explicit Runs(Process& process) : process_(process) {}
+  // Switches runs on, if the process can be rewound. A *section* is what no run may be cut in: a transaction,
+  // or a MERGE that has written. Call it after all else is intercepted.
+  void enable(std::function<bool()> is_in_section, std::function<bool()> holds_locks);
+  void at_edge() {
+    if (owed_ != Owed::nothing) pay();
+  }
+
+  bool is_open() const { return mode_ == Mode::trying; }
+  bool is_idle() const { return mode_ == Mode::idle; }  // There is no checkpoint.
+  Run& run() { return run_; }                           // For its levels.
+  void cut(std::string_view cause);                     // Ends the run here, if there is one.
+
+  Result read(const Read& read, bool may_begin);  // Only then does it throw Leave outside a run.
+  Result update(Update update);
+  // Each is false unless a run has taken the call. Then none is open.
+  bool lock(const std::vector<Key>& names);
+  bool unlock(const std::vector<Key>& names);
+  void give_back(const std::vector<Key>& names);  // As Process::give_back. It throws nothing.
+
+  void before_section();
+  // For a MERGE within Larch that has yet to write, outside a transaction.
+  Result merge(Merge merge);
+
+  // A transaction that can be no part of a run is *guarded*: its calls are awaited, but it has a checkpoint
+  // until its first barrier. So a conflict can still be hidden.
+  void before_transaction();
+  void end_guard();
+  bool is_guarding() const { return mode_ == Mode::guarding; }
+  [[noreturn]] void restart_guarded(const Key& culprit);
+
+ private:
+  enum class Mode : uint8_t { idle, trying, guarding };
+  // What is to be done at the edge. The last four rewind first.
+  enum class Owed : uint8_t { nothing, run, guard, next_try, same_try, awaiting, guarded_try };
+
+  struct Source final : RunSource {
+    Source(Process& of, Tally& into) : process(of), tally(into) {}
+    std::optional<Result> try_read(const Read& read) override { return process.try_read(read); }
+    Result read(const Read& read) override;
+    LogPoint restamp(const Provenance& provenance) override { return process.restamp()(provenance); }
+    Instant now() override { return BootClock::now(); }
+
+    Process& process;
+    Tally& tally;
+  };
+
+  struct Try {
+    size_t calls = 0;  // Of those that would begin a run.
+    size_t sections = 0;
+    Instant section_began;
+    std::string_view overdue;  // Why it would have been cut, but for a section.
+    bool has_changed = false;  // A node, or a lock from before it.
+    std::set<Key> kept;        // The names that it has locked, and not unlocked.
+  };
+
+  void must_settle(rewind::Cause cause, std::string_view what) override;
+  void before_clock() override;
+  void after_barrier() override { awaited_ = 0; }  // A fallback may take a shorter path than its tries did.
+  void before_awaited_call() override;
+  void while_waiting() override;
+
+  bool should_begin();
+  void count_call();
+  void want();
+  void pay();
+  void begin(Mode mode);
+  void resume(Owed owed);
+  void begin_try();
+  void become_idle();
+  void after_call();
+
+  Result read_uncached(const Read& read, bool may_begin);
+  Result read_in_run(const Read& read);
+  Result increment(Increment increment);
+  std::optional<Result> end(std::string_view cause, std::optional<Increment> last = {});
+  std::optional<Result> exchange(std::vector<larch::Call> calls);
+  void lose(Owed then, Tally::Outcome outcome, std::string_view cause, const Key& culprit = {});
+  void settle_guard(rewind::Cause cause, std::string_view what);
+  bool is_patient() const;
+  void check_failure();
+  void fall_back(size_t calls, std::string_view cause, const Key& culprit = {});
+  void send(std::vector<larch::Call> calls);
+
+  Process& process_;
+  Tally tally_{process_};
+  Source source_{process_, tally_};
+  Run run_{source_};
+  Drill drill_;
+  QuietCounters counters_;
+  std::function<bool()> is_in_section_;
+
+  Mode mode_ = Mode::idle;
+  Owed owed_ = Owed::nothing;
+  Try try_;
+  Instant deadline_ = kNever;
+  size_t cut_before_ = 0;          // The section, from 1, that an earlier try could not get through.
+  std::optional<Ticket> claim_;    // For the next try.
+  size_t awaited_ = 0;             // How many more calls are to begin no run.
+  size_t fallbacks_ = 0;           // Since a run last applied.
+  std::optional<Result> failure_;  // Of a run that has been rewound. The next call gets it.
+};
+
+}  // namespace larch::gtm

@@ -1,0 +1,161 @@
+"""The rules of docs/gtm-runs.md, where a second process or a fault takes part."""
+
+import re
+import signal
+
+import pytest
+
+from cluster import wait_for
+from test_gtm_deferred import outage
+
+
+class Runner:
+    """A process that makes runs, and its log of them."""
+
+    def __init__(self, make_directory, log, agent=0, **variables):
+        self.log = log
+        log.touch()
+        m = make_directory("--runs", agent=agent, LARCH_RUN_LOG=str(log), **variables).mumps()
+        self.run, self.start, self.result, self.finished = m.run, m.start, m.result, m.finished
+        self.process = m.process
+        self.run("lock +^OPEN,-^OPEN if $data(^OPEN)")
+
+    def lines(self, outcome):
+        return re.findall(rf"^{outcome} .*", self.log.read_text("latin-1"), re.MULTILINE)
+
+    def clear(self):
+        self.log.write_text("")
+
+
+@pytest.fixture
+def m(make_directory, folder):
+    runner = Runner(make_directory, folder / "runs")
+    runner.clear()
+    return runner
+
+
+@pytest.fixture
+def other(make_directory):
+    return make_directory(agent=1).mumps()
+
+
+@pytest.fixture
+def crowd(make_directory, folder):
+    return [Runner(make_directory, folder / f"runs {n}", agent=n % 2) for n in range(4)]
+
+
+def together(crowd, line):
+    for each in crowd:
+        each.start(line)
+    return [each.result() for each in crowd]
+
+
+def test_writes_locks_merges_and_transactions_await_nothing(m, other):
+    m.run("set x(1)=1,x(2)=2 merge ^M=x lock +^A set ^A=1 lock -^A,+^KEPT merge ^N=^M "
+          "tstart  set ^T=$increment(^I) tstart  kill ^A trollback 1 tcommit")
+    assert m.lines("applied") and not m.lines("awaited")
+    assert other.run("write ^A,^N(2),^T lock +^A:0 write $test lock +^KEPT:0 write $test") == "12110"
+
+
+def test_a_lock_that_was_assumed_free_times_out_and_leaves_nothing(m, other):
+    other.run("lock +^L")
+    assert m.run('set n=0,^A=1 lock +^L:.2 set got=$test set:got n=1,^B=1,^TMP($job)=1 zshow "L":z '
+                 'write got,n,$data(^TMP($job)),$data(z("L",1))') == "0000"
+    assert other.run("write ^A,$data(^B)") == "10"
+
+
+@pytest.mark.parametrize("doomed", ["write 1/0", "for  set x=1", "halt", "for  set ^B($increment(x))=1",
+                                    "tstart  for  set x=1", 'zsystem "touch seen"'])
+def test_what_follows_from_a_false_assumption_is_never_seen(m, other, doomed, folder):
+    other.run("lock +^L")
+    assert m.run(f"lock +^L:0 if  {doomed}") == ""
+    assert m.run("write $data(x),$data(^B),$tlevel,$ecode") == "000"
+    assert not list(folder.glob("*/seen"))
+
+
+def test_an_unlock_before_an_endless_loop_frees_the_lock(m, other):
+    m.run("lock +^L")
+    m.start("set ^A=1 lock -^L for  set x=1")
+    assert other.run("lock +^L:50 write $test,^A") == "11"
+
+
+def test_a_loop_of_unlock_and_lock_lets_a_waiter_in(m, other):
+    m.run("lock +^L")
+    m.start("for  lock -^L,+^L quit:$data(^STOP)")
+    assert other.run("lock +^L:50 write $test set ^STOP=1 lock") == "1"
+    assert m.result() == ""
+
+
+def test_nobody_sees_half_of_a_long_transaction(m, other):
+    m.start('for i=1:1:3 tstart  set ^A=i xecute "for n=1:1:i*5E6" set ^B=i tcommit')
+    assert other.run("for  set a=$get(^A),b=$get(^B) write:b<a a quit:b=3") == ""
+    assert m.result() == ""
+
+
+def test_output_in_a_transaction_comes_once(m):
+    assert m.run("set ^A=1 tstart  set ^B=$increment(n) write n tcommit  write ^A,^B") == "111"
+    assert m.lines("uncuttable")
+
+
+def test_a_large_merge_is_left_to_the_servers(m):
+    m.run("for i=1:1:3000 set ^A(i)=i")
+    m.clear()
+    assert m.run("set ^A(0)=7 merge ^B=^A write ^B(0),^B(3000)") == "73000"
+    assert len(m.lines("awaited")) == 1
+
+
+def test_transactions_that_cannot_restart_never_meet_a_conflict(crowd):
+    said = together(crowd, "for i=1:1:50 tstart  lock +^L set ^A=$get(^A)+1,x=$increment(n) lock -^L "
+                           "tcommit  hang .001 write:i=50 n")
+    assert said == ["50"] * 4
+    assert crowd[0].run("write ^A") == "200"
+
+
+def test_nor_does_one_that_must_wait_for_a_lock(cluster, m, other):
+    other.run("set ^A=1 lock +^L")
+    m.start("tstart  set ^B=^A,x=$increment(n)+$increment(^TMP($job)) lock +^L tcommit  "
+            "write n,^TMP($job),^B")
+    wait_for(lambda: len(cluster.listing("locks", "^L")) == 2)
+    other.run("set ^A=2 lock")
+    assert m.result() == "112"
+    assert m.run("lock -^L") + other.run("lock +^L:0 write $test") == "1"
+
+
+def test_a_counter_that_nobody_shares_ends_no_run(m):
+    assert m.run("for i=1:1:1000 set ^A($increment(^A))=i write:i=1000 ^A") == "1000"
+    assert len(m.lines("applied .*cause=increment")) < 5
+
+
+def test_a_shared_counter_gives_each_number_once(crowd):
+    together(crowd, "for i=1:1:300 set ^A($increment(^A))=i hang:i#20=0 .001")
+    assert crowd[0].run('set k="" for n=0:1 set k=$order(^A(k)) if k="" write n," ",^A quit') == "1200 1200"
+
+
+def test_times_that_are_stored_under_a_lock_never_go_backwards(crowd):
+    said = together(crowd, "for i=1:1:100 lock +^Z set ^Z=$zut lock -^Z hang .001 "
+                           'set now=^Z write:now<$get(last) "back" set last=now')
+    assert said == [""] * 4
+
+
+def test_an_expired_session_gets_its_error_at_the_first_call(cluster, m, other):
+    m.run("lock +^L")
+    cluster.admin("sessions", "end", cluster.listing("locks", "^L")[0]["session"])
+    other.run("lock +^L")
+    assert "EXPIRED" in m.run("set x=1,^A=1,x=2 write 1")
+    assert m.run("write x") + other.run("write $data(^A)") == "10"
+
+
+def test_a_timed_lock_ends_in_an_outage_and_is_not_held_afterwards(cluster, m, other):
+    with outage(cluster):
+        assert "CANCELLED" in m.run("lock +^L:1 write $test")
+    assert m.run("write $data(^L)") + other.run("lock +^L:50 write $test") == "01"
+
+
+def test_an_interrupt_in_an_outage_is_served_once_after_the_commit(cluster, m, other):
+    m.run('set $zinterrupt="if $increment(served)"')
+    with outage(cluster):
+        m.start("set ^A=$increment(n) write n")
+        assert not m.finished(within=0.5)
+        m.process.send_signal(signal.SIGUSR1)
+        assert not m.finished(within=1.5)
+    assert m.result() + m.run("write served") + other.run("write ^A") == "111"
