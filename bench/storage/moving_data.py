@@ -13,6 +13,7 @@ from typing import IO, Any
 from experiment import Experiment, parser_for
 
 PARTS = 16
+NODES_IN_ORDER = 10
 
 
 def forget(folder: Path) -> None:
@@ -72,9 +73,10 @@ def serve(options: argparse.Namespace, cleanup: ExitStack) -> None:
     cluster.result(cluster.start("verify"))
     print(f"verify: {time.monotonic() - began:.1f} s")
     began = time.monotonic()
-    subprocess.run([options.larch, "extract", "--agent", cluster.socket],
+    subprocess.run([options.larch, "extract", "^ZBOR", "--agent", cluster.socket],
                    stdout=subprocess.DEVNULL, check=True)
-    print(f"extract from the cluster: {time.monotonic() - began:.1f} s")
+    rate = NODES_IN_ORDER * options.patients / (time.monotonic() - began)
+    print(f"extract of the orders from the cluster: {rate:.0f} nodes/s")
     for verifying in False, True:
         clinic = cluster.start("bench", "clinic", "--phase", "run", "--seconds", options.seconds,
                                "--rate", options.rate, "--sessions", options.sessions)

@@ -40,9 +40,12 @@ void append_literal(std::string_view bytes, std::string& out, Dialect dialect) {
 
 void take_quoted(std::string_view& bytes, std::string& out, Dialect dialect) {
   out.push_back('"');
+  const auto is_plain = [](char byte) { return byte >= ' ' && byte <= '~' && byte != '"'; };
   while (size_t size = printable_size(bytes, dialect)) {
     if (bytes.front() == '"') out.push_back('"');
-    for (; size > 0; --size, bytes.remove_prefix(1)) out.push_back(bytes.front());
+    while (size < bytes.size() && is_plain(bytes[size])) ++size;
+    out.append(bytes.substr(0, size));
+    bytes.remove_prefix(size);
   }
   out.push_back('"');
 }

@@ -113,6 +113,20 @@ Result answer_claim(const state::Machine& machine, ReadJob& job, const Claim& cl
   return {.value = codec::encode(claimed)};
 }
 
+// A get asks each level's filter, and in a large store that is a read of the disk. A seek needs only blocks
+// that the fill will read anyway.
+Result answer(const state::Machine& machine, const wire::Reads& reads, const Read& read) {
+  const auto* get = std::get_if<Get>(&read);
+  if (get == nullptr || get->key.empty() || !reads.fill || !reads.fill->bounds.contains(get->key.bytes))
+    return machine.read(reads.session.id, read);
+  Result page = machine.read(reads.session.id, Page{.root = get->key, .limit = 1});
+  if (!page.ok()) return page;
+  for (const NodeView& node : page.nodes) {
+    if (node.key == get->key.bytes) return {.value = std::string(node.value)};
+  }
+  return {};
+}
+
 }  // namespace
 
 wire::Fill read_fill(Reader& tree, const wire::FillRequest& request) {
@@ -146,7 +160,7 @@ void run(const state::Machine& machine, ReadJob& job) {
     const auto* claim = std::get_if<Claim>(&read);
     if (claim != nullptr && !job.answers.results.empty()) break;  // It has yet to wait for its turn.
     const Result& result = job.answers.results.emplace_back(
-        claim != nullptr ? answer_claim(machine, job, *claim) : machine.read(reads.session.id, read));
+        claim != nullptr ? answer_claim(machine, job, *claim) : answer(machine, reads, read));
     bytes += result.nodes.packed.size() + (result.value ? result.value->size() : 0);
   }
   job.answer_bytes = bytes;

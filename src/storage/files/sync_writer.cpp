@@ -6,6 +6,8 @@
 #include <cerrno>
 #include <ctime>
 
+#include "storage/files/scan_pace.h"
+
 namespace larch::storage {
 
 SyncWriter::SyncWriter(Duration spin) : spinner_(spin) {
@@ -17,6 +19,7 @@ SyncWriter::~SyncWriter() {
 }
 
 void SyncWriter::write_and_sync(const File& file, uint64_t offset, std::string_view bytes) {
+  const Instant began = BootClock::now();
   const iocb write{.aio_lio_opcode = IOCB_CMD_PWRITE,
                    .aio_buf = reinterpret_cast<uint64_t>(bytes.data()),
                    .aio_nbytes = bytes.size(),
@@ -24,6 +27,8 @@ void SyncWriter::write_and_sync(const File& file, uint64_t offset, std::string_v
   const size_t written = run(file, write, "write").value_or(0);
   file.write(offset + written, bytes.substr(written));
   if (!run(file, {.aio_lio_opcode = IOCB_CMD_FDSYNC}, "sync")) file.sync();
+  const Instant ended = BootClock::now();
+  ScanPace::of_process().on_sync(ended, ended - began);
 }
 
 std::optional<size_t> SyncWriter::run(const File& file, iocb call, std::string_view action) {

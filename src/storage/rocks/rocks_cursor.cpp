@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "storage/files/give_way.h"
+#include "storage/files/scan_pace.h"
 
 namespace larch::storage {
 namespace {
@@ -21,7 +22,9 @@ class PinnedReader final : public Reader,
                            public std::enable_shared_from_this<PinnedReader> {
  public:
   PinnedReader(std::shared_ptr<Engine> engine, state::Grip grip)
-      : engine_(std::move(engine)), lanes_(grip == state::Grip::walk ? kLanes : state::kLanesOfScan) {
+      : engine_(std::move(engine)),
+        grip_(grip),
+        lanes_(grip == state::Grip::walk ? kLanes : state::kLanesOfScan) {
     std::vector<View> views = engine_->views_of_one_instant(lanes_.size());
     for (size_t lane = 0; lane < lanes_.size(); ++lane) lanes_.at(lane).view = std::move(views[lane]);
     engine_->pins().add(*this, grip);
@@ -44,6 +47,7 @@ class PinnedReader final : public Reader,
   // A walk over a merge in progress has a cursor on each side of it. Sharing one iterator, they would seek at
   // every step.
   static constexpr size_t kLanes = 3;
+  static constexpr uint64_t kBytesPerPause = 64 << 10;
 
   bool has_been_read() const override { return cursors_made_ > 0; }
   void revoke() override {
@@ -97,9 +101,15 @@ class PinnedReader final : public Reader,
     std::string_view value() const override { return value_; }
 
    private:
+    void keep_pace() {
+      unpaced_bytes_ += (key_.size() + value_.size()) / 2;  // About what it took on the disk.
+      if (unpaced_bytes_ >= kBytesPerPause) ScanPace::wait_after(std::exchange(unpaced_bytes_, 0));
+    }
+
     template <class Step>
     bool move(const Step& step) {
       give_way_.after_step();
+      if (pin_->grip_ == state::Grip::whole_scan) keep_pace();
       const std::unique_lock lock = lane_.hold();
       const bool in_place = last_move_ == lane_.moves;
       last_move_ = ++lane_.moves;
@@ -113,12 +123,14 @@ class PinnedReader final : public Reader,
     Lane& lane_;
     Seeker seeker_;
     GiveWay give_way_;
+    uint64_t unpaced_bytes_ = 0;
     uint64_t last_move_ = 0;
     std::string key_;
     std::string value_;
   };
 
   const std::shared_ptr<Engine> engine_;
+  const state::Grip grip_;
   std::vector<Lane> lanes_;
   std::atomic<size_t> cursors_made_ = 0;
 };
