@@ -67,6 +67,12 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is filling. Writes are refused when only the reserve is left."
 
+      - alert: LarchTooLittleMemory
+        expr: larch_store_memory_needed_bytes > larch_store_memory_limit_bytes
+        labels: {severity: warning}
+        annotations:
+          summary: "The store of {{ $labels.instance }} has outgrown its memory, so cold reads are slow. Raise `memory`."
+
       - alert: LarchArchiveBehind
         expr: larch_archive_age_ms > 30 * 1000 and larch_is_leader == 1
         labels: {severity: critical}

@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "base/file.h"
 #include "base/log.h"
+#include "storage/files/scan_pace.h"
 #include "storage/files/stop.h"
 #include "storage/rocks/clearing.h"
 #include "storage/rocks/compactor.h"
@@ -162,7 +163,8 @@ void RocksStore::check_tables(const std::stop_token& stop) {
   std::atomic<size_t> next = 0;
   const auto check_some = [&] {
     for (size_t place = next++; place < all.size(); place = next++) {
-      check_table(all[place], [&](uint64_t /*bytes*/) {
+      check_table(all[place], [&](uint64_t bytes) {
+        ScanPace::wait_after(bytes);
         if (stop.stop_requested()) throw Error(Status::cancelled, "the check of the tables was given up");
       });
     }
