@@ -26,11 +26,26 @@ groups:
           summary: The cluster stops if any server does. Add one with `larch member add`.
 
       - alert: LarchReplicaLags
-        expr: scalar(max(larch_commit_index)) - larch_applied_index > 500000
+        expr: scalar(max(larch_commit_index)) - larch_applied_index > 500000 unless larch_is_arbiter == 1
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} is far behind the leader."
+
+      - alert: LarchStandbyBehind
+        expr: larch_replica_lag_ms > 1000 and larch_is_leader == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: A replica lacks over a second of writes, which the loss of the voters' site would lose. Run `larch status`.
+
+      # With voters at two sites, a leader commits nothing while it reaches only its own.
+      - alert: LarchNothingCommits
+        expr: changes(larch_commit_index[1m]) == 0 and larch_is_leader == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: There is a leader, but every write waits. Run `larch status`.
 
       - alert: LarchProcessUnhealthy
         expr: larch_healthy == 0 or up{job=~"larch-server|larch-agent"} == 0

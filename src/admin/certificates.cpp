@@ -19,7 +19,9 @@ constexpr Duration kTimeToLearn = 3s;
 std::vector<ServerId> members_before(const ClusterStatus& cluster, Index index) {
   std::vector<ServerId> behind;
   for (const ServerStatus& server : cluster.servers) {
-    if (server.applied_index < index) behind.push_back(server.id);
+    // An arbiter applies nothing, and hears of revocations from the leader.
+    if ((server.is_arbiter() ? server.commit_index : server.applied_index) < index)
+      behind.push_back(server.id);
   }
   return behind;
 }

@@ -44,6 +44,16 @@ std::vector<uint64_t> ids_of(const Servers& servers, Wanted wanted) {
 
 bool includes(const std::vector<ServerId>& ids, ServerId id) { return std::ranges::count(ids, id) > 0; }
 
+// A replica has no vote, unless it is just losing one.
+bool takes_part(const ServerStatus& server, const ClusterStatus& cluster) {
+  return !server.has_role(consensus::Role::replica) ||
+         includes(std::ranges::max(
+                      cluster.servers, {},
+                      [](const ServerStatus& each) { return std::pair(each.last_term, each.last_index); })
+                      .known_voters,
+                  server.id);
+}
+
 // `gone` are the members whose data takes no part. Past the applied entry, the log may be a deposed leader's,
 // and the lost history may have other writes at those numbers.
 std::string risk(const ServerStatus& best, const std::vector<uint64_t>& gone, size_t quorum) {
@@ -64,12 +74,18 @@ std::string risk(const ServerStatus& best, const std::vector<uint64_t>& gone, si
 LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire::ServerAddress>& listed) {
   if (cluster.leader) return {"The cluster has a leader, from which every server will catch up safely.\n"};
   Servers members;
-  for (const ServerStatus& server : cluster.servers) members.push_back(&server);
+  for (const ServerStatus& server : cluster.servers) {
+    if (takes_part(server, cluster)) members.push_back(&server);
+  }
   std::ranges::stable_sort(members, is_ahead);
   // One that knows of its own removal can't lead, and would vote for no shorter log.
   const auto first = std::ranges::find_if(
       members, [](const auto* server) { return includes(server->known_members, server->id); });
-  if (first == members.end()) return {"No server with any data answers. Start one, or restore a backup.\n"};
+  if (first == members.end()) {
+    const bool has_replicas = members.size() < cluster.servers.size();
+    return {fmt::format("No {} with any data answers. Start one, or restore a backup.\n",
+                        has_replicas ? "voter" : "server")};
+  }
   const ServerStatus& best = **first;
   std::erase_if(members, [&](const auto* server) { return !includes(best.known_members, server->id); });
   const auto is_present = [&](const ServerStatus& server) {

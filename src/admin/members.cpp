@@ -36,6 +36,15 @@ ClusterStatus status_once(Client& client, const std::function<bool(const Cluster
   }
 }
 
+// The leader judges the change, and takes a moment to miss a server that has died, or to count one that is
+// back.
+void await_leaders_view(Client& client) {
+  status_once(client, [](const ClusterStatus& status) {
+    return std::ranges::all_of(status.servers,
+                               [](const ServerStatus& server) { return !server.place || server.sound; });
+  });
+}
+
 ClusterStatus without(ClusterStatus status, ServerId server) {
   std::erase_if(status.servers, [&](const ServerStatus& each) { return each.id == server; });
   return status;
@@ -74,11 +83,15 @@ void check_move(Client& client, ServerId server) {
 }
 
 ServerId best_successor(const ClusterStatus& status) {
+  const auto rank = [&](const ServerStatus& server) {
+    return std::tuple(!server.sound, server.place && server.place->site != status.preferred_site, server.lag);
+  };
   const ServerStatus* best = nullptr;
   for (const ServerStatus& server : status.servers) {
-    if (server.id == status.leader || !server.verified || !server.voter.value_or(false)) continue;
-    if (best == nullptr || std::pair(!server.sound, server.lag) < std::pair(!best->sound, best->lag))
-      best = &server;
+    if (server.id == status.leader || !server.verified || !server.voter.value_or(false) || server.suspended ||
+        server.is_arbiter())
+      continue;
+    if (best == nullptr || rank(server) < rank(*best)) best = &server;
   }
   if (best == nullptr) throw std::runtime_error("no other voter is sound");
   return best->id;
@@ -86,12 +99,36 @@ ServerId best_successor(const ClusterStatus& status) {
 
 }  // namespace
 
-void add_member(Client& client, const wire::ServerAddress& server, Duration patience) {
+consensus::Place add_member(Client& client, const wire::ServerAddress& server, const consensus::Place& place,
+                            Duration patience) {
   await_start(client, server);
   client.find_leader(kElectionPatience);
   if (moves_a_voter(client, server)) check_move(client, server.id);
   client.call_leader("member_add",
-                     nlohmann::json{{"id", server.id.value}, {"address", server.address}}.dump(), patience);
+                     nlohmann::json{{"id", server.id.value},
+                                    {"address", server.address},
+                                    {"role", name_of(place.role)},
+                                    {"site", place.site}}
+                         .dump(),
+                     patience);
+  const ClusterStatus status = status_with_leader(client);
+  const ServerStatus* added = status.find(server.id);
+  return added != nullptr ? added->place.value_or(place) : place;
+}
+
+void set_members(Client& client, const std::vector<uint64_t>& ids, const std::string& role,
+                 const std::string& site, Duration patience) {
+  nlohmann::json arguments{{"ids", ids}};
+  if (!role.empty()) arguments["role"] = role;
+  if (!site.empty()) arguments["site"] = site;
+  await_leaders_view(client);
+  client.call_leader("member_set", arguments.dump(), patience);
+}
+
+ServerId prefer_site(Client& client, const std::string& site, Duration patience) {
+  await_leaders_view(client);
+  client.call_leader("site_prefer", nlohmann::json{{"site", site}}.dump(), patience);
+  return client.find_leader();
 }
 
 void remove_member(Client& client, ServerId server, Duration patience) {
@@ -111,8 +148,9 @@ void remove_member(Client& client, ServerId server, Duration patience) {
 void check_replaceable(Client& client, ServerId old, ServerId successor) {
   const ClusterStatus status = status_with_leader(client);
   const ServerStatus& leader = *status.find(status.leader);
+  const ServerStatus* heir = status.find(successor);
   if (std::ranges::count(leader.known_members, old) > 0 ||
-      std::ranges::count(leader.known_voters, successor) > 0)
+      std::ranges::count(leader.known_voters, successor) > 0 || (heir != nullptr && heir->role == "replica"))
     return;
   throw std::runtime_error(
       fmt::format("server {} is not a member, so nothing was changed; to add server {} all the same, use "

@@ -6,8 +6,15 @@
 // std::runtime_error, before changing anything, if the change would leave the cluster unable to commit.
 namespace larch::admin {
 
-// The server must be running, on an empty folder. It copies the data as a learner, and then votes.
-void add_member(Client& client, const wire::ServerAddress& server, Duration patience);
+// The server must be running, on an empty folder. It copies the data as a learner, and then takes its place.
+// One that is a member already keeps its own, which is returned.
+consensus::Place add_member(Client& client, const wire::ServerAddress& server, const consensus::Place& place,
+                            Duration patience);
+// An empty role or site stays as it is.
+void set_members(Client& client, const std::vector<uint64_t>& ids, const std::string& role,
+                 const std::string& site, Duration patience);
+// Returns the leader, once it is there.
+ServerId prefer_site(Client& client, const std::string& site, Duration patience);
 void remove_member(Client& client, ServerId server, Duration patience);
 // Throws if `old` may be a slip. It is missing rightly only if an earlier run has made `successor` a voter.
 void check_replaceable(Client& client, ServerId old, ServerId successor);

@@ -61,6 +61,22 @@ std::string verdict_without_leader(const ClusterStatus& cluster) {
   return "Most servers did not answer, and the rest know of no leader. If those are down, requests wait.\n";
 }
 
+void read_layout(const json& status, ClusterStatus& cluster) {
+  cluster.preferred_site = status.value("preferred_site", "");
+  cluster.outlook = status.value("outlook", cluster.outlook);
+  if (const auto epoch = status.find("epoch"); epoch != status.end()) {
+    cluster.epoch = fmt::format("Epoch {} began with a {}, after entry {}.", epoch->at("number").dump(),
+                                epoch->at("cause").get<std::string>(), epoch->at("follows").dump());
+  }
+  for (const json& member : status.at("members")) {
+    const auto server = std::ranges::find(cluster.servers, ServerId{member.at("id")}, &ServerStatus::id);
+    if (server == cluster.servers.end()) continue;
+    server->place = {consensus::role_named(member.value("role", "voter")),
+                     member.value("site", consensus::Place{}.site)};
+    server->suspended = member.value("suspended", false);
+  }
+}
+
 template <class T>
 json or_null(const std::optional<T>& value) {
   return value ? json(*value) : json();
@@ -79,13 +95,21 @@ ClusterStatus summarize(const std::vector<Answer>& answers) {
   ClusterStatus cluster;
   ServerStatus leader;
   json members;
+  const Answer* best_informed = nullptr;
+  std::tuple<Term, bool, Index> best_log;
   for (const Answer& answer : answers) {
     const ServerStatus& server = cluster.servers.emplace_back(read_status(answer));
+    if (const std::tuple log(server.last_term, server.role == "leader", server.last_index);
+        server.reachable && log >= best_log) {
+      best_informed = &answer;
+      best_log = log;
+    }
     if (server.role != "leader" || server.term < leader.term) continue;
     leader = server;
     members = json::parse(answer.body).at("members");
   }
   cluster.leader = leader.id;
+  if (best_informed != nullptr) read_layout(json::parse(best_informed->body), cluster);
   for (ServerStatus& server : cluster.servers) {
     for (const json& member : members) {
       if (member.at("id") != server.id.value) continue;
@@ -102,7 +126,8 @@ ClusterStatus summarize(const std::vector<Answer>& answers) {
     if (!server.voter.has_value()) {
       server.advice = "not a member";
     } else if (server.reachable) {
-      server.lag = leader.commit_index - std::min(leader.commit_index, server.applied_index);
+      if (!server.is_arbiter())
+        server.lag = leader.commit_index - std::min(leader.commit_index, server.applied_index);
       if (!server.sound && server.advice.empty())
         server.advice = "The leader does not hear this server, or finds it far behind.";
     }
@@ -132,7 +157,8 @@ size_t ClusterStatus::verified_voters() const {
 
 bool ClusterStatus::whole() const {
   return leader && std::ranges::all_of(servers, [](const ServerStatus& server) {
-           return !server.voter.value_or(false) || (server.sound && server.lag < kSmallLag);
+           return !server.voter.value_or(false) ||
+                  (server.sound && !server.suspended && server.lag < kSmallLag);
          });
 }
 
@@ -144,13 +170,38 @@ std::string ClusterStatus::to_text() const {
                     known(server.applied_index.value), server.lag ? std::to_string(*server.lag) : "-",
                     server.advice});
   }
-  if (!leader) return format_table(rows) + verdict_without_leader(*this);
-  return format_table(rows) + fmt::format("Server {} leads, and {} of {} voters are sound.\n", leader.value,
-                                          sound_voters(), voters());
+  const bool has_layout = !outlook.empty() || std::ranges::any_of(servers, [](const ServerStatus& server) {
+    return server.place &&
+           (server.place->role != consensus::Role::voter || server.place->site != consensus::kMainSite);
+  });
+  if (has_layout) {
+    rows.front().insert(rows.front().end() - 1, {"SITE", "MEMBER"});
+    for (size_t row = 1; row < rows.size(); ++row) {
+      const std::optional<consensus::Place>& place = servers[row - 1].place;
+      rows[row].insert(rows[row].end() - 1,
+                       {place ? place->site : "-", std::string(place ? name_of(place->role) : "-")});
+    }
+  }
+  std::string text = format_table(rows);
+  text += leader ? fmt::format("Server {} leads, and {} of {} voters are sound.\n", leader.value,
+                               sound_voters(), voters())
+                 : verdict_without_leader(*this);
+  for (const ServerStatus& server : servers) {
+    if (server.suspended && !server.has_role(consensus::Role::replica))
+      text += fmt::format("Server {} was silent for long, and has no vote until it has caught up.\n",
+                          server.id.value);
+  }
+  if (!epoch.empty()) text += epoch + '\n';
+  if (!outlook.empty()) text += fmt::format("The preferred site is {}.\n", preferred_site);
+  for (const std::string& line : outlook) text += line + '\n';
+  return text;
 }
 
 std::string ClusterStatus::to_json() const {
-  json status = {{"leader", leader ? json(leader.value) : json()}, {"servers", json::array()}};
+  json status = {{"leader", leader ? json(leader.value) : json()},
+                 {"preferred_site", preferred_site},
+                 {"outlook", outlook},
+                 {"servers", json::array()}};
   for (const ServerStatus& server : servers) {
     status["servers"].push_back({{"id", server.id.value},
                                  {"address", server.address},
@@ -159,6 +210,9 @@ std::string ClusterStatus::to_json() const {
                                  {"verified", server.verified},
                                  {"sound", server.sound},
                                  {"voter", or_null(server.voter)},
+                                 {"suspended", server.suspended},
+                                 {"site", server.place ? json(server.place->site) : json()},
+                                 {"member", server.place ? json(name_of(server.place->role)) : json()},
                                  {"term", server.term.value},
                                  {"last_term", server.last_term.value},
                                  {"last_index", server.last_index.value},

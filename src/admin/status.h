@@ -16,6 +16,9 @@ struct ServerStatus {
   bool reachable = false;
   bool verified = false;
   std::optional<bool> voter;  // By the leader's word; none if it is no member, or there is no leader.
+  bool suspended = false;     // It counts as a voter here, but has no vote until it has caught up.
+  // By the leader's word, or else the newest log's. None if it is no member.
+  std::optional<consensus::Place> place;
   // It could help to commit a write now: it follows the leader, and the leader finds it close behind.
   bool sound = false;
   ServerId follows;
@@ -31,18 +34,24 @@ struct ServerStatus {
   std::optional<uint64_t> lag;  // Entries that the leader has committed and this server has not applied.
   std::string advice;           // Or why it is unreachable.
   std::map<std::string, uint64_t> counters;
+
+  bool has_role(consensus::Role wanted) const { return place && place->role == wanted; }
+  bool is_arbiter() const { return has_role(consensus::Role::arbiter); }
 };
 
 struct ClusterStatus {
   ServerId leader;
   std::vector<ServerStatus> servers;
+  std::string preferred_site;
+  std::vector<std::string> outlook;  // What the loss of each site would do.
+  std::string epoch;                 // In words. Empty for the first.
 
   const ServerStatus* find(ServerId id) const;
   size_t voters() const;
   size_t verified_voters() const;
   size_t sound_voters() const;
 
-  // There is a leader, and every voter is sound and close behind it.
+  // There is a leader, and every voter has its vote, and is sound and close behind it.
   bool whole() const;
 
   std::string to_text() const;

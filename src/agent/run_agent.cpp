@@ -44,7 +44,7 @@ void run(const config::Config& config) {
   const auto tls = std::make_shared<net::Tls>(config.agent_tls());
   net::Network network(loop, {.tls = tls});
   const auto [table, descriptor] = cache::LeaseTable::shared(config.agent.cache_bytes);
-  Core core(network, {.servers = config.addresses(),
+  Core core(network, {.servers = config.addresses_for_agents(),
                       .seed = random_number(),
                       .cache_bytes = config.agent.cache_bytes,
                       .table = table,

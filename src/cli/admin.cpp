@@ -22,6 +22,9 @@ struct Arguments {
   bool yes = false;
   std::string reference;
   std::string certificate;
+  std::string role;
+  std::string site;
+  std::vector<uint64_t> ids;
   uint64_t id = 0;
   uint64_t new_id = 0;
   unsigned seconds = 0;
@@ -47,6 +50,11 @@ struct Command {
   const Command& with_id(const std::string& name, const std::string& description,
                          uint64_t Arguments::*field = &Arguments::id) const {
     app.add_option(name, arguments.*field, description)->required();
+    return *this;
+  }
+  const Command& with_place() const {
+    app.add_option("--role", arguments.role, "voter, replica or arbiter")->type_name("ROLE");
+    app.add_option("--site", arguments.site, "The name of its site")->type_name("NAME");
     return *this;
   }
   const Command& with_timeout(Duration standard) const {
@@ -107,10 +115,41 @@ void top(Invocation& run) {
   }
 }
 
+void print_place(ServerId id, const consensus::Place& place) {
+  fmt::print("server {} is {} {}{}\n", id.value, place.role == consensus::Role::arbiter ? "an" : "a",
+             name_of(place.role), place.site == consensus::kMainSite ? "" : " at site " + place.site);
+}
+
 void add_member(Invocation& run) {
   const config::Server& server = run.config.server(ServerId{run.arguments.new_id});
-  admin::add_member(run.client, {server.id, server.address}, run.arguments.span());
-  fmt::print("server {} is a voter\n", server.id.value);
+  consensus::Place place = server.place;
+  if (!run.arguments.role.empty()) place.role = consensus::role_named(run.arguments.role);
+  if (!run.arguments.site.empty()) place.site = consensus::checked_site(run.arguments.site);
+  print_place(server.id,
+              admin::add_member(run.client, {server.id, server.address}, place, run.arguments.span()));
+}
+
+void set_members(Invocation& run) {
+  const Arguments& given = run.arguments;
+  if (given.role.empty() && given.site.empty()) throw CLI::RequiredError("--role or --site");
+  admin::set_members(run.client, given.ids, given.role, given.site, given.span());
+  const admin::ClusterStatus cluster = admin::summarize(run.client.survey());
+  for (const admin::ServerStatus& server : cluster.servers) {
+    if (server.place && std::ranges::count(given.ids, server.id.value) > 0)
+      print_place(server.id, *server.place);
+  }
+}
+
+void prefer_site(Invocation& run) {
+  const ServerId leader = admin::prefer_site(run.client, run.arguments.site, run.arguments.span());
+  fmt::print("server {} leads, at site {}\n", leader.value, run.arguments.site);
+}
+
+template <void (*Change)(Invocation&)>
+void with_outlook(Invocation& run) {
+  Change(run);
+  const nlohmann::json leader = nlohmann::json::parse(run.client.call_leader("status"));
+  for (const nlohmann::json& line : leader.at("outlook")) fmt::print("{}\n", line.get<std::string>());
 }
 
 void remove_member(Invocation& run) {
@@ -195,13 +234,20 @@ void add_views(CLI::App& larch) {
 void add_member_commands(CLI::App& larch) {
   CLI::App& member = group(larch, "member", "Change a cluster's servers");
   const std::string newcomer = "A server of the configuration, running on an empty folder";
-  add_command(member, "add", "Copy the data to a new server, and make it a voter", add_member)
+  add_command(member, "add", "Add a new server, by default with its role and site in the file",
+              with_outlook<add_member>)
+      .with_place()
       .with_id("ID", newcomer, &Arguments::new_id)
       .with_timeout(24h);
-  add_command(member, "remove", "Take a server out of the cluster", remove_member)
+  const Command set = add_command(member, "set", "Change members' role or site", with_outlook<set_members>)
+                          .with_place()
+                          .with_timeout(60s);
+  set.app.add_option("ID", set.arguments.ids, "The servers")->required();
+  add_command(member, "remove", "Take a server out of the cluster", with_outlook<remove_member>)
       .with_id("ID", "The server")
       .with_timeout(30s);
-  add_command(member, "replace", "Add a new server, and then remove an old one", replace_member)
+  add_command(member, "replace", "Add a new server, and then remove an old one", with_outlook<replace_member>)
+      .with_place()
       .with_id("OLD", "The server to remove")
       .with_id("NEW", newcomer, &Arguments::new_id)
       .with_timeout(24h);
@@ -213,6 +259,15 @@ void add_member_commands(CLI::App& larch) {
   force.app.add_flag("--yes", force.arguments.yes, "Don't ask first");
   force.app.footer(
       "The last resort when no leader can be elected. It says what could be lost, and then asks.");
+}
+
+void add_site_commands(CLI::App& larch) {
+  CLI::App& site = group(larch, "site", "Move a cluster between its sites");
+  const Command prefer =
+      add_command(site, "prefer", "Move the lead to a site, and keep it there", with_outlook<prefer_site>)
+          .with_timeout(60s);
+  prefer.app.add_option("SITE", prefer.arguments.site, "Its name")->required();
+  prefer.app.footer("If the site has only replicas, they swap roles with the voters.");
 }
 
 void add_revoke(CLI::App& larch) {
@@ -230,6 +285,7 @@ void add_revoke(CLI::App& larch) {
 const Subcommands kAdmin([](CLI::App& larch) {
   add_views(larch);
   add_member_commands(larch);
+  add_site_commands(larch);
   add_revoke(larch);
 });
 

@@ -2,6 +2,7 @@
 
 #include "cli/size_option.h"
 #include "cli/subcommand.h"
+#include "consensus/layout.h"
 #include "launch/local_cluster.h"
 #include "launch/setup.h"
 
@@ -16,8 +17,11 @@ void add_up(CLI::App& larch) {
   up.add_option("--dir", cluster->folder, "Where its data, logs and cluster.json go")
       ->type_name("DIR")
       ->required();
-  up.add_option("--servers", cluster->servers, "How many servers; 3 by default")
+  up.add_option("--servers", cluster->servers, "How many servers vote; 3 by default, or 5 at three sites")
       ->check(CLI::IsMember({3, 5}));
+  up.add_flag("--standby", cluster->standby, "Add a second site, with a replica for each voter");
+  up.add_flag("--arbiter", cluster->arbiter,
+              "Make the last server an arbiter; with --standby, at a third site, and the voters at two");
   up.add_option("--agents", cluster->agents, "How many agents; 1 by default")->check(CLI::Range(0, 1000));
   up.add_option("--port", cluster->first_port, "The first server's port; 7400 by default")->check(kPort);
   add_size(up, "--memory", cluster->memory_bytes, "Each server's memory, such as 4GiB");
@@ -50,7 +54,10 @@ void init(const InitOptions& options) {
     launch::form_server(config, ServerId{id});
     fmt::print("formed server {} in {}\n", id, config.server(ServerId{id}).data.string());
   }
-  if (!options.ids.empty()) return;
+  if (!options.ids.empty()) {
+    for (const std::string& line : outlook_of(launch::founders_of(config))) fmt::print("{}\n", line);
+    return;
+  }
   launch::CertificateOrder order = options.order;
   order.life = std::chrono::days(options.days);
   const auto written = launch::make_certificates(config, order);

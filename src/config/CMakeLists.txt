@@ -1,1 +1,1 @@
-larch_library(config larch_net)
+larch_library(config larch_consensus larch_net)

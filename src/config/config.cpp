@@ -34,6 +34,13 @@ std::vector<wire::ServerAddress> Config::addresses() const {
   return list;
 }
 
+std::vector<wire::ServerAddress> Config::addresses_for_agents() const {
+  std::vector<wire::ServerAddress> list = addresses();
+  std::erase_if(list,
+                [this](const auto& each) { return server(each.id).place.role == consensus::Role::arbiter; });
+  return list;
+}
+
 std::string Config::cluster_id() const { return net::cluster_id_of(admin_tls().authority); }
 
 net::TlsFiles Config::server_tls(ServerId id) const { return tls_files(*this, certificate_name(id)); }

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "consensus/place.h"
 #include "net/tls/tls.h"
 #include "wire/cluster_messages.h"
 
@@ -22,7 +23,8 @@ struct Server {
   std::string address;  // host:port, as others dial it.
   std::string listen;   // What the server binds: `address`, unless the file says otherwise.
   std::filesystem::path data;
-  std::string metrics;  // host:port, or empty for none.
+  std::string metrics;     // host:port, or empty for none.
+  consensus::Place place;  // As it founds or joins the cluster. From then on the log has it.
 };
 
 struct Agent {
@@ -40,12 +42,14 @@ struct Config {
   uint64_t memory_bytes = 0;      // Zero if the file doesn't say. See memory.h.
   bool page_cache = true;         // Whether the store also uses the kernel's cache.
   uint32_t packet_budget = 0;     // What a server may send a second. Zero is no limit.
+  std::string preferred_site;     // At the founding. Empty means that of the first voter.
   std::vector<Server> servers;
   Agent agent;
 
   // Throws std::runtime_error if there is none.
   const Server& server(ServerId id) const;
   std::vector<wire::ServerAddress> addresses() const;
+  std::vector<wire::ServerAddress> addresses_for_agents() const;
 
   // From the authority's certificate. Throws if that can't be read.
   std::string cluster_id() const;

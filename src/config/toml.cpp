@@ -89,6 +89,13 @@ class Section {
 
   std::optional<uint64_t> size(std::string_view key) const { return converted(key, parse_size); }
 
+  std::optional<consensus::Role> role(std::string_view key) const {
+    return converted(key, consensus::role_named);
+  }
+  std::optional<std::string> site(std::string_view key) const {
+    return converted(key, consensus::checked_site);
+  }
+
   std::optional<std::string> address(std::string_view key) const {
     return converted(key, [](const std::string& address) {
       if (net::parse_address(address).port == 0) throw std::invalid_argument("the port can't be 0");
@@ -123,13 +130,15 @@ class Section {
 };
 
 Server read_server(const fs::path& file, const toml::node& node, const std::vector<Server>& earlier) {
-  const Section section(file, node, {"id", "address", "listen", "data", "metrics"});
+  const Section section(file, node, {"id", "address", "listen", "data", "metrics", "role", "site"});
   Server server;
   server.id = ServerId{static_cast<uint64_t>(section.required(&Section::id, "id"))};
   server.address = section.required(&Section::address, "address");
   server.listen = section.address("listen").value_or(server.address);
   server.data = section.required(&Section::path, "data");
   server.metrics = section.address("metrics").value_or("");
+  server.place.role = section.role("role").value_or(server.place.role);
+  server.place.site = section.site("site").value_or(server.place.site);
   for (const Server& other : earlier) {
     if (other.id == server.id) section.refuse("id", "another server has the same id");
     if (other.address == server.address) section.refuse("address", "another server has the same address");
@@ -150,8 +159,9 @@ Agent read_agent(const fs::path& file, const toml::node& node) {
 }
 
 Config read_config(const fs::path& file, const toml::table& table) {
-  const Section section(
-      file, table, {"certificates", "witness", "memory", "page_cache", "packet_budget", "server", "agent"});
+  const Section section(file, table,
+                        {"certificates", "witness", "memory", "page_cache", "packet_budget", "preferred_site",
+                         "server", "agent"});
   Config config;
   config.certificates = section.required(&Section::path, "certificates");
   config.witness = section.path("witness").value_or(default_witness_folder());
@@ -161,6 +171,7 @@ Config read_config(const fs::path& file, const toml::table& table) {
   config.page_cache = section.flag("page_cache").value_or(config.page_cache);
   config.packet_budget = static_cast<uint32_t>(
       section.number("packet_budget", kLeastPacketBudget, kMostPacketBudget).value_or(0));
+  config.preferred_site = section.site("preferred_site").value_or("");
 
   const toml::array* servers = table["server"].as_array();
   if (servers == nullptr || servers->empty())
@@ -184,6 +195,8 @@ toml::table to_table(const Server& server) {
                     {"address", server.address},
                     {"data", server.data.string()}};
   if (!server.listen.empty() && server.listen != server.address) table.insert("listen", server.listen);
+  if (server.place.role != consensus::Role::voter) table.insert("role", name_of(server.place.role));
+  if (server.place.site != consensus::kMainSite) table.insert("site", server.place.site);
   if (!server.metrics.empty()) table.insert("metrics", server.metrics);
   return table;
 }
@@ -220,6 +233,7 @@ std::string to_toml(const Config& config) {
                     {"server", servers},
                     {"agent", to_table(config.agent)}};
   if (config.memory_bytes != 0) table.insert("memory", size_text(config.memory_bytes));
+  if (!config.preferred_site.empty()) table.insert("preferred_site", config.preferred_site);
   if (config.packet_budget != 0) table.insert("packet_budget", int64_t{config.packet_budget});
   if (!config.witness.empty() && config.witness != default_witness_folder()) {
     table.insert("witness", config.witness.string());

@@ -9,17 +9,27 @@ constexpr unsigned kMaxDoublings = 8;
 
 }  // namespace
 
-// A server with a damaged store lets the others try first. But its log may be the only one that can win.
+// A server without a sound store, or away from the preferred site, lets the others try first. But its log may
+// be the only one that can win.
 void RaftImpl::postpone_standing() {
   stand_at_ = now_ + options_.election_timeout + up_to(options_.election_jitter);
-  if (has_damaged_store()) stand_at_ += options_.election_timeout;
+  const Member* own = log_.membership().find(self_);
+  if (has_damaged_store() || is_arbiter_) {
+    stand_at_ += options_.election_timeout;
+  } else if (own != nullptr && own->site != log_.membership().preferred_site) {
+    stand_at_ += options_.election_jitter;
+  }
 }
 
 // A learner, or a server whose removal may not be committed, can have the only log that all would vote for.
 const Member* RaftImpl::own_seat() const {
-  const Member* own = log_.membership().find_any(self_);
+  const auto seat_in = [this](const Membership& membership) {
+    const Member* own = membership.find_any(self_);
+    return own != nullptr && own->is_elector() ? own : nullptr;
+  };
+  const Member* own = seat_in(log_.membership());
   const Index changed = log_.membership_index();
-  return own != nullptr || changed <= commit_ ? own : log_.membership_at(changed - 1).find_any(self_);
+  return own != nullptr || changed <= commit_ ? own : seat_in(log_.membership_at(changed - 1));
 }
 
 bool RaftImpl::may_stand() const {
@@ -55,7 +65,7 @@ void RaftImpl::start_election(Ballot ballot, bool admits_anew) {
 
 void RaftImpl::request_votes(Ballot ballot, Term term) {
   own_address_ = own_seat()->address;
-  for (const Member& member : log_.membership().everyone()) {
+  for (const Member& member : log_.membership().electors()) {
     if (member.id != self_) send(member.id, VoteRequest{ballot, term, log_.last()});
   }
 }

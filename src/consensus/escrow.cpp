@@ -27,7 +27,8 @@ void RaftImpl::tend_escrow(Leader& leader) {
     return;
   }
   // A keeper that hears of a new escrow throws away its deposits for the old.
-  if (!leader.wants_escrow || commit_ < leader.escrow_ended || !membership_settled(leader) ||
+  if (!leader.wants_escrow ||
+      commit_ < std::max({leader.escrow_ended, leader.term_start, log_.membership_index()}) ||
       !log_.membership().is_voter(self_))
     return;
 
@@ -39,11 +40,23 @@ void RaftImpl::tend_escrow(Leader& leader) {
   if (keepers.size() < needed) return;
   std::ranges::stable_sort(keepers, {},
                            [&](ServerId id) { return leader.followers.at(id).answers.unless_hung(now_); });
+  const std::vector<ServerId> rest(keepers.begin() + static_cast<ptrdiff_t>(needed), keepers.end());
   keepers.resize(needed);
+  // The quickest may all be at this site.
+  for (const ServerId next : rest) {
+    if (!are_enough_keepers(keepers)) keepers.back() = next;
+  }
+  if (!are_enough_keepers(keepers)) return;
   leader.escrow = {{term(), ++leader.escrows}, std::move(keepers)};
   for (const ServerId id : leader.escrow.keepers)
     leader.escrow.starts.push_back(leader.followers.at(id).nonce);
   leader.escrow_opened = now_;
+}
+
+bool RaftImpl::are_enough_keepers(const std::vector<ServerId>& keepers) const {
+  return are_enough(
+      planted(Bug::keep_at_one_site) ? Enough::to_agree : Enough::to_commit, log_.membership(),
+      [&](const Member& member) { return member.id == self_ || std::ranges::count(keepers, member.id) > 0; });
 }
 
 bool RaftImpl::can_keep(const Leader& leader, ServerId id) const {
@@ -54,12 +67,17 @@ bool RaftImpl::can_keep(const Leader& leader, ServerId id) const {
 
 bool RaftImpl::has_better_keepers(const Leader& leader) const {
   if (now_ < leader.escrow_opened + kShortestKeeping) return false;
-  Duration slowest{};
-  for (const ServerId id : leader.escrow.keepers)
-    slowest = std::max(slowest, leader.followers.at(id).answers.unless_hung(now_));
-  return std::ranges::any_of(leader.followers, [&](const auto& other) {
-    return other.second.answers.unless_hung(now_) * kSlowKeeperFactor + kSlowKeeperMargin < slowest &&
-           std::ranges::count(leader.escrow.keepers, other.first) == 0 && can_keep(leader, other.first);
+  const std::vector<ServerId>& keepers = leader.escrow.keepers;
+  const auto takes = [&](ServerId id) { return leader.followers.at(id).answers.unless_hung(now_); };
+  const ServerId slowest = std::ranges::max(keepers, {}, takes);
+  return std::ranges::any_of(leader.followers, [&](const auto& follower) {
+    const ServerId other = follower.first;
+    if (takes(other) * kSlowKeeperFactor + kSlowKeeperMargin >= takes(slowest) ||
+        std::ranges::count(keepers, other) > 0 || !can_keep(leader, other))
+      return false;
+    std::vector<ServerId> changed = keepers;
+    std::ranges::replace(changed, slowest, other);
+    return are_enough_keepers(changed);
   });
 }
 

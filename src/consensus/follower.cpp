@@ -1,7 +1,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "consensus/old_forcing.h"
 #include "consensus/raft_impl.h"
 
 namespace larch::consensus {
@@ -15,6 +14,10 @@ bool well_formed(const Append& append, Term term) {
     if (entry.membership && entry.membership->members.size() > kMaxMembers) return false;
     previous = entry.id();
   }
+  if (append.oldest &&
+      (!append.earliest || append.earliest->index < append.previous.index || append.earliest->term > term ||
+       append.earliest->membership.members.size() > kMaxMembers))
+    return false;
   return previous.term <= term;
 }
 
@@ -47,6 +50,7 @@ void RaftImpl::on(const Message& message, const Append& append) {
   Follower* const following = well_formed(append, term()) ? follow(message, append.sent) : nullptr;
   if (following == nullptr) return;
   Follower& follower = *following;
+  if (append.role) is_arbiter_ = append.role == Role::arbiter;
 
   if (contradicts_commit(append.previous, append.commit)) return;
   if (!log_.contains(append.previous)) return refuse(message, append, follower);
@@ -64,6 +68,7 @@ void RaftImpl::on(const Message& message, const Append& append) {
     become_verified({term(), append.voucher->through});
     follower.reported_synced = {};
   }
+  if (is_arbiter_) shed_log(append.stored);
   // Only from a leader that has shown that it has all that our store had.
   if (has_damaged_store() && follower.accepted >= delivered_ && may_fetch(append))
     start_fetch(message.from, delivered_);
@@ -88,11 +93,11 @@ bool RaftImpl::has_twin(Index index, uint32_t their_checksum) {
   return true;
 }
 
-// A copy of the leader's store replaces ours, and no entries are left to compare. Only the terms are.
-bool RaftImpl::copy_may_lose_writes(EntryId their_start) {
+// A copy of the leader's store replaces ours, and no entries are left to compare. Only terms and epochs are.
+bool RaftImpl::copy_may_lose_writes(EntryId their_start, const Epochs& their_epochs) {
   if (log_.id_at(commit_).term > their_start.term) {
     effects_.contradicted = commit_;
-  } else if (log_.last().index && was_forced_between(log_.last().term, their_start.term)) {
+  } else if (log_.last().index && their_epochs.may_have_lost(log_.last().term, their_start.term)) {
     effects_.contradicted = log_.last().index;
     effects_.by_forcing = true;
   }
@@ -119,9 +124,11 @@ bool RaftImpl::store_entries(const Append& append) {
 void RaftImpl::refuse(const Message& message, const Append& append, Follower& follower) {
   follower.mismatch = Mismatch{append.previous.index, log_.last_within(append.previous)};
   follower.reply_due = now_;
-  if (append.oldest && append.previous.index > commit_ && may_fetch(append) &&
-      !copy_may_lose_writes(append.previous))
-    start_fetch(message.from, append.previous.index);
+  if (!append.oldest || !append.earliest || append.previous.index <= commit_) return;
+  if (!(is_arbiter_ ? fetch_ == Fetch::none : may_fetch(append)) ||
+      copy_may_lose_writes(append.previous, append.earliest->membership.epochs))
+    return;
+  is_arbiter_ ? skip_to(*append.earliest) : start_fetch(message.from, append.previous.index);
 }
 
 void RaftImpl::answer_leader(Follower& follower) {

@@ -1,5 +1,4 @@
 #include <algorithm>
-#include <array>
 
 #include "base/planted.h"
 #include "consensus/raft_impl.h"
@@ -14,22 +13,6 @@ constexpr Duration kLateCommit = 250ms;
 constexpr Duration kPatienceWithLateCommits = 1s;
 constexpr Duration kBetweenTriesOfTheSilent = 60s;
 
-// The highest value that a quorum of the voters has reached, or else `none`.
-template <class T, class ValueOf>
-T reached_by_quorum(const Membership& membership, const Leader& leader, T none, T own, ValueOf value_of) {
-  std::array<T, kMaxMembers> values;
-  values.fill(none);
-  size_t count = 0;
-  for (const Member& member : membership.members) {
-    if (!member.voter) continue;
-    const auto follower = leader.followers.find(member.id);
-    values.at(count++) = follower == leader.followers.end() ? own : value_of(follower->second);
-  }
-  const auto decisive = values.begin() + membership.quorum() - 1;
-  std::nth_element(values.begin(), decisive, values.end(), std::greater());
-  return *decisive;
-}
-
 }  // namespace
 
 // NOLINTNEXTLINE(performance-unnecessary-value-param): the role that it came from ends here.
@@ -39,11 +22,14 @@ void RaftImpl::become_leader(Candidate winner) {
   poll_.reset();
   note_heir(self_, winner.admits_anew ? writes_.forcing().term : Term{});
   failed_elections_ = 0;
-  Leader& leader = role_.emplace<Leader>(Leader{
-      .term_start = log_.last().index + 1, .elected = now_, .earlier_leases_ended = winner.leases_ended});
+  Leader& leader = role_.emplace<Leader>(Leader{.term_start = log_.last().index + 1,
+                                                .elected = now_,
+                                                .earlier_leases_ended = winner.leases_ended,
+                                                .agreed = commit_,
+                                                .steady_from = now_ + kSteadyAfter});
   track_members(leader);
   repeat_bar_of_addition();
-  append(std::move(recovered));
+  append(std::move(recovered), winner.admits_anew ? forced_membership() : std::nullopt);
   if (log_.has_recovery_after(commit_) && !planted(Bug::recover_at_once))
     leader.commits_from = winner.leases_ended + recovery_.wait;
   if (!winner.admits_anew) {
@@ -58,6 +44,15 @@ void RaftImpl::become_leader(Candidate winner) {
     progress.voucher_entry = leader.term_start;
     progress.admitted_by_election = true;
   }
+}
+
+// For the first entry after a forced election, in which the suspended have voted too.
+std::optional<Membership> RaftImpl::forced_membership() const {
+  const Term forced = writes_.forcing().term;
+  if (forced <= log_.membership().epochs.current().term) return std::nullopt;
+  Membership next = log_.membership().reinstated();
+  next.epochs.begin(Epoch::Cause::forced_election, log_.last().index, forced, time_of_forced(forced));
+  return next;
 }
 
 Index RaftImpl::append(Payload payload, std::optional<Membership> membership) {
@@ -115,8 +110,8 @@ void RaftImpl::on(const Message& message, const AppendReply& reply) {
     advance_commit(*leader);
     extend_lease(*leader);
   } else if (!progress.verified && !progress.voucher_entry && !leader->transfer &&
-             hears_verified_quorum(*leader)) {
-    // Without that quorum it could not be admitted, and its forerunner may yet come back.
+             hears_verified(Enough::to_vouch, *leader)) {
+    // Without those it could not be admitted, and its forerunner may yet come back.
     progress.voucher_entry = append({});
     bar_forerunners(message.from, progress.voucher_entry);
   }
@@ -137,33 +132,47 @@ void RaftImpl::rewind(Progress& progress, const Mismatch& mismatch) {
 }
 
 void RaftImpl::advance_commit(Leader& leader) {
-  const Index agreed = reached_by_quorum(log_.membership(), leader, Index{}, verified() ? synced() : Index{},
-                                         [](const Progress& progress) { return progress.counted; });
-  if (agreed < leader.term_start || agreed <= commit_ || now_ < leader.commits_from) return;
-  const bool settles_membership = commit_ < log_.membership_index() && agreed >= log_.membership_index();
-  commit_ = agreed;
-  note_recovery_from_try();
-  tell_keepers_of_commit(leader);
-  writes_.note_committed(agreed);
+  if (now_ < leader.commits_from) return;
+  const auto held_by = [&](Enough enough) {
+    const Index held = reached(enough, leader, Index{}, verified() ? synced() : Index{},
+                               [](const Progress& progress) { return progress.counted; });
+    return held < leader.term_start ? Index{} : held;
+  };
+  const Membership& membership = log_.membership();
+  const Index agreed = held_by(Enough::to_agree);
+  const Index committed =
+      membership.spans_sites() && !planted(Bug::commit_at_one_site) ? held_by(Enough::to_commit) : agreed;
+  leader.vouched = std::max(leader.vouched,
+                            membership.vouchers() < membership.quorum() ? held_by(Enough::to_vouch) : agreed);
+  if (committed > commit_) {
+    commit_ = committed;
+    note_recovery_from_try();
+    tell_keepers_of_commit(leader);
+    writes_.note_committed(committed);
+  }
+  // If we were not, enough others have just taken an entry of this start.
+  if (leader.vouched) become_verified({term(), leader.term_start});
+  if (agreed <= leader.agreed) return;
+  const bool settles_membership =
+      leader.agreed < log_.membership_index() && agreed >= log_.membership_index();
+  leader.agreed = agreed;
   if (writes_.forcing().term) writes_.set_forcing({});  // A quorum is verified.
-  // If we were not, a quorum has just committed an entry of this start without us.
-  become_verified({term(), leader.term_start});
   if (settles_membership) track_members(leader);
 }
 
 void RaftImpl::extend_lease(Leader& leader) {
-  const Instant from = reached_by_quorum(log_.membership(), leader, kLongAgo, verified() ? now_ : kLongAgo,
-                                         [](const Progress& progress) { return progress.promised_from; });
+  const Instant from = reached(Enough::to_agree, leader, kLongAgo, verified() ? now_ : kLongAgo,
+                               [](const Progress& progress) { return progress.promised_from; });
   if (leader.lease_given_up || from == kLongAgo) return;
   leader.lease = std::max(leader.lease, from + options_.lease);
   promised_until_ = std::max(promised_until_, leader.lease);
   leases_end_ = std::max(leases_end_, leader.lease);
 }
 
-bool RaftImpl::hears_verified_quorum(const Leader& leader) const {
-  const Instant heard = reached_by_quorum(
-      log_.membership(), leader, kLongAgo, verified() ? now_ : kLongAgo,
-      [](const Progress& progress) { return progress.verified ? progress.last_reply : kLongAgo; });
+bool RaftImpl::hears_verified(Enough enough, const Leader& leader) const {
+  const Instant heard =
+      reached(enough, leader, kLongAgo, verified() ? now_ : kLongAgo,
+              [](const Progress& progress) { return progress.verified ? progress.last_reply : kLongAgo; });
   return heard > now_ - options_.election_timeout;
 }
 
@@ -172,7 +181,7 @@ bool RaftImpl::stalls_alone(const Leader& leader) {
   if (!disk_stalled()) return false;
   const Duration stall = now_ - writes_.busy_since();
   const auto others_do_better = [&](bool with_the_silent) {
-    return reached_by_quorum(log_.membership(), leader, false, false, [&](const Progress& progress) {
+    return reached(Enough::to_commit, leader, false, false, [&](const Progress& progress) {
       if (progress.last_reply <= now_ - options_.election_timeout)
         return with_the_silent && (stall >= kStallToTryTheSilent ||
                                    std::ranges::any_of(progress.seen_polling, [&](const auto& seen) {
@@ -222,13 +231,15 @@ bool RaftImpl::has_better_placed_follower(const Leader& leader) {
   const bool we_are_quick = verified() && synced() >= timed.index;
   for (const auto& [id, heir] : leader.followers) {
     // It may need our vote, and so our whole log.
-    if (!log_.membership().is_voter(id) || !is_quick(heir) || heir.next <= log_.last().index) continue;
+    if (!log_.membership().is_voter(id) || log_.membership().is_arbiter(id) || !is_quick(heir) ||
+        heir.next <= log_.last().index)
+      continue;
     const auto would_help = [&, heir_id = id](const Progress& progress) {
       if (is_heard(progress)) return is_quick(progress);
       const auto seen = progress.seen_polling.find(heir_id);
       return seen != progress.seen_polling.end() && seen->second > now_ - kPollIsNews;
     };
-    if (!reached_by_quorum(log_.membership(), leader, false, we_are_quick, would_help)) continue;
+    if (!reached(Enough::to_commit, leader, false, we_are_quick, would_help)) continue;
     tries_the_silent_from_ = kNever;
     gave_way_at_ = now_;
     return true;
@@ -242,14 +253,18 @@ void RaftImpl::note_recovery_from_try() {
 }
 
 bool RaftImpl::has_voucher(const Progress& progress) const {
-  return progress.admitted_by_election || (progress.voucher_entry && progress.voucher_entry <= commit_);
+  return progress.admitted_by_election ||
+         (progress.voucher_entry && progress.voucher_entry <= leading()->vouched);
 }
 
 // Followers that we can't vouch for don't count: they need an election that everybody takes part in.
-Instant RaftImpl::quorum_lost_at(const Leader& leader, const Membership& membership) const {
-  const Instant heard = reached_by_quorum(
-      membership, leader, kLongAgo, verified() ? now_ : kLongAgo, [&](const Progress& progress) {
-        return progress.verified || has_voucher(progress) ? progress.last_reply : kLongAgo;
+Instant RaftImpl::quorum_lost_at(const Leader& leader) const {
+  // A slow disk can make the vouching outlast our patience.
+  const bool will_vouch = log_.membership().is_steady && hears_verified(Enough::to_vouch, leader);
+  const Instant heard = reached(
+      Enough::to_agree, leader, kLongAgo, verified() || will_vouch ? now_ : kLongAgo,
+      [&](const Progress& progress) {
+        return progress.verified || will_vouch || has_voucher(progress) ? progress.last_reply : kLongAgo;
       });
   return std::max(heard, leader.elected) + options_.election_timeout + options_.election_jitter;
 }
@@ -271,6 +286,7 @@ void RaftImpl::lead(Leader& leader) {
   if (!stays_in_office(leader)) return step_down();
   if (commit_ < leader.term_start && due(leader.commits_from)) advance_commit(leader);
   finish_changes(leader);
+  if (is_arbiter_) pass_lead_on(leader);
   tend_escrow(leader);
   for (auto& [id, progress] : leader.followers) replicate(leader, id, progress);
 }
@@ -285,10 +301,10 @@ void RaftImpl::replicate(const Leader& leader, ServerId id, Progress& progress) 
          log_.bytes_between(progress.window_start, progress.next - 1) < options_.in_flight_bytes) {
     std::vector<Entry> entries = read(progress.backfill, progress.next, last, options_.append_bytes);
     if (entries.empty()) break;
-    send_append(id, progress, std::move(entries));
+    send_append(leader, id, progress, std::move(entries));
     progress.answers.on_sent(now_, progress.next - 1);
   }
-  if (progress.heartbeat_due <= now_) send_append(id, progress, {});
+  if (progress.heartbeat_due <= now_) send_append(leader, id, progress, {});
   due(progress.heartbeat_due);
   if (due(std::max(progress.beat_due, leader.elected + 2 * options_.heartbeat))) {
     send(id, Beat{now_.time_since_epoch()});
@@ -296,7 +312,8 @@ void RaftImpl::replicate(const Leader& leader, ServerId id, Progress& progress) 
   }
 }
 
-void RaftImpl::send_append(ServerId id, Progress& progress, std::vector<Entry> entries) {
+void RaftImpl::send_append(const Leader& leader, ServerId id, Progress& progress,
+                           std::vector<Entry> entries) {
   Append append{.previous = log_.id_at(progress.next - 1),
                 .entries = std::move(entries),
                 .commit = commit_,
@@ -304,6 +321,9 @@ void RaftImpl::send_append(ServerId id, Progress& progress, std::vector<Entry> e
                 .oldest = progress.probing && progress.next == log_.start().index + 1,
                 .checksum = log_.checksum_at(progress.next - 1),
                 .store = store_health()};
+  if (const Member* member = log_.membership().find_any(id)) append.role = member->role;
+  if (append.role == Role::arbiter) append.stored = held_by_stores(leader);
+  if (append.oldest) append.earliest = log_.earliest_position();
   if (!progress.verified && has_voucher(progress))
     append.voucher = Voucher{progress.nonce, progress.voucher_entry};
   progress.next = progress.next + append.entries.size();

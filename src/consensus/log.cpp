@@ -77,7 +77,7 @@ void Log::copy(Index first, Index last, std::vector<Entry>& into) const {
   into.reserve(into.size() + (last + 1 - first));
   for (Index index = first; index <= last; ++index) {
     Entry& entry = into.emplace_back(Entry{index, id_at(index).term, payloads_[index - oldest]});
-    if (!entry.payload.empty()) continue;
+    if (index > membership_index()) continue;
     if (auto found = memberships_.find(index); found != memberships_.end()) entry.membership = found->second;
   }
 }

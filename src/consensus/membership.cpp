@@ -49,6 +49,11 @@ size_t Membership::vouchers() const {
   return is_steady || planted(Bug::vouch_while_votes_change) ? (voters() + 1) / 2 : quorum();
 }
 
+bool Membership::has_suspended_voter() const {
+  return std::ranges::any_of(
+      members, [](const Member& member) { return member.is_suspended && member.role != Role::replica; });
+}
+
 bool Membership::spans_sites() const {
   const std::string* first = nullptr;
   return std::ranges::any_of(members, [&](const Member& member) {

@@ -118,6 +118,8 @@ struct Membership {
   size_t quorum() const;
   // So many voters include one of every quorum. Among an even number, that is fewer than a quorum.
   size_t vouchers() const;
+  // One that will get its vote back. Meanwhile no change makes the quorum smaller.
+  bool has_suspended_voter() const;
   // There are voters at several sites, so a write must reach two.
   bool spans_sites() const;
 

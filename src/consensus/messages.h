@@ -48,6 +48,13 @@ struct Voucher {
   LARCH_OPEN_FIELDS(nonce, through)
 };
 
+// How far the voters that have stores hold the log.
+struct Stored {
+  Index by_two;  // At two sites, if the voters span them.
+  Index by_all;
+  LARCH_OPEN_FIELDS(by_two, by_all)
+};
+
 // Without entries it is a heartbeat.
 struct Append {
   EntryId previous;
@@ -57,8 +64,11 @@ struct Append {
   bool oldest = false;  // The leader has nothing before `previous`: who lacks that needs a snapshot.
   std::optional<Voucher> voucher;
   uint32_t checksum = 0;  // Of the payload of `previous`. Zero if the leader has dropped that.
-  StoreHealth store = StoreHealth::sound;  // No other is worth copying.
-  LARCH_OPEN_FIELDS(previous, entries, commit, sent, oldest, voucher, checksum, store)
+  StoreHealth store = StoreHealth::sound;    // No other is worth copying.
+  std::optional<Role> role;                  // The receiver's, which its log may not show yet.
+  Stored stored;                             // To an arbiter.
+  std::optional<SnapshotPosition> earliest;  // With `oldest`. It is committed, and not before `previous`.
+  LARCH_OPEN_FIELDS(previous, entries, commit, sent, oldest, voucher, checksum, store, role, stored, earliest)
 };
 
 // A heartbeat that says nothing of the log, so that it may pass entries which are slow to arrive.

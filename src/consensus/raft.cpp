@@ -36,6 +36,8 @@ std::optional<Successor> Raft::readiest_successor(StoreHealth at_worst) const {
   return impl_->readiest_successor(at_worst);
 }
 
+std::optional<Successor> Raft::preferred_successor() const { return impl_->preferred_successor(); }
+
 Index Raft::stop_delivery() { return impl_->stop_delivery(); }
 
 void Raft::set_store_flawed(bool is_flawed) { impl_->set_store_flawed(is_flawed); }
@@ -61,9 +63,7 @@ size_t Raft::backlog_bytes() const {
 
 std::vector<Entry> Raft::take_committed(size_t max_bytes) { return impl_->take_committed(max_bytes); }
 
-SnapshotPosition Raft::position_at(Index index) const {
-  return {index, impl_->log().id_at(index).term, impl_->log().membership_at(index)};
-}
+SnapshotPosition Raft::position_at(Index index) const { return impl_->log().position_at(index); }
 
 Instant Raft::lease_until() const {
   const Instant lease = is_leader() ? impl_->leading()->lease : kLongAgo;
@@ -97,7 +97,11 @@ void Raft::drop_deposits(const std::function<bool(const Deposit&)>& is_settled) 
   impl_->writes().drop_deposits(is_settled);
 }
 
-Change Raft::add_member(ServerId id, const std::string& address) { return impl_->add_member(id, address); }
+Change Raft::add_member(ServerId id, const std::string& address, const Place& place) {
+  return impl_->add_member(id, address, place);
+}
+
+Change Raft::rearrange(const Membership& wanted) { return impl_->rearrange(wanted); }
 
 Change Raft::remove_member(ServerId id) { return impl_->remove_member(id); }
 
@@ -125,6 +129,12 @@ Term Raft::term() const { return impl_->term(); }
 bool Raft::is_leader() const { return impl_->leading() != nullptr; }
 
 ServerId Raft::leader() const { return impl_->leader(); }
+
+bool Raft::is_arbiter() const { return impl_->is_arbiter(); }
+
+ServerId Raft::serving_leader() const {
+  return is_arbiter() || membership().is_arbiter(leader()) ? ServerId{} : leader();
+}
 
 bool Raft::verified() const { return impl_->verified(); }
 

@@ -45,7 +45,7 @@ struct Report {
     bool sound = false;  // It could help to commit an entry now.
   };
 
-  std::string role;  // leader, follower, candidate, learner, unverified or outsider.
+  std::string role;  // leader, follower, candidate, learner, replica, arbiter, unverified or outsider.
   Term term;
   ServerId leader;
   Index first_index;
@@ -57,6 +57,9 @@ struct Report {
   StoreHealth store = StoreHealth::sound;
   std::string advice;  // For an operator; empty if all is well.
   std::vector<Peer> members;
+  std::string preferred_site;
+  std::vector<std::string> outlook;
+  Epoch epoch;
 };
 
 // While it is open, a request is safe once it is synced in the leader's log and deposited with every keeper.
@@ -116,6 +119,8 @@ class Raft {
   void set_applied(Index index);
   // On the leader: of the voters that could take over, the one that has applied the most, if there is one.
   std::optional<Successor> readiest_successor(StoreHealth at_worst = StoreHealth::flawed) const;
+  // The same among those at the preferred site whose stores are sound, and whose syncs are quick.
+  std::optional<Successor> preferred_successor() const;
   // Call after every burst of events and calls, take_committed and propose included.
   Effects poll(Instant now);
 
@@ -159,10 +164,13 @@ class Raft {
   // Of those whose requests have committed, or can no longer take effect.
   void drop_deposits(const std::function<bool(const Deposit&)>& is_settled);
 
-  // These three are idempotent: call again while the answer is `pending`.
-  // Adds a learner, which becomes a voter once it has caught up; `ok` comes then. Or changes an address.
-  Change add_member(ServerId id, const std::string& address);
-  // A leader that removes itself steps down when that commits. Raft never begins a transfer by itself.
+  // These four are idempotent: call again while the answer is `pending`.
+  // Adds a learner, which takes its role once it has caught up; `ok` comes then. Or changes an address.
+  Change add_member(ServerId id, const std::string& address, const Place& place = {});
+  // `wanted` is membership() with other roles and sites. `ok` comes once the votes match the roles. A leader
+  // keeps its own vote until it has handed over.
+  Change rearrange(const Membership& wanted);
+  // A leader that removes itself steps down when that commits. Only an arbiter begins a transfer by itself.
   Change remove_member(ServerId id);
   // Without a target, picks the best follower. Succeeds or ends with this server stepping down, unless the
   // target never catches up. `ok`: the target leads, or with no target some other server does.
@@ -180,8 +188,11 @@ class Raft {
   Nonce nonce() const;
   Term term() const;
   bool is_leader() const;
-  ServerId leader() const;  // None, if unknown.
-  bool verified() const;    // Else the host serves nothing.
+  // Then it hands out no entry, and its host serves nothing, even while it leads.
+  bool is_arbiter() const;
+  ServerId leader() const;          // None, if unknown.
+  ServerId serving_leader() const;  // For agents: none on an arbiter, or while one leads.
+  bool verified() const;            // Else the host serves nothing.
   Index last_index() const;
   Index synced_index() const;  // On this server's disk.
   Index commit_index() const;

@@ -23,6 +23,7 @@ RaftImpl::RaftImpl(ServerId self, const Options& options, const Recovered& disk,
       forgotten_votes_end_(now + lengthened_for_drift(options.vote_window)),
       promised_until_(now + options.election_timeout),
       leases_end_(now + lengthened_for_drift(options.lease)),
+      is_arbiter_(log_.membership().is_arbiter(self)),
       store_lost_(disk.store_is_lost) {
   LARCH_CHECK(options.lease <= shortened_for_drift(options.election_timeout));
   postpone_standing();

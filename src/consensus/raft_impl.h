@@ -8,6 +8,7 @@
 
 #include "consensus/answer_timer.h"
 #include "consensus/log.h"
+#include "consensus/quorums.h"
 #include "consensus/raft.h"
 #include "consensus/tally.h"
 #include "consensus/write_queue.h"
@@ -16,6 +17,7 @@
 namespace larch::consensus {
 
 inline constexpr Instant kLongAgo = Instant::min();
+inline constexpr Duration kSteadyAfter = 2s;  // Well beyond the pauses within one change of members.
 
 inline auto freshness(EntryId last) { return std::tuple(last.term, last.index); }
 
@@ -70,6 +72,9 @@ struct Leader {
   Index term_start;
   Instant elected;
   Instant earlier_leases_ended;
+  Index agreed;   // A quorum has it, so every later leader will. A commit may also need a second site.
+  Index vouched;  // Enough have it to vouch for a server by it.
+  Instant steady_from;
   std::map<ServerId, Progress> followers;
   std::optional<Transfer> transfer;
   bool lease_given_up = false;
@@ -136,12 +141,16 @@ class RaftImpl {
   Index append(Payload payload, std::optional<Membership> membership = std::nullopt);
   std::vector<ServerId> silent_followers(Duration patience) const;
 
-  // administration.cpp
-  Change add_member(ServerId id, const std::string& address);
+  // members.cpp
+  Change add_member(ServerId id, const std::string& address, const Place& place);
   Change remove_member(ServerId id);
-  Change transfer_leadership(Instant now, ServerId target);
+  Change rearrange(const Membership& wanted);
   bool wants_password() const;
   void add_password(uint64_t password);
+
+  // office.cpp
+  Change transfer_leadership(Instant now, ServerId target);
+  std::optional<Successor> preferred_successor() const;
   bool has_room_to_grow() const;
   std::optional<Successor> readiest_successor(StoreHealth at_worst) const;
 
@@ -161,6 +170,7 @@ class RaftImpl {
   Nonce nonce() const { return nonce_; }
   Term term() const { return writes_.state().term; }
   bool verified() const { return trust_ == Trust::verified; }
+  bool is_arbiter() const { return is_arbiter_; }
   const Log& log() const { return log_; }
   WriteQueue& writes() { return writes_; }
   Index commit() const { return commit_; }
@@ -177,6 +187,14 @@ class RaftImpl {
   };
 
   enum class Fetch { none, beside_delivery, in_place_of_delivery };
+
+  // The highest value that enough members have reached, if the leader has `own`.
+  template <class T, class ValueOf>
+  T reached(Enough enough, const Leader& leader, T none, T own, ValueOf value_of) const {
+    return reached_by(enough, log_.membership(), none, [&](const Member& member) -> T {
+      return member.id == self_ ? own : value_of(leader.followers.at(member.id));
+    });
+  }
 
   // raft_impl.cpp
   bool keeps_promises(const Promises& made, Index store) const;
@@ -225,7 +243,7 @@ class RaftImpl {
   void on(const Message& message, const Beat& beat);
   Follower* follow(const Message& message, Duration sent);
   bool has_twin(Index index, uint32_t their_checksum);
-  bool copy_may_lose_writes(EntryId their_start);
+  bool copy_may_lose_writes(EntryId their_start, const Epochs& their_epochs);
   bool store_entries(const Append& append);
   void refuse(const Message& message, const Append& append, Follower& follower);
   void answer_leader(Follower& follower);
@@ -235,26 +253,42 @@ class RaftImpl {
   void on(const Message& message, const AppendReply& reply);
   void rewind(Progress& progress, const Mismatch& mismatch);
   void lead(Leader& leader);
+  std::optional<Membership> forced_membership() const;
   void advance_commit(Leader& leader);
   void extend_lease(Leader& leader);
-  Instant quorum_lost_at(const Leader& leader, const Membership& membership) const;
-  bool hears_verified_quorum(const Leader& leader) const;
+  Instant quorum_lost_at(const Leader& leader) const;
+  bool hears_verified(Enough enough, const Leader& leader) const;
   bool stalls_alone(const Leader& leader);
   void time_commits(Leader& leader) const;
   bool has_better_placed_follower(const Leader& leader);
   void note_recovery_from_try();
   bool has_voucher(const Progress& progress) const;
   void replicate(const Leader& leader, ServerId id, Progress& progress);
-  void send_append(ServerId id, Progress& progress, std::vector<Entry> entries);
+  void send_append(const Leader& leader, ServerId id, Progress& progress, std::vector<Entry> entries);
 
-  // administration.cpp
+  // members.cpp
   void track_members(Leader& leader);
   bool membership_settled(const Leader& leader) const;
+  void change_to(Leader& leader, Membership next);
+  bool could_go_on_with(const Leader& leader, const Membership& next) const;
+  void finish_changes(Leader& leader);
+  std::optional<Member> next_step_of(const Leader& leader, const Member& member) const;
+  bool has_caught_up(const Leader& leader, ServerId id) const;
+  bool can_spare(const Leader& leader, const Member& unseated) const;
+  bool is_worth_suspending(const Leader& leader, ServerId id) const;
+
+  // arbiter.cpp
+  Stored held_by_stores(const Leader& leader) const;
+  void shed_log(Stored stored);
+  void skip_to(const SnapshotPosition& position);
+  void pass_lead_on(Leader& leader);
+
+  // office.cpp
   bool keeps_up(const Progress& progress, size_t lag_bytes) const;
   bool is_close_behind(const Progress& progress, size_t lag_bytes) const;
   bool is_sound(const Leader& leader, ServerId id) const;
-  bool has_sound_quorum_without(const Leader& leader, const Membership& membership, ServerId absent) const;
-  void finish_changes(Leader& leader);
+  bool are_sound(Enough enough, const Leader& leader, const Membership& membership,
+                 ServerId without = {}) const;
   bool can_take_over(ServerId id, const Progress& progress) const;
   void begin_transfer(Leader& leader, ServerId target);
   bool continue_transfer(Leader& leader);
@@ -265,6 +299,7 @@ class RaftImpl {
   // escrow.cpp
   void tend_escrow(Leader& leader);
   bool has_better_keepers(const Leader& leader) const;
+  bool are_enough_keepers(const std::vector<ServerId>& keepers) const;
   bool can_keep(const Leader& leader, ServerId id) const;
   void close_escrow(Leader& leader);
   void tell_keepers_of_commit(Leader& leader) const;
@@ -276,8 +311,8 @@ class RaftImpl {
   void load(Backfill& backfill, Index first, Index limit);
   bool may_fetch(const Append& append) const;
   void start_fetch(ServerId from, Index at_least);
-  bool delivers() const { return !store_lost_ && fetch_ != Fetch::in_place_of_delivery; }
-  bool has_damaged_store() const { return store_lost_ || store_flawed_; }
+  bool delivers() const { return !is_arbiter_ && !store_lost_ && fetch_ != Fetch::in_place_of_delivery; }
+  bool has_damaged_store() const { return !is_arbiter_ && (store_lost_ || store_flawed_); }
 
   // invariants.cpp
   void check(const Leader& leader, Invariants& rules) const;
@@ -317,6 +352,7 @@ class RaftImpl {
   LoadId last_load_tag_;
   Fetch fetch_ = Fetch::none;
   unsigned failed_fetches_ = 0;
+  bool is_arbiter_ = false;  // By the last leader's word, or at first by the log.
   bool store_lost_ = false;
   bool store_flawed_ = false;
   bool short_of_space_ = false;

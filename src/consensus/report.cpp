@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "consensus/layout.h"
 #include "consensus/raft_impl.h"
 
 namespace larch::consensus {
@@ -27,7 +28,10 @@ Report RaftImpl::report(Instant now) const {
                 .verified = verified(),
                 .known_bad = trust_ == Trust::known_bad,
                 .store = store_health(),
-                .advice = advice(now)};
+                .advice = advice(now),
+                .preferred_site = log_.membership().preferred_site,
+                .outlook = outlook_of(log_.membership()),
+                .epoch = log_.membership().epochs.current()};
   for (const Member& member : log_.membership().members) {
     Report::Peer peer{member};
     if (const Leader* leader = leading()) {
@@ -44,7 +48,9 @@ std::string RaftImpl::role_name() const {
   if (!verified()) return "unverified";
   const Member* own = log_.membership().find(self_);
   if (own == nullptr) return "outsider";
+  if (own->role == Role::replica && !own->is_new) return "replica";
   if (!own->voter) return "learner";
+  if (is_arbiter_) return "arbiter";
   return poll_ || std::holds_alternative<Candidate>(role_) ? "candidate" : "follower";
 }
 
@@ -53,12 +59,26 @@ std::string RaftImpl::advice(Instant now) const {
     return "A write to the log has stalled. This server leaves the lead to any that do better: check its "
            "disk.";
   const bool misses_lease = leading() != nullptr && leading()->lease_missed_since < now - options_.lease;
-  if (misses_lease || (!leader() && !has_damaged_store() && gave_way_at_ > now - options_.lease_patience)) {
+  if (misses_lease ||
+      (!leader() && !has_damaged_store() && !is_arbiter_ && gave_way_at_ > now - options_.lease_patience)) {
     return fmt::format(
         "The other servers' answers take over {} ms to reach this one, so as leader it answers reads late. "
         "Check the network between them.",
         options_.lease / 1ms);
   }
+  if (leading() != nullptr && leading()->timed.index && leading()->timed.index <= leading()->agreed &&
+      leading()->timed.index > commit_ && leading()->timed.began < now - options_.vote_window) {
+    return "Writes wait, since no voter at a second site takes them. Bring one back, or go on at this site "
+           "alone: "
+           "`larch member set ID... --role replica`.";
+  }
+  if (is_arbiter_ && short_of_space_) {
+    return "This arbiter's disk is nearly full. It keeps all the log that a missing voter or site lacks: "
+           "bring that "
+           "back or replace it, or enlarge the disk.";
+  }
+  if (is_arbiter_ && leading() != nullptr)
+    return "This arbiter leads, and so requests wait, until a voter has its log.";
   if (fetch_ != Fetch::none) {
     return fmt::format("This server{}, and is copying the leader's store.",
                        has_damaged_store() ? "'s store is damaged" : " is too far behind for the log");
@@ -77,6 +97,7 @@ std::string RaftImpl::advice(Instant now) const {
     return verified() ? "" : "This server's disk may be out of date. It counts again once it has caught up.";
   }
   const Membership& membership = log_.membership();
+  if (own_seat() == nullptr && membership.find(self_) != nullptr) return "This replica hears no leader.";
   if (own_seat() == nullptr) {
     return "This server knows of no cluster that it belongs to, and waits for a leader to call. "
            "If it is not a member, add it with `larch member add`.";
@@ -86,7 +107,7 @@ std::string RaftImpl::advice(Instant now) const {
   std::vector<ServerId> bad;
   size_t answering = 0;
   size_t trusted = 0;
-  for (const Member& member : membership.everyone()) {
+  for (const Member& member : membership.electors()) {
     const auto contact = contacts_.find(member.id);
     if (member.id != self_ &&
         (contact == contacts_.end() || contact->second.heard < now - options_.vote_window)) {
@@ -99,7 +120,7 @@ std::string RaftImpl::advice(Instant now) const {
     ++answering;
     if (trust == Trust::verified) ++trusted;
   }
-  if (trusted >= membership.quorum()) return "";
+  if (trusted >= membership.vouchers() && answering >= membership.quorum()) return "";
   if (could_be_quorum(membership, bad)) {
     return fmt::format(
         "Servers {} have lost data, and may have held the only copies of some writes, so no leader can be "

@@ -2,22 +2,27 @@
 
 #include <algorithm>
 
+#include "consensus/quorums.h"
+
 namespace larch::consensus {
 
 bool could_be_quorum(const Membership& membership, const std::vector<ServerId>& bad) {
+  const auto is_bad = [&](const Member& member) { return std::ranges::count(bad, member.id) > 0; };
+  if (membership.is_steady) return are_enough(Enough::to_agree, membership, is_bad);
   // The quorum may be of a membership that is one change further on. From an even number of voters, a
   // promotion leaves it as large as it was, and a removal makes it smaller.
   size_t voters = 0;
   size_t learners = 0;
-  for (const Member& member : membership.everyone()) {
-    if (std::ranges::count(bad, member.id) == 0) continue;
+  for (const Member& member : membership.electors()) {
+    if (!is_bad(member)) continue;
     if (membership.is_voter(member.id)) {
       ++voters;
     } else if (!member.is_new && membership.voters() % 2 == 0) {
       ++learners;
     }
   }
-  return voters >= least_quorum(membership.voters()) || voters + learners >= membership.quorum();
+  return (voters >= least_quorum(membership.voters()) && !membership.has_suspended_voter()) ||
+         voters + learners >= membership.quorum();
 }
 
 void Tally::add(const Vote& vote) {
@@ -27,7 +32,7 @@ void Tally::add(const Vote& vote) {
 
 bool Tally::unanimous(const Membership& membership) const {
   std::vector<ServerId> bad;
-  for (const Member& member : membership.everyone()) {
+  for (const Member& member : membership.electors()) {
     const auto vote = std::ranges::find(votes_, member.id, &Vote::voter);
     if (vote == votes_.end()) return false;
     if (vote->trust == Trust::known_bad) bad.push_back(member.id);
@@ -40,13 +45,17 @@ bool Tally::has_trusted_quorum(const Membership& membership, const Roll& roll) c
     return vote.trust == Trust::verified && roll.admits(vote.voter, vote.admission) &&
            membership.is_voter(vote.voter);
   });
-  return trusted >= membership.quorum();
+  return trusted >= membership.vouchers() && has_quorum(membership);
+}
+
+bool Tally::has_quorum(const Membership& membership) const {
+  return are_enough(Enough::to_agree, membership, [&](const Member& member) {
+    return std::ranges::count(votes_, member.id, &Vote::voter) > 0;
+  });
 }
 
 bool Tally::satisfies(const Membership& membership, const Forcing& forcing) const {
-  const size_t voters =
-      std::ranges::count_if(votes_, [&](const Vote& vote) { return membership.is_voter(vote.voter); });
-  return forcing.term && voters >= membership.quorum() &&
+  return forcing.term && has_quorum(membership.reinstated()) &&
          std::ranges::all_of(forcing.present, [&](ServerId id) {
            const auto vote = std::ranges::find(votes_, id, &Vote::voter);
            return vote != votes_.end() && vote->forced == forcing.term;

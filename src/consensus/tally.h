@@ -23,7 +23,7 @@ class Tally {
   void add(const Vote& vote);
   const std::vector<Vote>& votes() const { return votes_; }
 
-  // Everyone took part, and too few disks are known to be bad to have held a committed entry alone. That
+  // Every elector took part, and too few disks are known to be bad to have held a committed entry alone. That
   // includes learners and the one leaving: they may be voters in a membership that the candidate lacks.
   bool unanimous(const Membership& membership) const;
   // Any quorum that ever promised something includes a voter here who remembers it.
@@ -32,6 +32,8 @@ class Tally {
   bool satisfies(const Membership& membership, const Forcing& forcing) const;
 
  private:
+  bool has_quorum(const Membership& membership) const;
+
   std::vector<Vote> votes_;
 };
 

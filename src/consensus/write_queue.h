@@ -26,6 +26,7 @@ class WriteQueue {
   void drop_deposits(const std::function<bool(const Deposit&)>& is_settled);
   uint64_t written() const { return written_; }
 
+  void set_roster(const SnapshotPosition& position) { open().roster = Roster{position}; }
   void append(const Entry& entry);
   void discard_through(EntryId id);
   // The log now ends with `kept`, and the next entry appended replaces what followed it.

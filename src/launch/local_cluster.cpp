@@ -23,6 +23,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr unsigned kDefaultServers = 3;
+constexpr unsigned kDefaultServersAtThreeSites = 5;
 constexpr uint16_t kDefaultPort = 7400;
 // Once there is a leader. A server that is being rebuilt may take far longer.
 constexpr Duration kWaitForFollowers = 5s;
@@ -40,24 +41,48 @@ std::optional<uint16_t> port_after(std::optional<uint16_t> first, size_t count) 
 
 std::string loopback(std::optional<uint16_t> port) { return port ? fmt::format("127.0.0.1:{}", *port) : ""; }
 
+std::vector<consensus::Place> places_in(const LocalCluster& cluster) {
+  using consensus::Role;
+  const bool has_three_sites = cluster.standby && cluster.arbiter;
+  const size_t votes =
+      cluster.servers.value_or(has_three_sites ? kDefaultServersAtThreeSites : kDefaultServers);
+  std::vector<consensus::Place> places(votes);
+  if (has_three_sites) {
+    for (size_t index = votes / 2; index < votes; ++index) places[index].site = "standby";
+    places.back().site = "third";
+  } else if (cluster.standby) {
+    places.resize(2 * votes, {Role::replica, "standby"});
+  }
+  if (cluster.arbiter) places.back().role = Role::arbiter;
+  return places;
+}
+
 config::Config new_config(const LocalCluster& cluster) {
   config::Config config{.certificates = cluster.folder / "certs",
                         .witness = config::default_witness_folder()};
-  for (unsigned count = 0; count < cluster.servers.value_or(kDefaultServers); ++count) {
+  for (const consensus::Place& place : places_in(cluster)) {
+    const size_t count = config.servers.size();
     config.servers.push_back(
         {.id = ServerId{count + 1},
          .address = loopback(port_after(cluster.first_port.value_or(kDefaultPort), count)),
-         .data = cluster.folder / fmt::format("server-{}", count + 1)});
+         .data = cluster.folder / fmt::format("server-{}", count + 1),
+         .place = place});
   }
   return config;
 }
 
 config::Config kept_config(const LocalCluster& cluster) {
   config::Config config = config::load(config_file(cluster));
-  if (cluster.servers.value_or(config.servers.size()) != config.servers.size()) {
-    throw std::runtime_error(
-        fmt::format("{} holds a cluster of {} servers", cluster.folder.string(), config.servers.size()));
-  }
+  const auto count = [&](auto test) -> size_t {
+    return std::ranges::count_if(config.servers, test, &config::Server::place);
+  };
+  const size_t votes = count([](const auto& place) { return place.role != consensus::Role::replica; });
+  if (cluster.servers.value_or(votes) != votes)
+    throw std::runtime_error(fmt::format("{} holds a cluster of {} servers", cluster.folder.string(), votes));
+  if (cluster.standby && count([](const auto& place) { return place.site != consensus::kMainSite; }) == 0)
+    throw std::runtime_error(cluster.folder.string() + " holds a cluster without a standby");
+  if (cluster.arbiter && count([](const auto& place) { return place.role == consensus::Role::arbiter; }) == 0)
+    throw std::runtime_error(cluster.folder.string() + " holds a cluster without an arbiter");
   const uint16_t port = net::parse_address(config.servers.front().address).port;
   if (cluster.first_port.value_or(port) != port) {
     log::warning("this cluster keeps the ports that it was formed with, from {}", port);
@@ -141,8 +166,12 @@ class Supervisor {
       const Child& child =
           spawn(cluster, config::certificate_name(server.id),
                 {"server", "--config", config_file(cluster), "--id", std::to_string(server.id.value)});
-      manifest["servers"].push_back(
-          {{"id", server.id.value}, {"pid", child.pid()}, {"argv", child.argv()}, {"data", server.data}});
+      manifest["servers"].push_back({{"id", server.id.value},
+                                     {"pid", child.pid()},
+                                     {"argv", child.argv()},
+                                     {"data", server.data},
+                                     {"site", server.place.site},
+                                     {"role", name_of(server.place.role)}});
     }
     for (unsigned agent = 0; agent < cluster.agents; ++agent) {
       const fs::path file = config_file(cluster, agent);
@@ -172,7 +201,10 @@ class Supervisor {
       }
       if (!status.leader) continue;
       led_since = std::min(led_since, now);
-      if (status.sound_voters() < status.voters() && now - led_since < kWaitForFollowers) continue;
+      const bool lacks_member = std::ranges::any_of(status.servers, [](const admin::ServerStatus& server) {
+        return server.voter.has_value() && !server.sound;
+      });
+      if (lacks_member && now - led_since < kWaitForFollowers) continue;
       if (std::ranges::all_of(sockets_, net::is_served)) return true;
     }
     return false;

@@ -10,7 +10,9 @@ namespace larch::launch {
 // A whole cluster on loopback, in one folder. What is left unset is taken from the folder's last run.
 struct LocalCluster {
   std::filesystem::path folder;
-  std::optional<unsigned> servers;
+  std::optional<unsigned> servers;  // That vote.
+  bool standby = false;  // A second site: as many replicas, or with an arbiter, half of the voters.
+  bool arbiter = false;  // The last of those that vote.
   unsigned agents = 1;
   std::optional<uint16_t> first_port;
   std::optional<uint64_t> memory_bytes;

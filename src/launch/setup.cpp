@@ -5,6 +5,7 @@
 #include <map>
 
 #include "admin/certificates.h"
+#include "consensus/layout.h"
 #include "net/tls/authority.h"
 #include "storage/data_folder.h"
 
@@ -66,11 +67,17 @@ std::vector<fs::path> make_certificates(const config::Config& config, const Cert
 }
 
 consensus::Membership founders_of(const config::Config& config) {
-  if (config.servers.size() != 3 && config.servers.size() != 5) {
-    throw std::runtime_error("a cluster is formed of 3 or 5 servers");
+  consensus::Membership founders{.preferred_site = config.preferred_site};
+  for (const config::Server& server : config.servers) {
+    const auto& [role, site] = server.place;
+    founders.members.push_back({.id = server.id,
+                                .address = server.address,
+                                .voter = role != consensus::Role::replica,
+                                .role = role,
+                                .site = site});
   }
-  consensus::Membership founders;
-  for (const config::Server& server : config.servers) founders.members.push_back({server.id, server.address});
+  if (founders.preferred_site.empty()) prefer_a_site_with_a_voter(founders);
+  if (const std::string flaw = flaw_in_founders(founders); !flaw.empty()) throw std::runtime_error(flaw);
   return founders;
 }
 

@@ -23,7 +23,7 @@ struct CertificateOrder {
 std::vector<std::filesystem::path> make_certificates(const config::Config& config,
                                                      const CertificateOrder& order = {});
 
-// All the servers of the configuration. Throws unless they are 3 or 5.
+// All the servers of the configuration. Throws if their roles and sites make no sense.
 consensus::Membership founders_of(const config::Config& config);
 
 // Throws if this machine remembers the server from a working cluster. Its new folder would then count as

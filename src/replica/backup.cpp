@@ -118,6 +118,8 @@ std::vector<Source> sources_among(const std::vector<admin::Answer>& answers, Ser
   const Index needed = options.allow_stale ? Index{} : least_entry_of_a_backup(answers);
   if (options.source) return {{options.source, needed}};
   admin::ClusterStatus cluster = admin::summarize(answers);
+  if (!std::ranges::all_of(cluster.servers, &admin::ServerStatus::is_arbiter))
+    std::erase_if(cluster.servers, std::mem_fn(&admin::ServerStatus::is_arbiter));
   Index furthest;
   for (const admin::ServerStatus& server : cluster.servers) {
     if (server.verified) furthest = std::max(furthest, server.applied_index);
@@ -130,7 +132,8 @@ std::vector<Source> sources_among(const std::vector<admin::Answer>& answers, Ser
     const auto health = server.counters.find("store_health");
     const bool has_sound_store = health == server.counters.end() || health->second == 0;
     return std::tuple(server.reachable, cluster.leader && server.verified, reach(server), server.verified,
-                      has_sound_store, server.id == previous, server.voter.value_or(false),
+                      has_sound_store, server.id == previous,
+                      server.sound && server.has_role(consensus::Role::replica), server.voter.value_or(false),
                       server.id != cluster.leader, server.applied_index);
   });
   std::vector<Source> sources;
@@ -216,9 +219,8 @@ uint64_t copy_first_sound(admin::Client& client, std::vector<Source> sources, co
 }
 
 // The new authority's date is a time on which all founders agree.
-Fence fence_after_every_earlier_cluster(const config::Config& config) {
-  return state::fence_beyond(
-      std::chrono::floor<std::chrono::seconds>(net::issue_time_of(config.admin_tls().authority)));
+std::chrono::sys_seconds founding_time(const config::Config& config) {
+  return std::chrono::floor<std::chrono::seconds>(net::issue_time_of(config.admin_tls().authority));
 }
 
 }  // namespace
@@ -256,6 +258,10 @@ void restore_server(const Archive& archive, const Point& point, const config::Co
         "these are the certificates of the cluster that was backed up, whose servers could then join the new "
         "one; make new certificates in an empty folder with `larch init`");
   }
+  if (config.server(id).place.role == consensus::Role::arbiter) {
+    throw std::runtime_error(fmt::format(
+        "server {} is an arbiter, and needs no data: just start it on an empty folder", id.value));
+  }
   launch::check_never_ran(config, id);
   net::raise_descriptor_limit();
   const consensus::Membership founders = launch::founders_of(config);
@@ -265,8 +271,11 @@ void restore_server(const Archive& archive, const Point& point, const config::Co
         storage::RocksStore store(into, {.memory_bytes = memory_of(config, id)});
         Replay(store).run_to(archive, point);
         consensus::SnapshotPosition position = storage::position_of(store.bookmark());
-        position.membership = founders;
-        const Fence fence = fence_after_every_earlier_cluster(config);
+        consensus::Epochs epochs = std::exchange(position.membership, founders).epochs;
+        epochs.begin(consensus::Epoch::Cause::restore, position.index, position.term + 1,
+                     founding_time(config));
+        position.membership.epochs = std::move(epochs);
+        const Fence fence = state::fence_beyond(founding_time(config));
         // Cluster time is the sum of every entry's microseconds, so two histories differ in it.
         const auto clock = state::Rows(store).only<state::ClusterTime>(state::Table::clock);
         const std::string origin =

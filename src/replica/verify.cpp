@@ -20,7 +20,8 @@ admin::ClusterStatus await_catching_up(admin::Client& client) {
   for (const admin::ServerStatus& server : cluster.servers)
     committed = std::max(committed, server.commit_index);
   const auto behind = [&](const admin::ServerStatus& server) {
-    return server.reachable && server.voter.has_value() && server.applied_index < committed;
+    return server.reachable && server.voter.has_value() && !server.is_arbiter() &&
+           server.applied_index < committed;
   };
   const Instant deadline = BootClock::now() + kTimeToCatchUp;
   while (std::ranges::any_of(cluster.servers, behind) && BootClock::now() < deadline) {
@@ -59,7 +60,7 @@ Comparison compare_replicas(const config::Config& config, Duration timeout) {
   std::vector<std::future<Comparison::Replica>> digests;
   for (const admin::ServerStatus& server : cluster.servers) {
     const bool known_to_be_no_member = cluster.leader && !server.voter.has_value();
-    if (known_to_be_no_member) continue;
+    if (known_to_be_no_member || server.is_arbiter()) continue;
     digests.push_back(std::async(std::launch::async, digest_of, std::cref(config), server, mark, timeout));
   }
   Comparison comparison;

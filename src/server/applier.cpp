@@ -29,7 +29,7 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
   for (const consensus::Entry& entry : entries) {
     LARCH_CHECK(entry.index == position_.index + 1);
     const bool starts_term = entry.term != position_.term;
-    const bool follows_forcing = consensus::was_forced_between(position_.term, entry.term);
+    const auto forced_at = forcing_begun_by(entry);
     if (starts_term) inherited_clear_caches_ = caches_clear_;
     position_.index = entry.index;
     position_.term = entry.term;
@@ -39,7 +39,7 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
     short_terms_.on_entry(starts_term, decoded.elapsed);
     if (!entry.payload.empty()) caches_clear_ = decoded.caches_clear;
     decoded.starts_term = starts_term;
-    if (follows_forcing) decoded.forced_at = consensus::time_of_forced(entry.term);
+    decoded.forced_at = forced_at;
     machine_.apply(std::move(decoded), {entry.index, codec::encode(position_)});
     bytes += weight_of(entry);
   }
@@ -59,6 +59,16 @@ bool Applier::flush() {
   if (planted(Bug::catch_up_unflushed)) return true;
   store_.start_flush();
   return store_.durable_index() >= position_.index;
+}
+
+std::optional<std::chrono::sys_seconds> Applier::forcing_begun_by(const consensus::Entry& entry) const {
+  // A restore begins its epoch in the store, so any that an entry begins has cut sessions off from their
+  // past.
+  if (entry.membership && entry.membership->epochs != position_.membership.epochs)
+    return std::chrono::sys_seconds(entry.membership->epochs.current().time);
+  if (machine_.format() < state::kFormat6 && consensus::was_forced_between(position_.term, entry.term))
+    return consensus::time_of_forced(entry.term);
+  return std::nullopt;
 }
 
 void Applier::pace_flushes(size_t entries, size_t bytes) {

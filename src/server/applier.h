@@ -47,6 +47,7 @@ class Applier {
   bool flush();
 
  private:
+  std::optional<std::chrono::sys_seconds> forcing_begun_by(const consensus::Entry& entry) const;
   void pace_flushes(size_t entries, size_t bytes);
 
   state::Store& store_;

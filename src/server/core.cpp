@@ -151,7 +151,9 @@ void Core::on_raft_frame(Instant now, wire::ConnectionId connection, const wire:
   if (!peers_.leads_to(connection, from)) return raft_.on_unproven(message);
   peers_.heard_from(from);
   if (frame.clock) clocks_.on_reading(from, *frame.clock);
+  const bool had_no_log = !raft_.last_index();
   raft_.on_message(now, std::move(message));
+  if (had_no_log && raft_.last_index()) gatekeeper_.on_log_begun(frame.origin);
   expel(now, gatekeeper_.heed(from));
   follow_raft(now);
 }
@@ -178,6 +180,9 @@ void Core::on_relayed(Instant now, wire::ConnectionId connection, const wire::Re
 void Core::on_unreachable(Instant now, wire::ConnectionId connection, const wire::Unreachable& complaint) {
   const ServerId from = gatekeeper_.server_of(connection);
   if (!leader_ || complaint.term != leader_->term() || !peers_.leads_to(connection, from)) return;
+  // A replica's bad link must not cost the voters a handover.
+  if (const consensus::Member* member = raft_.membership().find(from); member && !member->is_elector())
+    return;
   const std::optional<ServerId> successor = reach_watch_.on_complaint(now, from, complaint.attachments);
   if (!successor) return;
   log::warning("server {} can't reach this process at {}: handing over. Check that address, and the firewall",
@@ -245,7 +250,7 @@ void Core::follow_raft(Instant now) {
     leader_->detach_all();
     host_.discard(std::move(leader_));  // It may hold a million ranges.
   }
-  if (!leader_ && raft_.is_leader()) {
+  if (!leader_ && raft_.is_leader() && !raft_.is_arbiter()) {
     log::info("leading term {}", raft_.term().value);
     ++counters_.terms_led;
     disk_watch_.on_new_term();
@@ -259,7 +264,7 @@ void Core::follow_raft(Instant now) {
 
 void Core::publish_directory(Instant now) {
   if (!directory_.update(now)) return;
-  const bool follows = raft_.leader() && !raft_.is_leader();
+  const bool follows = raft_.serving_leader() && !raft_.is_leader();
   relay_.set_leader(raft_.term(), follows ? raft_.address_of(raft_.leader()) : "");
 }
 
@@ -321,6 +326,14 @@ void Core::watch_disk(Instant now) {
   }
 }
 
+void Core::watch_sites(Instant now) {
+  commit_times_.note(now, raft_.commit_index());
+  const std::optional<ServerId> heir = site_watch_.poll(now, raft_, applied_);
+  if (!heir) return;
+  log::info("handing over to server {}, a voter at the preferred site", heir->value);
+  transfer_leadership(now, *heir);
+}
+
 Instant Core::carry_out(Instant now, consensus::Effects effects) {
   if (effects.contradicted && effects.by_twin) {
     host_.stop(fmt::format(
@@ -349,6 +362,7 @@ Instant Core::carry_out(Instant now, consensus::Effects effects) {
                     raft_.leader().value, effects.contradicted->value));
     return kNever;
   }
+  if (effects.write && effects.write->roster) effects.write->roster->origin = gatekeeper_.origin();
   if (effects.write) host_.write_log(std::move(*effects.write));
   for (const consensus::Message& message : effects.messages)
     peers_.send(now, message, gatekeeper_.origin(), clocks_.reading_for(message.to));
@@ -364,6 +378,7 @@ Instant Core::poll(Instant now) {
   if (leader_) wake = std::min(wake, leader_->poll(now));
   if (raft_.wants_password()) raft_.add_password(host_.draw_secret());
   watch_disk(now);
+  watch_sites(now);
   const Index committed = raft_.commit_index();
   const bool could_propose = raft_.can_propose();
   const LeaderTerm* const led_by = leader_.get();
@@ -385,6 +400,11 @@ Health Core::health(Instant now) const {
                 format_};
   if (const std::string foreign = gatekeeper_.advice(now); !foreign.empty()) health.raft.advice = foreign;
   const state::Standing& standing = gatekeeper_.standing();
+  health.is_arbiter = raft_.is_arbiter();
+  for (const consensus::Report::Peer& peer : health.raft.members) {
+    if (raft_.is_leader() && peer.member.role == consensus::Role::replica && !peer.member.is_new)
+      health.replica_lag = std::max(health.replica_lag, commit_times_.lag_of(now, peer.match));
+  }
   health.unreached = peers_.unreached();
   health.archives = standing.archives.size();
   if (health.archives > 0 && options_.wall_clock != nullptr)

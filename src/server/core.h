@@ -4,7 +4,9 @@
 #include <memory>
 
 #include "server/admin/admin_service.h"
+#include "server/admin/commit_times.h"
 #include "server/admin/disk_watch.h"
+#include "server/admin/site_watch.h"
 #include "server/directory_publisher.h"
 #include "server/escrow/escrow_keeper.h"
 #include "server/leader/leader_term.h"
@@ -62,6 +64,7 @@ class Core final : public wire::Endpoint {
   void give_way_if_behind(Instant now);
   void give_way_if_damaged(Instant now);
   void watch_disk(Instant now);
+  void watch_sites(Instant now);
   Instant carry_out(Instant now, consensus::Effects effects);
 
   consensus::Raft& raft_;
@@ -81,6 +84,8 @@ class Core final : public wire::Endpoint {
   std::unique_ptr<LeaderTerm> leader_;
   DiskWatch disk_watch_;
   ReachWatch reach_watch_;
+  SiteWatch site_watch_;
+  CommitTimes commit_times_;
   DirectoryPublisher directory_{raft_, transport_};
 
   Index applied_;

@@ -14,14 +14,15 @@ void DirectoryPublisher::add(wire::ConnectionId agent) {
 }
 
 bool DirectoryPublisher::update(Instant now) {
-  if (directory_.term == raft_.term() && directory_.leader == raft_.leader() &&
+  if (directory_.term == raft_.term() && directory_.leader == raft_.serving_leader() &&
       members_ == raft_.membership())
     return false;
   const bool led = directory_.leader == raft_.self();
   members_ = raft_.membership();
-  directory_ = {raft_.self(), raft_.term(), raft_.leader(), {}, raft_.nonce().value};
-  for (const consensus::Member& member : members_.members)
-    directory_.servers.push_back({member.id, member.address});
+  directory_ = {raft_.self(), raft_.term(), raft_.serving_leader(), {}, raft_.nonce().value};
+  for (const consensus::Member& member : members_.members) {
+    if (member.has_store()) directory_.servers.push_back({member.id, member.address});
+  }
   due_ = std::min(due_, directory_.leader || led ? now : now + kLeaderlessDelay);
   poll(now);
   return true;

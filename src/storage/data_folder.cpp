@@ -13,6 +13,7 @@
 #include "storage/checkpoint/checkpoint.h"
 #include "storage/checkpoint/mending.h"
 #include "storage/files/sealed.h"
+#include "storage/files/stop.h"
 
 namespace larch::storage {
 namespace fs = std::filesystem;
@@ -190,7 +191,7 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
   } else {
     try {
       if (check_identity(folder_, identity) < kFormat) write_identity(folder_, identity);
-      open_parts();
+      open_parts(identity.server);
     } catch (const Damaged& damage) {
       log::error("{} is damaged: {}. Its files go to {}, and this server will get its data from the others",
                  folder_.string(), damage.what(), (folder_ / kSetAside).string());
@@ -205,6 +206,11 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
 }
 
 void DataFolder::write_log(std::span<const consensus::WriteBatch> batches) {
+  for (const consensus::WriteBatch& batch : batches) {
+    if (!batch.roster) continue;
+    has_lost_store_ = true;
+    or_stop(folder_ / kRoster, [&] { write_roster(batch.roster->position, batch.roster->origin); });
+  }
   log_->write(batches);
   for (const consensus::WriteBatch& batch : batches) {
     if (batch.hard_state) note_state(*batch.hard_state);
@@ -223,14 +229,17 @@ void DataFolder::note_if_whole() {
 }
 
 void DataFolder::keep_roster(const consensus::SnapshotPosition& position, uint64_t origin) {
-  if (has_lost_store_ ||
-      (roster_ && roster_->position.membership == position.membership && roster_->origin == origin))
-    return;
+  if (!has_lost_store_) write_roster(position, origin);
+}
+
+void DataFolder::write_roster(const consensus::SnapshotPosition& position, uint64_t origin) {
+  const std::lock_guard lock(roster_mutex_);
+  if (roster_ && roster_->position.membership == position.membership && roster_->origin == origin) return;
   roster_ = {position, origin};
   write_sealed(folder_ / kRoster, codec::encode(*roster_));
 }
 
-void DataFolder::open_parts() {
+void DataFolder::open_parts(ServerId self) {
   make_room_to_open(folder_, checkpoints_folder());
   log_ = std::make_unique<Log>(folder_ / kLog, options_.log, witness_.get(), recovered_);
   roster_ = read_roster(folder_);
@@ -240,7 +249,8 @@ void DataFolder::open_parts() {
     give_up_store(damage);
   }
   // An empty store is as good as any, for as long as the log is whole.
-  has_lost_store_ = recovered_.store.index < recovered_.start.index;
+  has_lost_store_ = recovered_.store.index < recovered_.start.index ||
+                    (roster_ && roster_->position.membership.is_arbiter(self));
   if (!has_lost_store_) return;
   if (!roster_) throw Damaged(fmt::format("it has neither a store nor a file named {}", kRoster));
   recovered_.store = roster_->position;
@@ -283,7 +293,7 @@ void DataFolder::start_empty(const Identity& identity) {
   create_empty_store(folder_);
   finish_creating(folder_, identity, {.hard_state = consensus::HardState{.known_bad = true}});
   recovered_ = {.known_bad = true};
-  open_parts();
+  open_parts(identity.server);
 }
 
 Path DataFolder::revocations_file() const { return folder_ / kRevocations; }

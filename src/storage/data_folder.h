@@ -3,6 +3,7 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <string>
 
 #include "base/threads/mutex.h"
@@ -75,7 +76,8 @@ class DataFolder {
  private:
   static constexpr const char* kIncoming = "incoming";
 
-  void open_parts();
+  void write_roster(const consensus::SnapshotPosition& position, uint64_t origin);
+  void open_parts(ServerId self);
   void open_store();
   void give_up_store(const Damaged& damage);
   void note_state(const consensus::HardState& durable);
@@ -90,6 +92,7 @@ class DataFolder {
   std::unique_ptr<WitnessFile> witness_;
   std::unique_ptr<Log> log_;
   consensus::Recovered recovered_;
+  std::mutex roster_mutex_;  // An arbiter's comes with the log's writes.
   std::optional<consensus::Roster> roster_;
   std::atomic<bool> has_lost_store_ = false;
   std::atomic<bool> log_has_been_whole_ = false;

@@ -1,6 +1,7 @@
 #include "sim/faults.h"
 
 #include <algorithm>
+#include <span>
 
 namespace larch::sim {
 
@@ -28,6 +29,10 @@ Faults::Faults(World& world)
                                    {"transfers", &Faults::transfer},
                                    {"transfers that time out", &Faults::spoil_transfer},
                                    {"membership changes", &Faults::change_members},
+                                   {"changes of roles and sites", &Faults::rearrange},
+                                   {"lost sites", &Faults::lose_site},
+                                   {"split sites", &Faults::split_sites},
+                                   {"reboots beside dead servers", &Faults::reboot_beside_the_dead},
                                    {"agent or client crashes", &Faults::crash_application, true},
                                    {"agent or client pauses", &Faults::pause_application, true},
                                    {"thin links", &Faults::thin_links},
@@ -328,9 +333,22 @@ void Faults::fill_disks() {
   }
 }
 
+bool Faults::changes_votes() const {
+  return std::ranges::any_of(mix_, [](const Kind& kind) {
+    return kind.strike == &Faults::change_members || kind.strike == &Faults::rearrange;
+  });
+}
+
 bool Faults::may_spoil_disk_of(const ServerProcess& server) {
-  const bool shrinks = std::ranges::count(mix_, &Faults::change_members, &Kind::strike) > 0;
-  const auto tolerated = static_cast<int64_t>(shrinks ? 1 : world_.setup().servers / 2);
+  const Setup& setup = world_.setup();
+  const auto founders = std::span(setup.places).first(std::min(setup.servers, setup.places.size()));
+  const size_t votes =
+      setup.servers - std::ranges::count(founders, consensus::Role::replica, &consensus::Place::role);
+  const auto tolerated = static_cast<int64_t>(changes_votes() ? 1 : votes / 2);
+  // An arbiter that has lost its disk has only the end of the log again, which a store must reach.
+  if (std::ranges::count(founders, consensus::Role::arbiter, &consensus::Place::role) > 0 &&
+      !has_heir(server))
+    return false;
   return std::ranges::count_if(world_.servers(), [&](ServerProcess& other) {
            return other.id() != server.id() && &other == &world_.server(other.id()) && other.owes_data();
          }) < tolerated;
@@ -377,9 +395,12 @@ void Faults::swap_disk() {
   server.swap_folder(folder);
 }
 
-// Another voter has a sound store, and the others' logs reach back to its log.
 bool Faults::has_heir_to_store_of(const ServerProcess& server) {
-  if (std::ranges::count(mix_, &Faults::change_members, &Kind::strike) > 0) return may_spoil_disk_of(server);
+  return changes_votes() ? may_spoil_disk_of(server) : has_heir(server);
+}
+
+// Another voter has a sound store, and the others' logs reach back to its log.
+bool Faults::has_heir(const ServerProcess& server) {
   return std::ranges::any_of(world_.servers(), [&](ServerProcess& heir) {
     const MemoryLog& log = heir.folder().log;
     const auto reaches_back = [&](ServerProcess& other) {
@@ -388,7 +409,9 @@ bool Faults::has_heir_to_store_of(const ServerProcess& server) {
       return !other.folder().store_is_flawed &&
              (start.index <= log.start.index || (!same.empty() && same.front().id() == start));
     };
-    return heir.id() != server.id() && heir.in_service() && !heir.owes_data() &&
+    const consensus::Member* member = world_.log().membership().find(heir.id());
+    return member != nullptr && member->role == consensus::Role::voter && member->is_seated() &&
+           heir.id() != server.id() && heir.in_service() && !heir.owes_data() &&
            std::ranges::all_of(world_.servers(), reaches_back);
   });
 }

@@ -72,6 +72,12 @@ class Faults {
   void spoil_transfer();
   void change_members();
   void end_session();
+  void lose_site();
+  void split_sites();
+  void rearrange();
+  void reboot_beside_the_dead();
+  bool changes_votes() const;
+  bool has_heir(const ServerProcess& server);
 
   World& world_;
   Timeline& timeline_;

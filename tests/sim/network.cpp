@@ -117,6 +117,7 @@ void Network::emit(wire::ConnectionId from, Kind kind, std::string bytes) {
   const Duration least = receiver.local ? kLocalLatency : weather_.latency;
   Time arrives = timeline_.now() + random.between(least, 2 * least);
   if (!receiver.local && random.one_in(weather_.delay_odds)) arrives += random.spread(1ms, 600ms);
+  if (!distances_.empty()) arrives += distances_[end(from).owner->name()][receiver.owner->name()];
   const bool is_first = kind == Kind::data && !std::exchange(receiver.has_had_data, true);
   const auto shaped = shaped_.find({end(from).owner, receiver.owner});
   if (shaped == shaped_.end()) return queue_packet(to, {arrives, kind, std::move(bytes)});

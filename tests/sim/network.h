@@ -39,6 +39,10 @@ class Network {
   // New connections to its name reach this process. Old ones stay where they are.
   void listen(Process& process);
   Process& listener(const std::string& address) const { return *listeners_.at(address); }
+  // One way, and for good: it comes on top of any shape.
+  void set_distance(const std::string& from, const std::string& to, Duration delay) {
+    distances_[from][to] = delay;
+  }
   void set_weather(const Weather& weather) { weather_ = weather; }
 
   wire::ConnectionId dial(Process& from, const std::string& address);
@@ -110,6 +114,7 @@ class Network {
   Timeline& timeline_;
   Weather weather_;
   std::map<std::string, Process*> listeners_;
+  std::map<std::string, std::map<std::string, Duration>> distances_;
   std::deque<End> ends_;
   std::multiset<std::pair<const Process*, const Process*>>
       cuts_;  // Only looked up, so its order is no matter.

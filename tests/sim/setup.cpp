@@ -19,6 +19,7 @@ void vary_raft(Random& random, consensus::Options& raft) {
   vary(random, raft.held_bytes, {20'000});
   vary(random, raft.deposit_bytes, {100, 400});
   vary(random, raft.hold_grace, {1s});
+  raft.suspension = random.one_of<Duration>({500ms, 1s, 30s, 30s});
 }
 
 void vary_server(Random& random, server::Options& server) {
@@ -88,11 +89,34 @@ void add_hot_locks(Random& random, Setup& setup) {
   setup.workload.tangle_odds = random.one_of({0, 0, 1, 4});
 }
 
+void add_sites(Random& random, Setup& setup) {
+  setup.lay_out(random.one_of<std::string_view>({"vva", "vvvaa", "v|v|a", "vv|vv|a", "vv|vv|a", "vv|v",
+                                                 "vvv|vv", "vv|vv|v", "vvv|rr", "vva|rr", "vvr|vr"}));
+  for (size_t spare = 0; spare < setup.spare_servers; ++spare)
+    setup.places.push_back(random.one_of(setup.places));
+  setup.between_sites = random.one_of<Duration>({0ms, 2ms, 10ms});
+}
+
 }  // namespace
+
+void Setup::lay_out(std::string_view layout) {
+  using consensus::Role;
+  places.clear();
+  size_t site = 0;
+  for (const char letter : layout) {
+    if (letter == '|') {
+      ++site;
+    } else {
+      places.push_back({static_cast<Role>(std::string_view("vra").find(letter)), kSites.at(site)});
+    }
+  }
+  servers = places.size();
+}
 
 Setup draw_setup(Random& random) {
   Setup setup;
   setup.servers = random.one_in(3) ? 5 : 3;
+  if (random.one_in(3)) add_sites(random, setup);
   setup.agents = random.between(1, 3);
   setup.clients = random.between(2, 3);
   setup.sessions_per_client = random.between(1, 2);

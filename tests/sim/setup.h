@@ -3,11 +3,14 @@
 #include "agent/core.h"
 #include "client/async_client.h"
 #include "consensus/options.h"
+#include "consensus/place.h"
 #include "server/options.h"
 #include "sim/network.h"
 #include "state/options.h"
 
 namespace larch::sim {
+
+inline const std::vector<std::string> kSites = {"main", "standby", "third"};
 
 struct Workload {
   Duration think = 100ms;         // The longest pause between a session's actions.
@@ -25,7 +28,9 @@ struct Workload {
 // The shape of a run. The defaults are the product's, on a quick and quiet network.
 struct Setup {
   size_t servers = 3;
-  size_t spare_servers = 2;  // With empty folders, to be added.
+  size_t spare_servers = 2;              // With empty folders, to be added.
+  std::vector<consensus::Place> places;  // By id, the spares' too. Any further are voters at the main site.
+  Duration between_sites{};              // One way.
   size_t agents = 2;
   size_t clients = 3;
   size_t sessions_per_client = 2;  // And one more that only reads, which a stuck write never silences.
@@ -45,6 +50,12 @@ struct Setup {
   state::Options state;
   agent::Options agent;
   ClientOptions client;
+
+  consensus::Place place_of(ServerId id) const {
+    return id.value <= places.size() ? places[id.value - 1] : consensus::Place{};
+  }
+  // Such as "vv|vv|a": the roles of the founders at the sites main, standby and third.
+  void lay_out(std::string_view layout);
 };
 
 // Shrinks a random share of the thresholds, so that small runs reach the rare paths.

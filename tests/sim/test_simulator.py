@@ -51,9 +51,14 @@ SYMPTOMS = {
     "refuse_replay": "it never applied",
     "commit_past_holder": "under another's lock",
     "count_old_process": "committed another entry|has two leaders|during the lease",
+    "commit_at_one_site": "before it was at two sites",
+    "keep_at_one_site": "before it was bound for two sites",
+    "vouch_with_too_few": "committed another entry|has two leaders|which was committed",
 }
 # Those that random seeds reach too seldom, and the scripted story that catches each.
 STORIES = {
+    "arbiter_drops_early": ("AVoterGetsWhatOnlyTheArbiterHas", "the other site did not take over"),
+    "vouch_while_votes_change": ("NobodyVouchesAloneWhileAVoteIsGivenBack", "two elected without the writes"),
     "recover_at_once": ("ADepositThatNoLeaderSawWaitsOutTheCachesThatHideIt", "stale or wrong read"),
     "follow_other_history": ("IsNotAppliedToAStoreOfAnotherHistory", "two histories were joined"),
     "hide_partial_catch_up": ("AGapOnEveryServerCostsACopy", "behind Raft's back"),
@@ -93,6 +98,9 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
                  "starts with the store ahead of the log", "digests compared", "ranges recalled",
                  "starts with a log and no store", "flawed stores replaced", "requests warmed",
                  "ranges retired to make room", "catch-ups from kept log", "kept log found rotten",
+                 "elections won by arbiters", "arbiters that skipped ahead",
+                 "steady memberships with a vote suspended", "orders done: member_set",
+                 "orders done: site_prefer",
                  "agents: refusals", "agents: reads_cached", "agents: revalidations",
                  "agents: keys_left_out", "agents: refills", "agents: ranges_brought",
                  "agents: refills_unasked",

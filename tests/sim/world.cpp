@@ -16,15 +16,23 @@ World::World(Timeline& timeline, Setup setup)
       setup_(std::move(setup)),
       network_(timeline),
       history_(timeline, setup_.state, setup_.checks_tables),
-      watch_(timeline, history_, orders_),
-      admin_(timeline, network_, orders_, setup_.servers + setup_.spare_servers) {
+      watch_(timeline, setup_, history_, orders_),
+      admin_(timeline, network_, orders_, setup_) {
   network_.set_weather(setup_.weather);
   consensus::Membership founders;
   for (ServerId id{1}; id.value <= setup_.servers + setup_.spare_servers; ++id) {
     const ServerProcess& added = servers_.emplace_back(timeline, network_, id, setup_, watch_);
     // Agents are told of the spares too, as they must be before the last founder is removed.
     setup_.agent.servers.push_back({id, added.name()});
-    if (id.value <= setup_.servers) founders.members.push_back({id, added.name()});
+    const auto [role, site] = setup_.place_of(id);
+    if (id.value <= setup_.servers)
+      founders.members.push_back({id, added.name(), role != consensus::Role::replica, false, role, site});
+  }
+  for (const ServerProcess& from : servers_) {
+    for (const ServerProcess& to : servers_) {
+      if (setup_.place_of(from.id()).site != setup_.place_of(to.id()).site)
+        network_.set_distance(from.name(), to.name(), setup_.between_sites);
+    }
   }
   for (const consensus::Member& founder : founders.members) {
     server(founder.id).form(founders);
@@ -73,6 +81,15 @@ ClientProcess& World::add_client(size_t agent, size_t actors) {
                                                options, setup_.workload, actors);
   added.start();
   return added;
+}
+
+std::vector<Process*> World::servers_at(const std::string& site) {
+  std::vector<Process*> found;
+  for (ServerProcess& each : servers_) {
+    if (setup_.place_of(each.id()).site == site && (each.in_service() || each.running()))
+      found.push_back(&each);
+  }
+  return found;
 }
 
 std::vector<Process*> World::machines() {
@@ -183,8 +200,11 @@ void World::audit_replicas() {
   const auto all_reach = [this](Index index) {
     return std::ranges::all_of(watch_.membership().members, [&](const consensus::Member& member) {
       ServerProcess& replica = server(member.id);
-      return member.voter && replica.running() && replica.raft().verified() &&
-             replica.raft().store_health() == consensus::StoreHealth::sound &&
+      if (member.voter == (member.role == consensus::Role::replica) || member.is_new || member.is_suspended ||
+          !replica.running() || !replica.raft().verified())
+        return false;
+      if (!member.has_store()) return replica.raft().commit_index() >= index;
+      return replica.raft().store_health() == consensus::StoreHealth::sound &&
              replica.folder().store.bookmark().index >= index;
     });
   };
@@ -199,6 +219,11 @@ void World::audit_replicas() {
 
   const std::string expected = history_.reference().take_digest_job(token)();
   for (const consensus::Member& member : watch_.membership().members) {
+    if (!member.has_store()) {
+      if (server(member.id).folder().store.bookmark().index)
+        timeline_.fail("arbiter {} has a store", member.id.value);
+      continue;
+    }
     state::Machine& machine = server(member.id).machine();
     machine.check_invariants();
     // One that jumped over the mark by a snapshot has no digest.

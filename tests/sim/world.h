@@ -32,6 +32,7 @@ class World {
   ServerProcess& move_name(ServerId id);
   ServerProcess* leader();  // Of the highest term.
   ClientProcess& add_client(size_t agent, size_t actors = 0);
+  std::vector<Process*> servers_at(const std::string& site);
   // Every process on the network between machines.
   std::vector<Process*> machines();
 

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "server/admin/member_orders.h"
 #include "server/catch_up.h"
 
 namespace larch::server {
@@ -15,32 +16,10 @@ constexpr size_t kMaxCertificateName = 64;
 constexpr Term kHighestForcedTerm{uint64_t{1} << 53};  // Readers of JSON may take it as a double.
 const char* const kDone = "{}";
 
-std::string outcome_of(consensus::Change change) {
-  switch (change) {
-    case consensus::Change::ok:
-      return kDone;
-    case consensus::Change::refused:
-      throw Error(Status::invalid, fmt::format("a cluster needs two voters, and has at most {} members",
-                                               consensus::kMaxMembers));
-    case consensus::Change::unsafe:
-      throw Error(Status::invalid,
-                  "that voter has another address now, and too few of the others are sound to go on without "
-                  "it; give the new machine a new id, and use `larch member replace`");
-    default:
-      throw Error(Status::retry, "the change is in progress");
-  }
-}
-
 bool needs_leader(const std::string& verb) {
   return verb == "member_add" || verb == "member_remove" || verb == "transfer" || verb == "session_end" ||
          verb == "verify_mark" || verb == "revoke" || verb == "record" || verb == "log_archived" ||
-         verb == "log_forget";
-}
-
-uint64_t id_in(const nlohmann::json& arguments) {
-  const auto id = arguments.value<uint64_t>("id", 0);
-  if (id == 0) throw Error(Status::invalid, "an id is needed");
-  return id;
+         verb == "log_forget" || verb == "member_set" || verb == "site_prefer";
 }
 
 // `--allow-stale` takes what a server has, though that may be old, or of a history that the cluster has left.
@@ -63,6 +42,11 @@ std::string words_for(const std::string& verb, const nlohmann::json& arguments) 
   if (verb == "member_add")
     return fmt::format("add server {} at {}", id_in(arguments), arguments.at("address").get<std::string>());
   if (verb == "member_remove") return fmt::format("remove server {}", id_in(arguments));
+  if (verb == "member_set") {
+    return fmt::format("give servers {} the role {} and the site {}", arguments.at("ids").dump(),
+                       arguments.value("role", "that they have"), arguments.value("site", "that they have"));
+  }
+  if (verb == "site_prefer") return "prefer the site " + arguments.at("site").get<std::string>();
   if (verb == "session_end") return fmt::format("end session {}", id_in(arguments));
   if (verb == "revoke") return "revoke " + arguments.at("name").get<std::string>();
   if (verb == "transfer")
@@ -93,6 +77,8 @@ void AdminService::on_call(Instant now, wire::ConnectionId connection, wire::Adm
     reply.body = std::move(*body);
   } catch (const Error& error) {
     reply = {reply.tag, error.status(), error.what()};
+  } catch (const std::invalid_argument& error) {
+    reply = {reply.tag, Status::invalid, error.what()};
   } catch (const nlohmann::json::exception& error) {
     reply = {reply.tag, Status::invalid, error.what()};
   }
@@ -105,8 +91,11 @@ std::optional<std::string> AdminService::serve(Instant now, wire::ConnectionId c
   if (verb == "status") return health_(now).to_json();
   if (verb == "force_verified") {
     consensus::Forcing forcing = forcing_in(nlohmann::json::parse(call.arguments));
-    scribe_.record(now, connection, fmt::format("trust the disk of server {} as it is", raft_.self().value),
-                   leader);
+    // An arbiter would never see its line in the record, and so send it for ever.
+    if (!raft_.is_arbiter()) {
+      scribe_.record(now, connection, fmt::format("trust the disk of server {} as it is", raft_.self().value),
+                     leader);
+    }
     raft_.force(std::move(forcing));
     return kDone;
   }
@@ -142,12 +131,22 @@ std::optional<std::string> AdminService::serve_as_leader(Instant now, wire::Conn
     record();
     if (gatekeeper_.is_revoked(fmt::format("server-{}", id.value)))
       throw Error(Status::invalid, "that server's certificate is revoked, so it needs another id");
-    return outcome_of(raft_.add_member(id, arguments.at("address").get<std::string>()));
+    add_member(raft_, arguments);
+    return kDone;
+  }
+  if (call.verb == "member_set" || call.verb == "site_prefer") {
+    record();
+    call.verb == "member_set" ? set_members(raft_, arguments) : prefer_site(raft_, arguments);
+    return kDone;
   }
   if (call.verb == "member_remove") {
     const ServerId id{id_in(arguments)};
     record();
-    if (id != raft_.self() || raft_.membership().voters() <= 2) return outcome_of(raft_.remove_member(id));
+    check_removable(raft_.membership(), id);
+    if (id != raft_.self()) {
+      remove_member(raft_, id);
+      return kDone;
+    }
     leader.transfer_leadership(now, {});
     throw Error(Status::retry, "the leader is handing over first");
   }
@@ -198,6 +197,10 @@ state::Input AdminService::input_for(Instant now, wire::ConnectionId connection,
 
 void AdminService::pass_to_host(Instant now, wire::ConnectionId connection, wire::AdminCall& call,
                                 LeaderTerm* leader) {
+  if (raft_.is_arbiter()) {
+    throw Error(call.verb == "log_read" ? Status::view_lost : Status::invalid,
+                fmt::format("server {} is an arbiter, and has no data", raft_.self().value));
+  }
   if (gatekeeper_.server_of(connection) && !raft_.leader())
     throw Error(Status::retry, "without a leader, this server can't tell who is a member");
   if (call.verb == "files_open") {
@@ -219,7 +222,7 @@ void AdminService::pass_to_host(Instant now, wire::ConnectionId connection, wire
 void AdminService::transfer(Instant now, ServerId target, LeaderTerm& leader) {
   if (target == raft_.self()) return;
   if (!target) return leader.promise_to_leave(now);
-  if (!raft_.membership().is_voter(target)) {
+  if (!raft_.membership().is_voter(target) || raft_.membership().is_arbiter(target)) {
     throw Error(Status::invalid, fmt::format("server {} is not a voter", target.value));
   }
   for (const consensus::Report::Peer& peer : raft_.report(now).members) {

@@ -104,6 +104,7 @@ bool Gatekeeper::hears_raft_from(Instant now, ServerId id) {
 
 uint64_t Gatekeeper::origin() const {
   if (standing_->origin != 0) return standing_->origin;
+  if (log_origin_ != 0) return log_origin_;
   return raft_.last_index() ? kFormedEmpty : 0;
 }
 

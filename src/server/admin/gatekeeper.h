@@ -51,6 +51,7 @@ class Gatekeeper {
   // Servers whose logs don't begin with the same data must never exchange entries. Zero, on a server with no
   // data yet, goes with any.
   uint64_t origin() const;
+  void on_log_begun(uint64_t origin) { log_origin_ = origin; }  // An arbiter gets no store to learn it from.
   bool shares_origin(Instant now, ServerId id, uint64_t origin);
   std::string advice(Instant now) const;  // Empty if all is well.
 
@@ -72,6 +73,7 @@ class Gatekeeper {
   std::map<ServerId, std::set<std::string>> unheeded_;
   std::map<ServerId, std::set<uint64_t>> passwords_shown_;
   std::map<Path, Holder> holders_;
+  uint64_t log_origin_ = 0;
   Instant next_complaint_;
   std::map<ServerId, Instant> foreign_until_;
 };

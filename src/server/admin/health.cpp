@@ -8,7 +8,7 @@ std::vector<Health::Figure> Health::figures() const {
   uint64_t voters = 0;
   Index slowest = raft.commit_index;
   for (const consensus::Report::Peer& peer : raft.members) {
-    if (!peer.member.voter) continue;
+    if (!peer.member.is_seated()) continue;
     ++voters;
     slowest = std::min(slowest, peer.match);
   }
@@ -62,8 +62,10 @@ std::vector<Health::Figure> Health::figures() const {
       {"ranges", "Ranges that agents hold from this leader.", load.ranges},
       {"held_requests", "Writes waiting for recalls.", load.held_requests},
       {"reads_in_progress", "Read messages not yet answered.", load.reads},
-      {"is_leader", "1 on the leader.", raft.leader == id},
-      {"store_health", "0 if the store is sound, 1 if it is damaged, and 2 while it awaits a copy.",
+      {"is_leader", "1 on the leader.", raft.leader == id && !is_arbiter},
+      {"is_arbiter", "1 on an arbiter, which applies nothing.", is_arbiter},
+      {"epoch", "Rises with each restore and forced election.", raft.epoch.number},
+      {"store_health", "0 if the store is sound, 1 if it is damaged, and 2 if there is none.",
        static_cast<uint64_t>(raft.store)},
       {"term", "Rises with each election.", raft.term.value},
       {"commit_index", "The last entry known to be committed.", raft.commit_index.value},
@@ -72,6 +74,8 @@ std::vector<Health::Figure> Health::figures() const {
       {"archives", "Folders that follow the log.", archives},
       {"archive_age_ms", "Age of the last entry in the one that lags most.",
        static_cast<uint64_t>(archive_age / 1ms)},
+      {"replica_lag_ms", "On the leader, the age of the oldest commit that some replica's disk lacks.",
+       static_cast<uint64_t>(replica_lag / 1ms)},
       {"voters", "Members that vote.", voters},
       {"slowest_voter_index", "On the leader, the last entry on every voter's disk.", slowest.value},
   };
@@ -90,14 +94,25 @@ std::string Health::to_json() const {
                            {"lost_data", raft.known_bad},
                            {"verified", raft.verified},
                            {"advice", raft.advice},
+                           {"preferred_site", raft.preferred_site},
+                           {"outlook", raft.outlook},
                            {"newest_format", state::kNewestFormat},
                            {"members", nlohmann::json::array()}};
   for (const consensus::Report::Peer& peer : raft.members) {
     status["members"].push_back({{"id", peer.member.id.value},
                                  {"address", peer.member.address},
-                                 {"voter", peer.member.voter},
+                                 {"voter", peer.member.is_seated()},
+                                 {"suspended", peer.member.is_suspended},
+                                 {"role", name_of(peer.member.role)},
+                                 {"site", peer.member.site},
                                  {"sound", peer.sound},
                                  {"match_index", peer.match.value}});
+  }
+  if (const consensus::Epoch& epoch = raft.epoch; epoch.number > 0) {
+    status["epoch"] = {
+        {"number", epoch.number},
+        {"cause", epoch.cause == consensus::Epoch::Cause::restore ? "restore" : "forced election"},
+        {"follows", epoch.follows.value}};
   }
   for (const wire::ServerAddress& member : unreached)
     status["unreached"].push_back({{"id", member.id.value}, {"address", member.address}});

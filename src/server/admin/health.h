@@ -25,6 +25,8 @@ struct Health {
   uint64_t archives = 0;
   Duration archive_age{};
   std::vector<wire::ServerAddress> unreached;
+  bool is_arbiter = false;
+  Duration replica_lag{};
 
   std::vector<Figure> figures() const;
   std::string to_json() const;

@@ -59,7 +59,10 @@ void AgentRouter::end_period(Instant now) {
 std::vector<ServerId> AgentRouter::followers_that_keep_up(Instant now) {
   const Index expected = std::exchange(committed_, raft_.commit_index());
   std::vector<ServerId> followers;
+  const consensus::Member* own = raft_.membership().find(raft_.self());
   for (const consensus::Report::Peer& peer : raft_.report(now).members) {
+    // A detour through another site would cost each call that link twice.
+    if (!peer.member.has_store() || (own != nullptr && peer.member.site != own->site)) continue;
     if (peer.member.id != raft_.self() && peer.match && peer.match >= expected)
       followers.push_back(peer.member.id);
   }

@@ -8,10 +8,16 @@ namespace {
 constexpr Duration kAnswerPatience = 400ms;
 constexpr Duration kPause = 30ms;
 
-std::string arguments_of(const OperatorOrder& order) {
+std::string arguments_of(const OperatorOrder& order, const Setup& setup) {
   if (order.verb == "verify_mark") return fmt::format(R"({{"token":{}}})", order.subject);
   if (order.verb == "revoke") return fmt::format(R"({{"name":"agent{}"}})", order.subject);
-  return fmt::format(R"({{"id":{0},"address":"server{0}"}})", order.subject);
+  if (order.verb == "member_set")
+    return fmt::format(R"({{"ids":[{}],"role":"{}"}})", order.subject, name_of(order.role));
+  if (order.verb == "site_prefer") return fmt::format(R"({{"site":"{}"}})", kSites.at(order.subject));
+  if (order.verb != "member_add") return fmt::format(R"({{"id":{}}})", order.subject);
+  const consensus::Place place = setup.place_of({order.subject});
+  return fmt::format(R"({{"id":{0},"address":"server{0}","role":"{1}","site":"{2}"}})", order.subject,
+                     name_of(place.role), place.site);
 }
 
 }  // namespace
@@ -31,7 +37,7 @@ void OperatorProcess::give(OperatorOrder order) {
 
 void OperatorProcess::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role /*peer*/) {
   if (!std::exchange(first_is_sent_, true)) watch_.on_first_sent(orders_.front());
-  send(connection, wire::AdminCall{{1}, orders_.front().verb, arguments_of(orders_.front())});
+  send(connection, wire::AdminCall{{1}, orders_.front().verb, arguments_of(orders_.front(), setup_)});
 }
 
 void OperatorProcess::on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) {
@@ -57,7 +63,7 @@ Instant OperatorProcess::poll(Instant now) {
   close(std::exchange(connection_, {}));
   while (!orders_.empty() && orders_.front().give_up_at <= timeline().now()) take_first();
   if (orders_.empty()) return kNever;
-  connection_ = dial(fmt::format("server{}", ++turn_ % servers_ + 1));
+  connection_ = dial(fmt::format("server{}", ++turn_ % (setup_.servers + setup_.spare_servers) + 1));
   move_on_at_ = now + kAnswerPatience;
   return move_on_at_;
 }

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "sim/processes/process.h"
+#include "sim/setup.h"
 #include "sim/watches/order_watch.h"
 
 namespace larch::sim {
@@ -10,8 +11,8 @@ namespace larch::sim {
 // An operator's tool. It gives one order at a time, to each server in turn until one says yes or no.
 class OperatorProcess final : public Process, private wire::Endpoint {
  public:
-  OperatorProcess(Timeline& timeline, Network& network, OrderWatch& watch, size_t servers)
-      : Process(timeline, network, "operator", wire::Role::admin), watch_(watch), servers_(servers) {}
+  OperatorProcess(Timeline& timeline, Network& network, OrderWatch& watch, const Setup& setup)
+      : Process(timeline, network, "operator", wire::Role::admin), watch_(watch), setup_(setup) {}
 
   void give(OperatorOrder order);
   bool idle() const { return orders_.empty(); }
@@ -28,7 +29,7 @@ class OperatorProcess final : public Process, private wire::Endpoint {
   OperatorOrder take_first();
 
   OrderWatch& watch_;
-  const size_t servers_;
+  const Setup& setup_;
   std::deque<OperatorOrder> orders_;
   bool first_is_sent_ = false;
   size_t turn_ = 0;

@@ -54,7 +54,7 @@ void ServerProcess::keep_roster() {
 
 bool ServerProcess::owes_data() {
   return owed_.has_value() || (forerunner_ != nullptr && forerunner_->running()) || folder_.store_is_flawed ||
-         folder_.has_lost_store();
+         (folder_.has_lost_store() && !folder_.is_arbiters);
 }
 
 void ServerProcess::find_flaw() {
@@ -136,7 +136,7 @@ void ServerProcess::watch_sent(const wire::Message& message) {
   const wire::Message inner =
       relayed != nullptr && !relayed->message.empty() ? wire::decode(relayed->message) : wire::Message();
   if (const auto* receipt = std::get_if<wire::Receipt>(relayed != nullptr ? &inner : &message))
-    watch_.on_receipt(id_, raft_->term(), *receipt, raft_->escrow().keepers);
+    watch_.on_receipt(*raft_, *receipt);
 }
 
 void ServerProcess::after_event() {
@@ -160,6 +160,11 @@ Duration ServerProcess::work_time(Duration longest, Time stalled_until) {
 }
 
 void ServerProcess::write_to_disk(const consensus::WriteBatch& batch, size_t steps) {
+  if (batch.roster) {
+    folder_.roster = batch.roster->position;
+    folder_.is_arbiters = true;
+    if (batch.restart_after) timeline().tally("arbiters that skipped ahead");
+  }
   folder_.log.write(batch, steps);
   for (const consensus::Entry& entry : batch.entries) {
     const std::vector<consensus::Entry> kept = folder_.log.read({0, entry.index, entry.index});
@@ -169,6 +174,7 @@ void ServerProcess::write_to_disk(const consensus::WriteBatch& batch, size_t ste
 
 void ServerProcess::write_log(consensus::WriteBatch batch) {
   if (setup_.checks_tables) invariants_.on_logged(*raft_, batch.entries);
+  for (const consensus::Entry& entry : batch.entries) watch_.on_logged(entry);
   if (batch.witness) watch_.on_roll(batch.witness->roll);
   if (batch.deposits) watch_.on_deposits(id_, *batch.deposits);
   unsynced_.push_back(std::move(batch));

@@ -21,8 +21,9 @@ struct Folder {
   bool damaged = false;  // The next start finds that it has to throw something away.
   bool store_is_flawed = false;
   std::optional<consensus::SnapshotPosition> roster;
+  bool is_arbiters = false;
 
-  bool has_lost_store() { return roster && !store.bookmark().index && log.start.index; }
+  bool has_lost_store() { return roster && !store.bookmark().index && (log.start.index || is_arbiters); }
 };
 
 // The shipped server core, with simulated threads and disks around it.

@@ -4,8 +4,9 @@
 #include <set>
 #include <vector>
 
-#include "consensus/disk.h"
+#include "consensus/raft.h"
 #include "sim/history.h"
+#include "sim/setup.h"
 #include "sim/watches/order_watch.h"
 
 namespace larch::sim {
@@ -13,12 +14,13 @@ namespace larch::sim {
 // Raft's invariants, across all servers and all their starts. It passes the committed log on to the History.
 class LogWatch {
  public:
-  LogWatch(Timeline& timeline, History& history, OrderWatch& orders)
-      : timeline_(timeline), history_(history), orders_(orders) {}
+  LogWatch(Timeline& timeline, const Setup& setup, History& history, OrderWatch& orders)
+      : timeline_(timeline), setup_(setup), history_(history), orders_(orders) {}
 
   // After every event on a leader. `lease` is none if it has no lease.
   void on_leading(ServerId server, Term term, Index last, std::optional<Time> lease,
                   Time earlier_leases_ended);
+  void on_logged(const consensus::Entry& entry);
   void on_synced(ServerId server, const consensus::Entry& entry);
   void on_committed(ServerId server, const consensus::Entry& entry);
 
@@ -26,11 +28,7 @@ class LogWatch {
     if (on_early_grant_) on_early_grant_(leader);
   }
 
-  void on_receipt(ServerId leader, Term term, const wire::Receipt& receipt,
-                  const std::vector<ServerId>& keepers) {
-    history_.on_receipt(term, receipt, keepers);
-    if (on_receipt_) on_receipt_(leader);
-  }
+  void on_receipt(const consensus::Raft& leader, const wire::Receipt& receipt);
 
   void on_deposits(ServerId keeper, const consensus::Deposits& deposits) {
     history_.on_deposits(keeper, deposits);
@@ -59,9 +57,12 @@ class LogWatch {
     std::map<Index, Time> proposed;  // When the log first reached each index.
   };
 
+  bool are_at_two_sites(const std::set<ServerId>& servers) const;
+  bool has_voters_at_two_sites(const consensus::Membership& membership) const;
   Time proposal_time(const consensus::Entry& entry) const;
 
   Timeline& timeline_;
+  const Setup& setup_;
   History& history_;
   OrderWatch& orders_;
   Task on_new_term_;
@@ -71,7 +72,8 @@ class LogWatch {
   std::map<std::pair<Index, Term>, std::set<ServerId>> synced_;  // Of uncommitted entries.
   std::vector<consensus::Entry> committed_;
   consensus::Membership membership_;
-  consensus::Roll rolls_;  // All of them, joined.
+  Index one_site_through_;  // An entry that leaves voters at only one site also frees those before it.
+  consensus::Roll rolls_;   // All of them, joined.
 };
 
 }  // namespace larch::sim

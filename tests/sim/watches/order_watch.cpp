@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "sim/setup.h"
 #include "state/entry.h"
 
 namespace larch::sim {
@@ -66,7 +67,19 @@ void OrderWatch::on_committed(const consensus::Entry& entry) {
 }
 
 void OrderWatch::note_membership() {
-  note_effect("member_add", [&](const Watched& each) { return membership_.is_voter({each.order.subject}); });
+  note_effect("member_add", [&](const Watched& each) {
+    const consensus::Member* member = membership_.find({each.order.subject});
+    return member != nullptr &&
+           (member->voter || (member->role == consensus::Role::replica && !member->is_new));
+  });
+  note_effect("member_set", [&](const Watched& each) {
+    const consensus::Member* member = membership_.find({each.order.subject});
+    return member != nullptr && member->role == each.order.role &&
+           (member->is_new || member->is_seated() == (member->role == consensus::Role::voter));
+  });
+  note_effect("site_prefer", [&](const Watched& each) {
+    return membership_.preferred_site == kSites.at(each.order.subject);
+  });
   note_effect("member_remove",
               [&](const Watched& each) { return membership_.find_any({each.order.subject}) == nullptr; });
 }

@@ -8,13 +8,14 @@
 
 namespace larch::sim {
 
-// What an operator asks for: `transfer`, `member_add`, `member_remove`, `session_end`, `verify_mark` or
-// `revoke`.
+// What an operator asks for: `transfer`, `member_add`, `member_remove`, `member_set`, `site_prefer`,
+// `session_end`, `verify_mark` or `revoke`.
 struct OperatorOrder {
   std::string verb;
-  uint64_t subject = 0;  // A server, a session, a mark's token or an agent.
+  uint64_t subject = 0;  // A server, a site, a session, a mark's token or an agent.
   Time give_up_at = Time::max();
   Task on_done;  // Only after a yes.
+  consensus::Role role = consensus::Role::voter;
 };
 
 // Holds each yes that an operator is told against what the cluster did after the order was first sent.

@@ -1,0 +1,128 @@
+#include "consensus/layout.h"
+
+#include <fmt/core.h>
+
+#include <set>
+#include <stdexcept>
+
+#include "consensus/quorums.h"
+
+namespace larch::consensus {
+namespace {
+
+size_t count_of(const Membership& membership, Role role) {
+  return std::ranges::count(membership.members, role, &Member::role);
+}
+
+std::set<std::string> sites_of(const Membership& membership, std::optional<Role> role = {}) {
+  std::set<std::string> sites;
+  for (const Member& member : membership.members) {
+    if (member.role == role.value_or(member.role)) sites.insert(member.site);
+  }
+  return sites;
+}
+
+bool are_enough_without(const std::string& site, Enough enough, const Membership& membership) {
+  return are_enough(enough, goal_of(membership), [&](const Member& member) { return member.site != site; });
+}
+
+}  // namespace
+
+std::string flaw_in(const Membership& membership) {
+  if (membership.members.size() > kMaxMembers)
+    return fmt::format("a cluster has at most {} members", kMaxMembers);
+  const size_t voters = count_of(membership, Role::voter);
+  if (voters < 2) return "a cluster needs two voters, beside any arbiters and replicas";
+  if (count_of(membership, Role::arbiter) >= voters) return "a cluster needs more voters than arbiters";
+  const std::set<std::string> sites = sites_of(membership, Role::voter);
+  for (const Member& member : membership.members) {
+    if (member.role != Role::arbiter || sites.size() != 2 || !sites.contains(member.site)) continue;
+    return fmt::format(
+        "with voters at two sites, an arbiter belongs at a third: server {} would be lost with {}",
+        member.id.value, member.site);
+  }
+  return "";
+}
+
+std::string flaw_in_founders(const Membership& founders) {
+  const size_t votes = founders.voters();
+  if (votes != 3 && votes != 5)
+    return "a cluster is formed of 3 or 5 servers that vote, arbiters included, and any replicas";
+  if (std::string flaw = flaw_in(founders); !flaw.empty()) return flaw;
+  const std::set<std::string> sites = sites_of(founders, Role::voter);
+  if (!sites.contains(founders.preferred_site))
+    return fmt::format("the preferred site, {}, has no voter", founders.preferred_site);
+  if (sites.size() == 1 || count_of(founders, Role::arbiter) == 0) return "";
+  for (const std::string& site : sites) {
+    if (!are_enough_without(site, Enough::to_commit, founders))
+      return fmt::format("site {} has most of the votes, so no arbiter could make up for its loss", site);
+  }
+  return "";
+}
+
+Membership goal_of(Membership membership) {
+  for (Member& member : membership.members) {
+    member.voter = member.role != Role::replica && !member.is_new;
+    member.is_suspended = false;
+  }
+  return membership;
+}
+
+void prefer_a_site_with_a_voter(Membership& membership) {
+  const auto voter = std::ranges::find(membership.members, Role::voter, &Member::role);
+  if (voter != membership.members.end() &&
+      !sites_of(membership, Role::voter).contains(membership.preferred_site))
+    membership.preferred_site = voter->site;
+}
+
+Membership with_place(const Membership& membership, ServerId id, const Place& place) {
+  const Member* found = membership.find(id);
+  if (found == nullptr) throw std::invalid_argument(fmt::format("server {} is not a member", id.value));
+  if (found->has_store() != (place.role != Role::arbiter)) {
+    throw std::invalid_argument(fmt::format(
+        "an arbiter has another kind of folder, so remove server {}, and add it again on an empty one",
+        id.value));
+  }
+  Member member = *found;
+  member.role = place.role;
+  member.site = place.site;
+  return membership.with(member);
+}
+
+Membership with_preferred_site(Membership membership, const std::string& site) {
+  membership.preferred_site = site;
+  if (sites_of(membership, Role::voter).contains(site)) return membership;
+  const size_t most = count_of(membership, Role::voter);
+  size_t heirs = 0;
+  for (Member& member : membership.members) {
+    if (member.role == Role::voter) {
+      member.role = Role::replica;
+    } else if (member.role == Role::replica && member.site == site && heirs < most) {
+      member.role = Role::voter;
+      ++heirs;
+    }
+  }
+  if (heirs < 2)
+    throw std::invalid_argument(fmt::format("site {} has neither a voter nor two replicas", site));
+  return membership;
+}
+
+std::vector<std::string> outlook_of(const Membership& membership) {
+  std::vector<std::string> lines;
+  const std::set<std::string> sites = sites_of(membership);
+  if (sites.size() < 2) return lines;
+  for (const std::string& site : sites) {
+    std::string_view fate = "the cluster stops, and the last writes may be lost";
+    if (are_enough_without(site, Enough::to_commit, membership)) {
+      fate = "the cluster goes on";
+    } else if (are_enough_without(site, Enough::to_agree, membership)) {
+      fate = "writes wait until its voters are made replicas";
+    } else if (membership.spans_sites()) {
+      fate = "no write is lost, but the cluster stops";
+    }
+    lines.push_back(fmt::format("If site {} is lost, {}.", site, fate));
+  }
+  return lines;
+}
+
+}  // namespace larch::consensus

@@ -1,0 +1,294 @@
+#include "sim/scenarios/scenario.h"
+
+namespace larch::sim {
+namespace {
+
+using consensus::Role;
+
+// A round trip between two sites takes 20 ms.
+class Sites : public Scenario {
+ protected:
+  static sim::Setup laid_out(std::string_view layout) {
+    sim::Setup setup = quiet();
+    setup.lay_out(layout);
+    setup.between_sites = 10ms;
+    return setup;
+  }
+  // So that a short absence outlasts the log.
+  static sim::Setup with_short_log(sim::Setup setup) {
+    setup.raft.retained_bytes = setup.raft.arbiter_bytes = 0;
+    setup.raft.hold_grace = 1s;
+    setup.server.flush_after_entries = setup.server.batches_per_durable_check = 1;
+    return setup;
+  }
+
+  ServerProcess& server(uint64_t id) { return world().server({id}); }
+  const consensus::Membership& members() { return world().log().membership(); }
+  std::string leading_site() { return world().setup().place_of(leader().id()).site; }
+
+  void lose(const std::string& site) { std::ranges::for_each(world().servers_at(site), &Process::cut_power); }
+  void revive(const std::string& site) { std::ranges::for_each(world().servers_at(site), &Process::start); }
+  void split(const std::string& site, const std::string& other_site) {
+    for (Process* one : world().servers_at(site)) {
+      for (Process* other : world().servers_at(other_site)) cut_both_ways(*one, *other);
+    }
+  }
+  static void reboot(ServerProcess& machine, const std::optional<Folder>& disk = {}) {
+    machine.cut_power();
+    if (disk) machine.swap_folder(*disk);
+    machine.start();
+  }
+
+  std::shared_ptr<bool> give(OperatorOrder order) {
+    auto is_done = std::make_shared<bool>(false);
+    order.on_done = [is_done] { *is_done = true; };
+    world().admin().give(std::move(order));
+    return is_done;
+  }
+  bool obeys(OperatorOrder order) {
+    const auto is_done = give(std::move(order));
+    run_until([this] { return world().admin().idle(); }, 5s);
+    return *is_done;
+  }
+
+  // It holds a lock, and has written for long enough that an escrow is open.
+  Caller& open_writer() {
+    Caller& writer = open(0);
+    EXPECT_TRUE(call(writer, lock_now(Key::of("A"))).ok());
+    keep_writing(writer, 1s);
+    return writer;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Sites, some_seeds());
+
+TEST_P(Sites, WithAnArbiterAnySiteCanBeLostAndTheLeadReturns) {
+  begin(laid_out("vv|vv|a"));
+  Caller& writer = open_writer();
+  for (const std::string& site : kSites) {
+    EXPECT_EQ(leading_site(), "main");
+    lose(site);
+    const Duration stall = keep_writing(writer, 3s);
+    EXPECT_LT(stall, 2s) << site;
+    RecordProperty("stall_ms_" + site, static_cast<int>(stall / 1ms));
+    revive(site);
+    EXPECT_LT(keep_writing(writer, 8s), 1s) << site;
+  }
+  EXPECT_FALSE(call(open(1), lock_now(Key::of("A"))).ok());
+}
+
+TEST_P(Sites, AVoterGetsWhatOnlyTheArbiterHas) {
+  begin(with_short_log(laid_out(GetParam() % 2 == 0 ? "v|v|a" : "vv|vv|a")));
+  Caller& writer = open_writer();
+  split("main", "standby");
+  EXPECT_LT(keep_writing(writer, 4s), 1s);
+  lose("main");
+  const Duration stall = keep_writing(writer, 3s);
+  EXPECT_LT(stall, 2s) << "the other site did not take over";
+  RecordProperty("stall_ms", static_cast<int>(stall / 1ms));
+  EXPECT_EQ(tally("elections won by arbiters"), 1);
+  EXPECT_EQ(leading_site(), "standby");
+}
+
+TEST_P(Sites, AnArbiterKeepsLittleLogWhileTheVotersHaveIt) {
+  begin(with_short_log(laid_out("vva")));
+  Caller& writer = open_writer();
+  reboot(server(3), Folder{});
+  keep_writing(writer, 4s);
+  EXPECT_TRUE(server(3).raft().verified());
+  EXPECT_LT(server(3).folder().log.entries.size(), 10);
+  EXPECT_EQ(server(3).snapshots(), 0);
+}
+
+TEST_P(Sites, WithVotersAtTwoNothingIsAcknowledgedAtOneUntilTheOperatorSaysSo) {
+  begin(laid_out("vv|v"));
+  Caller& writer = open_writer();
+  ASSERT_TRUE(leader().raft().escrow().id);
+  lose("standby");
+  const Pending write = start(writer, Increment{Key::of("N")});
+  run(2s);
+  EXPECT_TRUE(leader().raft().report(leader().now()).advice.starts_with("Writes wait"));
+  // A leader that has committed nothing must take the order too.
+  ServerProcess& first = leader();
+  first.kill();
+  first.start();
+  run(1s);
+  EXPECT_FALSE(write->has_value());
+  EXPECT_TRUE(obeys({.verb = "member_set", .subject = 3, .role = Role::replica}));
+  EXPECT_TRUE(await(write).ok());
+  EXPECT_FALSE(obeys({.verb = "member_set", .subject = 3, .role = Role::voter}));
+  revive("standby");
+  run(5s);
+  EXPECT_TRUE(obeys({.verb = "member_set", .subject = 3, .role = Role::voter}));
+}
+
+TEST_P(Sites, TheOnlyVoterOfASiteIsVouchedForThoughNothingCommitsWithoutIt) {
+  begin(laid_out("vv|v"));
+  Caller& writer = open_writer();
+  reboot(server(3));
+  EXPECT_LT(keep_writing(writer, 3s), 2s);
+}
+
+TEST_P(Sites, ReplicasCostWritesNothingAndTheirLagShows) {
+  begin(laid_out("vvv|rrr"));
+  Caller& writer = open_writer();
+  const auto lag = [this] { return leader().core().health(leader().now()).replica_lag; };
+  EXPECT_LT(lag(), 50ms);
+  const size_t terms = world().log().terms_led();
+  server(4).stall_log(1h);
+  server(5).cut_power();
+  world().network().shape(leader(), server(6), {.bits_per_second = 10'000, .delay = 400ms});
+  EXPECT_LT(keep_writing(writer, 5s), 10ms);
+  EXPECT_NEAR(seconds_in(lag()), 5, 0.2);
+  EXPECT_EQ(world().log().terms_led(), terms);
+  server(4).kill();
+  world().heal();
+  EXPECT_LT(keep_writing(writer, 10s), 10ms);
+  EXPECT_EQ(tally("snapshots installed"), 0);
+}
+
+TEST_P(Sites, VotersRecoverFromAPowerCutWithoutTheReplicas) {
+  begin(laid_out("vvv|rr"));
+  Caller& writer = open_writer();
+  lose("standby");
+  lose("main");
+  revive("main");
+  EXPECT_LT(keep_writing(writer, 3s), 4s);
+}
+
+TEST_P(Sites, ReplicasNeverElect) {
+  begin(laid_out("vvv|rrr"));
+  const size_t terms = world().log().terms_led();
+  lose("main");
+  run(10s);
+  EXPECT_EQ(world().log().terms_led(), terms);
+}
+
+TEST_P(Sites, APlannedMoveSwapsTheRolesAndBack) {
+  begin(laid_out("vvv|rrr"));
+  Caller& writer = open_writer();
+  for (const size_t site : {1, 0}) {
+    const auto is_done = give({"site_prefer", site});
+    const Duration stall = keep_writing(writer, 3s);
+    EXPECT_LT(stall, 500ms);
+    RecordProperty("stall_ms_" + kSites[site], static_cast<int>(stall / 1ms));
+    EXPECT_TRUE(*is_done);
+    for (const consensus::Member& member : members().members)
+      EXPECT_EQ(member.is_elector(), member.site == kSites[site]);
+    lose(kSites[1 - site]);
+    EXPECT_LT(keep_writing(writer, 1s), 10ms);
+    revive(kSites[1 - site]);
+    run(4s);
+  }
+}
+
+TEST_P(Sites, AMoveEndsByItselfThoughItsLeaderDies) {
+  begin(laid_out("vvv|rrr"));
+  ServerProcess& first = leader();
+  give({"site_prefer", 1});
+  ASSERT_TRUE(run_until([this] { return members().voters() > 3; }, 5s));
+  isolate(world().admin());
+  first.cut_power();
+  run(6s);
+  EXPECT_EQ(leading_site(), "standby");
+  EXPECT_EQ(members().electors().size(), 3);
+}
+
+TEST_P(Sites, NoMoveBeginsTowardsADeadReplica) {
+  begin(laid_out("vvv|rrr"));
+  server(5).kill();
+  run(1s);
+  EXPECT_FALSE(obeys({"site_prefer", 1}));
+  EXPECT_EQ(members().preferred_site, "main");
+}
+
+TEST_P(Sites, TheLeadReturnsEverMoreSeldomToASiteThatKeepsFailing) {
+  begin(laid_out("v|v|a"));
+  int returns = 0;
+  for (const Time end = now() + 100s; run_until([this] { return server(1).leads(); }, end - now());
+       ++returns) {
+    server(1).kill();
+    run(1s);
+    server(1).start();
+  }
+  EXPECT_GE(returns, 4);
+  EXPECT_LE(returns, 6);
+}
+
+TEST_P(Sites, TheLeadStaysAwayFromAPreferredSiteWithASlowDisk) {
+  begin(laid_out("v|v|a"));
+  Caller& writer = open_writer();
+  server(1).slow_syncs(600ms);
+  keep_writing(writer, 10s);
+  ASSERT_EQ(leading_site(), "standby");
+  EXPECT_LT(keep_writing(writer, 30s), 100ms);
+}
+
+class Vouching : public Sites {
+ protected:
+  void await_suspension() {
+    ASSERT_TRUE(run_until([this] { return members().has_suspended_voter() && members().is_steady; }, 35s));
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, Vouching, some_seeds());
+
+TEST_P(Vouching, WithOneOfThreeDeadEitherOtherMayRebootEvenOnAnOldOrEmptyDisk) {
+  begin(laid_out("vvv"));
+  Caller& writer = open_writer();
+  const Folder old = server(2).folder();
+  server(3).cut_power();
+  await_suspension();
+  for (const auto& [id, disk] :
+       {std::pair<uint64_t, std::optional<Folder>>{1, {}}, {2, {}}, {2, old}, {1, Folder{}}}) {
+    reboot(server(id), disk);
+    EXPECT_LT(keep_writing(writer, 5s), 4s);
+  }
+}
+
+TEST_P(Vouching, WithFiveVotesTheyMayComeTogether) {
+  begin(laid_out("vvvaa"));
+  Caller& writer = open_writer();
+  server(1).cut_power();
+  reboot(server(2));
+  EXPECT_LT(keep_writing(writer, 3s), 2s);
+}
+
+TEST_P(Vouching, WithASiteLostAnyOtherServerMayReboot) {
+  begin(laid_out("vv|vv|a"));
+  Caller& writer = open_writer();
+  lose("main");
+  await_suspension();
+  for (const uint64_t id : {3, 4, 5}) {
+    reboot(server(id));
+    EXPECT_LT(keep_writing(writer, 5s), 4s);
+  }
+}
+
+// The third returns, and gets its vote back in an entry that one server misses. The other two then commit
+// without that server, so it no longer holds every write.
+TEST_P(Vouching, NobodyVouchesAloneWhileAVoteIsGivenBack) {
+  begin(laid_out("vvv"));
+  Caller& writer = open_writer();
+  ServerProcess& first = leader();
+  ServerProcess& ignorant = follower(0);
+  ServerProcess& third = follower(1);
+  third.kill();
+  await_suspension();
+  const Folder old = first.folder();
+  third.start();
+  ASSERT_TRUE(run_until([&] { return first.raft().membership().is_voter(third.id()); }, 5s));
+  isolate(ignorant);
+  keep_writing(writer, 1s);
+  ASSERT_FALSE(ignorant.raft().membership().is_voter(third.id()));
+
+  const size_t terms = world().log().terms_led();
+  third.kill();
+  ignorant.kill();
+  reboot(first, old);
+  world().network().mend_all();
+  ignorant.start();
+  run(4s);
+  EXPECT_EQ(world().log().terms_led(), terms) << "two elected without the writes";
+}
+
+}  // namespace
+}  // namespace larch::sim
