@@ -109,8 +109,9 @@ LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire
         quorum, fmt::join(absent, ", "));
     return plan;
   }
-  if (ids_of(members, [&](const auto& server) { return is_voter(server) && server.verified; }).size() >=
-      quorum) {
+  if (ids_of(members, [&](const auto& server) {
+        return is_voter(server) && server.verified && !server.suspended;
+      }).size() >= quorum) {
     plan.account +=
         "Enough disks are current for an election. If none follows, check the network between them.\n";
     return plan;

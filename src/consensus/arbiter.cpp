@@ -22,13 +22,13 @@ Stored RaftImpl::held_by_stores(const Leader& leader) const {
   return stored;
 }
 
-void RaftImpl::shed_log(Stored stored) {
+void RaftImpl::shed_log() {
   const Index settled = std::min(commit_, writes_.synced());
   if (settled < delivered_ || fetch_ != Fetch::none) return;
-  Index through = std::min(stored.by_two, settled);
+  Index through = std::min(stored_.by_two, settled);
   if (!short_of_space_) {
     through = std::min(log_.keeping(options_.retained_bytes, through),
-                       std::max(stored.by_all, log_.keeping(options_.arbiter_bytes, through)));
+                       std::max(stored_.by_all, log_.keeping(options_.arbiter_bytes, through)));
   }
   if (through <= log_.start().index && log_.membership_at(settled) == log_.membership_at(delivered_)) return;
   // As a store would, this tells the next start which members and password were committed.

@@ -62,9 +62,10 @@ void RaftImpl::on_store_durable(Index index, Index wanted) {
   Index through = log_.keeping(short_of_space_ ? options_.append_bytes : options_.retained_bytes, index);
   if (wanted && !short_of_space_)
     through = std::min(through, std::max(wanted - 1, log_.keeping(options_.archive_bytes, index)));
+  // An arbiter lets commits leave every other store behind, and those could not copy this one.
+  if (store_flawed_ && !short_of_space_)
+    through = std::min(through, (leading() != nullptr ? held_by_stores(*leading()) : stored_).by_two);
   if (const Leader* leader = leading()) {
-    // An arbiter lets commits leave every other store behind, and those could not copy this one.
-    if (store_flawed_ && !short_of_space_) through = std::min(through, held_by_stores(*leader).by_two);
     const Index held_from =
         log_.keeping(short_of_space_ ? options_.in_flight_bytes : options_.held_bytes, index);
     for (const auto& [id, progress] : leader->followers) {

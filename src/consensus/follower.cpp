@@ -68,7 +68,8 @@ void RaftImpl::on(const Message& message, const Append& append) {
     become_verified({term(), append.voucher->through});
     follower.reported_synced = {};
   }
-  if (is_arbiter_) shed_log(append.stored);
+  stored_ = append.stored;
+  if (is_arbiter_) shed_log();
   // Only from a leader that has shown that it has all that our store had.
   if (has_damaged_store() && follower.accepted >= delivered_ && may_fetch(append))
     start_fetch(message.from, delivered_);

@@ -322,7 +322,8 @@ void RaftImpl::send_append(const Leader& leader, ServerId id, Progress& progress
                 .checksum = log_.checksum_at(progress.next - 1),
                 .store = store_health()};
   if (const Member* member = log_.membership().find_any(id)) append.role = member->role;
-  if (append.role == Role::arbiter) append.stored = held_by_stores(leader);
+  if (append.role == Role::arbiter || progress.store == StoreHealth::flawed)
+    append.stored = held_by_stores(leader);
   if (append.oldest) append.earliest = log_.earliest_position();
   if (!progress.verified && has_voucher(progress))
     append.voucher = Voucher{progress.nonce, progress.voucher_entry};

@@ -141,8 +141,11 @@ void RaftImpl::finish_changes(Leader& leader) {
     return change_to(leader, std::move(next));
   }
   for (const Member& member : current.members) {
-    if (const std::optional<Member> next = next_step_of(leader, member))
-      return change_to(leader, current.with(*next));
+    const std::optional<Member> next = next_step_of(leader, member);
+    if (!next) continue;
+    change_to(leader, current.with(*next));
+    if (next->is_suspended && next->role != Role::replica) leader.steady_from = now_;  // That is its purpose.
+    return;
   }
   // Among an odd number of votes the mark would gain nothing.
   if (current.is_steady || current.voters() % 2 != 0 || !due(leader.steady_from)) return;

@@ -66,7 +66,7 @@ struct Append {
   uint32_t checksum = 0;  // Of the payload of `previous`. Zero if the leader has dropped that.
   StoreHealth store = StoreHealth::sound;    // No other is worth copying.
   std::optional<Role> role;                  // The receiver's, which its log may not show yet.
-  Stored stored;                             // To an arbiter.
+  Stored stored;                             // To an arbiter, or a server with a flawed store.
   std::optional<SnapshotPosition> earliest;  // With `oldest`. It is committed, and not before `previous`.
   LARCH_OPEN_FIELDS(previous, entries, commit, sent, oldest, voucher, checksum, store, role, stored, earliest)
 };

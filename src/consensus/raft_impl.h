@@ -279,7 +279,7 @@ class RaftImpl {
 
   // arbiter.cpp
   Stored held_by_stores(const Leader& leader) const;
-  void shed_log(Stored stored);
+  void shed_log();
   void skip_to(const SnapshotPosition& position);
   void pass_lead_on(Leader& leader);
 
@@ -348,6 +348,7 @@ class RaftImpl {
 
   Index commit_;
   Index delivered_;
+  Stored stored_;  // By the leader's last word.
   Backfill replay_;
   LoadId last_load_tag_;
   Fetch fetch_ = Fetch::none;

@@ -128,6 +128,14 @@ std::string RaftImpl::advice(Instant now) const {
         listed(bad), kForcing);
   }
   if (silent.empty()) return "";
+  const auto answers = [&](const Member& member) { return std::ranges::count(silent, member.id) == 0; };
+  if (answering < membership.quorum() && are_enough(Enough::to_agree, membership.reinstated(), answers)) {
+    return fmt::format(
+        "A server that was silent for long has no vote yet, so too few answer. Start or reconnect these, "
+        "with an "
+        "empty folder if the disk is lost: {}. {}",
+        listed(silent), kForcing);
+  }
   if (answering < membership.quorum()) {
     return fmt::format("Too few servers answer to elect a leader. Start or reconnect these: {}.",
                        listed(silent));

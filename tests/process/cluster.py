@@ -132,6 +132,7 @@ class Server(Process):
         super().__init__(record["argv"], folder / f"server-{record['id']}.log", record.get("pid"))
         self.id = record["id"]
         self.data = Path(record["data"])
+        self.site = record.get("site")
 
 
 class Agent(Process):
@@ -229,7 +230,8 @@ class Cluster:
         def sound():
             status = self.status()
             return status["leader"] and all(
-                server["verified"] and not server["counters"].get("store_health")
+                server["verified"] and not server.get("suspended")
+                and (server["role"] == "arbiter" or not server["counters"].get("store_health"))
                 for server in status["servers"]
                 if server["voter"] is not None and self.servers[server["id"]].running)
         wait_for(sound, what="the servers to catch up")

@@ -26,16 +26,17 @@ LANES = {
 ESCROW_FAULTS = ["strand_leader", "strand_in_blackout", "strand_with_agent"]
 KEEPER_FAULTS = ["slow_keeper"]  # Of that lane and those rounds too.
 CROWD_FAULTS = ["cut_agent_5s", "cut_agent_15s"]  # Of the network's lane, beside a crowd.
-LINK_FAULTS = ["thin_agent_link", "thin_server_links"]  # Of that lane too. The rig draws them only by name.
 # Of the servers' lane, and only by name.
 MACHINE_FAULTS = ["disk_errors", "damage", "rot", "clone", "revoke"]
+LINK_FAULTS = ["thin_agent_link", "thin_server_links", "split_sites"]  # Of that lane, and only by name.
+SITE_FAULTS = ["lose_site", "strand_arbiter", "move_site"]  # Likewise, and with a layout of several sites.
 PAUSES = ["pause_server", "pause_agent"]  # Only by name too, since every reading of a clock then costs more.
 SPACE_FAULTS = ["nearly_full"]  # A lane of its own, drawn only by name, since the loads can't bear refusals.
 
 
 def lanes_of(far, crowded):
     servers = LANES["servers"] + far * (3 * ESCROW_FAULTS + KEEPER_FAULTS) + MACHINE_FAULTS + ["pause_server"]
-    return {**LANES, "servers": servers, "clients": LANES["clients"] + ["pause_agent"],
+    return {**LANES, "servers": servers + SITE_FAULTS, "clients": LANES["clients"] + ["pause_agent"],
             "network": LANES["network"] + crowded * CROWD_FAULTS + LINK_FAULTS, "space": SPACE_FAULTS}
 
 
@@ -413,13 +414,58 @@ class Nemesis:
     def replace_member(self):
         old, dead = self._server(), self.random.random() < 0.5
         with self._noted(old, "dead" if dead else "alive"):
-            new = self.bed.add_server()
+            new = self.bed.add_server(old.role, old.site)
             if dead:
                 old.kill()
             words = ("member", "replace", old.id, new.id, "--timeout", 30)
             wait_for(lambda: self.bed.admin(*words, check=False).returncode == 0, 120, f"{words}")
             self.bed.drop_server(old)
         self.bed.await_sound()
+
+    def _lose_site(self, site):
+        """If `larch status` says that the cluster would go on, it must."""
+        self.bed.await_sound()
+        goes_on = f"If site {site} is lost, the cluster goes on." in self.bed.status()["outlook"]
+        with self._down(self.bed.servers_at(site)):
+            self._lose_power(self.bed.servers_at(site))
+            if goes_on:
+                self._write_without(site)
+            self._sleep(0, 3)
+
+    def _write_without(self, site):
+        larch("incr", "^RigSites", "--agent", self.bed.agents[0].socket, "--timeout", 100)
+        self.counts[f"served_without_{site}"] += 1
+
+    def lose_site(self):
+        site = self._server().site
+        with self._noted(site):
+            self._lose_site(site)
+        self.bed.await_sound()
+
+    def strand_arbiter(self):
+        """The main site commits with the arbiter alone, and is then lost."""
+        main, standby = self.bed.servers_at("main"), self.bed.servers_at("standby")
+        self.bed.await_sound()
+        self.bed.admin("member", "transfer", main[0].id, "--timeout", 5, check=False)
+        with self._noted(), self.bed.proxies.cut(both_ways(main, standby)):
+            self._sleep(0.5, 2)
+            with self._down(main):
+                self._lose_power(main)
+                self._write_without("main")
+        self.bed.await_sound()
+
+    def move_site(self):
+        """The other lanes may prevent it, or strike in the middle."""
+        site = "main" if self.bed.leader().site == "standby" else "standby"
+        with self._noted(site):
+            done = self.bed.admin("site", "prefer", site, "--timeout", 5, check=False)
+        self.counts["moves_done"] += done.returncode == 0
+
+    def split_sites(self):
+        """A third site may still reach both."""
+        sites = sorted({server.site for server in self.bed.servers})
+        one, *others = self.random.sample(sites, self.random.randint(2, len(sites)))
+        self._cut_off(self.bed.servers_at(one), sum(map(self.bed.servers_at, others), []))
 
     def isolate(self):
         server = self._server()

@@ -5,12 +5,15 @@ import contextlib
 import socket
 import threading
 
+SITE_DISTANCE = 0.01  # Seconds, one way.
+
 
 class Proxies:
     """A process is named by the loopback address that it dials from."""
 
     def __init__(self):
         self.distance = 0  # What one server sends to another waits for once to twice so many seconds.
+        self.sites = {}  # Of servers. Between two sites they wait for SITE_DISTANCE too.
         self._servers = set()
         self._cuts = {}
         self._damage = None
@@ -102,6 +105,8 @@ class Proxies:
                     await asyncio.sleep(len(data) * self._seconds_a_byte.get(pair, 0))
                 if self.distance and self._servers.issuperset(pair):
                     await asyncio.sleep(self.distance)
+                if len({self.sites.get(end) for end in pair} - {None}) == 2:
+                    await asyncio.sleep(SITE_DISTANCE)
                 await self._passable(pair)
                 writer.write(self._as_delivered(pair, data))
                 await writer.drain()

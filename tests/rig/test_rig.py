@@ -23,6 +23,7 @@ PLANTS = {
     "forget_replies": (["reset_connections"], "linearizable"),
     "read_when_deposed": (["zombie_leader"], "linearizable"),
     "vote_from_old_disk": (["amnesia"], "linearizable"),
+    "vouch_with_too_few": (["amnesia"], "linearizable"),
     "expire_early": (["freeze_client"], "no-live-session-expires"),
     "lose_recall": ([], "linearizable"),
     "lose_lapsed_recall": ([], "linearizable"),
@@ -41,7 +42,7 @@ IN_ESCROW = ["forget_deposits", "receipt_before_sync", "read_past_receipt"]
 AT_HOT_LOCKS = ["bring_past_writes", "keep_returned_range"]
 IN_A_CROWD = ["lose_lapsed_recall"]  # With no fault, only there does a lease lapse.
 # A server that knows the lost writes to be committed stops, which ends the run before its history is checked.
-STOP_A_SERVER = ["vote_from_old_disk"]
+STOP_A_SERVER = ["vote_from_old_disk", "vouch_with_too_few"]
 # These need the leader lost within a commit of an early grant, or a read in the last moments of a cache's
 # lease. Only the simulator can aim that well.
 LEFT_TO_THE_SIMULATOR = ["time_out_heir", "reuse_fence", "recover_at_once"]
@@ -58,6 +59,9 @@ LEFT_TO_THE_SIMULATOR += ["follow_other_history", "hide_partial_catch_up", "catc
                           "serve_uncommitted_log"]
 # The rig moves no name.
 LEFT_TO_THE_SIMULATOR += ["count_old_process"]
+# These need a site that never returns, or an absence of 256 MiB of log or 30 seconds.
+LEFT_TO_THE_SIMULATOR += ["commit_at_one_site", "keep_at_one_site", "arbiter_drops_early",
+                          "vouch_while_votes_change"]
 # These need a flood that outruns the leader's window, a keeper's race, or a lock that a commit takes.
 LEFT_TO_THE_SIMULATOR += ["forget_window", "keeper_ignores_reads", "commit_past_holder"]
 # Each needs one exact order of a run and a lock call.
@@ -100,6 +104,16 @@ def test_random_faults_break_no_promise(folder, servers, seed):
                  "omi_ok", "omi_grants", "gtm_ok", "gtm_grants", "gtm_condition_failed", "deferred_calls",
                  "covered_grants"]:
         assert counts[name], name
+
+
+@pytest.mark.parametrize("layout, faults, awaited", [
+    ("vv|vv|a", ["lose_site", "strand_arbiter"], ["served_without_main", "strand_arbiter", "split_sites"]),
+    ("vvv|rrr", ["lose_site", "move_site"], ["moves_done", "split_sites"])])
+def test_lost_split_and_moved_sites_break_no_promise(folder, layout, faults, awaited):
+    counts = counts_of_a_good_run(folder, "--layout", layout, "--seed", 1, "--seconds", 20, "--pause", 15,
+                                  "--clinic-rate", 0, "--clients", "library", "--until", *awaited,
+                                  "--faults", "split_sites", *faults)
+    assert all(counts[name] for name in awaited)
 
 
 def test_hot_locks_change_hands_soundly_among_every_kind_of_client(folder):

@@ -21,6 +21,8 @@ CROWD = 32
 PACKET_BUDGET = 10000  # Of the servers, beside that crowd.
 BUSY = 6  # Of its agents.
 DISK_FAILURE = 74  # A server's exit code.
+SITES = ["main", "standby", "third"]
+ROLES = {"v": "voter", "r": "replica", "a": "arbiter"}
 
 
 def load_words(name, agents, *words):
@@ -153,11 +155,12 @@ class NodeWithDisk(Node):
 
 
 class Server(NodeWithDisk):
-    def __init__(self, program, number, folder):
+    def __init__(self, program, number, folder, role, site):
         name = f"server-{number}"
         super().__init__(name, [program, "server", "--config", folder / f"{name}.toml", "--id", number],
                          folder, f"127.0.1.{number % 250 + 1}", folder / name / "data")
         self.id = number
+        self.role, self.site = role, site  # As it joined.
         self.witness, self._copy = folder / name / "witness", folder / name / "copy"
         self.disk_stops = 0
         self._is_disk_bad = False
@@ -235,9 +238,12 @@ class Testbed:
         self._bypass.mkdir()
 
     def start(self, servers, agents, crowded=False, packet_budget=0):
+        """`servers` is a number of voters, or a layout such as "vv|vv|a": the roles at each site."""
         budget = packet_budget or crowded * PACKET_BUDGET
         self._settings = f"packet_budget = {budget}\n" if budget else ""
-        founders = [self._define_server() for _ in range(servers)]
+        layout = "v" * servers if isinstance(servers, int) else servers
+        founders = [self._define_server(ROLES[letter], site)
+                    for site, letters in zip(SITES, layout.split("|")) for letter in letters]
         self._configure(founders)
         self.admin("init", "--id", *[server.id for server in founders])
         self.servers = [server.start() for server in founders]
@@ -254,9 +260,9 @@ class Testbed:
             process.discard()
         self.proxies.close()
 
-    def add_server(self):
+    def add_server(self, role="voter", site="main"):
         """It is not yet a member."""
-        server = self._define_server()
+        server = self._define_server(role, site)
         self._configure([*self.servers, server])
         self.servers = [*self.servers, server.start()]
         return server
@@ -290,6 +296,9 @@ class Testbed:
         self.outcasts.append(Agent(self.program, number, config, free_ports(2)).start())
         return self.outcasts[-1]
 
+    def servers_at(self, site):
+        return [server for server in self.servers if server.site == site]
+
     def admin(self, *arguments, **options):
         return larch(*arguments, "--config", self.config, program=self.program, **options)
 
@@ -307,8 +316,10 @@ class Testbed:
         def sound():
             self.check_alive()
             status = self.status()
-            return status["leader"] and all(server["verified"] and not server["counters"]["store_health"]
-                                            for server in status["servers"] if server["voter"])
+            return status["leader"] and all(
+                server["verified"] and not server.get("suspended")
+                and (server["role"] == "arbiter" or not server["counters"]["store_health"])
+                for server in status["servers"] if server["voter"] or server.get("member") == "replica")
         wait_for(sound, timeout=120, what="every server to catch up")
 
     def check_alive(self):
@@ -319,8 +330,9 @@ class Testbed:
         for log in self.folder.glob("*.log"):
             assert not CRASH_REPORT.search(log.read_text(errors="replace")), f"{log} reports a crash"
 
-    def _define_server(self):
-        server = Server(self.program, len(self._entries) + 1, self.folder)
+    def _define_server(self, role, site):
+        server = Server(self.program, len(self._entries) + 1, self.folder, role, site)
+        self.proxies.sites[server.address] = site
         port = self._port + server.id % PORTS
         proxy = self.proxies.add(server.address, port)
         (self._bypass / str(proxy)).symlink_to(str(port))

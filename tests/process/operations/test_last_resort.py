@@ -33,6 +33,7 @@ def test_with_one_server_dead_and_the_others_rebooted_it_loses_nothing(cluster):
 
     assert f"server {ahead.id} leads" in cluster.admin("member", "force-verified", input="yes\n").stdout
     assert cluster.client("get", "^DOSE") == "on two disks"
+    assert "Epoch 1 began with a forced election" in cluster.admin("status").stdout
     wait_for(lambda: cluster.admin("history", "--admin").stdout.count("trust the disk of server") == 2)
 
 

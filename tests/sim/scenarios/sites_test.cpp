@@ -54,7 +54,7 @@ class Sites : public Scenario {
   // It holds a lock, and has written for long enough that an escrow is open.
   Caller& open_writer() {
     Caller& writer = open(0);
-    EXPECT_TRUE(call(writer, lock_now(Key::of("A"))).ok());
+    EXPECT_TRUE(call(writer, lock_now(Key::of("Held"))).ok());
     keep_writing(writer, 1s);
     return writer;
   }
@@ -73,7 +73,7 @@ TEST_P(Sites, WithAnArbiterAnySiteCanBeLostAndTheLeadReturns) {
     revive(site);
     EXPECT_LT(keep_writing(writer, 8s), 1s) << site;
   }
-  EXPECT_FALSE(call(open(1), lock_now(Key::of("A"))).ok());
+  EXPECT_FALSE(call(open(1), lock_now(Key::of("Held"))).ok());
 }
 
 TEST_P(Sites, AVoterGetsWhatOnlyTheArbiterHas) {
