@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "admin/table.h"
 #include "consensus/disk.h"
@@ -56,8 +57,8 @@ bool takes_part(const ServerStatus& server, const ClusterStatus& cluster) {
 
 // `gone` are the members whose data takes no part. Past the applied entry, the log may be a deposed leader's,
 // and the lost history may have other writes at those numbers.
-std::string risk(const ServerStatus& best, const std::vector<uint64_t>& gone, size_t quorum) {
-  if (gone.size() >= quorum) {
+std::string risk(const ServerStatus& best, const std::vector<uint64_t>& gone, bool were_enough) {
+  if (were_enough) {
     return fmt::format(
         "Any write acknowledged after entry {} is LOST: servers {} were enough to acknowledge it, and their "
         "data is not here.\n",
@@ -142,9 +143,24 @@ LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire
     return (!is_present(server) || server.lost_data) &&
            (is_voter(server) || best.known_voters.size() % 2 == 0);
   });
+  std::set<std::string> sites_of_voters;
+  std::set<std::string> sites_gone;
+  for (const ServerStatus* server : members) {
+    const std::string site = server->place.value_or(consensus::Place{}).site;
+    if (is_voter(*server) && server->has_role(consensus::Role::voter)) sites_of_voters.insert(site);
+    if (std::ranges::count(gone, server->id.value) > 0) sites_gone.insert(site);
+  }
+  const bool were_a_quorum = gone.size() >= consensus::least_quorum(best.known_voters.size());
+  const bool were_enough = were_a_quorum && (sites_of_voters.size() < 2 || sites_gone.size() > 1);
+  if (were_a_quorum && !were_enough) {
+    plan.account += fmt::format(
+        "Site {} could acknowledge nothing alone, unless an operator made the other voters replicas. If one "
+        "did, all writes since are LOST.\n",
+        *sites_gone.begin());
+  }
   plan.account +=
       fmt::format("The cluster would go on from the log of server {}. {}Every open session would end.\n",
-                  best.id.value, risk(best, gone, consensus::least_quorum(best.known_voters.size())));
+                  best.id.value, risk(best, gone, were_enough));
   return plan;
 }
 

@@ -64,10 +64,9 @@ std::string verdict_without_leader(const ClusterStatus& cluster) {
 void read_layout(const json& status, ClusterStatus& cluster) {
   cluster.preferred_site = status.value("preferred_site", "");
   cluster.outlook = status.value("outlook", cluster.outlook);
-  if (const auto epoch = status.find("epoch"); epoch != status.end()) {
-    cluster.epoch = fmt::format("Epoch {} began with a {}, after entry {}.", epoch->at("number").dump(),
-                                epoch->at("cause").get<std::string>(), epoch->at("follows").dump());
-  }
+  for (const json& epoch : status.value("epochs", json::array()))
+    cluster.epochs.all.push_back(
+        {epoch.at("number"), epoch.at("cause"), {epoch.at("follows")}, {epoch.at("term")}});
   for (const json& member : status.at("members")) {
     const auto server = std::ranges::find(cluster.servers, ServerId{member.at("id")}, &ServerStatus::id);
     if (server == cluster.servers.end()) continue;
@@ -191,7 +190,11 @@ std::string ClusterStatus::to_text() const {
       text += fmt::format("Server {} was silent for long, and has no vote until it has caught up.\n",
                           server.id.value);
   }
-  if (!epoch.empty()) text += epoch + '\n';
+  if (const consensus::Epoch epoch = epochs.current(); epoch.number > 0) {
+    text += fmt::format("Epoch {} began with a {}, after entry {}.\n", epoch.number,
+                        epoch.cause == consensus::Epoch::Cause::restore ? "restore" : "forced election",
+                        epoch.follows.value);
+  }
   if (!outlook.empty()) text += fmt::format("The preferred site is {}.\n", preferred_site);
   for (const std::string& line : outlook) text += line + '\n';
   return text;

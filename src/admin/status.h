@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "admin/client.h"
+#include "consensus/epoch.h"
 
 namespace larch::admin {
 
@@ -44,7 +45,7 @@ struct ClusterStatus {
   std::vector<ServerStatus> servers;
   std::string preferred_site;
   std::vector<std::string> outlook;  // What the loss of each site would do.
-  std::string epoch;                 // In words. Empty for the first.
+  consensus::Epochs epochs;
 
   const ServerStatus* find(ServerId id) const;
   size_t voters() const;

@@ -119,6 +119,10 @@ std::vector<std::string> outlook_of(const Membership& membership) {
       fate = "writes wait until its voters are made replicas";
     } else if (membership.spans_sites()) {
       fate = "no write is lost, but the cluster stops";
+    } else if (std::ranges::none_of(membership.members, [&](const Member& member) {
+                 return member.has_store() && member.site != site;
+               })) {
+      fate = "only backups are left";
     }
     lines.push_back(fmt::format("If site {} is lost, {}.", site, fate));
   }

@@ -63,11 +63,17 @@ std::optional<Successor> RaftImpl::readiest_successor(StoreHealth at_worst) cons
 }
 
 std::optional<Successor> RaftImpl::preferred_successor() const {
+  const Membership& membership = log_.membership();
+  const auto rank_of = [&](ServerId id) {
+    const Member* member = membership.find(id);
+    return std::pair(membership.is_preferred(id), member != nullptr && member->role == Role::voter);
+  };
   std::optional<Successor> best;
   for (const auto& [id, progress] : leading()->followers) {
-    if (log_.membership().is_preferred(id) && can_take_over(id, progress) &&
-        progress.store == StoreHealth::sound && !progress.short_of_space &&
-        progress.answers.unless_hung(now_) < options_.lease && (!best || progress.applied > best->applied))
+    const bool is_fit = can_take_over(id, progress) && progress.store == StoreHealth::sound &&
+                        !progress.short_of_space && progress.answers.unless_hung(now_) < options_.lease;
+    if (!is_fit || rank_of(id) <= rank_of(self_)) continue;
+    if (!best || std::pair(rank_of(id), progress.applied) > std::pair(rank_of(best->id), best->applied))
       best = {id, progress.applied};
   }
   return best;

@@ -59,7 +59,7 @@ struct Report {
   std::vector<Peer> members;
   std::string preferred_site;
   std::vector<std::string> outlook;
-  Epoch epoch;
+  Epochs epochs;
 };
 
 // While it is open, a request is safe once it is synced in the leader's log and deposited with every keeper.
@@ -119,7 +119,7 @@ class Raft {
   void set_applied(Index index);
   // On the leader: of the voters that could take over, the one that has applied the most, if there is one.
   std::optional<Successor> readiest_successor(StoreHealth at_worst = StoreHealth::flawed) const;
-  // The same among those at the preferred site whose stores are sound, and whose syncs are quick.
+  // The same among those whose site or role suits the lead better, and whose disks are sound and quick.
   std::optional<Successor> preferred_successor() const;
   // Call after every burst of events and calls, take_committed and propose included.
   Effects poll(Instant now);

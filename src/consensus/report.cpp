@@ -31,7 +31,7 @@ Report RaftImpl::report(Instant now) const {
                 .advice = advice(now),
                 .preferred_site = log_.membership().preferred_site,
                 .outlook = outlook_of(log_.membership()),
-                .epoch = log_.membership().epochs.current()};
+                .epochs = log_.membership().epochs};
   for (const Member& member : log_.membership().members) {
     Report::Peer peer{member};
     if (const Leader* leader = leading()) {

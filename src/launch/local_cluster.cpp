@@ -162,16 +162,17 @@ class Supervisor {
 
   void start(const LocalCluster& cluster, const config::Config& config) {
     nlohmann::json manifest = {{"servers", nlohmann::json::array()}, {"agents", nlohmann::json::array()}};
+    const bool is_plain = std::ranges::all_of(config.servers, [](const config::Server& server) {
+      return server.place.role == consensus::Role::voter && server.place.site == consensus::kMainSite;
+    });
     for (const config::Server& server : config.servers) {
       const Child& child =
           spawn(cluster, config::certificate_name(server.id),
                 {"server", "--config", config_file(cluster), "--id", std::to_string(server.id.value)});
-      manifest["servers"].push_back({{"id", server.id.value},
-                                     {"pid", child.pid()},
-                                     {"argv", child.argv()},
-                                     {"data", server.data},
-                                     {"site", server.place.site},
-                                     {"role", name_of(server.place.role)}});
+      nlohmann::json record = {
+          {"id", server.id.value}, {"pid", child.pid()}, {"argv", child.argv()}, {"data", server.data}};
+      if (!is_plain) record.update({{"site", server.place.site}, {"role", name_of(server.place.role)}});
+      manifest["servers"].push_back(std::move(record));
     }
     for (unsigned agent = 0; agent < cluster.agents; ++agent) {
       const fs::path file = config_file(cluster, agent);

@@ -33,7 +33,7 @@ Core::Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const 
       peers_(transport_, raft, options_),
       gatekeeper_(raft, transport_, host, peers_, resumed.standing),
       relay_(transport_, host, options_, counters_),
-      admin_(raft, transport_, host, sessions_, gatekeeper_, scribe_,
+      admin_(raft, transport_, host, sessions_, gatekeeper_, scribe_, site_watch_,
              [this](Instant now) { return health(now); }),
       applied_(resumed.position.index) {
   raft.set_recovery(recovery_of_deposits(options_.cache_grace));

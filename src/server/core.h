@@ -78,13 +78,13 @@ class Core final : public wire::Endpoint {
   Gatekeeper gatekeeper_;
   Scribe scribe_{raft_, peers_, host_, gatekeeper_, options_};
   Relay relay_;
+  SiteWatch site_watch_;
   AdminService admin_;
   AppliedSessions sessions_;
   EscrowKeeper keeper_{raft_, transport_, sessions_, counters_, clocks_};
   std::unique_ptr<LeaderTerm> leader_;
   DiskWatch disk_watch_;
   ReachWatch reach_watch_;
-  SiteWatch site_watch_;
   CommitTimes commit_times_;
   DirectoryPublisher directory_{raft_, transport_};
 

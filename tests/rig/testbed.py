@@ -339,6 +339,8 @@ class Testbed:
         self._entries[server.id] = (
             f'[[server]]\nid = {server.id}\naddress = "127.0.0.1:{proxy}"\n'
             f'listen = "127.0.0.1:{port}"\ndata = "{server.data}"\n')
+        if (role, site) != ("voter", "main"):
+            self._entries[server.id] += f'role = "{role}"\nsite = "{site}"\n'
         return server.move_into(self._guest_for(server))
 
     def _guest_for(self, node):

@@ -91,6 +91,7 @@ std::optional<std::string> AdminService::serve(Instant now, wire::ConnectionId c
   if (verb == "status") return health_(now).to_json();
   if (verb == "force_verified") {
     consensus::Forcing forcing = forcing_in(nlohmann::json::parse(call.arguments));
+    if (raft_.leader()) throw Error(Status::retry, "this server still follows a leader");
     // An arbiter would never see its line in the record, and so send it for ever.
     if (!raft_.is_arbiter()) {
       scribe_.record(now, connection, fmt::format("trust the disk of server {} as it is", raft_.self().value),
@@ -136,6 +137,7 @@ std::optional<std::string> AdminService::serve_as_leader(Instant now, wire::Conn
   }
   if (call.verb == "member_set" || call.verb == "site_prefer") {
     record();
+    sites_.hurry();
     call.verb == "member_set" ? set_members(raft_, arguments) : prefer_site(raft_, arguments);
     return kDone;
   }

@@ -6,6 +6,7 @@
 #include "server/admin/archive_watch.h"
 #include "server/admin/health.h"
 #include "server/admin/scribe.h"
+#include "server/admin/site_watch.h"
 
 namespace larch::server {
 
@@ -13,13 +14,15 @@ namespace larch::server {
 class AdminService {
  public:
   AdminService(consensus::Raft& raft, wire::Transport& transport, Host& host, const AppliedSessions& sessions,
-               const Gatekeeper& gatekeeper, Scribe& scribe, std::function<Health(Instant)> health)
+               const Gatekeeper& gatekeeper, Scribe& scribe, SiteWatch& sites,
+               std::function<Health(Instant)> health)
       : raft_(raft),
         transport_(transport),
         host_(host),
         sessions_(sessions),
         gatekeeper_(gatekeeper),
         scribe_(scribe),
+        sites_(sites),
         health_(std::move(health)) {}
 
   static bool permits(wire::Role role, const std::string& verb);
@@ -51,6 +54,7 @@ class AdminService {
   const AppliedSessions& sessions_;
   const Gatekeeper& gatekeeper_;
   Scribe& scribe_;
+  SiteWatch& sites_;
   std::function<Health(Instant)> health_;
   std::vector<Awaited> awaited_;
   ArchiveWatch archives_;

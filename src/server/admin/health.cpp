@@ -64,7 +64,7 @@ std::vector<Health::Figure> Health::figures() const {
       {"reads_in_progress", "Read messages not yet answered.", load.reads},
       {"is_leader", "1 on the leader.", raft.leader == id && !is_arbiter},
       {"is_arbiter", "1 on an arbiter, which applies nothing.", is_arbiter},
-      {"epoch", "Rises with each restore and forced election.", raft.epoch.number},
+      {"epoch", "Rises with each restore and forced election.", raft.epochs.current().number},
       {"store_health", "0 if the store is sound, 1 if it is damaged, and 2 if there is none.",
        static_cast<uint64_t>(raft.store)},
       {"term", "Rises with each election.", raft.term.value},
@@ -108,11 +108,11 @@ std::string Health::to_json() const {
                                  {"sound", peer.sound},
                                  {"match_index", peer.match.value}});
   }
-  if (const consensus::Epoch& epoch = raft.epoch; epoch.number > 0) {
-    status["epoch"] = {
-        {"number", epoch.number},
-        {"cause", epoch.cause == consensus::Epoch::Cause::restore ? "restore" : "forced election"},
-        {"follows", epoch.follows.value}};
+  for (const consensus::Epoch& epoch : raft.epochs.all) {
+    status["epochs"].push_back({{"number", epoch.number},
+                                {"cause", epoch.cause},
+                                {"follows", epoch.follows.value},
+                                {"term", epoch.term.value}});
   }
   for (const wire::ServerAddress& member : unreached)
     status["unreached"].push_back({{"id", member.id.value}, {"address", member.address}});

@@ -1,6 +1,7 @@
 #include "server/admin/site_watch.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace larch::server {
 namespace {
@@ -13,24 +14,17 @@ constexpr uint64_t kMostLag = 3000;  // Entries that the heir would have to appl
 }  // namespace
 
 std::optional<ServerId> SiteWatch::poll(Instant now, const consensus::Raft& raft, Index applied) {
-  const consensus::Membership& membership = raft.membership();
-  if (site_ != membership.preferred_site) {
-    site_ = membership.preferred_site;
-    tries_ = 0;
-    was_just_chosen_ = true;
-  }
-  const bool is_led_there = membership.is_preferred(raft.leader());
+  const bool hurries = std::exchange(is_hurried_, false) && now >= may_hurry_from_;
+  const bool is_led_there = raft.membership().is_preferred(raft.leader());
   led_there_since_ = is_led_there ? std::min(led_there_since_, now) : kNever;
   if (led_there_since_ <= now - kStayed) tries_ = 0;
 
-  const bool should_leave = raft.is_leader() && !is_led_there;
-  was_just_chosen_ = was_just_chosen_ && should_leave;
-  const auto heir = should_leave ? raft.preferred_successor() : std::nullopt;
+  const auto heir = raft.is_leader() && !is_led_there ? raft.preferred_successor() : std::nullopt;
   ready_since_ = heir && heir->applied + kMostLag >= applied ? std::min(ready_since_, now) : kNever;
-  const Duration probation = was_just_chosen_ ? 0s : kProbation * (1U << std::min(tries_, kMostDoublings));
+  const Duration probation = hurries ? 0s : kProbation * (1U << std::min(tries_, kMostDoublings));
   if (!heir || ready_since_ > now - probation) return std::nullopt;
-  tries_ += was_just_chosen_ ? 0 : 1;
-  was_just_chosen_ = false;
+  tries_ = hurries ? 0 : tries_ + 1;
+  may_hurry_from_ = now + kProbation;
   ready_since_ = kNever;
   return heir->id;
 }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <string>
 
 #include "consensus/raft.h"
 
@@ -13,11 +12,13 @@ class SiteWatch {
  public:
   // On every server. `applied` is this one's.
   std::optional<ServerId> poll(Instant now, const consensus::Raft& raft, Index applied);
+  // An operator is waiting, so the next poll asks for no probation.
+  void hurry() { is_hurried_ = true; }
 
  private:
-  std::string site_;  // The preferred one.
   unsigned tries_ = 0;
-  bool was_just_chosen_ = false;
+  bool is_hurried_ = false;
+  Instant may_hurry_from_;
   Instant ready_since_ = kNever;
   Instant led_there_since_ = kNever;
 };

@@ -125,7 +125,7 @@ def test_two_and_one_acknowledge_only_what_both_sites_have(cluster):
     shutil.rmtree(one.data)
     one.start()
     wait_for(lambda: cluster.status()["servers"][0]["reachable"])
-    cluster.admin("member", "force-verified", "--yes")
+    assert "Nothing acknowledged is lost" in cluster.admin("member", "force-verified", "--yes").stdout
     assert cluster.client("get", "^A") == "at both again"
 
 
@@ -158,7 +158,7 @@ def test_a_restored_clusters_arbiter_starts_empty_and_outlasts_a_reboot(make_clu
     for name in "certs", "server-1", "server-2", "server-3":
         shutil.rmtree(cluster.folder / name)
     larch("init", "--config", cluster.config)
-    restore = ["restore", folder / "backups", "--config", cluster.config, "--id"]
+    restore = ["restore", folder / "backups", "--backup", 1, "--config", cluster.config, "--id"]
     larch(*restore, 1, 2)
     assert "needs no data" in larch(*restore, 3, check=False).stderr
 
