@@ -6,7 +6,6 @@
 #include "admin/times.h"
 #include "base/log.h"
 #include "base/threads/mutex.h"
-#include "consensus/old_forcing.h"
 #include "replica/copy/download.h"
 #include "replica/log/log_archive.h"
 #include "replica/log/log_source.h"
@@ -143,11 +142,11 @@ class Follower {
   }
 
   void cross_gap() {
-    // With no entry left to compare, only the terms can show a loss.
+    // With no entry left to compare, only terms and epochs can show a loss.
     const std::vector<consensus::Entry> recent = recent_entries();
     const Term archived = writer_.head().last.term;
     if (recent.back().term < archived) stop_at_loss("the cluster's term is lower than the archive's");
-    if (consensus::was_forced_between(archived, recent.back().term)) {
+    if (source_.epochs().may_have_lost(archived, recent.back().term)) {
       stop_at_loss("an election has been forced, and no server still has the archive's last entry",
                    /*is_sure=*/false);
     }

@@ -75,6 +75,8 @@ LogPiece LogSource::read(Index first, Duration patience) {
   }
 }
 
+consensus::Epochs LogSource::epochs() { return admin::summarize(client_.survey()).epochs; }
+
 // A restore makes a new cluster, which takes the old one's addresses and the places of its certificates.
 void LogSource::check_cluster() const {
   std::string now;

@@ -28,6 +28,7 @@ class LogSource {
   // within `patience`. Throws LogEndsEarlier, or std::runtime_error once the certificates are another
   // cluster's.
   LogPiece read(Index first, Duration patience);
+  consensus::Epochs epochs();
 
  private:
   void check_cluster() const;
