@@ -86,7 +86,8 @@ def test_one_site_grows_into_three_and_back(cluster):
     cluster.client("set", "^A", "kept")
     for number in 4, 5, 6:
         cluster.start_newcomer(number)
-    assert "is a replica at site b" in cluster.admin("member", "add", 4, "--role", "replica", "--site", "b").stdout
+    added = cluster.admin("member", "add", 4, "--role", "replica", "--site", "b")
+    assert "is a replica at site b" in added.stdout
     assert "nor two replicas" in refusal(cluster, "site", "prefer", "b")
     cluster.admin("member", "add", 5, "--role", "replica", "--site", "b")
     assert "If site b is lost, writes wait" in cluster.admin("member", "set", 4, 5, "--role", "voter").stdout
@@ -94,7 +95,7 @@ def test_one_site_grows_into_three_and_back(cluster):
     cluster.admin("member", "add", 6, "--role", "arbiter", "--site", "c")
     leader = cluster.leader().id
     assert cluster.admin("member", "set", leader, "--role", "replica").stdout.count("goes on") == 3
-    for words, cause in [((6, "--role", "voter"), "another kind of folder"), ((9, "--site", "c"), "not a member"),
+    for words, cause in [((6, "--role", "voter"), "kind of folder"), ((9, "--site", "c"), "not a member"),
                          ((1, 2, 3, 4, "--role", "replica"), "needs two voters"), ((1,), "--role or --site"),
                          ((1, "--role", "king"), "a role is"), ((1, "--site", "a b"), "a site's name")]:
         assert cause in refusal(cluster, "member", "set", *words)
@@ -132,7 +133,7 @@ def test_two_and_one_acknowledge_only_what_both_sites_have(cluster):
 def test_one_of_three_is_dead_and_the_others_reboot(cluster):
     one, two, dead = cluster.servers.values()
     cut_power(cluster, dead)
-    wait_for(lambda: "Server 3 was silent" in cluster.admin("status", check=False).stdout, 120, "its suspension")
+    wait_for(lambda: "Server 3 was silent" in cluster.admin("status", check=False).stdout, 120, "the note")
     with lock_holder(cluster, "^HELD") as (_, session):
         for count, server in enumerate([one, two], 1):
             cluster.await_sound()
