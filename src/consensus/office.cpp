@@ -94,7 +94,8 @@ Change RaftImpl::transfer_leadership(Instant now, ServerId target) {
 }
 
 void RaftImpl::begin_transfer(Leader& leader, ServerId target) {
-  if (leader.transfer) return;
+  // It needs a commit, and would hold up the vouching or the change of roles that a commit is waiting for.
+  if (leader.transfer || !hears_verified(Enough::to_commit, leader)) return;
   std::tuple<bool, Index> best;
   for (const auto& [id, progress] : leader.followers) {
     const std::tuple rank(log_.membership().is_preferred(id) && progress.counted >= commit_,

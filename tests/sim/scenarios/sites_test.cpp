@@ -124,7 +124,11 @@ TEST_P(Sites, WithVotersAtTwoNothingIsAcknowledgedAtOneUntilTheOperatorSaysSo) {
 TEST_P(Sites, TheOnlyVoterOfASiteIsVouchedForThoughNothingCommitsWithoutIt) {
   begin(laid_out("vv|v"));
   Caller& writer = open_writer();
-  reboot(server(3));
+  server(3).cut_power();
+  run(200ms);
+  EXPECT_TRUE(obeys({"transfer"}));  // It waits for a commit too.
+  run(1s);
+  server(3).start();
   EXPECT_LT(keep_writing(writer, 3s), 2s);
 }
 
