@@ -75,8 +75,8 @@ groups:
 
       - alert: LarchDiskFilling
         expr: >
-          larch_disk_free_bytes < 0.15 * larch_disk_size_bytes
-          or predict_linear(larch_disk_free_bytes[6h], 24 * 3600) < 0
+          larch_disk_free_bytes + larch_kept_log_bytes < 0.15 * larch_disk_size_bytes
+          or predict_linear((larch_disk_free_bytes + larch_kept_log_bytes)[6h:1m], 24 * 3600) < 0
         for: 10m
         labels: {severity: critical}
         annotations:
@@ -87,6 +87,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The store of {{ $labels.instance }} has outgrown its memory, so cold reads are slow. Raise `memory`."
+
+      - alert: LarchDiskRotting
+        expr: increase(larch_blocks_mended_total[1h]) + increase(larch_kept_log_damaged_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} had bad blocks. Nothing was lost. If it happens again, replace it."
+
+      - alert: LarchScrubStopped
+        expr: increase(larch_scrub_passes_total[3d]) == 0 and larch_scrub_passes_total offset 3d >= 0
+        labels: {severity: warning}
+        annotations:
+          summary: "Nothing looks for bad blocks on {{ $labels.instance }}. Is there a file pause-scrub in its data folder?"
 
       - alert: LarchArchiveBehind
         expr: larch_archive_age_ms > 30 * 1000 and larch_is_leader == 1
