@@ -15,6 +15,7 @@
 #include "replica/log/log_archive.h"
 #include "storage/files/checksum.h"
 #include "storage/files/sealed.h"
+#include "storage/scrub/parity.h"
 
 namespace larch::replica {
 namespace fs = std::filesystem;
@@ -33,15 +34,16 @@ constexpr std::chrono::minutes kLongestStart{1};  // From when a backup began to
 
 std::string copy_and_checksum(const File& from, const Path& path) {
   const File to(path, O_WRONLY | O_CREAT | O_EXCL);
-  storage::Checksum checksum;
+  storage::Parity parity;
   const uint64_t size = from.size();
   for (uint64_t offset = 0; offset < size; offset += kCopyStepBytes) {
     const std::string bytes = from.read(offset, kCopyStepBytes);
-    checksum.add(bytes);
+    parity.add(bytes);
     to.write(offset, bytes);
   }
   to.sync();
-  return checksum.text();
+  if (path.extension() == ".sst") parity.write_beside(path);
+  return parity.checksum();
 }
 
 std::string read_manifest(const Path& path) {

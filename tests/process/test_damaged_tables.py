@@ -64,10 +64,9 @@ def test_a_bad_block_on_every_server_is_mended_in_service(charts, finder):
     tables = {server: largest_table(server) for server in charts.servers.values()}
     whole = {server: table.read_bytes() for server, table in tables.items()}
     for server in tables:
-        (server.data / "pause-scrub").unlink()
-    wait_for(lambda: all(table.with_suffix(".parity").exists() for table in tables.values()), what="parity")
-    for server in tables:
         flip_a_byte(server, 2 * server.id)
+        if finder == "scrub":
+            (server.data / "pause-scrub").unlink()
     if finder == "read":
         extract = charts.client("extract")
         assert all(f'^PAT({n})="{note}"' in extract for n, note in enumerate(NOTES))

@@ -205,9 +205,7 @@ void Parity::write_beside(const Path& table) {
     std::string buffer;
     if (exists(path) && try_read(open_direct(path, O_RDONLY), 0, bytes.size() + 1, buffer) == bytes) return;
     File(path, O_WRONLY | O_CREAT | O_TRUNC).write(0, bytes);
-  } catch (const std::system_error&) {
-    std::error_code ignored;
-    fs::remove(path, ignored);
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): one that is too short counts as none.
   }
 }
 

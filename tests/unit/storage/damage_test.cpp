@@ -1,6 +1,9 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
+#include <atomic>
 #include <random>
 
 #include "storage/files/stop.h"
@@ -13,6 +16,10 @@ namespace larch::storage {
 namespace {
 
 constexpr uint64_t kKeys = 8000;
+// While there are bad sectors, any read that meets this fails. Writing over it mends the sector, as on a
+// disk.
+constexpr std::string_view kBadSector = "an unreadable sector";
+std::atomic<bool> has_bad_sectors = false;
 
 std::string key_of(uint64_t number) { return fmt::format("K{:08}", number); }
 
@@ -143,6 +150,18 @@ TEST_P(Mending, AnyReadOfAnyBadBlockMendsItAndAnswers) {
   }
 }
 
+TEST_P(Mending, ASectorThatCannotBeReadIsWrittenAgain) {
+  RocksStore store(table_.parent_path(), options_);
+  has_bad_sectors = true;
+  File(table_, O_WRONLY).write(data_bytes_ / 2, kBadSector);
+  EXPECT_THROW(File(table_, O_RDONLY).read(0, data_bytes_), std::system_error);
+  EXPECT_EQ(read_all(store, Use::gets), kKeys);
+  File(table_, O_WRONLY).write(data_bytes_ / 3, kBadSector);
+  store.check_tables({});
+  has_bad_sectors = false;
+  expect_whole();
+}
+
 TEST_P(Mending, ACompactionMendsWhatItHadReadAhead) {
   {
     Engine engine(table_.parent_path(), options_);
@@ -178,3 +197,14 @@ TEST(Damage, ThatIsMetWhileOpeningLetsTheServerSetTheStoreAside) {
 
 }  // namespace
 }  // namespace larch::storage
+
+// NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
+extern "C" ssize_t pread(int descriptor, void* bytes, size_t size, off_t offset) {
+  const ssize_t count = ::syscall(SYS_pread64, descriptor, bytes, size, offset);
+  if (count <= 0 || !larch::storage::has_bad_sectors ||
+      std::string_view(static_cast<char*>(bytes), count).find(larch::storage::kBadSector) ==
+          std::string_view::npos)
+    return count;
+  errno = EIO;
+  return -1;
+}
