@@ -11,6 +11,7 @@
 #include "replica/copy/listing.h"
 #include "replica/log/log_piece.h"
 #include "storage/files/direct.h"
+#include "storage/files/scan_pace.h"
 #include "storage/files/stop.h"
 #include "storage/scrub/parity.h"
 
@@ -83,6 +84,7 @@ struct FileService::Offer {
   }
 
   std::string read(const storage::CheckpointFile& listed, uint64_t offset, uint64_t size) const {
+    storage::ScanPace::wait_after(size);  // Commits may be waiting for this disk.
     // Past the page cache, which holds what the server's own reads need.
     const storage::File opened = storage::open_direct(folder / listed.name, O_RDONLY);
     thread_local std::string buffer;
