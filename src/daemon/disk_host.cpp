@@ -14,6 +14,7 @@ namespace larch::server {
 namespace {
 
 // Far more threads than cores, since on a large database most of them wait for the disk.
+constexpr size_t kColdReaderThreads = 64;
 constexpr size_t kReaderThreads = 16;
 constexpr size_t kReadsAtATime = 16;
 constexpr Duration kReadPatience = 500us;
@@ -72,6 +73,8 @@ DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFol
                 .spin = Spinner::kLong,
                 .patience = kReadPatience},
                [this](auto& jobs) { read_jobs(jobs); }),
+      cold_readers_({.name = "cold-reader", .threads = kColdReaderThreads, .batch = 1, .niceness = 3},
+                    [this](auto& jobs) { read_jobs(jobs); }),
       walkers_({.name = "walker", .threads = kWalkerThreads, .batch = 1, .niceness = 5},
                [this](auto& jobs) { walk(jobs); }),
       entry_reader_({.name = "entry-reader"}),
@@ -232,7 +235,7 @@ void DiskHost::read(std::vector<ReadJobPtr> jobs) {
                                     [](const ReadJobPtr& job) { return !view_walked_by(job->reads); });
   for (auto job = walks; job != jobs.end(); ++job) walkers_.submit(std::move(*job));
   jobs.erase(walks, jobs.end());
-  readers_.submit_all(std::move(jobs));
+  (reads_disk(BootClock::now()) ? cold_readers_ : readers_).submit_all(std::move(jobs));
 }
 
 void DiskHost::walk(std::vector<ReadJobPtr>& jobs) {

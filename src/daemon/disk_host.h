@@ -121,6 +121,8 @@ class DiskHost final : public Host, private net::Loop::Poller {
   Warmers warmers_;
   Workers<ApplyJob> applier_;
   Workers<ReadJobPtr> readers_;
+  // While reads reach the disk. Each takes one job, so that none waits for another's disk.
+  Workers<ReadJobPtr> cold_readers_;
   // For the pages of views, which take milliseconds that no small read should wait.
   Workers<ReadJobPtr> walkers_;
   Chores entry_reader_;
