@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "base/log.h"
+#include "base/threads/workers.h"
 #include "storage/files/stop.h"
 #include "storage/rocks/rocks_options.h"
 
@@ -111,10 +112,35 @@ Engine::Engine(Path folder, const StoreOptions& options)
   measure_backlog();
   compact_one_at_a_time(space().is_tight());
   durable_index_ = bookmark(rocksdb::kReadAllTier).index.value;
+  if (options.serves && tables_ * kMemoryPerTable <= memory_bytes_)
+    opener_.emplace([this] { open_tables(); });
+}
+
+// Else a server that has just started or taken the lead would open a table for each cold read.
+void Engine::open_tables() const {
+  adopt_thread({.name = "table-opener", .niceness = kCompactionNiceness});
+  for (const std::string& first : first_keys_of_tables()) {
+    if (closing_) return;
+    const Span within{first + '\0', first + '\1'};
+    const rocksdb::Range range(within.begin, within.end);
+    uint64_t bytes = 0;
+    check(db_->GetApproximateSizes(&range, 1, &bytes));
+  }
+}
+
+std::vector<std::string> Engine::first_keys_of_tables() const {
+  std::vector<rocksdb::LiveFileMetaData> tables;
+  db_->GetLiveFilesMetaData(&tables);
+  std::vector<std::string> firsts(tables.size());
+  std::ranges::transform(tables, firsts.begin(), &rocksdb::LiveFileMetaData::smallestkey);
+  std::ranges::sort(firsts);
+  firsts.erase(std::unique(firsts.begin(), firsts.end()), firsts.end());
+  return firsts;
 }
 
 Engine::~Engine() {
   closing_ = true;
+  opener_.reset();
   surveyor_.reset();
   rocksdb::CancelAllBackgroundWork(db_.get(), /*wait=*/true);  // Flushes first.
   db_.reset();

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <memory>
+#include <thread>
 
 #include "base/threads/mutex.h"
 #include "storage/compaction/write_pace.h"
@@ -57,6 +58,8 @@ class Engine {
   void write(rocksdb::WriteBatch& batch) const;
   std::map<std::string, uint64_t> counters();
 
+  std::vector<std::string> first_keys_of_tables() const;  // Sorted, and each once.
+
   // Under a key below all_keys(), for the next start.
   std::optional<std::string> note(std::string_view key) const;
   void set_note(std::string_view key, std::optional<std::string_view> text) const;
@@ -87,6 +90,7 @@ class Engine {
   uint64_t property(const std::string& name) const;
   void measure_backlog();
   void count_tables();
+  void open_tables() const;
   void limit_compactions();
   uint64_t pinned_memtable_bytes() const;
 
@@ -119,6 +123,7 @@ class Engine {
   CheckpointLinks checkpoint_links_;
   std::unique_ptr<rocksdb::DB> db_;
   std::optional<Surveyor> surveyor_;
+  std::optional<std::jthread> opener_;
 };
 
 }  // namespace larch::storage

@@ -162,7 +162,9 @@ void throw_if_failed(const rocksdb::Status& status) {
   if (status.ok()) return;
   if (status.IsCorruption() || status.IsPathNotFound() || status.IsNotFound())
     throw Damaged(status.ToString());
-  throw std::system_error(std::make_error_code(std::errc::io_error), status.ToString());
+  throw std::system_error(
+      std::make_error_code(status.IsNoSpace() ? std::errc::no_space_on_device : std::errc::io_error),
+      status.ToString());
 }
 
 }  // namespace larch::storage

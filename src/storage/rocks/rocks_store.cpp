@@ -63,15 +63,7 @@ std::unique_ptr<Cursor> RocksStore::cursor(Span span) {
 
 std::shared_ptr<Reader> RocksStore::pin(state::Grip grip) { return pinned_reader(engine_, grip); }
 
-std::vector<std::string> RocksStore::landmarks() {
-  std::vector<rocksdb::LiveFileMetaData> tables;
-  engine_->db().GetLiveFilesMetaData(&tables);
-  std::vector<std::string> firsts(tables.size());
-  std::ranges::transform(tables, firsts.begin(), &rocksdb::LiveFileMetaData::smallestkey);
-  std::ranges::sort(firsts);
-  firsts.erase(std::unique(firsts.begin(), firsts.end()), firsts.end());
-  return firsts;
-}
+std::vector<std::string> RocksStore::landmarks() { return engine_->first_keys_of_tables(); }
 
 std::unique_ptr<Cursor> RocksStore::scout(Span span) { return scouting_cursor(*engine_, std::move(span)); }
 
