@@ -19,8 +19,12 @@ namespace {
 constexpr size_t kGiB = size_t{1} << 30;
 constexpr int kWritable = PROT_READ | PROT_WRITE;
 
-// A page is cooled once this many saves have found it unchanged.
-constexpr uint8_t kWarmest = 17;
+// Each save that finds a page unchanged takes 1 from its warmth, and it is cooled at 1.
+constexpr uint8_t kWarmest = 32;
+// Once over a quarter of the image is warm, and more pages than the first of these, only those that have just
+// changed stay so. Beyond the second, none does.
+constexpr size_t kManyPages = 512;
+constexpr size_t kTooManyPages = 4096;
 
 Memory reserve(void* place, size_t size) {
   void* start = ::mmap(place, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | (place ? MAP_FIXED : 0), -1, 0);
@@ -169,15 +173,20 @@ void Image::save(Point point) {
 void Image::save_start() {
   if (!has_file_to_itself()) move_to_new_file();
   find_warm_pages();
+  size_t warm = 0;
   for (Region& region : regions_) {
     for_each_warm(region.warmth, [&](size_t page) {
+      ++warm;
       const uint8_t* now = &region.room[page * kPage];
       uint8_t* saved = &region.saved[page * kPage];
       const bool has_changed = std::memcmp(saved, now, kPage) != 0;
       if (has_changed) std::memcpy(saved, now, kPage);
       region.warmth[page] = has_changed ? kWarmest : region.warmth[page] - 1;
     });
-    cool(region, 1);
+  }
+  if (warm * kPage <= size() / 4) warm = 0;
+  for (Region& region : regions_) {
+    cool(region, warm > kTooManyPages ? kWarmest : warm > kManyPages ? kWarmest - 1 : 1);
     if (region.saved.size() < region.usable) add_to_file(region);
   }
 }
@@ -194,16 +203,13 @@ void Image::cool(Region& region, uint8_t up_to) {
 void Image::save_mark() {
   find_warm_pages();
   mark_.clear();
-  const auto add = [&](uint8_t* page) {
-    mark_.emplace_back().address = page;
-    std::memcpy(mark_.back().bytes.data(), page, kPage);
-  };
   for (Region& region : regions_) {
     for_each_warm(region.warmth, [&](size_t page) {
       uint8_t* now = &region.room[page * kPage];
-      if (std::memcmp(now, &region.saved[page * kPage], kPage) != 0) add(now);
+      if (std::memcmp(now, &region.saved[page * kPage], kPage) != 0) mark_.emplace_back(now);
     });
-    for (size_t at = region.saved.size(); at < region.usable; at += kPage) add(&region.room[at]);
+    for (size_t at = region.saved.size(); at < region.usable; at += kPage)
+      mark_.emplace_back(&region.room[at]);
     region.usable_at_mark = region.usable;
   }
 }
@@ -223,7 +229,10 @@ void Image::restore(Point point) {
   LARCH_CHECK(!expected_ || contents() == (*expected_)[static_cast<size_t>(point)]);
 }
 
-void Image::drop() { mark_ = std::vector<MarkedPage>(); }
+void Image::drop() {
+  mark_.clear();
+  if (mark_.capacity() > kManyPages) mark_.shrink_to_fit();
+}
 
 std::vector<uint8_t> Image::contents() const {
   std::vector<uint8_t> all;

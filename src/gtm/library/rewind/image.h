@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <vector>
@@ -49,6 +50,8 @@ class Image {
     std::vector<uint8_t> warmth;  // For each of those pages, or 0 if it is not warm.
   };
   struct MarkedPage {
+    explicit MarkedPage(uint8_t* page) : address(page) { std::copy_n(page, kPage, bytes.data()); }
+
     uint8_t* address;
     std::array<uint8_t, kPage> bytes;
   };

@@ -1,10 +1,14 @@
 // The library as it is for the program in setup/proof.cpp, and for tests. There is no cluster, and M code
 // takes the checkpoints itself, by $VIEW with these keywords:
 //
-//   #start, N   Takes the start. The owner goes back the next N times that it is told anything, and then
-//   drops. #mark, N    The same for a mark. Both give the number of rewinds since the start. #back       Goes
-//   back to the start. #drop #deadline, MICROSECONDS #told       What the owner has been told since the
-//   start. #why        why_impossible()
+// - "#start", N: takes the start. The owner goes back the next N times that it is told anything, then drops.
+// - "#mark", N: the same for a mark. Both give the number of rewinds since the start.
+// - "#back": goes back to the start.
+// - "#drop".
+// - "#deadline", MICROSECONDS.
+// - "#told": what the owner has been told since the start.
+// - "#took": the microseconds of the last checkpoint, or of "#back".
+// - "#why": why_impossible().
 #include <csignal>
 #include <cstdlib>
 #include <ctime>
@@ -22,6 +26,8 @@ class Prover final : public Owner {
   std::string_view obey(std::string_view keyword, int number) {
     if (keyword == "#why") return why_impossible();
     if (keyword == "#told") return told_;
+    if (keyword == "#took") return answer_ = std::to_string(took_ / 1us);
+    began_ = BootClock::now();
     if (keyword != "#start" && !has(Point::start)) return "-1";
     if (keyword == "#back") undo(Point::start);
     if (keyword == "#deadline") set_deadline(BootClock::now() + number * 1us);
@@ -34,6 +40,7 @@ class Prover final : public Owner {
     if (keyword == "#start" || keyword == "#mark") {
       doomed_ = number;
       (void)checkpoint(keyword == "#start" ? Point::start : Point::mark);
+      took_ = BootClock::now() - began_;
     }
     return answer_ = std::to_string(rewinds_);
   }
@@ -54,6 +61,8 @@ class Prover final : public Owner {
     go_back(point);
   }
 
+  Instant began_;
+  Duration took_{};
   int doomed_ = 0;
   int rewinds_ = 0;
   std::string told_;
