@@ -89,7 +89,15 @@ class Pending final : public State {
 };
 Pending pending;
 
+// The library can't go back from a fault of its own, so a recursion in the engine must fill the stack first.
+[[gnu::noinline]] void probe_stack() {
+  volatile char room[32 << 10];  // NOLINT(modernize-avoid-c-arrays)
+  room[0] = 0;
+  (void)room[0];
+}
+
 uint8_t* take(Image::Part part, size_t size) {
+  if (has(Point::start)) probe_stack();
   const SignalsPostponed postponed;
   if (on_first_use != nullptr) std::exchange(on_first_use, nullptr)();
   Arena& arena = books->of(part);
@@ -107,6 +115,7 @@ uint8_t* take(Image::Part part, size_t size) {
 }
 
 void give_back(Image::Part part, void* block, size_t size) {
+  if (has(Point::start)) probe_stack();
   const SignalsPostponed postponed;
   const size_t start = static_cast<uint8_t*>(block) - image->room(part).data();
   books->of(part).give_back(start, size);
