@@ -64,7 +64,8 @@ class Engine:
 
     def add_call_outs(self):
         subprocess.run(["cc", "-xc", "-", "-shared", "-fPIC", "-o", "c.so",
-                        "-I", self.environment["gtm_dist"]], input=CALL_OUTS, text=True, cwd=self.folder, check=True)
+                        "-I", self.environment["gtm_dist"]], input=CALL_OUTS, text=True,
+                       cwd=self.folder, check=True)
         (self.folder / "c.xc").write_text(CALL_OUT_TABLE)
         (self.folder / "c.ci").write_text("inner: void inner^main()\n")
         self.environment.update(GTMXC_c="c.xc", GTMCI="c.ci", gtm_collate_1="./c.so")
