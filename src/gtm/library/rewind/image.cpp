@@ -114,6 +114,7 @@ void Image::open() {
 
 void Image::move_to_new_file() {
   const Region& last = regions_[kVariables];
+  file_ = {};  // There may be no other descriptor to spare.
   file_ = net::memory_file("larch-image", last.offset + last.room.size());
   expect(static_cast<bool>(file_), errno == EFBIG ? "ulimit -f" : "memfd_create");
   sharing_ = Sharing::none;
@@ -184,9 +185,9 @@ void Image::save_start() {
       region.warmth[page] = has_changed ? kWarmest : region.warmth[page] - 1;
     });
   }
-  if (warm * kPage <= size() / 4) warm = 0;
+  const bool is_cheap = warm <= kManyPages || warm * kPage <= size() / 4;
   for (Region& region : regions_) {
-    cool(region, warm > kTooManyPages ? kWarmest : warm > kManyPages ? kWarmest - 1 : 1);
+    cool(region, is_cheap ? 1 : warm <= kTooManyPages ? kWarmest - 1 : kWarmest);
     if (region.saved.size() < region.usable) add_to_file(region);
   }
 }

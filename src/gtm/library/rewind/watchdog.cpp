@@ -24,9 +24,11 @@ using Action = struct sigaction;
 
 constexpr int kBark = 61;  // A real-time signal, which the engine ignores.
 constexpr std::array kFaults{SIGSEGV, SIGBUS, SIGFPE, SIGILL};
-// Until the next try to catch the engine in its own code. The library may be in a long wait.
+// Until the next try to catch the engine in its own code. The library may be waiting out an outage, so
+// that one doubles.
 constexpr Duration kRetryInLibc = 50us;
 constexpr Duration kRetryInLibrary = 500us;
+constexpr Duration kLongestRetry = 32ms;
 
 const Engine* engine = nullptr;
 Memory compiled;
@@ -34,6 +36,7 @@ pid_t thread = 0;
 timer_t timer{};
 Instant deadline = kNever;
 std::atomic<Instant> barks_at = kNever;
+Duration retry_in_library = kRetryInLibrary;
 std::atomic<bool> has_news = false;
 
 void set_timer(Instant when) {
@@ -101,7 +104,8 @@ void on_interruption(void* context) {
     return void(::tgkill(::getpid(), thread, kBark));  // A call-out may have left one.
   const bool is_in_library = are_signals_postponed();
   const SignalsPostponed postponed;
-  if (is_in_library) return look_again(kRetryInLibrary);
+  if (is_in_library)
+    return look_again(std::exchange(retry_in_library, std::min(2 * retry_in_library, kLongestRetry)));
   if (!is_safe(context)) return look_again(kRetryInLibc);
   has_news = true;
   safe_point();
@@ -128,7 +132,8 @@ void on_fault(int signal, siginfo_t* detail, void* /*context*/) {
 void handle(int signal, void (*handler)(int, siginfo_t*, void*), int flags, Action* old) {
   Action action{};
   action.sa_sigaction = handler;
-  action.sa_flags = SA_SIGINFO | flags;
+  // One of the engine's handlers may run inside it and never return, which would leave the signal blocked.
+  action.sa_flags = SA_SIGINFO | SA_NODEFER | flags;
   ::sigaction(signal, &action, old);
 }
 
@@ -136,6 +141,7 @@ class Watchdog final : public State {
  public:
   void save(Point point) override {
     if (point == Point::mark) return;
+    retry_in_library = kRetryInLibrary;
     handle(kBark, on_bark, SA_RESTART, nullptr);  // A call-out may have reset it.
     for (size_t index = 0; index < kFaults.size(); ++index)
       handle(kFaults[index], on_fault, SA_ONSTACK, &engine_actions_[index]);
@@ -216,6 +222,7 @@ bool has_waiting_signal() { return has(Point::start) && waiting_signal() != 0; }
 void safe_point() {
   if (!has_news.load(std::memory_order_relaxed)) return;
   has_news = false;
+  retry_in_library = kRetryInLibrary;
   if (const int signal = waiting_signal()) settle(Cause::signal, name_of(signal));
   if (deadline != kNever && BootClock::now() >= deadline) {
     deadline = kNever;
