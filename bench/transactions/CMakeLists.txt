@@ -1,2 +1,3 @@
 add_executable(transactions_bench transactions.cpp)
+target_include_directories(transactions_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(transactions_bench PRIVATE larch_client)

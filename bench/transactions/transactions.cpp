@@ -14,6 +14,7 @@
 #include "base/check.h"
 #include "client/client.h"
 #include "client/reads/read_set.h"
+#include "support/whole_runs.h"
 
 namespace larch {
 namespace {
@@ -165,6 +166,82 @@ void busy_node(Clients& clients, size_t sessions, Claims claims) {
   fmt::print("{:.0f} commits/s; {}; at most {} tries\n", rate, waits.summary(), most_tries.load());
 }
 
+// As FileMan does.
+bool add_record(Run& run, const Key& file, int64_t fields) {
+  const Key header = file.child(0);
+  if (!run.lock({{header}})) return false;
+  run.read(Data{header});
+  int64_t number = std::stoll(or_throw(run.read(Get{header})).value.value_or("0")) + 1;
+  while (or_throw(run.read(Data{file.child(number)})).number != 0) ++number;
+  if (!run.lock({{file.child(number)}, LockMode::exclusive, 0ms})) return false;
+  run.write(Set{header, std::to_string(number)});
+  for (int64_t field = 0; field < fields; ++field) {
+    run.read(Get{file.child(number, field)});
+    run.write(Set{file.child(number, field), std::string(60, 'v')});
+  }
+  run.write(Set{file.child("B", "name", number), ""});
+  return run.unlock({{header}}) && run.unlock({{file.child(number)}});
+}
+
+// The size of a median VistA action: 820 reads of a cached dictionary, 60 writes and 12 lock calls.
+void lone_runs(Clients& clients, bool reads_clock) {
+  WholeRuns runs(clients[0].open());
+  std::vector<Read> reads;
+  Atomic dictionary;
+  for (int64_t node = 0; node < 820; ++node) {
+    const Key key = Key::of("DD", node / 41, node % 41, 0);
+    dictionary.updates.emplace_back(Set{key, std::string(60, 'd')});
+    reads.push_back(node % 5 == 0 ? Read(Order{key.parent()}) : Read(Get{key}));
+  }
+  runs.session().atomic(dictionary);
+  Waits calls;
+  Waits wholes;
+  const auto work = [&](Run& run) {
+    timed(calls, [&] {
+      for (int64_t file = 0; file < 3; ++file) LARCH_CHECK(add_record(run, Key::of("Quiet", file), 18));
+      if (reads_clock) run.before_clock();
+      for (const Read& read : reads) LARCH_CHECK(run.read(read).ok());
+    });
+    return true;
+  };
+  for (int round = 0; round < 1000; ++round) timed(wholes, [&] { LARCH_CHECK(runs.make(work).ok()); });
+  fmt::print("{}\n  its calls alone: {}\n", wholes.summary(), calls.summary());
+}
+
+void busy_file(Clients& clients, size_t sessions, Duration think) {
+  const Key file = Key::of("Busy", BootClock::now().time_since_epoch() / 1s);
+  Waits waits;
+  std::atomic<size_t> added = 0;
+  std::atomic<size_t> tries = 0;
+  const Instant start = BootClock::now() + 2s;  // Each session first learns that the file is busy.
+  const auto add = [&](Session session, size_t seed) {
+    WholeRuns runs(std::move(session));
+    for (std::mt19937_64 random(seed); BootClock::now() < start + kRun;) {
+      std::this_thread::sleep_for(std::exponential_distribution()(random) * think);
+      const Instant began = BootClock::now();
+      size_t own_tries = 0;
+      const auto work = [&](Run& run) { return ++own_tries > 0 && add_record(run, file, 4); };
+      while (!runs.make(work).ok()) continue;
+      ++added;
+      if (const Instant now = BootClock::now(); now >= start && now < start + kRun) {
+        waits.add(now - began);
+        tries += own_tries;
+      }
+    }
+  };
+  {
+    std::vector<std::jthread> threads;
+    for (size_t number = 0; number < sessions; ++number)
+      threads.emplace_back(add, clients[number % clients.size()].open(), number);
+  }
+  Session checker = clients[0].open();
+  size_t indexed = 0;
+  for (Walk index = checker.walk({.root = file.child("B")}); index.next() != nullptr;) ++indexed;
+  LARCH_CHECK(indexed == added && checker.get(file.child(0)) == std::to_string(indexed));
+  fmt::print("{} adds/s; {}; {} tries for {}\n", waits.size() * 1s / kRun, waits.summary(), tries.load(),
+             waits.size());
+}
+
 void move_by_reading(Session& block, const Key& from, const Key& to) {
   const int64_t from_balance = std::stoll(block.get(from).value());
   const int64_t to_balance = std::stoll(block.get(to).value());
@@ -245,6 +322,11 @@ bool run(std::string_view workload, Clients& clients) {
       {"busy-64", [&] { busy_node(clients, 64, Claims::all); }},
       {"busy-committed-only", [&] { busy_node(clients, clients.size(), Claims::committed); }},
       {"busy-no-claims", [&] { busy_node(clients, clients.size(), Claims::none); }},
+      {"run", [&] { lone_runs(clients, false); }},
+      {"run-timed", [&] { lone_runs(clients, true); }},
+      {"adds", [&] { busy_file(clients, 32, 0ms); }},
+      {"adds-256", [&] { busy_file(clients, 256, 0ms); }},
+      {"adds-thinking", [&] { busy_file(clients, 32, 175ms); }},
       {"transfers-reading-16", [&] { transfers(clients, 16, move_by_reading); }},
       {"transfers-reading-256", [&] { transfers(clients, 256, move_by_reading); }},
       {"transfers-adding-16", [&] { transfers(clients, 16, move_by_adding); }},

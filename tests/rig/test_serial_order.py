@@ -86,7 +86,8 @@ def test_transactions_among_plain_writers_are_serial_under_faults(folder):
     assert done.returncode == 0
     counted = {name for name, count in re.findall(r"(\w+)=(\d+)", done.stdout) if int(count)}
     assert counted >= {"python_plain_ok", "python_block_refused", "python_transact_retries", "m_plain_ok",
-                       "m_tstart_retries", "receipts", "writes_behind_claims"}
+                       "m_tstart_retries", "receipts", "writes_behind_claims", "run_retries",
+                       "run_guarded_ok", "python_locked_ok", "m_locked_ok"}
 
 
 def test_with_no_fault_the_fourth_try_succeeds(folder):

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Records transactions from Python and M among plain writers, under faults, and checks serial order."""
+"""Records transactions and runs among plain writers, under faults, and checks serial order."""
 
 import collections
 import shlex
@@ -13,7 +13,7 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "process"))
 
 import serial_order  # noqa: E402
-from cluster import larch  # noqa: E402
+from cluster import LARCH, larch  # noqa: E402
 from counters import watch  # noqa: E402
 from ledger import LEASE, Clerk  # noqa: E402
 from nemesis import ESCROW_FAULTS, KEEPER_FAULTS, LANES, LINK_FAULTS  # noqa: E402
@@ -22,6 +22,7 @@ from small_run import make_faults, run_on_three_servers  # noqa: E402
 
 FAULTS = [*LANES["servers"], *LANES["network"], *LANES["clients"], *ESCROW_FAULTS, *KEEPER_FAULTS,
           *LINK_FAULTS, "bounce", "flood"]
+RUN_TELLER = Path(LARCH).with_name("rig_run_teller")
 COUNTERS = ["receipts", "conflicts", "claims", "claims_expired", "writes_behind_claims",
             "transactions_too_old", "drafts_accepted"]
 
@@ -46,8 +47,9 @@ def finish(tellers):
 
 def record(options, bed, counts):
     """Returns the complaints that need no checker."""
-    tellers = [Clerk(f"teller{number}", bed.folder, [options.seed, agent.socket, m_command(bed, agent)],
-                     "teller.py") for number, agent in enumerate(bed.agents, 1)]
+    tellers = [Clerk(f"teller{number}", bed.folder,
+                     [options.seed, agent.socket, m_command(bed, agent), RUN_TELLER], "teller.py")
+               for number, agent in enumerate(bed.agents, 1)]
     done = threading.Event()
     with ThreadPoolExecutor() as pool:
         rise = pool.submit(watch, bed, COUNTERS, done)

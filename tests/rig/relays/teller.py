@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Makes contending transactions and plain calls, from Python and from M, recorded for serial_order.py.
+"""Makes contending transactions, runs and plain calls, from Python, M and C++, recorded for serial_order.py.
 
 A path is the name of a global and any subscripts. The cell's number goes between the two.
 """
@@ -8,6 +8,7 @@ import contextlib
 import json
 import os
 import re
+import shlex
 import signal
 import subprocess
 import sys
@@ -19,6 +20,8 @@ import larch
 
 GLOBALS = ["Busy", "Quiet", "Still"]  # Written less and less, so that the last is mostly read from caches.
 BULK = 4200  # Updates, which is too many for one request.
+# Each step that uses this node locks it, and leaves it empty. So only half-done work could show a value there.
+GUARD = ["Guard"]
 CELL_SECONDS, CELLS_AT_ONCE = 2, 3
 LOST_SESSION = re.compile("%LARCH-E-EXPIRED|%LARCH-F-UNSAVED|%LARCH-F-SETUP.*(expired|lease)")
 
@@ -38,7 +41,7 @@ def ref_of(cell, path):
 
 
 class PythonSession:
-    kinds = {"python_plain": 3, "python_block": 2, "python_transact": 5}
+    kinds = {"python_plain": 3, "python_block": 2, "python_transact": 5, "python_locked": 1}
 
     def __init__(self, socket):
         self._db = larch.connect(socket, timeout=None)
@@ -61,6 +64,9 @@ class PythonSession:
         try:
             if kind == "python_transact":
                 self._db.transact(work)
+            elif kind == "python_locked":
+                with self._db.lock(ref_of(cell, GUARD)):
+                    work()
             else:
                 with self._db.atomic() if kind == "python_block" else contextlib.nullcontext():
                     work()
@@ -86,7 +92,7 @@ class PythonSession:
 
 
 class MSession:
-    kinds = {"m_plain": 1, "m_tstart": 4}
+    kinds = {"m_plain": 1, "m_tstart": 4, "m_locked": 1}
     CODE = {"get": "do tell($get({0}))", "probe": "do tell($get({0}))", "data": "do tell($data({0}))",
             "order": "do tell($order({0},{1}))", "walk": "do tell($$walk($name({0})))",
             "increment": "do tell($increment({0},{1}))", "add": 'if $increment({0},{1}) do tell("")',
@@ -110,8 +116,13 @@ class MSession:
             self.CODE[verb].format(name(path), *(map(name, words) if verb == "merge" else words))
             + f" hang {nap:.3f}" * (nap > 0) for (verb, path, *words), nap in zip(calls, naps))
         code += f" hang:tries=2 {stall}" * (stall > 0)
+        if kind == "m_locked":
+            code = f"lock +{name(GUARD)} {code} lock -{name(GUARD)}"
+        return self._exchange(("T" if kind == "m_tstart" else "P") + code)
+
+    def _exchange(self, request):
         with contextlib.suppress(BrokenPipeError):
-            os.write(self._process.stdin.fileno(), f"{'T' if kind == 'm_tstart' else 'P'}{code}\n".encode())
+            os.write(self._process.stdin.fileno(), f"{request}\n".encode())
         said = ""
         for line in self._process.stdout:
             if line.startswith("["):
@@ -121,6 +132,24 @@ class MSession:
             said += line
         assert LOST_SESSION.search(said), "an M program ended"
         raise Lost
+
+
+class RunSession(MSession):
+    """Each step is one run, or is refused."""
+    kinds = {"run": 2, "run_guarded": 1}
+
+    def run(self, kind, cell, calls, naps, stall):
+        def name(path):
+            return ",".join(map(str, ref_of(cell, path)))
+
+        code = " ".join(f"{verb} {name(path)} {name(words[0]) if verb == 'merge' else [*words, 0][0]}"
+                        + f" nap - {nap}" * (nap > 0) for (verb, path, *words), nap in zip(calls, naps))
+        if kind == "run_guarded":
+            code = f"lock {name(GUARD)} 0 {'clock - 0 ' * (len(calls) % 2)}{code} unlock {name(GUARD)} 0"
+        answers, tries = self._exchange(code)
+        if answers is None:
+            raise Refused
+        return answers, tries
 
 
 class Teller:
@@ -136,8 +165,7 @@ class Teller:
                 while not stopping.is_set():
                     cell = int(time.monotonic() / CELL_SECONDS) * 10 + self._random.randrange(CELLS_AT_ONCE)
                     [kind] = self._random.choices(list(session.kinds), session.kinds.values())
-                    calls = [self._plain(kind, cell)] if kind.endswith("plain") else self._transaction(cell)
-                    self.step(session, kind, cell, calls)
+                    self.step(session, kind, cell, self._calls(kind, cell))
                     time.sleep(self._random.uniform(0, 0.004))
 
     def step(self, session, kind, cell, calls):
@@ -154,6 +182,13 @@ class Teller:
 
     def _note(self, *event):
         os.write(self._record, json.dumps([time.monotonic(), id(self), *event]).encode() + b"\n")
+
+    def _calls(self, kind, cell):
+        if kind.endswith("plain"):
+            return [self._plain(kind, cell)]
+        if kind.endswith("locked"):  # It doesn't read first, since it may be told of a dead holder.
+            return [["set", GUARD, self._random.randrange(1, 10 ** 9)], ["get", GUARD], ["zkill", GUARD]]
+        return [["get", GUARD]] * (kind == "run_guarded") + self._transaction(cell)
 
     def _path(self, cell, weights, depths=(1, 2, 2)):
         """One cell in three has a single busy node, at which claims queue."""
@@ -210,6 +245,7 @@ def main():
             teller.step(session, "python_transact", int(cell), calls)
         return
     connects = [lambda: PythonSession(socket)] * 3 + [lambda: MSession(words[0])] * 2
+    connects += [lambda: RunSession("exec " + shlex.join([words[1], socket]))] * 2
     threads = [threading.Thread(target=Teller(record, Random(f"{seed} {path[-15:]} {number}")).work,
                                 args=[connect]) for number, connect in enumerate(connects)]
     for thread in threads:
