@@ -47,6 +47,15 @@ larch_call* larch_add(larch_session* session, larch_ref ref, larch_bytes by) {
   });
 }
 
+larch_call* larch_hold(larch_session* block, const larch_ref* names, size_t count, larch_lock_mode mode,
+                       int64_t timeout_ms) {
+  return start(block->origin, [&](larch_call& call) {
+    call.ticket.emplace(
+        block->session->start_hold({larch::capi::keys_of(names, count), larch::capi::mode_of(mode),
+                                    larch::capi::timeout_of(timeout_ms)}));
+  });
+}
+
 larch_call* larch_commit(larch_session* block) { return larch_step(block, LARCH_COMMIT); }
 
 larch_call* larch_step(larch_session* block, larch_block_step step) {

@@ -133,6 +133,10 @@ class Session {
   // An unlock of what a call is known to have been granted, so that it is never taken for the unlock of a
   // later call that fails. It is carried out even if nobody waits for it.
   Ticket give_back(Unlock unlock);
+  // In transact(): as scoped_lock(), until the transaction ends. It mostly costs no round trip, and gives no
+  // fencing number: the commit tests that the names are free. Only a later try waits, or is warned.
+  Grant hold(std::vector<Key> names, Timeout timeout = {}, LockMode mode = LockMode::exclusive);
+  Ticket start_hold(Lock lock);
   // Throws `lock_timeout` if the time runs out.
   ScopedLock scoped_lock(std::vector<Key> names, Timeout timeout = {}, LockMode mode = LockMode::exclusive);
   // Ends the earliest unanswered lock call, such as another thread's, unless its outcome is decided.

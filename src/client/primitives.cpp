@@ -48,6 +48,16 @@ void Session::unlock(std::vector<Key> names, LockMode mode) {
 
 void Session::unlock_all() { or_throw(execute(UnlockAll{})); }
 
+Grant Session::hold(std::vector<Key> names, Timeout timeout, LockMode mode) {
+  const Result granted = or_throw(start_hold({std::move(names), mode, timeout}).take({}).value());
+  return {granted.number, granted.flag};
+}
+
+Ticket Session::start_hold(Lock lock) {
+  if (!block_) throw Error(Status::invalid, "only a transaction can hold a lock until its end");
+  return start(Command(Commit{.locks = {BriefLock{std::move(lock)}}}));
+}
+
 ScopedLock Session::scoped_lock(std::vector<Key> names, Timeout timeout, LockMode mode) {
   const Result granted = or_throw(execute(Lock{names, mode, timeout}));
   return {*this, Unlock{std::move(names), mode}, Grant{granted.number, granted.flag}};

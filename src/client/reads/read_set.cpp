@@ -19,6 +19,12 @@ void widen(std::vector<Span>& claimed, std::vector<Span> more) {
   claimed = coarsened(united(std::move(claimed)), kMostClaimed);
 }
 
+bool is_among(const std::vector<ClaimedLock>& locks, const Key& name, LockMode mode) {
+  return std::ranges::any_of(locks, [&](const ClaimedLock& lock) {
+    return lock.is_shared == (mode == LockMode::shared) && lock.name == name;
+  });
+}
+
 }  // namespace
 
 void ReadSet::add(const Read& read, const Result& answer) {
@@ -66,6 +72,23 @@ void ReadSet::date_guess(size_t position, LogPoint since) {
   Seen seen = try_.seen_by_guesses.at(position);
   try_.keys.add(std::move(seen.keys), since.input, 0);
   try_.occupied.add(std::move(seen.occupied), since.input, 0);
+}
+
+void ReadSet::on_lock(const Lock& lock) {
+  for (const Key& name : lock.names) {
+    if (try_.locks.size() < kMaxLockNames && !is_among(try_.locks, name, lock.mode))
+      try_.locks.push_back({name, lock.mode == LockMode::shared, lock.timeout != 0ms});
+  }
+}
+
+bool ReadSet::has_claimed(const Lock& lock) const {
+  return try_.claimed && !found_taken(lock) && std::ranges::all_of(lock.names, [&](const Key& name) {
+           return is_among(claim_.locks, name, lock.mode);
+         });
+}
+
+bool ReadSet::found_taken(const Lock& lock) const {
+  return std::ranges::find_first_of(try_.taken, lock.names) != try_.taken.end();
 }
 
 // A copy may get several numbers, which costs less than a map.
@@ -134,6 +157,8 @@ Claim ReadSet::next_try(std::span<const Update> updates, Duration took, std::opt
   widen(claim_.reads, std::move(reads));
 
   claim_.questions = questions_for(claim_.writes, is_cached);
+  try_.locks.resize(std::min(try_.locks.size(), kMaxClaimedLocks));
+  if (!try_.locks.empty()) claim_.locks = std::move(try_.locks);
   claim_.hold =
       ++lost_tries_ >= kLostTriesBeforeLongestClaim
           ? kLongestClaim
@@ -146,7 +171,7 @@ Claim ReadSet::next_try(std::span<const Update> updates, Duration took, std::opt
 
 std::optional<Claim> ReadSet::claim_again() {
   if (!empty()) return std::nullopt;
-  try_ = {};
+  try_ = {.locks = std::move(try_.locks)};
   return claim_;
 }
 
@@ -175,7 +200,9 @@ std::string ReadSet::questions_for(const std::vector<Span>& writes,
   return questions.packed();
 }
 
-void ReadSet::start_over() { try_ = {.claimed = try_.claimed, .brought = std::move(try_.brought)}; }
+void ReadSet::start_over() {
+  try_ = {.claimed = try_.claimed, .taken = std::move(try_.taken), .brought = std::move(try_.brought)};
+}
 
 wire::Claimed ReadSet::on_claimed(const Result& answer) {
   if (!answer.ok() || !answer.value) return {};
@@ -188,6 +215,7 @@ wire::Claimed ReadSet::on_claimed(const Result& answer) {
                          .is_guess = std::ranges::count(claimed.uncommitted, position) > 0};
     if (result.ok()) try_.brought.emplace(codec::encode(questions[position]), std::move(result));
   }
+  try_.taken = claimed.taken;
   claimed.answers.clear();
   return claimed;
 }

@@ -37,6 +37,12 @@ class ReadSet {
     return empty() || (try_.guesses.empty() && try_.brought.empty() && can_be_checked());
   }
 
+  // A lock call of this try. The next claim keeps its names free.
+  void on_lock(const Lock& lock);
+  const std::vector<ClaimedLock>& locks() const { return try_.locks; }  // The first kMaxLockNames, each once.
+  bool has_claimed(const Lock& lock) const;  // Whether this try's turn began with those names free.
+  bool found_taken(const Lock& lock) const;  // Whether it began though one of them wasn't.
+
   // Whether all the answers are known to have been true at one instant, without asking the cluster.
   bool holds_here(Restamp restamp) const;
   // Sets the commit's reads, proof and guesses. More reads may follow.
@@ -64,6 +70,8 @@ class ReadSet {
     std::array<uint16_t, 256> number_by_slot{};
     std::vector<Condition> guesses;
     std::vector<Seen> seen_by_guesses;
+    std::vector<ClaimedLock> locks;
+    std::vector<Key> taken;
     bool has_dated_guess = false;
     bool has_guessed_page = false;
     ReadList first_reads;

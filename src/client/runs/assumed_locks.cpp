@@ -17,14 +17,7 @@ bool AssumedLocks::has_room_for(const std::vector<Key>& names) const {
 
 bool AssumedLocks::lock(const Lock& lock) {
   if (!has_room_for(lock.names) || (lock.timeout && *lock.timeout < 0ms)) return false;
-  const bool is_shared = lock.mode == LockMode::shared;
-  for (const Key& name : lock.names) {
-    steps_.push_back({Kind::kept, lock.mode, name});
-    const auto is_same = [&](const ClaimedLock& each) {
-      return each.is_shared == is_shared && each.name == name;
-    };
-    if (std::ranges::none_of(names_, is_same)) names_.push_back({name, is_shared, lock.timeout != 0ms});
-  }
+  for (const Key& name : lock.names) steps_.push_back({Kind::kept, lock.mode, name});
   return true;
 }
 

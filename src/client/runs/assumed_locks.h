@@ -18,7 +18,6 @@ class AssumedLocks {
   bool keeps_any() const;
   bool frees_earlier() const;  // Whether it unlocks anything that it didn't lock.
   std::vector<LockStep> steps() const;
-  const std::vector<ClaimedLock>& names() const { return names_; }  // Each once, in the order first locked.
 
  private:
   enum class Kind : uint8_t { kept, brief, unlock, unlock_all };
@@ -32,7 +31,6 @@ class AssumedLocks {
   bool has_room_for(const std::vector<Key>& names) const;
 
   std::vector<Step> steps_;
-  std::vector<ClaimedLock> names_;
   bool has_freed_all_ = false;  // Then it holds nothing but what it has locked.
 };
 

@@ -39,8 +39,16 @@ Result Guessing::answer_miss(const Read& read, int lost_tries) {
   if (lost_tries + 1 >= Run::kMostTries || guesses >= kMostGuesses || guessed_bytes_ >= kMostGuessedBytes ||
       !cache::is_cacheable(read))
     return source_.read(read);
-  if (std::optional<Result> nothing = answer_if_new(read)) return *std::move(nothing);
+  const std::optional<NewRecords::Candidate> candidate = new_records_.candidate_in(scope_of(read));
+  if (candidate && candidate->is_likely) {
+    if (std::optional<Result> known = answer_if_new(read, *candidate)) return *std::move(known);
+  }
+  Result answer = ask_agent(read, lost_tries);
+  if (candidate && !candidate->is_likely && answer == Result{}) new_records_.on_empty(*candidate);
+  return answer;
+}
 
+Result Guessing::ask_agent(const Read& read, int lost_tries) {
   std::optional<Guess> guess = guess_at(read);
   const bool is_changing = changing_.has(name_of(read));
   // A turn is too dear to stake on such a guess.
@@ -48,31 +56,24 @@ Result Guessing::answer_miss(const Read& read, int lost_tries) {
   guess->wants_lease = !is_changing && !changing_.has(name_of(Get{subject_of(*guess)}));
   Result answer = source_.read(*guess);
   if (!answer.provenance.is_guess) return answer;
-  is_probably_stale_ |= is_changing;
+  if (is_changing && doubted_.empty()) doubted_ = subject_of(*guess);
   guessed_bytes_ += Proof::bytes_of(answer);
-  most_guesses_ = std::max(most_guesses_, guesses + 1);
+  most_guesses_ = std::max(most_guesses_, transaction_.reads().guesses().size() + 1);
   return answer;
 }
 
-std::optional<Result> Guessing::answer_if_new(const Read& read) {
-  const std::optional<NewRecords::Candidate> candidate = new_records_.candidate_in(scope_of(read));
-  if (!candidate) return std::nullopt;
-  const Data whole{candidate->root};
+std::optional<Result> Guessing::answer_if_new(const Read& read, const NewRecords::Candidate& candidate) {
+  const Data whole{candidate.root};
   const auto* data = std::get_if<Data>(&read);
   const bool asks_the_same = data != nullptr && data->key == whole.key;
   const Result* brought = transaction_.reads().brought(whole);
-  if (brought == nullptr && !candidate->is_likely && !asks_the_same) {
-    Result answer = source_.read(read);
-    if (answer == Result{}) new_records_.on_empty(*candidate);
-    return answer;
-  }
-  Result found = brought != nullptr ? *brought : source_.read(Guess{whole, false, candidate->is_likely});
+  Result found = brought != nullptr ? *brought : source_.read(Guess{.read = whole, .expects_nothing = true});
   if (!found.ok()) return found;
   if (found.number != 0) {
     new_records_.on_taken(whole.key);
     return asks_the_same ? std::optional(std::move(found)) : std::nullopt;
   }
-  new_records_.on_empty(*candidate);
+  new_records_.on_empty(candidate);
   if (!asks_the_same) transaction_.reads().add(whole, found);
   assumed_empty_.push_back(whole.key);
   return found;
@@ -98,7 +99,7 @@ std::optional<Result> Guessing::answer_outside_run(const Read& read) {
 void Guessing::begin_try() {
   assumed_empty_.clear();
   hidden_ = guessed_bytes_ = 0;
-  is_probably_stale_ = false;
+  doubted_ = {};
 }
 
 void Guessing::on_lost(const Key& changed) {

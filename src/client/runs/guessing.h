@@ -18,7 +18,7 @@ class Guessing {
   std::optional<Result> answer_outside_run(const Read& read);
   // After each call of the transaction, which can't be changed inside one.
   void hide_empty_subtrees();
-  bool is_probably_stale() const { return is_probably_stale_; }
+  const Key& doubted() const { return doubted_; }  // The first node whose guess is probably wrong, if any.
 
   void begin_try();
   void on_lost(const Key& changed);  // Before the transaction restarts.
@@ -28,7 +28,8 @@ class Guessing {
 
  private:
   Result answer_miss(const Read& read, int lost_tries);
-  std::optional<Result> answer_if_new(const Read& read);
+  std::optional<Result> answer_if_new(const Read& read, const NewRecords::Candidate& candidate);
+  Result ask_agent(const Read& read, int lost_tries);
 
   RunSource& source_;
   Transaction& transaction_;
@@ -42,7 +43,7 @@ class Guessing {
   size_t hidden_ = 0;               // Of those.
   size_t guessed_bytes_ = 0;
   size_t most_guesses_ = 0;  // In one try of this run.
-  bool is_probably_stale_ = false;
+  Key doubted_;
 };
 
 }  // namespace larch::client

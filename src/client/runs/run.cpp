@@ -38,7 +38,7 @@ struct Run::State {
     Instant began;
     Instant due;
     Instant ended;
-    bool has_busy_lock = false;
+    Key busy_lock;
     std::optional<Increment> last;
     bool has_sent_last = false;
   };
@@ -99,12 +99,12 @@ void Run::State::note_size() {
 
 bool Run::State::is_probably_lost() const {
   if (!now.clock.can_be_checked() || !transaction.reads().can_be_checked()) return true;
-  return !tries.has_turn && (guessing.is_probably_stale() || now.has_busy_lock);
+  return !tries.has_turn && !(guessing.doubted().empty() && now.busy_lock.empty());
 }
 
 Run::Next Run::State::commit() {
-  // Its reads were then as awaited ones are.
-  if (!transaction.has_writes() && now.locks.empty() && transaction.reads().are_plain())
+  const client::ReadSet& reads = transaction.reads();
+  if (!transaction.has_writes() && now.locks.empty() && reads.are_plain() && reads.holds_here(restamp()))
     return on_applied({});
   Commit commit{.updates = transaction.writes().updates(), .locks = now.locks.steps()};
   transaction.reads().describe(commit, restamp());
@@ -142,7 +142,7 @@ Run::Next Run::State::on_applied(Result verdict) {
 // False if it is none that the program asked for, but one that had lost its cover.
 bool Run::State::blame_lock(const Result& cause) {
   bool is_known = false;
-  for (const ClaimedLock& lock : now.locks.names()) {
+  for (const ClaimedLock& lock : transaction.reads().locks()) {
     if (!overlap(lock.name, cause.key)) continue;
     is_known = true;
     busy_locks.raise(lock.name.bytes, kClaimsAfterBusyLock);
@@ -157,7 +157,7 @@ bool Run::State::blame_lock(const Result& cause) {
 // The next try gets other record numbers, and whoever got these may keep them locked for long.
 std::vector<ClaimedLock> Run::State::locks_to_claim() {
   std::vector<ClaimedLock> locks;
-  for (const ClaimedLock& lock : now.locks.names()) {
+  for (const ClaimedLock& lock : transaction.reads().locks()) {
     if (locks.size() == kMaxClaimedLocks || std::ranges::count(tries.taken, lock.name) > 0) break;
     if (busy_locks.has(lock.name.bytes) || !guessing.new_records().has_new_number(lock.name))
       locks.push_back(lock);
@@ -171,8 +171,9 @@ Run::Next Run::State::lose(Result cause) {
     return close(Step::await_calls, std::move(cause));
   guessing.on_lost(is_for_lock ? Key() : cause.key);
   const Duration travel = quickest_commit == Duration::max() ? Duration() : quickest_commit;
+  std::vector<ClaimedLock> locks = locks_to_claim();
   Claim claim = transaction.restart(now.ended - now.began + travel, restamp());
-  claim.locks = locks_to_claim();
+  claim.locks = std::move(locks);
   stage = Stage::claiming;
   tries.has_turn = true;
   return {Step::try_again, {Read(std::move(claim))}, std::move(cause)};
@@ -240,7 +241,10 @@ bool Run::lock(const Lock& lock) {
     return std::ranges::count(state.tries.taken, name) > 0 || state.taken_locks.lessen(name.bytes);
   };
   if (std::ranges::any_of(lock.names, is_taken) || !state.now.locks.lock(lock)) return false;
-  for (const Key& name : lock.names) state.now.has_busy_lock |= state.busy_locks.lessen(name.bytes);
+  state.transaction.on_lock(lock);
+  for (const Key& name : lock.names) {
+    if (state.busy_locks.lessen(name.bytes)) state.now.busy_lock = name;
+  }
   return true;
 }
 
@@ -253,14 +257,14 @@ bool Run::unlock_all() {
 
 void Run::before_clock() {
   State& state = *state_;
-  const std::vector<ClaimedLock>& locks = state.now.locks.names();
+  const std::vector<ClaimedLock>& locks = state.transaction.reads().locks();
   client::ReadSet& reads = state.transaction.reads();
   if (state.stage != State::Stage::running || !state.now.clock.has_news(locks.size(), reads)) return;
   state.now.clock.date(locks, reads, std::max(state.tries.turn_began, state.source.restamp(kRestsOnNothing)));
 }
 
 bool Run::has_assumed() const {
-  return !state_->now.locks.names().empty() || !state_->transaction.reads().are_plain();
+  return !state_->transaction.reads().locks().empty() || !state_->transaction.reads().are_plain();
 }
 
 Instant Run::due() const { return state_->now.due + (state_->now.locks.keeps_any() ? kGraceUnderLock : 0ms); }
@@ -271,7 +275,10 @@ Run::Next Run::end(std::optional<Increment> last) {
   state.now.ended = state.source.now();
   state.now.last = std::move(last);
   if (!state.is_probably_lost()) return state.commit();
-  return state.lose(Result::failure(Status::conflict, "what the run assumed has probably changed"));
+  return state.lose(
+      {.status = Status::conflict,
+       .value = "what the run assumed has probably changed",
+       .key = state.guessing.doubted().empty() ? state.now.busy_lock : state.guessing.doubted()});
 }
 
 Run::Next Run::on_answer(Result answer) {

@@ -18,6 +18,11 @@ const Increment* increment_in(const Command& command) {
   return update != nullptr ? std::get_if<Increment>(update) : nullptr;
 }
 
+bool is_one_brief_lock(const Commit& commit) {
+  return commit.locks.size() == 1 && std::holds_alternative<BriefLock>(commit.locks.front()) &&
+         codec::size_of(commit) == codec::size_of(Commit{.locks = commit.locks});
+}
+
 }  // namespace
 
 struct Block::Task {
@@ -135,6 +140,9 @@ void Block::execute(Command command, Callback done) {
 void Block::execute(Command command, Callback done, Enqueue enqueue) {
   if (auto* asked = std::get_if<Lock>(&command); asked != nullptr && is_open_)
     return lock(std::move(*asked), unless_silenced(std::move(done)), enqueue);
+  if (auto* commit = std::get_if<Commit>(&command);
+      commit != nullptr && is_one_brief_lock(*commit) && is_open_)
+    return hold(std::move(std::get<BriefLock>(commit->locks.front()).lock), std::move(done), enqueue);
   std::optional<Read> likely;
   if (const Increment* increment = increment_in(command)) likely = Get{increment->key};
   run(Kind::write, work_of(std::move(command)), std::move(done), std::move(likely));
@@ -236,7 +244,8 @@ void Block::lock(Lock lock, Callback done, Enqueue enqueue) {
     --unanswered_;
     if (grant.ok() && locks_.may_take(lock)) {
       locks_.on_granted(lock);
-      claim_after_lock();
+      transaction_.on_lock(lock);
+      if (!transaction_.reads().has_claimed(lock)) claim_after_lock();
     } else if (grant.ok()) {
       session_.follow_up(Command(Unlock{lock.names, lock.mode}), Place::last, nullptr);
       grant =
@@ -246,6 +255,21 @@ void Block::lock(Lock lock, Callback done, Enqueue enqueue) {
   };
   enqueue(std::move(lock), std::move(note_grant), false);
   ++unanswered_;
+}
+
+// A claim won't wait for a lasting holder, and can't pass on a warning. So then it is locked after all.
+void Block::hold(Lock lock, Callback done, Enqueue enqueue) {
+  if (!transaction_.reads().found_taken(lock)) {
+    return run(
+        Kind::write, [this, lock](Database /*unasked*/) { return transaction_.lock_at_commit(lock); },
+        std::move(done));
+  }
+  Callback keep_to_end = [this, unlock = Unlock{lock.names, lock.mode},
+                          done = unless_silenced(std::move(done))](Result grant) {
+    grant.ok() ? locks_.give_back(unlock) : note(Kind::write, grant);
+    done(std::move(grant));
+  };
+  this->lock(std::move(lock), std::move(keep_to_end), enqueue);
 }
 
 Block::WalkId Block::open_walk() {

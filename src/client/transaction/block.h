@@ -31,7 +31,8 @@ class Block : public std::enable_shared_from_this<Block> {
 
   void read(Read read, Callback done);
   // Takes an Update, a Merge, a Lock, an Unlock or an Atomic. That one's conditions are tested by the commit.
-  // They see the earlier writes, unless it has no updates.
+  // They see the earlier writes, unless it has no updates. It also takes a Commit of one BriefLock: see
+  // Session::hold.
   void execute(Command command, Callback done);
   void execute(Command command, Callback done, Enqueue enqueue);
   void add(Increment increment, Callback done);  // As Transaction::add.
@@ -75,6 +76,7 @@ class Block : public std::enable_shared_from_this<Block> {
   Result require(const Condition& condition, bool sees_writes, Transaction::Database database);
   Work work_of(Command command);
   void lock(Lock lock, Callback done, Enqueue enqueue);
+  void hold(Lock lock, Callback done, Enqueue enqueue);
   void enqueue_plainly(Entry entry, Callback done);
 
   // In block_steps.cpp.

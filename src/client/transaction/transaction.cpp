@@ -143,6 +143,17 @@ Result Transaction::expect(Condition condition) {
   });
 }
 
+Result Transaction::lock_at_commit(Lock lock) {
+  return result_of([&] {
+    check(Command(lock));
+    if (locks_.size() + lock.names.size() > kMaxClaimedLocks)
+      throw Failure(too_large(kMaxClaimedLocks, "locks for its commit"));
+    on_lock(lock);
+    for (Key& name : lock.names) locks_.emplace_back(BriefLock{{{std::move(name)}, lock.mode}});
+    return Result();
+  });
+}
+
 bool Transaction::bears_on(const Condition& condition) const {
   const std::string& key = condition.key.bytes;
   return tests_one_value(condition.test) ? writes_.owns(key) || writes_.hides(key) : writes_.touches(key);
@@ -174,13 +185,15 @@ std::vector<Command> Transaction::requests_for(Commit commit, Restamp restamp) {
   const auto holds_here = [&] {
     return reads_.empty() || (reads_.holds_here(restamp) && restamp(first_read_));
   };
-  if (commit.conditions.empty() && commit.updates.empty() && holds_here()) return {};
+  if (commit.conditions.empty() && commit.updates.empty() && locks_.empty() && holds_here()) return {};
+  commit.locks = locks_;
   reads_.describe(commit, restamp);
   return in_parts(std::move(commit));
 }
 
 Claim Transaction::restart(Duration took, std::optional<Restamp> restamp) {
   expected_.clear();
+  locks_.clear();
   levels_.clear();
   return reads_.next_try(std::exchange(writes_, {}).updates(), took, restamp);
 }
@@ -188,6 +201,7 @@ Claim Transaction::restart(Duration took, std::optional<Restamp> restamp) {
 void Transaction::start_over() {
   expected_.clear();
   levels_.clear();
+  locks_.clear();
   writes_ = {};
   reads_.start_over();
 }

@@ -46,6 +46,11 @@ class Transaction {
   size_t expectations() const { return expected_.size(); }
   bool bears_on(const Condition& condition) const;  // Whether the writes may change its outcome.
 
+  // For each valid lock call that the program makes, so that its next turn begins with those names free.
+  void on_lock(const Lock& lock) { reads_.on_lock(lock); }
+  // The commit takes it and frees it again, or else fails as `conflict`. Like a read, it outlasts its level.
+  Result lock_at_commit(Lock lock);
+
   // Levels inside the transaction, which itself is level 0. Reads outlast a level that is rolled back.
   size_t level() const { return levels_.size(); }
   void begin_level();
@@ -86,6 +91,7 @@ class Transaction {
 
   client::Writes writes_;
   std::vector<Condition> expected_;
+  std::vector<LockStep> locks_;
   std::vector<Level> levels_;  // What there was when each began.
   client::ReadSet reads_;
   Provenance first_read_;

@@ -250,6 +250,28 @@ static void a_transaction_runs_again_after_a_conflict(larch_session* db, larch_s
   assert(larch_finish(larch_kill(db, LARCH_REF(TEXT("T")))) == LARCH_OK);
 }
 
+static bool write_under_hold(larch_session* block, void* last_status) {
+  const larch_ref chart = LARCH_REF(TEXT("H"));
+  const larch_status status = larch_finish(larch_hold(block, &chart, 1, LARCH_EXCLUSIVE, 10));
+  *(larch_status*)last_status = status;
+  return status == LARCH_OK && larch_finish(larch_set(block, chart, TEXT("mine"))) == LARCH_OK;
+}
+
+static void a_hold_keeps_a_transaction_from_anothers_lock(larch_session* db, larch_session* other) {
+  const larch_ref chart = LARCH_REF(TEXT("H"));
+  larch_status status = LARCH_OK;
+  assert(larch_finish(larch_hold(db, &chart, 1, LARCH_EXCLUSIVE, 0)) == LARCH_INVALID);
+  assert(larch_finish(larch_lock(other, &chart, 1, LARCH_SHARED, 0)) == LARCH_OK);
+  assert(larch_finish(larch_transact(db, write_under_hold, &status)) == LARCH_CANCELLED);
+  assert(status == LARCH_LOCK_TIMEOUT && !answers(larch_get(other, chart), TEXT("mine")));
+  assert(larch_finish(larch_unlock_all(other)) == LARCH_OK);
+  assert(larch_finish(larch_transact(db, write_under_hold, &status)) == LARCH_OK);
+  assert(larch_finish(larch_lock(other, &chart, 1, LARCH_EXCLUSIVE, 0)) == LARCH_OK);
+  assert(answers(larch_get(other, chart), TEXT("mine")));
+  assert(larch_finish(larch_kill(other, chart)) == LARCH_OK &&
+         larch_finish(larch_unlock_all(other)) == LARCH_OK);
+}
+
 static void a_barrier_covers_the_blocks_of_its_scope(larch_session* db, larch_session* other) {
   const larch_ref node = LARCH_REF(TEXT("V")), bad = LARCH_REF(TEXT("not a name"));
   larch_session* scope = larch_deferring(db);
@@ -335,6 +357,7 @@ int main(void) {
   a_block_sees_its_writes_and_fails_if_what_it_read_has_changed(db, other);
   a_step_of_no_known_kind_fails_its_block(db);
   a_transaction_runs_again_after_a_conflict(db, other);
+  a_hold_keeps_a_transaction_from_anothers_lock(db, other);
   a_barrier_covers_the_blocks_of_its_scope(db, other);
   a_lock_wait_can_time_out_be_cancelled_or_be_granted(db, other);
   larch_session_free(other);

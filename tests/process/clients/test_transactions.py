@@ -137,6 +137,32 @@ def test_a_transaction_that_keeps_losing_to_plain_writes_gets_its_turn(larch, sh
     assert len(tries) <= 4
 
 
+def test_so_does_one_that_reads_before_it_takes_a_busy_lock(larch, shared, db):
+    def hammer():
+        with larch.connect(shared.agents[0].socket) as own:
+            while not stop.is_set():
+                with own["N"].lock():
+                    own.increment(("N",))
+                    wrote.set()
+
+    def late(block):
+        db["COPY"].value = db["N"].value
+        with db["N"].lock():
+            pass
+
+    stop, wrote = threading.Event(), threading.Event()
+    with ThreadPoolExecutor(4) as threads:
+        hammers = [threads.submit(hammer) for _ in range(4)]
+        try:
+            for _ in range(5):
+                assert wrote.wait(60)
+                wrote.clear()
+                db.transact(late)
+        finally:
+            stop.set()
+    assert not any(each.exception() for each in hammers)
+
+
 def test_tasks_that_transact_on_one_counter_number_every_order(larch, shared, db):
     async def order(block):
         number = await block["ORD"].increment()

@@ -20,7 +20,7 @@ import larch
 
 GLOBALS = ["Busy", "Quiet", "Still"]  # Written less and less, so that the last is mostly read from caches.
 BULK = 4200  # Updates, which is too many for one request.
-# Each step that uses this node locks it, and leaves it empty. So only half-done work could show a value there.
+# Each step that uses this node locks it, and leaves it empty. So a value there is half-done work.
 GUARD = ["Guard"]
 CELL_SECONDS, CELLS_AT_ONCE = 2, 3
 LOST_SESSION = re.compile("%LARCH-E-EXPIRED|%LARCH-F-UNSAVED|%LARCH-F-SETUP.*(expired|lease)")
