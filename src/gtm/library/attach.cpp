@@ -96,9 +96,9 @@ extern "C" void larch_attach(int is_mumps) try {
   transactions->intercept_commands();
   intercept_jobs(*process);
   enable_call_outs(*process);
-  runs.enable([] { return transactions->is_open() || has_half_merged(); },
-              [] { return !transactions->locks().holds.empty(); });
+  runs.enable([] { return transactions->is_open(); }, [] { return !transactions->locks().holds.empty(); });
   rewind::enclose();
+  runs.intercept_output();
 } catch (const std::exception& error) {
   give_up("F-SETUP", error.what());
 }

@@ -93,8 +93,12 @@ def test_nobody_sees_half_of_a_long_transaction(m, other):
 
 
 def test_output_in_a_transaction_comes_once(m):
-    assert m.run("set ^A=1 tstart  set ^B=$increment(n) write n tcommit  write ^A,^B") == "111"
+    assert m.run("set ^A=1 tstart () set ^B=$increment(n) write n tcommit  write ^A,^B") == "111"
     assert m.lines("uncuttable")
+
+
+def test_output_that_is_held_back_comes_though_its_transaction_never_ends(m):
+    assert m.run('tstart  set ^A=1 write "working",! for  set x=1') == "working"
 
 
 def test_a_large_merge_is_left_to_the_servers(m):
@@ -106,8 +110,8 @@ def test_a_large_merge_is_left_to_the_servers(m):
 
 def test_transactions_that_cannot_restart_never_meet_a_conflict(crowd):
     said = together(crowd, "for i=1:1:50 tstart  lock +^L set ^A=$get(^A)+1,x=$increment(n) lock -^L "
-                           "tcommit  hang .001 write:i=50 n")
-    assert said == ["50"] * 4
+                           "write 0 tcommit  hang .001 write:i=50 n")
+    assert said == ["0" * 50 + "50"] * 4
     assert crowd[0].run("write ^A") == "200"
 
 

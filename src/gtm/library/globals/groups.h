@@ -20,9 +20,12 @@ class Groups {
     group_.updates.push_back(std::move(update));
   }
 
+  bool empty() const { return group_.updates.empty(); }
+  Atomic take() { return std::exchange(group_, {}); }  // The last one, in place of send().
+
   void send() {
     bytes_ = 0;
-    if (!group_.updates.empty()) or_throw(execute_(std::exchange(group_, {})));
+    if (!group_.updates.empty()) or_throw(execute_(take()));
   }
 
  private:

@@ -14,7 +14,7 @@ void (*next_merge)() = nullptr;
 std::optional<Merging>& merging = *new std::optional<Merging>;
 bool has_jumped = false;
 
-// A run may begin at a MERGE's first set.
+// A run may begin in a MERGE.
 class KeptMerging final : public rewind::State {
  public:
   void save(rewind::Point /*point*/) override { copy(merging, saved_); }
@@ -95,7 +95,7 @@ Result Merging::read_start() {
 Result Merging::set(Set set) {
   if (transactions_.is_open()) return transactions_.update(std::move(set));
   Runs& runs = transactions_.runs();
-  if (!has_written_) runs.before_section();
+  if (source_) runs.want();
   if (std::optional<Key> source = std::exchange(source_, std::nullopt)) {
     const size_t below = last_read_.bytes.size() - source->bytes.size();
     Key destination{set.key.bytes.substr(0, set.key.bytes.size() - below)};
@@ -103,10 +103,15 @@ Result Merging::set(Set set) {
     is_read_ = scratch_.place_of(destination.bytes).side != Scratch::Side::above;
     if (is_read_) return or_throw(runs.merge({std::move(destination), std::move(*source)}));
   }
-  has_written_ = true;
-  if (runs.is_open()) return or_throw(runs.update(std::move(set)));
   groups_.add(std::move(set));
   return {};
+}
+
+// A run takes only the last group, so it is never cut in one.
+void Merging::end() {
+  if (groups_.empty()) return;
+  transactions_.runs().want();
+  or_throw(transactions_.runs().apply(groups_.take()));
 }
 
 void intercept_merges(Process& process, Scratch& scratch, Transactions& transactions) {
@@ -122,7 +127,5 @@ Merging* running_merge() {
   if (merging && std::exchange(has_jumped, false) && !is_called_from_merge()) merging.reset();
   return merging && !merging->is_in_trigger() ? &*merging : nullptr;
 }
-
-bool has_half_merged() { return merging && merging->has_written() && running_merge() != nullptr; }
 
 }  // namespace larch::gtm

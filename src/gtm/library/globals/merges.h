@@ -9,7 +9,7 @@ namespace larch::gtm {
 
 // GT.M's MERGE asks for $DATA of its source, and then reads and sets each node. This takes those that are in
 // Larch. A copy within Larch becomes one merge, and the sets of any other become as few atomic groups as they
-// fit in. In a transaction or a run, each set is just one of its own. A call that fails throws Error.
+// fit in. In a transaction, each is just one of its own. A call that fails throws Error.
 class Merging {
  public:
   Merging(Process& process, Scratch& scratch, Transactions& transactions);
@@ -18,8 +18,7 @@ class Merging {
   Result read(const Read& read);
   void read_no_more() { is_read_ = true; }  // No further node of the source is in Larch.
   Result set(Set set);
-  bool has_written() const { return has_written_; }
-  void end() { groups_.send(); }
+  void end();
 
  private:
   Result read_start();
@@ -32,13 +31,11 @@ class Merging {
   Key last_read_;
   std::optional<Result> first_;  // The source's first node as $DATA found it, until the engine has read it.
   bool is_read_ = false;
-  bool has_written_ = false;
   Groups groups_;
 };
 
 void intercept_merges(Process& process, Scratch& scratch, Transactions& transactions);
 // The MERGE that the engine is in the middle of, or null.
 Merging* running_merge();
-bool has_half_merged();  // Whether that has set any of Larch's nodes.
 
 }  // namespace larch::gtm

@@ -13,8 +13,8 @@ using rewind::Cause;
 using Outcome = Tally::Outcome;
 using Step = Run::Next::Step;
 
-// A section holds up the timer and signals for this long. Then it is made again, with awaited calls.
-constexpr Duration kLongestSection = 500ms;
+// A transaction holds up the timer and signals for this long. Then it is made again, with awaited calls.
+constexpr Duration kLongestTransaction = 500ms;
 constexpr Duration kNextLook = 1ms;
 // After this, a wait that can be given up is taken for an outage, in which timeouts and signals must work.
 constexpr Duration kOutage = 1s;
@@ -38,9 +38,9 @@ Result Runs::Source::read(const Read& read) {
   return process.read(read, after_outage(/*needs_signal=*/true));
 }
 
-void Runs::enable(std::function<bool()> is_in_section, std::function<bool()> holds_locks) {
+void Runs::enable(std::function<bool()> is_in_transaction, std::function<bool()> holds_locks) {
   if (!process_.settings().runs) return;
-  is_in_section_ = std::move(is_in_section);
+  is_in_transaction_ = std::move(is_in_transaction);
   rewind::set_owner(*this);
   process_.set_speculation(*this);
   const Interpreter& interpreter = process_.interpreter();
@@ -57,6 +57,11 @@ void Runs::enable(std::function<bool()> is_in_section, std::function<bool()> hol
       if (holds_locks()) before_lock(call);
     });
   }
+  // An interrupt that is served in the wait would have the names worked out again.
+  interpreter.before(Operation::begin_locks, [](Call&) {
+    const SignalsPostponed postponed;
+    rewind::safe_point();
+  });
   // The edge of a lock's exchange.
   process_.engine().before("recv", [this](Call&) {
     const SignalsPostponed postponed;
@@ -64,9 +69,28 @@ void Runs::enable(std::function<bool()> is_in_section, std::function<bool()> hol
   });
 }
 
+void Runs::intercept_output() {
+  if (!rewind::is_prepared()) return;
+  static Runs* const runs = this;
+  static decltype(&::write) const next_write = process_.engine().redirect(
+      "write", +[](int descriptor, const void* bytes, size_t size) -> ssize_t {
+        return runs->holds(descriptor, {static_cast<const char*>(bytes), size})
+                   ? static_cast<ssize_t>(size)
+                   : next_write(descriptor, bytes, size);
+      });
+}
+
+bool Runs::holds(int descriptor, std::string_view bytes) {
+  const SignalsPostponed postponed;
+  if (mode_ == Mode::idle || !holds_output_ || !is_in_transaction_() || !output_.take(descriptor, bytes))
+    return false;
+  if (is_guarding()) rewind::set_deadline(output_.due());
+  return true;
+}
+
 // For each call that would otherwise be awaited.
 bool Runs::should_begin() {
-  if (mode_ != Mode::idle || !is_in_section_ || failure_ || is_in_section_()) return false;
+  if (mode_ != Mode::idle || !is_in_transaction_ || failure_ || is_in_transaction_()) return false;
   if (awaited_ > 0) {
     --awaited_;
     return false;
@@ -88,7 +112,7 @@ void Runs::want() {
 }
 
 void Runs::count_call() {
-  if (is_open() && !is_in_section_()) ++try_.calls;
+  if (is_open() && !is_in_transaction_()) ++try_.calls;
 }
 
 void Runs::check_failure() {
@@ -115,6 +139,7 @@ void Runs::begin(Mode mode) {
 
 // The process has just been rewound.
 void Runs::resume(Owed owed) {
+  output_.discard();
   if (owed == Owed::same_try) run_.start_over();
   if (std::optional<Ticket> claim = std::move(claim_)) {
     claim_.reset();
@@ -133,35 +158,41 @@ void Runs::resume(Owed owed) {
 }
 
 void Runs::begin_try() {
-  try_ = {.section_began = BootClock::now()};
+  try_ = {.transaction_began = BootClock::now()};
   deadline_ = kNever;
   tally_.on_rewound();
   if (!is_open()) return;
   counters_.begin_try();
   drill_.begin_try();
-  after_call();
+  set_deadline();
 }
 
 void Runs::become_idle() {
   mode_ = Mode::idle;
   rewind::drop();
+  output_.flush();
 }
 
 void Runs::after_call() {
+  ++try_.answers;
+  set_deadline();
+}
+
+void Runs::set_deadline() {
   const Instant due = std::min(run_.due(), drill_.after_call());
   if (due != deadline_) rewind::set_deadline(deadline_ = due);
 }
 
-bool Runs::is_patient() const { return BootClock::now() < try_.section_began + kLongestSection; }
+bool Runs::is_patient() const { return BootClock::now() < try_.transaction_began + kLongestTransaction; }
 
 void Runs::must_settle(Cause cause, std::string_view what) {
   at_edge();
   const bool can_wait = cause == Cause::signal || cause == Cause::deadline;
   if (is_guarding()) {
-    if (!can_wait || !is_patient()) become_idle();
+    if (cause != Cause::signal || !is_patient()) become_idle();
   } else if (cause == Cause::fault && !drill_.dooms_try()) {
     fall_back(try_.calls, what);
-  } else if (can_wait && !drill_.dooms_try() && is_in_section_() && is_patient()) {
+  } else if (can_wait && !drill_.dooms_try() && is_in_transaction_() && is_patient()) {
     try_.overdue = what;
     rewind::set_deadline(BootClock::now() + kNextLook);
   } else {
@@ -181,7 +212,7 @@ void Runs::before_awaited_call() {
 
 // The handler may be what ends the wait.
 void Runs::while_waiting() {
-  if (is_guarding() && rewind::has_waiting_signal()) become_idle();
+  if (is_guarding() && (rewind::has_waiting_signal() || BootClock::now() >= output_.due())) become_idle();
 }
 
 void Runs::cut(std::string_view cause) {
@@ -195,8 +226,8 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
     lose(Owed::same_try, Outcome::drilled, cause);
     return std::nullopt;
   }
-  if (is_in_section_()) {
-    cut_before_ = try_.sections;
+  if (is_in_transaction_()) {
+    cut_before_ = try_.transactions;
     lose(Owed::same_try, Outcome::uncuttable, cause);
     return std::nullopt;
   }
@@ -287,8 +318,8 @@ Result Runs::read_in_run(const Read& read) {
 }
 
 Result Runs::update(Update update) {
-  if (auto* sum = std::get_if<Increment>(&update); sum != nullptr && is_in_section_ &&
-                                                   !(is_open() && is_in_section_()) &&
+  if (auto* sum = std::get_if<Increment>(&update); sum != nullptr && is_in_transaction_ &&
+                                                   !(is_open() && is_in_transaction_()) &&
                                                    !counters_.take_if_quiet(sum->key))
     return increment(std::move(*sum));
   want();
@@ -316,10 +347,10 @@ Result Runs::increment(Increment increment) {
   return std::move(*result);
 }
 
-bool Runs::lock(const std::vector<Key>& names) {
+bool Runs::lock(const std::vector<Key>& names, const LockWait& wait) {
   check_failure();
   if (!is_open()) return false;
-  if (!run_.lock(Lock{names})) {
+  if (!run_.lock(Lock{.names = names, .timeout = wait.has_timed_out() ? Timeout(0ms) : Timeout()})) {
     cut("lock");
     return false;
   }
@@ -335,7 +366,9 @@ bool Runs::unlock(const std::vector<Key>& names) {
     cut("unlock");
     return false;
   }
-  for (const Key& name : names) try_.has_changed |= try_.kept.erase(name) == 0;
+  // A first call is sure to be made again after a rewind, so it may apply though the wait has been given up.
+  const bool is_first = try_.answers == 0 && try_.calls == 1 && try_.transactions == 0;
+  for (const Key& name : names) try_.has_changed |= try_.kept.erase(name) == 0 && !is_first;
   after_call();
   return true;
 }
@@ -344,14 +377,6 @@ void Runs::give_back(const std::vector<Key>& names) try {
   if (!is_open() || !unlock(names)) process_.give_back(names);
 } catch (const Leave&) {
   rewind::set_deadline(BootClock::now());
-}
-
-void Runs::before_section() {
-  if (is_open() && !try_.overdue.empty()) cut(try_.overdue);
-  want();
-  if (!is_open()) return;
-  try_.section_began = BootClock::now();
-  if (++try_.sections == cut_before_) cut("section");
 }
 
 Result Runs::merge(Merge merge) {
@@ -367,10 +392,29 @@ Result Runs::merge(Merge merge) {
   return process_.execute(std::move(merge));
 }
 
-void Runs::before_transaction() {
+Result Runs::apply(Atomic group) {
+  if (is_open()) {
+    run_.begin_level();
+    if (std::ranges::all_of(group.updates, [this](const Update& each) { return run_.write(each).ok(); })) {
+      run_.commit_level();
+      try_.has_changed = true;
+      after_call();
+      return {};
+    }
+    run_.roll_back(0);
+    cut("error");
+  }
+  return process_.execute(std::move(group));
+}
+
+void Runs::before_transaction(bool can_restart) {
   if (is_guarding()) return;
-  before_section();
-  if (is_open() || !is_in_section_ || !rewind::why_impossible().empty() || !process_.is_ready()) return;
+  if (is_open() && !try_.overdue.empty()) cut(try_.overdue);
+  want();
+  holds_output_ = !can_restart;
+  try_.transaction_began = BootClock::now();
+  if (is_open() && ++try_.transactions == cut_before_) cut("transaction");
+  if (is_open() || !is_in_transaction_ || !rewind::why_impossible().empty() || !process_.is_ready()) return;
   owed_ = Owed::guard;
   throw Leave();
 }

@@ -8,6 +8,7 @@
 #include "gtm/library/process.h"
 #include "gtm/library/rewind/rewind.h"
 #include "gtm/library/runs/drill.h"
+#include "gtm/library/runs/held_output.h"
 #include "gtm/library/runs/quiet_counters.h"
 #include "gtm/library/runs/tally.h"
 
@@ -23,32 +24,32 @@ class Runs final : rewind::Owner, Speculation {
   struct Leave {};
 
   explicit Runs(Process& process) : process_(process) {}
-  // Switches runs on, if the process can be rewound. A *section* is what no run may be cut in: a transaction,
-  // or a MERGE that has written. Call it after all else is intercepted.
-  void enable(std::function<bool()> is_in_section, std::function<bool()> holds_locks);
+  // Switches runs on, if the process can be rewound. Call it after all else is intercepted.
+  void enable(std::function<bool()> is_in_transaction, std::function<bool()> holds_locks);
+  void intercept_output();  // Ahead of its barrier.
   void at_edge() {
     if (owed_ != Owed::nothing) pay();
   }
 
   bool is_open() const { return mode_ == Mode::trying; }
-  bool is_idle() const { return mode_ == Mode::idle; }  // There is no checkpoint.
-  Run& run() { return run_; }                           // For its levels.
-  void cut(std::string_view cause);                     // Ends the run here, if there is one.
+  Run& run() { return run_; }        // For its levels.
+  void cut(std::string_view cause);  // Ends the run here, if there is one.
 
   Result read(const Read& read, bool may_begin);  // Only then does it throw Leave outside a run.
   Result update(Update update);
   // Each is false unless a run has taken the call. Then none is open.
-  bool lock(const std::vector<Key>& names);
+  bool lock(const std::vector<Key>& names, const LockWait& wait);
   bool unlock(const std::vector<Key>& names);
   void give_back(const std::vector<Key>& names);  // As Process::give_back. It throws nothing.
 
-  void before_section();
-  // For a MERGE within Larch that has yet to write, outside a transaction.
+  void want();  // Begins a run if it can. These two need that first, before their caller changes anything.
   Result merge(Merge merge);
+  Result apply(Atomic group);  // Of sets.
 
   // A transaction that can be no part of a run is *guarded*: its calls are awaited, but it has a checkpoint
   // until its first barrier. So a conflict can still be hidden.
-  void before_transaction();
+  // If it can't restart, a conflict after a barrier is an error. So some of its output is held back.
+  void before_transaction(bool can_restart);
   void end_guard();
   bool is_guarding() const { return mode_ == Mode::guarding; }
   [[noreturn]] void restart_guarded(const Key& culprit);
@@ -70,10 +71,11 @@ class Runs final : rewind::Owner, Speculation {
   };
 
   struct Try {
-    size_t calls = 0;  // Of those that would begin a run.
-    size_t sections = 0;
-    Instant section_began;
-    std::string_view overdue;  // Why it would have been cut, but for a section.
+    size_t calls = 0;    // Of those that would begin a run.
+    size_t answers = 0;  // That the program has had, to any call.
+    size_t transactions = 0;
+    Instant transaction_began;
+    std::string_view overdue;  // Why it would have been cut, but for a transaction.
     bool has_changed = false;  // A node, or a lock from before it.
     std::set<Key> kept;        // The names that it has locked, and not unlocked.
   };
@@ -86,13 +88,13 @@ class Runs final : rewind::Owner, Speculation {
 
   bool should_begin();
   void count_call();
-  void want();
   void pay();
   void begin(Mode mode);
   void resume(Owed owed);
   void begin_try();
   void become_idle();
   void after_call();
+  void set_deadline();
 
   Result read_uncached(const Read& read, bool may_begin);
   Result read_in_run(const Read& read);
@@ -100,7 +102,7 @@ class Runs final : rewind::Owner, Speculation {
   std::optional<Result> end(std::string_view cause, std::optional<Increment> last = {});
   std::optional<Result> exchange(std::vector<larch::Call> calls);
   void lose(Owed then, Tally::Outcome outcome, std::string_view cause, const Key& culprit = {});
-  void settle_guard(rewind::Cause cause, std::string_view what);
+  bool holds(int descriptor, std::string_view bytes);
   bool is_patient() const;
   void check_failure();
   void fall_back(size_t calls, std::string_view cause, const Key& culprit = {});
@@ -112,13 +114,15 @@ class Runs final : rewind::Owner, Speculation {
   Run run_{source_};
   Drill drill_;
   QuietCounters counters_;
-  std::function<bool()> is_in_section_;
+  HeldOutput output_;
+  std::function<bool()> is_in_transaction_;
 
   Mode mode_ = Mode::idle;
   Owed owed_ = Owed::nothing;
   Try try_;
+  bool holds_output_ = false;
   Instant deadline_ = kNever;
-  size_t cut_before_ = 0;          // The section, from 1, that an earlier try could not get through.
+  size_t cut_before_ = 0;          // The transaction, from 1, that an earlier try could not get through.
   std::optional<Ticket> claim_;    // For the next try.
   size_t awaited_ = 0;             // How many more calls are to begin no run.
   size_t fallbacks_ = 0;           // Since a run last applied.

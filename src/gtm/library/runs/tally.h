@@ -15,7 +15,7 @@ class Tally {
   enum class Outcome : uint8_t {
     applied,
     refused,
-    uncuttable,  // It had to end inside a section.
+    uncuttable,  // It had to end inside a transaction.
     fell_back,
     failed,
     drilled,

@@ -11,6 +11,7 @@ namespace {
 
 // From this try on, the engine shuts every other writer out of its local files, and expects no conflict.
 constexpr uint32_t kLastTry = 3;
+constexpr int kNoList = -1;  // As TSTART's count of variables.
 
 int (*next_get)(Value*) = nullptr;
 bool needs_value = false;  // The engine raises GVUNDEF if the present get finds none.
@@ -76,10 +77,10 @@ void Transactions::on_conflict(const Key& culprit) {
   runs_.restart_guarded(culprit);
 }
 
-void Transactions::begin(uintptr_t depth) {
+void Transactions::begin(uintptr_t depth, bool can_restart) {
   follow_engine();
   if (process_.interpreter().transaction_level() != levels_.size()) return;
-  if (!is_open()) runs_.before_transaction();
+  if (!is_open()) runs_.before_transaction(can_restart);
   if (runs_.is_open()) {
     runs_.run().begin_level();
   } else if (is_open()) {
@@ -285,8 +286,8 @@ void Transactions::intercept_commands() {
       });
     });
   };
-  intercept(Operation::begin_transaction, layout.api_begin_calls, [this](Call&, uintptr_t depth) {
-    begin(depth);
+  intercept(Operation::begin_transaction, layout.api_begin_calls, [this](Call& call, uintptr_t depth) {
+    begin(depth, call.argument<int>(2) != kNoList);
     return true;
   });
   intercept(Operation::commit, layout.api_commit_calls,
@@ -296,7 +297,6 @@ void Transactions::intercept_commands() {
   });
   if (process_.settings().restart_all) {
     interpreter.before(Operation::begin_transaction, [](Call& call) {
-      constexpr int kNoList = -1;
       constexpr int kAllVariables = -2;
       if (int& count = call.argument<int>(2); count == kNoList) count = kAllVariables;
     });

@@ -49,7 +49,7 @@ class Transactions final : rewind::State {
   Runs& runs() { return runs_; }
   Locks& locks() { return locks_; }
   Result lock(const std::vector<Key>& names, const LockWait& wait) {
-    if (runs_.lock(names)) return {};
+    if (runs_.lock(names, wait)) return {};
     return is_open() ? unseen_locks_.lock(names, wait) : process_.lock(names, LockMode::exclusive, wait);
   }
   // The program has let go of these. Returns those that the cluster is to free now.
@@ -78,7 +78,7 @@ class Transactions final : rewind::State {
   void restart();
   void on_conflict(const Key& culprit);
   // `depth` is that of M code in the C stack, or 0 for YottaDB's C API.
-  void begin(uintptr_t depth);
+  void begin(uintptr_t depth, bool can_restart);
   bool commit(uintptr_t depth);                            // False if the engine must restart.
   bool roll_back_by_command(long level, uintptr_t depth);  // The same.
   bool is_called_in(uintptr_t depth) const;

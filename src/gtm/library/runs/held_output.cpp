@@ -1,0 +1,57 @@
+#include "gtm/library/runs/held_output.h"
+
+#include <poll.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <climits>
+
+#include "gtm/library/engine/signals.h"
+
+namespace larch::gtm {
+namespace {
+
+constexpr Duration kLongestHold = 2s;
+
+bool has_room(int descriptor, int milliseconds) {
+  pollfd wish{.fd = descriptor, .events = POLLOUT};
+  return ::poll(&wish, 1, milliseconds) == 1 && wish.revents == POLLOUT;
+}
+
+bool is_stream(int descriptor) {
+  struct stat status {};
+  return ::fstat(descriptor, &status) == 0 && (S_ISFIFO(status.st_mode) || ::isatty(descriptor) == 1);
+}
+
+}  // namespace
+
+bool HeldOutput::take(int descriptor, std::string_view bytes) {
+  if (bytes_.size() + bytes.size() > PIPE_BUF) return false;
+  if (bytes_.empty()) {
+    if (!is_stream(descriptor) || !has_room(descriptor, 0)) return false;
+    descriptor_ = descriptor;
+    since_ = BootClock::now();
+  }
+  if (descriptor == descriptor_) bytes_ += bytes;
+  return descriptor == descriptor_;
+}
+
+Instant HeldOutput::due() const { return bytes_.empty() ? kNever : since_ + kLongestHold; }
+
+// If the reader has gone, the engine's next write fails too.
+void HeldOutput::flush() {
+  constexpr int kMilliseconds = 100;
+  for (std::string_view rest = bytes_; !rest.empty();) {
+    if (const ssize_t count = ::write(descriptor_, rest.data(), rest.size()); count > 0) {
+      rest.remove_prefix(count);
+    } else if ((errno != EINTR && errno != EAGAIN) || is_told_to_stop()) {
+      break;
+    } else {
+      has_room(descriptor_, kMilliseconds);
+    }
+  }
+  discard();
+}
+
+}  // namespace larch::gtm

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/time.h"
+
+namespace larch::gtm {
+
+// A little output that waits for its transaction's commit, as if it were slow to arrive.
+class HeldOutput {
+ public:
+  // False unless it goes to a terminal or a pipe with room for it. Success promises no delivery there either.
+  bool take(int descriptor, std::string_view bytes);
+  Instant due() const;  // By when it must leave, or kNever.
+  void discard() { bytes_.clear(); }
+  void flush();
+
+ private:
+  int descriptor_ = -1;
+  std::string bytes_;
+  Instant since_;
+};
+
+}  // namespace larch::gtm
