@@ -9,6 +9,16 @@
 
 namespace larch::bulk {
 
+std::vector<Input> inputs_of(const Options& options) {
+  std::vector<Input> inputs;
+  for (const std::string& path : options.files) {
+    if (!inputs.emplace_back(examine(path, options.hints)).bytes &&
+        std::ranges::count(options.files, path) > 1)
+      throw std::runtime_error(path + " is given twice, and can be read only once");
+  }
+  return inputs;
+}
+
 Input examine(const std::string& path, const extract::Hints& hints) {
   struct stat file {};
   if (path != "-" && stat(path.c_str(), &file) != 0)

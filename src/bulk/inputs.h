@@ -10,7 +10,8 @@ struct Input {
   std::string version;            // It changes with the file or the hints. A pipe's is never the same twice.
 };
 
-// Throws std::system_error.
+// Both throw std::runtime_error.
+std::vector<Input> inputs_of(const Options& options);
 Input examine(const std::string& path, const extract::Hints& hints);
 
 }  // namespace larch::bulk

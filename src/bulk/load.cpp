@@ -52,9 +52,7 @@ replica::Listing shelve(const Series& series, Workshop& workshop, const replica:
 replica::Backup load(const Options& options, const replica::Archive& archive, Progress& progress) {
   replica::Backup backup{.began = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr))),
                          .cluster = std::string(kNoCluster)};
-  std::vector<Input> inputs(options.files.size());
-  std::ranges::transform(options.files, inputs.begin(),
-                         [&](const auto& path) { return examine(path, options.hints); });
+  const std::vector<Input> inputs = inputs_of(options);
   net::raise_descriptor_limit();
   storage::make_folder(archive.folder());
   const storage::AsOwner as_owner(archive.owned_folder());
@@ -67,6 +65,9 @@ replica::Backup load(const Options& options, const replica::Archive& archive, Pr
     check_unchanged(inputs, options.hints);
     backup.listing = shelve(merge_all(options, workshop, progress), workshop, archive);
     archive.add(backup);
+  } catch (const storage::Damaged&) {
+    fs::remove_all(workshop.shape().folder);  // Else every later try would meet the same bad block.
+    throw;
   } catch (const std::exception&) {
     workshop.save_if_possible();
     throw;

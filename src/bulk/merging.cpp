@@ -49,7 +49,7 @@ class SeriesReader {
 // Carries out what is left of one group's merge, by ranges of keys.
 class GroupMerge {
  public:
-  GroupMerge(const Options& options, Workshop& workshop, Stock::Merging& stock)
+  GroupMerge(const Options& options, Workshop& workshop, Merging& stock)
       : options_(options), workshop_(workshop), stock_(stock), mixed_(stock.group) {
     const bool is_last = stock.merged.empty() && stock.group == stock.waiting.size();
     const uint64_t least_bytes = is_last ? options.table_bytes / kSmallTablesInFullOne : 0;
@@ -142,7 +142,7 @@ class GroupMerge {
 
   const Options& options_;
   Workshop& workshop_;
-  Stock::Merging& stock_;
+  Merging& stock_;
   const Span left_{stock_.reached, Span::subtree({}).end};
   std::map<std::string, Table> kept_;  // By their first keys.
   // The others, twice.
@@ -163,7 +163,7 @@ const Series& merge_all(const Options& options, Workshop& workshop, Progress& pr
     all.merging = {.waiting = std::move(read)};
   }
   progress.is_merging = true;
-  Stock::Merging& stock = *all.merging;
+  Merging& stock = *all.merging;
   const size_t widest = std::max<size_t>(std::min(options.memory_of_a_thread() / kMemoryOfAReader,
                                                   net::descriptor_limit() / 2 / options.threads),
                                          2);

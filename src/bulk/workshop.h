@@ -6,6 +6,18 @@
 
 namespace larch::bulk {
 
+// In each pass, groups of neighbouring series become one, until only one is left.
+struct Merging {
+  std::vector<Series> merged;   // In this pass. They are older than those that wait.
+  std::vector<Series> waiting;  // The oldest first.
+  // So many of those are being merged. Their keys before `reached` are in `output`, and those tables may be
+  // gone.
+  size_t group = 0;
+  std::string reached;
+  Series output;
+  LARCH_FIELDS(merged, waiting, group, reached, output)
+};
+
 // All that a load has achieved.
 struct Stock {
   struct File {
@@ -14,17 +26,6 @@ struct Stock {
     bool is_read = false;
     std::vector<Series> series;  // The oldest first.
     LARCH_FIELDS(version, reached, is_read, series)
-  };
-  // In each pass, groups of neighbouring series become one, until only one is left.
-  struct Merging {
-    std::vector<Series> merged;   // In this pass. They are older than those that wait.
-    std::vector<Series> waiting;  // The oldest first.
-    // So many of those are being merged. Their keys before `reached` are in `output`, and those tables may be
-    // gone.
-    size_t group = 0;
-    std::string reached;
-    Series output;
-    LARCH_FIELDS(merged, waiting, group, reached, output)
   };
 
   std::vector<File> files;

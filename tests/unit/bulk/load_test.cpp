@@ -74,12 +74,6 @@ class BulkLoad : public testing::Test {
                  [&](int /*n*/) { return fmt::format("^A({})={}\n", random_() % count, random_()); });
   }
 
-  std::vector<Input> inputs() const {
-    std::vector<Input> all;
-    all.reserve(options_.files.size());
-    for (const std::string& path : options_.files) all.push_back(examine(path, {}));
-    return all;
-  }
   std::vector<storage::Path> tables_in_work() const {
     return storage::files_ending(scratch_.path(), ".table");
   }
@@ -156,7 +150,7 @@ TEST_F(BulkLoad, AfterABadLineIsMendedOnlyItsFileIsReadAgain) {
   add_file("^OLD=1\n" + sorted(9000, 5000) + "junk\n");
   ASSERT_TRUE(loaded().contains(""));
   replace_file(options_.files.back(), "^NEW=1\n" + sorted(9000, 5000) + "^J=1\n");
-  Workshop workshop(archive_.folder() / "larch-loading", inputs(), options_);
+  Workshop workshop(archive_.folder() / "larch-loading", inputs_of(options_), options_);
   EXPECT_TRUE(workshop.stock().files[0].is_read);
   EXPECT_FALSE(workshop.stock().files[1].reached);
   EXPECT_EQ(loaded(), expected());
@@ -171,12 +165,22 @@ TEST_F(BulkLoad, WorkThatHasLostATableIsDoneAgain) {
   EXPECT_EQ(loaded(), expected());
 }
 
+TEST_F(BulkLoad, ABadBlockInItsWorkFailsOneTryOnly) {
+  add_file(shuffled(5000));
+  add_file("junk\n");
+  ASSERT_TRUE(loaded().contains(""));
+  options_.files.pop_back();
+  for (const storage::Path& table : tables_in_work()) storage::flip_byte(table, 10);
+  EXPECT_THROW(loaded(), storage::Damaged);
+  EXPECT_EQ(loaded(), expected());
+}
+
 TEST_F(BulkLoad, AFewStrayNodesRewriteOnlyTheTablesThatTheyFallIn) {
   add_file(sorted(0, 20000));
   add_file("^A(5)=1\n^A(19990)=1\n");
   Progress progress;
-  Workshop workshop(scratch_ / "work", inputs(), options_);
-  read_inputs(inputs(), options_, workshop, progress);
+  Workshop workshop(scratch_ / "work", inputs_of(options_), options_);
+  read_inputs(inputs_of(options_), options_, workshop, progress);
   const std::vector<storage::Path> before = tables_in_work();
   merge_all(options_, workshop, progress);
   EXPECT_GT(before.size(), 10U);
