@@ -356,6 +356,11 @@ def test_a_process_with_a_local_database_file_says_why_it_takes_no_checkpoint(m)
 ''') == "10it uses a local database file"
 
 
+def test_a_process_with_little_address_space_runs_and_says_why_it_takes_no_checkpoint(m):
+    assert "ulimit -v" in m.run(' write $view("#why")',
+                                preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_AS, (8 << 30,) * 2))
+
+
 def test_the_proof_is_remembered_and_a_failure_is_explained(folder):
     def environment(**options):
         done = subprocess.run([LARCH, "gtm-env", "--runs", *NO_AGENT, folder / "gtm"], capture_output=True,

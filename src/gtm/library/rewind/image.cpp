@@ -28,7 +28,7 @@ constexpr size_t kTooManyPages = 4096;
 
 Memory reserve(void* place, size_t size) {
   void* start = ::mmap(place, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | (place ? MAP_FIXED : 0), -1, 0);
-  expect(start != MAP_FAILED, "mmap");
+  expect(start != MAP_FAILED, "address space, see `ulimit -v`");
   return {static_cast<uint8_t*>(start), size};
 }
 
