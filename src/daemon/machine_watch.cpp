@@ -63,7 +63,8 @@ void MachineWatch::check_space() {
   // Seldom enough that the disk has freed what was dropped the last time.
   if (space.is_tight() || BootClock::now() >= next_trim_) {
     next_trim_ = BootClock::now() + kTrimPeriod;
-    folder_.log().trim_kept(space.room_for_kept_log(folder_.log().kept().bytes()));
+    folder_.log().trim_kept(folder_.is_arbiters() ? 0
+                                                  : space.room_for_kept_log(folder_.log().kept().bytes()));
   }
   store->compact_one_at_a_time(space.is_tight());
   store->set_short_of_space(is_short);

@@ -191,7 +191,7 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
   } else {
     try {
       if (check_identity(folder_, identity) < kFormat) write_identity(folder_, identity);
-      open_parts(identity.server);
+      open_parts();
     } catch (const Damaged& damage) {
       log::error("{} is damaged: {}. Its files go to {}, and this server will get its data from the others",
                  folder_.string(), damage.what(), (folder_ / kSetAside).string());
@@ -232,6 +232,11 @@ void DataFolder::keep_roster(const consensus::SnapshotPosition& position, uint64
   if (!has_lost_store_) write_roster(position, origin);
 }
 
+bool DataFolder::is_arbiters() {
+  const std::lock_guard lock(roster_mutex_);
+  return roster_ && roster_->position.membership.is_arbiter(server());
+}
+
 void DataFolder::write_roster(const consensus::SnapshotPosition& position, uint64_t origin) {
   const std::lock_guard lock(roster_mutex_);
   if (roster_ && roster_->position.membership == position.membership && roster_->origin == origin) return;
@@ -239,7 +244,7 @@ void DataFolder::write_roster(const consensus::SnapshotPosition& position, uint6
   write_sealed(folder_ / kRoster, codec::encode(*roster_));
 }
 
-void DataFolder::open_parts(ServerId self) {
+void DataFolder::open_parts() {
   make_room_to_open(folder_, checkpoints_folder());
   log_ = std::make_unique<Log>(folder_ / kLog, options_.log, witness_.get(), recovered_);
   roster_ = read_roster(folder_);
@@ -249,8 +254,7 @@ void DataFolder::open_parts(ServerId self) {
     give_up_store(damage);
   }
   // An empty store is as good as any, for as long as the log is whole.
-  has_lost_store_ = recovered_.store.index < recovered_.start.index ||
-                    (roster_ && roster_->position.membership.is_arbiter(self));
+  has_lost_store_ = recovered_.store.index < recovered_.start.index || is_arbiters();
   if (!has_lost_store_) return;
   if (!roster_) throw Damaged(fmt::format("it has neither a store nor a file named {}", kRoster));
   recovered_.store = roster_->position;
@@ -293,7 +297,7 @@ void DataFolder::start_empty(const Identity& identity) {
   create_empty_store(folder_);
   finish_creating(folder_, identity, {.hard_state = consensus::HardState{.known_bad = true}});
   recovered_ = {.known_bad = true};
-  open_parts(identity.server);
+  open_parts();
 }
 
 Path DataFolder::revocations_file() const { return folder_ / kRevocations; }

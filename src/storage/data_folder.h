@@ -58,6 +58,7 @@ class DataFolder {
   // Any thread's calls.
   // If so, store() is an empty stand-in, which the log can't be applied to.
   bool has_lost_store() const { return has_lost_store_; }
+  bool is_arbiters();
   std::shared_ptr<RocksStore> store();
   // For the checkpoints that others copy. Emptied at each start.
   Path checkpoints_folder() const { return folder_ / "checkpoints"; }
@@ -77,7 +78,7 @@ class DataFolder {
   static constexpr const char* kIncoming = "incoming";
 
   void write_roster(const consensus::SnapshotPosition& position, uint64_t origin);
-  void open_parts(ServerId self);
+  void open_parts();
   void open_store();
   void give_up_store(const Damaged& damage);
   void note_state(const consensus::HardState& durable);

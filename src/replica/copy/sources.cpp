@@ -22,11 +22,15 @@ StoreHealth store_of(const ServerStatus& server) {
 std::vector<ServerId> sources_of_log(const admin::ClusterStatus& cluster, ServerId self) {
   std::vector<ServerId> sources;
   for (const ServerStatus& server : cluster.servers) {
-    if (server.id != self && server.voter.has_value()) sources.push_back(server.id);
+    if (server.id != self && server.voter.has_value() && !server.is_arbiter()) sources.push_back(server.id);
   }
+  const auto site_of = [&](ServerId id) {
+    const ServerStatus* server = cluster.find(id);
+    return server != nullptr && server->place ? server->place->site : "";
+  };
   std::ranges::stable_sort(sources, {}, [&](ServerId id) {
     const ServerStatus& server = *cluster.find(id);
-    return std::tuple(!server.verified, id == cluster.leader, server.voter);
+    return std::tuple(!server.verified, site_of(id) != site_of(self), id == cluster.leader, server.voter);
   });
   return sources;
 }

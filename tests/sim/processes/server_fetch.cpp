@@ -23,7 +23,7 @@ void ServerProcess::fetch_snapshot(const consensus::FetchSnapshot& fetch) {
   ServerId with_store = fetch.from;
   if (ServerProcess& leader = server_at(fetch.from); leader.running()) {
     for (const consensus::Member& member : leader.raft_->membership().members) {
-      if (member.id == id_ || member.id == fetch.from) continue;
+      if (member.id == id_ || member.id == fetch.from || !member.has_store()) continue;
       sources.push_back(member.id);
       ServerProcess& other = server_at(member.id);
       if (other.gives_to(*this) && other.raft_->store_health() == consensus::StoreHealth::sound &&
