@@ -9,6 +9,7 @@ namespace {
 constexpr int kFollowersSyncsInAStall = 4;
 constexpr Duration kStallToTryTheSilent = 3s;
 constexpr Duration kPollIsNews = 2s;
+constexpr Duration kGatheringForReplica = 10ms;
 constexpr Duration kLateCommit = 250ms;
 constexpr Duration kPatienceWithLateCommits = 1s;
 constexpr Duration kBetweenTriesOfTheSilent = 60s;
@@ -297,7 +298,13 @@ void RaftImpl::replicate(const Leader& leader, ServerId id, Progress& progress) 
     progress.probing = true;
   }
   const Index last = log_.last().index;
-  while (!progress.probing && progress.next <= last &&
+  // No commit waits for a replica, so its entries can share a packet.
+  const Member* member = log_.membership().find(id);
+  const bool gathers = member != nullptr && !member->is_elector() && progress.next <= last &&
+                       log_.bytes_between(progress.next - 1, last) < options_.append_bytes &&
+                       progress.heartbeat_due > now_ &&
+                       !due(progress.heartbeat_due - options_.heartbeat + kGatheringForReplica);
+  while (!gathers && !progress.probing && progress.next <= last &&
          log_.bytes_between(progress.window_start, progress.next - 1) < options_.in_flight_bytes) {
     std::vector<Entry> entries = read(progress.backfill, progress.next, last, options_.append_bytes);
     if (entries.empty()) break;
