@@ -68,10 +68,15 @@ std::optional<Successor> RaftImpl::preferred_successor() const {
     const Member* member = membership.find(id);
     return std::pair(membership.is_preferred(id), member != nullptr && member->role == Role::voter);
   };
+  // What a commit takes here.
+  const Duration usual =
+      -reached(Enough::to_commit, *leading(), Duration{}, Duration{},
+               [this](const Progress& progress) { return -progress.answers.unless_hung(now_); });
   std::optional<Successor> best;
   for (const auto& [id, progress] : leading()->followers) {
     const bool is_fit = can_take_over(id, progress) && progress.store == StoreHealth::sound &&
-                        !progress.short_of_space && progress.answers.unless_hung(now_) < options_.lease;
+                        (short_of_space_ || !progress.short_of_space) &&
+                        progress.answers.unless_hung(now_) < std::max(options_.lease, 2 * usual);
     if (!is_fit || rank_of(id) <= rank_of(self_)) continue;
     if (!best || std::pair(rank_of(id), progress.applied) > std::pair(rank_of(best->id), best->applied))
       best = {id, progress.applied};
