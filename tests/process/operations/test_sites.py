@@ -81,6 +81,13 @@ def test_a_replica_serves_backups_and_its_lag_is_a_metric(make_cluster, folder):
     cluster.servers[6].start()
     wait_for(lambda: lag() < 1000, what="the lag to end")
 
+    cluster.client("set", "^A", "at the standby")
+    cluster.admin("verify")
+    cut_power(cluster, *at(cluster, "main"))
+    assert "No voter with any data" in refusal(cluster, "member", "force-verified", "--yes")
+    cluster.admin("backup", folder / "last", "--allow-stale")
+    assert "at the standby" in larch("recover", "^A", "--from", folder / "last", "--backup", 1).stdout
+
 
 def test_one_site_grows_into_three_and_back(cluster):
     cluster.client("set", "^A", "kept")
