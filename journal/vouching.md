@@ -53,7 +53,7 @@ The mirror image holds for a suspension that never committed.
 
 ## What the simulator found
 
-- **Suspension made five servers worse at losing two disks** (14 of 13,500 seeds, all of them stuck and none wrong). Among four votes, a unanimous election reckons that an unseen removal may have left a quorum of two.
+- **Suspension made five servers worse at losing two disks** (15 of 13,500 seeds, all of them stuck and none wrong). Among four votes, a unanimous election reckons that an unseen removal may have left a quorum of two.
   Now no change makes the quorum smaller while a vote is suspended, so it need not reckon so. I had expected the trouble to be in safety, and none was.
 - A forced election may need the suspended server. So it counts that vote, and its first entry gives it back. I found this one by reasoning.
 

@@ -86,7 +86,7 @@ def test_a_replica_serves_backups_and_its_lag_is_a_metric(make_cluster, folder):
     cut_power(cluster, *at(cluster, "main"))
     assert "No voter with any data" in refusal(cluster, "member", "force-verified", "--yes")
     cluster.admin("backup", folder / "last", "--allow-stale")
-    assert "at the standby" in larch("recover", "^A", "--from", folder / "last", "--backup", 1).stdout
+    assert "at the standby" in larch("extract", "^A", "--from", folder / "last").stdout
 
 
 def test_one_site_grows_into_three_and_back(cluster):
