@@ -123,6 +123,26 @@ def test_nor_does_one_that_must_wait_for_a_lock(cluster, m, other):
     other.run("set ^A=2 lock")
     assert m.result() == "112"
     assert m.run("lock -^L") + other.run("lock +^L:0 write $test") == "1"
+    assert len(m.lines("awaited")) == 1
+
+
+def test_a_lock_that_was_taken_in_advance_and_then_not_needed_is_freed(cluster, m, other):
+    other.run("set ^A=1 lock +^L")
+    m.start("tstart  lock:^A=1 +^L set ^B=^A tcommit")
+    wait_for(lambda: len(cluster.listing("locks", "^L")) == 2)
+    other.run("set ^A=2 lock")
+    assert m.result() + other.run("lock +^L:0 write $test,^B") == "12"
+
+
+def test_a_conflict_is_hidden_even_if_the_calls_were_awaited(cluster, m, other):
+    other.run("set ^A=1 lock +^L,+^BUSY")
+    m.start("tstart  set ^B=^A,x=$increment(n)+$increment(^TMP($job)) lock +^BUSY:0 lock +^L,+^N(^A) "
+            "tcommit  write n,^TMP($job),^B")
+    wait_for(lambda: len(cluster.listing("locks", "^L")) == 2)
+    other.run("set ^A=2 lock -^L")
+    assert m.result() == "112"
+    assert m.lines("refused .*cause=transaction")
+    assert other.run("lock +^N(1):0 write $test lock +^N(2):0 write $test") == "10"
 
 
 def test_a_counter_that_nobody_shares_ends_no_run(m):

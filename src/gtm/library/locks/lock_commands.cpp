@@ -324,6 +324,10 @@ bool lock_has_timed_out() {
   return !running.is_untimed && interpreter->out_of_time() != 0;
 }
 
+Duration lock_time_left() {
+  return running.is_untimed || running.timeout == nullptr ? Duration::max() : deadline() - BootClock::now();
+}
+
 bool lock_must_yield() { return is_in_command && interpreter->event() != 0; }
 
 bool lock_error_makes_way() { return owes_event = is_in_command && has_raising_event(); }

@@ -17,6 +17,7 @@ bool lock_repeats_a_name_over(size_t most);
 bool is_unlock_before_lock();
 // Whether it has a timeout, and that has passed.
 bool lock_has_timed_out();
+Duration lock_time_left();
 // When that ends, if no timer will say so. YottaDB sets none.
 Instant lock_deadline();
 // Unless that is so, a command that is refused serves any job interrupt and tries again, as on a local file.

@@ -15,18 +15,22 @@ using Step = Run::Next::Step;
 
 // A transaction holds up the timer and signals for this long. Then it is made again, with awaited calls.
 constexpr Duration kLongestTransaction = 500ms;
+constexpr Duration kLongestColdTransaction = 5s;
 constexpr Duration kNextLook = 1ms;
 // After this, a wait that can be given up is taken for an outage, in which timeouts and signals must work.
 constexpr Duration kOutage = 1s;
 // A fallback awaits no more calls than this, doubled for each one since a run last applied.
 constexpr size_t kAwaitedCalls = 64;
 constexpr size_t kMostDoublings = 12;
+constexpr size_t kFallbacksOfTransaction = 3;
 // The servers copy a larger source more quickly by themselves.
 constexpr uint32_t kMostMergedNodes = 1024;
 
-Process::Condition after_outage(bool needs_signal) {
-  return [needs_signal, earliest = BootClock::now() + kOutage] {
-    return (!needs_signal || rewind::has_waiting_signal()) && BootClock::now() >= earliest;
+// A long queue is no reason to give up: the awaited calls would only make it longer.
+Process::Condition in_outage(Process& process) {
+  return [&process, earliest = BootClock::now() + kOutage] {
+    return BootClock::now() >= earliest &&
+           (rewind::has_waiting_signal() || process.state() != SessionState::live);
   };
 }
 
@@ -35,7 +39,10 @@ Process::Condition after_outage(bool needs_signal) {
 Result Runs::Source::read(const Read& read) {
   const Tally::Wait wait(tally, &read);
   if (!rewind::has(rewind::Point::start)) return process.read(read);
-  return process.read(read, after_outage(/*needs_signal=*/true));
+  const Instant began = BootClock::now();
+  Result answer = process.read(read, in_outage(process));
+  waited += BootClock::now() - began;
+  return answer;
 }
 
 void Runs::enable(std::function<bool()> is_in_transaction, std::function<bool()> holds_locks) {
@@ -144,7 +151,7 @@ void Runs::resume(Owed owed) {
   if (std::optional<Ticket> claim = std::move(claim_)) {
     claim_.reset();
     const Tally::Wait wait(tally_);
-    if (const auto turn = process_.await_until(*claim, after_outage(/*needs_signal=*/false))) {
+    if (const auto turn = process_.await_until(*claim, in_outage(process_))) {
       run_.on_claimed(*turn);
     } else {
       tally_.end_try(Outcome::fell_back, "outage");
@@ -155,6 +162,7 @@ void Runs::resume(Owed owed) {
   if (owed != Owed::awaiting) return;
   if (run_.is_open()) send(run_.abandon());
   become_idle();
+  advance_.give_back();
 }
 
 void Runs::begin_try() {
@@ -183,16 +191,24 @@ void Runs::set_deadline() {
   if (due != deadline_) rewind::set_deadline(deadline_ = due);
 }
 
-bool Runs::is_patient() const { return BootClock::now() < try_.transaction_began + kLongestTransaction; }
+// Until the transaction has ended. One that is alone holds up nothing, but a guess may have doomed it to
+// loop.
+bool Runs::can_put_off(Cause cause) const {
+  const Instant now = BootClock::now();
+  if ((cause != Cause::signal && cause != Cause::deadline) || now >= output_.due()) return false;
+  const Duration age = now - try_.transaction_began;
+  if (cause == Cause::signal || !try_.is_alone) return age < kLongestTransaction;
+  return (!run_.has_assumed() && advance_.all_but({}).empty()) ||
+         (age - source_.waited < kLongestTransaction && age < kLongestColdTransaction);
+}
 
 void Runs::must_settle(Cause cause, std::string_view what) {
   at_edge();
-  const bool can_wait = cause == Cause::signal || cause == Cause::deadline;
   if (is_guarding()) {
-    if (cause != Cause::signal || !is_patient()) become_idle();
+    if (!can_put_off(cause)) become_idle();
   } else if (cause == Cause::fault && !drill_.dooms_try()) {
     fall_back(try_.calls, what);
-  } else if (can_wait && !drill_.dooms_try() && is_in_transaction_() && is_patient()) {
+  } else if (!drill_.dooms_try() && is_in_transaction_() && can_put_off(cause)) {
     try_.overdue = what;
     rewind::set_deadline(BootClock::now() + kNextLook);
   } else {
@@ -227,11 +243,15 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
     return std::nullopt;
   }
   if (is_in_transaction_()) {
-    cut_before_ = try_.transactions;
-    lose(Owed::same_try, Outcome::uncuttable, cause);
+    stop_before_transaction(cause, !try_.is_alone && cause == "deadline");
     return std::nullopt;
   }
-  try_.has_changed |= last.has_value();
+  const std::vector<Key> spare = advance_.all_but(try_.kept);
+  if (!spare.empty() && !run_.unlock({spare})) {
+    fall_back(try_.calls, cause);
+    return std::nullopt;
+  }
+  try_.has_changed |= last || !spare.empty();
   Run::Next next = run_.end(std::move(last));
   while (next.step == Step::ask) {
     std::optional<Result> answer = exchange(std::move(next.calls));
@@ -249,7 +269,9 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
   }
   if (next.step == Step::go_on) {
     tally_.end_try(Outcome::applied, cause, {}, try_.calls, next.result.provenance.as_of);
-    fallbacks_ = 0;
+    if (try_.answers > 0) fallbacks_ = 0;
+    advance_.on_handed_over();
+    if (try_.transactions > 0) advance_.forget_wants();
     become_idle();
     return std::move(next.result);
   }
@@ -269,7 +291,7 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
 std::optional<Result> Runs::exchange(std::vector<larch::Call> calls) {
   const Tally::Wait wait(tally_);
   if (try_.has_changed) return process_.exchange(std::move(calls));
-  std::optional<Result> answer = process_.exchange(std::move(calls), after_outage(/*needs_signal=*/false));
+  std::optional<Result> answer = process_.exchange(std::move(calls), in_outage(process_));
   // They may yet be granted.
   if (!answer && !try_.kept.empty()) process_.send(Command(Unlock{{try_.kept.begin(), try_.kept.end()}}));
   return answer;
@@ -282,6 +304,12 @@ void Runs::send(std::vector<larch::Call> calls) {
 void Runs::lose(Owed then, Outcome outcome, std::string_view cause, const Key& culprit) {
   owed_ = then;
   tally_.end_try(outcome, cause, culprit, try_.calls);
+}
+
+void Runs::stop_before_transaction(std::string_view cause, bool may_run_alone, const Key& culprit) {
+  cut_before_ = try_.transactions;
+  may_run_alone_ = may_run_alone;
+  lose(Owed::same_try, Outcome::uncuttable, cause, culprit);
 }
 
 void Runs::fall_back(size_t calls, std::string_view cause, const Key& culprit) {
@@ -347,10 +375,14 @@ Result Runs::increment(Increment increment) {
   return std::move(*result);
 }
 
-bool Runs::lock(const std::vector<Key>& names, const LockWait& wait) {
+bool Runs::lock(const std::vector<Key>& names, Duration timeout) {
   check_failure();
   if (!is_open()) return false;
-  if (!run_.lock(Lock{.names = names, .timeout = wait.has_timed_out() ? Timeout(0ms) : Timeout()})) {
+  Lock lacking{.names = names, .timeout = timeout > 0s ? Timeout() : Timeout(0ms)};
+  std::erase_if(lacking.names, [this](const Key& name) { return advance_.has(name); });
+  if (!lacking.names.empty() && !run_.lock(lacking)) {
+    if (is_in_transaction_() && owed_ == Owed::nothing && !drill_.dooms_try())
+      stop_before_transaction("lock", advance_.want(names, timeout), names.front());
     cut("lock");
     return false;
   }
@@ -362,13 +394,15 @@ bool Runs::lock(const std::vector<Key>& names, const LockWait& wait) {
 bool Runs::unlock(const std::vector<Key>& names) {
   check_failure();
   if (!is_open()) return false;
-  if (!names.empty() && !run_.unlock(Unlock{names})) {
+  Unlock due{names};
+  std::erase_if(due.names,
+                [this](const Key& name) { return advance_.has(name) && try_.kept.contains(name); });
+  if (!due.names.empty() && !run_.unlock(due)) {
     cut("unlock");
     return false;
   }
   // A first call is sure to be made again after a rewind, so it may apply though the wait has been given up.
-  const bool is_first = try_.answers == 0 && try_.calls == 1 && try_.transactions == 0;
-  for (const Key& name : names) try_.has_changed |= try_.kept.erase(name) == 0 && !is_first;
+  for (const Key& name : names) try_.has_changed |= try_.kept.erase(name) == 0 && !is_first_call();
   after_call();
   return true;
 }
@@ -408,13 +442,28 @@ Result Runs::apply(Atomic group) {
 }
 
 void Runs::before_transaction(bool can_restart) {
-  if (is_guarding()) return;
-  if (is_open() && !try_.overdue.empty()) cut(try_.overdue);
-  want();
+  if (is_guarding() || !is_in_transaction_) return;
   holds_output_ = !can_restart;
-  try_.transaction_began = BootClock::now();
-  if (is_open() && ++try_.transactions == cut_before_) cut("transaction");
-  if (is_open() || !is_in_transaction_ || !rewind::why_impossible().empty() || !process_.is_ready()) return;
+  bool may_run = true;
+  if (is_open() && try_.transactions + 1 == cut_before_) {
+    cut("transaction");
+    may_run = may_run_alone_ && advance_.take();
+  } else if (!try_.overdue.empty()) {
+    cut(try_.overdue);
+  }
+  // An awaited transaction would meet the same conflicts.
+  if (fallbacks_ < kFallbacksOfTransaction) awaited_ = 0;
+  if (may_run) want();
+  if (is_open()) {
+    try_.is_alone = is_first_call();
+    ++try_.transactions;
+    try_.transaction_began = BootClock::now();
+    source_.waited = {};
+    return;
+  }
+  advance_.give_back();
+  advance_.forget_wants();
+  if (!rewind::why_impossible().empty() || !process_.is_ready()) return;
   owed_ = Owed::guard;
   throw Leave();
 }

@@ -9,6 +9,7 @@
 #include "gtm/library/rewind/rewind.h"
 #include "gtm/library/runs/drill.h"
 #include "gtm/library/runs/held_output.h"
+#include "gtm/library/runs/locks_in_advance.h"
 #include "gtm/library/runs/quiet_counters.h"
 #include "gtm/library/runs/tally.h"
 
@@ -38,7 +39,7 @@ class Runs final : rewind::Owner, Speculation {
   Result read(const Read& read, bool may_begin);  // Only then does it throw Leave outside a run.
   Result update(Update update);
   // Each is false unless a run has taken the call. Then none is open.
-  bool lock(const std::vector<Key>& names, const LockWait& wait);
+  bool lock(const std::vector<Key>& names, Duration timeout);
   bool unlock(const std::vector<Key>& names);
   void give_back(const std::vector<Key>& names);  // As Process::give_back. It throws nothing.
 
@@ -68,6 +69,7 @@ class Runs final : rewind::Owner, Speculation {
 
     Process& process;
     Tally& tally;
+    Duration waited{};  // In the last transaction.
   };
 
   struct Try {
@@ -75,6 +77,7 @@ class Runs final : rewind::Owner, Speculation {
     size_t answers = 0;  // That the program has had, to any call.
     size_t transactions = 0;
     Instant transaction_began;
+    bool is_alone = false;     // Nothing came before the last transaction.
     std::string_view overdue;  // Why it would have been cut, but for a transaction.
     bool has_changed = false;  // A node, or a lock from before it.
     std::set<Key> kept;        // The names that it has locked, and not unlocked.
@@ -103,7 +106,9 @@ class Runs final : rewind::Owner, Speculation {
   std::optional<Result> exchange(std::vector<larch::Call> calls);
   void lose(Owed then, Tally::Outcome outcome, std::string_view cause, const Key& culprit = {});
   bool holds(int descriptor, std::string_view bytes);
-  bool is_patient() const;
+  bool can_put_off(rewind::Cause cause) const;
+  void stop_before_transaction(std::string_view cause, bool may_run_alone, const Key& culprit = {});
+  bool is_first_call() const { return try_.answers == 0 && try_.calls == 1 && try_.transactions == 0; }
   void check_failure();
   void fall_back(size_t calls, std::string_view cause, const Key& culprit = {});
   void send(std::vector<larch::Call> calls);
@@ -115,6 +120,7 @@ class Runs final : rewind::Owner, Speculation {
   Drill drill_;
   QuietCounters counters_;
   HeldOutput output_;
+  LocksInAdvance advance_{process_};
   std::function<bool()> is_in_transaction_;
 
   Mode mode_ = Mode::idle;
@@ -123,6 +129,7 @@ class Runs final : rewind::Owner, Speculation {
   bool holds_output_ = false;
   Instant deadline_ = kNever;
   size_t cut_before_ = 0;          // The transaction, from 1, that an earlier try could not get through.
+  bool may_run_alone_ = false;     // If not, it is awaited.
   std::optional<Ticket> claim_;    // For the next try.
   size_t awaited_ = 0;             // How many more calls are to begin no run.
   size_t fallbacks_ = 0;           // Since a run last applied.

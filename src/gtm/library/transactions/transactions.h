@@ -5,6 +5,7 @@
 
 #include "client/transaction/transaction.h"
 #include "gateway/gnp/holds.h"
+#include "gtm/library/locks/lock_commands.h"
 #include "gtm/library/process.h"
 #include "gtm/library/runs/runs.h"
 #include "gtm/library/scratch/scratch.h"
@@ -49,7 +50,7 @@ class Transactions final : rewind::State {
   Runs& runs() { return runs_; }
   Locks& locks() { return locks_; }
   Result lock(const std::vector<Key>& names, const LockWait& wait) {
-    if (runs_.lock(names, wait)) return {};
+    if (runs_.lock(names, lock_time_left())) return {};
     return is_open() ? unseen_locks_.lock(names, wait) : process_.lock(names, LockMode::exclusive, wait);
   }
   // The program has let go of these. Returns those that the cluster is to free now.

@@ -1,0 +1,49 @@
+#include "gtm/library/runs/locks_in_advance.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+
+namespace larch::gtm {
+namespace {
+
+constexpr int kMostChances = 8;
+// If it passes, the program's own LOCK still waits for its whole timeout.
+constexpr Duration kLongestWait = 5s;
+
+}  // namespace
+
+bool LocksInAdvance::want(const std::vector<Key>& names, Duration timeout) {
+  wanted_.insert(names.begin(), names.end());
+  patience_ = std::min(timeout, kLongestWait);
+  return patience_ > 0s && ++chances_ <= kMostChances && wanted_.size() <= kMaxLockNames;
+}
+
+void LocksInAdvance::forget_wants() {
+  wanted_.clear();
+  chances_ = 0;
+}
+
+bool LocksInAdvance::take() {
+  LARCH_CHECK(held_.empty());
+  if (wanted_.empty()) return true;
+  const LockWait wait{[last = BootClock::now() + patience_] { return BootClock::now() >= last; },
+                      [this] { return process_.interpreter().event() != 0; }};
+  if (!process_.lock({wanted_.begin(), wanted_.end()}, LockMode::exclusive, wait).ok()) return false;
+  process_.pass_on_warning();
+  held_ = wanted_;
+  return true;
+}
+
+std::vector<Key> LocksInAdvance::all_but(const std::set<Key>& kept) const {
+  std::vector<Key> rest;
+  std::ranges::set_difference(held_, kept, std::back_inserter(rest));
+  return rest;
+}
+
+void LocksInAdvance::give_back() {
+  process_.give_back(all_but({}));
+  held_.clear();
+}
+
+}  // namespace larch::gtm
