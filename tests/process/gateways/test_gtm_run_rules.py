@@ -7,6 +7,7 @@ import pytest
 
 from cluster import wait_for
 from test_gtm_deferred import outage
+from test_gtm_guards import standstill
 
 
 class Runner:
@@ -84,6 +85,22 @@ def test_a_loop_of_unlock_and_lock_lets_a_waiter_in(m, other):
     m.start("for  lock -^L,+^L quit:$data(^STOP)")
     assert other.run("lock +^L:50 write $test set ^STOP=1 lock") == "1"
     assert m.result() == ""
+
+
+@pytest.mark.parametrize("ending", ["trollback", "trestart:'$trestart  tcommit"])
+def test_a_transaction_that_is_undone_frees_its_locks(m, other, ending):
+    m.run(f"tstart () lock:'$trestart +^L {ending}")
+    assert other.run("lock +^L:0 write $test") == "1"
+
+
+@pytest.mark.parametrize("step", ["set ^A=i", "lock +^A,-^A", "tstart  set ^A=i tcommit"])
+def test_a_signal_ends_only_one_run(m, step):
+    m.run('set $zinterrupt="set stop=1"')
+    m.start(f"for i=1:1 quit:$data(stop)  {step}")
+    wait_for(lambda: m.lines("applied"))
+    m.process.send_signal(signal.SIGUSR1)
+    assert m.result() == ""
+    assert len(m.lines("applied .*cause=SIGUSR1")) <= 1
 
 
 def test_nobody_sees_half_of_a_long_transaction(m, other):
@@ -170,7 +187,7 @@ def test_an_expired_session_gets_its_error_at_the_first_call(cluster, m, other):
 
 
 def test_a_timed_lock_ends_in_an_outage_and_is_not_held_afterwards(cluster, m, other):
-    with outage(cluster):
+    with standstill(cluster):
         assert "CANCELLED" in m.run("lock +^L:1 write $test")
     assert m.run("write $data(^L)") + other.run("lock +^L:50 write $test") == "01"
 

@@ -102,11 +102,17 @@ bool Runs::should_begin() {
     --awaited_;
     return false;
   }
+  return can_checkpoint();
+}
+
+bool Runs::can_checkpoint() {
   if (const std::string_view obstacle = rewind::why_impossible(); !obstacle.empty()) {
     tally_.on_obstacle(obstacle);
     return false;
   }
-  return process_.is_ready();
+  // Or the signal that ended the last run would end each later one too.
+  run_postponed_handlers();
+  return !is_told_to_stop() && process_.is_ready();
 }
 
 void Runs::want() {
@@ -136,11 +142,12 @@ void Runs::begin(Mode mode) {
   mode_ = mode;
   cut_before_ = 0;
   tally_.begin_try();
-  if (mode == Mode::trying) {
+  if (rewind::checkpoint(rewind::Point::start)) {
+    resume(std::exchange(owed_, Owed::nothing));
+  } else if (is_open()) {
     drill_.begin_run();
     run_.begin();
   }
-  if (rewind::checkpoint(rewind::Point::start)) resume(std::exchange(owed_, Owed::nothing));
   if (mode_ != Mode::idle) begin_try();
 }
 
@@ -291,7 +298,8 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
 std::optional<Result> Runs::exchange(std::vector<larch::Call> calls) {
   const Tally::Wait wait(tally_);
   if (try_.has_changed) return process_.exchange(std::move(calls));
-  std::optional<Result> answer = process_.exchange(std::move(calls), in_outage(process_));
+  std::optional<Result> answer = process_.exchange(
+      std::move(calls), [last = BootClock::now() + kOutage] { return BootClock::now() >= last; });
   // They may yet be granted.
   if (!answer && !try_.kept.empty()) process_.send(Command(Unlock{{try_.kept.begin(), try_.kept.end()}}));
   return answer;
@@ -463,7 +471,7 @@ void Runs::before_transaction(bool can_restart) {
   }
   advance_.give_back();
   advance_.forget_wants();
-  if (!rewind::why_impossible().empty() || !process_.is_ready()) return;
+  if (!can_checkpoint()) return;
   owed_ = Owed::guard;
   throw Leave();
 }

@@ -90,6 +90,7 @@ class Runs final : rewind::Owner, Speculation {
   void while_waiting() override;
 
   bool should_begin();
+  bool can_checkpoint();
   void count_call();
   void pay();
   void begin(Mode mode);

@@ -187,7 +187,7 @@ void Transactions::undo(size_t level) {
   scratch_.nodes().undo_to(levels_[level].scratch);
   locks_.grants.clear();
   const std::vector<Key> dropped = locks_.holds.restore(levels_[level].holds);
-  if (!process_.is_exiting()) process_.give_back(dropped);
+  if (!process_.is_exiting()) runs_.give_back(dropped);
 }
 
 void Transactions::end() {
