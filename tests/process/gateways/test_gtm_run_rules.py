@@ -2,10 +2,11 @@
 
 import re
 import signal
+import urllib.request
 
 import pytest
 
-from cluster import wait_for
+from cluster import free_ports, wait_for
 from test_gtm_deferred import outage
 from test_gtm_guards import standstill
 
@@ -26,6 +27,16 @@ class Runner:
 
     def clear(self):
         self.log.write_text("")
+
+
+@pytest.fixture
+def metrics_port():
+    return free_ports(5)
+
+
+@pytest.fixture
+def cluster(make_cluster, metrics_port):
+    return make_cluster(agents=2, options=["--metrics", metrics_port])
 
 
 @pytest.fixture
@@ -176,6 +187,22 @@ def test_times_that_are_stored_under_a_lock_never_go_backwards(crowd):
     said = together(crowd, "for i=1:1:100 lock +^Z set ^Z=$zut lock -^Z hang .001 "
                            'set now=^Z write:now<$get(last) "back" set last=now')
     assert said == [""] * 4
+
+
+def test_scratch_nodes_that_a_run_has_replaced_use_up_no_room(make_directory):
+    m = make_directory("--runs", "--local-mib", 1).mumps()
+    assert m.run('set x=$justify("",1E5) for i=1:1:100 set ^A=i,^TMP($job)=x') == ""
+
+
+def test_the_agents_metrics_name_the_global_at_fault_but_no_subscript(m, other, metrics_port):
+    def page():
+        with urllib.request.urlopen(f"http://127.0.0.1:{metrics_port + 3}/metrics") as response:
+            return response.read().decode()
+
+    other.run('lock +^CHART("secret")')
+    m.run('set ^A=1 lock +^CHART("secret"):0')
+    wait_for(lambda: re.search(r'larch_run_tries_total{outcome="refused",\S+,global="CHART"} 1', page()))
+    assert "secret" not in page()
 
 
 def test_an_expired_session_gets_its_error_at_the_first_call(cluster, m, other):

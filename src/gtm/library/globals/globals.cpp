@@ -151,6 +151,13 @@ Answer Globals::update(const Reference& reference, std::string_view argument, Si
   return {.value = last_.value};
 }
 
+void Globals::set_own(std::string_view key, std::string_view value) try {
+  scratch_.nodes().set(key, value);
+} catch (const Error&) {
+  transactions_.runs().cut("scratch");  // That frees what it has replaced.
+  scratch_.nodes().set(key, value);
+}
+
 Answer Globals::update_own(const Reference& reference, std::string_view argument) {
   PrivateNodes& nodes = scratch_.nodes();
   const std::string_view key = reference.position;
@@ -159,10 +166,10 @@ Answer Globals::update_own(const Reference& reference, std::string_view argument
   } else if (reference.access == Access::zkill) {
     nodes.zkill(key);
   } else if (reference.access == Access::set) {
-    nodes.set(key, argument);
+    set_own(key, argument);
   } else {
     last_.value = updated_value(update_of(reference, argument), read_own({Access::get, key, 0}).value);
-    nodes.set(key, *last_.value);
+    set_own(key, *last_.value);
     return {.value = last_.value};
   }
   return {};

@@ -34,6 +34,7 @@ class Globals {
   const Read* read_for(const Reference& reference, std::string_view node);  // Null if it can find nothing.
   Answer read_shared(const Reference& reference, std::string_view node, Scratch::Side side);
   Answer update(const Reference& reference, std::string_view argument, Scratch::Side side);
+  void set_own(std::string_view key, std::string_view value);
   Answer update_own(const Reference& reference, std::string_view argument);
 
   Scratch& scratch_;

@@ -13,18 +13,12 @@ using rewind::Cause;
 using Outcome = Tally::Outcome;
 using Step = Run::Next::Step;
 
-// A transaction holds up the timer and signals for this long. Then it is made again, with awaited calls.
-constexpr Duration kLongestTransaction = 500ms;
-constexpr Duration kLongestColdTransaction = 5s;
 constexpr Duration kNextLook = 1ms;
 // After this, a wait that can be given up is taken for an outage, in which timeouts and signals must work.
 constexpr Duration kOutage = 1s;
 // A fallback awaits no more calls than this, doubled for each one since a run last applied.
 constexpr size_t kAwaitedCalls = 64;
 constexpr size_t kMostDoublings = 12;
-constexpr size_t kFallbacksOfTransaction = 3;
-// The servers copy a larger source more quickly by themselves.
-constexpr uint32_t kMostMergedNodes = 1024;
 
 // A long queue is no reason to give up: the awaited calls would only make it longer.
 Process::Condition in_outage(Process& process) {
@@ -46,7 +40,7 @@ Result Runs::Source::read(const Read& read) {
 }
 
 void Runs::enable(std::function<bool()> is_in_transaction, std::function<bool()> holds_locks) {
-  if (!process_.settings().runs) return;
+  if (!is_enabled()) return;
   is_in_transaction_ = std::move(is_in_transaction);
   rewind::set_owner(*this);
   process_.set_speculation(*this);
@@ -76,28 +70,9 @@ void Runs::enable(std::function<bool()> is_in_transaction, std::function<bool()>
   });
 }
 
-void Runs::intercept_output() {
-  if (!rewind::is_prepared()) return;
-  static Runs* const runs = this;
-  static decltype(&::write) const next_write = process_.engine().redirect(
-      "write", +[](int descriptor, const void* bytes, size_t size) -> ssize_t {
-        return runs->holds(descriptor, {static_cast<const char*>(bytes), size})
-                   ? static_cast<ssize_t>(size)
-                   : next_write(descriptor, bytes, size);
-      });
-}
-
-bool Runs::holds(int descriptor, std::string_view bytes) {
-  const SignalsPostponed postponed;
-  if (mode_ == Mode::idle || !holds_output_ || !is_in_transaction_() || !output_.take(descriptor, bytes))
-    return false;
-  if (is_guarding()) rewind::set_deadline(output_.due());
-  return true;
-}
-
 // For each call that would otherwise be awaited.
 bool Runs::should_begin() {
-  if (mode_ != Mode::idle || !is_in_transaction_ || failure_ || is_in_transaction_()) return false;
+  if (mode_ != Mode::idle || !is_enabled() || failure_ || is_in_transaction_()) return false;
   if (awaited_ > 0) {
     --awaited_;
     return false;
@@ -198,17 +173,6 @@ void Runs::set_deadline() {
   if (due != deadline_) rewind::set_deadline(deadline_ = due);
 }
 
-// Until the transaction has ended. One that is alone holds up nothing, but a guess may have doomed it to
-// loop.
-bool Runs::can_put_off(Cause cause) const {
-  const Instant now = BootClock::now();
-  if ((cause != Cause::signal && cause != Cause::deadline) || now >= output_.due()) return false;
-  const Duration age = now - try_.transaction_began;
-  if (cause == Cause::signal || !try_.is_alone) return age < kLongestTransaction;
-  return (!run_.has_assumed() && advance_.all_but({}).empty()) ||
-         (age - source_.waited < kLongestTransaction && age < kLongestColdTransaction);
-}
-
 void Runs::must_settle(Cause cause, std::string_view what) {
   at_edge();
   if (is_guarding()) {
@@ -231,11 +195,6 @@ void Runs::before_clock() {
 void Runs::before_awaited_call() {
   cut("call");
   tally_.on_awaited_call();
-}
-
-// The handler may be what ends the wait.
-void Runs::while_waiting() {
-  if (is_guarding() && (rewind::has_waiting_signal() || BootClock::now() >= output_.due())) become_idle();
 }
 
 void Runs::cut(std::string_view cause) {
@@ -275,7 +234,7 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
     send(std::move(next.calls));
   }
   if (next.step == Step::go_on) {
-    tally_.end_try(Outcome::applied, cause, {}, try_.calls, next.result.provenance.as_of);
+    tally_.end_try(Outcome::applied, cause, {}, try_.calls);
     if (try_.answers > 0) fallbacks_ = 0;
     advance_.on_handed_over();
     if (try_.transactions > 0) advance_.forget_wants();
@@ -314,175 +273,9 @@ void Runs::lose(Owed then, Outcome outcome, std::string_view cause, const Key& c
   tally_.end_try(outcome, cause, culprit, try_.calls);
 }
 
-void Runs::stop_before_transaction(std::string_view cause, bool may_run_alone, const Key& culprit) {
-  cut_before_ = try_.transactions;
-  may_run_alone_ = may_run_alone;
-  lose(Owed::same_try, Outcome::uncuttable, cause, culprit);
-}
-
 void Runs::fall_back(size_t calls, std::string_view cause, const Key& culprit) {
   awaited_ = std::clamp<size_t>(calls, 1, kAwaitedCalls << std::min(fallbacks_++, kMostDoublings));
   lose(Owed::awaiting, Outcome::fell_back, cause, culprit);
-}
-
-Result Runs::read(const Read& read, bool may_begin) {
-  if (is_open()) return read_in_run(read);
-  if (std::optional<Result> cached = process_.try_read(read)) return std::move(*cached);
-  return read_uncached(read, may_begin);
-}
-
-Result Runs::read_uncached(const Read& read, bool may_begin) {
-  check_failure();
-  if (may_begin && should_begin()) {
-    if (std::optional<Result> answer = run_.read_unless_guessed(read)) return std::move(*answer);
-    owed_ = Owed::run;
-    throw Leave();
-  }
-  return source_.read(read);
-}
-
-Result Runs::read_in_run(const Read& read) {
-  Result result = run_.read(read);
-  if (result.ok()) {
-    drill_.falsify(read, result);
-    after_call();
-    return result;
-  }
-  if (result.status == Status::cancelled && owed_ == Owed::nothing) fall_back(1, "outage");
-  cut("error");
-  return process_.read(read);
-}
-
-Result Runs::update(Update update) {
-  if (auto* sum = std::get_if<Increment>(&update); sum != nullptr && is_in_transaction_ &&
-                                                   !(is_open() && is_in_transaction_()) &&
-                                                   !counters_.take_if_quiet(sum->key))
-    return increment(std::move(*sum));
-  want();
-  if (!is_open()) return process_.execute(std::move(update));
-  Result result = run_.write(update);
-  if (!result.ok()) {
-    cut("error");
-    return process_.execute(std::move(update));
-  }
-  try_.has_changed = true;
-  after_call();
-  return result;
-}
-
-// The servers add it, so that those who share a counter needn't take turns.
-Result Runs::increment(Increment increment) {
-  check_failure();
-  const bool ends_run = is_open();
-  std::optional<Result> result = ends_run ? end("increment", increment) : process_.execute(Update(increment));
-  if (!result) throw Leave();
-  if (result->ok()) {
-    counters_.on_sum(increment, result->value.value());
-    if (!ends_run) run_.on_sum(increment.key, *result->value);
-  }
-  return std::move(*result);
-}
-
-bool Runs::lock(const std::vector<Key>& names, Duration timeout) {
-  check_failure();
-  if (!is_open()) return false;
-  Lock lacking{.names = names, .timeout = timeout > 0s ? Timeout() : Timeout(0ms)};
-  std::erase_if(lacking.names, [this](const Key& name) { return advance_.has(name); });
-  if (!lacking.names.empty() && !run_.lock(lacking)) {
-    if (is_in_transaction_() && owed_ == Owed::nothing && !drill_.dooms_try())
-      stop_before_transaction("lock", advance_.want(names, timeout), names.front());
-    cut("lock");
-    return false;
-  }
-  try_.kept.insert(names.begin(), names.end());
-  after_call();
-  return true;
-}
-
-bool Runs::unlock(const std::vector<Key>& names) {
-  check_failure();
-  if (!is_open()) return false;
-  Unlock due{names};
-  std::erase_if(due.names,
-                [this](const Key& name) { return advance_.has(name) && try_.kept.contains(name); });
-  if (!due.names.empty() && !run_.unlock(due)) {
-    cut("unlock");
-    return false;
-  }
-  // A first call is sure to be made again after a rewind, so it may apply though the wait has been given up.
-  for (const Key& name : names) try_.has_changed |= try_.kept.erase(name) == 0 && !is_first_call();
-  after_call();
-  return true;
-}
-
-void Runs::give_back(const std::vector<Key>& names) try {
-  if (!is_open() || !unlock(names)) process_.give_back(names);
-} catch (const Leave&) {
-  rewind::set_deadline(BootClock::now());
-}
-
-Result Runs::merge(Merge merge) {
-  if (is_open()) {
-    const Result start = run_.read(Page{.root = merge.source, .limit = kMostMergedNodes});
-    if (start.ok() && !start.flag && run_.merge(merge).ok()) {
-      try_.has_changed = true;
-      after_call();
-      return {};
-    }
-    cut("merge");
-  }
-  return process_.execute(std::move(merge));
-}
-
-Result Runs::apply(Atomic group) {
-  if (is_open()) {
-    run_.begin_level();
-    if (std::ranges::all_of(group.updates, [this](const Update& each) { return run_.write(each).ok(); })) {
-      run_.commit_level();
-      try_.has_changed = true;
-      after_call();
-      return {};
-    }
-    run_.roll_back(0);
-    cut("error");
-  }
-  return process_.execute(std::move(group));
-}
-
-void Runs::before_transaction(bool can_restart) {
-  if (is_guarding() || !is_in_transaction_) return;
-  holds_output_ = !can_restart;
-  bool may_run = true;
-  if (is_open() && try_.transactions + 1 == cut_before_) {
-    cut("transaction");
-    may_run = may_run_alone_ && advance_.take();
-  } else if (!try_.overdue.empty()) {
-    cut(try_.overdue);
-  }
-  // An awaited transaction would meet the same conflicts.
-  if (fallbacks_ < kFallbacksOfTransaction) awaited_ = 0;
-  if (may_run) want();
-  if (is_open()) {
-    try_.is_alone = is_first_call();
-    ++try_.transactions;
-    try_.transaction_began = BootClock::now();
-    source_.waited = {};
-    return;
-  }
-  advance_.give_back();
-  advance_.forget_wants();
-  if (!can_checkpoint()) return;
-  owed_ = Owed::guard;
-  throw Leave();
-}
-
-void Runs::end_guard() {
-  if (is_guarding()) become_idle();
-}
-
-void Runs::restart_guarded(const Key& culprit) {
-  lose(Owed::guarded_try, Outcome::refused, "transaction", culprit);
-  throw Leave();
 }
 
 }  // namespace larch::gtm

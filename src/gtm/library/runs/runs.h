@@ -53,7 +53,7 @@ class Runs final : rewind::Owner, Speculation {
   void before_transaction(bool can_restart);
   void end_guard();
   bool is_guarding() const { return mode_ == Mode::guarding; }
-  [[noreturn]] void restart_guarded(const Key& culprit);
+  void lose_guarded(const Key& culprit);  // Undo the transaction, and then throw Leave.
 
  private:
   enum class Mode : uint8_t { idle, trying, guarding };
@@ -89,6 +89,7 @@ class Runs final : rewind::Owner, Speculation {
   void before_awaited_call() override;
   void while_waiting() override;
 
+  bool is_enabled() const { return process_.settings().runs; }
   bool should_begin();
   bool can_checkpoint();
   void count_call();

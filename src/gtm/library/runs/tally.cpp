@@ -54,17 +54,15 @@ void Tally::begin_try() {
 
 void Tally::on_rewound() { rewinding_ = BootClock::now() - began_ - waiting_; }
 
-void Tally::end_try(Outcome outcome, std::string_view cause, const Key& culprit, size_t calls,
-                    LogPoint place) {
+void Tally::end_try(Outcome outcome, std::string_view cause, const Key& culprit, size_t calls) {
   const char* const word = kOutcomes.at(static_cast<size_t>(outcome));
   process_.count({word, std::string(cause), culprit.empty() ? "" : std::string(culprit.name())});
   if (!log_file_.empty()) {
     log(
-        fmt::format("{} pid={} cause={} place={}.{} calls={} asked={} trips={} us={} waiting_us={} "
+        fmt::format("{} pid={} cause={} calls={} asked={} trips={} us={} waiting_us={} "
                     "rewinding_us={} name={}\n",
-                    word, ::getpid(), cause, place.term.value, place.input.value, calls, reads_, trips_,
-                    microseconds(BootClock::now() - began_), microseconds(waiting_), microseconds(rewinding_),
-                    format_reference(culprit)));
+                    word, ::getpid(), cause, calls, reads_, trips_, microseconds(BootClock::now() - began_),
+                    microseconds(waiting_), microseconds(rewinding_), format_reference(culprit)));
   }
   begin_try();
 }

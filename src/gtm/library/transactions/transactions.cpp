@@ -72,9 +72,10 @@ void Transactions::restart() {
 
 void Transactions::on_conflict(const Key& culprit) {
   if (!runs_.is_guarding()) return allow_restart();
+  runs_.lose_guarded(culprit);
   restart();
   ++rewinds_;
-  runs_.restart_guarded(culprit);
+  throw Runs::Leave();
 }
 
 void Transactions::begin(uintptr_t depth, bool can_restart) {

@@ -1,0 +1,138 @@
+// The program's reads, writes and lock calls, in a run or outside one.
+#include <algorithm>
+#include <utility>
+
+#include "gtm/library/runs/runs.h"
+
+namespace larch::gtm {
+namespace {
+
+// The servers copy a larger source more quickly by themselves.
+constexpr uint32_t kMostMergedNodes = 1024;
+
+}  // namespace
+
+Result Runs::read(const Read& read, bool may_begin) {
+  if (is_open()) return read_in_run(read);
+  if (std::optional<Result> cached = process_.try_read(read)) return std::move(*cached);
+  return read_uncached(read, may_begin);
+}
+
+Result Runs::read_uncached(const Read& read, bool may_begin) {
+  check_failure();
+  if (may_begin && should_begin()) {
+    if (std::optional<Result> answer = run_.read_unless_guessed(read)) return std::move(*answer);
+    owed_ = Owed::run;
+    throw Leave();
+  }
+  return source_.read(read);
+}
+
+Result Runs::read_in_run(const Read& read) {
+  Result result = run_.read(read);
+  if (result.ok()) {
+    drill_.falsify(read, result);
+    after_call();
+    return result;
+  }
+  if (result.status == Status::cancelled && owed_ == Owed::nothing) fall_back(1, "outage");
+  cut("error");
+  return process_.read(read);
+}
+
+Result Runs::update(Update update) {
+  auto* const sum = std::get_if<Increment>(&update);
+  if (sum != nullptr && is_enabled() && !is_in_transaction_() && !counters_.take_if_quiet(sum->key))
+    return increment(std::move(*sum));
+  want();
+  if (!is_open()) return process_.execute(std::move(update));
+  Result result = run_.write(update);
+  if (!result.ok()) {
+    cut("error");
+    return process_.execute(std::move(update));
+  }
+  try_.has_changed = true;
+  after_call();
+  return result;
+}
+
+// The servers add it, so that those who share a counter needn't take turns.
+Result Runs::increment(Increment increment) {
+  check_failure();
+  const bool ends_run = is_open();
+  std::optional<Result> result = ends_run ? end("increment", increment) : process_.execute(Update(increment));
+  if (!result) throw Leave();
+  if (result->ok()) {
+    counters_.on_sum(increment, result->value.value());
+    if (!ends_run) run_.on_sum(increment.key, *result->value);
+  }
+  return std::move(*result);
+}
+
+Result Runs::merge(Merge merge) {
+  if (is_open()) {
+    const Result start = run_.read(Page{.root = merge.source, .limit = kMostMergedNodes});
+    if (start.ok() && !start.flag && run_.merge(merge).ok()) {
+      try_.has_changed = true;
+      after_call();
+      return {};
+    }
+    cut("merge");
+  }
+  return process_.execute(std::move(merge));
+}
+
+Result Runs::apply(Atomic group) {
+  if (is_open()) {
+    run_.begin_level();
+    if (std::ranges::all_of(group.updates, [this](const Update& each) { return run_.write(each).ok(); })) {
+      run_.commit_level();
+      try_.has_changed = true;
+      after_call();
+      return {};
+    }
+    run_.roll_back(0);
+    cut("error");
+  }
+  return process_.execute(std::move(group));
+}
+
+bool Runs::lock(const std::vector<Key>& names, Duration timeout) {
+  check_failure();
+  if (!is_open()) return false;
+  Lock lacking{.names = names, .timeout = timeout > 0s ? Timeout() : Timeout(0ms)};
+  std::erase_if(lacking.names, [this](const Key& name) { return advance_.has(name); });
+  if (!lacking.names.empty() && !run_.lock(lacking)) {
+    if (is_in_transaction_() && owed_ == Owed::nothing && !drill_.dooms_try())
+      stop_before_transaction("lock", advance_.want(names, timeout), names.front());
+    cut("lock");
+    return false;
+  }
+  try_.kept.insert(names.begin(), names.end());
+  after_call();
+  return true;
+}
+
+bool Runs::unlock(const std::vector<Key>& names) {
+  check_failure();
+  if (!is_open()) return false;
+  Unlock due{names};
+  std::erase_if(due.names,
+                [this](const Key& name) { return advance_.has(name) && try_.kept.contains(name); });
+  if (!due.names.empty() && !run_.unlock(due)) {
+    cut("unlock");
+    return false;
+  }
+  // A first call is sure to be made again after a rewind, so it may apply though the wait has been given up.
+  for (const Key& name : names) try_.has_changed |= try_.kept.erase(name) == 0 && !is_first_call();
+  after_call();
+  return true;
+}
+
+void Runs::give_back(const std::vector<Key>& names) try {
+  if (!is_open() || !unlock(names)) process_.give_back(names);
+} catch (const Leave&) {
+  rewind::set_deadline(BootClock::now());
+}
+
+}  // namespace larch::gtm

@@ -1,0 +1,97 @@
+// No run is cut inside a transaction. This is what is done instead.
+#include <unistd.h>
+
+#include "gtm/library/engine/signals.h"
+#include "gtm/library/runs/runs.h"
+
+namespace larch::gtm {
+namespace {
+
+using rewind::Cause;
+using Outcome = Tally::Outcome;
+
+// A transaction holds up the timer and signals for this long. Then it is made again, with awaited calls.
+constexpr Duration kLongestTransaction = 500ms;
+constexpr Duration kLongestColdTransaction = 5s;
+constexpr size_t kFallbacksOfTransaction = 3;
+
+}  // namespace
+
+void Runs::before_transaction(bool can_restart) {
+  if (is_guarding() || !is_enabled()) return;
+  holds_output_ = !can_restart;
+  bool may_run = true;
+  if (is_open() && try_.transactions + 1 == cut_before_) {
+    cut("transaction");
+    may_run = may_run_alone_ && advance_.take();
+  } else if (!try_.overdue.empty()) {
+    cut(try_.overdue);
+  }
+  // An awaited transaction would meet the same conflicts.
+  if (fallbacks_ < kFallbacksOfTransaction) awaited_ = 0;
+  if (may_run) want();
+  if (is_open()) {
+    try_.is_alone = is_first_call();
+    ++try_.transactions;
+    try_.transaction_began = BootClock::now();
+    source_.waited = {};
+    return;
+  }
+  advance_.give_back();
+  advance_.forget_wants();
+  if (!can_checkpoint()) return;
+  owed_ = Owed::guard;
+  throw Leave();
+}
+
+void Runs::stop_before_transaction(std::string_view cause, bool may_run_alone, const Key& culprit) {
+  cut_before_ = try_.transactions;
+  may_run_alone_ = may_run_alone;
+  lose(Owed::same_try, Outcome::uncuttable, cause, culprit);
+}
+
+// Until the transaction has ended. One that is alone holds up nothing, but a guess may have doomed it to
+// loop.
+bool Runs::can_put_off(Cause cause) const {
+  const Instant now = BootClock::now();
+  if ((cause != Cause::signal && cause != Cause::deadline) || now >= output_.due()) return false;
+  const Duration age = now - try_.transaction_began;
+  if (cause == Cause::signal || !try_.is_alone) return age < kLongestTransaction;
+  return (!run_.has_assumed() && advance_.all_but({}).empty()) ||
+         (age - source_.waited < kLongestTransaction && age < kLongestColdTransaction);
+}
+
+void Runs::intercept_output() {
+  if (!rewind::is_prepared()) return;
+  static Runs* const runs = this;
+  static decltype(&::write) const next_write = process_.engine().redirect(
+      "write", +[](int descriptor, const void* bytes, size_t size) -> ssize_t {
+        return runs->holds(descriptor, {static_cast<const char*>(bytes), size})
+                   ? static_cast<ssize_t>(size)
+                   : next_write(descriptor, bytes, size);
+      });
+}
+
+bool Runs::holds(int descriptor, std::string_view bytes) {
+  const SignalsPostponed postponed;
+  if (mode_ == Mode::idle || !holds_output_ || !is_in_transaction_() || !output_.take(descriptor, bytes))
+    return false;
+  if (is_guarding()) rewind::set_deadline(output_.due());
+  return true;
+}
+
+// The handler may be what ends the wait.
+void Runs::while_waiting() {
+  if (!is_guarding() || owed_ != Owed::nothing) return;
+  if (rewind::has_waiting_signal() || BootClock::now() >= output_.due()) become_idle();
+}
+
+void Runs::end_guard() {
+  if (is_guarding()) become_idle();
+}
+
+void Runs::lose_guarded(const Key& culprit) {
+  lose(Owed::guarded_try, Outcome::refused, "transaction", culprit);
+}
+
+}  // namespace larch::gtm
