@@ -60,7 +60,8 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner, public
 
   asio::io_context& context() { return loop_.context(); }
   Names& names() { return names_; }
-  const Switchboard::Line* line(wire::ConnectionId id) const { return links_.find(id); }
+  double strain() const { return links_.strain(); }
+  const Switchboard::Line* line(wire::ConnectionId id) { return links_.find(id); }
   void serve(wire::Endpoint& endpoint) {
     endpoint_ = &endpoint;
     loop_.wake();
@@ -106,9 +107,11 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner, public
     return found != nullptr && found->is_open() ? found : nullptr;
   }
 
-  void send(wire::ConnectionId id, const wire::Message& message) {
+  template <class Message>
+  void send(wire::ConnectionId id, Message&& message) {
     loop_.note_occasion(occasion_of(message, Way::out));
-    if (links_.send(id, message)) return;
+    if (Switchboard::Line* found = links_.find(id))
+      return links_.send(id, *found, std::forward<Message>(message));
     if (Connection* open = find_open(id)) open->send(message);
   }
 
@@ -288,6 +291,12 @@ std::optional<Duration> Network::dial_trip(wire::ConnectionId connection) const 
 void Network::send(wire::ConnectionId connection, const wire::Message& message) {
   hub_->send(connection, message);
 }
+
+void Network::give(wire::ConnectionId connection, wire::Message&& message) {
+  hub_->send(connection, std::move(message));
+}
+
+double Network::strain() const { return hub_->strain(); }
 
 size_t Network::backlog(wire::ConnectionId connection) const {
   if (const Switchboard::Line* line = hub_->line(connection)) return line->backlog();

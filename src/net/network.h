@@ -63,12 +63,14 @@ class Network final : public wire::Transport {
 
   wire::ConnectionId dial(const std::string& address) override;
   void send(wire::ConnectionId connection, const wire::Message& message) override;
+  void give(wire::ConnectionId connection, wire::Message&& message) override;
   size_t backlog(wire::ConnectionId connection) const override;
   bool is_congested(wire::ConnectionId connection) const override;
   const Peer* peer(wire::ConnectionId connection) const override;
   std::optional<Duration> dial_trip(wire::ConnectionId connection) const override;
   Instant last_progress(wire::ConnectionId connection) const override;
   void close(wire::ConnectionId connection) override;
+  double strain() const override;
 
   // What came with the preamble of a dialled Unix socket, if anything. There from on_open.
   Descriptor take_descriptor(wire::ConnectionId connection);

@@ -36,7 +36,8 @@ void Outbox::send(ConnectionId connection, const Message& message) {
   network_.send(connection, message);
 }
 
-void Outbox::send(Instant now, ConnectionId connection, const Message& message, Patience patience) {
+void Outbox::send(Instant now, ConnectionId connection, Message&& message, Patience patience) {
+  if (budget_ == 0 && boxes_.empty()) return network_.give(connection, std::move(message));
   if (budget_ == 0 || patience == Patience::none) return send(connection, message);
   send_by(deadline(now, patience), connection, message);
 }

@@ -33,7 +33,7 @@ class Outbox final : public Transport {
   uint64_t packets() const { return packets_; }  // Counted only under a budget.
 
   void send(ConnectionId connection, const Message& message) override;
-  void send(Instant now, ConnectionId connection, const Message& message, Patience patience);
+  void send(Instant now, ConnectionId connection, Message&& message, Patience patience);
   // One of a steady stream to a server, which leaves in that server's next turn.
   void send_in_batch(ConnectionId connection, const Message& message);
   // Last in each turn.
@@ -48,6 +48,7 @@ class Outbox final : public Transport {
   }
   Instant last_progress(ConnectionId connection) const override { return network_.last_progress(connection); }
   void close(ConnectionId connection) override;
+  double strain() const override { return network_.strain(); }
 
  private:
   struct Box {

@@ -35,7 +35,9 @@ class Transport {
   // Queues the message; all that is queued leaves together after the next poll. Ignored unless open.
   // A connection whose queue passes its limit is closed.
   virtual void send(ConnectionId connection, const Message& message) = 0;
-  // Bytes queued and not yet taken by the network.
+  // The same, but it may save a copy.
+  virtual void give(ConnectionId connection, Message&& message) { send(connection, message); }
+  // Bytes queued and not yet taken by the network. Where other threads send, it may be up to 16 KiB too high.
   virtual size_t backlog(ConnectionId connection) const = 0;
   // Whether the link is far behind with what is queued, by its recent pace. What is optional should stay off
   // it.
@@ -47,6 +49,8 @@ class Transport {
   virtual Instant last_progress(ConnectionId connection) const = 0;
   // Sends what it can without waiting. No event for this connection follows, not even on_close.
   virtual void close(ConnectionId connection) = 0;
+  // The share of its time that this thread has lately worked, or one that sends for it, if that is more.
+  virtual double strain() const { return 0; }
 };
 
 // `now` is always read after the event happened.

@@ -39,6 +39,7 @@ struct Switchboard::Post {
   bool is_watched = false;
   const size_t events_in_turn;
   size_t lines = 0;
+  Duration work_before_period{};
 };
 
 Switchboard::Switchboard(Loop& loop, const NetworkOptions& options, Owner& owner)
@@ -70,7 +71,7 @@ void Switchboard::add(wire::ConnectionId id, Peer peer, std::optional<Duration> 
   lines_.emplace(id, Line{.post = &post, .peer = std::move(peer), .dial_trip = dial_trip});
 }
 
-const Switchboard::Line* Switchboard::find(wire::ConnectionId id) const {
+Switchboard::Line* Switchboard::find(wire::ConnectionId id) {
   const auto found = lines_.find(id);
   return found != lines_.end() ? &found->second : nullptr;
 }
@@ -83,20 +84,22 @@ std::vector<wire::ConnectionId> Switchboard::all() const {
 }
 
 template <class Message>
-bool Switchboard::queue(wire::ConnectionId id, Message&& message) {
-  const auto found = lines_.find(id);
-  if (found == lines_.end()) return false;
-  Line& line = found->second;
-  if (!overflowed_.empty() && std::ranges::count(overflowed_, id) > 0) return true;
+void Switchboard::queue(wire::ConnectionId id, Line& line, Message&& message) {
+  if (!overflowed_.empty() && std::ranges::count(overflowed_, id) > 0) return;
   const size_t bytes = sizeof(uint32_t) + codec::size_of(message);
   line.given += bytes;
   line.post->carrier.send(id, std::forward<Message>(message), bytes);
   if (std::exchange(line.last_turn, turn_) != turn_) ++lines_in_turn_;
   if (line.backlog() > options_.max_backlog) overflowed_.push_back(id);
-  return true;
 }
 
-bool Switchboard::send(wire::ConnectionId id, const wire::Message& message) { return queue(id, message); }
+void Switchboard::send(wire::ConnectionId id, Line& line, const wire::Message& message) {
+  queue(id, line, message);
+}
+
+void Switchboard::send(wire::ConnectionId id, Line& line, wire::Message&& message) {
+  queue(id, line, std::move(message));
+}
 
 bool Switchboard::close(wire::ConnectionId id) {
   const auto entry = lines_.extract(id);
@@ -185,7 +188,7 @@ void Switchboard::deliver(Instant now, Carrier::Event& event) {
 }
 
 bool Switchboard::poll(Instant now) {
-  if (posts_for_servers_ == 0) return false;
+  if (options_.cores == 0) return false;
   // If the whole process stood still, the carriers may have yet to run. The logic must not take that for its
   // peers' silence.
   const bool has_stalled = now - std::exchange(polled_at_, now) > kStall && is_away_;
@@ -198,11 +201,20 @@ bool Switchboard::poll(Instant now) {
 
 void Switchboard::judge_load(Instant now) {
   if (now < period_start_ + (is_away_ ? kPeriodAway : kPeriodAtHome)) return;
-  Duration work = loop_.time_worked();
-  for (const std::shared_ptr<Post>& post : posts_) work += post->carrier.time_worked();
-  const double load = seconds_in(work - std::exchange(work_before_period_, work)) /
-                      seconds_in(now - std::exchange(period_start_, now));
-  set_away(load >= options_.load_to_share * (is_away_ ? kShareOfLoadToReturn : 1));
+  const double seconds = seconds_in(now - std::exchange(period_start_, now));
+  double load = 0;
+  double busiest = 0;
+  const auto count = [&](Duration worked, Duration& before) {
+    const double share = seconds_in(worked - std::exchange(before, worked)) / seconds;
+    load += share;
+    busiest = std::max(busiest, share);
+  };
+  count(loop_.time_worked(), work_before_period_);
+  for (const std::shared_ptr<Post>& post : posts_)
+    count(post->carrier.time_worked(), post->work_before_period);
+  strain_ += (busiest - strain_) * std::min(seconds / seconds_in(kPeriodAway), 1.0);
+  if (posts_for_servers_ > 0)
+    set_away(load >= options_.load_to_share * (is_away_ ? kShareOfLoadToReturn : 1));
 }
 
 void Switchboard::set_away(bool is_away) {

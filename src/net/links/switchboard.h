@@ -39,10 +39,11 @@ class Switchboard {
   ~Switchboard();
 
   void add(wire::ConnectionId id, Peer peer, std::optional<Duration> dial_trip, std::unique_ptr<Link> link);
-  const Line* find(wire::ConnectionId id) const;
+  Line* find(wire::ConnectionId id);
   std::vector<wire::ConnectionId> all() const;
-  // These say whether they know the link.
-  bool send(wire::ConnectionId id, const wire::Message& message);
+  void send(wire::ConnectionId id, Line& line, const wire::Message& message);
+  void send(wire::ConnectionId id, Line& line, wire::Message&& message);
+  // False if it doesn't know the link.
   bool close(wire::ConnectionId id);
   // Closes it, and tells the owner.
   void fail(wire::ConnectionId id, const Carrier::Failure& failure);
@@ -53,9 +54,11 @@ class Switchboard {
   bool look();
   bool has_news() const;
 
+  double strain() const { return strain_; }
+
  private:
   template <class Message>
-  bool queue(wire::ConnectionId id, Message&& message);
+  void queue(wire::ConnectionId id, Line& line, Message&& message);
   void watch(const std::shared_ptr<Post>& post);
   void take_readings(Post& post);
   bool deliver(Post& post);
@@ -77,6 +80,7 @@ class Switchboard {
   Instant polled_at_;
   Instant period_start_;
   Duration work_before_period_{};
+  double strain_ = 0;
 };
 
 }  // namespace larch::net

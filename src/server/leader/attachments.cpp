@@ -1,33 +1,39 @@
 #include "server/leader/attachments.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace larch::server {
 
 AttachmentId Attachments::attach(Path path, wire::Epoch epoch) {
-  LARCH_CHECK(by_path_.emplace(path, ++last_).second);
+  LARCH_CHECK(!find(path));
+  (path.channel ? relayed_[path] : direct_[path.connection]) = ++last_;
   attachments_.emplace(last_, Attachment{path, epoch});
-  if (relayed(last_)) ++relayed_count_;
   send(last_, wire::Attached{epoch, outbox_.budget()});
   return last_;
 }
 
 void Attachments::detach(AttachmentId attachment) {
   send(attachment, wire::Detached{epoch(attachment)});
-  if (relayed(attachment)) --relayed_count_;
-  by_path_.erase(attachments_.at(attachment).path);
+  relayed(attachment) ? relayed_.erase(path(attachment)) : direct_.erase(path(attachment).connection);
   attachments_.erase(attachment);
 }
 
 AttachmentId Attachments::find(Path path) const {
-  const auto found = by_path_.find(path);
-  return found == by_path_.end() ? AttachmentId{} : found->second;
+  if (!path.channel) {
+    const auto found = direct_.find(path.connection);
+    return found == direct_.end() ? AttachmentId{} : found->second;
+  }
+  const auto found = relayed_.find(path);
+  return found == relayed_.end() ? AttachmentId{} : found->second;
 }
 
 std::vector<AttachmentId> Attachments::on(wire::ConnectionId connection) const {
   std::vector<AttachmentId> found;
-  for (auto at = by_path_.lower_bound({connection});
-       at != by_path_.end() && at->first.connection == connection; ++at) {
+  if (const AttachmentId direct = find({connection})) found.push_back(direct);
+  for (auto at = relayed_.lower_bound({connection});
+       at != relayed_.end() && at->first.connection == connection; ++at) {
     found.push_back(at->second);
   }
   return found;
@@ -37,17 +43,15 @@ std::vector<AttachmentId> Attachments::all() const {
   std::vector<AttachmentId> found;
   found.reserve(attachments_.size());
   for (const auto& [id, attachment] : attachments_) found.push_back(id);
+  std::ranges::sort(found);
   return found;
 }
 
-void Attachments::send(AttachmentId attachment, const wire::Message& message) {
-  send({}, attachment, message, wire::Patience::none);
-}
-
-void Attachments::send(Instant now, AttachmentId attachment, const wire::Message& message,
+void Attachments::send(Instant now, AttachmentId attachment, wire::Message&& message,
                        wire::Patience patience) {
   const auto found = attachments_.find(attachment);
-  if (found != attachments_.end()) server::send(outbox_, now, found->second.path, message, patience);
+  if (found != attachments_.end())
+    server::send(outbox_, now, found->second.path, std::move(message), patience);
 }
 
 }  // namespace larch::server

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <vector>
 
@@ -35,11 +37,18 @@ class Attachments {
     return attachment.value >> kCounterBits == last_.value >> kCounterBits;
   }
   size_t size() const { return attachments_.size(); }
-  size_t relayed_count() const { return relayed_count_; }
+  size_t relayed_count() const { return relayed_.size(); }
 
   // These do nothing for one that has ended, or that belonged to another leader. They keep the order.
-  void send(AttachmentId attachment, const wire::Message& message);
-  void send(Instant now, AttachmentId attachment, const wire::Message& message, wire::Patience patience);
+  void send(Instant now, AttachmentId attachment, wire::Message&& message, wire::Patience patience);
+  void send(Instant now, AttachmentId attachment, const wire::Message& message, wire::Patience patience) {
+    send(now, attachment, wire::Message(message), patience);
+  }
+  template <class Message>
+  void send(AttachmentId attachment, Message&& message) {
+    send({}, attachment, std::forward<Message>(message), wire::Patience::none);
+  }
+  double strain() const { return outbox_.strain(); }
   size_t backlog(AttachmentId attachment) const { return outbox_.backlog(path(attachment).connection); }
   bool is_congested(AttachmentId attachment) const {
     return outbox_.is_congested(path(attachment).connection);
@@ -54,9 +63,9 @@ class Attachments {
 
   wire::Outbox& outbox_;
   AttachmentId last_;
-  std::map<AttachmentId, Attachment> attachments_;
-  std::map<Path, AttachmentId> by_path_;
-  size_t relayed_count_ = 0;
+  absl::flat_hash_map<AttachmentId, Attachment> attachments_;
+  absl::flat_hash_map<wire::ConnectionId, AttachmentId> direct_;
+  std::map<Path, AttachmentId> relayed_;
 };
 
 }  // namespace larch::server

@@ -11,10 +11,10 @@ struct Path {
   auto operator<=>(const Path&) const = default;
 };
 
-inline void send(wire::Outbox& outbox, Instant now, Path path, const wire::Message& message,
+inline void send(wire::Outbox& outbox, Instant now, Path path, wire::Message&& message,
                  wire::Patience patience = wire::Patience::none) {
   if (!path.channel) {
-    outbox.send(now, path.connection, message, patience);
+    outbox.send(now, path.connection, std::move(message), patience);
   } else {
     outbox.send(now, path.connection, wire::Relayed{path.channel, wire::encode(message)}, patience);
   }
