@@ -26,15 +26,15 @@ bool unlocks_any(const Command& command) {
 }  // namespace
 
 bool EscrowLeader::on_request(const wire::Request& request) {
-  if (!wire::suits_escrow(request)) return false;
+  if (!wire::checked_fits_escrow(request.command)) return false;
   policy_.count_request(wire::is_serial(request));
-  return true;
+  return parts_.raft.escrow().id && wire::suits_escrow(request);
 }
 
 void EscrowLeader::choose_escrow(Instant now, bool is_short_of_packets, bool deposits_are_heavy) {
   consensus::Raft& raft = parts_.raft;
-  const bool pays =
-      policy_.poll(now, {raft.last_index(), raft.synced_index(), raft.commit_index()}, is_short_of_packets);
+  const bool pays = policy_.poll(now, {raft.last_index(), raft.synced_index(), raft.commit_index()},
+                                 is_short_of_packets, parts_.attachments.strain());
   raft.want_escrow(pays && !deposits_are_heavy && parts_.proposer.first_entry_applied());
 }
 

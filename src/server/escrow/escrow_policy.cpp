@@ -9,6 +9,10 @@ namespace {
 constexpr int kMostVotes = 16;
 constexpr int kVotesToOpen = 4;
 constexpr int kPeriodsToTurn = 3;  // The burst after a failover is shorter.
+// Far enough apart that escrow's own cost doesn't close it again.
+constexpr double kStrainToOpen = 0.5;
+constexpr double kStrainToClose = 0.8;
+constexpr double kRateTooLowToStrain = 2000;  // Then other work keeps the leader busy.
 
 }  // namespace
 
@@ -25,13 +29,15 @@ void EscrowPolicy::time_entries(Instant now, const Log& log) {
   if (!timed_.index && grew && log.last > std::max(log.synced, log.committed)) timed_ = {log.last, now};
 }
 
-bool EscrowPolicy::poll(Instant now, const Log& log, bool is_short_of_packets) {
+bool EscrowPolicy::poll(Instant now, const Log& log, bool is_short_of_packets, double strain) {
   time_entries(now, log);
   if (now < period_start_ + options_.escrow_period) return on_;
   const double rate = std::exchange(requests_, 0) / seconds_in(now - std::exchange(period_start_, now));
   const bool saves_time = on_ ? rate <= options_.most_escrowed_requests && votes_ >= 0
                               : rate <= options_.most_escrowed_requests * 3 / 4 && votes_ >= kVotesToOpen;
-  const bool pays = saves_time && !is_short_of_packets;
+  // A saturated leader's commits are slow because they queue, and escrow would only lengthen that queue.
+  const bool has_time = strain < (on_ ? kStrainToClose : kStrainToOpen) || rate < kRateTooLowToStrain;
+  const bool pays = saves_time && has_time && !is_short_of_packets;
   periods_against_ = pays == on_ ? 0 : periods_against_ + 1;
   if (periods_against_ == kPeriodsToTurn) {
     on_ = pays;

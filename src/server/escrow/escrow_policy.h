@@ -8,7 +8,8 @@
 namespace larch::server {
 
 // Decides whether escrow pays. It saves a round trip between servers, but each write costs twice the packets,
-// and may find a keeper's disk busy with the write before it.
+// and may find a keeper's disk busy with the write before it. It also costs the leader's thread half as much
+// again.
 class EscrowPolicy {
  public:
   struct Log {
@@ -21,7 +22,8 @@ class EscrowPolicy {
 
   // One that suits escrow, whether or not it came that way. Pipelined ones share their packets.
   void count_request(bool is_serial) { requests_ += is_serial ? 1 : kShareOfPipelined; }
-  bool poll(Instant now, const Log& log, bool is_short_of_packets);
+  // `strain` is wire::Transport's.
+  bool poll(Instant now, const Log& log, bool is_short_of_packets, double strain);
 
  private:
   static constexpr double kShareOfPipelined = 0.125;
