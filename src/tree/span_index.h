@@ -18,7 +18,8 @@ class SpanIndex {
  public:
   bool empty() const { return root_ == nullptr; }
 
-  void insert(const Span& span, Value value) { insert(root_, span, std::move(value)); }
+  // Returns the index's own copy of the span, which stays in place until that pair is erased.
+  const Span& insert(const Span& span, Value value) { return insert(root_, span, std::move(value)); }
   // The pair must be present.
   void erase(const Span& span, const Value& value) { erase(root_, span, value); }
 
@@ -61,18 +62,26 @@ class SpanIndex {
     parent = std::move(child);
   }
 
-  void insert(Link& at, const Span& span, Value&& value) {
-    if (!at) at = std::make_unique<Node>(Node{.span = span, .priority = priorities_()});
+  const Span& insert(Link& at, const Span& span, Value&& value) {
+    if (!at) {
+      at = std::make_unique<Node>(Node{.span = span, .priority = priorities_()});
+      refresh(*at);
+    }
     const auto order = compare(span, at->span);
     if (order == 0) {
       at->values.push_back(std::move(value));
-    } else {
-      const auto near = order < 0 ? &Node::left : &Node::right;
-      const auto far = order < 0 ? &Node::right : &Node::left;
-      insert((*at).*near, span, std::move(value));
-      if (((*at).*near)->priority > at->priority) rotate(at, near, far);
+      return at->span;
     }
-    refresh(*at);
+    const auto near = order < 0 ? &Node::left : &Node::right;
+    const auto far = order < 0 ? &Node::right : &Node::left;
+    const Span& kept = insert((*at).*near, span, std::move(value));
+    if (((*at).*near)->priority > at->priority) {
+      rotate(at, near, far);
+      refresh(*at);
+    } else if (kept.end > *at->furthest_end) {  // This spares a visit to the other child.
+      at->furthest_end = &kept.end;
+    }
+    return kept;
   }
 
   static Link join(Link left, Link right) {

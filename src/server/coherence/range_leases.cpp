@@ -37,8 +37,8 @@ bool RangeLeases::has_room(AttachmentId attachment) const {
 
 wire::RangeId RangeLeases::grant(AttachmentId attachment, const Span& span, bool leaves_hole) {
   Holder& holder = holders_[attachment];
-  holder.ranges.emplace(++holder.last_range, Range{span, leaves_hole});
-  index_.insert(span, {attachment, holder.last_range});
+  const Span& kept = index_.insert(span, {attachment, ++holder.last_range});
+  holder.ranges.emplace_hint(holder.ranges.end(), holder.last_range, Range{kept, leaves_hole});
   ++size_;
   ++unrecalled_;
   ++holder.unrecalled;
@@ -144,8 +144,8 @@ bool RangeLeases::is_crowded(const Holder& holder) const {
 }
 
 void RangeLeases::retire_oldest(Instant now) {
-  const auto fullest =
-      std::ranges::max_element(holders_, {}, [](const auto& holder) { return holder.second.unrecalled; });
+  const auto fullest = std::ranges::max_element(
+      holders_, {}, [](const auto& holder) { return std::pair(holder.second.unrecalled, holder.first); });
   needs_room_ = fullest != holders_.end() && is_crowded(fullest->second);
   if (!needs_room_) return;
   auto& [attachment, holder] = *fullest;
@@ -218,9 +218,12 @@ void RangeLeases::drop(AttachmentId attachment, Holder& holder, wire::RangeId ra
 }
 
 void RangeLeases::recall_all(Instant now) {
-  for (auto& [attachment, holder] : holders_) {
-    if (holder.lease_end > now) start_recall(now, attachment, holder, true, {});
+  std::set<AttachmentId> leased;
+  for (const auto& [attachment, holder] : holders_) {
+    if (holder.lease_end > now) leased.insert(attachment);
   }
+  for (const AttachmentId attachment : leased)
+    start_recall(now, attachment, holders_.at(attachment), true, {});
 }
 
 bool RangeLeases::any_lease(Instant now) const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <deque>
 #include <map>
@@ -69,7 +70,7 @@ class RangeLeases {
 
  private:
   struct Range {
-    Span span;
+    const Span& span;  // In `index_`.
     bool leaves_hole = false;
     wire::RecallId recall;  // The tag, once recalled.
   };
@@ -114,7 +115,7 @@ class RangeLeases {
   Attachments& attachments_;
   const Options& options_;
   Counters& counters_;
-  std::map<AttachmentId, Holder> holders_;
+  absl::flat_hash_map<AttachmentId, Holder> holders_;  // Nothing may depend on its order.
   std::map<wire::Epoch, AttachmentId> by_epoch_;
   SubtreeIndex<Holding> index_;
   std::set<std::tuple<Instant, AttachmentId, wire::RecallId>> deadlines_;

@@ -29,9 +29,9 @@ struct Home {
 template <class Value>
 class SubtreeIndex {
  public:
-  void insert(const Span& span, Value value) {
+  const Span& insert(const Span& span, Value value) {
     const Home home = Home::of(span);
-    globals_[home.global][home.subtree].insert(span, std::move(value));
+    return globals_[home.global][home.subtree].insert(span, std::move(value));
   }
 
   // The pair must be present.
