@@ -20,11 +20,13 @@ from pathlib import Path
 from typing import Any
 
 SECONDS_TO_START = 3
+Process = subprocess.Popen[bytes]
 
 
-def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return int(probe.getsockname()[1])
+def free_ports(count: int) -> list[int]:
+    with ExitStack() as probes:
+        return [probes.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+                for _ in range(count)]
 
 
 def nanoseconds_by_thread(pid: int) -> Counter[str]:
@@ -45,18 +47,22 @@ class Cluster:
         self.config = self.folder / "larch.toml"
         ids = range(1, options.servers + 1)
         self.config.write_text('certificates = "certs"\nwitness = "witness"\nmemory = "4GiB"\n' + "".join(
-            f'[[server]]\nid = {server}\naddress = "127.0.0.1:{free_port()}"\ndata = "server-{server}"\n'
-            for server in ids))
+            f'[[server]]\nid = {server}\naddress = "127.0.0.1:{port}"\ndata = "server-{server}"\n'
+            for server, port in zip(ids, free_ports(len(ids)))))
         self.admin("init")
         self.admin("init", "--id", *ids)
-        self.servers = {server: self.spawn("server", "--config", self.config, "--id", server) for server in ids}
+        self.servers = {server: self.spawn("server", "--config", self.config, "--id", server)
+                        for server in ids}
         self.admin("status", "--wait", 60)
         self.sockets = [self.folder / f"{number}.sock" for number in range(options.agents)]
-        self.agents = [self.spawn("agent", "--config", self.config, "--socket", path) for path in self.sockets]
+        self.agents = [self.spawn("agent", "--config", self.config, "--socket", path)
+                       for path in self.sockets]
         while not all(path.exists() for path in self.sockets):
+            if any(agent.poll() is not None for agent in self.agents):
+                raise SystemExit("an agent did not start")
             time.sleep(0.1)
 
-    def spawn(self, *words: object) -> "subprocess.Popen[bytes]":
+    def spawn(self, *words: object) -> Process:
         process = subprocess.Popen([self.options.larch, *map(str, words)], stdout=self.log, stderr=self.log)
         self.cleanup.enter_context(process)
         self.cleanup.callback(process.kill)
@@ -64,13 +70,13 @@ class Cluster:
 
     def admin(self, *words: object) -> bytes:
         return subprocess.run([self.options.larch, *map(str, words), "--config", self.config],
-                              stdout=subprocess.PIPE, stderr=self.log).stdout
+                              stdout=subprocess.PIPE, check=True).stdout
 
-    def leader(self) -> tuple["subprocess.Popen[bytes]", Counter[str]]:
+    def leader(self) -> tuple[Process, Counter[str]]:
         status = json.loads(self.admin("status", "--json", "--wait", 20))
         return self.servers[status["leader"]], Counter(status["servers"][status["leader"] - 1]["counters"])
 
-    def set_apart(self, leader: "subprocess.Popen[bytes]", count: int) -> None:
+    def set_apart(self, leader: Process, count: int) -> None:
         """Gives the leader cores of its own, as if it had a machine."""
         cores = sorted(os.sched_getaffinity(0))
         os.sched_setaffinity(0, cores[count:])
@@ -79,15 +85,15 @@ class Cluster:
                 with suppress(ProcessLookupError):
                     os.sched_setaffinity(int(thread), cores[:count] if process is leader else cores[count:])
 
-    def bench(self, case: list[str], phase: str, *words: object) -> "subprocess.Popen[bytes]":
+    def bench(self, case: list[str], phase: str, *words: object) -> Process:
         sockets = self.sockets if phase == "run" else self.sockets[:4]
         return self.spawn("bench", *case, *(f"--agent={path}" for path in sockets), "--phase", phase, *words)
 
-    def finish(self, process: "subprocess.Popen[bytes]") -> None:
+    def finish(self, process: Process) -> None:
         if process.wait() != 0:
             raise SystemExit((self.folder / "all.log").read_text()[-2000:])
 
-    def nanoseconds(self, leader: "subprocess.Popen[bytes]", generator: "subprocess.Popen[bytes]") -> Counter[str]:
+    def nanoseconds(self, leader: Process, generator: Process) -> Counter[str]:
         spent = nanoseconds_by_thread(leader.pid)
         followers = [server for server in self.servers.values() if server is not leader]
         for name, processes in (("FOLLOWERS", followers), ("GENERATOR", [generator]), ("AGENTS", self.agents)):
@@ -113,8 +119,8 @@ def measure(cluster: Cluster, case: list[str], options: argparse.Namespace) -> N
     time.sleep(start + options.warm_up - time.time())
     span = options.seconds * 0.8
     began, spent = time.monotonic_ns(), cluster.nanoseconds(leader, generator)
-    watcher = ["perf", "record", "-qg", "-o", options.perf, "-p", str(leader.pid), "--"] if options.perf else []
-    with subprocess.Popen([*watcher, "sleep", str(span)]):
+    perf = ["perf", "record", "-qg", "-F", "2000", "-o", options.perf, "-p", str(leader.pid), "--"]
+    with subprocess.Popen([*(perf if options.perf else []), "sleep", str(span)]):
         time.sleep(span)
         took, spent = time.monotonic_ns() - began, cluster.nanoseconds(leader, generator) - spent
     cluster.finish(generator)
@@ -122,12 +128,14 @@ def measure(cluster: Cluster, case: list[str], options: argparse.Namespace) -> N
     if case[0] == "clinic":
         cluster.finish(cluster.bench(case, "check"))
     print(f"{case[0]}: {describe(json.loads(result.read_text()))}")
-    print("  cores:", ", ".join(f"{name} {n / took:.2f}" for name, n in sorted(spent.items()) if n > took / 20))
+    print("  cores:", ", ".join(f"{name} {n / took:.2f}" for name, n in sorted(spent.items())
+                                if n > took / 20))
     print("  thousands:", ", ".join(f"{name} {counted[name + '_total'] // 1000}" for name in options.count))
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("cases", nargs="+")
     parser.add_argument("--agents", type=int, default=1000)
     parser.add_argument("--servers", type=int, default=3)
