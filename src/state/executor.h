@@ -29,7 +29,11 @@ class Executor {
   void doom_all();
 
   // The answers, and the sessions opened and ended, since the last call.
-  Outcome take_outcome() { return std::exchange(outcome_, {}); }
+  Outcome take_outcome() {
+    Outcome outcome = std::exchange(outcome_, {});
+    outcome_.outgoing.reserve(outcome.outgoing.size() * 5 / 4);  // Each is slow to move.
+    return outcome;
+  }
 
  private:
   void answer_repeat(const Caller& caller, Session& session, wire::Request&& request);

@@ -96,7 +96,7 @@ class Machine::Parts {
     tables.ledger.write_into(changes);
     changes.bookmark = std::move(*unwritten);
     unwritten.reset();
-    live.write(changes, std::move(running));
+    live.write(std::move(changes), std::move(running));
   }
 
   void add_news_of_waits(Outcome& outcome) {

@@ -46,6 +46,8 @@ class Store : public Reader {
  public:
   // Visible when it returns, and durable some time later. A crash goes back to the end of some earlier write.
   virtual void write(const Changes& changes) = 0;
+  // The same, but it may save a copy.
+  virtual void take(Changes&& changes) { write(changes); }
   virtual Bookmark bookmark() = 0;
   // No crash goes back past this.
   virtual Index durable_index() = 0;

@@ -43,12 +43,12 @@ std::unique_ptr<Cursor> WriteBehind::scout(Span span) {
   return below_.scout(std::move(span));
 }
 
-void WriteBehind::write(const state::Changes& changes) {
+void WriteBehind::take(state::Changes&& changes) {
   if (changes.nodes.size() + changes.cleared.size() < least_changes_) {
     wait_for(pending());
     return below_.write(changes);
   }
-  Batch next = std::make_shared<const state::Changes>(changes);
+  Batch next = std::make_shared<const state::Changes>(std::move(changes));
   wait_for(pending());
   {
     const MutexLock lock(mutex_);

@@ -19,7 +19,8 @@ class WriteBehind final : public state::Store {
 
   std::optional<std::string> get(std::string_view key) override;
   std::unique_ptr<Cursor> cursor(Span span) override;
-  void write(const state::Changes& changes) override;
+  void write(const state::Changes& changes) override { take(state::Changes(changes)); }
+  void take(state::Changes&& changes) override;
   state::Bookmark bookmark() override;
   Index durable_index() override { return below_.durable_index(); }
   void start_flush() override;

@@ -11,11 +11,11 @@ LiveTree::LiveTree(Store& store, Running running) : store_(store), running_(std:
   watch(running_, {});
 }
 
-void LiveTree::write(const Changes& changes, std::optional<Running> running) {
-  if (!running && !has_running()) return store_.write(changes);
+void LiveTree::write(Changes&& changes, std::optional<Running> running) {
+  if (!running && !has_running()) return store_.take(std::move(changes));
   const MutexLock lock(write_mutex_);
   if (running) watch(running_, *running);
-  store_.write(changes);
+  store_.take(std::move(changes));
   if (!running) return;
   running_ = *std::move(running);
   watch(running_, {});

@@ -17,7 +17,7 @@ class LiveTree final : public Reader {
   LiveTree(Store& store, Running running);
 
   // The applying thread's call. `running` is what runs after these changes; none if it is as before.
-  void write(const Changes& changes, std::optional<Running> running);
+  void write(Changes&& changes, std::optional<Running> running);
 
   std::optional<std::string> get(std::string_view key) override;
   std::unique_ptr<Cursor> cursor(Span span) override { return cursor(std::move(span), store_); }
