@@ -20,6 +20,7 @@ from pathlib import Path
 from typing import Any
 
 SECONDS_TO_START = 3
+SHOWN_WAITS = ("request", "save", "view")
 Process = subprocess.Popen[bytes]
 
 
@@ -96,7 +97,8 @@ class Cluster:
     def nanoseconds(self, leader: Process, generator: Process) -> Counter[str]:
         spent = nanoseconds_by_thread(leader.pid)
         followers = [server for server in self.servers.values() if server is not leader]
-        for name, processes in (("FOLLOWERS", followers), ("GENERATOR", [generator]), ("AGENTS", self.agents)):
+        groups = {"FOLLOWERS": followers, "GENERATOR": [generator], "AGENTS": self.agents}
+        for name, processes in groups.items():
             sample = processes[::len(processes) // 32 + 1]
             total = sum(nanoseconds_by_thread(process.pid).total() for process in sample)
             spent[name] = total * len(processes) // len(sample)
@@ -105,7 +107,7 @@ class Cluster:
 
 def describe(report: dict[str, Any]) -> str:
     waits = ", ".join(f"{name} {wait['p50_ms']:.2f} {wait['p99_ms']:.1f}"
-                      for name, wait in report["waits"].items() if name in ("view", "save", "request") and wait["p99_ms"])
+                      for name, wait in report["waits"].items() if name in SHOWN_WAITS and wait["p99_ms"])
     return f"{report['requests_per_s']:,.0f} requests/s; p50 and p99 ms: {waits}"
 
 

@@ -97,19 +97,23 @@ class SpanIndex {
     return right;
   }
 
-  static void erase(Link& at, const Span& span, const Value& value) {
+  // Returns the node, if it has left the tree.
+  static Link erase(Link& at, const Span& span, const Value& value) {
     LARCH_CHECK(at != nullptr);
-    const auto order = compare(span, at->span);
+    const auto order = &span == &at->span ? std::strong_ordering::equal : compare(span, at->span);
     if (order != 0) {
-      erase(order < 0 ? at->left : at->right, span, value);
-      refresh(*at);
-      return;
+      Link gone = erase(order < 0 ? at->left : at->right, span, value);
+      if (gone && at->furthest_end == &gone->span.end) refresh(*at);
+      return gone;
     }
     const auto found = std::find(at->values.begin(), at->values.end(), value);
     LARCH_CHECK(found != at->values.end());
     *found = at->values.back();
     at->values.pop_back();
-    if (at->values.empty()) at = join(std::move(at->left), std::move(at->right));
+    if (!at->values.empty()) return nullptr;
+    Link gone = std::move(at);
+    at = join(std::move(gone->left), std::move(gone->right));
+    return gone;
   }
 
   template <class Visit>

@@ -63,6 +63,7 @@ std::vector<Span> united(std::vector<Span> spans) {
   std::sort(spans.begin(), spans.end(),
             [](const Span& one, const Span& other) { return one.begin < other.begin; });
   std::vector<Span> apart;
+  apart.reserve(spans.size());
   for (Span& span : spans) {
     if (apart.empty() || apart.back().end <= span.begin) {
       apart.push_back(std::move(span));

@@ -85,6 +85,7 @@ void RangeLeases::recall_ahead(Instant now, AttachmentId writer, const Span& spa
 
 RangeLeases::Round RangeLeases::recall_others(Instant now, AttachmentId writer,
                                               const std::vector<Span>& spans) {
+  if (size_ == 0) return {};
   // A kill of a whole global may meet a million ranges. It recalls them in rounds, so that Raft has its
   // turns.
   std::vector<Holding> others;

@@ -1,6 +1,9 @@
 #pragma once
 
-#include <unordered_map>
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <vector>
 
 #include "tree/span_index.h"
 
@@ -59,8 +62,19 @@ class SubtreeIndex {
   }
 
  private:
+  // These tables' order depends on their addresses, and a simulation must stop at the same place each time.
+  static constexpr size_t kMostVisitedInOrder = 4096;
+
   template <class Map, class Enough, class Visit>
   static void for_agreeing(const Map& map, size_t hash, const Enough& enough, const Visit& visit) {
+    if (hash == 0 && map.size() <= kMostVisitedInOrder) {
+      std::vector<size_t> hashes;
+      hashes.reserve(map.size());
+      for (const auto& entry : map) hashes.push_back(entry.first);
+      std::ranges::sort(hashes);
+      for (auto at = hashes.begin(); at != hashes.end() && !enough(); ++at) visit(map.at(*at));
+      return;
+    }
     if (hash == 0) {
       for (auto at = map.begin(); at != map.end() && !enough(); ++at) visit(at->second);
       return;
@@ -70,8 +84,7 @@ class SubtreeIndex {
     }
   }
 
-  // Not Abseil's tables, whose order depends on their addresses. Theirs would decide where a search stops.
-  std::unordered_map<size_t, std::unordered_map<size_t, SpanIndex<Value>>> globals_;
+  absl::flat_hash_map<size_t, absl::flat_hash_map<size_t, SpanIndex<Value>>> globals_;
 };
 
 }  // namespace larch::server

@@ -50,6 +50,7 @@ InputNumber Proposer::add(Instant now, const state::Input& input, Haste haste) {
     entry_wanted_at_ = std::min(entry_wanted_at_, now + options_.longest_wait_for_company);
   if (gathered_.encoded.size() >= options_.entry_bytes || gathered_.inputs == kMaxInputsBesideStamp) {
     full_batches_.push_back(std::exchange(gathered_, {}));
+    gathered_.encoded.reserve(options_.entry_bytes + options_.entry_bytes / 4);
     entry_wanted_ = false;
     entry_wanted_at_ = kNever;
     propose_full_batches(now);
