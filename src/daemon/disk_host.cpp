@@ -306,10 +306,11 @@ void DiskHost::apply_fetched(Entries& entries) {
   size_t bytes = 0;
   for (consensus::Entry& entry : entries) {
     bytes += weight_of(batch.emplace_back(std::move(entry)));
-    if (bytes < kFetchedBatchBytes && &entry != &entries.back()) continue;
+    if (bytes < kFetchedBatchBytes) continue;
     apply_now(std::exchange(batch, {}));
     bytes = 0;
   }
+  if (!batch.empty()) apply_now(batch);
 }
 
 void DiskHost::end_catching_up() {
