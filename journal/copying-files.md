@@ -11,11 +11,11 @@
    108 MB/s on a busy machine. One mechanism serves both needs, and the receiver sets the pace.
 
 **Checksums.** A checksum taken while sending would vouch for a file that has rotted on the source's disk. So each table's
-XXH3-128 is taken as RocksDB writes it. On a mismatch the receiver asks the source to check its own file, and a damaged
-source stops to be rebuilt itself. The checksum is also the file's name in a backup, which makes backups incremental.
+XXH3-128 is taken as RocksDB writes it. On a mismatch the receiver asks the source to check its own file, and the source
+mends it or is rebuilt itself. The checksum is also the file's name in a backup, which makes backups incremental.
 
 **Distance.** A rebuild that ran at 150 to 170 MB/s on loopback made only 63 to 70 MB/s between machines 2 ms apart. The receiver asked
-for one chunk of 512 KiB at a time, so the source's read, the round trip and the receiver's write took turns. It now keeps eight requests on their
+for one chunk of 512 KiB at a time, so the source's read, the round trip and the receiver's write took turns. It then kept eight requests on their
 way, on the same connection. The window of [pieces](../docs/network.md#large-messages) was the other suspect, and needed no change. Larger chunks
 would have left the same turns, and run into the timeout on a thin link.
 
@@ -42,3 +42,19 @@ start, without the data. The restored log therefore begins after the backup's in
 
 **Installing.** Stores live in numbered folders, and a finished copy is renamed to the next number. That one rename is the
 commit point, and reads in progress finish on the old store.
+
+**The source.** A rebuild copied the leader, and followed the lead. With 61% in hand and a new leader, it copied 107% more. It now notes a follower as its source, and copied 40% more after that one's restart. A table gets its parity
+once it is whole and synced, which also tells the next try not to read it again. The list of files outgrew a frame at 200,000 tables, and now comes in pages.
+
+**The pace.** It was a fixed 200 MiB/s. These are single runs of `bench/storage/repairs.py` at 80,000 requests/s, on a quiet 32-core machine. All three servers share one disk, which `dd` copies at 764 MB/s.
+
+| Pace | Store | MB/s | p99 in ms of view, open, save | Just before |
+|---|---|---|---|---|
+| The receiver takes 80% of what short trials reach | 3.1 GB | 293, 541, 490 | 6.6, 11, 101 | 4.8, 7.3, 45, while compacting |
+| The source also slows down when its log's syncs do | 3.1 GB | 157, 322 | 4.5, 5.9, 25 | 4.3, 5.2, 20 |
+| The same | 0.3 GB | 65, 58, 72 | 3.5, 6.7, 33 | 3.6, 5.0, 20 |
+
+The guess that a fifth of slack would keep the disk's queue short was wrong: a save's 23 commits still meet the bursts. So both rules apply, and speed gives way to the waits.
+Through a loopback limited to 400 Mbit/s, on a busy machine, a copy took 75% of the link. There every message shares that link and waits behind chunks of 10 ms, and a light clinic's p99s rose by 1.7 to 3.6 times.
+
+**Backups** keep to their last source even when it leads, since a whole copy costs any server more than an increment costs the leader. They read every file that they kept, to find rot. Now each file has its turn once in 32 backups.

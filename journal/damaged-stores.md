@@ -25,8 +25,8 @@ server, since the leader or its heir was unverified. And that server needed a co
 
 **A wrong test.** The first process test damaged a table of level 0, and half the time a compaction read it before `verify` did. That is a real read, and stops the server.
 
-**Still open.** Each of these needs the mending of a range:
+**Still open,** for damage that [parity](mending-blocks.md) can't mend:
 
 - If every store is flawed, the cluster serves but nothing is mended, and each server stops when a read or a compaction meets its block.
 - If the only sound server was away for longer than the others keep their logs, it can't be brought up to date.
-- One bad block costs a copy of the whole store, and room for it.
+- It costs a copy of the whole store, and room for it.
