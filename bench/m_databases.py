@@ -20,7 +20,7 @@ from machines import LINK_MS, Machines, pinned, run, wait_until
 from systems import Larch, Programs
 
 BUILD = Path(__file__).resolve().parents[1] / "build"
-WAYS_HELP = "`file`, `gtcm`, or the `larch` program of any build"
+WAYS_HELP = "`file`, `gtcm`, or the `larch` program of any build, which options for `gtm-env` may follow"
 
 
 def enter_private_network() -> None:
@@ -64,6 +64,8 @@ class Database:
 
 @contextlib.contextmanager
 def started(way: str, network: Network, gtm_options: Sequence[str] = ()) -> Iterator[Database]:
+    way, *own_options = re.split(" (?=--)", way)
+    gtm_options = [*gtm_options, *own_options]
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
         tools = network.tools.resolve()

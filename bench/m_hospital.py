@@ -128,6 +128,7 @@ def make_parser() -> argparse.ArgumentParser:
     add_numbers(load, Options(), [("seconds", float, "for which each steady load is measured"),
                                   ("terminals", int, "in the mix, over all parts"),
                                   ("rate", float, "the mix's actions a second, over all parts"),
+                                  ("crowd", int, "of users who save flat out"),
                                   ("users", int, "who take turns at the thirty"),
                                   ("rounds", int, "of the thirty, after one to warm up")])
     load.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=list(WORKLOADS))

@@ -38,10 +38,12 @@ class Measures:
             figures |= self._rate(f"Contended {entry}: most a second", f"{entry}-full")
             figures |= self._waits(f"Contended {entry}, at half of that", self._phases[f"{entry}-half"])
         figures |= self._rate("Adds a second to one file", "adds")
+        figures |= self._rate("A crowd's vitals a second", "crowd")
+        figures |= self._waits("A crowd's vital", self._phases["crowd"])
         if workers := self._phases["tasks"]:
             ran = sum(int(count) for _, (count, ) in statements_of(workers)["ran"])
             figures["Tasks a second"] = ran / median(map(wait, workers))
-        for name, phase in [("Re-index", "batch"), ("Cold report", "report")]:
+        for name, phase in [("Re-index", "batch"), ("Posting", "loop"), ("Cold report", "report")]:
             for action in self._phases[phase]:
                 figures[f"{name}: records a second"] = self._log.size.records / wait(action)
                 figures[f"{name}: trips a record"] = self._trips(action) / self._log.size.records

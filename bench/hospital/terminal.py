@@ -48,8 +48,11 @@ class Terminal:
         return self.actions[-1]
 
     def memory_kb(self) -> int:
-        """What is its own, and its share of the rest."""
-        return int(re.findall(r"Pss: +(\d+)", Path(f"/proc/{self._process.pid}/smaps_rollup").read_text())[0])
+        """What is its own, and its share of the rest. The copy that rewinds it counts, though it isn't mapped."""
+        process = Path(f"/proc/{self._process.pid}")
+        images = [file for file in process.glob("fd/*") if "larch-image" in str(file.readlink())]
+        return (int(re.findall(r"Pss: +(\d+)", (process / "smaps_rollup").read_text())[0])
+                + sum(image.stat().st_blocks // 2 for image in images))
 
 
 @contextlib.asynccontextmanager

@@ -42,6 +42,7 @@ class Options:
     seconds: float = 20  # For which a steady load is measured.
     terminals: int = 150
     rate: float = 50  # Actions a second.
+    crowd: int = 256  # Who all save flat out, far beyond what the files can take.
     users: int = 4  # Who take turns at the thirty.
     rounds: int = 2
     transactions: bool = False
@@ -212,9 +213,9 @@ async def repeat(run: Run, users: list[User], entry: str, phase: str, rate: floa
 
 
 @contextlib.asynccontextmanager
-async def contenders(run: Run, name: str) -> AsyncIterator[list[User]]:
+async def contenders(run: Run, name: str, count: int = CONTENDERS) -> AsyncIterator[list[User]]:
     """Each has a patient of its own, so they meet only at what all must write."""
-    async with run.signed_on(name, max(CONTENDERS, run.options.parts)) as users:
+    async with run.signed_on(name, max(count, run.options.parts)) as users:
         await together(user.do("lookup", patient=user.number % run.log.size.patients + 1) for user in users)
         yield users
 
@@ -231,6 +232,11 @@ async def adds(run: Run) -> None:
         await repeat(run, users, "insert", "adds")
 
 
+async def crowd(run: Run) -> None:
+    async with contenders(run, "crowd", run.options.crowd) as users:
+        await repeat(run, users, "vital", "crowd")
+
+
 async def tasks(run: Run) -> None:
     async with run.task_queue("BACKLOG", "tasks") as running:
         await asyncio.wait([running], timeout=run.options.seconds)
@@ -241,12 +247,18 @@ async def batch(run: Run) -> None:
         await user.terminal.type(f"rebuild^ZHBATCH({run.log.size.records})", "batch")
 
 
+async def loop(run: Run) -> None:
+    async with run.signed_on("loop", 1) as (user, ):
+        await user.terminal.type(f"balance^ZHBATCH({run.log.size.records})", "loop")
+
+
 async def report(run: Run) -> None:
     async with run.signed_on("report", 1) as (user, ):
         await user.terminal.type(f"report^ZHBATCH({run.log.size.records})", "report")
 
 
 WORKLOADS: dict[str, Callable[[Run], Awaitable[None]]] = {
-    workload.__name__: workload for workload in (thirty, mix, saves, adds, tasks, batch, report)
+    workload.__name__: workload
+    for workload in (thirty, mix, saves, adds, crowd, tasks, batch, loop, report)
 }
 IN_PARTS = ["mix", "adds"]

@@ -13,6 +13,16 @@ rebuild(count)  ; Kills and sets each index entry. It looks the fields up once, 
         lock -^ZHHISTORY(0)
         quit
         ;
+balance(count)  ; Posts each record to its patient's account, under the account's lock. Then it clears the accounts.
+        new patient,record set record=0
+        for  set record=$order(^ZHHISTORY(record)) quit:'record!(record>count)  do
+        . set patient=$$get^ZHFILE("HISTORY",record,"PATIENT")
+        . do lock^ZHTERM($name(^ZHACCOUNT(patient)))
+        . set ^(record)=$get(^ZHACCOUNT(patient,0))+record,^(0)=^(record),sum=sum+^(0)
+        . lock -^ZHACCOUNT(patient)
+        kill ^ZHACCOUNT
+        quit
+        ;
 report(count)   ; The oldest results, by kind. Their index leads all over a file that nothing else reads.
         new kind,record,time set time=""
         for  set time=$order(^ZHRESULT("D",time)) quit:'time!'count  do

@@ -16,7 +16,8 @@ from cluster import LARCH, Process, free_ports, wait_for
 BENCH = Path(__file__).resolve().parents[3] / "bench"
 SIZE = ["--patients", 40, "--records", 5, "--backlog", 10]
 QUICK = [
-    *SIZE, "--seconds", 0.3, "--terminals", 8, "--rate", 200, "--users", 2, "--rounds", 1, "--transactions"
+    *SIZE, "--seconds", 0.3, "--terminals", 8, "--rate", 200, "--users", 2, "--rounds", 1, "--transactions",
+    "--crowd", 4
 ]
 
 
@@ -58,6 +59,7 @@ def test_every_workload_passes_on_larch_and_gives_its_figure(loaded, gtm, folder
     assert figures(loaded, folder / "log").keys() >= {
         "The thirty: trips", "The mix: actions a second", "Contended visit: most a second", "Tasks a second",
         "Adds a second to one file", "Re-index: times a file's time", "Cold report: records a second",
+        "A crowd's vitals a second", "Posting: times a file's time",
         "A process's memory, MB"
     }
 
