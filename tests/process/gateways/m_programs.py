@@ -168,3 +168,29 @@ def transaction_line(random, other_line):
             steps.append(f'do step^step("{quoted(other_line(random))}") write ";"')
     end = random.choice(["trollback ", " ".join(["tcommit "] * level), " ".join(["tcommit "] * level)])
     return f'{" ".join(steps)} write $tlevel,">" {end} write $tlevel,$trestart'
+
+
+def silenced(code):
+    """Adds to the variable `said` what it would have written, since output would end a run."""
+    def gather(match):
+        text, depth, is_quoted = "", 0, False
+        for character in match[1]:
+            is_quoted ^= character == '"'
+            depth += 0 if is_quoted else (character == "(") - (character == ")")
+            text += "_" if character == "," and not depth and not is_quoted else character
+        return f"set said=said_{text}"
+
+    return re.sub(r"write (\S+)", gather, code)
+
+
+def silent_line(random, with_transactions):
+    """Many steps and then one output. It needs STEP, silenced too."""
+    def step(random):
+        return random.choice([data_line, data_line, data_line, variable_line, lock_line])(random)
+
+    def part():
+        if with_transactions and random.random() < .3:
+            return transaction_line(random, step)
+        return f'do step^step("{quoted(step(random))}")'
+
+    return silenced(" ".join(part() for _ in range(random.randrange(1, 8)))) + ' write said set said=""'

@@ -1,0 +1,58 @@
+ledger  ; Works in files that each have their own way to admit one user at a time. A turn in a file takes its next
+        ; ticket, and adds to `said` what a replay needs: file, ticket, seed, time, and a digest of all that it saw.
+        quit
+        ;
+act(seed) new turn set said=""
+        for turn=0:1:seed#3 set seed=seed*48271#2147483647 do @$piece("plain plain timed parent both held transaction flag queue"," ",seed\7#9+1)
+        write said
+        quit
+        ;
+plain   new file set file=seed#2+1 lock +^File(file) do turn(file) lock -^File(file)
+        quit
+timed   new file set file=seed#2+1 lock +^File(file):seed\2#2/50 if  do turn(file) lock -^File(file)
+        quit
+parent  lock ^File do turn(1),turn(2) lock
+        quit
+both    lock +^File(1) do turn(1) lock +^File(2),-^File(1) do turn(2) lock -^File(2)
+        quit
+held    lock +^File(2) do turn(2) hang .002 do turn(2) lock -^File(2)
+        quit
+transaction
+        tstart (said,digest) do turn(3) tcommit
+        quit
+flag    ; With no lock: of two who raise their flags, at least one sees the other's.
+        set ^Flag(me)=1
+        if $order(^Flag(me))="",$order(^Flag(me),-1)="" do turn(4)
+        kill ^Flag(me)
+        quit
+queue   new place set place=$increment(^Place)
+        for  quit:$get(^Served)+1=place  hang:seed#4 .001
+        do turn(5) set ^Served=place
+        quit
+        ;
+turn(file,time) new i,next,ticket
+        set ticket=$get(^File(file))+1,time=$get(time,$zut),next=seed
+        for i=0:1:seed\64#5 set next=next+digest*16807#2147483647 do @$piece("add add take count walk copy"," ",next#6+1)
+        set ^File(file)=ticket_"^"_time,^TMP($job,file)=$get(^TMP($job,file))+ticket do see(^(file))
+        set said=said_file_","_ticket_","_seed_","_time_","_digest_" "
+        quit
+see(text) new i for i=1:1:$length(text) set digest=digest*31+$ascii(text,i)#999999937
+        quit
+        ;
+add     new record set record=$get(^File(file,"R",0))
+        for  set record=record+1 quit:'$data(^File(file,"R",record))
+        set ^(0)=record,^(record,0)=next#50_"^"_time,^(1)=digest,^File(file,"B",next#50,record)=""
+        do see(record)
+        quit
+take    new record set record=$order(^File(file,"R",0)) quit:'record
+        do see(^(record,0)),see(^(1)) kill ^File(file,"B",+^(0),record),^File(file,"R",record)
+        quit
+count   do see($increment(^File(file,"N"),next#9)) set $piece(^File(file,"P"),"^",next#5+1)=ticket do see(^("P"))
+        quit
+walk    new at,i set at=$name(^File(file,"B",next#50))
+        do see($order(@at,-1))
+        for i=1:1:3 set at=$query(@at) quit:at=""  quit:$qsubscript(at,1)'=file  do see(at),see(@at)
+        quit
+copy    new copy,record set record=$order(^File(file,"R",""),-1) quit:'record
+        kill ^File(file,"C") merge ^File(file,"C")=^File(file,"R",record),copy=^File(file,"C") do see(copy(1))
+        quit

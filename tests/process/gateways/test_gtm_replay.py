@@ -1,0 +1,143 @@
+"""M programs with runs contend beside awaited and native ones, through faults. Each turn's inputs are recorded,
+and replayed in order on plain GT.M, which must give the same answers and data."""
+
+import collections
+import graphlib
+import os
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from random import Random
+
+import pytest
+
+import m_programs
+from cluster import LARCH, wait_for
+from gtm_runs import add_routine, drill, outcomes, with_file, with_runs
+
+ROUNDS = int(os.environ.get("LARCH_REPLAY_ROUNDS", 1))
+FILES = range(1, 6)
+NATIVE = 0
+
+# `typed` and `answered` are of its whole action.
+Turn = collections.namedtuple("Turn", "user typed answered file ticket seed time digest")
+
+
+def m_user(user, m, turns, stop):
+    random = Random(user)
+    m.run(f"set me={user},digest=0")
+    while not stop.wait(random.expovariate(100)):
+        typed = time.monotonic()
+        said = m.run(f"do act^ledger({random.randrange(1, 2**31 - 1)})")
+        assert "error" not in said
+        turns += [Turn(user, typed, time.monotonic(), *map(int, turn.split(","))) for turn in said.split()]
+
+
+def native_user(socket, turns, stop):
+    sys.path.insert(0, str(Path(LARCH).parent / "python"))
+    import larch
+
+    random = Random(NATIVE)
+    with larch.connect(socket, timeout=None) as db:
+        while not stop.wait(random.expovariate(50)):
+            typed, file = time.monotonic(), random.choice([1, 2])
+            with db.lock(("File", file)):
+                ticket, now = int((db.get(("File", file)) or b"0").split(b"^")[0]) + 1, time.time_ns() // 1000
+                db.set(("File", file), f"{ticket}^{now}")
+            turns.append(Turn(NATIVE, typed, time.monotonic(), file, ticket, 0, now, 0))
+
+
+def serial_order(turns):
+    """One that agrees with each file's tickets, with each user's own order, and with real time."""
+    order = graphlib.TopologicalSorter({turn: [] for turn in turns})
+
+    def chain(items):
+        for earlier, later in zip(items, items[1:]):
+            order.add(later, earlier)
+
+    for file in FILES:
+        in_file = sorted((turn for turn in turns if turn.file == file), key=lambda turn: turn.ticket)
+        assert [turn.ticket for turn in in_file] == list(range(1, len(in_file) + 1)), "two had one turn"
+        assert not [pair for pair in zip(in_file, in_file[1:]) if pair[1].time < pair[0].time], "time went back"
+        chain(in_file)
+    for user in {turn.user for turn in turns}:
+        chain([turn for turn in turns if turn.user == user])
+    chain(sorted({moment for turn in turns for moment in (turn.typed, turn.answered)}))
+    for turn in turns:
+        chain([turn.typed, turn, turn.answered])
+    return [item for item in order.static_order() if isinstance(item, Turn)]
+
+
+def replay(turns, local):
+    users = {user: local.mumps() for user in {turn.user for turn in turns}}
+    for m in users.values():
+        m.run("set digest=0")
+    for turn in serial_order(turns):
+        m = users[turn.user]
+        if turn.user == NATIVE:
+            m.run(f'set ^File({turn.file})="{turn.ticket}^{turn.time}"')
+        else:
+            said = m.run(f'set said="",seed={turn.seed} do turn^ledger({turn.file},{turn.time}) write said')
+            assert said.strip() == ",".join(map(str, turn[3:])), turn
+    return local.mumps().run('kill ^TMP ' + m_programs.DUMP)
+
+
+def crash_leader(cluster, progress):
+    leader = cluster.leader()
+    leader.kill()
+    progress()
+    leader.start()
+    cluster.await_sound()
+
+
+def freeze_leader(cluster, progress):
+    leader = cluster.leader()
+    leader.pause()
+    progress()
+    leader.resume()
+
+
+def crash_agent(cluster, progress):
+    cluster.agents[0].kill()
+    cluster.agents[0].start()
+
+
+def freeze_agent(cluster, progress):
+    cluster.agents[1].pause()
+    time.sleep(0.7)  # Its cache's lease lapses.
+    cluster.agents[1].resume()
+
+
+def test_contending_programs_replay_on_a_file(cluster, make_directory):
+    with_them = [with_runs(make_directory, 0), with_runs(make_directory, 1),
+                 with_runs(make_directory, 1, **drill(2))]
+    awaited, local = make_directory(), with_file(make_directory)
+    add_routine("ledger.m", *with_them, awaited, local)
+    processes = [directory.mumps() for directory in [*with_them, *with_them[:2], awaited]]
+    turns, stop = [], threading.Event()
+    with ThreadPoolExecutor(len(processes) + 1) as pool:
+        users = [pool.submit(m_user, user, m, turns, stop) for user, m in enumerate(processes, 1)]
+        users.append(pool.submit(native_user, cluster.agents[1].socket, turns, stop))
+
+        def progress():
+            start = len(turns)
+            wait_for(lambda: any(user.done() for user in users) or (
+                len(turns) > start + 200 and len({turn.user for turn in turns[start:]}) == len(users)))
+
+        try:
+            progress()
+            for fault in [crash_leader, crash_agent, freeze_leader, freeze_agent] * ROUNDS:
+                fault(cluster, progress)
+                progress()
+        finally:
+            stop.set()
+        for user in users:
+            user.result()
+    assert {turn.file for turn in turns} == set(FILES)
+    assert awaited.mumps().run("kill ^Place,^Served " + m_programs.DUMP) == replay(turns, local)
+    assert not cluster.listing("locks", "^File")
+    tries = outcomes(*with_them)
+    print(len(turns), "turns;", dict(tries))
+    assert tries["applied"] > 200 and tries["refused"] > 20 and tries["drilled"] > 20
