@@ -81,7 +81,11 @@ bool Fetcher::choose_bounds(Instant now, const wire::Reads& reads, uint32_t stre
   const Key& key = subject_of(reads.reads.front());
   if (key.empty()) return false;
   const Span record = record_of(key, fetch.place);
-  const FillPolicy::Miss miss{reads.session.id, fetch.place, streak, position.within(record),
+  // A loop that counts through a file steps from record to record too, and so off the end of a wide fill.
+  const auto before = holdings_.ranges().find({record.begin, true});
+  const bool reads_on =
+      before != holdings_.ranges().end() && before->second.wide && before->second.was_read && streak <= 1;
+  const FillPolicy::Miss miss{reads.session.id, fetch.place, streak, position.within(record) && !reads_on,
                               records_named(policy_, reads.reads, fetch.place)};
   if (!policy_.is_worth_a_fill(miss)) return false;
   if (const auto stale = holdings_.ranges().find(position); stale != holdings_.ranges().end()) {

@@ -86,6 +86,8 @@ bool Trail::on_read(const Key& key, bool missed) {
     if (missed) lengthen();
   }
   pass_to(first_step_ + (step - steps_.begin()));
+  if (missed && first_step_ - std::exchange(last_missed_, first_step_) < kMostPointersPassed / 2)
+    in_wide_fills_ = 0;
   return true;
 }
 
@@ -127,7 +129,11 @@ bool Trail::extend_within(Holdings& holdings, const Span& span, Fetch fetch) {
     if (awaited_ >= lead_ || credit_ == 0 || steps_.size() == kMaxSteps) return false;
     Key record = record_named_by(key, value);
     if (record.empty() || (!steps_.empty() && steps_.back().record == record)) return true;
-    const Outcome outcome = fetch(record);
+    if (in_wide_fills_ < kMostPointersPassed) {
+      const auto held = holdings.ranges().find({record.bytes});
+      in_wide_fills_ = held != holdings.ranges().end() && held->second.wide ? in_wide_fills_ + 1 : 0;
+    }
+    const Outcome outcome = in_wide_fills_ < kMostPointersPassed ? fetch(record) : Outcome::needless;
     if (outcome == Outcome::no_room) return false;
     steps_.push_back({std::move(record), source_, outcome == Outcome::asked});
     if (outcome == Outcome::asked) {

@@ -57,6 +57,9 @@ class Trail {
   std::deque<Step> steps_;
   uint64_t first_step_ = 0;  // The number of the front one, where the reader is.
   size_t awaited_ = 0;
+  uint64_t last_missed_ = 0;  // A step.
+  size_t in_wide_fills_ =
+      0;  // Records in a row. After many it fetches none, until misses come close together.
   size_t lead_ = kFirstLead;    // The most that may be awaited.
   size_t credit_ = kFirstLead;  // Fetches spend it, and those that are read earn it.
 };
