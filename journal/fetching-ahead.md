@@ -1,0 +1,61 @@
+# Fetching ahead along an index
+
+## The problem
+
+A report walks an index and reads the record that each entry names. The index comes in wide fills, but its records lie all over a large file, so each
+cost a round trip: about 400 a second, 2 ms from the servers, where a local file gives 18,000. Runs don't help, since the program needs each true answer.
+The rule for dictionaries made it worse on the wire. It took the scattered misses for a small table, and moved 11 MB for 5,000 records that hold 1 MB.
+
+## Options
+
+| | |
+|---|---|
+| Fetch the whole file | The dictionary rule does that for up to 3 MB. It can't for a file of gigabytes. |
+| Let the program run on with guessed answers, note what it misses, and rewind it | It would follow computed numbers too, but only for M with runs. A report's output ends each try after one record, and a guessed absence raises an error or leads elsewhere. Not built. |
+| Teach the agent FileMan's layout | Only one family of programs gains. Not built. |
+| **Learn from three misses where their subscripts came from** | It serves every client, and the result is an ordinary leased fill. Chosen. |
+
+The agent doesn't see reads of a client's copies, only the first read of each range. That is enough: it keeps the last ranges that the session touched, and
+searches them for the three missed subscripts. It then tests the rule against the past, by counting what it would have fetched in vain between the first
+pointer and the third. Each fetched record's first read tells how far the reader has come. A pointer inside a record of one trail starts a child trail.
+
+## Measurements
+
+`bench/m_reports.py`, 2 ms from the servers, in ms. Each figure is the better of two runs, on a machine that other work kept busy. Most shapes go through 2,000 entries.
+
+| Shape | A file | Before | After |
+|---|---:|---:|---:|
+| Along a list | 12 | 4,122 | 150 |
+| Backwards, by a piece of a subscript | 12 | 3,838 | 161 |
+| Two globals and a pointer | 40 | 8,890 | 259 |
+| A file's own pointers | 32 | 3,793 | 186 |
+| Half of the entries | 6 | 2,302 | 75 |
+| A tenth of them | 2 | 551 | 573 |
+| A small file | 3 | 87 | 114 |
+| A small file of tiny records | 2 | 30 | 31 |
+| Counting through 30,000 | 13 | 3,849 | 290 |
+| Forty lists of five | 2 | 508 | 605 |
+| At random | 2 | 765 | 766 |
+
+Counting gains from a rule of its own: a miss just beyond a wide fill that has been read is a scan. Over 5,000 records of a list, the bytes fell from 11.1 to 1.6 MB.
+
+On a VistA test site, in ms. Its files are of a few megabytes, which wide fills already served at 2 ms, and there the busy machine's noise is larger than any difference.
+At 20 ms misses come too far apart to earn wide fills.
+
+| Report | A file | Before, 2 ms | After | Before, 20 ms | After |
+|---|---:|---:|---:|---:|---:|
+| 5,002 visits by date, with patient and clinic | 71 | 417 | 476 | 119,289 | 1,220 |
+| 1,543 users by name, through `$$GET1^DIQ` | 97 | 558 | 201 | 34,155 | 1,424 |
+| 5,003 postal codes, backwards | 14 | 37 | 57 | 108,058 | 498 |
+| 2,453 patients' names, with two other files | 67 | 252 | 407 | 89,391 | 23,481 |
+| 1,755 patients' laboratory headers | 29 | 1,275 | 694 | 17,934 | 9,758 |
+
+Those are single runs of the first version, with the window described next. The last report reads one node of records that are often larger than a fill.
+
+## What failed
+
+- **A window that shrank at every late answer.** On a busy machine a pause of 10 ms is common, the window fell to one record, and some reports took four times as long as before.
+  It now shrinks only after 100 ms without a timely answer, and not below the 32 KiB that one step to the next record fetches anyway.
+- **Fetching by record where the index follows the file's order.** One report made 5,393 fills in place of 6. A trail now stands back after 64 pointers in a row into wide fills.
+
+A thin link is tested only in the agent's unit test, where the queue stays within 32 KiB.
