@@ -39,8 +39,8 @@ def data() -> Nodes:
 
     nodes: Nodes = {}
     for number in map(str, range(RECORDS)):
-        nodes |= {("Big", number): text(200), ("Twin", number, "x"): text(120), ("Named", f"n-{number}"): text(120),
-                  ("List", number): f"a|{chance.randrange(RECORDS)}|z",
+        nodes |= {("Big", number): text(200), ("Twin", number, "x"): text(120),
+                  ("Named", f"n-{number}"): text(120), ("List", number): f"a|{chance.randrange(RECORDS)}|z",
                   ("Index", number, f"{chance.randrange(RECORDS)};Big("): ""}
     nodes |= {("Few", str(number), str(field)): text(50) for number in range(FEW) for field in range(10)}
     return nodes | {("Tiny", str(number)): text(0) for number in range(5 * FEW)}

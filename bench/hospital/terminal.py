@@ -48,7 +48,7 @@ class Terminal:
         return self.actions[-1]
 
     def memory_kb(self) -> int:
-        """What is its own, and its share of the rest. The copy that rewinds it counts, though it isn't mapped."""
+        """What is its own, its share of the rest, and the copy from which it is rewound."""
         process = Path(f"/proc/{self._process.pid}")
         images = [file for file in process.glob("fd/*") if "larch-image" in str(file.readlink())]
         return (int(re.findall(r"Pss: +(\d+)", (process / "smaps_rollup").read_text())[0])

@@ -6,9 +6,9 @@ from pathlib import Path
 
 
 def drill(seed):
-    """Has each run rewound in every way, and each restored image checked. Odd seeds do as on an old kernel."""
-    return {"LARCH_DRILL": f"rewinds=4,ways=end+call+timer+lies+lies,seed={seed}", "larch_gtm_check_image": "1",
-            **({"larch_gtm_image": "compared"} if seed % 2 else {})}
+    """Has each run rewound in every way, and each image checked. Odd seeds do as on an old kernel."""
+    return {"LARCH_DRILL": f"rewinds=4,ways=end+call+timer+lies+lies,seed={seed}",
+            "larch_gtm_check_image": "1", **({"larch_gtm_image": "compared"} if seed % 2 else {})}
 
 
 def with_runs(make_directory, agent=0, **variables):
@@ -31,5 +31,5 @@ def add_routine(name, *directories):
 
 def outcomes(*directories):
     """How many tries ended in each way."""
-    return collections.Counter(line.split()[0] for directory in directories
-                               for line in (directory.folder / "runs.log").read_text("latin-1").split("\n")[:-1])
+    log = b"".join((directory.folder / "runs.log").read_bytes() for directory in directories)
+    return collections.Counter(line.split()[0].decode() for line in log.splitlines())

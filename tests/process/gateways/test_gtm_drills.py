@@ -26,9 +26,13 @@ def play(scene, directory):
     if scene == "callouts":
         add_call_out(directory)
     add_routine("scenes.m", directory)
-    done = subprocess.run([directory.environment["gtm_dist"] + "/mumps", "-run", "scenes", scene], timeout=200,
-                          env=directory.environment, cwd=directory.folder, input=b"", capture_output=True)
-    return done.stdout, done.stderr, done.returncode, directory.mumps().run(m_programs.DUMP)
+    mumps = directory.environment["gtm_dist"] + "/mumps"
+    done = subprocess.run([mumps, "-run", "scenes", scene], env=directory.environment, cwd=directory.folder,
+                          input=b"", capture_output=True, timeout=200)
+    m = directory.mumps()
+    stored = m.run(m_programs.DUMP)
+    m.run('set g="^%" for  set g=$order(@g) quit:g=""  kill @g')
+    return done.stdout, done.stderr, done.returncode, stored
 
 
 @pytest.mark.parametrize("scene", SCENES)

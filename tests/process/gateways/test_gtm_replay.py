@@ -1,5 +1,5 @@
-"""M programs with runs contend beside awaited and native ones, through faults. Each turn's inputs are recorded,
-and replayed in order on plain GT.M, which must give the same answers and data."""
+"""M programs with runs contend beside awaited and native ones, through faults. Each turn's inputs are
+recorded, and replayed in order on plain GT.M, which must give the same answers and data."""
 
 import collections
 import graphlib
@@ -10,8 +10,6 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
-
-import pytest
 
 import m_programs
 from cluster import LARCH, wait_for
@@ -60,7 +58,8 @@ def serial_order(turns):
     for file in FILES:
         in_file = sorted((turn for turn in turns if turn.file == file), key=lambda turn: turn.ticket)
         assert [turn.ticket for turn in in_file] == list(range(1, len(in_file) + 1)), "two had one turn"
-        assert not [pair for pair in zip(in_file, in_file[1:]) if pair[1].time < pair[0].time], "time went back"
+        for earlier, later in zip(in_file, in_file[1:]):
+            assert earlier.time <= later.time, f"time went back from {earlier} to {later}"
         chain(in_file)
     for user in {turn.user for turn in turns}:
         chain([turn for turn in turns if turn.user == user])
