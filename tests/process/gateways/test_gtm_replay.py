@@ -4,6 +4,7 @@ recorded, and replayed in order on plain GT.M, which must give the same answers 
 import collections
 import graphlib
 import os
+import signal
 import sys
 import threading
 import time
@@ -25,11 +26,14 @@ Turn = collections.namedtuple("Turn", "user typed answered file ticket seed time
 
 def m_user(user, m, turns, stop):
     random = Random(user)
-    m.run(f"set me={user},digest=0")
+    m.run(f'set me={user},digest=0,$zinterrupt="set interrupted=1"')
     while not stop.wait(random.expovariate(100)):
         typed = time.monotonic()
-        said = m.run(f"do act^ledger({random.randrange(1, 2**31 - 1)})")
-        assert "error" not in said
+        m.start(f"do act^ledger({random.randrange(1, 2**31 - 1)})")
+        if user % 2 and not m.finished(within=random.expovariate(200)):
+            m.process.send_signal(signal.SIGUSR1)
+        said = m.result()
+        assert "error" not in said, said
         turns += [Turn(user, typed, time.monotonic(), *map(int, turn.split(","))) for turn in said.split()]
 
 
@@ -135,7 +139,7 @@ def test_contending_programs_replay_on_a_file(cluster, make_directory):
         for user in users:
             user.result()
     assert {turn.file for turn in turns} == set(FILES)
-    assert awaited.mumps().run("kill ^Place,^Served " + m_programs.DUMP) == replay(turns, local)
+    assert awaited.mumps().run("kill ^Place,^Served,^Mirror,^Stamp " + m_programs.DUMP) == replay(turns, local)
     assert not cluster.listing("locks", "^File")
     tries = outcomes(*with_them)
     print(len(turns), "turns;", dict(tries))

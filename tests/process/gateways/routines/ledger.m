@@ -2,8 +2,8 @@ ledger  ; Works in files that each have their own way to admit one user at a tim
         ; ticket, and adds to `said` what a replay needs: file, ticket, seed, time, and a digest of all that it saw.
         quit
         ;
-act(seed) new turn set said=""
-        for turn=0:1:seed#3 set seed=seed*48271#2147483647 do @$piece("plain plain timed parent both held transaction flag queue"," ",seed\7#9+1)
+act(seed) new turn,ways set said="",ways="plain plain timed parent both held transaction transaction audit flag queue stamp watch"
+        for turn=0:1:seed#3 set seed=seed*48271#2147483647 do @$piece(ways," ",seed\7#$length(ways," ")+1)
         write said
         quit
         ;
@@ -18,7 +18,17 @@ both    lock +^File(1) do turn(1) lock +^File(2),-^File(1) do turn(2) lock -^Fil
 held    lock +^File(2) do turn(2) hang .002 do turn(2) lock -^File(2)
         quit
 transaction
-        tstart (said,digest) do turn(3) tcommit
+        tstart (said,digest) do turn(3) set ^Mirror=^File(3) tcommit
+        quit
+audit   new i,seen ; A transaction that only reads sees one instant too.
+        tstart () set seen=$get(^File(3))
+        for i=1:1:seed\64#2*2E5
+        set seen=seen=$get(^Mirror) tcommit
+        set:'seen $ecode=",Utorn,"
+        quit
+stamp   lock +^Stamp set ^Stamp=$zut lock -^Stamp ; It reads nothing, so only the lock can order the times.
+        quit
+watch   new seen set seen=$get(^Stamp) set:seen<$get(latest) $ecode=",Ubackwards," set latest=seen
         quit
 flag    ; With no lock: of two who raise their flags, at least one sees the other's.
         set ^Flag(me)=1
