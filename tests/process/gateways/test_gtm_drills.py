@@ -1,5 +1,6 @@
 """Programs whose every run is rewound several times, also after false answers, beside a local file."""
 
+import re
 import shutil
 import subprocess
 from random import Random
@@ -32,7 +33,8 @@ def play(scene, directory):
     m = directory.mumps()
     stored = m.run(m_programs.DUMP)
     m.run('set g="^%" for  set g=$order(@g) quit:g=""  kill @g')
-    return done.stdout, done.stderr, done.returncode, stored
+    complaints = re.sub(rb".*-I-DBFILEXT.*\n", b"", done.stderr)  # YottaDB tells of a file that grows.
+    return done.stdout, complaints, done.returncode, stored
 
 
 @pytest.mark.parametrize("scene", SCENES)
