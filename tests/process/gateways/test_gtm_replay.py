@@ -17,7 +17,7 @@ from cluster import LARCH, wait_for
 from gtm_runs import add_routine, drill, outcomes, with_file, with_runs
 
 ROUNDS = int(os.environ.get("LARCH_REPLAY_ROUNDS", 1))
-FILES = range(1, 6)
+FILES = range(1, 8)
 NATIVE = 0
 
 # `typed` and `answered` are of its whole action.

@@ -3,11 +3,15 @@ ledger  ; Works in files that each have their own way to admit one user at a tim
         quit
         ;
 act(seed) new turn,ways set said="",ways="plain plain timed parent both held transaction transaction audit flag queue stamp watch"
+        set:seed#5<2 ways="entry"
         for turn=0:1:seed#3 set seed=seed*48271#2147483647 do @$piece(ways," ",seed\7#$length(ways," ")+1)
         write said
         quit
         ;
 plain   new file set file=seed#2+1 lock +^File(file) do turn(file) lock -^File(file)
+        quit
+entry   new file,i set file=seed#2+6 lock +^File(file,0) do turn(file) lock -^File(file,0)
+        for i=1:1:seed\64#3*1E5
         quit
 timed   new file set file=seed#2+1 lock +^File(file):seed\2#2/50 if  do turn(file) lock -^File(file)
         quit
@@ -41,11 +45,18 @@ queue   new place set place=$increment(^Place)
         quit
         ;
 turn(file,time) new i,next,ticket
+        if file>5 do enter quit
         set ticket=$get(^File(file))+1,time=$get(time,$zut),next=seed
         for i=0:1:seed\64#5 set next=next+digest*16807#2147483647 do @$piece("add add take count walk copy"," ",next#6+1)
         set ^File(file)=ticket_"^"_time,^TMP($job,file)=$get(^TMP($job,file))+ticket do see(^(file))
-        set said=said_file_","_ticket_","_seed_","_time_","_digest_" "
+report  set said=said_file_","_ticket_","_seed_","_time_","_digest_" "
         quit
+enter   ; Its header usually changes in a way that can be foreseen. One of these files has a coarse clock.
+        set next=$get(^File(file,0)),ticket=next+1
+        if '$data(time) set time=$select(file=6:$zut,1:$horolog) set:file=7 time=time*86400+$piece(time,",",2)
+        set ^File(file,0)=ticket_"^"_($piece(next,"^",2)+(seed\8#9>0)) do see(next),see($data(^(ticket)))
+        set ^(ticket,0)=time_"^"_digest
+        goto report
 see(text) new i for i=1:1:$length(text) set digest=digest*31+$ascii(text,i)#999999937
         quit
         ;
