@@ -2,6 +2,7 @@
 recorded, and replayed in order on plain GT.M, which must give the same answers and data."""
 
 import collections
+import functools
 import graphlib
 import os
 import signal
@@ -11,6 +12,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
+
+import pytest
 
 import m_programs
 from cluster import LARCH, wait_for
@@ -51,6 +54,14 @@ def native_user(socket, turns, stop):
             turns.append(Turn(NATIVE, typed, time.monotonic(), file, ticket, 0, now, 0))
 
 
+def check_so_far(turns):
+    in_order = sorted(turns, key=lambda turn: (turn.file, turn.ticket))
+    for earlier, later in zip(in_order, in_order[1:]):
+        if earlier.file == later.file:
+            assert earlier.ticket < later.ticket, f"two had one turn: {earlier} and {later}"
+            assert earlier.time <= later.time, f"time went back from {earlier} to {later}"
+
+
 def serial_order(turns):
     """One that agrees with each file's tickets, with each user's own order, and with real time."""
     order = graphlib.TopologicalSorter({turn: [] for turn in turns})
@@ -61,9 +72,7 @@ def serial_order(turns):
 
     for file in FILES:
         in_file = sorted((turn for turn in turns if turn.file == file), key=lambda turn: turn.ticket)
-        assert [turn.ticket for turn in in_file] == list(range(1, len(in_file) + 1)), "two had one turn"
-        for earlier, later in zip(in_file, in_file[1:]):
-            assert earlier.time <= later.time, f"time went back from {earlier} to {later}"
+        assert [turn.ticket for turn in in_file] == list(range(1, len(in_file) + 1))
         chain(in_file)
     for user in {turn.user for turn in turns}:
         chain([turn for turn in turns if turn.user == user])
@@ -113,7 +122,7 @@ def freeze_agent(cluster, progress):
     cluster.agents[1].resume()
 
 
-def test_contending_programs_replay_on_a_file(cluster, make_directory):
+def contend_and_replay(cluster, make_directory, faults):
     with_them = [with_runs(make_directory, 0), with_runs(make_directory, 1),
                  with_runs(make_directory, 1, **drill(2))]
     awaited, local = make_directory(), with_file(make_directory)
@@ -128,10 +137,11 @@ def test_contending_programs_replay_on_a_file(cluster, make_directory):
             start = len(turns)
             wait_for(lambda: any(user.done() for user in users) or (
                 len(turns) > start + 200 and len({turn.user for turn in turns[start:]}) == len(users)))
+            check_so_far(turns[:])
 
         try:
             progress()
-            for fault in [crash_leader, crash_agent, freeze_leader, freeze_agent] * ROUNDS:
+            for fault in faults:
                 fault(cluster, progress)
                 progress()
         finally:
@@ -144,3 +154,20 @@ def test_contending_programs_replay_on_a_file(cluster, make_directory):
     tries = outcomes(*with_them)
     print(len(turns), "turns;", dict(tries))
     assert tries["applied"] > 200 and tries["refused"] > 20 and tries["drilled"] > 20
+
+
+def test_contending_programs_replay_on_a_file(cluster, make_directory):
+    faults = [crash_leader, crash_agent, freeze_leader, freeze_agent] * ROUNDS
+    contend_and_replay(cluster, make_directory, faults)
+
+
+@pytest.mark.planted
+@pytest.mark.parametrize("bug, symptom", [
+    ("trust_guesses", "two had one turn|Utorn|Ubackwards"), ("rewind_hides_clock", "time went back|Ubackwards"),
+    ("clock_ignores_locks", "time went back|Ubackwards")])
+def test_a_planted_bug_is_caught(request, monkeypatch, bug, symptom):
+    monkeypatch.setenv("LARCH_PLANT", bug)
+    cluster, make_directory = map(request.getfixturevalue, ["cluster", "make_directory"])
+    with pytest.raises(AssertionError, match=symptom):
+        contend_and_replay(cluster, functools.partial(make_directory, LARCH_PLANT=bug),
+                           [lambda *calm: None] * 10)

@@ -2,8 +2,9 @@ ledger  ; Works in files that each have their own way to admit one user at a tim
         ; ticket, and adds to `said` what a replay needs: file, ticket, seed, time, and a digest of all that it saw.
         quit
         ;
-act(seed) new turn,ways set said="",ways="plain plain timed parent both held transaction transaction audit flag queue stamp watch"
-        set:seed#5<2 ways="entry"
+act(seed) new $etrap,turn,ways set $etrap="write $ecode do failed^driver"
+        set said="",ways="plain plain timed parent both held transaction transaction audit flag queue stamp watch"
+        set:seed#5<2 ways=$piece("entry stamp"," ",seed#5+1)
         for turn=0:1:seed#3 set seed=seed*48271#2147483647 do @$piece(ways," ",seed\7#$length(ways," ")+1)
         write said
         quit
@@ -30,10 +31,14 @@ audit   new i,seen ; A transaction that only reads sees one instant too.
         set seen=seen=$get(^Mirror) tcommit
         set:'seen $ecode=",Utorn,"
         quit
-stamp   lock +^Stamp set ^Stamp=$zut lock -^Stamp ; It reads nothing, so only the lock can order the times.
+stamp   ; It reads nothing, so only the lock can order the times. The name changes before it is known to be busy.
+        new i set sheet=$zut\1E5
+        lock +^Stamp(sheet) set (^Stamp(sheet),stamps(sheet))=$zut lock -^Stamp(sheet)
+        for i=1:1:seed\64#2*2E6
         quit
-watch   new seen set seen=$get(^Stamp) set:seen<$get(latest) $ecode=",Ubackwards," set latest=seen
-        quit
+watch   set sheet=$order(stamps("")) quit:sheet=""
+        set:^Stamp(sheet)<stamps(sheet) $ecode=",Ubackwards," kill stamps(sheet)
+        goto watch
 flag    ; With no lock: of two who raise their flags, at least one sees the other's.
         set ^Flag(me)=1
         if $order(^Flag(me))="",$order(^Flag(me),-1)="" do turn(4)
