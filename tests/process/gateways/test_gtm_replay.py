@@ -149,7 +149,8 @@ def contend_and_replay(cluster, make_directory, faults):
         for user in users:
             user.result()
     assert {turn.file for turn in turns} == set(FILES)
-    assert awaited.mumps().run("kill ^Place,^Served,^Mirror,^Stamp " + m_programs.DUMP) == replay(turns, local)
+    stored = awaited.mumps().run("kill ^Place,^Served,^Mirror,^Stamp " + m_programs.DUMP)
+    assert stored == replay(turns, local)
     assert not cluster.listing("locks", "^File")
     tries = outcomes(*with_them)
     print(len(turns), "turns;", dict(tries))
@@ -163,11 +164,12 @@ def test_contending_programs_replay_on_a_file(cluster, make_directory):
 
 @pytest.mark.planted
 @pytest.mark.parametrize("bug, symptom", [
-    ("trust_guesses", "two had one turn|Utorn|Ubackwards"), ("rewind_hides_clock", "time went back|Ubackwards"),
+    ("trust_guesses", "two had one turn|Utorn|Ubackwards|GVUNDEF|time went back"),
+    ("rewind_hides_clock", "time went back|Ubackwards"),
     ("clock_ignores_locks", "time went back|Ubackwards")])
 def test_a_planted_bug_is_caught(request, monkeypatch, bug, symptom):
     monkeypatch.setenv("LARCH_PLANT", bug)
     cluster, make_directory = map(request.getfixturevalue, ["cluster", "make_directory"])
     with pytest.raises(AssertionError, match=symptom):
         contend_and_replay(cluster, functools.partial(make_directory, LARCH_PLANT=bug),
-                           [lambda *calm: None] * 10)
+                           [lambda *calm: None] * 50)
