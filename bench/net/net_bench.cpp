@@ -18,8 +18,8 @@ constexpr Duration kRunTime = 3s;
 double microseconds(Duration span) { return std::chrono::duration<double, std::micro>(span).count(); }
 
 struct Side : wire::Endpoint {
-  Side(std::shared_ptr<Tls> tls, Duration spin, bool rings = false)
-      : loop({.spin = spin}), network(loop, {.tls = std::move(tls), .offer_rings = rings}) {
+  Side(std::shared_ptr<Tls> tls, Duration spin, bool rings = false, size_t cores = 0)
+      : loop({.spin = spin}), network(loop, {.tls = std::move(tls), .cores = cores, .offer_rings = rings}) {
     network.serve(*this);
   }
   void on_open(Instant /*now*/, wire::ConnectionId /*connection*/, wire::Role /*peer*/) override {}
@@ -33,10 +33,10 @@ struct Side : wire::Endpoint {
   Network network;
 };
 
-// Echoes on its own thread.
+// Echoes on its own thread, and shakes hands on another.
 struct Echo : Side {
   Echo(const std::shared_ptr<Tls>& tls, const fs::path& socket, Duration spin)
-      : Side(tls, spin), address(socket) {
+      : Side(tls, spin, /*rings=*/false, /*cores=*/1), address(socket) {
     if (tls) {
       address = fmt::format("127.0.0.1:{}", network.listen_tcp("127.0.0.1:0"));
     } else {

@@ -106,7 +106,13 @@ void run_server(const config::Config& config, ServerId id) {
   const metrics::Exporter exporter(
       loop, self.metrics,
       {.collect =
-           [&](metrics::Page& page) { collect(core.health(BootClock::now()), folder, scrubber, page); },
+           [&](metrics::Page& page) {
+             collect(core.health(BootClock::now()), folder, scrubber, page);
+             page.gauge(
+                 "strain",
+                 "Share of its time that the core thread works, or the busiest carrier if that is more.",
+                 network.strain());
+           },
        .trouble = [&] { return trouble_in(core.health(BootClock::now())); },
        .tls = tls});
 
