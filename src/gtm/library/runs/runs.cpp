@@ -31,11 +31,13 @@ Process::Condition in_outage(Process& process) {
 }  // namespace
 
 Result Runs::Source::read(const Read& read) {
-  const Tally::Wait wait(tally, &read);
+  const Tally::Wait wait(runs.tally_, &read);
   if (!rewind::has(rewind::Point::start)) return process.read(read);
   const Instant began = BootClock::now();
   Result answer = process.read(read, in_outage(process));
-  waited += BootClock::now() - began;
+  const Duration took = BootClock::now() - began;
+  runs.try_.transaction_waited += took;
+  runs.lulls_.on_wait(took);
   return answer;
 }
 
@@ -100,7 +102,9 @@ void Runs::want() {
 }
 
 void Runs::count_call() {
-  if (is_open() && !is_in_transaction_()) ++try_.calls;
+  if (!is_open()) return;
+  lulls_.on_call();
+  if (!is_in_transaction_()) ++try_.calls;
 }
 
 void Runs::check_failure() {
@@ -152,6 +156,7 @@ void Runs::begin_try() {
   deadline_ = kNever;
   tally_.on_rewound();
   if (!is_open()) return;
+  lulls_.on_call();
   counters_.begin_try();
   drill_.begin_try();
   set_deadline();
@@ -169,7 +174,8 @@ void Runs::after_call() {
 }
 
 void Runs::set_deadline() {
-  const Instant due = std::min(run_.due(), drill_.after_call());
+  const bool is_free = try_.kept.empty() && !is_in_transaction_();
+  const Instant due = std::min({run_.due(), drill_.after_call(), is_free ? lulls_.due() : kNever});
   if (due != deadline_) rewind::set_deadline(deadline_ = due);
 }
 
@@ -220,7 +226,9 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
   try_.has_changed |= last || !spare.empty();
   Run::Next next = run_.end(std::move(last));
   while (next.step == Step::ask) {
+    const Instant sent = BootClock::now();
     std::optional<Result> answer = exchange(std::move(next.calls));
+    lulls_.on_trip(BootClock::now() - sent);
     if (!answer) {
       fall_back(1, "outage");
       return std::nullopt;
@@ -236,11 +244,13 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
   if (next.step == Step::go_on) {
     tally_.end_try(Outcome::applied, cause, {}, try_.calls);
     if (try_.answers > 0) fallbacks_ = 0;
+    lulls_.on_applied();
     advance_.on_handed_over();
     if (try_.transactions > 0) advance_.forget_wants();
     become_idle();
     return std::move(next.result);
   }
+  lulls_.on_refused();
   counters_.on_lost(next.result.key);
   if (next.step == Step::try_again) {
     lose(Owed::next_try, Outcome::refused, cause, next.result.key);

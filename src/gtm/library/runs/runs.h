@@ -10,6 +10,7 @@
 #include "gtm/library/runs/drill.h"
 #include "gtm/library/runs/held_output.h"
 #include "gtm/library/runs/locks_in_advance.h"
+#include "gtm/library/runs/lulls.h"
 #include "gtm/library/runs/quiet_counters.h"
 #include "gtm/library/runs/tally.h"
 
@@ -61,15 +62,14 @@ class Runs final : rewind::Owner, Speculation {
   enum class Owed : uint8_t { nothing, run, guard, next_try, same_try, awaiting, guarded_try };
 
   struct Source final : RunSource {
-    Source(Process& of, Tally& into) : process(of), tally(into) {}
+    explicit Source(Runs& of) : runs(of), process(of.process_) {}
     std::optional<Result> try_read(const Read& read) override { return process.try_read(read); }
     Result read(const Read& read) override;
     LogPoint restamp(const Provenance& provenance) override { return process.restamp()(provenance); }
     Instant now() override { return BootClock::now(); }
 
+    Runs& runs;
     Process& process;
-    Tally& tally;
-    Duration waited{};  // In the last transaction.
   };
 
   struct Try {
@@ -77,6 +77,7 @@ class Runs final : rewind::Owner, Speculation {
     size_t answers = 0;  // That the program has had, to any call.
     size_t transactions = 0;
     Instant transaction_began;
+    Duration transaction_waited{};
     bool is_alone = false;     // Nothing came before the last transaction.
     std::string_view overdue;  // Why it would have been cut, but for a transaction.
     bool has_changed = false;  // A node, or a lock from before it.
@@ -117,10 +118,11 @@ class Runs final : rewind::Owner, Speculation {
 
   Process& process_;
   Tally tally_{process_};
-  Source source_{process_, tally_};
+  Source source_{*this};
   Run run_{source_};
   Drill drill_;
   QuietCounters counters_;
+  Lulls lulls_;
   HeldOutput output_;
   LocksInAdvance advance_{process_};
   std::function<bool()> is_in_transaction_;

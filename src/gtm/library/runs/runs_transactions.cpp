@@ -34,8 +34,8 @@ void Runs::before_transaction(bool can_restart) {
     try_.is_alone = is_first_call();
     ++try_.transactions;
     try_.transaction_began = BootClock::now();
-    source_.waited = {};
-    return;
+    try_.transaction_waited = {};
+    return rewind::set_deadline(deadline_ = run_.due());
   }
   advance_.give_back();
   advance_.forget_wants();
@@ -58,7 +58,7 @@ bool Runs::can_put_off(Cause cause) const {
   const Duration age = now - try_.transaction_began;
   if (cause == Cause::signal || !try_.is_alone) return age < kLongestTransaction;
   return (!run_.has_assumed() && advance_.all_but({}).empty()) ||
-         (age - source_.waited < kLongestTransaction && age < kLongestColdTransaction);
+         (age - try_.transaction_waited < kLongestTransaction && age < kLongestColdTransaction);
 }
 
 void Runs::intercept_output() {
