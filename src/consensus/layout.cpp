@@ -23,7 +23,10 @@ std::set<std::string> sites_of(const Membership& membership, std::optional<Role>
 }
 
 bool are_enough_without(const std::string& site, Enough enough, const Membership& membership) {
-  return are_enough(enough, goal_of(membership), [&](const Member& member) { return member.site != site; });
+  // A change of roles may be under way, or held up.
+  const auto is_elsewhere = [&](const Member& member) { return member.site != site; };
+  return are_enough(enough, membership.reinstated(), is_elsewhere) &&
+         are_enough(enough, goal_of(membership), is_elsewhere);
 }
 
 }  // namespace

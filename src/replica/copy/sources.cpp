@@ -39,8 +39,8 @@ ServerId source_of_store(const admin::ClusterStatus& cluster, ServerId self, Ind
                          ServerId previous, bool may_wait) {
   const auto is_ready = [&](ServerId id) {
     const ServerStatus& server = *cluster.find(id);
-    return server.verified && server.follows == cluster.leader && store_of(server) == StoreHealth::sound &&
-           server.applied_index + kMostLag >= at_least;
+    return (server.verified || id == cluster.leader) && server.follows == cluster.leader &&
+           store_of(server) == StoreHealth::sound && server.applied_index + kMostLag >= at_least;
   };
   const std::vector<ServerId> sources = sources_of_log(cluster, self);
   if (std::ranges::count(sources, previous) > 0) {

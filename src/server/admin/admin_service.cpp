@@ -100,7 +100,9 @@ std::optional<std::string> AdminService::serve(Instant now, wire::ConnectionId c
     raft_.force(std::move(forcing));
     return kDone;
   }
-  if (!raft_.verified() && (gatekeeper_.server_of(connection) || !takes_what_there_is(call)))
+  // A leader's history is the cluster's, and those who must vouch for it may first need its data.
+  const bool is_needed = raft_.is_leader() && gatekeeper_.server_of(connection);
+  if (!raft_.verified() && !is_needed && (gatekeeper_.server_of(connection) || !takes_what_there_is(call)))
     throw Error(Status::retry, "this server has not yet caught up");
   if (!needs_leader(verb)) {
     pass_to_host(now, connection, call, leader);

@@ -14,7 +14,8 @@ ServerProcess& ServerProcess::server_at(ServerId id) {
 
 // What AdminService asks of any source.
 bool ServerProcess::gives_to(ServerProcess& taker) {
-  return running() && network().reaches(*this, taker) && raft_->verified() && raft_->leader();
+  return running() && network().reaches(*this, taker) && (raft_->verified() || raft_->is_leader()) &&
+         raft_->leader();
 }
 
 void ServerProcess::fetch_snapshot(const consensus::FetchSnapshot& fetch) {

@@ -269,7 +269,9 @@ void ServerProcess::copy_store(ServerId from, Index at_least, bool is_last_pass)
         return core_->on_snapshot_failed(now());
       }
       const Index needed = is_last_pass ? at_least : core_->stop_applying();
-      needed > copy->durable_index() ? copy_store(from, needed, true) : install(copy);
+      if (needed <= copy->durable_index()) return install(copy);
+      after(100ms,
+            [=, this] { copy_store(from, needed, true); });  // A real copy waits for a source that lags.
     });
   });
 }

@@ -99,6 +99,27 @@ TEST_P(Sites, AnArbiterKeepsLittleLogWhileTheVotersHaveIt) {
   EXPECT_EQ(server(3).snapshots(), 0);
 }
 
+TEST_P(Sites, TheOnlyCurrentStoreRebootsWhileTheOtherNeedsIt) {
+  begin(with_short_log(laid_out("v|v|a")));
+  Caller& writer = open_writer();
+  server(2).kill();
+  keep_writing(writer, 3s);
+  reboot(server(1));
+  run(2s);
+  cut_both_ways(server(2), server(3));  // Or the arbiter would give it the log.
+  server(2).start();
+  EXPECT_LT(keep_writing(writer, 3s), 3s);
+}
+
+TEST_P(Sites, AnArbiterLeavesALeaderWhoseNameHasMoved) {
+  begin(laid_out("v|v|a"));
+  ServerProcess& old = leader();
+  server(2).kill();
+  world().move_name(old.id()).start();
+  server(2).start();
+  EXPECT_TRUE(run_until([&] { return !old.leads() && server(2).leads(); }, 5s));
+}
+
 TEST_P(Sites, WithVotersAtTwoNothingIsAcknowledgedAtOneUntilTheOperatorSaysSo) {
   begin(laid_out("vv|v"));
   Caller& writer = open_writer();
@@ -190,6 +211,7 @@ TEST_P(Sites, AMoveEndsByItselfThoughItsLeaderDies) {
   ServerProcess& first = leader();
   give({"site_prefer", 1});
   ASSERT_TRUE(run_until([this] { return members().voters() > 3; }, 5s));
+  EXPECT_FALSE(first.raft().report(first.now()).outlook.at(0).ends_with("goes on."));
   isolate(world().admin());
   first.cut_power();
   run(6s);
