@@ -151,6 +151,11 @@ void Core::on_raft_frame(Instant now, wire::ConnectionId connection, const wire:
   if (!peers_.leads_to(connection, from)) return raft_.on_unproven(message);
   peers_.heard_from(from);
   if (frame.clock) clocks_.on_reading(from, *frame.clock);
+  // A voter can't hear the leader. Any other follower would find out why by relaying.
+  if (raft_.is_arbiter() && raft_.leader() && !raft_.is_leader()) {
+    const auto* request = std::get_if<consensus::VoteRequest>(&message.body);
+    if (request != nullptr && request->ballot == consensus::Ballot::poll) peers_.doubt(now, raft_.leader());
+  }
   const bool had_no_log = !raft_.last_index();
   raft_.on_message(now, std::move(message));
   if (had_no_log && raft_.last_index()) gatekeeper_.on_log_begun(frame.origin);

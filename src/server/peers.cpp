@@ -129,12 +129,19 @@ void Peers::hang_up(Peer& peer) {
 }
 
 // A leader and its follower notice soon enough if they have the wrong process, so a copy that keeps calling
-// can't disturb them. An arbiter would not, since it relays nothing.
+// can't disturb them.
 void Peers::look_up_again(Instant now, ServerId id, Peer& peer) {
   if (now < peer.look_up_at) return;
   peer.look_up_at = peer.caller.connection ? now + kLookUpPeriod : kNever;
-  if (!peer.caller.connection || !peer.dialled_open || raft_.is_leader() || raft_.serving_leader() == id)
-    return;
+  if (!peer.caller.connection || !peer.dialled_open || raft_.is_leader() || raft_.leader() == id) return;
+  transport_.close(std::exchange(peer.dialled, {}));
+  peer.dialled_open = false;
+}
+
+void Peers::doubt(Instant now, ServerId id) {
+  Peer& peer = peers_[id];
+  if (now < next_doubt_ || !peer.dialled_open) return;
+  next_doubt_ = now + kCallerPatience;
   transport_.close(std::exchange(peer.dialled, {}));
   peer.dialled_open = false;
 }

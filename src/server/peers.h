@@ -26,6 +26,8 @@ class Peers {
   bool leads_to(wire::ConnectionId connection, ServerId id) const;
   void on_close(Instant now, wire::ConnectionId connection);
   void heard_from(ServerId id);
+  // Dials it again, if not too often, in case its name now leads to another process.
+  void doubt(Instant now, ServerId id);
   std::vector<wire::ServerAddress> unreached() const;  // Those to which no dialled connection is open.
   // Every hello names these, so a peer has them before any vote or entry of ours.
   void set_revoked(const std::set<std::string>& certificates);
@@ -73,6 +75,7 @@ class Peers {
   std::map<ServerId, Peer> peers_;
   std::vector<std::string> revoked_;
   uint64_t last_call_ = raft_.nonce().value;
+  Instant next_doubt_;
 };
 
 // The id in a certificate's name, or none.

@@ -1,0 +1,78 @@
+# Roles and sites
+
+## The problem
+
+In 0.7.0 every member was a voter, and none had a site. Losing the main site of two cost hours of copying, or a restore and new certificates for 300 machines. With servers at both, the lead
+could settle at the far one, where a save took 856 ms and not 361. Two voters at one site could also acknowledge a write that the other site never saw.
+IRIS, YottaDB, FoundationDB and CockroachDB all document a standby site.
+
+## Roles are wishes, and votes follow
+
+A move from three voters to three replicas is six changes of votes and a handover.
+
+| Option | |
+|---|---|
+| The tool makes each change | A tool that dies leaves half a move |
+| Joint consensus | One step, but every rule on [doubtful disks](doubtful-disks.md) reckons with single changes |
+| **One entry sets all the roles, and any leader changes the votes to match** | Chosen |
+
+On the way, a quorum needs both sites for some round trips. A link that breaks just then stops the cluster until it is back. Joint consensus has that moment too.
+
+## Two voters at one site, and one at another
+
+A majority can be at one site. So a commit needs a quorum *and* two sites, and so do an escrow's holders. Then what if the lone voter is away?
+
+| Option | |
+|---|---|
+| The leader goes on at one site after some seconds | A fire often cuts the link first. The writes since would be acknowledged and lost, just when the promise matters. |
+| Refuse the layout | Every cluster passes through it as it grows |
+| **Wait, until an operator makes that voter a replica** | Chosen. `larch init`, `member` and `status` all say so beforehand. |
+
+That order must take effect while nothing commits, perhaps under a new leader. And a lone voter that reboots must be vouched for, which took a commit. So the leader keeps two indexes:
+what a quorum has *agreed*, which is enough for Raft's own business, and what is committed.
+
+## The arbiter
+
+A server whose store is lost already voted, kept its log, and led only until a sound server had that log. An arbiter is such a server that never asks for a store.
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| Its place in the log | The roster file, written with the log | A store with only a bookmark. Taken for a real one, it would be an empty database that looks current. |
+| It alone has the newest entries | It wins, replicates and hands over. That adds 190 ms on real processes, and 300 simulated. | Voters pull from it before the vote: a second way of replicating |
+| How much log | All that two stores at two sites lack, until its disk is full | A fixed bound. Beyond it, a write would be on one machine. |
+
+Under 30,000 requests/s for 8 s, an arbiter's memory peaked at 50 MB, and a follower's at 85 to 153.
+
+An arbiter relays nothing. So a leader that it alone can reach keeps the lead, though agents can't use it. That is still open. Relaying as a last resort would end it, at the price of every agent's connection on the small machine.
+
+## What replicas cost
+
+No commit waits for one, but the leader sent each of them every entry at once. These are its TCP segments for each entry, under the clinic load at 30,000 requests/s, in two to five runs on a busy machine:
+
+| Members | Segments |
+|---|---|
+| Three voters | 3.0 to 3.3 |
+| And three replicas | 5.8 to 6.0 |
+| The same, with their entries gathered for 10 ms | 3.3 to 3.6 |
+
+The leader's CPU time was too noisy to compare. A replica is also left out of unanimous elections, or a power cut at the main site would wait for the standby, and its complaints can't move the lead.
+
+## The preferred site
+
+Other sites stand 150 ms later. Writes already wait about 560 ms for old cache leases, so losing the main site costs 600 ms in the simulator. A leader elsewhere hands back after a probation that doubles.
+The server that hands back counts the tries, since a preferred server that crashes each time would forget them.
+
+An heir first needed syncs under 250 ms, and room on its disk. Once, on an overloaded machine, no heir was ready for a minute. I could not reproduce that in 40 trials, but such a test refuses every move when all disks are slow. It is now relative to the others.
+
+## What the tests found
+
+| Found by | Fault | Fix |
+|---|---|---|
+| Seeds | The tries of a handover kept the lone voter of a site from being vouched for, and waited for it | No try begins while nothing can commit |
+| Seeds | Two stores were wiped, and the third was behind what the arbiters had dropped | They keep up to 1 GiB for any voter |
+| Seeds | A flawed store ran ahead with the arbiter, and dropped the log that the sound one needed | It keeps that log |
+| Seeds | A rebooted leader refused its data to the voter that had to vouch for it | A leader gives servers its data, verified or not |
+| Seeds | An arbiter kept a leader whose name had moved | It dials again when a voter polls it |
+| The rig | In a move that a split had held up, `larch status` said that the old site could be lost | It judges the present votes too |
+
+The first four were deadlocks. Three came from one wrong habit of thought: that whoever is in a quorum has a store.
