@@ -9,6 +9,7 @@
 #include "base/planted.h"
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/rewind/pages.h"
+#include "gtm/library/rewind/rivals.h"
 #include "gtm/library/rewind/settle.h"
 
 namespace larch::gtm::rewind {
@@ -36,13 +37,18 @@ bool is_routine(const void* symbol, const dl_find_object& library) {
   return std::string_view(bytes, size).find("GTM_CODE") != std::string_view::npos;
 }
 
+void before_foreign_call(Call& /*call*/) {
+  barrier("plugin");
+  note_foreign_call();
+}
+
 void* guarded(void* function) {
   if (guarded_functions.size() >= kMostFunctions) {
     forbid("it uses too many functions of other libraries");
     return function;
   }
   void*& guard = guarded_functions[function];
-  if (guard == nullptr) guard = detour(function, [](Call&) { barrier("plugin"); });
+  if (guard == nullptr) guard = detour(function, before_foreign_call);
   return guard;
 }
 
@@ -84,6 +90,7 @@ int close_library(void* handle) noexcept {
 
 void watch_libraries(const Interpreter& interpreter) {
   interpreter.engine().redirect("dlsym", look_up);
+  interpreter.engine().before("dlopen", before_foreign_call);  // It runs constructors.
   next_close = interpreter.engine().redirect("dlclose", close_library);
   interpreter.before(Operation::call_out, [](Call& call) {
     if (&call.return_address < call_out_slot && is_beneath_call_out()) return;

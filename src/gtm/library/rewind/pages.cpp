@@ -26,7 +26,10 @@ net::Descriptor open_page_map() {
 uint64_t address_of(Memory memory) { return reinterpret_cast<uintptr_t>(memory.data()); }
 
 void free_copies(Memory memory) {
-  expect(::madvise(memory.data(), memory.size(), MADV_DONTNEED) == 0, "madvise");
+  // A call-out may have locked some, such as those of a key. That advice needs Linux 5.18.
+  expect(::madvise(memory.data(), memory.size(), MADV_DONTNEED_LOCKED) == 0 ||
+             ::madvise(memory.data(), memory.size(), MADV_DONTNEED) == 0,
+         "madvise");
 }
 
 // Any kernel says of each page whether it is still the file's.

@@ -15,6 +15,7 @@
 #include "gtm/library/rewind/barriers.h"
 #include "gtm/library/rewind/heap.h"
 #include "gtm/library/rewind/libraries.h"
+#include "gtm/library/rewind/rivals.h"
 #include "gtm/library/rewind/segments.h"
 #include "gtm/library/rewind/settle.h"
 #include "gtm/library/rewind/watchdog.h"
@@ -137,7 +138,7 @@ std::string_view why_impossible() {
   if (is_beneath_call_out()) return "a call-out has called in to M";
   if (static_cast<size_t>(stack_end() - static_cast<uint8_t*>(__builtin_frame_address(0))) > kLargestStack)
     return "M is running on another stack, or a very deep one";
-  return {};
+  return find_rival(interpreter->engine());
 }
 
 bool has(Point point) { return at(point).exists.load(std::memory_order_relaxed); }

@@ -9,6 +9,7 @@
 #include "base/planted.h"
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/rewind/segments.h"
+#include "gtm/library/rewind/settle.h"
 
 namespace larch::gtm::rewind {
 namespace {
@@ -92,6 +93,8 @@ int close_stream(FILE* stream) {
 Hook barrier_unless(std::string_view import, bool (*passes)(Call&), auto* replacement) {
   return [=](Call& call) {
     if (!passes(call) || !has(Point::start)) return barrier(import);
+    // Like the time, a file is read before the run's instant, and a lock's holder may be changing it.
+    before_clock();
     if (replacement != nullptr) call.target = reinterpret_cast<void*>(replacement);
   };
 }

@@ -211,6 +211,12 @@ void open_watchdog() {
   engine->function<void(void*)>("gtm_cancel_timer")(&timer);
 }
 
+bool is_watchdog_blocked() {
+  sigset_t blocked;
+  ::pthread_sigmask(SIG_BLOCK, nullptr, &blocked);
+  return sigismember(&blocked, kBark) == 1;
+}
+
 void set_deadline(Instant when) {
   if (!has(Point::start)) return;
   deadline = when;

@@ -9,5 +9,6 @@ namespace larch::gtm::rewind {
 // `compiled` is where the engine puts M code.
 void prepare_watchdog(const Engine& engine, Memory compiled);
 void open_watchdog();  // Before the first checkpoint. Throws std::system_error.
+bool is_watchdog_blocked();
 
 }  // namespace larch::gtm::rewind

@@ -1,0 +1,99 @@
+"""Runs beside what no rewind covers: a call-out's own activity, and files that others change."""
+
+import re
+import subprocess
+
+import pytest
+
+from cluster import wait_for
+from test_gtm_deferred import outage
+
+CALL_OUTS = r'''
+#include <pthread.h>
+#include <signal.h>
+#include <sys/mman.h>
+#include <sys/time.h>
+#include <unistd.h>
+#include "gtmxc_types.h"
+static volatile long *in_engine, in_library, must_stop;
+static pthread_t other;
+static char* page;
+static sigset_t all;
+static void count(int signal) { ++*in_engine; ++in_library; }
+static void allow(int signal) { mprotect(page, 1, PROT_WRITE); }
+static void* work(void* unused) {
+  for (; !must_stop; usleep(100)) {
+    count(0);
+    if (page) mprotect(page, 1, PROT_NONE), *(volatile char*)page = 1;
+  }
+  return 0;
+}
+long prepare(int n) { return *(in_engine = gtm_malloc(8)) = 0; }
+long thread(int n) { return pthread_create(&other, 0, work, 0); }
+long faulting(int n) { /* As Java's threads do. */
+  page = mmap(0, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  signal(SIGSEGV, allow);
+  return thread(n);
+}
+long handler(int n) {
+  signal(SIGPROF, count);
+  return setitimer(ITIMER_PROF, &(struct itimerval){{0, 500}, {0, 500}}, 0);
+}
+long pin(int n) { return mlock(gtm_malloc(1 << 15), 1 << 15); }
+long mask(int n) {
+  sigfillset(&all);
+  return sigprocmask(SIG_BLOCK, &all, 0);
+}
+long lost(int n) {
+  must_stop = 1;
+  if (other) pthread_join(other, 0);
+  signal(SIGPROF, SIG_IGN);
+  signal(SIGSEGV, SIG_DFL);
+  sigprocmask(SIG_UNBLOCK, &all, 0);
+  return in_library - *in_engine;
+}
+'''
+
+
+@pytest.fixture
+def runs(make_directory, folder):
+    return make_directory("--runs", LARCH_RUN_LOG=str(folder / "log"))
+
+
+@pytest.fixture
+def other(make_directory):
+    return make_directory(agent=1).mumps()
+
+
+@pytest.mark.parametrize("act", ["thread", "faulting", "handler", "pin", "mask"])
+def test_what_a_call_out_leaves_behind_works_as_with_awaited_calls(runs, other, folder, act):
+    subprocess.run(["cc", "-xc", "-", "-shared", "-fPIC", "-o", "c.so", "-I", runs.environment["gtm_dist"]],
+                   input=CALL_OUTS, text=True, cwd=runs.folder, check=True)
+    (runs.folder / "c.xc").write_text("./c.so\n" + "".join(
+        f"{name}: gtm_long_t {name}() : SIGSAFE\n" for name in re.findall(r"(?m)^long (\w+)", CALL_OUTS)))
+    runs.environment["GTMXC_c"] = "c.xc"
+    other.run("lock +^L")
+    m = runs.mumps()
+    assert m.run(f"set ^A=0 write $&c.prepare(),$&c.{act}()") == "00"
+    assert m.run('for i=1:1:50 set ^A=i hang 0 lock +^L(i):0 xecute:i<9&$test "for  set x=1"') == ""
+    assert m.run("write $&c.lost(),^A,$data(x)") == "0500"
+    (folder / "log").write_text("")
+    wait_for(lambda: m.run("set ^A=0") == "" and "applied" in (folder / "log").read_text())
+
+
+@pytest.mark.parametrize("look", ["$$^part", '$piece($text(+1^part)," ",3)'])
+def test_a_locks_holder_reads_a_routine_as_the_last_one_left_it(cluster, runs, other, look):
+    def install(version):
+        (runs.folder / "part.m").write_text(f"part() quit {version}\n")
+        runs.tool("mumps", "part.m")
+
+    m = runs.mumps()
+    m.run("set ^A=0")
+    other.run("lock +^L")
+    install(1)
+    with outage(cluster):
+        m.start(f"set ^A=1 lock +^L write {look}")
+        assert not m.finished(within=0.5)
+        install(2)
+        other.run("lock -^L")
+    assert m.result() == "2"
