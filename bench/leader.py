@@ -25,9 +25,11 @@ Process = subprocess.Popen[bytes]
 
 
 def free_ports(count: int) -> list[int]:
-    with ExitStack() as probes:
-        return [probes.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
-                for _ in range(count)]
+    probes = [socket.create_server(("127.0.0.1", 0)) for _ in range(count)]
+    ports = [probe.getsockname()[1] for probe in probes]
+    for probe in probes:
+        probe.close()
+    return ports
 
 
 def nanoseconds_by_thread(pid: int) -> Counter[str]:

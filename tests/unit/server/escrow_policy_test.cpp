@@ -21,7 +21,7 @@ class EscrowPolicyTest : public testing::Test {
   }
 
  private:
-  const Options options_;
+  const Options options_{};
   Instant now_;
   Index last_;
   EscrowPolicy policy_{options_, now_};
