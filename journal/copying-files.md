@@ -55,6 +55,8 @@ once it is whole and synced, which also tells the next try not to read it again.
 | The same | 0.3 GB | 65, 58, 72 | 3.5, 6.7, 33 | 3.6, 5.0, 20 |
 
 The guess that a fifth of slack would keep the disk's queue short was wrong: a save's 23 commits still meet the bursts. So both rules apply, and speed gives way to the waits.
+With a load of 100 from other work on that disk and those cores, the source's rule cost more and gained nothing: 52 MB/s, against 122 and 247 without it, and 127 and 274 if a sync counts as slow only at 1.5 times the usual.
+That tolerance is the next thing to try on a quiet machine. We also suspected that the two rules ratchet each other down, but a model of both recovered.
 Through a loopback limited to 400 Mbit/s, on a busy machine, a copy took 75% of the link. There every message shares that link and waits behind chunks of 10 ms, and a light clinic's p99s rose by 1.7 to 3.6 times.
 
 **Backups** keep to their last source even when it leads, since a whole copy costs any server more than an increment costs the leader. They read every file that they kept, to find rot. Now each file has its turn once in 32 backups.
