@@ -89,6 +89,7 @@ bool planted(Bug bug) {
       "clock_ignores_locks",
       "clock_ignores_guesses",
       "clock_ignores_unlock_all",
+      "clock_ignores_overlap",
       "lock_past_claim",
   });
   static const char* const chosen = std::getenv("LARCH_PLANT");

@@ -84,6 +84,7 @@ enum class Bug {
   clock_ignores_locks,
   clock_ignores_guesses,
   clock_ignores_unlock_all,
+  clock_ignores_overlap,
   lock_past_claim,
 };
 

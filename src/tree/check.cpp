@@ -68,6 +68,8 @@ void check_claim(const Claim& claim) {
   if (claim.hold < 0ms || claim.hold > kLongestClaim) throw_invalid("a claim can't be held for that long");
   check_limit("the claim", claim.locks.size(), "lock names", kMaxClaimedLocks);
   for (const ClaimedLock& lock : claim.locks) check_lock_name(lock.name);
+  check_limit("the claim", claim.forecasts.size(), "forecasts", kMaxForecasts);
+  for (const Forecast& forecast : claim.forecasts) check_node(forecast.key.bytes);
   ReadList::unpack(claim.questions, kMaxClaimedReads);
 }
 

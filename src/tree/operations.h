@@ -7,6 +7,7 @@
 
 #include "base/id.h"
 #include "base/time.h"
+#include "tree/forecast.h"
 #include "tree/key.h"
 #include "tree/nodes.h"
 #include "tree/provenance.h"
@@ -92,8 +93,9 @@ inline constexpr Duration kLongestClaim = 1500ms;
 struct ClaimedLock {
   Key name;
   bool is_shared = false;
-  bool waits = true;  // Else its holder is no reason to put off the turn.
-  LARCH_OPEN_FIELDS(name, is_shared, waits)
+  bool waits = true;      // Else its holder is no reason to put off the turn.
+  bool is_brief = false;  // Its commit is expected to free it again.
+  LARCH_OPEN_FIELDS(name, is_shared, waits, is_brief)
 };
 
 // Waits for a transaction's turn, and then keeps other sessions from writing in `reads` until this one
@@ -106,7 +108,13 @@ struct Claim {
   Duration hold{};
   bool takes_uncommitted = false;  // They may be answered from writes that are logged, but may yet be lost.
   std::vector<ClaimedLock> locks;  // The turn waits briefly for their holders, and keeps them free.
-  LARCH_OPEN_FIELDS(reads, writes, questions, hold, takes_uncommitted, locks)
+
+  // A run's turn may overlap those of other runs, if it reads none of their `writes`.
+  bool is_of_run = false;
+  bool starts_early = false;        // It may overlap earlier turns, and not only later ones.
+  std::vector<Forecast> forecasts;  // Further nodes that it reads and writes.
+  LARCH_OPEN_FIELDS(reads, writes, questions, hold, takes_uncommitted, locks, is_of_run, starts_early,
+                    forecasts)
 };
 
 // A run's read. If the agent's cache can't answer it, a stale copy may, with `provenance.is_guess`.

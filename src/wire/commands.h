@@ -93,7 +93,7 @@ struct BriefLock {
 using LockStep = std::variant<Lock, Unlock, UnlockAll, BriefLock>;
 // The `number` of a conflict whose `key` is a lock's name.
 inline constexpr uint64_t kLockIsTaken = 1;
-inline constexpr uint64_t kLockWasFreed = 2;  // See Commit::unfreed.
+inline constexpr uint64_t kLockWasFreed = 2;  // See ClockTest.
 inline constexpr size_t kMostFreedSpans = 16;
 
 // Why the leader has turned a request down. `too_slow` is for conditions, and is told as `limit`.
@@ -104,6 +104,18 @@ struct Refusal {
   Cause cause = Cause::written;
   Key key;  // Where the write began. Not always a well-formed key.
   LARCH_OPEN_FIELDS(cause, key)
+};
+
+// What a run had assumed when it read the clock, each dated by a point that came before that reading.
+struct ClockTest {
+  ReadSpans unfreed;    // Lock names that no other session may have freed since.
+  ReadSpans unwritten;  // What it had guessed.
+  // Runs whose turns overlap compare these instead, which are times since 1970 as their programs saw them.
+  Duration first_reading{};  // Of those that came after an assumption.
+  Duration last_reading{};   // Of those that came before a write or an unlock.
+  LARCH_OPEN_FIELDS(unfreed, unwritten, first_reading, last_reading)
+
+  bool is_trivial() const { return unfreed.empty() && unwritten.empty(); }
 };
 
 // A transaction, which applies at one instant or not at all; docs/transactions.md has the rules. It fails as
@@ -126,9 +138,8 @@ struct Commit {
 
   std::optional<Refusal> refusal;  // From the leader, in place of all the rest.
 
-  // Lock names that no other session may have freed since their dates. The leader takes them out if so.
-  ReadSpans unfreed;
-  LARCH_OPEN_FIELDS(conditions, updates, locks, reads, proof, guesses, parts, cover, refusal, unfreed)
+  ClockTest clock;  // The leader takes it out if it holds.
+  LARCH_OPEN_FIELDS(conditions, updates, locks, reads, proof, guesses, parts, cover, refusal, clock)
 };
 // Changes nothing by itself. The updates are kept for a Commit that comes right after the last part.
 struct CommitPart {

@@ -10,7 +10,7 @@ namespace {
 
 // A replay can test its reads only by their proof, and can't tell who has freed a lock.
 std::optional<size_t> steps_in(const Commit& commit) {
-  if (commit.parts > 0 || commit.refusal || !commit.unfreed.empty() ||
+  if (commit.parts > 0 || commit.refusal || !commit.clock.is_trivial() ||
       (!commit.reads.empty() && commit.proof.empty()))
     return std::nullopt;
   size_t steps = commit.guesses.size() + commit.conditions.size() + commit.updates.size();

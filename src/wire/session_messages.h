@@ -163,7 +163,8 @@ struct Claimed {
   std::vector<uint32_t> uncommitted;  // The positions of those that are only guesses.
   std::vector<Key> taken;             // The claim's locks that it has stopped waiting for.
   LogPoint logged;                    // The leader's last input when the turn began.
-  LARCH_OPEN_FIELDS(answers, uncommitted, taken, logged)
+  bool is_early = false;              // It overlaps an earlier turn.
+  LARCH_OPEN_FIELDS(answers, uncommitted, taken, logged, is_early)
 };
 
 // Permits one renewal of each session. The Pong says that it has been committed.

@@ -66,7 +66,8 @@ LEFT_TO_THE_SIMULATOR += ["commit_at_one_site", "keep_at_one_site", "arbiter_dro
 LEFT_TO_THE_SIMULATOR += ["forget_window", "keeper_ignores_reads", "commit_past_holder"]
 # Each needs one exact order of a run and a lock call.
 LEFT_TO_THE_SIMULATOR += ["relock_past_waiter", "unlock_though_refused", "swallow_warning", "lock_past_claim",
-                          "clock_ignores_locks", "clock_ignores_guesses", "clock_ignores_unlock_all"]
+                          "clock_ignores_locks", "clock_ignores_guesses", "clock_ignores_unlock_all",
+                          "clock_ignores_overlap"]
 LEFT_TO_TRANSACTIONS = {  # Each with the faults that bring it out.
     "restamp_recalled": [], "stamp_answer_late": [], "judge_before_recalls": [], "ignore_removals": [],
     "trust_guesses": [], "write_past_claim": [], "trust_other_term": ["transfer"],

@@ -33,12 +33,17 @@ struct Observation {
   Read read;
   Result answer;
 };
+struct Reading {
+  Time when;
+  Time seen;  // Rounded down.
+};
 // What a Commit stands for, beyond what the log has of it.
 struct Attempt {
   std::vector<Observation> observed;
   std::vector<Update> updates;  // With those of its parts.
   // Of a run: all that its program did, with its readings of the clock.
-  std::vector<std::variant<Observation, Command, Time>> calls;
+  std::vector<std::variant<Observation, Command, Reading>> calls;
+  Time began{};
 };
 
 // What one session's caller has asked and been told.

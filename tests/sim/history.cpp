@@ -58,7 +58,7 @@ std::string identity_of(Command command) {
   if (auto* commit = std::get_if<Commit>(&command)) {
     commit->reads = {};
     commit->proof = {};
-    commit->unfreed = {};
+    commit->clock = {};
     commit->locks = {};
   }
   return codec::encode(command);
@@ -340,7 +340,7 @@ void History::replay_run(const Diary& diary, const Attempt& attempt, const Model
       if (MapReader reader(tree); evaluate(reader, read) == seen->answer) continue;
       timeline_.fail("not serial: a run of session #{} committed, though {} does not give {}", diary.number,
                      describe(seen->read), describe(seen->answer));
-    } else if (const auto* reading = std::get_if<Time>(&call)) {
+    } else if (const auto* reading = std::get_if<Reading>(&call)) {
       for (const Hold& hold : locked) grants_.check_clock(diary, hold, *reading);
     } else if (const auto* lock = std::get_if<Lock>(&std::get<Command>(call))) {
       grants_.check_assumed(diary, *lock);
@@ -349,6 +349,7 @@ void History::replay_run(const Diary& diary, const Attempt& attempt, const Model
       apply(tree, std::get<Command>(call));
     }
   }
+  grants_.on_run(diary, attempt);
   if (tree != after) timeline_.fail("a run of session #{} wrote otherwise than its program", diary.number);
 }
 

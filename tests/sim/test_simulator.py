@@ -78,6 +78,7 @@ STORIES = {
     "clock_ignores_locks": ("TimeRisesUnderALockPastAnUnlock/", "time ran backwards"),
     "clock_ignores_unlock_all": ("TimeRisesUnderALockPastAClose", "time ran backwards"),
     "clock_ignores_guesses": ("TheClockIsNotReadBeforeAGuessHasComeTrue", "before its guess was true"),
+    "clock_ignores_overlap": ("TimeRisesThoughTurnsOverlap", "time ran backwards"),
     "lock_past_claim": ("AClaimDelaysALockCallWithNoTimeoutButNeverFailsIt", "a lock call passed a claim"),
     "use_ended_lease": ("AnAgentThatIsRecalledOftenEndsItsLease", "stale or wrong read"),
 }

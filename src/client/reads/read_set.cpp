@@ -38,7 +38,8 @@ void ReadSet::add(const Read& read, const Result& answer) {
     if (try_.answer_bytes <= kMaxProvenBytes) try_.hash = Proof::hash_after(try_.hash, answer);
   }
   if (provenance.is_guess) return add_guess(read, answer);
-  note_term(provenance.as_of.term);
+  if (!try_.term) try_.term = provenance.as_of.term;
+  try_.spans_terms |= provenance.as_of.term != try_.term;
   if (copy != 0) ++try_.from_copies;
   const InputNumber as_of = provenance.as_of.term == try_.claimed.term
                                 ? std::max(provenance.as_of.input, try_.claimed.input)
@@ -46,11 +47,6 @@ void ReadSet::add(const Read& read, const Result& answer) {
   Seen seen = seen_by(read, answer);
   try_.keys.add(std::move(seen.keys), as_of, copy);
   try_.occupied.add(std::move(seen.occupied), as_of, copy);
-}
-
-void ReadSet::note_term(Term term) {
-  if (!try_.term) try_.term = term;
-  try_.spans_terms |= term != try_.term;
 }
 
 void ReadSet::add_guess(const Read& read, const Result& answer) {
@@ -64,14 +60,6 @@ void ReadSet::add_guess(const Read& read, const Result& answer) {
   try_.seen_by_guesses.push_back(seen_by(read, answer));
   // Asking again would take time, and a second answer could only differ if the try is lost.
   try_.guessed.emplace(codec::encode(read), answer);
-}
-
-void ReadSet::date_guess(size_t position, LogPoint since) {
-  note_term(since.term);
-  try_.has_dated_guess = true;
-  Seen seen = try_.seen_by_guesses.at(position);
-  try_.keys.add(std::move(seen.keys), since.input, 0);
-  try_.occupied.add(std::move(seen.occupied), since.input, 0);
 }
 
 void ReadSet::on_lock(const Lock& lock) {
@@ -128,7 +116,7 @@ void ReadSet::describe(Commit& commit, Restamp restamp) {
                                  {try_.keys.within(kMostReadSpans), try_.occupied.within(kMostReadSpans)});
   commit.guesses = try_.guesses;
   const ReadList& reads = try_.first_reads;
-  const bool is_provable = !commit.reads.empty() && !try_.has_dated_guess && reads.size() == try_.count &&
+  const bool is_provable = !commit.reads.empty() && reads.size() == try_.count &&
                            reads.packed().size() <= kMaxProofBytes && try_.answer_bytes <= kMaxProvenBytes;
   commit.proof = is_provable ? Proof{reads.packed(), try_.hash} : Proof{};
 }

@@ -29,8 +29,7 @@ class ReadSet {
   // Then the reads must be checked before the program is shown any outcome, even a rollback.
   bool saw_uncommitted() const { return !try_.guesses.empty(); }
   const std::vector<Condition>& guesses() const { return try_.guesses; }
-  // That guess must also have been true ever since that point, which no proof can show.
-  void date_guess(size_t position, LogPoint since);
+  const Seen& seen_by_guess(size_t position) const { return try_.seen_by_guesses.at(position); }
   bool can_be_checked() const { return !try_.has_guessed_page; }
   // Whether each answer was true when it was given.
   bool are_plain() const {
@@ -72,7 +71,6 @@ class ReadSet {
     std::vector<Seen> seen_by_guesses;
     std::vector<ClaimedLock> locks;
     std::vector<Key> taken;
-    bool has_dated_guess = false;
     bool has_guessed_page = false;
     ReadList first_reads;
     std::vector<uint16_t> their_copies;
@@ -83,7 +81,6 @@ class ReadSet {
   };
 
   uint32_t number_of(const CopyId& copy);
-  void note_term(Term term);
   void add_guess(const Read& read, const Result& answer);
   std::string questions_for(const std::vector<Span>& writes, const std::vector<bool>& is_cached) const;
 

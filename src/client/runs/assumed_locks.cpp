@@ -51,8 +51,14 @@ bool AssumedLocks::keeps_any() const {
   return std::ranges::find(steps_, Kind::kept, &Step::kind) != steps_.end();
 }
 
-bool AssumedLocks::frees_earlier() const {
-  return std::ranges::any_of(steps_, [](const Step& step) { return step.kind >= Kind::unlock; });
+bool AssumedLocks::keeps(const Key& name) const {
+  return std::ranges::any_of(steps_,
+                             [&](const Step& step) { return step.kind == Kind::kept && step.name == name; });
+}
+
+bool AssumedLocks::frees_earlier(const Key& name) const {
+  return std::ranges::any_of(
+      steps_, [&](const Step& step) { return step.kind >= Kind::unlock && overlap(step.name, name); });
 }
 
 std::vector<LockStep> AssumedLocks::steps() const {

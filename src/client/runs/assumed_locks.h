@@ -6,6 +6,8 @@
 
 namespace larch::client {
 
+inline bool overlap(const Key& one, const Key& other) { return one.contains(other) || other.contains(one); }
+
 // The lock calls of one try, as the fewest steps that test the same names and leave the same counts.
 class AssumedLocks {
  public:
@@ -16,7 +18,8 @@ class AssumedLocks {
 
   bool empty() const { return steps_.empty(); }
   bool keeps_any() const;
-  bool frees_earlier() const;  // Whether it unlocks anything that it didn't lock.
+  bool keeps(const Key& name) const;
+  bool frees_earlier(const Key& name) const;  // Whether it may free an overlapping lock from before the run.
   std::vector<LockStep> steps() const;
 
  private:

@@ -1,21 +1,37 @@
 #include "client/runs/clock_readings.h"
 
-#include "base/planted.h"
+#include <utility>
 
 namespace larch::client {
 
-void ClockReadings::date(std::span<const ClaimedLock> locks, ReadSet& reads, LogPoint before) {
+void ClockReadings::date(const ReadSet& reads, LogPoint before) {
   if (!term_) term_ = before.term;
   can_be_checked_ &= before && before.term == term_;
-  for (; locks_dated_ < locks.size(); ++locks_dated_)
-    names_.add(Span::subtree(locks[locks_dated_].name), before.input, 0);
+  for (; locks_dated_ < reads.locks().size(); ++locks_dated_)
+    names_.add(Span::subtree(reads.locks()[locks_dated_].name), before.input, 0);
   for (; guesses_dated_ < reads.guesses().size(); ++guesses_dated_) {
-    if (!planted(Bug::clock_ignores_guesses)) reads.date_guess(guesses_dated_, before);
+    Seen seen = reads.seen_by_guess(guesses_dated_);
+    keys_.add(std::move(seen.keys), before.input, 0);
+    occupied_.add(std::move(seen.occupied), before.input, 0);
   }
 }
 
-void ClockReadings::describe(Commit& commit) const {
-  if (locks_dated_ > 0) commit.unfreed = ReadSpans::pack(term_, {names_.within(kMostReadSpans)});
+void ClockReadings::before_reading(Duration wall_clock, Duration resolution) {
+  if (locks_dated_ + guesses_dated_ > 0) first_ = std::min(first_, wall_clock - wall_clock % resolution);
+  unused_resolution_ = std::min(unused_resolution_.value_or(resolution), resolution);
+}
+
+void ClockReadings::on_use(Duration wall_clock) {
+  last_ = std::max(last_, wall_clock - wall_clock % std::exchange(unused_resolution_, {}).value());
+}
+
+ClockTest ClockReadings::test() const {
+  ClockTest test{.last_reading = last_};
+  if (locks_dated_ > 0) test.unfreed = ReadSpans::pack(term_, {names_.within(kMostReadSpans)});
+  if (guesses_dated_ > 0)
+    test.unwritten = ReadSpans::pack(term_, {keys_.within(kMostReadSpans), occupied_.within(kMostReadSpans)});
+  if (!test.is_trivial()) test.first_reading = first_;
+  return test;
 }
 
 }  // namespace larch::client

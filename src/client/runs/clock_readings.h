@@ -1,24 +1,25 @@
 #pragma once
 
-#include <span>
-
 #include "client/reads/read_set.h"
 
 namespace larch::client {
 
 // A run reads the clock before its instant. So what it had assumed by then must have been true by then, or it
-// could store an earlier time than its lock's last holder did. The leader checks that nobody has freed those
-// locks, or written what was guessed, since a point in the log that came before the reading.
+// could store an earlier time than its lock's last holder did. See ClockTest.
 class ClockReadings {
  public:
-  // Each takes all that the try has assumed so far.
-  bool has_news(size_t locks, const ReadSet& reads) const {
-    return locks > locks_dated_ || reads.guesses().size() > guesses_dated_;
+  // `reads` has all that the try has assumed so far.
+  bool has_news(const ReadSet& reads) const {
+    return reads.locks().size() > locks_dated_ || reads.guesses().size() > guesses_dated_;
   }
-  void date(std::span<const ClaimedLock> locks, ReadSet& reads, LogPoint before);
+  void date(const ReadSet& reads, LogPoint before);
+  void before_reading(Duration wall_clock, Duration resolution);
+  // For the first write or unlock after a reading.
+  bool has_unused_reading() const { return unused_resolution_.has_value(); }
+  void on_use(Duration wall_clock);
 
   bool can_be_checked() const { return can_be_checked_; }
-  void describe(Commit& commit) const;
+  ClockTest test() const;
 
  private:
   size_t locks_dated_ = 0;
@@ -26,6 +27,11 @@ class ClockReadings {
   Term term_;
   bool can_be_checked_ = true;
   DatedReads names_;
+  DatedReads keys_;
+  DatedReads occupied_;
+  std::optional<Duration> unused_resolution_;  // The finest.
+  Duration first_ = Duration::max();
+  Duration last_{};
 };
 
 }  // namespace larch::client

@@ -44,7 +44,12 @@ Result Guessing::answer_miss(const Read& read, int lost_tries) {
     if (std::optional<Result> known = answer_if_new(read, *candidate)) return *std::move(known);
   }
   Result answer = ask_agent(read, lost_tries);
-  if (candidate && !candidate->is_likely && answer == Result{}) new_records_.on_empty(*candidate);
+  // Any record may lack some node, but few lack their first.
+  const auto shows_empty = [&](const Key& root) {
+    const std::string_view scope = scope_of(read);
+    return answer == Result{} && (scope == root.bytes || scope == root.child(0).bytes);
+  };
+  if (candidate && !candidate->is_likely && shows_empty(candidate->root)) new_records_.on_empty(*candidate);
   return answer;
 }
 
@@ -70,6 +75,8 @@ std::optional<Result> Guessing::answer_if_new(const Read& read, const NewRecords
   Result found = brought != nullptr ? *brought : source_.read(Guess{.read = whole, .expects_nothing = true});
   if (!found.ok()) return found;
   if (found.number != 0) {
+    // A stale header would have given another number this time.
+    if (std::ranges::count(last_assumed_empty_, whole.key) > 0) new_records_.on_mistake(whole.key);
     new_records_.on_taken(whole.key);
     return asks_the_same ? std::optional(std::move(found)) : std::nullopt;
   }
@@ -104,36 +111,30 @@ void Guessing::begin_try() {
 
 void Guessing::on_lost(const Key& changed) {
   lost_guesses_ = transaction_.reads().guesses();
-  lost_for_ = changed;
+  last_assumed_empty_ = assumed_empty_;
   if (!changed.empty()) changing_.raise(name_of(Get{changed}), kDoubtAfterMistake);
 }
 
 void Guessing::on_claimed() {
-  // A header that was read, and not guessed, can be stale too.
-  bool was_misled = !lost_for_.empty() && std::ranges::count(assumed_empty_, lost_for_) == 0;
   for (const Condition& guess : std::exchange(lost_guesses_, {})) {
     const Read question = question_of(guess);
     const Result* truth = transaction_.reads().brought(question);
-    if (truth == nullptr) continue;
+    const auto holds_it = [&](const Key& root) { return root.contains(guess.key); };
+    if (truth == nullptr || std::ranges::any_of(last_assumed_empty_, holds_it)) continue;
     if (is_met(guess, *truth)) {
       changing_.lessen(name_of(question));
-      continue;
-    }
-    const auto root =
-        std::ranges::find_if(assumed_empty_, [&](const Key& each) { return each.contains(guess.key); });
-    if (root == assumed_empty_.end()) {
+    } else {
       changing_.raise(name_of(question), kDoubtAfterMistake);
-    } else if (!was_misled) {  // A stale header gives the number of a record that is no longer new.
-      new_records_.on_mistake(*root);
     }
-    was_misled = true;
   }
+  new_records_.forget_values();
 }
 
 void Guessing::on_applied(bool only_read) {
   if (only_read && most_guesses_ < kGuessesThatPayForRun && !first_question_.empty())
     fruitless_.raise(first_question_, kPlainReadsAfterFruitlessRun);
   first_question_.clear();
+  last_assumed_empty_.clear();
   most_guesses_ = 0;
   new_records_.forget_numbers();
 }

@@ -38,8 +38,8 @@ class Guessing {
   Doubts fruitless_;  // Those that began a run which would have been quicker as plain reads.
   std::string first_question_;
   std::vector<Condition> lost_guesses_;
-  Key lost_for_;
-  std::vector<Key> assumed_empty_;  // By this try, or until its claim is answered by the last.
+  std::vector<Key> last_assumed_empty_;
+  std::vector<Key> assumed_empty_;  // By this try.
   size_t hidden_ = 0;               // Of those.
   size_t guessed_bytes_ = 0;
   size_t most_guesses_ = 0;  // In one try of this run.

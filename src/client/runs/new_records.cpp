@@ -8,7 +8,8 @@
 namespace larch::client {
 namespace {
 
-constexpr size_t kLongestSource = 128;
+// A shorter number could be anywhere by chance, so it counts only beside the node that gave it.
+constexpr size_t kDigitsOfRareNumber = 3;
 constexpr size_t kMostNumbers = 32;
 constexpr size_t kMostPlaces = 1024;
 constexpr int kDistrustAfterMistake = 4;
@@ -36,22 +37,31 @@ std::string file_of(const Key& counter) {
 
 }  // namespace
 
-void NewRecords::remember(std::string_view key, std::string_view text) {
-  if (text.size() > kLongestSource) return;
-  Source& source = sources_.at(next_source_++ % sources_.size());
+void NewRecords::remember(std::string_view key, std::string_view text, const Provenance& provenance) {
+  if (text.size() > kLongestForecastValue) return;
+  const size_t half = provenance.copy ? 1 : 0;
+  Source& source = sources_.at((2 * remembered_.at(half)++ + half) % sources_.size());
   source.key = key;
   source.text = text;
+  source.is_stored = provenance.as_of || provenance.is_guess;
+}
+
+std::optional<std::string_view> NewRecords::stored_in(const Key& key) const {
+  for (const Source& source : sources_) {
+    if (source.is_stored && source.key == key.bytes) return source.text;
+  }
+  return std::nullopt;
 }
 
 void NewRecords::on_answer(const Read& read, const Result& answer) {
   if (const auto* get = std::get_if<Get>(&read); get != nullptr && answer.value) {
-    remember(get->key.bytes, *answer.value);
+    remember(get->key.bytes, *answer.value, answer.provenance);
   } else if (const auto* order = std::get_if<Order>(&read); order != nullptr && order->reverse) {
     if (!answer.key.empty()) on_taken(answer.key);
   }
 }
 
-void NewRecords::on_taken(const Key& root) { remember(root.bytes, root.last_subscript()); }
+void NewRecords::on_taken(const Key& root) { remember(root.bytes, root.last_subscript(), {}); }
 
 void NewRecords::on_sum(const Key& counter, std::string_view sum) {
   NewNumber number{.file = file_of(counter)};
@@ -66,9 +76,15 @@ std::optional<NewRecords::Candidate> NewRecords::candidate_in(std::string_view k
     const std::string_view encoded = subscript::take(rest);
     const std::string before = number_before(encoded);
     if (before.empty()) continue;
+    const std::string_view subtree = key.substr(0, key.size() - rest.size());
+    const auto is_inside = [&](const Source& source) {
+      return source.is_stored && source.key.starts_with(subtree);
+    };
+    if (std::ranges::any_of(sources_, is_inside)) continue;
     bool is_new = false;
     bool is_near = false;
     const auto note = [&](std::string_view file) {
+      if (parent != file && before.size() < kDigitsOfRareNumber) return;
       is_new = true;
       is_near |= parent.starts_with(file);
     };
@@ -79,7 +95,7 @@ std::optional<NewRecords::Candidate> NewRecords::candidate_in(std::string_view k
       if (has_number(source.text, before)) note(file_of({source.key}));
     }
     if (!is_new) continue;
-    Key root{std::string(key.substr(0, key.size() - rest.size()))};
+    Key root{std::string(subtree)};
     const bool is_likely = distrust_of(root, is_near) == 0;
     return Candidate{std::move(root), is_likely, is_near};
   }
@@ -115,17 +131,30 @@ void NewRecords::add_number(NewNumber number) {
 
 void NewRecords::on_mistake(const Key& root) { set_distrust(root, kDistrustAfterMistake); }
 
-bool NewRecords::has_new_number(const Key& key) const {
-  std::string_view rest = key.bytes;
+bool NewRecords::has_new_number(std::string_view key) const {
+  std::string_view rest = key;
   for (subscript::take(rest); !rest.empty();) {
-    if (std::ranges::count(numbers_, subscript::take(rest), &NewNumber::subscript) > 0) return true;
+    const std::string_view parent = key.substr(0, key.size() - rest.size());
+    const std::string_view encoded = subscript::take(rest);
+    for (const NewNumber& number : numbers_) {
+      if (number.subscript == encoded &&
+          (parent.starts_with(number.file) || subscript::decode(encoded).size() >= kDigitsOfRareNumber))
+        return true;
+    }
   }
   return false;
 }
 
 void NewRecords::forget_numbers() {
   numbers_.clear();
-  for (Source& source : sources_) source.text.clear();
+  forget_values();
+}
+
+void NewRecords::forget_values() {
+  for (Source& source : sources_) {
+    source.text.clear();
+    source.is_stored = false;
+  }
 }
 
 }  // namespace larch::client

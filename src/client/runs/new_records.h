@@ -20,32 +20,36 @@ class NewRecords {
     bool is_near = false;    // The number came from the same file.
   };
 
-  void on_answer(const Read& read, const Result& answer);  // For every read, so it only copies.
+  void on_answer(const Read& read, const Result& answer);           // For every read, so it only copies.
+  std::optional<std::string_view> stored_in(const Key& key) const;  // If one of the last reads found that.
   void on_sum(const Key& counter, std::string_view sum);
   std::optional<Candidate> candidate_in(std::string_view key) const;
   void on_empty(const Candidate& candidate);  // As assumed, or as found.
   void on_taken(const Key& root);             // The program may go on to the next number.
   void on_mistake(const Key& root);
-  bool has_new_number(const Key& key) const;  // One whose record on_empty() has seen.
-  void forget_numbers();
+  bool has_new_number(std::string_view key) const;  // One whose record on_empty() has seen.
+  void forget_values();
+  void forget_numbers();  // And those values.
 
  private:
   struct Source {
     std::string key;
     std::string text;
+    bool is_stored = false;
   };
   struct NewNumber {
     std::string subscript;  // Encoded.
     std::string file;
   };
 
-  void remember(std::string_view key, std::string_view text);
+  void remember(std::string_view key, std::string_view text, const Provenance& provenance);
   void add_number(NewNumber number);
   void set_distrust(const Key& root, int count);
   int distrust_of(const Key& root, bool is_near) const;
 
-  std::array<Source, 8> sources_;
-  size_t next_source_ = 0;
+  // Half are for cached answers, since a dictionary's would soon push a header out.
+  std::array<Source, 16> sources_;
+  std::array<size_t, 2> remembered_{};
   std::vector<NewNumber> numbers_;
   std::map<std::pair<std::string, size_t>, int> distrust_;  // By global and depth.
 };

@@ -4,8 +4,10 @@
 #include <utility>
 
 #include "base/check.h"
-#include "client/runs/assumed_locks.h"
+#include "cache/lookup.h"
+#include "client/runs/busy_locks.h"
 #include "client/runs/clock_readings.h"
+#include "client/runs/forecasts.h"
 #include "client/runs/guessing.h"
 
 namespace larch {
@@ -19,10 +21,8 @@ constexpr Duration kGraceUnderLock = 5ms;
 // Short of what would travel in parts.
 constexpr size_t kMostUpdates = kMaxAtomicSteps * 3 / 4;
 constexpr size_t kMostBytes = kMaxAtomicBytes / 4;
-constexpr int kClaimsAfterBusyLock = 16;
-constexpr int kWaitsAfterTakenLock = 2;
-
-bool overlap(const Key& one, const Key& other) { return one.contains(other) || other.contains(one); }
+constexpr size_t kRepeatsOfPoll = 256;
+constexpr int kTurnsAloneAfterEarlyLosses = 8;
 
 bool ends_session(Status status) {
   return status == Status::expired || status == Status::unknown_session || status == Status::outcome_unknown;
@@ -39,6 +39,9 @@ struct Run::State {
     Instant due;
     Instant ended;
     Key busy_lock;
+    std::vector<Forecast> forecasts;  // Once it has ended.
+    std::string last_read;
+    size_t repeats = 0;
     std::optional<Increment> last;
     bool has_sent_last = false;
   };
@@ -47,8 +50,7 @@ struct Run::State {
     int lost = 0;
     bool has_turn = false;
     LogPoint turn_began;
-    std::vector<Key> refused;  // Locks for which a commit has failed.
-    std::vector<Key> taken;    // Those that the next try must await.
+    bool is_early = false;  // Its turn overlaps an earlier one.
   };
 
   explicit State(RunSource& from) : source(from) {}
@@ -64,11 +66,14 @@ struct Run::State {
     return [this](const Provenance& provenance) { return source.restamp(provenance); };
   }
   void begin_try();
-  void note_size();
+  void note_change();
+  void note_set(const Set& set);
   bool is_probably_lost() const;
   Next commit();
   Next on_applied(Result verdict);
   Next lose(Result cause);
+  void note_repeat(const Read& read);
+  Claim claim_for_next_try();
   bool blame_lock(const Result& cause);
   std::vector<ClaimedLock> locks_to_claim();
   Next close(Step step, Result result);
@@ -76,8 +81,10 @@ struct Run::State {
   RunSource& source;
   Transaction transaction;
   client::Guessing guessing{source, transaction};
-  client::Doubts busy_locks;   // A run that takes one of these had better claim first.
-  client::Doubts taken_locks;  // And these had better be awaited.
+  client::BusyLocks busy_locks;
+  client::Forecasts forecasts;
+  int early_losses = 0;  // In a row. One may be another run's fault.
+  int turns_alone = 0;
   Duration quickest_commit = Duration::max();
   Stage stage = Stage::closed;
   Try now;
@@ -89,12 +96,31 @@ void Run::State::begin_try() {
   now = {.began = source.now()};
   now.due = now.began + kLongestRun;
   guessing.begin_try();
+  forecasts.start_over();
 }
 
-void Run::State::note_size() {
+void Run::State::note_change() {
+  if (now.clock.has_unused_reading()) now.clock.on_use(source.wall_clock());
   const client::Writes& writes = transaction.writes();
   if (writes.count() >= kMostUpdates || writes.bytes() >= kMostBytes)
     now.due = std::min(now.due, source.now());
+}
+
+void Run::State::note_set(const Set& set) {
+  std::optional<std::string_view> stored = guessing.new_records().stored_in(set.key);
+  if (const Result* known = transaction.reads().brought(Get{set.key})) stored = known->value;
+  forecasts.on_set(set, stored);
+}
+
+// A program that polls may be waiting for somebody who waits for its writes.
+void Run::State::note_repeat(const Read& read) {
+  const std::string_view key = cache::nearby_start(read);
+  if (key.empty() || key != now.last_read) {
+    now.last_read = key;
+    now.repeats = 0;
+  } else if (++now.repeats == kRepeatsOfPoll) {
+    now.due = std::min(now.due, source.now());
+  }
 }
 
 bool Run::State::is_probably_lost() const {
@@ -108,7 +134,7 @@ Run::Next Run::State::commit() {
     return on_applied({});
   Commit commit{.updates = transaction.writes().updates(), .locks = now.locks.steps()};
   transaction.reads().describe(commit, restamp());
-  now.clock.describe(commit);
+  commit.clock = now.clock.test();
   // A commit in parts gives no sums.
   if (now.last) commit.updates.emplace_back(*now.last);
   now.has_sent_last = now.last && !needs_parts(commit.updates);
@@ -127,6 +153,7 @@ Run::Next Run::State::commit() {
 
 Run::Next Run::State::on_applied(Result verdict) {
   if (stage != Stage::incrementing) {
+    if (tries.is_early) early_losses = 0;
     guessing.on_applied(!transaction.has_writes() && now.locks.empty());
     if (!now.last) return close(Step::go_on, {});
     if (!now.has_sent_last) {
@@ -141,16 +168,17 @@ Run::Next Run::State::on_applied(Result verdict) {
 
 // False if it is none that the program asked for, but one that had lost its cover.
 bool Run::State::blame_lock(const Result& cause) {
-  bool is_known = false;
+  bool is_known = cause.number == kLockWasFreed;
   for (const ClaimedLock& lock : transaction.reads().locks()) {
-    if (!overlap(lock.name, cause.key)) continue;
+    if (cause.number == kLockIsTaken ? lock.name != cause.key : !client::overlap(lock.name, cause.key))
+      continue;
     is_known = true;
-    busy_locks.raise(lock.name.bytes, kClaimsAfterBusyLock);
+    if (cause.number == kLockIsTaken) {
+      busy_locks.on_refused(lock, now.locks, guessing.new_records().has_new_number(lock.name.bytes));
+    } else {
+      busy_locks.on_freed_meanwhile(lock);
+    }
   }
-  if (cause.number == kLockWasFreed) return true;
-  // A claim can't tell that a name which its session holds must go to a waiter first.
-  const bool is_hopeless = now.locks.frees_earlier() || std::ranges::count(tries.refused, cause.key) > 0;
-  (is_hopeless ? tries.taken : tries.refused).push_back(cause.key);
   return is_known;
 }
 
@@ -158,25 +186,45 @@ bool Run::State::blame_lock(const Result& cause) {
 std::vector<ClaimedLock> Run::State::locks_to_claim() {
   std::vector<ClaimedLock> locks;
   for (const ClaimedLock& lock : transaction.reads().locks()) {
-    if (locks.size() == kMaxClaimedLocks || std::ranges::count(tries.taken, lock.name) > 0) break;
-    if (busy_locks.has(lock.name.bytes) || !guessing.new_records().has_new_number(lock.name))
-      locks.push_back(lock);
+    if (locks.size() == kMaxClaimedLocks || busy_locks.is_awaited(lock.name)) break;
+    if (busy_locks.is_busy(lock.name) || !guessing.new_records().has_new_number(lock.name.bytes))
+      locks.emplace_back(lock).is_brief = !now.locks.keeps(lock.name);
   }
   return locks;
 }
 
+Claim Run::State::claim_for_next_try() {
+  const Duration travel = quickest_commit == Duration::max() ? Duration() : quickest_commit;
+  std::vector<ClaimedLock> locks = locks_to_claim();
+  const auto is_awaited = [this](const ClaimedLock& lock) { return busy_locks.is_awaited(lock.name); };
+  const bool will_end_elsewhere =
+      now.ended >= now.due || std::ranges::any_of(transaction.reads().locks(), is_awaited);
+  Claim claim = transaction.restart(now.ended - now.began + travel, restamp());
+  claim.locks = std::move(locks);
+  if (!claim.takes_uncommitted || will_end_elsewhere) return claim;
+
+  claim.is_of_run = true;
+  claim.starts_early = tries.lost == 1 && (turns_alone = std::max(turns_alone - 1, 0)) == 0;
+  claim.forecasts = std::move(now.forecasts);
+  for (const Forecast& forecast : claim.forecasts) std::erase(claim.writes, Span::node(forecast.key));
+  const auto is_of_new_record = [&records = guessing.new_records()](const Span& span) {
+    return records.has_new_number(
+        std::string_view(span.begin).substr(0, shared_bytes(span.begin, span.end) + 1));
+  };
+  std::erase_if(claim.reads, is_of_new_record);
+  std::erase_if(claim.writes, is_of_new_record);
+  return claim;
+}
+
 Run::Next Run::State::lose(Result cause) {
   const bool is_for_lock = cause.number == kLockIsTaken || cause.number == kLockWasFreed;
+  if (tries.is_early && ++early_losses > 1) turns_alone = kTurnsAloneAfterEarlyLosses;
   if (++tries.lost == kMostTries || (is_for_lock && !blame_lock(cause)))
     return close(Step::await_calls, std::move(cause));
   guessing.on_lost(is_for_lock ? Key() : cause.key);
-  const Duration travel = quickest_commit == Duration::max() ? Duration() : quickest_commit;
-  std::vector<ClaimedLock> locks = locks_to_claim();
-  Claim claim = transaction.restart(now.ended - now.began + travel, restamp());
-  claim.locks = std::move(locks);
   stage = Stage::claiming;
   tries.has_turn = true;
-  return {Step::try_again, {Read(std::move(claim))}, std::move(cause)};
+  return {Step::try_again, {Read(claim_for_next_try())}, std::move(cause)};
 }
 
 Run::Next Run::State::close(Step step, Result result) {
@@ -202,6 +250,7 @@ void Run::on_sum(const Key& counter, std::string_view sum) {
 void Run::begin() {
   LARCH_CHECK(!is_open());
   state_->tries = {};
+  state_->busy_locks.begin_run();
   state_->begin_try();
 }
 
@@ -212,20 +261,23 @@ Result Run::read(const Read& read) {
   Result answer =
       state_->call([&](Transaction::Database database) { return state_->transaction.read(read, database); });
   if (answer.ok()) state_->guessing.new_records().on_answer(read, answer);
+  state_->note_repeat(read);
   return answer;
 }
 
 Result Run::write(Update update) {
+  state_->now.repeats = 0;
+  if (const auto* set = std::get_if<Set>(&update)) state_->note_set(*set);
   Result result = state_->call(
       [&](Transaction::Database database) { return state_->transaction.write(std::move(update), database); });
-  state_->note_size();
+  state_->note_change();
   return result;
 }
 
 Result Run::merge(const Merge& merge) {
   Result result = state_->call(
       [&](Transaction::Database database) { return state_->transaction.merge(merge, database); });
-  state_->note_size();
+  state_->note_change();
   return result;
 }
 
@@ -237,30 +289,32 @@ void Run::roll_back(size_t level) { state_->transaction.roll_back(level); }
 bool Run::lock(const Lock& lock) {
   State& state = *state_;
   LARCH_CHECK(state.stage == State::Stage::running);
-  const auto is_taken = [&](const Key& name) {
-    return std::ranges::count(state.tries.taken, name) > 0 || state.taken_locks.lessen(name.bytes);
-  };
-  if (std::ranges::any_of(lock.names, is_taken) || !state.now.locks.lock(lock)) return false;
+  if (state.busy_locks.must_await(lock) || !state.now.locks.lock(lock)) return false;
   state.transaction.on_lock(lock);
   for (const Key& name : lock.names) {
-    if (state.busy_locks.lessen(name.bytes)) state.now.busy_lock = name;
+    if (state.busy_locks.should_claim_first(name)) state.now.busy_lock = name;
   }
   return true;
 }
 
-bool Run::unlock(const Unlock& unlock) { return state_->now.locks.unlock(unlock); }
+bool Run::unlock(const Unlock& unlock) {
+  state_->note_change();
+  return state_->now.locks.unlock(unlock);
+}
 
 bool Run::unlock_all() {
+  state_->note_change();
   state_->now.locks.unlock_all();
   return true;
 }
 
-void Run::before_clock() {
+void Run::before_clock(Duration resolution) {
   State& state = *state_;
-  const std::vector<ClaimedLock>& locks = state.transaction.reads().locks();
-  client::ReadSet& reads = state.transaction.reads();
-  if (state.stage != State::Stage::running || !state.now.clock.has_news(locks.size(), reads)) return;
-  state.now.clock.date(locks, reads, std::max(state.tries.turn_began, state.source.restamp(kRestsOnNothing)));
+  if (state.stage != State::Stage::running) return;
+  client::ClockReadings& clock = state.now.clock;
+  if (const client::ReadSet& reads = state.transaction.reads(); clock.has_news(reads))
+    clock.date(reads, std::max(state.tries.turn_began, state.source.restamp(kRestsOnNothing)));
+  clock.before_reading(state.source.wall_clock(), resolution);
 }
 
 bool Run::has_assumed() const {
@@ -274,6 +328,7 @@ Run::Next Run::end(std::optional<Increment> last) {
   LARCH_CHECK(state.stage == State::Stage::running && level() == 0);
   state.now.ended = state.source.now();
   state.now.last = std::move(last);
+  state.now.forecasts = state.forecasts.end_try(state.tries.has_turn);
   if (!state.is_probably_lost()) return state.commit();
   return state.lose(
       {.status = Status::conflict,
@@ -298,10 +353,8 @@ void Run::on_claimed(const Result& answer) {
   const wire::Claimed turn = state.transaction.on_claimed(answer);
   state.guessing.on_claimed();
   state.tries.turn_began = turn.logged;
-  for (const Key& name : turn.taken) {
-    state.tries.taken.push_back(name);
-    state.taken_locks.raise(name.bytes, kWaitsAfterTakenLock);
-  }
+  state.tries.is_early = turn.is_early;
+  for (const Key& name : turn.taken) state.busy_locks.on_taken(name);
   state.begin_try();
 }
 

@@ -19,6 +19,7 @@ class RunSource {
   virtual Result read(const Read& read) = 0;
   virtual LogPoint restamp(const Provenance& provenance) = 0;  // As AsyncSession::restamp.
   virtual Instant now() = 0;
+  virtual Duration wall_clock() { return std::chrono::system_clock::now().time_since_epoch(); }
 };
 
 // A stretch of one session's calls that applies at one instant, for a program that can be rewound;
@@ -79,7 +80,8 @@ class Run {
   [[nodiscard]] bool unlock(const Unlock& unlock);
   [[nodiscard]] bool unlock_all();
 
-  void before_clock();  // Call it before each reading of the clock. It never waits.
+  // Call it before each reading of the wall clock, which the program sees to within so much. It never waits.
+  void before_clock(Duration resolution = 1us);
 
   // Whether anything that the program has been told may be false.
   bool has_assumed() const;

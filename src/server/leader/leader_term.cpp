@@ -44,7 +44,7 @@ void LeaderTerm::dispatch(Instant now, AttachmentId attachment, wire::Message&& 
                  [&](wire::Open& open) { intake_.on_open(now, attachment, std::move(open)); },
                  [&](wire::Ping& ping) { intake_.on_ping(now, attachment, std::move(ping)); },
                  [&](wire::Cancel& cancel) { intake_.on_cancel(now, attachment, cancel); },
-                 [&](wire::Reads& reads) { on_reads(attachment, std::move(reads)); },
+                 [&](wire::Reads& reads) { on_reads(now, attachment, std::move(reads)); },
                  [&](wire::Draft& draft) { on_draft(now, attachment, std::move(draft)); },
                  [&](wire::TurnReport& report) { lock_prefetch_.on_report(report); },
                  [&](wire::Heartbeat& heartbeat) { lease_grants_.on_heartbeat(now, attachment, heartbeat); },
@@ -70,9 +70,12 @@ void LeaderTerm::on_attach(Instant now, Path path, const wire::Attach& attach) {
     detach(now, old, true);
 }
 
-void LeaderTerm::on_reads(AttachmentId attachment, wire::Reads&& reads) {
-  if (Claims::is_for(reads) && parts_.sessions.admits(reads.session))
+void LeaderTerm::on_reads(Instant now, AttachmentId attachment, wire::Reads&& reads) {
+  if (Claims::is_for(reads) && parts_.sessions.admits(reads.session)) {
+    for (const Forecast& forecast : std::get<Claim>(reads.reads.front()).forecasts)
+      leases_.recall_ahead(now, attachment, Span::node(forecast.key));
     return claims_.submit(attachment, std::move(reads));
+  }
   if (lock_prefetch_.keeps(reads)) return lock_prefetch_.keep({attachment, std::move(reads)});
   reads_.submit(attachment, std::move(reads));
 }
@@ -142,7 +145,7 @@ void LeaderTerm::send_outcome(Instant now, state::Outgoing& outgoing) {
   if (auto* reply = std::get_if<wire::Reply>(&outgoing.message)) {
     claims_.on_reply(*reply);
     reply->logged = proposer_.logged();
-    if (!reply->result.ok()) uncommitted_.on_failed(*reply);
+    if (!reply->result.ok() && uncommitted_.on_failed(*reply)) overlaps_.doubt_all();
     if (early_grants_.on_reply(outgoing.attachment, *reply)) return;
     lock_prefetch_.on_reply(*reply);
     // Most likely its caller has moved on, and it can share a packet with the next Receipt.

@@ -78,7 +78,7 @@ class LeaderTerm {
   void on_attach(Instant now, Path path, const wire::Attach& attach);
   void allow_caching(bool allowed);
   void detach(Instant now, AttachmentId attachment, bool gave_up_ranges);
-  void on_reads(AttachmentId attachment, wire::Reads&& reads);
+  void on_reads(Instant now, AttachmentId attachment, wire::Reads&& reads);
   void on_draft(Instant now, AttachmentId attachment, wire::Draft&& draft);
   void send_outcome(Instant now, state::Outgoing& outgoing);
 
@@ -97,11 +97,18 @@ class LeaderTerm {
                             probe.term = term_;
                             parts_.host.preview(std::move(probe));
                           }};
-  Claims claims_{attachments_, lock_probes_, parts_.options, parts_.counters};
+  Overlaps overlaps_;
+  Claims claims_{
+      attachments_,
+      lock_probes_,
+      overlaps_,
+      [this](const Span& span, bool is_busy) { is_busy ? history_.reserve(span) : history_.unreserve(span); },
+      parts_.options,
+      parts_.counters};
   WriteGate gate_;
   EarlyRecalls early_recalls_{leases_};
   // Transactions.
-  Resolver resolver_{proposer_, lock_history_, parts_.options, parts_.counters};
+  Resolver resolver_{proposer_, lock_history_, overlaps_, parts_.options, parts_.counters};
   UncommittedValues uncommitted_{proposer_};
   // Answers ahead of the commit.
   EscrowLeader escrow_;

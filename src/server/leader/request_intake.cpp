@@ -123,8 +123,8 @@ void RequestIntake::log(Instant now, Submission&& submission) {
   const InputNumber input = parts_.proposer.add(now, submission.input, submission.haste);
   if (const wire::Request* request = state::request_in(submission.input)) {
     parts_.fences.on_logged(input, request->command);
-    end_turn(input, submission, request->command);
     parts_.resolver.on_logged(now, input, submission);
+    end_turn(input, submission, request->command);
   }
   parts_.escrow.on_logged(input, submission);
   for (Span& span : submission.writes)

@@ -25,6 +25,7 @@ struct Submission {
   std::optional<ReceiptWish> wish;
   std::unique_ptr<Reading> reading;
   InputNumber assumptions_checked;         // A run's guesses and clock.
+  Duration last_reading{};                 // Taken out of its ClockTest.
   std::optional<std::vector<Span>> frees;  // Taken out of its wire::Request.
 };
 

@@ -90,6 +90,16 @@ class FillReader {
 // They must be few enough not to take turns as a page does.
 constexpr size_t kMostClaimedBytes = 16 << 10;
 
+std::optional<std::vector<Update>> foresee(Reader& tree, const std::vector<Forecast>& forecasts) {
+  std::vector<Update> updates;
+  for (const Forecast& forecast : forecasts) {
+    std::optional<std::string> value = forecast.applied_to(tree.get(forecast.key.bytes).value_or(""));
+    if (!value) return std::nullopt;
+    updates.emplace_back(Set{forecast.key, *std::move(value)});
+  }
+  return updates;
+}
+
 Result answer_claim(const state::Machine& machine, ReadJob& job, const Claim& claim) {
   const SessionId session = job.reads.session.id;
   if (Result checked = machine.read(session, claim); !checked.ok()) return checked;
@@ -101,6 +111,7 @@ Result answer_claim(const state::Machine& machine, ReadJob& job, const Claim& cl
       const auto* set = std::get_if<Set>(&update);
       set != nullptr ? tree.put(set->key.bytes, set->value) : tree.clear(span_of(update));
     }
+    if (claim.is_of_run) job.foreseen = foresee(tree, claim.forecasts);
     size_t bytes = 0;
     for (const Read& question : ReadList::unpack(claim.questions, kMaxClaimedReads)) {
       const bool is_guess = std::ranges::binary_search(claimed.uncommitted, claimed.answers.size());

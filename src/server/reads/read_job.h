@@ -27,9 +27,10 @@ struct ReadJob {
   // Of the agent's cache. Their fills go ahead of the answers.
   std::vector<Span> holes;
   std::vector<wire::Fill> refills;
-  // For a claim: all but its answers, and the logged writes that those must show.
+  // For a claim: all but its answers, and the unapplied writes that those must show.
   wire::Claimed claimed;
   std::vector<Update> uncommitted;
+  std::optional<std::vector<Update>> foreseen;  // What a run's forecasts then come to.
   // For a grant, in place of `reads`.
   std::vector<Habit> habits;
   std::optional<wire::Brought> brought;

@@ -43,7 +43,9 @@ ReadJobPtr ReadService::admit(AttachmentId attachment, wire::Reads&& reads) {
 
 void ReadService::on_turn(Claims::Turn&& turn) {
   ReadJobPtr job = admit(turn.attachment, std::move(turn.reads));
-  job->claimed = {.taken = std::move(turn.taken), .logged = parts_.proposer.logged()};
+  job->claimed = {
+      .taken = std::move(turn.taken), .logged = parts_.proposer.logged(), .is_early = turn.is_early};
+  job->uncommitted = std::move(turn.foreseen);
   const auto& claim = std::get<Claim>(job->reads.reads.front());
   const auto is_being_written = [this](const Span& span) {
     return !span.empty() && parts_.history.has_unapplied_write(span);
@@ -53,14 +55,18 @@ void ReadService::on_turn(Claims::Turn&& turn) {
   const std::vector<Read> questions = ReadList::unpack(claim.questions, kMaxClaimedReads);
   for (uint32_t position = 0; position < questions.size(); ++position) {
     Span reach = reach_of(questions[position]);
-    if (!is_being_written(reach)) continue;
-    changing.push_back(std::move(reach));
-    positions.push_back(position);
+    const bool is_foreseen = std::ranges::any_of(
+        job->uncommitted, [&](const Update& update) { return reach.contains(key_of(update).bytes); });
+    const bool is_changing = is_being_written(reach);
+    if (is_foreseen) job->claimed.uncommitted.push_back(position);
+    if (is_foreseen || is_changing) positions.push_back(position);
+    if (is_changing) changing.push_back(std::move(reach));
   }
   if (changing.empty() && (claim.takes_uncommitted || std::ranges::none_of(claim.reads, is_being_written)))
     return line_up(std::move(job));
   if (claim.takes_uncommitted) {
     if (auto updates = parts_.uncommitted.hand_on(job->reads.session.id, united(std::move(changing)))) {
+      std::ranges::move(job->uncommitted, std::back_inserter(*updates));
       job->uncommitted = *std::move(updates);
       job->claimed.uncommitted = std::move(positions);
       return line_up(std::move(job));
@@ -143,6 +149,7 @@ void ReadService::start_jobs() {
 }
 
 void ReadService::on_read(ReadJobPtr job) {
+  if (job->foreseen) parts_.claims.on_foreseen(job->reads.session.id, *std::move(job->foreseen));
   // The store runs ahead of `sessions`, so the read may have seen what followed its session's expiry.
   finished_.push_back({std::move(job), parts_.proposer.unapplied_expiry()});
 }

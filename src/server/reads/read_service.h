@@ -30,7 +30,7 @@ class ReadService {
     Proposer& proposer;
     WriteHistory& history;
     const EscrowLeader& escrow;
-    const Claims& claims;
+    Claims& claims;
     UncommittedValues& uncommitted;
   };
   explicit ReadService(const Parts& parts)

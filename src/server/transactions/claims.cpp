@@ -46,7 +46,7 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
   end(session);
 
   const Claim& claim = claim_in(turn.reads);
-  if (claim.reads.empty() && claim.locks.empty()) return answer(turn, Status::ok);
+  if (claim.reads.empty() && claim.locks.empty() && claim.forecasts.empty()) return answer(turn, Status::ok);
   if (claims_.size() >= options_.max_claims || bytes_ >= options_.max_held_bytes) {
     ++counters_.refusals;
     return answer(turn, Status::retry);
@@ -55,9 +55,18 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
   unsettled_.insert(ticket);
   probes_.begin(session, claim);
   Entry entry{session, Stage::waiting, claim.reads, claim.writes, weight_of(turn.reads)};
+  entry.firm = claim.writes;
+  entry.starts_early = claim.starts_early;
+  for (const Forecast& forecast : claim.forecasts) {
+    const Span& node = entry.forecast.emplace_back(Span::node(forecast.key));
+    entry.reads.push_back(node);
+    entry.writes.push_back(node);
+    on_forecast_(node, true);
+  }
   for (const ClaimedLock& lock : claim.locks) {
     entry.reads.push_back(span_of_lock(lock.name));
     if (!lock.is_shared) entry.writes.push_back(entry.reads.back());
+    if (!lock.is_brief) entry.firm.push_back(entry.reads.back());
   }
   entry.reads = united(std::move(entry.reads));
   entry.writes = united(std::move(entry.writes));
@@ -87,7 +96,11 @@ void Claims::remove(Ticket ticket) {
   await_holder(entry, {});
   wake_behind(entry);
   if (entry.stage == Stage::paused) --paused_;
-  if (entry.is_claim()) probes_.end(entry.session);
+  for (const Span& node : entry.forecast) on_forecast_(node, false);
+  if (entry.is_claim()) {
+    probes_.end(entry.session);
+    overlaps_.end(entry.session);
+  }
   (entry.is_claim() ? claims_ : held_requests_).erase(entry.session);
   entries_.erase(ticket);
 }
@@ -139,6 +152,12 @@ void Claims::on_reply(const wire::Reply& reply) {
   hold(found->second, entry);
 }
 
+void Claims::on_foreseen(SessionId session, std::vector<Update> updates) {
+  if (!is_holder(session)) return;
+  overlaps_.on_foreseen(session, std::move(updates));
+  wake_behind(entries_.at(claims_.at(session)));
+}
+
 void Claims::hold(Ticket ticket, Entry& entry) {
   entry.stage = Stage::holding;
   for (const Span& span : entry.reads) held_.insert(span, ticket);
@@ -179,13 +198,19 @@ bool Claims::holds_back(Instant now, SessionId session, const Command& command,
   const std::chrono::milliseconds timeout = lock != nullptr ? lock->timeout.value_or(kAsGoodAsEver) : 0ms;
   Stage stage = timeout > 0ms && paused_ == 0 && !is_holder(session) ? Stage::call : Stage::write;
   if (!is_new) stage = entries_.at(ticket).stage;
-  const Ticket obstacle = obstacle_of_request(ticket, session, stage, spans);
+  const std::vector<SessionId>& ahead = overlaps_.still_ahead_of(session);
+  const bool is_early = !ahead.empty() && std::holds_alternative<Commit>(command);
+  const Ticket obstacle =
+      is_early ? claims_.at(ahead.back()) : obstacle_of_request(ticket, session, stage, spans);
   if (!obstacle) return false;
   entries_.at(obstacle).behind.push_back(ticket);
   if (!is_new) return true;
   ++counters_.writes_behind_claims;
   held_requests_[session] = ++last_ticket_;
-  add(ticket, {.session = session, .stage = stage, .writes = coarsened(spans, kMostOfOneWrite)});
+  // Its own claim keeps an early commit's place.
+  add(ticket, {.session = session,
+               .stage = stage,
+               .writes = is_early ? std::vector<Span>() : coarsened(spans, kMostOfOneWrite)});
   if (stage == Stage::call && timeout < kAsGoodAsEver)
     set_deadline(ticket, entries_.at(ticket), now + timeout);
   return true;
@@ -238,15 +263,23 @@ bool Claims::is_in_way_of(Ticket other, Ticket ticket, SessionId session,
 }
 
 // The latest, so that each in a line waits for the one just ahead.
-Claims::Ticket Claims::obstacle_of(Ticket ticket, const Entry& entry) const {
+Claims::Ticket Claims::obstacle_of(Ticket ticket, const Entry& entry, std::set<Ticket>& overlapped) const {
   Ticket latest;
   const auto consider = [&](const Span& /*span*/, Ticket other) {
-    if (other > latest && other != ticket && is_in_way_of(other, ticket, entry.session, entry.reads))
+    if (other <= latest || other == ticket || overlapped.contains(other) ||
+        !is_in_way_of(other, ticket, entry.session, entry.reads))
+      return;
+    const Entry& earlier = entries_.at(other);
+    if (entry.starts_early && other < ticket && earlier.stage == Stage::holding &&
+        overlaps_.may_overlap(earlier.session, entry.reads)) {
+      overlapped.insert(other);
+    } else {
       latest = other;
+    }
   };
   for (const Span& span : entry.reads) writes_.for_overlapping(span, consider);
   for (const Span& span : entry.writes) reads_.for_overlapping(span, consider);
-  return latest;
+  return latest || overlapped.size() <= Overlaps::kMostAhead ? latest : *overlapped.begin();
 }
 
 bool Claims::has_its_locks(Instant now, Ticket ticket, Entry& entry) {
@@ -300,19 +333,31 @@ std::vector<Claims::Turn> Claims::grant(Instant now) {
   for (const Ticket ticket : std::exchange(unsettled_, {})) {
     Entry& entry = entries_.at(ticket);
     if (entry.stage != Stage::waiting) continue;
-    if (const Ticket obstacle = obstacle_of(ticket, entry)) {
+    std::set<Ticket> overlapped;
+    if (const Ticket obstacle = obstacle_of(ticket, entry, overlapped)) {
       entries_.at(obstacle).behind.push_back(ticket);
       if (entries_.at(obstacle).stage == Stage::write) adopt_held_writes(ticket, entry);
       continue;
     }
-    if (!has_its_locks(now, ticket, entry)) continue;
-    ++counters_.claims;
-    entry.latest_end = std::min(entry.latest_end, now + kLongestPlace);
-    entry.end_of_turn = std::min(entry.latest_end, now + claim_in(entry.turn.reads).hold);
-    hold(ticket, entry);
-    turns.push_back({entry.turn.attachment, std::move(entry.turn.reads), std::move(entry.turn.taken)});
+    if (has_its_locks(now, ticket, entry)) turns.push_back(begin_turn(now, ticket, entry, overlapped));
   }
   return turns;
+}
+
+Claims::Turn Claims::begin_turn(Instant now, Ticket ticket, Entry& entry,
+                                const std::set<Ticket>& overlapped) {
+  ++counters_.claims;
+  entry.latest_end = std::min(entry.latest_end, now + kLongestPlace);
+  entry.end_of_turn = std::min(entry.latest_end, now + claim_in(entry.turn.reads).hold);
+  std::vector<SessionId> ahead;
+  for (const Ticket earlier : overlapped) {
+    ahead.push_back(entries_.at(earlier).session);
+    entry.end_of_turn = std::max(entry.end_of_turn, entries_.at(earlier).end_of_turn);
+  }
+  hold(ticket, entry);
+  Turn& turn = entry.turn;
+  return {turn.attachment, std::move(turn.reads), std::move(turn.taken), !ahead.empty(),
+          overlaps_.begin(entry.session, std::move(entry.firm), ahead)};
 }
 
 void Claims::expire(Instant now) {

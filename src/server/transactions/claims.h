@@ -10,6 +10,7 @@
 #include "server/leader/attachments.h"
 #include "server/options.h"
 #include "server/transactions/lock_probes.h"
+#include "server/transactions/overlaps.h"
 #include "tree/span_index.h"
 
 namespace larch::server {
@@ -25,10 +26,20 @@ class Claims {
     AttachmentId attachment;
     wire::Reads reads;
     std::vector<Key> taken;  // As in wire::Claimed.
+    bool is_early = false;
+    std::vector<Update> foreseen;  // What the turns that it overlaps will write.
   };
+  // Hears when a claim that forecasts a node comes and goes. A lease on that node would only be recalled.
+  using OnForecast = std::function<void(const Span&, bool comes)>;
 
-  Claims(Attachments& attachments, LockProbes& probes, const Options& options, Counters& counters)
-      : attachments_(attachments), probes_(probes), options_(options), counters_(counters) {}
+  Claims(Attachments& attachments, LockProbes& probes, Overlaps& overlaps, OnForecast on_forecast,
+         const Options& options, Counters& counters)
+      : attachments_(attachments),
+        probes_(probes),
+        overlaps_(overlaps),
+        on_forecast_(std::move(on_forecast)),
+        options_(options),
+        counters_(counters) {}
 
   static bool is_for(const wire::Reads& reads);  // Whether the first of them is a valid Claim.
   // In place of the session's last. Any further reads are left for the client to send again.
@@ -39,6 +50,7 @@ class Claims {
   // the claim holds back only other claims.
   void on_lock_queued(Instant now, SessionId session, RequestNumber lock);
   void on_reply(const wire::Reply& reply);
+  void on_foreseen(SessionId session, std::vector<Update> updates);  // As Overlaps::on_foreseen.
   void on_news_of_locks() { unsettled_.merge(awaiting_locks_); }
   void on_detached(AttachmentId attachment);
   bool empty() const { return claims_.empty(); }
@@ -84,6 +96,9 @@ class Claims {
     // The locks for which alone it waits. Meanwhile it is passed by all that want none of them.
     std::vector<Span> awaited;
     SessionId awaited_holder;
+    std::vector<Span> forecast;
+    std::vector<Span> firm;  // Its other writes, less its brief locks.
+    bool starts_early = false;
   };
 
   void add(Ticket ticket, Entry&& entry);
@@ -92,7 +107,8 @@ class Claims {
   void set_deadline(Ticket ticket, Entry& entry, Instant deadline);
   void wake_behind(Entry& entry);
   bool is_in_way_of(Ticket other, Ticket ticket, SessionId session, const std::vector<Span>& spans) const;
-  Ticket obstacle_of(Ticket ticket, const Entry& entry) const;
+  Ticket obstacle_of(Ticket ticket, const Entry& entry, std::set<Ticket>& overlapped) const;
+  Turn begin_turn(Instant now, Ticket ticket, Entry& entry, const std::set<Ticket>& overlapped);
   Ticket obstacle_of_request(Ticket ticket, SessionId session, Stage stage,
                              const std::vector<Span>& spans) const;
   bool has_its_locks(Instant now, Ticket ticket, Entry& entry);
@@ -103,6 +119,8 @@ class Claims {
 
   Attachments& attachments_;
   LockProbes& probes_;
+  Overlaps& overlaps_;
+  const OnForecast on_forecast_;
   const Options& options_;
   Counters& counters_;
   Ticket last_ticket_;

@@ -31,8 +31,9 @@ void LockHistory::on_logged(InputNumber input, const wire::Request& request,
   for (const Span& span : *frees) window_.add(input, session, span, false);
 }
 
-std::optional<Refusal> LockHistory::find_use(SessionId session, const DatedSpans& names) {
-  return window_.check({.keys = names}, {session}, {});
+std::optional<Refusal> LockHistory::find_use(SessionId session, const DatedSpans& names,
+                                             std::span<const InputNumber> excused) {
+  return window_.check({.keys = names}, {session}, {}, excused);
 }
 
 bool LockHistory::may_be_kept(SessionId session, const DatedSpans& names) {

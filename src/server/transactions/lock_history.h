@@ -15,7 +15,8 @@ class LockHistory {
                  const std::optional<std::vector<Span>>& frees);
 
   // Each looks for another session's request after the names' dates. If it can't tell, it finds one.
-  std::optional<Refusal> find_use(SessionId session, const DatedSpans& names);
+  std::optional<Refusal> find_use(SessionId session, const DatedSpans& names,
+                                  std::span<const InputNumber> excused = {});
   bool may_be_kept(SessionId session, const DatedSpans& names);  // Only one that leaves a name locked.
 
  private:

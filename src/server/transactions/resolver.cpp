@@ -30,7 +30,8 @@ void Resolver::on_arrival(Instant now, Submission& submission) {
   const Commit* commit = commit_in(submission);
   if (commit == nullptr) return;
   ++counters_.transactions;
-  check_assumptions(now, submission);
+  // Its guesses may have yet to come true.
+  if (overlaps_.still_ahead_of(submission.session).empty()) check_assumptions(now, submission);
   commit = commit_in(submission);
   if (commit->reads.empty()) return;
   try {
@@ -61,14 +62,27 @@ void Resolver::check_assumptions(Instant now, Submission& submission) {
   submission.assumptions_checked = proposer_.last_added();
   if (const Condition* wrong = values_.first_wrong(now, submission.session, commit.guesses))
     return refuse(submission, {Refusal::Cause::written, wrong->key});
-  if (commit.unfreed.empty() || planted(Bug::clock_ignores_locks)) return;
-  std::optional<Refusal> use = Refusal{};
-  try {
-    if (commit.unfreed.term == proposer_.logged().term)
-      use = locks_.find_use(submission.session, commit.unfreed.unpack().keys);
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): what is malformed can't be checked.
+  if (commit.clock.is_trivial()) return;
+  if (auto refusal = check_clock(request_of(submission), commit.clock))
+    refuse(submission, *std::move(refusal));
+}
+
+std::optional<Refusal> Resolver::check_clock(const wire::Request& request, const ClockTest& clock) try {
+  const SessionId session = request.session.id;
+  const std::vector<InputNumber> excused = overlaps_.earlier_by_clock(session, clock.first_reading);
+  for (const ReadSpans* spans : {&clock.unwritten, &clock.unfreed}) {
+    if (!spans->empty() && spans->term != proposer_.logged().term)
+      return Refusal{Refusal::Cause::other_leader};
   }
-  if (use) refuse(submission, {Refusal::Cause::lock_freed, std::move(use->key)});
+  if (!planted(Bug::clock_ignores_guesses)) {
+    if (auto write = window_.check(clock.unwritten.unpack(), {session, request.number}, {}, excused))
+      return write;
+  }
+  std::optional<Refusal> use = locks_.find_use(session, clock.unfreed.unpack().keys, excused);
+  if (!use || planted(Bug::clock_ignores_locks)) return std::nullopt;
+  return Refusal{Refusal::Cause::lock_freed, std::move(use->key)};
+} catch (const Error&) {
+  return Refusal{Refusal::Cause::too_old};  // What is malformed can't be checked.
 }
 
 void Resolver::refuse(Submission& submission, Refusal refusal) {
@@ -85,7 +99,7 @@ void Resolver::refuse(Submission& submission, Refusal refusal) {
 void Resolver::decide(Instant now, Submission& submission) {
   if (commit_in(submission) == nullptr) return;
   if (submission.assumptions_checked != proposer_.last_added()) check_assumptions(now, submission);
-  commit_in(submission)->unfreed = {};
+  submission.last_reading = std::exchange(commit_in(submission)->clock, {}).last_reading;
   if (submission.reading && submission.reading->checked != proposer_.last_added() &&
       !planted(Bug::judge_before_recalls))
     check(submission);
@@ -111,6 +125,8 @@ bool Resolver::has_room_for_proof() {
 void Resolver::on_logged(Instant now, InputNumber input, const Submission& submission) {
   const wire::Request& request = *state::request_in(submission.input);
   locks_.on_logged(input, request, submission.frees);
+  if (const auto* commit = std::get_if<Commit>(&request.command))
+    overlaps_.on_logged(submission.session, input, *commit, submission.last_reading);
   if (submission.writes.empty()) return;
   values_.on_logged(now, request);
   const std::vector<Span> removed = spans_removed(request.command);

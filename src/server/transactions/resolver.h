@@ -4,6 +4,7 @@
 
 #include "server/leader/submission.h"
 #include "server/transactions/lock_history.h"
+#include "server/transactions/overlaps.h"
 #include "server/transactions/recent_values.h"
 
 namespace larch::server {
@@ -12,8 +13,13 @@ namespace larch::server {
 // request, so that no replica reads it again.
 class Resolver {
  public:
-  Resolver(const Proposer& proposer, LockHistory& locks, const Options& options, Counters& counters)
-      : proposer_(proposer), locks_(locks), counters_(counters), window_(options.write_window) {}
+  Resolver(const Proposer& proposer, LockHistory& locks, Overlaps& overlaps, const Options& options,
+           Counters& counters)
+      : proposer_(proposer),
+        locks_(locks),
+        overlaps_(overlaps),
+        counters_(counters),
+        window_(options.write_window) {}
 
   // For every request, as it arrives. One that has lost already then waits for no recall and no claim.
   void on_arrival(Instant now, Submission& submission);
@@ -24,11 +30,13 @@ class Resolver {
  private:
   void check(Submission& submission);
   void check_assumptions(Instant now, Submission& submission);
+  std::optional<Refusal> check_clock(const wire::Request& request, const ClockTest& clock);
   void refuse(Submission& submission, Refusal refusal);
   bool has_room_for_proof();
 
   const Proposer& proposer_;
   LockHistory& locks_;
+  Overlaps& overlaps_;
   Counters& counters_;
   WriteWindow window_;
   RecentValues values_;

@@ -35,13 +35,14 @@ void UncommittedValues::on_logged(InputNumber input, const Submission& submissio
   size_ += write.unknown.size() + write.updates.size();
 }
 
-void UncommittedValues::on_failed(const wire::Reply& reply) {
+bool UncommittedValues::on_failed(const wire::Reply& reply) {
   const auto is_it = [&](const Write& write) {
     return write.session == reply.session && write.number == reply.number && !write.updates.empty();
   };
-  if (std::ranges::none_of(writes_, is_it)) return;
+  if (std::ranges::none_of(writes_, is_it)) return false;
   ++failures_;
   pass_over(proposer_.last_added());
+  return true;
 }
 
 void UncommittedValues::forget_applied() {

@@ -19,7 +19,8 @@ class UncommittedValues {
   void on_logged(InputNumber input, const Submission& submission);
   void pass_over(InputNumber input) { last_passed_over_ = input; }
   // Each guess that rests on a failed write fails too, so that chain must be broken.
-  void on_failed(const wire::Reply& reply);
+  // Says whether it was such a write.
+  bool on_failed(const wire::Reply& reply);
   void forget_applied();
   void on_ended(SessionId session) { failures_at_turn_.erase(session); }
 

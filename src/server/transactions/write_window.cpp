@@ -158,7 +158,7 @@ void WriteWindow::add_chains(const Span& span, InputNumber since, std::vector<Ch
 }
 
 std::optional<Refusal> WriteWindow::check(const ReadSpans::Unpacked& reads, Writer reader,
-                                          InputNumber checked) {
+                                          InputNumber checked, std::span<const InputNumber> excused) {
   link();
   std::vector<Chain> chains;
   for (const DatedSpans* dated : {&reads.keys, &reads.occupied}) {
@@ -185,8 +185,9 @@ std::optional<Refusal> WriteWindow::check(const ReadSpans::Unpacked& reads, Writ
       const std::string_view begin = bounds.substr(0, write.begin_size);
       const std::string_view end = bounds.substr(write.begin_size, write.end_size);
       const bool removes = write.may_remove && !planted(Bug::ignore_removals);
-      if (write.writer != reader && (overtakes(reads.keys, begin, end, write.input) ||
-                                     (removes && overtakes(reads.occupied, begin, end, write.input))))
+      if (write.writer != reader && std::ranges::count(excused, write.input) == 0 &&
+          (overtakes(reads.keys, begin, end, write.input) ||
+           (removes && overtakes(reads.occupied, begin, end, write.input))))
         return Refusal{Refusal::Cause::written, {std::string(begin)}};
       const uint32_t back = chain.link == kEveryWrite ? 1 : write.back.at(chain.link);
       serial = back == 0 ? 0 : serial - back;

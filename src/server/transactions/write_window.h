@@ -28,9 +28,10 @@ class WriteWindow {
 
   // Inputs' numbers must not fall.
   void add(InputNumber input, Writer writer, const Span& span, bool may_remove);
-  // Writes up to `checked` are passed over. So are the reader's own: if an earlier copy of its request has
-  // applied then this one is a repeat, and if not then that wrote nothing.
-  std::optional<Refusal> check(const ReadSpans::Unpacked& reads, Writer reader, InputNumber checked);
+  // Writes up to `checked`, and `excused` ones, are passed over. So are the reader's own: if an earlier copy
+  // of its request has applied then this one is a repeat, and if not then that wrote nothing.
+  std::optional<Refusal> check(const ReadSpans::Unpacked& reads, Writer reader, InputNumber checked,
+                               std::span<const InputNumber> excused = {});
 
  private:
   static constexpr size_t kDepths = 4;  // A global, and three subscripts.

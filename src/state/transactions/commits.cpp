@@ -108,7 +108,7 @@ std::optional<Result> apply(Tables& tables, SessionId session, Commit&& commit, 
   if (tables.ledger.format() < kFormat6) throw Error(Status::invalid, "transactions need state format 6");
   commit.reads.unpack();  // A leader leaves malformed ones in.
   if (!commit.reads.empty() && !is_proven(tables, commit.proof)) return conflict(kChanged);
-  if (!commit.unfreed.empty()) return conflict(kFreed, {}, kLockWasFreed);
+  if (!commit.clock.is_trivial()) return conflict(kFreed, {}, kLockWasFreed);
   const Lock* blocked = first_blocked(commit.locks, [&](const Lock& lock, bool after_unlock) {
     return tables.locks->table()->can_grant(session, lock, after_unlock);
   });

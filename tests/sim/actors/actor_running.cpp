@@ -24,12 +24,13 @@ Runner::Program Actor::draw_piece_of_program(std::vector<Lock>& locked) {
     case 8:
       return random_.one_in(2) ? executing(draw_merge()) : executing(Update(Increment{draw_key()}));
     case 9:
-      return [](Runner& m) { m.clock(); };
+      return [resolution = random_.one_of<Duration>({1us, 1s})](Runner& m) { m.clock(resolution); };
     case 10:
       return [span = random_.spread(100us, 80ms)](Runner& m) { m.compute(span); };
     case 11:
       return [](Runner& m) { m.output(); };
     case 12:
+    case 13:
       if (random_.one_in(8)) return executing(Update(Kill{Key::of("R")}));
       return [](Runner& m) { add_record(m, Key::of("R")); };
     default:

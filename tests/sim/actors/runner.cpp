@@ -65,7 +65,7 @@ Result Runner::read(const Read& read) {
 void Runner::begin() {
   if (run_.is_open()) return;
   checkpoint_ = told_.size();
-  attempt_ = {};
+  attempt_ = {.began = timeline_.now()};
   run_.begin();
 }
 
@@ -123,13 +123,14 @@ void Runner::await(const Command& command) {
                   }));
 }
 
-Time Runner::clock() {
-  const Result reading = step([this] {
+Time Runner::clock(Duration resolution) {
+  const Result reading = step([&] {
+    const Time seen = timeline_.now() - timeline_.now() % resolution;
     if (run_.is_open()) {
-      run_.before_clock();
-      attempt_.calls.emplace_back(timeline_.now());
+      run_.before_clock(resolution);
+      attempt_.calls.emplace_back(Reading{timeline_.now(), seen});
     }
-    return Result{.number = static_cast<uint64_t>(timeline_.now().count())};
+    return Result{.number = static_cast<uint64_t>(seen.count())};
   });
   return Time(reading.number);
 }
@@ -179,7 +180,7 @@ void Runner::follow(Run::Next next, bool has_sum) {
   } else {
     ++counts_.rewinds;
     told_.resize(checkpoint_);
-    attempt_ = {};
+    attempt_.calls.clear();
     awaits_one_call_ = false;
   }
   if (next.step == Step::try_again) {

@@ -41,7 +41,7 @@ class Runner : RunSource {
   // For the program.
   Result ask(const Read& read);
   Result execute(const Command& command);
-  Time clock();
+  Time clock(Duration resolution = 1ns);
   void compute(Duration span);
   void output();
 
@@ -51,6 +51,7 @@ class Runner : RunSource {
   std::optional<Result> try_read(const Read& read) override;
   Result read(const Read& read) override;
   LogPoint restamp(const Provenance& provenance) override { return caller_.session().restamp(provenance); }
+  Duration wall_clock() override { return timeline_.now(); }
   Instant now() override { return Instant(timeline_.now()); }
 
   Result step(absl::FunctionRef<Result()> make);

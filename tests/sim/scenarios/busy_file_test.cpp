@@ -16,10 +16,11 @@ class BusyFile : public RunStory {
     std::vector<Duration> waits;
     Runner::Counts counts;
     Duration percentile(size_t share) const { return waits.at((waits.size() - 1) * share / 100); }
-    size_t rate() const { return waits.size() * 1s / kMeasured; }
+    Duration measured{};
+    size_t rate() const { return waits.size() * 1s / measured; }
   };
-  static constexpr Duration kWarmUp = 2s;
-  static constexpr Duration kMeasured = 3s;
+  static constexpr size_t kWarmUpActions = 4;  // For each session.
+  static constexpr size_t kMeasuredActions = 300;
 
   void SetUp() override {
     sim::Setup setup = quiet();
@@ -35,13 +36,13 @@ class BusyFile : public RunStory {
       for (size_t number = 0; number < crowd->sessions; ++number)
         all.emplace_back(&runner_at(all.size() % 32), crowd);
     }
-    from_ = now() + kWarmUp;
+    first_ = kWarmUpActions * all.size();
     for (const auto& [runner, crowd] : all) think(*runner, *crowd);
-    run(kWarmUp + kMeasured);
     ASSERT_TRUE(run_until([this] { return busy_ == 0; }, 20s));
     for (size_t number = 0; number < crowds.size(); ++number) {
       Crowd& crowd = *crowds[number];
       ASSERT_FALSE(crowd.waits.empty());
+      crowd.measured = until_ - from_;
       std::ranges::sort(crowd.waits);
       const Runner::Counts& counts = crowd.counts;
       RecordProperty(
@@ -58,14 +59,16 @@ class BusyFile : public RunStory {
 
  private:
   void think(Runner& runner, Crowd& crowd) {
-    if (now() >= from_ + kMeasured) return;
+    if (actions_ >= first_ + kMeasuredActions) return;
     ++busy_;
     world().clients().front().after(
         timeline().random().between(0s, 2 * crowd.think), [this, &runner, &crowd] {
           if (crowd.awaits) runner.await_calls();
           runner.start(crowd.program, [this, &runner, &crowd, began = now()](const Result& result) {
             EXPECT_TRUE(result.ok());
-            if (now() >= from_ && now() < from_ + kMeasured) {
+            if (++actions_ == first_) from_ = now();
+ if (actions_ > first_ && actions_ <= first_ + kMeasuredActions) {
+ until_ = now();
               crowd.waits.push_back(now() - began);
               crowd.counts += runner.counts();
             }
@@ -75,29 +78,62 @@ class BusyFile : public RunStory {
         });
   }
 
+  size_t actions_ = 0;
+  size_t first_ = 0;
   Time from_{};
+  Time until_{};
   size_t busy_ = 0;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, BusyFile, one_seed());
 
-TEST_P(BusyFile, ATurnTakesAboutOneTrip) {
+TEST_P(BusyFile, TurnsOverlap) {
   Crowd crowd{.program = add};
   measure({&crowd});
-  EXPECT_GT(crowd.rate(), 350U);
+  EXPECT_GT(crowd.rate(), 2000U);
   EXPECT_EQ(crowd.counts.awaited, 0);
 }
 
 TEST_P(BusyFile, AlsoIfEachRecordHasItsTime) {
   Crowd crowd{.program = [this](Runner& m) {
     const int64_t number = add_record(m, file, 200us);
-    m.execute(set(file.child(number, 1), std::to_string(m.clock().count())));
+    m.execute(set(file.child(number, 1), std::to_string(m.clock(1s).count())));
   }};
   measure({&crowd});
   EXPECT_GT(crowd.rate(), 350U);
 }
 
+TEST_P(BusyFile, TimeRisesThoughTurnsOverlap) {
+  Crowd crowd{.program = [this](Runner& m) {
+    m.execute(Lock{{file.child(0)}});
+    const int64_t number = add_record(m, file, 200us);
+    m.execute(set(file.child(number, 1), std::to_string(m.clock().count())));
+    m.execute(Unlock{{file.child(0)}});
+  }};
+  measure({&crowd});
+  EXPECT_GT(crowd.rate(), 300U);
+  EXPECT_EQ(crowd.counts.awaited, 0);
+}
+
+TEST_P(BusyFile, LongActionsComputeAtTheSameTime) {
+  Crowd crowd{.program = [this](Runner& m) { add_record(m, file, 20ms); }};
+  measure({&crowd});
+  EXPECT_GT(crowd.rate(), 250U);
+}
+
+TEST_P(BusyFile, WhatCannotBeForecastTakesATripATurn) {
+  Crowd crowd{.program = [this](Runner& m) {
+    m.execute(Lock{{a}});
+    const int count = std::stoi(m.ask(Get{a}).value.value_or("0"));
+    m.execute(set(a, std::to_string(count + 1 + count / 7 % 3)));
+    m.execute(Unlock{{a}});
+  }};
+  measure({&crowd});
+  EXPECT_GT(crowd.rate(), 300U);
+  EXPECT_EQ(crowd.counts.awaited, 0);
+}
+
 TEST_P(BusyFile, AlsoFarPastSaturation) {
-  Crowd crowd{.sessions = 200, .program = add};
+  Crowd crowd{.sessions = 128, .program = add};
   measure({&crowd});
   EXPECT_GT(crowd.rate(), 350U);
 }

@@ -48,6 +48,7 @@ void GrantWatch::on_outcome(const Diary& diary, RequestNumber number, const Resu
     if (batch->unlock_all) on_unlock_all(session);
   } else if (const auto* commit = std::get_if<Commit>(&command)) {
     if (result.ok()) on_commit(session, *commit);
+    session.in_run.clear();
   } else if (const auto* unheard = std::get_if<RestoreWarning>(&command)) {
     timeline_.tally("warnings that were passed on");
     for (const Key& name : unheard->names) session.warned.erase(name);
@@ -62,9 +63,10 @@ void GrantWatch::on_unlock(Session& session, const Unlock& unlock) {
     const auto held = std::ranges::find(session.holds, hold);
     if (held == session.holds.end()) continue;
     session.holds.erase(held);
-    if (const auto sent = session.diary->first_sent.find(session.used);
-        sent != session.diary->first_sent.end())
-      session.freed[{name, unlock.mode}] = sent->second;
+    std::vector<Reading>& readings = session.freed[{name, unlock.mode}] = session.in_run;
+    const auto sent = session.diary->first_sent.find(session.used);
+    if (readings.empty() && sent != session.diary->first_sent.end())
+      readings.push_back({sent->second, sent->second});
     if (unlock.mode == LockMode::shared || std::ranges::count(session.holds, hold) > 0 ||
         session.warned.erase(name) == 0)
       continue;
@@ -95,12 +97,24 @@ void GrantWatch::check_assumed(const Diary& diary, const Lock& lock) const {
     timeline_.fail("wrong word on the last holder: a run of session #{} had no warning", diary.number);
 }
 
-// Until it sent its unlock, the last holder may have read the clock.
-void GrantWatch::check_clock(const Diary& diary, const Hold& hold, Time reading) const {
+void GrantWatch::on_run(const Diary& diary, const Attempt& attempt) {
+  std::vector<Reading> readings{{attempt.began, attempt.began}};
+  for (const auto& call : attempt.calls) {
+    if (const auto* reading = std::get_if<Reading>(&call)) readings.push_back(*reading);
+    if (const auto* command = std::get_if<Command>(&call); command != nullptr && frees_locks(*command))
+      sessions_[diary.number].in_run = readings;
+  }
+}
+
+void GrantWatch::check_clock(const Diary& diary, const Hold& hold, const Reading& reading) const {
   timeline_.tally("readings of the clock under assumed locks");
+  const auto is_later = [&](const Reading& other) {
+    return other.when > reading.when && other.seen > reading.seen;
+  };
   for (const auto& [number, other] : sessions_) {
-    for (const auto& [freed, when] : other.freed) {
-      if (number != diary.number && when > reading && conflict(hold, {freed.first, freed.second}))
+    for (const auto& [freed, readings] : other.freed) {
+      if (number != diary.number && conflict(hold, {freed.first, freed.second}) &&
+          std::ranges::any_of(readings, is_later))
         timeline_.fail("time ran backwards under a lock, from session #{} to #{}", number, diary.number);
     }
   }

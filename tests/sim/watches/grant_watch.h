@@ -37,7 +37,8 @@ class GrantWatch {
   bool is_held_by_another(const Diary& diary, const Hold& hold) const;
   // For a run that commits now: a lock that it took for granted, and then read the clock under.
   void check_assumed(const Diary& diary, const Lock& lock) const;
-  void check_clock(const Diary& diary, const Hold& hold, Time reading) const;
+  void check_clock(const Diary& diary, const Hold& hold, const Reading& reading) const;
+  void on_run(const Diary& diary, const Attempt& attempt);  // Just before its outcome.
 
   // From callers.
   Start begin_lock(const Diary& diary) const { return {highest_told_, diary.unlocks.size()}; }
@@ -69,7 +70,9 @@ class GrantWatch {
     Call call;  // The library sends nothing behind a lock call until it is answered.
     std::map<RequestNumber, Call> told_from_escrow;  // And not yet in the log.
     std::vector<Hold> holds;                         // As the log has it, once for each count.
-    std::map<std::pair<Key, LockMode>, Time> freed;  // When it sent the last request that did.
+    // The latest that it can have read from the clock before it freed each name, and in the present commit.
+    std::map<std::pair<Key, LockMode>, std::vector<Reading>> freed;
+    std::vector<Reading> in_run;
     std::set<Key> warned;  // Those whose unlock clears the warning that their grant gave.
   };
   // The latest grant of one name that a session was told.

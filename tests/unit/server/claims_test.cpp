@@ -17,7 +17,8 @@ TEST(Claims, AWideOneGetsItsTurnThoughReadersKeepSomeWriteInItHeldBack) {
   const AttachmentId agent = attachments.attach({transport.accept()}, wire::Epoch{1});
   LockHistory history{16};
   LockProbes probes{history, [](const Preview& /*unanswered*/) {}};
-  Claims claims{attachments, probes, options, counters};
+  Overlaps overlaps;
+  Claims claims{attachments, probes, overlaps, nullptr, options, counters};
   const auto claim = [&](SessionId session, const Span& span) {
     wire::Reads reads;
     reads.session.id = session;

@@ -23,7 +23,8 @@ TEST(WriteGate, LetsAFloodOfGroupsPassOverSeveralPollsAndInOrder) {
   std::vector<SessionId> passed;
   LockHistory locks{16};
   LockProbes probes{locks, nullptr};
-  Claims claims{attachments, probes, options, counters};
+  Overlaps overlaps;
+  Claims claims{attachments, probes, overlaps, nullptr, options, counters};
   WriteGate gate(attachments, leases, history, claims, options, opening,
                  [&](Instant /*now*/, Submission&& submission) { passed.push_back(submission.session); });
 

@@ -1,0 +1,53 @@
+#include "client/runs/busy_locks.h"
+
+#include <algorithm>
+
+namespace larch::client {
+namespace {
+
+// Nothing tells when a name has become quiet, so one call in so many finds out.
+constexpr int kCallsUntilNextLook = 64;
+// A header's lock must not be awaited for long, since each who does holds it for several trips.
+constexpr int kWaitsAfterLongHold = 2;
+
+}  // namespace
+
+void BusyLocks::begin_run() {
+  refused_.clear();
+  taken_.clear();
+}
+
+bool BusyLocks::is_awaited(const Key& name) const { return std::ranges::count(taken_, name) > 0; }
+
+bool BusyLocks::must_await(const Lock& lock) {
+  return std::ranges::any_of(lock.names, [&](const Key& name) {
+    return is_awaited(name) || awaited_.lessen(name.bytes) ||
+           (lock.timeout == 0ms && polled_.lessen(name.depth() > 0 ? name.parent_bytes() : name.bytes));
+  });
+}
+
+void BusyLocks::on_freed_meanwhile(const ClaimedLock& lock) {
+  busy_.raise(lock.name.bytes, kCallsUntilNextLook);
+}
+
+void BusyLocks::on_refused(const ClaimedLock& lock, const AssumedLocks& calls, bool is_new) {
+  const Key& name = lock.name;
+  // A claim can't tell that a name which its session holds must go to a waiter first.
+  const bool is_hopeless = calls.frees_earlier(name) || std::ranges::count(refused_, name) > 0;
+  const bool is_polled = !is_new && !lock.waits;
+  // The lock table hands such a lock on in one trip, and a claim and a commit would take three.
+  const bool is_kept = !is_new && calls.keeps(name);
+  if (is_polled) {
+    polled_.raise(name.depth() > 0 ? name.parent_bytes() : name.bytes, kCallsUntilNextLook);
+  } else {
+    (is_kept ? awaited_ : busy_).raise(name.bytes, kCallsUntilNextLook);
+  }
+  (is_hopeless || is_polled || is_kept ? taken_ : refused_).push_back(name);
+}
+
+void BusyLocks::on_taken(const Key& name) {
+  taken_.push_back(name);
+  if (!awaited_.has(name.bytes)) awaited_.raise(name.bytes, kWaitsAfterLongHold);
+}
+
+}  // namespace larch::client
