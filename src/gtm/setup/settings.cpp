@@ -39,6 +39,7 @@ void for_each_number(auto& layout, const auto& visit) {
   for (auto* number : {&layout.job_interrupt, &layout.timer_event, &layout.no_timeout}) visit(*number);
   visit(layout.level_special);
   visit(layout.timeout_special);
+  visit(layout.horolog_special);
   for (auto* offset : {&layout.transaction_level, &layout.out_of_time, &layout.event, &layout.job,
                        &layout.lock_timer, &layout.local_names, &layout.local_locks, &layout.serve_event,
                        &layout.frame, &layout.restarts, &layout.tries, &layout.used_files, &layout.key,

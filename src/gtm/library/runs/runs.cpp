@@ -28,6 +28,16 @@ Process::Condition in_outage(Process& process) {
   };
 }
 
+void (*next_get_special)(int, Value*) = nullptr;
+int horolog_special = 0;
+bool reads_horolog = false;  // The engine reads the clock as it does for $ZUT, but shows only whole seconds.
+
+void get_special(int variable, Value* value) {
+  reads_horolog = variable == horolog_special;
+  next_get_special(variable, value);
+  reads_horolog = false;
+}
+
 }  // namespace
 
 Result Runs::Source::read(const Read& read) {
@@ -47,6 +57,8 @@ void Runs::enable(std::function<bool()> is_in_transaction, std::function<bool()>
   rewind::set_owner(*this);
   process_.set_speculation(*this);
   const Interpreter& interpreter = process_.interpreter();
+  horolog_special = interpreter.layout().horolog_special;
+  next_get_special = interpreter.replace(Operation::get_special, get_special);
   const Hook before_lock = [this](Call&) {
     const SignalsPostponed postponed;
     rewind::safe_point();
@@ -195,7 +207,7 @@ void Runs::must_settle(Cause cause, std::string_view what) {
 }
 
 void Runs::before_clock() {
-  if (is_open()) run_.before_clock();
+  if (is_open()) run_.before_clock(std::exchange(reads_horolog, false) ? Duration(1s) : 1us);
 }
 
 void Runs::before_awaited_call() {
