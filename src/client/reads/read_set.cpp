@@ -142,6 +142,9 @@ Claim ReadSet::next_try(std::span<const Update> updates, Duration took, std::opt
     add(seen.keys, 0);
     if (!is_narrow) add(seen.occupied, 0);
   }
+  for (const Read& read : try_.more_questions) {
+    if (std::holds_alternative<Get>(read)) add(reach_of(read), 0);
+  }
   widen(claim_.reads, std::move(reads));
 
   claim_.questions = questions_for(claim_.writes, is_cached);
@@ -178,6 +181,7 @@ std::string ReadSet::questions_for(const std::vector<Span>& writes,
     }
     ++copy;
   }
+  std::ranges::copy(try_.more_questions, std::back_inserter(others));
   std::ranges::move(others, std::back_inserter(reads));
   ReadList questions;
   std::unordered_set<std::string> asked;

@@ -51,6 +51,7 @@ class ReadSet {
   // result, which covers all the tries so far, and pass the answer to on_claimed().
   // With `restamp`, it leaves out reads of copies that still hold, until the fourth try.
   Claim next_try(std::span<const Update> updates, Duration took, std::optional<Restamp> restamp = {});
+  void also_ask(Read read) { try_.more_questions.push_back(std::move(read)); }  // In that claim.
   wire::Claimed on_claimed(const Result& answer);  // Returns all but the answers.
   // The same claim, to be read in the same way, unless this try has read anything.
   std::optional<Claim> claim_again();
@@ -71,6 +72,7 @@ class ReadSet {
     std::vector<Seen> seen_by_guesses;
     std::vector<ClaimedLock> locks;
     std::vector<Key> taken;
+    std::vector<Read> more_questions;
     bool has_guessed_page = false;
     ReadList first_reads;
     std::vector<uint16_t> their_copies;

@@ -6,7 +6,7 @@
 namespace larch::client {
 namespace {
 
-constexpr int kDoubtAfterMistake = 16;  // It costs several others a try.
+constexpr int kDoubtAfterMistake = 4;  // It costs several others a try.
 
 }  // namespace
 

@@ -14,6 +14,8 @@ constexpr size_t kMostGuessedBytes = 12 << 10;
 // A wrong guess costs two trips more than a right one, and a needless claim only one.
 constexpr int kDoubtAfterMistake = 3;
 constexpr int kPlainReadsAfterFruitlessRun = 4;
+constexpr size_t kMostCulprits = 256;
+constexpr size_t kMostReadLater = 8;
 constexpr size_t kGuessesThatPayForRun = 3;
 
 std::string name_of(const Read& question) { return codec::encode(question); }
@@ -56,8 +58,15 @@ Result Guessing::answer_miss(const Read& read, int lost_tries) {
 Result Guessing::ask_agent(const Read& read, int lost_tries) {
   std::optional<Guess> guess = guess_at(read);
   const bool is_changing = changing_.has(name_of(read));
+  if (!guess) return source_.read(read);
   // A turn is too dear to stake on such a guess.
-  if (!guess || (is_changing && lost_tries > 0)) return source_.read(read);
+  if (is_changing && lost_tries > 0) {
+    if (read_later_.size() == kMostCulprits) read_later_.clear();
+    if (std::set<Key>& keys = read_later_[culprit_];
+        std::holds_alternative<Get>(read) && keys.size() < kMostReadLater)
+      keys.insert(subject_of(*guess));
+    return source_.read(read);
+  }
   guess->wants_lease = !is_changing && !changing_.has(name_of(Get{subject_of(*guess)}));
   Result answer = source_.read(*guess);
   if (!answer.provenance.is_guess) return answer;
@@ -109,10 +118,16 @@ void Guessing::begin_try() {
   doubted_ = {};
 }
 
-void Guessing::on_lost(const Key& changed) {
+void Guessing::on_lost(const Key& culprit, bool has_changed) {
   lost_guesses_ = transaction_.reads().guesses();
   last_assumed_empty_ = assumed_empty_;
-  if (!changed.empty()) changing_.raise(name_of(Get{changed}), kDoubtAfterMistake);
+  culprit_ = culprit;
+  if (const auto later = read_later_.find(culprit); later != read_later_.end()) {
+    for (const Key& key : later->second) transaction_.reads().also_ask(Get{key});
+  }
+  for (Key& record : new_records_.take_records_to_probe())
+    transaction_.reads().also_ask(Data{std::move(record)});
+  if (has_changed) changing_.raise(name_of(Get{culprit}), kDoubtAfterMistake);
 }
 
 void Guessing::on_claimed() {

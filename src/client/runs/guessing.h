@@ -1,6 +1,7 @@
 #pragma once
 
-#include <span>
+#include <map>
+#include <set>
 
 #include "client/runs/doubts.h"
 #include "client/runs/new_records.h"
@@ -21,8 +22,8 @@ class Guessing {
   const Key& doubted() const { return doubted_; }  // The first node whose guess is probably wrong, if any.
 
   void begin_try();
-  void on_lost(const Key& changed);  // Before the transaction restarts.
-  void on_claimed();                 // After it has its claim's answers.
+  void on_lost(const Key& culprit, bool has_changed);  // Before the transaction restarts.
+  void on_claimed();                                   // After it has its claim's answers.
   void on_applied(bool only_read);
   NewRecords& new_records() { return new_records_; }
 
@@ -37,6 +38,10 @@ class Guessing {
   Doubts changing_;   // Questions whose guesses have been wrong.
   Doubts fruitless_;  // Those that began a run which would have been quicker as plain reads.
   std::string first_question_;
+  // The changing nodes that turns went on to read, by the node that had cost the try before. A stale try may
+  // take a short cut past them.
+  std::map<Key, std::set<Key>> read_later_;
+  Key culprit_;
   std::vector<Condition> lost_guesses_;
   std::vector<Key> last_assumed_empty_;
   std::vector<Key> assumed_empty_;  // By this try.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <utility>
 
 #include "tree/subscript.h"
 
@@ -11,6 +12,7 @@ namespace {
 // A shorter number could be anywhere by chance, so it counts only beside the node that gave it.
 constexpr size_t kDigitsOfRareNumber = 3;
 constexpr size_t kMostNumbers = 32;
+constexpr uint64_t kRecordsProbed = 48;
 constexpr size_t kMostPlaces = 1024;
 constexpr int kDistrustAfterMistake = 4;
 
@@ -44,6 +46,7 @@ void NewRecords::remember(std::string_view key, std::string_view text, const Pro
   source.key = key;
   source.text = text;
   source.is_stored = provenance.as_of || provenance.is_guess;
+  source.place_in_run = ++reads_in_run_;
 }
 
 std::optional<std::string_view> NewRecords::stored_in(const Key& key) const {
@@ -58,7 +61,44 @@ void NewRecords::on_answer(const Read& read, const Result& answer) {
     remember(get->key.bytes, *answer.value, answer.provenance);
   } else if (const auto* order = std::get_if<Order>(&read); order != nullptr && order->reverse) {
     if (!answer.key.empty()) on_taken(answer.key);
+  } else if (const auto* data = std::get_if<Data>(&read); data != nullptr && answer.number == 0) {
+    if (last_absent_ != data->key) reads_before_absent_ = reads_in_run_;
+    last_absent_ = data->key;
   }
+}
+
+void NewRecords::on_run_begun() {
+  for (Source& source : sources_) source.place_in_run = 0;
+  reads_in_run_ = reads_before_absent_ = 0;
+  to_probe_ = {};
+}
+
+// This also finds those that the cache knew to be empty.
+void NewRecords::on_set(const Key& key) {
+  if (last_absent_.empty() || !last_absent_.contains(key)) return;
+  const Key root = std::exchange(last_absent_, {});
+  const size_t start = root.parent_bytes().size();
+  const std::string before = number_before(root.bytes.substr(start, root.bytes.size() - start - 1));
+  if (start == 0 || before.empty()) return;
+  const auto is_later_header = [&](const Source& source) {
+    return source.place_in_run > reads_before_absent_ && root.parent_bytes() == file_of({source.key});
+  };
+  const auto came_first = [&](const Source& source) {
+    return source.place_in_run > 0 && source.place_in_run <= reads_before_absent_ &&
+           has_number(source.text, before);
+  };
+  if (to_probe_.empty() && std::ranges::any_of(sources_, is_later_header) &&
+      std::ranges::none_of(sources_, came_first))
+    to_probe_ = root;
+  on_empty({root, true});
+}
+
+std::vector<Key> NewRecords::take_records_to_probe() {
+  std::vector<Key> records;
+  const Key first = std::exchange(to_probe_, {});
+  for (uint64_t step = 1; !first.empty() && step <= kRecordsProbed; ++step)
+    records.push_back(first.parent().child(uint64_t{std::stoull(first.last_subscript())} + step));
+  return records;
 }
 
 void NewRecords::on_taken(const Key& root) { remember(root.bytes, root.last_subscript(), {}); }
@@ -92,7 +132,8 @@ std::optional<NewRecords::Candidate> NewRecords::candidate_in(std::string_view k
       if (number.subscript == encoded) note(number.file);
     }
     for (const Source& source : sources_) {
-      if (has_number(source.text, before)) note(file_of({source.key}));
+      if (!has_number(source.text, before)) continue;
+      note(file_of({source.key}));
     }
     if (!is_new) continue;
     Key root{std::string(subtree)};

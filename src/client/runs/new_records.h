@@ -22,6 +22,10 @@ class NewRecords {
 
   void on_answer(const Read& read, const Result& answer);           // For every read, so it only copies.
   std::optional<std::string_view> stored_in(const Key& key) const;  // If one of the last reads found that.
+  void on_run_begun();
+  void on_set(const Key& key);
+  // Of the first record added whose number no rewind will change. The next try will probe on from there.
+  std::vector<Key> take_records_to_probe();
   void on_sum(const Key& counter, std::string_view sum);
   std::optional<Candidate> candidate_in(std::string_view key) const;
   void on_empty(const Candidate& candidate);  // As assumed, or as found.
@@ -36,6 +40,7 @@ class NewRecords {
     std::string key;
     std::string text;
     bool is_stored = false;
+    size_t place_in_run = 0;  // Zero, if it came before.
   };
   struct NewNumber {
     std::string subscript;  // Encoded.
@@ -51,6 +56,10 @@ class NewRecords {
   std::array<Source, 16> sources_;
   std::array<size_t, 2> remembered_{};
   std::vector<NewNumber> numbers_;
+  Key last_absent_;
+  size_t reads_in_run_ = 0;
+  size_t reads_before_absent_ = 0;
+  Key to_probe_;
   std::map<std::pair<std::string, size_t>, int> distrust_;  // By global and depth.
 };
 

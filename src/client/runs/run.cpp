@@ -110,6 +110,7 @@ void Run::State::note_set(const Set& set) {
   std::optional<std::string_view> stored = guessing.new_records().stored_in(set.key);
   if (const Result* known = transaction.reads().brought(Get{set.key})) stored = known->value;
   forecasts.on_set(set, stored);
+  guessing.new_records().on_set(set.key);
 }
 
 // A program that polls may be waiting for somebody who waits for its writes.
@@ -221,7 +222,7 @@ Run::Next Run::State::lose(Result cause) {
   if (tries.is_early && ++early_losses > 1) turns_alone = kTurnsAloneAfterEarlyLosses;
   if (++tries.lost == kMostTries || (is_for_lock && !blame_lock(cause)))
     return close(Step::await_calls, std::move(cause));
-  guessing.on_lost(is_for_lock ? Key() : cause.key);
+  guessing.on_lost(cause.key, stage == Stage::committing && !is_for_lock);
   stage = Stage::claiming;
   tries.has_turn = true;
   return {Step::try_again, {Read(claim_for_next_try())}, std::move(cause)};
@@ -251,6 +252,7 @@ void Run::begin() {
   LARCH_CHECK(!is_open());
   state_->tries = {};
   state_->busy_locks.begin_run();
+  state_->guessing.new_records().on_run_begun();
   state_->begin_try();
 }
 
