@@ -1,6 +1,6 @@
 # How large a database has been run
 
-**Problem.** Nothing over 7.6 GB had been run, and only on one machine. `docs/sizing.md` has the runs of about 20 GB on separate machines. This is what they taught.
+**Problem.** Nothing over 7.6 GB had been run, and only on one machine. A later section has the runs of about 20 GB on separate machines. This is what they taught.
 
 ## The first sitting
 
@@ -33,6 +33,38 @@ It ran 64e298f, and the manual has its figures.
 
 A doubled dose counter is just what Larch must never cause, so we didn't take that explanation on trust. All 1,200 failures that the runs had kept lay in the 32 slices that we had loaded again.
 In those slices the counter was 2 for an unbroken count of patients, up to where the first load had stopped. We set those back to 1. The fourth run then passed, and so did the final check of all 3,600,000 charts, which took 626 s.
+
+## The figures: 20 GB with 1 GiB of memory
+
+```sh
+larch bench clinic --phase load --patients 3600000 --part "$I/16"
+larch bench mix --phase load --patients 190000 --part "$I/16"
+larch bench clinic --phase run --part "$I/30" --start-at "$UNIX_TIME" --trip db1:7500,db2:7500
+larch bench big --alone --case walk merge
+```
+
+Three 8-core virtual machines ran the servers, with `memory = "1GiB"` and `packet_budget = 20000`. Each had 32 GiB, so the kernel's cache could hold the
+tables: **these runs don't show cold reads from a disk.** Thirty one-core machines ran ten agents each, with the awaited clinic at 80,000 requests/s.
+The database had about 490 million nodes of charts and orders, and the tables took 20 to 22 GB on each server.
+
+Each row is one run of release 0.6.0, with waits in ms and in brackets in [trips](../docs/benchmarks.md#trips).
+
+| Meanwhile | Seconds | Trip | View p99 | Open p99 | Save p50, p99 | Longest request |
+|---|---|---|---|---|---|---|
+| 50 million siblings are loaded, with one server down and then being rebuilt | 400 | 3.0 | 18 (6.0) | 19 (6.4) | 105, 210 | 626 |
+| They are walked both ways, and then by `$ORDER` | 230 | 2.8 | 12 (4.1) | 13 (4.7) | 76, 151 | 75 |
+| That pass ends, and 10 million nodes are loaded and merged | 170 | 3.0 | 44 (15) | 57 (19) | 105, 310 | 782 |
+| 19 million nodes are killed | 36 | 3.2 | 17 (5.3) | 18 (5.7) | 82, 285 | 80 |
+
+The cluster kept the rate, its leader and every session, and the leader never had more than 1.9 GB resident. Waits were longest beside the bulk loads.
+The first three runs failed the check of doses, in charts that were [loaded twice](#the-second-sitting). The last run and the final check passed once those were put right.
+
+| Under that load | Took |
+|---|---|
+| A walk of 50 million siblings | 59 to 62 s, or 186 s by `$ORDER` |
+| A merge of 10 million nodes | 6 ms to acknowledge, and 31 s to copy |
+| The kill of 19 million nodes | 56 ms |
+| A rebuild of 20 GB | 318 s, or 63 MB/s. An idle cluster of such machines copied 1.4 GB at 182 MB/s. |
 
 ## Earlier runs, on one machine
 

@@ -4,7 +4,7 @@
 caps it near 800,000. A hospital's 55 billion nodes would take 31 to 47 hours, with the hospital stopped.
 
 **The roofline.** A clinic node is 55 bytes of ZWR, and 34 in a table. Parsing, checking, encoding and compressing it cost 0.73 µs, so 32 cores allow 44 million a second.
-A disk that moves 2 GB/s, reads and writes together, allows 22 million. One that reads 690 MB/s and writes 470 allows 6.6. So the disk is the limit,
+Our disk read 2.3 GB/s for `dd`. Moving as much in reads and writes together allows 26 million, and a quiet machine made 28. One that reads 690 MB/s and writes 470 allows 6.6. So the disk is the limit,
 and the parser was left as it was. Unsorted nodes move 157 bytes, not 89.
 
 [Sizing](../docs/sizing.md#moving-data) has the results on a quiet machine. Figures below are single runs on 32 cores with a load of 40 to 90.
@@ -30,7 +30,7 @@ The parser has state: GO or ZWR, which line of a GO pair is next, whether a byte
 | One thread cuts nodes out, and others parse them | A second copy of the rules, and all bytes pass one core. Not built. |
 | **Guess, and check** | Chosen. A piece starts the real parser 4 KiB early, and counts only if the piece before it ended at the same byte in the same state. Otherwise it is read again. |
 
-So a wrong guess costs only time, and an error always has the serial parser's words and line. A GO file whose values all look like references defeats about half the guesses.
+So a wrong guess costs only time, and an error always has the serial parser's words and line. A GO file whose values all look like references defeats guesses, and is partly read twice.
 
 ## Order
 

@@ -10,14 +10,14 @@ Figures here are single runs of three servers on one disk and 32 cores, at a loa
 |---|---|
 | No limit on age | A forgotten walk would keep replaced tables until the disk was nearly full. |
 | Each server keeps a view while it is read there | Followers see no reads, so a failover after an hour would end the extract. |
-| **The reader renews it through the log, each minute** | Chosen. |
+| **The reader renews it through the log, each minute** | Chosen. An extract that was read for 61 minutes failed after 133,609 of 200,003 lines, and now ends whole. |
 
 ## Verify
 
 Replicas cut their tables in different places, so a hash of each range needs ranges that all agree on. A sum of each node's hash needs none, and each server cuts at its own tables.
 It detects accidents, as before, and not forgery. Sixteen iterators of one instant take the ranges in turn. The old digest made 1.0 million nodes a second, and this one, with the check, 7.3 on each server.
 
-The tables are still read twice: first against their checksums, since a block beyond mending would stop a server that met it in the digest. So twice the disk's time is the floor, not the ceiling that we aimed for. It took 2.5 times.
+The tables are still read twice: first against their checksums, since a block beyond mending would stop a server that met it in the digest. So twice the disk's time is the floor, not the ceiling that we aimed for. It took 2.5 times, and 2.2 on a quiet machine.
 
 **What failed.** We thought that the lowest priority would protect the clinic. At 20,000 requests a second, a save's p99 went from 24 ms to 327, and its median from 11 to 172.
 
