@@ -70,7 +70,7 @@ An heir first needed syncs under 250 ms, and room on its disk. Once, on an overl
 |---|---|---|
 | Seeds | The tries of a handover kept the lone voter of a site from being vouched for, and waited for it | No try begins while nothing can commit |
 | Seeds | Two stores were wiped, and the third was behind what the arbiters had dropped | They keep up to 1 GiB for any voter |
-| Seeds | A flawed store ran ahead with the arbiter, and dropped the log that the sound one needed | It keeps that log |
+| Seeds | A flawed store ran ahead with the arbiter, and dropped the log that the sound one needed | It keeps that log, and the other may take its kept log |
 | Seeds | A rebooted leader refused its data to the voter that had to vouch for it | A leader gives servers its data, verified or not |
 | Seeds | An arbiter kept a leader whose name had moved | It dials again when a voter polls it |
 | The rig | In a move that a split had held up, `larch status` said that the old site could be lost | It judges the present votes too |

@@ -131,6 +131,13 @@ ServerId prefer_site(Client& client, const std::string& site, Duration patience)
   return client.find_leader();
 }
 
+std::string outlook_after_change(Client& client) {
+  if (nlohmann::json::parse(client.call_leader("status")).at("outlook").empty()) return "";
+  return status_once(client,
+                     [](const ClusterStatus& status) { return status.sound_voters() == status.voters(); })
+      .outlook_as_text();
+}
+
 void remove_member(Client& client, ServerId server, Duration patience) {
   const auto can_spare = [&](const ClusterStatus& status) {
     const ClusterStatus after = without(status, server);

@@ -15,6 +15,7 @@ void set_members(Client& client, const std::vector<uint64_t>& ids, const std::st
                  const std::string& site, Duration patience);
 // Returns the leader, once it is there.
 ServerId prefer_site(Client& client, const std::string& site, Duration patience);
+std::string outlook_after_change(Client& client);
 void remove_member(Client& client, ServerId server, Duration patience);
 // Throws if `old` may be a slip. It is missing rightly only if an earlier run has made `successor` a voter.
 void check_replaceable(Client& client, ServerId old, ServerId successor);

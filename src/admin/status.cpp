@@ -196,6 +196,14 @@ std::string ClusterStatus::to_text() const {
                         epoch.follows.value);
   }
   if (!outlook.empty()) text += fmt::format("The preferred site is {}.\n", preferred_site);
+  return text + outlook_as_text();
+}
+
+std::string ClusterStatus::outlook_as_text() const {
+  if (outlook.empty()) return "";
+  if (!leader || sound_voters() < voters())
+    return "Not every voter is sound, so the loss of a site may stop the cluster.\n";
+  std::string text;
   for (const std::string& line : outlook) text += line + '\n';
   return text;
 }

@@ -56,6 +56,7 @@ struct ClusterStatus {
   bool whole() const;
 
   std::string to_text() const;
+  std::string outlook_as_text() const;
   std::string to_json() const;
 };
 

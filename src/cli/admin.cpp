@@ -148,8 +148,7 @@ void prefer_site(Invocation& run) {
 template <void (*Change)(Invocation&)>
 void with_outlook(Invocation& run) {
   Change(run);
-  const nlohmann::json leader = nlohmann::json::parse(run.client.call_leader("status"));
-  for (const nlohmann::json& line : leader.at("outlook")) fmt::print("{}\n", line.get<std::string>());
+  fmt::print("{}", admin::outlook_after_change(run.client));
 }
 
 void remove_member(Invocation& run) {

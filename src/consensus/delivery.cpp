@@ -85,7 +85,10 @@ StoreHealth RaftImpl::store_health() const {
 }
 
 bool RaftImpl::may_fetch(const Append& append) const {
-  return append.store == StoreHealth::sound && fetch_ == Fetch::none && now_ >= fetch_again_at_;
+  // A flawed store can't be copied, but its server's kept log can bring a sound one up to date.
+  const bool is_of_use = append.store == StoreHealth::sound ||
+                         (append.store == StoreHealth::flawed && delivered_ && !has_damaged_store());
+  return is_of_use && fetch_ == Fetch::none && now_ >= fetch_again_at_;
 }
 
 // A copy can take hours. A flawed store goes on applying meanwhile, so that it can still take over.

@@ -38,7 +38,7 @@ def holds(cluster, session):
 @pytest.mark.sanitized
 def test_with_an_arbiter_the_main_site_is_lost_and_returns_under_load(make_cluster):
     cluster = make_cluster(servers=5, options=THREE_SITES)
-    assert cluster.admin("status").stdout.count("is lost, the cluster goes on") == 3
+    assert cluster.admin("status", "--wait", 60).stdout.count("is lost, the cluster goes on") == 3
     with lock_holder(cluster, "^HELD") as (_, session), clinic_load(cluster):
         cut_power(cluster, *at(cluster, "main"))
         assert cluster.client("incr", "^N") == "1"
