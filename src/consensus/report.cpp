@@ -80,7 +80,7 @@ std::string RaftImpl::advice(Instant now) const {
   if (is_arbiter_ && leading() != nullptr)
     return "This arbiter leads, and so requests wait, until a voter has its log.";
   if (fetch_ != Fetch::none) {
-    return fmt::format("This server{}, and is fetching the log or a store from another server.",
+    return fmt::format("This server{}, and is copying the leader's store or log, or another server's.",
                        has_damaged_store() ? "'s store is damaged" : " is too far behind for the log");
   }
   if (has_damaged_store() && leader()) {
