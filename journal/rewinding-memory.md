@@ -17,7 +17,7 @@ The saved state is a `memfd`, and the engine's memory is a private mapping of it
 
 Any kernel's `/proc/self/pagemap` says which pages are no longer the file's. So both kernels share everything but the listing. Soft-dirty bits would be read from the same file, at the same cost, and would make every changed page fault again after each checkpoint.
 
-The price is `fork`: a child sees the file through its cold pages, so its parent's next checkpoint would change its memory. Copying at each `fork` would add 8 ms to a `JOB` of VistA's size. Instead the child inherits a mapping that holds a lock on the file until it runs another program. Only if that lock is still held does the parent move to a new file.
+The price is `fork`: a child sees the file through its cold pages, so its parent's next checkpoint would change its memory. Copying at each `fork` would add 8 ms to a `JOB` of VistA's size. Instead the child inherits a mapping that holds a lock on the file until it runs another program. If that lock is still held, the parent waits for as long as a copy would take, and only then moves to a new file. At first it did not wait, and so copied everything after each `OPEN` of a pipe: forty of those took 8.8 s with 100 MB of locals, and now take 0.24.
 
 ## The roofline
 

@@ -9,9 +9,11 @@
 #include <algorithm>
 #include <cstdlib>
 #include <cstring>
+#include <thread>
 
 #include "base/check.h"
 #include "base/planted.h"
+#include "base/time.h"
 
 namespace larch::gtm::rewind {
 namespace {
@@ -172,7 +174,7 @@ void Image::save(Point point) {
 }
 
 void Image::save_start() {
-  if (!has_file_to_itself()) move_to_new_file();
+  if (!outwait_children()) move_to_new_file();
   find_warm_pages();
   size_t warm = 0;
   for (Region& region : regions_) {
@@ -266,6 +268,17 @@ bool Image::has_file_to_itself() {
     ::flock(file_.get(), LOCK_UN);
     sharing_ = Sharing::none;
   }
+  return sharing_ == Sharing::none;
+}
+
+// The child of a PIPE device is about to run its command. That is worth waiting as long as a copy would take.
+bool Image::outwait_children() {
+  constexpr Duration kCopyOfPage = 4us;
+  constexpr Duration kPause = 100us;
+  if (has_file_to_itself()) return true;
+  const Instant last = BootClock::now() + kCopyOfPage * static_cast<int64_t>(size() / kPage);
+  while (sharing_ == Sharing::until_unlocked && !has_file_to_itself() && BootClock::now() < last)
+    std::this_thread::sleep_for(kPause);
   return sharing_ == Sharing::none;
 }
 

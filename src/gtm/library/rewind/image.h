@@ -57,6 +57,7 @@ class Image {
   };
 
   bool has_file_to_itself();
+  bool outwait_children();  // False if one still shares the file.
   void move_to_new_file();
   void add_to_file(Region& region);
   void find_warm_pages();
