@@ -97,3 +97,30 @@ def test_a_locks_holder_reads_a_routine_as_the_last_one_left_it(cluster, runs, o
         install(2)
         other.run("lock -^L")
     assert m.result() == "2"
+
+
+# Each has a line that prepares, and one whose run is refused, since ^L is taken.
+MIRRORS = {
+    "merge": ("set x(1)=1,x(2)=2", "merge ^M=x lock +^L:0", "write ^M(1),^M(2)"),
+    "failed merge": ('set x(1)=1,x(2,"")=2 merge ^M=x', "lock +^L:0 set ^A=1", "write ^A,$data(^M)"),
+    "lock's argument": ("", "lock +(^A,^B($$step^part))", 'zshow "L":z write $order(z("L",""),-1)'),
+    "nested lock": ("", "lock +(^A,^B($$step^part,$$probe^part))", "write $test"),
+    "holds": ("lock +^A", "lock +^L:0 lock:$test -^A", "lock -^A lock +^B"),
+    "scratch": ("set ^TMP($job)=1", "lock +^L:0 kill:$test ^TMP($job)", "write ^TMP($job)"),
+}
+
+
+@pytest.mark.parametrize("lines", MIRRORS.values(), ids=MIRRORS)
+def test_what_the_library_knows_of_the_engine_goes_back_with_it(gtm, runs, other, lines):
+    def play(directory):
+        (directory.folder / "part.m").write_text("step() set ^S=1 quit 1\nprobe() lock +^L:0 quit 2\n")
+        directory.tool("mumps", "part.m")
+        m = directory.mumps()
+        m.run("kill ^A,^M")
+        seen = [*map(m.run, lines), other.run("for g=\"^A\",\"^B\" lock +@g:0 write $test lock -@g")]
+        m.halt()
+        return seen
+
+    other.run("lock +^L")
+    runs.environment["LARCH_DRILL"] = "rewinds=1,ways=end"
+    assert play(runs) == play(gtm)
