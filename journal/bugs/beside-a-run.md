@@ -8,6 +8,7 @@
 | A thread that handles its own faults, as Java's do | The run's handler took the fault, and the process died | The same |
 | A handler that called `exit` | The process hung, as nothing settled its run | The same |
 | A call-out that blocked all signals | A loop that came of a false guess never ended | No runs until they are unblocked |
+| A call-out's timer. The engine calls overdue handlers as it cancels another timer, with no signal. | It rang in a refused try, and then again | Its handler is wrapped in a barrier |
 | A call-out that locked a page | A later checkpoint couldn't free it, and ended the process | `MADV_DONTNEED_LOCKED` |
 | A routine that another process replaced under a lock | 2 of 55 holders of that lock linked the version from the middle of the change | Reading a routine's file dates the run's assumptions, as reading the clock does |
 

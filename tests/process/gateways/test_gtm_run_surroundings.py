@@ -44,6 +44,9 @@ long mask(int n) {
   sigfillset(&all);
   return sigprocmask(SIG_BLOCK, &all, 0);
 }
+long timer(int n) { return gtm_start_timer(7, 20, count, 0, 0), 0; }
+long table(int n, typeof(gtm_start_timer)* start) { return start(7, 20, count, 0, 0), 0; }
+long rang(int n) { return in_library; }
 long lost(int n) {
   must_stop = 1;
   if (other) pthread_join(other, 0);
@@ -65,15 +68,29 @@ def other(make_directory):
     return make_directory(agent=1).mumps()
 
 
-@pytest.mark.parametrize("act", ["thread", "faulting", "handler", "pin", "mask"])
-def test_what_a_call_out_leaves_behind_works_as_with_awaited_calls(runs, other, folder, act):
+@pytest.fixture
+def m(runs, other):
+    """It has the call-outs, and will find ^L taken."""
     subprocess.run(["cc", "-xc", "-", "-shared", "-fPIC", "-o", "c.so", "-I", runs.environment["gtm_dist"]],
                    input=CALL_OUTS, text=True, cwd=runs.folder, check=True)
     (runs.folder / "c.xc").write_text("./c.so\n" + "".join(
-        f"{name}: gtm_long_t {name}() : SIGSAFE\n" for name in re.findall(r"(?m)^long (\w+)", CALL_OUTS)))
+        f"{name}: gtm_long_t {name}({more and 'I:gtm_pointertofunc_t'}) : SIGSAFE\n"
+        for name, more in re.findall(r"(?m)^long (\w+)\(int n(,?)", CALL_OUTS)))
     runs.environment["GTMXC_c"] = "c.xc"
     other.run("lock +^L")
-    m = runs.mumps()
+    return runs.mumps()
+
+
+@pytest.mark.parametrize("start", ["timer()", "table(2)"])
+def test_a_call_outs_timer_rings_once_though_the_engine_finds_it_overdue_in_a_refused_try(m, start):
+    m.run('set ^A=$&c.prepare(),spin="set t=$zut for  quit:$zut-t>5E4"')
+    m.run(f'set x=$&c.{start},^A=1,$ztimeout=".01:set $ecode=""""" '
+          "tstart () xecute spin set $ztimeout=-1 lock +^L:0 tcommit")
+    assert m.run("hang .1 write $&c.rang()") == "1"
+
+
+@pytest.mark.parametrize("act", ["thread", "faulting", "handler", "pin", "mask"])
+def test_what_a_call_out_leaves_behind_works_as_with_awaited_calls(m, folder, act):
     assert m.run(f"set ^A=0 write $&c.prepare(),$&c.{act}()") == "00"
     assert m.run('for i=1:1:50 set ^A=i hang 0 lock +^L(i):0 xecute:i<9&$test "for  set x=1"') == ""
     assert m.run("write $&c.lost(),^A,$data(x)") == "0500"

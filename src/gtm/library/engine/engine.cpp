@@ -21,6 +21,9 @@
 namespace larch::gtm {
 namespace {
 
+constexpr uint8_t kCall = 0xe8;
+constexpr uint8_t kJump = 0xe9;
+
 template <class T>
 T* at(uintptr_t address) {
   return reinterpret_cast<T*>(address);  // NOLINT(performance-no-int-to-ptr)
@@ -182,7 +185,6 @@ std::optional<size_t> Engine::function_around(void* address) const {
 }
 
 std::optional<size_t> Engine::function_called_before(void* return_address) const {
-  constexpr uint8_t kCall = 0xe8;
   auto* const end = static_cast<uint8_t*>(return_address);
   int32_t distance = 0;
   std::memcpy(&distance, end - sizeof distance, sizeof distance);
@@ -206,12 +208,22 @@ void Engine::redirect_variable(size_t function, size_t variable, const volatile 
 }
 
 std::vector<size_t> Engine::calls_of(size_t function) const {
-  constexpr uint8_t kCall = 0xe8;
-  constexpr uint8_t kJump = 0xe9;
   std::vector<size_t> calls;
   for (const uint8_t& byte : code_.first(code_.size() - sizeof(int32_t))) {
     const uintptr_t end = reinterpret_cast<uintptr_t>(&byte) + 1 + sizeof(int32_t);
     if ((byte == kCall || byte == kJump) && operand(end) == base_ + function) calls.push_back(end - base_);
+  }
+  return calls;
+}
+
+std::map<size_t, std::vector<size_t>> Engine::calls_in(size_t function) const {
+  constexpr size_t kLength = 1 + sizeof(int32_t);
+  std::map<size_t, std::vector<size_t>> calls;
+  for (uintptr_t end = base_ + function + kLength; function_around(at<void>(end)) == function; ++end) {
+    const uint8_t first = *at<uint8_t>(end - kLength);
+    const uintptr_t target = operand(end);
+    if ((first == kCall || first == kJump) && function_around(at<void>(target + 1)) == target - base_)
+      calls[target - base_].push_back(end - base_);
   }
   return calls;
 }

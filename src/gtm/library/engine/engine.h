@@ -2,6 +2,7 @@
 
 #include <cmath>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -68,6 +69,8 @@ class Engine {
   void redirect_variable(size_t function, size_t variable, const volatile void* replacement) const;
   // The ends of the instructions that call that function or jump to it. This reads all the code.
   std::vector<size_t> calls_of(size_t function) const;
+  // Those in that function, by the start of the function that each leads to.
+  std::map<size_t, std::vector<size_t>> calls_in(size_t function) const;
   // Has those go to the replacement instead. Returns where they went.
   template <class Code>
   Code* redirect_calls(const std::vector<size_t>& calls, Code* replacement) const {

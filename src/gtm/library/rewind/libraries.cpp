@@ -76,6 +76,29 @@ void* look_up(void* handle, const char* name) noexcept {
   return is_data || is_pure || planted(Bug::rewind_passes_plugin) ? found : guarded(found);
 }
 
+// The engine may call an overdue timer's handler with no signal, as it sets or cancels another. A call-out
+// reaches its function for starting one through those that it exports, or through a table of pointers.
+void guard_timer_handlers(const Engine& engine) {
+  const SignalsPostponed postponed;
+  const auto calls_in = [&](const char* name) {
+    return engine.calls_in(engine.function_starting_at(engine.function<void>(name)));
+  };
+  const auto calls = calls_in("gtm_start_timer");
+  if (calls.size() != 1) return forbid("the engine starts a call-out's timers in an unknown way");
+  const size_t start_timer = calls.begin()->first;
+  const Hook guard = [&engine](Call& call) {
+    const SignalsPostponed in_hook;
+    void*& handler = call.argument<void*>(2);
+    if (handler != nullptr && is_foreign(engine, handler)) handler = guarded(handler);
+  };
+  engine.before_calls(calls.at(start_timer), guard);
+  if (engine.is_yottadb()) engine.before_calls(calls_in("ydb_timer_start")[start_timer], guard);
+  const Memory variables = engine.writable_pages();
+  void* const code = engine.function_at<void>(start_timer);
+  std::ranges::replace(std::span(reinterpret_cast<void**>(variables.data()), variables.size() / sizeof code),
+                       code, detour(code, guard));
+}
+
 int close_library(void* handle) noexcept {
   const int outcome = next_close(handle);
   const SignalsPostponed postponed;
@@ -92,7 +115,8 @@ void watch_libraries(const Interpreter& interpreter) {
   interpreter.engine().redirect("dlsym", look_up);
   interpreter.engine().before("dlopen", before_foreign_call);  // It runs constructors.
   next_close = interpreter.engine().redirect("dlclose", close_library);
-  interpreter.before(Operation::call_out, [](Call& call) {
+  interpreter.before(Operation::call_out, [&interpreter](Call& call) {
+    if (call_out_slot == nullptr) guard_timer_handlers(interpreter.engine());
     if (&call.return_address < call_out_slot && is_beneath_call_out()) return;
     call_out_slot = &call.return_address;
     call_out_return = call.return_address;

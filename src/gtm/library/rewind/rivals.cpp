@@ -26,18 +26,21 @@ const link_map* library_of(void* code) {
 }
 
 bool has_other_handler(const Engine& engine) {
-  const link_map* own = library_of(reinterpret_cast<void*>(library_of));
   for (int signal = 1; signal < NSIG; ++signal) {
     struct sigaction action {};
     ::sigaction(signal, nullptr, &action);
     if (action.sa_handler == SIG_DFL || action.sa_handler == SIG_IGN) continue;
-    void* handler = reinterpret_cast<void*>(action.sa_handler);
-    if (!engine.is_code(reinterpret_cast<uintptr_t>(handler)) && library_of(handler) != own) return true;
+    if (is_foreign(engine, reinterpret_cast<void*>(action.sa_handler))) return true;
   }
   return false;
 }
 
 }  // namespace
+
+bool is_foreign(const Engine& engine, void* code) {
+  return !engine.is_code(reinterpret_cast<uintptr_t>(code)) &&
+         library_of(code) != library_of(reinterpret_cast<void*>(library_of));
+}
 
 void note_foreign_call() { must_look = true; }
 
