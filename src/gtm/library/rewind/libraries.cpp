@@ -77,7 +77,7 @@ void* look_up(void* handle, const char* name) noexcept {
 }
 
 // The engine may call an overdue timer's handler with no signal, as it sets or cancels another. A call-out
-// reaches its function for starting one through those that it exports, or through a table of pointers.
+// reaches its function for starting one through those that it exports, or by a pointer in GT.M's table.
 void guard_timer_handlers(const Engine& engine) {
   const SignalsPostponed postponed;
   const auto calls_in = [&](const char* name) {
@@ -92,7 +92,7 @@ void guard_timer_handlers(const Engine& engine) {
     if (handler != nullptr && is_foreign(engine, handler)) handler = guarded(handler);
   };
   engine.before_calls(calls.at(start_timer), guard);
-  if (engine.is_yottadb()) engine.before_calls(calls_in("ydb_timer_start")[start_timer], guard);
+  if (engine.is_yottadb()) return engine.before_calls(calls_in("ydb_timer_start")[start_timer], guard);
   const Memory variables = engine.writable_pages();
   void* const code = engine.function_at<void>(start_timer);
   std::ranges::replace(std::span(reinterpret_cast<void**>(variables.data()), variables.size() / sizeof code),
