@@ -14,6 +14,8 @@ constexpr size_t kMostGuessedBytes = 12 << 10;
 // A wrong guess costs two trips more than a right one, and a needless claim only one.
 constexpr int kDoubtAfterMistake = 3;
 constexpr int kPlainReadsAfterFruitlessRun = 4;
+constexpr size_t kMostGuessesWithProbes = 2048;
+constexpr int64_t kBeyondRecords = 999'999'999'999'999'999;
 constexpr size_t kMostCulprits = 256;
 constexpr size_t kMostReadLater = 8;
 constexpr size_t kGuessesThatPayForRun = 3;
@@ -29,6 +31,8 @@ std::string_view scope_of(const Read& read) {
   return {};
 }
 
+Order last_record_beside(const Key& record) { return {record.parent().child(kBeyondRecords), true}; }
+
 }  // namespace
 
 Result Guessing::answer(const Read& read, int lost_tries) {
@@ -38,8 +42,11 @@ Result Guessing::answer(const Read& read, int lost_tries) {
 
 Result Guessing::answer_miss(const Read& read, int lost_tries) {
   const size_t guesses = transaction_.reads().guesses().size();
-  if (lost_tries + 1 >= Run::kMostTries || guesses >= kMostGuesses || guessed_bytes_ >= kMostGuessedBytes ||
-      !cache::is_cacheable(read))
+  if (lost_tries > 0 && lost_tries + 1 < Run::kMostTries && guesses < kMostGuessesWithProbes) {
+    if (std::optional<Result> taken = answer_if_probe(read)) return *std::move(taken);
+  }
+  if (lost_tries + 1 >= Run::kMostTries || guesses >= kMostGuesses + probes_ ||
+      guessed_bytes_ >= kMostGuessedBytes || !cache::is_cacheable(read))
     return source_.read(read);
   const std::optional<NewRecords::Candidate> candidate = new_records_.candidate_in(scope_of(read));
   if (candidate && candidate->is_likely) {
@@ -53,6 +60,24 @@ Result Guessing::answer_miss(const Read& read, int lost_tries) {
   };
   if (candidate && !candidate->is_likely && shows_empty(candidate->root)) new_records_.on_empty(*candidate);
   return answer;
+}
+
+// Every record up to the file's last is taken to be like the one that the last try had hoped for.
+std::optional<Result> Guessing::answer_if_probe(const Read& read) {
+  const auto* data = std::get_if<Data>(&read);
+  const Key& first = new_records_.first_to_probe();
+  if (data == nullptr || first.empty() || data->key.parent_bytes() != first.parent_bytes())
+    return std::nullopt;
+  const Result* like = transaction_.reads().brought(Data{first});
+  const Result* last = transaction_.reads().brought(last_record_beside(first));
+  if (like == nullptr || like->number == 0 || last == nullptr || last->key.empty() || data->key < first)
+    return std::nullopt;
+  if (data->key > last->key) {
+    new_records_.on_taken(last->key);
+    return std::nullopt;
+  }
+  ++probes_;
+  return Result{.number = like->number, .provenance = {.is_guess = true}};
 }
 
 Result Guessing::ask_agent(const Read& read, int lost_tries) {
@@ -114,7 +139,7 @@ std::optional<Result> Guessing::answer_outside_run(const Read& read) {
 
 void Guessing::begin_try() {
   assumed_empty_.clear();
-  hidden_ = guessed_bytes_ = 0;
+  hidden_ = probes_ = guessed_bytes_ = 0;
   doubted_ = {};
 }
 
@@ -122,12 +147,14 @@ void Guessing::on_lost(const Key& culprit, bool has_changed) {
   lost_guesses_ = transaction_.reads().guesses();
   last_assumed_empty_ = assumed_empty_;
   culprit_ = culprit;
+  if (has_changed) changing_.raise(name_of(Get{culprit}), kDoubtAfterMistake);
   if (const auto later = read_later_.find(culprit); later != read_later_.end()) {
     for (const Key& key : later->second) transaction_.reads().also_ask(Get{key});
   }
-  for (Key& record : new_records_.take_records_to_probe())
-    transaction_.reads().also_ask(Data{std::move(record)});
-  if (has_changed) changing_.raise(name_of(Get{culprit}), kDoubtAfterMistake);
+  if (const Key& first = new_records_.first_to_probe(); !first.empty()) {
+    transaction_.reads().also_ask(Data{first});
+    transaction_.reads().also_ask(last_record_beside(first));
+  }
 }
 
 void Guessing::on_claimed() {

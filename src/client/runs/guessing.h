@@ -30,6 +30,7 @@ class Guessing {
  private:
   Result answer_miss(const Read& read, int lost_tries);
   std::optional<Result> answer_if_new(const Read& read, const NewRecords::Candidate& candidate);
+  std::optional<Result> answer_if_probe(const Read& read);
   Result ask_agent(const Read& read, int lost_tries);
 
   RunSource& source_;
@@ -46,6 +47,7 @@ class Guessing {
   std::vector<Key> last_assumed_empty_;
   std::vector<Key> assumed_empty_;  // By this try.
   size_t hidden_ = 0;               // Of those.
+  size_t probes_ = 0;
   size_t guessed_bytes_ = 0;
   size_t most_guesses_ = 0;  // In one try of this run.
   Key doubted_;

@@ -12,7 +12,6 @@ namespace {
 // A shorter number could be anywhere by chance, so it counts only beside the node that gave it.
 constexpr size_t kDigitsOfRareNumber = 3;
 constexpr size_t kMostNumbers = 32;
-constexpr uint64_t kRecordsProbed = 48;
 constexpr size_t kMostPlaces = 1024;
 constexpr int kDistrustAfterMistake = 4;
 
@@ -91,14 +90,6 @@ void NewRecords::on_set(const Key& key) {
       std::ranges::none_of(sources_, came_first))
     to_probe_ = root;
   on_empty({root, true});
-}
-
-std::vector<Key> NewRecords::take_records_to_probe() {
-  std::vector<Key> records;
-  const Key first = std::exchange(to_probe_, {});
-  for (uint64_t step = 1; !first.empty() && step <= kRecordsProbed; ++step)
-    records.push_back(first.parent().child(uint64_t{std::stoull(first.last_subscript())} + step));
-  return records;
 }
 
 void NewRecords::on_taken(const Key& root) { remember(root.bytes, root.last_subscript(), {}); }

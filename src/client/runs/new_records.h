@@ -24,8 +24,8 @@ class NewRecords {
   std::optional<std::string_view> stored_in(const Key& key) const;  // If one of the last reads found that.
   void on_run_begun();
   void on_set(const Key& key);
-  // Of the first record added whose number no rewind will change. The next try will probe on from there.
-  std::vector<Key> take_records_to_probe();
+  // The first record added whose number was read before the run. Each try will probe on from there.
+  const Key& first_to_probe() const { return to_probe_; }
   void on_sum(const Key& counter, std::string_view sum);
   std::optional<Candidate> candidate_in(std::string_view key) const;
   void on_empty(const Candidate& candidate);  // As assumed, or as found.

@@ -16,6 +16,9 @@ namespace {
 using Step = Run::Next::Step;
 
 constexpr Duration kLongestRun = 50ms;
+// A batch job that keeps losing would hold up other writers for a whole run each time.
+constexpr Duration kLongestContendedRun = 5ms;
+constexpr int kLossesOfContendedBatch = 3;
 // A run that is cut under a lock holds it for some trips, and its unlock is usually near.
 constexpr Duration kGraceUnderLock = 5ms;
 // Short of what would travel in parts.
@@ -85,6 +88,7 @@ struct Run::State {
   client::Forecasts forecasts;
   int early_losses = 0;  // In a row. One may be another run's fault.
   int turns_alone = 0;
+  int batch_losses = 0;  // Of late, among runs that have each fallen due.
   Duration quickest_commit = Duration::max();
   Stage stage = Stage::closed;
   Try now;
@@ -94,7 +98,7 @@ struct Run::State {
 void Run::State::begin_try() {
   stage = Stage::running;
   now = {.began = source.now()};
-  now.due = now.began + kLongestRun;
+  now.due = now.began + (batch_losses >= kLossesOfContendedBatch ? kLongestContendedRun : kLongestRun);
   guessing.begin_try();
   forecasts.start_over();
 }
@@ -155,6 +159,8 @@ Run::Next Run::State::commit() {
 Run::Next Run::State::on_applied(Result verdict) {
   if (stage != Stage::incrementing) {
     if (tries.is_early) early_losses = 0;
+    batch_losses += tries.lost > 0 ? 1 : -1;
+    batch_losses = now.ended < now.due ? 0 : std::clamp(batch_losses, 0, 4 * kLossesOfContendedBatch);
     guessing.on_applied(!transaction.has_writes() && now.locks.empty());
     if (!now.last) return close(Step::go_on, {});
     if (!now.has_sent_last) {
@@ -206,6 +212,8 @@ Claim Run::State::claim_for_next_try() {
 
   claim.is_of_run = true;
   claim.starts_early = tries.lost == 1 && (turns_alone = std::max(turns_alone - 1, 0)) == 0;
+  // No forecast tells of the records that it would have to probe past.
+  claim.starts_early &= guessing.new_records().first_to_probe().empty();
   claim.forecasts = std::move(now.forecasts);
   for (const Forecast& forecast : claim.forecasts) std::erase(claim.writes, Span::node(forecast.key));
   const auto is_of_new_record = [&records = guessing.new_records()](const Span& span) {

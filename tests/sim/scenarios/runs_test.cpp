@@ -61,6 +61,28 @@ TEST_P(Runs, AnAddWaitsOnceIfNothingIsStaleAndTwiceIfItsFileIsBusy) {
   EXPECT_EQ(value_of(file.child(0)), "30");
 }
 
+TEST_P(Runs, ProbingOnFromANumberThatWasReadBeforeTheRunCostsNoTrips) {
+  ASSERT_TRUE(call(*clerk, set(file.child(0), "0")).ok());
+  int64_t number = 0;
+  const Pending late = launch(*one, [&](Runner& m) {
+    number = std::stoll(m.ask(Get{file.child(0)}).value.value());
+    m.execute(set(a, "begun"));
+    while (m.ask(Data{file.child(++number)}).number != 0) continue;
+    m.ask(Get{file.child(0)});
+    m.execute(set(file.child(number, 0), "late"));
+    m.compute(30ms);
+  });
+  run(15ms);
+  Atomic others{.updates = {set(file.child(0), "300")}};
+  for (int64_t record = 1; record <= 300; ++record)
+    others.updates.push_back(set(file.child(record, 0), "early"));
+  ASSERT_TRUE(call(*clerk, others).ok());
+  const int slow_reads = one->counts().slow_reads;
+  ASSERT_TRUE(await(late).ok());
+  EXPECT_EQ(number, 301);
+  EXPECT_EQ(one->counts().slow_reads, slow_reads);
+}
+
 TEST_P(Runs, ReadingCachedDataCostsNoTripEvenOnceItHasChanged) {
   make_stale(a, "1");
   for (int round = 0; round < 12; ++round, run(100ms)) {
