@@ -16,7 +16,7 @@ class BusyFile : public RunStory {
     std::vector<Duration> waits;
     Runner::Counts counts;
     Duration percentile(size_t share) const { return waits.at((waits.size() - 1) * share / 100); }
-    Duration measured{};
+    Duration measured = 1s;
     size_t rate() const { return waits.size() * 1s / measured; }
   };
   static constexpr size_t kWarmUpActions = 500;  // Each session takes a dozen to learn what to trust.
@@ -41,7 +41,7 @@ class BusyFile : public RunStory {
     for (size_t number = 0; number < crowds.size(); ++number) {
       Crowd& crowd = *crowds[number];
       ASSERT_FALSE(crowd.waits.empty());
-      crowd.measured = until_ - from_;
+      crowd.measured = std::max<Duration>(until_ - from_, 1ns);
       std::ranges::sort(crowd.waits);
       const Runner::Counts& counts = crowd.counts;
       RecordProperty(

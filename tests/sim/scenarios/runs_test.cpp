@@ -30,9 +30,10 @@ class Runs : public RunStory {
     ASSERT_TRUE(call(*clerk, set(key, value)).ok());
   }
   void expect_time_to_rise_past(const Command& release) {
+    ASSERT_TRUE(call(*clerk, Lock{{name}}).ok());
+    ASSERT_TRUE(call(one->caller(), set(b, "so its agent knows a later point")).ok());
     const Pending slow = launch(*one, [this](Runner& m) { stamp(m, 45ms); });
     run(1ms);
-    ASSERT_TRUE(call(*clerk, Lock{{name}}).ok());
     const Time later = now();
     ASSERT_TRUE(call(*clerk, release).ok());
     ASSERT_FALSE(slow->has_value());
