@@ -88,7 +88,7 @@ The fourth try takes no such value, since it must not fail.
 - **Ten frozen claimants would take ten holds.** Asking every waiter to confirm four times a second would cost most when the line is longest. So the roll is called only when a claim has run out unused.
 - **Two holders could wait for each other's claims.** The older passes the younger.
 
-Claims cover nodes, and not lock names. A commit whose lock is busy just fails, and its program must wait for the lock in the usual way.
+These claims covered only nodes. [Runs](runs-and-claims.md) later added lock names, and replaced the 250 ms of distrust.
 
 ## Beside PostgreSQL
 
