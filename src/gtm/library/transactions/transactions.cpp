@@ -5,6 +5,7 @@
 
 #include "gtm/library/engine/errors.h"
 #include "gtm/library/globals/regions.h"
+#include "gtm/library/locks/lock_commands.h"
 
 namespace larch::gtm {
 namespace {
@@ -64,7 +65,7 @@ void Transactions::restart() {
     runs_.run().roll_back(0);
     return runs_.run().begin_level();
   }
-  unseen_locks_.on_restart();
+  unseen_locks_.end_try();
   reads_ = 0;
   claim_ = shared_.restart(BootClock::now() - began_);
   began_ = BootClock::now();
@@ -74,7 +75,6 @@ void Transactions::on_conflict(const Key& culprit) {
   if (!runs_.is_guarding()) return allow_restart();
   runs_.lose_guarded(culprit);
   restart();
-  ++rewinds_;
   throw Runs::Leave();
 }
 
@@ -138,14 +138,7 @@ void Transactions::take_turn() {
   std::optional<Claim> claim = std::exchange(claim_, std::nullopt);
   if (!claim || (claim->reads.empty() && claim->writes.empty())) return;
   has_turn_ = true;
-  Result turn = or_throw(process_.read(*claim));
-  // The locks come second, since those ahead in the line may need them. If it must wait for them, their
-  // holder may write, so the turn begins again.
-  if (restarts_ + rewinds_ >= kLastTry && !unseen_locks_.take_early_if_free()) {
-    unseen_locks_.take_early();
-    turn = or_throw(process_.read(*claim));
-  }
-  shared_.on_claimed(turn);
+  shared_.on_claimed(or_throw(process_.read(*claim)));
   began_ = BootClock::now();
 }
 
@@ -196,9 +189,8 @@ void Transactions::end() {
   shared_ = {};
   reads_ = 0;
   claim_.reset();
-  unseen_locks_.end();
+  unseen_locks_.end_try();
   if (std::exchange(has_turn_, false) && !process_.is_exiting()) process_.send(Read(Claim{}));
-  rewinds_ = 0;
   runs_.end_guard();
   scratch_.nodes().keep();
   if (!std::exchange(has_started_job_, false) || process_.is_exiting()) return;
@@ -253,6 +245,15 @@ Result Transactions::update(Update update) {
   if (!is_awaited()) return or_throw(runs_.update(std::move(update)));
   take_turn();
   return checked(shared_.write(std::move(update), std::bind_front(&Transactions::ask, this)));
+}
+
+Result Transactions::lock(const std::vector<Key>& names, const LockWait& wait) {
+  const Duration timeout = lock_time_left();
+  if (runs_.lock(names, timeout)) return {};
+  if (!is_open()) return process_.lock(names, LockMode::exclusive, wait);
+  Result result = unseen_locks_.lock(names, wait);
+  if (result.ok()) shared_.on_lock({.names = names, .timeout = timeout > 0s ? Timeout() : Timeout(0ms)});
+  return result;
 }
 
 // The node may have gone since this try found it, and then the error would be no fault of the program's.

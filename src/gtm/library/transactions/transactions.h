@@ -5,7 +5,6 @@
 
 #include "client/transaction/transaction.h"
 #include "gateway/gnp/holds.h"
-#include "gtm/library/locks/lock_commands.h"
 #include "gtm/library/process.h"
 #include "gtm/library/runs/runs.h"
 #include "gtm/library/scratch/scratch.h"
@@ -49,10 +48,7 @@ class Transactions final : rewind::State {
 
   Runs& runs() { return runs_; }
   Locks& locks() { return locks_; }
-  Result lock(const std::vector<Key>& names, const LockWait& wait) {
-    if (runs_.lock(names, lock_time_left())) return {};
-    return is_open() ? unseen_locks_.lock(names, wait) : process_.lock(names, LockMode::exclusive, wait);
-  }
+  Result lock(const std::vector<Key>& names, const LockWait& wait);
   // The program has let go of these. Returns those that the cluster is to free now.
   std::vector<Key> on_unlock(std::vector<Key> names) {
     return shared_.has_writes() ? unseen_locks_.keep_until_commit(std::move(names)) : names;
@@ -113,7 +109,6 @@ class Transactions final : rewind::State {
   // The engine's counters, as they were last seen.
   uint32_t restarts_ = 0;
   uint32_t tries_ = 0;
-  uint32_t rewinds_ = 0;  // Restarts of which the engine knows nothing.
   bool awaits_local_commit_ = false;
   bool has_started_job_ = false;
 };

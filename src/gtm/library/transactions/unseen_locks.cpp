@@ -15,9 +15,6 @@ Result UnseenLocks::lock(const std::vector<Key>& names, const LockWait& wait) {
   Result result = process_.lock(names, LockMode::exclusive, may_wait ? LockWait{[] { return true; }} : wait);
   if (!result.ok()) give_back();  // A program may also wait by asking again and again.
   if (may_wait && !result.ok()) result = process_.lock(names, LockMode::exclusive, wait);
-  for (const Key& name : names) {
-    if (result.ok() && this_try_.size() < kMaxLockNames) this_try_.insert(name);
-  }
   return result;
 }
 
@@ -51,30 +48,14 @@ Result UnseenLocks::take(const std::vector<Key>& names, Duration patience) {
   return {};
 }
 
-// A name that changes with each try, such as a new record's, would only get in other transactions' way.
-void UnseenLocks::on_restart() {
-  give_back();
-  unlocked_.clear();
-  early_.clear();
-  std::ranges::set_intersection(this_try_, last_try_, std::back_inserter(early_));
-  last_try_ = std::exchange(this_try_, {});
-}
-
-bool UnseenLocks::take_early_if_free() { return take(early_, 0s).ok(); }
-
-void UnseenLocks::take_early() { take(early_, kPatience); }
-
 void UnseenLocks::give_back() {
   if (held_.empty() || process_.is_exiting()) return;
   const std::set<Key> names = std::exchange(held_, {});
   process_.give_back({names.begin(), names.end()});
 }
 
-void UnseenLocks::end() {
+void UnseenLocks::end_try() {
   give_back();
-  this_try_.clear();
-  last_try_.clear();
-  early_.clear();
   unlocked_.clear();
 }
 

@@ -7,11 +7,9 @@
 
 namespace larch::gtm {
 
-// Names that a transaction holds, though its program doesn't:
-// - Those that it has unlocked after a write. The next holder must see that write, so they last to the
-// commit.
-// - In its fourth try, those that the two before it both took, since others may write while it waits for one.
-// A wait with them could close a cycle that the program would never have made, so they are given back first.
+// Names that a transaction holds, though its program has unlocked them after a write. The next holder must
+// see that write, so they last to the commit. A wait with them could close a cycle that the program would
+// never have made, so they are given back first.
 class UnseenLocks {
  public:
   explicit UnseenLocks(Process& process) : process_(process) {}
@@ -22,19 +20,13 @@ class UnseenLocks {
   std::vector<Key> keep_until_commit(std::vector<Key> names);
   bool retake_for_commit();  // False if one that was given back stays busy.
 
-  void on_restart();
-  bool take_early_if_free();
-  void take_early();  // It does without them if they stay busy.
   void give_back();
-  void end();
+  void end_try();
 
  private:
   Result take(const std::vector<Key>& names, Duration patience);
 
   Process& process_;
-  std::set<Key> this_try_;
-  std::set<Key> last_try_;
-  std::vector<Key> early_;
   std::set<Key> unlocked_;
   std::set<Key> held_;
 };
