@@ -51,6 +51,7 @@ Result Runs::update(Update update) {
     cut("error");
     return process_.execute(std::move(update));
   }
+  if (sum != nullptr) run_.on_sum(sum->key, result.value.value());
   try_.has_changed = true;
   after_call();
   return result;
