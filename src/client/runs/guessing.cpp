@@ -69,11 +69,9 @@ std::optional<Result> Guessing::answer_if_probe(const Read& read) {
   if (data == nullptr || first.empty() || data->key.parent_bytes() != first.parent_bytes())
     return std::nullopt;
   const Result* like = transaction_.reads().brought(Data{first});
-  const Result* last = transaction_.reads().brought(last_record_beside(first));
-  if (like == nullptr || like->number == 0 || last == nullptr || last->key.empty() || data->key < first)
-    return std::nullopt;
-  if (data->key > last->key) {
-    new_records_.on_taken(last->key);
+  if (like == nullptr || like->number == 0 || last_record_.empty() || data->key < first) return std::nullopt;
+  if (data->key > last_record_) {
+    new_records_.on_taken(last_record_);
     return std::nullopt;
   }
   ++probes_;
@@ -170,6 +168,12 @@ void Guessing::on_claimed() {
     }
   }
   new_records_.forget_values();
+  last_record_ = {};
+  const Key& first = new_records_.first_to_probe();
+  const Result* last = first.empty() ? nullptr : transaction_.reads().brought(last_record_beside(first));
+  if (last == nullptr || last->key.empty()) return;
+  const Result* header = transaction_.reads().brought(Get{new_records_.its_header()});
+  last_record_ = NewRecords::last_named_by(header != nullptr ? header->value.value_or("") : "", last->key);
 }
 
 void Guessing::on_applied(bool only_read) {

@@ -43,6 +43,7 @@ class Guessing {
   // take a short cut past them.
   std::map<Key, std::set<Key>> read_later_;
   Key culprit_;
+  Key last_record_;  // Of the file that this try will probe.
   std::vector<Condition> lost_guesses_;
   std::vector<Key> last_assumed_empty_;
   std::vector<Key> assumed_empty_;  // By this try.

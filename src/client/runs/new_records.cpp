@@ -12,6 +12,7 @@ namespace {
 // A shorter number could be anywhere by chance, so it counts only beside the node that gave it.
 constexpr size_t kDigitsOfRareNumber = 3;
 constexpr size_t kMostNumbers = 32;
+constexpr uint64_t kMostUnstored = 16;
 constexpr size_t kMostPlaces = 1024;
 constexpr int kDistrustAfterMistake = 4;
 
@@ -86,10 +87,22 @@ void NewRecords::on_set(const Key& key) {
     return source.place_in_run > 0 && source.place_in_run <= reads_before_absent_ &&
            has_number(source.text, before);
   };
-  if (to_probe_.empty() && std::ranges::any_of(sources_, is_later_header) &&
-      std::ranges::none_of(sources_, came_first))
+  const auto* header = std::ranges::find_if(sources_, is_later_header);
+  if (to_probe_.empty() && header != sources_.end() && std::ranges::none_of(sources_, came_first)) {
     to_probe_ = root;
+    its_header_ = {header->key};
+  }
   on_empty({root, true});
+}
+
+Key NewRecords::last_named_by(std::string_view header, Key last_stored) {
+  uint64_t last = 0;
+  const std::string text = last_stored.last_subscript();
+  std::from_chars(text.data(), text.data() + text.size(), last);
+  for (uint64_t ahead = kMostUnstored; ahead > 0; --ahead) {
+    if (has_number(header, std::to_string(last + ahead))) return last_stored.parent().child(last + ahead);
+  }
+  return last_stored;
 }
 
 void NewRecords::on_taken(const Key& root) { remember(root.bytes, root.last_subscript(), {}); }

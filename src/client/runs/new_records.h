@@ -26,6 +26,9 @@ class NewRecords {
   void on_set(const Key& key);
   // The first record added whose number was read before the run. Each try will probe on from there.
   const Key& first_to_probe() const { return to_probe_; }
+  const Key& its_header() const { return its_header_; }
+  // A header that was foreseen names records that have yet to be written.
+  static Key last_named_by(std::string_view header, Key last_stored);
   void on_sum(const Key& counter, std::string_view sum);
   std::optional<Candidate> candidate_in(std::string_view key) const;
   void on_empty(const Candidate& candidate);  // As assumed, or as found.
@@ -60,6 +63,7 @@ class NewRecords {
   size_t reads_in_run_ = 0;
   size_t reads_before_absent_ = 0;
   Key to_probe_;
+  Key its_header_;
   std::map<std::pair<std::string, size_t>, int> distrust_;  // By global and depth.
 };
 

@@ -212,8 +212,6 @@ Claim Run::State::claim_for_next_try() {
 
   claim.is_of_run = true;
   claim.starts_early = tries.lost == 1 && (turns_alone = std::max(turns_alone - 1, 0)) == 0;
-  // No forecast tells of the records that it would have to probe past.
-  claim.starts_early &= guessing.new_records().first_to_probe().empty();
   claim.forecasts = std::move(now.forecasts);
   for (const Forecast& forecast : claim.forecasts) std::erase(claim.writes, Span::node(forecast.key));
   const auto is_of_new_record = [&records = guessing.new_records()](const Span& span) {
