@@ -37,7 +37,11 @@ Order last_record_beside(const Key& record) { return {record.parent().child(kBey
 
 Result Guessing::answer(const Read& read, int lost_tries) {
   std::optional<Result> cached = source_.try_read(read);
-  return cached ? std::move(*cached) : answer_miss(read, lost_tries);
+  if (cached) return *std::move(cached);
+  const Instant began = source_.now();
+  Result result = answer_miss(read, lost_tries);
+  waited_ += source_.now() - began;
+  return result;
 }
 
 Result Guessing::answer_miss(const Read& read, int lost_tries) {

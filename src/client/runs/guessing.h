@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <utility>
 
 #include "client/runs/doubts.h"
 #include "client/runs/new_records.h"
@@ -20,6 +21,8 @@ class Guessing {
   // After each call of the transaction, which can't be changed inside one.
   void hide_empty_subtrees();
   const Key& doubted() const { return doubted_; }  // The first node whose guess is probably wrong, if any.
+
+  Duration take_time_waited() { return std::exchange(waited_, {}); }
 
   void begin_try();
   void on_lost(const Key& culprit, bool has_changed);  // Before the transaction restarts.
@@ -48,6 +51,7 @@ class Guessing {
   std::vector<Key> last_assumed_empty_;
   std::vector<Key> assumed_empty_;  // By this try.
   size_t hidden_ = 0;               // Of those.
+  Duration waited_{};
   size_t probes_ = 0;
   size_t guessed_bytes_ = 0;
   size_t most_guesses_ = 0;  // In one try of this run.

@@ -16,6 +16,7 @@ namespace {
 using Step = Run::Next::Step;
 
 constexpr Duration kLongestRun = 50ms;
+constexpr Duration kLongestRunWithWaits = 250ms;
 // A batch job that keeps losing would hold up other writers for a whole run each time.
 constexpr Duration kLongestContendedRun = 5ms;
 constexpr int kLossesOfContendedBatch = 3;
@@ -63,12 +64,14 @@ struct Run::State {
     LARCH_CHECK(stage == Stage::running);
     Result result = work([this](const Read& read) { return guessing.answer(read, tries.lost); });
     guessing.hide_empty_subtrees();
+    if (const Duration waited = guessing.take_time_waited(); waited > 0ms) excuse(waited);
     return result;
   }
   auto restamp() {
     return [this](const Provenance& provenance) { return source.restamp(provenance); };
   }
   void begin_try();
+  void excuse(Duration waited);
   void note_change();
   void note_set(const Set& set);
   bool is_probably_lost() const;
@@ -101,6 +104,12 @@ void Run::State::begin_try() {
   now.due = now.began + (batch_losses >= kLossesOfContendedBatch ? kLongestContendedRun : kLongestRun);
   guessing.begin_try();
   forecasts.start_over();
+}
+
+// Else a long link or a busy machine would cut each action in pieces, which hold their locks for trips.
+void Run::State::excuse(Duration waited) {
+  if (batch_losses == 0 && source.now() - waited < now.due)
+    now.due = std::min(now.due + waited, now.began + kLongestRunWithWaits);
 }
 
 void Run::State::note_change() {
@@ -204,8 +213,8 @@ Claim Run::State::claim_for_next_try() {
   const Duration travel = quickest_commit == Duration::max() ? Duration() : quickest_commit;
   std::vector<ClaimedLock> locks = locks_to_claim();
   const auto is_awaited = [this](const ClaimedLock& lock) { return busy_locks.is_awaited(lock.name); };
-  const bool will_end_elsewhere =
-      now.ended >= now.due || std::ranges::any_of(transaction.reads().locks(), is_awaited);
+  const bool will_end_elsewhere = (now.ended >= now.due && batch_losses > 0) ||
+                                  std::ranges::any_of(transaction.reads().locks(), is_awaited);
   Claim claim = transaction.restart(now.ended - now.began + travel, restamp());
   claim.locks = std::move(locks);
   if (!claim.takes_uncommitted || will_end_elsewhere) return claim;

@@ -86,7 +86,7 @@ class Run {
   // Whether anything that the program has been told may be false.
   bool has_assumed() const;
   // From then on, end it at the first place where it may be cut: it is full, or holds others up. Any call
-  // may bring this forward.
+  // may move this.
   Instant due() const;
 
   // At level 0. `last` applies after all the rest, reads nothing, and so meets no conflict.
