@@ -88,6 +88,8 @@ A run that only read leased data skipped its check, since each answer had been t
 
 ## What is left
 
+- 256 cold M processes that begin together made only 6 to 39 saves a second, on eight cores shared with other work, where a trip took 10 to 35 ms. Their runs fell due under their locks, so waits for reads no longer count towards that.
+  We couldn't tell how much of the rest was the machine. The simulator's 128 sessions lose nothing.
 - A page is never guessed, so a `MERGE` from a record that was just added costs a trip.
 - A step through a busy index to a new name costs a trip, and keeps turns from overlapping.
 - A batch job that reads a busy node holds up its writers for a run at a time. Its runs shrink to 5 ms once it keeps losing.
