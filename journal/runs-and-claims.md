@@ -58,6 +58,9 @@ Writes pass between two turns. Lock calls can't, since a stream of them would ke
 
 A claim that gives up on a holder still gets its turn, since a stale try's names may be wrong. For that reason too it names no new record: its creator may keep it locked for minutes.
 
+At first a claim never waited for a name that was asked for with a timeout of zero, as TaskMan's counter is. One awaiting session among 32 then made nearly every run fall back, at 182 actions a second.
+Now it waits if the run frees that name again, and none does, at 427. A busy lock that a run keeps is simply awaited, since the lock table hands it on in one trip.
+
 The same names ended the starvation of a `transact` that reads before it takes a busy lock, which had lost all 100 tries. The pause remains for names that a transaction has not claimed, so a fifth try is still possible.
 
 ## The clock

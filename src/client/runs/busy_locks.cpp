@@ -34,15 +34,14 @@ void BusyLocks::on_refused(const ClaimedLock& lock, const AssumedLocks& calls, b
   const Key& name = lock.name;
   // A claim can't tell that a name which its session holds must go to a waiter first.
   const bool is_hopeless = calls.frees_earlier(name) || std::ranges::count(refused_, name) > 0;
-  const bool is_polled = !is_new && !lock.waits;
   // The lock table hands such a lock on in one trip, and a claim and a commit would take three.
   const bool is_kept = !is_new && calls.keeps(name);
-  if (is_polled) {
+  if (is_kept && !lock.waits) {
     polled_.raise(name.depth() > 0 ? name.parent_bytes() : name.bytes, kCallsUntilNextLook);
   } else {
     (is_kept ? awaited_ : busy_).raise(name.bytes, kCallsUntilNextLook);
   }
-  (is_hopeless || is_polled || is_kept ? taken_ : refused_).push_back(name);
+  (is_hopeless || is_kept ? taken_ : refused_).push_back(name);
 }
 
 void BusyLocks::on_taken(const Key& name) {

@@ -14,6 +14,7 @@ constexpr size_t kMostGuessedBytes = 12 << 10;
 // A wrong guess costs two trips more than a right one, and a needless claim only one.
 constexpr int kDoubtAfterMistake = 3;
 constexpr int kPlainReadsAfterFruitlessRun = 4;
+constexpr int kMostDoublings = 5;
 constexpr size_t kMostGuessesWithProbes = 2048;
 constexpr int64_t kBeyondRecords = 999'999'999'999'999'999;
 constexpr size_t kMostCulprits = 256;
@@ -181,8 +182,9 @@ void Guessing::on_claimed() {
 }
 
 void Guessing::on_applied(bool only_read) {
-  if (only_read && most_guesses_ < kGuessesThatPayForRun && !first_question_.empty())
-    fruitless_.raise(first_question_, kPlainReadsAfterFruitlessRun);
+  const bool was_fruitless = only_read && most_guesses_ < kGuessesThatPayForRun && !first_question_.empty();
+  if (was_fruitless) fruitless_.raise(first_question_, kPlainReadsAfterFruitlessRun << fruitless_runs_);
+  fruitless_runs_ = was_fruitless ? std::min(fruitless_runs_ + 1, kMostDoublings) : 0;
   first_question_.clear();
   last_assumed_empty_.clear();
   most_guesses_ = 0;

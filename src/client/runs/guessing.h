@@ -39,8 +39,9 @@ class Guessing {
   RunSource& source_;
   Transaction& transaction_;
   NewRecords new_records_;
-  Doubts changing_;   // Questions whose guesses have been wrong.
-  Doubts fruitless_;  // Those that began a run which would have been quicker as plain reads.
+  Doubts changing_;         // Questions whose guesses have been wrong.
+  Doubts fruitless_;        // Those that began a run which would have been quicker as plain reads.
+  int fruitless_runs_ = 0;  // In a row.
   std::string first_question_;
   // The changing nodes that turns went on to read, by the node that had cost the try before. A stale try may
   // take a short cut past them.

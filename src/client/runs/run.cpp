@@ -203,8 +203,10 @@ std::vector<ClaimedLock> Run::State::locks_to_claim() {
   std::vector<ClaimedLock> locks;
   for (const ClaimedLock& lock : transaction.reads().locks()) {
     if (locks.size() == kMaxClaimedLocks || busy_locks.is_awaited(lock.name)) break;
-    if (busy_locks.is_busy(lock.name) || !guessing.new_records().has_new_number(lock.name.bytes))
-      locks.emplace_back(lock).is_brief = !now.locks.keeps(lock.name);
+    if (!busy_locks.is_busy(lock.name) && guessing.new_records().has_new_number(lock.name.bytes)) continue;
+    // Or one awaited holder would make the whole line await it, and each of those the next.
+    const bool is_brief = !now.locks.keeps(lock.name);
+    locks.push_back({lock.name, lock.is_shared, lock.waits || is_brief, is_brief});
   }
   return locks;
 }

@@ -151,6 +151,19 @@ TEST_P(BusyFile, AwaitedCallsGetTheirShareAndBreedNoFallbacks) {
   EXPECT_LT(awaiting.percentile(100), 2 * running.percentile(50));
 }
 
+// As TaskMan locks its counter.
+TEST_P(BusyFile, NorDoesABriefLockWithNoTimeout) {
+  const Runner::Program queue = [this](Runner& m) {
+    m.execute(lock_now(a));
+    add(m);
+    m.execute(Unlock{{a}});
+  };
+  Crowd running{.sessions = 31, .think = 50ms, .program = queue};
+  Crowd awaiting{.sessions = 1, .think = 50ms, .program = queue, .awaits = true};
+  measure({&running, &awaiting});
+  EXPECT_EQ(running.counts.awaited, 0);
+}
+
 TEST_P(BusyFile, PlainWritesNeitherStarveRunsNorWaitLong) {
   Crowd running{.program = add};
   Crowd plain{.sessions = 2, .think = 40ms, .program = [this](Runner& m) {
