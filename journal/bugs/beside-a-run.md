@@ -14,4 +14,4 @@
 
 Threads and handlers are looked for only before the first run after a call of foreign code. That takes 66 system calls. Hooking `pthread_create` and `sigaction` in every library would cost nothing, but would miss raw system calls. Giving up runs after any call-out would cost most sites their runs.
 
-**Left.** Auto-relink learns of a new version by a load from shared memory, which nothing sees. To cover it, every assumed lock would have to be dated, which can cost a contended commit one more trip.
+Auto-relink learns of a new version by a load from shared memory, which nothing sees, and so a lock's holder ran the old one. In such a process every assumed lock is now dated. That can cost a contended commit one more trip. With it forced on, the hospital's thirty actions took 101 trips, against 91 to 95 in three runs without, on a busy machine.

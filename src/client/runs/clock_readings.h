@@ -8,6 +8,9 @@ namespace larch::client {
 // could store an earlier time than its lock's last holder did. See ClockTest.
 class ClockReadings {
  public:
+  // The resolution of other input that a lock may guard, such as a file.
+  static constexpr Duration kShowsNoTime = Duration::max();
+
   // `reads` has all that the try has assumed so far.
   bool has_news(const ReadSet& reads) const {
     return reads.locks().size() > locks_dated_ || reads.guesses().size() > guesses_dated_;

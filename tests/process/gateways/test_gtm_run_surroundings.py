@@ -60,7 +60,7 @@ long lost(int n) {
 
 @pytest.fixture
 def runs(make_directory, folder):
-    return make_directory("--runs", LARCH_RUN_LOG=str(folder / "log"))
+    return make_directory("--runs", LARCH_RUN_LOG=str(folder / "log"), gtm_linktmpdir=str(folder))
 
 
 @pytest.fixture
@@ -98,20 +98,25 @@ def test_what_a_call_out_leaves_behind_works_as_with_awaited_calls(m, folder, ac
     wait_for(lambda: m.run("set ^A=0") == "" and "applied" in (folder / "log").read_text())
 
 
-@pytest.mark.parametrize("look", ["$$^part", '$piece($text(+1^part)," ",3)'])
-def test_a_locks_holder_reads_a_routine_as_the_last_one_left_it(cluster, runs, other, look):
+@pytest.mark.parametrize("look, relinks",
+                         [("$$^part", False), ('$piece($text(+1^part)," ",3)', False), ("$$^part", True)])
+def test_a_locks_holder_reads_a_routine_as_the_last_one_left_it(cluster, runs, other, look, relinks):
     def install(version):
         (runs.folder / "part.m").write_text(f"part() quit {version}\n")
         runs.tool("mumps", "part.m")
 
-    m = runs.mumps()
-    m.run("set ^A=0")
-    other.run("lock +^L")
+    if relinks:
+        runs.environment["gtmroutines"] = ".*"
     install(1)
+    m, installer = runs.mumps(), runs.mumps()
+    m.run(f"set ^A={look if relinks else 0}")
+    installer.run("")
+    other.run("lock +^L")
     with outage(cluster):
         m.start(f"set ^A=1 lock +^L write {look}")
         assert not m.finished(within=0.5)
         install(2)
+        assert installer.run('zrupdate "part.o"') == ""
         other.run("lock -^L")
     assert m.result() == "2"
 

@@ -9,6 +9,7 @@
 #include "base/planted.h"
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/rewind/routine_files.h"
+#include "gtm/library/rewind/segments.h"
 #include "gtm/library/rewind/settle.h"
 
 namespace larch::gtm::rewind {
@@ -87,6 +88,10 @@ void raise_barriers(const Interpreter& interpreter) {
   next_read_clock = engine->redirect("clock_gettime", read_clock);
   next_time = engine->redirect("time", read_seconds);
   engine->before_each_import(hook_for);
+  // Auto-relink looks for a new version by a load, which may follow the answer to any LOCK unseen.
+  engine->before("recv", [](Call&) {
+    if (has_segments()) before_routines();
+  });
   // A timer that rang in a barrier would be missed by the wait that follows it, or be taken for its end.
   const auto stop_at = [&](Operation operation) {
     interpreter.before(operation,

@@ -215,4 +215,9 @@ void before_clock() {
   if (has(Point::start) && !planted(Bug::rewind_hides_clock)) owner->before_clock();
 }
 
+void before_routines() {
+  const SignalsPostponed postponed;
+  if (has(Point::start)) owner->before_routines();
+}
+
 }  // namespace larch::gtm::rewind

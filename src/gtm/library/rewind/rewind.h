@@ -35,6 +35,8 @@ class Owner {
   virtual void must_settle(Cause cause, std::string_view what) = 0;
   // The engine is about to read the time of day, and there is a checkpoint. Signals are postponed.
   virtual void before_clock() {}
+  // The same for a look at routines, which a lock's holder may be changing.
+  virtual void before_routines() {}
   // The engine is going past a barrier, whether or not there was a checkpoint. It may be in a signal handler,
   // so this should only set a flag.
   virtual void after_barrier() {}

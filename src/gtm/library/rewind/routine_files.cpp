@@ -93,8 +93,7 @@ int close_stream(FILE* stream) {
 Hook barrier_unless(std::string_view import, bool (*passes)(Call&), auto* replacement) {
   return [=](Call& call) {
     if (!passes(call) || !has(Point::start)) return barrier(import);
-    // Like the time, a file is read before the run's instant, and a lock's holder may be changing it.
-    before_clock();
+    before_routines();
     if (replacement != nullptr) call.target = reinterpret_cast<void*>(replacement);
   };
 }

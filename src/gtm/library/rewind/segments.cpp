@@ -111,6 +111,8 @@ void note_opening(std::string_view path) {
   if (path.ends_with(".o") || path.find("-relinkctl-") != std::string_view::npos) is_opening_database = false;
 }
 
+bool has_segments() { return !segments.empty(); }
+
 bool is_in_guarded_segment(const void* address) {
   return std::ranges::any_of(segments, [&](const Segment& each) { return contains(each.memory, address); });
 }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "client/runs/clock_readings.h"
 #include "gtm/library/engine/signals.h"
 
 namespace larch::gtm {
@@ -204,6 +205,10 @@ void Runs::must_settle(Cause cause, std::string_view what) {
     end(what);
   }
   at_edge();
+}
+
+void Runs::before_routines() {
+  if (is_open()) run_.before_clock(client::ClockReadings::kShowsNoTime);
 }
 
 void Runs::before_clock() {

@@ -86,6 +86,7 @@ class Runs final : rewind::Owner, Speculation {
 
   void must_settle(rewind::Cause cause, std::string_view what) override;
   void before_clock() override;
+  void before_routines() override;
   void after_barrier() override { awaited_ = 0; }  // A fallback may take a shorter path than its tries did.
   void before_awaited_call() override;
   void while_waiting() override;
