@@ -43,7 +43,15 @@ A server whose store is lost already voted, kept its log, and led only until a s
 
 Under 30,000 requests/s for 8 s, an arbiter's memory peaked at 50 MB, and a follower's at 85 to 153.
 
-An arbiter relays nothing. So a leader that it alone can reach keeps the lead, though agents can't use it. That is still open. Relaying as a last resort would end it, at the price of every agent's connection on the small machine.
+At first an arbiter relayed nothing. So a leader that it alone could reach kept the lead, and expired every session.
+
+| Option | |
+|---|---|
+| Such a leader steps down | Agents at its own site are then the stranded ones, and the arbiter would hand the lead straight back. Not built. |
+| Agents keep a connection to the arbiter, as to any server | Hundreds of connections on the small machine, and it would be one of the usual detours. Not built. |
+| **An agent dials it after 2 s without an attachment** | Chosen. Both sides of a split keep their sessions. On real processes under load the stall was 3.1 and 3.2 s, in two trials. |
+
+While a second store is away, the arbiter's log is bounded only by its disk. Dropping it would quietly leave acknowledged writes at one site, so that stays the operator's choice.
 
 ## What replicas cost
 

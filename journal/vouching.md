@@ -39,6 +39,10 @@ The leader suspends a vote only when a bare quorum is left of an odd number. So 
 in its place, or a forced election. A machine that was dead has rebooted anyway, so this costs only a long partition or a long stop of the process.
 The wait of 30 s is a judgement, not a measurement: longer than a restart of a process, and far shorter than a repair.
 
+At first, silence meant silence to the leader. With 2 + 2 and an arbiter, a link between the sites that was down for 30 s then cost the far site a vote, and the loss of the main site
+left no leader: the very case that the arbiter is for. Followers already told the leader who polls them, so such a server now keeps its vote.
+One that was suspended while nobody heard it still has to reach the leader to get it back.
+
 ## Half is not enough while votes change
 
 Server 3 returns, and the leader, 1, logs its vote. Servers 1 and 3 are now a quorum, and commit without 2. Server 2 still believes in two votes, and would vouch alone for 1 on an old disk.

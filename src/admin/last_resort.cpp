@@ -55,19 +55,33 @@ bool takes_part(const ServerStatus& server, const ClusterStatus& cluster) {
                   server.id);
 }
 
-// `gone` are the members whose data takes no part. Past the applied entry, the log may be a deposed leader's,
+// `gone` are the members whose data takes no part. Past the last commit, the log may be a deposed leader's,
 // and the lost history may have other writes at those numbers.
 std::string risk(const ServerStatus& best, const std::vector<uint64_t>& gone, bool were_enough) {
+  const Index sure = std::max(best.applied_index, best.commit_index);
   if (were_enough) {
     return fmt::format(
         "Any write acknowledged after entry {} is LOST: servers {} were enough to acknowledge it, and their "
         "data is not here.\n",
-        best.applied_index.value, fmt::join(gone, ", "));
+        sure.value, fmt::join(gone, ", "));
   }
   return fmt::format(
       "Nothing acknowledged is lost if the unproven disks were only restarted. If one was put back from a "
       "snapshot or a copy, or forgot what it had synced, writes after entry {} may be.\n",
-      best.applied_index.value);
+      sure.value);
+}
+
+// They take no part, and would stop at the first entry that the new leader contradicts.
+std::string replicas_ahead_of(const ServerStatus& best, const ClusterStatus& cluster) {
+  std::string text;
+  for (const ServerStatus& server : cluster.servers) {
+    if (takes_part(server, cluster) || !is_ahead(&server, &best)) continue;
+    text += fmt::format(
+        "Replica {0} has a newer log, through entry {1}, which would be LOST. To keep it, take `larch backup "
+        "--allow-stale`, and restore that instead.\n",
+        server.id.value, server.last_index.value);
+  }
+  return text;
 }
 
 }  // namespace
@@ -161,6 +175,7 @@ LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire
   plan.account +=
       fmt::format("The cluster would go on from the log of server {}. {}Every open session would end.\n",
                   best.id.value, risk(best, gone, were_enough));
+  plan.account += replicas_ahead_of(best, cluster);
   return plan;
 }
 

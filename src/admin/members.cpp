@@ -152,13 +152,14 @@ void remove_member(Client& client, ServerId server, Duration patience) {
   client.call_leader("member_remove", naming(server), patience);
 }
 
-void check_replaceable(Client& client, ServerId old, ServerId successor) {
+std::optional<consensus::Place> check_replaceable(Client& client, ServerId old, ServerId successor) {
   const ClusterStatus status = status_with_leader(client);
   const ServerStatus& leader = *status.find(status.leader);
   const ServerStatus* heir = status.find(successor);
-  if (std::ranges::count(leader.known_members, old) > 0 ||
-      std::ranges::count(leader.known_voters, successor) > 0 || (heir != nullptr && heir->role == "replica"))
-    return;
+  if (const ServerStatus* member = status.find(old); member != nullptr && member->voter.has_value())
+    return std::ranges::count(leader.known_members, successor) > 0 ? std::nullopt : member->place;
+  if (std::ranges::count(leader.known_voters, successor) > 0 || (heir != nullptr && heir->role == "replica"))
+    return std::nullopt;
   throw std::runtime_error(
       fmt::format("server {} is not a member, so nothing was changed; to add server {} all the same, use "
                   "`larch member add`",

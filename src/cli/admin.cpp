@@ -161,7 +161,17 @@ void replace_member(Invocation& run) {
     throw std::runtime_error(
         "the ids are the same; to replace only a disk, start the server on an empty folder");
   }
-  admin::check_replaceable(run.client, ServerId{run.arguments.id}, ServerId{run.arguments.new_id});
+  const Arguments& given = run.arguments;
+  const auto old = admin::check_replaceable(run.client, ServerId{given.id}, ServerId{given.new_id});
+  // The file doesn't follow a move between sites, or `member set`.
+  const consensus::Place& filed = run.config.server(ServerId{given.new_id}).place;
+  if (old &&
+      ((given.role.empty() && filed.role != old->role) || (given.site.empty() && filed.site != old->site))) {
+    throw std::runtime_error(
+        fmt::format("the file gives server {} another role or site than server {} has now, so nothing was "
+                    "changed; say which you want, such as --role {} --site {}",
+                    given.new_id, given.id, name_of(old->role), old->site));
+  }
   add_member(run);
   remove_member(run);
 }

@@ -8,6 +8,7 @@ namespace larch::consensus {
 namespace {
 
 constexpr unsigned kMostDoublings = 10;
+constexpr Duration kBetweenKeptCommits = 100ms;
 
 }  // namespace
 
@@ -16,6 +17,14 @@ std::vector<Entry> RaftImpl::take_committed(size_t max_bytes) {
   std::vector<Entry> entries = read(replay_, delivered_ + 1, commit_, max_bytes);
   delivered_ = delivered_ + entries.size();
   return entries;
+}
+
+// After a restart the store is as of its last flush. A replica may never hear a leader again, and can't elect
+// one, so nothing else would tell it how much of its log to apply.
+void RaftImpl::keep_commit() {
+  if (commit_ <= writes_.state().committed.index || !due(commit_kept_at_ + kBetweenKeptCommits)) return;
+  commit_kept_at_ = now_;
+  writes_.keep_commit(log_.id_at(commit_));
 }
 
 // Entries from `first` on. If they are not at hand, returns none and has them loaded.

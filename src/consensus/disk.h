@@ -60,8 +60,9 @@ struct HardState {
   Term term;
   ServerId vote;
   bool known_bad = false;  // This disk lost data and has not caught up since.
+  EntryId committed;       // Only a replica notes it.
   LARCH_FIELDS(term, vote, known_bad)
-  LARCH_ADDED_FIELDS()
+  LARCH_ADDED_FIELDS(committed.index, committed.term)
   bool operator==(const HardState&) const = default;
 };
 

@@ -36,7 +36,8 @@ std::string flaw_in(const Membership& membership) {
     return fmt::format("a cluster has at most {} members", kMaxMembers);
   const size_t voters = count_of(membership, Role::voter);
   if (voters < 2) return "a cluster needs two voters, beside any arbiters and replicas";
-  if (count_of(membership, Role::arbiter) >= voters) return "a cluster needs more voters than arbiters";
+  // They are as many while an arbiter is replaced.
+  if (count_of(membership, Role::arbiter) > voters) return "a cluster can't have more arbiters than voters";
   const std::set<std::string> sites = sites_of(membership, Role::voter);
   for (const Member& member : membership.members) {
     if (member.role != Role::arbiter || sites.size() != 2 || !sites.contains(member.site)) continue;
@@ -95,7 +96,9 @@ Membership with_place(const Membership& membership, ServerId id, const Place& pl
 Membership with_preferred_site(Membership membership, const std::string& site) {
   membership.preferred_site = site;
   if (sites_of(membership, Role::voter).contains(site)) return membership;
-  const size_t most = count_of(membership, Role::voter);
+  // Rounded up to an odd number of votes, or a move to two replicas and back would leave two voters.
+  const size_t arbiters = count_of(membership, Role::arbiter);
+  const size_t most = ((count_of(membership, Role::voter) + arbiters) | 1U) - arbiters;
   size_t heirs = 0;
   for (Member& member : membership.members) {
     if (member.role == Role::voter) {

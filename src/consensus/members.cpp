@@ -80,6 +80,9 @@ Change RaftImpl::remove_member(ServerId id) {
   rest.passwords.is_spent = !rest.passwords.all.empty();
   prefer_a_site_with_a_voter(rest);
   if (rest.voters() < 2 || !flaw_in(rest).empty()) return Change::refused;
+  // A new arbiter gets only the end of the log, so this one may have the only second copy of the rest.
+  if (rest.is_arbiter(id) && is_sound(*leader, id) && !are_sound(Enough::to_store, *leader, rest))
+    return Change::unsafe;
   if (!leader->transfer && could_go_on_with(*leader, rest)) change_to(*leader, rest);
   return Change::pending;
 }
@@ -192,9 +195,12 @@ bool RaftImpl::can_spare(const Leader& leader, const Member& unseated) const {
 // When a bare quorum is left, any reboot would stop it for good. Without this vote the quorum is as large,
 // but fewer can vouch.
 bool RaftImpl::is_worth_suspending(const Leader& leader, ServerId id) const {
-  if (id == self_ ||
-      std::max(leader.followers.at(id).last_reply, leader.elected) > now_ - options_.suspension)
-    return false;
+  if (id == self_) return false;
+  const Progress& progress = leader.followers.at(id);
+  // One that polls another is cut off from us alone, and will be needed if we are lost next.
+  Instant alive_at = std::max(progress.last_reply, leader.elected);
+  for (const auto& [witness, polled_at] : progress.seen_polling) alive_at = std::max(alive_at, polled_at);
+  if (alive_at > now_ - options_.suspension) return false;
   const Membership& current = log_.membership();
   const size_t sound = std::ranges::count_if(
       current.members, [&](const Member& member) { return member.voter && is_sound(leader, member.id); });

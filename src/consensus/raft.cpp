@@ -132,9 +132,7 @@ ServerId Raft::leader() const { return impl_->leader(); }
 
 bool Raft::is_arbiter() const { return impl_->is_arbiter(); }
 
-ServerId Raft::serving_leader() const {
-  return is_arbiter() || membership().is_arbiter(leader()) ? ServerId{} : leader();
-}
+ServerId Raft::serving_leader() const { return membership().is_arbiter(leader()) ? ServerId{} : leader(); }
 
 bool Raft::verified() const { return impl_->verified(); }
 

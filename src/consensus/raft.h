@@ -191,7 +191,7 @@ class Raft {
   // Then it hands out no entry, and its host serves nothing, even while it leads.
   bool is_arbiter() const;
   ServerId leader() const;          // None, if unknown.
-  ServerId serving_leader() const;  // For agents: none on an arbiter, or while one leads.
+  ServerId serving_leader() const;  // For agents: none while an arbiter leads.
   bool verified() const;            // Else the host serves nothing.
   Index last_index() const;
   Index synced_index() const;  // On this server's disk.

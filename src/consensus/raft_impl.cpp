@@ -47,6 +47,8 @@ RaftImpl::RaftImpl(ServerId self, const Options& options, const Recovered& disk,
   }
   if (planted(Bug::vote_from_old_disk)) become_verified({Term{UINT64_MAX}});
   adopt_store(store);
+  if (const EntryId noted = disk.hard_state.committed; noted.index > commit_ && log_.contains(noted))
+    commit_ = noted.index;
 }
 
 bool RaftImpl::keeps_promises(const Promises& made, Index store) const {
@@ -122,6 +124,7 @@ Effects RaftImpl::poll(Instant now) {
   if (auto* leader = std::get_if<Leader>(&role_)) lead(*leader);
   if (auto* follower = std::get_if<Follower>(&role_)) answer_leader(*follower);
   if (leading() == nullptr) run_election_timer();
+  if (own_seat() == nullptr) keep_commit();
   if (delivers()) load(replay_, delivered_ + 1, commit_);
   log_.evict(options_.memory_bytes, writes_.synced());
   effects_.write = writes_.take(now, log_.last());

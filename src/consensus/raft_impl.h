@@ -307,6 +307,7 @@ class RaftImpl {
   Payload recover_deposits(const Candidate& candidate) const;
 
   // delivery.cpp
+  void keep_commit();
   std::vector<Entry> read(Backfill& backfill, Index first, Index limit, size_t bytes);
   void load(Backfill& backfill, Index first, Index limit);
   bool may_fetch(const Append& append) const;
@@ -347,6 +348,7 @@ class RaftImpl {
   Instant tries_the_silent_from_ = kLongAgo;
 
   Index commit_;
+  Instant commit_kept_at_ = kLongAgo;
   Index delivered_;
   Stored stored_;  // By the leader's last word.
   Backfill replay_;

@@ -16,9 +16,14 @@ WriteBatch& WriteQueue::open() {
 }
 
 void WriteQueue::set_state(const HardState& state) {
-  state_ = state;
-  open().hard_state = state;
+  state_ = {state.term, state.vote, state.known_bad, state_.committed};
+  open().hard_state = state_;
   state_sequence_ = last_sequence_;
+}
+
+void WriteQueue::keep_commit(EntryId committed) {
+  state_.committed = committed;
+  open().hard_state = state_;
 }
 
 uint64_t WriteQueue::deposit(EscrowId escrow, Deposit deposit) {

@@ -192,7 +192,8 @@ void Core::on_unreachable(Instant now, wire::ConnectionId connection, const wire
   if (!successor) return;
   log::warning("server {} can't reach this process at {}: handing over. Check that address, and the firewall",
                from.value, raft_.address_of(raft_.self()));
-  transfer_leadership(now, raft_.membership().is_voter(*successor) ? *successor : ServerId{});
+  const bool can_lead = raft_.membership().is_voter(*successor) && !raft_.membership().is_arbiter(*successor);
+  transfer_leadership(now, can_lead ? *successor : ServerId{});
 }
 
 void Core::on_written(Instant now, uint64_t sequence) {

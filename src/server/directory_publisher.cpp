@@ -20,9 +20,8 @@ bool DirectoryPublisher::update(Instant now) {
   const bool led = directory_.leader == raft_.self();
   members_ = raft_.membership();
   directory_ = {raft_.self(), raft_.term(), raft_.serving_leader(), {}, raft_.nonce().value};
-  for (const consensus::Member& member : members_.members) {
-    if (member.has_store()) directory_.servers.push_back({member.id, member.address});
-  }
+  for (const consensus::Member& member : members_.members)
+    (member.has_store() ? directory_.servers : directory_.arbiters).push_back({member.id, member.address});
   due_ = std::min(due_, directory_.leader || led ? now : now + kLeaderlessDelay);
   poll(now);
   return true;

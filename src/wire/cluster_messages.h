@@ -34,7 +34,8 @@ struct Directory {
   ServerId leader;  // None, if it knows of none.
   std::vector<ServerAddress> servers;
   uint64_t start = 0;  // Random, and new at each start: two processes may call themselves `self`.
-  LARCH_OPEN_FIELDS(self, term, leader, servers, start)
+  std::vector<ServerAddress> arbiters;  // They relay too, for an agent that has no other way.
+  LARCH_OPEN_FIELDS(self, term, leader, servers, start, arbiters)
   bool operator==(const Directory&) const = default;
 };
 

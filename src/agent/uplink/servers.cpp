@@ -88,8 +88,10 @@ void Servers::on_alive(wire::ConnectionId connection) {
 }
 
 Instant Servers::poll(Instant now, wire::ConnectionId in_use, bool in_haste) {
-  if (now >= review_at_) review_at_ = review(now, in_use);
-  Instant next = review_at_;
+  stranded_from_ = in_haste ? std::min(stranded_from_, now + kAstrayPatience) : kNever;
+  const bool was_stranded = std::exchange(is_stranded_, now >= stranded_from_);
+  if (now >= review_at_ || is_stranded_ != was_stranded) review_at_ = review(now, in_use);
+  Instant next = std::min(review_at_, is_stranded_ ? kNever : stranded_from_);
   for (Link& link : links_) {
     keep_answered_dial(link);
     if (link.connection && !link.directory && now >= link.since + kDirectoryPatience) {
@@ -176,11 +178,12 @@ const wire::Directory* Servers::newest_directory() const {
 }
 
 // Without a leader nobody's list is known to be the latest, so all count.
-std::vector<wire::ServerAddress> Servers::named_members() const {
-  if (const wire::Directory* newest = newest_directory()) return newest->servers;
+std::vector<wire::ServerAddress> Servers::named(
+    std::vector<wire::ServerAddress> wire::Directory::*list) const {
+  if (const wire::Directory* newest = newest_directory()) return newest->*list;
   std::vector<wire::ServerAddress> all;
   for (const Link& link : links_) {
-    if (link.directory) all.insert(all.end(), link.directory->servers.begin(), link.directory->servers.end());
+    if (link.directory) std::ranges::copy(*link.directory.*list, std::back_inserter(all));
   }
   return all;
 }
@@ -192,7 +195,10 @@ bool Servers::is_in_step(const Link& link) const {
 // A connection outlives the truth of the name that was dialled. So if a member's link stays out of step, its
 // name is looked up again.
 Instant Servers::review(Instant now, wire::ConnectionId in_use) {
-  if (auto named = named_members(); !named.empty()) members_ = std::move(named);
+  if (auto members = named(&wire::Directory::servers); !members.empty()) {
+    members_ = std::move(members);
+    arbiters_ = named(&wire::Directory::arbiters);
+  }
   const bool has_leader = newest_directory() != nullptr;
   const bool looks_up = now >= next_look_up_;
   if (looks_up) next_look_up_ = now + kAstrayPatience;
@@ -226,6 +232,7 @@ bool Servers::stands_in(Instant now, const Link& link, const wire::ServerAddress
 void Servers::follow_membership(Instant now, wire::ConnectionId in_use) {
   std::vector<wire::ServerAddress> wanted = members_;
   if (wanted.empty()) return;
+  if (is_stranded_) wanted.insert(wanted.end(), arbiters_.begin(), arbiters_.end());
   const bool is_sure = newest_directory() != nullptr;
   std::erase_if(wanted, [&](const wire::ServerAddress& member) {
     return std::ranges::any_of(links_, [&](const Link& link) { return stands_in(now, link, member); });

@@ -19,7 +19,8 @@ struct Way {
   bool direct() const { return through == leader; }
 };
 
-// A warm connection to every server, and what each says about the leader.
+// A warm connection to every server, and what each says about the leader. An arbiter is a small machine, so
+// it is dialled only as a last resort.
 class Servers {
  public:
   Servers(wire::Transport& transport, const std::vector<wire::ServerAddress>& configured, uint64_t seed);
@@ -34,7 +35,8 @@ class Servers {
   // Asks every server at once for a sign of life. Followers that owe one come last.
   void probe();
   void on_alive(wire::ConnectionId connection);
-  // It leaves the connection `in_use` open. In haste, dials that nothing answers overlap.
+  // It leaves the connection `in_use` open. Haste is for while the agent is not attached: dials that nothing
+  // answers overlap, and if it lasts, arbiters are dialled.
   Instant poll(Instant now, wire::ConnectionId in_use, bool in_haste);
 
   // The best way to the newest leader that any server names.
@@ -70,7 +72,7 @@ class Servers {
   void dial(Instant now, Link& link);
   void keep_answered_dial(Link& link);
   const wire::Directory* newest_directory() const;
-  std::vector<wire::ServerAddress> named_members() const;
+  std::vector<wire::ServerAddress> named(std::vector<wire::ServerAddress> wire::Directory::*list) const;
   bool is_in_step(const Link& link) const;
   static bool stands_in(Instant now, const Link& link, const wire::ServerAddress& member);
   Instant review(Instant now, wire::ConnectionId in_use);
@@ -80,6 +82,9 @@ class Servers {
   std::mt19937_64 random_;
   std::vector<Link> links_;
   std::vector<wire::ServerAddress> members_;  // As last named, so that they are known when no server answers.
+  std::vector<wire::ServerAddress> arbiters_;  // Likewise.
+  Instant stranded_from_ = kNever;
+  bool is_stranded_ = false;  // It has been without an attachment for longer than an election takes.
   size_t turn_;
   Instant review_at_ = kNever;
   Instant next_look_up_;

@@ -63,7 +63,10 @@ void check_removable(const consensus::Membership& membership, ServerId id) {
                 "first remove or bring back the server that has lost its vote; see `larch status`");
 }
 
-void remove_member(consensus::Raft& raft, ServerId id) { await(raft.remove_member(id)); }
+void remove_member(consensus::Raft& raft, ServerId id) {
+  await(raft.remove_member(id),
+        "that arbiter has the second copy of writes that a voter lacks; first bring that back or replace it");
+}
 
 void set_members(consensus::Raft& raft, const nlohmann::json& arguments) {
   consensus::Membership wanted = raft.membership();

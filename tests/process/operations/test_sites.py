@@ -84,7 +84,12 @@ def test_a_replica_serves_backups_and_its_lag_is_a_metric(make_cluster, folder):
     cluster.client("set", "^A", "at the standby")
     cluster.admin("verify")
     cut_power(cluster, *at(cluster, "main"))
+    wait_for(lambda: "hears no leader" in cluster.status()["servers"][3]["advice"], what="the advice")
     assert "No voter with any data" in refusal(cluster, "member", "force-verified", "--yes")
+    cut_power(cluster, *at(cluster, "standby"))
+    cluster.servers[4].start()
+    wait_for(lambda: (replica := cluster.status()["servers"][3])["applied_index"] >= max(
+        replica["commit_index"], 1))
     cluster.admin("backup", folder / "last", "--allow-stale")
     assert "at the standby" in larch("extract", "^A", "--from", folder / "last").stdout
 
@@ -112,6 +117,19 @@ def test_one_site_grows_into_three_and_back(cluster):
     for number in 6, 5, 4:
         cluster.admin("member", "remove", number)
     assert roles(cluster) == "vvv" and cluster.client("get", "^A") == "kept"
+
+
+def test_a_dead_arbiter_shows_in_the_outlook_and_is_replaced_by_its_like(make_cluster):
+    cluster = make_cluster(options=THREE_SITES)
+    cluster.servers[3].kill()
+    assert "goes on" not in cluster.admin("site", "prefer", "standby").stdout
+    cluster.start_newcomer(4)
+    assert "--role arbiter --site third" in refusal(cluster, "member", "replace", 3, 4)
+    assert roles(cluster) == "vva"
+    cluster.admin("member", "replace", 3, 4, "--role", "arbiter", "--site", "third")
+    assert roles(cluster) == "vva"
+    cluster.leader().kill()
+    assert cluster.client("incr", "^N") == "1"
 
 
 def test_two_and_one_acknowledge_only_what_both_sites_have(cluster):
@@ -183,7 +201,7 @@ def test_a_restored_clusters_arbiter_starts_empty_and_outlasts_a_reboot(make_clu
 
 @pytest.mark.parametrize("layout, cause", [
     ("vv|rr", "3 or 5 servers that vote"), ("v|a|a", "needs two voters"), ("vv|vva", "belongs at a third"),
-    ("vvv|v|a", "has most of the votes"), ("vv|aaa", "more voters than arbiters"), ("r|vvv", "has no voter")])
+    ("vvv|v|a", "has most of the votes"), ("vv|aaa", "more arbiters than voters"), ("r|vvv", "has no voter")])
 def test_a_layout_that_makes_no_sense_is_refused(folder, layout, cause):
     names = {"v": "voter", "r": "replica", "a": "arbiter"}
     places = [(names[letter], site) for site, letters in enumerate(layout.split("|")) for letter in letters]

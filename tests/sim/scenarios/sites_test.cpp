@@ -89,6 +89,31 @@ TEST_P(Sites, AVoterGetsWhatOnlyTheArbiterHas) {
   EXPECT_EQ(leading_site(), "standby");
 }
 
+TEST_P(Sites, ASiteThatTheArbiterHearsKeepsItsVotesThroughALongSplit) {
+  begin(laid_out(GetParam() % 2 == 0 ? "v|v|a" : "vv|vv|a"));
+  Caller& writer = open_writer();
+  split("main", "standby");
+  run(2 * world().setup().raft.suspension);
+  lose("main");
+  EXPECT_LT(keep_writing(writer, 3s), 2s);
+}
+
+TEST_P(Sites, AnAgentGoesThroughTheArbiterOnlyWhileItHasNoOtherWay) {
+  begin(laid_out(GetParam() % 2 == 0 ? "v|v|a" : "vv|vv|a"));
+  Caller& writer = open_writer();
+  const auto relayed = [this] { return leader().core().health(leader().now()).load.relayed_agents; };
+  split("main", "standby");
+  for (Process* server : world().servers_at("main")) cut_both_ways(*server, agent(0));
+  const Duration stall = keep_writing(writer, 15s);
+  EXPECT_LT(stall, 5s);
+  RecordProperty("stall_ms", static_cast<int>(stall / 1ms));
+  EXPECT_FALSE(call(open(1), lock_now(Key::of("Held"))).ok());
+  EXPECT_EQ(relayed(), 1);
+  world().network().mend_all();
+  EXPECT_LT(keep_writing(writer, 15s), 1s);
+  EXPECT_EQ(relayed(), 0);
+}
+
 TEST_P(Sites, AnArbiterKeepsLittleLogWhileTheVotersHaveIt) {
   begin(with_short_log(laid_out("vva")));
   Caller& writer = open_writer();
@@ -180,6 +205,28 @@ TEST_P(Sites, VotersRecoverFromAPowerCutWithoutTheReplicas) {
   EXPECT_LT(keep_writing(writer, 3s), 4s);
 }
 
+TEST_P(Sites, ARebootedReplicaAppliesItsLogWithoutALeader) {
+  begin(laid_out("vvv|rr"));
+  open_writer();
+  lose("main");
+  run(1s);
+  const auto applied = [this] { return server(4).core().health(server(4).now()).applied; };
+  const Index before = applied();
+  reboot(server(4));
+  run(2s);
+  EXPECT_EQ(applied(), before);
+}
+
+TEST_P(Sites, AnArbiterWithTheOnlySecondCopyIsNotRemoved) {
+  begin(laid_out("vvvaa"));
+  ServerProcess& first = leader();
+  for (const uint64_t id : {1, 2, 3}) {
+    if (&server(id) != &first) server(id).kill();
+  }
+  run(1s);
+  EXPECT_EQ(first.raft().remove_member({5}), consensus::Change::unsafe);
+}
+
 TEST_P(Sites, ReplicasNeverElect) {
   begin(laid_out("vvv|rrr"));
   const size_t terms = world().log().terms_led();
@@ -204,6 +251,15 @@ TEST_P(Sites, APlannedMoveSwapsTheRolesAndBack) {
     revive(kSites[1 - site]);
     run(4s);
   }
+}
+
+TEST_P(Sites, AMoveToTwoReplicasAndBackLeavesThreeVoters) {
+  begin(laid_out("vvv|rr"));
+  for (const size_t site : {1, 0}) {
+    run(4s);
+    EXPECT_TRUE(obeys({"site_prefer", site}));
+  }
+  EXPECT_EQ(members().voters(), 3);
 }
 
 TEST_P(Sites, AMoveEndsByItselfThoughItsLeaderDies) {

@@ -54,6 +54,23 @@ TEST(LastResort, TheLossMayBeginBeforeTheEndOfADeposedLeadersLog) {
   EXPECT_THAT(plan_for(cluster).account, HasSubstr("after entry 60 is LOST"));
 }
 
+TEST(LastResort, ItNamesAReplicaThatHasWhatWouldBeLost) {
+  ClusterStatus cluster = rebooted({50, 1, 0, 90});
+  cluster.servers[1].lost_data = true;
+  cluster.servers[3].place = {consensus::Role::replica};
+  for (ServerStatus& server : cluster.servers) std::erase(server.known_voters, ServerId{4});
+  EXPECT_THAT(plan_for(cluster).account, HasSubstr("Replica 4 has a newer log, through entry 90"));
+  cluster.servers[3].last_index = {50};
+  EXPECT_THAT(plan_for(cluster).account, testing::Not(HasSubstr("Replica")));
+}
+
+TEST(LastResort, AnArbitersLogCountsThoughItAppliesNothing) {
+  ClusterStatus cluster = rebooted({79, 1, 0});
+  cluster.servers[0].applied_index = {};
+  cluster.servers[0].commit_index = {60};
+  EXPECT_THAT(plan_for(cluster).account, HasSubstr("after entry 60"));
+}
+
 TEST(LastResort, ItsTermIsBeyondMissedElectionsAndEarlierForcings) {
   const ClusterStatus cluster = rebooted({0, 90, 80});
   const std::chrono::sys_days day = std::chrono::year(2027) / 1 / 1;
