@@ -164,9 +164,10 @@ def test_a_lock_that_was_taken_in_advance_and_then_not_needed_is_freed(cluster, 
 
 def test_a_conflict_is_hidden_even_if_the_calls_were_awaited(cluster, m, other):
     other.run("set ^A=1 lock +^L,+^BUSY")
-    m.start("tstart  set ^B=^A,x=$increment(n)+$increment(^TMP($job)) lock +^BUSY:0 lock +^L,+^N(^A) "
-            "tcommit  write n,^TMP($job),^B")
+    m.start("tstart  set ^B=^A,x=$increment(n)+$increment(^TMP($job)) write n lock +^BUSY:1 "
+            "lock +^L,+^N(^A) tcommit  write ^TMP($job),^B")
     wait_for(lambda: len(cluster.listing("locks", "^L")) == 2)
+    assert not m.finished(within=2.5)
     other.run("set ^A=2 lock -^L")
     assert m.result() == "112"
     assert m.lines("refused .*cause=transaction")

@@ -315,12 +315,16 @@ bool lock_repeats_a_name_over(size_t most) { return running.names.repeats_one_ov
 bool is_unlock_before_lock() { return restart_point != 0; }
 
 Instant lock_deadline() {
-  if (!interpreter->engine().is_yottadb() || running.timeout == nullptr) return running.api_deadline;
-  return deadline();
+  const bool has_timer = !interpreter->engine().is_yottadb() && !rewind::has(rewind::Point::start);
+  return has_timer || running.timeout == nullptr ? running.api_deadline : deadline();
 }
 
 bool lock_has_timed_out() {
-  if (BootClock::now() >= lock_deadline()) interpreter->out_of_time() = 1;
+  if (BootClock::now() >= lock_deadline()) {
+    interpreter->out_of_time() = 1;
+    const Engine& engine = interpreter->engine();
+    if (!engine.is_yottadb()) engine.cancel_timer(interpreter->layout().lock_timer);
+  }
   return !running.is_untimed && interpreter->out_of_time() != 0;
 }
 

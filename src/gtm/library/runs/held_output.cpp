@@ -12,7 +12,9 @@
 namespace larch::gtm {
 namespace {
 
-constexpr Duration kLongestHold = 2s;
+// A transaction may queue for long in an overload, which is just when it meets conflicts.
+constexpr Duration kLongestHold = 60s;
+constexpr Duration kLongestWithoutWait = 2s;
 
 bool has_room(int descriptor, int milliseconds) {
   pollfd wish{.fd = descriptor, .events = POLLOUT};
@@ -31,13 +33,15 @@ bool HeldOutput::take(int descriptor, std::string_view bytes) {
   if (bytes_.empty()) {
     if (!is_stream(descriptor) || !has_room(descriptor, 0)) return false;
     descriptor_ = descriptor;
-    since_ = BootClock::now();
+    since_ = last_wait_ = BootClock::now();
   }
   if (descriptor == descriptor_) bytes_ += bytes;
   return descriptor == descriptor_;
 }
 
-Instant HeldOutput::due() const { return bytes_.empty() ? kNever : since_ + kLongestHold; }
+Instant HeldOutput::due() const {
+  return bytes_.empty() ? kNever : std::min(since_ + kLongestHold, last_wait_ + kLongestWithoutWait);
+}
 
 // If the reader has gone, the engine's next write fails too.
 void HeldOutput::flush() {

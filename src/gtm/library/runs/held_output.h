@@ -12,7 +12,8 @@ class HeldOutput {
  public:
   // False unless it goes to a terminal or a pipe with room for it. Success promises no delivery there either.
   bool take(int descriptor, std::string_view bytes);
-  Instant due() const;  // By when it must leave, or kNever.
+  void on_wait() { last_wait_ = BootClock::now(); }  // For the cluster.
+  Instant due() const;                               // By when it must leave, or kNever.
   void discard() { bytes_.clear(); }
   void flush();
 
@@ -20,6 +21,7 @@ class HeldOutput {
   int descriptor_ = -1;
   std::string bytes_;
   Instant since_;
+  Instant last_wait_;
 };
 
 }  // namespace larch::gtm

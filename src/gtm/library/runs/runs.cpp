@@ -49,6 +49,7 @@ Result Runs::Source::read(const Read& read) {
   const Duration took = BootClock::now() - began;
   runs.try_.transaction_waited += took;
   runs.lulls_.on_wait(took);
+  runs.output_.on_wait();
   return answer;
 }
 
@@ -195,7 +196,7 @@ void Runs::set_deadline() {
 void Runs::must_settle(Cause cause, std::string_view what) {
   at_edge();
   if (is_guarding()) {
-    if (!can_put_off(cause)) become_idle();
+    can_put_off(cause) ? rewind::set_deadline(output_.due()) : become_idle();
   } else if (cause == Cause::fault && !drill_.dooms_try()) {
     fall_back(try_.calls, what);
   } else if (!drill_.dooms_try() && is_in_transaction_() && can_put_off(cause)) {
@@ -217,6 +218,7 @@ void Runs::before_clock() {
 
 void Runs::before_awaited_call() {
   cut("call");
+  output_.on_wait();
   tally_.on_awaited_call();
 }
 

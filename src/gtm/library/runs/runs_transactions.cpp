@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include "gtm/library/engine/signals.h"
+#include "gtm/library/locks/lock_commands.h"
 #include "gtm/library/runs/runs.h"
 
 namespace larch::gtm {
@@ -55,6 +56,7 @@ void Runs::stop_before_transaction(std::string_view cause, bool may_run_alone, c
 bool Runs::can_put_off(Cause cause) const {
   const Instant now = BootClock::now();
   if ((cause != Cause::signal && cause != Cause::deadline) || now >= output_.due()) return false;
+  if (cause == Cause::deadline && is_guarding()) return true;
   const Duration age = now - try_.transaction_began;
   if (cause == Cause::signal || !try_.is_alone) return age < kLongestTransaction;
   return (!run_.has_assumed() && advance_.all_but({}).empty()) ||
@@ -83,6 +85,8 @@ bool Runs::holds(int descriptor, std::string_view bytes) {
 // The handler may be what ends the wait.
 void Runs::while_waiting() {
   if (!is_guarding() || owed_ != Owed::nothing) return;
+  output_.on_wait();
+  lock_has_timed_out();  // That takes back its alarm.
   if (rewind::has_waiting_signal() || BootClock::now() >= output_.due()) become_idle();
 }
 
