@@ -18,6 +18,7 @@ Waits are counted from `LARCH_RUN_LOG`: commits, claims, awaited calls, and read
 | `IX^DIK` of 2,000 encounters, against a file's time | | 4.0 to 4.9 times |
 | Cancelled, of 64, by 16 users with no `--restart-all` | 1 | 64 |
 
+The 2,321 were counted from traces. In the timed row, the load changed: a trip took 3.5 ms for 0.7.0, and 10 for runs.
 The 29 gave the same answers and 7,654 changed nodes as a file. An action is nearly always one lost try, one claim and one commit. What is left is reads of records that no cache has.
 
 ## What each rule gains by itself
@@ -77,4 +78,4 @@ A loop of bare `$INCREMENT`s of one counter, which makes no run at all, gave 0.8
 
 ## What the clock can tell
 
-A program may read the time after a write that has yet to apply. Ending the run there would have made 162 runs of 35 in the thirty. So the difference stays, and the manual states it.
+A program may read the time after a write that has yet to apply. In a prototype, ending runs at the clock, even only under a lock, turned the thirty's 35 runs into 162. So the difference stays, and the manual states it.

@@ -133,9 +133,9 @@ struct Settings {
   // TRESTNOT. It is off because a restart repeats any output, which such a TSTART forbids. Turn it on if no
   // such transaction has any, as in VistA. See journal/m-transactions.md.
   bool restart_all = false;
-  // Lets a program go on to its next output without waiting, and rewinds it if that was wrong, which saves
-  // most of an action's round trips. It is off until it has been tuned. Turn it on to try it where the
-  // servers are over 0.5 ms away. See journal/rewinding.md.
+  // Lets a program go on to its next output without waiting, and rewinds it if that was wrong. That saves 19
+  // in 20 of VistA's waits. It is off because it is young, and a few contended loads are still slower with
+  // it. Turn it on to try it where the servers are over 0.5 ms away. See journal/m-runs.md.
   bool runs = false;
   bool has_failed_proof = false;  // This engine could not be shown to rewind.
 
