@@ -293,6 +293,7 @@ void DataFolder::start_empty(const Identity& identity) {
   log_.reset();
   store_.reset();
   fs::remove(folder_ / kRoster);
+  KeptLog::delete_all_in(folder_ / kLog);  // Nothing would trim it, and the copy needs its room.
   set_aside(folder_, server_data_in(folder_));
   create_empty_store(folder_);
   finish_creating(folder_, identity, {.hard_state = consensus::HardState{.known_bad = true}});

@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <rocksdb/env.h>
+#include <rocksdb/file_checksum.h>
 
 #include <bit>
 #include <cstring>
@@ -13,10 +15,16 @@
 #include "storage/checkpoint/checkpoint.h"
 #include "storage/files/stop.h"
 
-// It is in the library that we link, but in none of its public headers.
-namespace rocksdb::crc32c {
-uint32_t Extend(uint32_t crc, const char* bytes, size_t size);  // NOLINT(readability-identifier-naming)
-}  // namespace rocksdb::crc32c
+// They are in the library that we link, but in none of its public headers.
+// NOLINTBEGIN(readability-identifier-naming)
+namespace rocksdb {
+Status GetFileChecksumsFromManifest(Env* env, const std::string& path, uint64_t most_bytes,
+                                    FileChecksumList* list);
+namespace crc32c {
+uint32_t Extend(uint32_t crc, const char* bytes, size_t size);
+}  // namespace crc32c
+}  // namespace rocksdb
+// NOLINTEND(readability-identifier-naming)
 
 namespace larch::storage {
 namespace fs = std::filesystem;
@@ -84,6 +92,19 @@ bool settle_manifest(const Path& store) {
 }
 
 }  // namespace
+
+std::optional<std::string> checksum_in_manifest(const Path& table) {
+  const std::optional<Path> manifest = manifest_of(table.parent_path());
+  if (!manifest) return std::nullopt;
+  const std::unique_ptr<rocksdb::FileChecksumList> list(rocksdb::NewFileChecksumList());
+  // Its last record may be torn, or still being written.
+  rocksdb::GetFileChecksumsFromManifest(rocksdb::Env::Default(), *manifest, UINT64_MAX, list.get())
+      .PermitUncheckedError();
+  std::string checksum;
+  std::string method;
+  if (!list->SearchOneFileChecksum(std::stoull(table.stem()), &checksum, &method).ok()) return std::nullopt;
+  return checksum;
+}
 
 void delete_unused_tables(const Path& store) {
   if (!settle_manifest(store)) return;

@@ -1,10 +1,17 @@
 #pragma once
 
+#include <optional>
+#include <string>
+
 #include "base/id.h"
 #include "storage/files/file.h"
 
 // What a crash may have left to do before a store can open.
 namespace larch::storage {
+
+// By the MANIFEST beside it, also while the store is open. None if the table is too new, or has been
+// replaced.
+std::optional<std::string> checksum_in_manifest(const Path& table);
 
 // Those that a closed store's MANIFEST doesn't name. RocksDB would do it, but only after writing a new one.
 // Deletes none if the MANIFEST is torn.

@@ -44,8 +44,11 @@ struct KeptLog::Opened {
 KeptLog::KeptLog(Path folder, Spare& spare) : folder_(std::move(folder)), spare_(spare) {
   std::error_code reported_by_the_log;
   for (const auto& file : fs::directory_iterator(folder_, reported_by_the_log)) {
-    if (const std::optional<Passed> passed = passed_in(file))
-      bytes_ += kept_.emplace_back(Kept{*passed, file.file_size(), file.last_write_time()}).bytes;
+    const std::optional<Passed> passed = passed_in(file);
+    if (!passed) continue;
+    std::error_code deleted;
+    const Kept kept{*passed, file.file_size(deleted), file.last_write_time(deleted)};
+    if (!deleted) bytes_ += kept_.emplace_back(kept).bytes;
   }
   std::ranges::sort(kept_, {}, [](const Kept& kept) { return kept.passed.segment; });
 }
@@ -129,14 +132,15 @@ std::vector<consensus::Entry> KeptLog::read(const Passed& passed, Index first, I
     rot = damage.what();
   } catch (const std::system_error& error) {
     if (error.code() != std::errc::io_error && error.code() != std::errc::no_such_file_or_directory) throw;
-    rot = error.what();
+    if (error.code() == std::errc::io_error) rot = error.what();  // An operator may delete any.
   }
   const MutexLock lock(mutex_);
   // Else it is not yet kept, or its file has been reused meanwhile.
   if (const auto found = std::ranges::find(kept_, passed, &Kept::passed); found != kept_.end()) {
+    drop(found, /*most_reused=*/0);
+    if (rot.empty()) return {};
     log::warning("{} is damaged, and is dropped: {}. Other servers keep those entries too",
                  path_of(passed).string(), rot);
-    drop(found, /*most_reused=*/0);
     ++rotten_;
   }
   return {};

@@ -120,9 +120,15 @@ void Spare::prepare(uint64_t current_size) {
 void Spare::retire(const Path& segment, size_t most_kept) {
   chores_.submit([this, segment, most_kept] {
     or_stop(path_.parent_path(), [&] {
-      if (!fs::exists(segment)) return;  // An operator may delete kept ones.
-      retired_.push_back(path_.parent_path() / fmt::format("{}-{}", kRetired, segment.stem().string()));
-      rename_durably(segment, retired_.back());
+      const Path retired = path_.parent_path() / fmt::format("{}-{}", kRetired, segment.stem().string());
+      try {
+        rename_durably(segment, retired);
+      } catch (const std::system_error& error) {
+        if (error.code() == std::errc::no_such_file_or_directory)
+          return;  // An operator may delete kept ones.
+        throw;
+      }
+      retired_.push_back(retired);
       for (; retired_.size() > most_kept; retired_.erase(retired_.begin())) fs::remove(retired_.front());
     });
   });

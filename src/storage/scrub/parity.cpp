@@ -13,6 +13,7 @@
 
 #include "base/log.h"
 #include "base/threads/mutex.h"
+#include "storage/checkpoint/mending.h"
 #include "storage/files/direct.h"
 
 // Each block of the table is XORed into three cells, one in each row. A cell with only one bad block gives
@@ -224,8 +225,10 @@ void mend_table(const Path& table, std::string_view checksum) {
   if (blocks_mended() != mended_before && last_mended == table) return;  // Many may meet the same block.
 
   const std::optional<Label> label = read_label(table);
-  if (!label || (!checksum.empty() && checksum != label->table_checksum()))
-    throw Damaged(table.string() + " fails its checksum, and has no parity");
+  if (!label) throw Damaged(table.string() + " fails its checksum, and has no parity");
+  // A small table's parity is a whole copy, which would take the place of a sound table.
+  const auto due = checksum.empty() ? checksum_in_manifest(table) : std::string(checksum);
+  if (due && due != label->table_checksum()) throw Damaged(table.string() + " has another table's parity");
   const File file = open_direct(table, O_RDONLY);
   file.forget_cached();  // The damage may be only there.
   const Patches patches = patches_for(file, *label);

@@ -38,7 +38,7 @@ class Parity {
 std::optional<std::string> checksum_in_parity(const Path& table);
 
 // Reads a table from the disk, and rewrites the blocks that are wrong or unreadable, but only if the whole
-// then has its checksum: this one, or else the one in its parity. Otherwise throws Damaged.
+// then has its checksum: this one, or else the MANIFEST's, or else its parity's. Otherwise throws Damaged.
 void mend_table(const Path& table, std::string_view checksum = {});
 // Whether the last blocks disagree with the parity. RocksDB reads them without checking them all.
 bool has_bad_end(const Path& table);

@@ -187,6 +187,16 @@ TEST_P(Mending, ATableOpensWhicheverByteOfItsEndIsBadOrMissing) {
 
 INSTANTIATE_TEST_SUITE_P(PageCache, Mending, testing::Bool());
 
+// As when an older copy of a data folder is put back over it.
+TEST(Damage, IsNeverDoneByTheParityOfAnotherTableWithTheSameNumber) {
+  const Scratch scratch;
+  for (const char* name : {"ours", "other"})
+    RocksStore(scratch / name, {.create = true}).write({.nodes = {{"key", name}}});
+  replace_file(files_ending(scratch / "ours", ".parity").at(0),
+               read_file(files_ending(scratch / "other", ".parity").at(0)));
+  EXPECT_EQ(RocksStore(scratch / "ours", {}).get("key"), "ours");
+}
+
 TEST(Damage, ThatIsMetWhileOpeningLetsTheServerSetTheStoreAside) {
   const Scratch scratch;
   const Path table = fill(scratch / "store");

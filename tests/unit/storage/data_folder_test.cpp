@@ -76,6 +76,14 @@ TEST_F(DataFolderTest, AFormedFolderNamesItsFoundersAndIsNeverFormedAgain) {
 
 TEST_F(DataFolderTest, AnEmptyFolderNeverFormsACluster) { expect_empty_and_bad(); }
 
+TEST_F(DataFolderTest, KeptLogIsNotSetAsideWhereItWouldTakeTheRoomOfARebuild) {
+  form();
+  replace_file(path() / "log/000000000000-1-2-5000.kept", "old");
+  fs::remove(files_ending(path() / "log", ".log").at(0));
+  expect_empty_and_bad();
+  EXPECT_THAT(files_ending(path() / "damaged/log", ".kept"), testing::IsEmpty());
+}
+
 TEST_F(DataFolderTest, RefusesASecondUserAnotherServerAnotherClusterAndAnotherFormat) {
   form();
   {

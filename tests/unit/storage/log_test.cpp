@@ -161,8 +161,8 @@ TEST_F(LogTest, KeptSegmentsOutliveAStartUntilTheyRotOrAreTooOldOrTooMany) {
   EXPECT_EQ(count_readable(), last_);
 
   flip_byte(files[2], kBlockBytes + 100);
-  fs::remove(files[4]);
   reopen();
+  fs::remove(files[4]);  // Which is no sign of a bad disk.
   EXPECT_LT(count_readable(), last_);
   EXPECT_GT(count_readable(), 0);
   EXPECT_EQ(log_->kept().rotten(), 1);
