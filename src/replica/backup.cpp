@@ -71,20 +71,13 @@ void check_room(const Archive& archive, std::span<const storage::CheckpointFile>
 // The checksums of files that earlier backups have checked, and that this one need not read. So that rot is
 // still found and replaced, each has its turn in every 32 backups, and a small store's always do.
 std::set<std::string> trusted_among(const Listing& coming, const Archive& archive) {
-  std::set<std::string> checked;
-  uint64_t last = 0;
-  for (const uint64_t number : archive.numbers()) {
-    try {
-      for (const storage::CheckpointFile& file : archive.read(last = number).listing.files)
-        checked.insert(file.checksum);
-    } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): its files are read.
-    }
-  }
+  const std::set<std::string> checked = archive.checked_files();
+  if (checked.empty()) return {};
+  const uint64_t last = archive.numbers().back();
   std::set<std::string> trusted;
   uint64_t bytes = 0;
   for (const storage::CheckpointFile& file : coming.files) {
-    std::error_code missing;
-    if (!checked.contains(file.checksum) || file_size(archive.place_of(file), missing) != file.size) continue;
+    if (!checked.contains(file.checksum)) continue;
     const bool has_turn =
         (XXH3_64bits(file.checksum.data(), file.checksum.size()) + last) % kBackupsPerCheck == 0;
     bytes += file.size;
@@ -245,9 +238,11 @@ BackupReport take_backup(const config::Config& config, const Archive& archive, c
                            .patience = options.patience,
                            .allow_stale = options.allow_stale,
                            .stop = options.stop};
+  const bool was_in_doubt = archive.is_in_doubt();
   const uint64_t received = copy_first_sound(
       client, sources_among(answers, last_source(archive, backup.cluster), options), fetch, archive, backup);
   archive.add(backup);
+  if (was_in_doubt) archive.end_doubt();
   if (options.keep) archive.keep_newest(backup.cluster, *options.keep);
   return {backup, received};
 }
