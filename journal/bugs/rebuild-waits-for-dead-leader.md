@@ -10,6 +10,6 @@
 
 **Not used.** Ending the copy at every change of leader. A source that still answers is as good as before, and a large copy would lose hours.
 
-**Test.** `DownloadTest.ASourceThatIsReplacedIsUsedForAsLongAsItAnswers`.
+**Test.** It went with that fix, when copies began to come from followers. See [the next fix](rebuild-keeps-to-useless-source.md).
 
 **Cost.** After a change of leader, one broken connection to the old source starts the copy again from the new one.

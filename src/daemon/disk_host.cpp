@@ -257,7 +257,7 @@ void DiskHost::fetch_snapshot(const consensus::FetchSnapshot& fetch) {
   fetcher_ = std::jthread([this, fetch](const std::stop_token& stop) {
     adopt_thread({.name = "fetcher", .niceness = 5});
     try {
-      replica::Fetch attempt(folder_, {fetch.from, fetch.address}, tls_, fetch.at_least, stop);
+      replica::Fetch attempt(folder_, {fetch.from, fetch.address}, tls_, fetch.at_least, fetch_memory_, stop);
       if (catch_up(attempt, stop)) return;
       attempt.copy_store([&] { return stop_applying(stop); });
       applier_.submit(Task([this] { install_snapshot(); }));

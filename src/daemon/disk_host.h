@@ -127,6 +127,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   Workers<ReadJobPtr> walkers_;
   Chores entry_reader_;
   Chores scouts_;
+  replica::Fetch::Memory fetch_memory_;  // Only for the fetcher.
   std::jthread fetcher_;
 };
 

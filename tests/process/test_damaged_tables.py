@@ -7,7 +7,7 @@ import pytest
 
 from archiving import restored
 from cluster import wait_for
-from test_disks import flip_byte
+from test_disks import flip_byte, restart_on_faulty_disk
 
 NOTES = [os.urandom(5000).hex() for _ in range(300)]
 
@@ -137,3 +137,18 @@ def test_a_write_that_only_servers_without_stores_have_is_kept(charts):
     behind.start()
     check_mended(charts)
     assert charts.client("get", "^DOSE") == "1"
+
+
+def test_a_rebuild_leaves_a_source_whose_disk_hangs(charts):
+    source, rebuilt = charts.followers()
+    fault = restart_on_faulty_disk(charts, source)
+    charts.client("incr", "^DOSE")  # For a checkpoint to flush.
+    rebuilt.kill()
+    largest_table(rebuilt).unlink()
+    fault.symlink_to("stall:store-")
+    try:
+        rebuilt.start()
+        wait_for(lambda: "copied " in rebuilt.log.read_text(), 120, "a copy from another server")
+    finally:
+        fault.unlink()
+    check_mended(charts)

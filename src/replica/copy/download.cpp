@@ -23,6 +23,10 @@ constexpr Duration kKeepOpenInterval = 5s;
 constexpr Duration kWaitForCheckpoint = 500ms;
 // Enough for 400 MiB/s over a round trip of 20 ms.
 constexpr size_t kChunksOnTheWay = 16;
+// A thin link may never bring a full chunk in time. So after a loss they are small, and grow while they are
+// quick.
+constexpr uint64_t kChunkBytesAfterLoss = 16 << 10;
+constexpr Duration kQuickChunk = 500ms;
 
 }  // namespace
 
@@ -33,7 +37,10 @@ Ask ask_of(admin::Client& client, ServerId server) {
 }
 
 Download::Download(Ask ask, Index at_least, FetchOptions options)
-    : ask_(std::move(ask)), options_(std::move(options)), number_(random_number()) {
+    : ask_(std::move(ask)),
+      options_(std::move(options)),
+      number_(random_number()),
+      largest_chunk_(kMaxChunkBytes) {
   const nlohmann::json wanted{
       {"checkpoint", number_}, {"at_least", at_least.value}, {"stale", options_.allow_stale}};
   nlohmann::json opened;
@@ -141,9 +148,10 @@ bool Download::append_rest(const CheckpointFile& file, const storage::File& loca
                            const std::function<void(std::string_view)>& on_chunk) {
   ReadAhead ahead;
   for (uint64_t offset = local.size(); offset < file.size;) {
-    const uint64_t size = std::min(chunk_bytes(), file.size - offset);
     const std::string chunk = next_chunk(file, offset, ahead);
-    if (chunk.size() != size) return false;
+    const uint64_t size = chunk.size();
+    if (size == 0) return false;
+    options_.on_progress();
     on_chunk(chunk);
     local.write(offset, chunk);
     local.start_writeback(offset, size);
@@ -157,7 +165,7 @@ bool Download::append_rest(const CheckpointFile& file, const storage::File& loca
 
 // At a low rate, smaller chunks keep the checkpoint from going idle.
 uint64_t Download::chunk_bytes() const {
-  return std::clamp<uint64_t>(options_.bytes_per_second.value_or(kMaxChunkBytes), 1, kMaxChunkBytes);
+  return std::clamp<uint64_t>(options_.bytes_per_second.value_or(kMaxChunkBytes), 1, largest_chunk_);
 }
 
 nlohmann::json Download::chunk_at(const CheckpointFile& file, uint64_t offset) const {
@@ -172,15 +180,21 @@ nlohmann::json Download::chunk_at(const CheckpointFile& file, uint64_t offset) c
 std::string Download::next_chunk(const CheckpointFile& file, uint64_t offset, ReadAhead& ahead) {
   pause_until(ahead.empty() ? pace_.next() : Instant{}, options_.stop);
   const Instant now = BootClock::now();
-  for (uint64_t at = offset + ahead.size() * chunk_bytes();
-       at < file.size && ahead.size() < kChunksOnTheWay && pace_.next() <= now; at += chunk_bytes()) {
+  uint64_t at = offset;
+  for (const Asked& asked : ahead) at += asked.size;
+  for (; at < file.size && ahead.size() < kChunksOnTheWay && pace_.next() <= now; at += chunk_bytes()) {
     const nlohmann::json chunk = chunk_at(file, at);
-    ahead.push_back(ask_("files_read", chunk.dump()));
+    ahead.push_back({chunk.at("size"), ask_("files_read", chunk.dump())});
     pace_.on_asked(now, chunk.at("size"));
   }
-  std::optional<std::string> bytes = body_of(ahead.front()(), kNever);
+  std::optional<std::string> bytes = body_of(ahead.front().answer(), kNever);
   ahead.pop_front();
-  if (bytes) return std::move(*bytes);
+  if (bytes) {
+    if (BootClock::now() - now < kQuickChunk)
+      largest_chunk_ = std::clamp(2 * bytes->size(), largest_chunk_, kMaxChunkBytes);
+    return std::move(*bytes);
+  }
+  largest_chunk_ = kChunkBytesAfterLoss;
   ahead.clear();  // They have most likely failed too, and new ones would hold up the next try.
   return call("files_read", chunk_at(file, offset));
 }

@@ -25,6 +25,7 @@ struct FetchOptions {
   std::stop_token stop;  // Ends the fetch, within a few seconds if the source is silent.
   // Called once, when the passes have become short. The copy then goes on until it reaches the result.
   std::function<Index()> last_needed = [] { return Index{}; };
+  std::function<void()> on_progress = [] {};
 };
 
 // Starts one try of one admin call on the server that is being copied.
@@ -59,8 +60,11 @@ class Download {
   void copy_all(const storage::Path& folder);
 
  private:
-  // The chunks of one file that have been asked for, in order.
-  using ReadAhead = std::deque<admin::Pending>;
+  struct Asked {
+    uint64_t size = 0;
+    admin::Pending answer;
+  };
+  using ReadAhead = std::deque<Asked>;  // Chunks of one file, in order.
 
   uint64_t chunk_bytes() const;
   nlohmann::json chunk_at(const storage::CheckpointFile& file, uint64_t offset) const;
@@ -77,6 +81,7 @@ class Download {
   const uint64_t number_;
   Listing listing_;
   uint64_t bytes_received_ = 0;
+  uint64_t largest_chunk_;
   Instant last_answer_;
   Pace pace_{options_.bytes_per_second};
 };

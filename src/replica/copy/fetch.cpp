@@ -16,9 +16,9 @@ namespace {
 
 constexpr Duration kPauseWithoutRoom = 5s;
 constexpr Duration kBetweenLooks = 250ms;
+constexpr Duration kBetweenTries = 500ms;  // About as long as Raft pauses.
 constexpr Duration kBetweenReports = 30s;
-constexpr Duration kPatience = 10s;
-// A source that is away is waited for as long as it would take to copy again what it has given.
+constexpr Duration kPatienceOfOneTry = 2s;
 constexpr uint64_t kUsualCopyRate = 200 << 20;
 constexpr Duration kLongestWaitForSource = 15min;
 // Pieces of log are sized to take about this long, so that they suit a distant link and a thin one.
@@ -33,29 +33,40 @@ Duration time_to_copy(const storage::Path& folder) {
   for (const auto& file : fs::directory_iterator(folder, missing)) {
     if (const uint64_t size = file.file_size(missing); !missing) bytes += size;
   }
-  return std::clamp<Duration>(1s * (bytes / kUsualCopyRate), kPatience, kLongestWaitForSource);
+  return std::clamp<Duration>(1s * (bytes / kUsualCopyRate), kPatienceOfOneTry, kLongestWaitForSource);
 }
 
 }  // namespace
 
 Fetch::Fetch(storage::DataFolder& folder, const wire::ServerAddress& leader, std::shared_ptr<net::Tls> tls,
-             Index at_least, std::stop_token stop)
-    : folder_(folder), at_least_(at_least), stop_(std::move(stop)), client_({leader}, std::move(tls)) {
+             Index at_least, Memory& memory, std::stop_token stop)
+    : folder_(folder),
+      at_least_(at_least),
+      memory_(memory),
+      stop_(std::move(stop)),
+      client_({leader}, std::move(tls)) {
   look_around();
 }
 
 void Fetch::look_around() { cluster_ = admin::summarize(client_.survey()); }
 
 server::CatchUp::End Fetch::catch_up(consensus::EntryId store, const Apply& apply) {
+  if (store.index == memory_.log_left_at) return server::CatchUp::End::copy;
   const Instant began = BootClock::now();
   server::CatchUp catch_up(began, store, at_least_, sources_of_log(cluster_, folder_.server()),
-                           time_to_copy(folder_.store()->folder()));
+                           time_to_copy(folder_.store()->folder()) - memory_.fruitless);
   uint64_t piece_bytes = kLeastPieceBytes;
   uint64_t received = 0;
   Duration timeout = kLeastTimeout;
   Instant next_report = began;
   for (ServerId source; (source = catch_up.source()) && !stop_.stop_requested();) {
     const Instant asked = BootClock::now();
+    if (const admin::ServerStatus* status = cluster_.find(source); status == nullptr || !status->reachable) {
+      catch_up.on_silence(asked);
+      std::this_thread::sleep_for(admin::kRetryPause);
+      if (catch_up.source()) look_around();
+      continue;
+    }
     const nlohmann::json wanted{{"first", catch_up.position().value}, {"bytes", piece_bytes}};
     const admin::Answer answer = client_.ask(source, "log_read", wanted.dump(), timeout);
     const Instant now = BootClock::now();
@@ -83,6 +94,13 @@ server::CatchUp::End Fetch::catch_up(consensus::EntryId store, const Apply& appl
     }
     received += answer.body.size();
     apply(std::move(entries));
+    const Index reached = catch_up.position();
+    if (reached < at_least_ && is_copy_quicker(folder_.store()->space().stored, received,
+                                               reached - store.index, at_least_ - reached)) {
+      log::info("the rest of the log is larger than the store, so this server copies a store instead");
+      memory_.log_left_at = reached;
+      break;
+    }
   }
   if (received > 0) {
     log::info("caught up to entry {} with {} bytes of log in {:.1f} s", catch_up.position().value, received,
@@ -91,14 +109,25 @@ server::CatchUp::End Fetch::catch_up(consensus::EntryId store, const Apply& appl
   return catch_up.end();
 }
 
+// Commits may be waiting for this server, so a source gets no longer than copying again would take.
+Duration Fetch::patience_left() const {
+  return std::clamp(memory_.fruitful, time_to_copy(folder_.incoming_folder()), kLongestWaitForSource) -
+         memory_.fruitless;
+}
+
 ServerId Fetch::choose_source() {
   ServerId previous;
   if (exists(folder_.incoming_folder())) std::ifstream(folder_.source_file()) >> previous.value;
-  const Instant deadline = BootClock::now() + time_to_copy(folder_.incoming_folder());
-  for (;; look_around()) {
+  const Duration patience = patience_left();
+  for (const Instant deadline = BootClock::now() + patience;; look_around()) {
     const bool may_wait = previous && BootClock::now() < deadline;
-    if (const ServerId source = source_of_store(cluster_, folder_.server(), at_least_, previous, may_wait)) {
-      if (source != previous) replace_file(folder_.source_file(), std::to_string(source.value));
+    if (const ServerId source =
+            source_of_store(cluster_, folder_.server(), at_least_, patience > 0s ? previous : ServerId{},
+                            may_wait, memory_.failed)) {
+      if (source == previous) return source;
+      memory_.fruitful = memory_.fruitless = {};
+      storage::make_folder(folder_.incoming_folder());
+      replace_file(folder_.source_file(), std::to_string(source.value));
       return source;
     }
     if (!may_wait) throw std::runtime_error("no server has a sound store to give");
@@ -106,24 +135,41 @@ ServerId Fetch::choose_source() {
   }
 }
 
-void Fetch::copy_store(std::function<Index()> last_needed) {
-  const ServerId source = choose_source();
-  const storage::Path incoming = folder_.incoming_folder();
+void Fetch::copy_from(ServerId source, std::function<Index()> last_needed) {
   log::info("rebuilding this server from the files of server {}", source.value);
+  Instant progress = BootClock::now();
+  const auto on_progress = [&] {
+    const Instant before = std::exchange(progress, BootClock::now());
+    memory_.fruitful += progress - before;
+    memory_.fruitless = {};
+  };
   try {
     copy_recent_checkpoint(ask_of(client_, source), at_least_,
                            {.keep_free = storage::kRoomToRun,
-                            .patience = kPatience,
+                            .patience = kPatienceOfOneTry,
                             .with_parity = true,
                             .stop = stop_,
-                            .last_needed = std::move(last_needed)},
-                           incoming);
+                            .last_needed = std::move(last_needed),
+                            .on_progress = on_progress},
+                           folder_.incoming_folder());
   } catch (const NoRoomForCopy&) {
+    memory_.log_left_at = {};
     folder_.log().trim_kept(0);
     // Each try has the source flush its store.
     pause_until(BootClock::now() + kPauseWithoutRoom, stop_);
     throw;
+  } catch (const std::runtime_error&) {
+    memory_.fruitless += BootClock::now() - progress + kBetweenTries;
+    std::erase(memory_.failed, source);
+    memory_.failed.push_back(source);
+    throw;
   }
+  memory_ = {};
+}
+
+void Fetch::copy_store(std::function<Index()> last_needed) {
+  copy_from(choose_source(), std::move(last_needed));
+  const storage::Path incoming = folder_.incoming_folder();
   try {
     storage::describe_checkpoint(incoming);
   } catch (const storage::Damaged& damage) {

@@ -15,9 +15,17 @@ class Fetch {
  public:
   using Apply = std::function<void(std::vector<consensus::Entry>)>;
 
+  // What one try leaves for the next.
+  struct Memory {
+    Duration fruitful{};           // Spent on what the copy's source has given.
+    Duration fruitless{};          // Spent on it since.
+    std::vector<ServerId> failed;  // The latest last.
+    Index log_left_at;             // Where a copy proved quicker.
+  };
+
   // Asks the leader who the members are.
   Fetch(storage::DataFolder& folder, const wire::ServerAddress& leader, std::shared_ptr<net::Tls> tls,
-        Index at_least, std::stop_token stop);
+        Index at_least, Memory& memory, std::stop_token stop);
 
   // From the log that the others have kept.
   server::CatchUp::End catch_up(consensus::EntryId store, const Apply& apply);
@@ -28,10 +36,13 @@ class Fetch {
 
  private:
   void look_around();
+  Duration patience_left() const;
   ServerId choose_source();
+  void copy_from(ServerId source, std::function<Index()> last_needed);
 
   storage::DataFolder& folder_;
   const Index at_least_;
+  Memory& memory_;
   const std::stop_token stop_;
   admin::Client client_;
   admin::ClusterStatus cluster_;

@@ -22,6 +22,7 @@ using storage::Path;
 namespace {
 
 constexpr Duration kSpacePeriod = 250ms;
+constexpr Duration kLongestPerTable = 2ms;  // To link it and list it.
 
 // A checkpoint's tables are links to the store's, which have the parity.
 storage::Checkpoint describe_and_mend(const Path& folder, const Path& store) {
@@ -166,9 +167,15 @@ std::string FileService::read_log(Index first, Index last, uint64_t bytes) {
 }
 
 std::string FileService::open(uint64_t number, Index at_least) {
-  if (number != 0 && number == being_made_) return "{}";  // A large store's takes longer than a try waits.
+  if (number != 0 && number == being_made_) {  // A large store's takes longer than a try waits.
+    if (BootClock::now() < made_by_.load()) return "{}";
+    throw Error(Status::retry, "its disk is taking too long to make a checkpoint");
+  }
   const MutexLock one_at_a_time(opening_);
   if (const auto repeated = find(number)) return repeated->summary();
+  const std::shared_ptr<storage::RocksStore> store = folder_.store();
+  made_by_ = BootClock::now() + idle_limit_ / 4 +
+             kLongestPerTable * static_cast<int64_t>(store->counters().at("tables"));
   being_made_ = number;
   const absl::Cleanup done = [this] { being_made_ = 0; };
   const auto is_full = [&] {
@@ -177,7 +184,6 @@ std::string FileService::open(uint64_t number, Index at_least) {
   };
   if (is_full()) close_idle(idle_limit_ / 4);
   if (is_full()) throw Error(Status::retry, "too many copies of this server are in progress");
-  const std::shared_ptr<storage::RocksStore> store = folder_.store();
   const Index applied = store->bookmark().index;
   if (applied < std::max(at_least, Index{1})) throw Error(Status::retry, "this server has not caught up yet");
 

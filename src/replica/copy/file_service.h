@@ -50,6 +50,7 @@ class FileService {
   const Duration idle_limit_;
   Mutex opening_;  // One checkpoint is made at a time.
   std::atomic<uint64_t> being_made_ = 0;
+  std::atomic<Instant> made_by_;  // Unless the disk hangs.
   uint64_t made_ ABSL_GUARDED_BY(opening_) = 0;
   Mutex mutex_;  // Guards offers_, and each one's time of last use.
   std::map<uint64_t, std::shared_ptr<Offer>> offers_ ABSL_GUARDED_BY(mutex_);

@@ -11,6 +11,7 @@ using admin::ServerStatus;
 using consensus::StoreHealth;
 
 constexpr uint64_t kMostLag = 10'000;  // Entries.
+constexpr uint64_t kLogThatIsAlwaysApplied = 512 << 20;
 
 StoreHealth store_of(const ServerStatus& server) {
   const auto health = server.counters.find("store_health");
@@ -36,19 +37,26 @@ std::vector<ServerId> sources_of_log(const admin::ClusterStatus& cluster, Server
 }
 
 ServerId source_of_store(const admin::ClusterStatus& cluster, ServerId self, Index at_least,
-                         ServerId previous, bool may_wait) {
+                         ServerId previous, bool may_wait, const std::vector<ServerId>& failed) {
   const auto is_ready = [&](ServerId id) {
     const ServerStatus& server = *cluster.find(id);
     return (server.verified || id == cluster.leader) && server.follows == cluster.leader &&
            store_of(server) == StoreHealth::sound && server.applied_index + kMostLag >= at_least;
   };
-  const std::vector<ServerId> sources = sources_of_log(cluster, self);
+  std::vector<ServerId> sources = sources_of_log(cluster, self);
+  for (const ServerId last : failed)
+    std::ranges::stable_sort(sources, {}, [&](ServerId id) { return id == last; });
   if (std::ranges::count(sources, previous) > 0) {
     if (is_ready(previous)) return previous;
     if (may_wait && store_of(*cluster.find(previous)) != StoreHealth::flawed) return {};
   }
   const auto ready = std::ranges::find_if(sources, is_ready);
   return ready == sources.end() ? ServerId{} : *ready;
+}
+
+bool is_copy_quicker(uint64_t store_bytes, uint64_t log_bytes, uint64_t entries_done, uint64_t entries_left) {
+  const uint64_t cost = std::max(store_bytes, kLogThatIsAlwaysApplied);
+  return log_bytes > cost && log_bytes / entries_done * entries_left > 2 * cost;
 }
 
 }  // namespace larch::replica

@@ -12,6 +12,7 @@
 #include "storage/scrub/parity.h"
 #include "unit/storage/failed_write_back.h"
 #include "unit/storage/scratch.h"
+#include "unit/storage/sync_hook.h"
 
 namespace larch::replica {
 namespace {
@@ -97,6 +98,32 @@ TEST_F(DownloadTest, RidesOutLostAnswersAndDropsStrayFiles) {
   EXPECT_FALSE(fs::exists(copy() / "000001.log"));
   EXPECT_EQ(storage::describe_checkpoint(copy()).bookmark.index, Index{5});
   EXPECT_TRUE(fs::is_empty(source_.folder.checkpoints_folder()));
+}
+
+TEST_F(DownloadTest, ALinkThatNeverBringsAFullChunkInTimeStillBringsTheCopy) {
+  source_.meddle = [](admin::Answer& answer) { answer.reached = answer.body.size() < kMaxChunkBytes / 8; };
+  Download(source_.ask(), {}, {.patience = 0s}).copy_all(copy());
+  EXPECT_EQ(storage::describe_checkpoint(copy()).bookmark.index, Index{5});
+}
+
+TEST(Download, ACheckpointOnAHungDiskIsNotAwaitedForEver) {
+  const storage::Scratch scratch;
+  Source source(scratch.path(), /*idle_limit=*/200ms);
+  const auto open = [&] {
+    return source.service.handle({1, "files_open", R"({"checkpoint":7,"at_least":0})"});
+  };
+  std::atomic_flag hangs;
+  std::atomic_flag is_mended;
+  const storage::SyncHook hook([&](const Path& file) {
+    if (file.extension() != ".sst") return;
+    hangs.test_and_set();
+    while (!is_mended.test()) std::this_thread::sleep_for(1ms);
+  });
+  const std::jthread first(open);
+  while (!hangs.test()) std::this_thread::sleep_for(1ms);
+  std::this_thread::sleep_for(200ms);
+  EXPECT_EQ(open().status, Status::retry);
+  is_mended.test_and_set();
 }
 
 TEST_F(DownloadTest, ACopyThatWouldFillTheDiskIsNotBegun) {

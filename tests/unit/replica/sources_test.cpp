@@ -47,6 +47,22 @@ TEST_F(Sources, ACopyKeepsToItsSourceAndWaitsUnlessThatIsOfNoMoreUse) {
   EXPECT_EQ(chosen(4), 2);
 }
 
+TEST_F(Sources, ThoseThatLookSoundButGiveNothingTakeTurns) {
+  const auto after = [&](const std::vector<ServerId>& failed) {
+    return source_of_store(cluster_, {5}, {}, {}, /*may_wait=*/false, failed).value;
+  };
+  EXPECT_EQ(after({{2}, {3}, {4}}), 1);
+  EXPECT_EQ(after({{3}, {4}, {1}, {2}}), 3);
+}
+
+TEST(CopyOrLog, OnlyALongLogThatDwarfsItsStoreIsLeft) {
+  constexpr uint64_t kGiB = 1 << 30;
+  EXPECT_TRUE(is_copy_quicker(kGiB / 10, kGiB, 1000, 80'000));
+  EXPECT_FALSE(is_copy_quicker(kGiB / 10, kGiB, 1000, 500));
+  EXPECT_FALSE(is_copy_quicker(kGiB / 10, kGiB / 10, 1000, 80'000));
+  EXPECT_FALSE(is_copy_quicker(2000 * kGiB, kGiB, 1000, 80'000));
+}
+
 TEST(Pace, TakesMostOfALinkOfAnySpeedAndFollowsItsChanges) {
   constexpr uint64_t kChunk = 100'000;
   Pace pace(std::nullopt);
