@@ -23,6 +23,7 @@ void Pace::on_asked(Instant now, uint64_t bytes) {
   const std::chrono::duration<double> takes(static_cast<double>(bytes) / std::max(rate, 1.0));
   next_ = (next_ == Instant{} ? now : std::max(next_, now - kLongestCatchingUp)) +
           std::chrono::ceil<Duration>(takes);
+  if (!fixed_rate_) next_ = std::min(next_, next_trial_);  // A trial that met a stall gives almost no rate.
 }
 
 void Pace::on_received(Instant now, uint64_t bytes) {

@@ -63,6 +63,15 @@ TEST(CopyOrLog, OnlyALongLogThatDwarfsItsStoreIsLeft) {
   EXPECT_FALSE(is_copy_quicker(2000 * kGiB, kGiB, 1000, 80'000));
 }
 
+TEST(Pace, ATrialThatMetAStallHoldsTheCopyOnlyUntilTheNext) {
+  Pace pace(std::nullopt);
+  Instant now(1h);
+  pace.on_asked(now, 1000);
+  pace.on_received(now += 4s, 1000);
+  pace.on_asked(now, 500'000);
+  EXPECT_LE(pace.next(), now + 1s);
+}
+
 TEST(Pace, TakesMostOfALinkOfAnySpeedAndFollowsItsChanges) {
   constexpr uint64_t kChunk = 100'000;
   Pace pace(std::nullopt);
