@@ -173,6 +173,9 @@ def test_a_backup_that_would_fill_its_disk_does_not_begin_and_tries_the_other_se
     (folder / "fault").symlink_to(f"size:{used + 40}:{backups}")
     assert "the copy needs" in on_a_small_disk("--server", cluster.followers()[0].id).stderr
     assert set(backups.glob("files/*")) == files
+    cluster.admin("backup", folder / "other", "--server", cluster.followers()[0].id)
+    note = next((folder / "other").glob("source-*"))
+    note.replace(backups / note.name)  # So that one is tried first.
     assert f"so server {source.id} is tried" in on_a_small_disk().stderr
 
 
