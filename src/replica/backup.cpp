@@ -104,6 +104,11 @@ void copy_files(Download& download, const Archive& archive) {
   }
 }
 
+bool has_sound_store(const admin::ServerStatus& server) {
+  const auto health = server.counters.find("store_health");
+  return health == server.counters.end() || health->second == 0;
+}
+
 // The best first, and at least one. Each server has files of its own, so only a backup from the same one as
 // before is incremental, even if that leads by now.
 std::vector<Source> sources_among(const std::vector<admin::Answer>& answers, ServerId previous,
@@ -117,15 +122,15 @@ std::vector<Source> sources_among(const std::vector<admin::Answer>& answers, Ser
   for (const admin::ServerStatus& server : cluster.servers) {
     if (server.verified) furthest = std::max(furthest, server.applied_index);
   }
-  // Without a leader, none will get further than it is.
+  // Without a leader, none will get further than it is, but for a replica that is replaying its log.
   const auto reach = [&](const admin::ServerStatus& server) {
-    return cluster.leader && server.verified ? furthest : server.applied_index;
+    if (cluster.leader && server.verified) return furthest;
+    const bool replays = server.has_role(consensus::Role::replica) && has_sound_store(server);
+    return replays ? server.commit_index : server.applied_index;
   };
   std::ranges::stable_sort(cluster.servers, std::greater(), [&](const admin::ServerStatus& server) {
-    const auto health = server.counters.find("store_health");
-    const bool has_sound_store = health == server.counters.end() || health->second == 0;
     return std::tuple(server.reachable, cluster.leader && server.verified, reach(server), server.verified,
-                      has_sound_store, server.id == previous,
+                      has_sound_store(server), server.id == previous,
                       server.sound && server.has_role(consensus::Role::replica), server.voter.value_or(false),
                       server.id != cluster.leader, server.applied_index);
   });

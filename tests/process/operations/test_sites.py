@@ -88,8 +88,7 @@ def test_a_replica_serves_backups_and_its_lag_is_a_metric(make_cluster, folder):
     assert "No voter with any data" in refusal(cluster, "member", "force-verified", "--yes")
     cut_power(cluster, *at(cluster, "standby"))
     cluster.servers[4].start()
-    wait_for(lambda: (replica := cluster.status()["servers"][3])["applied_index"] >= max(
-        replica["commit_index"], 1))
+    wait_for(lambda: cluster.status()["servers"][3]["reachable"])
     cluster.admin("backup", folder / "last", "--allow-stale")
     assert "at the standby" in larch("extract", "^A", "--from", folder / "last").stdout
 
