@@ -28,8 +28,9 @@ KEEPER_FAULTS = ["slow_keeper"]  # Of that lane and those rounds too.
 CROWD_FAULTS = ["cut_agent_5s", "cut_agent_15s"]  # Of the network's lane, beside a crowd.
 # Of the servers' lane, and only by name.
 MACHINE_FAULTS = ["disk_errors", "damage", "rot", "clone", "revoke"]
-LINK_FAULTS = ["thin_agent_link", "thin_server_links", "split_sites"]  # Of that lane, and only by name.
+LINK_FAULTS = ["thin_agent_link", "thin_server_links"]  # Of that lane, and only by name.
 SITE_FAULTS = ["lose_site", "strand_arbiter", "move_site"]  # Likewise, and with a layout of several sites.
+SITE_LINK_FAULTS = ["split_sites"]  # Likewise, in the network's lane.
 PAUSES = ["pause_server", "pause_agent"]  # Only by name too, since every reading of a clock then costs more.
 SPACE_FAULTS = ["nearly_full"]  # A lane of its own, drawn only by name, since the loads can't bear refusals.
 
@@ -37,7 +38,8 @@ SPACE_FAULTS = ["nearly_full"]  # A lane of its own, drawn only by name, since t
 def lanes_of(far, crowded):
     servers = LANES["servers"] + far * (3 * ESCROW_FAULTS + KEEPER_FAULTS) + MACHINE_FAULTS + ["pause_server"]
     return {**LANES, "servers": servers + SITE_FAULTS, "clients": LANES["clients"] + ["pause_agent"],
-            "network": LANES["network"] + crowded * CROWD_FAULTS + LINK_FAULTS, "space": SPACE_FAULTS}
+            "network": LANES["network"] + crowded * CROWD_FAULTS + LINK_FAULTS + SITE_LINK_FAULTS,
+            "space": SPACE_FAULTS}
 
 
 def between(ones, others):

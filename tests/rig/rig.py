@@ -24,7 +24,8 @@ from backups import record_backup  # noqa: E402
 from cluster import LARCH, larch, wait_for  # noqa: E402
 from counters import watch  # noqa: E402
 from nemesis import CROWD_FAULTS, ESCROW_FAULTS, KEEPER_FAULTS, LANES, LINK_FAULTS  # noqa: E402
-from nemesis import MACHINE_FAULTS, PAUSES, SITE_FAULTS, SPACE_FAULTS, Nemesis, lanes_of  # noqa: E402
+from nemesis import MACHINE_FAULTS, PAUSES, SITE_FAULTS, SITE_LINK_FAULTS, SPACE_FAULTS  # noqa: E402
+from nemesis import Nemesis, lanes_of  # noqa: E402
 from routes import send_through_followers  # noqa: E402
 from testbed import BUILD, Node, Testbed, crowding, load_words  # noqa: E402
 
@@ -292,7 +293,7 @@ def make_parser(description):
     parser.add_argument("--layout", dest="servers", default=argparse.SUPPRESS,
                         help="in place of that: voters, replicas and arbiters by site, such as 'vv|vv|a'")
     parser.add_argument("--agents", type=int, choices=range(2, 9), default=3)
-    by_name = [*LINK_FAULTS, *MACHINE_FAULTS, *PAUSES, *SITE_FAULTS, *SPACE_FAULTS]
+    by_name = [*LINK_FAULTS, *MACHINE_FAULTS, *PAUSES, *SITE_FAULTS, *SITE_LINK_FAULTS, *SPACE_FAULTS]
     parser.add_argument("--faults", nargs="*", choices=every_fault + by_name, default=every_fault,
                         metavar="NAME", help="to choose from")
     parser.add_argument("--also", nargs="+", choices=by_name, default=[], metavar="NAME",
