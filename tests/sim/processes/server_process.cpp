@@ -163,8 +163,8 @@ void ServerProcess::write_to_disk(const consensus::WriteBatch& batch, size_t ste
   if (batch.roster) {
     folder_.roster = batch.roster->position;
     folder_.is_arbiters = true;
-    if (batch.restart_after) timeline().tally("arbiters that skipped ahead");
   }
+  if (batch.restart_after && folder_.is_arbiters) timeline().tally("arbiters that skipped ahead");
   folder_.log.write(batch, steps);
   for (const consensus::Entry& entry : batch.entries) {
     const std::vector<consensus::Entry> kept = folder_.log.read({0, entry.index, entry.index});
