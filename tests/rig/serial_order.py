@@ -12,6 +12,7 @@ import math
 
 MOST_POSITIONS = 2_000_000
 READS = {"get", "data", "order", "walk", "probe"}
+GUARD = ["Guard"]  # Each step leaves it empty.
 BULK = ("bulk",)  # Stands for all the nodes that a `fill` sets.
 
 
@@ -75,7 +76,7 @@ def moves(ready, nodes):
     found = []
     for step in sorted(ready, key=lambda step: -step.ended):
         if (left := after(step, nodes)) is not None:
-            if all(verb in READS for verb, *_ in step.calls):
+            if all(verb in READS or path == GUARD for verb, path, *_ in step.calls):
                 return [(step, left)]  # It changes nothing, so no order gains by putting it off.
             found.append((step, left))
     return found

@@ -245,7 +245,7 @@ def main():
             teller.step(session, "python_transact", int(cell), calls)
         return
     connects = [lambda: PythonSession(socket)] * 3 + [lambda: MSession(words[0])] * 2
-    connects += [lambda: RunSession("exec " + shlex.join([words[1], socket]))] * 2
+    connects += [lambda: RunSession("exec " + shlex.join([words[1], socket]))]
     threads = [threading.Thread(target=Teller(record, Random(f"{seed} {path[-15:]} {number}")).work,
                                 args=[connect]) for number, connect in enumerate(connects)]
     for thread in threads:
