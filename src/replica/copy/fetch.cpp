@@ -119,11 +119,12 @@ ServerId Fetch::choose_source() {
   ServerId previous;
   if (exists(folder_.incoming_folder())) std::ifstream(folder_.source_file()) >> previous.value;
   const Duration patience = patience_left();
+  // One that is back is left only once a whole try has given nothing.
+  const ServerId preferred = patience > 0s || memory_.gave_last_time ? previous : ServerId{};
   for (const Instant deadline = BootClock::now() + patience;; look_around()) {
     const bool may_wait = previous && BootClock::now() < deadline;
     if (const ServerId source =
-            source_of_store(cluster_, folder_.server(), at_least_, patience > 0s ? previous : ServerId{},
-                            may_wait, memory_.failed)) {
+            source_of_store(cluster_, folder_.server(), at_least_, preferred, may_wait, memory_.failed)) {
       if (source == previous) return source;
       memory_.fruitful = memory_.fruitless = {};
       storage::make_folder(folder_.incoming_folder());
@@ -137,10 +138,12 @@ ServerId Fetch::choose_source() {
 
 void Fetch::copy_from(ServerId source, std::function<Index()> last_needed) {
   log::info("rebuilding this server from the files of server {}", source.value);
+  memory_.gave_last_time = false;
   Instant progress = BootClock::now();
   const auto on_progress = [&] {
     const Instant before = std::exchange(progress, BootClock::now());
     memory_.fruitful += progress - before;
+    memory_.gave_last_time = true;
     memory_.fruitless = {};
   };
   try {

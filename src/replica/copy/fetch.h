@@ -17,8 +17,9 @@ class Fetch {
 
   // What one try leaves for the next.
   struct Memory {
-    Duration fruitful{};           // Spent on what the copy's source has given.
-    Duration fruitless{};          // Spent on it since.
+    Duration fruitful{};   // Spent on what the copy's source has given.
+    Duration fruitless{};  // Spent on it since.
+    bool gave_last_time = false;
     std::vector<ServerId> failed;  // The latest last.
     Index log_left_at;             // Where a copy proved quicker.
   };
