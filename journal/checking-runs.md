@@ -24,7 +24,7 @@ Only the simulator is shown to catch the third, `clock_ignores_guesses`.
 | Beside a local file | Rewinds | Result |
 |---|---:|---|
 | VistA's thirty actions, 180 in all | Four a run | Every answer and all 6,260 changed nodes alike |
-| Twelve VistA users at once, 1,080 actions, with 12 leaders and 12 agents killed | 3,600 | As many nodes changed in each global. In both, 35 of 36 cancellations raised `TRESTNOT`, which runs now hide. |
+| Twelve VistA users at once, 1,080 actions, with 12 leaders and 12 agents killed | 3,600 | As many nodes changed in each global. In both, 35 of 36 cancellations raised `TRESTNOT`. That was before runs hid that error. |
 | The MUMPS validation suite, parts 1 to 4 | 24,604 | Only times differ |
 | 598 of YDBTest's routines | 21,510 | 489 alike, and 78 as with awaited calls. 31 print times, job numbers or random numbers. |
 | 8,000 random lines, while another process rewrites their nodes, and servers and agents are killed | 7,000 | Alike, but for `$TRESTART` in a transaction that waited for a lock |
@@ -39,3 +39,34 @@ Only the simulator is shown to catch the third, `clock_ignores_guesses`.
 | A `MERGE` that failed midway left a part, and `LOCK ^A:.2` hung in an outage | The older M tests, with runs switched on |
 
 One difference is inherent. In `SET ^A=1,T=$ZUT`, others may see `^A` only 50 ms and a commit after `T`.
+
+## The goals
+
+Single runs on an idle 32-core machine, 2 ms from the servers, at "Let auto-relink see a routine as a lock's last holder left it". [The manual](../docs/hospital.md) has the commands and the rest.
+Trips are time beyond the program's own, divided by one durable write's, so they exceed a count of waits.
+
+| | 0.7.0 | Runs | Goal | |
+|---|---:|---:|---:|---|
+| The thirty: trips, and the median | 2,134, 44 | 172, 5.3 | 130, 3 | Missed, by this measure |
+| Their ms | 5,929 | 575 | 593 | Met, narrowly |
+| `bench/m_clinic.py`: a save's p99, in trips | 32 | 7.1 | 5 | Missed |
+| Contended saves: p99, in trips | 88, 183, 80 | 7, 34, 7 | 10 | Missed for `visit`, which has several headers |
+| Adds a second | 68 | 924 | 350 | Met |
+| Tasks a second | 14.5 | 273 | 150 | Met |
+| Re-index and posting: times a file's time | 1,370, 340 | 12.5, 6.7 | 8 | The re-index missed. Beside its own replay on a file it is 7.8. |
+| Cold report: records a second | 444 | 5,749 | 8,880 | Missed at 500 records. [Other reports](fetching-ahead.md) of 2,000 meet it. |
+| A save's p99 at 20 ms, in trips | 470 | 54 | 5 | Missed. Its median is 3.6. The run was short and its caches were cold, which may be why. |
+| Memory, MB | 1.72 | 2.57 | 2.58 | At the limit, and 1.9 times in the run at 20 ms. Mapped pages of the image count twice. |
+| 128 users flat out, beside 32: saves a second | 65, 62 | 773, 862 | No collapse | Met. Before forecasts, 256 users made 9 on a busy machine. |
+
+**Some loads are slower with runs.** The clinic's open went from 3.6 to 6.3 ms. Of the 19 shapes of `bench/m_shapes.py`, which were chosen against runs, six gain, six are within 5%, and these lose:
+
+| Actions a second | Awaited | Runs |
+|---|---:|---:|
+| Writes of a node that batch jobs read | 800 | 324 |
+| A stamp under a busy lock that is held over output | 210 | 102 |
+| A copy of a busy node | 174 | 97 |
+| Writes beside 50 MB of changing locals | 313 | 188 |
+| A `MERGE` of 1,000 nodes | 151 | 93 |
+| A busy lock that is held over output | 292 | 204 |
+| A count in a transaction, then 20 ms of computing | 161 | 122 |

@@ -21,21 +21,24 @@ pointer and the third. Each fetched record's first read tells how far the reader
 
 ## Measurements
 
-`bench/m_reports.py`, 2 ms from the servers, in ms. Each figure is the better of two runs, on a machine that other work kept busy. Most shapes go through 2,000 entries.
+`bench/m_reports.py`, 2 ms from the servers, in ms, without runs. Larch's figures are single runs on an idle machine, and runs change them by about a tenth. Most shapes go through 2,000 entries.
 
-| Shape | A file | Before | After |
+| Shape | A file | 0.7.0 | After |
 |---|---:|---:|---:|
-| Along a list | 12 | 4,122 | 150 |
-| Backwards, by a piece of a subscript | 12 | 3,838 | 161 |
-| Two globals and a pointer | 40 | 8,890 | 259 |
-| A file's own pointers | 32 | 3,793 | 186 |
-| Half of the entries | 6 | 2,302 | 75 |
-| A tenth of them | 2 | 551 | 573 |
-| A small file | 3 | 87 | 114 |
-| A small file of tiny records | 2 | 30 | 31 |
-| Counting through 30,000 | 13 | 3,849 | 290 |
-| Forty lists of five | 2 | 508 | 605 |
-| At random | 2 | 765 | 766 |
+| Along a list | 12 | 3,840 | 97 |
+| Backwards, by a piece of a subscript | 12 | 3,850 | 93 |
+| Two globals and a pointer | 40 | 8,894 | 238 |
+| A file's own pointers | 32 | 3,386 | 152 |
+| Half of the entries | 6 | 1,978 | 89 |
+| A tenth of them | 2 | 499 | 495 |
+| A small file | 3 | 82 | 88 |
+| A small file of tiny records | 2 | 37 | 31 |
+| Counting through 30,000 | 13 | 3,771 | 285 |
+| Forty lists of five | 2 | 451 | 464 |
+| At random | 2 | 600 | 622 |
+
+The hospital's report of only 500 records gains 13 times, short of the goal of 20. Of its 87 ms, 23 are the program's own. Most of the rest is probably the dozen trips
+for its dictionary, its index, the three misses, and a lead that starts at 8.
 
 Counting gains from a rule of its own: a miss just beyond a wide fill that has been read is a scan. Over 5,000 records of a list, the bytes fell from 11.1 to 1.6 MB.
 
