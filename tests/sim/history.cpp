@@ -184,6 +184,8 @@ std::optional<size_t> History::place_of_last_receipt(const Escrowed& request) co
 void History::put_in_order_of_receipts(Term term, std::vector<state::Outgoing>& recovered) {
   std::vector<std::pair<size_t, wire::Reply>> ranked;
   for (const state::Outgoing& outgoing : recovered) {
+    if (!std::holds_alternative<wire::Reply>(outgoing.message))
+      return timeline_.fail("the first entry of term {} did more than recover requests", term_.value);
     const auto& reply = std::get<wire::Reply>(outgoing.message);
     if (!state::uses_number(reply)) continue;
     const std::optional<size_t> told = place_of_last_receipt({term, reply.session, reply.number});
