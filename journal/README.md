@@ -23,6 +23,10 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [Escrow for kills, groups, pipelines, increments and locks](escrow-for-more.md)
 - [A warning that nobody heard, and a pause that no clock counted](unheard-warnings-and-pauses.md)
 - [Retiring a key](retired-keys.md)
+- [Roles and sites](sites.md)
+- [One server is dead, and another reboots](vouching.md)
+- [Epochs](epochs.md)
+- [A day of log, outside Raft](kept-log.md)
 
 ## Transactions and deferred writes
 
@@ -56,6 +60,7 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [The leader's side of the cache](cache-leases.md)
 - [What grows with time](lease-table-over-time.md)
 - [How much to read ahead, and when to stop leasing](read-ahead.md)
+- [Fetching ahead along an index](fetching-ahead.md)
 - [The record as the unit of caching, and holes](records-and-holes.md)
 - [Reads of hot records, after the cuts](hot-records.md)
 - [Copies of hot subtrees on the server](hot-store.md)
@@ -79,6 +84,8 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [What floods of writes and of pages broke](floods.md)
 - [Thin links, distant leaders and damaged bytes](bad-links.md)
 - [Which of the leader's speed mechanisms pay](cutting-mechanisms.md)
+- [Carriers: sockets and TLS leave the core thread, but only under load](carriers.md)
+- [What limits the leader once its networking has moved](leader-roofline.md)
 
 ## Storage
 
@@ -94,14 +101,18 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [One policy for the store's own compactions](compaction-policy.md)
 - [A flipped bit that hid half the database](damaged-blocks.md)
 - [A bad block must not cost a vote](damaged-stores.md)
+- [Bad blocks are mended from parity, not from a peer](mending-blocks.md)
 - [Reads that the applier must not make](cold-keys.md)
 - [How large a database has been run](big-databases.md)
+- [Terabytes of tables](many-tables.md)
 
 ## Backups and tools
 
 - [Rebuilds and backups copy RocksDB's files](copying-files.md)
 - [Going back to any moment](log-archive.md)
 - [Telling a header from data](imports.md)
+- [Moving in by building tables](building-tables.md)
+- [Reading all of a large store](verify-and-extract.md)
 - [Metrics, certificates and the install page](operations.md)
 
 ## Clients
@@ -126,6 +137,14 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [Scratch globals without a local file](scratch-globals.md)
 - [`TSTART` in an unmodified engine](m-transactions.md)
 - [Real FileMan](fileman.md)
+
+## Runs
+
+- [Rewinding an unmodified engine](rewinding.md)
+- [Saving an M process's memory](rewinding-memory.md)
+- [Runs: guesses, locks, the clock and turns](runs-and-claims.md)
+- [What an M process does in a run](m-runs.md)
+- [Checking runs](checking-runs.md)
 
 ## Tests
 
