@@ -2,6 +2,9 @@
 
 #include <fmt/chrono.h>
 
+#include <xxhash.h>
+
+#include "base/log.h"
 #include "bulk/merging.h"
 #include "bulk/reading.h"
 #include "storage/files/as_owner.h"
@@ -10,6 +13,23 @@
 namespace larch::bulk {
 namespace fs = std::filesystem;
 namespace {
+
+// Every load ends at entry 1, so only this tells two apart. Without it, a restore would take the later for
+// the whole of both, and founders with different nodes would join.
+std::string cluster_of(std::span<const Input> inputs) {
+  std::string versions;
+  for (const Input& input : inputs) versions += input.version + '\n';
+  return fmt::format("load-{:016x}", XXH3_64bits(versions.data(), versions.size()));
+}
+
+void warn_of_others(const replica::Archive& archive, const std::string& cluster) {
+  const std::vector<replica::Backup> earlier = archive.backups_of({});
+  if (earlier.empty() || earlier.back().cluster == cluster) return;
+  log::warning(
+      "{} already has backup {}, and this load won't add to it, but make another beside it. For one "
+      "database, give all its files in one command",
+      archive.folder().string(), earlier.back().number);
+}
 
 void check_unchanged(std::span<const Input> inputs, const extract::Hints& hints) {
   for (const Input& input : inputs) {
@@ -50,14 +70,15 @@ replica::Listing shelve(const Series& series, Workshop& workshop, const replica:
 }  // namespace
 
 replica::Backup load(const Options& options, const replica::Archive& archive, Progress& progress) {
-  replica::Backup backup{.began = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr))),
-                         .cluster = std::string(kNoCluster)};
   const std::vector<Input> inputs = inputs_of(options);
+  replica::Backup backup{.began = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr))),
+                         .cluster = cluster_of(inputs)};
   net::raise_descriptor_limit();
   storage::make_folder(archive.folder());
   const storage::AsOwner as_owner(archive.owned_folder());
   storage::make_folder(archive.files_folder());
   const storage::File lock = storage::lock_folder(archive.folder());
+  warn_of_others(archive, backup.cluster);
 
   Workshop workshop(archive.folder() / "larch-loading", inputs, options);
   try {

@@ -6,9 +6,6 @@
 // Loads extracts without a cluster, by writing a store's tables directly.
 namespace larch::bulk {
 
-// What a backup names as its cluster, if it was made of files.
-inline constexpr std::string_view kNoCluster = "none";
-
 // Adds a backup that holds what loading the files, in order, into an empty cluster would give. If it throws
 // std::runtime_error or is killed, it has added none, and the next call for that folder keeps its work.
 replica::Backup load(const Options& options, const replica::Archive& archive, Progress& progress);

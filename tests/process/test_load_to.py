@@ -1,5 +1,6 @@
 """`larch load --to` and `larch extract --from`, which need no cluster."""
 
+import contextlib
 import random
 import shutil
 import subprocess
@@ -8,7 +9,7 @@ import time
 import pytest
 
 from archiving import restored
-from cluster import LARCH, larch
+from cluster import LARCH, Cluster, Process, larch, wait_for
 
 
 def nodes_in(extract):
@@ -67,3 +68,24 @@ def test_a_bad_line_makes_no_backup(folder):
     done = larch("load", "--to", folder, "-", input='^A=1\n^B="\n', check=False)
     assert done.returncode == 1 and "-: line 2: no closing quote" in done.stderr
     assert "holds no backup" in larch("restore", "--list", folder, check=False).stderr
+
+
+def test_two_loads_are_never_taken_for_one_database(folder):
+    larch("load", "--to", folder / "backups", "-", input="^A=1\n")
+    second = larch("load", "--to", folder / "backups", "-", input="^B=2\n")
+    new = Cluster(folder / "new")
+    larch("restore", folder / "backups", "--backup", 2, "--dir", new.folder, "--port", new.port)
+    shutil.rmtree(new.folder / "server-3")
+    larch("restore", folder / "backups", "--backup", 1, "--config", new.config, "--id", 3)
+    with contextlib.ExitStack() as servers:
+        for n in (1, 2, 3):
+            argv = [LARCH, "server", "--config", new.config, "--id", n]
+            servers.callback(Process(argv, new.folder / f"server-{n}.log").start().stop)
+        wait_for(lambda: new.status()["leader"]
+                 or all("the same backup" in each["advice"] for each in new.status()["servers"]))
+        assert new.status()["leader"] is None
+
+    assert "won't add to it" in second.stderr
+    for words in (["extract"], ["restore", "--dir", folder / "other"]):
+        done = larch(*words, "--from", folder / "backups", check=False)
+        assert done.returncode == 1 and "choose with" in done.stderr
