@@ -101,6 +101,7 @@ struct Layout {
   int level_special = 0;                // Names $ZLEVEL to Operation::get_special.
   int timeout_special = 0;              // And $ZTIMEOUT.
   int horolog_special = 0;              // And $HOROLOG.
+  int max_time_special = 0;             // And $ZMAXTPTIME.
   size_t api_handler = 0;               // The function that catches errors in YottaDB's C API.
   size_t error_code = 0;                // Of the error that is being raised. Also only in YottaDB.
   size_t restarts = 0;                  // Of the present transaction. $TRESTART shows it, up to 4.

@@ -1,5 +1,6 @@
 """The rules of docs/gtm-runs.md, where a second process or a fault takes part."""
 
+import os
 import re
 import signal
 import urllib.request
@@ -17,7 +18,7 @@ class Runner:
     def __init__(self, make_directory, log, agent=0, **variables):
         self.log = log
         log.touch()
-        m = make_directory("--runs", agent=agent, LARCH_RUN_LOG=str(log), **variables).mumps()
+        m = make_directory("--runs", agent=agent, LARCH_RUN_LOG=str(log), TERM="dumb", **variables).mumps()
         self.run, self.start, self.result, self.finished = m.run, m.start, m.result, m.finished
         self.process = m.process
         self.run("lock +^OPEN,-^OPEN if $data(^OPEN)")
@@ -172,6 +173,35 @@ def test_a_conflict_is_hidden_even_if_the_calls_were_awaited(cluster, m, other):
     assert m.result() == "112"
     assert m.lines("refused .*cause=transaction")
     assert other.run("lock +^N(1):0 write $test lock +^N(2):0 write $test") == "10"
+
+
+@pytest.fixture
+def terminal(m):
+    """The user's end of a terminal that the process has open as `tty`."""
+    user, device = os.openpty()
+    assert m.run(f'set tty="{os.ttyname(device)}" open tty') == ""
+    yield user
+    os.close(user)
+    os.close(device)
+
+
+def test_a_terminals_flush_timer_uncovers_no_conflict(cluster, m, other, terminal):
+    other.run("set ^A=1 lock +^L,+^BUSY")
+    m.start('use tty write "saving" use $p tstart  set ^B=^A lock +^BUSY:0,+^L tcommit  write ^B')
+    wait_for(lambda: len(cluster.listing("locks", "^L")) == 2)
+    assert not m.finished(within=1)
+    other.run("set ^A=2 lock")
+    assert m.result() == "2"
+    assert os.read(terminal, 100).endswith(b"saving")
+
+
+@pytest.mark.parametrize("limit, error", [("$zmaxtptime", "TPTIMEOUT"), ("$ztimeout", "ZTIMEOUT")])
+def test_a_programs_own_timer_ends_an_awaited_transaction(gtm, m, other, limit, error):
+    if limit == "$ztimeout" and os.path.exists(gtm.environment["gtm_dist"] + "/yottadb"):
+        pytest.skip("YottaDB doesn't serve it in a transaction on a file either")
+    other.run("lock +^L")
+    m.start(f"set {limit}=1 tstart  lock +^L:0,+^L tcommit")
+    assert error in m.result(within=30)
 
 
 def test_a_counter_that_nobody_shares_ends_no_run(m):

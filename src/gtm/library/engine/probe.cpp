@@ -120,7 +120,8 @@ void on_operation(Probe& probe, size_t entry, Call& call) {
     call.skip();
   }
   if (name == "horolog") probe.found.horolog_special = call.argument<int>(0);
-  if (name == "-" || name == "horolog") return;
+  if (name == "max_time") probe.found.max_time_special = call.argument<int>(0);
+  if (name == "-" || name == "horolog" || name == "max_time") return;
   if (name == "add_lock") probe.found.no_timeout = call.argument<Value*>(0)->high_digits();
   if (name == "set_special") probe.found.timeout_special = call.argument<int>(0);
   if (name == "get_special") probe.found.level_special = call.argument<int>(0);

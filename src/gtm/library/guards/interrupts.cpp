@@ -37,6 +37,7 @@ decltype(&::write) next_write = nullptr;
 
 void (*set_special)(int variable, Value* value) = nullptr;
 bool timeout_has_vector = false;
+bool has_used_timeout = false;
 
 bool resumes(uint8_t event) {
   return event == interpreter->layout().job_interrupt || event == interpreter->layout().timer_event;
@@ -80,6 +81,7 @@ void after_handler(int /*signal*/) {
 void set_special_and_look(int variable, Value* value) {
   set_special(variable, value);
   if (variable == interpreter->layout().timeout_special) {
+    has_used_timeout = true;
     Value now{};
     interpreter->original<void(int, Value*)>(Operation::get_special)(variable, &now);
     timeout_has_vector = now.string().find(':') < now.string().size() - 1;
@@ -117,6 +119,13 @@ void guard_coding(const Hook& look) {
 bool has_resuming_event() {
   const bool has_timeout = interpreter->event() == interpreter->layout().timer_event;
   return interpreter->has_job_interrupt() || (has_timeout && timeout_has_vector);
+}
+
+bool may_have_time_limit() {
+  Value seconds{};
+  interpreter->original<void(int, Value*)>(Operation::get_special)(interpreter->layout().max_time_special,
+                                                                   &seconds);
+  return has_used_timeout || seconds.magnitude() > 0;
 }
 
 bool has_raising_event() { return interpreter->event() != 0 && !has_resuming_event(); }

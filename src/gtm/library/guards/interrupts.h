@@ -16,5 +16,7 @@ bool has_raising_event();
 [[noreturn]] void serve_raising_event();
 // Whether one is pending after which the engine starts the present command again.
 bool has_resuming_event();
+// Whether an alarm may be that of $ZTIMEOUT or $ZMAXTPTIME. Not for a signal's handler.
+bool may_have_time_limit();
 
 }  // namespace larch::gtm

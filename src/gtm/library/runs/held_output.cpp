@@ -33,14 +33,23 @@ bool HeldOutput::take(int descriptor, std::string_view bytes) {
   if (bytes_.empty()) {
     if (!is_stream(descriptor) || !has_room(descriptor, 0)) return false;
     descriptor_ = descriptor;
-    since_ = last_wait_ = BootClock::now();
+    begin_hold();
   }
   if (descriptor == descriptor_) bytes_ += bytes;
   return descriptor == descriptor_;
 }
 
+void HeldOutput::begin_hold() {
+  if (since_ == kNever) since_ = last_wait_ = BootClock::now();
+}
+
+void HeldOutput::discard() {
+  bytes_.clear();
+  since_ = kNever;
+}
+
 Instant HeldOutput::due() const {
-  return bytes_.empty() ? kNever : std::min(since_ + kLongestHold, last_wait_ + kLongestWithoutWait);
+  return since_ == kNever ? kNever : std::min(since_ + kLongestHold, last_wait_ + kLongestWithoutWait);
 }
 
 // If the reader has gone, the engine's next write fails too.

@@ -14,13 +14,14 @@ class HeldOutput {
   bool take(int descriptor, std::string_view bytes);
   void on_wait() { last_wait_ = BootClock::now(); }  // For the cluster.
   Instant due() const;                               // By when it must leave, or kNever.
-  void discard() { bytes_.clear(); }
+  void begin_hold();                                 // Also of what the engine has yet to flush.
+  void discard();
   void flush();
 
  private:
   int descriptor_ = -1;
   std::string bytes_;
-  Instant since_;
+  Instant since_ = kNever;
   Instant last_wait_;
 };
 

@@ -110,7 +110,8 @@ class Runs final : rewind::Owner, Speculation {
   std::optional<Result> exchange(std::vector<larch::Call> calls);
   void lose(Owed then, Tally::Outcome outcome, std::string_view cause, const Key& culprit = {});
   bool holds(int descriptor, std::string_view bytes);
-  bool can_put_off(rewind::Cause cause) const;
+  bool holds_alarm();
+  bool can_put_off(rewind::Cause cause);
   void stop_before_transaction(std::string_view cause, bool may_run_alone, const Key& culprit = {});
   bool is_first_call() const { return try_.answers == 0 && try_.calls == 1 && try_.transactions == 0; }
   void check_failure();
@@ -132,6 +133,7 @@ class Runs final : rewind::Owner, Speculation {
   Owed owed_ = Owed::nothing;
   Try try_;
   bool holds_output_ = false;
+  bool has_time_limit_ = false;
   Instant deadline_ = kNever;
   size_t cut_before_ = 0;          // The transaction, from 1, that an earlier try could not get through.
   bool may_run_alone_ = false;     // If not, it is awaited.

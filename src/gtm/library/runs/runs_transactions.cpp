@@ -1,7 +1,10 @@
 // No run is cut inside a transaction. This is what is done instead.
 #include <unistd.h>
 
+#include <csignal>
+
 #include "gtm/library/engine/signals.h"
+#include "gtm/library/guards/interrupts.h"
 #include "gtm/library/locks/lock_commands.h"
 #include "gtm/library/runs/runs.h"
 
@@ -41,6 +44,7 @@ void Runs::before_transaction(bool can_restart) {
   advance_.give_back();
   advance_.forget_wants();
   if (!can_checkpoint()) return;
+  has_time_limit_ = may_have_time_limit();
   owed_ = Owed::guard;
   throw Leave();
 }
@@ -51,12 +55,20 @@ void Runs::stop_before_transaction(std::string_view cause, bool may_run_alone, c
   lose(Owed::same_try, Outcome::uncuttable, cause, culprit);
 }
 
+// The engine flushes a terminal by a timer, 300 ms after a write. That can wait for as long as held output
+// can.
+bool Runs::holds_alarm() {
+  if (!is_guarding() || !holds_output_ || has_time_limit_ || has_postponed_other_than(SIGALRM)) return false;
+  output_.begin_hold();
+  return true;
+}
+
 // Until the transaction has ended. One that is alone holds up nothing, but a guess may have doomed it to
 // loop.
-bool Runs::can_put_off(Cause cause) const {
+bool Runs::can_put_off(Cause cause) {
   const Instant now = BootClock::now();
   if ((cause != Cause::signal && cause != Cause::deadline) || now >= output_.due()) return false;
-  if (cause == Cause::deadline && is_guarding()) return true;
+  if (cause == Cause::deadline ? is_guarding() : holds_alarm()) return true;
   const Duration age = now - try_.transaction_began;
   if (cause == Cause::signal || !try_.is_alone) return age < kLongestTransaction;
   return (!run_.has_assumed() && advance_.all_but({}).empty()) ||
@@ -87,7 +99,7 @@ void Runs::while_waiting() {
   if (!is_guarding() || owed_ != Owed::nothing) return;
   output_.on_wait();
   lock_has_timed_out();  // That takes back its alarm.
-  if (rewind::has_waiting_signal() || BootClock::now() >= output_.due()) become_idle();
+  if ((rewind::has_waiting_signal() && !holds_alarm()) || BootClock::now() >= output_.due()) become_idle();
 }
 
 void Runs::end_guard() {
