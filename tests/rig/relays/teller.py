@@ -22,6 +22,7 @@ GLOBALS = ["Busy", "Quiet", "Still"]  # Written less and less, so that the last 
 BULK = 4200  # Updates, which is too many for one request.
 # Each step that uses this node locks it, and leaves it empty. So a value there is half-done work.
 GUARD = ["Guard"]
+CALM = ["Calm", 1]  # In a cell of its own. It is nearly always cached when another agent writes it.
 CELL_SECONDS, CELLS_AT_ONCE = 2, 3
 LOST_SESSION = re.compile("%LARCH-E-EXPIRED|%LARCH-F-UNSAVED|%LARCH-F-SETUP.*(expired|lease)")
 
@@ -159,14 +160,24 @@ class Teller:
         self._record = record
         self._random = random
 
-    def work(self, connect):
+    def work(self, connect, job):
         while not stopping.is_set():
             with contextlib.suppress(Lost, larch.Expired), contextlib.closing(connect()) as session:
                 while not stopping.is_set():
-                    cell = int(time.monotonic() / CELL_SECONDS) * 10 + self._random.randrange(CELLS_AT_ONCE)
-                    [kind] = self._random.choices(list(session.kinds), session.kinds.values())
-                    self.step(session, kind, cell, self._calls(kind, cell))
+                    job(self, session, int(time.monotonic() / CELL_SECONDS) * 10)
                     time.sleep(self._random.uniform(0, 0.004))
+
+    def contend(self, session, first_cell):
+        cell = first_cell + self._random.randrange(CELLS_AT_ONCE)
+        [kind] = self._random.choices(list(session.kinds), session.kinds.values())
+        self.step(session, kind, cell, self._calls(kind, cell))
+
+    def linger(self, session, first_cell):
+        """An agent stops fetching a global whose copies don't pay, so this one is mostly read."""
+        cell = first_cell + CELLS_AT_ONCE
+        self.step(session, "python_block", cell, [["get", CALM]] * 60)
+        if self._random.random() < 0.2:
+            self.step(session, "python_plain", cell, [["set", CALM, self._random.randrange(1, 10 ** 9)]])
 
     def step(self, session, kind, cell, calls):
         naps = self._random.choices([0, 0.002, 0.01], [20, 3, 1], k=len(calls))
@@ -240,14 +251,16 @@ def main():
     record = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
     if words[0] == "sweep":
         calls = [*(["walk", [name]] for name in GLOBALS), ["probe", ["Bulk", 1]], ["probe", ["Bulk", BULK]]]
+        calls.append(["get", CALM])
         teller, session = Teller(record, Random(seed)), PythonSession(socket)
         for cell in words[1:]:
             teller.step(session, "python_transact", int(cell), calls)
         return
     connects = [lambda: PythonSession(socket)] * 3 + [lambda: MSession(words[0])] * 2
     connects += [lambda: RunSession("exec " + shlex.join([words[1], socket]))]
+    jobs = [*((connect, Teller.contend) for connect in connects), (connects[0], Teller.linger)]
     threads = [threading.Thread(target=Teller(record, Random(f"{seed} {path[-15:]} {number}")).work,
-                                args=[connect]) for number, connect in enumerate(connects)]
+                                args=job) for number, job in enumerate(jobs)]
     for thread in threads:
         thread.start()
     while not stopping.is_set():
