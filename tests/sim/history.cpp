@@ -64,6 +64,19 @@ std::string identity_of(Command command) {
   return codec::encode(command);
 }
 
+// The library may put other steps in the place of an unlock, but must send all the rest, in order.
+bool keeps_lock_steps(const Commit& asked, const Commit& logged) {
+  auto next = logged.locks.begin();
+  for (const LockStep& step : asked.locks) {
+    if (std::holds_alternative<Unlock>(step)) continue;
+    next = std::find_if(next, logged.locks.end(),
+                        [&](const LockStep& each) { return codec::encode(each) == codec::encode(step); });
+    if (next == logged.locks.end()) return false;
+    ++next;
+  }
+  return true;
+}
+
 bool order_matters(const Command& earlier, const Command& later) {
   const std::vector<Hold> holds = holds_named_in(earlier);
   return any_overlap(spans_written(earlier), spans_touched(later)) ||
@@ -381,6 +394,8 @@ void History::take_effect(Diary& diary, RequestNumber number, const Command& com
   if (write.outrun_after) timeline_.tally("told writes that committed after their lock had passed on");
   auto tree = std::make_shared<Model>(latest());
   const auto* commit = std::get_if<Commit>(&command);
+  if (commit != nullptr && !keeps_lock_steps(std::get<Commit>(write.command), *commit))
+    timeline_.fail("a commit of session #{} lost a lock step on its way to the log", diary.number);
   if (commit != nullptr && !commit->reads.empty()) timeline_.tally("transactions tested by their proofs");
   write.effect = commit != nullptr ? apply_transaction(diary, write, *tree) : apply(*tree, command);
   write.version = versions_.size();

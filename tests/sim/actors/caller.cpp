@@ -3,6 +3,15 @@
 #include "sim/describe.h"
 
 namespace larch::sim {
+namespace {
+
+bool timed_out_early(const Command& command, const Result& result, Duration waited) {
+  const auto* lock = std::get_if<Lock>(&command);
+  return lock != nullptr && result.status == Status::lock_timeout &&
+         (!lock->timeout || waited < shortened_for_drift(*lock->timeout));
+}
+
+}  // namespace
 
 Caller::Caller(Timeline& timeline, History& history, client::Core& core, const std::string& process,
                std::optional<Duration> give_up_after)
@@ -99,8 +108,11 @@ void Caller::send(const Command& command, Deferral deferral, const Callback& don
   const size_t earlier_writes = diary_.writes.size();
   if (writes_tree(command)) history_.begin_write(diary_, command);
   if (std::holds_alternative<CloseSession>(command)) writes_before_letting_go_ = earlier_writes;
-  session_->execute(command, [this, command, earlier_writes, start, done](Result result) {
+  const Time began = timeline_.now();
+  session_->execute(command, [this, command, earlier_writes, start, began, done](Result result) {
     check_status(result);
+    if (timed_out_early(command, result, timeline_.now() - began))
+      timeline_.fail("{} of session #{} timed out early", describe(command), diary_.number);
     // One that the log has failed also comes after them.
     const bool failed_in_log =
         result.status == Status::limit && writes_tree(command) && diary_.writes[earlier_writes].effect;
