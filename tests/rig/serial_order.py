@@ -76,19 +76,21 @@ def moves(ready, nodes):
     found = []
     for step in sorted(ready, key=lambda step: -step.ended):
         if (left := after(step, nodes)) is not None:
-            if all(verb in READS or path == GUARD for verb, path, *_ in step.calls):
+            if not all(verb in READS or path == GUARD for verb, path, *_ in step.calls):
+                found.append((step, left))
+            elif step.ended < math.inf:
                 return [(step, left)]  # It changes nothing, so no order gains by putting it off.
-            found.append((step, left))
     return found
 
 
 def search(steps):
     """Returns a complaint, or None."""
     steps = sorted((step for step in steps if not step.is_refused), key=lambda step: step.began)
-    start = (0, frozenset(), frozenset())
-    stack, seen, furthest = [start], {start}, (-1,)
+    optional = frozenset(step for step in steps if step.ended == math.inf)
+    stack, positions, furthest = [(0, frozenset(), frozenset())], 0, (-1,)
+    seen = collections.defaultdict(list)
     while stack:
-        if len(seen) > MOST_POSITIONS:
+        if positions > MOST_POSITIONS:
             return "undecided"
         begun, ready, nodes = stack.pop()
         horizon = min((step.ended for step in ready), default=math.inf)
@@ -98,9 +100,12 @@ def search(steps):
             return None
         furthest = max(furthest, (horizon, -len(ready), ready, nodes), key=lambda place: place[:2])
         for step, left in moves(ready, nodes):
-            if (position := (begun, ready - {step}, left)) not in seen:
-                seen.add(position)
-                stack.append(position)
+            rest = ready - {step}
+            alike = seen[begun, rest - optional, left]
+            if not any(rest <= other for other in alike):  # To have more optional steps left never hurts.
+                alike.append(rest)
+                stack.append((begun, rest, left))
+                positions += 1
     *_, ready, nodes = furthest
     return f"strictly-serializable: no order gets past {sorted(nodes)}, with these open:" + "".join(
         f"\n  {step}" for step in sorted(ready, key=lambda step: step.ended))

@@ -66,6 +66,8 @@ def test_only_the_serial_twin_passes(anomaly):
 
 def test_a_step_with_no_answer_need_not_apply():
     assert not verdicts([step(0, math.inf, put(A, 1)), step(1, 2, ("get", A, None))])
+    assert not verdicts([step(0, math.inf, ("get", A, None)), step(0, math.inf, ("get", A, None)),
+                         step(1, 2, put(A, 1))])
 
 
 def test_a_fifth_try_needs_a_fault_or_a_claim_that_has_run_out():
