@@ -16,3 +16,6 @@
 A replacement could take the old member's role unasked, but might then put the data on a machine that was meant for an arbiter.
 
 **Tests.** `Sites.*`, `LastResort.*` and `test_sites.py`.
+
+**`force-verified` chose an arbiter's log that no store reached.** An arbiter has no store to copy, so it would lead for good and serve nothing.
+The command now refuses if every voter's log ends before the arbiter's begins. It compares only the entries' numbers, so it misses a voter whose long log is a deposed leader's, or whose store is lost.

@@ -84,6 +84,15 @@ std::string replicas_ahead_of(const ServerStatus& best, const ClusterStatus& clu
   return text;
 }
 
+// An arbiter has no store to copy, so it could never pass on the lead.
+bool is_beyond_every_store(const ServerStatus& best, const ClusterStatus& cluster) {
+  return best.has_role(consensus::Role::arbiter) &&
+         std::ranges::none_of(cluster.servers, [&](const ServerStatus& server) {
+           return server.reachable && !server.has_role(consensus::Role::arbiter) &&
+                  takes_part(server, cluster) && server.last_index + 1 >= best.first_index;
+         });
+}
+
 }  // namespace
 
 LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire::ServerAddress>& listed) {
@@ -129,6 +138,14 @@ LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire
       }).size() >= quorum) {
     plan.account +=
         "Enough disks are current for an election. If none follows, check the network between them.\n";
+    return plan;
+  }
+  if (is_beyond_every_store(best, cluster)) {
+    plan.account += fmt::format(
+        "Arbiter {} has the newest log, but it begins at entry {}, and no voter here has the data before "
+        "that. Start one that has, or restore a backup. Or start the arbiter on an empty folder and run this "
+        "again: whatever the voters here lack is then LOST.\n",
+        best.id.value, best.first_index.value);
     return plan;
   }
   // If the disks that knew of a removal are gone, only the operator's file still shows it.

@@ -32,6 +32,7 @@ ServerStatus read_status(const Answer& answer) {
   server.follows = ServerId{status.value<uint64_t>("leader", 0)};
   server.lost_data = status.value("lost_data", false);
   server.last_term = Term{status.value<uint64_t>("last_term", 0)};
+  server.first_index = Index{status.value<uint64_t>("first_index", 0)};
   server.last_index = Index{status.value<uint64_t>("last_index", 0)};
   for (const json& member : status.at("members")) {
     server.known_members.push_back({member.at("id")});

@@ -26,6 +26,7 @@ struct ServerStatus {
   Term term;
   bool lost_data = false;  // It knows that it did, and has not caught up since.
   Term last_term;
+  Index first_index;
   Index last_index;
   std::vector<ServerId> known_members;  // By its own log.
   std::vector<ServerId> known_voters;

@@ -71,6 +71,16 @@ TEST(LastResort, AnArbitersLogCountsThoughItAppliesNothing) {
   EXPECT_THAT(plan_for(cluster).account, HasSubstr("after entry 60"));
 }
 
+TEST(LastResort, AnArbitersLogIsNoUseUnlessAStoreReachesIt) {
+  ClusterStatus cluster = rebooted({0, 50, 90});
+  cluster.servers[2].place = {consensus::Role::arbiter};
+  cluster.servers[2].first_index = {52};
+  EXPECT_THAT(plan_for(cluster).forced, ElementsAre());
+  EXPECT_THAT(plan_for(cluster).account, HasSubstr("begins at entry 52"));
+  cluster.servers[2].first_index = {51};
+  EXPECT_THAT(plan_for(cluster).forced, ElementsAre(ServerId{3}, ServerId{2}));
+}
+
 TEST(LastResort, ItsTermIsBeyondMissedElectionsAndEarlierForcings) {
   const ClusterStatus cluster = rebooted({0, 90, 80});
   const std::chrono::sys_days day = std::chrono::year(2027) / 1 / 1;
