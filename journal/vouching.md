@@ -33,7 +33,7 @@ and the manual recommends five votes, of which two can be arbiters.
 | Name one survivor that every quorum must include | Recovers only if the other one reboots | Not built |
 | **Suspend the dead server's vote** | Two votes are left, the quorum is still two, and either can vouch for the other | Chosen |
 
-The leader suspends a vote only when a bare quorum is left of an odd number. So the quorum never shrinks, and a write is on as many disks as before. It also serves five votes that have lost a site.
+The leader suspends a vote only when two of three are left. So the quorum never shrinks, and a write is on as many disks as before.
 
 **The price** is the case that the proof gives up: the suspended server returns, but only after a second has failed. Before, those two could go on if the first had not rebooted. Now they wait for the second, or an empty folder
 in its place, or a forced election. A machine that was dead has rebooted anyway, so this costs only a long partition or a long stop of the process.
@@ -51,7 +51,7 @@ The mirror image holds for a suspension that never committed.
 | Fix | |
 |---|---|
 | A change needs the old quorum too | [Rejected before](bugs/k33-two-voters-and-a-learner.md): after a restart nobody knows that it committed |
-| **A *steady* mark**, set by a second entry and cleared by a committed one before the next change | Chosen. Whoever has the mark needs to reckon with no other membership. It costs two more entries for a change, and only among an even number. |
+| **A *steady* mark**, set by a second entry and cleared by a committed one before the next change | Chosen. Whoever has the mark needs to reckon with no other membership. It costs two more entries for a change, and only between two votes. |
 
 `Vouching.NobodyVouchesAloneWhileAVoteIsGivenBack` tells that story, and catches the planted bug `vouch_while_votes_change`.
 
@@ -61,8 +61,19 @@ The mirror image holds for a suspension that never committed.
   Now no change makes the quorum smaller while a vote is suspended, so it need not reckon so. I had expected the trouble to be in safety, and none was.
 - A forced election may need the suspended server. So it counts that vote, and its first entry gives it back. I found this one by reasoning.
 
+## Not among four votes
+
+At first five votes suspended one too, and two of any four could vouch. That lost an acknowledged write to two faults that five servers should outlast:
+
+1. Server 4 is dead and suspended, and 5 is cut off. A new process takes 3's place while the old one runs on. Servers 1 and 2 vouch for it, and the three commit.
+2. Server 2 loses its disk, and the old 3 gets its address back. Now 3 and 5 know of no bar, so with 2's vote they elect a leader that lacks the write.
+
+Leaving barred votes out of the count would not help, since no voter there knows of the bar. So only two votes are ever steady, and only three suspend one.
+The price is that a reboot stops three of five, or three of four, as in 0.7.0, unless an operator has first made the missing voters replicas.
+`Admission.FiveServersOutlastAReplacedProcessAndALostDiskAfterALongSilence` tells the story.
+
 ## Left as it was
 
 - **A power cut while one is dead still needs that server,** or an empty one in its place. The steady mark would let the other two be unanimous alone. But two disks put back to the same old suspension would then outvote a sound third.
-- **A bar on an old process is known to fewer.** If a server is replaced while its old process runs on, half of an even number may admit the new one. The old one then counts as a bad disk until it is stopped:
-  with a second bad disk among four votes, it could help to elect a leader that lacks writes.
+- **A bar on an old process is known to fewer.** If a server is replaced while its old process runs on, one of two may admit the new one. The old one then counts as a bad disk until it is stopped:
+  with a second bad disk, which is more than three servers allow for, it could help to elect a leader that lacks writes.

@@ -150,8 +150,9 @@ void RaftImpl::finish_changes(Leader& leader) {
     if (next->is_suspended && next->role != Role::replica) leader.steady_from = now_;  // That is its purpose.
     return;
   }
-  // Among an odd number of votes the mark would gain nothing.
-  if (current.is_steady || current.voters() % 2 != 0 || !due(leader.steady_from)) return;
+  // Among an odd number of votes the mark would gain nothing. Among four, only two might know that a process
+  // is barred, so that process and one lost disk could help to elect a leader that lacks writes.
+  if (current.is_steady || current.voters() != 2 || !due(leader.steady_from)) return;
   Membership next = current;
   next.is_steady = true;
   append({}, std::move(next));
@@ -192,7 +193,7 @@ bool RaftImpl::can_spare(const Leader& leader, const Member& unseated) const {
          could_go_on_with(leader, current.with(unseated));
 }
 
-// When a bare quorum is left, any reboot would stop it for good. Without this vote the quorum is as large,
+// When two of three are left, any reboot would stop them for good. Without this vote the quorum is as large,
 // but fewer can vouch.
 bool RaftImpl::is_worth_suspending(const Leader& leader, ServerId id) const {
   if (id == self_) return false;
@@ -204,7 +205,7 @@ bool RaftImpl::is_worth_suspending(const Leader& leader, ServerId id) const {
   const Membership& current = log_.membership();
   const size_t sound = std::ranges::count_if(
       current.members, [&](const Member& member) { return member.voter && is_sound(leader, member.id); });
-  return current.voters() % 2 != 0 && sound == current.quorum();
+  return current.voters() == 3 && sound == current.quorum();
 }
 
 }  // namespace larch::consensus

@@ -335,10 +335,24 @@ TEST_P(Vouching, WithFiveVotesTheyMayComeTogether) {
 }
 
 TEST_P(Vouching, WithASiteLostAnyOtherServerMayReboot) {
-  begin(laid_out("vv|vv|a"));
+  begin(laid_out("v|v|a"));
   Caller& writer = open_writer();
   lose("main");
   await_suspension();
+  for (const uint64_t id : {2, 3}) {
+    reboot(server(id));
+    EXPECT_LT(keep_writing(writer, 5s), 4s);
+  }
+}
+
+TEST_P(Vouching, OfFiveVotesTheLostSitesMustFirstBeMadeReplicas) {
+  begin(laid_out("vv|vv|a"));
+  Caller& writer = open_writer();
+  lose("main");
+  run(2 * world().setup().raft.suspension);
+  EXPECT_EQ(members().voters(), 5);
+  for (const uint64_t id : {1, 2})
+    EXPECT_TRUE(obeys({.verb = "member_set", .subject = id, .role = Role::replica}));
   for (const uint64_t id : {3, 4, 5}) {
     reboot(server(id));
     EXPECT_LT(keep_writing(writer, 5s), 4s);

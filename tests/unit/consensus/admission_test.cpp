@@ -90,6 +90,31 @@ TEST(Admission, ItCountsAsALostDiskInAUnanimousElection) {
   EXPECT_THAT(story.raft(2).report(story.now()).advice, testing::HasSubstr("Servers 1, 3 have lost data"));
 }
 
+// If two of four votes could vouch, only they would know of the bar, and one of them may forget it.
+TEST(Admission, FiveServersOutlastAReplacedProcessAndALostDiskAfterALongSilence) {
+  Story story(5);
+  story.kill(4);
+  story.isolate({5});
+  story.run(Options{}.suspension + 5s);
+  story.heal();
+  story.run(5s);
+
+  story.isolate({5});
+  Story::Server old = replace(story, 3);
+  story.run(5s);
+  const bool was_acknowledged = story.leader() != 0 && story.write(story.leader(), "a");
+  story.server(3) = std::move(old);
+  story.reboot(2, Story::Folder{});
+  story.in_flight.clear();
+  story.isolate({1});
+  story.run(10s);
+  const bool goes_on = story.leader() != 0 && story.write(story.leader(), "b");
+  EXPECT_FALSE(was_acknowledged && goes_on && !story.has(story.leader(), "a"));
+  story.heal();
+  story.start(4);
+  EXPECT_TRUE(story.run_until([&] { return story.leader() != 0 && story.write(story.leader(), "c"); }));
+}
+
 TEST(Admission, OutlivesARestart) {
   Story story(3);
   write_with_new_third(story);
