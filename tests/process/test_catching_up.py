@@ -8,9 +8,11 @@ from cluster import wait_for
 
 def write_until_logs_are_cut(cluster, servers, folder):
     (folder / "big.zwr").write_text("".join(f'^BIG({n})="{n:01000000}"\n' for n in range(100)))
+    for _ in range(10):  # From 1.5 GiB, copying so small a store is quicker than taking its log.
+        cluster.client("load", "--no-header", folder / "big.zwr")
 
     def is_cut():
-        cluster.client("load", "--no-header", folder / "big.zwr")
+        cluster.client("incr", "^TICK")
         return all(len(list(server.data.glob("log/*.kept"))) > 1 for server in servers)
     wait_for(is_cut, 300, "the logs to be cut")
 
