@@ -1,5 +1,7 @@
 # What 0.8.0 costs plain work
 
+This was measured before [the carriers](carriers.md), which have later figures.
+
 Every write now enters the leader's [window](transactions.md#the-window), and the client's loop and the lock table have changed. So we ran work with no transactions on both releases.
 **A flood of sets is 10% slower.** Nothing else was slower beyond the noise, but the noise was wide enough to hide a loss of that size.
 

@@ -149,6 +149,7 @@ void Claims::on_reply(const wire::Reply& reply) {
   if (found == claims_.end() || reply.result.status == Status::retry) return;
   Entry& entry = entries_.at(found->second);
   if (entry.stage != Stage::paused || entry.lock != reply.number) return;
+  --paused_;
   hold(found->second, entry);
 }
 

@@ -189,5 +189,27 @@ TEST_P(Claims, AHolderThatClaimsAgainKeepsItsPlaceForThreeSeconds) {
   EXPECT_TRUE(await(start_adding(second)).ok());
 }
 
+TEST_P(Claims, LockCallsWaitInTheLineAgainOnceAPauseIsOver) {
+  const Key name = Key::of("L");
+  Program& holder = loser(3);
+  ASSERT_TRUE(call(*clerk, Lock{{b}}).ok());
+  ASSERT_TRUE(await(start_claim(holder)).ok());
+  const Pending pause = start(holder.caller, Lock{{b}});
+  run(50ms);
+  ASSERT_TRUE(call(*clerk, UnlockAll{}).ok());
+  ASSERT_TRUE(await(pause).ok());
+
+  const Claim claim{.reads = {Span::node(a)}, .hold = 100ms, .locks = {{name}}};
+  const auto turn = std::make_shared<std::optional<Result>>();
+  open(0).session().read(claim, into(turn));
+  run(20ms);
+  const Pending later = start(*clerk, Lock{{name}});
+  run(100ms);
+  EXPECT_FALSE(later->has_value()) << "it passed an earlier claim";
+  EXPECT_TRUE(await(start_adding(holder)).ok());
+  EXPECT_TRUE(await(turn).ok());
+  EXPECT_TRUE(await(later).ok());
+}
+
 }  // namespace
 }  // namespace larch::sim
