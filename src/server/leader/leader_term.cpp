@@ -144,6 +144,7 @@ void LeaderTerm::on_preview(Preview&& preview) {
 void LeaderTerm::send_outcome(Instant now, state::Outgoing& outgoing) {
   if (auto* reply = std::get_if<wire::Reply>(&outgoing.message)) {
     claims_.on_reply(*reply);
+    resolver_.on_reply(*reply);
     reply->logged = proposer_.logged();
     if (!reply->result.ok() && uncommitted_.on_failed(*reply)) overlaps_.doubt_all();
     if (early_grants_.on_reply(outgoing.attachment, *reply)) return;

@@ -1,5 +1,8 @@
 #include "server/transactions/resolver.h"
 
+#include <algorithm>
+
+#include "base/parts.h"
 #include "base/planted.h"
 
 namespace larch::server {
@@ -22,6 +25,12 @@ std::vector<Span> spans_removed(const Command& command) {
     if (removes(update)) spans.push_back(span_of(update));
   }
   return united(std::move(spans));
+}
+
+bool takes_locks(const Commit& commit) {
+  bool found = false;
+  for_each_part<Lock>(commit.locks, [&](const Lock& /*lock*/) { found = true; });
+  return found;
 }
 
 }  // namespace
@@ -50,11 +59,23 @@ void Resolver::check(Submission& submission) {
     reading.doubt = Refusal{Refusal::Cause::other_leader};
   } else if (auto refusal =
                  window_.check(reading.reads, {request.session.id, request.number}, reading.checked)) {
+    // It may hold the very lock that they need. A run has no need of this, since it is rewound unseen.
+    if (!commit.proof.empty() && commit.guesses.empty() && !takes_locks(commit) &&
+        meets_only_tentative_writes(reading, {request.session.id, request.number}))
+      refusal->cause = Refusal::Cause::too_old;
     reading.doubt = std::move(refusal);
   }
   reading.checked = proposer_.last_added();
   if (reading.doubt && (reading.doubt->cause == Refusal::Cause::written || commit.proof.empty()))
     refuse(submission, *std::move(reading.doubt));
+}
+
+bool Resolver::meets_only_tentative_writes(const Reading& reading, WriteWindow::Writer reader) {
+  std::vector<InputNumber> inputs;
+  for (const Tentative& each : tentative_) {
+    if (!proposer_.has_applied(each.input)) inputs.push_back(each.input);
+  }
+  return !inputs.empty() && !window_.check(reading.reads, reader, reading.checked, inputs);
 }
 
 void Resolver::check_assumptions(Instant now, Submission& submission) {
@@ -125,13 +146,23 @@ bool Resolver::has_room_for_proof() {
 void Resolver::on_logged(Instant now, InputNumber input, const Submission& submission) {
   const wire::Request& request = *state::request_in(submission.input);
   locks_.on_logged(input, request, submission.frees);
-  if (const auto* commit = std::get_if<Commit>(&request.command))
-    overlaps_.on_logged(submission.session, input, *commit, submission.last_reading);
+  const auto* commit = std::get_if<Commit>(&request.command);
+  if (commit != nullptr) overlaps_.on_logged(submission.session, input, *commit, submission.last_reading);
   if (submission.writes.empty()) return;
+  while (!tentative_.empty() && proposer_.has_applied(tentative_.front().input)) tentative_.pop_front();
+  if (commit != nullptr && takes_locks(*commit))
+    tentative_.push_back({input, {request.session.id, request.number}});
   values_.on_logged(now, request);
   const std::vector<Span> removed = spans_removed(request.command);
   for (const Span& span : submission.writes)
     window_.add(input, {request.session.id, request.number}, span, overlaps_any(removed, span));
+}
+
+void Resolver::on_reply(const wire::Reply& reply) {
+  if (reply.result.status != Status::conflict) return;
+  for (const Tentative& each : tentative_) {
+    if (each.writer == WriteWindow::Writer{reply.session, reply.number}) window_.take_back(each.input);
+  }
 }
 
 }  // namespace larch::server

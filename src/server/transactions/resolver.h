@@ -26,9 +26,17 @@ class Resolver {
   // For every request, just before it is logged and just after.
   void decide(Instant now, Submission& submission);
   void on_logged(Instant now, InputNumber input, const Submission& submission);
+  void on_reply(const wire::Reply& reply);
 
  private:
+  // A commit that has yet to apply, and writes nothing if one of its locks is taken.
+  struct Tentative {
+    InputNumber input;
+    WriteWindow::Writer writer;
+  };
+
   void check(Submission& submission);
+  bool meets_only_tentative_writes(const Reading& reading, WriteWindow::Writer reader);
   void check_assumptions(Instant now, Submission& submission);
   std::optional<Refusal> check_clock(const wire::Request& request, const ClockTest& clock);
   void refuse(Submission& submission, Refusal refusal);
@@ -40,6 +48,7 @@ class Resolver {
   Counters& counters_;
   WriteWindow window_;
   RecentValues values_;
+  std::deque<Tentative> tentative_;
   std::deque<std::pair<InputNumber, size_t>> proofs_;  // The sizes of those left to the state machine.
   size_t proof_bytes_ = 0;
 };

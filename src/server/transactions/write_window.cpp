@@ -90,6 +90,16 @@ void WriteWindow::add(InputNumber input, Writer writer, const Span& span, bool m
   if (unlinked_.size() == kLinkedAtOnce) link();
 }
 
+// They stay in their chains, as empty spans.
+void WriteWindow::take_back(InputNumber input) {
+  for (auto chunk = chunks_.rbegin(); chunk != chunks_.rend() && chunk->writes.back().input >= input;
+       ++chunk) {
+    for (auto write = std::ranges::lower_bound(chunk->writes, input, {}, &Write::input);
+         write != chunk->writes.end() && write->input == input; ++write)
+      write->begin_size = write->end_size = 0;
+  }
+}
+
 // Most of a write's slots are not in the processor's cache, so many are fetched together.
 void WriteWindow::link() {
   for (const Slots& slots : unlinked_) {
@@ -185,9 +195,10 @@ std::optional<Refusal> WriteWindow::check(const ReadSpans::Unpacked& reads, Writ
       const std::string_view begin = bounds.substr(0, write.begin_size);
       const std::string_view end = bounds.substr(write.begin_size, write.end_size);
       const bool removes = write.may_remove && !planted(Bug::ignore_removals);
-      if (write.writer != reader && std::ranges::count(excused, write.input) == 0 &&
+      if (write.writer != reader &&
           (overtakes(reads.keys, begin, end, write.input) ||
-           (removes && overtakes(reads.occupied, begin, end, write.input))))
+           (removes && overtakes(reads.occupied, begin, end, write.input))) &&
+          std::ranges::count(excused, write.input) == 0)
         return Refusal{Refusal::Cause::written, {std::string(begin)}};
       const uint32_t back = chain.link == kEveryWrite ? 1 : write.back.at(chain.link);
       serial = back == 0 ? 0 : serial - back;

@@ -211,5 +211,24 @@ TEST_P(Claims, LockCallsWaitInTheLineAgainOnceAPauseIsOver) {
   EXPECT_TRUE(await(later).ok());
 }
 
+TEST_P(Claims, ACommitThatFindsItsLockTakenGivesTheHolderNoConflict) {
+  const Key name = Key::of("L");
+  Caller& session = open(0);
+  Caller& other = open(0);
+  ASSERT_TRUE(call(session, Lock{{name}}).ok());
+  // The holder's commit comes before the other has applied, and then after.
+  for (int round = 0; round < 32; ++round) {
+    const Duration gap = round % 16 * 1ms;
+    Program holder(session);
+    Program rival(other);
+    read(holder, Get{a});
+    const Pending doomed =
+        start_commit(rival, {.updates = {set(a, "never")}, .locks = {BriefLock{{{name}}}}});
+    run(gap);
+    EXPECT_TRUE(commit(holder, {set(a, "held")}).ok()) << gap.count();
+    EXPECT_EQ(await(doomed).status, Status::conflict);
+  }
+}
+
 }  // namespace
 }  // namespace larch::sim
