@@ -6,7 +6,7 @@
 #include <set>
 
 #include "admin/table.h"
-#include "consensus/disk.h"
+#include "consensus/log/disk.h"
 
 namespace larch::admin {
 namespace {

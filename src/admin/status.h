@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "admin/client.h"
-#include "consensus/epoch.h"
+#include "consensus/members/epoch.h"
 
 namespace larch::admin {
 

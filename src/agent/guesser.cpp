@@ -1,7 +1,7 @@
 #include "agent/guesser.h"
 
 #include "cache/lookup.h"
-#include "tree/guesses.h"
+#include "tree/transaction/guesses.h"
 
 namespace larch::agent {
 

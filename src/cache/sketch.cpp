@@ -1,7 +1,7 @@
 #include "cache/sketch.h"
 
-#include "tree/reach.h"
 #include "tree/reader.h"
+#include "tree/transaction/reach.h"
 
 namespace larch::cache {
 namespace {

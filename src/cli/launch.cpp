@@ -2,7 +2,7 @@
 
 #include "cli/size_option.h"
 #include "cli/subcommand.h"
-#include "consensus/layout.h"
+#include "consensus/members/layout.h"
 #include "launch/local_cluster.h"
 #include "launch/setup.h"
 

@@ -1,7 +1,7 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "consensus/layout.h"
+#include "consensus/members/layout.h"
 #include "consensus/raft_impl.h"
 
 // Changes of the membership: those that operators ask for, and the steps that the leader takes by itself.

@@ -3,7 +3,7 @@
 #include <variant>
 
 #include "base/time.h"
-#include "consensus/disk.h"
+#include "consensus/log/disk.h"
 
 // Between Raft peers. Messages may be lost, repeated, delayed or reordered.
 namespace larch::consensus {

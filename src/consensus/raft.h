@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/invariants.h"
-#include "consensus/disk.h"
+#include "consensus/log/disk.h"
 #include "consensus/messages.h"
 #include "consensus/options.h"
 

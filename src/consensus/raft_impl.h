@@ -7,11 +7,11 @@
 #include <variant>
 
 #include "consensus/answer_timer.h"
-#include "consensus/log.h"
-#include "consensus/quorums.h"
+#include "consensus/log/log.h"
+#include "consensus/log/write_queue.h"
+#include "consensus/members/quorums.h"
+#include "consensus/members/tally.h"
 #include "consensus/raft.h"
-#include "consensus/tally.h"
-#include "consensus/write_queue.h"
 
 // The inside of Raft. raft.h states the contracts, and docs/replication.md the reasoning.
 namespace larch::consensus {

@@ -1,6 +1,6 @@
 #include <fmt/core.h>
 
-#include "consensus/layout.h"
+#include "consensus/members/layout.h"
 #include "consensus/raft_impl.h"
 
 namespace larch::consensus {

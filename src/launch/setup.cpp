@@ -5,7 +5,7 @@
 #include <map>
 
 #include "admin/certificates.h"
-#include "consensus/layout.h"
+#include "consensus/members/layout.h"
 #include "net/tls/authority.h"
 #include "storage/data_folder.h"
 

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "config/config.h"
-#include "consensus/disk.h"
+#include "consensus/log/disk.h"
 
 // What a cluster needs before its first start.
 namespace larch::launch {

@@ -3,7 +3,7 @@
 #include <functional>
 #include <optional>
 
-#include "consensus/disk.h"
+#include "consensus/log/disk.h"
 #include "state/notes.h"
 
 namespace larch::replica {

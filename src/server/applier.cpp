@@ -5,7 +5,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/planted.h"
-#include "consensus/old_forcing.h"
+#include "consensus/members/old_forcing.h"
 
 namespace larch::server {
 

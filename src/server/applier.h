@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "consensus/disk.h"
+#include "consensus/log/disk.h"
 #include "server/options.h"
 #include "server/short_terms.h"
 #include "state/machine.h"

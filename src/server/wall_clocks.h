@@ -4,7 +4,7 @@
 #include <optional>
 #include <span>
 
-#include "consensus/disk.h"
+#include "consensus/log/disk.h"
 #include "server/options.h"
 #include "state/notes.h"
 #include "wire/cluster_messages.h"

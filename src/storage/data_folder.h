@@ -7,7 +7,7 @@
 #include <string>
 
 #include "base/threads/mutex.h"
-#include "consensus/disk.h"
+#include "consensus/log/disk.h"
 #include "storage/log/log.h"
 #include "storage/rocks/rocks_store.h"
 

@@ -7,11 +7,11 @@
 
 #include "base/id.h"
 #include "base/time.h"
-#include "tree/forecast.h"
 #include "tree/key.h"
 #include "tree/nodes.h"
 #include "tree/provenance.h"
 #include "tree/status.h"
+#include "tree/transaction/forecast.h"
 
 // The primitives on the tree, and what they answer. Each comment names the fields of Result that are set.
 namespace larch {

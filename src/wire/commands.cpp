@@ -7,8 +7,8 @@
 
 #include "base/overloaded.h"
 #include "base/parts.h"
-#include "tree/guesses.h"
 #include "tree/spans.h"
+#include "tree/transaction/guesses.h"
 
 namespace larch {
 namespace {

@@ -8,7 +8,7 @@
 
 #include "base/time.h"
 #include "tree/operations.h"
-#include "tree/read_list.h"
+#include "tree/transaction/read_list.h"
 #include "wire/read_spans.h"
 
 // What a session sends through the log. Each comment names the fields of Result that are set.

@@ -5,7 +5,7 @@
 #include "base/parts.h"
 #include "server/applier.h"
 #include "sim/describe.h"
-#include "tree/reach.h"
+#include "tree/transaction/reach.h"
 #include "wire/escrow.h"
 
 namespace larch::sim {

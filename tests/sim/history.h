@@ -6,7 +6,7 @@
 #include <memory>
 #include <set>
 
-#include "consensus/disk.h"
+#include "consensus/log/disk.h"
 #include "sim/model.h"
 #include "sim/timeline.h"
 #include "sim/watches/grant_watch.h"

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/check.h"
-#include "consensus/disk.h"
+#include "consensus/log/disk.h"
 
 namespace larch::sim {
 

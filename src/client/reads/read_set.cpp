@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <unordered_set>
 
-#include "tree/guesses.h"
+#include "tree/transaction/guesses.h"
 
 namespace larch::client {
 namespace {

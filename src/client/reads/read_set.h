@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "client/reads/dated_reads.h"
-#include "tree/reach.h"
+#include "tree/transaction/reach.h"
 #include "wire/session_messages.h"
 
 namespace larch::client {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "cache/lookup.h"
-#include "tree/guesses.h"
+#include "tree/transaction/guesses.h"
 
 namespace larch::client {
 namespace {

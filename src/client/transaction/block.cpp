@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/overloaded.h"
-#include "tree/guesses.h"
+#include "tree/transaction/guesses.h"
 
 namespace larch {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/overloaded.h"
 #include "client/transaction/bounds.h"
-#include "tree/reach.h"
+#include "tree/transaction/reach.h"
 
 namespace larch::client {
 namespace {

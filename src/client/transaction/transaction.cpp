@@ -6,7 +6,7 @@
 
 #include "base/check.h"
 #include "client/transaction/overlay.h"
-#include "tree/guesses.h"
+#include "tree/transaction/guesses.h"
 
 namespace larch {
 namespace {

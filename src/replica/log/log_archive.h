@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-#include "consensus/disk.h"
+#include "consensus/log/disk.h"
 #include "replica/fingerprint.h"
 #include "replica/log/dating.h"
 #include "storage/files/file.h"

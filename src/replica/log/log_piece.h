@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "consensus/disk.h"
+#include "consensus/log/disk.h"
 
 namespace larch::replica {
 

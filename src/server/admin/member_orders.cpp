@@ -2,7 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "consensus/layout.h"
+#include "consensus/members/layout.h"
 #include "wire/cluster_messages.h"
 
 namespace larch::server {

@@ -2,7 +2,7 @@
 
 #include "base/parts.h"
 #include "base/planted.h"
-#include "tree/reach.h"
+#include "tree/transaction/reach.h"
 
 namespace larch::server {
 

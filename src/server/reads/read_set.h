@@ -2,7 +2,7 @@
 
 #include <vector>
 
-#include "tree/reach.h"
+#include "tree/transaction/reach.h"
 #include "wire/session_messages.h"
 
 namespace larch::server {

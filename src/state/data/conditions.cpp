@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "tree/guesses.h"
+#include "tree/transaction/guesses.h"
 
 namespace larch::state {
 

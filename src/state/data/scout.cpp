@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/parts.h"
-#include "tree/guesses.h"
+#include "tree/transaction/guesses.h"
 
 namespace larch::state {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/parts.h"
 #include "state/data/scout.h"
-#include "tree/guesses.h"
+#include "tree/transaction/guesses.h"
 
 namespace larch::state {
 namespace {

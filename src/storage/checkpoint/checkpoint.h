@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "consensus/disk.h"
+#include "consensus/log/disk.h"
 #include "state/store.h"
 #include "storage/files/file.h"
 

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/threads/mutex.h"
-#include "consensus/disk.h"
+#include "consensus/log/disk.h"
 #include "storage/log/kept_log.h"
 #include "storage/log/witness_file.h"
 

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "consensus/disk.h"
+#include "consensus/log/disk.h"
 #include "storage/files/direct.h"
 
 // The bytes of the log's segments; docs/disk-format.md specifies them. Parsing throws Damaged.

@@ -3,7 +3,7 @@
 #include <optional>
 #include <string>
 
-#include "consensus/disk.h"
+#include "consensus/log/disk.h"
 #include "storage/files/file.h"
 #include "storage/log/outside_clocks.h"
 

@@ -3,7 +3,7 @@
 #include <list>
 #include <optional>
 
-#include "consensus/disk.h"
+#include "consensus/log/disk.h"
 #include "sim/timeline.h"
 
 namespace larch::sim {

@@ -4,8 +4,8 @@
 
 #include <random>
 
-#include "tree/guesses.h"
 #include "tree/map_reader.h"
+#include "tree/transaction/guesses.h"
 
 namespace larch::cache {
 namespace {

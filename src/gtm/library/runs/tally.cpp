@@ -8,7 +8,7 @@
 #include <cstdlib>
 #include <utility>
 
-#include "tree/guesses.h"
+#include "tree/transaction/guesses.h"
 #include "tree/zwr.h"
 
 namespace larch::gtm {

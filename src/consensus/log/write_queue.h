@@ -5,7 +5,7 @@
 #include <optional>
 
 #include "base/time.h"
-#include "consensus/disk.h"
+#include "consensus/log/disk.h"
 
 namespace larch::consensus {
 

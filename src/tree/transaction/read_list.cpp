@@ -1,4 +1,4 @@
-#include "tree/read_list.h"
+#include "tree/transaction/read_list.h"
 
 #include <xxhash.h>
 

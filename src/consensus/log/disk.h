@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "base/id.h"
-#include "consensus/membership.h"
-#include "consensus/roll.h"
+#include "consensus/members/membership.h"
+#include "consensus/members/roll.h"
 
 // What Raft keeps on disk, and what it asks of the disk.
 namespace larch::consensus {

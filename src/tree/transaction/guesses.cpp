@@ -1,4 +1,4 @@
-#include "tree/guesses.h"
+#include "tree/transaction/guesses.h"
 
 namespace larch {
 namespace {

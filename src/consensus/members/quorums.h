@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "consensus/membership.h"
+#include "consensus/members/membership.h"
 
 // Which members are enough for what. docs/replication.md gives the reasons.
 namespace larch::consensus {

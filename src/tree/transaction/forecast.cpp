@@ -1,4 +1,4 @@
-#include "tree/forecast.h"
+#include "tree/transaction/forecast.h"
 
 #include <algorithm>
 #include <charconv>

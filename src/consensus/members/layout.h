@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "consensus/membership.h"
+#include "consensus/members/membership.h"
 
 // Which arrangements of roles and sites make sense, and what each is good for. The words are for operators.
 namespace larch::consensus {

@@ -1,4 +1,4 @@
-#include "consensus/log.h"
+#include "consensus/log/log.h"
 
 #include <algorithm>
 

@@ -1,8 +1,8 @@
-#include "consensus/tally.h"
+#include "consensus/members/tally.h"
 
 #include <algorithm>
 
-#include "consensus/quorums.h"
+#include "consensus/members/quorums.h"
 
 namespace larch::consensus {
 

@@ -1,4 +1,4 @@
-#include "consensus/membership.h"
+#include "consensus/members/membership.h"
 
 #include "base/planted.h"
 

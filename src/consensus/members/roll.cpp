@@ -1,8 +1,8 @@
-#include "consensus/roll.h"
+#include "consensus/members/roll.h"
 
 #include <algorithm>
 
-#include "consensus/disk.h"
+#include "consensus/log/disk.h"
 
 namespace larch::consensus {
 

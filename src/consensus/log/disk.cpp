@@ -1,4 +1,4 @@
-#include "consensus/disk.h"
+#include "consensus/log/disk.h"
 
 #include <xxhash.h>
 

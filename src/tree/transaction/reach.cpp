@@ -1,7 +1,7 @@
-#include "tree/reach.h"
+#include "tree/transaction/reach.h"
 
-#include "tree/guesses.h"
 #include "tree/reader.h"
+#include "tree/transaction/guesses.h"
 
 namespace larch {
 

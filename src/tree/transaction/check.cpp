@@ -3,10 +3,10 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
-#include "tree/guesses.h"
 #include "tree/operations.h"
-#include "tree/read_list.h"
 #include "tree/subscript.h"
+#include "tree/transaction/guesses.h"
+#include "tree/transaction/read_list.h"
 
 namespace larch {
 namespace {

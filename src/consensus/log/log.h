@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "consensus/disk.h"
+#include "consensus/log/disk.h"
 
 namespace larch::consensus {
 

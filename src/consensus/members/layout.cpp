@@ -1,11 +1,11 @@
-#include "consensus/layout.h"
+#include "consensus/members/layout.h"
 
 #include <fmt/core.h>
 
 #include <set>
 #include <stdexcept>
 
-#include "consensus/quorums.h"
+#include "consensus/members/quorums.h"
 
 namespace larch::consensus {
 namespace {

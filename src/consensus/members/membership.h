@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/id.h"
-#include "consensus/epoch.h"
+#include "consensus/members/epoch.h"
 #include "consensus/place.h"
 
 // The one list of a cluster's servers, as the log holds it.

@@ -1,4 +1,4 @@
-#include "consensus/write_queue.h"
+#include "consensus/log/write_queue.h"
 
 #include <algorithm>
 #include <utility>

@@ -1,8 +1,8 @@
-#include "consensus/epoch.h"
+#include "consensus/members/epoch.h"
 
 #include <algorithm>
 
-#include "consensus/old_forcing.h"
+#include "consensus/members/old_forcing.h"
 
 namespace larch::consensus {
 

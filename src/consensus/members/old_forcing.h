@@ -1,6 +1,6 @@
 #pragma once
 
-#include "consensus/epoch.h"
+#include "consensus/members/epoch.h"
 
 namespace larch::consensus {
 
