@@ -91,7 +91,9 @@ void run_server(const config::Config& config, ServerId id) {
 
   const Options options{.wall_clock = admin::wall_time, .packet_budget = config.packet_budget};
   net::Loop loop({.spin = Spinner::kLong});
-  net::Network network(loop, {.tls = tls, .cores = std::max<size_t>(usable_cores(), 1)});
+  const bool is_restless = std::getenv("LARCH_NETWORK_DRILL") != nullptr;
+  net::Network network(
+      loop, {.tls = tls, .cores = std::max<size_t>(usable_cores(), 1), .is_restless = is_restless});
   DiskHost host(loop, network, folder, options, tls);
   consensus::Raft raft(id, {}, folder.take_recovered(), random_number(), folder.locked_at());
   Core core(raft, network, host, options, host.resumed());

@@ -26,6 +26,7 @@ struct NetworkOptions {
   // also the sockets, TLS and coding, whenever the loop would else be busy for `load_to_share` of its time.
   size_t cores = 0;
   double load_to_share = 0.7;
+  bool is_restless = false;  // For fault tests: that work moves to and fro, whatever the load.
   // A dialled Unix connection moves to shared memory, if the listener agrees. That saves system calls only
   // while a side is awake, so it is for loops that spin.
   bool offer_rings = false;

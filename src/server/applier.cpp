@@ -36,7 +36,7 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
     if (entry.membership) position_.membership = *entry.membership;
 
     state::Entry decoded = contents_of(entry);
-    short_terms_.on_entry(starts_term, decoded.elapsed);
+    short_terms_.on_entry(starts_term, decoded);
     if (!entry.payload.empty()) caches_clear_ = decoded.caches_clear;
     decoded.starts_term = starts_term;
     decoded.forced_at = forced_at;

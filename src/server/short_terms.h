@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/time.h"
+#include "state/entry.h"
 
 namespace larch::server {
 
@@ -10,12 +11,15 @@ inline constexpr Duration kTimeToFindLeader = 2s;
 // Notices when terms that some agents may never have reached have used up half a lease.
 class ShortTerms {
  public:
-  void on_entry(bool starts_term, Duration elapsed) {
+  void on_entry(bool starts_term, const state::Entry& entry) {
     if (starts_term) {
       in_a_row_ = this_term_ < kTimeToFindLeader ? in_a_row_ + this_term_ : Duration{};
       this_term_ = {};
     }
-    this_term_ += elapsed;
+    this_term_ += entry.elapsed;
+    if (!entry.inputs.empty() &&
+        std::get_if<state::LongTerm>(std::get_if<state::Note>(&entry.inputs.back().what)) != nullptr)
+      this_term_ = kTimeToFindLeader;
   }
   bool endanger_leases() const { return in_a_row_ >= kHalfALease; }
 

@@ -46,7 +46,7 @@ Notebook::Notebook(Ledger& ledger, const Rows& rows) : ledger_(ledger) {
 }
 
 void Notebook::apply(const Note& note) {
-  std::visit(Overloaded{[](const Stamp& /*stamp*/) {},
+  std::visit(Overloaded{[](const Stamp& /*stamp*/) {}, [](const LongTerm& /*term*/) {},
                         [this](const auto& change) {
                           const auto changed = std::make_shared<Standing>(*standing_);
                           this->apply(change, *changed);

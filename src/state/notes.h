@@ -66,7 +66,13 @@ struct RetireArchives {
 // An archive that has not reported for this long no longer follows.
 inline constexpr std::chrono::seconds kSilenceOfARetiredArchive{5};
 
-using Note = std::variant<Stamp, Act, Revoke, Members, Archived, ForgetArchives, RetireArchives>;
+// This term has lasted long enough for every agent to find its leader, though its cluster time doesn't show
+// it.
+struct LongTerm {
+  LARCH_FIELDS()
+};
+
+using Note = std::variant<Stamp, Act, Revoke, Members, Archived, ForgetArchives, RetireArchives, LongTerm>;
 
 // What the notes so far amount to, for a server's core.
 struct Standing {

@@ -161,6 +161,8 @@ class Server(NodeWithDisk):
                          folder, f"127.0.1.{number % 250 + 1}", folder / name / "data")
         self.id = number
         self.role, self.site = role, site  # As it joined.
+        if number % 2:  # The rig's load is too light to move a server's networking to other threads.
+            self.env["LARCH_NETWORK_DRILL"] = "1"
         self.witness, self._copy = folder / name / "witness", folder / name / "copy"
         self.disk_stops = 0
         self._is_disk_bad = False

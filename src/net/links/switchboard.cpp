@@ -213,8 +213,8 @@ void Switchboard::judge_load(Instant now) {
   for (const std::shared_ptr<Post>& post : posts_)
     count(post->carrier.time_worked(), post->work_before_period);
   strain_ += (busiest - strain_) * std::min(seconds / seconds_in(kPeriodAway), 1.0);
-  if (posts_for_servers_ > 0)
-    set_away(load >= options_.load_to_share * (is_away_ ? kShareOfLoadToReturn : 1));
+  const bool is_busy = load >= options_.load_to_share * (is_away_ ? kShareOfLoadToReturn : 1);
+  if (posts_for_servers_ > 0) set_away(options_.is_restless ? !is_away_ : is_busy);
 }
 
 void Switchboard::set_away(bool is_away) {

@@ -9,7 +9,7 @@
 namespace larch::server {
 namespace {
 
-constexpr size_t kMaxInputsBesideStamp = codec::kMaxElements - 1;
+constexpr size_t kMaxInputsBesideNotes = codec::kMaxElements - 2;
 // Times the usual number of uncommitted entries. Under a packet budget they travel in batches anyway.
 constexpr size_t kLongPipe = 16;
 // A client pings each second, and its agent may hold that for half a second.
@@ -48,7 +48,7 @@ InputNumber Proposer::add(Instant now, const state::Input& input, Haste haste) {
   entry_wanted_ |= haste == Haste::at_once || !has_room();
   if (haste != Haste::with_tick)
     entry_wanted_at_ = std::min(entry_wanted_at_, now + options_.longest_wait_for_company);
-  if (gathered_.encoded.size() >= options_.entry_bytes || gathered_.inputs == kMaxInputsBesideStamp) {
+  if (gathered_.encoded.size() >= options_.entry_bytes || gathered_.inputs == kMaxInputsBesideNotes) {
     full_batches_.push_back(std::exchange(gathered_, {}));
     gathered_.encoded.reserve(options_.entry_bytes + options_.entry_bytes / 4);
     entry_wanted_ = false;
@@ -92,11 +92,14 @@ void Proposer::propose(Instant now, const Batch& batch) {
       std::min(cluster_time_in(now - counted_until_), state::kMaxTick));
   counted_until_ = now;
 
-  // The stamp is no input of anyone's, so it takes no number.
+  const bool is_secretly_long = now >= found_by_ && !std::exchange(has_been_found_, true) &&
+                                proposed_.time + elapsed + options_.tick < kTimeToFindLeader;
+  // These notes are no input of anyone's, so they take no number.
   const std::optional<state::Stamp> stamp = clocks_.stamp_as_leader(raft_.membership());
-  std::string payload =
-      state::Entry::encode(elapsed, caches_clear_, batch.inputs + (stamp ? 1 : 0), batch.encoded);
+  std::string payload = state::Entry::encode(
+      elapsed, caches_clear_, batch.inputs + (stamp ? 1 : 0) + (is_secretly_long ? 1 : 0), batch.encoded);
   if (stamp) codec::Encoder(payload).put(state::Input{{}, state::Note{*stamp}});
+  if (is_secretly_long) codec::Encoder(payload).put(state::Input{{}, state::Note{state::LongTerm{}}});
   proposed_.index = raft_.propose(consensus::Payload(std::move(payload)));
   proposed_.inputs = proposed_.inputs + batch.inputs;
   proposed_.bytes += batch.encoded.size();

@@ -98,6 +98,7 @@ class Proposer {
   InputNumber last_cancel_;
   Instant counted_until_;
   const Instant found_by_;
+  bool has_been_found_ = false;
   bool after_short_terms_ = true;  // For all we know, until an entry of this term has applied.
   Instant renewals_due_ = Instant::min();
   Totals added_;

@@ -79,6 +79,29 @@ TEST_P(Leases, TermsTooShortForADistantAgentToRenewInExpireNobody) {
   EXPECT_EQ(call(open(1), lock_now(patient)).status, Status::lock_timeout);
 }
 
+// The term in which the first lease ends is long, though little cluster time passes in it.
+TEST_P(Leases, ATermThatHeldTimeBackEndsARunOfShortOnes) {
+  begin();
+  const auto end_term_after = [&](Duration length) {
+    ServerProcess& victim = leader();
+    run(length);
+    victim.kill();
+    victim.start();
+  };
+  Caller& first = open(0);
+  Caller& second = open(1);
+  ASSERT_TRUE(call(first, lock_now(patient)).ok());
+  ASSERT_TRUE(call(second, lock_now(Key::of("P", 2))).ok());
+  agent(0).kill();
+  run(3s);
+  agent(1).kill();
+  for (int term = 0; term < 20; ++term) end_term_after(700ms);
+  end_term_after(2800ms);
+  ASSERT_EQ(tally("sessions expired"), 1);
+  for (int term = 0; term < 7; ++term) end_term_after(700ms);
+  EXPECT_EQ(tally("sessions expired"), 2);
+}
+
 TEST_P(Leases, OneChangeOfLeaderJustBeforeALeaseEndsDoesNotPutThatOff) {
   begin();
   Caller& dead = open(0);
