@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Times a checkpoint, a mark and a rewind of an M process, and counts its memory. It needs no cluster."""
+"""Times a checkpoint and a rewind of an M process, and counts its memory. It needs no cluster."""
 
 import argparse
 import os
@@ -21,8 +21,8 @@ cost set size=$piece($zcmdline," "),changes=$piece($zcmdline," ",2),runs=$piece(
 act for i=1:1:changes set kept($random(changes*2)*100+1)=round
  quit
 time set i=$view("#start",0),start=$view("#took") do act
- set i=$view("#mark",0),mark=$view("#took") if '$view("#start",0) do act if $view("#back")
- set back=$view("#took"),i=$view("#drop") write start," ",mark," ",back,!
+ if '$view("#start",0) do act if $view("#back")
+ set back=$view("#took"),i=$view("#drop") write start," ",back,!
  quit
 '''
 
@@ -43,8 +43,8 @@ def measure(larch: Path, folder: str, shape: tuple[int, int], way: str) -> str:
         assert process.stdout
         rounds = []
         while (line := process.stdout.readline()) != "end\n":
-            start, mark, back = map(int, line.split())
-            rounds.append((start, mark, back))
+            start, back = map(int, line.split())
+            rounds.append((start, back))
         times = [rounds[0][0], *map(statistics.median, zip(*rounds))] if rounds else []
         return f"{megabytes(process.pid):8.1f}" + "".join(f"{time:12.0f}" for time in times)
 
@@ -53,7 +53,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--larch", type=Path, default=Path("build/larch"))
     larch = parser.parse_args().larch.resolve()
-    print(f"{'':22}{'MB':>8}{'first, µs':>12}{'checkpoint':>12}{'mark':>12}{'rewind':>12}")
+    print(f"{'':22}{'MB':>8}{'first, µs':>12}{'checkpoint':>12}{'rewind':>12}")
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "cost.m").write_text(PROGRAM)
         for name, shape in SHAPES.items():

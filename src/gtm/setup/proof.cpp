@@ -14,11 +14,6 @@ constexpr std::string_view kProgram = R"M(proof
  set *alias=kept,before=$$state
  for act=1:1 set line=$text(acts+act) quit:line=""  do try($piece(line,";",2),$piece(line,";",3))
  if $$^linked(2)'=4 do end("a routine was linked wrongly")
- if '$view("#start",0) do
- . set kept(1)=5,marked=$$state if '$view("#mark",1) do spoil hang 0
- . if $$state'=marked do end("a mark was not restored")
- . if $view("#back")
- if $$state'=before do end("the start was not restored after a mark")
  do end("ok")
 try(code,cause)
  if '$view("#start",1) do spoil set:cause="deadline" i=$view("#deadline",1000) xecute code do end("nothing stopped "_code)

@@ -82,7 +82,7 @@ def m(folder):
     return Engine(folder)
 
 
-# Each step is first done wrongly, and rewound from its end or from a random instant, some of it to a mark.
+# Each step is first done wrongly, and rewound from its end or from a random instant.
 WORKOUT = '''
  set drill=$ztrnlnm("larch_gtm_proof")'="",n=0
  if $zchset'="M",$zconvert("a","UTF-8","UTF-16")  ; Opening a converter is a barrier.
@@ -90,8 +90,8 @@ WORKOUT = '''
  . set r=round
  . if drill,$view("#start",9)<3 set r=$random(12)+1,i=$view("#deadline",2**$random(12)) do @step hang 0
  . do @step
- . if drill,$view("#mark",9)<5 set r=$random(12)+1,i=$view("#deadline",2**$random(12)) do @step hang 0
- . if drill,round#2,$view("#mark",0)=5,$view("#back")
+ . if drill,$view("#drop")<3 write "the step was cut short by ",$view("#told"),!
+ . if drill,$view("#start",9)<5 set r=$random(12)+1,i=$view("#deadline",2**$random(12)) do @step hang 0
  . if drill,$view("#drop")<5 write "the step was cut short by ",$view("#told"),!
  . write step," ",n," ",$$hash("a"),$ecode," ",$stack(-1),!
  quit

@@ -17,8 +17,8 @@ bool has_jumped = false;
 // A run may begin in a MERGE.
 class KeptMerging final : public rewind::State {
  public:
-  void save(rewind::Point /*point*/) override { copy(merging, saved_); }
-  void restore(rewind::Point /*point*/) override { copy(saved_, merging); }
+  void save() override { copy(merging, saved_); }
+  void restore() override { copy(saved_, merging); }
 
  private:
   static void copy(const std::optional<Merging>& from, std::optional<Merging>& to) {

@@ -315,7 +315,7 @@ bool lock_repeats_a_name_over(size_t most) { return running.names.repeats_one_ov
 bool is_unlock_before_lock() { return restart_point != 0; }
 
 Instant lock_deadline() {
-  const bool has_timer = !interpreter->engine().is_yottadb() && !rewind::has(rewind::Point::start);
+  const bool has_timer = !interpreter->engine().is_yottadb() && !rewind::has_checkpoint();
   return has_timer || running.timeout == nullptr ? running.api_deadline : deadline();
 }
 

@@ -23,8 +23,8 @@ void (*on_change)() = nullptr;
 
 class Applier final : public State {
  public:
-  void save(Point /*point*/) override {}
-  void restore(Point /*point*/) override {}
+  void save() override {}
+  void restore() override {}
   void drop() override {
     if (!change) return;
     const Duration left =
@@ -44,7 +44,7 @@ Applier applier;
 bool defer(bool is_plain, Duration left, std::optional<timer_t> timer) {
   if (!is_plain) barrier("alarm");
   const SignalsPostponed postponed;
-  if (!has(Point::start) || planted(Bug::rewind_keeps_alarm)) return false;
+  if (!has_checkpoint() || planted(Bug::rewind_keeps_alarm)) return false;
   change = {left > 0s ? BootClock::now() + left : kNever, timer};
   on_change();
   return true;

@@ -66,10 +66,8 @@ class Pending final : public State {
     if (count_ < freed_.size()) freed_[count_++] = {part, start, size};
   }
 
-  void save(Point point) override {
-    if (point == Point::start) size_at_start_ = image->size();
-  }
-  void restore(Point /*point*/) override {}
+  void save() override { size_at_start_ = image->size(); }
+  void restore() override {}
   void drop() override {
     size_at_start_.reset();
     for (const auto [part, start, size] : std::span(freed_).first(std::exchange(count_, 0))) {
@@ -97,7 +95,7 @@ Pending pending;
 }
 
 uint8_t* take(Image::Part part, size_t size) {
-  if (has(Point::start)) probe_stack();
+  if (has_checkpoint()) probe_stack();
   const SignalsPostponed postponed;
   if (on_first_use != nullptr) std::exchange(on_first_use, nullptr)();
   Arena& arena = books->of(part);
@@ -115,7 +113,7 @@ uint8_t* take(Image::Part part, size_t size) {
 }
 
 void give_back(Image::Part part, void* block, size_t size) {
-  if (has(Point::start)) probe_stack();
+  if (has_checkpoint()) probe_stack();
   const SignalsPostponed postponed;
   const size_t start = static_cast<uint8_t*>(block) - image->room(part).data();
   books->of(part).give_back(start, size);

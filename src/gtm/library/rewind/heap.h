@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gtm/library/engine/engine.h"
 #include "gtm/library/rewind/image.h"
 
 namespace larch::gtm::rewind {

@@ -167,13 +167,8 @@ void Image::find_warm_pages() {
   }
 }
 
-void Image::save(Point point) {
-  if (expected_) (*expected_)[static_cast<size_t>(point)] = contents();
-  point == Point::start ? save_start() : save_mark();
-  LARCH_CHECK(!expected_ || contents() == (*expected_)[static_cast<size_t>(point)]);
-}
-
-void Image::save_start() {
+void Image::save() {
+  if (expected_) expected_ = contents();
   if (!outwait_children()) move_to_new_file();
   find_warm_pages();
   size_t warm = 0;
@@ -192,6 +187,7 @@ void Image::save_start() {
     cool(region, is_cheap ? 1 : warm <= kTooManyPages ? kWarmest - 1 : kWarmest);
     if (region.saved.size() < region.usable) add_to_file(region);
   }
+  LARCH_CHECK(!expected_ || contents() == expected_);
 }
 
 void Image::cool(Region& region, uint8_t up_to) {
@@ -203,38 +199,17 @@ void Image::cool(Region& region, uint8_t up_to) {
   });
 }
 
-void Image::save_mark() {
-  find_warm_pages();
-  mark_.clear();
-  for (Region& region : regions_) {
-    for_each_warm(region.warmth, [&](size_t page) {
-      uint8_t* now = &region.room[page * kPage];
-      if (std::memcmp(now, &region.saved[page * kPage], kPage) != 0) mark_.emplace_back(now);
-    });
-    for (size_t at = region.saved.size(); at < region.usable; at += kPage)
-      mark_.emplace_back(&region.room[at]);
-    region.usable_at_mark = region.usable;
-  }
-}
-
-void Image::restore(Point point) {
+void Image::restore() {
   find_warm_pages();
   for (Region& region : regions_) {
     for_each_warm(region.warmth, [&](size_t page) {
       std::memcpy(&region.room[page * kPage], &region.saved[page * kPage], kPage);
     });
-    const size_t usable = point == Point::start ? region.saved.size() : region.usable_at_mark;
+    const size_t usable = region.saved.size();
     if (usable < region.usable) reserve(&region.room[usable], region.usable - usable);
     region.usable = usable;
   }
-  if (point == Point::start) mark_.clear();
-  for (const MarkedPage& page : mark_) std::memcpy(page.address, page.bytes.data(), kPage);
-  LARCH_CHECK(!expected_ || contents() == (*expected_)[static_cast<size_t>(point)]);
-}
-
-void Image::drop() {
-  mark_.clear();
-  if (mark_.capacity() > kManyPages) mark_.shrink_to_fit();
+  LARCH_CHECK(!expected_ || contents() == expected_);
 }
 
 std::vector<uint8_t> Image::contents() const {

@@ -1,21 +1,19 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <optional>
 #include <vector>
 
 #include "gtm/library/rewind/pages.h"
-#include "gtm/library/rewind/rewind.h"
 #include "net/descriptor.h"
 
 namespace larch::gtm::rewind {
 
 // All the memory that the engine writes, but for its stack.
 //
-// The start is kept in a file in memory, of which the image is a private mapping. So a page exists twice only
-// while it is *warm*: it has been written, and the kernel has made a copy. Saving and restoring touch only
-// those. A warm page can be written with no fault, so it is cooled only once it has stopped changing.
+// The checkpoint is kept in a file in memory, of which the image is a private mapping. So a page exists twice
+// only while it is *warm*: it has been written, and the kernel has made a copy. Saving and restoring touch
+// only those. A warm page can be written with no fault, so it is cooled only once it has stopped changing.
 // Memory that has never been saved is ordinary memory. Everything may throw std::system_error.
 class Image {
  public:
@@ -27,13 +25,12 @@ class Image {
   // Makes that much usable, from the start of its room. Returns false if there is no memory.
   bool extend(Part part, size_t size);
   size_t size() const;
-  // Gives pages back to the system. Not between save() and drop().
+  // Gives pages back to the system. Not while there is a checkpoint.
   void release(Memory unused);
 
   void open();  // Before the first save.
-  void save(Point point);
-  void restore(Point point);
-  void drop();
+  void save();
+  void restore();
 
   // A child sees the file through each page that is not warm, so the file must not change while it lives.
   void before_fork();
@@ -45,15 +42,8 @@ class Image {
     int protection = 0;
     size_t offset = 0;  // In the file.
     size_t usable = 0;
-    size_t usable_at_mark = 0;
     Memory saved;                 // A shared mapping of as much as is in the file.
     std::vector<uint8_t> warmth;  // For each of those pages, or 0 if it is not warm.
-  };
-  struct MarkedPage {
-    explicit MarkedPage(uint8_t* page) : address(page) { std::copy_n(page, kPage, bytes.data()); }
-
-    uint8_t* address;
-    std::array<uint8_t, kPage> bytes;
   };
 
   bool has_file_to_itself();
@@ -61,8 +51,6 @@ class Image {
   void move_to_new_file();
   void add_to_file(Region& region);
   void find_warm_pages();
-  void save_start();
-  void save_mark();
   void cool(Region& region, uint8_t up_to);
   std::vector<uint8_t> contents() const;
 
@@ -70,11 +58,10 @@ class Image {
   net::Descriptor file_;
   std::unique_ptr<WrittenPages> written_;
   std::optional<long> faults_when_listed_;
-  std::vector<MarkedPage> mark_;  // Those that differed from the start.
   enum class Sharing : uint8_t { none, until_unlocked, for_good } sharing_ = Sharing::none;
   void* childs_lock_ = nullptr;
-  // With $larch_gtm_check_image, a plain copy at each point.
-  std::optional<std::array<std::vector<uint8_t>, 2>> expected_;
+  // With $larch_gtm_check_image, a plain copy.
+  std::optional<std::vector<uint8_t>> expected_;
 };
 
 }  // namespace larch::gtm::rewind

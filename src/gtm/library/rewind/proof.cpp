@@ -2,7 +2,7 @@
 // takes the checkpoints itself, by $VIEW with these keywords:
 //
 // - "#start", N: takes the start. The owner goes back the next N times that it is told anything, then drops.
-// - "#mark", N: the same for a mark. Both give the number of rewinds since the start.
+//   It gives the number of rewinds since the start.
 // - "#back": goes back to the start.
 // - "#drop".
 // - "#deadline", MICROSECONDS.
@@ -28,18 +28,16 @@ class Prover final : public Owner {
     if (keyword == "#told") return told_;
     if (keyword == "#took") return answer_ = std::to_string(took_ / 1us);
     began_ = BootClock::now();
-    if (keyword != "#start" && !has(Point::start)) return "-1";
-    if (keyword == "#back") undo(Point::start);
+    if (keyword != "#start" && !has_checkpoint()) return "-1";
+    if (keyword == "#back") undo();
     if (keyword == "#deadline") set_deadline(BootClock::now() + number * 1us);
     if (keyword == "#drop" || keyword == "#start") drop();
     if (keyword == "#start") {
       if (!why_impossible().empty()) return why_impossible();
       told_.clear();
       rewinds_ = 0;
-    }
-    if (keyword == "#start" || keyword == "#mark") {
       doomed_ = number;
-      (void)checkpoint(keyword == "#start" ? Point::start : Point::mark);
+      (void)checkpoint();
       took_ = BootClock::now() - began_;
     }
     return answer_ = std::to_string(rewinds_);
@@ -48,7 +46,7 @@ class Prover final : public Owner {
  private:
   void must_settle(Cause /*cause*/, std::string_view what) override {
     note(what);
-    if (doomed_-- > 0) undo(has(Point::mark) ? Point::mark : Point::start);
+    if (doomed_-- > 0) undo();
     drop();
   }
   void before_clock() override {
@@ -56,9 +54,9 @@ class Prover final : public Owner {
   }
 
   void note(std::string_view what) { told_.append(told_.empty() ? "" : " ").append(what); }
-  [[noreturn]] void undo(Point point) {
+  [[noreturn]] void undo() {
     ++rewinds_;
-    go_back(point);
+    go_back();
   }
 
   Instant began_;

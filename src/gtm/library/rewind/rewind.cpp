@@ -4,6 +4,7 @@
 #include <pthread.h>
 #include <ucontext.h>
 
+#include <array>
 #include <atomic>
 #include <csignal>
 #include <cstring>
@@ -35,21 +36,18 @@ struct Checkpoint {
 };
 
 // The engine runs on after static objects have been destroyed.
-std::array<Checkpoint, 2>& checkpoints = *new std::array<Checkpoint, 2>;
+Checkpoint& saved = *new Checkpoint;
 const Interpreter* interpreter = nullptr;
 Image* image = nullptr;
 Owner* owner = nullptr;
 std::string_view forbidden = "runs are switched off";
 bool is_open = false;
 volatile bool has_gone_back = false;
-Point destination = Point::start;
 
 std::vector<State*>& states() {
   static auto& all = *new std::vector<State*>;
   return all;
 }
-
-Checkpoint& at(Point point) { return checkpoints[static_cast<size_t>(point)]; }
 
 uint8_t* stack_end() { return static_cast<uint8_t*>(__libc_stack_end); }
 
@@ -75,7 +73,6 @@ void or_exit(const auto& work) try { work(); } catch (const std::exception& erro
 }
 
 void restore_stack() {
-  const Checkpoint& saved = at(destination);
   std::memcpy(stack_end() - saved.stack.size(), saved.stack.data(), saved.stack.size());
   ::setcontext(&saved.registers);
 }
@@ -104,7 +101,7 @@ void prepare(const Interpreter& this_interpreter, const Settings& settings, bool
     engine.before(name, [name](Call&) { barrier(name); });
   // What a handler has interrupted may be past its barrier.
   after_each_handler([](int /*signal*/) {
-    if (has(Point::start)) barrier("handler");
+    if (has_checkpoint()) barrier("handler");
   });
   ::pthread_atfork([] { image->before_fork(); }, [] { image->after_fork(false); },
                    [] {
@@ -123,7 +120,7 @@ bool is_prepared() { return image != nullptr; }
 void set_owner(Owner& new_owner) { owner = &new_owner; }
 
 void keep(State& state) {
-  LARCH_CHECK(!has(Point::start));
+  LARCH_CHECK(!has_checkpoint());
   states().push_back(&state);
 }
 
@@ -141,38 +138,35 @@ std::string_view why_impossible() {
   return find_rival(interpreter->engine());
 }
 
-bool has(Point point) { return at(point).exists.load(std::memory_order_relaxed); }
+bool has_checkpoint() { return saved.exists.load(std::memory_order_relaxed); }
 
-[[gnu::noinline]] bool checkpoint(Point point) {
+[[gnu::noinline]] bool checkpoint() {
   LARCH_CHECK(are_signals_postponed() && owner != nullptr && why_impossible().empty());
-  LARCH_CHECK(has(Point::start) == (point == Point::mark));
-  Checkpoint& saved = at(point);
+  LARCH_CHECK(!has_checkpoint());
   saved.error_number = errno;
   has_gone_back = false;
   // The stack is copied below, so nothing that is used after a rewind may change in between.
   ::getcontext(&saved.registers);
   if (has_gone_back) {
-    errno = at(destination).error_number;
+    errno = saved.error_number;
     return true;
   }
   or_exit([&] {
     saved.stack.assign(reinterpret_cast<uint8_t*>(saved.registers.uc_mcontext.gregs[REG_RSP]), stack_end());
-    image->save(point);
+    image->save();
     saved.exists = true;
-    for (State* state : states()) state->save(point);
+    for (State* state : states()) state->save();
   });
   errno = saved.error_number;
   return false;
 }
 
-void go_back(Point point) {
-  LARCH_CHECK(are_signals_postponed() && has(point));
-  if (point == Point::start) at(Point::mark).exists = false;
+void go_back() {
+  LARCH_CHECK(are_signals_postponed() && has_checkpoint());
   or_exit([&] {
-    image->restore(point);
-    for (State* state : states()) state->restore(point);
+    image->restore();
+    for (State* state : states()) state->restore();
   });
-  destination = point;
   has_gone_back = true;
 
   // The stack can't be written over while it is in use.
@@ -188,36 +182,35 @@ void go_back(Point point) {
 
 void drop() {
   LARCH_CHECK(are_signals_postponed());
-  if (!has(Point::start)) return;
-  for (Checkpoint& each : checkpoints) each.exists = false;
+  if (!has_checkpoint()) return;
+  saved.exists = false;
   or_exit([] {
-    image->drop();
     for (State* state : states()) state->drop();
   });
 }
 
 void settle(Cause cause, std::string_view what) {
   const SignalsPostponed postponed;
-  if (!has(Point::start)) return;
+  if (!has_checkpoint()) return;
   owner->must_settle(cause, what);
-  LARCH_CHECK(!has(Point::start) || cause == Cause::signal || cause == Cause::deadline);
+  LARCH_CHECK(!has_checkpoint() || cause == Cause::signal || cause == Cause::deadline);
 }
 
 void barrier(std::string_view what) {
   if (owner == nullptr) return;
   // A handler that was waiting may take another checkpoint.
-  while (has(Point::start)) settle(Cause::barrier, what);
+  while (has_checkpoint()) settle(Cause::barrier, what);
   owner->after_barrier();
 }
 
 void before_clock() {
   const SignalsPostponed postponed;
-  if (has(Point::start) && !planted(Bug::rewind_hides_clock)) owner->before_clock();
+  if (has_checkpoint() && !planted(Bug::rewind_hides_clock)) owner->before_clock();
 }
 
 void before_routines() {
   const SignalsPostponed postponed;
-  if (has(Point::start)) owner->before_routines();
+  if (has_checkpoint()) owner->before_routines();
 }
 
 }  // namespace larch::gtm::rewind

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <optional>
 #include <string_view>
 
@@ -12,14 +11,11 @@
 // Only the engine's thread may call these, and all but the questions need signals postponed.
 namespace larch::gtm::rewind {
 
-// The two checkpoints that there can be. A mark comes after the start.
-enum class Point : uint8_t { start, mark };
-
 enum class Cause : uint8_t {
   // For these the owner must call drop() or go_back().
   barrier,  // The engine is about to do what can't be undone: input, output, a wait, a call-out, the exit.
   fault,    // It has crashed. After drop() its own handler runs. Going back is wiser, whatever was guessed.
-  memory,   // It has taken much memory since the start.
+  memory,   // It has taken much memory since the checkpoint.
   // For these it may also do neither.
   signal,    // A handler is waiting to run. If the checkpoint stays, the owner is asked again soon.
   deadline,  // See set_deadline(). It is told once.
@@ -56,16 +52,14 @@ void set_owner(Owner& owner);
 // The first call opens a few descriptors.
 std::string_view why_impossible();
 
-bool has(Point point);
+bool has_checkpoint();
 
-// Returns false, and then true again after each go_back() to that point, with errno and the postponing of
-// signals as they were. The start needs there to be no checkpoint. A mark needs a start, and replaces any
-// mark. The whole C stack is restored but not the library's heap, so no caller's frame may own memory: it
-// would free that once for each return.
-[[nodiscard]] bool checkpoint(Point point);
-// The checkpoint stays, but going back to the start forgets the mark. Callers' destructors don't run.
-// The deadline is cleared.
-[[noreturn]] void go_back(Point point);
+// Returns false, and then true again after each go_back(), with errno and the postponing of signals as they
+// were. There must be no checkpoint yet. The whole C stack is restored but not the library's heap, so no
+// caller's frame may own memory: it would free that once for each return.
+[[nodiscard]] bool checkpoint();
+// The checkpoint stays, and the deadline is cleared. Callers' destructors don't run.
+[[noreturn]] void go_back();
 // Makes everything final, and clears the deadline. Waiting handlers run once signals are no longer postponed.
 void drop();
 // For what the library itself is about to do. It needs no postponing.
@@ -83,8 +77,8 @@ void safe_point();
 // State of the library's that mirrors the engine's, and so must go back with it.
 class State {
  public:
-  virtual void save(Point point) = 0;
-  virtual void restore(Point point) = 0;  // There may be several for one save().
+  virtual void save() = 0;
+  virtual void restore() = 0;  // There may be several for one save().
   virtual void drop() {}
 
  protected:
@@ -97,14 +91,14 @@ void keep(State& state);
 template <class... T>
 void keep_values(T&... variables) {
   const auto keep_one = []<class V>(V& variable) {
-    struct Copies final : State {
-      explicit Copies(V& of) : variable(of) {}
-      void save(Point point) override { copies[static_cast<size_t>(point)].emplace(variable); }
-      void restore(Point point) override { variable = *copies[static_cast<size_t>(point)]; }
+    struct Copy final : State {
+      explicit Copy(V& of) : variable(of) {}
+      void save() override { copy.emplace(variable); }
+      void restore() override { variable = *copy; }
       V& variable;
-      std::array<std::optional<std::remove_volatile_t<V>>, 2> copies;
+      std::optional<std::remove_volatile_t<V>> copy;
     };
-    keep(*new Copies(variable));
+    keep(*new Copy(variable));
   };
   (keep_one(variables), ...);
 }

@@ -24,30 +24,23 @@ struct File {
 
 class OpenFiles final : public State {
  public:
-  // It was opened since the last checkpoint, so no rewind can leave its position wrong.
-  bool is_new(File file) const {
-    return std::find(open_.begin() + at_mark_, open_.end(), file) != open_.end();
-  }
+  // It was opened since the checkpoint, so no rewind can leave its position wrong.
+  bool is_new(File file) const { return std::ranges::find(open_, file) != open_.end(); }
   void add(File file) { open_.push_back(file); }
   void remove(File file) { std::erase(open_, file); }
 
-  void save(Point /*point*/) override { at_mark_ = open_.size(); }
-  void restore(Point point) override {
-    if (point == Point::start) at_mark_ = 0;
-    for (; open_.size() > at_mark_; open_.pop_back()) {
+  void save() override {}
+  void restore() override {
+    for (; !open_.empty(); open_.pop_back()) {
       const File& file = open_.back();
       if (planted(Bug::rewind_leaks_file)) continue;
       (void)(file.stream != nullptr ? std::fclose(file.stream) : ::close(file.descriptor));
     }
   }
-  void drop() override {
-    open_.clear();
-    at_mark_ = 0;
-  }
+  void drop() override { open_.clear(); }
 
  private:
   std::vector<File> open_;
-  size_t at_mark_ = 0;
 };
 OpenFiles& files = *new OpenFiles;
 
@@ -63,7 +56,7 @@ File open_and_note(const auto& open) {
     const SignalsPostponed postponed;
     file = open();
     error = errno;
-    if (file != File{} && has(Point::start)) files.add(file);
+    if (file != File{} && has_checkpoint()) files.add(file);
   }
   errno = error;
   return file;
@@ -92,7 +85,7 @@ int close_stream(FILE* stream) {
 
 Hook barrier_unless(std::string_view import, bool (*passes)(Call&), auto* replacement) {
   return [=](Call& call) {
-    if (!passes(call) || !has(Point::start)) return barrier(import);
+    if (!passes(call) || !has_checkpoint()) return barrier(import);
     before_routines();
     if (replacement != nullptr) call.target = reinterpret_cast<void*>(replacement);
   };

@@ -25,10 +25,10 @@ bool is_opening_database = false;
 
 class Guard final : public State {
  public:
-  void save(Point point) override {
-    if (point == Point::start && !planted(Bug::rewind_shares_stores)) allow_all_but(PROT_WRITE);
+  void save() override {
+    if (!planted(Bug::rewind_shares_stores)) allow_all_but(PROT_WRITE);
   }
-  void restore(Point /*point*/) override {}
+  void restore() override {}
   void drop() override { allow_all_but(PROT_NONE); }
 
  private:

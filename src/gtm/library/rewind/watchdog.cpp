@@ -99,7 +99,7 @@ bool is_safe(const void* context) {
 }
 
 void on_interruption(void* context) {
-  if (!has(Point::start)) return;
+  if (!has_checkpoint()) return;
   if (::gettid() != thread)
     return void(::tgkill(::getpid(), thread, kBark));  // A call-out may have left one.
   const bool is_in_library = are_signals_postponed();
@@ -139,8 +139,7 @@ void handle(int signal, void (*handler)(int, siginfo_t*, void*), int flags, Acti
 
 class Watchdog final : public State {
  public:
-  void save(Point point) override {
-    if (point == Point::mark) return;
+  void save() override {
     retry_in_library = kRetryInLibrary;
     handle(kBark, on_bark, SA_RESTART, nullptr);  // A call-out may have reset it.
     for (size_t index = 0; index < kFaults.size(); ++index)
@@ -150,7 +149,7 @@ class Watchdog final : public State {
     if (waiting_signal() != 0) look_again(kRetryInLibrary);
   }
 
-  void restore(Point /*point*/) override {
+  void restore() override {
     deadline = kNever;
     bark_in_time();
     if (waiting_signal() != 0) look_again(kRetryInLibrary);
@@ -218,12 +217,12 @@ bool is_watchdog_blocked() {
 }
 
 void set_deadline(Instant when) {
-  if (!has(Point::start)) return;
+  if (!has_checkpoint()) return;
   deadline = when;
   bark_in_time();
 }
 
-bool has_waiting_signal() { return has(Point::start) && waiting_signal() != 0; }
+bool has_waiting_signal() { return has_checkpoint() && waiting_signal() != 0; }
 
 void safe_point() {
   if (!has_news.load(std::memory_order_relaxed)) return;

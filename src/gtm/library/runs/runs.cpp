@@ -43,7 +43,7 @@ void get_special(int variable, Value* value) {
 
 Result Runs::Source::read(const Read& read) {
   const Tally::Wait wait(runs.tally_, &read);
-  if (!rewind::has(rewind::Point::start)) return process.read(read);
+  if (!rewind::has_checkpoint()) return process.read(read);
   const Instant began = BootClock::now();
   Result answer = process.read(read, in_outage(process));
   const Duration took = BootClock::now() - began;
@@ -126,7 +126,7 @@ void Runs::check_failure() {
 }
 
 void Runs::pay() {
-  if (owed_ != Owed::run && owed_ != Owed::guard) rewind::go_back(rewind::Point::start);
+  if (owed_ != Owed::run && owed_ != Owed::guard) rewind::go_back();
   begin(std::exchange(owed_, Owed::nothing) == Owed::run ? Mode::trying : Mode::guarding);
 }
 
@@ -135,7 +135,7 @@ void Runs::begin(Mode mode) {
   mode_ = mode;
   cut_before_ = 0;
   tally_.begin_try();
-  if (rewind::checkpoint(rewind::Point::start)) {
+  if (rewind::checkpoint()) {
     resume(std::exchange(owed_, Owed::nothing));
   } else if (is_open()) {
     drill_.begin_run();

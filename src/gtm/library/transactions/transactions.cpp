@@ -26,12 +26,12 @@ int get_needed_value(Value* value) {
 
 }  // namespace
 
-void Transactions::save(rewind::Point /*point*/) {
+void Transactions::save() {
   locks_at_checkpoint_ = locks_;
   scratch_at_checkpoint_ = scratch_.nodes().mark();
 }
 
-void Transactions::restore(rewind::Point /*point*/) {
+void Transactions::restore() {
   levels_.clear();
   locks_ = locks_at_checkpoint_;
   scratch_.nodes().undo_to(scratch_at_checkpoint_);

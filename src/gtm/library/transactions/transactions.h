@@ -66,8 +66,8 @@ class Transactions final : rewind::State {
   };
 
   // No checkpoint is taken in a transaction.
-  void save(rewind::Point point) override;
-  void restore(rewind::Point point) override;
+  void save() override;
+  void restore() override;
   void drop() override;
 
   bool is_awaited() const { return is_open() && !runs_.is_open(); }
