@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "agent/feed_relay.h"
 #include "base/log.h"
 #include "base/overloaded.h"
 #include "base/pause_watch.h"
@@ -82,6 +83,8 @@ void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role pe
 void Core::on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) {
   if (const auto client = clients_.find(connection); client != clients_.end()) {
     on_client_message(now, client->second, message);
+  } else if (auto* page = std::get_if<wire::ChangesPage>(&message)) {
+    pass_on_page(transport_, std::move(*page));
   } else {
     if (!std::holds_alternative<wire::Receipt>(message) && !std::holds_alternative<wire::Directory>(message))
       heard_at_ = now;
@@ -297,6 +300,8 @@ void Core::on_client_message(Instant now, Client& client, wire::Message& message
     for (wire::RunCount& count : runs->counts) counters_.runs.add(std::move(count));
     return;
   }
+  if (auto* wish = std::get_if<wire::WantChanges>(&message))
+    return pass_on_wish(transport_, uplink_.servers(), connection_of(client.route), std::move(*wish));
   if (std::holds_alternative<wire::Resend>(message)) {
     if (client.resends_unechoed > 0) --client.resends_unechoed;
     return;

@@ -110,6 +110,8 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
     }
   } else if (peer == wire::Role::agent && is_one_of<wire::Deposit>(message)) {
     keeper_.on_deposit(connection, std::get<wire::Deposit>(std::move(message)));
+  } else if (peer == wire::Role::agent && is_one_of<wire::WantChanges>(message)) {
+    serve_changes(connection, std::get<wire::WantChanges>(message));
   } else if (peer == wire::Role::agent && is_one_of<wire::Alive>(message)) {
     transport_.send(connection, message);
   } else if (peer == wire::Role::server && !is_one_of<wire::RaftFrame, wire::PeerHello>(message) &&
@@ -123,6 +125,13 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
   } else {
     turn_away(now, connection, "the role in this certificate does not permit that");
   }
+}
+
+void Core::serve_changes(wire::ConnectionId connection, const wire::WantChanges& wish) {
+  // It may else have a history that the cluster has left.
+  if (!raft_.verified() || raft_.is_arbiter())
+    return transport_.send(connection, refusal_of(wish, Status::retry, "it has not yet caught up"));
+  host_.read_changes(connection, wish);
 }
 
 void Core::from_server(Instant now, wire::ConnectionId connection, wire::Message&& message) {

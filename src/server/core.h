@@ -50,6 +50,7 @@ class Core final : public wire::Endpoint {
 
  private:
   void dispatch(Instant now, wire::ConnectionId connection, wire::Role peer, wire::Message&& message);
+  void serve_changes(wire::ConnectionId connection, const wire::WantChanges& wish);
   void from_server(Instant now, wire::ConnectionId connection, wire::Message&& message);
   void on_raft_frame(Instant now, wire::ConnectionId connection, const wire::RaftFrame& frame);
   void on_unreachable(Instant now, wire::ConnectionId connection, const wire::Unreachable& complaint);

@@ -37,6 +37,8 @@ class Host {
   virtual void fetch_snapshot(const consensus::FetchSnapshot& fetch) = 0;
   // A verb that needs the state machine or the store. The host sends the AdminReply itself.
   virtual void run_admin(wire::ConnectionId connection, wire::AdminCall call) = 0;
+  // The host sends the ChangesPage itself.
+  virtual void read_changes(wire::ConnectionId /*connection*/, const wire::WantChanges& /*wish*/) {}
   // Nobody waits for those replies any more.
   virtual void abandon_admin(wire::ConnectionId /*connection*/) {}
   // In order, and durable before a later run_admin gives anything away. Nothing follows.

@@ -49,6 +49,7 @@ std::optional<Lane> lane_of(const Message& message) {
           [](const Directory& /*directory*/) -> Found { return Lane{Kind::renewals}; },
           [](const RaftFrame& frame) -> Found { return Lane{frame.in_log_order ? Kind::log : Kind::common}; },
           [](const Relayed& relayed) -> Found { return lane_in_relay(relayed); },
+          [](const ChangesPage& /*page*/) -> Found { return Lane{Kind::feed}; },
           [](const Goodbye& /*goodbye*/) { return Found(); },
           [](const auto& /*other*/) -> Found { return Lane{}; }},
       message);

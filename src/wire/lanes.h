@@ -16,6 +16,7 @@ struct Lane {
     log,
     channel,        // One relayed attachment,
     channel_calls,  // but for its sessions' calls.
+    feed,
   };
 
   Kind kind = Kind::common;

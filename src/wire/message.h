@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "wire/cluster_messages.h"
+#include "wire/feed_messages.h"
 #include "wire/run_counts.h"
 #include "wire/session_messages.h"
 #include "wire/turn_messages.h"
@@ -27,7 +28,7 @@ using Message =
                  Attach, Attached, Detached, Heartbeat, HeartbeatReply, Recall, Recalled, Release, PeerHello,
                  RaftFrame, Relayed, AdminCall, AdminReply, WantCopies, Copy, CopyHits, Reroute, Draft,
                  Verdict, Escrow, Escrowed, Deposit, Receipt, Bringing, Brought, TurnReport, Soon, Alive,
-                 RevokedServers, Unreachable, Greeting, RunCounts, Unknown>;
+                 RevokedServers, Unreachable, Greeting, RunCounts, WantChanges, ChangesPage, Unknown>;
 
 // The memory that it takes, roughly.
 size_t weight_of(const Reads& reads);

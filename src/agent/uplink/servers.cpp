@@ -17,6 +17,7 @@ constexpr int kLeaderlessHaste = 4;
 constexpr Duration kSpareDialPeriod = 200ms;
 constexpr size_t kMostSpares = 8;
 constexpr Duration kDirectoryPatience = 10s;
+constexpr Duration kAnotherSite = 10ms;   // Of round trip. A smaller difference may be noise.
 constexpr Duration kAstrayPatience = 2s;  // Well beyond an election.
 
 }  // namespace
@@ -155,6 +156,24 @@ wire::ConnectionId Servers::connection_to(uint64_t start) const {
     if (link.directory && link.directory->start == start) return link.connection;
   }
   return {};
+}
+
+wire::ConnectionId Servers::connection_to(ServerId server) const {
+  for (const Link& link : links_) {
+    if (link.directory && link.directory->self == server) return link.connection;
+  }
+  return {};
+}
+
+std::vector<ServerId> Servers::for_readers() const {
+  const wire::Directory* newest = newest_directory();
+  std::vector<ServerId> ids;
+  for (const wire::ServerAddress& member : members_) ids.push_back(member.id);
+  std::ranges::stable_sort(ids, {}, [&](ServerId id) {
+    const std::optional<Duration> trip = transport_.dial_trip(connection_to(id));
+    return std::pair(trip ? *trip / kAnotherSite : INT64_MAX, newest != nullptr && newest->leader == id);
+  });
+  return ids;
 }
 
 Servers::Link* Servers::find(wire::ConnectionId connection) {

@@ -45,6 +45,9 @@ class Servers {
   void take_turn() { ++turn_; }
   // None, unless that very start of a server has answered on it.
   wire::ConnectionId connection_to(uint64_t start) const;
+  wire::ConnectionId connection_to(ServerId server) const;
+  // The members with data: near ones first, and among those the leader last.
+  std::vector<ServerId> for_readers() const;
   // Makes that server the best way in this term, until its connection is lost.
   void prefer(Term term, ServerId through) { preferred_ = {term, through}; }
 
