@@ -1,5 +1,8 @@
 #pragma once
 
+#include <algorithm>
+#include <span>
+
 #include "base/time.h"
 #include "state/entry.h"
 
@@ -17,9 +20,11 @@ class ShortTerms {
       this_term_ = {};
     }
     this_term_ += entry.elapsed;
-    if (!entry.inputs.empty() &&
-        std::get_if<state::LongTerm>(std::get_if<state::Note>(&entry.inputs.back().what)) != nullptr)
-      this_term_ = kTimeToFindLeader;
+    // Only a stamp can follow that note.
+    for (const state::Input& input : std::span(entry.inputs).last(std::min<size_t>(entry.inputs.size(), 2))) {
+      if (std::get_if<state::LongTerm>(std::get_if<state::Note>(&input.what)) != nullptr)
+        this_term_ = kTimeToFindLeader;
+    }
   }
   bool endanger_leases() const { return in_a_row_ >= kHalfALease; }
 

@@ -98,8 +98,8 @@ void Proposer::propose(Instant now, const Batch& batch) {
   const std::optional<state::Stamp> stamp = clocks_.stamp_as_leader(raft_.membership());
   std::string payload = state::Entry::encode(
       elapsed, caches_clear_, batch.inputs + (stamp ? 1 : 0) + (is_secretly_long ? 1 : 0), batch.encoded);
-  if (stamp) codec::Encoder(payload).put(state::Input{{}, state::Note{*stamp}});
   if (is_secretly_long) codec::Encoder(payload).put(state::Input{{}, state::Note{state::LongTerm{}}});
+  if (stamp) codec::Encoder(payload).put(state::Input{{}, state::Note{*stamp}});
   proposed_.index = raft_.propose(consensus::Payload(std::move(payload)));
   proposed_.inputs = proposed_.inputs + batch.inputs;
   proposed_.bytes += batch.encoded.size();
