@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Watches the output, files and sockets of M programs that defer their writes, while faults are made.
+"""Watches the output, files and sockets of M programs that make runs, while faults are made.
 
 Whatever a program tells must be in the database at that moment and at the end, each program's writes must
 be a prefix of those that it made, and no write that anybody saw may be lost.
@@ -30,9 +30,8 @@ from rig import RELAYS  # noqa: E402
 from small_run import make_faults, run_on_three_servers  # noqa: E402
 
 FAULTS = [*LANES["servers"], *LANES["network"], *LANES["clients"], *ESCROW_FAULTS]
-# The options of the programs on each agent.
 # How a program may end, beside halting and being killed.
-LOST_SESSION = re.compile("%LARCH-E-EXPIRED|%LARCH-F-UNSAVED|%LARCH-F-SETUP.*(expired|lease)")
+LOST_SESSION = re.compile("%LARCH-E-EXPIRED|%LARCH-F-SETUP.*(expired|lease)")
 # A timed LOCK may give up once its lease is in doubt, which no shorter outage may bring about.
 GAVE_UP = re.compile(r"error (\d+) .*%LARCH-E-CANCELLED, the time ran out while the cluster was away")
 SURVIVED_OUTAGE, RECONNECTION = 7, 2
@@ -80,7 +79,7 @@ class Program:
 
     def __init__(self, agent, exports, folder, listener):
         self._agent = agent
-        self._command = f'{exports}exec "$gtm_dist/mumps" -run deferring'
+        self._command = f'{exports}LARCH_RUN_LOG=runs exec "$gtm_dist/mumps" -run telling'
         self._folder = folder
         self._listener = listener
         self._mutex = threading.RLock()
@@ -118,8 +117,6 @@ class Program:
             if not self._process or self._process.poll() is None:
                 return
             code, errors = self._process.returncode, (self._folder / f"errors-{self.id}").read_text()
-            if "NODEFER" in errors:
-                testimony.complaints.append(f"{self} deferred nothing: {errors}")
             testimony.counts["halts" if code == 0 else "sessions_lost"] += 1
             if code == 0:
                 testimony.halted.add(self.id)
@@ -274,9 +271,9 @@ def check_locks_given_up(testimony, record):
 def make_programs(bed, folder, listener):
     for agent, number in itertools.product(bed.agents, range(2)):
         home = bed.folder / f"{agent}-gtm-{number}"
-        exports = larch("gtm-env", "--agent", agent.socket, "--no-local", "--defer-writes", home).stdout
+        exports = larch("gtm-env", "--agent", agent.socket, "--no-local", home).stdout
         yield Program(agent, exports, folder, listener)
-    subprocess.run(f'{exports}"$gtm_dist/mumps" {shlex.quote(str(RELAYS / "deferring.m"))}', shell=True,
+    subprocess.run(f'{exports}"$gtm_dist/mumps" {shlex.quote(str(RELAYS / "telling.m"))}', shell=True,
                    cwd=folder, check=True)
 
 
@@ -310,6 +307,8 @@ def observe(options, bed):
     complaints = [*testimony.complaints, *check_at_end(testimony, bed.agents[0]),
                   *check_locks_given_up(testimony, bed.folder / "faults.record")]
     assert not complaints, "\n".join(complaints[:20])
+    tries = (folder / "runs").read_text("latin-1")
+    assert "applied" in tries and not re.search("not_begun .* as (?!the process is ending)", tries), "no runs"
     bed.check_logs()
     print("PASSED", *(f"{name}={count}" for name, count in sorted(testimony.counts.items())))
 

@@ -1,4 +1,4 @@
-"""Runs the observer of deferring M programs, and shows that it catches a missing barrier."""
+"""Runs the observer of M programs, and shows that it catches a missing barrier."""
 
 import re
 
@@ -15,7 +15,7 @@ WAYS = ["output", "socket", "file", "name"]
     (1, ["crash", "power_loss_all", "strand_leader", "transfer", "reset_connections", "cut_agent"]),
     (2, ["crash_agent", "freeze_agent", "crash_client", "freeze_client"]),
 ])
-def test_deferring_programs_never_tell_of_a_write_that_is_not_stored(folder, seed, faults):
+def test_programs_never_tell_of_a_write_that_is_not_stored(folder, seed, faults):
     done = test_rig.run("observer.py", "--dir", folder, "--seed", seed, "--seconds", 20, "--faults", *faults)
     assert done.returncode == 0
     counted = {name for name, count in re.findall(r"(\w+)=(\d+)", done.stdout) if int(count)}
@@ -43,5 +43,5 @@ def test_only_one_unbroken_outage_excuses_a_lock_that_gives_up(faults, seconds):
 @pytest.mark.planted
 def test_the_observer_catches_a_missing_barrier(folder):
     done = test_rig.run("observer.py", "--dir", folder, "--seed", 1, "--seconds", 20,
-                        "--faults", "cut_agent", "crash_client", plant="unguarded_output")
+                        "--faults", "cut_agent", "crash_client", plant="rewind_passes_output")
     assert "BROKEN told-is-stored" in done.stdout

@@ -5,7 +5,6 @@
 #include <cstdlib>
 
 #include "base/log.h"
-#include "gtm/library/barriers.h"
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/globals/merges.h"
 #include "gtm/library/globals/references.h"
@@ -27,20 +26,15 @@ Process* process = nullptr;
 Scratch* scratch = nullptr;
 Transactions* transactions = nullptr;
 
-void begin_exit() {
-  process->barrier();
-  process->on_exit();
-}
-
 void exit_process(int status) {
-  begin_exit();
+  process->on_exit();
   std::exit(status);  // NOLINT(concurrency-mt-unsafe)
 }
 
 // A last QUIT returns from main, and libc then destroys this before it runs any exit handler.
 void watch_for_last_quit() {
   struct Watch {
-    ~Watch() { begin_exit(); }
+    ~Watch() { process->on_exit(); }
   };
   thread_local const Watch kWatch;
 }
@@ -85,9 +79,6 @@ extern "C" void larch_attach(int is_mumps) try {
   check_admitted(process->settings().agent);
   ::pthread_atfork(nullptr, nullptr, [] { process->on_fork(); });
   if (std::atexit(close_session) != 0) throw std::bad_alloc();
-  if (is_mumps == 0) process->stop_deferring("a program that calls in to M does its own output");
-  if (rewind::is_prepared()) process->stop_deferring("runs take its place");
-  if (process->is_deferring()) defer_behind_barriers(*process);
   if (is_mumps != 0) watch_for_last_quit();
   process->engine().redirect("exit", exit_process);
   process->engine().redirect("_exit", exit_at_once);

@@ -61,12 +61,8 @@ std::optional<Result> Process::refusal_in_transaction() const {
 
 Session& Process::session() {
   settle({});
-  if (!session_) {
-    session_ = Client({.agents = {settings_.agent}, .cache_bytes = kCacheBytes}).start_session();
-    if (deferring_) deferring_session_ = session_->deferring();
-  }
-  may_have_deferred_ |= deferring_;  // Only now, since the wait above may have had a barrier.
-  return deferring_ ? *deferring_session_ : *session_;
+  if (!session_) session_ = Client({.agents = {settings_.agent}, .cache_bytes = kCacheBytes}).start_session();
+  return *session_;
 }
 
 Result Process::read(const Read& read) {
@@ -131,13 +127,11 @@ Process::Condition Process::ends_read() const {
   };
 }
 
-// A failover is only a delay, so the lease must be in doubt too. A deferred write is awaited to its end, as
-// it would be without deferral, and its barrier could not pass a call that has been abandoned.
+// A failover is only a delay, so the lease must be in doubt too.
 Process::Condition Process::ends_lock(Condition is_over) const {
   return [this, is_over = std::move(is_over), last = kNever]() mutable {
     if (last == kNever && is_over()) last = BootClock::now() + kLongestCancel;
-    return BootClock::now() >= last && session_->state() == SessionState::in_doubt &&
-           !session_->has_deferred();
+    return BootClock::now() >= last && session_->state() == SessionState::in_doubt;
   };
 }
 
@@ -227,18 +221,12 @@ Result Process::await(Ticket ticket, const std::function<void()>& meanwhile) {
 
 Result Process::await_read(Ticket ticket) {
   std::optional<Result> result = await_until(ticket, ends_read());
-  if (!result) barrier();
   return result ? std::move(*result) : interrupted();
 }
 
 std::optional<Result> Process::await_until(Ticket& ticket, const Condition& gives_up, bool outlasts_stop) {
   for (Duration patience = kFirstWait;;) {
-    if (std::optional<Result> result = ticket.take(patience)) {
-      // A lost write must not surface as an M error at this later line.
-      if (!result->ok()) barrier();
-      may_have_deferred_ |= deferring_;  // A handler's barrier may have come before this call was deferred.
-      return result;
-    }
+    if (std::optional<Result> result = ticket.take(patience)) return result;
     if (is_told_to_stop()) {
       session_->cancel_lock();
       std::optional<Result> late = outlasts_stop ? ticket.take(kLongestGoodbye) : std::nullopt;
@@ -253,26 +241,6 @@ std::optional<Result> Process::await_until(Ticket& ticket, const Condition& give
   }
 }
 
-void Process::await_deferred() {
-  const SignalsPostponed postponed;
-  if (session_->has_deferred()) {
-    Ticket ticket = session_->start_barrier();
-    std::optional<Result> result;
-    for (Instant last = kNever; !result && BootClock::now() < last; result = ticket.take(kLongestWait)) {
-      if (is_told_to_stop()) last = std::min(last, BootClock::now() + kLongestGoodbye);
-    }
-    if (!result || !result->ok())
-      give_up("F-UNSAVED", "this program's last changes may not have been saved, so it has been ended");
-  }
-  may_have_deferred_ = false;
-}
-
-void Process::stop_deferring(std::string_view reason) {
-  barrier();
-  if (std::exchange(deferring_, false))
-    tell_user("I-NODEFER", fmt::format("each write is awaited, as {}", reason));
-}
-
 Result Process::execute_at_exit(Command command) {
   session_->cancel_lock();
   return session_->start(std::move(command))
@@ -282,7 +250,6 @@ Result Process::execute_at_exit(Command command) {
 
 void Process::close() {
   if (!session_ || forked_) return;
-  barrier();
   session_->hurry_counts();
   execute_at_exit(CloseSession{});
 }

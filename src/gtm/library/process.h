@@ -57,7 +57,7 @@ class Process {
   std::optional<Result> try_read(const Read& read);  // Never waits.
   Result read_page(Walk& walk);
   Result execute(Command command);
-  // Sends them back to back, and gives the last one's result. None is deferred.
+  // Sends them back to back, and gives the last one's result.
   Result execute_all(std::vector<Command> commands);
   // The same for any calls. If it gives up, they go on, and later ones wait for them.
   std::optional<Result> exchange(std::vector<larch::Call> calls, const Condition& gives_up = {});
@@ -88,14 +88,6 @@ class Process {
   // Whether the session is live, and has no call unanswered after a short wait.
   bool is_ready();
 
-  bool is_deferring() const { return deferring_; }
-  void stop_deferring(std::string_view reason);
-  // Returns once every deferred write is on two disks, and ends the process if one never will be. It may be
-  // called from anywhere in the engine.
-  void barrier() {
-    if (may_have_deferred_ && !forked_) await_deferred();
-  }
-
   // Gives up if the cluster takes too long to answer. No handler runs meanwhile.
   Result execute_at_exit(Command command);
   // Frees every lock, unless the cluster takes too long to answer.
@@ -112,16 +104,12 @@ class Process {
   void abandon(Ticket ticket);
   bool settle(const Condition& gives_up);
   Result await_read(Ticket ticket);
-  void await_deferred();
 
   const Interpreter& interpreter_;
   const Settings settings_;
   Speculation* speculation_ = nullptr;
   std::optional<Session> session_;
-  std::optional<Session> deferring_session_;
   std::list<Ticket> abandoned_;  // Lock calls and their unlocks, for which the program didn't wait.
-  bool deferring_ = settings_.defer_writes;
-  bool may_have_deferred_ = false;
   bool forked_ = false;
   bool exiting_ = false;
 };

@@ -109,8 +109,7 @@ Environment Settings::environment() const {
           {"larch_gtm_restarts", restart_all ? "all" : "listed"},
           {"larch_gtm_runs", !runs              ? "off"
                              : has_failed_proof ? "unproven"
-                                                : "on"},
-          {"larch_gtm_writes", defer_writes ? "defer" : "await"}};
+                                                : "on"}};
 }
 
 Settings Settings::from_environment() {
@@ -122,7 +121,6 @@ Settings Settings::from_environment() {
           .databases = split(variable("larch_gtm_databases")),
           .local_globals = split(variable("larch_gtm_local")),
           .local_mib = std::stoul(variable("larch_gtm_local_mib")),
-          .defer_writes = variable("larch_gtm_writes") == "defer",
           .restart_all = variable("larch_gtm_restarts") == "all",
           .runs = runs == "on" || runs == "unproven",
           .has_failed_proof = runs == "unproven"};

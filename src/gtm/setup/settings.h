@@ -127,17 +127,11 @@ struct Settings {
   std::vector<std::string> databases;      // More file names that mean this cluster.
   std::vector<std::string> local_globals;  // The scratch globals. Each name may end in `*`.
   size_t local_mib = 1024;                 // For what a process has in those under its own $JOB.
-  // Saves a round trip for each SET, KILL and unlock. It is off because a failed write then ends the process.
-  // Turn it on if the servers are over 0.5 ms away. See journal/gtm-deferred-writes.md.
-  bool defer_writes = false;
   // Takes a TSTART that has no list of variables for `TSTART *`, so that a conflict restarts it and raises no
   // TRESTNOT. It is off because a restart repeats any output, which such a TSTART forbids. Turn it on if no
   // such transaction has any, as in VistA. See journal/m-transactions.md.
   bool restart_all = false;
-  // Lets a program go on to its next output without waiting, and rewinds it if that was wrong. That saves 19
-  // in 20 of VistA's waits. It is off because it is young, and a few contended loads are still slower with
-  // it. Turn it on to try it where the servers are over 0.5 ms away. See journal/m-runs.md.
-  bool runs = false;
+  bool runs = true;               // If not, each call is awaited. See docs/gtm-runs.md.
   bool has_failed_proof = false;  // This engine could not be shown to rewind.
 
   bool is_local(std::string_view global) const;

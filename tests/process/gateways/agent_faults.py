@@ -1,4 +1,4 @@
-"""Restarts of the agent that serves the ports."""
+"""Pauses and restarts of the agent that serves the ports."""
 
 import contextlib
 import re
@@ -12,6 +12,16 @@ from cluster import wait_for
 def start_agent(cluster, env=None):
     cluster.agents[0].start(env)
     wait_for(lambda: cluster.client("data", "^Unset", check=False).strip() == "0")
+
+
+@contextlib.contextmanager
+def outage(cluster):
+    """No write of the first agent's programs can be acknowledged meanwhile."""
+    cluster.agents[0].pause()
+    try:
+        yield
+    finally:
+        cluster.agents[0].resume()
 
 
 class LateLinks:

@@ -12,7 +12,7 @@ def drill(seed):
 
 
 def with_runs(make_directory, agent=0, **variables):
-    directory = make_directory("--runs", agent=agent)
+    directory = make_directory(agent=agent)
     directory.environment.update(variables, LARCH_RUN_LOG=str(directory.folder / "runs.log"))
     return directory
 

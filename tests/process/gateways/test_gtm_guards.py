@@ -13,10 +13,9 @@ import pytest
 import m_programs
 import test_gtm_basics
 import test_gtm_library
-from agent_faults import start_agent
+from agent_faults import outage, start_agent
 from cluster import wait_for
 from test_gtm_call_outs import COMMIT, failure
-from test_gtm_deferred import outage
 from test_gtm_library import await_waiter
 
 twins = test_gtm_basics.twins
@@ -187,7 +186,7 @@ def standstill(cluster):
             server.resume()
 
 
-@pytest.mark.parametrize("options", [[], ["--defer-writes"]])
+@pytest.mark.parametrize("options", [[], ["--no-runs"]])
 def test_a_timed_lock_ends_in_an_outage_and_a_late_grant_is_given_back(cluster, make_directory, options):
     gtm = make_directory(*options)
     holder = gtm.mumps()
@@ -256,7 +255,7 @@ def test_an_agents_restart_only_delays_a_timed_lock(cluster, gtm):
 
 
 def test_output_waits_for_the_first_write_after_a_lock_that_gave_up(cluster, make_directory):
-    gtm = make_directory("--defer-writes")
+    gtm = make_directory()
     holder, m = gtm.mumps(), gtm.mumps()
     holder.run("lock +^BUSY")
     m.run("set ^A=0")
@@ -271,8 +270,8 @@ def test_output_waits_for_the_first_write_after_a_lock_that_gave_up(cluster, mak
 
 
 @pytest.mark.parametrize("nodes", [300, 1000, 5000])
-def test_a_last_quit_saves_deferred_writes_and_frees_locks(cluster, make_directory, nodes):
-    gtm = make_directory("--defer-writes")
+def test_a_last_quit_saves_its_writes_and_frees_locks(cluster, make_directory, nodes):
+    gtm = make_directory()
     (gtm.folder / "job.m").write_text(
         f"job lock +^ORD(1)\n for i=1:1:{nodes} set ^ORD(1,i)=i\n set ^DONE(1)=1\n quit\n")
     gtm.tool("mumps", "job.m")
@@ -291,7 +290,7 @@ READ_STATISTICS = ('write $data(^%YGS),$data(^%YGS("DEFAULT")),$data(^%YGS("OTHE
                    '$order(^%YGS("")),$order(^%YGS(""),-1),$query(^%YGS),$$STAT^%YGBLSTAT("*","SET")')
 
 
-@pytest.mark.parametrize("options", [[], ["--defer-writes"]])
+@pytest.mark.parametrize("options", [[], ["--no-runs"]])
 def test_the_engines_statistics_are_empty_beside_a_local_region(make_directory, options):
     m = make_directory(*options).add_local_file().mumps(through=["prlimit", "--core=0"])
     assert m.run(READ_STATISTICS) == "0000"
@@ -358,7 +357,7 @@ def test_ctrl_c_still_ends_a_merge(cluster, gtm):
     assert cluster.client("data", "^ORD(1000000)") == "0"
 
 
-@pytest.mark.parametrize("options", [[], ["--defer-writes"]])
+@pytest.mark.parametrize("options", [[], ["--no-runs"]])
 def test_ztimeout_in_an_outage_ends_the_wait_that_follows(cluster, make_directory, options):
     gtm = make_directory(*options)
     hanging, reading = gtm.mumps(), gtm.mumps()
@@ -386,7 +385,7 @@ def test_ztimeout_ends_a_read_once_the_agent_has_been_away_for_a_lease(cluster, 
 
 
 def test_a_timed_read_starts_its_time_after_the_barrier(cluster, make_directory):
-    gtm = make_directory("--defer-writes")
+    gtm = make_directory()
     reads = {"read x:.2": "0", "read x#2:.2": "0", "read *x:.2": "0", 'use "p" read x:.2 use $principal': "1"}
     readers = {read: gtm.mumps() for read in reads}
     for m in readers.values():
@@ -396,16 +395,6 @@ def test_a_timed_read_starts_its_time_after_the_barrier(cluster, make_directory)
             m.start(f"set ^A=1 {read} write $test")
         assert not m.finished(within=1)
     assert {read: m.result() for read, m in readers.items()} == reads
-
-
-def test_a_shared_file_with_asyncio_ends_deferral(make_directory, capfd):
-    gtm = make_directory("--defer-writes")
-    gtm.tool("mumps", "-run", "GDE", commands=(
-        "add -segment SPOOL -block_size=4096 -asyncio -file=spool.dat\n"
-        "add -region SPOOL -dynamic=SPOOL\nadd -name Spool -region=SPOOL\nexit\n"))
-    gtm.tool("mupip", "create", "-region=SPOOL")
-    assert gtm.mumps().run("set ^Spool=1") == ""
-    assert "spool.dat is shared" in capfd.readouterr().err
 
 
 def test_a_timer_that_a_read_left_running_ends_no_untimed_lock(make_directory):

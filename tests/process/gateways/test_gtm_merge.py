@@ -5,7 +5,7 @@ import pytest
 from cluster import wait_for
 
 
-@pytest.fixture(params=[[], ["--defer-writes"]], ids=["awaited", "deferred"])
+@pytest.fixture(params=[[], ["--no-runs"]], ids=["runs", "awaited"])
 def gtm(request, make_directory):
     return make_directory(*request.param)
 

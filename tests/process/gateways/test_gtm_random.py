@@ -12,12 +12,12 @@ import test_gtm_basics
 
 
 @pytest.mark.parametrize("seed", test_gtm_basics.SEEDS)
-@pytest.mark.parametrize("options", [[], ["--defer-writes"]], ids=["awaited", "deferred"])
-def test_eventful_programs_get_what_they_would_from_a_local_file(make_directory, options, seed, capfd):
+@pytest.mark.parametrize("options", [[], ["--no-runs"]], ids=["runs", "awaited"])
+def test_eventful_programs_get_what_they_would_from_a_local_file(make_directory, options, seed):
     gtm, local = make_directory(*options), make_directory()
     if seed % 2:
         gtm.add_remote_region("Other")
-        if not options:  # A local file ends deferral.
+        if options:  # Beside a local file there are no runs.
             gtm.add_local_file()
     local.make_local()
     for directory in gtm, local:
@@ -39,7 +39,6 @@ def test_eventful_programs_get_what_they_would_from_a_local_file(make_directory,
     assert run_both(0, m_programs.DUMP).count("=") > 50
     assert all(int(run_both(process, f"write {count}")) > 10
                for process in range(3) for count in ["served", "rang"])
-    assert "NODEFER" not in capfd.readouterr().err
 
 
 # Each list has ^A or ^TMP, whose holders count under it. A count that two shared would come out short.
@@ -75,7 +74,7 @@ def test_locks_over_all_regions_exclude_each_other_in_a_storm_of_interrupts(make
 
 
 @pytest.mark.parametrize("seed", test_gtm_basics.SEEDS)
-@pytest.mark.parametrize("options", [[], ["--defer-writes"]], ids=["awaited", "deferred"])
+@pytest.mark.parametrize("options", [[], ["--no-runs"]], ids=["runs", "awaited"])
 def test_transactions_and_scratch_nodes_get_what_they_would_from_a_local_file(make_directory, options, seed):
     gtm, local = make_directory(*options), make_directory()
     local.make_local()

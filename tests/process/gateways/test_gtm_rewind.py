@@ -363,7 +363,7 @@ def test_a_process_with_little_address_space_runs_and_says_why_it_takes_no_check
 
 def test_the_proof_is_remembered_and_a_failure_is_explained(folder):
     def environment(**options):
-        done = subprocess.run([LARCH, "gtm-env", "--runs", *NO_AGENT, folder / "gtm"], capture_output=True,
+        done = subprocess.run([LARCH, "gtm-env", *NO_AGENT, folder / "gtm"], capture_output=True,
                               text=True, check=True, **options)
         return re.findall(r"larch_gtm_runs='(\w+)'", done.stdout)[0], done.stderr
 

@@ -7,8 +7,8 @@ import urllib.request
 
 import pytest
 
+from agent_faults import outage
 from cluster import free_ports, wait_for
-from test_gtm_deferred import outage
 from test_gtm_guards import standstill
 
 
@@ -18,7 +18,7 @@ class Runner:
     def __init__(self, make_directory, log, agent=0, **variables):
         self.log = log
         log.touch()
-        m = make_directory("--runs", agent=agent, LARCH_RUN_LOG=str(log), TERM="dumb", **variables).mumps()
+        m = make_directory(agent=agent, LARCH_RUN_LOG=str(log), TERM="dumb", **variables).mumps()
         self.run, self.start, self.result, self.finished = m.run, m.start, m.result, m.finished
         self.process = m.process
         self.run("lock +^OPEN,-^OPEN if $data(^OPEN)")
@@ -221,7 +221,7 @@ def test_times_that_are_stored_under_a_lock_never_go_backwards(crowd):
 
 
 def test_scratch_nodes_that_a_run_has_replaced_use_up_no_room(make_directory):
-    m = make_directory("--runs", "--local-mib", 1).mumps()
+    m = make_directory("--local-mib", 1).mumps()
     assert m.run('set x=$justify("",1E5) for i=1:1:100 set ^A=i,^TMP($job)=x') == ""
 
 

@@ -5,8 +5,8 @@ import subprocess
 
 import pytest
 
+from agent_faults import outage
 from cluster import wait_for
-from test_gtm_deferred import outage
 
 CALL_OUTS = r'''
 #include <pthread.h>
@@ -60,7 +60,7 @@ long lost(int n) {
 
 @pytest.fixture
 def runs(make_directory, folder):
-    return make_directory("--runs", LARCH_RUN_LOG=str(folder / "log"), gtm_linktmpdir=str(folder))
+    return make_directory(LARCH_RUN_LOG=str(folder / "log"), gtm_linktmpdir=str(folder))
 
 
 @pytest.fixture

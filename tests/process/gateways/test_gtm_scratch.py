@@ -4,12 +4,12 @@ import signal
 
 import pytest
 
+from agent_faults import outage
 from cluster import wait_for
 from known_issues import known_issue, promised
-from test_gtm_deferred import outage
 
 
-@pytest.fixture(params=[[], ["--defer-writes"]], ids=["awaited", "deferred"])
+@pytest.fixture(params=[[], ["--no-runs"]], ids=["runs", "awaited"])
 def machines(request, make_directory):
     return [make_directory(*request.param, agent=agent) for agent in (0, 1)]
 

@@ -2,13 +2,13 @@
 
 import pytest
 
+from agent_faults import outage
 from cluster import wait_for
-from test_gtm_deferred import outage
 
 
-@pytest.fixture
-def pair(make_directory):
-    return [make_directory(agent=agent).mumps() for agent in (0, 1)]
+@pytest.fixture(params=[[], ["--no-runs"]], ids=["runs", "awaited"])
+def pair(request, make_directory):
+    return [make_directory(*request.param, agent=agent).mumps() for agent in (0, 1)]
 
 
 def pause(m, line):
@@ -58,14 +58,16 @@ def test_restart_all_lets_it_restart_with_all_its_variables(make_directory):
 
 
 @pytest.mark.parametrize("locked", [0, 1])
-def test_the_fourth_try_commits_though_others_never_stop_writing(make_directory, locked):
-    m, *writers = (make_directory(agent=agent).mumps() for agent in (0, 0, 1))
+@pytest.mark.parametrize("options, most_restarts", [([], "0"), (["--no-runs"], "123")])
+def test_the_fourth_try_commits_though_others_never_stop_writing(make_directory, locked, options,
+                                                                 most_restarts):
+    m, *writers = (make_directory(*options, agent=agent).mumps() for agent in (0, 0, 1))
     for writer in writers:
         writer.start(f"for  quit:$data(^STOP)  lock:{locked} +^L set x=$increment(^A) lock ")
     wait_for(lambda: m.run("write $get(^A)>20") == "1")
     said = m.run(f'for i=1:1:5 tstart () set x=^A xecute "for n=1:1:1E6" lock:{locked} +^L '
                  "set ^A=x+1E6,tries=$trestart tcommit  lock  write tries")
-    assert max(said) in "123"
+    assert max(said) in most_restarts
     assert m.run("set ^STOP=1 write ^A\\1E6") == "5"
 
 
@@ -203,8 +205,10 @@ replay for i=0:1:3 set bank(i)=100
 """
 
 
-def test_contended_transfers_apply_once_each_through_the_death_of_the_leader(cluster, make_directory):
-    machines = [make_directory(agent=agent) for agent in (0, 1)]
+@pytest.mark.parametrize("options", [[], ["--no-runs"]], ids=["runs", "awaited"])
+def test_contended_transfers_apply_once_each_through_the_death_of_the_leader(
+        cluster, make_directory, folder, options):
+    machines = [make_directory(*options, LARCH_RUN_LOG=str(folder / "runs"), agent=agent) for agent in (0, 1)]
     for gtm in machines:
         (gtm.folder / "bank.m").write_text(BANK)
         gtm.tool("mumps", "bank.m")
@@ -223,8 +227,11 @@ def test_contended_transfers_apply_once_each_through_the_death_of_the_leader(clu
     cluster.leader().kill()
     await_transfers()
     auditor.run("set ^STOP=1")
-    done, private, counted, wrong, worst = zip(*(map(int, m.result().split()) for m in tellers))
-    assert done == private == counted and not any(wrong) and max(worst) > 0
+    reports = [m.result() for m in tellers]
+    assert not [report for report in reports if "error" in report]
+    done, private, counted, wrong, worst = zip(*(map(int, report.split()) for report in reports))
+    assert done == private == counted and not any(wrong)
+    assert max(worst) > 0 if options else b"refused" in (folder / "runs").read_bytes()
     entries = sum(done) + int(plain.result())
     assert auditor.run('write ^LOG," " do replay^bank') == f"{entries} 1111"
 

@@ -24,7 +24,7 @@ BULK = 4200  # Updates, which is too many for one request.
 GUARD = ["Guard"]
 CALM = ["Calm", 1]  # In a cell of its own. It is nearly always cached when another agent writes it.
 CELL_SECONDS, CELLS_AT_ONCE = 2, 3
-LOST_SESSION = re.compile("%LARCH-E-EXPIRED|%LARCH-F-UNSAVED|%LARCH-F-SETUP.*(expired|lease)")
+LOST_SESSION = re.compile("%LARCH-E-EXPIRED|%LARCH-F-SETUP.*(expired|lease)")
 
 stopping = threading.Event()
 

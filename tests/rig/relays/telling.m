@@ -1,4 +1,4 @@
-deferring ; Writes without waiting, and tells the observer in many ways. Its arguments are its id and a port.
+telling ; Writes without waiting, and tells the observer in many ways. Its arguments are its id and a port.
  set id=$piece($zcmdline," "),port=$piece($zcmdline," ",2)
  set $etrap="write ""error "",id,"" "",$zstatus,! zhalt 3"
  open "socket":(connect="127.0.0.1:"_port_":TCP":delimiter=$char(10)):30:"SOCKET" else  zhalt 4
