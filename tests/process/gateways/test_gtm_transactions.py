@@ -214,6 +214,7 @@ def test_contended_transfers_apply_once_each_through_the_death_of_the_leader(
         gtm.tool("mumps", "bank.m")
     auditor, tellers = machines[0].mumps(), [gtm.mumps() for gtm in machines * 3]
     auditor.run("set ^LOG=0 for i=0:1:3 set ^BANK(i)=100")
+    counts = [f"+$get(^COUNT({m.run('write $job')}))" for m in tellers]
     for m in tellers:
         m.start("do ^bank")
     plain = machines[1].mumps()
@@ -222,6 +223,9 @@ def test_contended_transfers_apply_once_each_through_the_death_of_the_leader(
     def await_transfers():
         wanted = int(auditor.run("do moved^bank")) + 200
         wait_for(lambda: int(auditor.run("do moved^bank")) > wanted, 120)
+        # One run of one teller may have made them all.
+        all_rose = "&".join(f"({count}>{auditor.run(f'write {count}')})" for count in counts)
+        wait_for(lambda: auditor.run(f"write {all_rose}") == "1", 120)
 
     await_transfers()
     cluster.leader().kill()
