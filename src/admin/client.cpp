@@ -114,6 +114,7 @@ class Client::Caller final : public wire::Endpoint {
   }
 
   void on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role /*peer*/) override {
+    network_.send(connection, wire::Introduction::of_this_process());
     std::erase_if(unsettled_, [&](const auto& entry) {
       return entry.second->connection == connection && !send(*entry.second);
     });

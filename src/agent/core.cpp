@@ -67,6 +67,7 @@ std::optional<std::string> fault_in(const wire::Message& message) {
 Core::Core(wire::Transport& transport, const Options& options)
     : transport_(transport),
       cluster_(options.cluster),
+      introduction_(options.introduction),
       clients_spin_(options.clients_spin),
       uplink_(transport, *this, counters_, options.servers, options.seed) {
   if (options.cache_bytes > 0)
@@ -74,6 +75,7 @@ Core::Core(wire::Transport& transport, const Options& options)
 }
 
 void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role peer) {
+  if (peer == wire::Role::server && introduction_) transport_.send(connection, *introduction_);
   if (peer != wire::Role::local) return;
   clients_[connection].route = {connection.value};
   if (!cluster_.empty()) transport_.send(connection, wire::Greeting{cluster_});

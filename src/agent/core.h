@@ -19,6 +19,7 @@ struct Options {
   uint32_t piece_bytes = 3 << 10;  // About how much of a dictionary one write recalls.
   bool clients_spin = false;       // Else one that is woken ahead of its reply would only sleep again.
   std::string cluster;             // Its id. Without one, clients get no Greeting.
+  std::optional<wire::Introduction> introduction;
 };
 
 // The logic of an agent: it carries all its clients on one attachment to the leader. It queues no calls of
@@ -97,6 +98,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
 
   wire::Transport& transport_;
   const std::string cluster_;
+  const std::optional<wire::Introduction> introduction_;
   const bool clients_spin_;
   Counters counters_;
   Uplink uplink_;

@@ -49,7 +49,8 @@ void run(const config::Config& config) {
                       .cache_bytes = config.agent.cache_bytes,
                       .table = table,
                       .clients_spin = loop.may_spin(),
-                      .cluster = config.cluster_id()});
+                      .cluster = config.cluster_id(),
+                      .introduction = wire::Introduction::of_this_process()});
   wire::PauseGuard guard(core, [&](Instant now) { core.on_pause(now); });
   net::SpinGate gate(loop, guard, Spinner::kLong);
   network.serve(gate);

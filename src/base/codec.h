@@ -40,6 +40,11 @@ concept Growing = requires(T& record) {
 // A variant's alternative that takes the place of any from a later release. Those must be open records.
 template <class T>
 concept StandIn = T::kStandsForUnknown;
+template <class... Ts>
+inline constexpr size_t kStandInAmong = [] {
+  constexpr std::array kIsStandIn = {StandIn<Ts>...};
+  return std::ranges::find(kIsStandIn, true) - kIsStandIn.begin();
+}();
 
 // Comes before a record's added fields. Every value starts with a number, and no number is written so.
 inline constexpr std::string_view kAdditionsMark{"\x80\x00", 2};
@@ -113,11 +118,34 @@ class BasicEncoder {
     }
     const size_t start = out_.size();
     if constexpr (Open<T>) out_.push_back('\0');
-    record.fields([&](const auto&... field) { (this->put(field), ...); });
+    record.fields([&]<class... Ts>(const Ts&... field) {
+      if constexpr ((Dated<Ts> || ...)) {
+        static_assert(Open<T>, "a closed record names its new members in LARCH_ADDED_FIELDS");
+        this->put_all_but_unset_last(field...);
+      } else {
+        (this->put(field), ...);
+      }
+    });
     if constexpr (Open<T>) put_length_at(start);
   }
 
  private:
+  template <class T>
+  static bool is_unset([[maybe_unused]] const T& field) {
+    if constexpr (Dated<T>) return field == T{};
+    return false;
+  }
+  void put_all_but_unset_last(const auto&... field) {
+    size_t place = 0;
+    size_t count = 0;
+    ((++place, count = is_unset(field) ? count : place), ...);
+    put_first(count, field...);
+  }
+  void put_first(size_t count, const auto&... field) {
+    size_t place = 0;
+    ((place++ < count ? put(field) : void()), ...);
+  }
+
   // Stops at the last that is set, so that releases with more of them write the same bytes.
   void put_additions() {}
   template <class... Ts>
@@ -129,8 +157,7 @@ class BasicEncoder {
     out_.append(kAdditionsMark);
     const size_t start = out_.size();
     out_.push_back('\0');
-    place = 0;
-    ((place++ < count ? put(field) : void()), ...);
+    put_first(count, field...);
     put_length_at(start);
   }
 
@@ -206,8 +233,7 @@ class Decoder {
     using Variant = std::variant<Ts...>;
     static constexpr std::array<void (*)(Decoder&, Variant&), sizeof...(Ts)> kGetters = {
         [](Decoder& from, Variant& into) { from.get(into.template emplace<Ts>()); }...};
-    static constexpr std::array kIsStandIn = {StandIn<Ts>...};
-    static constexpr size_t kStandIn = std::ranges::find(kIsStandIn, true) - kIsStandIn.begin();
+    constexpr size_t kStandIn = kStandInAmong<Ts...>;
     const uint64_t kind = kStandIn < sizeof...(Ts) ? varint() : bounded(sizeof...(Ts) - 1);
     kGetters[kind < sizeof...(Ts) ? kind : kStandIn](*this, value);
   }

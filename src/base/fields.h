@@ -30,3 +30,23 @@
   void added_fields(Visit visit) const { \
     visit(__VA_ARGS__);                  \
   }
+
+namespace larch {
+
+// A member that a format added to a logged or stored record. While it is zero or empty, the record's bytes
+// are those of the release before. A variant's new alternative declares its own `kSince`. See base/fitting.h.
+template <unsigned Format, class T>
+struct Since {
+  static constexpr unsigned kSince = Format;
+
+  T value{};
+  LARCH_FIELDS(value)
+  bool operator==(const Since&) const = default;
+};
+
+template <class T>
+concept Dated = requires {
+  T::kSince;
+};
+
+}  // namespace larch

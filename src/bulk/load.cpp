@@ -46,7 +46,8 @@ void add_records(const storage::Path& folder, const state::ExtremeKeys& extremes
   state::KeyExtents extents(ledger, rows);
   for (const std::string& key : extremes.keys) extents.note(key);
   // At entry 0, an empty server would think that the log alone could bring it up to date.
-  const consensus::SnapshotPosition position{.index = {1}, .term = {1}};
+  const consensus::SnapshotPosition position{
+      .index = {1}, .term = {1}, .membership = {.format = kNewestFormat}};
   state::Changes changes{.bookmark = {position.index, codec::encode(position)}};
   ledger.write_into(changes);
   store.write(changes);

@@ -67,7 +67,7 @@ std::vector<fs::path> make_certificates(const config::Config& config, const Cert
 }
 
 consensus::Membership founders_of(const config::Config& config) {
-  consensus::Membership founders{.preferred_site = config.preferred_site};
+  consensus::Membership founders{.preferred_site = config.preferred_site, .format = kNewestFormat};
   for (const config::Server& server : config.servers) {
     const auto& [role, site] = server.place;
     founders.members.push_back({.id = server.id,

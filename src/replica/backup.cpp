@@ -271,7 +271,9 @@ void restore_server(const Archive& archive, const Point& point, const config::Co
         storage::RocksStore store(into, {.memory_bytes = memory_of(config, id)});
         Replay(store).run_to(archive, point);
         consensus::SnapshotPosition position = storage::position_of(store.bookmark());
+        const uint32_t format = position.membership.format;  // A restore confirms no upgrade.
         consensus::Epochs epochs = std::exchange(position.membership, founders).epochs;
+        position.membership.format = format;
         epochs.begin(consensus::Epoch::Cause::restore, position.index, position.term + 1,
                      founding_time(config));
         position.membership.epochs = std::move(epochs);

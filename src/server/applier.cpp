@@ -15,6 +15,8 @@ state::Entry contents_of(const consensus::Entry& entry) {
   state::Members note{.leaving = entry.membership->leaving ? entry.membership->leaving->id : ServerId{}};
   for (const consensus::Member& member : entry.membership->members) note.staying.push_back(member.id);
   contents.inputs.push_back({{}, state::Note{std::move(note)}});
+  if (entry.membership->format > kBaseFormat)
+    contents.inputs.push_back({{}, state::RaiseFormat{entry.membership->format}});
   return contents;
 }
 

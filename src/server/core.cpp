@@ -33,7 +33,7 @@ Core::Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const 
       peers_(transport_, raft, options_),
       gatekeeper_(raft, transport_, host, peers_, resumed.standing),
       relay_(transport_, host, options_, counters_),
-      admin_(raft, transport_, host, sessions_, gatekeeper_, scribe_, site_watch_,
+      admin_(raft, transport_, host, sessions_, gatekeeper_, scribe_, site_watch_, upgrades_,
              [this](Instant now) { return health(now); }),
       applied_(resumed.position.index) {
   raft.set_recovery(recovery_of_deposits(options_.cache_grace));
@@ -56,6 +56,7 @@ void Core::on_close(Instant now, wire::ConnectionId connection, const std::strin
   guests_.erase(connection);
   gatekeeper_.on_close(connection);
   scribe_.on_close(connection);
+  upgrades_.on_close(connection);
   directory_.remove(connection);
   peers_.on_close(now, connection);
   relay_.on_close(connection);
@@ -99,6 +100,9 @@ void Core::on_message(Instant now, wire::ConnectionId connection, wire::Message&
 }
 
 void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer, wire::Message&& message) {
+  if (auto* introduction = std::get_if<wire::Introduction>(&message))
+    return upgrades_.on_introduction(connection, peer, std::move(*introduction));
+  if (peer == wire::Role::agent && !upgrades_.fit(format_, message)) return;
   auto* call = std::get_if<wire::AdminCall>(&message);
   if (peer == wire::Role::agent && agents_may_send(message)) {
     if (leader_) {
@@ -159,6 +163,7 @@ void Core::on_raft_frame(Instant now, wire::ConnectionId connection, const wire:
   if (!gatekeeper_.hears_raft_from(now, from) || !gatekeeper_.shares_origin(now, from, frame.origin)) return;
   if (!peers_.leads_to(connection, from)) return raft_.on_unproven(message);
   peers_.heard_from(from);
+  if (!upgrades_.admits(now, frame, message)) return;
   if (frame.clock) clocks_.on_reading(from, *frame.clock);
   // A voter can't hear the leader. Any other follower would find out why by relaying.
   if (raft_.is_arbiter() && raft_.leader() && !raft_.is_leader()) {
@@ -182,6 +187,7 @@ void Core::on_relayed(Instant now, wire::ConnectionId connection, const wire::Re
     return;
   }
   wire::Message message = wire::decode(relayed.message);
+  if (!upgrades_.fit(format_, message)) return;
   const auto* attach = std::get_if<wire::Attach>(&message);
   if (leader_ && (attach == nullptr || gatekeeper_.on_channel_opened(path, relayed.certificate))) {
     if (attach != nullptr) reach_watch_.on_reached(now, attach->epoch);
@@ -246,6 +252,7 @@ void Core::on_snapshot_installed(Instant now, const Resumed& resumed) {
 void Core::on_caught_up(Instant now, const Resumed& resumed) {
   LARCH_CHECK(applying_bytes_ == 0);
   applied_ = resumed.position.index;
+  format_ = resumed.format;
   sessions_.reset(resumed.sessions);
   expel(now, gatekeeper_.update(resumed.standing));
   raft_.set_applied(applied_);
@@ -414,6 +421,7 @@ Health Core::health(Instant now) const {
                 counters_,    counts_,           leader_ ? leader_->load() : LeaderTerm::Load{},
                 format_};
   if (const std::string foreign = gatekeeper_.advice(now); !foreign.empty()) health.raft.advice = foreign;
+  if (const std::string too_old = upgrades_.advice(now); !too_old.empty()) health.raft.advice = too_old;
   const state::Standing& standing = gatekeeper_.standing();
   health.is_arbiter = raft_.is_arbiter();
   for (const consensus::Report::Peer& peer : health.raft.members) {

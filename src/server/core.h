@@ -80,6 +80,7 @@ class Core final : public wire::Endpoint {
   Scribe scribe_{raft_, peers_, host_, gatekeeper_, options_};
   Relay relay_;
   SiteWatch site_watch_;
+  Upgrades upgrades_{raft_, options_.newest_format};
   AdminService admin_;
   AppliedSessions sessions_;
   EscrowKeeper keeper_{raft_, transport_, sessions_, counters_, clocks_};

@@ -3,12 +3,15 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/release.h"
 #include "base/time.h"
 
 namespace larch::server {
 
 // The defaults are the product's. The simulator shrinks them to reach rare paths.
 struct Options {
+  uint32_t newest_format = kNewestFormat;  // As in state::Options.
+
   // Microseconds since 1970. It only dates log entries, for the archive; without it they have no dates.
   std::chrono::microseconds (*wall_clock)() = nullptr;
   // Read only beside it, to compare it with other servers'. The time at which a turn began is too old for

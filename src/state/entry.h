@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "base/release.h"
 #include "state/data/conditions.h"
 #include "state/locks/ruling.h"
 #include "state/notes.h"
@@ -21,7 +22,7 @@ inline constexpr uint32_t kFormatWithEscrow = 3;
 inline constexpr uint32_t kFormat4 = 4;  // docs/state-format.md lists what these add.
 inline constexpr uint32_t kFormat5 = 5;
 inline constexpr uint32_t kFormat6 = 6;
-inline constexpr uint32_t kNewestFormat = kFormat6;
+using larch::kNewestFormat;
 // So that no fencing number is given out twice, though its Fenced input was lost with its leader.
 inline constexpr uint64_t kFencesSkippedEachTerm = 1 << 24;
 
@@ -49,7 +50,8 @@ struct MergeStep {
   LARCH_FIELDS()
 };
 
-// A leader logs it ahead of all its other inputs, if the state is in an older format.
+// A leader logs it ahead of all its other inputs, if the state is older than kBaseFormat. The applier makes
+// one of a membership that has a later format.
 struct RaiseFormat {
   uint32_t to = 0;
   LARCH_FIELDS(to)

@@ -1,5 +1,7 @@
 #include "state/executor.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "base/check.h"
@@ -26,7 +28,8 @@ Result ended(const Session& session) {
 Result behind_merge() { return Result::failure(Status::retry, "a large merge is in the way"); }
 
 bool is_too_long(const wire::Owner& owner) {
-  return std::max({owner.machine.size(), owner.user.size(), owner.program.size()}) > wire::kMaxOwnerText;
+  return std::max({owner.machine.size(), owner.user.size(), owner.program.size(), owner.release.size()}) >
+         wire::kMaxOwnerText;
 }
 
 }  // namespace
@@ -152,7 +155,11 @@ void Executor::handle(const wire::Cancel& cancel) {
 }
 
 void Executor::handle(const RaiseFormat& raise) {
-  LARCH_CHECK(raise.to <= kNewestFormat);
+  if (raise.to > tables_.options.newest_format) {
+    throw std::runtime_error(
+        fmt::format("the log goes on in format {}, and this program reads up to format {}", raise.to,
+                    tables_.options.newest_format));
+  }
   Locks::raise_format(tables_.locks, tables_.options, tables_.ledger, raise.to);
   grant_waits();
 }

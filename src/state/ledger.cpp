@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <charconv>
 #include <stdexcept>
 #include <utility>
 
@@ -39,14 +40,12 @@ void scan_prefix(Reader& store, std::string_view prefix, Visit visit) {
 
 }  // namespace
 
-Rows::Rows(Reader& store) {
+Rows::Rows(Reader& store, uint32_t newest_format) {
   const auto version = store.get(kVersionKey);
-  for (uint32_t known = 1; known <= kNewestFormat; ++known) {
-    if (version == std::to_string(known)) format_ = known;
-  }
-  if (version && format_ == 0) {
+  if (version) std::from_chars(version->data(), version->data() + version->size(), format_);
+  if (version && (format_ == 0 || format_ > newest_format || *version != std::to_string(format_))) {
     throw std::runtime_error(fmt::format(
-        "the store's state has format {}, and this program reads up to format {}", *version, kNewestFormat));
+        "the store's state has format {}, and this program reads up to format {}", *version, newest_format));
   }
   read_journal(store);
   auto change = journaled_.begin();

@@ -64,7 +64,7 @@ struct OnlyRow {
 class Rows {
  public:
   // Throws std::runtime_error if the store has a format that this program doesn't know.
-  explicit Rows(Reader& store);
+  explicit Rows(Reader& store, uint32_t newest_format = kNewestFormat);
 
   // Sorted by key, which is the table's letter and the encoded key.
   using Row = std::pair<std::string, std::string>;

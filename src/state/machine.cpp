@@ -84,7 +84,9 @@ Counts counts_of(const Tables& tables, const LockCounts& locks) {
 class Machine::Parts {
  public:
   Parts(Store& store, const Options& options)
-      : tables(store, options, Rows(store)), executor(tables), live(store, tables.merges.running()) {}
+      : tables(store, options, Rows(store, options.newest_format)),
+        executor(tables),
+        live(store, tables.merges.running()) {}
 
   void write_pending() {
     if (!unwritten) return;

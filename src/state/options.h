@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/release.h"
 #include "base/time.h"
 #include "wire/commands.h"
 
@@ -19,7 +20,10 @@ struct Budget {
 };
 
 // Tests shrink these to reach rare paths. They decide answers, so every replica must have the same ones.
+// So they are part of the format, and released_limits.cpp holds them to it.
 struct Options {
+  uint32_t newest_format = kNewestFormat;  // The simulator plays a later release.
+
   size_t max_sessions = 250'000;
   size_t max_ended_sessions = 250'000;  // Of expired ones, and as many again of closed ones.
   ClusterTime keep_expired = 1h;

@@ -9,7 +9,6 @@
 
 #include "base/codec.h"
 #include "base/log.h"
-#include "state/entry.h"
 #include "storage/checkpoint/checkpoint.h"
 #include "storage/checkpoint/mending.h"
 #include "storage/files/sealed.h"
@@ -19,10 +18,10 @@ namespace larch::storage {
 namespace fs = std::filesystem;
 namespace {
 
-constexpr int kOldestFormat = 1;  // They differ only in what their logs and stores may hold.
-constexpr int kFormat = 4;
-// The log has entries in a new state format before the store says so, so only this keeps older programs out.
-static_assert(state::kNewestFormat == state::kFormat6, "a new state format needs a new disk format");
+constexpr uint32_t kOldestDiskFormat = 1;  // They differ only in what their logs and stores may hold.
+// From kBaseFormat on, the disk's number is this far behind the cluster's. The log has entries in a new
+// format before the store says so, so only this keeps older programs out.
+constexpr uint32_t kDiskFormatLag = 2;
 constexpr const char* kIdentity = "identity";  // Written last and removed first: it vouches for the rest.
 constexpr const char* kLog = "log";
 constexpr const char* kRevocations = "revoked";
@@ -54,25 +53,25 @@ std::vector<Path> server_data_in(const Path& folder) {
   return found;
 }
 
-// Returns the folder's format.
-int check_identity(const Path& folder, const Identity& expected) {
+// Returns the latest of the cluster's formats that the folder may hold.
+uint32_t check_identity(const Path& folder, const Identity& expected) {
   if (!fs::exists(folder / kIdentity)) throw Damaged(fmt::format("it has no file named {}", kIdentity));
   std::istringstream text(read_sealed(folder / kIdentity));
   std::string label;
-  int format = 0;
+  uint32_t format = 0;
   Identity found;
   text >> label >> format >> label >> found.server.value >> label >> found.cluster;
-  if (format < kOldestFormat || format > kFormat) {
-    throw std::runtime_error(
-        fmt::format("{} is in disk format {}, and this version of Larch reads up to format {}",
-                    folder.string(), format, kFormat));
+  if (format < kOldestDiskFormat || format > kNewestFormat - kDiskFormatLag) {
+    throw std::runtime_error(fmt::format(
+        "{} is in disk format {}, and this version of Larch reads up to format {}: install the newer release",
+        folder.string(), format, kNewestFormat - kDiskFormatLag));
   }
   if (found.cluster != expected.cluster || found.server != expected.server) {
     throw std::runtime_error(fmt::format("{} belongs to server {} of cluster {}, not server {} of cluster {}",
                                          folder.string(), found.server.value, found.cluster,
                                          expected.server.value, expected.cluster));
   }
-  return format;
+  return format + kDiskFormatLag;
 }
 
 void create_empty_store(const Path& folder) {
@@ -93,15 +92,16 @@ void make_private(const std::set<Path>& stores) {
   }
 }
 
-void write_identity(const Path& folder, const Identity& identity) {
-  write_sealed(folder / kIdentity, fmt::format("format {}\nserver {}\ncluster {}\n", kFormat,
+void write_identity(const Path& folder, const Identity& identity, uint32_t format) {
+  write_sealed(folder / kIdentity, fmt::format("format {}\nserver {}\ncluster {}\n", format - kDiskFormatLag,
                                                identity.server.value, identity.cluster));
 }
 
 // The store must be there already.
-void finish_creating(const Path& folder, const Identity& identity, const consensus::WriteBatch& first) {
+void finish_creating(const Path& folder, const Identity& identity, uint32_t format,
+                     const consensus::WriteBatch& first) {
   Log::create(folder / kLog, first);
-  write_identity(folder, identity);
+  write_identity(folder, identity, format);
 }
 
 File make_and_lock(const Path& folder) {
@@ -157,7 +157,7 @@ void make_room_to_open(const Path& folder, const Path& checkpoints) {
 void DataFolder::form(const Path& folder, const Identity& identity, const consensus::Membership& founders) {
   const File lock = claim_for_forming(folder);
   create_empty_store(folder);
-  finish_creating(folder, identity, consensus::formation(founders));
+  finish_creating(folder, identity, founders.format, consensus::formation(founders));
 }
 
 void DataFolder::form_from(const Path& folder, const Identity& identity,
@@ -169,14 +169,14 @@ void DataFolder::form_from(const Path& folder, const Identity& identity,
   fill(store);
   const consensus::SnapshotPosition position = position_of(describe_checkpoint(store).bookmark);
   rename_durably(store, store_path(folder, 1));
-  finish_creating(folder, identity,
+  finish_creating(folder, identity, position.membership.format,
                   {.hard_state = consensus::HardState{.term = position.term},
                    .restart_after = consensus::EntryId{position.index, position.term}});
 }
 
 DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions options)
     : folder_(std::move(folder)),
-      server_(identity.server),
+      identity_(identity),
       options_(std::move(options)),
       lock_(make_and_lock(folder_)) {
   if (fs::space(folder_).available < kRoomToRun) KeptLog::delete_all_in(folder_ / kLog);
@@ -190,7 +190,8 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
     start_empty(identity);
   } else {
     try {
-      if (check_identity(folder_, identity) < kFormat) write_identity(folder_, identity);
+      format_ = check_identity(folder_, identity);
+      make_way_for({});
       open_parts();
     } catch (const Damaged& damage) {
       log::error("{} is damaged: {}. Its files go to {}, and this server will get its data from the others",
@@ -205,8 +206,19 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
   note_state(recovered_.hard_state);
 }
 
+// The folder stays open to the release before until the first byte that it could not read.
+void DataFolder::make_way_for(const consensus::Membership& membership) {
+  const std::lock_guard lock(format_mutex_);
+  if (membership.format <= format_) return;
+  or_stop(folder_ / kIdentity, [&] { write_identity(folder_, identity_, membership.format); });
+  format_ = membership.format;
+}
+
 void DataFolder::write_log(std::span<const consensus::WriteBatch> batches) {
   for (const consensus::WriteBatch& batch : batches) {
+    for (const consensus::Entry& entry : batch.entries) {
+      if (entry.membership) make_way_for(*entry.membership);
+    }
     if (!batch.roster) continue;
     has_lost_store_ = true;
     or_stop(folder_ / kRoster, [&] { write_roster(batch.roster->position, batch.roster->origin); });
@@ -240,6 +252,7 @@ bool DataFolder::is_arbiters() {
 void DataFolder::write_roster(const consensus::SnapshotPosition& position, uint64_t origin) {
   const std::lock_guard lock(roster_mutex_);
   if (roster_ && roster_->position.membership == position.membership && roster_->origin == origin) return;
+  make_way_for(position.membership);
   roster_ = {position, origin};
   write_sealed(folder_ / kRoster, codec::encode(*roster_));
 }
@@ -296,7 +309,7 @@ void DataFolder::start_empty(const Identity& identity) {
   KeptLog::delete_all_in(folder_ / kLog);  // Nothing would trim it, and the copy needs its room.
   set_aside(folder_, server_data_in(folder_));
   create_empty_store(folder_);
-  finish_creating(folder_, identity, {.hard_state = consensus::HardState{.known_bad = true}});
+  finish_creating(folder_, identity, format_, {.hard_state = consensus::HardState{.known_bad = true}});
   recovered_ = {.known_bad = true};
   open_parts();
 }
@@ -310,6 +323,7 @@ std::shared_ptr<RocksStore> DataFolder::store() {
 
 consensus::SnapshotPosition DataFolder::install_incoming() {
   consensus::SnapshotPosition position = position_of(describe_checkpoint(incoming_folder()).bookmark);
+  make_way_for(position.membership);
   const std::string newest = stores_in(folder_).rbegin()->filename();
   const Path path = store_path(folder_, std::stoull(newest.substr(kStorePrefix.size())) + 1);
   rename_durably(incoming_folder(), path);

@@ -44,7 +44,7 @@ class DataFolder {
   consensus::Recovered take_recovered() { return std::move(recovered_); }
   // No earlier start of this server ran after this.
   Instant locked_at() const { return locked_at_; }
-  ServerId server() const { return server_; }
+  ServerId server() const { return identity_.server; }
   Log& log() { return *log_; }
   // Log::write. It also notes when the server has caught up, after which the next damage may delete the files
   // that were set aside at the last.
@@ -78,6 +78,7 @@ class DataFolder {
   static constexpr const char* kIncoming = "incoming";
 
   void write_roster(const consensus::SnapshotPosition& position, uint64_t origin);
+  void make_way_for(const consensus::Membership& membership);
   void open_parts();
   void open_store();
   void give_up_store(const Damaged& damage);
@@ -86,14 +87,16 @@ class DataFolder {
   void start_empty(const Identity& identity);
 
   const Path folder_;
-  const ServerId server_;
+  const Identity identity_;
   const FolderOptions options_;
   File lock_;
   const Instant locked_at_ = BootClock::now();
   std::unique_ptr<WitnessFile> witness_;
   std::unique_ptr<Log> log_;
   consensus::Recovered recovered_;
-  std::mutex roster_mutex_;  // An arbiter's comes with the log's writes.
+  std::mutex format_mutex_;
+  uint32_t format_ = kBaseFormat;  // The latest that the file `identity` allows.
+  std::mutex roster_mutex_;        // An arbiter's comes with the log's writes.
   std::optional<consensus::Roster> roster_;
   std::atomic<bool> has_lost_store_ = false;
   std::atomic<bool> log_has_been_whole_ = false;

@@ -157,8 +157,10 @@ struct RaftFrame {
   bool in_log_order = false;  // It must not pass the entries that were sent before it.
   uint64_t origin = 0;        // Stands for the data that the log began with. Zero if the sender has none yet.
   std::optional<ClockReading> clock;
+  uint32_t format = 0;         // Of the sender's log.
+  uint32_t newest_format = 0;  // That the sender could use.
   LARCH_FIELDS(message, in_log_order, origin, clock)
-  LARCH_ADDED_FIELDS()
+  LARCH_ADDED_FIELDS(format, newest_format)
 };
 // One message of an attachment, on a follower's relay connection to the leader.
 struct Relayed {

@@ -41,8 +41,9 @@ struct Owner {
   uint32_t process = 0;
   std::string user;
   std::string program;
+  std::string release;  // Of the library, which fills it in.
   LARCH_FIELDS(machine, process, user, program)
-  LARCH_ADDED_FIELDS()
+  LARCH_ADDED_FIELDS(release)
 };
 
 // The client draws the nonce and the secret at random. A repeat gets the same session, and renews it.

@@ -38,6 +38,7 @@ Core::~Core() = default;
 
 std::unique_ptr<SessionHandle> Core::open(SessionOptions options) {
   if (!options.owner) options.owner = owner_;
+  options.owner->release = owner_.release;
   const uint64_t nonce = random_();
   const uint64_t secret = random_();
   Session& session =

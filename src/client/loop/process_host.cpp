@@ -26,9 +26,8 @@ std::string user_name() {
 }
 
 wire::Owner this_process() {
-  std::array<char, wire::kMaxOwnerText + 1> machine{};
-  ::gethostname(machine.data(), wire::kMaxOwnerText);
-  return {machine.data(), static_cast<uint32_t>(::getpid()), user_name(), program_invocation_short_name};
+  const auto self = wire::Introduction::of_this_process();
+  return {self.machine, self.process, user_name(), program_invocation_short_name, self.release};
 }
 
 // Whether this process can reach that folder from the root, even after it has dropped its privileges.

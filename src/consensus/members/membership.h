@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/id.h"
+#include "base/release.h"
 #include "consensus/members/epoch.h"
 #include "consensus/place.h"
 
@@ -77,6 +78,7 @@ struct Membership {
   // So whoever has the mark need not reckon with the quorums of any other membership.
   bool is_steady = false;
   Epochs epochs;
+  uint32_t format = kBaseFormat;  // No entry from here on is in a later one. It never falls.
   bool operator==(const Membership&) const = default;
 
   // Earlier formats used only the first bit of `parts`, or the first two.
@@ -85,14 +87,15 @@ struct Membership {
   template <class Self>
   struct Rest {
     Self& self;
-    LARCH_OPEN_FIELDS(self.preferred_site, self.is_steady, self.epochs)
+    LARCH_OPEN_FIELDS(self.preferred_site, self.is_steady, self.epochs, self.format)
   };
   template <class Self>
   static void visit_fields(Self& self, auto visit) {
     constexpr uint8_t kLeaving = 1;
     constexpr uint8_t kPasswords = 2;
     constexpr uint8_t kRest = 4;
-    const bool has_rest = self.preferred_site != kMainSite || self.is_steady || !self.epochs.all.empty();
+    const bool has_rest = self.preferred_site != kMainSite || self.is_steady || !self.epochs.all.empty() ||
+                          self.format != kBaseFormat;
     uint8_t parts = (self.leaving ? kLeaving : 0) | (self.passwords.all.empty() ? 0 : kPasswords) |
                     (has_rest ? kRest : 0);
     visit(self.members, parts);

@@ -19,7 +19,7 @@ const char* const kDone = "{}";
 bool needs_leader(const std::string& verb) {
   return verb == "member_add" || verb == "member_remove" || verb == "transfer" || verb == "session_end" ||
          verb == "verify_mark" || verb == "revoke" || verb == "record" || verb == "log_archived" ||
-         verb == "log_forget" || verb == "member_set" || verb == "site_prefer";
+         verb == "log_forget" || verb == "member_set" || verb == "site_prefer" || verb == "format_raise";
 }
 
 // `--allow-stale` takes what a server has, though that may be old, or of a history that the cluster has left.
@@ -51,6 +51,7 @@ std::string words_for(const std::string& verb, const nlohmann::json& arguments) 
   if (verb == "revoke") return "revoke " + arguments.at("name").get<std::string>();
   if (verb == "transfer")
     return fmt::format("pass the lead to server {}", arguments.value<uint64_t>("id", 0));
+  if (verb == "format_raise") return "raise the format to " + arguments.at("to").dump();
   if (verb == "verify_mark") return "verify the replicas";
   if (verb == "log_forget") return "forget the log's archives";
   return "";
@@ -89,6 +90,8 @@ std::optional<std::string> AdminService::serve(Instant now, wire::ConnectionId c
                                                wire::AdminCall& call, LeaderTerm* leader) {
   const std::string& verb = call.verb;
   if (verb == "status") return health_(now).to_json();
+  if (verb == "release") return upgrades_.describe(now);
+  upgrades_.check_call(connection, verb);
   if (verb == "force_verified") {
     consensus::Forcing forcing = forcing_in(nlohmann::json::parse(call.arguments));
     if (raft_.leader()) throw Error(Status::retry, "this server still follows a leader");
@@ -142,6 +145,13 @@ std::optional<std::string> AdminService::serve_as_leader(Instant now, wire::Conn
     sites_.hurry();
     call.verb == "member_set" ? set_members(raft_, arguments) : prefer_site(raft_, arguments);
     return kDone;
+  }
+  if (call.verb == "format_raise") {
+    const uint32_t to = arguments.at("to");
+    if (health_(now).format >= to) return kDone;
+    upgrades_.raise(now, to);
+    record();
+    throw Error(Status::retry, "the change is in progress");
   }
   if (call.verb == "member_remove") {
     const ServerId id{id_in(arguments)};

@@ -7,6 +7,7 @@
 #include "server/admin/health.h"
 #include "server/admin/scribe.h"
 #include "server/admin/site_watch.h"
+#include "server/upgrades/upgrades.h"
 
 namespace larch::server {
 
@@ -14,7 +15,7 @@ namespace larch::server {
 class AdminService {
  public:
   AdminService(consensus::Raft& raft, wire::Transport& transport, Host& host, const AppliedSessions& sessions,
-               const Gatekeeper& gatekeeper, Scribe& scribe, SiteWatch& sites,
+               const Gatekeeper& gatekeeper, Scribe& scribe, SiteWatch& sites, Upgrades& upgrades,
                std::function<Health(Instant)> health)
       : raft_(raft),
         transport_(transport),
@@ -23,6 +24,7 @@ class AdminService {
         gatekeeper_(gatekeeper),
         scribe_(scribe),
         sites_(sites),
+        upgrades_(upgrades),
         health_(std::move(health)) {}
 
   static bool permits(wire::Role role, const std::string& verb);
@@ -55,6 +57,7 @@ class AdminService {
   const Gatekeeper& gatekeeper_;
   Scribe& scribe_;
   SiteWatch& sites_;
+  Upgrades& upgrades_;
   std::function<Health(Instant)> health_;
   std::vector<Awaited> awaited_;
   ArchiveWatch archives_;

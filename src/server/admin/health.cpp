@@ -71,6 +71,7 @@ std::vector<Health::Figure> Health::figures() const {
       {"commit_index", "The last entry known to be committed.", raft.commit_index.value},
       {"applied_index", "The last entry applied.", applied.value},
       {"format", "Of the replicated state; 0 until an entry has applied.", format},
+      {"newest_format", "That this release could use.", kNewestFormat},
       {"archives", "Folders that follow the log.", archives},
       {"archive_age_ms", "Age of the last entry in the one that lags most.",
        static_cast<uint64_t>(archive_age / 1ms)},

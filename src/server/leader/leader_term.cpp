@@ -25,7 +25,7 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
               proposer_, history_, escrow_, claims_, uncommitted_}),
       router_(parts.raft, parts.outbox, attachments_, parts.counters, now) {
   // Every program that speaks this wire format knows that state format.
-  if (format < state::kNewestFormat) proposer_.add(now, {{}, state::RaiseFormat{state::kNewestFormat}});
+  if (format < kBaseFormat) proposer_.add(now, {{}, state::RaiseFormat{kBaseFormat}});
 }
 
 void LeaderTerm::on_message(Instant now, Path path, wire::Message&& message) {

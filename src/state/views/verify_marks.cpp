@@ -74,7 +74,7 @@ Digest digest_of_tree(Reader& store, const std::vector<std::string>& landmarks, 
 
 std::string digest_of(Reader& store, const std::stop_token& stop, const std::vector<std::string>& landmarks) {
   Digest digest = digest_of_tree(store, landmarks, stop);
-  const Rows rows(store);
+  const Rows rows(store, UINT32_MAX);  // They are only bytes here.
   for (const auto& [key, value] : rows.all()) digest.add(false, key, value);
   for (const Span& span : {all_marks(), all_hidden()}) digest.add(*store.cursor(span), span, stop);
   return digest.text();

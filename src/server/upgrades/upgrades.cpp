@@ -1,0 +1,123 @@
+#include "server/upgrades/upgrades.h"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/fitting.h"
+#include "base/log.h"
+
+namespace larch::server {
+namespace {
+
+// Ten heartbeats. A member that is silent for longer may have been put back to the old release.
+constexpr Duration kFresh = 500ms;
+constexpr Duration kRefusalsLast = 5s;
+
+bool is_reply(const consensus::Message& message) {
+  return std::holds_alternative<consensus::AppendReply>(message.body) ||
+         std::holds_alternative<consensus::VoteReply>(message.body);
+}
+
+}  // namespace
+
+void Upgrades::on_introduction(wire::ConnectionId connection, wire::Role role,
+                               wire::Introduction introduction) {
+  if (role == wire::Role::server) return;  // Its frames say enough.
+  if (std::max(introduction.release.size(), introduction.machine.size()) > wire::kMaxOwnerText)
+    throw codec::Malformed("an introduction is too long");
+  guests_[connection] = {role, std::move(introduction)};
+}
+
+bool Upgrades::admits(Instant now, const wire::RaftFrame& frame, const consensus::Message& message) {
+  if (members_.size() > consensus::kMaxMembers)
+    std::erase_if(members_, [&](const auto& each) { return raft_.membership().find(each.first) == nullptr; });
+  members_[message.from] = {frame.newest_format, now};
+  // The raise may never have committed. An old leader then needs the sender's replies to overwrite it.
+  if (frame.format <= newest_format_ || is_reply(message)) return true;
+  const bool is_news = refused_at_ < now - kRefusalsLast;
+  refused_format_ = frame.format;
+  refused_at_ = now;
+  if (is_news) {
+    log::error("server {} is in format {}, and this release reads up to format {}: install the newer one",
+               message.from.value, frame.format, newest_format_);
+  }
+  return false;
+}
+
+std::string Upgrades::advice(Instant now) const {
+  if (refused_at_ < now - kRefusalsLast || raft_.leader()) return "";
+  return fmt::format("The cluster is in format {}, which this release can't read. Install the newer one.",
+                     refused_format_);
+}
+
+// A leader and its keepers reach a new format at different times, so neither vouches for a request that it
+// has cut. Else a new leader might recover another request than the one that was answered.
+bool Upgrades::cut_down(uint32_t format, wire::Message& message) {
+  codec::Fitting fitting(std::max(format, kBaseFormat));
+  fitting.fit(message);
+  if (!fitting.has_cut()) return true;
+  if (auto* escrowed = std::get_if<wire::Escrowed>(&message))
+    message = wire::Request(std::move(escrowed->request));
+  return !std::holds_alternative<wire::Deposit>(message) && !std::holds_alternative<wire::Unknown>(message);
+}
+
+std::vector<std::string> Upgrades::obstacles(Instant now, uint32_t to) const {
+  std::vector<std::string> found;
+  for (const consensus::Member& member : raft_.membership().members) {
+    const auto known = members_.find(member.id);
+    Heard heard = known != members_.end() ? known->second : Heard{.at = Instant::min()};
+    if (member.id == raft_.self()) heard = {newest_format_, now};
+    if (heard.at < now - kFresh) {
+      found.push_back(fmt::format("the leader does not hear server {}", member.id.value));
+    } else if (heard.newest_format < to) {
+      found.push_back(fmt::format("server {} is old", member.id.value));
+    }
+  }
+  for (const auto& [connection, guest] : guests_) {
+    if (guest.copies && guest.introduction.newest_format < to)
+      found.push_back(fmt::format("the archive or backup on {:?} is old", guest.introduction.machine));
+  }
+  return found;
+}
+
+std::string Upgrades::describe(Instant now) const {
+  nlohmann::json guests = nlohmann::json::array();
+  for (const auto& [connection, guest] : guests_) {
+    const char* tool = guest.copies ? "archive" : "tool";
+    guests.push_back({{"kind", guest.role == wire::Role::agent ? "agent" : tool},
+                      {"release", guest.introduction.release},
+                      {"machine", guest.introduction.machine},
+                      {"process", guest.introduction.process}});
+  }
+  const nlohmann::json all = {{"release", this_release()},
+                              {"format", raft_.membership().format},
+                              {"newest_format", newest_format_},
+                              {"obstacles", obstacles(now, raft_.membership().format + 1)},
+                              {"guests", std::move(guests)}};
+  return all.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+void Upgrades::raise(Instant now, uint32_t to) {
+  consensus::Membership wanted = raft_.membership();
+  if (to <= wanted.format) return;
+  if (const std::vector<std::string> found = obstacles(now, to); !found.empty())
+    throw Error(Status::invalid, fmt::format("nothing has changed, since {}", fmt::join(found, ", and ")));
+  wanted.format = to;
+  if (raft_.rearrange(wanted) == consensus::Change::unsafe)
+    throw Error(Status::invalid, "nothing has changed, since too few voters are sound; see `larch status`");
+}
+
+// An old tool would drop what it doesn't know from the entries that it archives.
+void Upgrades::check_call(wire::ConnectionId connection, const std::string& verb) {
+  const auto guest = guests_.find(connection);
+  if (guest == guests_.end() || (verb != "log_read" && verb != "log_archived" && verb != "files_open"))
+    return;
+  guest->second.copies = true;
+  if (guest->second.introduction.newest_format >= raft_.membership().format) return;
+  throw Error(Status::invalid,
+              fmt::format("the cluster is in format {}, which release {} can't read: install the newer one",
+                          raft_.membership().format, guest->second.introduction.release));
+}
+
+}  // namespace larch::server

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "consensus/raft.h"
+#include "wire/transport.h"
+
+namespace larch::server {
+
+// Keeps a cluster of two releases to the older one's format, until an operator raises it. The format is part
+// of the membership, so arbiters, backups and archives have it too. See docs/upgrades.md.
+class Upgrades {
+ public:
+  Upgrades(consensus::Raft& raft, uint32_t newest_format) : raft_(raft), newest_format_(newest_format) {}
+
+  void on_introduction(wire::ConnectionId connection, wire::Role role, wire::Introduction introduction);
+  void on_close(wire::ConnectionId connection) { guests_.erase(connection); }
+
+  // Whether Raft may have a member's message. No server follows or elects one whose log it could not read.
+  bool admits(Instant now, const wire::RaftFrame& frame, const consensus::Message& message);
+  std::string advice(Instant now) const;  // Empty unless this server is shut out so.
+
+  // Takes out of an agent's message whatever is newer than the state's format. False if nothing is left.
+  bool fit(uint32_t applied_format, wire::Message& message) const {
+    return applied_format >= newest_format_ || cut_down(applied_format, message);
+  }
+
+  // The admin verbs `release` and `format_raise`, and the check of all others. They throw Error.
+  std::string describe(Instant now) const;
+  void raise(Instant now, uint32_t to);
+  void check_call(wire::ConnectionId connection, const std::string& verb);
+
+ private:
+  struct Guest {
+    wire::Role role = wire::Role::agent;
+    wire::Introduction introduction;
+    bool copies = false;  // The log or the store.
+  };
+  struct Heard {
+    uint32_t newest_format = 0;
+    Instant at;
+  };
+
+  static bool cut_down(uint32_t format, wire::Message& message);
+  std::vector<std::string> obstacles(Instant now, uint32_t to) const;
+
+  consensus::Raft& raft_;
+  const uint32_t newest_format_;
+  std::map<wire::ConnectionId, Guest> guests_;
+  std::map<ServerId, Heard> members_;
+  uint32_t refused_format_ = 0;
+  Instant refused_at_ = Instant::min();
+};
+
+}  // namespace larch::server
