@@ -1,5 +1,6 @@
 // LD_PRELOAD reaches every program of a shell, so this is all that it names. It loads the real library only
-// into a process that loads GT.M or YottaDB, whenever and however it does.
+// into a process that loads GT.M or YottaDB, whenever and however it does. That may be the library of
+// another release, so the variables and entry points named here never change.
 #include <dlfcn.h>
 #include <limits.h>
 #include <link.h>

@@ -8,6 +8,7 @@
 #include "gtm/setup/agent.h"
 #include "gtm/setup/build_id.h"
 #include "gtm/setup/call_out_table.h"
+#include "gtm/setup/libraries.h"
 #include "gtm/setup/probe.h"
 #include "gtm/setup/proof.h"
 #include "gtm/setup/shared_folder.h"
@@ -19,8 +20,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kClusterDigits = 16;
-constexpr std::string_view kLibrary = "liblarch-gtm.so";
-constexpr std::string_view kPreload = "liblarch-preload.so";
 constexpr std::string_view kCallOutFile = "larch.xc";
 // What took GT.M's tools to make, so that later logins run none.
 constexpr std::string_view kLayoutMemo = "layout.memo";
@@ -54,28 +53,15 @@ std::string gde_commands(const Settings& settings) {
       settings.database_name());
 }
 
-// Beside this program where it was built, and else where it is installed.
-fs::path find_library(std::string_view name) {
-  const fs::path programs = fs::canonical("/proc/self/exe").parent_path();
-  const fs::path installed = programs.parent_path() / "lib/larch" / name;
-  fs::path library = fs::exists(programs / name) ? programs / name : installed;
-  if (!fs::exists(library))
-    throw std::runtime_error(fmt::format("can't find {}: install Larch's whole package", library.string()));
-  if (library.string().find_first_of(" :") != std::string::npos)
-    throw std::runtime_error(
-        fmt::format("LD_PRELOAD can't name {}, for its space or colon", library.string()));
-  return library;
-}
-
 Environment prepare_library(const SharedFolder& shared, const Settings& settings) {
   if (!shared.keep(kJobsFile)) {
     replace_file(shared.workplace() / kJobsFile, "");
     shared.add(kJobsFile);
   }
-  shared.put(kCallOutFile, kCallOutTable);
+  shared.put(name_for_this_build(kCallOutFile), kCallOutTable);
   Environment environment = settings.environment();
-  environment.insert(
-      {{"larch_gtm_library", find_library(kLibrary)}, {"GTMXC_larch", settings.folder / kCallOutFile}});
+  environment.insert({{"larch_gtm_library", keep_library(shared, settings.folder)},
+                      {"GTMXC_larch", settings.folder / name_for_this_build(kCallOutFile)}});
   return environment;
 }
 
@@ -86,7 +72,7 @@ std::string builds_of(const Installation& gtm) {
 
 // A failure isn't remembered, since it may be this user's or this container's alone.
 bool can_rewind(const Installation& gtm, const SharedFolder& shared, const Layout& layout) try {
-  shared.remembered(kProofMemo, builds_of(gtm), [&] {
+  shared.remembered(name_for_this_build(kProofMemo), builds_of(gtm), [&] {
     prove_rewinding(gtm, layout, find_library(kPreload), find_library(kLibrary));
     return "proved";
   });
@@ -98,7 +84,7 @@ bool can_rewind(const Installation& gtm, const SharedFolder& shared, const Layou
 }
 
 Layout layout_of(const Installation& gtm, const SharedFolder& shared) try {
-  return Layout::parse(shared.remembered(kLayoutMemo, builds_of(gtm),
+  return Layout::parse(shared.remembered(name_for_this_build(kLayoutMemo), builds_of(gtm),
                                          [&] { return probe_layout(gtm, find_library(kLibrary)).text(); }));
 } catch (const std::runtime_error& error) {
   throw std::runtime_error(fmt::format("can't fit Larch to this GT.M: {}", error.what()));

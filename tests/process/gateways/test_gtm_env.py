@@ -69,7 +69,8 @@ def test_all_may_read_the_files_and_none_but_their_owner_change_them(shared, log
         return subprocess.call(["test", how, shared / name], user=BOB, group=BOB, extra_groups=[GROUP]) == 0
 
     output_of(log_in(ANN))
-    assert all(may("-r", name) and not may("-w", name) for name in ["jobs", "larch.gld", "larch.xc"])
+    [table], [library] = shared.glob("*-larch.xc"), shared.glob("*-liblarch-gtm.so")
+    assert all(may("-r", name) and not may("-w", name) for name in ["jobs", "larch.gld", table, library])
 
 
 def test_logins_at_once_leave_one_directory_and_nothing_else(folder):
