@@ -30,6 +30,7 @@ Faults::Faults(World& world)
                                    {"transfers that time out", &Faults::spoil_transfer},
                                    {"membership changes", &Faults::change_members},
                                    {"changes of roles and sites", &Faults::rearrange},
+                                   {"changes of release", &Faults::change_releases},
                                    {"lost sites", &Faults::lose_site},
                                    {"split sites", &Faults::split_sites},
                                    {"reboots beside dead servers", &Faults::reboot_beside_the_dead},

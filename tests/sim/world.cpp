@@ -9,13 +9,18 @@ namespace {
 constexpr Duration kRecovery = 40s;
 constexpr Duration kAuditPeriod = 20ms;
 
+state::Options of_next_release(state::Options options) {
+  options.newest_format = kNextFormat;
+  return options;
+}
+
 }  // namespace
 
 World::World(Timeline& timeline, Setup setup)
     : timeline_(timeline),
       setup_(std::move(setup)),
       network_(timeline),
-      history_(timeline, setup_.state, setup_.checks_tables),
+      history_(timeline, of_next_release(setup_.state), setup_.checks_tables),
       watch_(timeline, setup_, history_, orders_),
       admin_(timeline, network_, orders_, setup_) {
   network_.set_weather(setup_.weather);
@@ -108,7 +113,14 @@ void World::heal() {
     process.resume();
     process.start();
   };
+  // A server that went back while the format was being raised can do nothing until it is new again.
+  const bool was_raised =
+      std::ranges::any_of(servers_, [](ServerProcess& each) { return each.folder().format == kNextFormat; });
   for (ServerProcess& each : servers_) {
+    if (was_raised && !each.has_next_release()) {
+      each.kill();
+      each.install_release(kNextFormat);
+    }
     each.stall_log({});
     each.stall_store({});
     each.slow_disk({});

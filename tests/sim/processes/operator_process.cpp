@@ -10,6 +10,7 @@ constexpr Duration kPause = 30ms;
 
 std::string arguments_of(const OperatorOrder& order, const Setup& setup) {
   if (order.verb == "verify_mark") return fmt::format(R"({{"token":{}}})", order.subject);
+  if (order.verb == "format_raise") return fmt::format(R"({{"to":{}}})", order.subject);
   if (order.verb == "revoke") return fmt::format(R"({{"name":"agent{}"}})", order.subject);
   if (order.verb == "member_set")
     return fmt::format(R"({{"ids":[{}],"role":"{}"}})", order.subject, name_of(order.role));

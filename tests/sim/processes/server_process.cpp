@@ -40,7 +40,9 @@ void ServerProcess::replace(ServerProcess& forerunner) {
 }
 
 void ServerProcess::open_store() {
-  machine_ = std::make_unique<state::Machine>(folder_.store, setup_.state);
+  state::Options options = setup_.state;
+  options.newest_format = installed_format_;
+  machine_ = std::make_unique<state::Machine>(folder_.store, options);
   applier_ = std::make_unique<server::Applier>(folder_.store, *machine_, setup_.server);
   keep_roster();
 }
@@ -63,6 +65,8 @@ void ServerProcess::find_flaw() {
 }
 
 void ServerProcess::on_start() {
+  installed_format_ =
+      std::max({installed_format_, folder_.format, folder_.roster ? folder_.roster->membership.format : 0});
   open_store();
   const server::Resumed resumed = applier_->resumed();
   // As the real log does, it records the damage before it throws anything away.
@@ -76,8 +80,9 @@ void ServerProcess::on_start() {
   raft_->set_store_flawed(folder_.store_is_flawed);
   if (disk.store_is_lost) timeline().tally("starts with a log and no store");
   if (!raft_->verified() && disk.hard_state.term) timeline().tally("unverified starts");
-  core_ = std::make_unique<server::Core>(*raft_, *this, static_cast<server::Host&>(*this), setup_.server,
-                                         resumed);
+  server::Options options = setup_.server;
+  options.newest_format = installed_format_;
+  core_ = std::make_unique<server::Core>(*raft_, *this, static_cast<server::Host&>(*this), options, resumed);
 }
 
 void ServerProcess::on_death() {
@@ -167,6 +172,8 @@ void ServerProcess::write_to_disk(const consensus::WriteBatch& batch, size_t ste
   if (batch.restart_after && folder_.is_arbiters) timeline().tally("arbiters that skipped ahead");
   folder_.log.write(batch, steps);
   for (const consensus::Entry& entry : batch.entries) {
+    if (entry.membership) folder_.format = std::max(folder_.format, entry.membership->format);
+    if (folder_.format > installed_format_) timeline().fail("{} logs a format that it can't read", name());
     const std::vector<consensus::Entry> kept = folder_.log.read({0, entry.index, entry.index});
     if (!kept.empty()) watch_.on_synced(id_, kept.front());
   }

@@ -14,6 +14,9 @@
 
 namespace larch::sim {
 
+// Of the release after this one, as the simulator plays it. Its rules are today's.
+inline constexpr uint32_t kNextFormat = kNewestFormat + 1;
+
 // A server's data folder.
 struct Folder {
   MemoryLog log;
@@ -22,6 +25,7 @@ struct Folder {
   bool store_is_flawed = false;
   std::optional<consensus::SnapshotPosition> roster;
   bool is_arbiters = false;
+  uint32_t format = kBaseFormat;  // The latest that its log has ever held.
 
   bool has_lost_store() { return roster && !store.bookmark().index && (log.start.index || is_arbiters); }
 };
@@ -37,6 +41,9 @@ class ServerProcess final : public Process, private server::Host {
   // A member, or about to be one, or not yet known to be removed: so it must come back after a fault.
   bool in_service() const { return in_service_; }
   void set_in_service(bool in_service) { in_service_ = in_service; }
+  // For its next start. If the older release then refuses the folder, the operator puts the newer one back.
+  void install_release(uint32_t newest_format) { installed_format_ = newest_format; }
+  bool has_next_release() const { return installed_format_ == kNextFormat; }
   Folder& folder() { return folder_; }
   // While it is not running.
   void swap_folder(const Folder& folder);
@@ -106,6 +113,7 @@ class ServerProcess final : public Process, private server::Host {
   LogWatch& watch_;
 
   bool in_service_ = false;
+  uint32_t installed_format_ = kNewestFormat;
   ServerProcess* forerunner_ = nullptr;
   ServerProcess* successor_ = nullptr;
   Folder folder_;

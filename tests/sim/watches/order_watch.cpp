@@ -80,6 +80,7 @@ void OrderWatch::note_membership() {
   note_effect("site_prefer", [&](const Watched& each) {
     return membership_.preferred_site == kSites.at(each.order.subject);
   });
+  note_effect("format_raise", [&](const Watched& each) { return membership_.format == each.order.subject; });
   note_effect("member_remove",
               [&](const Watched& each) { return membership_.find_any({each.order.subject}) == nullptr; });
 }

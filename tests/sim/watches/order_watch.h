@@ -9,7 +9,7 @@
 namespace larch::sim {
 
 // What an operator asks for: `transfer`, `member_add`, `member_remove`, `member_set`, `site_prefer`,
-// `session_end`, `verify_mark` or `revoke`.
+// `session_end`, `verify_mark`, `format_raise` or `revoke`.
 struct OperatorOrder {
   std::string verb;
   uint64_t subject = 0;  // A server, a site, a session, a mark's token or an agent.
