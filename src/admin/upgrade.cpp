@@ -58,6 +58,9 @@ Releases survey_releases(Client& client) {
   }
   const auto self = wire::Introduction::of_this_process();
   found.erase({"tool", self.release, self.machine, self.process});
+  std::erase_if(found, [&](const Releases::Process& each) {  // An archive has idle connections too.
+    return each.kind == "tool" && found.contains({"archive", each.release, each.machine, each.id});
+  });
   for (const json& session : json::parse(fetch_sessions(client))) {
     found.insert({"program", session.at("release"), session.at("machine"), session.at("process"),
                   session.at("program")});

@@ -128,22 +128,23 @@ std::vector<Command> in_parts(Commit&& commit) {
 
 void check(const Command& command) {
   std::visit(
-      Overloaded{[](const Update& update) { check(update); }, [](const Merge& merge) { check(merge); },
-                 [](const Atomic& atomic) { check(atomic); }, [](const Batch& batch) { check_batch(batch); },
-                 [](const Commit& commit) { check_commit(commit); },
-                 [](const CommitPart& part) { check_part(part); },
-                 [](const Lock& lock) {
-                   check_names(lock.names);
-                   if (lock.timeout && *lock.timeout < 0ms) {
-                     throw Error(Status::invalid, "a lock's timeout can't be negative");
-                   }
-                 },
-                 [](const Unlock& unlock) { check_names(unlock.names); },
-                 [](const UnknownCommand& /*command*/) {
-                   throw Error(Status::invalid, "the agent or the servers are too old for this call");
-                 },
-                 [](const RestoreWarning& warning) { check_names(warning.names); },
-                 [](const auto& /*plain*/) {}},
+      Overloaded{
+          [](const Update& update) { check(update); }, [](const Merge& merge) { check(merge); },
+          [](const Atomic& atomic) { check(atomic); }, [](const Batch& batch) { check_batch(batch); },
+          [](const Commit& commit) { check_commit(commit); },
+          [](const CommitPart& part) { check_part(part); },
+          [](const Lock& lock) {
+            check_names(lock.names);
+            if (lock.timeout && *lock.timeout < 0ms) {
+              throw Error(Status::invalid, "a lock's timeout can't be negative");
+            }
+          },
+          [](const Unlock& unlock) { check_names(unlock.names); },
+          [](const UnknownCommand& /*command*/) {
+            throw Error(Status::invalid,
+                        "the agent or the servers are too old for this call, or an upgrade is unconfirmed");
+          },
+          [](const RestoreWarning& warning) { check_names(warning.names); }, [](const auto& /*plain*/) {}},
       command);
 }
 

@@ -58,6 +58,7 @@ LogPiece LogSource::read(Index first, Duration patience) {
       if (now - progress_ > kStale) shunned_until_[server.id] = now + kShunned;
       return piece;
     }
+    if (answer.status == Status::invalid) throw Error(answer.status, answer.body);  // This tool is too old.
     shunned_until_[server.id] = now + kShunned;
     if (lacking.empty()) {
       lacked_at = now;
