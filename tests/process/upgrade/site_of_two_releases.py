@@ -1,0 +1,145 @@
+"""A loaded cluster whose machines each have a package of their own, of this release or of the next."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from archiving import Archiver
+from cluster import LARCH, ROOT, Process, larch, wait_for
+from gateways.gtm import Directory
+
+HERE = Path(__file__).parent
+BUILD = Path(LARCH).parent
+NEXT_BUILD = ROOT / "build-next" / "build"
+
+
+class Release:
+    def __init__(self, build, prefix):
+        subprocess.run(["cmake", "--install", build, "--strip", "--prefix", prefix], check=True,
+                       stdout=subprocess.DEVNULL)
+        self.prefix = prefix
+        self.program = prefix / "bin" / "larch"
+        self.python = build / "python"
+        self.name = larch("--version", program=self.program).stdout.strip()
+
+    def install_in(self, prefix):
+        """As dpkg does, it renames each new file over the old."""
+        def replace(source, target):
+            os.replace(shutil.copy(source, f"{target}.new"), target)
+
+        for part in ["bin", "lib/larch"]:
+            shutil.copytree(self.prefix / part, prefix / part, copy_function=replace, dirs_exist_ok=True)
+
+
+class Site(contextlib.ExitStack):
+    """Each agent stands for an application machine, with programs in M, Python and C++."""
+
+    def __init__(self, cluster, folder):
+        super().__init__()
+        self.cluster = cluster
+        self.folder = folder
+        self.archiver = Archiver(cluster, folder / "backups")
+        self.terminals = []  # With the release of each.
+        self.workers = 0
+        self._programs = []
+
+    def begin(self, release):
+        self.callback(self.archiver.start().stop)
+        self.cluster.client("set", "^Count", 0)
+        self.callback(self._end_jobs)
+        for machine, agent in enumerate(self.cluster.agents):
+            release.install_in(self._prefix(machine))
+            self.log_in(machine, release)
+            self._start(f"recorder-{machine}", machine, BUILD / "rig_record", "--agent", agent.socket,
+                        "--tag", "Rig", "--seed", machine, "--seconds", 86400, "--sessions", 3, "--pause", 30,
+                        "--out", self.folder / f"{machine}.record")
+
+    def _prefix(self, machine):
+        return self.folder / f"machine-{machine}"
+
+    def _start(self, name, machine, *argv, **variables):
+        program = Process(argv, self.cluster.folder / f"{name}.log")
+        self.callback(program.start({**self.cluster.environment(machine), **variables}).kill)
+        self._programs.append(program)
+
+    def _end_jobs(self):
+        """They would wait for ever for a cluster that has stopped."""
+        for terminal, _ in self.terminals:
+            for job in terminal.jobs:
+                job.kill()
+            terminal.end()
+
+    def log_in(self, machine, release):
+        """Starts an M terminal and a Python worker, with the package that the machine now has."""
+        prefix = self._prefix(machine)
+        options = ["--runs", "--agent", self.cluster.agents[machine].socket]
+        directory = Directory(prefix / "bin" / "larch", options, prefix / "gtm")
+        if not (prefix / "gtm" / "worker.o").exists():
+            directory.tool("mumps", HERE / "worker.m")
+        terminal = directory.mumps()
+        terminal.jobs = []
+        self.terminals.append((terminal, release))
+        assert terminal.run("lock +^Terminal($job) write 1") == "1"
+        self.start_job(terminal, release)
+        self._start(f"python-{self.workers}", machine, sys.executable, HERE / "worker.py",
+                    PYTHONPATH=str(release.python))
+        self.workers += 1
+
+    def start_job(self, terminal, release):
+        """It must get its parent's library, whatever is installed by now."""
+        def m_sessions():
+            return {each["process"]: each["release"] for each in self.cluster.listing("sessions")
+                    if each["program"] == "mumps"}
+
+        before = m_sessions()
+        assert terminal.run("job ^worker write 1") == "1"
+        [(process, its_release)] = wait_for(lambda: m_sessions().items() - before.items(), what="the job")
+        terminal.jobs.append(Process(["mumps"], os.devnull, process))
+        assert its_release == release.name
+        self.workers += 1
+
+    def nodes(self, name):
+        lines = self.cluster.client("extract", name).splitlines()[2:]
+        return {key: value.strip('"') for key, value in (line.split("=", 1) for line in lines)}
+
+    def await_work(self):
+        """Until every worker has gone on."""
+        before = self.nodes("^Done")
+
+        def has_gone_on():
+            assert not self.nodes("^Failed") and all(program.running for program in self._programs)
+            done = self.nodes("^Done")
+            return sum(int(count) > int(before.get(key, 0)) + 2 for key, count in done.items()) == self.workers
+
+        wait_for(has_gone_on, what="every worker")
+
+    @staticmethod
+    def restart(process, release):
+        process.argv[0] = str(release.program)
+        process.restart()
+
+    def move(self, process, release):
+        """One step of docs/upgrades.md."""
+        self.restart(process, release)
+        if process in self.cluster.agents:
+            machine = self.cluster.agents.index(process)
+            release.install_in(self._prefix(machine))
+            self.log_in(machine, release)
+        self.cluster.admin("status", "--wait", 60, program=release.program)
+        self.await_work()
+
+    def finish(self):
+        """Checks all that the programs did. Returns the longest that an action took, in seconds."""
+        self.cluster.client("set", "^Stop", 1)
+        wait_for(lambda: len(self.nodes("^Longest")) == self.workers, what="the workers to end")
+        done = {key: int(count) for key, count in self.nodes("^Done").items()}
+        assert int(self.cluster.client("get", "^Count")) == sum(done.values())
+        by_m = sum(count for key, count in done.items() if '"M"' in key)
+        assert self.nodes("^Pair") == {"^Pair(1)": str(by_m), "^Pair(2)": str(-by_m)}
+        for program in self._programs:
+            program.stop()
+        subprocess.run([BUILD / "rig_check", *self.folder.glob("*.record")], check=True)
+        return max(map(float, self.nodes("^Longest").values()))

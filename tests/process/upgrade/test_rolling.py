@@ -1,0 +1,177 @@
+"""Upgrades to the release that scripts/next_release.py makes up, and back, while programs work."""
+
+import runpy
+
+import pytest
+
+from archiving import archiving
+from cluster import ROOT, Cluster, larch, wait_for
+from load import lock_holder
+from site_of_two_releases import BUILD, NEXT_BUILD, Release, Site
+
+NEXT_RELEASE = runpy.run_path(str(ROOT / "scripts" / "next_release.py"))
+MARK = NEXT_RELEASE["MARK"]
+
+
+@pytest.fixture
+def old(folder):
+    return Release(BUILD, folder / "old")
+
+
+@pytest.fixture
+def new(folder):
+    return Release(NEXT_BUILD, folder / "new")
+
+
+def add_member(cluster, number, role):
+    cluster.start_newcomer(number)
+    cluster.admin("member", "add", number, "--role", role)
+    return cluster.servers[number]
+
+
+def confirm(cluster, release):
+    return cluster.admin("upgrade", "--confirm", program=release.program, check=False)
+
+
+def shout(cluster, new, agent=0):
+    return larch("shout", program=new.program, env=cluster.environment(agent), check=False)
+
+
+def holds_anything_new(folder):
+    def is_marked(path):
+        try:
+            return MARK.encode() in path.read_bytes()
+        except (FileNotFoundError, IsADirectoryError):
+            return False
+
+    return any(map(is_marked, folder.rglob("*")))
+
+
+def test_the_next_release_can_be_made_from_these_sources():
+    for name, text in NEXT_RELEASE["edited_files"]().items():
+        assert not (ROOT / name).exists() or text != (ROOT / name).read_text()
+
+
+def test_one_release_is_listed_and_has_nothing_to_confirm(cluster, folder):
+    with lock_holder(cluster, "^A") as (shell, _), archiving(cluster, folder / "backups") as archiver:
+        found = cluster.listing("upgrade")["processes"]
+        assert {(each["kind"], each["id"]) for each in found} == {
+            ("server", 1), ("server", 2), ("server", 3), ("agent", cluster.agents[0].pid),
+            ("archive", archiver.pid), ("program", shell.pid)}
+    assert {(each["release"], each["old"]) for each in found} == {(larch("--version").stdout.strip(), False)}
+    assert "nothing to confirm" in cluster.admin("upgrade").stdout
+    assert "already" in cluster.admin("upgrade", "--confirm").stdout
+
+
+@pytest.mark.next_release
+def test_a_loaded_cluster_is_upgraded_taken_back_and_upgraded_again(make_cluster, folder, old, new):
+    cluster = make_cluster(servers=4, agents=2)
+    arbiter, replica = add_member(cluster, 5, "arbiter"), add_member(cluster, 6, "replica")
+    servers, agents = list(cluster.servers.values()), cluster.agents
+
+    def locks_for_life():
+        return {(lock["name"], lock["session"]) for lock in cluster.listing("locks")
+                if lock["name"].startswith(("^Own", "^Terminal"))}
+
+    def move_voters(release):
+        """Each leads before it goes and once it is back, so that either release leads the other."""
+        for server in servers[:4]:
+            cluster.admin("transfer", server.id)
+            site.move(server, release)
+            cluster.admin("transfer", server.id)
+            site.await_work()
+            assert "too old for this call" in shout(cluster, new).stderr
+            cluster.admin("verify")
+
+    with Site(cluster, folder) as site, lock_holder(cluster, '^Own("shell")'):
+        site.begin(old)
+        site.await_work()
+        held = locks_for_life()
+
+        site.move(agents[0], new)
+        move_voters(new)
+        for last, words in [(arbiter, "server 5 is old"), (replica, "server 6 is old"),
+                            (site.archiver, "the archive or backup")]:
+            assert words in confirm(cluster, new).stderr
+            site.move(last, new)
+        still_old = {each["kind"] for each in cluster.listing("upgrade")["processes"] if each["old"]}
+        assert still_old == {"agent", "program"}
+        site.move(agents[1], new)
+        site.start_job(*site.terminals[0])
+        cluster.admin("backup", "--to", site.archiver.backups, program=new.program)
+        site.await_work()
+        held |= locks_for_life()
+
+        move_voters(old)
+        for process in [site.archiver, replica, *agents, arbiter]:
+            site.move(process, old)
+        site.start_job(*site.terminals[2])
+        assert site.archiver.recover("^Count", "--at", site.archiver.catch_up()).stdout
+        assert not any(holds_anything_new(each) for each in [site.archiver.backups, cluster.folder])
+
+        for process in [*servers, site.archiver, agents[0]]:
+            site.move(process, new)
+        assert cluster.listing("upgrade")["format"] == 6
+        assert "now in format 7" in confirm(cluster, new).stdout
+        assert shout(cluster, new).returncode == 0
+        assert cluster.client("get", "^SHOUT", agent=1) == MARK + "!"
+        assert "too old for this call" in shout(cluster, new, agent=1).stderr
+        site.move(agents[1], new)
+        site.start_job(*site.terminals[1])
+        site.await_work()
+        site.archiver.catch_up()
+        assert all(map(holds_anything_new, [site.archiver.backups, *(server.data for server in servers)]))
+        assert MARK in [session["badge"] for session in cluster.listing("sessions")]
+        cluster.admin("verify")
+
+        assert held <= locks_for_life()
+        assert not any(server["counters"]["expiries_total"] for server in cluster.status()["servers"])
+        print(f"the longest action took {site.finish():.3f} s")
+
+
+@pytest.mark.next_release
+def test_the_old_release_refuses_whatever_is_confirmed_and_spoils_none_of_it(make_cluster, folder, old, new):
+    cluster = make_cluster()
+    arbiter = add_member(cluster, 4, "arbiter")
+
+    def restore(name, release, *words):
+        return larch("restore", archiver.backups, "--dir", folder / name, "--port", Cluster(folder).port, *words,
+                     program=release.program, check=False)
+
+    with archiving(cluster, folder / "backups") as archiver:
+        for process in [*cluster.servers.values(), *cluster.agents, archiver]:
+            Site.restart(process, new)
+            cluster.admin("status", "--wait", 60)
+        arbiter.stop()
+        wait_for(lambda: cluster.listing("upgrade")["obstacles"], what="the leader to miss it")
+        assert "does not hear server 4" in confirm(cluster, new).stderr
+        arbiter.start()
+        wait_for(lambda: not cluster.listing("upgrade")["obstacles"], what="the leader to hear it")
+        before = archiver.catch_up()
+        assert confirm(cluster, old).returncode == 0
+        assert shout(cluster, new).returncode == 0
+        archiver.catch_up()
+
+    for server in [cluster.followers()[0], arbiter]:
+        server.stop()
+        assert "install the newer" in larch(*server.argv[1:], program=old.program, check=False).stderr
+        server.start()
+        cluster.admin("status", "--wait", 60)
+    for words in [["--to"], ["--follow", "--to"]]:
+        assert "install the newer" in cluster.admin("backup", *words, archiver.backups, check=False).stderr
+
+    assert "format 7" in restore("refused", old, "--at", "latest").stderr
+    assert restore("by-old", old, "--at", before).returncode == 0
+    assert restore("by-new", new, "--at", before).returncode == 0
+    assert "format 4" in (folder / "by-new" / "server-1" / "identity").read_text()
+    assert restore("latest", new, "--at", "latest").returncode == 0
+    assert "format 5" in (folder / "latest" / "server-1" / "identity").read_text()
+    assert MARK + "!" in archiver.recover("^SHOUT", "--at", "latest", program=new.program).stdout
+
+    late = cluster.start_newcomer(5)
+    cluster.admin("member", "add", 5, "--timeout", 1, check=False)
+    wait_for(lambda: "Install the newer" in cluster.status()["servers"][-1]["advice"], what="its advice")
+    assert cluster.status()["servers"][-1]["last_index"] == 0
+    Site.restart(late, new)
+    cluster.admin("member", "add", 5)
+    cluster.admin("verify")
