@@ -39,8 +39,8 @@ bool Upgrades::admits(Instant now, const wire::RaftFrame& frame, const consensus
   refused_format_ = frame.format;
   refused_at_ = now;
   if (is_news) {
-    log::error("server {} is in format {}, and this release reads up to format {}: install the newer one",
-               message.from.value, frame.format, newest_format_);
+    log::warning("server {} is in format {}, and this release reads up to format {}: install the newer one",
+                 message.from.value, frame.format, newest_format_);
   }
   return false;
 }
