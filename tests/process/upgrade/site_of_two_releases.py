@@ -75,7 +75,7 @@ class Site(contextlib.ExitStack):
     def log_in(self, machine, release):
         """Starts an M terminal and a Python worker, with the package that the machine now has."""
         prefix = self._prefix(machine)
-        options = ["--runs", "--agent", self.cluster.agents[machine].socket]
+        options = ["--agent", self.cluster.agents[machine].socket]
         directory = Directory(prefix / "bin" / "larch", options, prefix / "gtm")
         if not (prefix / "gtm" / "worker.o").exists():
             directory.tool("mumps", HERE / "worker.m")
@@ -111,8 +111,8 @@ class Site(contextlib.ExitStack):
 
         def has_gone_on():
             assert not self.nodes("^Failed") and all(program.running for program in self._programs)
-            done = self.nodes("^Done")
-            return sum(int(count) > int(before.get(key, 0)) + 2 for key, count in done.items()) == self.workers
+            done = self.nodes("^Done").items()
+            return sum(int(count) > int(before.get(key, 0)) + 2 for key, count in done) == self.workers
 
         wait_for(has_gone_on, what="every worker")
 

@@ -65,8 +65,8 @@ def test_one_release_is_listed_and_has_nothing_to_confirm(cluster, folder):
 
 @pytest.mark.next_release
 def test_a_loaded_cluster_is_upgraded_taken_back_and_upgraded_again(make_cluster, folder, old, new):
-    cluster = make_cluster(servers=4, agents=2)
-    arbiter, replica = add_member(cluster, 5, "arbiter"), add_member(cluster, 6, "replica")
+    cluster = make_cluster(agents=2)
+    arbiter, replica = add_member(cluster, 4, "arbiter"), add_member(cluster, 5, "replica")
     servers, agents = list(cluster.servers.values()), cluster.agents
 
     def locks_for_life():
@@ -75,7 +75,7 @@ def test_a_loaded_cluster_is_upgraded_taken_back_and_upgraded_again(make_cluster
 
     def move_voters(release):
         """Each leads before it goes and once it is back, so that either release leads the other."""
-        for server in servers[:4]:
+        for server in servers[:3]:
             cluster.admin("transfer", server.id)
             site.move(server, release)
             cluster.admin("transfer", server.id)
@@ -90,7 +90,7 @@ def test_a_loaded_cluster_is_upgraded_taken_back_and_upgraded_again(make_cluster
 
         site.move(agents[0], new)
         move_voters(new)
-        for last, words in [(arbiter, "server 5 is old"), (replica, "server 6 is old"),
+        for last, words in [(arbiter, "server 4 is old"), (replica, "server 5 is old"),
                             (site.archiver, "the archive or backup")]:
             assert words in confirm(cluster, new).stderr
             site.move(last, new)
@@ -135,8 +135,8 @@ def test_the_old_release_refuses_whatever_is_confirmed_and_spoils_none_of_it(mak
     arbiter = add_member(cluster, 4, "arbiter")
 
     def restore(name, release, *words):
-        return larch("restore", archiver.backups, "--dir", folder / name, "--port", Cluster(folder).port, *words,
-                     program=release.program, check=False)
+        return larch("restore", archiver.backups, "--dir", folder / name, "--port", Cluster(folder).port,
+                     *words, program=release.program, check=False)
 
     with archiving(cluster, folder / "backups") as archiver:
         for process in [*cluster.servers.values(), *cluster.agents, archiver]:
