@@ -14,6 +14,7 @@ class Drill {
  public:
   Drill();  // Throws std::runtime_error if that variable is malformed.
 
+  bool is_on() const { return rewinds_ > 0; }
   void begin_run() { left_ = rewinds_; }
   void begin_try();
   bool dooms_try() const { return way_ != Way::none; }

@@ -10,23 +10,31 @@ namespace larch::gtm {
 // refusal, a run ends at a *lull*: a round trip's time of computing, with no write or lock call.
 class Lulls {
  public:
-  void on_trip(Duration took) { trip_ = std::min(trip_, took); }
-  void on_refused() { wary_runs_ = kWaryRuns; }
+  // `answers`: how many the try had had if it ended at a lull, or else 0.
+  void on_refused(size_t answers) {
+    wary_runs_ = kWaryRuns;
+    known_after_ = answers;
+  }
   void on_applied() { wary_runs_ = std::max(wary_runs_ - 1, 0); }
+  void begin_run() { known_after_ = 0; }
 
   void on_call() {
     if (wary_runs_ > 0) since_ = BootClock::now();
   }
   void on_wait(Duration took) { since_ += took; }
-  Instant due() const { return wary_runs_ > 0 ? since_ + std::max(trip_, kShortest) : kNever; }
+  // A retry needn't sit through the same lull again.
+  Instant due(Duration trip, size_t answers) const {
+    if (wary_runs_ == 0) return kNever;
+    return answers > 0 && answers == known_after_ ? since_ : since_ + std::max(trip, kShortest);
+  }
 
  private:
   static constexpr int kWaryRuns = 8;
   static constexpr Duration kShortest = 2ms;
 
-  Duration trip_ = 1s;  // The quickest.
   int wary_runs_ = 0;
   Instant since_;
+  size_t known_after_ = 0;
 };
 
 }  // namespace larch::gtm

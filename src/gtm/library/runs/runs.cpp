@@ -1,6 +1,7 @@
 #include "gtm/library/runs/runs.h"
 
 #include <algorithm>
+#include <thread>
 #include <utility>
 
 #include "base/check.h"
@@ -31,12 +32,13 @@ Process::Condition in_outage(Process& process) {
 
 void (*next_get_special)(int, Value*) = nullptr;
 int horolog_special = 0;
-bool reads_horolog = false;  // The engine reads the clock as it does for $ZUT, but shows only whole seconds.
+// What the program will see of the clock. The engine reads it alike for $HOROLOG, for $ZUT and for itself.
+enum class Shown : uint8_t { nothing, seconds, all } shown = Shown::nothing;
 
 void get_special(int variable, Value* value) {
-  reads_horolog = variable == horolog_special;
+  shown = variable == horolog_special ? Shown::seconds : Shown::all;
   next_get_special(variable, value);
-  reads_horolog = false;
+  shown = Shown::nothing;
 }
 
 }  // namespace
@@ -50,6 +52,7 @@ Result Runs::Source::read(const Read& read) {
   runs.try_.transaction_waited += took;
   runs.lulls_.on_wait(took);
   runs.output_.on_wait();
+  if (answer.provenance.is_guess) runs.ledger_.on_guess();
   return answer;
 }
 
@@ -64,7 +67,7 @@ void Runs::enable(std::function<bool()> is_in_transaction, std::function<bool()>
   const Hook before_lock = [this](Call&) {
     const SignalsPostponed postponed;
     rewind::safe_point();
-    if (should_begin()) begin(Mode::trying);
+    if (pays() && should_begin()) begin(Mode::trying);
     count_call();
   };
   for (const Operation operation : {Operation::lock, Operation::add_lock, Operation::zallocate})
@@ -96,6 +99,8 @@ bool Runs::should_begin() {
   return can_checkpoint();
 }
 
+bool Runs::pays() { return !ledger_.is_paused() || mode_ != Mode::idle || !ledger_.awaits_call(); }
+
 bool Runs::can_checkpoint() {
   if (const std::string_view obstacle = rewind::why_impossible(); !obstacle.empty()) {
     tally_.on_obstacle(obstacle);
@@ -108,6 +113,11 @@ bool Runs::can_checkpoint() {
 
 void Runs::want() {
   check_failure();
+  pays() ? want_even_if_unpaid() : count_call();
+}
+
+void Runs::want_even_if_unpaid() {
+  check_failure();
   if (should_begin()) {
     owed_ = Owed::run;
     throw Leave();
@@ -116,6 +126,7 @@ void Runs::want() {
 }
 
 void Runs::count_call() {
+  ledger_.on_call();
   if (!is_open()) return;
   lulls_.on_call();
   if (!is_in_transaction_()) ++try_.calls;
@@ -135,10 +146,12 @@ void Runs::begin(Mode mode) {
   mode_ = mode;
   cut_before_ = 0;
   tally_.begin_try();
+  ledger_.before_checkpoint();
   if (rewind::checkpoint()) {
     resume(std::exchange(owed_, Owed::nothing));
   } else if (is_open()) {
     drill_.begin_run();
+    lulls_.begin_run();
     run_.begin();
   }
   if (mode_ != Mode::idle) begin_try();
@@ -150,6 +163,7 @@ void Runs::resume(Owed owed) {
   if (owed == Owed::same_try) run_.start_over();
   if (std::optional<Ticket> claim = std::move(claim_)) {
     claim_.reset();
+    ledger_.on_claim();
     const Tally::Wait wait(tally_);
     if (const auto turn = process_.await_until(*claim, in_outage(process_))) {
       run_.on_claimed(*turn);
@@ -171,6 +185,7 @@ void Runs::begin_try() {
   tally_.on_rewound();
   if (!is_open()) return;
   lulls_.on_call();
+  ledger_.begin_try();
   counters_.begin_try();
   drill_.begin_try();
   set_deadline();
@@ -187,9 +202,14 @@ void Runs::after_call() {
   set_deadline();
 }
 
+void Runs::after_spared_wait() {
+  ledger_.on_spared_wait();
+  after_call();
+}
+
 void Runs::set_deadline() {
-  const bool is_free = try_.kept.empty() && !is_in_transaction_();
-  const Instant due = std::min({run_.due(), drill_.after_call(), is_free ? lulls_.due() : kNever});
+  const Instant due =
+      std::min({run_.due(), drill_.after_call(), lull(), is_free() ? try_.clock.due() : kNever});
   if (due != deadline_) rewind::set_deadline(deadline_ = due);
 }
 
@@ -213,7 +233,19 @@ void Runs::before_routines() {
 }
 
 void Runs::before_clock() {
-  if (is_open()) run_.before_clock(std::exchange(reads_horolog, false) ? Duration(1s) : 1us);
+  if (!is_open()) return;
+  const Shown what = std::exchange(shown, Shown::nothing);
+  if (try_.has_changed && what == Shown::all) try_.clock.on_exact_reading(BootClock::now(), ledger_.trip());
+  if (try_.has_changed && what == Shown::seconds)
+    std::this_thread::sleep_for(
+        try_.clock.before_reading_seconds(BootClock::now(), source_.wall_clock(), ledger_.trip()));
+  if (try_.clock.due() < deadline_ && is_free()) rewind::set_deadline(deadline_ = try_.clock.due());
+  run_.before_clock(what == Shown::seconds ? Duration(1s) : 1us);
+}
+
+void Runs::after_barrier() {
+  awaited_ = 0;  // A fallback may take a shorter path than its tries did.
+  ledger_.on_barrier();
 }
 
 void Runs::before_awaited_call() {
@@ -243,11 +275,13 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
     return std::nullopt;
   }
   try_.has_changed |= last || !spare.empty();
+  if (last) ledger_.on_spared_wait();
+  const bool is_at_lull = BootClock::now() >= lull();
   Run::Next next = run_.end(std::move(last));
   while (next.step == Step::ask) {
     const Instant sent = BootClock::now();
     std::optional<Result> answer = exchange(std::move(next.calls));
-    lulls_.on_trip(BootClock::now() - sent);
+    ledger_.on_commit(BootClock::now() - sent);
     if (!answer) {
       fall_back(1, "outage");
       return std::nullopt;
@@ -264,12 +298,15 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
     tally_.end_try(Outcome::applied, cause, {}, try_.calls);
     if (try_.answers > 0) fallbacks_ = 0;
     lulls_.on_applied();
+    // A transaction takes a checkpoint in any case.
+    if (try_.transactions == 0 && !drill_.is_on())
+      ledger_.on_applied(run_.lost_tries() > 0 && !try_.has_locked, cause == "deadline");
     advance_.on_handed_over();
     if (try_.transactions > 0) advance_.forget_wants();
     become_idle();
     return std::move(next.result);
   }
-  lulls_.on_refused();
+  lulls_.on_refused(is_at_lull ? try_.answers : 0);
   counters_.on_lost(next.result.key);
   if (next.step == Step::try_again) {
     lose(Owed::next_try, Outcome::refused, cause, next.result.key);

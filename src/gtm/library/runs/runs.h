@@ -7,8 +7,10 @@
 #include "client/runs/run.h"
 #include "gtm/library/process.h"
 #include "gtm/library/rewind/rewind.h"
+#include "gtm/library/runs/clock_deadline.h"
 #include "gtm/library/runs/drill.h"
 #include "gtm/library/runs/held_output.h"
+#include "gtm/library/runs/ledger.h"
 #include "gtm/library/runs/locks_in_advance.h"
 #include "gtm/library/runs/lulls.h"
 #include "gtm/library/runs/quiet_counters.h"
@@ -52,6 +54,7 @@ class Runs final : rewind::Owner, Speculation {
   // until its first barrier. So a conflict can still be hidden.
   // If it can't restart, a conflict after a barrier is an error. So some of its output is held back.
   void before_transaction(bool can_restart);
+  void after_transaction();  // Of a run.
   void end_guard();
   bool is_guarding() const { return mode_ == Mode::guarding; }
   void lose_guarded(const Key& culprit);  // Undo the transaction, and then throw Leave.
@@ -82,18 +85,22 @@ class Runs final : rewind::Owner, Speculation {
     std::string_view overdue;  // Why it would have been cut, but for a transaction.
     bool has_changed = false;  // A node, or a lock from before it.
     std::set<Key> kept;        // The names that it has locked, and not unlocked.
+    bool has_locked = false;
+    ClockDeadline clock;
   };
 
   void must_settle(rewind::Cause cause, std::string_view what) override;
   void before_clock() override;
   void before_routines() override;
-  void after_barrier() override { awaited_ = 0; }  // A fallback may take a shorter path than its tries did.
+  void after_barrier() override;
   void before_awaited_call() override;
   void while_waiting() override;
 
   bool is_enabled() const { return process_.settings().runs; }
   bool should_begin();
+  bool pays();
   bool can_checkpoint();
+  void want_even_if_unpaid();
   void count_call();
   void pay();
   void begin(Mode mode);
@@ -101,7 +108,10 @@ class Runs final : rewind::Owner, Speculation {
   void begin_try();
   void become_idle();
   void after_call();
+  void after_spared_wait();
   void set_deadline();
+  bool is_free() const { return try_.kept.empty() && !is_in_transaction_(); }
+  Instant lull() const { return is_free() ? lulls_.due(ledger_.trip(), try_.answers) : kNever; }
 
   Result read_uncached(const Read& read, bool may_begin);
   Result read_in_run(const Read& read);
@@ -124,6 +134,7 @@ class Runs final : rewind::Owner, Speculation {
   Run run_{source_};
   Drill drill_;
   QuietCounters counters_;
+  Ledger ledger_;
   Lulls lulls_;
   HeldOutput output_;
   LocksInAdvance advance_{process_};

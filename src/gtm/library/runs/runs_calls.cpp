@@ -7,8 +7,10 @@
 namespace larch::gtm {
 namespace {
 
-// The servers copy a larger source more quickly by themselves.
-constexpr uint32_t kMostMergedNodes = 1024;
+// The servers copy a larger source more quickly by themselves, even if that takes one more trip.
+uint32_t most_merged_nodes(Duration trip) {
+  return static_cast<uint32_t>(std::clamp<int64_t>(trip / 10us, 256, 1024));
+}
 
 }  // namespace
 
@@ -20,7 +22,7 @@ Result Runs::read(const Read& read, bool may_begin) {
 
 Result Runs::read_uncached(const Read& read, bool may_begin) {
   check_failure();
-  if (may_begin && should_begin()) {
+  if (may_begin && !ledger_.is_paused() && should_begin()) {
     if (std::optional<Result> answer = run_.read_unless_guessed(read)) return std::move(*answer);
     owed_ = Owed::run;
     throw Leave();
@@ -53,7 +55,7 @@ Result Runs::update(Update update) {
   }
   if (sum != nullptr) run_.on_sum(sum->key, result.value.value());
   try_.has_changed = true;
-  after_call();
+  after_spared_wait();
   return result;
 }
 
@@ -72,10 +74,10 @@ Result Runs::increment(Increment increment) {
 
 Result Runs::merge(Merge merge) {
   if (is_open()) {
-    const Result start = run_.read(Page{.root = merge.source, .limit = kMostMergedNodes});
+    const Result start = run_.read(Page{.root = merge.source, .limit = most_merged_nodes(ledger_.trip())});
     if (start.ok() && !start.flag && run_.merge(merge).ok()) {
       try_.has_changed = true;
-      after_call();
+      after_spared_wait();
       return {};
     }
     cut("merge");
@@ -89,7 +91,7 @@ Result Runs::apply(Atomic group) {
     if (std::ranges::all_of(group.updates, [this](const Update& each) { return run_.write(each).ok(); })) {
       run_.commit_level();
       try_.has_changed = true;
-      after_call();
+      after_spared_wait();
       return {};
     }
     run_.roll_back(0);
@@ -110,7 +112,8 @@ bool Runs::lock(const std::vector<Key>& names, Duration timeout) {
     return false;
   }
   try_.kept.insert(names.begin(), names.end());
-  after_call();
+  try_.has_locked = true;
+  after_spared_wait();
   return true;
 }
 
@@ -126,7 +129,7 @@ bool Runs::unlock(const std::vector<Key>& names) {
   }
   // A first call is sure to be made again after a rewind, so it may apply though the wait has been given up.
   for (const Key& name : names) try_.has_changed |= try_.kept.erase(name) == 0 && !is_first_call();
-  after_call();
+  after_spared_wait();
   return true;
 }
 

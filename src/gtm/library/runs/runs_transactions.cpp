@@ -33,7 +33,7 @@ void Runs::before_transaction(bool can_restart) {
   }
   // An awaited transaction would meet the same conflicts.
   if (fallbacks_ < kFallbacksOfTransaction) awaited_ = 0;
-  if (may_run) want();
+  if (may_run) want_even_if_unpaid();
   if (is_open()) {
     try_.is_alone = is_first_call();
     ++try_.transactions;
@@ -47,6 +47,11 @@ void Runs::before_transaction(bool can_restart) {
   has_time_limit_ = may_have_time_limit();
   owed_ = Owed::guard;
   throw Leave();
+}
+
+void Runs::after_transaction() {
+  lulls_.on_call();
+  set_deadline();
 }
 
 void Runs::stop_before_transaction(std::string_view cause, bool may_run_alone, const Key& culprit) {

@@ -108,6 +108,7 @@ bool Transactions::commit(uintptr_t depth) {
   if (runs_.is_open()) {
     levels_.pop_back();
     runs_.run().commit_level();
+    if (!is_open()) runs_.after_transaction();
     return true;
   }
   if (levels_.size() > 1) {
