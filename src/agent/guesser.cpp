@@ -55,7 +55,12 @@ void Guesser::on_applied(const Command& command) {
       if (guess.test == Test::absent) sketch_.on_update(Kill{guess.key});
     }
   }
-  for (const Update& update : updates_of(command)) sketch_.on_update(update);
+  // A batch job's updates would push out all else, and delay its reply by as long as the servers took.
+  constexpr size_t kUpdatesOfBatchJob = 512;
+  const std::span<const Update> updates = updates_of(command);
+  for (const Update& update : updates) {
+    if (updates.size() < kUpdatesOfBatchJob || sketch_.knows_of(span_of(update))) sketch_.on_update(update);
+  }
 }
 
 void Guesser::on_recall(const cache::Range& range) {

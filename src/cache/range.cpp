@@ -55,43 +55,66 @@ size_t Range::bytes() const {
          (extent_ && !keeper_ ? 0 : content_bytes());
 }
 
-std::shared_ptr<const Range> Range::updated(const Update& update) const {
-  Nodes written;
-  try {
+std::shared_ptr<const Range> Range::updated(std::span<const Update> updates) const try {
+  const std::shared_ptr<Range> next = successor();
+  size_t passed = 0;
+  for (const Update& update : updates) {
     const std::string& key = key_of(update).bytes;
-    const auto value = std::holds_alternative<Kill>(update) ? std::nullopt : updated_value(update, get(key));
+    const auto old = needs_old_value(update) ? get(key) : std::nullopt;
+    const auto value = std::holds_alternative<Kill>(update) ? std::nullopt : updated_value(update, old);
     // Only the servers know which of the two sums their format gives.
-    if (std::holds_alternative<Increment>(update) && value != updated_value(update, get(key), Sums::exact))
+    if (std::holds_alternative<Increment>(update) && value != updated_value(update, old, Sums::exact))
       return nullptr;
+    Nodes written;
     if (value) written.add({key, true, *value});
-  } catch (const Error&) {
-    return nullptr;
+    const Span part = span_of(update);
+    next->append(*this, passed, lower_bound(part.begin));
+    next->append(written);
+    passed = lower_bound(part.end);
   }
-  return replaced(span_of(update), written);
+  next->finish(*this, passed);
+  return next;
+} catch (const Error&) {
+  return nullptr;
 }
 
 std::shared_ptr<const Range> Range::replaced(const Span& part, const Nodes& written) const {
-  const size_t first = lower_bound(part.begin);
-  const size_t last = lower_bound(part.end);
-  const size_t cut_from = start_of(first);
-  const size_t cut_to = start_of(last);
+  const std::shared_ptr<Range> next = successor();
+  next->append(*this, 0, lower_bound(part.begin));
+  next->append(written);
+  next->finish(*this, lower_bound(part.end));
+  return next;
+}
 
+std::shared_ptr<Range> Range::successor() const {
   auto next = std::make_shared<Range>();
   next->span_ = span_;
-  std::string& packed = next->own_packed_;
-  packed.reserve(packed_.size() - (cut_to - cut_from) + written.packed.size());
-  packed.append(packed_, 0, cut_from).append(written.packed).append(packed_, cut_to);
-
-  next->own_starts_.reserve(size() - (last - first) + 1);
-  next->own_starts_.assign(starts_.begin(), starts_.begin() + static_cast<ptrdiff_t>(first));
-  if (!written.empty()) next->own_starts_.push_back(static_cast<uint32_t>(cut_from));
-  for (size_t position = last; position < size(); ++position) {
-    next->own_starts_.push_back(
-        static_cast<uint32_t>(starts_[position] - cut_to + cut_from + written.packed.size()));
-  }
-  next->packed_ = packed;
-  next->starts_ = next->own_starts_;
+  next->own_packed_.reserve(packed_.size() + packed_.size() / 16);
+  next->own_starts_.reserve(size() + 1);
   return next;
+}
+
+void Range::append(const Range& other, size_t first, size_t last) {
+  const size_t from = other.start_of(first);
+  const auto shift = static_cast<uint32_t>(own_packed_.size() - from);
+  own_starts_.resize(own_starts_.size() + last - first);
+  std::ranges::transform(other.starts_.subspan(first, last - first),
+                         std::span(own_starts_).last(last - first).begin(),
+                         [shift](uint32_t start) { return start + shift; });
+  own_packed_.append(other.packed_, from, other.start_of(last) - from);
+}
+
+void Range::append(const Nodes& one_or_none) {
+  if (!one_or_none.empty()) own_starts_.push_back(static_cast<uint32_t>(own_packed_.size()));
+  own_packed_ += one_or_none.packed;
+}
+
+void Range::finish(const Range& other, size_t first) {
+  append(other, first, other.size());
+  if (own_packed_.capacity() > own_packed_.size() * 9 / 8) own_packed_.shrink_to_fit();
+  if (own_starts_.capacity() > own_starts_.size() * 9 / 8) own_starts_.shrink_to_fit();
+  packed_ = own_packed_;
+  starts_ = own_starts_;
 }
 
 }  // namespace larch::cache

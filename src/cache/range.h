@@ -48,12 +48,17 @@ class Range {
     return {std::string(packed_.substr(start_of(lower_bound(part.begin)), bytes_in(part)))};
   }
 
-  // The range after an update that overlaps it. Null if the update fails on this data.
-  std::shared_ptr<const Range> updated(const Update& update) const;
+  // The range after updates that overlap it, each of which lies wholly beyond the last. Null if one fails on
+  // this data.
+  std::shared_ptr<const Range> updated(std::span<const Update> updates) const;
   // The range with `part` emptied, but for `written`, which is one node in it or none.
   std::shared_ptr<const Range> replaced(const Span& part, const Nodes& written) const;
 
  private:
+  std::shared_ptr<Range> successor() const;  // Empty, with room to grow a little.
+  void append(const Range& other, size_t first, size_t last);
+  void append(const Nodes& one_or_none);
+  void finish(const Range& other, size_t first);  // With the rest of the other.
   SortedNodes sorted() const { return {packed_, starts_}; }
   size_t start_of(size_t position) const { return position < size() ? starts_[position] : packed_.size(); }
 

@@ -103,6 +103,12 @@ void Sketch::on_recall(const Range& range) {
     recalled_.put(std::move(own), {}, max_bytes_ / 2);
 }
 
+bool Sketch::knows_of(const Span& span) {
+  unpack_recalled(span);
+  const auto after = facts_.lower_bound(span.end);
+  return after != facts_.begin() && std::prev(after)->second.end > span.begin;
+}
+
 void Sketch::unpack_recalled(const Span& span) {
   recalled_.for_overlapping(span, [this](auto at) {
     const Range& range = *at->second.range;

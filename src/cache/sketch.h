@@ -19,6 +19,7 @@ class Sketch {
   void on_answer(const Read& read, const Result& answer);
   void on_update(const Update& update);
   void on_recall(const Range& range);
+  bool knows_of(const Span& span);  // Of any part of it.
 
   size_t bytes() const { return bytes_ + recalled_.bytes(); }
 

@@ -60,8 +60,11 @@ std::vector<Span> coarsened(std::vector<Span> spans, SpanBudget most) {
 }
 
 std::vector<Span> united(std::vector<Span> spans) {
-  std::sort(spans.begin(), spans.end(),
-            [](const Span& one, const Span& other) { return one.begin < other.begin; });
+  const auto is_before = [](const Span& one, const Span& other) { return one.begin < other.begin; };
+  // A commit has its kills in order, and then its sets. That is also the worst case of std::sort.
+  const auto middle = std::is_sorted_until(spans.begin(), spans.end(), is_before);
+  if (!std::is_sorted(middle, spans.end(), is_before)) std::sort(middle, spans.end(), is_before);
+  std::inplace_merge(spans.begin(), middle, spans.end(), is_before);
   std::vector<Span> apart;
   apart.reserve(spans.size());
   for (Span& span : spans) {

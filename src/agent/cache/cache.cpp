@@ -19,6 +19,17 @@ constexpr size_t kMaxPatchedBytes = 512 << 10;
 constexpr size_t kMaxScouts = 2048;
 constexpr Duration kSweepPeriod = 2s;
 
+// How many of the first updates lie in the span, each wholly beyond the last.
+size_t rising_within(Span room, std::span<const Update> updates) {
+  size_t count = 0;
+  for (; count < updates.size(); ++count) {
+    Span next = span_of(updates[count]);
+    if (next.begin < room.begin || next.end > room.end) break;
+    room.begin = std::move(next.end);
+  }
+  return count;
+}
+
 }  // namespace
 
 Cache::Cache(size_t max_bytes, uint32_t piece_bytes, cache::LeaseTable table, Counters& counters)
@@ -183,7 +194,7 @@ void Cache::on_reply(const wire::Reply& reply) {
         holdings_.ranges().for_overlapping(span, [&](Holdings::Iterator at) { holdings_.release(at); });
       }
     } else {
-      for (const Update& update : updates_of(write.command)) patch(update);
+      for (auto rest = updates_of(write.command); !rest.empty();) rest = rest.subspan(patch(rest));
     }
     holdings_.evict_to_fit(policy_);
     if (!reply.repeat) guesser_.on_applied(write.command);
@@ -192,19 +203,22 @@ void Cache::on_reply(const wire::Reply& reply) {
 }
 
 // Replies arrive in the order that their requests applied, so doing the same here gives the same data.
-void Cache::patch(const Update& update) {
-  holdings_.ranges().for_overlapping(span_of(update), [&](Holdings::Iterator at) {
+size_t Cache::patch(std::span<const Update> updates) {
+  size_t count = 1;
+  holdings_.ranges().for_overlapping(span_of(updates.front()), [&](Holdings::Iterator at) {
     Holdings::Entry& entry = at->second;
+    count = std::max(count, rising_within(entry.range->span(), updates));
     if (!entry.id) return;
     // Each patch copies the range, which is a waste for one that is written and no longer read.
     const bool is_read = ++entry.patches <= kMaxUnreadPatches;
     const bool keep = is_read && entry.range->bytes() <= kMaxPatchedBytes;
-    if (auto patched = keep ? entry.range->updated(update) : nullptr) {
+    if (auto patched = keep ? entry.range->updated(updates.first(count)) : nullptr) {
       holdings_.replace(at, std::move(patched));
     } else {
       holdings_.release(at);
     }
   });
+  return count;
 }
 
 void Cache::on_recall(Instant now, const wire::Recall& recall) {

@@ -79,7 +79,7 @@ class Cache {
   bool copy(Instant now, Holdings::Entry& entry, size_t largest_copy, std::vector<wire::Copy>& copies);
   Scout* scout_for(Instant now, SessionId session, bool starts);
   bool is_being_written(const Span& span) const;
-  void patch(const Update& update);
+  size_t patch(std::span<const Update> updates);  // With the first few. Returns how many.
 
   Counters& counters_;
   Holdings holdings_;

@@ -79,7 +79,9 @@ class CachedTree : public testing::TestWithParam<int> {
       value = updated_value(update, MapReader(tree_).get(span.begin));
     tree_.erase(tree_.lower_bound(span.begin), tree_.lower_bound(span.end));
     if (value) tree_[span.begin] = *value;
-    ranges_.for_overlapping(span, [&](auto at) { ranges_.replace(at, at->second.range->updated(update)); });
+    ranges_.for_overlapping(span, [&](auto at) {
+      ranges_.replace(at, at->second.range->updated({&update, 1}));
+    });
   }
 
   std::mt19937 random_{static_cast<unsigned>(GetParam())};

@@ -44,7 +44,7 @@ TEST(SharedRanges, AClientReadsTheAgentsOwnBytes) {
   EXPECT_EQ(view->get(Key::of("A", 1).bytes), std::string(1000, 'v'));
   EXPECT_EQ(shared->bytes(), original->bytes());
   EXPECT_LT(view->bytes(), 500);
-  EXPECT_EQ(shared->updated(Set{Key::of("A", 2), "w"})->size(), 2);
+  EXPECT_EQ(shared->updated(std::vector<Update>{Set{Key::of("A", 2), "w"}})->size(), 2);
 }
 
 TEST(SharedRanges, ARangeStaysPrivateUntilThereIsRoom) {
