@@ -35,6 +35,7 @@ class Network:
     tools: Path = BUILD  # The build that has delay-relay and peer-bench.
     link_ms: int = LINK_MS  # Or 0, for no relay.
     clients: int = 1
+    link_kbit: int = 0  # A second, or 0 for no limit.
 
 
 @dataclass(frozen=True)
@@ -69,7 +70,7 @@ def started(way: str, network: Network, gtm_options: Sequence[str] = ()) -> Iter
     with contextlib.ExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(ignore_cleanup_errors=True)))
         tools = network.tools.resolve()
-        machines = (Machines(folder, tools / "delay-relay", network.link_ms)
+        machines = (Machines(folder, tools / "delay-relay", network.link_ms, network.link_kbit)
                     if network.link_ms else Machines(folder, None))
         stack.callback(machines.close)
         cluster = Larch(machines, Programs(tools, Path(way).resolve(), tools / "peer-bench"))

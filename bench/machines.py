@@ -81,13 +81,13 @@ class Port:
 
 class Machines:
     """Ends every process that it started when it is closed. Clients are `link_ms` from the servers."""
-    def __init__(self, folder: Path, relay: Path | None, link_ms: int = LINK_MS):
+    def __init__(self, folder: Path, relay: Path | None, link_ms: int = LINK_MS, link_kbit: int = 0):
         self.folder = folder
         self.cores = Cores.divide()
         self.delayed = relay is not None
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self._relay = relay
-        self._link_ms = link_ms
+        self._link = (link_ms, link_kbit)
         self._free_ports = free_ports()
         self._ports: list[Port] = []
 
@@ -97,23 +97,24 @@ class Machines:
             own = next(self._free_ports)
             public = next(self._free_ports) if self.delayed else own
             self._ports.append(
-                Port(own, public, public if self._link_ms == LINK_MS else next(self._free_ports)))
+                Port(own, public, public if self._link == (LINK_MS, 0) else next(self._free_ports)))
         return self._ports[-SERVERS:]
 
     def start_network(self) -> None:
         if not self._relay:
             return
         links = {
-            LINK_MS: [port.public for port in self._ports],
-            self._link_ms: [port.far for port in self._ports]
+            (LINK_MS, 0): [port.public for port in self._ports],
+            self._link: [port.far for port in self._ports]
         }
-        for number, (link_ms, dialled) in enumerate(links.items()):
+        for number, ((link_ms, kbit), dialled) in enumerate(links.items()):
             cores = self.cores.relay[number::len(links)]
             routes = [
                 word for near, port in zip(dialled, self._ports) for word in ("--route", near, port.own)
             ]
             self.start(f"relay-{link_ms}-ms" if number else "relay", cores,
-                       [self._relay, "--delay-us", 500 * link_ms, "--threads", len(cores), *routes])
+                       [self._relay, "--delay-us", 500 * link_ms, "--kbit", kbit, "--threads", len(cores),
+                        *routes])
 
     def start(self, name: str, cores: list[int], argv: Argv, **options: Any) -> None:
         with open(self.folder / f"{name}.log", "ab") as log:

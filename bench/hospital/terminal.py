@@ -51,7 +51,10 @@ class Terminal:
         """What is its own, its share of the rest, and the copy from which it is rewound."""
         process = Path(f"/proc/{self._process.pid}")
         images = [file for file in process.glob("fd/*") if "larch-image" in str(file.readlink())]
-        return (int(re.findall(r"Pss: +(\d+)", (process / "smaps_rollup").read_text())[0])
+        # The image's blocks include those of its pages that are mapped.
+        mappings = re.findall(r"^(\w+-\w+ [^\n]*).*?^Pss: +(\d+).*?^Anonymous: +(\d+)",
+                              (process / "smaps").read_text(), re.MULTILINE | re.DOTALL)
+        return (sum(int(own if "larch-image" in name else share) for name, share, own in mappings)
                 + sum(image.stat().st_blocks // 2 for image in images))
 
 

@@ -2,6 +2,7 @@
 // A sleeping thread wakes tens of microseconds late, so a thread that holds bytes polls instead. Give each a
 // core.
 #include <CLI/CLI.hpp>
+#include <algorithm>
 #include <asio.hpp>
 #include <csignal>
 #include <deque>
@@ -15,6 +16,7 @@ using Clock = std::chrono::steady_clock;
 using namespace std::chrono_literals;
 
 constexpr size_t kMostHeldBytes = 8 << 20;  // In one direction of a connection. Then it stops reading.
+constexpr size_t kPacketBytes = 1500;
 constexpr auto kPollAfterLastByte = 20ms;
 
 class Direction;
@@ -22,13 +24,18 @@ class Direction;
 // One thread's events, and the bytes that it holds in the order in which they fall due.
 class Lane {
  public:
-  explicit Lane(Clock::duration delay) : delay_(delay) {}
+  Lane(Clock::duration delay, Clock::duration per_byte) : delay_(delay), per_byte_(per_byte) {}
 
   asio::io_context& context() { return context_; }
   // No bytes stand for the end of the stream.
-  void hold(std::shared_ptr<Direction> direction, std::string bytes) {
-    held_.push_back({Clock::now() + delay_, std::move(direction), std::move(bytes)});
+  // `sent_until`: when that direction's last byte has left.
+  void hold(std::shared_ptr<Direction> direction, std::string bytes, Clock::time_point& sent_until) {
+    sent_until = std::max(sent_until, Clock::now()) + per_byte_ * std::ssize(bytes);
+    const Clock::time_point due = sent_until + delay_;
+    held_.insert(std::ranges::upper_bound(held_, due, {}, &Held::due),
+                 {due, std::move(direction), std::move(bytes)});
   }
+  size_t largest_chunk() const { return per_byte_ > 0s ? kPacketBytes : SIZE_MAX; }
   void run();
 
  private:
@@ -39,6 +46,7 @@ class Lane {
   };
 
   Clock::duration delay_;
+  Clock::duration per_byte_;
   asio::io_context context_{1};
   std::deque<Held> held_;
 };
@@ -51,10 +59,10 @@ class Direction : public std::enable_shared_from_this<Direction> {
   void read() {
     paused_ = unwritten_ >= kMostHeldBytes;
     if (paused_) return;
-    from_->async_read_some(asio::buffer(chunk_),
+    from_->async_read_some(asio::buffer(chunk_, lane_.largest_chunk()),
                            [this, self = shared_from_this()](asio::error_code error, size_t size) {
                              unwritten_ += size;
-                             lane_.hold(self, std::string(chunk_.data(), size));
+                             lane_.hold(self, std::string(chunk_.data(), size), sent_until_);
                              if (!error) read();
                            });
   }
@@ -88,6 +96,7 @@ class Direction : public std::enable_shared_from_this<Direction> {
   std::array<char, 65536> chunk_{};
   std::string due_;
   std::string writing_;
+  Clock::time_point sent_until_;
   size_t unwritten_ = 0;
   bool paused_ = false;
   bool ended_ = false;
@@ -130,15 +139,19 @@ void accept(tcp::acceptor& acceptor, uint16_t port, std::deque<Lane>& lanes, siz
 int run(int argc, char** argv) {
   CLI::App app("Forward loopback ports with a delay.", "delay-relay");
   int64_t delay_us = 1000;
+  int64_t kbit = 0;
   size_t threads = 1;
   std::vector<std::pair<uint16_t, uint16_t>> routes;
   app.add_option("--delay-us", delay_us, "In each direction")->check(CLI::Range(0, 10'000'000));
+  app.add_option("--kbit", kbit, "A second, in each direction of each connection, or 0")
+      ->check(CLI::NonNegativeNumber);
   app.add_option("--threads", threads)->check(CLI::Range(1, 256));
   app.add_option("--route", routes, "The port to listen on, and the port to forward to")->required();
   CLI11_PARSE(app, argc, argv)
 
   std::deque<Lane> lanes;
-  while (lanes.size() < threads) lanes.emplace_back(std::chrono::microseconds(delay_us));
+  while (lanes.size() < threads)
+    lanes.emplace_back(std::chrono::microseconds(delay_us), kbit > 0 ? 8'000'000ns / kbit : 0ns);
   asio::io_context listening;
   std::list<tcp::acceptor> acceptors;
   size_t turn = 0;
