@@ -109,6 +109,8 @@ void Image::open() {
   page.front() = 1;
   bool is_found = false;
   written_->list(page, [&](Memory /*written*/) { is_found = true; });
+  can_shed_ = ::fallocate(file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, kPage) == 0 &&
+              page.front() == 1;
   ::munmap(place, kPage);
   errno = ENOTSUP;
   expect(is_found, "/proc/self/pagemap");
@@ -210,6 +212,20 @@ void Image::restore() {
     region.usable = usable;
   }
   LARCH_CHECK(!expected_ || contents() == expected_);
+}
+
+// The next save compares each warm page anyway, and will find it changed.
+void Image::shed() {
+  if (!can_shed_ || size() < kTooManyPages * kPage || !has_file_to_itself()) return;
+  find_warm_pages();
+  Region& heap = regions_[kHeap];
+  const auto is_warm = [](uint8_t warmth) { return warmth != 0; };
+  if (std::ranges::count_if(heap.warmth, is_warm) * kPage <= size() / 4) return;
+  for (auto end = heap.warmth.begin(); end != heap.warmth.end();) {
+    const auto first = std::find_if(end, heap.warmth.end(), is_warm);
+    end = std::find(first, heap.warmth.end(), 0);
+    ::madvise(heap.saved.data() + (first - heap.warmth.begin()) * kPage, (end - first) * kPage, MADV_REMOVE);
+  }
 }
 
 std::vector<uint8_t> Image::contents() const {

@@ -31,6 +31,8 @@ class Image {
   void open();  // Before the first save.
   void save();
   void restore();
+  // If much exists twice, frees the saved copies of the warm pages. Not while there is a checkpoint.
+  void shed();
 
   // A child sees the file through each page that is not warm, so the file must not change while it lives.
   void before_fork();
@@ -57,6 +59,7 @@ class Image {
   std::array<Region, 4> regions_;
   net::Descriptor file_;
   std::unique_ptr<WrittenPages> written_;
+  bool can_shed_ = false;  // A private copy outlasts a hole in the file.
   std::optional<long> faults_when_listed_;
   enum class Sharing : uint8_t { none, until_unlocked, for_good } sharing_ = Sharing::none;
   void* childs_lock_ = nullptr;

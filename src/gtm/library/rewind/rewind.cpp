@@ -1,7 +1,9 @@
 #include "gtm/library/rewind/rewind.h"
 
 #include <fmt/core.h>
+#include <malloc.h>
 #include <pthread.h>
+#include <sys/mman.h>
 #include <ucontext.h>
 
 #include <array>
@@ -50,6 +52,11 @@ std::vector<State*>& states() {
 }
 
 uint8_t* stack_end() { return static_cast<uint8_t*>(__libc_stack_end); }
+
+bool is_on_first_stack() {
+  return static_cast<size_t>(stack_end() - static_cast<uint8_t*>(__builtin_frame_address(0))) <=
+         kLargestStack;
+}
 
 void forbid_after(const std::system_error& error) {
   forbid(*new std::string(fmt::format("the system refuses what a rewind needs ({})", error.what())));
@@ -133,8 +140,7 @@ std::string_view why_impossible() {
   if (!forbidden.empty()) return forbidden;
   if (has_database_file()) return "it uses a local database file";
   if (is_beneath_call_out()) return "a call-out has called in to M";
-  if (static_cast<size_t>(stack_end() - static_cast<uint8_t*>(__builtin_frame_address(0))) > kLargestStack)
-    return "M is running on another stack, or a very deep one";
+  if (!is_on_first_stack()) return "M is running on another stack, or a very deep one";
   return find_rival(interpreter->engine());
 }
 
@@ -187,6 +193,20 @@ void drop() {
   or_exit([] {
     for (State* state : states()) state->drop();
   });
+}
+
+void shed_memory() {
+  static Instant next;
+  if (!is_open || !forbidden.empty() || has_checkpoint() || BootClock::now() < next) return;
+  next = BootClock::now() + 1s;
+  or_exit([] { image->shed(); });
+  ::malloc_trim(0);
+  if (!is_on_first_stack()) return;
+  // The kernel maps nothing else so near below the stack.
+  constexpr size_t kKept = 16 << 10;
+  constexpr size_t kShed = 512 << 10;
+  auto* const frame = static_cast<uint8_t*>(__builtin_frame_address(0));
+  ::madvise(frame - reinterpret_cast<uintptr_t>(frame) % kPage - kKept - kShed, kShed, MADV_DONTNEED);
 }
 
 void settle(Cause cause, std::string_view what) {

@@ -65,6 +65,10 @@ void drop();
 // For what the library itself is about to do. It needs no postponing.
 void barrier(std::string_view what);
 
+// Gives back memory that earlier runs have left behind. It does so only if there is no checkpoint, and at
+// most once a second. Not in a signal handler.
+void shed_memory();
+
 // Replaces any earlier one. kNever clears it. Moving it later costs no system call.
 void set_deadline(Instant deadline);
 // Whether a handler is waiting to run. A long wait in the library should look, since

@@ -82,6 +82,13 @@ void Runs::enable(std::function<bool()> is_in_transaction, std::function<bool()>
     const SignalsPostponed postponed;
     rewind::safe_point();
   });
+  for (const Operation operation :
+       {Operation::hang, Operation::read, Operation::read_length, Operation::read_character}) {
+    interpreter.before(operation, [](Call&) {
+      const SignalsPostponed postponed;
+      rewind::shed_memory();
+    });
+  }
   // The edge of a lock's exchange.
   process_.engine().before("recv", [this](Call&) {
     const SignalsPostponed postponed;
@@ -99,7 +106,11 @@ bool Runs::should_begin() {
   return can_checkpoint();
 }
 
-bool Runs::pays() { return !ledger_.is_paused() || mode_ != Mode::idle || !ledger_.awaits_call(); }
+bool Runs::pays() {
+  if (!ledger_.is_paused() || mode_ != Mode::idle || !ledger_.awaits_call()) return true;
+  rewind::shed_memory();
+  return false;
+}
 
 bool Runs::can_checkpoint() {
   if (const std::string_view obstacle = rewind::why_impossible(); !obstacle.empty()) {
