@@ -76,7 +76,8 @@ std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& 
   const uint32_t streak = policy_.on_read(session, place, key);
   auto* miss = std::get_if<cache::Miss>(&outcome);
   const bool walks = !std::holds_alternative<Get>(read) && !std::holds_alternative<Data>(read);
-  if (Scout* scout = is_miss || !used.empty() ? scout_for(now, session, is_miss || walks) : nullptr) {
+  Scout* const scout = is_miss || !used.empty() ? scout_for(now, session, is_miss || walks) : nullptr;
+  if (scout != nullptr) {
     const auto reached = is_miss ? miss->position() : cache::Position{used.back()->range->span().begin};
     scout->on_read(now, holdings_, {key, place, walks, is_miss, reached});
   }
@@ -90,6 +91,15 @@ std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& 
   if (is_borrowed) return std::move(result);
   policy_.on_hit(place, result.nodes.packed.size());
   for (Holdings::Entry* entry : used) on_hit(now, *entry, streak, largest_copy, copies);
+  if (scout != nullptr && !copies.empty()) {
+    scout->hand_over([&](const Key& record) {
+      const auto next = holdings_.ranges().find({record.bytes});
+      if (next == holdings_.ranges().end() || !next->second.id || !next->second.ahead ||
+          !copy(now, next->second, largest_copy, copies))
+        return false;
+      return next->second.was_read = true;
+    });
+  }
   return std::move(result);
 }
 

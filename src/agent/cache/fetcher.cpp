@@ -152,6 +152,8 @@ Trail::Outcome Fetcher::fetch_ahead(Instant now, const wire::Credentials& sessio
 
   Fetch fetch{.miss = {record.bytes}, .place = place, .asked_at = now, .bytes_ahead = bytes};
   bound_by_record(record, *plan, fetch);
+  fetch.plan.budget =
+      static_cast<uint32_t>(std::min<size_t>(fetch.plan.budget, AheadWindow::kMostOverrun * bytes));
   fetch = ask(std::move(fetch), asks.emplace_back(own_reads(session, ++last_tag_, record)));
   ahead_.emplace(Exchange(fetch.exchange), std::move(fetch));
   records_ahead_.insert(place.record);
@@ -256,8 +258,8 @@ std::optional<wire::Reply> Fetcher::on_answers(Instant now, wire::Answers& answe
     window_.on_answered(now, fetch->bytes_ahead,
                         fill ? now - fetch->asked_at.value_or(now) : Duration::max());
   }
-  if (fill && is_ahead && holdings_.holds(fetch->miss.position())) {
-    release(*fill);  // It would take the place of a wider range that has come meanwhile.
+  if (fill && is_ahead && (fill->span.empty() || holdings_.holds(fetch->miss.position()))) {
+    release(*fill);  // Or it would take the place of a wider range that has come meanwhile.
   } else if (fill) {
     install(now, *fetch, *fill);
   } else if (answers.status == Status::ok) {
@@ -283,7 +285,8 @@ void Fetcher::install(Instant now, Fetch& fetch, const wire::Fill& fill) {
   const auto whole = nodes ? cache::Range::make(fill.span, std::move(*nodes)) : nullptr;
   if (!whole || fill.unchanged != revalidated) return release(fill);
 
-  const bool overflowed = fill.span != fetch.bounds && !fetch.plan.wide && !fetch.stale;
+  const bool overflowed =
+      fill.span != fetch.bounds && !fetch.plan.wide && !fetch.stale && fetch.bytes_ahead == 0;
   if (overflowed) policy_.on_overflow(fetch.place, fill.span);
   Holding holding{.place = overflowed ? policy_.place_of(fetch.miss.key) : fetch.place,
                   .wide = fetch.plan.wide || overflowed,

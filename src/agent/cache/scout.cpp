@@ -50,6 +50,7 @@ void Scout::Positions::add(cache::Position position) {
 bool Scout::is_idle(Instant now) const { return now - read_at_ > kLongestPause; }
 
 void Scout::on_read(Instant now, Holdings& holdings, const Seen& read) {
+  followed_ = nullptr;
   if (is_idle(now)) files_.clear();
   read_at_ = now;
   (read.walks ? walked_ : read_).add(read.reached);
@@ -57,8 +58,9 @@ void Scout::on_read(Instant now, Holdings& holdings, const Seen& read) {
 
   auto file = std::ranges::find(files_, read.place.file, &File::id);
   const bool expected = file != files_.end() && file->trail && file->trail->on_read(read.key, read.missed);
-  if (expected || !read.missed) return;
+  if (!expected && !read.missed) return;
   Key record{std::string(ancestor_of(read.key.bytes, read.place.depth + 1))};
+  if (expected) return on_expected(holdings, *file, std::move(record));
   if (!read.reached.within(Span::subtree(record))) return;
   if (file == files_.end()) {
     if (files_.size() == kMaxFiles) files_.remove_if([](const File& each) { return !each.trail; });
@@ -66,6 +68,19 @@ void Scout::on_read(Instant now, Holdings& holdings, const Seen& read) {
     file = files_.insert(files_.end(), {.id = read.place.file, .root = record.parent()});
   }
   on_miss(holdings, *file, std::move(record));
+}
+
+// By now the last record has come whole, if the reader needed more than was fetched ahead.
+void Scout::on_expected(Holdings& holdings, File& file, Key record) {
+  followed_ = &file.trail.value();
+  if (record == file.last_expected) return;
+  const Key last = std::exchange(file.last_expected, std::move(record));
+  if (const size_t bytes = last.empty() ? 0 : bytes_held_of(holdings, last))
+    file.record_bytes = (7 * file.record_bytes + bytes) / 8;
+}
+
+void Scout::hand_over(Trail::HandOver hand_over) {
+  if (followed_ != nullptr) followed_->hand_over(hand_over);
 }
 
 void Scout::on_miss(Holdings& holdings, File& file, Key record) {

@@ -22,6 +22,8 @@ class Scout {
 
   void on_read(Instant now, Holdings& holdings, const Seen& read);
   void fetch_ahead(Holdings& holdings, Fetch fetch);
+  // The records that the last read's trail has fetched next, while `hand_over` takes them.
+  void hand_over(Trail::HandOver hand_over);
   bool is_idle(Instant now) const;
 
  private:
@@ -36,12 +38,14 @@ class Scout {
     uint64_t id = 0;
     Key root;
     std::vector<Key> missed;  // The last three records that no trail expected.
-    size_t record_bytes = 0;
+    size_t record_bytes = 0;  // Their mean, of late.
+    Key last_expected;
     size_t misses_to_ignore = 0;
     size_t failures = 0;  // Searches in a row that found nothing.
     std::optional<Trail> trail;
   };
 
+  void on_expected(Holdings& holdings, File& file, Key record);
   void on_miss(Holdings& holdings, File& file, Key record);
   std::vector<const cache::Range*> ranges_read(Holdings& holdings) const;
   std::optional<Trail> find_trail(Holdings& holdings, const File& file);
@@ -50,7 +54,8 @@ class Scout {
   // Apart, since one piece of an index serves for many records.
   Positions walked_;
   Positions read_;
-  std::list<File> files_;  // Trails point to each other.
+  std::list<File> files_;      // Trails point to each other.
+  Trail* followed_ = nullptr;  // By the last read.
   Instant read_at_;
 };
 

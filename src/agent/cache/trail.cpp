@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kLongestLead = 512;
 constexpr size_t kMaxSteps = 2 * kLongestLead;
 constexpr size_t kGrowth = 4;  // So at least a quarter of what is fetched gets read.
+constexpr size_t kMostHandedOver = 15;
 constexpr size_t kMostNodesInScan = 4096;
 // Over three misses. If more pointers lie between them, wide fills are serving the reader well.
 constexpr size_t kMostPointersPassed = 64;
@@ -81,6 +82,12 @@ bool Trail::on_read(const Key& key, bool missed) {
   const auto step = std::ranges::find_if(steps_, [&](const Step& each) { return each.record.contains(key); });
   if (step == steps_.end()) return false;
   if (std::exchange(step->awaited, false)) {
+    for (auto passed = steps_.begin(); passed != step; ++passed) {
+      if (!passed->awaited) continue;
+      read_in_a_row_ = passed->handed_over ? read_in_a_row_ + 1 : 0;
+      if (passed->handed_over) earn();
+    }
+    ++read_in_a_row_;
     --awaited_;
     earn();
     if (missed) lengthen();
@@ -89,6 +96,14 @@ bool Trail::on_read(const Key& key, bool missed) {
   if (missed && first_step_ - std::exchange(last_missed_, first_step_) < kMostPointersPassed / 2)
     in_wide_fills_ = 0;
   return true;
+}
+
+void Trail::hand_over(HandOver hand_over) {
+  const size_t most = std::min({read_in_a_row_ / 4, lead_ / 4, kMostHandedOver});
+  for (size_t next = 1; next <= most && next + 1 < steps_.size(); ++next) {
+    Step& step = steps_[next];
+    if (step.awaited && !step.handed_over && !(step.handed_over = hand_over(step.record))) return;
+  }
 }
 
 void Trail::earn() { credit_ = std::min(credit_ + kGrowth, kLongestLead); }

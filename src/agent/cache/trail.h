@@ -15,6 +15,7 @@ class Trail {
  public:
   enum class Outcome : uint8_t { asked, needless, no_room };
   using Fetch = absl::FunctionRef<Outcome(const Key& record)>;
+  using HandOver = absl::FunctionRef<bool(const Key& record)>;
 
   // The program has just followed `last`. A parent must outlive this.
   Trail(Key file, KeyPattern pattern, Pointer last, bool reverse, Trail* parent);
@@ -27,6 +28,9 @@ class Trail {
   // Says whether the record was expected. If the reader must wait all the same, the trail gets longer.
   bool on_read(const Key& key, bool missed);
   void extend(Holdings& holdings, Fetch fetch);
+  // Offers the records that follow the reader's, if it has lately skipped none. It won't be seen to read
+  // those.
+  void hand_over(HandOver hand_over);
   bool has_led_to(const Key& key) const;
   bool descends_from(const Trail& other) const;
 
@@ -37,6 +41,7 @@ class Trail {
     Key record;
     uint64_t source = 0;   // The number of the parent's step that points to it.
     bool awaited = false;  // It was fetched for this step, and hasn't been read.
+    bool handed_over = false;
   };
 
   Key record_named_by(std::string_view key, std::string_view value) const;
@@ -57,6 +62,7 @@ class Trail {
   std::deque<Step> steps_;
   uint64_t first_step_ = 0;  // The number of the front one, where the reader is.
   size_t awaited_ = 0;
+  size_t read_in_a_row_ = 0;
   uint64_t last_missed_ = 0;  // A step.
   size_t in_wide_fills_ =
       0;  // Records in a row. After many it fetches none, until misses come close together.

@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <set>
+
 #include "fill/pieces.h"
 #include "server/reads/read_job.h"
 #include "tree/map_reader.h"
@@ -192,6 +194,26 @@ TEST_F(AgentCache, OwnWritesHideTheirKeysUntilAnsweredAndThenPatchTheRange) {
   reply();
   EXPECT_TRUE(is_cached(field(1, 2)));
   EXPECT_EQ(read(Get{field(1, 2)}).value, "new");
+}
+
+TEST_F(AgentCache, ABatchJobsCommitLeavesTheRangeCachedAndRight) {
+  round_trips_of_view(3);
+  Commit commit;
+  for (int number = 2; number <= 100; number += 2) commit.updates.emplace_back(Kill{field(3, number)});
+  for (int number = 3; number <= 120; number += 3)
+    commit.updates.emplace_back(Set{field(3, number), std::to_string(number)});
+  commit.updates.insert(commit.updates.end(), 2, Increment{field(3, 120), "1"});
+  request(client_, commit);
+  reply();
+  const int before = round_trips_;
+  for (int number = 1; number < 120; ++number) {
+    std::optional<std::string> expected;
+    if (number % 2 == 1 && number <= 100) expected = std::string(100, 'x');
+    if (number % 3 == 0) expected = std::to_string(number);
+    EXPECT_EQ(read(Get{field(3, number)}).value, expected) << number;
+  }
+  EXPECT_EQ(read(Get{field(3, 120)}).value, "122");
+  EXPECT_EQ(round_trips_, before);
 }
 
 TEST_F(AgentCache, AWriteIsFollowedEvenIfItsClientHasGone) {
@@ -535,6 +557,33 @@ TEST_F(AgentAhead, BuildsNoLongQueueOnAThinLink) {
   for (int n = 0; n < 1000; ++n) list(n);
   EXPECT_GT(asked(), 900);
   EXPECT_LE(most_queued_, 16);
+}
+
+TEST_F(AgentAhead, RecordsThatOutgrowTheFirstOnesStayWithinTheLimitAndAreThenExpected) {
+  for (int n = 30; n < 600; ++n) tree_[Key::of("ORDER", order_at(n), 0).bytes] = std::string(10'000, 'x');
+  for (int n = 0; n < 30; ++n) list(n);
+  wait();
+  const uint64_t fetched = asked();
+  EXPECT_GT(fetched, 50);
+  EXPECT_LT(core_->counters().cache_bytes, 10'000 * (fetched - 30) / 2);
+  for (int n = 30; n < 400; ++n) list(n);
+  waits_ = 0;
+  for (int n = 400; n < 600; ++n) list(n);
+  EXPECT_LT(waits_, 20);
+}
+
+TEST_F(AgentAhead, AReaderWhoSkipsNothingGetsTheNextRecordsWithEachAnswer) {
+  receive(client_, wire::WantCopies{1 << 20});
+  std::set<std::string> copied;
+  int calls = 0;
+  for (int n = 0; n < 1000; ++n) {
+    if (copied.contains(Key::of("ORDER", order_at(n)).bytes)) continue;
+    ++calls;
+    list(n);
+    for (const wire::Copy& copy : sent<wire::Copy>(client_)) copied.insert(copy.span.begin);
+  }
+  EXPECT_LT(calls, 1000 / 8);
+  EXPECT_LT(waits_, 20);
 }
 
 TEST_F(AgentAhead, ARecallEndsWhatWasFetchedAheadAndPausesTheFetching) {
