@@ -21,6 +21,7 @@
 #include "gtm/library/rewind/rivals.h"
 #include "gtm/library/rewind/segments.h"
 #include "gtm/library/rewind/settle.h"
+#include "gtm/library/rewind/survivors.h"
 #include "gtm/library/rewind/watchdog.h"
 
 extern "C" void* __libc_stack_end;
@@ -162,6 +163,7 @@ bool has_checkpoint() { return saved.exists.load(std::memory_order_relaxed); }
     image->save();
     saved.exists = true;
     for (State* state : states()) state->save();
+    note_variables();
   });
   errno = saved.error_number;
   return false;
@@ -172,6 +174,7 @@ void go_back() {
   or_exit([&] {
     image->restore();
     for (State* state : states()) state->restore();
+    report_survivors();
   });
   has_gone_back = true;
 

@@ -62,6 +62,7 @@ void Runs::enable(std::function<bool()> is_in_transaction, std::function<bool()>
   rewind::set_owner(*this);
   process_.set_speculation(*this);
   const Interpreter& interpreter = process_.interpreter();
+  rewind::keep_values(shown);
   horolog_special = interpreter.layout().horolog_special;
   next_get_special = interpreter.replace(Operation::get_special, get_special);
   const Hook before_lock = [this](Call&) {
