@@ -1,18 +1,22 @@
 #pragma once
 
 #include <memory>
-#include <string>
 #include <string_view>
+#include <vector>
 
 namespace larch::client {
 
 // A sorted map of strings whose copies share their entries. A copy takes constant time, and every other call
-// O(log n), beyond freeing what it removes. It is a treap, whose nodes are copied only while they are shared.
+// O(log n), beyond freeing what it removes. It is a B+ tree, whose nodes are copied only while they are
+// shared.
 class SharedMap {
  public:
   struct Entry {
-    std::string key;
-    std::string value;
+    Entry(std::string_view its_key, std::string_view its_value);
+
+    std::shared_ptr<char[]> bytes;  // NOLINT(modernize-avoid-c-arrays)
+    std::string_view key;
+    std::string_view value;
   };
 
   // Each gives null if there is none. The entry lasts until the map changes.
@@ -25,38 +29,40 @@ class SharedMap {
   void replace(std::string_view begin, std::string_view end, Entry entry);
 
   bool empty() const { return root_ == nullptr; }
-  size_t size() const;
-  size_t bytes() const;  // Of keys and values.
+  size_t size() const { return root_ ? root_->size : 0; }
+  size_t bytes() const { return root_ ? root_->bytes : 0; }  // Of keys and values.
 
   template <class Visit>
   void for_each(const Visit& visit) const {
-    for_each(root_.get(), visit);
+    if (root_) for_each(*root_, visit);
   }
 
  private:
   struct Node;
   using Tree = std::shared_ptr<Node>;
+  // None is empty, but thin ones are not joined.
   struct Node {
-    std::shared_ptr<const Entry> entry;
-    size_t priority = 0;
+    const Entry* from(std::string_view position) const;
+    const Entry* last(std::string_view position, bool may_equal) const;
+    size_t rank(std::string_view position, bool counts_equal) const;
+    void insert(Entry&& entry);
+    void erase(std::string_view begin, std::string_view end);
+    void split_child(size_t place);
+    void count();
+
+    std::vector<Entry> entries;  // With children, only the least key that each but the first may hold.
+    std::vector<Tree> children;
     size_t size = 0;
     size_t bytes = 0;
-    Tree left;
-    Tree right;
   };
 
   template <class Visit>
-  static void for_each(const Node* node, const Visit& visit) {
-    for (; node != nullptr; node = node->right.get()) {
-      for_each(node->left.get(), visit);
-      visit(*node->entry);
-    }
+  static void for_each(const Node& node, const Visit& visit) {
+    for (const Tree& child : node.children) for_each(*child, visit);
+    if (!node.children.empty()) return;
+    for (const Entry& entry : node.entries) visit(entry);
   }
-  static void insert(Tree& tree, Tree leaf);
-  static Tree counted(Tree node);
-  static Tree unshared(Tree node);
-  static std::pair<Tree, Tree> split(Tree tree, std::string_view position);
-  static Tree join(Tree low, Tree high);
+  static Node& unshared(Tree& node);
 
   Tree root_;
 };

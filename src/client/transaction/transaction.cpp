@@ -54,7 +54,7 @@ void record(Update update, Writes& writes) {
     if (!is_blind) update = Set{key, std::move(*value)};
   }
   if (std::optional<Result> refusal = lack_of_room(writes, update)) throw Failure(std::move(*refusal));
-  writes.add(std::move(update));
+  writes.add(update);
 }
 
 }  // namespace
@@ -80,8 +80,8 @@ Result Transaction::read_as_of(Snapshot& snapshot, const Read& read, Database da
   // Blind updates that have been worked out become a set, or each read would work through them all again.
   const auto* get = std::get_if<Get>(&read);
   if (get != nullptr && result.ok() && snapshot.is_blind(get->key.bytes)) {
-    Update known = Set{get->key, result.value.value()};
-    if (!lack_of_room(snapshot, known)) snapshot.add(std::move(known));
+    const Update known = Set{get->key, result.value.value()};
+    if (!lack_of_room(snapshot, known)) snapshot.add(known);
   }
   return result;
 }

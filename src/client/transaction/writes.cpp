@@ -14,7 +14,7 @@ constexpr size_t kSerialBytes = 17;  // With the zero before it.
 // No key has two zeros in a row.
 std::string_view node_of(const SharedMap::Entry& own) {
   const size_t mark = own.key.find(std::string_view("\0\0", 2));
-  return mark == std::string::npos ? own.key : std::string_view(own.key).substr(0, mark + 1);
+  return mark == std::string::npos ? own.key : own.key.substr(0, mark + 1);
 }
 
 // After a node's value and its blind updates, and before its children.
@@ -22,10 +22,10 @@ std::string past_entries_of(const Key& key) { return key.bytes + '\1'; }
 
 }  // namespace
 
-void Writes::add(Update update) {
+void Writes::add(const Update& update) {
   const Key& key = key_of(update);
-  if (auto* set = std::get_if<Set>(&update)) {
-    own_.replace(key.bytes, past_entries_of(key), {key.bytes, std::move(set->value)});
+  if (const auto* set = std::get_if<Set>(&update)) {
+    own_.replace(key.bytes, past_entries_of(key), {key.bytes, set->value});
   } else if (std::holds_alternative<Kill>(update)) {
     remove(Span::subtree(key), bounds::past_subtree(key.bytes), kSubtree);
   } else if (std::holds_alternative<Zkill>(update)) {
@@ -45,7 +45,7 @@ size_t Writes::bytes_for(const Update& update) {
 void Writes::remove(Span span, std::string_view own_end, std::string_view kind) {
   own_.erase(span.begin, own_end);
   if (hides_all(span)) return;
-  removed_.replace(span.begin, span.end, {span.begin, std::string(kind)});
+  removed_.replace(span.begin, span.end, {span.begin, kind});
   hide(std::move(span));
 }
 
@@ -72,7 +72,7 @@ bool Writes::needs_stored_value(std::string_view key) const {
 
 Writes::Value Writes::value(std::string_view key, absl::FunctionRef<Value()> stored) const {
   const SharedMap::Entry* entry = own_.from(key);
-  if (entry != nullptr && entry->key == key) return entry->value;
+  if (entry != nullptr && entry->key == key) return std::string(entry->value);
   Value value = hides(key) ? Value() : stored();
   for (; entry != nullptr && entry->key.starts_with(key) && node_of(*entry) == key;
        entry = own_.from(bounds::past_node(entry->key)))
@@ -126,11 +126,13 @@ std::vector<Update> Writes::updates() const {
   std::vector<Update> updates;
   updates.reserve(count());
   removed_.for_each([&](const SharedMap::Entry& entry) {
-    updates.push_back(entry.value == kSubtree ? Update(Kill{{entry.key}}) : Zkill{{entry.key}});
+    Key key{std::string(entry.key)};
+    updates.push_back(entry.value == kSubtree ? Update(Kill{std::move(key)}) : Zkill{std::move(key)});
   });
   own_.for_each([&](const SharedMap::Entry& entry) {
     const bool is_blind = node_of(entry).size() < entry.key.size();
-    updates.push_back(is_blind ? codec::decode<Update>(entry.value) : Set{{entry.key}, entry.value});
+    updates.push_back(is_blind ? codec::decode<Update>(entry.value)
+                               : Set{{std::string(entry.key)}, std::string(entry.value)});
   });
   return updates;
 }

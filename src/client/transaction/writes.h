@@ -17,7 +17,7 @@ class Writes {
   using Value = std::optional<std::string>;
 
   // A SetPiece, SetExtract or Increment is *blind*: it must leave a value, and need the stored one.
-  void add(Update update);
+  void add(const Update& update);
 
   // Its *own* nodes are those to which it gives a value.
   bool owns(std::string_view key) const;
