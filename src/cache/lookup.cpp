@@ -110,12 +110,20 @@ std::unique_ptr<Cursor> RangeReader::cursor(Span span) {
   return std::make_unique<RangeCursor>(*this, std::move(span));
 }
 
+constexpr size_t kNearbyNodes = 16;  // A power of two.
+
 // The position of the first node at or after the key.
 size_t seek_near(const Range& range, size_t near, std::string_view key) {
   if (near < range.size()) {
     const int order = range.key(near).compare(key);
     if (order == 0 || (order > 0 && (near == 0 || range.key(near - 1) < key))) return near;
     if (order < 0 && (near + 1 == range.size() || range.key(near + 1) >= key)) return near + 1;
+    // Another field of the record, or the next record.
+    if (const size_t far = near + kNearbyNodes; order < 0 && far < range.size() && range.key(far) >= key) {
+      for (size_t step = kNearbyNodes / 2; step > 0; step /= 2)
+        near += range.key(near + step) < key ? step : 0;
+      return near + 1;
+    }
   }
   return range.lower_bound(key);
 }

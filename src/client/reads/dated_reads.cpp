@@ -11,6 +11,12 @@ constexpr SpanBudget kMostKept{1 << 16, 8 << 20};
 
 void DatedReads::add(Span&& span, InputNumber as_of, uint32_t copy) {
   if (span.empty()) return;
+  uint16_t& recent = recent_.at(std::hash<std::string>()(span.begin) % recent_.size());
+  if (recent < entries_.size()) {
+    const Entry& earlier = entries_[recent];
+    if (earlier.copy == copy && earlier.as_of <= as_of && earlier.span == span) return;
+  }
+  recent = static_cast<uint16_t>(entries_.size());
   bytes_ += span.begin.size() + span.end.size();
   entries_.push_back({std::move(span), as_of, copy});
   if (entries_.size() < kMostKept.count && bytes_ < kMostKept.bytes) return;

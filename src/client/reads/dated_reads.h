@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "wire/read_spans.h"
@@ -29,6 +30,8 @@ class DatedReads {
 
   std::vector<Entry> entries_;
   size_t bytes_ = 0;
+  // Positions of some entries, by a hash. Most of a program's reads repeat a few nodes of its dictionary.
+  std::array<uint16_t, 512> recent_{};
 };
 
 }  // namespace larch::client
