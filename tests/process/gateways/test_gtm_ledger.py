@@ -17,7 +17,8 @@ def test_lone_writes_are_awaited_until_a_longer_stretch_comes(make_directory):
     assert lone["awaited"] > 30
     m.run("for i=51:1:500 set ^A(i)=i")
     assert outcomes(gtm)["awaited"] - lone["awaited"] <= 2
-    assert make_directory(agent=1).mumps().run('set n=0 xecute "for i=1:1:500 set n=n+^A(i)" write n') == "125250"
+    other = make_directory(agent=1).mumps()
+    assert other.run('set n=0 xecute "for i=1:1:500 set n=n+^A(i)" write n') == "125250"
 
 
 def test_lone_writes_among_longer_stretches_pause_nothing(make_directory):
@@ -33,7 +34,8 @@ def kilobytes(m):
     m.run("")
     process = Path(f"/proc/{m.process.pid}")
     image, = (file for file in process.glob("fd/*") if "larch-image" in str(file.readlink()))
-    return int(re.findall(r"RssAnon:\s+(\d+)", (process / "status").read_text())[0]) + image.stat().st_blocks // 2
+    own = int(re.findall(r"RssAnon:\s+(\d+)", (process / "status").read_text())[0])
+    return own + image.stat().st_blocks // 2
 
 
 @pytest.mark.parametrize("way", ["", "compared"], ids=["quickest", "compared"])

@@ -19,8 +19,8 @@ OUTLAST_A_REWIND = {
 def variables_at(offsets):
     """Those of src/gtm/library."""
     listing = subprocess.check_output(["nm", "-CSn", Path(LARCH).parent / "liblarch-gtm.so"], text=True)
-    symbols = [(int(start, 16), int(size, 16), name)
-               for start, size, name in re.findall(r"^(\w+) (\w+) [bdu] (larch::gtm::.*)", listing, re.M | re.I)]
+    lines = re.findall(r"^(\w+) (\w+) [bdu] (larch::gtm::.*)", listing, re.MULTILINE | re.IGNORECASE)
+    symbols = [(int(start, 16), int(size, 16), name) for start, size, name in lines]
     found = (symbols[bisect.bisect(symbols, (offset + 1,)) - 1] + (offset,) for offset in offsets)
     return {name.split("::")[-1] for start, size, name, offset in found if 0 <= offset - start < size}
 
