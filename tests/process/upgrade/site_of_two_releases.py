@@ -116,6 +116,11 @@ class Site(contextlib.ExitStack):
 
         wait_for(has_gone_on, what="every worker")
 
+    def check_shared_memory(self, agents_have):
+        for terminal, release in self.terminals:
+            maps = Path(f"/proc/{terminal.jobs[0].pid}/maps").read_text()
+            assert ("larch-leases" in maps) == (release is agents_have)
+
     @staticmethod
     def restart(process, release):
         process.argv[0] = str(release.program)
@@ -141,5 +146,10 @@ class Site(contextlib.ExitStack):
         assert self.nodes("^Pair") == {"^Pair(1)": str(by_m), "^Pair(2)": str(-by_m)}
         for program in self._programs:
             program.stop()
-        subprocess.run([BUILD / "rig_check", *self.folder.glob("*.record")], check=True)
+        records = list(self.folder.glob("*.record"))
+        subprocess.run([BUILD / "rig_check", *records], check=True)
+        wait_for(lambda: all(each["program"] != "rig_record" for each in self.cluster.listing("sessions")))
+        abandoned = sum(record.read_text().split().count("abandon") for record in records)
+        assert self.cluster.status()["servers"][self.cluster.leader().id - 1]["counters"][
+            "expiries_total"] == abandoned, "only those that the recorders give up on purpose may expire"
         return max(map(float, self.nodes("^Longest").values()))

@@ -1,11 +1,14 @@
 """Upgrades to the release that scripts/next_release.py makes up, and back, while programs work."""
 
+import ctypes
+import re
 import runpy
+import urllib.request
 
 import pytest
 
 from archiving import archiving
-from cluster import ROOT, Cluster, larch, wait_for
+from cluster import ROOT, Cluster, free_ports, larch, wait_for
 from load import lock_holder
 from site_of_two_releases import BUILD, NEXT_BUILD, Release, Site
 
@@ -37,11 +40,29 @@ def shout(cluster, new, agent=0):
     return larch("shout", program=new.program, env=cluster.environment(agent), check=False)
 
 
+def counts_runs(metrics_port):
+    with urllib.request.urlopen(f"http://127.0.0.1:{metrics_port}/metrics") as page:
+        return b'larch_run_tries_total{outcome="applied"' in page.read()
+
+
+def contents_of(path):
+    """An archive's records are Zstandard frames."""
+    stored = path.read_bytes()
+    if not path.match("backups/log-*/*.log"):
+        return stored
+    zstd, room, contents = ctypes.CDLL("libzstd.so.1"), ctypes.create_string_buffer(16 << 20), b""
+    for start in re.finditer(rb"\x28\xb5\x2f\xfd", stored):
+        frame = stored[start.start():]
+        size = zstd.ZSTD_findFrameCompressedSize(frame, len(frame))
+        contents += room[:max(0, zstd.ZSTD_decompress(room, len(room), frame, max(0, size)))]
+    return contents
+
+
 def holds_anything_new(folder):
     def is_marked(path):
         try:
-            return MARK.encode() in path.read_bytes()
-        except (FileNotFoundError, IsADirectoryError):
+            return path.is_file() and MARK.encode() in contents_of(path)
+        except FileNotFoundError:
             return False
 
     return any(map(is_marked, folder.rglob("*")))
@@ -65,7 +86,8 @@ def test_one_release_is_listed_and_has_nothing_to_confirm(cluster, folder):
 
 @pytest.mark.next_release
 def test_a_loaded_cluster_is_upgraded_taken_back_and_upgraded_again(make_cluster, folder, old, new):
-    cluster = make_cluster(agents=2)
+    metrics_port = free_ports(5)
+    cluster = make_cluster(agents=2, options=["--metrics", metrics_port])
     arbiter, replica = add_member(cluster, 4, "arbiter"), add_member(cluster, 5, "replica")
     servers, agents = list(cluster.servers.values()), cluster.agents
 
@@ -76,9 +98,9 @@ def test_a_loaded_cluster_is_upgraded_taken_back_and_upgraded_again(make_cluster
     def move_voters(release):
         """Each leads before it goes and once it is back, so that either release leads the other."""
         for server in servers[:3]:
-            cluster.admin("transfer", server.id)
+            cluster.admin("member", "transfer", server.id)
             site.move(server, release)
-            cluster.admin("transfer", server.id)
+            cluster.admin("member", "transfer", server.id)
             site.await_work()
             assert "too old for this call" in shout(cluster, new).stderr
             cluster.admin("verify")
@@ -100,12 +122,16 @@ def test_a_loaded_cluster_is_upgraded_taken_back_and_upgraded_again(make_cluster
         site.start_job(*site.terminals[0])
         cluster.admin("backup", "--to", site.archiver.backups, program=new.program)
         site.await_work()
+        wait_for(lambda: counts_runs(metrics_port + 4), what="runs on the second machine")
         held |= locks_for_life()
+        assert not any(session["badge"] for session in cluster.listing("sessions"))
+        site.check_shared_memory(agents_have=new)
 
         move_voters(old)
         for process in [site.archiver, replica, *agents, arbiter]:
             site.move(process, old)
         site.start_job(*site.terminals[2])
+        site.check_shared_memory(agents_have=old)
         assert site.archiver.recover("^Count", "--at", site.archiver.catch_up()).stdout
         assert not any(holds_anything_new(each) for each in [site.archiver.backups, cluster.folder])
 
@@ -125,7 +151,6 @@ def test_a_loaded_cluster_is_upgraded_taken_back_and_upgraded_again(make_cluster
         cluster.admin("verify")
 
         assert held <= locks_for_life()
-        assert not any(server["counters"]["expiries_total"] for server in cluster.status()["servers"])
         print(f"the longest action took {site.finish():.3f} s")
 
 
