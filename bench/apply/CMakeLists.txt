@@ -1,5 +1,5 @@
 add_executable(apply_bench EXCLUDE_FROM_ALL apply_bench.cpp)
-target_link_libraries(apply_bench PRIVATE larch_state larch_storage)
+target_link_libraries(apply_bench PRIVATE larch_kept_changes)
 if(NOT LARCH_SANITIZE)
   target_link_libraries(apply_bench PRIVATE dep_jemalloc)
 endif()

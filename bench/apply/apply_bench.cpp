@@ -11,6 +11,7 @@
 #include <random>
 
 #include "base/check.h"
+#include "feed/kept/keeper.h"
 #include "state/machine.h"
 #include "storage/rocks/rocks_store.h"
 
@@ -23,7 +24,10 @@ constexpr size_t kValueBytes = 70;
 class Bench {
  public:
   Bench(const std::filesystem::path& folder, const Options& options, uint64_t memory_bytes)
-      : store_(folder, {.memory_bytes = memory_bytes, .create = true}), machine_(store_, options) {
+      : store_(folder, {.memory_bytes = memory_bytes, .create = true}),
+        keeper_(folder / "changes", [](uint64_t /*kept*/) { return 0; }),
+        machine_(store_, options) {
+    machine_.record_changes([this](feed::Batch&& batch) { keeper_.add(std::move(batch)); });
     add(RaiseFormat{kNewestFormat});
   }
 
@@ -91,6 +95,7 @@ class Bench {
 
  private:
   storage::RocksStore store_;
+  feed::Keeper keeper_;
   Machine machine_;
   Entry entry_;
   Index index_;

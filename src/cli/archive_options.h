@@ -86,12 +86,15 @@ struct ArchiveOptions {
   }
 
   replica::Point point() const { return point(backups()); }
-  replica::Point point(const std::vector<replica::Backup>& among) const {
+  // For a look at some subtrees, which seldom needs the log on the way.
+  replica::Point skimmed_point() const { return point(backups(), replica::Search::skim); }
+  replica::Point point(const std::vector<replica::Backup>& among,
+                       replica::Search search = replica::Search::whole) const {
     if (!moment) {
       replica::check_that_newest_is_known(among);
       return replica::Point::of(among.back());
     }
-    replica::Point point = replica::find_point(replica::Archive(folder), among, *moment);
+    replica::Point point = replica::find_point(replica::Archive(folder), among, *moment, search);
     if (std::holds_alternative<state::WallTime>(*moment)) replica::warn_of_setbacks(point);
     return point;
   }

@@ -6,7 +6,7 @@
 
 #include <iostream>
 
-#include "cli/subcommand.h"
+#include "cli/agent_options.h"
 #include "cli/without_cluster.h"
 #include "console/dump.h"
 #include "console/expression.h"
@@ -22,9 +22,7 @@ namespace {
 
 constexpr int kOutcomeUnknown = 3;
 
-struct Arguments {
-  std::vector<std::string> agent_lists;
-  double timeout_seconds = 15;
+struct Arguments : AgentOptions {
   std::string reference;
   std::string source;
   std::optional<std::string> value;
@@ -42,12 +40,7 @@ struct Arguments {
   Key key() const { return parse_reference(reference); }
 
   Session open() const {
-    const std::vector<std::string> agents = sockets_in(fmt::format("{}", fmt::join(agent_lists, ",")));
-    const auto exists = [](const std::string& path) { return access(path.c_str(), F_OK) == 0; };
-    if (!agents.empty() && std::none_of(agents.begin(), agents.end(), exists)) {
-      throw std::system_error(errno, std::generic_category(), "can't reach the agent at " + agents.front());
-    }
-    return Client({.agents = agents}).open({.give_up_after = duration_of(timeout_seconds)});
+    return Client({.agents = agents()}).open({.give_up_after = duration_of(timeout_seconds)});
   }
   // Checks the request first, so that a mistake is reported even with no cluster to ask.
   template <class Request>
@@ -201,14 +194,7 @@ void add_data_subcommands(CLI::App& larch) {
   const auto arguments = std::make_shared<Arguments>();  // Only one subcommand runs.
   const auto add = [&](const char* name, const char* description, void (*run)(const Arguments&)) {
     CLI::App* command = larch.add_subcommand(name, description)->group("Data");
-    command->add_option("--agent", arguments->agent_lists, "The agent's socket, or several to try in turn")
-        ->envname("LARCH_AGENT")
-        ->type_name("SOCKET")
-        ->check([](const std::string& list) { return sockets_in(list).empty() ? "is empty" : ""; })
-        ->allow_extra_args(false);
-    command->add_option("--timeout", arguments->timeout_seconds, "Seconds to wait for each answer")
-        ->check(CLI::Range(0.001, 1e6).description(""))
-        ->capture_default_str();
+    arguments->add_to(*command);
     return command->callback([command, arguments, run] {
       take_negative_fraction(*command, *arguments);
       try {

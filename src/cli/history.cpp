@@ -103,10 +103,11 @@ void show_changes(const Arguments& arguments) {
          fmt::format("entry {}", change.entry.value), fmt::format("{}@{}", owner.user, owner.machine),
          fmt::format("{}[{}]", owner.program, owner.process), change.what});
   };
-  for (const replica::Point& point : replica::points_up_to(archive, stretches_asked_for(arguments, archive),
-                                                           arguments.moment.value_or(replica::Latest{}))) {
+  for (const replica::Point& point :
+       replica::points_up_to(archive, stretches_asked_for(arguments, archive),
+                             arguments.moment.value_or(replica::Latest{}), replica::Search::skim)) {
     replica::warn_of_setbacks(point);
-    std::cerr << "replaying " << describe(point) << '\n';
+    std::cerr << "reading " << describe(point) << '\n';
     replica::list_changes(archive, point, root, arguments.scratch_folder(), show);
   }
 }
@@ -114,7 +115,7 @@ void show_changes(const Arguments& arguments) {
 void recover(const Arguments& arguments) {
   if (!arguments.moment) throw CLI::RequiredError("--at or --at-entry");
   const Key root = arguments.root();
-  const replica::Point point = arguments.point();
+  const replica::Point point = arguments.skimmed_point();
   const Dialect dialect = arguments.charset == "M" ? Dialect::extract : Dialect::utf8_extract;
   const uint64_t nodes = replica::write_extract(replica::Archive(arguments.folder), point,
                                                 {{root}, dialect, arguments.scratch_folder()}, std::cout);

@@ -65,7 +65,7 @@ void extract_from(const ExtractArguments& arguments, const std::vector<std::stri
                            arguments.scratch.empty() ? arguments.folder : arguments.scratch};
   console::Progress line("extract");
   if (isatty(STDOUT_FILENO) == 0) extract.on_progress = [&](uint64_t nodes) { line.show(nodes); };
-  replica::write_extract(replica::Archive(arguments.folder), arguments.point(), extract, std::cout);
+  replica::write_extract(replica::Archive(arguments.folder), arguments.skimmed_point(), extract, std::cout);
 }
 
 const CLI::Validator kNotEmpty([](const std::string& text) { return text.empty() ? "is empty" : ""; }, "");

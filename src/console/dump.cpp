@@ -44,13 +44,14 @@ std::vector<Key> outermost(std::vector<Key> roots) {
 uint64_t dump(Session& session, std::vector<Key> roots, Dialect dialect, std::ostream& out,
               const OnProgress& on_progress) {
   roots = outermost(std::move(roots));
-  const ViewId view{or_throw(session.execute(OpenView{})).number};
+  const Result opened = or_throw(session.execute(OpenView{}));
+  const ViewId view{opened.number};
   // The count must come first, since `mupip load` takes no trailer and a pipe can't be rewound.
   uint64_t total = 0;
   for_each_page(session, view, roots, /*values=*/false, [&](const Result& page) {
     for ([[maybe_unused]] const NodeView& node : page.nodes) ++total;
   });
-  extract::write(out, extract::zwr_header(dialect, total));
+  extract::write(out, extract::zwr_header(dialect, total, opened.value.value_or("")));
   uint64_t nodes = 0;
   std::string text;
   for_each_page(session, view, roots, /*values=*/true, [&](const Result& page) {

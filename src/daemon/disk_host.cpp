@@ -91,6 +91,7 @@ Resumed DiskHost::resumed() const {
 }
 
 void DiskHost::keep_roster() {
+  changes_.set_epochs(replica_->applier.position().membership.epochs);
   storage::or_stop(replica_->store->folder(), [this] {
     folder_.keep_roster(replica_->applier.position(), replica_->machine.standing()->origin);
   });
@@ -414,6 +415,7 @@ void DiskHost::send_reply(wire::ConnectionId connection, wire::AdminReply reply)
 }
 
 void DiskHost::run_admin(wire::ConnectionId connection, wire::AdminCall call) {
+  if (call.verb == "log_changes") return changes_.serve(connection, call);
   const wire::CallId tag = call.tag;
   if (++admin_calls_ > kMaxAdminCalls) {
     return reply(connection, tag,

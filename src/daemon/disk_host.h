@@ -9,6 +9,7 @@
 #include "base/random.h"
 #include "base/threads/workers.h"
 #include "config/config.h"
+#include "daemon/change_service.h"
 #include "daemon/commit_size.h"
 #include "daemon/warmers.h"
 #include "net/loop.h"
@@ -30,6 +31,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   // Both come before the loop runs.
   Resumed resumed() const;
   void serve(Core& core) { core_ = &core; }
+  const feed::Files& kept_changes() const { return changes_.files(); }
 
   void write_log(consensus::WriteBatch batch) override;
   void load_entries(const consensus::Load& load) override;
@@ -40,6 +42,9 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void read(std::vector<ReadJobPtr> jobs) override;
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
   void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
+  void read_changes(wire::ConnectionId connection, const wire::WantChanges& wish) override {
+    changes_.serve(connection, wish);
+  }
   void abandon_admin(wire::ConnectionId connection) override;
   void keep_acts(const std::vector<state::Act>& unlogged) override;
   std::vector<state::Act> kept_acts() const override;
@@ -58,7 +63,9 @@ class DiskHost final : public Host, private net::Loop::Poller {
         : store(std::move(opened)),
           behind(*store),
           machine(behind, {}, std::bind_front(&DiskHost::warm_for_entry, &host)),
-          applier(behind, machine, host.options_) {}
+          applier(behind, machine, host.options_) {
+      host.changes_.record(machine);
+    }
     // Not through `behind`, where a cursor would wait for the very batch that needs it.
     void warm(const state::Touch& touch) const { state::warm(*store, touch, {}); }
 
@@ -98,6 +105,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   const std::shared_ptr<net::Tls> tls_;
   Core* core_ = nullptr;
   replica::FileService files_;
+  ChangeService changes_{loop_, transport_, folder_};
 
   std::mutex mutex_;  // Guards replica_, which only the applying thread changes.
   std::shared_ptr<Replica> replica_;

@@ -182,9 +182,9 @@ void Parser::check_go_value_is_whole(std::string_view value) {
 }
 
 // `mupip load` refuses a file whose label names another character set than its own.
-std::string zwr_header(Dialect dialect, uint64_t nodes) {
+std::string zwr_header(Dialect dialect, uint64_t nodes, std::string_view position) {
   const std::string now = fmt::format("{:%d-%b-%Y  %H:%M:%S}", fmt::localtime(std::time(nullptr)));
-  return fmt::format("{}{}\n{} ZWR\n", label_of_extract(nodes),
+  return fmt::format("{}{}{}{}\n{} ZWR\n", label_of_extract(nodes), position.empty() ? "" : " at ", position,
                      dialect == Dialect::utf8_extract ? " UTF-8" : "", upper_case(now));
 }
 

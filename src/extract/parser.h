@@ -66,7 +66,7 @@ class Parser {
 constexpr Parser::Format last_value(Parser::Format /*any*/) { return Parser::Format::go; }
 
 // The two lines with which an extract made now begins.
-std::string zwr_header(Dialect dialect, uint64_t nodes);
+std::string zwr_header(Dialect dialect, uint64_t nodes, std::string_view position = {});
 // Appends a node's line as `mupip extract -format=zwr` writes it.
 void append_zwr_line(const NodeView& node, std::string& out, Dialect dialect = Dialect::extract);
 // Flushes too. Throws std::system_error.

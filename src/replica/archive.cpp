@@ -13,6 +13,7 @@
 #include "base/log.h"
 #include "base/threads/in_order.h"
 #include "net/descriptor.h"
+#include "replica/log/change_archive.h"
 #include "replica/log/log_archive.h"
 #include "storage/files/checksum.h"
 #include "storage/files/sealed.h"
@@ -329,6 +330,7 @@ void Archive::keep_newest(const std::string& cluster, size_t count) const {
   storage::sync_folder(folder_);
   drop_unneeded_files();
   drop_log_before(log_folder(cluster), oldest);
+  feed::Files(changes_in(log_folder(cluster))).drop_before({oldest});
 }
 
 void Archive::drop_unneeded_files(const Listing& coming) const {

@@ -4,7 +4,9 @@
 #include "base/threads/cores.h"
 #include "base/threads/in_order.h"
 #include "extract/parser.h"
+#include "replica/log/change_archive.h"
 #include "replica/log/replay.h"
+#include "state/data/overlay.h"
 
 namespace larch::replica {
 namespace {
@@ -13,6 +15,7 @@ namespace {
 constexpr uint64_t kLeastPartBytes = 1 << 20;
 constexpr uint64_t kPartsInStore = 1 << 18;  // Times what compression has saved.
 constexpr size_t kPartsPerThread = 2;
+constexpr size_t kMostChangedBytes = 512 << 20;  // Beyond this a replay does better, as it writes to disk.
 
 struct Parts {
   std::vector<Span> spans;
@@ -44,13 +47,51 @@ Text print(Reader& tree, const Span& part, Dialect dialect) {
   return text;
 }
 
+// False if the archive lacks some of them, or they are too many.
+bool add_archived_changes(const Archive& archive, const Point& point, const std::vector<Key>& roots,
+                          state::Overlay& tree) {
+  struct TooMany {};
+  const feed::Place start{point.backup.listing.index};
+  if (point.end() == start) return true;
+  const auto apply = [&](const feed::NodeChange& change) {
+    if (!change.touches(roots)) return;
+    Key key{std::string(change.key)};
+    if (change.cause == feed::Cause::kill) {
+      tree.clear(Span::subtree(key));
+    } else {
+      tree.put(std::move(key.bytes),
+               change.removes() ? std::nullopt : std::optional(std::string(change.value)));
+    }
+    if (tree.memory() > kMostChangedBytes) throw TooMany();
+  };
+  try {
+    const feed::Files files(changes_in(archive.log_folder(point.backup.cluster)));
+    return search_changes(files, start, point.end(), roots, [&](const feed::Piece& piece) {
+             feed::for_each<feed::NodeChange>(piece.changes, apply);
+           }) == point.end();
+  } catch (const TooMany&) {
+    return false;
+  }
+}
+
+// Empty for a backup that has no fingerprint.
+std::string position_of(const Archive& archive, const Point& point, uint64_t epoch) {
+  const std::optional<Fingerprint> fingerprint =
+      point.last == point.backup.listing.index
+          ? point.backup.fingerprint
+          : archived_fingerprint(archive.log_folder(point.backup.cluster), point.last);
+  if (!fingerprint) return "";
+  feed::Position position = fingerprint->position(epoch);
+  position.place.input = point.end().input;
+  return text_of(position);
+}
+
 }  // namespace
 
 uint64_t write_extract(const Archive& archive, const Point& point, const Extract& extract,
                        std::ostream& out) {
   ScratchStore store(archive, point.backup, extract.scratch);
   Replay replay(store.store());
-  replay.run_to(archive, point);
   const std::vector<std::string> landmarks = store.store().landmarks();
   std::vector<Span> ranges;
   for (const Key& root : extract.roots)
@@ -60,7 +101,12 @@ uint64_t write_extract(const Archive& archive, const Point& point, const Extract
   const size_t window = kPartsPerThread * threads.threads;
   const uint64_t part_bytes = std::max(point.backup.listing.bytes() / kPartsInStore, kLeastPartBytes);
   uint64_t written = 0;
-  replay.machine().read_tree([&](Reader& tree) {
+  replay.machine().read_tree([&](Reader& stored) {
+    state::Overlay tree(stored);
+    if (!add_archived_changes(archive, point, extract.roots, tree)) {
+      tree.take();
+      replay.run_to(archive, point);
+    }
     // The count must come first, since `mupip load` takes no trailer and a pipe can't be rewound.
     Parts all;
     in_order(
@@ -70,7 +116,8 @@ uint64_t write_extract(const Archive& archive, const Point& point, const Extract
           std::ranges::move(some.spans, std::back_inserter(all.spans));
           all.nodes += some.nodes;
         });
-    extract::write(out, extract::zwr_header(extract.dialect, all.nodes));
+    extract::write(
+        out, extract::zwr_header(extract.dialect, all.nodes, position_of(archive, point, replay.epoch())));
     in_order(
         all.spans.size(), threads, window,
         [&](size_t at, const std::stop_token& /*stop*/) {

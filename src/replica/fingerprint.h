@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "consensus/log/disk.h"
+#include "feed/position.h"
 #include "state/notes.h"
 
 namespace larch::replica {
@@ -18,6 +19,10 @@ struct Fingerprint {
   std::chrono::microseconds elapsed{};
   LARCH_FIELDS(term, timed, time, elapsed)
   bool operator==(const Fingerprint&) const = default;
+
+  feed::Position position(uint64_t epoch = 0) const {
+    return {epoch, {timed}, feed::mark_of_entry(time, elapsed)};
+  }
 };
 
 using EntryAt = std::function<std::optional<consensus::Entry>(Index)>;

@@ -10,7 +10,8 @@
 namespace larch::server {
 
 state::Entry contents_of(const consensus::Entry& entry) {
-  auto contents = entry.payload.empty() ? state::Entry{} : codec::decode<state::Entry>(entry.payload.view());
+  auto contents = entry.payload.empty() ? state::Entry{.is_rafts = true}
+                                        : codec::decode<state::Entry>(entry.payload.view());
   if (!entry.membership) return contents;
   state::Members note{.leaving = entry.membership->leaving ? entry.membership->leaving->id : ServerId{}};
   for (const consensus::Member& member : entry.membership->members) note.staying.push_back(member.id);
@@ -42,6 +43,7 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
     if (!entry.payload.empty()) caches_clear_ = decoded.caches_clear;
     decoded.starts_term = starts_term;
     decoded.forced_at = forced_at;
+    decoded.epoch = position_.membership.epochs.current().number;
     machine_.apply(std::move(decoded), {entry.index, codec::encode(position_)});
     bytes += weight_of(entry);
   }

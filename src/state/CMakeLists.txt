@@ -1,1 +1,1 @@
-larch_library(state larch_wire dep_xxhash dep_openssl)
+larch_library(state larch_feed dep_xxhash dep_openssl)

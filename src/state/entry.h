@@ -114,6 +114,8 @@ struct Entry {
   // Not in the payload: the log knows these.
   bool starts_term = false;
   std::optional<std::chrono::sys_seconds> forced_at;  // Of the first entry after a forced election.
+  uint64_t epoch = 0;
+  bool is_rafts = false;  // It has no payload.
 
   // The encoding of an Entry whose inputs were each encoded as they came.
   static std::string encode(std::chrono::microseconds elapsed, bool caches_clear, size_t count,

@@ -98,6 +98,7 @@ class Machine::Parts {
     tables.ledger.write_into(changes);
     changes.bookmark = std::move(*unwritten);
     unwritten.reset();
+    if (keep_changes) keep_changes(tables.tree.recorder().take());
     live.write(std::move(changes), std::move(running));
   }
 
@@ -114,6 +115,7 @@ class Machine::Parts {
   LiveTree live;
   VerifyMarks marks;
   Referee referee;
+  std::function<void(feed::Batch&&)> keep_changes;
   std::optional<Bookmark> unwritten;  // Of the last entry, until the store has it.
 };
 
@@ -133,7 +135,13 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
   executor.begin_entry(entry.elapsed);
   parts_->marks.drop_old(tables.now);
   std::vector<VerifyToken> marks;
+  Recorder& recorder = tables.tree.recorder();
+  recorder.begin_entry(entry, bookmark.index);
   for (Input& input : entry.inputs) {
+    recorder.begin_input(entry, static_cast<size_t>(&input - entry.inputs.data()));
+    const wire::Request* asked = request_in(input);
+    if (const Session* session = asked == nullptr ? nullptr : tables.sessions.find(asked->session.id))
+      recorder.set_author(session->id, session->identity.owner);
     // Only now, since the last part may be in this entry too.
     if (std::vector<Touch> touches = touches_of_staged_parts(tables.parts, input);
         on_hidden_reads_ && !touches.empty())
@@ -160,6 +168,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
                           },
                           [&](Fenced& fenced) { executor.handle(input.attachment, std::move(fenced)); }},
                input.what);
+    recorder.end_input();
   }
   // After the inputs, which are acknowledged writes that the keepers had.
   if (entry.forced_at) {
@@ -167,6 +176,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
     executor.handle(RaiseFormat{kFormat5});  // The forced store may be older, but no older program forced so.
     executor.doom_all();
   }
+  recorder.end_entry();
   parts_->unwritten = bookmark;
 
   if (!marks.empty() || tables.tree.pending().bytes() >= tables.options.max_pending_bytes) {
@@ -190,6 +200,11 @@ Outcome Machine::commit() {
   outcome.standing = standing();
   outcome.counts = counts_of(parts_->tables, locks);
   return outcome;
+}
+
+void Machine::record_changes(std::function<void(feed::Batch&&)> keep) {
+  parts_->keep_changes = std::move(keep);
+  parts_->tables.tree.recorder().turn_on();
 }
 
 std::optional<Result> Machine::preview(const wire::Request& request) {
@@ -263,14 +278,6 @@ Result Machine::read(SessionId session, const Read& read) const {
 std::shared_ptr<const Standing> Machine::standing() const { return parts_->tables.notebook.standing(); }
 
 std::vector<Act> Machine::acts() const { return parts_->tables.notebook.acts(); }
-
-const wire::Owner& Machine::owner_of(SessionId session) const {
-  return parts_->tables.sessions.at(session).identity.owner;
-}
-
-std::map<SessionId, std::vector<Update>> Machine::staged_updates() const {
-  return parts_->tables.parts.all();
-}
 
 void Machine::read_ahead(SessionId session, ViewId view) const {
   if (const auto contents = parts_->tables.views.find(session, view)) contents->read_ahead();

@@ -8,6 +8,7 @@
 #include <stop_token>
 #include <vector>
 
+#include "feed/pieces.h"
 #include "state/data/scout.h"
 #include "state/data/touches.h"
 #include "state/entry.h"
@@ -164,6 +165,8 @@ class Machine {
   // at commit() or earlier between two entries. How they are grouped changes no answer.
   void apply(Entry&& entry, const Bookmark& bookmark);
   Outcome commit();
+  // Before the first entry. `keep` gets what entries have changed, just before the store does.
+  void record_changes(std::function<void(feed::Batch&&)> keep);
   // The successful result that an increment, a group or a lock call would have if it came next, without its
   // fencing number. Nothing changes. None if it would fail, has applied, or is a lock that anything but a
   // conflicting call could yet delay.
@@ -180,10 +183,6 @@ class Machine {
   void check_invariants() const;
   std::shared_ptr<const Standing> standing() const;
   std::vector<Act> acts() const;
-  const wire::Owner& owner_of(SessionId session) const;  // It is open, or has only just ended.
-
-  std::map<SessionId, std::vector<Update>> staged_updates()
-      const;  // Of transactions that have yet to commit.
 
   // Any thread's calls.
   // Checks and answers one read, on the live tree or on one of this session's views.

@@ -22,7 +22,7 @@ struct Tables {
         locks(Locks::load(options, ledger, rows)),
         tree(store, options, ledger, rows),
         merges(options, ledger, rows, tree),
-        views(options, ledger, rows),
+        views(options, ledger, rows, tree.recorder().position()),
         parts(options, ledger, rows, tree.pending()),
         notebook(ledger, rows) {}
 

@@ -25,6 +25,7 @@ constexpr uint32_t kDiskFormatLag = 2;
 constexpr const char* kIdentity = "identity";  // Written last and removed first: it vouches for the rest.
 constexpr const char* kLog = "log";
 constexpr const char* kRevocations = "revoked";
+constexpr const char* kChanges = "changes";
 constexpr const char* kRoster = "roster";
 constexpr const char* kSetAside = "damaged";
 constexpr const char* kReplaced =
@@ -115,6 +116,7 @@ File claim_for_forming(const Path& folder) {
     throw std::runtime_error(fmt::format("{} holds a server's data already", folder.string()));
   }
   for (const char* name : {kRevocations, kRoster}) fs::remove(folder / name);  // Another cluster's.
+  fs::remove_all(folder / kChanges);
   return lock;
 }
 
@@ -180,6 +182,7 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
       options_(std::move(options)),
       lock_(make_and_lock(folder_)) {
   if (fs::space(folder_).available < kRoomToRun) KeptLog::delete_all_in(folder_ / kLog);
+  if (fs::space(folder_).available < kRoomToRun) fs::remove_all(changes_folder());
   // The store can't open on a disk that an unfinished rebuild has filled.
   if (fs::space(folder_).available < kRoomToRun) fs::remove_all(incoming_folder());
   witness_ =
@@ -187,6 +190,7 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
   if (server_data_in(folder_).empty()) {
     log::warning("{} is empty: this server will get its data from the others", folder_.string());
     fs::remove(revocations_file());
+    fs::remove_all(changes_folder());
     start_empty(identity);
   } else {
     try {
@@ -313,6 +317,8 @@ void DataFolder::start_empty(const Identity& identity) {
   recovered_ = {.known_bad = true};
   open_parts();
 }
+
+Path DataFolder::changes_folder() const { return folder_ / kChanges; }
 
 Path DataFolder::revocations_file() const { return folder_ / kRevocations; }
 

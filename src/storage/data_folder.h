@@ -62,6 +62,8 @@ class DataFolder {
   std::shared_ptr<RocksStore> store();
   // For the checkpoints that others copy. Emptied at each start.
   Path checkpoints_folder() const { return folder_ / "checkpoints"; }
+  // For the feed. A server does without whatever is missing there.
+  Path changes_folder() const;
   // For the operators' actions that are not yet in the log.
   Path revocations_file() const;
   Path acts_file() const { return folder_ / "acts"; }

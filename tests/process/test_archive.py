@@ -152,9 +152,9 @@ def test_history_lists_what_took_effect_and_who_did_it(cluster, folder):
         cluster.client("kill", "^A")
         archiver.catch_up()
     changes = archiver.history("^A(1)")
-    later = ["merge ^A(1)=^B", "$increment(^A(1,9),2)", "kill ^A"]
+    later = ["set ^A(1,5)=5 ; by merge of ^B", "set ^A(1,9)=2 ; by $increment", "kill ^A"]
     assert [change["what"] for change in changes] == [
-        'set ^A(1,2)="x"_$C(27)', "set ^A=1", 'set $piece(^A(1,2),"^",2,2)="y"', *later]
+        'set ^A(1,2)="x"_$C(27)', "set ^A=1", 'set ^A(1,2)="x"_$C(27)_"^y" ; by $piece or $extract', *later]
     assert changes[0]["process"] == early.pid != changes[-1]["process"]
     assert changes[0]["machine"] and changes[0]["user"]
     assert [change["what"] for change in archiver.history("^A(1)", "--since", between)] == later

@@ -91,7 +91,9 @@ History::History(Timeline& timeline, const state::Options& options, bool checks_
     : timeline_(timeline),
       checks_tables_(checks_tables),
       machine_(store_, options),
-      versions_{{std::make_shared<Model>()}} {}
+      versions_{{std::make_shared<Model>()}} {
+  machine_.record_changes([this](feed::Batch&& batch) { feed_.on_reference(batch); });
+}
 
 Diary& History::open_diary() {
   return diaries_.emplace_back(Diary{.number = static_cast<uint32_t>(diaries_.size())});
@@ -125,6 +127,7 @@ void History::on_committed(const consensus::Entry& entry, Time proposed) {
       by_id_[opened->session]->renewed = proposed;
     }
   }
+  feed_.compare(entry.index, latest());
   note_renewals(decoded, proposed);
   run_checks();
 }

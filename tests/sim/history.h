@@ -9,6 +9,7 @@
 #include "consensus/log/disk.h"
 #include "sim/model.h"
 #include "sim/timeline.h"
+#include "sim/watches/feed_watch.h"
 #include "sim/watches/grant_watch.h"
 #include "state/machine.h"
 #include "support/memory_store.h"
@@ -62,6 +63,7 @@ class History {
   std::string unproven() const { return unchecked_.empty() ? "" : unchecked_.front().complaint(); }
   bool grants_settled() const { return grants_.settled(); }
   state::Machine& reference() { return machine_; }
+  const FeedWatch& feed() const { return feed_; }
   const Model& latest() const { return *versions_.back().tree; }
   const std::deque<Diary>& diaries() const { return diaries_; }
 
@@ -112,6 +114,7 @@ class History {
   state::Machine machine_;
   Term term_;
   uint64_t highest_fence_ = 0;
+  FeedWatch feed_{timeline_};
   GrantWatch grants_{timeline_};
   std::vector<Stage> versions_;
   Version floor_ = 0;               // Some caller has seen this.

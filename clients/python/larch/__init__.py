@@ -5,11 +5,13 @@ from ._grant import Grant, NoGrant
 from ._types import Number, Ref, Subscript, Tree, Value
 from .errors import (Aborted, ConditionFailed, Conflict, Deadlock, Error, Expired, Invalid, LimitExceeded,
                      LockTimeout, OutcomeUnknown, Retryable, Unavailable, ViewLost)
+from .feed import Change, Feed, changes
 from .node import Node
 from .session import Atomic, Session, connect
 
 __all__ = [
-    "Aborted", "Atomic", "ConditionFailed", "Conflict", "Deadlock", "Error", "Expired", "Grant", "Invalid",
-    "LimitExceeded", "LockTimeout", "NoGrant", "Node", "Number", "OutcomeUnknown", "Ref", "Retryable",
-    "Session", "Subscript", "Tree", "Unavailable", "Value", "ViewLost", "aio", "connect",
+    "Aborted", "Atomic", "Change", "ConditionFailed", "Conflict", "Deadlock", "Error", "Expired", "Feed",
+    "Grant", "Invalid", "LimitExceeded", "LockTimeout", "NoGrant", "Node", "Number", "OutcomeUnknown", "Ref",
+    "Retryable", "Session", "Subscript", "Tree", "Unavailable", "Value", "ViewLost", "aio", "changes",
+    "connect",
 ]

@@ -1,6 +1,7 @@
 // larch._native: the C API as Python objects. larch/_native.pyi gives the signatures.
 
 #include "native/call.h"
+#include "native/feed.h"
 #include "native/held.h"
 
 namespace larch::python {
@@ -149,12 +150,13 @@ Object cluster(PyObject* self, Args /*none*/) {
 }
 
 Object make_module() {
-  static std::array<PyMethodDef, 4> functions = {function<1, open_client>("open_client"),
-                                                 function<0, make_inbox>("open_inbox"),
-                                                 function<1, canonical>("canonical")};
+  static std::array<PyMethodDef, 5> functions = {
+      function<5, open_feed>("open_feed"), function<1, open_client>("open_client"),
+      function<0, make_inbox>("open_inbox"), function<1, canonical>("canonical")};
   static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "larch._native", nullptr, -1, functions.data()};
   Object module = own(PyModule_Create(&definition));
   add_call_types(module.get());
+  add_feed_type(module.get());
   add_held_types(module.get());
   Boxed<Client>::add_to(module.get(), "larch._native.Client", {function<1, open_session>("open_session")});
   Boxed<Walk>::add_to(module.get(), "larch._native.Walk", {function<0, next_page>("next_page")});

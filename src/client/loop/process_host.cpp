@@ -42,7 +42,7 @@ bool stays_reachable(std::filesystem::path folder) {
 }  // namespace
 
 // A path is dialled again after each break, when the program may be in another folder.
-ClientOptions ProcessHost::with_fixed_agents(ClientOptions options) {
+ClientOptions with_fixed_agents(ClientOptions options, net::Descriptor& folder) {
   const char* named = std::getenv("LARCH_AGENT");  // NOLINT(concurrency-mt-unsafe)
   if (options.agents.empty() && named != nullptr) options.agents = sockets_in(named);
   const std::string list = fmt::format("{}", fmt::join(options.agents, ","));
@@ -56,8 +56,8 @@ ClientOptions ProcessHost::with_fixed_agents(ClientOptions options) {
       path = std::move(whole);
       continue;
     }
-    if (!folder_) folder_ = net::Descriptor(::open(".", O_PATH | O_CLOEXEC));
-    path = fmt::format("/proc/self/fd/{}/{}", folder_.get(), path);
+    if (!folder) folder = net::Descriptor(::open(".", O_PATH | O_CLOEXEC));
+    path = fmt::format("/proc/self/fd/{}/{}", folder.get(), path);
   }
   return options;
 }
@@ -65,6 +65,7 @@ ClientOptions ProcessHost::with_fixed_agents(ClientOptions options) {
 ProcessHost::ProcessHost(net::Loop& loop, ClientOptions options)
     : loop_(loop),
       network_(loop, {.offer_rings = loop.may_spin()}),
-      core_(network_, *this, with_fixed_agents(std::move(options)), this_process(), random_number()) {}
+      core_(network_, *this, with_fixed_agents(std::move(options), folder_), this_process(),
+            random_number()) {}
 
 }  // namespace larch::client

@@ -9,6 +9,9 @@
 
 namespace larch::client {
 
+// `folder` is opened if a socket can only be dialled through the working folder.
+ClientOptions with_fixed_agents(ClientOptions options, net::Descriptor& folder);
+
 // A core on this process's clock and sockets.
 class ProcessHost final : public Host {
  public:
@@ -40,8 +43,6 @@ class ProcessHost final : public Host {
     net::Loop& loop;
     const Origin origin;
   };
-
-  ClientOptions with_fixed_agents(ClientOptions options);
 
   net::Loop& loop_;
   net::Descriptor folder_;       // The working folder, if a socket can't be dialled by its whole path.

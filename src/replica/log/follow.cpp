@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/threads/mutex.h"
 #include "replica/copy/download.h"
+#include "replica/log/change_archive.h"
 #include "replica/log/log_archive.h"
 #include "replica/log/log_source.h"
 #include "replica/log/secrets.h"
@@ -168,6 +169,9 @@ class Follower {
     Fingerprint fingerprint =
         fingerprint_among(entries, entries.back().index).value_or(writer_.head().fingerprint);
     fingerprint.term = entries.back().term;
+    const Fingerprint from = writer_.head().began ? writer_.head().fingerprint
+                                                  : fingerprint_among(entries, entries.front().index).value();
+    changes_.keep_up(from, fingerprint, entries.back().index);
     writer_.append(dated, std::move(setbacks), fingerprint);
     const MutexLock lock(mutex_);
     reported_ = writer_.head();
@@ -239,6 +243,7 @@ class Follower {
   const std::string cluster_;
   LogWriter writer_;
   LogSource source_;
+  ChangeArchiver changes_{archive_.log_folder(cluster_), source_};
   admin::Client reports_{config_};
   Mutex mutex_;
   LogHead reported_ ABSL_GUARDED_BY(mutex_);

@@ -2,134 +2,85 @@
 
 #include <fmt/core.h>
 
-#include <map>
 #include <set>
 
 #include "base/log.h"
-#include "base/overloaded.h"
 #include "base/parts.h"
+#include "replica/log/change_archive.h"
 #include "replica/log/replay.h"
 #include "tree/zwr.h"
 
 namespace larch::replica {
 namespace {
 
-bool is_related(const Key& one, const Key& other) { return one.contains(other) || other.contains(one); }
-
-std::string describe(const Update& update) {
-  const std::string node = format_reference(key_of(update));
-  return std::visit(
-      Overloaded{[&](const Set& set) { return fmt::format("set {}={}", node, format_literal(set.value)); },
-                 [&](const SetPiece& set) {
-                   return fmt::format("set $piece({},{},{},{})={}", node, format_literal(set.delimiter),
-                                      set.first, set.last, format_literal(set.value));
-                 },
-                 [&](const SetExtract& set) {
-                   return fmt::format("set $extract({},{},{})={}", node, set.first, set.last,
-                                      format_literal(set.value));
-                 },
-                 [&](const Increment& add) {
-                   return fmt::format("$increment({},{})", node, format_literal(add.by));
-                 },
-                 [&](const Kill& /*kill*/) { return "kill " + node; },
-                 [&](const Zkill& /*kill*/) { return "zkill " + node; }},
-      update);
+std::string describe(const feed::NodeChange& change, const Key& source) {
+  std::string words = fmt::format("{} {}", change.verb(), format_reference({std::string(change.key)}));
+  if (!change.removes()) words += "=" + format_literal(change.value);
+  if (change.cause == feed::Cause::edit) words += " ; by $piece or $extract";
+  if (change.cause == feed::Cause::increment) words += " ; by $increment";
+  if (change.cause == feed::Cause::merge) words += " ; by merge of " + format_reference(source);
+  return words;
 }
 
-// A request that has not been carried out may be malformed, so its keys are only compared until then.
-template <class Visit>
-void for_each_related_write(const Command& command, const Key& root, const Visit& visit) {
-  for_each_part<Update>(command, [&](const Update& update) {
-    if (is_related(key_of(update), root)) visit([&] { return describe(update); });
-  });
-  for_each_part<Merge>(command, [&](const Merge& merge) {
-    if (!is_related(merge.destination, root)) return;
-    visit([&] {
-      return fmt::format("merge {}={}", format_reference(merge.destination), format_reference(merge.source));
-    });
-  });
-}
-
-// A large transaction's updates change nothing until its commit, so they are listed with that.
-class PendingParts {
+// Makes again the changes that the archive lacks, as all of an earlier release's do.
+class Replayer {
  public:
-  PendingParts(Key root, const std::map<SessionId, std::vector<Update>>& staged) : root_(std::move(root)) {
-    for (const auto& [session, updates] : staged) keep(session, updates);
-  }
-  bool concern(const wire::Request& request) const { return kept_.contains(request.session.id); }
+  Replayer(const Archive& archive, const Point& point, const storage::Path& scratch)
+      : point_(point),
+        store_(archive, point.backup, scratch),
+        replay_(store_.store()),
+        log_(replay_.log_after(archive, point.backup)) {}
 
-  // For a request that was carried out.
-  Command changes_by(const wire::Request& request) {
-    const SessionId session = request.session.id;
-    const auto* part = std::get_if<CommitPart>(&request.command);
-    if (part != nullptr && part->position == 0) kept_.erase(session);
-    if (part != nullptr) {
-      keep(session, part->updates);
-      return Atomic{};
-    }
-    auto kept = kept_.extract(session);
-    const auto* commit = std::get_if<Commit>(&request.command);
-    if (!kept || commit == nullptr || commit->parts == 0) return request.command;
-    return Atomic{.updates = std::move(kept.mapped())};
+  // Visits the pieces after that place and up to the end of that entry, which is later than the last call's.
+  void run(feed::Place after, Index last, const Key& root, const feed::OnPiece& visit) {
+    const feed::OnPiece visit_if_new = [&](const feed::Piece& piece) {
+      if (piece.through.place > after) visit(piece);
+    };
+    replay_.machine().record_changes([&](feed::Batch&& batch) {
+      if (batch.last >= after.entry) batch.for_each_piece(visit_if_new, {root});
+    });
+    for (; next_ <= last; ++next_) replay_.add(point_.cut(log_.next().value().entry));
+    replay_.finish();
   }
 
  private:
-  void keep(SessionId session, const std::vector<Update>& updates) {
-    for (const Update& update : updates) {
-      if (is_related(key_of(update), root_)) kept_[session].push_back(update);
-    }
-  }
-
-  const Key root_;
-  std::map<SessionId, std::vector<Update>> kept_;
+  const Point& point_;
+  ScratchStore store_;
+  Replay replay_;
+  LogReader log_;
+  Index next_ = point_.backup.listing.index + 1;
 };
-
-using RequestName = std::pair<SessionId, RequestNumber>;
-
-// The state machine's replies say which requests took effect: not a repeat, nor one that was refused or
-// failed.
-std::set<RequestName> carried_out(const state::Outcome& outcome) {
-  std::set<RequestName> done;
-  for (const state::Outgoing& outgoing : outcome.outgoing) {
-    const auto* reply = std::get_if<wire::Reply>(&outgoing.message);
-    if (reply != nullptr && !reply->repeat && reply->result.ok()) done.emplace(reply->session, reply->number);
-  }
-  return done;
-}
 
 }  // namespace
 
+void for_each_change(const feed::Piece& piece, const Key& root,
+                     const std::function<void(const Change&)>& visit) {
+  feed::for_each<feed::NodeChange>(piece.changes, [&](const feed::NodeChange& change) {
+    if (!change.is_related_to(root)) return;
+    auto [owner, source] = codec::decode<feed::Author>(piece.author);
+    visit({{piece.time, piece.doubt},
+           piece.through.place.entry,
+           piece.session,
+           std::move(owner),
+           describe(change, source)});
+  });
+}
+
 void list_changes(const Archive& archive, const Point& point, const Key& root, const storage::Path& scratch,
                   const std::function<void(const Change&)>& visit) {
-  ScratchStore store(archive, point.backup, scratch);
-  Replay replay(store.store());
-  LogReader log = replay.log_after(archive, point.backup);
-  PendingParts parts(root, replay.machine().staged_updates());
-  for (Index index = point.backup.listing.index + 1; index <= point.last; ++index) {
-    DatedEntry dated = log.next().value();
-    dated.entry = point.cut(std::move(dated.entry));
-    const state::Entry contents = server::contents_of(dated.entry);
-    bool is_of_interest = false;
-    for_each_part<wire::Request>(contents, [&](const wire::Request& request) {
-      for_each_related_write(request.command, root, [&](const auto& /*words*/) { is_of_interest = true; });
-      is_of_interest = is_of_interest || parts.concern(request);
-    });
-    if (is_of_interest) replay.finish();
-    replay.add(dated.entry);
-    if (!is_of_interest) continue;
-
-    std::set<RequestName> done = carried_out(replay.finish());
-    const std::vector<DatedRun> runs = runs_of(contents, dated.time);
-    for (size_t position = 0; position < contents.inputs.size(); ++position) {
-      const state::Stamp& when = std::ranges::upper_bound(runs, position, {}, &DatedRun::end)->stamp;
-      for_each_part<wire::Request>(contents.inputs[position], [&](const wire::Request& request) {
-        const SessionId session = request.session.id;
-        if (done.erase({session, request.number}) == 0) return;
-        for_each_related_write(parts.changes_by(request), root, [&](const auto& words) {
-          visit({when, index, session, replay.machine().owner_of(session), words()});
-        });
-      });
-    }
+  const feed::Files files(changes_in(archive.log_folder(point.backup.cluster)));
+  const auto list = [&](const feed::Piece& piece) { for_each_change(piece, root, visit); };
+  std::optional<Replayer> replayer;
+  for (feed::Place reached{point.backup.listing.index}; reached < point.end();) {
+    reached = search_changes(files, reached, point.end(), {root}, list);
+    if (reached == point.end()) return;
+    const std::optional<feed::Segment> resumed = files.first_from({reached.entry + 1, 0, 0});
+    const Index last = resumed ? std::min(resumed->after.entry, point.last) : point.last;
+    log::info("the archive lacks the changes of entries {} to {}, so the log is replayed that far",
+              reached.entry.value + 1, last.value);
+    if (!replayer) replayer.emplace(archive, point, scratch);
+    replayer->run(reached, last, root, list);
+    reached = {last};
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "feed/pieces.h"
 #include "replica/log/moment.h"
 #include "tree/zwr.h"
 #include "wire/session_messages.h"
@@ -18,6 +19,9 @@ struct Change {
   wire::Owner owner;
   std::string what;  // In M's words, such as `kill ^PAT(7)`.
 };
+
+void for_each_change(const feed::Piece& piece, const Key& root,
+                     const std::function<void(const Change&)>& visit);
 
 // Visits each write on, above or under `root` that took effect after the backup and up to the point, in
 // order.

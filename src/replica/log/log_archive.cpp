@@ -104,6 +104,12 @@ Index first_archived(const Path& folder) {
   return segments.empty() ? Index{1} : segments.begin()->first;
 }
 
+std::vector<Index> first_entries_of_files(const Path& folder) {
+  std::vector<Index> firsts;
+  for (const auto& [first, path] : segments_in(folder)) firsts.push_back(first);
+  return firsts;
+}
+
 // A head in format 1 tells only where its last gap ends. Before that, a file was left short only at a gap.
 std::vector<Gap> gaps_in(const Path& folder) {
   std::vector<Gap> gaps = read_log_head(folder).gaps;

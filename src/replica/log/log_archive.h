@@ -54,6 +54,7 @@ LogHead read_log_head(const storage::Path& folder);
 
 // The oldest entry that has not been deleted.
 Index first_archived(const storage::Path& folder);
+std::vector<Index> first_entries_of_files(const storage::Path& folder);  // In order.
 // Oldest first. Throws as above.
 std::vector<Gap> gaps_in(const storage::Path& folder);
 
@@ -106,7 +107,7 @@ class LogReader {
   void open_segment();
   [[noreturn]] void fail(const std::string& cause) const;
 
-  const storage::Path folder_;
+  storage::Path folder_;
   Index next_;
   // A bad head matters only to whoever needs to know where the log ends.
   std::optional<LogHead> head_;

@@ -76,6 +76,22 @@ LogPiece LogSource::read(Index first, Duration patience) {
   }
 }
 
+std::optional<std::string> LogSource::read_changes(const std::string& after) {
+  std::vector<wire::ServerAddress> servers = client_.servers();
+  std::ranges::sort(servers, {}, [this](const wire::ServerAddress& server) {
+    const auto shunned = shunned_until_.find(server.id);
+    return std::pair(server.id != current_, shunned == shunned_until_.end() ? Instant() : shunned->second);
+  });
+  for (const wire::ServerAddress& server : servers) {
+    admin::Answer answer = client_.ask(server, "log_changes", after, timeout_);
+    if (answer.status == Status::ok) return std::move(answer.body);
+    if (answer.status == Status::unavailable || (answer.status == Status::retry && server.id == current_))
+      return "";
+    if (!answer.reached) shunned_until_[server.id] = BootClock::now() + kShunned;
+  }
+  return std::nullopt;
+}
+
 consensus::Epochs LogSource::epochs() { return admin::summarize(client_.survey()).epochs; }
 
 // A restore makes a new cluster, which takes the old one's addresses and the places of its certificates.

@@ -28,6 +28,9 @@ class LogSource {
   // within `patience`. Throws LogEndsEarlier, or std::runtime_error once the certificates are another
   // cluster's.
   LogPiece read(Index first, Duration patience);
+  // One try for the pieces after that position, from the server that gave the last entries. Empty if it has
+  // none yet. None if no server that answers will ever have them.
+  std::optional<std::string> read_changes(const std::string& after);
   consensus::Epochs epochs();
 
  private:

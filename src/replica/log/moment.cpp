@@ -56,10 +56,41 @@ void check_silence(state::WallTime before, const DatedEntry& after, const std::v
       silence);
 }
 
+// Moves on to the last file that surely begins before the moment. It passes no gap.
+void skim(const Archive& archive, const Point& start, LogReader& log,
+          const std::function<bool(const DatedEntry&)>& is_before) {
+  const storage::Path folder = archive.log_folder(start.backup.cluster);
+  try {
+    Index last = log.head().last.index;
+    for (const Gap& gap : log.head().gaps) {
+      if (gap.resumes > start.last) last = std::min(last, gap.after);
+    }
+    const std::vector<Index> firsts = first_entries_of_files(folder);
+    std::optional<LogReader> found;
+    for (auto low = std::ranges::upper_bound(firsts, start.last),
+              high = std::ranges::upper_bound(firsts, last);
+         low < high;) {
+      const auto middle = low + (high - low) / 2;
+      if (is_before(LogReader(folder, *middle).next().value())) {
+        found.emplace(folder, *middle);
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    if (found) log = *std::move(found);
+  } catch (const storage::Damaged&) {
+    return;  // The search names it, if it goes that far.
+  }
+}
+
 // Stops at the end of the log, if that comes first.
-Point read_through(const Archive& archive, const Backup& backup, std::optional<Index> wanted) {
+Point read_through(const Archive& archive, const Backup& backup, std::optional<Index> wanted, Search how) {
   LogReader log = log_from(archive, backup);
   Point point = start_of(log, backup);
+  if (how == Search::skim)
+    skim(archive, point, log,
+         [&](const DatedEntry& first) { return !wanted || first.entry.index <= *wanted; });
   for (std::optional<DatedEntry> dated; point.last != wanted && (dated = log.next());) {
     point.last = dated->entry.index;
     point.time = dated->time;
@@ -69,14 +100,15 @@ Point read_through(const Archive& archive, const Backup& backup, std::optional<I
 
 // Each search gives none if the backup is later than the moment, or if the log has yet to reach the backup.
 
-std::optional<Point> search_from(const Archive& archive, const Backup& backup, Latest /*moment*/) {
-  return read_through(archive, backup, std::nullopt);
+std::optional<Point> search_from(const Archive& archive, const Backup& backup, Latest /*moment*/,
+                                 Search how) {
+  return read_through(archive, backup, std::nullopt, how);
 }
 
-std::optional<Point> search_from(const Archive& archive, const Backup& backup, Index wanted) {
+std::optional<Point> search_from(const Archive& archive, const Backup& backup, Index wanted, Search how) {
   if (backup.listing.index > wanted) return std::nullopt;
   if (backup.listing.index == wanted) return Point::of(backup);
-  Point point = read_through(archive, backup, wanted);
+  Point point = read_through(archive, backup, wanted, how);
   if (point.last == wanted) return point;
   if (point.time) fail_at_end(point);
   return std::nullopt;
@@ -175,7 +207,8 @@ bool is_later(const Archive& archive, const Backup& backup, state::WallTime time
   return began > time && archived_time(archive, backup).value_or(began) > time;
 }
 
-std::optional<Point> search_from(const Archive& archive, const Backup& backup, state::WallTime time) {
+std::optional<Point> search_from(const Archive& archive, const Backup& backup, state::WallTime time,
+                                 Search how) {
   if (is_later(archive, backup, time)) return std::nullopt;
   LogReader log = log_from(archive, backup);
   Point start = start_of(log, backup);
@@ -183,6 +216,12 @@ std::optional<Point> search_from(const Archive& archive, const Backup& backup, s
     if (setback.repeats(time))
       throw std::runtime_error(
           fmt::format("{}, so that time names no one point in the log. {}", describe(setback), kGoByEntries));
+  }
+  if (how == Search::skim && start.setbacks.empty()) {
+    skim(archive, start, log, [&](const DatedEntry& first) {
+      const state::Stamp stamp = runs_of(server::contents_of(first.entry), first.time).back().stamp;
+      return stamp.doubt == state::WallTime{} && first.time + kLongSilence < time;
+    });
   }
   TimeSearch search(std::move(start), time);
   while (const std::optional<DatedEntry> dated = log.next()) {
@@ -243,10 +282,11 @@ void warn_of_setbacks(const Point& point) {
                  describe(setback));
 }
 
-Point find_point(const Archive& archive, const std::vector<Backup>& backups, const Moment& moment) {
+Point find_point(const Archive& archive, const std::vector<Backup>& backups, const Moment& moment,
+                 Search search) {
   for (auto backup = backups.rbegin(); backup != backups.rend(); ++backup) {
     std::optional<Point> point =
-        std::visit([&](auto wanted) { return search_from(archive, *backup, wanted); }, moment);
+        std::visit([&](auto wanted) { return search_from(archive, *backup, wanted, search); }, moment);
     if (point) return std::move(*point);
   }
   throw std::runtime_error(fmt::format(
@@ -284,7 +324,7 @@ std::vector<Stretch> stretches_from(const Archive& archive, const std::vector<Ba
 }
 
 std::vector<Point> points_up_to(const Archive& archive, const std::vector<Stretch>& stretches,
-                                const Moment& moment) {
+                                const Moment& moment, Search search) {
   const auto* until = std::get_if<state::WallTime>(&moment);
   std::vector<Point> points;
   for (const Stretch& stretch : stretches) {
@@ -295,10 +335,10 @@ std::vector<Point> points_up_to(const Archive& archive, const std::vector<Stretc
                  *until;
     };
     if (!stretch.last || !ends_in_time()) {
-      points.push_back(find_point(archive, {stretch.backup}, moment));
+      points.push_back(find_point(archive, {stretch.backup}, moment, search));
       break;
     }
-    points.push_back(find_point(archive, {stretch.backup}, *stretch.last));
+    points.push_back(find_point(archive, {stretch.backup}, *stretch.last, search));
     log::warning("the archive has a gap after entry {}, so nothing is known of the writes from there to {}",
                  stretch.last->value,
                  &stretch == &stretches.back()

@@ -20,6 +20,7 @@ struct Point {
   std::vector<Setback> setbacks;  // Of the servers' clocks, anywhere in the log after the backup.
 
   static Point of(const Backup& backup) { return {backup, backup.listing.index}; }
+  feed::Place end() const { return {last, inputs.value_or(feed::Place::kAllInputs)}; }
   // As much of an entry as is up to this point.
   consensus::Entry cut(consensus::Entry entry) const;
 };
@@ -31,10 +32,15 @@ LogReader log_from(const Archive& archive, const Backup& backup, std::optional<T
 struct Latest {};
 using Moment = std::variant<Latest, state::WallTime, Index>;
 
+// A skim reads only the file of the log that the moment lies in, so damage before that is found only by a
+// replay.
+enum class Search { whole, skim };
+
 // Finds the last entry up to the moment, and the newest of `backups` that is no later. They are one
 // cluster's, oldest first. Throws std::runtime_error unless the archive has the log between the two, whole,
 // or if the servers' clocks leave it open which writes were made by then.
-Point find_point(const Archive& archive, const std::vector<Backup>& backups, const Moment& moment);
+Point find_point(const Archive& archive, const std::vector<Backup>& backups, const Moment& moment,
+                 Search search = Search::whole);
 
 // Tells the operator of each time that the servers' clocks were set back.
 void warn_of_setbacks(const Point& point);
@@ -48,7 +54,7 @@ struct Stretch {
 std::vector<Stretch> stretches_from(const Archive& archive, const std::vector<Backup>& backups);
 // For each stretch, how far to replay it to meet every archived entry up to the moment. Warns of the gaps.
 std::vector<Point> points_up_to(const Archive& archive, const std::vector<Stretch>& stretches,
-                                const Moment& moment);
+                                const Moment& moment, Search search = Search::whole);
 
 // Throws std::runtime_error if the two are of different histories, or if the log ends before the backup and
 // has parted from the cluster's.

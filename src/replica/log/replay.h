@@ -23,7 +23,8 @@ class Replay {
   // Adds the archived entries up to the point, and finishes.
   void run_to(const Archive& archive, const Point& point);
 
-  const state::Machine& machine() const { return machine_; }
+  state::Machine& machine() { return machine_; }
+  uint64_t epoch() const { return applier_.position().membership.epochs.current().number; }
 
  private:
   state::Machine machine_;

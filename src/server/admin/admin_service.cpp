@@ -219,6 +219,8 @@ void AdminService::pass_to_host(Instant now, wire::ConnectionId connection, wire
     throw Error(Status::retry, "without a leader, this server can't tell who is a member");
   if (call.verb == "files_open") {
     scribe_.record(now, connection, fmt::format("copy the store of server {}", raft_.self().value), leader);
+  } else if (call.verb == "log_changes") {
+    scribe_.record(now, connection, fmt::format("copy the log of server {}", raft_.self().value), leader);
   } else if (call.verb == "log_read") {
     scribe_.record(now, connection, fmt::format("copy the log of server {}", raft_.self().value), leader);
     const Index last = last_entry_to_give(raft_);

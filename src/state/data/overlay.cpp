@@ -123,6 +123,13 @@ void Overlay::clear(Span span) {
   cleared_.emplace(std::move(span.begin), std::move(span.end));
 }
 
+void Overlay::copy_into(Overlay& other, const Span& span) const {
+  for (auto at = cleared_.lower_bound(span.end); at != cleared_.begin() && (--at)->second > span.begin;)
+    other.clear({at->first, at->second});
+  for (auto at = nodes_.lower_bound(span.begin); at != nodes_.end() && at->first < span.end; ++at)
+    other.put(at->first, at->second);
+}
+
 Changes Overlay::take() {
   Changes changes;
   changes.nodes.swap(nodes_);

@@ -30,6 +30,9 @@ class Overlay final : public Reader {
   void put(std::string key, std::optional<std::string> value);
   void clear(Span span);
 
+  // Gives another those changes that bear on this span.
+  void copy_into(Overlay& other, const Span& span) const;
+
   size_t bytes() const { return bytes_; }
   // About what a copy takes.
   size_t memory() const {

@@ -1,5 +1,6 @@
 #include "state/data/tree_writer.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/core.h>
 
 #include <utility>
@@ -10,18 +11,25 @@ namespace larch::state {
 namespace {
 
 // Returns the sum, if it is an Increment.
-std::optional<std::string> apply_to(Overlay& overlay, Update&& update, Sums sums) {
+std::optional<std::string> apply_to(Overlay& overlay, Update&& update, Sums sums, Recorder* recorder) {
+  const auto record = [&](feed::Cause cause, std::string_view value = {}) {
+    if (recorder != nullptr) recorder->add(cause, key_of(update).bytes, value);
+  };
   if (auto* set = std::get_if<Set>(&update)) {
+    record(feed::Cause::set, set->value);
     overlay.put(std::move(set->key.bytes), std::move(set->value));
     return std::nullopt;
   }
   if (std::holds_alternative<Kill>(update)) {
+    record(feed::Cause::kill);
     overlay.clear(span_of(update));
     return std::nullopt;
   }
   const std::string& key = key_of(update).bytes;
   auto value = updated_value(update, needs_old_value(update) ? overlay.get(key) : std::nullopt, sums);
   auto sum = std::holds_alternative<Increment>(update) ? value : std::nullopt;
+  if (value) record(sum ? feed::Cause::increment : feed::Cause::edit, *value);
+  if (removes(update)) record(feed::Cause::zkill);
   overlay.put(key, std::move(value));
   return sum;
 }
@@ -32,7 +40,7 @@ Sums TreeWriter::sums() const { return ledger_.format() >= kFormat4 ? Sums::drop
 
 Result TreeWriter::apply(Update&& update) {
   extents_.note(key_of(update).bytes);
-  return {Status::ok, apply_to(pending_, std::move(update), sums())};
+  return {Status::ok, apply_to(pending_, std::move(update), sums(), &recorder_)};
 }
 
 // An update that leaves its value as long as it was meets the limit on output first.
@@ -56,13 +64,15 @@ std::optional<Result> TreeWriter::test(const std::vector<Condition>& conditions,
   return std::nullopt;
 }
 
-Result TreeWriter::stage(Atomic&& atomic, Reader& tree, const Advice& advice, Overlay& staged) const {
+Result TreeWriter::stage(Atomic&& atomic, Reader& tree, const Advice& advice, Overlay& staged,
+                         Recorder* recorder) const {
   if (std::optional<Result> failure = test(atomic.conditions, tree, advice)) return *std::move(failure);
   const size_t most = options_.max_atomic_output + advice.more_output;
   Result result;
   for (Update& update : atomic.updates) {
     const std::string counter = std::holds_alternative<Increment>(update) ? key_of(update).bytes : "";
-    if (const auto sum = apply_to(staged, std::move(update), sums())) result.nodes.add({counter, true, *sum});
+    if (const auto sum = apply_to(staged, std::move(update), sums(), recorder))
+      result.nodes.add({counter, true, *sum});
     if (staged.bytes() > most) {
       return Result::failure(Status::limit, fmt::format("an atomic group writes at most {} bytes", most));
     }
@@ -73,15 +83,17 @@ Result TreeWriter::stage(Atomic&& atomic, Reader& tree, const Advice& advice, Ov
 Result TreeWriter::rehearse(Atomic atomic, Reader& tree) const {
   MeteredReader metered = meter_updates(tree, {});
   Overlay staged(metered);
-  return stage(std::move(atomic), tree, {.is_deposit = true}, staged);
+  return stage(std::move(atomic), tree, {.is_deposit = true}, staged, nullptr);
 }
 
 Result TreeWriter::apply(Atomic&& atomic, Reader& tree, const Advice& advice, std::span<const Span> spared) {
   MeteredReader metered = meter_updates(pending_, advice);
   // Apart at first, since a later update may yet pass a limit.
   Overlay staged(metered);
-  Result result = stage(std::move(atomic), tree, advice, staged);
+  absl::Cleanup on_failure = [this] { recorder_.drop_changes(); };
+  Result result = stage(std::move(atomic), tree, advice, staged, &recorder_);
   if (!result.ok()) return result;
+  std::move(on_failure).Cancel();
   Changes changes = staged.take();
   for (Span& span : changes.cleared) {
     for (const Span& kept : spared) {

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "state/data/overlay.h"
-#include "state/entry.h"
+#include "state/data/recorder.h"
 #include "state/merges/key_extents.h"
 
 namespace larch::state {
@@ -13,8 +13,8 @@ namespace larch::state {
 // Turns checked updates into pending changes. One that throws Error has changed nothing.
 class TreeWriter {
  public:
-  TreeWriter(Reader& store, const Options& options, Ledger& ledger, const Rows& rows)
-      : options_(options), ledger_(ledger), pending_(store), extents_(ledger, rows) {}
+  TreeWriter(Store& store, const Options& options, Ledger& ledger, const Rows& rows)
+      : options_(options), ledger_(ledger), pending_(store), recorder_(store), extents_(ledger, rows) {}
 
   Result apply(Update&& update);
   // The conditions are tested on `tree`. Its kills leave `spared`, which are
@@ -25,6 +25,7 @@ class TreeWriter {
   void put(std::string key, std::optional<std::string> value);
 
   Overlay& pending() { return pending_; }
+  Recorder& recorder() { return recorder_; }
   const KeyExtents& extents() const { return extents_; }
 
  private:
@@ -32,11 +33,13 @@ class TreeWriter {
   MeteredReader meter_updates(Reader& base, const Advice& advice) const;
   std::optional<Result> test(const std::vector<Condition>& conditions, Reader& tree,
                              const Advice& advice) const;
-  Result stage(Atomic&& atomic, Reader& tree, const Advice& advice, Overlay& staged) const;
+  Result stage(Atomic&& atomic, Reader& tree, const Advice& advice, Overlay& staged,
+               Recorder* recorder) const;
 
   const Options& options_;
   const Ledger& ledger_;
   Overlay pending_;
+  Recorder recorder_;
   KeyExtents extents_;
 };
 

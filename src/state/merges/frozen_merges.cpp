@@ -35,6 +35,7 @@ std::optional<Result> Merges::apply_freezing(const Merge& merge) {
     Part first = read_part(writer_.pending(), source, {}, options_.small_merge);
     if (!all_fit(merge, first)) return too_long();
     if (!first.rest) {
+      writer_.recorder().add_merge(merge, first.nodes);
       copy(merge, first);
       return Result{};
     }
@@ -50,6 +51,7 @@ std::optional<Result> Merges::apply_freezing(const Merge& merge) {
     return too_long();
   }
   *job = {merge, Stage::copying, source.begin};
+  writer_.recorder().add_large_merge(merge, writer_.pending());
   return Result{};
 }
 

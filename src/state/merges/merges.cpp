@@ -188,7 +188,9 @@ std::optional<Result> Merges::start(SessionId session, const Merge& merge, Clust
   if (first.rest) {
     jobs_.push_back({merge, fits ? Stage::copying : Stage::checking, source.begin});
     jobs_changed_ = true;
+    if (fits) writer_.recorder().add_large_merge(merge, writer_.pending());
   } else {
+    writer_.recorder().add_merge(merge, first.nodes);
     copy(merge, first);
   }
   return fits ? std::optional(Result{}) : std::nullopt;
@@ -210,6 +212,7 @@ std::optional<Result> Merges::claim_verdict(Jobs::iterator job, ClusterTime now)
   job->deadline = now + kVerdictLife;
   if (!make_way(merge, now)) return std::nullopt;
   *find(merge, false) = {merge, Stage::copying, merge.source.bytes};
+  writer_.recorder().add_large_merge(merge, writer_.pending());
   check_again(Span::subtree(merge.destination), false);
   return Result{};
 }

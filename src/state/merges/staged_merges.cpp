@@ -28,7 +28,9 @@ void Merges::adopt(const Merge& merge, ClusterTime now) {
   if (first.rest) {
     jobs_.push_back({merge, Stage::copying, source.begin});
     jobs_changed_ = true;
+    writer_.recorder().add_large_merge(merge, writer_.pending());
   } else {
+    writer_.recorder().add_merge(merge, first.nodes);
     copy(merge, first);
     writer_.pending().clear(source);
   }

@@ -140,15 +140,4 @@ void StagedParts::drop_stalled(ClusterTime now) {
   }
 }
 
-std::map<SessionId, std::vector<Update>> StagedParts::all() const {
-  std::map<SessionId, std::vector<Update>> all;
-  for (const auto& [session, staged] : staged_) {
-    std::vector<Update>& updates = all[session] = staged.contents.others;
-    const auto cursor = pending_.cursor(Span::subtree(staged.hidden));
-    for (bool found = cursor->seek(staged.hidden.bytes); found; found = cursor->next())
-      updates.emplace_back(Set{{moved(cursor->key(), staged.hidden, {})}, std::string(cursor->value())});
-  }
-  return all;
-}
-
 }  // namespace larch::state

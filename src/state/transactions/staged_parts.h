@@ -31,7 +31,6 @@ class StagedParts {
   void hand_over(SessionId session);  // Its hidden nodes now belong to their merges.
   void drop(SessionId session);
   void drop_stalled(ClusterTime now);
-  std::map<SessionId, std::vector<Update>> all() const;
 
   static Result lost();
 

@@ -14,8 +14,11 @@ int rank_of(size_t copied_bytes) { return -static_cast<int>(std::bit_width(copie
 
 }  // namespace
 
-Views::Views(const Options& options, Ledger& ledger, const Rows& rows)
-    : options_(options), ledger_(ledger), last_id_(rows.only<ViewId>(Table::view_counter)) {
+Views::Views(const Options& options, Ledger& ledger, const Rows& rows, const feed::Position& position)
+    : options_(options),
+      ledger_(ledger),
+      position_(position),
+      last_id_(rows.only<ViewId>(Table::view_counter)) {
   rows.for_each<ViewId, View>(Table::views, [this](ViewId id, View view) {
     views_[id] = view;
     by_age_.emplace(view.renewed, id);
@@ -54,7 +57,8 @@ Result Views::open(SessionId session, ClusterTime now, Store& store, const Overl
   if (copied > 0) copies_.emplace(rank_of(copied), id);
   const MutexLock lock(mutex_);
   readers_[{session, id}] = std::move(contents);
-  return {.number = id.value};
+  return {.value = ledger_.format() >= kFormat6 ? std::optional(text_of(position_)) : std::nullopt,
+          .number = id.value};
 }
 
 void Views::renew(SessionId session, ViewId view, ClusterTime now) {

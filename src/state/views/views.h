@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/threads/mutex.h"
+#include "feed/position.h"
 #include "state/ledger.h"
 #include "state/views/view_contents.h"
 
@@ -16,7 +17,7 @@ namespace larch::state {
 // so a replica that restarts loses it.
 class Views {
  public:
-  Views(const Options& options, Ledger& ledger, const Rows& rows);
+  Views(const Options& options, Ledger& ledger, const Rows& rows, const feed::Position& position);
 
   // The view shows the store with `pending` and then `merges` laid over it. It keeps a copy of `pending`,
   // and while such copies pass the store's room for them, this replica loses the oldest of the largest.
@@ -43,6 +44,7 @@ class Views {
 
   const Options& options_;
   Ledger& ledger_;
+  const feed::Position& position_;  // Of the input that is being applied.
   ViewId last_id_;
   std::map<ViewId, View> views_;
   std::set<std::pair<ClusterTime, ViewId>> by_age_;

@@ -44,6 +44,10 @@ class Engine::Listener final : public rocksdb::EventListener {
  public:
   explicit Listener(Engine& engine) : engine_(engine) {}
 
+  void OnFlushBegin(rocksdb::DB* /*db*/, const rocksdb::FlushJobInfo& /*flush*/) override {
+    const MutexLock lock(engine_.flush_mutex_);
+    if (engine_.before_flush_) engine_.before_flush_();
+  }
   void OnFlushCompleted(rocksdb::DB* /*db*/, const rocksdb::FlushJobInfo& flush) override {
     engine_.durable_index_ = engine_.bookmark(rocksdb::kPersistedTier).index.value;
     engine_.flushed_bytes_ += flush.table_properties.data_size;
@@ -186,6 +190,11 @@ state::Bookmark Engine::bookmark(rocksdb::ReadTier tier) const {
   if (status.IsNotFound()) return {};
   check(status);
   return codec::decode<state::Bookmark>(encoded);
+}
+
+void Engine::before_each_flush(std::function<void()> task) {
+  const MutexLock lock(flush_mutex_);
+  before_flush_ = std::move(task);
 }
 
 void Engine::start_flush() const {

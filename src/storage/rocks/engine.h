@@ -54,6 +54,7 @@ class Engine {
   state::Bookmark bookmark(rocksdb::ReadTier tier) const;
   Index durable_index() const { return {durable_index_.load()}; }
   void start_flush() const;
+  void before_each_flush(std::function<void()> task);
   uint64_t unflushed_memtables() const { return property(rocksdb::DB::Properties::kNumImmutableMemTable); }
   void write(rocksdb::WriteBatch& batch) const;
   std::map<std::string, uint64_t> counters();
@@ -115,6 +116,8 @@ class Engine {
   std::atomic<int> watched_level_ = 0;
   std::atomic<bool> watched_level_is_reached_ = false;
   Mutex measuring_;  // So that the last backlog and space to be read are the last to be set.
+  Mutex flush_mutex_;
+  std::function<void()> before_flush_ ABSL_GUARDED_BY(flush_mutex_);
   CompactionLimit limit_;
   WritePace pace_;
   GapCache gap_cache_;

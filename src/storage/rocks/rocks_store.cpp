@@ -115,6 +115,10 @@ Index RocksStore::durable_index() { return engine_->durable_index(); }
 
 void RocksStore::start_flush() { engine_->start_flush(); }
 
+void RocksStore::before_each_flush(std::function<void()> task) {
+  engine_->before_each_flush(std::move(task));
+}
+
 void RocksStore::checkpoint(const Path& folder) {
   rocksdb::Checkpoint* made = nullptr;
   throw_if_failed(rocksdb::Checkpoint::Create(&engine_->db(), &made));

@@ -35,6 +35,8 @@ class RocksStore final : public state::Store {
   state::Bookmark bookmark() override;
   Index durable_index() override;  // Never waits.
   void start_flush() override;
+  // It runs on the flushing thread, before any write so far is durable. This waits for the last to end.
+  void before_each_flush(std::function<void()> task);
   // While views keep flushed memtables of over half the memory, old ones are revoked (see Pins), and
   // throw `view_lost`.
   std::shared_ptr<Reader> pin(state::Grip grip) override;

@@ -43,6 +43,7 @@ void ServerProcess::open_store() {
   state::Options options = setup_.state;
   options.newest_format = installed_format_;
   machine_ = std::make_unique<state::Machine>(folder_.store, options);
+  machine_->record_changes([this](feed::Batch&& batch) { watch_.on_recorded(id_, batch); });
   applier_ = std::make_unique<server::Applier>(folder_.store, *machine_, setup_.server);
   keep_roster();
 }

@@ -1,0 +1,128 @@
+// `larch changes`: the feed, as lines of JSON.
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <iostream>
+
+#include "admin/times.h"
+#include "cli/agent_options.h"
+#include "client/feed.h"
+#include "tree/utf8.h"
+#include "tree/zwr.h"
+
+namespace larch::cli {
+namespace {
+
+constexpr Duration kProgressPeriod = 1s;
+
+struct Arguments : AgentOptions {
+  std::vector<std::string> references;
+  std::string after;
+  bool follow = false;
+  bool progress = false;
+};
+
+// JSON's strings hold only text, so other bytes go in an object that can't be taken for it.
+void append_bytes(std::string_view bytes, std::string& out) {
+  if (!utf8::is_valid(bytes)) {
+    out += fmt::format(R"({{"base64":"{}"}})", absl::Base64Escape({bytes.data(), bytes.size()}));
+    return;
+  }
+  out += '"';
+  for (const char byte : bytes) {
+    if (byte == '"' || byte == '\\') out += '\\';
+    if (static_cast<unsigned char>(byte) < ' ' || byte == '\x7f') {
+      out += fmt::format("\\u{:04x}", static_cast<int>(byte));
+    } else {
+      out += byte;
+    }
+  }
+  out += '"';
+}
+
+class Printer {
+ public:
+  void add(const Change& change) {
+    if (std::exchange(time_, change.time) != time_ || date_.empty()) date_ = admin::format_time(time_);
+    lines_ += fmt::format(
+        R"({{"position":"{}","transaction":"{}","last":{},"time":"{}","session":{},"op":"{}","ref":)",
+        text_of(change.position), name_of_transaction(change.position), change.is_last, date_,
+        change.session.value, change.verb);
+    reference_.clear();
+    append_reference(change.key.bytes, reference_, Dialect::utf8_extract);
+    append_bytes(reference_, lines_);
+    lines_ += R"(,"key":[)";
+    append_bytes(change.key.name(), lines_);
+    for (const std::string& subscript : change.key.subscripts()) append_bytes(subscript, lines_ += ',');
+    lines_ += ']';
+    if (change.value) append_bytes(*change.value, lines_ += R"(,"value":)");
+    lines_ += "}\n";
+  }
+
+  void add_progress(const std::string& position) {
+    if (position.empty() || std::exchange(progress_, position) == position) return;
+    lines_ += fmt::format(R"({{"position":"{}","op":"progress"}})", position) + '\n';
+  }
+
+  void flush() {
+    if (!(std::cout << lines_ << std::flush))
+      throw std::system_error(errno, std::generic_category(), "can't write");
+    lines_.clear();
+  }
+
+ private:
+  std::string lines_;
+  std::chrono::microseconds time_{};
+  std::string date_;
+  std::string reference_;
+  std::string progress_;
+};
+
+void print_changes(const Arguments& arguments) {
+  Printer printer;
+  std::optional<Feed> feed;
+  Instant next_report = BootClock::now() + kProgressPeriod;
+  bool is_in_trouble = false;
+  const auto report = [&] {
+    next_report = BootClock::now() + kProgressPeriod;
+    if (arguments.progress) printer.add_progress(feed->position());
+    const std::string trouble = feed->trouble();
+    if (!std::exchange(is_in_trouble, !trouble.empty()) && is_in_trouble && arguments.follow)
+      std::cerr << "larch: waiting, as " << trouble << '\n';
+  };
+  FeedOptions options{.after = arguments.after,
+                      .follow = arguments.follow,
+                      .agents = arguments.agents(),
+                      .give_up_after = duration_of(arguments.timeout_seconds),
+                      .on_wait = [&] {
+                        if (feed && BootClock::now() >= next_report) report();
+                        printer.flush();
+                      }};
+  std::ranges::transform(arguments.references, std::back_inserter(options.roots), parse_reference);
+  for (const Change& change : feed.emplace(std::move(options))) printer.add(change);
+  if (arguments.progress) printer.add_progress(feed->position());
+  printer.flush();
+}
+
+const Subcommands kChanges([](CLI::App& larch) {
+  const auto arguments = std::make_shared<Arguments>();
+  CLI::App& command =
+      *larch.add_subcommand("changes", "Print each committed change, in order, as a line of JSON")
+           ->group("Data");
+  command.add_option("REF", arguments->references,
+                     "A subtree, such as '^PAT(7)'. The default is every global");
+  // A script that has lost its position must not quietly start from the oldest.
+  command
+      .add_option("--after", arguments->after,
+                  "That of a change or an extract, or `now`; by default the oldest that is kept")
+      ->type_name("POSITION")
+      ->check([](const std::string& text) { return text.empty() ? "is empty" : ""; });
+  command.add_flag("--follow", arguments->follow, "Wait for more, through any outage");
+  command.add_flag("--progress", arguments->progress, "Also print the position each second, and at the end");
+  arguments->add_to(command);
+  command.callback([arguments] { print_changes(*arguments); });
+});
+
+}  // namespace
+}  // namespace larch::cli

@@ -1,0 +1,61 @@
+#include "daemon/change_service.h"
+
+namespace larch::server {
+namespace {
+
+// What is dropped is asked for again, of another server.
+constexpr size_t kMostWaiting = 1024;
+constexpr size_t kMostBacklog = 8 << 20;
+constexpr size_t kReaderThreads = 4;
+
+}  // namespace
+
+ChangeService::ChangeService(net::Loop& loop, wire::Transport& transport, storage::DataFolder& folder)
+    : loop_(loop),
+      transport_(transport),
+      folder_(folder),
+      keeper_(folder.changes_folder(),
+              [&folder](uint64_t kept) { return folder.store()->space().room_for_kept_log(kept) / 2; }),
+      readers_(
+          {.name = "change-reader", .threads = kReaderThreads, .niceness = 5, .most_waiting = kMostWaiting}) {
+}
+
+void ChangeService::record(state::Machine& machine) {
+  machine.record_changes([this](feed::Batch&& batch) { keeper_.add(std::move(batch)); });
+  let_go_of_store();
+  store_ = folder_.store();
+  folder_.store()->before_each_flush([this] { keeper_.settle(); });
+}
+
+void ChangeService::let_go_of_store() {
+  if (const auto store = store_.lock()) store->before_each_flush({});
+}
+
+void ChangeService::set_epochs(const consensus::Epochs& epochs) {
+  if (epochs != epochs_) pages_.set_epochs(epochs_ = epochs);
+}
+
+void ChangeService::serve(wire::ConnectionId agent, const wire::WantChanges& wish) {
+  if (wish.roots.size() > wire::kMaxFeedRoots ||
+      codec::size_of(wish) > wire::kMaxFeedRoots * (kMaxKeyBytes + 8))
+    return transport_.send(agent,
+                           refusal_of(wish, Status::limit, "the references are too many, or too long"));
+  answer(agent, [this, wish] { return pages_.answer(wish, feed::Pages::Authors::hidden); });
+}
+
+void ChangeService::serve(wire::ConnectionId archive, const wire::AdminCall& call) {
+  answer(archive, [this, tag = call.tag, after = call.arguments.substr(0, kMaxKeyBytes)] {
+    wire::ChangesPage page = pages_.answer({.roots = {Key()}, .after = after}, feed::Pages::Authors::shown);
+    return wire::AdminReply{tag, page.status, std::move(page.body)};
+  });
+}
+
+void ChangeService::answer(wire::ConnectionId connection, std::function<wire::Message()> make) {
+  readers_.submit([this, connection, make = std::move(make)] {
+    loop_.post([&transport = transport_, connection, message = make()]() mutable {
+      if (transport.backlog(connection) <= kMostBacklog) transport.give(connection, std::move(message));
+    });
+  });
+}
+
+}  // namespace larch::server

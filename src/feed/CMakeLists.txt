@@ -1,0 +1,1 @@
+larch_library(feed larch_wire)

@@ -1,0 +1,1 @@
+larch_library(kept_changes larch_feed larch_storage)

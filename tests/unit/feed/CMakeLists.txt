@@ -1,0 +1,1 @@
+larch_test(feed larch_replica)
