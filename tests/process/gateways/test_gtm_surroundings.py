@@ -2,7 +2,7 @@
 
 import pytest
 
-from test_yottadb_errors import compile_c
+from test_yottadb_errors import compile_c, linked_with, needs_yottadb
 
 ALONE = ["unshare", "--user", "--map-root-user", "--net", "--ipc", "--pid", "--fork", "--kill-child"]
 NO_LOOK_UPS = """
@@ -59,6 +59,30 @@ def test_a_lock_that_also_names_another_server_is_refused_and_takes_nothing(gtm,
     assert rival.run("lock +^C:0 write $test lock +^A(1):0 write $test") == "10"
     assert m.run("lock -(^Far(1),^A(1)),+(^B,^D):0 write $test lock +(^Far(4),^Far(5)):0 write $test") == "01"
     assert held_far() == 3 and rival.run("lock +^A(1):0 write $test") == "1"
+
+
+LOCKS_TWO = """
+#include <string.h>
+#include "libyottadb.h"
+int two(int count, char* one, char* other) {
+  ydb_buffer_t a = {9, strlen(one), one}, b = {9, strlen(other), other}, at[] = {{1, 1, "1"}, {1, 1, "2"}};
+  return ydb_lock_s(0, 2, &a, 1, at, &b, 1, at + 1);
+}
+"""
+
+
+@needs_yottadb
+def test_so_is_such_a_call_of_yottadbs_c_api(gtm, request):
+    compile_c(gtm.folder, LOCKS_TWO, "../p.so", "-shared", "-fPIC", *linked_with(gtm.environment["gtm_dist"]))
+    (gtm.folder / "p.xc").write_text("../p.so\ntwo: ydb_int_t two(I:ydb_char_t*,I:ydb_char_t*)\n")
+    gtm.environment["GTMXC_p"] = "p.xc"
+    m, rival = request.getfixturevalue("beside_server")[0], gtm.mumps()
+    assert m.run("set ^Far=1") + rival.run("lock +^B") == ""
+    for names in '"^B","^Far"', '"^Far","^A"':
+        assert m.run(f"write $&p.two({names})") == "-200000018"
+    assert rival.run("lock +^A:0 write $test lock") == "1"
+    assert m.run('write $&p.two("^Far","^Far"),$&p.two("^TMP","^A")') == "00"
+    assert rival.run("lock +^A(2):0 write $test lock +^A(1):0 write $test") == "01"
 
 
 def test_another_server_costs_a_list_none_of_its_local_names(gtm, beside_server):

@@ -12,7 +12,7 @@
 #include "gtm/library/engine/sockets.h"
 #include "gtm/library/globals/regions.h"
 #include "gtm/library/guards/interrupts.h"
-#include "gtm/library/locks/lock_names.h"
+#include "gtm/library/locks/api_names.h"
 
 namespace larch::gtm {
 namespace {
@@ -233,15 +233,17 @@ void unlock_all() {
 using ApiLock = int(uint64_t nanoseconds, uint8_t kind);
 std::array<ApiLock*, 2> next_api_locks{};
 
-void begin_api_lock(uint64_t nanoseconds) {
+void begin_api_lock(uint64_t nanoseconds, bool has_list) {
   const SignalsPostponed postponed;
   running = {.api_deadline = BootClock::now() + std::chrono::nanoseconds(nanoseconds)};
+  if (has_list && has_other_server()) running.names = api_names();
   ++number;
 }
 
 template <size_t Place>
 int api_lock(uint64_t nanoseconds, uint8_t kind) {
-  begin_api_lock(nanoseconds);
+  begin_api_lock(nanoseconds, /*has_list=*/Place == 1);
+  check_has_one_server();
   const int granted = next_api_locks[Place](nanoseconds, kind);
   on_leaving();
   ++number;  // Its unlocks have no hook.
@@ -266,6 +268,7 @@ void guard_lock_commands(const Interpreter& this_interpreter) {
   if (const std::vector<size_t>& calls = interpreter->layout().api_lock_calls; !calls.empty()) {
     next_api_locks = {interpreter->engine().redirect_calls({calls.at(0)}, api_lock<0>),
                       interpreter->engine().redirect_calls({calls.at(1)}, api_lock<1>)};
+    watch_api_names(*interpreter);
   }
   next_unlock_all = interpreter->replace(Operation::unlock_all, unlock_all);
   interpreter->before(Operation::unlock_all, [](Call& call) {

@@ -13,6 +13,7 @@ class LockNames {
  public:
   // Carries out a call of `name_lock`, which may raise an error of the engine's, and adds its name.
   void take(Call& call);
+  void add(std::vector<std::string> parts) { names_.push_back({.parts = std::move(parts)}); }
   // Begins the command again in the engine, with no argument worked out twice.
   void give_again(const Interpreter& interpreter) const;
 
