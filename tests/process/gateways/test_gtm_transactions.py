@@ -276,3 +276,13 @@ def test_an_unlock_that_waits_for_the_commit_never_closes_a_cycle(pair, lock):
     assert other.run("lock +^A:30 write $test,$data(^A) lock") == "10"
     assert m.result() == ""
     assert other.run("lock +^A write ^A") == "1"
+
+
+def test_a_transaction_may_unlock_more_names_than_a_session_may_hold(gtm):
+    m, other = gtm.mumps(), gtm.mumps()
+    names = ",".join(f"^A(i,{n})" for n in range(250))
+    save = f'tstart  xecute "for i=1:1:100 lock +({names}) set ^A(i)=1 lock -({names})" tcommit'
+    other.run("lock +^A(1,1000)")
+    assert "ancestors to be free" in m.run(save)
+    assert other.run("lock  write $data(^A)") + m.run("trollback:$tlevel") == "0"
+    assert m.run(save) + other.run("lock +^A:0 write $test,^A(100)") == "11"

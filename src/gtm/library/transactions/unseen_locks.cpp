@@ -7,6 +7,7 @@ namespace larch::gtm {
 namespace {
 
 constexpr Duration kPatience = 2s;
+constexpr size_t kMostNames = 16384;  // That leaves the program some of the locks that a session may have.
 
 }  // namespace
 
@@ -19,9 +20,23 @@ Result UnseenLocks::lock(const std::vector<Key>& names, const LockWait& wait) {
 }
 
 std::vector<Key> UnseenLocks::keep_until_commit(std::vector<Key> names) {
-  unlocked_.insert(names.begin(), names.end());
-  std::erase_if(names, [this](const Key& name) { return held_.insert(name).second; });
+  for (const Key& name : names) unlocked_.insert(cover_of(name));
+  if (unlocked_.size() > kMostNames) cover_with_ancestors();
+  if (depth_ == kMaxSubscripts)
+    std::erase_if(names, [this](const Key& name) { return held_.insert(name).second; });
   return names;
+}
+
+Key UnseenLocks::cover_of(const Key& name) const {
+  return {std::string(ancestor_or_self(name.bytes, depth_))};
+}
+
+void UnseenLocks::cover_with_ancestors() {
+  give_back();
+  while (unlocked_.size() > kMostNames && depth_ > 0) {
+    --depth_;
+    for (const Key& name : std::exchange(unlocked_, {})) unlocked_.insert(cover_of(name));
+  }
 }
 
 // Whoever has held them meanwhile has finished. If it wrote what this try read, the commit will conflict.
@@ -32,6 +47,12 @@ bool UnseenLocks::retake_for_commit() {
   if (take(lacking, 0s).ok()) return true;
   give_back();
   Result result = take({unlocked_.begin(), unlocked_.end()}, kPatience);
+  // Somebody may always hold a name below one of those, so a restart might not help.
+  if (result.status == Status::lock_timeout && depth_ < kMaxSubscripts) {
+    give_back();
+    throw Error(Status::limit,
+                "a transaction that has unlocked over 16,384 names needs their ancestors to be free");
+  }
   if (result.status == Status::lock_timeout || result.status == Status::cancelled) return false;
   return or_throw(std::move(result)).ok();
 }
@@ -57,6 +78,7 @@ void UnseenLocks::give_back() {
 void UnseenLocks::end_try() {
   give_back();
   unlocked_.clear();
+  depth_ = kMaxSubscripts;
 }
 
 }  // namespace larch::gtm

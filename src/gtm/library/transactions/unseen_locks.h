@@ -24,10 +24,13 @@ class UnseenLocks {
   void end_try();
 
  private:
+  Key cover_of(const Key& name) const;
+  void cover_with_ancestors();
   Result take(const std::vector<Key>& names, Duration patience);
 
   Process& process_;
   std::set<Key> unlocked_;
+  size_t depth_ = kMaxSubscripts;  // If there are too many, the commit takes their ancestors at this depth.
   std::set<Key> held_;
 };
 
