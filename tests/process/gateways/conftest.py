@@ -36,6 +36,12 @@ def gtm(make_directory):
     return make_directory()
 
 
+@pytest.fixture(params=[[], ["--no-runs"]], ids=["runs", "awaited"])
+def either(request, make_directory):
+    """With runs, and with the awaited calls that they fall back on."""
+    return make_directory(*request.param)
+
+
 @pytest.fixture
 def mixed(make_directory):
     """With a local file beside Larch."""

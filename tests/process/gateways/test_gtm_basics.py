@@ -14,6 +14,11 @@ from cluster import larch, wait_for
 SEEDS = range(int(os.environ.get("LARCH_M_SEEDS", 2)))
 
 
+@pytest.fixture
+def gtm(either):
+    return either
+
+
 def many_names(count):
     return ",".join(f"^N{number}" for number in range(count))
 

@@ -25,6 +25,11 @@ undo set code=$select($zstatus["{error}":7,1:4),$ecode=""
 """
 
 
+@pytest.fixture
+def gtm(either):
+    return either
+
+
 def start_clerk(gtm, wait, error):
     (gtm.folder / "clerk.m").write_text(CLERK.format(wait=wait, error=error))
     keyboard, terminal = os.openpty()

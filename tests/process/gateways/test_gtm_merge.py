@@ -5,9 +5,9 @@ import pytest
 from cluster import wait_for
 
 
-@pytest.fixture(params=[[], ["--no-runs"]], ids=["runs", "awaited"])
-def gtm(request, make_directory):
-    return make_directory(*request.param)
+@pytest.fixture
+def gtm(either):
+    return either
 
 
 @pytest.mark.parametrize("source", ["^NEW", "^TMP", "^TMP($job)", "new"])

@@ -11,7 +11,6 @@ from gtm_runs import add_routine, outcomes, with_runs
 OUTLAST_A_REWIND = {
     "aside", "side_stack", "has_gone_back",  # The rewind's own.
     "barks_at", "has_news", "retry_in_library",  # The watchdog's.
-    "has_used_timeout",  # If it is true in vain, a timer is only served sooner.
     "text", "value",  # A LOCK's remaining time, which is written before each use.
 }
 

@@ -125,7 +125,7 @@ def freeze_agent(cluster, progress):
 def contend_and_replay(cluster, make_directory, faults):
     with_them = [with_runs(make_directory, 0), with_runs(make_directory, 1),
                  with_runs(make_directory, 1, **drill(2))]
-    awaited, local = make_directory(), with_file(make_directory)
+    awaited, local = make_directory("--no-runs"), with_file(make_directory)
     add_routine("ledger.m", *with_them, awaited, local)
     processes = [directory.mumps() for directory in [*with_them, *with_them[:2], awaited]]
     turns, stop = [], threading.Event()
@@ -149,9 +149,11 @@ def contend_and_replay(cluster, make_directory, faults):
         for user in users:
             user.result()
     assert {turn.file for turn in turns} == set(FILES)
-    stored = awaited.mumps().run("kill ^Place,^Served,^Mirror,^Stamp " + m_programs.DUMP)
-    assert stored == replay(turns, local)
     assert not cluster.listing("locks", "^File")
+    for m in processes:
+        m.halt()
+    stored = awaited.mumps().run("kill ^Place,^Served,^Mirror,^Stamp,^TMP " + m_programs.DUMP)
+    assert stored == replay(turns, local)
     tries = outcomes(*with_them)
     print(len(turns), "turns;", dict(tries))
     assert tries["applied"] > 200 and tries["refused"] > 20 and tries["drilled"] > 20

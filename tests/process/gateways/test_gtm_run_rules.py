@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import socket
 import urllib.request
 
 import pytest
@@ -185,7 +186,9 @@ def terminal(m):
     os.close(device)
 
 
-def test_a_terminals_flush_timer_uncovers_no_conflict(cluster, m, other, terminal):
+@pytest.mark.parametrize("limit", ["", "set $zmaxtptime=60", "set $ztimeout=600"])
+def test_a_terminals_flush_timer_uncovers_no_conflict(cluster, m, other, terminal, limit):
+    m.run(limit)
     other.run("set ^A=1 lock +^L,+^BUSY")
     m.start('use tty write "saving" use $p tstart  set ^B=^A lock +^BUSY:0,+^L tcommit  write ^B')
     wait_for(lambda: len(cluster.listing("locks", "^L")) == 2)
@@ -193,6 +196,44 @@ def test_a_terminals_flush_timer_uncovers_no_conflict(cluster, m, other, termina
     other.run("set ^A=2 lock")
     assert m.result() == "2"
     assert os.read(terminal, 100).endswith(b"saving")
+
+
+def lose_awaited_try(cluster, other, start):
+    """`start` is given the end of a transaction that has read ^A as 1, and is then 2."""
+    other.run("set ^A=1 lock +^L,+^BUSY")
+    start("lock +^BUSY:0,+^L set ^B=x tcommit ")
+    wait_for(lambda: len(cluster.listing("locks", "^L")) == 2)
+    other.run("set ^A=2 lock")
+
+
+def test_a_conflict_is_hidden_in_the_first_use_of_the_database(cluster, gtm, other):
+    m = gtm.mumps()
+    lose_awaited_try(cluster, other, lambda end: m.start(f"tstart  set x=^A {end} write ^B"))
+    assert m.result() == "2"
+
+
+def test_output_to_a_socket_is_held_back_too(cluster, m, other):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        m.run(f'open "s":(connect="127.0.0.1:{listener.getsockname()[1]}:TCP"):60:"socket"')
+        with listener.accept()[0] as link:
+            lose_awaited_try(cluster, other,
+                             lambda end: m.start(f'tstart  set x=^A use "s" write x use $p {end} close "s"'))
+            assert m.result() == ""
+            assert link.makefile().read() == "2"
+
+
+def test_so_is_output_to_a_jobs_file(cluster, gtm, other):
+    (gtm.folder / "task.m").write_text('task(line) xecute line quit\n')
+    m = gtm.mumps()
+    lose_awaited_try(cluster, other,
+                     lambda end: m.run(f'job ^task("tstart  set x=^A write x,! {end}"):output="said"'))
+    wait_for(lambda: m.run('write $zgetjpi($zjob,"isprocalive")') == "0")
+    assert (gtm.folder / "said").read_text() + m.run("write ^B") == "2\n2"
+
+
+def test_a_timed_lock_in_a_transaction_waits_for_its_whole_timeout(m, other):
+    other.run("lock +^L")
+    assert m.run("tstart  set t=$zut lock +^L:1 set t=$zut-t,got=$test tcommit  write got,t>990000") == "01"
 
 
 @pytest.mark.parametrize("limit, error", [("$zmaxtptime", "TPTIMEOUT"), ("$ztimeout", "ZTIMEOUT")])

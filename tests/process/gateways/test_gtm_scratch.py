@@ -1,12 +1,14 @@
 """^TMP and its like: what lies under a process's own $JOB is in its memory, and all the rest is in Larch."""
 
+import re
 import signal
+from random import Random
 
 import pytest
 
 from agent_faults import outage
 from cluster import wait_for
-from known_issues import known_issue, promised
+from gtm_runs import with_file
 
 
 @pytest.fixture(params=[[], ["--no-runs"]], ids=["runs", "awaited"])
@@ -32,34 +34,103 @@ def test_a_node_that_is_not_private_is_shared_across_machines(machines, node):
     assert ward.run(f"write {node}") == "8"
 
 
-def test_private_nodes_need_no_cluster_and_no_file(cluster, gtm):
+def test_private_nodes_that_come_and_go_in_a_run_need_no_cluster_and_no_file(cluster, gtm):
     m = gtm.mumps()
     m.run("")
     with outage(cluster):
         assert m.run('set a(1)=1,a(2)=2,^TMP("A",$job)=0 '
                      'merge ^UTILITY($job)=a,^TMP("A",$job)=^UTILITY($job) '
-                     'tstart  kill ^TMP("A",$job,1) tcommit  write $increment(^TMP("A",$job,2)),'
-                     '$order(^("")),$order(^(2)),$data(^TMP("A",$job)),@$query(^TMP("A",$job))') == "32113"
+                     'tstart  kill ^TMP("A",$job,1) tcommit  set x=$increment(^TMP("A",$job,2))_'
+                     '$order(^(""))_$order(^(2))_$data(^TMP("A",$job))_@$query(^TMP("A",$job)) '
+                     'kill ^TMP("A",$job),^UTILITY($job) write x') == "32113"
     with open(f"/proc/{m.process.pid}/maps") as maps:
         assert not [line for line in maps if "SYSV" in line or ".dat" in line]
 
 
+def test_only_a_change_of_a_signpost_is_written(gtm, folder):
+    gtm.environment["LARCH_RUN_LOG"] = str(folder / "runs")
+    m = gtm.mumps()
+    m.run("set ^TMP($job,1)=1")
+    (folder / "runs").write_text("")
+    for line in ["set ^TMP($job,2,3)=1", "kill ^TMP($job,1)", 'kill ^TMP("NONE",$job)', "set ^TMP($job,1)=1"]:
+        assert m.run(line) == ""
+    assert not re.search("awaited|applied", (folder / "runs").read_text())
+    m.run("kill ^TMP($job) set ^TMP($job,7)=1")
+    assert not re.search("trips=[^0]", (folder / "runs").read_text())
+
+
 @pytest.mark.parametrize("line", [
-    "write $get(^TMP(j,1))", 'write $order(^TMP("A",j,""))', "write $data(^TMP(j))", "write $query(^TMP(j))",
-    "set ^TMP(j,1)=2", "kill ^TMP(j)", "merge a=^TMP(j)", "set ^A(j)=2 merge ^TMP=^A"])
+    "write $get(^TMP(j,1))", 'write $order(^TMP("A",j,""))', "write $data(^TMP(j,1))", "write $query(^TMP(j))",
+    "set ^TMP(j,1)=2", "set ^TMP(j)=2", "kill ^TMP(j,1)", "merge a=^TMP(j)", "merge ^A=^TMP(j)",
+    "merge ^A=^TMP", "set ^A(j)=2 merge ^TMP=^A", "zwrite ^TMP", "write @$query(^TMP)"])
 def test_a_reference_to_a_live_jobs_private_nodes_is_an_error(gtm, line):
     owner, other = gtm.mumps(), gtm.mumps()
-    job = owner.run("set ^TMP($job,1)=1 write $job")
+    job = owner.run('set (^TMP($job,1),^TMP("A",$job,1))=1 write $job')
     assert f"job {job} keeps its part of ^TMP" in other.run(f"set j={job} {line}")
     assert owner.run("write ^TMP($job,1)") == "1"
 
 
-def test_a_kill_from_above_takes_the_shared_nodes_and_only_ones_own_private_ones(gtm):
-    first, second = gtm.mumps(), gtm.mumps()
-    for m in first, second:
-        m.run('set ^TMP("A",$job)=1,^TMP("A","shared")=2')
-    assert first.run("kill ^TMP write $data(^TMP)") == "0"
-    assert second.run('write $order(^TMP("A",""))=$job,$order(^TMP("A",$job))') == "1"
+def test_where_a_live_job_has_no_private_node_others_may_read_but_not_write(gtm):
+    owner, other = gtm.mumps(), gtm.mumps()
+    other.run("set j=" + owner.run("set ^TMP($job)=7 write $job"))
+    assert other.run('write ^TMP(j),$data(^TMP(j,1)),$order(^TMP(j,"")),$query(^TMP(j))') == "70"
+    assert "keeps its part of ^TMP" in other.run("set ^TMP(j,1)=1")
+
+
+def test_others_see_each_private_root_as_on_a_file(machines, make_directory):
+    local = with_file(make_directory)
+    random, transcripts = Random(1), []
+    lines = [(random.randrange(3), " ".join(step_near_roots(random) for _ in range(random.randint(1, 4))))
+             for _ in range(1200)]
+    for directories in [*machines, machines[0]], [local] * 3:
+        processes = [directory.mumps() for directory in directories]
+        jobs = sorted((int(m.run("write $job")), m) for m in processes)
+        for _, m in jobs:
+            m.run(" ".join(f"set j({n})={job},n({job})={n}" for n, (job, _) in enumerate(jobs)))
+        transcripts.append([(line, jobs[who][1].run(line)) for who, line in lines])
+        for _, m in jobs[1:]:
+            m.halt()
+        transcripts[-1].append(jobs[0][1].run(
+            'set q="^TMP" for  set q=$query(@q) quit:q=""  write $qsubscript(q,3),"=",@q," "'))
+    assert transcripts[0] == transcripts[1]
+    assert "error" not in str(transcripts[0])
+
+
+def step_near_roots(random):
+    above = random.choice(["^TMP(", '^TMP("A",', '^TMP("B",'])
+    parent = above[:-1] + ")" * above.endswith(",")
+    own, other = f"{above}$job{random.choice(['', ',1', ',2', ',2,1'])})", f"{above}j({random.randrange(3)}))"
+    change = random.choice([f"set {own}={random.randrange(99)}"] * 3 + [f"kill {own}", f"zkill {own}"])
+    kill = f"kill {random.choice([other] * 4 + [parent])}"
+    return random.choice([
+        change, change, change, kill, f"write $data({own}),$get({own})", f"write $data({other}),$get({other})",
+        f"write $data({parent})", f'write $get(n(+$order({other},{random.choice([1, -1])})),"-")',
+        f'kill {own} set x=$order(^TMP(" "))_$order(^TMO) write x',
+        f"tstart () {random.choice([change, kill])} set x=$data({parent}) tstart  {change} "
+        f"{random.choice(['tcommit ', 'trollback 1'])} {random.choice(['tcommit', 'trollback'])}  write x"])
+
+
+def test_no_kill_from_above_passes_unseen_among_owners_that_come_and_go(machines):
+    killer, *owners = (gtm.mumps() for gtm in machines * 2)
+    for _ in range(100):
+        killer.start('kill ^TMP("A")')
+        for m in owners:
+            m.start('set ^TMP("A",$job,1)=1 write $job')
+        jobs = [m.result() for m in owners]
+        assert killer.result() == ""
+        for m, job in zip(owners, jobs):
+            assert killer.run(f'write $data(^TMP("A",{job}))') == m.run('write $data(^TMP("A",$job))')
+            m.run('kill ^TMP("A",$job)')
+
+
+def test_what_was_lost_with_a_killed_process_is_an_error_until_it_is_purged(gtm):
+    m, other = gtm.mumps(), gtm.mumps()
+    job = m.run("lock +^L set ^TMP($job)=7,^TMP($job,1)=1 write $job")
+    m.process.kill()
+    other.run("lock +^L")
+    assert other.run('write ^TMP($order(^TMP("")))') == "7"
+    assert f"lost with the memory of job {job}" in other.run(f"write $get(^TMP({job},1))")
+    assert other.run(f'kill ^TMP({job}) write $get(^TMP({job},1)),$order(^%)') == ""
 
 
 CHILD = """\
@@ -106,12 +177,3 @@ def test_private_nodes_have_a_limit_and_give_their_memory_back(make_directory):
     assert 50 < resident_mib() - before < 80
     assert m.run('write $order(^TMP($job,""),-1)=(i-1) kill ^TMP($job) set ^TMP($job)=2') == "1"
     assert resident_mib() - before < 10
-
-
-@known_issue("a process's private nodes are in its memory, and nothing in Larch marks their place")
-def test_a_walk_from_above_finds_a_live_jobs_nodes_or_fails(gtm):
-    ward, desk = gtm.mumps(), gtm.mumps()
-    job = ward.run('set ^TMP("LIST",$job)=1 write $job')
-    assert job.isdigit()
-    found = desk.run('write $order(^TMP("LIST",""))')
-    promised(found == job or "LARCH-E" in found, found)

@@ -61,19 +61,22 @@ Answer Globals::serve(const Reference& reference, std::string_view argument) {
   transactions_.follow_engine();
   const std::string_view node = node_of(reference);
   const Scratch::Place place = scratch_.place_of(node);
-  if (place.side == Side::foreign) scratch_.check_reachable(node, place);
-  return is_update(reference.access) ? update(reference, argument, place.side) : read(reference, node, place);
+  if (is_update(reference.access)) return update(reference, argument, place);
+  return place.side == Side::foreign ? read_foreign(reference, node, place) : read(reference, node, place);
 }
 
 Answer Globals::read(const Reference& reference, std::string_view node, Scratch::Place place) {
   const Access access = reference.access;
   const bool sees_both = place.side == Side::above || (place.side != Side::plain && is_query(access));
   if (place.side != Side::own && !sees_both) return read_shared(reference, node, place.side);
+  follow_kills();
   const Answer own = read_own(reference);
   if (place.side == Side::own) {
     if (Merging* merging = access == Access::data ? running_merge() : nullptr) merging->read_no_more();
     if (!sees_both || own.key.starts_with(node.substr(0, place.root))) return own;
   }
+  // The signpost of a subtree that it has just emptied must not count.
+  if (access == Access::data || is_order(access)) transactions_.write_signposts(node);
   Answer shared = read_shared(reference, node, place.side);
   if (own.number != 0) shared.number = shared.number % 10 + 10;
   const bool own_comes_first =
@@ -135,30 +138,45 @@ Answer Globals::read_shared(const Reference& reference, std::string_view node, S
   return answer_of(last_);
 }
 
-Answer Globals::update(const Reference& reference, std::string_view argument, Side side) {
+Answer Globals::update(const Reference& reference, std::string_view argument, Scratch::Place place) {
   const Access access = reference.access;
   if (!through_empty_subscript(reference.position).empty()) {
     if (access == Access::kill || access == Access::zkill) return {};
     check_node(reference.position);
   }
   transactions_.check_may_update();
-  if (side == Side::own) return update_own(reference, argument);
+  const std::string_view root = reference.position.substr(0, place.root);
+  if (place.side == Side::own) return update_own(reference, argument, root);
   Update update = update_of(reference, argument);
+  const bool is_foreign_root = place.side == Side::foreign && root == reference.position;
+  if (access == Access::kill && (place.side == Side::above || is_foreign_root)) {
+    kill_and_notify(key_of(update));
+    return {};
+  }
+  if (place.side == Side::foreign) check_reachable(root);
   Merging* const merging = access == Access::set ? running_merge() : nullptr;
   last_ = merging != nullptr ? merging->set(std::get<Set>(std::move(update)))
                              : transactions_.update(std::move(update));
-  if (side == Side::above && access == Access::kill) update_own(reference, argument);
   return {.value = last_.value};
 }
 
-void Globals::set_own(std::string_view key, std::string_view value) try {
-  scratch_.nodes().set(key, value);
-} catch (const Error&) {
-  transactions_.runs().cut("scratch");  // That frees what it has replaced.
-  scratch_.nodes().set(key, value);
+Answer Globals::update_own(const Reference& reference, std::string_view argument, std::string_view root) {
+  const auto [access, key, last_subscript] = reference;
+  const bool removes = access == Access::kill || access == Access::zkill;
+  // Ending the run frees what it has replaced.
+  if (!removes && !scratch_.nodes().has_room(key, argument)) transactions_.runs().cut("scratch");
+  follow_kills();
+  Signposts& signposts = scratch_.signposts();
+  if (removes ? signposts.is_moved_by_removal(root, key, access == Access::kill)
+              : signposts.is_moved_by_set(root, key)) {
+    move_signpost(root, [&] { change_own(reference, argument); });
+  } else {
+    change_own(reference, argument);
+  }
+  return access == Access::increment ? Answer{.value = last_.value} : Answer{};
 }
 
-Answer Globals::update_own(const Reference& reference, std::string_view argument) {
+void Globals::change_own(const Reference& reference, std::string_view argument) {
   PrivateNodes& nodes = scratch_.nodes();
   const std::string_view key = reference.position;
   if (reference.access == Access::kill) {
@@ -166,13 +184,11 @@ Answer Globals::update_own(const Reference& reference, std::string_view argument
   } else if (reference.access == Access::zkill) {
     nodes.zkill(key);
   } else if (reference.access == Access::set) {
-    set_own(key, argument);
+    nodes.set(key, argument);
   } else {
     last_.value = updated_value(update_of(reference, argument), read_own({Access::get, key, 0}).value);
-    set_own(key, *last_.value);
-    return {.value = last_.value};
+    nodes.set(key, *last_.value);
   }
-  return {};
 }
 
 }  // namespace larch::gtm

@@ -33,9 +33,18 @@ class Globals {
   Answer read_own(const Reference& reference);
   const Read* read_for(const Reference& reference, std::string_view node);  // Null if it can find nothing.
   Answer read_shared(const Reference& reference, std::string_view node, Scratch::Side side);
-  Answer update(const Reference& reference, std::string_view argument, Scratch::Side side);
-  void set_own(std::string_view key, std::string_view value);
-  Answer update_own(const Reference& reference, std::string_view argument);
+  Answer update(const Reference& reference, std::string_view argument, Scratch::Place place);
+  Answer update_own(const Reference& reference, std::string_view argument, std::string_view root);
+  void change_own(const Reference& reference, std::string_view argument);
+
+  void follow_kills() {
+    if (scratch_.signposts().are_any_shown() && !transactions_.has_read_notice()) read_notice();
+  }
+  void read_notice();
+  void check_reachable(std::string_view root);
+  Answer read_foreign(const Reference& reference, std::string_view node, Scratch::Place place);
+  void move_signpost(std::string_view root, absl::FunctionRef<void()> change);
+  void kill_and_notify(const Key& root);  // Of what may have other processes' signposts.
 
   Scratch& scratch_;
   Transactions& transactions_;

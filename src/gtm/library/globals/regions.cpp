@@ -59,6 +59,8 @@ std::string answer(Conversation& conversation, std::string_view frame) try {
 
 }  // namespace
 
+bool has_opened_region() { return !own_regions.empty(); }
+
 void checkpoint_or_rewind() { runs->at_edge(); }
 
 void prepare_error(const Error& error) {

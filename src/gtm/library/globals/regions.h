@@ -9,6 +9,7 @@ namespace larch::gtm {
 
 // Sends each read and write of such a region to `serve` instead.
 void intercept_regions(Process& process, Transactions& transactions, void (*serve)(Access, Value*));
+bool has_opened_region();
 
 // The parts of or_raise(). The last leaves by a long jump.
 void checkpoint_or_rewind();

@@ -2,7 +2,9 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
+#include <charconv>
 #include <csignal>
 #include <cstdlib>
 
@@ -37,7 +39,7 @@ decltype(&::write) next_write = nullptr;
 
 void (*set_special)(int variable, Value* value) = nullptr;
 bool timeout_has_vector = false;
-bool has_used_timeout = false;
+Instant timeout_rings = kNever;
 
 bool resumes(uint8_t event) {
   return event == interpreter->layout().job_interrupt || event == interpreter->layout().timer_event;
@@ -77,14 +79,24 @@ void after_handler(int /*signal*/) {
   look_at_event();
 }
 
+// $ZTIMEOUT is -1 if there is none, which only ends a hold of alarms a little early.
+Duration seconds_in(const Value& value) {
+  constexpr double kLongest = 2e6;
+  const std::string_view text = value.string();
+  double seconds = text.empty() ? value.magnitude() : 0;
+  std::from_chars(text.data(), text.data() + text.size(), seconds);
+  return duration_of(std::min(seconds, kLongest));
+}
+
 // SET $ZTIMEOUT takes back an event that has yet to be served.
 void set_special_and_look(int variable, Value* value) {
+  const Instant began = variable == interpreter->layout().timeout_special ? BootClock::now() : kNever;
   set_special(variable, value);
-  if (variable == interpreter->layout().timeout_special) {
-    has_used_timeout = true;
+  if (began != kNever) {
     Value now{};
     interpreter->original<void(int, Value*)>(Operation::get_special)(variable, &now);
     timeout_has_vector = now.string().find(':') < now.string().size() - 1;
+    timeout_rings = began + seconds_in(now);
   }
   look_at_event();
 }
@@ -121,12 +133,14 @@ bool has_resuming_event() {
   return interpreter->has_job_interrupt() || (has_timeout && timeout_has_vector);
 }
 
-bool may_have_time_limit() {
+Duration longest_transaction() {
   Value seconds{};
   interpreter->original<void(int, Value*)>(Operation::get_special)(interpreter->layout().max_time_special,
                                                                    &seconds);
-  return has_used_timeout || seconds.magnitude() > 0;
+  return seconds_in(seconds);
 }
+
+Instant timeout_time() { return timeout_rings; }
 
 bool has_raising_event() { return interpreter->event() != 0 && !has_resuming_event(); }
 
@@ -145,7 +159,7 @@ void guard_interrupts(const Interpreter& this_interpreter) {
   for (const size_t function : layout.restarting)
     interpreter->engine().redirect_variable(function, layout.event, final_event);
   // Not owes_interrupt: the signal that pays it outlasts a rewind.
-  rewind::keep_values(*final_event, has_lost_terminal, timeout_has_vector);
+  rewind::keep_values(*final_event, has_lost_terminal, timeout_has_vector, timeout_rings);
   before_each_handler(before_handler);
   after_each_handler(after_handler);
   next_write = interpreter->engine().redirect("write", write_bytes);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/time.h"
 #include "gtm/library/engine/interpreter.h"
 
 namespace larch::gtm {
@@ -16,7 +17,7 @@ bool has_raising_event();
 [[noreturn]] void serve_raising_event();
 // Whether one is pending after which the engine starts the present command again.
 bool has_resuming_event();
-// Whether an alarm may be that of $ZTIMEOUT or $ZMAXTPTIME. Not for a signal's handler.
-bool may_have_time_limit();
+Duration longest_transaction();  // $ZMAXTPTIME, or 0. Not for a signal's handler.
+Instant timeout_time();          // Just before the last $ZTIMEOUT was to ring, or kNever.
 
 }  // namespace larch::gtm

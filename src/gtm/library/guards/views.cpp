@@ -110,6 +110,11 @@ void guard_views(const Interpreter& interpreter) {
                      [&interpreter](Call& call) { refuse_remote_tree(interpreter, call, 2); });
 }
 
+void open_only_region(const Interpreter& interpreter) {
+  const auto after = [&](std::string_view region) { return view(interpreter, "GVNEXT", "", region); };
+  if (after(after("")).empty()) is_remote(interpreter, after(""));
+}
+
 bool is_sent_to_library(const Interpreter& interpreter, const Settings& settings, std::string_view name) {
   if (name.starts_with("%Y")) return false;  // The engine keeps these for itself.
   const std::string_view regions = view(interpreter, "REGION", "^", name);

@@ -1,5 +1,6 @@
 #include "gtm/library/runs/held_output.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -21,9 +22,16 @@ bool has_room(int descriptor, int milliseconds) {
   return ::poll(&wish, 1, milliseconds) == 1 && wish.revents == POLLOUT;
 }
 
-bool is_stream(int descriptor) {
+// A file that the program has opened may be its log, which must be written before the commit. One that only
+// stands for a terminal needs room, so that the write can't fail later.
+bool can_wait(int descriptor) {
   struct stat status {};
-  return ::fstat(descriptor, &status) == 0 && (S_ISFIFO(status.st_mode) || ::isatty(descriptor) == 1);
+  if (::fstat(descriptor, &status) != 0) return false;
+  if (S_ISREG(status.st_mode))
+    return descriptor <= STDERR_FILENO &&
+           ::fallocate(descriptor, FALLOC_FL_KEEP_SIZE, status.st_size, PIPE_BUF) == 0;
+  return (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode) || ::isatty(descriptor) == 1) &&
+         has_room(descriptor, 0);
 }
 
 }  // namespace
@@ -31,7 +39,7 @@ bool is_stream(int descriptor) {
 bool HeldOutput::take(int descriptor, std::string_view bytes) {
   if (bytes_.size() + bytes.size() > PIPE_BUF) return false;
   if (bytes_.empty()) {
-    if (!is_stream(descriptor) || !has_room(descriptor, 0)) return false;
+    if (!can_wait(descriptor)) return false;
     descriptor_ = descriptor;
     begin_hold();
   }

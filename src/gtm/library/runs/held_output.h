@@ -10,7 +10,7 @@ namespace larch::gtm {
 // A little output that waits for its transaction's commit, as if it were slow to arrive.
 class HeldOutput {
  public:
-  // False unless it goes to a terminal or a pipe with room for it. Success promises no delivery there either.
+  // False unless it goes to a terminal, a pipe, a socket or the standard output, with room for it.
   bool take(int descriptor, std::string_view bytes);
   void on_wait() { last_wait_ = BootClock::now(); }  // For the cluster.
   Instant due() const;                               // By when it must leave, or kNever.

@@ -8,14 +8,15 @@ namespace larch::gtm {
 namespace {
 
 constexpr int kMostChances = 8;
-// If it passes, the program's own LOCK still waits for its whole timeout.
+// If it passes, the program's own LOCK still waits for its whole timeout. So it is only a part of that.
+constexpr int kPartOfTimeout = 4;
 constexpr Duration kLongestWait = 5s;
 
 }  // namespace
 
 bool LocksInAdvance::want(const std::vector<Key>& names, Duration timeout) {
   wanted_.insert(names.begin(), names.end());
-  patience_ = std::min(timeout, kLongestWait);
+  patience_ = std::min(timeout / kPartOfTimeout, kLongestWait);
   return patience_ > 0s && ++chances_ <= kMostChances && wanted_.size() <= kMaxLockNames;
 }
 
@@ -24,9 +25,10 @@ void LocksInAdvance::forget_wants() {
   chances_ = 0;
 }
 
-bool LocksInAdvance::take() {
+bool LocksInAdvance::take(Duration time_limit) {
   LARCH_CHECK(held_.empty());
   if (wanted_.empty()) return true;
+  if (time_limit > 0s) patience_ = std::min(patience_, time_limit / kPartOfTimeout);
   const LockWait wait{[last = BootClock::now() + patience_] { return BootClock::now() >= last; },
                       [this] { return process_.interpreter().event() != 0; }};
   if (!process_.lock({wanted_.begin(), wanted_.end()}, LockMode::exclusive, wait).ok()) return false;

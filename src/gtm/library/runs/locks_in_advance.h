@@ -17,7 +17,8 @@ class LocksInAdvance {
   // Adds to what take() asks for, within that timeout. False if this transaction has had enough chances.
   bool want(const std::vector<Key>& names, Duration timeout);
   void forget_wants();
-  bool take();  // All or none, so that it closes no cycle.
+  // All or none, so that it closes no cycle. The transaction's time limit may be 0, for none.
+  bool take(Duration time_limit);
 
   bool has(const Key& name) const { return held_.contains(name); }
   std::vector<Key> all_but(const std::set<Key>& kept) const;

@@ -50,6 +50,11 @@ class Runs final : rewind::Owner, Speculation {
   Result merge(Merge merge);
   Result apply(Atomic group);  // Of sets.
 
+  // Writes of which only the net effect matters. They are asked for as each run ends.
+  void set_last_writes(std::function<std::vector<Update>()> take) { take_last_writes_ = std::move(take); }
+  void on_last_write() { after_spared_wait(); }
+  bool write_all(std::vector<Update> updates);  // In a run. False if a rewind is owed.
+
   // A transaction that can be no part of a run is *guarded*: its calls are awaited, but it has a checkpoint
   // until its first barrier. So a conflict can still be hidden.
   // If it can't restart, a conflict after a barrier is an error. So some of its output is held back.
@@ -139,12 +144,13 @@ class Runs final : rewind::Owner, Speculation {
   HeldOutput output_;
   LocksInAdvance advance_{process_};
   std::function<bool()> is_in_transaction_;
+  std::function<std::vector<Update>()> take_last_writes_;
 
   Mode mode_ = Mode::idle;
   Owed owed_ = Owed::nothing;
   Try try_;
   bool holds_output_ = false;
-  bool has_time_limit_ = false;
+  Duration longest_transaction_{};  // $ZMAXTPTIME
   Instant deadline_ = kNever;
   size_t cut_before_ = 0;          // The transaction, from 1, that an earlier try could not get through.
   bool may_run_alone_ = false;     // If not, it is awaited.

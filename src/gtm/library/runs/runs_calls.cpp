@@ -100,6 +100,14 @@ Result Runs::apply(Atomic group) {
   return process_.execute(std::move(group));
 }
 
+bool Runs::write_all(std::vector<Update> updates) {
+  try_.has_changed |= !updates.empty();
+  if (std::ranges::all_of(updates, [this](Update& each) { return run_.write(std::move(each)).ok(); }))
+    return true;
+  fall_back(try_.calls, "error");
+  return false;
+}
+
 bool Runs::lock(const std::vector<Key>& names, Duration timeout) {
   check_failure();
   if (!is_open()) return false;

@@ -1,4 +1,5 @@
 // No run is cut inside a transaction. This is what is done instead.
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -17,6 +18,8 @@ using Outcome = Tally::Outcome;
 // A transaction holds up the timer and signals for this long. Then it is made again, with awaited calls.
 constexpr Duration kLongestTransaction = 500ms;
 constexpr Duration kLongestColdTransaction = 5s;
+constexpr Duration kTimerSlack = 10ms;
+constexpr Duration kLatestTimeout = 5s;  // One that was due before that has been served.
 constexpr size_t kFallbacksOfTransaction = 3;
 
 }  // namespace
@@ -27,7 +30,7 @@ void Runs::before_transaction(bool can_restart) {
   bool may_run = true;
   if (is_open() && try_.transactions + 1 == cut_before_) {
     cut("transaction");
-    may_run = may_run_alone_ && advance_.take();
+    may_run = may_run_alone_ && advance_.take(longest_transaction());
   } else if (!try_.overdue.empty()) {
     cut(try_.overdue);
   }
@@ -44,7 +47,7 @@ void Runs::before_transaction(bool can_restart) {
   advance_.give_back();
   advance_.forget_wants();
   if (!can_checkpoint()) return;
-  has_time_limit_ = may_have_time_limit();
+  longest_transaction_ = longest_transaction();
   owed_ = Owed::guard;
   throw Leave();
 }
@@ -63,7 +66,12 @@ void Runs::stop_before_transaction(std::string_view cause, bool may_run_alone, c
 // The engine flushes a terminal by a timer, 300 ms after a write. That can wait for as long as held output
 // can.
 bool Runs::holds_alarm() {
-  if (!is_guarding() || !holds_output_ || has_time_limit_ || has_postponed_other_than(SIGALRM)) return false;
+  if (!is_guarding() || !holds_output_ || has_postponed_other_than(SIGALRM)) return false;
+  // All the engine's timers share that alarm, and the program's own must ring in time.
+  const Instant soon = BootClock::now() + kTimerSlack;
+  const Instant began = try_.transaction_began;
+  if (longest_transaction_ > 0s && soon >= began + longest_transaction_) return false;
+  if (soon >= timeout_time() && timeout_time() + kLatestTimeout >= began) return false;
   output_.begin_hold();
   return true;
 }
@@ -88,6 +96,13 @@ void Runs::intercept_output() {
         return runs->holds(descriptor, {static_cast<const char*>(bytes), size})
                    ? static_cast<ssize_t>(size)
                    : next_write(descriptor, bytes, size);
+      });
+  static decltype(&::send) const next_send = process_.engine().redirect(
+      "send", +[](int descriptor, const void* bytes, size_t size, int flags) -> ssize_t {
+        return (flags & ~MSG_NOSIGNAL) == 0 &&
+                       runs->holds(descriptor, {static_cast<const char*>(bytes), size})
+                   ? static_cast<ssize_t>(size)
+                   : next_send(descriptor, bytes, size, flags);
       });
 }
 

@@ -74,10 +74,13 @@ const PrivateNodes::Node* PrivateNodes::after(const Node& node) {
   return here();
 }
 
+bool PrivateNodes::has_room(std::string_view key, std::string_view value) const {
+  return bytes_ + key.size() + value.size() + kNodeOverhead + changes_.size() * sizeof(Change) <= max_bytes_;
+}
+
 void PrivateNodes::set(std::string_view key, std::string_view value) {
   LARCH_CHECK(key.size() < kMaxKeyBytes && value.size() <= kMaxValueBytes);
-  const size_t bytes = bytes_ + key.size() + value.size() + kNodeOverhead;
-  if (bytes + changes_.size() * sizeof(Change) > max_bytes_) {
+  if (!has_room(key, value)) {
     throw Error(Status::limit,
                 fmt::format("this process's own scratch nodes would take over {} MiB", max_bytes_ >> 20));
   }
@@ -85,7 +88,8 @@ void PrivateNodes::set(std::string_view key, std::string_view value) {
   node->key_size_ = key.size();
   node->value_size_ = value.size();
   std::ranges::copy(value, std::ranges::copy(key, reinterpret_cast<char*>(node + 1)).out);
-  peak_bytes_ = std::max(peak_bytes_, bytes_ = bytes);
+  bytes_ += key.size() + value.size() + kNodeOverhead;
+  peak_bytes_ = std::max(peak_bytes_, bytes_);
   if (seek(key)) return record({std::exchange(place_->node, node), node});
   place_ = tree_.insert(place_, {node});
   record({nullptr, node});
@@ -93,6 +97,15 @@ void PrivateNodes::set(std::string_view key, std::string_view value) {
 
 void PrivateNodes::kill(std::string_view root) {
   seek(root);
+  kill_from_here(root);
+}
+
+void PrivateNodes::kill_descendants(std::string_view root) {
+  if (seek(root)) ++place_;
+  kill_from_here(root);
+}
+
+void PrivateNodes::kill_from_here(std::string_view root) {
   auto end = place_;
   for (; end != tree_.end() && end->node->key().starts_with(root); ++end) record({end->node, nullptr});
   place_ = tree_.erase(place_, end);

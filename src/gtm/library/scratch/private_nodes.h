@@ -38,7 +38,9 @@ class PrivateNodes {
 
   // The key and the value must be within Larch's limits. Throws Error (`limit`) if the memory is used up.
   void set(std::string_view key, std::string_view value);
+  bool has_room(std::string_view key, std::string_view value) const;
   void kill(std::string_view root);  // Every key that starts with it.
+  void kill_descendants(std::string_view root);
   void zkill(std::string_view key);
 
   // From the first mark until keep(), each change is recorded, and what it replaced stays in memory.
@@ -47,6 +49,7 @@ class PrivateNodes {
   void undo_to(Mark mark);
   void keep();
 
+  bool empty() const { return tree_.empty(); }
   size_t bytes() const { return bytes_; }
 
  private:
@@ -70,6 +73,7 @@ class PrivateNodes {
 
   bool seek(std::string_view position);  // To the first node at or after it. Says whether that is its own.
   const Node* here() const { return place_ != tree_.end() ? place_->node : nullptr; }
+  void kill_from_here(std::string_view root);
   void record(Change change);
   void release(Node* node);
   void return_memory();

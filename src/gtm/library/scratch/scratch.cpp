@@ -25,6 +25,11 @@ bool looks_like_job(std::string_view subscript) {
 // Held by a process that has moved its scratch nodes to Larch.
 Key sharing_lock(pid_t job) { return Key::of(local_lock_name("%LarchShares"), job); }
 
+Key notice_of(pid_t job) { return Key::of("%LarchKilled", job); }
+
+pid_t job_of(std::string_view root) { return std::stoi(Key{std::string(root)}.last_subscript()); }
+pid_t job_of(const Process& process) { return std::stoi(std::string(process.interpreter().job().string())); }
+
 }  // namespace
 
 Scratch::Place Scratch::look_at(std::string_view key) {
@@ -35,7 +40,10 @@ Scratch::Place Scratch::look_at(std::string_view key) {
     if (rest.empty()) return {Side::above};
     const std::string_view next = subscript::take(rest);
     if (!looks_like_job(next)) continue;
-    if (own_job_.empty()) subscript::encode(process_.interpreter().job().string(), own_job_);
+    if (own_job_.empty()) {
+      subscript::encode(process_.interpreter().job().string(), own_job_);
+      own_notice_ = Get{notice_of(job_of(process_))};
+    }
     const Side side = next != own_job_ ? Side::foreign : is_sharing_ ? Side::shared : Side::own;
     key.remove_suffix(rest.size());
     if (side == Side::own) last_root_ = key;
@@ -53,45 +61,127 @@ bool Scratch::is_locked(Key name) {
   return false;
 }
 
-void Scratch::check_reachable(std::string_view key, Place place) {
-  const pid_t job = std::stoi(Key{std::string(key.substr(0, place.root))}.last_subscript());
-  if (reachable_.contains(job)) return;
-  const Instant last = BootClock::now() + kPatience;
-  while (is_locked(JobNumbers::lock_name(job)) && !is_locked(sharing_lock(job))) {
-    if (BootClock::now() >= last) {
-      throw Error(Status::invalid,
-                  fmt::format("job {0} keeps its part of ^{1} in its own memory. To share that, leave {1} "
-                              "out of `larch gtm-env --local`",
-                              job, subscript::take(key)));
-    }
-    std::this_thread::sleep_for(kPause);
-  }
+bool Scratch::is_private(pid_t job) {
+  if (reachable_.contains(job)) return false;
+  if (is_locked(JobNumbers::lock_name(job)) && !is_locked(sharing_lock(job))) return true;
   if (reachable_.size() == kMostRemembered) reachable_.clear();
   reachable_.insert(job);
+  return false;
 }
 
-// An earlier process with the same number may have left nodes, which this one has never seen.
-void Scratch::copy_out(const std::function<Result(Command)>& execute) {
-  Groups groups(execute);
-  std::string_view root;
-  for (const auto* node = nodes_.first_from(""); node != nullptr; node = nodes_.after(*node)) {
-    if (root.empty() || !node->key().starts_with(root)) {
-      root = node->key().substr(0, place_of(node->key()).root);
-      groups.add(Kill{{std::string(root)}});
-    }
-    groups.add(Set{{std::string(node->key())}, std::string(node->value())});
+void Scratch::check_reachable(std::string_view root, Transaction::Database read) {
+  const pid_t job = job_of(root);
+  const std::string_view global = root.substr(0, root.find('\0'));
+  for (const Instant last = BootClock::now() + kPatience; is_private(job);
+       std::this_thread::sleep_for(kPause)) {
+    if (BootClock::now() < last) continue;
+    throw Error(Status::invalid,
+                fmt::format("job {0} keeps its part of ^{1} in its own memory. To share that, leave {1} "
+                            "out of `larch gtm-env --local`",
+                            job, global));
   }
+  if (!read(Get{Signposts::marker_of(root)}).value) return;
+  throw Error(
+      Status::invalid,
+      fmt::format("this part of ^{} was lost with the memory of job {}. KILL the whole of it", global, job));
+}
+
+// A value with no descendants has no marker, and so looks the same once its owner has halted.
+std::set<pid_t> Scratch::jobs_with_signposts(const Key& root, Transaction::Database read) {
+  const uint64_t data = read(Data{root}).number;
+  std::set<pid_t> jobs;
+  const auto note = [&](std::string_view top) {
+    if (const pid_t job = job_of(top); !reachable_.contains(job)) jobs.insert(job);
+  };
+  if (place_of(root.bytes).side == Side::foreign) {
+    if (data == 1 || (data > 1 && read(Get{Signposts::marker_of(root.bytes)}).value)) note(root.bytes);
+    return jobs;
+  }
+  Page page{.root = root, .values = false};
+  for (bool has_more = data > 1; has_more;) {
+    const Result found = read(page);
+    for (const NodeView node : found.nodes) {
+      const Place place = place_of(node.key);
+      const std::string_view top = node.key.substr(0, place.root);
+      if (place.side == Side::foreign && (node.key == top || node.key == Signposts::marker_of(top).bytes))
+        note(top);
+    }
+    has_more = found.flag;
+    page.after = found.key;
+  }
+  return jobs;
+}
+
+std::vector<Update> Scratch::kill_with_notices(const Key& root, Transaction::Database read) {
+  std::vector<Update> updates;
+  for (const pid_t job : jobs_with_signposts(root, read)) {
+    if (is_private(job)) updates.emplace_back(Increment{notice_of(job)});
+  }
+  updates.emplace_back(Kill{root});
+  return updates;
+}
+
+void Scratch::kill_alone(const Key& root) {
+  Transaction transaction;
+  const auto database = [this](const Read& read) { return process_.read(read); };
+  const auto read = [&](const Read& asked) { return or_throw(transaction.read(asked, database)); };
+  for (;;) {
+    const Instant began = BootClock::now();
+    for (Update& update : kill_with_notices(root, read))
+      or_throw(transaction.write(std::move(update), database));
+    Result verdict = process_.execute_all(transaction.commit_requests(process_.restamp()));
+    if (verdict.status != Status::conflict) return void(or_throw(std::move(verdict)));
+    transaction.on_claimed(or_throw(process_.read(transaction.restart(BootClock::now() - began))));
+  }
+}
+
+// A subtree that another process has killed must not come back.
+void Scratch::copy_out(const std::function<Result(Command)>& execute) {
+  std::set<Key> gone;
+  const auto noting = [&](Command group) {
+    const std::vector<Condition> conditions = std::get<Atomic>(group).conditions;
+    Result result = execute(std::move(group));
+    if (result.status == Status::condition_failed) gone.insert(conditions.at(result.number).key);
+    return result;
+  };
+  for (;;) try {
+      return copy_out_but(gone, noting);
+    } catch (const Error& error) {
+      if (error.status() != Status::condition_failed) throw;
+    }
+}
+
+// The markers go last, so that it can be done again after a failure.
+void Scratch::copy_out_but(const std::set<Key>& markers, const std::function<Result(Command)>& execute) {
+  Groups groups(execute);
+  std::vector<Key> copied;
+  std::string_view root;
+  Key marker;
+  for (const auto* node = nodes_.first_from(""); node != nullptr; node = nodes_.after(*node)) {
+    const std::string_view top = node->key().substr(0, place_of(node->key()).root);
+    if (node->key() == top) continue;
+    const bool is_first = std::exchange(root, top) != top;
+    if (is_first) marker = Signposts::marker_of(root);
+    if (markers.contains(marker)) continue;
+    if (is_first) {
+      copied.push_back(marker);
+      groups.add_if_there(marker, signposts_.afresh(root));
+    }
+    groups.add_if_there(marker, {Set{{std::string(node->key())}, std::string(node->value())}});
+  }
+  for (Key& each : copied) groups.add(Zkill{std::move(each)});
+  if (signposts_.are_any_shown() || signposts_.has_had_notice())
+    groups.add(Zkill{notice_of(job_of(process_))});
   groups.send();
 }
 
 void Scratch::share() {
   if (is_sharing_ || process_.settings().local_globals.empty()) return;
   copy_out([this](Command group) { return process_.execute(std::move(group)); });
-  const pid_t job = std::stoi(std::string(process_.interpreter().job().string()));
-  or_throw(process_.execute(Lock{{sharing_lock(job)}}));
+  or_throw(process_.execute(Lock{{sharing_lock(job_of(process_))}}));
   is_sharing_ = true;
   last_root_.clear();
-  nodes_.kill("");
+  signposts_.on_killed("");
 }
 
 void Scratch::leave() try {

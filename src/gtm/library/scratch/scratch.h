@@ -2,8 +2,9 @@
 
 #include <set>
 
+#include "client/transaction/transaction.h"
 #include "gtm/library/process.h"
-#include "gtm/library/scratch/private_nodes.h"
+#include "gtm/library/scratch/signposts.h"
 
 namespace larch::gtm {
 
@@ -34,9 +35,17 @@ class Scratch {
                                                               : look_at(key);
   }
   PrivateNodes& nodes() { return nodes_; }
+  Signposts& signposts() { return signposts_; }
+  const Read& own_notice() const { return own_notice_; }
 
-  // For a foreign key. Throws `invalid` if a live process keeps that subtree to itself.
-  void check_reachable(std::string_view key, Place place);
+  // Throws `invalid` if another process keeps that subtree to itself, or died with it.
+  void check_reachable(std::string_view root, Transaction::Database read);
+  // The other jobs that may be alive, and have a signpost at or under `root`.
+  std::set<pid_t> jobs_with_signposts(const Key& root, Transaction::Database read);
+  // For a transaction whose calls are awaited.
+  std::vector<Update> kill_with_notices(const Key& root, Transaction::Database read);
+  void kill_alone(const Key& root);  // As a transaction of its own.
+
   // Moves the private nodes to Larch, where they stay, as do later ones. There must be no transaction.
   void share();
   // As the process ends: moves what it has left, as a file would keep it.
@@ -45,10 +54,14 @@ class Scratch {
  private:
   Place look_at(std::string_view key);
   void copy_out(const std::function<Result(Command)>& execute);
+  void copy_out_but(const std::set<Key>& markers, const std::function<Result(Command)>& execute);
   bool is_locked(Key name);
+  bool is_private(pid_t job);
 
   Process& process_;
   PrivateNodes nodes_;
+  Signposts signposts_{nodes_};
+  Read own_notice_;
   std::string own_job_;    // As a subscript.
   std::string last_root_;  // The last private one that was met.
   bool is_sharing_ = false;

@@ -4,7 +4,9 @@
 #include <functional>
 
 #include "gtm/library/engine/errors.h"
+#include "gtm/library/globals/groups.h"
 #include "gtm/library/globals/regions.h"
+#include "gtm/library/guards/views.h"
 #include "gtm/library/locks/lock_commands.h"
 
 namespace larch::gtm {
@@ -28,17 +30,19 @@ int get_needed_value(Value* value) {
 
 void Transactions::save() {
   locks_at_checkpoint_ = locks_;
-  scratch_at_checkpoint_ = scratch_.nodes().mark();
+  scratch_at_checkpoint_ = scratch_.signposts().mark();
 }
 
 void Transactions::restore() {
   levels_.clear();
   locks_ = locks_at_checkpoint_;
-  scratch_.nodes().undo_to(scratch_at_checkpoint_);
+  scratch_.signposts().undo_to(scratch_at_checkpoint_);
+  has_read_notice_ = false;
 }
 
 void Transactions::drop() {
-  if (!is_open()) scratch_.nodes().keep();
+  if (!is_open()) scratch_.signposts().keep();
+  has_read_notice_ = false;
 }
 
 void Transactions::catch_up() {
@@ -92,7 +96,7 @@ void Transactions::begin(uintptr_t depth, bool can_restart) {
     first_depth_ = depth;
     began_ = BootClock::now();
   }
-  levels_.push_back({scratch_.nodes().mark(), locks_.holds});
+  levels_.push_back({scratch_.signposts().mark(), locks_.holds});
 }
 
 // Whether M code has been entered anew since the transaction began, by a call-in or a trigger. The engine may
@@ -122,6 +126,7 @@ bool Transactions::commit(uintptr_t depth) {
   const bool has_used_file = process_.interpreter().has_used_file();
   if (has_used_file && shared_.has_writes())
     throw Error(Status::invalid, "a transaction that changes Larch's nodes can't use a local file too");
+  if (!has_used_file) write_signposts();
   // A lone read would pass unchecked. But M may rely on it until now, with a lock or a local file.
   if (reads_ == 1 && !shared_.has_writes()) read(first_read_);
   if (shared_.has_writes() && !unseen_locks_.retake_for_commit()) {
@@ -179,7 +184,8 @@ void Transactions::roll_back(size_t level) {
 
 // Back to the TSTART that left that level.
 void Transactions::undo(size_t level) {
-  scratch_.nodes().undo_to(levels_[level].scratch);
+  scratch_.signposts().undo_to(levels_[level].scratch);
+  has_read_notice_ = false;
   locks_.grants.clear();
   const std::vector<Key> dropped = locks_.holds.restore(levels_[level].holds);
   if (!process_.is_exiting()) runs_.give_back(dropped);
@@ -193,13 +199,15 @@ void Transactions::end() {
   unseen_locks_.end_try();
   if (std::exchange(has_turn_, false) && !process_.is_exiting()) process_.send(Read(Claim{}));
   runs_.end_guard();
-  scratch_.nodes().keep();
-  if (!std::exchange(has_started_job_, false) || process_.is_exiting()) return;
+  has_read_notice_ = false;
+  const bool has_started_job = std::exchange(has_started_job_, false);
   try {
-    scratch_.share();
+    if (!process_.is_exiting()) write_signposts();  // They are still owed if it has used a local file.
+    if (!process_.is_exiting() && has_started_job) scratch_.share();
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
     // An error would deny that the transaction has ended. The job gets one if it looks for those nodes.
   }
+  scratch_.signposts().keep();
 }
 
 // The new process may be told this one's $JOB, so as to use its scratch nodes.
@@ -248,6 +256,29 @@ Result Transactions::update(Update update) {
   return checked(shared_.write(std::move(update), std::bind_front(&Transactions::ask, this)));
 }
 
+void Transactions::write_signposts(std::optional<std::string_view> emptied_under) {
+  Signposts& signposts = scratch_.signposts();
+  if (!signposts.are_any_touched()) return;
+  if (runs_.is_open()) {
+    if (!runs_.write_all(signposts.take_updates(emptied_under))) throw Runs::Leave();
+    return;
+  }
+  const Signposts::Mark before = signposts.mark();
+  const size_t level = shared_.level();
+  shared_.begin_level();
+  try {
+    Groups groups([this](Command group) { return process_.execute(std::move(group)); });
+    for (Update& each : signposts.take_updates(emptied_under))
+      is_open() ? void(update(std::move(each))) : groups.add(std::move(each));
+    groups.send();
+  } catch (const Error&) {
+    shared_.roll_back(level);
+    signposts.undo_to(before);
+    throw;
+  }
+  shared_.commit_level();
+}
+
 Result Transactions::lock(const std::vector<Key>& names, const LockWait& wait) {
   const Duration timeout = lock_time_left();
   if (runs_.lock(names, timeout)) return {};
@@ -272,6 +303,7 @@ void Transactions::intercept_commands() {
   const Interpreter& interpreter = process_.interpreter();
   const Layout& layout = interpreter.layout();
   rewind::keep(*this);
+  runs_.set_last_writes([this] { return scratch_.signposts().take_updates(); });
   rewind::keep_values(needs_value);
   // M code and YottaDB's C API reach each command by their own calls. If `step` fails, the engine restarts.
   const auto intercept = [&](Operation operation, const std::vector<size_t>& api_calls, const auto& step) {
@@ -292,6 +324,10 @@ void Transactions::intercept_commands() {
   intercept(Operation::begin_transaction, layout.api_begin_calls, [this](Call& call, uintptr_t depth) {
     begin(depth, call.argument<int>(2) != kNoList);
     return true;
+  });
+  // That would be a barrier inside the transaction, after which a conflict can't be hidden.
+  interpreter.before(Operation::begin_transaction, [&interpreter](Call&) {
+    if (rewind::is_prepared() && !has_opened_region()) open_only_region(interpreter);
   });
   intercept(Operation::commit, layout.api_commit_calls,
             [this](Call&, uintptr_t depth) { return commit(depth); });

@@ -46,6 +46,13 @@ class Transactions final : rewind::State {
   // Throws in a transaction that the engine began by itself, for a trigger on a local file.
   void check_may_update() const;
 
+  // As Signposts::take_updates. If it fails, they stay owed. Outside a run or a transaction, keep() them
+  // next.
+  void write_signposts(std::optional<std::string_view> emptied_under = {});
+  // Whether this run or transaction has looked for kills of its private nodes.
+  bool has_read_notice() const { return has_read_notice_; }
+  void on_notice_read() { has_read_notice_ = is_open() || runs_.is_open(); }
+
   Runs& runs() { return runs_; }
   Locks& locks() { return locks_; }
   Result lock(const std::vector<Key>& names, const LockWait& wait);
@@ -61,7 +68,7 @@ class Transactions final : rewind::State {
  private:
   // How things stood at one TSTART.
   struct Level {
-    PrivateNodes::Mark scratch;
+    Signposts::Mark scratch;
     gnp::Holds holds;
   };
 
@@ -96,7 +103,7 @@ class Transactions final : rewind::State {
   Runs& runs_;
   Locks locks_;
   Locks locks_at_checkpoint_;
-  PrivateNodes::Mark scratch_at_checkpoint_ = 0;
+  Signposts::Mark scratch_at_checkpoint_{};
   UnseenLocks unseen_locks_{process_};
   std::vector<Level> levels_;
   Transaction shared_;          // Its part in Larch, which has one level fewer.
@@ -111,6 +118,7 @@ class Transactions final : rewind::State {
   uint32_t tries_ = 0;
   bool awaits_local_commit_ = false;
   bool has_started_job_ = false;
+  bool has_read_notice_ = false;
 };
 
 }  // namespace larch::gtm
