@@ -60,9 +60,10 @@ def test_only_a_change_of_a_signpost_is_written(gtm, folder):
 
 
 @pytest.mark.parametrize("line", [
-    "write $get(^TMP(j,1))", 'write $order(^TMP("A",j,""))', "write $data(^TMP(j,1))", "write $query(^TMP(j))",
+    "write $get(^TMP(j,1))", 'write $order(^TMP("A",j,""))', "write $data(^TMP(j,1))",
     "set ^TMP(j,1)=2", "set ^TMP(j)=2", "kill ^TMP(j,1)", "merge a=^TMP(j)", "merge ^A=^TMP(j)",
-    "merge ^A=^TMP", "set ^A(j)=2 merge ^TMP=^A", "zwrite ^TMP", "write @$query(^TMP)"])
+    "merge ^A=^TMP", "set ^A(j)=2 merge ^TMP=^A", "zwrite ^TMP", "write @$query(^TMP)",
+    "write $query(^TMP(j))"])
 def test_a_reference_to_a_live_jobs_private_nodes_is_an_error(gtm, line):
     owner, other = gtm.mumps(), gtm.mumps()
     job = owner.run('set (^TMP($job,1),^TMP("A",$job,1))=1 write $job')
@@ -99,12 +100,14 @@ def test_others_see_each_private_root_as_on_a_file(machines, make_directory):
 def step_near_roots(random):
     above = random.choice(["^TMP(", '^TMP("A",', '^TMP("B",'])
     parent = above[:-1] + ")" * above.endswith(",")
-    own, other = f"{above}$job{random.choice(['', ',1', ',2', ',2,1'])})", f"{above}j({random.randrange(3)}))"
+    own = f"{above}$job{random.choice(['', ',1', ',2', ',2,1'])})"
+    other = f"{above}j({random.randrange(3)}))"
     change = random.choice([f"set {own}={random.randrange(99)}"] * 3 + [f"kill {own}", f"zkill {own}"])
     kill = f"kill {random.choice([other] * 4 + [parent])}"
     return random.choice([
-        change, change, change, kill, f"write $data({own}),$get({own})", f"write $data({other}),$get({other})",
-        f"write $data({parent})", f'write $get(n(+$order({other},{random.choice([1, -1])})),"-")',
+        change, change, change, kill, f"write $data({own}),$get({own})", f"write $data({parent})",
+        f"write $data({other}),$get({other})",
+        f'write $get(n(+$order({other},{random.choice([1, -1])})),"-")',
         f'kill {own} set x=$order(^TMP(" "))_$order(^TMO) write x',
         f"tstart () {random.choice([change, kill])} set x=$data({parent}) tstart  {change} "
         f"{random.choice(['tcommit ', 'trollback 1'])} {random.choice(['tcommit', 'trollback'])}  write x"])
