@@ -61,9 +61,10 @@ EDITS = [
     ("src/state/executor.cpp", r"\[&\]\(UnknownCommand&",
      r'[&](Shout& shout) { return write(Update(Set{shout.key, shout.text + "!"}), advice); },\n\g<0>'),
 
-    # Other layouts of both kinds of shared memory. Whoever took them for the old would read garbage.
-    ("src/cache/lease_table.h", r"kLayout = \d+", r"\g<0> + 1"),
-    ("src/cache/lease_table.h", r"kFirstSlot = \d+", r"\g<0> + 24"),
+    # Other layouts of cached ranges and of rings. Whoever took them for the old would read garbage.
+    ("src/cache/lease_table.h", r"kRangeLayout = \d+", r"\g<0> + 1"),
+    ("src/cache/lease_table.cpp", r"kBytes, bytes - kBytes\)", "kBytes + 64, bytes - kBytes - 64)"),
+    ("src/cache/lease_table.cpp", r"bytes = kBytes \+ room_bytes", r"\g<0> + 64"),
     ("src/net/rings.cpp", r"kLayout = \d+", r"\g<0> + 1"),
     ("src/net/rings.cpp", r"Word written;(.*?)Word read;", r"Word read;\1Word written;"),
 ]

@@ -68,6 +68,7 @@ Core::Core(wire::Transport& transport, const Options& options)
     : transport_(transport),
       cluster_(options.cluster),
       introduction_(options.introduction),
+      table_(options.table),
       clients_spin_(options.clients_spin),
       uplink_(transport, *this, counters_, options.servers, options.seed) {
   if (options.cache_bytes > 0)
@@ -292,6 +293,7 @@ void Core::on_answers(Instant now, wire::Message& message) {
 void Core::on_client_message(Instant now, Client& client, wire::Message& message) {
   if (const auto* wish = std::get_if<wire::WantCopies>(&message)) {
     client.largest_copy = wish->largest;
+    client.reads_room = wish->range_layout == cache::LeaseTable::kRangeLayout;
     return;
   }
   if (const auto* hits = std::get_if<wire::CopyHits>(&message)) {
@@ -398,7 +400,10 @@ bool Core::answer_from_cache(Instant now, const Client& client, const wire::Read
   if (!cache_) return false;
   Cache::Served served = cache_->serve(now, reads, client.largest_copy);
   if (served.results.empty()) return false;
-  for (wire::Copy& copy : served.copies) send_to(client.route, std::move(copy));
+  for (wire::Copy& copy : served.copies) {
+    if (!client.reads_room) cache::bring_nodes(copy, table_);
+    send_to(client.route, std::move(copy));
+  }
   send_to(client.route, wire::Answers{.session = reads.session.id,
                                       .tag = reads.tag,
                                       .cached = true,

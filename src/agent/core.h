@@ -52,6 +52,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
     uint64_t spell = 0;
     size_t spell_bytes = 0;
     size_t largest_copy = 0;
+    bool reads_room = false;
     Instant waits_since = kNever;  // For a Pong or an Opened, with no word from here.
     // Its last since the last attachment, and when that came.
     std::optional<wire::Ping> ping;
@@ -99,6 +100,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   wire::Transport& transport_;
   const std::string cluster_;
   const std::optional<wire::Introduction> introduction_;
+  const cache::LeaseTable table_;
   const bool clients_spin_;
   Counters counters_;
   Uplink uplink_;

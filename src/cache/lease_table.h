@@ -17,6 +17,8 @@ namespace larch::cache {
 class LeaseTable {
  public:
   static constexpr uint32_t kSlots = 1 << 16;
+  // Of the ranges in the room. A client with another still uses the table, but keeps private copies.
+  static constexpr uint32_t kRangeLayout = 0;
 
   // For cores that share an address space, as in the simulator.
   static LeaseTable in_memory(size_t room_bytes = 0);
@@ -57,7 +59,7 @@ class LeaseTable {
   static constexpr size_t kTerm = 5;
   static constexpr size_t kInput = 6;
   static constexpr size_t kLayoutWord = 7;
-  static constexpr uint64_t kLayout = 1;   // Covers the ranges in the room too.
+  static constexpr uint64_t kLayout = 1;   // Of these words.
   static constexpr size_t kFirstSlot = 8;  // The lease has a cache line of its own.
   static constexpr size_t kBytes = (kFirstSlot + kSlots) * sizeof(Word);
 

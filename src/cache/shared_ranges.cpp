@@ -15,4 +15,9 @@ std::shared_ptr<const Range> SharedRanges::share(std::shared_ptr<const Range> ra
                      std::shared_ptr<const void>(&table_.room()[*offset], give_back));
 }
 
+void bring_nodes(wire::Copy& copy, const LeaseTable& table) {
+  if (const std::optional<wire::Extent> extent = std::exchange(copy.shared, {}))
+    copy.nodes.packed = Range::view(copy.span, table.room(), *extent)->packed();
+}
+
 }  // namespace larch::cache

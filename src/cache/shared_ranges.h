@@ -21,4 +21,7 @@ class SharedRanges {
   std::shared_ptr<Arena> arena_;
 };
 
+// For a client that can't read this room. The range must still be there.
+void bring_nodes(wire::Copy& copy, const LeaseTable& table);
+
 }  // namespace larch::cache

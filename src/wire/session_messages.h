@@ -204,8 +204,9 @@ struct Alive {
 
 // From a client that has mapped its agent's lease table, to that agent.
 struct WantCopies {
-  uint64_t largest = 0;  // Bytes of one range.
-  LARCH_OPEN_FIELDS(largest)
+  uint64_t largest = 0;       // Bytes of one range.
+  uint32_t range_layout = 0;  // Unless it is the agent's, each Copy brings its nodes.
+  LARCH_OPEN_FIELDS(largest, range_layout)
 };
 // Where a range lies in the memory that an agent shares with its clients.
 struct Extent {

@@ -52,7 +52,8 @@ void Core::on_open(Instant now, wire::ConnectionId connection, wire::Role /*peer
   connected_ = true;
   close_reason_.clear();
   copies_.reset(host_.lease_table(connection));
-  if (copies_.largest_wanted() > 0) send(wire::WantCopies{copies_.largest_wanted()});
+  if (copies_.largest_wanted() > 0)
+    send(wire::WantCopies{copies_.largest_wanted(), cache::LeaseTable::kRangeLayout});
   resend_everything(now);
 }
 

@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
+import urllib.request
 from pathlib import Path
 
 from archiving import Archiver
@@ -37,8 +38,9 @@ class Release:
 class Site(contextlib.ExitStack):
     """Each agent stands for an application machine, with programs in M, Python and C++."""
 
-    def __init__(self, cluster, folder):
+    def __init__(self, cluster, folder, agents_metrics_port=None):
         super().__init__()
+        self._metrics_port = agents_metrics_port
         self.cluster = cluster
         self.folder = folder
         self.archiver = Archiver(cluster, folder / "backups")
@@ -117,9 +119,30 @@ class Site(contextlib.ExitStack):
         wait_for(has_gone_on, what="every worker")
 
     def check_shared_memory(self, agents_have):
-        for terminal, release in self.terminals:
-            maps = Path(f"/proc/{terminal.jobs[0].pid}/maps").read_text()
-            assert ("larch-leases" in maps) == (release is agents_have)
+        """Programs of the other release do without rings, but still read most nodes by themselves."""
+        def count_rings():
+            return sum(Path(f"/proc/{agent.pid}/maps").read_text().count("larch-rings")
+                       for agent in self.cluster.agents)
+
+        listed = [(each["kind"], each["release"]) for each in self.cluster.listing("upgrade")["processes"]]
+        wait_for(lambda: count_rings() == listed.count(("program", agents_have.name)), what="their rings")
+
+        def reads_on_copies():
+            return sum(self.metric(machine, "reads_on_copies_total") for machine in range(2))
+
+        def reads_by_itself():
+            assert terminal.run('set x=0 xecute "for i=1:1:1E5 set x=x+^Constant" write x') == "100000"
+            return reads_on_copies() > before + 1E6
+
+        terminal = next(terminal for terminal, release in self.terminals if release is not agents_have)
+        before = reads_on_copies()
+        wait_for(reads_by_itself, what="reads on copies")
+
+    def metric(self, machine, start):
+        """The sum of an agent's samples whose names start so."""
+        with urllib.request.urlopen(f"http://127.0.0.1:{self._metrics_port + machine}/metrics") as page:
+            lines = page.read().decode().splitlines()
+        return sum(float(line.split()[-1]) for line in lines if line.startswith("larch_" + start))
 
     @staticmethod
     def restart(process, release):

@@ -3,7 +3,6 @@
 import ctypes
 import re
 import runpy
-import urllib.request
 
 import pytest
 
@@ -38,11 +37,6 @@ def confirm(cluster, release):
 
 def shout(cluster, new, agent=0):
     return larch("shout", program=new.program, env=cluster.environment(agent), check=False)
-
-
-def counts_runs(metrics_port):
-    with urllib.request.urlopen(f"http://127.0.0.1:{metrics_port}/metrics") as page:
-        return b'larch_run_tries_total{outcome="applied"' in page.read()
 
 
 def contents_of(path):
@@ -105,7 +99,7 @@ def test_a_loaded_cluster_is_upgraded_taken_back_and_upgraded_again(make_cluster
             assert "too old for this call" in shout(cluster, new).stderr
             cluster.admin("verify")
 
-    with Site(cluster, folder) as site, lock_holder(cluster, '^Own("shell")'):
+    with Site(cluster, folder, metrics_port + 3) as site, lock_holder(cluster, '^Own("shell")'):
         site.begin(old)
         site.await_work()
         held = locks_for_life()
@@ -122,7 +116,7 @@ def test_a_loaded_cluster_is_upgraded_taken_back_and_upgraded_again(make_cluster
         site.start_job(*site.terminals[0])
         cluster.admin("backup", "--to", site.archiver.backups, program=new.program)
         site.await_work()
-        wait_for(lambda: counts_runs(metrics_port + 4), what="runs on the second machine")
+        wait_for(lambda: site.metric(1, 'run_tries_total{outcome="applied"'), what="runs")
         held |= locks_for_life()
         assert not any(session["badge"] for session in cluster.listing("sessions"))
         site.check_shared_memory(agents_have=new)
