@@ -51,6 +51,7 @@ class Site(contextlib.ExitStack):
     def begin(self, release):
         self.callback(self.archiver.start().stop)
         self.cluster.client("set", "^Count", 0)
+        self.cluster.client("set", "^Constant", 1)
         self.callback(self._end_jobs)
         for machine, agent in enumerate(self.cluster.agents):
             release.install_in(self._prefix(machine))

@@ -1,5 +1,6 @@
 """Upgrades to the release that scripts/next_release.py makes up, and back, while programs work."""
 
+import contextlib
 import ctypes
 import re
 import runpy
@@ -8,6 +9,7 @@ import pytest
 
 from archiving import archiving
 from cluster import ROOT, Cluster, free_ports, larch, wait_for
+from gateways.gtm import Directory
 from load import lock_holder
 from site_of_two_releases import BUILD, NEXT_BUILD, Release, Site
 
@@ -76,6 +78,17 @@ def test_one_release_is_listed_and_has_nothing_to_confirm(cluster, folder):
     assert {(each["release"], each["old"]) for each in found} == {(larch("--version").stdout.strip(), False)}
     assert "nothing to confirm" in cluster.admin("upgrade").stdout
     assert "already" in cluster.admin("upgrade", "--confirm").stdout
+
+
+def test_a_job_gets_its_parents_library_though_the_package_has_been_replaced(cluster, folder, old):
+    options = ["--agent", cluster.agents[0].socket]
+    with contextlib.closing(Directory(old.program, options, folder / "gtm")) as directory:
+        (directory.folder / "child.m").write_text("child set ^Child=1 quit\n")
+        parent = directory.mumps()
+        assert parent.run("write $data(^Child)") == "0"
+        (old.prefix / "lib" / "larch" / "liblarch-gtm.so").write_text("another")
+        assert parent.run("job ^child write 1") == "1"
+        wait_for(lambda: parent.run("write $data(^Child)") == "1", what="the job")
 
 
 @pytest.mark.next_release
