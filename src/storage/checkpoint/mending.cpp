@@ -13,6 +13,7 @@
 #include "base/file.h"
 #include "base/log.h"
 #include "storage/checkpoint/checkpoint.h"
+#include "storage/files/crc32c.h"
 #include "storage/files/stop.h"
 
 // They are in the library that we link, but in none of its public headers.
@@ -20,9 +21,6 @@
 namespace rocksdb {
 Status GetFileChecksumsFromManifest(Env* env, const std::string& path, uint64_t most_bytes,
                                     FileChecksumList* list);
-namespace crc32c {
-uint32_t Extend(uint32_t crc, const char* bytes, size_t size);
-}  // namespace crc32c
 }  // namespace rocksdb
 // NOLINTEND(readability-identifier-naming)
 
@@ -53,7 +51,7 @@ size_t sound_bytes(std::string_view manifest) {
     const size_t checked_from = at + offsetof(PieceHeader, part);
     at += sizeof(header) + header.body_bytes;
     if (at > manifest.size()) return sound;
-    const uint32_t checksum = rocksdb::crc32c::Extend(0, manifest.data() + checked_from, at - checked_from);
+    const uint32_t checksum = crc32c({manifest.data() + checked_from, at - checked_from});
     if (std::rotr(checksum, kChecksumRotation) + kChecksumMask != header.checksum) return sound;
     if (header.part == Part::whole || header.part == Part::last) sound = at;
   }

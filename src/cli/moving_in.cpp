@@ -1,0 +1,123 @@
+// The subcommands that move a running site in.
+
+#include <iostream>
+#include <thread>
+
+#include "cli/agent_options.h"
+#include "cli/archive_options.h"
+#include "cli/subcommand.h"
+#include "console/progress.h"
+#include "journals/compare.h"
+
+namespace larch::cli {
+namespace {
+
+constexpr int kDifferent = 4;
+constexpr Duration kBetweenReports = 5s;
+constexpr Duration kBetweenLooks = 20ms;
+// A site also closes a journal for a moment to begin the next generation.
+constexpr Duration kLeastTimeClosed = 2s;
+constexpr double kPatienceSeconds = 300;
+
+struct Arguments : AgentOptions {
+  journals::FollowOptions follow;
+  bool to_end = false;
+  std::vector<std::string> extracts;
+  extract::Hints hints;
+};
+
+void report(const journals::Follower& follower, std::string_view standing) {
+  extract::write(std::cout, fmt::format("{} {} updates, {}\n", admin::format_time(admin::wall_time()),
+                                        follower.updates(), standing));
+}
+
+void follow(const Arguments& arguments) {
+  if (arguments.follow.since > admin::wall_time()) throw CLI::ValidationError("--since", "is in the future");
+  journals::Follower follower(arguments.open(), arguments.follow);
+  Instant last_open = BootClock::now();
+  for (Instant next_report = last_open;;) {
+    const bool is_behind = follower.advance();
+    const Instant now = BootClock::now();
+    if (is_behind || !follower.has_ended()) last_open = now;
+    if (arguments.to_end && now - last_open >= kLeastTimeClosed) break;
+    if (now >= next_report) {
+      next_report = now + kBetweenReports;
+      const auto latest = is_behind ? follower.latest() : std::nullopt;
+      report(follower, fmt::format("{} s behind", latest ? (admin::wall_time() - *latest) / 1s : 0));
+    }
+    if (!is_behind) std::this_thread::sleep_for(kBetweenLooks);
+  }
+  report(follower, "and every journal has ended");
+}
+
+void compare(const Arguments& arguments) {
+  std::atomic<uint64_t> nodes = 0;
+  arguments.open();  // So that a missing agent shows before the files are read.
+  auto of_files = std::async(std::launch::async, [&] {
+    return journals::digests_of_files(arguments.extracts, arguments.hints, nodes);
+  });
+  auto of_cluster = std::async(std::launch::async, [&] {
+    return journals::digests_of_cluster([&] { return arguments.open(); }, nodes);
+  });
+  std::map<std::string, std::array<journals::Digest, 2>> both;
+  for (const size_t side : {0, 1}) {
+    auto& digests = side == 0 ? of_files : of_cluster;
+    for (console::Progress line("compare"); digests.wait_for(100ms) != std::future_status::ready;)
+      line.show(nodes, "reading both");
+    for (const auto& [name, digest] : digests.get()) both[name][side] = digest;
+  }
+  both.erase(std::string(journals::kPositionNode.name()));
+  for (const std::string& name : arguments.follow.left_out) both.erase(name);
+
+  uint64_t same_nodes = 0;
+  std::string differences;
+  for (const auto& [name, sides] : both) {
+    same_nodes += sides[0].nodes;
+    if (sides[0] == sides[1]) continue;
+    differences += fmt::format("^{} differs: {} nodes in the files, and {} in the cluster\n", name,
+                               sides[0].nodes, sides[1].nodes);
+  }
+  extract::write(std::cout, differences);
+  if (!differences.empty()) throw CLI::RuntimeError(kDifferent);
+  extract::write(std::cout, fmt::format("the same: {} nodes in {} globals\n", same_nodes, both.size()));
+}
+
+void add_moving_in_subcommands(CLI::App& larch) {
+  const auto arguments = std::make_shared<Arguments>();  // Only one subcommand runs.
+  arguments->timeout_seconds = kPatienceSeconds;
+  const auto leave_out = [arguments](const std::vector<std::string>& names) {
+    for (const std::string& name : names) {
+      const Key global = parse_reference(name.starts_with('^') ? name : '^' + name);
+      if (global.depth() > 0) throw CLI::ValidationError("--except", "takes whole globals");
+      arguments->follow.left_out.emplace(global.name());
+    }
+  };
+  const auto add = [&](const char* name, const char* description, void (*run)(const Arguments&)) {
+    CLI::App* command = larch.add_subcommand(name, description)->group("Data");
+    arguments->add_to(*command);
+    command->add_option_function<std::vector<std::string>>("--except", leave_out, "Globals to leave out")
+        ->type_name("NAME,...")
+        ->delimiter(',')
+        ->allow_extra_args(false);
+    return command->callback([arguments, run] { run(*arguments); });
+  };
+
+  CLI::App* command = add("gtm-follow", "Apply a running GT.M site's journals", follow);
+  command->add_option("JOURNAL", arguments->follow.journals, "Each region's journal file")->required();
+  add_time(*command, "--since", "Any time before the loaded backup or extract began", [arguments](auto time) {
+    arguments->follow.since = std::chrono::floor<journals::Time>(time);
+  })->required();
+  command->add_flag("--to-end", arguments->to_end, "Exit once those files are closed, and all is applied");
+
+  command =
+      add("compare", "Say which globals differ between the cluster and extracts, and then exit 4", compare);
+  command->add_option("FILE", arguments->extracts, "An extract, or - for standard input")
+      ->required()
+      ->check((CLI::ExistingFile | CLI::IsMember({"-"})).description(""));
+  add_charset(*command, arguments->hints, "The exporter's character set, if the header doesn't name it");
+}
+
+const Subcommands kSubcommands(add_moving_in_subcommands);
+
+}  // namespace
+}  // namespace larch::cli

@@ -1,0 +1,1 @@
+larch_library(journals larch_client larch_admin larch_extract larch_storage)

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <atomic>
+#include <map>
+
+#include "extract/parser.h"
+#include "journals/follower.h"
+
+namespace larch::journals {
+
+// Of a global's nodes, in whatever order they come: one that spans regions is extracted out of order.
+struct Digest {
+  uint64_t nodes = 0;
+  uint64_t sum = 0;
+  bool operator==(const Digest&) const = default;
+};
+using Digests = std::map<std::string, Digest, std::less<>>;  // By name.
+
+// Both count the nodes as they go, and throw std::runtime_error.
+Digests digests_of_files(const std::vector<std::string>& paths, const extract::Hints& hints,
+                         std::atomic<uint64_t>& nodes);
+Digests digests_of_cluster(const std::function<Session()>& open_session, std::atomic<uint64_t>& nodes);
+
+}  // namespace larch::journals

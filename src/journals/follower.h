@@ -1,0 +1,46 @@
+#pragma once
+
+#include <future>
+#include <set>
+
+#include "client/client.h"
+#include "journals/position.h"
+#include "journals/site.h"
+
+namespace larch::journals {
+
+using Globals = std::set<std::string, std::less<>>;  // Names, without carets.
+
+struct FollowOptions {
+  std::vector<std::string> journals;  // One for each region.
+  Time since{};
+  Globals left_out;
+};
+
+// Applies a site's transactions to the cluster. Its calls throw std::runtime_error, and then it is spent.
+class Follower {
+ public:
+  Follower(Session session, FollowOptions options);
+
+  // Reads a batch and starts to store it. False if there was none, and then all before it is stored.
+  bool advance();
+  bool has_ended() const { return site_.has_ended(); }
+  uint64_t updates() const { return updates_; }
+  std::optional<Time> latest() const { return latest_; }  // When the site made the last of those.
+
+ private:
+  Site::Regions open_regions() const;
+  bool is_wanted(const Update& update, Time time) const;
+  std::vector<Update> read_batch();
+  void store(std::vector<Update> batch, const std::optional<std::string>& from, const std::string& to);
+
+  Session session_;
+  FollowOptions options_;
+  std::optional<std::string> position_ = session_.get(kPositionNode);
+  Site site_{open_regions()};
+  uint64_t updates_ = 0;
+  std::optional<Time> latest_;
+  std::future<void> storing_;
+};
+
+}  // namespace larch::journals

@@ -1,0 +1,108 @@
+#include "journals/generation.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <system_error>
+
+namespace larch::journals {
+namespace {
+
+// Each ends with the mark of a little-endian machine.
+constexpr std::array<std::string_view, 2> kLabels{"GDSJNL28\1", "YDBJNL45\1"};
+constexpr size_t kHeaderBytes = 1100;
+constexpr size_t kFirstRecord = 64 << 10;
+constexpr size_t kBytesPerRead = 256 << 10;
+
+}  // namespace
+
+Generation::Generation(std::string path)
+    : path_(std::move(path)), file_(open(path_.c_str(), O_RDONLY | O_CLOEXEC)), offset_(kFirstRecord) {
+  if (!file_) throw std::system_error(errno, std::generic_category(), path_);
+  read_header();
+}
+
+void Generation::fail(std::string_view cause) const {
+  throw std::runtime_error(fmt::format("{}: {}", path_, cause));
+}
+
+bool Generation::is_at(const std::string& path) const {
+  struct stat named {};
+  struct stat opened {};
+  return stat(path.c_str(), &named) == 0 && fstat(file_.get(), &opened) == 0 &&
+         named.st_dev == opened.st_dev && named.st_ino == opened.st_ino;
+}
+
+std::string Generation::read_at(uint64_t offset, size_t bytes) const {
+  std::string read(bytes, '\0');
+  const ssize_t count = pread(file_.get(), read.data(), bytes, static_cast<off_t>(offset));
+  if (count < 0) throw std::system_error(errno, std::generic_category(), path_);
+  read.resize(count);
+  return read;
+}
+
+void Generation::read_header() {
+  const std::string bytes = read_at(0, kHeaderBytes);
+  if (bytes.size() < kHeaderBytes || bytes.substr(3, 3) != "JNL") fail("it is no journal of GT.M or YottaDB");
+  if (std::ranges::count(kLabels, bytes.substr(0, kLabels[0].size())) == 0)
+    fail("its format is not that of GT.M V7.0 or YottaDB r2.0x on a little-endian machine");
+  if (number_at<uint32_t>(bytes, 1096) != 0) fail("it is encrypted");
+  if (number_at<uint32_t>(bytes, 244) != 0)
+    fail("a recovery has undone some of its updates, so load the site again, from a later backup");
+  const auto name_at = [&](size_t offset) { return std::string(bytes.substr(offset, 256).c_str()); };
+  header_ = {.created = Time(number_at<int64_t>(bytes, 192)),
+             .first_number = number_at<uint64_t>(bytes, 208),
+             .end_number = number_at<uint64_t>(bytes, 216),
+             .sure_bytes = number_at<uint32_t>(bytes, 240),
+             .salt = number_at<uint32_t>(bytes, 316),
+             .is_open = number_at<uint32_t>(bytes, 252) != 0,
+             .database = name_at(328),
+             .previous = name_at(584)};
+}
+
+void Generation::refill() {
+  read_header();  // First, so that what it vouches for has been written.
+  buffer_offset_ = offset_;
+  buffer_ = read_at(offset_, kBytesPerRead);
+  if (buffer_.size() == kBytesPerRead && claimed_size(buffer_) > kBytesPerRead)
+    buffer_ = read_at(offset_, claimed_size(buffer_));
+}
+
+// The site pads each write with whatever is in its buffer, old records too. Only their checksums tell.
+std::string_view Generation::next_in_buffer() {
+  for (;;) {
+    const std::string_view record = first_record(std::string_view(buffer_).substr(offset_ - buffer_offset_));
+    if (record.empty()) return {};
+    if (!is_filler(record)) return has_right_checksum(record, offset_, header_.salt) ? record : "";
+    offset_ += record.size();
+  }
+}
+
+// The record that ends a file is never passed, since the next process to open the file writes over it.
+std::string_view Generation::await_record() {
+  std::string_view record = next_in_buffer();
+  if (!record.empty() && !ends_file(record)) return record;
+  do {
+    refill();
+    record = next_in_buffer();
+  } while (record.empty() && offset_ > buffer_offset_);
+  has_ended_ = ends_file(record) && !header_.is_open;
+  if (!record.empty() && !ends_file(record)) return record;
+  if (offset_ < header_.sure_bytes) fail(fmt::format("it is damaged or cut short at byte {}", offset_));
+  buffer_offset_ = offset_ = checked_offset_;
+  buffer_.clear();
+  return {};
+}
+
+std::optional<Record> Generation::next() {
+  for (std::string_view bytes; !(bytes = await_record()).empty();) {
+    checked_offset_ = offset_ += bytes.size();
+    if (std::optional<Record> record = decode(bytes)) return record;
+  }
+  return std::nullopt;
+}
+
+}  // namespace larch::journals

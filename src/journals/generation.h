@@ -1,0 +1,50 @@
+#pragma once
+
+#include "journals/records.h"
+#include "net/descriptor.h"
+
+// Reads the journals of a running GT.M or YottaDB site. docs/moving-in.md says what for.
+namespace larch::journals {
+
+struct Header {
+  Time created{};
+  uint64_t first_number = 0;  // As Record::number.
+  uint64_t end_number = 0;    // One past the last, once it is closed.
+  uint64_t sure_bytes = 0;    // It has whole records at least this far.
+  uint32_t salt = 0;
+  bool is_open = false;
+  std::string database;
+  std::string previous;  // The path of the generation before, if any.
+};
+
+// One journal file, which may still be growing. Its calls throw std::runtime_error, naming the file.
+class Generation {
+ public:
+  explicit Generation(std::string path);
+
+  const Header& header() const { return header_; }
+  // The next update or commit, or none for now.
+  std::optional<Record> next();
+  // Whether next() last gave none because the site has closed the file. It may yet open it again.
+  bool has_ended() const { return has_ended_; }
+  bool is_at(const std::string& path) const;
+  [[noreturn]] void fail(std::string_view cause) const;
+
+ private:
+  std::string read_at(uint64_t offset, size_t bytes) const;
+  void read_header();
+  void refill();
+  std::string_view next_in_buffer();
+  std::string_view await_record();
+
+  std::string path_;
+  net::Descriptor file_;
+  Header header_;
+  uint64_t offset_;
+  uint64_t checked_offset_ = offset_;  // Only fillers lie between the two.
+  uint64_t buffer_offset_ = offset_;
+  std::string buffer_;
+  bool has_ended_ = false;
+};
+
+}  // namespace larch::journals

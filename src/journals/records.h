@@ -1,0 +1,45 @@
+#pragma once
+
+#include <chrono>
+#include <cstring>
+#include <optional>
+
+#include "tree/operations.h"
+
+// The layout of a journal's records, each of which is given as its bytes.
+namespace larch::journals {
+
+using Time = std::chrono::seconds;  // Since 1970, by the site's clock.
+
+struct Record {
+  enum class Kind : uint8_t { alone, part, commit };
+  Kind kind = Kind::alone;
+  Time time{};
+  uint64_t number = 0;   // Each database file numbers its own transactions, from 1.
+  uint64_t token = 0;    // The same in each region that a transaction wrote to.
+  uint32_t rank = 0;     // Of a part, among its transaction's in all regions.
+  uint32_t regions = 0;  // Of a commit.
+  std::optional<Update> update;
+};
+
+// Zero if it lies past the end.
+template <class Number>
+Number number_at(std::string_view bytes, size_t offset) {
+  Number number{};
+  if (offset + sizeof number <= bytes.size()) std::memcpy(&number, &bytes[offset], sizeof number);
+  return number;
+}
+
+// These two take bytes that may start with a record.
+uint32_t claimed_size(std::string_view bytes);
+std::string_view first_record(std::string_view bytes);  // Empty unless both its ends are there.
+
+bool ends_file(std::string_view record);
+// Images of blocks and padding, which are neither checked nor used.
+bool is_filler(std::string_view record);
+// `salt` is the file's.
+bool has_right_checksum(std::string_view record, uint32_t offset, uint32_t salt);
+// None unless it is an update or a commit.
+std::optional<Record> decode(std::string_view record);
+
+}  // namespace larch::journals

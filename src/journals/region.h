@@ -1,0 +1,49 @@
+#pragma once
+
+#include <vector>
+
+#include "journals/generation.h"
+
+namespace larch::journals {
+
+// How far a region has been followed.
+struct Place {
+  Time generation{};  // When that was created.
+  uint64_t next_number = 0;
+};
+
+// What one transaction, or one update outside any, did in one region.
+struct Share {
+  Time time{};
+  uint64_t number = 0;
+  uint64_t token = 0;
+  uint32_t regions = 1;
+  std::vector<std::pair<uint32_t, Update>> ranked_updates;
+};
+
+// A region's shares in order, from generation to generation. Its calls throw std::runtime_error.
+class Region {
+ public:
+  // It reads no further than the generation that is at `path` when it gets there.
+  // Without a place, it starts with the first update at or after `since`.
+  Region(std::string path, Time since, std::optional<Place> place);
+  static std::string database_of(const std::string& path);
+
+  const Share* peek();  // Null if there is none for now.
+  Share take();
+  Place place() const { return {current_.header().created, next_number_}; }
+  bool has_ended() const { return !is_whole_ && current_.has_ended() && current_.is_at(path_); }
+
+ private:
+  void add(Record record);
+  bool enter_next_generation();
+
+  std::string path_;
+  Time since_;
+  Generation current_;
+  uint64_t next_number_;
+  std::optional<Share> share_;
+  bool is_whole_ = false;
+};
+
+}  // namespace larch::journals

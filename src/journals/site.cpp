@@ -1,0 +1,77 @@
+#include "journals/site.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "admin/times.h"
+
+namespace larch::journals {
+namespace {
+
+constexpr size_t kTransactionsBetweenLooks = 4096;
+// A site writes its journals out each second, unless it is set otherwise.
+constexpr Duration kLongestWaitForShares = 1min;
+
+}  // namespace
+
+std::optional<Transaction> Site::next() {
+  const bool looks_at_all = until_next_look_ == 0;
+  if (looks_at_all) idle_.clear();
+  until_next_look_ = looks_at_all ? kTransactionsBetweenLooks : until_next_look_ - 1;
+  heads_.clear();
+  for (auto& [database, region] : regions_) {
+    if (std::ranges::count(idle_, &region) > 0) continue;
+    if (const Share* share = region.peek()) {
+      heads_.emplace_back(&region, share);
+    } else {
+      idle_.push_back(&region);
+    }
+  }
+  // A site that replicates has its tokens in the order of commits.
+  std::ranges::sort(heads_, {},
+                    [](const Head& head) { return std::pair(head.second->time, head.second->token); });
+  for (const Head& head : heads_) {
+    if (std::optional<Transaction> whole = take_whole(head)) return whole;
+  }
+  until_next_look_ = 0;
+  if (!looks_at_all) return next();
+  if (!heads_.empty()) note_wait_for(*heads_.front().second);
+  return std::nullopt;
+}
+
+std::optional<Transaction> Site::take_whole(const Head& first) {
+  const Share& lead = *first.second;
+  const auto belongs = [&](const Head& head) {
+    return head == first ||
+           (lead.regions > 1 && head.second->regions > 1 && head.second->token == lead.token);
+  };
+  if (std::ranges::count_if(heads_, belongs) < lead.regions) return std::nullopt;
+  if (lead.regions > 1) waiting_since_ = kNever;
+  Transaction whole{lead.time};
+  std::vector<Head> parties;
+  std::ranges::copy_if(heads_, std::back_inserter(parties), belongs);
+  std::vector<std::pair<uint32_t, Update>> ranked;
+  for (const Head& party : parties) {
+    Share share = party.first->take();
+    std::ranges::move(share.ranked_updates, std::back_inserter(ranked));
+  }
+  if (parties.size() > 1) std::ranges::stable_sort(ranked, {}, [](const auto& pair) { return pair.first; });
+  for (auto& [rank, update] : ranked) whole.updates.push_back(std::move(update));
+  return whole;
+}
+
+void Site::note_wait_for(const Share& share) {
+  const Instant now = BootClock::now();
+  waiting_since_ = std::min(waiting_since_, now);
+  if (!idle_.empty() && now - waiting_since_ < kLongestWaitForShares) return;
+  throw std::runtime_error(fmt::format(
+      "a transaction at {} wrote to {} regions, but is in fewer of these journals; name every region's",
+      admin::format_time(share.time), share.regions));
+}
+
+bool Site::has_ended() const {
+  return std::ranges::all_of(regions_, [](const auto& named) { return named.second.has_ended(); });
+}
+
+}  // namespace larch::journals

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <map>
+
+#include "journals/region.h"
+
+namespace larch::journals {
+
+struct Transaction {
+  Time time{};
+  std::vector<Update> updates;
+};
+
+// Joins the regions' shares into whole transactions, in the order of each region.
+class Site {
+ public:
+  using Regions = std::map<std::string, Region>;  // By database file.
+  explicit Site(Regions regions) : regions_(std::move(regions)) {}
+
+  // None if there is none for now. Throws std::runtime_error if the rest of one doesn't come.
+  std::optional<Transaction> next();
+  bool has_ended() const;
+  const Regions& regions() const { return regions_; }
+
+ private:
+  using Head = std::pair<Region*, const Share*>;
+  std::optional<Transaction> take_whole(const Head& first);
+  void note_wait_for(const Share& share);
+
+  Regions regions_;
+  std::vector<Head> heads_;
+  std::vector<Region*> idle_;  // Looked at only now and then while others are busy.
+  size_t until_next_look_ = 0;
+  Instant waiting_since_ = kNever;
+};
+
+}  // namespace larch::journals

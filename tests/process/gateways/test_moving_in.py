@@ -1,0 +1,218 @@
+"""A running GT.M site moves in: a load of its backup, then its journals, and then a comparison."""
+
+import datetime
+import glob
+import os
+import shutil
+import subprocess
+import time
+
+import pytest
+
+from cluster import LARCH, larch, wait_for
+from gtm import DRIVER, Mumps
+
+REGIONS = """\
+change -region DEFAULT -key_size=1019 -record_size=1048576 -null_subscripts=always -stdnullcoll
+change -segment DEFAULT -block_size=4096 -file=near.dat
+add -segment FAR -block_size=4096 -file=far.dat
+add -region FAR -dynamic=FAR -key_size=1019 -record_size=1048576 -stdnullcoll
+add -name FAR -region=FAR
+add -name SPAN(10:20) -region=FAR
+exit
+"""
+
+
+class Site:
+    """Plain GT.M, with two journaled regions."""
+
+    def __init__(self, folder):
+        self.folder = folder
+        self.processes = []
+        self.journals = [folder / "near.mjl", folder / "far.mjl"]
+        folder.mkdir()
+        engine = os.environ.get("gtm_dist") or glob.glob("/usr/lib/*/fis-gtm/V*")[0]
+        self.environment = {"gtm_dist": engine, "gtmgbldir": "site.gld", "gtm_tmp": str(folder),
+                            "gtmroutines": f". {engine}/libgtmutil.so"}
+        (folder / "driver.m").write_text(DRIVER)
+        shutil.copy(os.path.dirname(__file__) + "/routines/mover.m", folder)
+        self.tool("mumps", "driver.m", "mover.m")
+        self.tool("mumps", "-run", "GDE", input=REGIONS)
+        self.tool("mupip", "create")
+        self.set_journals("enable,on,before")
+        self.since = now()
+
+    def tool(self, name, *arguments, **options):
+        return subprocess.run([f"{self.environment['gtm_dist']}/{name}", *arguments], env=self.environment,
+                              cwd=self.folder, check=True, capture_output=True, text=True, **options)
+
+    def set_journals(self, state):
+        self.tool("mupip", "set", f"-journal={state}", "-region", "*")
+
+    def mumps(self):
+        self.processes.append(Mumps(self.environment, self.folder))
+        return self.processes[-1]
+
+    def run(self, code):
+        process = self.mumps()
+        assert process.run(code) == ""
+        process.halt()
+
+    def extract(self, name):
+        self.tool("mupip", "extract", "-format=zwr", name)
+        return self.folder / name
+
+    def extract_backup(self, name):
+        """Returns the extract, and the journals that end at the backup's instant."""
+        copy = self.folder / name
+        copy.mkdir()
+        said = self.tool("mupip", "backup", "-online", "*", name).stderr
+        shutil.copy(self.folder / "site.gld", copy)
+        subprocess.run([f"{self.environment['gtm_dist']}/mupip", "extract", "-format=zwr", "all.zwr"],
+                       env=self.environment, cwd=copy, check=True, capture_output=True)
+        return copy / "all.zwr", [line.split()[-1] for line in said.splitlines() if "-FILERENAME" in line[:20]]
+
+
+def now():
+    return datetime.datetime.now(datetime.timezone.utc).strftime("%FT%TZ")
+
+
+@pytest.fixture
+def site(folder):
+    made = Site(folder / "site")
+    yield made
+    for process in made.processes:
+        process.end()
+
+
+@pytest.fixture
+def start_following(cluster, site):
+    started = []
+
+    def start(*options):
+        started.append(subprocess.Popen(
+            [LARCH, "gtm-follow", "--since", site.since, *options, *site.journals], env=cluster.environment(),
+            stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True))
+        return started[-1]
+
+    yield start
+    for follower in started:
+        follower.kill()
+        follower.communicate()
+
+
+def follow(cluster, site, *options, journals=None):
+    return larch("gtm-follow", "--to-end", "--since", site.since, *options, *(journals or site.journals),
+                 env=cluster.environment(), check=False)
+
+
+def await_progress(cluster, follower):
+    def position():
+        assert follower.poll() is None, follower.stdout.read()
+        return cluster.client("get", "--default", "", "^%larchFollow")
+    before = position()
+    wait_for(lambda: position() != before)
+
+
+def check_transfers_are_whole(cluster):
+    lines = cluster.client("extract", "^ACCT", '^FAR("sum")').splitlines()[2:]
+    *accounts, total = (int(line.split("=")[1].strip('"')) for line in lines)
+    assert len(accounts) == 50 and sum(accounts) == total
+
+
+def test_a_site_under_load_moves_in_though_its_follower_and_the_leader_die(cluster, site, start_following):
+    site.run("do setup^mover")
+    workers = [site.mumps() for _ in range(3)]
+    for worker in workers:
+        worker.start("do work^mover")
+    time.sleep(1.1)  # So that the journals have updates from before that time.
+    site.since = now()
+    cluster.client("load", site.extract_backup("first")[0])
+
+    extract, closed = site.extract_backup("second")
+    assert larch("compare", extract, env=cluster.environment(), check=False).returncode == 4
+    assert follow(cluster, site, journals=closed).returncode == 0
+    assert cluster.client("compare", extract).startswith("the same")
+
+    for turn in range(6):
+        follower = start_following()
+        await_progress(cluster, follower)
+        site.set_journals("on,before")
+        if turn == 2:
+            cluster.leader().restart()
+        for _ in range(3):
+            await_progress(cluster, follower)
+            check_transfers_are_whole(cluster)
+        follower.kill()
+        site.set_journals("on,before")
+        time.sleep(0.5)
+
+    follower = start_following("--to-end")
+    site.run("set ^STOP=1")
+    for worker in workers:
+        assert worker.result() == ""
+        assert follower.poll() is None
+        worker.halt()
+    assert follower.wait(120) == 0, follower.stdout.read()
+    extract = site.extract("last.zwr")
+    assert cluster.client("compare", extract).startswith("the same")
+    ours = larch("extract", env=cluster.environment(), encoding="latin-1").stdout.split("\n")
+    assert ours[3:] == extract.read_text("latin-1").split("\n")[2:]
+
+
+def test_triggers_spanning_globals_and_a_huge_transaction_arrive(cluster, site):
+    (site.folder / "triggers").write_text('+^A(n=:) -commands=set -xecute="set ^FAR(n)=$ztvalue+1"\n')
+    site.tool("mupip", "trigger", "-triggerfile=triggers")
+    site.run('set $ztwormhole="w",^A(1)=5 for n=1:1:30 set ^SPAN(n)=n')
+    site.run("kill ^SPAN for n=5:5:25 set ^SPAN(n)=-n")
+    site.run('set ^A=$justify("",1048576) kill ^A("")')
+    site.run('tstart () xecute "for n=1:1:270000 set ^HUGE(n#1000)=n" tcommit')
+    assert "every journal has ended" in follow(cluster, site).stdout
+    assert cluster.client("get", "^FAR(1)") == "6"
+    assert cluster.client("compare", site.extract("all.zwr")) == "the same: 1008 nodes in 4 globals"
+
+
+def test_compare_names_each_global_that_differs(cluster, folder):
+    cluster.client("load", "-", input='^A(1)="x"\n^A(2)="y"\n^B="1"\n^C="1"\n^TMP="1"\n')
+    (folder / "one.zwr").write_text('^C="1"\n^A(2)="x"\n')
+    result = larch("compare", "--except", "TMP,^X", folder / "one.zwr", "-", input='^A(1)="y"\n^D="1"\n',
+                   env=cluster.environment(), check=False)
+    assert (result.returncode, result.stdout.splitlines()) == (4, [
+        "^A differs: 2 nodes in the files, and 2 in the cluster",
+        "^B differs: 0 nodes in the files, and 1 in the cluster",
+        "^D differs: 1 nodes in the files, and 0 in the cluster"])
+
+
+def test_a_gap_in_the_journals_is_refused(cluster, site, start_following):
+    site.run("set ^A(1)=1")
+    follower = start_following()
+    wait_for(lambda: cluster.client("data", "^A(1)") == "1")
+    site.set_journals("off")
+    site.run("set ^A(2)=2")
+    site.set_journals("on,before")
+    site.run("set ^A(3)=3")
+    assert follower.wait(60) == 1 and "the journals lack" in follower.stdout.read()
+    assert "the journals lack the one last followed" in follow(cluster, site).stderr
+    cluster.client("kill", "^%larchFollow")
+    assert "the journals lack the updates since" in follow(cluster, site).stderr
+    assert cluster.client("data", "^A(3)") == "0"
+
+
+def test_mistakes_are_named_and_change_nothing(cluster, site):
+    site.run('set ^A(1)=1,^TMP("")=1,^A(2)=2')
+    assert "is no journal" in follow(cluster, site, journals=[site.folder / "near.dat"]).stderr
+    assert "only one journal of each" in follow(cluster, site, journals=site.journals * 2).stderr
+    assert 'global "TMP"' in follow(cluster, site).stderr
+    damaged = bytearray(site.journals[0].read_bytes())
+    damaged[damaged.index(b"A\0\xbf\x11", 65536)] ^= 2
+    (site.folder / "damaged.mjl").write_bytes(damaged)
+    assert "damaged" in follow(cluster, site, journals=[site.folder / "damaged.mjl"]).stderr.split(": ")[2]
+    assert cluster.client("data", "^A") == "0"
+
+    assert follow(cluster, site, "--except", "TMP").returncode == 0
+    assert "far.dat" in follow(cluster, site, journals=site.journals[:1]).stderr
+    cluster.client("set", "^A(2)", "after the switch")
+    assert follow(cluster, site).returncode == 0
+    site.since = "2020-01-01T00:00Z"
+    assert "has followed a site since" in follow(cluster, site).stderr
+    assert cluster.client("get", "^A(2)") == "after the switch"
