@@ -1,0 +1,44 @@
+# Moving in while the site works
+
+**The problem.** Loading 2 TB took 31 to 47 hours with the hospital stopped. Building tables cut that to about 35 minutes and a restore, but GT.M's own extract still takes hours. The goal is 5 minutes stopped, so the site's later writes must follow the load.
+
+## How to get the writes
+
+| Option | For | Against |
+|---|---|---|
+| Be a receiver of GT.M's replication | One order over all regions | The site must turn replication on, which stops it. Triggers' updates aren't sent. The protocol has histories and instance files. |
+| Run `mupip journal -extract` again and again | Text that is alike in all releases | Each run reads a whole generation of up to 4 GB, so the lag grows with it. |
+| **Read the journal files** | No change at the site, and a lag of its flush timer, 1 s | It ties us to their formats. |
+
+Only the last was built. It is small because Larch encodes keys as GT.M does, so a record's key needs no conversion.
+
+## Where to start, and where to resume
+
+A journal holds results, not increments, so applying it from any earlier point ends in the same state. The user therefore gives only a time before the backup, and no transaction numbers.
+
+The position is a node that each batch's transaction reads and sets. That makes a kill harmless and a second follower an error. It names a transaction, not an offset: two generations can be made in one second, with the same first number.
+
+## What failed
+
+**A record with both its end marks is not a record.** The first reader trusted them, and read everything twice against torn reads. Under load it soon found two regions that disagreed on the next transaction. GT.M pads each write to a whole block with whatever its ring buffer holds, which can be a whole record of the last lap. Only the checksum, which includes the record's offset, tells them apart. With checksums the second read went. Images of blocks are not checked, so the reader never keeps a place past one until a checked record follows.
+
+**A wrong guess** about that failure was that the writers had stalled, since the copied files were all of one instant. That was the time of the copy.
+
+**The end record is written over** when a process opens the journal again, so the reader never passes it.
+
+## Comparing
+
+A comparison of 2 TB takes hours, and so can't be in the stop. An online backup closes every journal at its instant, so following just those files brings the cluster to exactly that backup. No option was needed beyond `--to-end`, which the switch needs anyway.
+
+Walking both sides in step would name the nodes that differ, but a global that spans regions is extracted out of order. A count and a sum of hashes for each global needs no order and no memory.
+
+## Figures
+
+One run each, with three servers on a 32-core machine whose load average was 80.
+
+| | |
+|---|---|
+| Catching up 3.6 million updates in 673 generations, written beside a `mupip reorg` | 105,000 updates/s |
+| Four M processes at full speed, 48,000 updates/s | Never a whole second behind |
+| From the last process's exit to the follower's | 2.0 s, which is its wait to see that no new generation begins |
+| Comparing 2 million nodes, nearly all in one global | 2.1 s |
