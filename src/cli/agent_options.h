@@ -5,6 +5,8 @@
 
 #include "cli/subcommand.h"
 #include "client/async_client.h"
+#include "client/client.h"
+#include "extract/parser.h"
 
 namespace larch::cli {
 
@@ -31,6 +33,18 @@ struct AgentOptions {
       throw std::system_error(errno, std::generic_category(), "can't reach the agent at " + all.front());
     return all;
   }
+
+  Session open() const {
+    return Client({.agents = agents()}).open({.give_up_after = duration_of(timeout_seconds)});
+  }
 };
+
+inline void add_charset(CLI::App& command, extract::Hints& hints, const char* description) {
+  const auto take = [&hints](const std::string& name) {
+    hints.dialect = name == "M" ? Dialect::extract : Dialect::utf8_extract;
+  };
+  command.add_option_function<std::string>("--charset", take, description)
+      ->transform(CLI::IsMember({"M", "UTF-8"}, CLI::ignore_case));
+}
 
 }  // namespace larch::cli

@@ -15,12 +15,14 @@ namespace larch::cli {
 namespace {
 
 constexpr Duration kProgressPeriod = 1s;
+constexpr size_t kValueBytesInALineOfM = 200;  // XECUTE limits its text, and a function's arguments.
 
 struct Arguments : AgentOptions {
   std::vector<std::string> references;
   std::string after;
   bool follow = false;
   bool progress = false;
+  bool as_m = false;
 };
 
 // JSON's strings hold only text, so other bytes go in an object that can't be taken for it.
@@ -58,6 +60,20 @@ class Printer {
     lines_ += ']';
     if (change.value) append_bytes(*change.value, lines_ += R"(,"value":)");
     lines_ += "}\n";
+  }
+
+  // With $ZCH, which means the same in both of M's character sets.
+  void add_as_m(const Change& change) {
+    std::string_view rest = change.value ? *change.value : std::string_view();
+    const char* so_far = "";
+    for (; rest.size() > kValueBytesInALineOfM; rest.remove_prefix(kValueBytesInALineOfM)) {
+      lines_.append("set value=").append(std::exchange(so_far, "value_"));
+      append_string(rest.substr(0, kValueBytesInALineOfM), lines_, Dialect::utf8_extract);
+      lines_ += '\n';
+    }
+    append_reference(change.key.bytes, lines_.append(change.verb).append(" "), Dialect::utf8_extract);
+    if (change.value) append_string(rest, lines_.append("=").append(so_far), Dialect::utf8_extract);
+    lines_ += '\n';
   }
 
   void add_progress(const std::string& position) {
@@ -100,7 +116,8 @@ void print_changes(const Arguments& arguments) {
                         printer.flush();
                       }};
   std::ranges::transform(arguments.references, std::back_inserter(options.roots), parse_reference);
-  for (const Change& change : feed.emplace(std::move(options))) printer.add(change);
+  for (const Change& change : feed.emplace(std::move(options)))
+    arguments.as_m ? printer.add_as_m(change) : printer.add(change);
   if (arguments.progress) printer.add_progress(feed->position());
   printer.flush();
 }
@@ -120,6 +137,8 @@ const Subcommands kChanges([](CLI::App& larch) {
       ->check([](const std::string& text) { return text.empty() ? "is empty" : ""; });
   command.add_flag("--follow", arguments->follow, "Wait for more, through any outage");
   command.add_flag("--progress", arguments->progress, "Also print the position each second, and at the end");
+  command.add_flag("--as-m", arguments->as_m, "Print lines of M that make the changes")
+      ->excludes("--progress");
   arguments->add_to(command);
   command.callback([arguments] { print_changes(*arguments); });
 });

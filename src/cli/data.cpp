@@ -39,9 +39,6 @@ struct Arguments : AgentOptions {
 
   Key key() const { return parse_reference(reference); }
 
-  Session open() const {
-    return Client({.agents = agents()}).open({.give_up_after = duration_of(timeout_seconds)});
-  }
   // Checks the request first, so that a mistake is reported even with no cluster to ask.
   template <class Request>
   Session open_for(const Request& request) const {
@@ -180,14 +177,6 @@ void take_negative_fraction(const CLI::App& command, Arguments& arguments) {
   if (extras.size() > 1 || arguments.value || !extras.front().starts_with("-."))
     throw CLI::ExtrasError(extras);
   arguments.value = extras.front();
-}
-
-void add_charset(CLI::App& command, extract::Hints& hints, const char* description) {
-  const auto take = [&hints](const std::string& name) {
-    hints.dialect = name == "M" ? Dialect::extract : Dialect::utf8_extract;
-  };
-  command.add_option_function<std::string>("--charset", take, description)
-      ->transform(CLI::IsMember({"M", "UTF-8"}, CLI::ignore_case));
 }
 
 void add_data_subcommands(CLI::App& larch) {

@@ -2,6 +2,7 @@
 
 import datetime
 import glob
+import json
 import os
 import shutil
 import subprocess
@@ -70,7 +71,8 @@ class Site:
         shutil.copy(self.folder / "site.gld", copy)
         subprocess.run([f"{self.environment['gtm_dist']}/mupip", "extract", "-format=zwr", "all.zwr"],
                        env=self.environment, cwd=copy, check=True, capture_output=True)
-        return copy / "all.zwr", [line.split()[-1] for line in said.splitlines() if "-FILERENAME" in line[:20]]
+        renamed = [line.split()[-1] for line in said.splitlines() if "-FILERENAME" in line[:20]]
+        return copy / "all.zwr", renamed
 
 
 def now():
@@ -170,6 +172,21 @@ def test_triggers_spanning_globals_and_a_huge_transaction_arrive(cluster, site):
     assert "every journal has ended" in follow(cluster, site).stdout
     assert cluster.client("get", "^FAR(1)") == "6"
     assert cluster.client("compare", site.extract("all.zwr")) == "the same: 1008 nodes in 4 globals"
+
+
+def test_a_site_goes_back_with_what_it_wrote_after_the_switch(cluster, site, gtm):
+    site.run("do setup^mover")
+    assert follow(cluster, site).returncode == 0
+    position = json.loads(cluster.client("changes", "--after", "now", "--progress"))["position"]
+    shutil.copy(site.folder / "mover.m", gtm.folder)
+    program = gtm.mumps()
+    assert program.run("for turn=1:1:300 do transfer^mover,other^mover") == ""
+    assert program.run('set bytes="" for n=1:1:70000 set bytes=bytes_$char($random(256))') == ""
+    assert program.run('set ^NOTE($extract(bytes,1,900))=bytes,^NOTE="007",^NOTE(1)=""') == ""
+    program.halt()
+    script = larch("changes", "--after", position, "--as-m", env=cluster.environment()).stdout
+    site.tool("mumps", "-run", "%XCMD", "for  read line quit:$zeof  xecute line", input=script)
+    assert cluster.client("compare", site.extract("all.zwr")).startswith("the same")
 
 
 def test_compare_names_each_global_that_differs(cluster, folder):
