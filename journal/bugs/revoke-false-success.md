@@ -6,7 +6,7 @@
 
 **Cause.** The tool took a file's name for the certificate's. It asked only whether `NAME.pem` existed, and never read the name inside. The servers revoke by the name inside.
 
-**Fix.** `admin::check_revocable` wants a name that `larch init` could have given, and that the folder's `NAME.pem` really holds. `--unlisted` waives only the second.
+**Fix.** `admin::check_named` wants a name that `larch init` could have given, and that the folder's `NAME.pem` really holds. `--unlisted` waives only the second.
 A name that ends in `.pem` is refused even then, since the old message led from `agent-app1.pem` straight to `--unlisted` and a false success.
 On the way I saw that `--unlisted` left no mark, so `larch init` would give the dead name out again. It now leaves one beside `ca.key`.
 

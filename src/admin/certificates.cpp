@@ -52,7 +52,7 @@ std::optional<std::string> name_filed_as(const config::Config& config, const std
   }
 }
 
-void check_revocable(const config::Config& config, const std::string& name, bool unlisted) {
+void check_named(const config::Config& config, const std::string& name, bool unlisted) {
   const std::string file = certificate_file(config, name);
   if (!is_certificate_name(name) || (name.ends_with(".pem") && !exists(certificate_file(config, name)))) {
     throw std::runtime_error(
@@ -79,10 +79,14 @@ std::vector<ServerId> revoke(Client& client, const config::Config& config, const
         "the folder of certificates doesn't show the revocation: {}. Repeat this once it can be written",
         error.what());
   }
-  const Index revoked{nlohmann::json::parse(client.call_leader("status")).at("commit_index")};
+  return members_yet_to_learn(client);
+}
+
+std::vector<ServerId> members_yet_to_learn(Client& client) {
+  const Index changed{nlohmann::json::parse(client.call_leader("status")).at("commit_index")};
   const Instant deadline = BootClock::now() + kTimeToLearn;
   for (;; std::this_thread::sleep_for(20ms)) {
-    std::vector<ServerId> behind = members_before(summarize(client.survey()), revoked);
+    std::vector<ServerId> behind = members_before(summarize(client.survey()), changed);
     if (behind.empty() || BootClock::now() >= deadline) return behind;
   }
 }

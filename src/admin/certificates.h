@@ -21,10 +21,13 @@ std::optional<std::string> name_filed_as(const config::Config& config, const std
 
 // Throws if `name` may be a slip, which would leave the real certificate working. `unlisted` is the
 // operator's word that the folder need not have it.
-void check_revocable(const config::Config& config, const std::string& name, bool unlisted);
+void check_named(const config::Config& config, const std::string& name, bool unlisted);
 
 // Has the cluster refuse every certificate with that name, and close its connections. Returns the members
 // that have yet to learn of it.
 std::vector<ServerId> revoke(Client& client, const config::Config& config, const std::string& name);
+
+// Waits a little for every member to apply what has been committed, and returns those that have not.
+std::vector<ServerId> members_yet_to_learn(Client& client);
 
 }  // namespace larch::admin

@@ -80,6 +80,7 @@ void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role pe
   if (peer != wire::Role::local) return;
   clients_[connection].route = {connection.value};
   if (!cluster_.empty()) transport_.send(connection, wire::Greeting{cluster_});
+  if (!limited_.rights.empty()) transport_.send(connection, limited_);
   counters_.clients = clients_.size();
 }
 
@@ -166,6 +167,7 @@ void Core::on_attaching(Instant now) {
 }
 
 void Core::on_attached(Instant /*now*/) {
+  if (limited_.rights != uplink_.rights()) on_new_rights();
   for (auto& [connection, client] : clients_) {
     client.ping.reset();
     client.reading.clear();
@@ -174,6 +176,14 @@ void Core::on_attached(Instant /*now*/) {
     ++client.resends_unechoed;
     transport_.send(connection, wire::Resend{});
   }
+}
+
+// Every range is stale by now, but stale ones still serve for guesses.
+void Core::on_new_rights() {
+  limited_.rights = uplink_.rights();
+  log::info("this agent's rights: {}", limited_.rights.empty() ? "everything" : limited_.rights);
+  if (cache_) cache_->forget_all();
+  for (const auto& [connection, client] : clients_) transport_.send(connection, limited_);
 }
 
 void Core::on_detached() {

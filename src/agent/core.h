@@ -70,6 +70,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void on_lease(Instant end) override;
   void on_server_message(Instant now, wire::Message&& message) override;
 
+  void on_new_rights();
   void send_releases();
   void reassure_clients(Instant now);
   void end_wait(wire::Route route, const wire::Message& answer);
@@ -106,6 +107,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   Uplink uplink_;
   EscrowClient escrow_{transport_, uplink_.servers()};
   std::optional<Cache> cache_;
+  wire::Limited limited_;  // As the clients were told.
   std::map<wire::ConnectionId, Client> clients_;
   Instant distrust_until_;  // A lease that ends by then may have been asked for before a pause.
   Instant heard_at_;        // From the leader, or of it.

@@ -20,6 +20,7 @@ class Guesser {
   void on_applied(const Command& command);
   void on_recall(const cache::Range& range);
   void on_detached() { asked_.clear(); }
+  void forget_all() { sketch_ = cache::Sketch(kMostBytes); }
 
  private:
   static constexpr size_t kMostBytes = 16 << 20;

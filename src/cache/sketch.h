@@ -54,7 +54,7 @@ class Sketch {
   void unpack_recalled(const Span& span);
   void evict_to_fit();
 
-  const size_t max_bytes_;
+  size_t max_bytes_;
   Facts facts_;
   size_t bytes_ = 0;
   std::string hand_;

@@ -8,7 +8,7 @@ using larch::Status;
 
 static_assert(LARCH_INVALID == static_cast<int>(Status::invalid) &&
               LARCH_EXPIRED == static_cast<int>(Status::expired) &&
-              LARCH_CONFLICT == static_cast<int>(last_value(Status{})));
+              LARCH_DENIED == static_cast<int>(last_value(Status{})));
 
 const Result& result_of(larch_call* call) {
   larch_poll(call, LARCH_FOREVER);

@@ -38,7 +38,8 @@ typedef enum larch_status {
   LARCH_VIEW_LOST = 11,       /* The instant that a walk was reading is no longer kept. */
   LARCH_UNAVAILABLE = 12,     /* The time ran out, or the disks are full. It did not apply, so retry. */
   LARCH_OUTCOME_UNKNOWN = 13, /* The time ran out, and the request may have applied or may yet. */
-  LARCH_CONFLICT = 14         /* What a transaction read has changed. Run it again. */
+  LARCH_CONFLICT = 14,        /* What a transaction read has changed. Run it again. */
+  LARCH_DENIED = 15           /* The agent's rights don't permit it. */
 } larch_status;
 
 #define LARCH_FOREVER (-1) /* For any timeout. */

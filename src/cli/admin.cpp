@@ -208,7 +208,7 @@ void force_verified(Invocation& run) {
 
 void revoke(Invocation& run) {
   const std::string& name = run.arguments.certificate;
-  admin::check_revocable(run.config, name, run.arguments.yes);
+  admin::check_named(run.config, name, run.arguments.yes);
   const std::vector<ServerId> behind = admin::revoke(run.client, run.config, name);
   fmt::print("{} is revoked, and its connections are closed\n", name);
   if (const auto other = admin::name_filed_as(run.config, name)) {

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include "cli/rights_options.h"
 #include "cli/size_option.h"
 #include "cli/subcommand.h"
 #include "consensus/members/layout.h"
@@ -45,10 +46,13 @@ struct InitOptions {
   std::string file = config::kDefaultFile;
   std::vector<uint64_t> ids;
   launch::CertificateOrder order;
+  RightsOptions rights;
   int days = launch::kCertificateLife.count();
 };
 
 void init(const InitOptions& options) {
+  if (!options.ids.empty() && options.rights.text())
+    throw CLI::ValidationError("--id", "a server has no rights to limit");
   const config::Config config = config::load(options.file);
   for (const uint64_t id : options.ids) {
     launch::form_server(config, ServerId{id});
@@ -59,6 +63,7 @@ void init(const InitOptions& options) {
     return;
   }
   launch::CertificateOrder order = options.order;
+  order.rights = options.rights.text();
   order.life = std::chrono::days(options.days);
   const auto written = launch::make_certificates(config, order);
   for (const auto& file : written) fmt::print("wrote {}\n", file.string());
@@ -81,6 +86,7 @@ void add_init(CLI::App& larch) {
   command.add_option("--operator", options->order.operators, "Make admin-NAME.pem, for one operator")
       ->type_name("NAME")
       ->excludes(id);
+  options->rights.add_to(command);
   command.add_flag("--renew", options->order.renew, "Make every certificate again")->excludes(id);
   command.add_option("--days", options->days, "How long new certificates last")
       ->check(CLI::Range(1, 36500))

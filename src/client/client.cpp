@@ -68,6 +68,13 @@ void Session::hurry_counts() {
   link_->driver().core().hurry_counts();
 }
 
+bool Session::is_limited() const { return link_->driver().core().is_limited(); }
+
+bool Session::foresees_refusal(const Command& command) const {
+  const Driver::Guard guard = link_->driver().guard();
+  return link_->driver().core().foresees_refusal(command);
+}
+
 Result Session::execute(Command command) {
   Driver::Guard guard = link_->driver().guard();
   if (std::optional<Result> result = answer_at_once(command)) return std::move(*result);

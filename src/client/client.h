@@ -165,6 +165,10 @@ class Session {
   // with the next call.
   void count(wire::RunCount count);
   void hurry_counts();
+  // For a binding that runs ahead: whether the agent has limited rights, which is quick to ask, and whether
+  // they forbid this, as far as this process has heard.
+  bool is_limited() const;
+  bool foresees_refusal(const Command& command) const;
 
   // Waits for the earlier calls and frees every lock. Later calls fail as `expired`.
   // Throws as barrier() does if deferred writes were lost.

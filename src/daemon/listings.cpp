@@ -45,7 +45,11 @@ state::LockPage locks_asked_for(const state::Machine& machine, const json& argum
 
 // The next page's `after`, and then the rows. As JSON, a million took half a minute.
 std::function<std::string()> list_locks(const state::Machine& machine, const json& arguments) {
-  return [found = locks_asked_for(machine, arguments)] {
+  state::LockPage locks = locks_asked_for(machine, arguments);
+  if (arguments.value("bare", false)) {
+    for (state::LockInfo& lock : locks.locks) lock.name = Key::of(lock.name.name());
+  }
+  return [found = std::move(locks)] {
     std::string page = codec::encode(found.next);
     for (const state::LockInfo& lock : found.locks) codec::Encoder(page).put(lock);
     return page;

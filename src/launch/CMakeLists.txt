@@ -1,1 +1,1 @@
-larch_library(launch larch_admin larch_storage)
+larch_library(launch larch_admin larch_rights larch_storage)

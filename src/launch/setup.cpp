@@ -7,6 +7,7 @@
 #include "admin/certificates.h"
 #include "consensus/members/layout.h"
 #include "net/tls/authority.h"
+#include "rights/rights.h"
 #include "storage/data_folder.h"
 
 namespace larch::launch {
@@ -40,10 +41,31 @@ std::map<std::string, wire::Role> certificates_for(const config::Config& config,
   return wanted;
 }
 
+// Those that the order gives. A certificate that exists would go on working, so it can't be made narrower
+// here.
+std::map<std::string, std::string> rights_for(const config::Config& config, const CertificateOrder& order) {
+  std::map<std::string, std::string> given;
+  if (!order.rights) return given;
+  if (const RightsPtr rights = Rights::parse(*order.rights);
+      rights && !(rights->duty() == Duty::none ? order.operators : order.machines).empty())
+    throw std::runtime_error("reading and writing are for --agent, and watching and backups for --operator");
+  for (const std::string& name : order.machines) given["agent-" + name] = *order.rights;
+  for (const std::string& name : order.operators) given["admin-" + name] = *order.rights;
+  if (given.empty()) throw std::runtime_error("name whom the rights are for, with --agent or --operator");
+  for (const auto& [name, rights] : given) {
+    if (const fs::path file = admin::certificate_file(config, name);
+        exists(file) && net::rights_in(file) != rights)
+      throw std::runtime_error(
+          fmt::format("{0} exists, with other rights; change them with `larch rights {0}`", name));
+  }
+  return given;
+}
+
 }  // namespace
 
 std::vector<fs::path> make_certificates(const config::Config& config, const CertificateOrder& order) {
   const std::map<std::string, wire::Role> wanted = certificates_for(config, order);
+  std::map<std::string, std::string> rights = rights_for(config, order);
   const bool renew = order.renew;
   const net::AuthorityFiles authority{config.admin_tls().authority, admin::authority_key_file(config)};
   if (!exists(authority.key) && (renew || exists(authority.certificate))) {
@@ -60,7 +82,8 @@ std::vector<fs::path> make_certificates(const config::Config& config, const Cert
   for (const auto& [name, role] : wanted) {
     const fs::path file = admin::certificate_file(config, name);
     if (exists(admin::revocation_mark(config, name)) || (!renew && exists(file))) continue;
-    net::issue_certificate(authority, role, name, order.life, file);
+    if (role != wire::Role::server && exists(file)) rights[name] = net::rights_in(file);
+    net::issue_certificate(authority, role, name, order.life, file, rights[name]);
     written.push_back(file);
   }
   return written;

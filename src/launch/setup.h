@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 #include <vector>
 
 #include "config/config.h"
@@ -16,6 +17,8 @@ struct CertificateOrder {
   std::chrono::days life = kCertificateLife;
   std::vector<std::string> machines;   // Each gets agent-NAME.pem.
   std::vector<std::string> operators;  // Each gets admin-NAME.pem.
+  std::optional<std::string>
+      rights;  // Of those. Without it a new one has no limit, and a renewed one keeps its own.
 };
 
 // Makes the authority, if there is none, and each certificate that is missing and was not revoked. Returns

@@ -75,7 +75,9 @@ void Core::turn_away(Instant now, wire::ConnectionId connection, const std::stri
 }
 
 void Core::turn_away_revoked(Instant now, wire::ConnectionId connection) {
-  turn_away(now, connection, "the certificate " + gatekeeper_.certificate_of(connection) + " is revoked");
+  const std::string name = gatekeeper_.certificate_of(connection);
+  turn_away(now, connection,
+            "the certificate " + name + (gatekeeper_.is_revoked(name) ? " is revoked" : " has new rights"));
 }
 
 void Core::expel(Instant now, const std::vector<Path>& revoked_paths) {
@@ -105,6 +107,7 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
   if (peer == wire::Role::agent && !upgrades_.fit(format_, message)) return;
   auto* call = std::get_if<wire::AdminCall>(&message);
   if (peer == wire::Role::agent && agents_may_send(message)) {
+    warden_.screen(now, {connection}, message, leader_.get());
     if (leader_) {
       if (const auto* attach = std::get_if<wire::Attach>(&message))
         reach_watch_.on_reached(now, attach->epoch);
@@ -113,6 +116,7 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
       relay_.from_agent(now, connection, message);
     }
   } else if (peer == wire::Role::agent && is_one_of<wire::Deposit>(message)) {
+    if (!warden_.admits({connection}, std::get<wire::Deposit>(message))) return;
     keeper_.on_deposit(connection, std::get<wire::Deposit>(std::move(message)));
   } else if (peer == wire::Role::agent && is_one_of<wire::WantChanges>(message)) {
     serve_changes(connection, std::get<wire::WantChanges>(message));
@@ -189,7 +193,9 @@ void Core::on_relayed(Instant now, wire::ConnectionId connection, const wire::Re
   wire::Message message = wire::decode(relayed.message);
   if (!upgrades_.fit(format_, message)) return;
   const auto* attach = std::get_if<wire::Attach>(&message);
-  if (leader_ && (attach == nullptr || gatekeeper_.on_channel_opened(path, relayed.certificate))) {
+  if (leader_ &&
+      (attach == nullptr || gatekeeper_.on_channel_opened(path, relayed.certificate, relayed.rights))) {
+    warden_.screen(now, path, message, leader_.get());
     if (attach != nullptr) reach_watch_.on_reached(now, attach->epoch);
     leader_->on_message(now, path, std::move(message));
   } else if (attach != nullptr) {

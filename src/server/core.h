@@ -13,6 +13,7 @@
 #include "server/peers.h"
 #include "server/relay/reach_watch.h"
 #include "server/relay/relay.h"
+#include "server/rights/warden.h"
 
 namespace larch::server {
 
@@ -78,6 +79,7 @@ class Core final : public wire::Endpoint {
   Peers peers_;
   Gatekeeper gatekeeper_;
   Scribe scribe_{raft_, peers_, host_, gatekeeper_, options_};
+  Warden warden_{gatekeeper_, scribe_, counters_};
   Relay relay_;
   SiteWatch site_watch_;
   Upgrades upgrades_{raft_, options_.newest_format};

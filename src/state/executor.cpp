@@ -27,6 +27,12 @@ Result ended(const Session& session) {
 
 Result behind_merge() { return Result::failure(Status::retry, "a large merge is in the way"); }
 
+bool is_deferred(const Command& command) {
+  const auto* commit = std::get_if<Commit>(&command);
+  return commit != nullptr ? commit->refusal && commit->refusal->was_deferred
+                           : std::holds_alternative<Batch>(command);
+}
+
 bool is_too_long(const wire::Owner& owner) {
   return std::max({owner.machine.size(), owner.user.size(), owner.program.size(), owner.release.size()}) >
          wire::kMaxOwnerText;
@@ -82,7 +88,7 @@ void Executor::handle(AttachmentId attachment, wire::Request&& request, std::opt
     return tables_.sessions.set_waiting(*session, caller);
   }
 
-  const bool is_batch = std::holds_alternative<Batch>(request.command);
+  const bool is_batch = is_deferred(request.command);
   const bool is_part = std::holds_alternative<CommitPart>(request.command);
   // A full disk must not end a session, so deferred writes wait for room.
   if (is_batch && verdict) verdict->status = Status::retry;

@@ -35,6 +35,8 @@ enum class Table : char {
   origin = 'O',
   removed_servers = 'K',
   revoked = 'R',
+  rights = 'G',
+  last_backup = 'B',
 
   lock_counters = 'L',
   holds = 'H',

@@ -41,7 +41,16 @@ Notebook::Notebook(Ledger& ledger, const Rows& rows) : ledger_(ledger) {
       Table::archives, [&](uint64_t id, Archived archived) { standing.archives[id] = archived; });
   rows.for_each<uint64_t, Act>(Table::acts,
                                [&](uint64_t number, Act act) { acts_[number] = std::move(act); });
-  for (const auto& [number, act] : acts_) add_recent(act, standing.recent_acts);
+  for (const auto& [number, act] : acts_) {
+    add_recent(act, standing.recent_acts);
+    numbers_[act.kind].push_back(number);
+  }
+  const auto rights = std::make_shared<RightsByName>();
+  rows.for_each<std::string, std::string>(Table::rights, [&](std::string name, std::string text) {
+    rights->emplace(std::move(name), std::move(text));
+  });
+  standing.rights = rights;
+  standing.backed_up = rows.only<WallTime>(Table::last_backup);
   standing_ = std::make_shared<Standing>(std::move(standing));
 }
 
@@ -67,7 +76,21 @@ void Notebook::apply(const Act& act, Standing& standing) {
   add_recent(act, standing.recent_acts);
   const uint64_t number = acts_.empty() ? 1 : acts_.rbegin()->first + 1;
   ledger_.insert(Table::acts, number, acts_[number] = act);
-  if (acts_.size() > kKeptActs) ledger_.erase(Table::acts, acts_.extract(acts_.begin()).key());
+  std::deque<uint64_t>& of_kind = numbers_[act.kind];
+  of_kind.push_back(number);
+  if (of_kind.size() <= kKeptActs) return;
+  ledger_.erase(Table::acts, acts_.extract(of_kind.front()).key());
+  of_kind.pop_front();
+}
+
+void Notebook::apply(const SetRights& change, Standing& standing) {
+  const auto rights = std::make_shared<RightsByName>(*standing.rights);
+  ledger_.put(Table::rights, change.certificate, (*rights)[change.certificate] = change.rights);
+  standing.rights = rights;
+}
+
+void Notebook::apply(const BackedUp& backup, Standing& standing) {
+  ledger_.put(Table::last_backup, OnlyRow{}, standing.backed_up = backup.time);
 }
 
 void Notebook::apply(const Revoke& revoke, Standing& standing) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <memory>
 #include <vector>
@@ -17,7 +18,7 @@ class Notebook {
   void apply(const Note& note);
   // Any thread may keep it: a change makes a new one.
   std::shared_ptr<const Standing> standing() const { return standing_; }
-  std::vector<Act> acts() const;  // The newest 10,000, oldest first.
+  std::vector<Act> acts() const;  // The newest 10,000 of each kind, oldest first.
 
  private:
   void apply(const Act& act, Standing& standing);
@@ -26,10 +27,13 @@ class Notebook {
   void apply(const Archived& archived, Standing& standing);
   void apply(const ForgetArchives& forget, Standing& standing);
   void apply(const RetireArchives& retire, Standing& standing);
+  void apply(const SetRights& change, Standing& standing);
+  void apply(const BackedUp& backup, Standing& standing);
 
   Ledger& ledger_;
   std::shared_ptr<const Standing> standing_;
   std::map<uint64_t, Act> acts_;  // Numbered from 1.
+  std::map<Act::Kind, std::deque<uint64_t>> numbers_;
 };
 
 }  // namespace larch::state

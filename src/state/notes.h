@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <map>
+#include <memory>
 #include <set>
 #include <string>
 #include <variant>
@@ -26,11 +27,16 @@ struct Stamp {
 
 // Something that an operator asked for. It may be logged more than once.
 struct Act {
+  // Each has its own room in the record, so that no agent can crowd out what operators did.
+  enum class Kind : uint8_t { order, extract, refusal };
+  friend constexpr Kind last_value(Kind /*any*/) { return Kind::refusal; }
+
   WallTime time{};
   std::string certificate;
   std::string what;
+  Kind kind = Kind::order;
   LARCH_FIELDS(time, certificate, what)
-  LARCH_ADDED_FIELDS()
+  LARCH_ADDED_FIELDS(kind)
   auto operator<=>(const Act&) const = default;
 };
 
@@ -72,7 +78,24 @@ struct LongTerm {
   LARCH_FIELDS()
 };
 
-using Note = std::variant<Stamp, Act, Revoke, Members, Archived, ForgetArchives, RetireArchives, LongTerm>;
+// Every certificate with this name has these rights from now on, whatever it was made with.
+struct SetRights {
+  static constexpr size_t kMostCertificates = 4096;
+
+  std::string certificate;
+  std::string rights;
+  LARCH_OPEN_FIELDS(certificate, rights)
+};
+using RightsByName = std::map<std::string, std::string>;
+
+// A backup has been finished. It holds the database as it was at that time.
+struct BackedUp {
+  WallTime time{};
+  LARCH_OPEN_FIELDS(time)
+};
+
+using Note = std::variant<Stamp, Act, Revoke, Members, Archived, ForgetArchives, RetireArchives, LongTerm,
+                          SetRights, BackedUp>;
 
 // What the notes so far amount to, for a server's core.
 struct Standing {
@@ -81,6 +104,8 @@ struct Standing {
   std::set<ServerId> removed;  // And not added again.
   std::map<uint64_t, Archived> archives;
   std::vector<Act> recent_acts;
+  std::shared_ptr<const RightsByName> rights = std::make_shared<RightsByName>();
+  WallTime backed_up{};  // Zero if never.
 
   Archived laggard() const;  // The archive that has least, or all zero.
   bool has_room_for(uint64_t archive) const;

@@ -24,8 +24,9 @@ enum class Status : uint8_t {
   unavailable,      // The caller's time ran out, or the disks are full. It did not apply, so retry.
   outcome_unknown,  // The caller's time ran out, and the request may have applied or may yet.
   conflict,         // What a transaction read has changed, or a lock that it takes is not free. Run it again.
+  denied,           // The certificate's rights don't permit it.
 };
-constexpr Status last_value(Status /*any*/) { return Status::conflict; }
+constexpr Status last_value(Status /*any*/) { return Status::denied; }
 // So a later release may add only statuses that mean that nothing changed. Their messages still arrive.
 constexpr Status unknown_value(Status /*any*/) { return Status::invalid; }
 

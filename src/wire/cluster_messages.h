@@ -48,11 +48,14 @@ struct Attach {
   Epoch epoch;
   Epoch gives_up;  // An earlier epoch with this leader, whose Detached may have been lost.
   LARCH_OPEN_FIELDS(epoch, gives_up)
+
+  std::shared_ptr<const Rights> rights;  // As in Reads.
 };
 struct Attached {
   Epoch epoch;
   uint32_t packet_budget = 0;  // The leader's. With one, the agent too trades short waits for fewer packets.
-  LARCH_OPEN_FIELDS(epoch, packet_budget)
+  std::string rights;          // The agent's, for as long as the attachment lasts.
+  LARCH_OPEN_FIELDS(epoch, packet_budget, rights)
 };
 // From a server: it refuses or ends the attachment. From an agent: it has stopped using its ranges.
 struct Detached {
@@ -167,7 +170,8 @@ struct Relayed {
   ChannelId channel;
   std::string message;      // An encoded Message. Empty: the agent's connection has closed.
   std::string certificate;  // With an Attach: the name in the agent's.
-  LARCH_OPEN_FIELDS(channel, message, certificate)
+  std::string rights;       // And the rights that it was made with.
+  LARCH_OPEN_FIELDS(channel, message, certificate, rights)
 };
 
 // From a follower, on Raft's connection: it has failed to reach the leader of this term at its address.

@@ -9,6 +9,7 @@
 #include "base/parts.h"
 #include "tree/spans.h"
 #include "tree/transaction/guesses.h"
+#include "tree/zwr.h"
 
 namespace larch {
 namespace {
@@ -94,6 +95,21 @@ void check_part(const CommitPart& part) {
 }
 
 }  // namespace
+
+std::string attempt_of(const Refusal& refusal) {
+  const char* verb = refusal.cause == Refusal::Cause::may_not_write ? "write" : "read";
+  if (refusal.cause == Refusal::Cause::may_not_lock) verb = "lock";
+  Scanner key(refusal.key.bytes);
+  const bool is_local = key.skip(kLocalLockMark);
+  const std::string_view name = key.word().substr(0, kMaxNameLength);
+  return name.empty() ? fmt::format("{} the whole tree", verb)
+                      : fmt::format("{} {}{}", verb, is_local ? "" : "^", name);
+}
+
+Result denial(const Refusal& refusal) {
+  return Result::failure(Status::denied, fmt::format("this agent has no right to {}{}", attempt_of(refusal),
+                                                     refusal.key.empty() ? "" : " at that place"));
+}
 
 bool needs_parts(std::span<const Update> updates) {
   return updates.size() > kMaxAtomicSteps || bytes_in(updates) > kMaxAtomicBytes / 2;

@@ -98,13 +98,28 @@ inline constexpr size_t kMostFreedSpans = 16;
 
 // Why the leader has turned a request down. `too_slow` is for conditions, and is told as `limit`.
 struct Refusal {
-  enum class Cause : uint8_t { written, too_old, other_leader, too_slow, lock_freed };
-  friend constexpr Cause last_value(Cause /*any*/) { return Cause::lock_freed; }
+  enum class Cause : uint8_t {
+    written,
+    too_old,
+    other_leader,
+    too_slow,
+    lock_freed,
+    may_not_read,
+    may_not_write,
+    may_not_lock
+  };
+  friend constexpr Cause last_value(Cause /*any*/) { return Cause::may_not_lock; }
 
   Cause cause = Cause::written;
-  Key key;  // Where the write began. Not always a well-formed key.
-  LARCH_OPEN_FIELDS(cause, key)
+  Key key;                    // Where the write began. Not always a well-formed key.
+  bool was_deferred = false;  // It stands for a Batch, and so dooms the session.
+  LARCH_OPEN_FIELDS(cause, key, was_deferred)
+
+  bool is_for_rights() const { return cause >= Cause::may_not_read && cause <= Cause::may_not_lock; }
 };
+// For a refusal by the rights: what was tried, such as "write ^PAT", and the result. They name no subscript.
+std::string attempt_of(const Refusal& refusal);
+Result denial(const Refusal& refusal);
 
 // What a run had assumed when it read the clock, each dated by a point that came before that reading.
 struct ClockTest {

@@ -11,6 +11,7 @@
 #include "wire/run_counts.h"
 #include "wire/session_messages.h"
 #include "wire/turn_messages.h"
+#include "wire/usage.h"
 
 namespace larch::wire {
 
@@ -24,12 +25,13 @@ inline constexpr size_t kMaxFrameBytes = 16 << 20;
 inline constexpr size_t kMaxClientFrameBytes = 3 << 20;
 
 // A message's position here is its type on the wire, so new ones go last.
-using Message = std::variant<Goodbye, Open, Opened, Request, Reply, Cancel, Reads, Answers, Ping, Pong,
-                             Resend, Directory, Attach, Attached, Detached, Heartbeat, HeartbeatReply, Recall,
-                             Recalled, Release, PeerHello, RaftFrame, Relayed, AdminCall, AdminReply,
-                             WantCopies, Copy, CopyHits, Reroute, Draft, Verdict, Escrow, Escrowed, Deposit,
-                             Receipt, Bringing, Brought, TurnReport, Soon, Alive, RevokedServers, Unreachable,
-                             Greeting, RunCounts, WantChanges, ChangesPage, Introduction, Unknown>;
+using Message =
+    std::variant<Goodbye, Open, Opened, Request, Reply, Cancel, Reads, Answers, Ping, Pong, Resend, Directory,
+                 Attach, Attached, Detached, Heartbeat, HeartbeatReply, Recall, Recalled, Release, PeerHello,
+                 RaftFrame, Relayed, AdminCall, AdminReply, WantCopies, Copy, CopyHits, Reroute, Draft,
+                 Verdict, Escrow, Escrowed, Deposit, Receipt, Bringing, Brought, TurnReport, Soon, Alive,
+                 RevokedServers, Unreachable, Greeting, RunCounts, WantChanges, ChangesPage, Introduction,
+                 Limited, Usage, Unknown>;
 
 // The memory that it takes, roughly.
 size_t weight_of(const Reads& reads);

@@ -1,10 +1,15 @@
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "wire/commands.h"
+
+namespace larch {
+class Rights;
+}
 
 // Between a client and the leader, with the agent as relay. The agent writes its own name for the client's
 // connection into `route`, and the answer echoes it; clients leave it zero.
@@ -141,6 +146,8 @@ struct Reads {
   // until that lock is about to be granted.
   RequestNumber for_lock;
   LARCH_OPEN_FIELDS(route, session, tag, allow_cached, reads, fill, for_lock)
+
+  std::shared_ptr<const Rights> rights;  // Not encoded: each server's Warden sets it.
 };
 inline bool is_for_lock(const Reads& reads) { return reads.fill && reads.for_lock; }
 

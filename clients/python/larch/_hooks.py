@@ -22,6 +22,7 @@ _ERRORS = {
     12: errors.Unavailable,
     13: errors.OutcomeUnknown,
     14: errors.Conflict,
+    15: errors.Denied,
 }
 _MAX_EXPONENT = 1000  # Further from 1, a number written out in full would fit no key.
 

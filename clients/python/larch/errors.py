@@ -13,6 +13,10 @@ class LimitExceeded(Invalid):
     """Over a stated limit, or a sum that can't be stored exactly."""
 
 
+class Denied(Error):
+    """The rights of the agent's certificate don't permit the request."""
+
+
 class Retryable(Error):
     """The same work may succeed if it is tried again in this session."""
 

@@ -251,6 +251,11 @@ void Cache::on_detached() {
   guesser_.on_detached();
 }
 
+void Cache::forget_all() {
+  while (holdings_.ranges().size() > 0) holdings_.forget(holdings_.ranges().begin());
+  guesser_.forget_all();
+}
+
 void Cache::on_lease(Instant end) {
   if (planted(Bug::stale_cache_lease)) end += 5s;
   holdings_.set_lease_end(std::max(end, holdings_.lease_end()));

@@ -55,6 +55,7 @@ class Cache {
     return fetcher_.fill_holes(now, session);
   }
   void on_detached();
+  void forget_all();  // After that.
   bool wants_lease() { return holdings_.ranges().size() > 0 || fetcher_.busy() || needs_lease(); }
   // A session is queued for a lock whose value comes with it. A lapse would cost the whole queue round trips.
   bool needs_lease() const { return turns_.needs_lease(); }

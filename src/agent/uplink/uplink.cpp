@@ -65,6 +65,7 @@ void Uplink::on_message(Instant now, wire::ConnectionId connection, wire::Messag
   if (const auto* attached = std::get_if<wire::Attached>(&message)) {
     if (attached->epoch != epoch_ || pulse_) return;
     outbox_.set_budget(attached->packet_budget);
+    rights_ = attached->rights;
     on_attached(now);
   } else if (const auto* detached = std::get_if<wire::Detached>(&message)) {
     if (detached->epoch != epoch_) return;

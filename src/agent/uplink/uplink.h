@@ -39,6 +39,7 @@ class Uplink {
   void leave(Instant now);
 
   const Servers& servers() const { return servers_; }
+  const std::string& rights() const { return rights_; }  // Of the last attachment.
   bool attached() const { return pulse_.has_value(); }
   bool takes_pings() const { return way_.has_value(); }
   // These two only while it does.
@@ -82,6 +83,7 @@ class Uplink {
   Instant attach_sent_;
   Term attached_term_;  // These two of the last attachment.
   wire::Epoch attached_epoch_;
+  std::string rights_;
   Backoff attach_backoff_{4ms, 100ms};
   Instant lost_since_ = kNever;  // Since when no server has named a leader.
 

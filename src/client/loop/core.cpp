@@ -51,6 +51,7 @@ std::unique_ptr<SessionHandle> Core::open(SessionOptions options) {
 void Core::on_open(Instant now, wire::ConnectionId connection, wire::Role /*peer*/) {
   connected_ = true;
   close_reason_.clear();
+  set_rights("");
   copies_.reset(host_.lease_table(connection));
   if (copies_.largest_wanted() > 0)
     send(wire::WantCopies{copies_.largest_wanted(), cache::LeaseTable::kRangeLayout});
@@ -70,6 +71,7 @@ void Core::on_message(Instant /*earlier*/, wire::ConnectionId /*connection*/, wi
                         },
                         [&](const wire::Opened& opened) { on_opened(now, opened); },
                         [&](wire::Greeting& greeting) { cluster_ = std::move(greeting.cluster); },
+                        [&](const wire::Limited& limited) { set_rights(limited.rights); },
                         [&](wire::Copy& copy) { copies_.add(now, std::move(copy)); },
                         [&](const wire::Pong& pong) { on_pong(pong); },
                         [&](const wire::Alive& /*alive*/) {

@@ -12,6 +12,7 @@
 #include "client/async_client.h"
 #include "client/loop/shared_copies.h"
 #include "client/session_handle.h"
+#include "rights/rights.h"
 #include "wire/transport.h"
 
 namespace larch::client {
@@ -54,6 +55,9 @@ class Core final : public wire::Endpoint {
   void count(wire::RunCount count) { run_counts_.add(std::move(count)); }
   void hurry_counts() { counts_are_due_ = true; }
 
+  bool is_limited() const { return is_limited_.load(std::memory_order_relaxed); }  // Any thread may ask.
+  bool foresees_refusal(const Command& command) const { return rights_ && rights_->refusal_of(command); }
+
   // A turn moves few bytes, so slow turns would keep a ping or its answer behind large messages for a lease.
   // After one, the link has a turn if either is held up. Callbacks wait for its end, except for doubts.
   void note_callbacks(Instant began);
@@ -84,6 +88,7 @@ class Core final : public wire::Endpoint {
   std::string trouble() const;  // Why calls go unanswered.
   void expect_to_hear(Instant now) { unheard_since_ = std::min(unheard_since_, now); }
 
+  void set_rights(std::string_view text) { is_limited_ = (rights_ = Rights::of(text)) != nullptr; }
   void note_any_pause(Instant now);
   void on_opened(Instant now, const wire::Opened& opened);
   void on_pong(const wire::Pong& pong);
@@ -109,6 +114,8 @@ class Core final : public wire::Endpoint {
   bool connected_ = false;
   std::string close_reason_;
   std::string cluster_;  // From the last Greeting.
+  RightsPtr rights_;     // The agent's.
+  std::atomic<bool> is_limited_ = false;
   Instant dial_at_;
   Backoff dial_backoff_{4ms, 250ms};
   Instant unheard_since_ = kNever;  // The oldest Ping or Open since the cluster was last heard.

@@ -28,6 +28,8 @@ std::optional<Result> Session::try_execute(Command& command, Deferral deferral, 
   if (state_at(now) != SessionState::live || failed_locks_.remain()) return std::nullopt;
   // A lock has to fail in the queue, where it takes the calls behind it along.
   if (std::optional<Result> refusal = refusal_of(command)) return lock != nullptr ? std::nullopt : refusal;
+  // Nor does it run ahead of a refusal, which would then end the session.
+  if (core_.foresees_refusal(command)) return std::nullopt;
   just_warned_ = false;
 
   if (lock != nullptr) return locks_.take_covered(*lock);

@@ -11,6 +11,7 @@
 namespace larch::omi {
 
 enum class Failure : uint8_t {
+  not_authorized = 1,
   unknown_environment = 2,
   reference_content = 3,
   reference_too_long = 4,

@@ -71,7 +71,7 @@ class Server final : public Translator {
   // out.
   void succeed_if_live(std::string fields = {}) {
     read_soonest(Get{Key::of("%")}, [this, fields = std::move(fields)](const Result& result) {
-      result.ok() ? succeed(fields) : fail(result.status);
+      result.ok() || result.status == Status::denied ? succeed(fields) : fail(result.status);
     });
   }
 
@@ -82,7 +82,10 @@ class Server final : public Translator {
   }
 
   // OMI has no number for most causes, so the modifier says which.
-  void fail(Status status) { finish(failure(tag_, Failure::unrecoverable, static_cast<uint16_t>(status))); }
+  void fail(Status status) {
+    if (status == Status::denied) return finish(failure(tag_, Failure::not_authorized));
+    finish(failure(tag_, Failure::unrecoverable, static_cast<uint16_t>(status)));
+  }
 
   void dispatch(Request request) {
     if (session_ && session_->state() == SessionState::expired &&

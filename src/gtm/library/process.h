@@ -84,6 +84,10 @@ class Process {
   void count(wire::RunCount count) {
     if (session_ && !forked_) session_->count(std::move(count));
   }
+  // Whether the agent's rights will most likely refuse it.
+  bool foresees_refusal(const auto& command) const {
+    return session_ && session_->is_limited() && session_->foresees_refusal(command);
+  }
   void set_speculation(Speculation& speculation) { speculation_ = &speculation; }
   // Whether the session is live, and has no call unanswered after a short wait.
   bool is_ready();

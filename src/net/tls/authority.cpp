@@ -100,6 +100,10 @@ std::string name_in(const fs::path& certificate) {
   return openssl::subject_field(*openssl::read_certificate(certificate), NID_commonName);
 }
 
+std::string rights_in(const fs::path& certificate) {
+  return openssl::rights_of(*openssl::read_certificate(certificate));
+}
+
 std::chrono::system_clock::time_point issue_time_of(const fs::path& certificate) {
   std::tm start{};
   require(ASN1_TIME_to_tm(X509_get0_notBefore(openssl::read_certificate(certificate).get()), &start) == 1,
@@ -108,14 +112,16 @@ std::chrono::system_clock::time_point issue_time_of(const fs::path& certificate)
 }
 
 void issue_certificate(const AuthorityFiles& authority, wire::Role role, const std::string& name,
-                       std::chrono::days life, const fs::path& identity) {
+                       std::chrono::days life, const fs::path& identity, const std::string& rights) {
   const auto issuer = openssl::read_certificate(authority.certificate);
   const auto issuer_key = openssl::read_key(authority.key);
   require(X509_check_private_key(issuer.get(), issuer_key.get()) == 1,
           authority.key.string() + " is not the key of " + authority.certificate.string());
   const auto key = new_key();
   const auto certificate = new_certificate(*key, name, life);
-  add_to_subject(*certificate, NID_organizationalUnitName, openssl::name_of(role));
+  add_to_subject(*certificate, NID_organizationalUnitName,
+                 std::string(rights.empty() ? "" : openssl::kLimited) + openssl::name_of(role));
+  if (!rights.empty()) add_extension(*certificate, NID_netscape_comment, rights.c_str());
   add_extension(*certificate, NID_basic_constraints, "critical,CA:FALSE");
   add_extension(*certificate, NID_key_usage, "critical,digitalSignature");
   sign(*certificate, *issuer, *issuer_key);

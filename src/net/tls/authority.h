@@ -22,10 +22,12 @@ std::string cluster_id_of(const std::filesystem::path& authority_certificate);
 
 // The name in the certificate, whatever its file is called.
 std::string name_in(const std::filesystem::path& certificate);
+std::string rights_in(const std::filesystem::path& certificate);
 
 std::chrono::system_clock::time_point issue_time_of(const std::filesystem::path& certificate);
 
 void issue_certificate(const AuthorityFiles& authority, wire::Role role, const std::string& name,
-                       std::chrono::days life, const std::filesystem::path& identity);
+                       std::chrono::days life, const std::filesystem::path& identity,
+                       const std::string& rights = {});
 
 }  // namespace larch::net

@@ -58,9 +58,19 @@ const char* name_of(wire::Role role) {
 wire::Role role_of(const X509& certificate) {
   const std::string unit = subject_field(certificate, NID_organizationalUnitName);
   for (const auto role : {wire::Role::server, wire::Role::agent, wire::Role::admin}) {
-    if (unit == name_of(role)) return role;
+    if (unit == name_of(role) || unit == std::string(kLimited) + name_of(role)) return role;
   }
   throw std::runtime_error("the certificate names no role");
+}
+
+std::string rights_of(const X509& certificate) {
+  if (!subject_field(certificate, NID_organizationalUnitName).starts_with(kLimited)) return "";
+  const Owned<ASN1_STRING> text(
+      static_cast<ASN1_STRING*>(X509_get_ext_d2i(&certificate, NID_netscape_comment, nullptr, nullptr)));
+  if (!text || ASN1_STRING_length(text.get()) == 0)
+    throw std::runtime_error("the certificate is limited, but names no rights");
+  const unsigned char* bytes = ASN1_STRING_get0_data(text.get());
+  return {bytes, bytes + ASN1_STRING_length(text.get())};
 }
 
 }  // namespace larch::net::openssl

@@ -16,6 +16,7 @@
 namespace larch::net::openssl {
 
 struct Free {
+  void operator()(ASN1_STRING* text) const { ASN1_STRING_free(text); }
   void operator()(BIO* bio) const { BIO_free(bio); }
   void operator()(EVP_PKEY* key) const { EVP_PKEY_free(key); }
   void operator()(SSL* ssl) const { SSL_free(ssl); }
@@ -37,8 +38,11 @@ Owned<EVP_PKEY> read_key(const std::string& file);
 std::chrono::system_clock::time_point expiry_of(const X509& certificate);
 std::string subject_field(const X509& certificate, int field);
 
-// A certificate's role is its subject's organizational unit.
+// A certificate's role is its subject's organizational unit. If it has rights, that starts with kLimited, so
+// that a release which would not enforce them refuses it.
+inline constexpr std::string_view kLimited = "limited ";
 const char* name_of(wire::Role role);
 wire::Role role_of(const X509& certificate);
+std::string rights_of(const X509& certificate);  // From its comment. Empty if it has no limit.
 
 }  // namespace larch::net::openssl

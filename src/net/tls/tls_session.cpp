@@ -78,6 +78,7 @@ void TlsSession::identify(Peer& peer) const {
   if (certificate == nullptr) throw std::runtime_error("the peer has no certificate");
   peer.role = openssl::role_of(*certificate);
   peer.name = openssl::subject_field(*certificate, NID_commonName);
+  peer.rights = openssl::rights_of(*certificate);
 }
 
 size_t TlsSession::decrypt(std::span<char> space) {

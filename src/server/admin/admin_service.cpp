@@ -6,6 +6,7 @@
 
 #include "server/admin/member_orders.h"
 #include "server/catch_up.h"
+#include "server/rights/duties.h"
 
 namespace larch::server {
 namespace {
@@ -16,10 +17,33 @@ constexpr size_t kMaxCertificateName = 64;
 constexpr Term kHighestForcedTerm{uint64_t{1} << 53};  // Readers of JSON may take it as a double.
 const char* const kDone = "{}";
 
+bool is_verb(const std::string& text) {
+  return text.size() <= kMaxCertificateName &&
+         text.find_first_not_of("abcdefghijklmnopqrstuvwxyz_") == std::string::npos;
+}
+
+state::SetRights checked_change(state::SetRights change, const std::string& caller,
+                                const state::RightsByName& given) {
+  const std::string& name = change.certificate;
+  const bool is_operator = name.starts_with("admin");
+  if (name.size() > kMaxCertificateName || (!is_operator && !name.starts_with("agent")))
+    throw Error(Status::invalid, "only an agent's or an operator's certificate has rights");
+  if (name == caller)
+    throw Error(Status::invalid, "that is your own certificate; use another to change its rights");
+  if (const RightsPtr rights = Rights::parse(change.rights);
+      rights && (rights->duty() != Duty::none) != is_operator)
+    throw Error(Status::invalid,
+                "reading and writing are for agents, and watching and backups for operators");
+  if (given.size() >= state::SetRights::kMostCertificates && !given.contains(name))
+    throw Error(Status::limit, fmt::format("at most {} certificates can be given new rights", given.size()));
+  return change;
+}
+
 bool needs_leader(const std::string& verb) {
   return verb == "member_add" || verb == "member_remove" || verb == "transfer" || verb == "session_end" ||
          verb == "verify_mark" || verb == "revoke" || verb == "record" || verb == "log_archived" ||
-         verb == "log_forget" || verb == "member_set" || verb == "site_prefer" || verb == "format_raise";
+         verb == "rights_set" || verb == "backed_up" || verb == "log_forget" || verb == "member_set" ||
+         verb == "site_prefer" || verb == "format_raise";
 }
 
 // `--allow-stale` takes what a server has, though that may be old, or of a history that the cluster has left.
@@ -52,6 +76,11 @@ std::string words_for(const std::string& verb, const nlohmann::json& arguments) 
   if (verb == "transfer")
     return fmt::format("pass the lead to server {}", arguments.value<uint64_t>("id", 0));
   if (verb == "format_raise") return "raise the format to " + arguments.at("to").dump();
+  if (verb == "rights_set") {
+    const std::string rights = arguments.at("rights");
+    return fmt::format("give {} the rights: {}", arguments.at("name").get<std::string>(),
+                       rights.empty() ? "everything" : rights);
+  }
   if (verb == "verify_mark") return "verify the replicas";
   if (verb == "log_forget") return "forget the log's archives";
   return "";
@@ -89,6 +118,15 @@ void AdminService::on_call(Instant now, wire::ConnectionId connection, wire::Adm
 std::optional<std::string> AdminService::serve(Instant now, wire::ConnectionId connection,
                                                wire::AdminCall& call, LeaderTerm* leader) {
   const std::string& verb = call.verb;
+  if (const RightsPtr& rights = gatekeeper_.rights_of({connection}); !fit_to_duty(rights, call)) {
+    const std::string word = is_verb(verb) ? verb : "that";
+    scribe_.record(now, {connection}, state::Act::Kind::refusal, "refused: " + word, leader);
+    throw Error(Status::denied,
+                fmt::format("the certificate {} is only for {}, and has no right to ask for {}",
+                            gatekeeper_.certificate_of(connection),
+                            rights->duty() == Duty::watch ? "watching" : "backups", word));
+  }
+  if (verb == "rights") return nlohmann::json(gatekeeper_.list_rights()).dump();
   if (verb == "status") return health_(now).to_json();
   if (verb == "release") return upgrades_.describe(now);
   upgrades_.check_call(connection, verb);
@@ -191,6 +229,14 @@ state::Input AdminService::input_for(Instant now, wire::ConnectionId connection,
     const state::WallTime time(arguments.at("time").get<int64_t>());
     return {{}, state::Note{state::Archived{arguments.at("archive"), {arguments.at("through")}, time}}};
   }
+  if (call.verb == "rights_set") {
+    return {
+        {},
+        state::Note{checked_change({arguments.at("name"), arguments.at("rights")},
+                                   gatekeeper_.certificate_of(connection), *gatekeeper_.standing().rights)}};
+  }
+  if (call.verb == "backed_up")
+    return {{}, state::Note{state::BackedUp{state::WallTime(arguments.at("time").get<int64_t>())}}};
   if (call.verb == "revoke") {
     const std::string name = arguments.at("name");
     if (name.empty() || name.size() > kMaxCertificateName)

@@ -9,6 +9,7 @@ struct Counters {
   uint64_t reads = 0;
   uint64_t requests = 0;
   uint64_t refusals = 0;
+  uint64_t denials = 0;
   uint64_t entries = 0;
   uint64_t entries_applied = 0;
   uint64_t entry_wait_us = 0;

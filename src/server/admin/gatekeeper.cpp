@@ -46,8 +46,41 @@ void Gatekeeper::on_hello(const wire::PeerHello& hello) {
 
 std::vector<Path> Gatekeeper::update(std::shared_ptr<const state::Standing> standing) {
   if (standing == standing_) return {};
+  const bool has_new_rights = !standing_ || standing->rights != standing_->rights;
   standing_ = std::move(standing);
-  return revoke(standing_->revoked);
+  std::vector<Path> ended = revoke(standing_->revoked);
+  if (!has_new_rights) return ended;
+  for (const auto& [path, holder] : holders_) {
+    const auto given = standing_->rights->find(holder.certificate);
+    if (given != standing_->rights->end() && given->second != text_of(holder.rights) &&
+        !is_revoked(holder.certificate))
+      ended.push_back(path);
+  }
+  return ended;
+}
+
+void Gatekeeper::admit(Path path, Holder holder, const std::string& issued_rights) {
+  const auto given = standing_->rights->find(holder.certificate);
+  holder.rights = Rights::of(given != standing_->rights->end() ? given->second : issued_rights);
+  has_met_limits_ |= holder.rights != nullptr;
+  holders_[path] = std::move(holder);
+}
+
+const RightsPtr& Gatekeeper::rights_of(Path path) const {
+  static const RightsPtr kEverything;
+  if (!has_met_limits_) return kEverything;
+  static const RightsPtr kNothing = Rights::of("nothing");
+  const auto holder = holders_.find(path);
+  return holder == holders_.end() ? kNothing : holder->second.rights;
+}
+
+state::RightsByName Gatekeeper::list_rights() const {
+  state::RightsByName all = *standing_->rights;
+  for (const auto& [path, holder] : holders_) {
+    if (!holder.server) all.emplace(holder.certificate, text_of(holder.rights));
+  }
+  std::erase_if(all, [this](const auto& each) { return is_revoked(each.first); });
+  return all;
 }
 
 std::vector<Path> Gatekeeper::heed(ServerId id) {
@@ -58,8 +91,8 @@ std::vector<Path> Gatekeeper::heed(ServerId id) {
 
 bool Gatekeeper::on_open(wire::ConnectionId connection) {
   const wire::Peer& peer = *transport_.peer(connection);
-  holders_[{connection}] = {peer.name,
-                            peer.role == wire::Role::server ? server_named(peer.name) : ServerId{}};
+  admit({connection}, {peer.name, peer.role == wire::Role::server ? server_named(peer.name) : ServerId{}},
+        peer.rights);
   if (is_revoked(peer.name)) return false;
   if (peer.role != wire::Role::server && !revoked_servers_.servers.empty())
     transport_.send(connection, revoked_servers_);
@@ -70,13 +103,13 @@ void Gatekeeper::on_close(wire::ConnectionId connection) {
   holders_.erase(holders_.lower_bound({connection}), holders_.lower_bound({connection + 1}));
 }
 
-bool Gatekeeper::on_channel_opened(Path path, const std::string& certificate) {
-  holders_[path] = {certificate};
+bool Gatekeeper::on_channel_opened(Path path, const std::string& certificate, const std::string& rights) {
+  admit(path, {certificate}, rights);
   return !is_revoked(certificate);
 }
 
-std::string Gatekeeper::certificate_of(wire::ConnectionId connection) const {
-  const auto holder = holders_.find({connection});
+std::string Gatekeeper::certificate_of(Path path) const {
+  const auto holder = holders_.find(path);
   return holder == holders_.end() ? "" : holder->second.certificate;
 }
 

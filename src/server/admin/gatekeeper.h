@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "consensus/raft.h"
+#include "rights/rights.h"
 #include "server/host.h"
 #include "server/leader/path.h"
 #include "server/peers.h"
@@ -25,7 +26,7 @@ class Gatekeeper {
   }
 
   const state::Standing& standing() const { return *standing_; }
-  // Returns the open connections and relayed channels whose certificates this revokes.
+  // Returns the open connections and relayed channels whose certificates this revokes, or gives other rights.
   std::vector<Path> update(std::shared_ptr<const state::Standing> standing);
   // This server's store may be hours behind, and it may even lead meanwhile. So servers tell each other.
   void on_hello(const wire::PeerHello& hello);
@@ -37,9 +38,13 @@ class Gatekeeper {
   bool on_open(wire::ConnectionId connection);
   void on_close(wire::ConnectionId connection);
   // The same for an agent behind a follower, which may not have heard of a revocation yet.
-  bool on_channel_opened(Path path, const std::string& certificate);
+  bool on_channel_opened(Path path, const std::string& certificate, const std::string& rights);
   void on_channel_closed(Path path) { holders_.erase(path); }
-  std::string certificate_of(wire::ConnectionId connection) const;
+  std::string certificate_of(wire::ConnectionId connection) const { return certificate_of(Path{connection}); }
+  std::string certificate_of(Path path) const;
+  const RightsPtr& rights_of(Path path) const;
+  // Of each certificate that is in use here, or that has been given rights.
+  state::RightsByName list_rights() const;
   ServerId server_of(wire::ConnectionId connection) const;  // None, unless the certificate is a server's.
 
   // Only a member may relay, copy files or ask anything.
@@ -59,8 +64,10 @@ class Gatekeeper {
   struct Holder {
     std::string certificate;
     ServerId server;
+    RightsPtr rights;
   };
 
+  void admit(Path path, Holder holder, const std::string& issued_rights);
   std::vector<Path> revoke(const std::set<std::string>& certificates);
 
   const consensus::Raft& raft_;
@@ -73,6 +80,7 @@ class Gatekeeper {
   std::map<ServerId, std::set<std::string>> unheeded_;
   std::map<ServerId, std::set<uint64_t>> passwords_shown_;
   std::map<Path, Holder> holders_;
+  bool has_met_limits_ = false;
   uint64_t log_origin_ = 0;
   Instant next_complaint_;
   std::map<ServerId, Instant> foreign_until_;

@@ -28,10 +28,19 @@ class Scribe {
 
   // A tool repeats its call until it is done, so a repeat on the same connection is not another action.
   void record(Instant now, wire::ConnectionId connection, const std::string& what, LeaderTerm* leader);
+  // For what may come at any rate. Within a minute, repeats and all beyond a limit are only counted.
+  void record(Instant now, Path path, state::Act::Kind kind, const std::string& what, LeaderTerm* leader);
   void on_close(wire::ConnectionId connection) { last_asked_.erase(connection); }
   Instant poll(Instant now, LeaderTerm* leader);
 
  private:
+  struct Minute {
+    std::set<std::string> recorded;
+    uint64_t more = 0;
+  };
+
+  void add(Instant now, state::Act act, LeaderTerm* leader);
+  void end_minute(Instant now, LeaderTerm* leader);
   void send(Instant now, const state::Act& act, LeaderTerm* leader);
 
   const consensus::Raft& raft_;
@@ -42,6 +51,9 @@ class Scribe {
   std::map<wire::ConnectionId, std::string> last_asked_;
   std::vector<state::Act> unlogged_;
   Instant next_try_;
+  std::map<std::pair<std::string, state::Act::Kind>, Minute> minutes_;  // By certificate.
+  std::map<state::Act::Kind, size_t> lines_in_minute_;
+  Instant minute_ends_ = kNever;
 };
 
 }  // namespace larch::server

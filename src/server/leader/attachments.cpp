@@ -3,14 +3,15 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "server/rights/reading.h"
 
 namespace larch::server {
 
-AttachmentId Attachments::attach(Path path, wire::Epoch epoch) {
+AttachmentId Attachments::attach(Path path, wire::Epoch epoch, const RightsPtr& rights) {
   LARCH_CHECK(!find(path));
   (path.channel ? relayed_[path] : direct_[path.connection]) = ++last_;
-  attachments_.emplace(last_, Attachment{path, epoch});
-  send(last_, wire::Attached{epoch, outbox_.budget()});
+  attachments_.emplace(last_, Attachment{path, epoch, rights});
+  send(last_, wire::Attached{epoch, outbox_.budget(), text_of(rights)});
   return last_;
 }
 
@@ -50,8 +51,9 @@ std::vector<AttachmentId> Attachments::all() const {
 void Attachments::send(Instant now, AttachmentId attachment, wire::Message&& message,
                        wire::Patience patience) {
   const auto found = attachments_.find(attachment);
-  if (found != attachments_.end())
-    server::send(outbox_, now, found->second.path, std::move(message), patience);
+  if (found == attachments_.end()) return;
+  if (auto* reply = std::get_if<wire::Reply>(&message)) hide_unreadable(found->second.rights, *reply);
+  server::send(outbox_, now, found->second.path, std::move(message), patience);
 }
 
 }  // namespace larch::server

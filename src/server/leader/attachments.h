@@ -5,6 +5,7 @@
 #include <map>
 #include <vector>
 
+#include "rights/rights.h"
 #include "server/leader/path.h"
 #include "state/entry.h"
 #include "wire/outbox.h"
@@ -19,7 +20,7 @@ class Attachments {
   Attachments(wire::Outbox& outbox, Term term) : outbox_(outbox), last_{term.value << kCounterBits} {}
 
   // The path must not be attached already.
-  AttachmentId attach(Path path, wire::Epoch epoch);
+  AttachmentId attach(Path path, wire::Epoch epoch, const RightsPtr& rights = {});
   // Tells the agent, if it can still be reached.
   void detach(AttachmentId attachment);
 
@@ -31,6 +32,7 @@ class Attachments {
     return static_cast<bool>(attachments_.at(attachment).path.channel);
   }
   Path path(AttachmentId attachment) const { return attachments_.at(attachment).path; }
+  const RightsPtr& rights(AttachmentId attachment) const { return attachments_.at(attachment).rights; }
   bool attached(AttachmentId attachment) const { return attachments_.contains(attachment); }
   // By this leader, whether or not it is still attached.
   bool issued(AttachmentId attachment) const {
@@ -59,6 +61,7 @@ class Attachments {
   struct Attachment {
     Path path;
     wire::Epoch epoch;
+    RightsPtr rights;
   };
 
   wire::Outbox& outbox_;

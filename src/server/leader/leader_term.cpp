@@ -63,7 +63,7 @@ void LeaderTerm::dispatch(Instant now, AttachmentId attachment, wire::Message&& 
 
 void LeaderTerm::on_attach(Instant now, Path path, const wire::Attach& attach) {
   on_path_closed(now, path);
-  const AttachmentId fresh = attachments_.attach(path, attach.epoch);
+  const AttachmentId fresh = attachments_.attach(path, attach.epoch, attach.rights);
   leases_.on_attached(fresh);
   escrow_.on_attached(now, fresh);
   if (const AttachmentId old = leases_.attachment_of(attach.gives_up); old && old != fresh)

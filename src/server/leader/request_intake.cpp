@@ -23,7 +23,8 @@ void RequestIntake::on_request(Instant now, AttachmentId attachment, wire::Reque
   const bool is_open = parts_.sessions.admits(request.session);
   if (!parts_.escrow.on_request(request) || !is_open) wish.reset();
   const wire::Reply refusal{request.route, request.session.id, request.number, false, {Status::retry}};
-  if (has_room_for(now, request)) {
+  // Until then, an earlier leader's change of rights may be unknown here.
+  if (parts_.proposer.first_entry_applied() && has_room_for(now, request)) {
     const Haste haste = parts_.lock_prefetch.would_wait(request) ? Haste::with_next : Haste::at_once;
     // Nothing would take an ended session out of its line.
     if (is_open) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/planted.h"
+#include "server/rights/reading.h"
 
 namespace larch::server {
 namespace {
@@ -52,7 +53,8 @@ void GrantFills::answer(Instant now, ReadJob& job) {
   for (wire::Fill& fill : brought.fills) {
     const bool is_current =
         planted(Bug::bring_past_writes) || parts_.history.writes_over(fill.span, job.last_applied).empty();
-    if (!may_lease || !is_current || !parts_.leases.has_room(job.attachment)) {
+    if (!may_lease || !is_current || !parts_.leases.has_room(job.attachment) ||
+        !is_readable(parts_.attachments.rights(job.attachment), fill.span)) {
       ++parts_.counters.fills_declined;
       continue;
     }

@@ -5,6 +5,7 @@
 #include "fill/packing.h"
 #include "fill/pieces.h"
 #include "server/reads/read_set.h"
+#include "server/rights/reading.h"
 #include "state/data/overlay.h"
 
 namespace larch::server {
@@ -115,7 +116,8 @@ Result answer_claim(const state::Machine& machine, ReadJob& job, const Claim& cl
     size_t bytes = 0;
     for (const Read& question : ReadList::unpack(claim.questions, kMaxClaimedReads)) {
       const bool is_guess = std::ranges::binary_search(claimed.uncommitted, claimed.answers.size());
-      Result answer = evaluate(is_guess ? tree : stored, question);
+      Result answer = answer_within(job.reads.rights, question,
+                                    [&] { return evaluate(is_guess ? tree : stored, question); });
       bytes += Proof::bytes_of(answer);
       if (bytes > kMostClaimedBytes) break;
       claimed.answers.push_back(std::move(answer));
@@ -171,7 +173,8 @@ void run(const state::Machine& machine, ReadJob& job) {
     const auto* claim = std::get_if<Claim>(&read);
     if (claim != nullptr && !job.answers.results.empty()) break;  // It has yet to wait for its turn.
     const Result& result = job.answers.results.emplace_back(
-        claim != nullptr ? answer_claim(machine, job, *claim) : answer(machine, reads, read));
+        claim != nullptr ? answer_claim(machine, job, *claim)
+                         : answer_within(reads.rights, read, [&] { return answer(machine, reads, read); }));
     bytes += result.nodes.packed.size() + (result.value ? result.value->size() : 0);
   }
   job.answer_bytes = bytes;
@@ -180,11 +183,12 @@ void run(const state::Machine& machine, ReadJob& job) {
     return result.value && result.value->size() > reads.fill->budget;
   };
   if (reads.fill && std::ranges::none_of(job.answers.results, outgrows_fill))
-    machine.read_tree([&](Reader& tree) { job.answers.fill = read_fill(tree, *reads.fill); });
+    machine.read_tree(
+        [&](Reader& tree) { job.answers.fill = read_fill(tree, narrowed(reads.rights, *reads.fill)); });
   for (const Span& hole : job.holes) {
     machine.read_tree([&](Reader& tree) {
       wire::Fill refill = read_fill(tree, {.bounds = hole, .position = hole.begin, .budget = kRefillBudget});
-      if (refill.span == hole) job.refills.push_back(std::move(refill));
+      if (refill.span == hole && is_readable(reads.rights, hole)) job.refills.push_back(std::move(refill));
     });
   }
   if (job.draft) job.seen = read_set(reads, job.answers);

@@ -124,12 +124,12 @@ void Relay::on_open(wire::ConnectionId connection) {
 // The certificate goes with an Attach, since this server may not know yet that it is revoked.
 void Relay::pass_on_attach(wire::ChannelId channel, const wire::Attach& request) {
   if (const wire::Peer* agent = outbox_.peer(channels_.at(channel).agent))
-    pass_on(channel, wire::encode(request), agent->name);
+    pass_on(channel, wire::encode(request), *agent);
 }
 
-void Relay::pass_on(wire::ChannelId channel, std::string message, std::string certificate) {
+void Relay::pass_on(wire::ChannelId channel, std::string message, const wire::Peer& agent) {
   if (upstream_open_)
-    outbox_.send_in_batch(upstream_, wire::Relayed{channel, std::move(message), std::move(certificate)});
+    outbox_.send_in_batch(upstream_, wire::Relayed{channel, std::move(message), agent.name, agent.rights});
 }
 
 // An agent sees only its own link, and would take a wait on this one for the leader's silence.

@@ -46,7 +46,7 @@ class Relay {
   void reassure_agents();
   Instant close_if_silent(Instant now);
   void pass_on_attach(wire::ChannelId channel, const wire::Attach& request);
-  void pass_on(wire::ChannelId channel, std::string message, std::string certificate = "");
+  void pass_on(wire::ChannelId channel, std::string message, const wire::Peer& agent = {});
 
   wire::Outbox& outbox_;
   const Options& options_;

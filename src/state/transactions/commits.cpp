@@ -24,6 +24,7 @@ constexpr const char* kChanged = "what the transaction read has changed";
 constexpr const char* kFreed = "another session has held a lock since the run read the clock";
 
 Result result_of(const Refusal& found) {
+  if (found.is_for_rights()) return denial(found);
   if (found.cause == Refusal::Cause::too_slow)
     return Result::failure(Status::limit,
                            "the conditions take too long to test; make them reads of a transaction");

@@ -26,6 +26,13 @@ int get_needed_value(Value* value) {
   return found;
 }
 
+// A run or a transaction would hear of a refusal only at its commit. So the servers are asked at once, with a
+// write that can never apply.
+Result try_right_to_write(Process& process, const Key& key) {
+  Result result = process.execute(Atomic{{{key, Test::has_value}, {key, Test::no_value}}, {Zkill{key}}});
+  return result.status == Status::condition_failed ? Result{} : result;
+}
+
 }  // namespace
 
 void Transactions::save() {
@@ -251,6 +258,7 @@ Result Transactions::read(const Read& read, bool may_begin_run) {
 }
 
 Result Transactions::update(Update update) {
+  if (process_.foresees_refusal(update)) or_throw(try_right_to_write(process_, key_of(update)));
   if (!is_awaited()) return or_throw(runs_.update(std::move(update)));
   take_turn();
   return checked(shared_.write(std::move(update), std::bind_front(&Transactions::ask, this)));
@@ -281,7 +289,7 @@ void Transactions::write_signposts(std::optional<std::string_view> emptied_under
 
 Result Transactions::lock(const std::vector<Key>& names, const LockWait& wait) {
   const Duration timeout = lock_time_left();
-  if (runs_.lock(names, timeout)) return {};
+  if (!process_.foresees_refusal(Lock{names}) && runs_.lock(names, timeout)) return {};
   if (!is_open()) return process_.lock(names, LockMode::exclusive, wait);
   Result result = unseen_locks_.lock(names, wait);
   if (result.ok()) shared_.on_lock({.names = names, .timeout = timeout > 0s ? Timeout() : Timeout(0ms)});

@@ -1,0 +1,1 @@
+larch_library(rights larch_wire)

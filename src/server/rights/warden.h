@@ -1,0 +1,32 @@
+#pragma once
+
+#include "server/admin/counters.h"
+#include "server/admin/scribe.h"
+
+namespace larch::server {
+
+// Holds each message from an agent to the rights of that agent's certificate. An attachment ends when those
+// change, so all its messages are judged alike.
+class Warden {
+ public:
+  Warden(const Gatekeeper& gatekeeper, Scribe& scribe, Counters& counters)
+      : gatekeeper_(gatekeeper), scribe_(scribe), counters_(counters) {}
+
+  // Every server calls this before it does anything else with the message. Reads and an Attach get their
+  // `rights`. On the leader a forbidden request becomes a refusal, which is logged and so uses up its number.
+  void screen(Instant now, Path path, wire::Message& message, LeaderTerm* leader);
+  // A keeper's deposits are logged unscreened if the leader is lost.
+  bool admits(Path path, const wire::Deposit& deposit) const;
+
+ private:
+  void screen(Instant now, Path path, const RightsPtr& rights, wire::Reads& reads, LeaderTerm* leader);
+  void screen(Instant now, Path path, const Rights& rights, Command& command, LeaderTerm& leader);
+  void record_extracts(Instant now, Path path, const wire::Reads& reads, LeaderTerm* leader);
+  void record(Instant now, Path path, const Refusal& refusal, LeaderTerm* leader);
+
+  const Gatekeeper& gatekeeper_;
+  Scribe& scribe_;
+  Counters& counters_;
+};
+
+}  // namespace larch::server
