@@ -23,7 +23,7 @@ include(cmake/modules.cmake)
 
 add_subdirectory(clients/python)
 if(LARCH_CLIENT_ONLY)
-  foreach(folder base tree wire rights net cache feed client capi)
+  foreach(folder base tree wire rights usage net cache feed client capi)
     add_subdirectory(src/${folder})
   endforeach()
   return()

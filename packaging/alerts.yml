@@ -113,6 +113,22 @@ groups:
         annotations:
           summary: Nothing archives the log, so a mistake can be undone only as of a backup. Run `larch backup --follow`.
 
+      - alert: LarchBackupOld
+        expr: time() - max(larch_backup_timestamp_seconds) > 36 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: No backup that began in the last 36 hours has finished. Run `larch backup`.
+
+      - alert: LarchTableFilling
+        expr: >
+          max by (table) (label_replace({__name__=~"larch_.+_table_percent"},
+          "table", "$1", "__name__", "larch_(.+)_table_percent")) >= 80
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The {{ $labels.table }} table is {{ $value }}% full. When it is full, requests that need it fail or wait."
+
       - alert: LarchCertificateEnding
         expr: larch_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
         labels: {severity: warning}

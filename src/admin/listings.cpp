@@ -91,14 +91,29 @@ std::string locks_as_json(const Locks& locks) {
   return std::move(text) + "]\n";
 }
 
-std::string format_sessions(const std::string& sessions) {
-  std::vector<Row> rows = {
-      {"SESSION", "STATE", "AGE", "LEASE", "LOCKS", "MACHINE", "PROCESS", "USER", "PROGRAM"}};
+Row with_headings_of_rates(Row row) {
+  row.insert(row.end(), {"READS/S", "WRITES/S", "WAITING", "REWINDS/S"});
+  return row;
+}
+
+void add_rates(const json& rates, Row& row) {
+  for (const char* name : {"reads_per_s", "writes_per_s", "waiting", "rewinds_per_s"}) {
+    const double rate = rates.value(name, 0.0);
+    row.push_back(rate == 0 ? "-" : fmt::format("{:.{}f}", rate, rate < 10 ? 2 : 0));
+  }
+}
+
+std::string format_sessions(const std::string& sessions, size_t most) {
+  std::vector<Row> rows = {with_headings_of_rates(
+      {"SESSION", "STATE", "AGE", "LEASE", "LOCKS", "MACHINE", "PROCESS", "USER", "PROGRAM", "ROUTINE"})};
   for (const json& session : json::parse(sessions)) {
+    if (rows.size() > most) break;
+    const std::string routine = session.value("routine", "");
     rows.push_back({session.at("id").dump(), session.at("ending").get<bool>() ? "ending" : "open",
                     format_age(session.at("age_ms")), format_age(session.at("lease_left_ms")),
                     session.at("locks").dump(), session.at("machine"), session.at("process").dump(),
-                    session.at("user"), session.at("program")});
+                    session.at("user"), session.at("program"), routine.empty() ? "-" : routine});
+    add_rates(session, rows.back());
   }
   return format_table(rows);
 }

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "admin/busiest.h"
 #include "admin/listings.h"
 #include "admin/table.h"
 
@@ -9,6 +10,7 @@ namespace larch::admin {
 namespace {
 
 constexpr size_t kLocksShown = 10;
+constexpr size_t kBusiestShown = 8;
 
 uint64_t counter(const ServerStatus* server, const std::string& name) {
   return server != nullptr && server->counters.contains(name) ? server->counters.at(name) : 0;
@@ -36,6 +38,11 @@ std::string Top::next_screen() {
   std::string screen = status.to_text();
   if (status.leader) {
     screen += '\n' + format_load(status, now - previous_time_) + '\n';
+    std::vector<ServerId> reachable;
+    for (const ServerStatus& server : status.servers) {
+      if (server.reachable) reachable.push_back(server.id);
+    }
+    screen += format_busiest(client_, status.leader, fetch_busiest(client_, reachable), kBusiestShown);
     screen += format_oldest_locks(client_, status.leader, kLocksShown);
   }
   previous_ = status;

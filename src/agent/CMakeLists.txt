@@ -1,1 +1,1 @@
-larch_library(agent larch_cache larch_fill larch_config larch_metrics larch_omi)
+larch_library(agent larch_cache larch_fill larch_config larch_metrics larch_omi larch_usage)

@@ -70,6 +70,7 @@ Core::Core(wire::Transport& transport, const Options& options)
       introduction_(options.introduction),
       table_(options.table),
       clients_spin_(options.clients_spin),
+      ledger_(options.introduction ? options.introduction->machine : "", options.seed >> 32),  // Half, so that it gives away no epoch.
       uplink_(transport, *this, counters_, options.servers, options.seed) {
   if (options.cache_bytes > 0)
     cache_.emplace(options.cache_bytes, options.piece_bytes, options.table, counters_);
@@ -106,7 +107,11 @@ Instant Core::poll(Instant now) {
   if (stopping_) return kNever;
   const Instant wake = uplink_.poll(now);
   if (cache_) cache_->turns().end_long_turns(now);
-  if (cache_ && uplink_.take_sent()) send_releases();
+  if (uplink_.take_sent()) {
+    if (auto report = uplink_.attached() ? ledger_.take_report(now) : std::nullopt)
+      uplink_.send(*std::move(report));
+    if (cache_) send_releases();
+  }
   reassure_clients(now);
   return std::min(wake, uplink_.flush(now));
 }
@@ -310,6 +315,7 @@ void Core::on_client_message(Instant now, Client& client, wire::Message& message
     counters_.reads_on_copies += hits->reads;
     return;
   }
+  if (const auto* usage = std::get_if<wire::Usage>(&message)) return ledger_.add(now, *usage);
   if (auto* runs = std::get_if<wire::RunCounts>(&message)) {
     for (wire::RunCount& count : runs->counts) counters_.runs.add(std::move(count));
     return;

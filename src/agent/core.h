@@ -8,6 +8,7 @@
 #include "agent/counters.h"
 #include "agent/uplink/escrow_client.h"
 #include "agent/uplink/uplink.h"
+#include "usage/ledger.h"
 
 namespace larch::agent {
 
@@ -104,6 +105,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   const cache::LeaseTable table_;
   const bool clients_spin_;
   Counters counters_;
+  usage::Ledger ledger_;
   Uplink uplink_;
   EscrowClient escrow_{transport_, uplink_.servers()};
   std::optional<Cache> cache_;

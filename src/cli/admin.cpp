@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "admin/busiest.h"
 #include "admin/certificates.h"
 #include "admin/last_resort.h"
 #include "admin/listings.h"
@@ -95,7 +96,10 @@ void locks(Invocation& run) {
 }
 
 void sessions(Invocation& run) {
-  const std::string list = admin::fetch_sessions(run.client);
+  const std::string open = admin::fetch_sessions(run.client);
+  std::vector<ServerId> servers;
+  for (const wire::ServerAddress& server : run.client.servers()) servers.push_back(server.id);
+  const std::string list = admin::with_efforts(open, admin::fetch_busiest(run.client, servers).sessions);
   fmt::print("{}", run.arguments.json ? list + '\n' : admin::format_sessions(list));
 }
 

@@ -1,1 +1,1 @@
-larch_library(client larch_cache larch_feed larch_rights)
+larch_library(client larch_cache larch_feed larch_rights larch_usage)

@@ -68,6 +68,13 @@ void Session::hurry_counts() {
   link_->driver().core().hurry_counts();
 }
 
+bool Session::wants_routine() const { return link_->meter().wants_routine(); }
+
+void Session::set_routine(std::string_view name) {
+  const Driver::Guard guard = link_->driver().guard();
+  link_->meter().set_routine(name);
+}
+
 bool Session::is_limited() const { return link_->driver().core().is_limited(); }
 
 bool Session::foresees_refusal(const Command& command) const {

@@ -165,6 +165,10 @@ class Session {
   // with the next call.
   void count(wire::RunCount count);
   void hurry_counts();
+  // For a binding that can tell `larch top` where its program is. It is wanted once a second, and quick to
+  // ask.
+  bool wants_routine() const;
+  void set_routine(std::string_view name);
   // For a binding that runs ahead: whether the agent has limited rights, which is quick to ask, and whether
   // they forbid this, as far as this process has heard.
   bool is_limited() const;

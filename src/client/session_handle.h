@@ -44,6 +44,8 @@ class SessionCalls : public AsyncSession {
     return session_;
   }
 
+  usage::Meter& meter() const { return session_.meter(); }
+
  protected:
   void release() { session_.release(); }
 

@@ -37,6 +37,7 @@ class SessionLink : public std::enable_shared_from_this<SessionLink> {
   client::Driver& driver() { return connection_->driver(); }
   client::SessionHandle& handle() { return *handle_; }
   client::Session& queue() { return handle_->queue(); }
+  usage::Meter& meter() { return handle_->meter(); }
 
   // For what has been done since the queue's last serial was `before`.
   client::Receipt receipt(uint64_t before, client::DeferredScope scope = {}) {

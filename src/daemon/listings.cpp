@@ -14,8 +14,21 @@ using nlohmann::json;
 // JSON can't hold bytes that aren't UTF-8, and a reference may.
 std::string text_of(const json& value) { return value.dump(-1, ' ', false, json::error_handler_t::replace); }
 
+std::vector<state::SessionInfo> sessions_asked_for(const state::Machine& machine, const json& arguments) {
+  if (!arguments.contains("ids")) return machine.sessions(SessionId{arguments.value<uint64_t>("after", 0)});
+  if (arguments.at("ids").size() >= state::kRowsInListing)
+    throw Error(Status::limit, "too many sessions are named");
+  std::vector<state::SessionInfo> found;
+  for (const uint64_t id : arguments.at("ids")) {
+    for (state::SessionInfo& next : machine.sessions(SessionId{id - 1}, 1)) {
+      if (next.id.value == id) found.push_back(std::move(next));
+    }
+  }
+  return found;
+}
+
 std::function<std::string()> list_sessions(const state::Machine& machine, const json& arguments) {
-  return [sessions = machine.sessions(SessionId{arguments.value<uint64_t>("after", 0)})] {
+  return [sessions = sessions_asked_for(machine, arguments)] {
     json page = {{"rows", json::array()}};
     for (const state::SessionInfo& session : sessions) {
       page["rows"].push_back({{"id", session.id.value},

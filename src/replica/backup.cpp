@@ -224,6 +224,7 @@ std::chrono::sys_seconds founding_time(const config::Config& config) {
 }  // namespace
 
 BackupReport take_backup(const config::Config& config, const Archive& archive, const BackupOptions& options) {
+  const auto began = std::chrono::system_clock::now().time_since_epoch();
   Backup backup{.began = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr))),
                 .cluster = config.cluster_id(),
                 .may_be_stale = options.allow_stale};
@@ -249,6 +250,12 @@ BackupReport take_backup(const config::Config& config, const Archive& archive, c
   archive.add(backup);
   if (was_in_doubt) archive.end_doubt();
   if (options.keep) archive.keep_newest(backup.cluster, *options.keep);
+  try {
+    if (!options.allow_stale)
+      client.call_leader("backed_up", fmt::format(R"({{"time":{}}})", began / 1us), 3s);
+  } catch (const std::runtime_error& error) {
+    log::warning("the backup is sound, but the cluster's metrics don't show it: {}", error.what());
+  }
   return {backup, received};
 }
 

@@ -1,1 +1,1 @@
-larch_library(server larch_state larch_consensus larch_fill larch_rights)
+larch_library(server larch_state larch_consensus larch_fill larch_rights larch_usage)

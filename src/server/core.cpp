@@ -57,6 +57,7 @@ void Core::on_close(Instant now, wire::ConnectionId connection, const std::strin
   gatekeeper_.on_close(connection);
   scribe_.on_close(connection);
   upgrades_.on_close(connection);
+  admin_.board().on_close(connection);
   directory_.remove(connection);
   peers_.on_close(now, connection);
   relay_.on_close(connection);
@@ -120,6 +121,9 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
     keeper_.on_deposit(connection, std::get<wire::Deposit>(std::move(message)));
   } else if (peer == wire::Role::agent && is_one_of<wire::WantChanges>(message)) {
     serve_changes(connection, std::get<wire::WantChanges>(message));
+  } else if (peer == wire::Role::agent && is_one_of<wire::Usage>(message)) {
+    admin_.board().post(now, connection, gatekeeper_.certificate_of(connection),
+                        std::get<wire::Usage>(message));
   } else if (peer == wire::Role::agent && is_one_of<wire::Alive>(message)) {
     transport_.send(connection, message);
   } else if (peer == wire::Role::server && !is_one_of<wire::RaftFrame, wire::PeerHello>(message) &&
@@ -436,6 +440,8 @@ Health Core::health(Instant now) const {
   }
   health.unreached = peers_.unreached();
   health.archives = standing.archives.size();
+  health.backed_up = standing.backed_up;
+  health.certificates_with_rights = standing.rights->size();
   if (health.archives > 0 && options_.wall_clock != nullptr)
     health.archive_age = std::max<Duration>(options_.wall_clock() - standing.laggard().time, 0s);
   return health;

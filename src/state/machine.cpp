@@ -76,7 +76,12 @@ Counts counts_of(const Tables& tables, const LockCounts& locks) {
           .waits = locks.waits,
           .views = tables.views.size(),
           .expiries = tables.sessions.expiries(),
-          .oldest_lock = tables.now - locks.oldest_hold.value_or(tables.now)};
+          .oldest_lock = tables.now - locks.oldest_hold.value_or(tables.now),
+          .percent_full = {.sessions = 100 * tables.sessions.live_count() / tables.options.max_sessions,
+                           .locks = locks.percent_full,
+                           .views = 100 * tables.views.size() / tables.options.max_views,
+                           .merges = tables.merges.percent_full(),
+                           .parts = tables.parts.percent_full()}};
 }
 
 }  // namespace

@@ -39,6 +39,14 @@ struct Counts {
   uint64_t views = 0;
   uint64_t expiries = 0;  // Ever.
   Duration oldest_lock{};
+  // Of the tables that refuse or hold up requests once they are full.
+  struct {
+    uint64_t sessions = 0;
+    uint64_t locks = 0;
+    uint64_t views = 0;
+    uint64_t merges = 0;
+    uint64_t parts = 0;
+  } percent_full;
 };
 
 // Stands for the process that opened a session.

@@ -10,7 +10,6 @@ namespace {
 
 constexpr size_t kKeptActs = 10'000;
 constexpr size_t kRecentActs = 64;
-constexpr size_t kMaxArchives = 8;
 
 void add_recent(const Act& act, std::vector<Act>& recent) {
   if (recent.size() == kRecentActs) recent.erase(recent.begin());

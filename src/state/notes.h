@@ -69,6 +69,7 @@ struct RetireArchives {
   std::vector<uint64_t> archives;
   LARCH_FIELDS(archives)
 };
+inline constexpr size_t kMaxArchives = 8;
 // An archive that has not reported for this long no longer follows.
 inline constexpr std::chrono::seconds kSilenceOfARetiredArchive{5};
 

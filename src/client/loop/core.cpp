@@ -255,7 +255,22 @@ void Core::ping(Instant now) {
     expect_to_hear(now);
   }
   if (const uint64_t hits = copies_.take_hits(); hits > 0) send(wire::CopyHits{hits});
+  report_usage(now);
   if (sessions_.empty()) unheard_since_ = kNever;
+}
+
+void Core::report_usage(Instant now, Session* only) {
+  constexpr size_t kMostRows = 4096;
+  wire::Usage usage;
+  if (only != nullptr) {
+    only->report_usage(now, usage);
+  } else {
+    for (const auto& [nonce, session] : sessions_) {
+      session->report_usage(now, usage);
+      if (usage.sessions.size() + usage.globals.size() >= kMostRows) send(std::exchange(usage, {}));
+    }
+  }
+  if (!usage.sessions.empty()) send(std::move(usage));
 }
 
 // Out of turn, since any number of sessions may be waiting to run.

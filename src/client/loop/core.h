@@ -85,6 +85,7 @@ class Core final : public wire::Endpoint {
   void expect_doubt(Instant when) { doubt_at_ = std::min(doubt_at_, when); }
   bool can_send(Session& session);  // If not, the session runs again when it can.
   void send(const wire::Message& message) { transport_.send(connection_, message); }
+  void report_usage(Instant now, Session* only = nullptr);
   std::string trouble() const;  // Why calls go unanswered.
   void expect_to_hear(Instant now) { unheard_since_ = std::min(unheard_since_, now); }
 

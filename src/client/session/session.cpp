@@ -129,7 +129,9 @@ std::optional<Result> Session::try_read(const Read& read) {
 
 std::optional<Result> Session::read_unguarded(const Read& read) const {
   const Instant until = idle_until_.load(std::memory_order_acquire);
-  return until == Instant{} ? std::nullopt : core_.copies_.answer_until(until, read);
+  std::optional<Result> result = until == Instant{} ? std::nullopt : core_.copies_.answer_until(until, read);
+  if (result) meter_.on_read(read);
+  return result;
 }
 
 void Session::publish_idleness() {
@@ -145,8 +147,10 @@ bool Session::mark_runnable() {
 
 std::optional<Result> Session::read_copy(const Read& read) {
   const Instant now = core_.now();
-  if (state_at(now) != SessionState::live) return std::nullopt;
-  return core_.copies_.answer(now, read);
+  std::optional<Result> result =
+      state_at(now) == SessionState::live ? core_.copies_.answer(now, read) : std::nullopt;
+  if (result) meter_.on_read(read);
+  return result;
 }
 
 LogPoint Session::restamp(const Provenance& provenance) const {

@@ -11,6 +11,7 @@
 #include "client/session/failed_locks.h"
 #include "client/session/held_locks.h"
 #include "client/session/lease.h"
+#include "usage/meter.h"
 
 namespace larch::client {
 
@@ -89,6 +90,8 @@ class Session {
   void run();
   bool report_doubt(Instant now);  // Returns whether the callback has ended the turn.
 
+  usage::Meter& meter() { return meter_; }
+  void report_usage(Instant now, wire::Usage& usage) { meter_.report(now, id(), !calls_.empty(), usage); }
   bool mark_runnable();
   bool mark_congested() { return !std::exchange(congested_, true); }
   bool wants_renewal() const;
@@ -182,7 +185,7 @@ class Session {
   void transmit(Instant now);
   void send_reads(Instant now);
   void send_requests(Instant now);
-  void send_request(Call& call);
+  void send_request(Instant now, Call& call);
   void send_open(Instant now);
   void send_confirmation(Instant now);
   void set_timer(Instant now);
@@ -207,6 +210,7 @@ class Session {
   RequestNumber last_number_;
   RequestNumber confirmed_;
 
+  mutable usage::Meter meter_;
   HeldLocks locks_;
   FailedLocks failed_locks_;
   std::set<uint64_t>

@@ -46,6 +46,7 @@ void Session::send_reads(Instant now) {
     const auto* read = std::get_if<Read>(&call.work);
     if (read == nullptr || call.result || batch.reads.size() == wire::kMaxReadsInMessage) break;
     batch.reads.push_back(*read);
+    if (const auto* claim = std::get_if<Claim>(read)) meter_.on_sent(now, *claim);
   }
   reads_in_flight_ = batch.reads.size();
   core_.send(std::move(batch));
@@ -67,7 +68,7 @@ void Session::send_requests(Instant now) {
       return;
     if (!call.result && !call.in_flight) {
       if (!core_.can_send(*this)) return;
-      send_request(call);
+      send_request(now, call);
       if (call.cancelling) cancel_at_ = now;
     }
     if (call.cancelling && !call.result && now >= cancel_at_) {
@@ -78,14 +79,16 @@ void Session::send_requests(Instant now) {
   }
 }
 
-void Session::send_request(Call& call) {
+void Session::send_request(Instant now, Call& call) {
   settle(call);
   call.resent = static_cast<bool>(call.number);
   if (!call.number) call.number = ++last_number_;
   call.in_flight = true;
   confirm_at_ = kNever;
-  // The command is lent to the message, to save a copy.
   auto& command = std::get<Command>(call.work);
+  if (!call.resent) meter_.on_sent(now, command);
+  if (call.is<CloseSession>()) core_.report_usage(now, this);
+  // The command is lent to the message, to save a copy.
   wire::Message message =
       wire::Request{{}, credentials_, call.number, confirmed_, std::move(command), call.frees};
   core_.send(message);
@@ -124,6 +127,7 @@ void Session::on_reply(Instant now, wire::Reply&& reply) {
   const bool caught_up = &call == &calls_.back();
   window_ = std::min<double>(window_ + (caught_up ? window_ : 1 / window_), wire::kRequestWindow);
   backoff_.reset();
+  meter_.on_reply(now, std::get<Command>(call.work), reply.result);
   call.result = std::move(reply.result);
   call.needs_room = status == Status::unavailable && call.is_orphan;
   if (status == Status::expired || status == Status::unknown_session) end(Phase::expired, expired());
@@ -152,6 +156,7 @@ void Session::on_answers(Instant now, wire::Answers&& answers) {
     backoff_.reset();
     for (size_t i = 0; i < std::min(asked, answers.results.size()); ++i) {
       LARCH_CHECK(calls_[i].is_read());
+      meter_.on_answer(now, std::get<Read>(calls_[i].work));
       calls_[i].result = std::move(answers.results[i]);
       calls_[i].result->provenance = {.as_of = answers.as_of, .is_guess = answers.guessed};
     }

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "gateway/gnp/holds.h"
+#include "gtm/library/engine/routine_name.h"
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/locks/lock_commands.h"
 
@@ -63,6 +64,13 @@ Session& Process::session() {
   settle({});
   if (!session_) session_ = Client({.agents = {settings_.agent}, .cache_bytes = kCacheBytes}).start_session();
   return *session_;
+}
+
+void Process::note_routine() {
+  if (!session_ || forked_) return;
+  const uintptr_t header = header_of(interpreter_.frame());
+  if (std::exchange(noted_routine_, header) != header || session_->wants_routine())
+    session_->set_routine(routine_named_by(header));
 }
 
 Result Process::read(const Read& read) {
@@ -149,6 +157,7 @@ Result Process::lock(std::vector<Key> names, LockMode mode, const LockWait& wait
     bool over = must_end();
     Command command = Lock{names, mode, over ? Timeout(0ms) : Timeout()};
     if (std::optional<Result> covered = session().try_execute(command)) return std::move(*covered);
+    note_routine();
     Ticket ticket = session().start(std::move(command));
     std::optional<Result> result = await_until(ticket, [&] {
       if (!over && (over = must_end())) session_->cancel_lock();

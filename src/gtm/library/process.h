@@ -88,6 +88,9 @@ class Process {
   bool foresees_refusal(const auto& command) const {
     return session_ && session_->is_limited() && session_->foresees_refusal(command);
   }
+  void note_routine_if_due() {
+    if (session_ && session_->wants_routine()) note_routine();
+  }
   void set_speculation(Speculation& speculation) { speculation_ = &speculation; }
   // Whether the session is live, and has no call unanswered after a short wait.
   bool is_ready();
@@ -101,6 +104,7 @@ class Process {
   void before_awaited_call() {
     if (speculation_ != nullptr) speculation_->before_awaited_call();
   }
+  void note_routine();
   bool must_stop_waiting() const;
   Condition ends_read() const;
   Condition ends_lock(Condition is_over) const;
@@ -114,6 +118,7 @@ class Process {
   Speculation* speculation_ = nullptr;
   std::optional<Session> session_;
   std::list<Ticket> abandoned_;  // Lock calls and their unlocks, for which the program didn't wait.
+  uintptr_t noted_routine_ = 0;
   bool forked_ = false;
   bool exiting_ = false;
 };

@@ -81,6 +81,7 @@ std::string words_for(const std::string& verb, const nlohmann::json& arguments) 
     return fmt::format("give {} the rights: {}", arguments.at("name").get<std::string>(),
                        rights.empty() ? "everything" : rights);
   }
+  if (verb == "backed_up") return "count a backup as finished";
   if (verb == "verify_mark") return "verify the replicas";
   if (verb == "log_forget") return "forget the log's archives";
   return "";
@@ -126,6 +127,7 @@ std::optional<std::string> AdminService::serve(Instant now, wire::ConnectionId c
                             gatekeeper_.certificate_of(connection),
                             rights->duty() == Duty::watch ? "watching" : "backups", word));
   }
+  if (verb == "usage") return board_.recent(now);
   if (verb == "rights") return nlohmann::json(gatekeeper_.list_rights()).dump();
   if (verb == "status") return health_(now).to_json();
   if (verb == "release") return upgrades_.describe(now);

@@ -8,6 +8,7 @@
 #include "server/admin/scribe.h"
 #include "server/admin/site_watch.h"
 #include "server/upgrades/upgrades.h"
+#include "usage/board.h"
 
 namespace larch::server {
 
@@ -31,6 +32,7 @@ class AdminService {
   // `leader` is null unless this server leads.
   void on_call(Instant now, wire::ConnectionId connection, wire::AdminCall&& call, LeaderTerm* leader);
   void poll(const LeaderTerm* leader);
+  usage::Board& board() { return board_; }
 
  private:
   struct Awaited {
@@ -61,6 +63,7 @@ class AdminService {
   std::function<Health(Instant)> health_;
   std::vector<Awaited> awaited_;
   ArchiveWatch archives_;
+  usage::Board board_;
 };
 
 }  // namespace larch::server

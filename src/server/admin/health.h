@@ -27,6 +27,8 @@ struct Health {
   std::vector<wire::ServerAddress> unreached;
   bool is_arbiter = false;
   Duration replica_lag{};
+  state::WallTime backed_up{};
+  uint64_t certificates_with_rights = 0;
 
   std::vector<Figure> figures() const;
   std::string to_json() const;

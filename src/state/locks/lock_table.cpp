@@ -323,6 +323,11 @@ LockCounts LockTable::counts() const {
   LockCounts counts{holds_.load().names, holds_.ended_count(), waits_.size()};
   if (counts.holds > 0 && !holds_.by_age().empty()) counts.oldest_hold = holds_.by_age().front()->since;
   if (const Wait* first = waits_.first_to_time_out()) counts.next_deadline = first->deadline;
+  LockLoad load = holds_.load();
+  load += waits_.load();
+  counts.percent_full =
+      std::max({100 * load.names / options_.max_locks, 100 * load.bytes / options_.max_lock_name_bytes,
+                100 * load.nodes / options_.max_lock_nodes});
   counts.has_work_left = counts.ended_holds > 0 || waits_.any_ready();
   return counts;
 }

@@ -27,6 +27,7 @@ struct LockCounts {
   std::optional<ClusterTime> oldest_hold;
   std::optional<ClusterTime> next_deadline;
   bool has_work_left = false;  // For the next entries.
+  size_t percent_full = 0;     // By the nearest of its limits.
 };
 
 // What log entries do to locks. LockTable has today's rules, and state/old_locks those of formats 1 to 5.

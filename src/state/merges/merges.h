@@ -41,6 +41,10 @@ class Merges {
   void step(ClusterTime now);
   void begin_entry(ClusterTime now);
 
+  size_t percent_full() const {
+    return std::max(100 * jobs_.size() / options_.max_large_merges,
+                    100 * kills_.all().size() / options_.max_running_kills);
+  }
   Running running() const;
   // Writes the rows that have changed. Returns running(), if that may have changed since the last call.
   std::optional<Running> save();

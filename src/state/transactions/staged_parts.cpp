@@ -95,6 +95,12 @@ void StagedParts::remember(SessionId session, Row&& row) {
   }
 }
 
+size_t StagedParts::percent_full() const {
+  size_t bytes = 0;
+  for (const auto& [session, staged] : staged_) bytes += staged.bytes_in_all;
+  return 100 * bytes / options_.max_staged_bytes;
+}
+
 bool StagedParts::has_room_for(size_t bytes) const {
   for (const auto& [session, staged] : staged_) bytes += staged.bytes_in_all + kBytesBesideContents;
   return staged_.empty() || bytes <= options_.max_staged_bytes;

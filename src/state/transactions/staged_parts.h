@@ -31,6 +31,7 @@ class StagedParts {
   void hand_over(SessionId session);  // Its hidden nodes now belong to their merges.
   void drop(SessionId session);
   void drop_stalled(ClusterTime now);
+  size_t percent_full() const;
 
   static Result lost();
 

@@ -59,6 +59,7 @@ Answer answer_of(const Result& result) {
 
 Answer Globals::serve(const Reference& reference, std::string_view argument) {
   transactions_.follow_engine();
+  transactions_.process().note_routine_if_due();
   const std::string_view node = node_of(reference);
   const Scratch::Place place = scratch_.place_of(node);
   if (is_update(reference.access)) return update(reference, argument, place);

@@ -53,6 +53,7 @@ class Transactions final : rewind::State {
   bool has_read_notice() const { return has_read_notice_; }
   void on_notice_read() { has_read_notice_ = is_open() || runs_.is_open(); }
 
+  Process& process() { return process_; }
   Runs& runs() { return runs_; }
   Locks& locks() { return locks_; }
   Result lock(const std::vector<Key>& names, const LockWait& wait);

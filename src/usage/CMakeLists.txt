@@ -1,0 +1,1 @@
+larch_library(usage larch_wire)

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <optional>
+#include <unordered_map>
+
+#include "usage/efforts.h"
+
+namespace larch::usage {
+
+inline constexpr Duration kReportPeriod = 2s;
+
+// What an agent's clients have done of late. Each report halves what came before it, and its period too.
+class Ledger {
+ public:
+  Ledger(std::string machine, uint64_t agent) : sums_{.machine = std::move(machine), .agent = agent} {}
+
+  void add(Instant now, const wire::Usage& clients);
+  // The busiest, if a report is due.
+  std::optional<wire::Usage> take_report(Instant now);
+
+ private:
+  wire::Usage sums_;  // Without its rows.
+  std::unordered_map<SessionId, wire::SessionEffort> sessions_;
+  std::unordered_map<std::string, wire::GlobalEffort> globals_;
+  Instant since_ = kNever;
+};
+
+}  // namespace larch::usage
