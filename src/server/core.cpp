@@ -120,7 +120,10 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
     if (!warden_.admits({connection}, std::get<wire::Deposit>(message))) return;
     keeper_.on_deposit(connection, std::get<wire::Deposit>(std::move(message)));
   } else if (peer == wire::Role::agent && is_one_of<wire::WantChanges>(message)) {
-    serve_changes(connection, std::get<wire::WantChanges>(message));
+    const auto& wish = std::get<wire::WantChanges>(message);
+    if (const std::optional<Result> denied = warden_.denial_of(now, {connection}, wish.roots, leader_.get()))
+      return transport_.send(connection, refusal_of(wish, Status::denied, denied->value.value_or("")));
+    serve_changes(connection, wish);
   } else if (peer == wire::Role::agent && is_one_of<wire::Usage>(message)) {
     admin_.board().post(now, connection, gatekeeper_.certificate_of(connection),
                         std::get<wire::Usage>(message));

@@ -147,6 +147,19 @@ bool Warden::admits(Path path, const wire::Deposit& deposit) const {
   return !rights || may_be_escrowed(*rights, deposit.copy.request.command);
 }
 
+std::optional<Result> Warden::denial_of(Instant now, Path path, const std::vector<Key>& roots,
+                                        LeaderTerm* leader) {
+  const RightsPtr& rights = gatekeeper_.rights_of(path);
+  if (!rights) return std::nullopt;
+  for (const Key& root : roots.empty() ? std::vector<Key>(1) : roots) {
+    if (const std::optional<Refusal> refusal = rights->refusal_of(Read(Data{root}))) {
+      record(now, path, *refusal, leader);
+      return denial(*refusal);
+    }
+  }
+  return std::nullopt;
+}
+
 void Warden::record(Instant now, Path path, const Refusal& refusal, LeaderTerm* leader) {
   ++counters_.denials;
   scribe_.record(now, path, state::Act::Kind::refusal, "refused: " + attempt_of(refusal), leader);

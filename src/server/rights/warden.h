@@ -17,6 +17,8 @@ class Warden {
   void screen(Instant now, Path path, wire::Message& message, LeaderTerm* leader);
   // A keeper's deposits are logged unscreened if the leader is lost.
   bool admits(Path path, const wire::Deposit& deposit) const;
+  // Unless it may read all these subtrees. None stands for the whole tree.
+  std::optional<Result> denial_of(Instant now, Path path, const std::vector<Key>& roots, LeaderTerm* leader);
 
  private:
   void screen(Instant now, Path path, const RightsPtr& rights, wire::Reads& reads, LeaderTerm* leader);
