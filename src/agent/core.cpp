@@ -70,7 +70,8 @@ Core::Core(wire::Transport& transport, const Options& options)
       introduction_(options.introduction),
       table_(options.table),
       clients_spin_(options.clients_spin),
-      ledger_(options.introduction ? options.introduction->machine : "", options.seed >> 32),  // Half, so that it gives away no epoch.
+      ledger_(options.introduction ? options.introduction->machine : "",
+              options.seed >> 32),  // Half, so that it gives away no epoch.
       uplink_(transport, *this, counters_, options.servers, options.seed) {
   if (options.cache_bytes > 0)
     cache_.emplace(options.cache_bytes, options.piece_bytes, options.table, counters_);

@@ -62,7 +62,7 @@ bool RaftImpl::are_enough_keepers(const std::vector<ServerId>& keepers) const {
 bool RaftImpl::can_keep(const Leader& leader, ServerId id) const {
   const Progress& progress = leader.followers.at(id);
   return log_.membership().is_voter(id) && keeps_up(progress, options_.append_bytes) &&
-         progress.store != StoreHealth::absent;
+         progress.store != StoreHealth::absent && progress.applied >= required_of_keepers_;
 }
 
 bool RaftImpl::has_better_keepers(const Leader& leader) const {

@@ -76,6 +76,8 @@ Index Raft::term_start() const { return is_leader() ? impl_->leading()->term_sta
 
 void Raft::set_recovery(Recovery recovery) { impl_->set_recovery(std::move(recovery)); }
 
+void Raft::require_of_keepers(Index applied) { impl_->require_of_keepers(applied); }
+
 void Raft::want_escrow(bool wanted) { impl_->want_escrow(wanted); }
 
 const Escrow& Raft::escrow() const {

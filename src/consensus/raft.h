@@ -154,6 +154,7 @@ class Raft {
   void set_recovery(Recovery recovery);
   // On the leader. An escrow opens at a later poll, and may close at any event.
   void want_escrow(bool wanted);
+  void require_of_keepers(Index applied);  // From now on, in any term that this server leads.
   const Escrow& escrow() const;
   // On a follower: the escrow that the kept deposits belong to, and whether this one is that or a later one.
   EscrowId escrow_of_deposits() const;

@@ -157,6 +157,7 @@ class RaftImpl {
   // escrow.cpp
   void set_recovery(Recovery recovery) { recovery_ = std::move(recovery); }
   void want_escrow(bool wanted);
+  void require_of_keepers(Index applied) { required_of_keepers_ = applied; }
   bool takes_deposits(EscrowId escrow) const;
   std::optional<uint64_t> deposit(EscrowId escrow, Deposit deposit);
 
@@ -360,6 +361,7 @@ class RaftImpl {
   bool store_flawed_ = false;
   bool short_of_space_ = false;
   Index applied_;
+  Index required_of_keepers_;
   Instant fetch_again_at_ = kLongAgo;
 };
 

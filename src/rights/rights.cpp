@@ -64,13 +64,14 @@ RightsPtr Rights::parse(std::string_view text) {
   }
   Scanner scanner(text);
   do {
+    scanner.skip(' ');
     const std::string_view verb = scanner.word();
     if (verb != "read" && verb != "write") scanner.fail("expected read or write");
     scanner.expect(' ');
     const std::vector<Key> roots = roots_in(scanner);
     add(rights->readable_, roots);
     if (verb == "write") add(rights->writable_, roots);
-  } while (scanner.skip(';') && scanner.skip(' '));
+  } while (scanner.skip(';'));
   scanner.expect_end();
   return rights;
 }

@@ -118,7 +118,8 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
     }
   } else if (peer == wire::Role::agent && is_one_of<wire::Deposit>(message)) {
     if (!warden_.admits({connection}, std::get<wire::Deposit>(message))) return;
-    keeper_.on_deposit(connection, std::get<wire::Deposit>(std::move(message)));
+    keeper_.on_deposit(connection, std::get<wire::Deposit>(std::move(message)),
+                       gatekeeper_.standing().rights_changes);
   } else if (peer == wire::Role::agent && is_one_of<wire::WantChanges>(message)) {
     const auto& wish = std::get<wire::WantChanges>(message);
     if (const std::optional<Result> denied = warden_.denial_of(now, {connection}, wish.roots, leader_.get()))
@@ -407,6 +408,9 @@ Instant Core::carry_out(Instant now, consensus::Effects effects) {
 }
 
 Instant Core::poll(Instant now) {
+  if (const uint64_t changes = gatekeeper_.standing().rights_changes;
+      std::exchange(rights_changes_, changes) != changes)
+    raft_.require_of_keepers(applied_);
   follow_raft(now);
   feed_applier(now);
   Instant wake = scribe_.poll(now, leader_.get());

@@ -97,6 +97,7 @@ class Core final : public wire::Endpoint {
   Index stalled_within_;  // If the applier is stuck, it is at this entry or before it.
   state::Counts counts_;
   uint32_t format_ = 0;
+  uint64_t rights_changes_ = 0;
   size_t applying_bytes_ = 0;
   Instant next_complaint_;
   Instant next_try_to_give_way_;

@@ -93,8 +93,9 @@ struct Input {
   std::variant<wire::Request, wire::Ping, wire::Open, wire::Cancel, EndSession, MarkForVerify, MergeStep,
                RaiseFormat, Fenced, NoRoom, Note, Advised, Ruling>
       what;
+  uint64_t rights_changes = 0;  // Of a deposit: how many its keeper had applied when it judged it.
   LARCH_FIELDS(attachment, what)
-  LARCH_ADDED_FIELDS()
+  LARCH_ADDED_FIELDS(rights_changes)
 };
 
 inline const wire::Request* request_in(const Input& input) {

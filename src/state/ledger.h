@@ -36,6 +36,7 @@ enum class Table : char {
   removed_servers = 'K',
   revoked = 'R',
   rights = 'G',
+  rights_changes = 'g',
   last_backup = 'B',
 
   lock_counters = 'L',

@@ -47,6 +47,13 @@ bool opens_view(const Input& input) {
   return request != nullptr && std::holds_alternative<OpenView>(request->command);
 }
 
+// If its caller was told anything, the log has it ahead of the change. Else it will be sent again, and judged
+// anew.
+bool was_kept_under_old_rights(const Input& input, const Notebook& notebook) {
+  const auto* request = input.attachment ? nullptr : std::get_if<wire::Request>(&input.what);
+  return request != nullptr && request->number && input.rights_changes < notebook.standing()->rights_changes;
+}
+
 std::vector<Touch> touches_of_staged_parts(StagedParts& parts, const Input& input) {
   const wire::Request* request = request_in(input);
   const auto* commit = request == nullptr ? nullptr : std::get_if<Commit>(&request->command);
@@ -147,6 +154,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
     const wire::Request* asked = request_in(input);
     if (const Session* session = asked == nullptr ? nullptr : tables.sessions.find(asked->session.id))
       recorder.set_author(session->id, session->identity.owner);
+    if (was_kept_under_old_rights(input, tables.notebook)) continue;
     // Only now, since the last part may be in this entry too.
     if (std::vector<Touch> touches = touches_of_staged_parts(tables.parts, input);
         on_hidden_reads_ && !touches.empty())

@@ -49,6 +49,7 @@ Notebook::Notebook(Ledger& ledger, const Rows& rows) : ledger_(ledger) {
     rights->emplace(std::move(name), std::move(text));
   });
   standing.rights = rights;
+  standing.rights_changes = rows.only<uint64_t>(Table::rights_changes);
   standing.backed_up = rows.only<WallTime>(Table::last_backup);
   standing_ = std::make_shared<Standing>(std::move(standing));
 }
@@ -84,6 +85,7 @@ void Notebook::apply(const Act& act, Standing& standing) {
 
 void Notebook::apply(const SetRights& change, Standing& standing) {
   const auto rights = std::make_shared<RightsByName>(*standing.rights);
+  ledger_.put(Table::rights_changes, OnlyRow{}, ++standing.rights_changes);
   ledger_.put(Table::rights, change.certificate, (*rights)[change.certificate] = change.rights);
   standing.rights = rights;
 }

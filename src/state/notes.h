@@ -106,6 +106,7 @@ struct Standing {
   std::map<uint64_t, Archived> archives;
   std::vector<Act> recent_acts;
   std::shared_ptr<const RightsByName> rights = std::make_shared<RightsByName>();
+  uint64_t rights_changes = 0;
   WallTime backed_up{};  // Zero if never.
 
   Archived laggard() const;  // The archive that has least, or all zero.

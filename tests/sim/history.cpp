@@ -317,8 +317,9 @@ void History::on_conflict(Diary& diary, const wire::Reply& reply) {
   timeline_.tally("transactions in conflict");
   while (diary.writes.at(diary.next_write).refused) ++diary.next_write;
   Diary::Write& write = diary.writes[diary.next_write++];
-  if (reply.result.status == Status::conflict ? !std::holds_alternative<Commit>(write.command)
-                                              : conditions_in(write.command) == 0)
+  if (reply.result.status == Status::conflict
+          ? !std::holds_alternative<Commit>(write.command)
+          : reply.result.status != Status::denied && conditions_in(write.command) == 0)
     timeline_.fail("{} was answered {}", describe(write.command), describe(reply.result));
   write.refused = true;
 }

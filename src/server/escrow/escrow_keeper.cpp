@@ -26,7 +26,7 @@ consensus::Recovery recovery_of_deposits(Duration cache_grace) {
   return {entry_of, lengthened_for_drift(cache_grace)};
 }
 
-void EscrowKeeper::on_deposit(wire::ConnectionId agent, wire::Deposit&& deposit) {
+void EscrowKeeper::on_deposit(wire::ConnectionId agent, wire::Deposit&& deposit, uint64_t rights_changes) {
   const EscrowId escrow = deposit.copy.escrow;
   const wire::Receipt receipt = wire::receipt_for(deposit.copy);
   wire::Request& request = deposit.copy.request;
@@ -42,7 +42,7 @@ void EscrowKeeper::on_deposit(wire::ConnectionId agent, wire::Deposit&& deposit)
     ++counters_.deposits_refused;
     return;
   }
-  const state::Input input{{}, std::move(request)};
+  const state::Input input{{}, std::move(request), rights_changes};
   std::string inputs = codec::encode(input);
   // If the leader's entry is lost, only this says when the request was made.
   if (const auto stamp = clocks_.stamp_as_follower(raft_.leader()))

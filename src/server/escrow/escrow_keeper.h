@@ -26,7 +26,7 @@ class EscrowKeeper {
         clocks_(clocks),
         before_start_(raft.escrow_of_deposits()) {}
 
-  void on_deposit(wire::ConnectionId agent, wire::Deposit&& deposit);
+  void on_deposit(wire::ConnectionId agent, wire::Deposit&& deposit, uint64_t rights_changes);
   void on_written();
   // After `sessions` has had it.
   void on_applied(const state::Outcome& outcome);

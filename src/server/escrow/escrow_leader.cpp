@@ -35,7 +35,9 @@ void EscrowLeader::choose_escrow(Instant now, bool is_short_of_packets, bool dep
   consensus::Raft& raft = parts_.raft;
   const bool pays = policy_.poll(now, {raft.last_index(), raft.synced_index(), raft.commit_index()},
                                  is_short_of_packets, parts_.attachments.strain());
-  raft.want_escrow(pays && !deposits_are_heavy && parts_.proposer.first_entry_applied());
+  if (!raft.escrow().id && parts_.proposer.has_applied(change_of_rights_)) change_of_rights_ = {};
+  raft.want_escrow(pays && !change_of_rights_ && !deposits_are_heavy &&
+                   parts_.proposer.first_entry_applied());
 }
 
 void EscrowLeader::on_logged(InputNumber input, const Submission& submission) {
@@ -43,7 +45,7 @@ void EscrowLeader::on_logged(InputNumber input, const Submission& submission) {
   const wire::Request* request = state::request_in(submission.input);
   if (request == nullptr || !parts_.raft.escrow().id) return unapplied_.add_barrier(input);
 
-  const bool wants_receipt = submission.wish && pending_.size() < kMaxPending;
+  const bool wants_receipt = submission.wish && !change_of_rights_ && pending_.size() < kMaxPending;
   const UnappliedAccesses::Conflicts conflicts = unapplied_.add(input, *request, wants_receipt);
   if (!wants_receipt) return;
   Pending& pending = pending_[input] = {conflicts, submission.input.attachment, *submission.wish, *request};

@@ -36,6 +36,9 @@ class EscrowLeader {
   bool on_request(const wire::Request& request);
   // For every input of a session.
   void on_logged(InputNumber input, const Submission& submission);
+  // It voids the deposits of keepers that have yet to apply it. So no later request is vouched for, until an
+  // escrow opens whose keepers have.
+  void on_change_of_rights(InputNumber input) { change_of_rights_ = input; }
   void on_preview(Preview&& preview);
   // Each Reply of an Outcome, and then the rest of it. True if its caller has most likely been answered
   // already.
@@ -88,6 +91,7 @@ class EscrowLeader {
   std::vector<Span> merging_;
   std::map<InputNumber, Pending> pending_;
   absl::flat_hash_map<SessionId, Told> told_;
+  InputNumber change_of_rights_;
   InputNumber last_told_;
 };
 

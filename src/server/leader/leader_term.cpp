@@ -61,6 +61,13 @@ void LeaderTerm::dispatch(Instant now, AttachmentId attachment, wire::Message&& 
              message);
 }
 
+InputNumber LeaderTerm::order(Instant now, const state::Input& input) {
+  const InputNumber number = proposer_.add(now, input);
+  if (std::get_if<state::SetRights>(std::get_if<state::Note>(&input.what)) != nullptr)
+    escrow_.on_change_of_rights(number);
+  return number;
+}
+
 void LeaderTerm::on_attach(Instant now, Path path, const wire::Attach& attach) {
   on_path_closed(now, path);
   const AttachmentId fresh = attachments_.attach(path, attach.epoch, attach.rights);

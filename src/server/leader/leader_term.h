@@ -54,7 +54,7 @@ class LeaderTerm {
   Instant poll(Instant now);
 
   // Logs an operator's input. It has been applied once has_applied(the result).
-  InputNumber order(Instant now, const state::Input& input) { return proposer_.add(now, input); }
+  InputNumber order(Instant now, const state::Input& input);
   bool has_applied(InputNumber input) const { return proposer_.has_applied(input); }
 
   // It can't be undone: if the target doesn't take over, another server will.

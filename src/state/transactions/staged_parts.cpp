@@ -98,7 +98,7 @@ void StagedParts::remember(SessionId session, Row&& row) {
 size_t StagedParts::percent_full() const {
   size_t bytes = 0;
   for (const auto& [session, staged] : staged_) bytes += staged.bytes_in_all;
-  return 100 * bytes / options_.max_staged_bytes;
+  return 100 * bytes / std::max<size_t>(options_.max_staged_bytes, 1);
 }
 
 bool StagedParts::has_room_for(size_t bytes) const {

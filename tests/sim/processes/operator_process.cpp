@@ -12,6 +12,8 @@ std::string arguments_of(const OperatorOrder& order, const Setup& setup) {
   if (order.verb == "verify_mark") return fmt::format(R"({{"token":{}}})", order.subject);
   if (order.verb == "format_raise") return fmt::format(R"({{"to":{}}})", order.subject);
   if (order.verb == "revoke") return fmt::format(R"({{"name":"agent{}"}})", order.subject);
+  if (order.verb == "rights_set")
+    return fmt::format(R"({{"name":"agent{}","rights":"{}"}})", order.subject, order.rights);
   if (order.verb == "member_set")
     return fmt::format(R"({{"ids":[{}],"role":"{}"}})", order.subject, name_of(order.role));
   if (order.verb == "site_prefer") return fmt::format(R"({{"site":"{}"}})", kSites.at(order.subject));

@@ -59,6 +59,8 @@ void OrderWatch::on_committed(const consensus::Entry& entry) {
       note_effect("verify_mark",
                   [&](const Watched& each) { return each.order.subject == mark->token.value; });
     const auto* note = std::get_if<state::Note>(&input.what);
+    if (const auto* change = std::get_if<state::SetRights>(note))
+      note_effect("rights_set", [&](const Watched& each) { return change->rights == each.order.rights; });
     if (const auto* revoke = std::get_if<state::Revoke>(note))
       note_effect("revoke", [&](const Watched& each) {
         return revoke->certificate == fmt::format("agent{}", each.order.subject);

@@ -16,6 +16,7 @@ struct OperatorOrder {
   Time give_up_at = Time::max();
   Task on_done;  // Only after a yes.
   consensus::Role role = consensus::Role::voter;
+  std::string rights;
 };
 
 // Holds each yes that an operator is told against what the cluster did after the order was first sent.

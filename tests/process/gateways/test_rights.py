@@ -1,0 +1,199 @@
+"""What a limited certificate may do, in each client and tool."""
+
+import json
+import shutil
+import subprocess
+import sys
+import textwrap
+from pathlib import Path
+
+import pytest
+
+from cluster import LARCH, larch, wait_for
+from omi_client import OmiError
+
+CHARTS = {'^PAT(7,"name")': "Ada", '^PAT(7,"ward")': "B", '^PAT(8,"name")': "hidden", "^LOG(1)": "seen"}
+
+
+def machine(cluster, kind, name, *rights):
+    """The configuration of a machine that has only this new certificate."""
+    larch("init", "--config", cluster.config, f"--{kind}", name, *rights)
+    role = "agent" if kind == "agent" else "admin"
+    certificates = cluster.folder / name / "certs"
+    certificates.mkdir(parents=True)
+    shutil.copy(cluster.folder / "certs" / "ca.pem", certificates)
+    shutil.copy(cluster.folder / "certs" / f"{role}-{name}.pem", certificates / f"{role}.pem")
+    return shutil.copy(cluster.config, certificates.parent)
+
+
+def limit(cluster, *rights):
+    """Makes the first agent agent-ward. The second keeps every right."""
+    for reference, value in CHARTS.items():
+        cluster.client("set", reference, value, agent=1)
+    config = machine(cluster, "agent", "ward", *rights)
+    agent = cluster.agents[0]
+    agent.argv = [config if word.endswith("larch.toml") else word for word in agent.argv]
+    agent.restart()
+    wait_for(agent.is_listening)
+    return cluster
+
+
+@pytest.fixture
+def ward(cluster):
+    return limit(cluster, "--write", "^PAT(7)", "--read", "^LOG")
+
+
+def is_refused(cluster, *arguments):
+    done = larch(*arguments, env=cluster.environment(), check=False)
+    assert "hidden" not in done.stdout + done.stderr
+    return done.returncode == 1 and "has no right to" in done.stderr
+
+
+def python(cluster, program):
+    environment = {**cluster.environment(), "PYTHONPATH": str(Path(LARCH).parent / "python")}
+    start = f"import larch, pytest, subprocess\ndb = larch.connect()\nLARCH = {LARCH!r}\n"
+    subprocess.run([sys.executable, "-c", start + textwrap.dedent(program)], env=environment, check=True,
+                   cwd=cluster.folder, timeout=120)
+
+
+def record(cluster):
+    lines = cluster.admin("history", "--admin", "--json").stdout.splitlines()
+    return [(act["certificate"], act["what"]) for act in map(json.loads, lines)]
+
+
+@pytest.mark.sanitized
+def test_a_read_only_agent_changes_nothing_and_stays_so_when_renewed(cluster):
+    limit(cluster, "--read-only")
+    before = cluster.client("extract").splitlines()[2:]
+    assert len(before) == len(CHARTS)
+    for command in (["set", "^A", 1], ["kill", "^PAT(7)"], ["incr", "^N"], ["merge", "^A", "^LOG"]):
+        assert is_refused(cluster, *command)
+    assert cluster.client("extract", agent=1).splitlines()[2:] == before
+
+    wait_for(lambda: ("agent-ward", "refused: write ^PAT") in record(cluster))
+    assert any(who == "agent-ward" and "extract the whole tree" in what for who, what in record(cluster))
+
+    larch("init", "--config", cluster.config, "--renew")
+    larch("init", "--config", cluster.config, "--agent", "ward", "--read-only")
+    other = larch("init", "--config", cluster.config, "--agent", "ward", "--everything", check=False)
+    assert "larch rights agent-ward" in other.stderr
+
+
+@pytest.mark.sanitized
+def test_walks_stop_at_the_edge_and_no_cache_holds_more(ward):
+    for _ in range(8):  # By then the agent would have cached the neighbours.
+        assert ward.client("order", '^PAT(7,"name")') == "ward"
+        assert ward.client("query", '^PAT(7,"ward")') == ""
+        assert is_refused(ward, "get", '^PAT(8,"name")')
+    for command in (["data", "^PAT"], ["order", "^PAT(7)"], ["order", "^LOG"], ["query", "^PAT"],
+                    ["get", "^PAT(9)"], ["extract"], ["extract", "^PAT"], ["kill", "^PAT"],
+                    ["merge", "^PAT(7,1)", "^PAT(8)"], ["merge", "^LOG(2)", "^PAT(7)"]):
+        assert is_refused(ward, *command), command
+    ward.client("merge", "^PAT(7,1)", "^LOG")
+    assert '^PAT(7,1,1)="seen"' in ward.client("extract", "^PAT(7)")
+
+
+def test_a_refusal_leaves_a_session_in_order_across_failovers(ward):
+    python(ward, """
+        with pytest.raises(larch.Denied), db.atomic() as block:
+            block["PAT", 7, "name"] = "lost"
+            block["LOG", 1] = "lost"
+        with pytest.raises(larch.Denied), db.atomic() as block:
+            for n in range(5000):
+                block["PAT", 7, "many", n] = n
+            block["LOG", 1] = "lost"
+        with pytest.raises(larch.Denied):
+            db["LOG"].lock(shared=True)
+        with pytest.raises(larch.Denied), db.deferred():
+            db["PAT", 7, "ward"] = "C"
+            db["LOG", 1] = "lost"
+        assert db["PAT", 7].to_dict() == {"name": b"Ada", "ward": b"C"}
+
+        count = 0
+        for _ in range(3):
+            transfer = subprocess.Popen([LARCH, "member", "transfer", "--dir", "."])
+            while transfer.poll() is None:
+                count += 1
+                assert db["PAT", 7, "count"].increment() == count
+                with pytest.raises(larch.Denied):
+                    db["LOG", 2].increment()
+        assert db["LOG"].to_dict() == {1: b"seen"}
+    """)
+    assert sum("refused" in what for _, what in record(ward)) < 20
+
+
+def test_new_rights_end_what_is_cached_and_outlast_a_restart(ward):
+    python(ward, """
+        def give(*rights):
+            subprocess.run([LARCH, "rights", "agent-ward", *rights, "--dir", "."], check=True)
+            db["PAT", 7, "count"].increment()
+
+        give("--everything")
+        with db["PAT", 7].lock():
+            assert all(db["PAT", 8, "name"].text == "hidden" for _ in range(1000))
+            give("--write", "^PAT(7)")
+            with pytest.raises(larch.Denied):
+                db["PAT", 8, "name"].text
+    """)
+    for server in ward.servers.values():
+        server.restart()
+    assert is_refused(ward, "get", "^LOG(1)")
+    assert ward.listing("rights", "agent-ward") == {"agent-ward": "write ^PAT(7)"}
+    for slip in (["agent-wart", "--read-only"], ["agent-ward", "--watch"], ["admin", "--watch"],
+                 ["server-1", "--read-only"], ["agent-ward", "--read", "^PAT("]):
+        assert ward.admin("rights", *slip, check=False).returncode != 0
+
+
+def test_omi_answers_not_authorized(ward, dial):
+    omi = dial()
+    omi.connect()
+    for call, *arguments in ([omi.set, ["^LOG", 1], "x"], [omi.get, ["^PAT", 8]], [omi.lock, ["^LOG"]]):
+        with pytest.raises(OmiError) as raised:
+            call(*arguments)
+        assert raised.value.kind == 1
+    omi.unlock(["^LOG"])
+    assert omi.get(["^LOG", 1]) == b"seen"
+
+
+def test_m_raises_at_the_very_command(ward, make_directory):
+    mumps = make_directory("--runs").mumps()
+    for command in ("set ^LOG(1)=1", "kill ^PAT", "if $get(^PAT(8))", "if $increment(^LOG(2))", "lock +^LOG",
+                    "merge ^LOG(3)=^PAT(7)", "merge ^PAT(7,3)=^PAT(8)", "if $order(^PAT(7))"):
+        line = f"set at=1,^PAT(7,1)=1 {command} set at=2,^PAT(7,1)=2"
+        for begin, end in (("", ""), ("tstart ()", "tcommit")):
+            assert mumps.run("kill ^PAT(7,1)") == ""
+            assert "%LARCH-E-DENIED" in mumps.run(f'{begin} do try("{line}") {end}'.strip()), command
+            assert mumps.run("write at,^PAT(7,1),$tlevel") == "110", (command, begin)
+    assert mumps.run('merge copy=^PAT(7) write copy("ward")') == "B"
+    assert ward.client("extract", "^LOG").splitlines()[2:] == ['^LOG(1)="seen"']
+
+
+@pytest.mark.sanitized
+def test_operators_do_only_their_duty(cluster, folder):
+    watcher = machine(cluster, "operator", "desk", "--watch")
+    keeper = machine(cluster, "operator", "night", "--backup")
+    with subprocess.Popen([LARCH, "shell"], stdin=subprocess.PIPE, env=cluster.environment()) as shell:
+        shell.stdin.write(b'lock +^PAT("hidden")\n')
+        shell.stdin.flush()
+        wait_for(lambda: cluster.listing("locks"))
+        for view in (["locks"], ["top", "--count", 1]):
+            shown = larch(*view, "--config", watcher).stdout
+            assert "^PAT" in shown and "hidden" not in shown
+
+    orders = [["member", "transfer"], ["revoke", "agent"], ["sessions", "end", 1], ["verify"],
+              ["rights", "admin-desk", "--everything", "--unlisted"]]
+    for config, more in ((keeper, []), (watcher, [["backup", folder / "no"], ["locks", '^PAT("hidden")']])):
+        for order in orders + more:
+            assert "has no right" in larch(*order, "--config", config, check=False).stderr, order
+
+    def backup_time():
+        return max(each["counters"]["backup_timestamp_seconds"] for each in cluster.status()["servers"])
+
+    assert backup_time() == 0
+    larch("backup", folder / "backups", "--config", keeper)
+    assert backup_time() > 0
+    cluster.admin("rights", "admin-night", "--watch")
+    assert "has no right" in larch("backup", folder / "backups", "--config", keeper, check=False).stderr
+    expected = {("admin-desk", "refused: transfer"), ("admin-night", "count a backup as finished"),
+                ("admin", "give admin-night the rights: watch")}
+    wait_for(lambda: expected <= set(record(cluster)))

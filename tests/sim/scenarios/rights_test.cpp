@@ -1,0 +1,71 @@
+#include "sim/scenarios/scenario.h"
+
+// Agent 1 may only read ^R from some moment, while the followers' stores stand still.
+namespace larch::sim {
+namespace {
+
+class NarrowedRights : public Scenario {
+ protected:
+  void SetUp() override {
+    sim::Setup setup = quiet();
+    setup.weather.latency = 2ms;
+    begin(setup);
+    honest = &open(0);
+    limited = &open(1);
+    ASSERT_TRUE(call(*limited, set("before")).ok());
+    ASSERT_TRUE(call(*honest, Update(Set{secret, "hidden"})).ok());
+    run(1s);
+    for (const size_t which : {0, 1}) follower(which).stall_store(3s);
+  }
+  void TearDown() override {
+    give("");  // For the audit.
+    Scenario::TearDown();
+  }
+  void give(const std::string& rights) {
+    world().admin().give({.verb = "rights_set", .subject = 1, .rights = rights});
+    ASSERT_TRUE(run_until([&] { return world().admin().idle(); }, 5s));
+  }
+  void expect_limits() {
+    EXPECT_EQ(call(*limited, set("after")).status, Status::denied);
+    EXPECT_EQ(call(*limited, Get{secret}).status, Status::denied);
+    EXPECT_EQ(call(*limited, Get{key}).value, "before");
+  }
+  Command set(const std::string& value) const { return Update(Set{key, value}); }
+
+  const Key key = Key::of("R");
+  const Key secret = Key::of("S");
+  Caller* honest = nullptr;
+  Caller* limited = nullptr;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, NarrowedRights, some_seeds());
+
+TEST_P(NarrowedRights, ANewLeaderWhoseStoreIsBehindObeysThem) {
+  give("read ^R");
+  leader().cut_power();
+  expect_limits();
+}
+
+TEST_P(NarrowedRights, AFollowerThatHasYetToLearnThemRelaysAndReadsInVain) {
+  cut_both_ways(leader(), agent(1));
+  ASSERT_TRUE(call(*limited, set("before")).ok());
+  for (int time = 0; time < 8; ++time) ASSERT_EQ(call(*limited, Get{secret}).value, "hidden");
+  give("read ^R");
+  expect_limits();
+}
+
+TEST_P(NarrowedRights, AKeeperTakesNoDepositBeyondThem) {
+  give("read ^R");
+  run(4s);
+  keep_writing(*honest, 1s);
+  ServerProcess& old = leader();
+  ASSERT_TRUE(old.raft().escrow().id);
+  cut_both_ways(old, agent(1));
+  const Pending write = start(*limited, set("deposited"));
+  run(20ms);
+  old.cut_power();
+  EXPECT_EQ(await(write).status, Status::denied);
+  expect_limits();
+}
+
+}  // namespace
+}  // namespace larch::sim
