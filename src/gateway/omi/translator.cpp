@@ -71,7 +71,7 @@ class Server final : public Translator {
   // out.
   void succeed_if_live(std::string fields = {}) {
     read_soonest(Get{Key::of("%")}, [this, fields = std::move(fields)](const Result& result) {
-      result.ok() || result.status == Status::denied ? succeed(fields) : fail(result.status);
+      result.ok() ? succeed(fields) : fail(result.status);
     });
   }
 

@@ -190,7 +190,6 @@ Result Process::confirm_locks(const LockWait& wait) {
   if (!settle(gives_up)) return unanswered(wait);
   Ticket ticket = session().start(Read(Get{Key::of("%")}));
   std::optional<Result> result = await_until(ticket, gives_up);
-  if (result && result->status == Status::denied) return {};
   return result ? std::move(*result) : unanswered(wait);
 }
 

@@ -4,9 +4,16 @@
 
 namespace larch::server {
 
+bool is_test_of_session(const Read& read) {
+  const auto* get = std::get_if<Get>(&read);
+  const auto* data = std::get_if<Data>(&read);
+  return (get != nullptr && get->key == Key::of("%")) || (data != nullptr && data->key == Key::of("%"));
+}
+
 Result answer_within(const RightsPtr& rights, const Read& read, absl::FunctionRef<Result()> answer) {
   if (!rights) return answer();
-  if (const std::optional<Refusal> refusal = rights->refusal_of(read)) return denial(*refusal);
+  if (const std::optional<Refusal> refusal = rights->refusal_of(read))
+    return is_test_of_session(read) ? Result{} : denial(*refusal);
   const Key* fence = rights->fence_of(read);
   Result result = answer();
   if (fence != nullptr && result.ok() && !fence->contains(result.key)) return {};

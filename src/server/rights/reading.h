@@ -8,6 +8,9 @@
 // Keeps from an agent what it may not read. Any thread may call these.
 namespace larch::server {
 
+// Clients read ^% to learn whether a session still lives. So without the right to it, it seems absent.
+bool is_test_of_session(const Read& read);
+
 // The refusal of the read, or else what `answer` gives, as if the tree ended at the edge of the rights.
 Result answer_within(const RightsPtr& rights, const Read& read, absl::FunctionRef<Result()> answer);
 

@@ -71,12 +71,6 @@ bool may_be_escrowed(const Rights& rights, const Command& command) {
   return codec::encode(narrowed) == codec::encode(*commit);
 }
 
-// Gateways read this node to learn whether a session still lives, and a refusal tells them as well.
-bool is_test_of_session(const Read& read) {
-  const auto* get = std::get_if<Get>(&read);
-  return get != nullptr && get->key == Key::of("%");
-}
-
 }  // namespace
 
 void Warden::screen(Instant now, Path path, wire::Message& message, LeaderTerm* leader) {

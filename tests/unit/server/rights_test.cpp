@@ -72,17 +72,17 @@ TEST(Rights, EveryPartOfARequestIsJudged) {
                                 Merge{key, own},
                                 Merge{own, key},
                                 Lock{{own, key}, LockMode::shared},
-                                Atomic{{{key, Test::exists}}},
+                                Atomic{{{key, larch::Test::exists}}},
                                 Atomic{{}, {Set{own}, Set{key}}},
                                 Batch{{Set{key}}},
                                 Batch{.locks = {{{key}}}},
                                 CommitPart{.updates = {Set{key}}},
-                                Commit{{{key, Test::equals}}},
+                                Commit{{{key, larch::Test::equals}}},
                                 Commit{.updates = {Increment{key}}},
                                 Commit{.locks = {Lock{{key}}}},
                                 Commit{.locks = {BriefLock{{{key}}}}},
                                 Commit{.proof = {proof.packed()}},
-                                Commit{.guesses = {{key, Test::order_gives}}},
+                                Commit{.guesses = {{key, larch::Test::order_gives}}},
                                 Commit{.cover = {Span::subtree(key)}}};
   };
   for (const Command& command : requests_about(Key::of("B", 1, 2, 3)))
