@@ -84,9 +84,10 @@ class Process {
   void count(wire::RunCount count) {
     if (session_ && !forked_) session_->count(std::move(count));
   }
+  bool is_limited() const { return session_ && !forked_ && session_->is_limited(); }
   // Whether the agent's rights will most likely refuse it.
   bool foresees_refusal(const auto& command) const {
-    return session_ && session_->is_limited() && session_->foresees_refusal(command);
+    return is_limited() && session_->foresees_refusal(command);
   }
   void note_routine_if_due() {
     if (session_ && session_->wants_routine()) note_routine();

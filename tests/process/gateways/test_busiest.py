@@ -6,7 +6,8 @@ from cluster import wait_for
 
 
 def test_a_runaway_job_and_its_victim_are_named(cluster, gtm):
-    (gtm.folder / "RUNAWAY.m").write_text(" lock +^BED(1) for  if $get(^PAT(1)),$get(^PAT(2)),$get(^DRUG(1))\n")
+    (gtm.folder / "RUNAWAY.m").write_text(
+        " lock +^BED(1) for  if $get(^PAT(1)),$get(^PAT(2)),$get(^DRUG(1))\n")
     (gtm.folder / "VICTIM.m").write_text(" lock +^BED(1)\n")
     idle, runaway, victim = gtm.mumps(), gtm.mumps(), gtm.mumps()
     idle.run("set (^PAT(1),^PAT(2),^DRUG(1))=1")

@@ -156,9 +156,10 @@ def test_omi_answers_not_authorized(ward, dial):
 
 
 def test_m_raises_at_the_very_command(ward, make_directory):
-    mumps = make_directory().mumps()
+    mumps = make_directory("--local", "TMP").mumps()
     for command in ("set ^LOG(1)=1", "kill ^PAT", "if $get(^PAT(8))", "if $increment(^LOG(2))", "lock +^LOG",
-                    "merge ^LOG(3)=^PAT(7)", "merge ^PAT(7,3)=^PAT(8)", "if $order(^PAT(7))"):
+                    "merge ^LOG(3)=^PAT(7)", "merge ^PAT(7,3)=^PAT(8)", "if $order(^PAT(7))",
+                    "set ^TMP($job,1)=1"):
         line = f"set at=1,^PAT(7,1)=1 {command} set at=2,^PAT(7,1)=2"
         for begin, end in (("", ""), ("tstart ()", "tcommit")):
             assert mumps.run("kill ^PAT(7,1)") == ""

@@ -164,6 +164,7 @@ Answer Globals::update(const Reference& reference, std::string_view argument, Sc
 Answer Globals::update_own(const Reference& reference, std::string_view argument, std::string_view root) {
   const auto [access, key, last_subscript] = reference;
   const bool removes = access == Access::kill || access == Access::zkill;
+  transactions_.check_right_to_write(root);  // For its signpost.
   // Ending the run frees what it has replaced.
   if (!removes && !scratch_.nodes().has_room(key, argument)) transactions_.runs().cut("scratch");
   follow_kills();

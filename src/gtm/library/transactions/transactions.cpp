@@ -26,13 +26,6 @@ int get_needed_value(Value* value) {
   return found;
 }
 
-// A run or a transaction would hear of a refusal only at its commit. So the servers are asked at once, with a
-// write that can never apply.
-Result try_right_to_write(Process& process, const Key& key) {
-  Result result = process.execute(Atomic{{{key, Test::has_value}, {key, Test::no_value}}, {Zkill{key}}});
-  return result.status == Status::condition_failed ? Result{} : result;
-}
-
 }  // namespace
 
 void Transactions::save() {
@@ -257,8 +250,19 @@ Result Transactions::read(const Read& read, bool may_begin_run) {
   return result;
 }
 
+// A run or a transaction would hear of a refusal only at its commit. So the servers are asked at once, with a
+// write that can never apply.
+void Transactions::check_right_to_write(std::string_view node) {
+  if (!process_.is_limited()) return;
+  const Key key{std::string(node)};
+  Atomic test{{{key, Test::has_value}, {key, Test::no_value}}, {Zkill{key}}};
+  if (!process_.foresees_refusal(test)) return;
+  if (Result result = process_.execute(std::move(test)); result.status != Status::condition_failed)
+    or_throw(std::move(result));
+}
+
 Result Transactions::update(Update update) {
-  if (process_.foresees_refusal(update)) or_throw(try_right_to_write(process_, key_of(update)));
+  check_right_to_write(key_of(update).bytes);
   if (!is_awaited()) return or_throw(runs_.update(std::move(update)));
   take_turn();
   return checked(shared_.write(std::move(update), std::bind_front(&Transactions::ask, this)));

@@ -45,6 +45,7 @@ class Transactions final : rewind::State {
   void on_missing_value(bool was_just_there);  // The last get found none.
   // Throws in a transaction that the engine began by itself, for a trigger on a local file.
   void check_may_update() const;
+  void check_right_to_write(std::string_view node);
 
   // As Signposts::take_updates. If it fails, they stay owed. Outside a run or a transaction, keep() them
   // next.
