@@ -225,6 +225,7 @@ def test_a_replay_that_runs_out_of_room_clears_its_scratch_space(cluster, folder
     with archiving(cluster, folder / "backups") as archiver:
         cluster.client("load", "-", input=f'^IMAGE="{os.urandom(400_000).hex()}"\n')
         archiver.catch_up()
+    shutil.rmtree(*archiver.backups.glob("log-*/changes"))  # Else nothing is replayed.
     failed = archiver.recover("^A", "--at", "latest", check=False, **without_room(200_000))
     assert failed.returncode == 74 and not list(archiver.backups.glob("larch-scratch-*"))
 
