@@ -44,6 +44,6 @@ Reads got no stand-in. Each kind of read is handled in about a dozen places, and
 I expected to send a range. One number is enough: both sides speak the lower, and only the newer side knows whether it still can, so that side refuses. The preamble keeps its eight bytes,
 and 0.7.0 still recognises it and names the version.
 
-## Not yet
+## Next
 
-A leader still raises the state's format by itself, and a data folder is closed to the last release at the first start. Both must wait for an operator's word before an upgrade can be undone.
+[Rolling upgrades](rolling-upgrades.md) build on this.
