@@ -118,14 +118,7 @@ class BasicEncoder {
     }
     const size_t start = out_.size();
     if constexpr (Open<T>) out_.push_back('\0');
-    record.fields([&]<class... Ts>(const Ts&... field) {
-      if constexpr ((Dated<Ts> || ...)) {
-        static_assert(Open<T>, "a closed record names its new members in LARCH_ADDED_FIELDS");
-        this->put_all_but_unset_last(field...);
-      } else {
-        (this->put(field), ...);
-      }
-    });
+    record.fields([this](const auto&... field) { this->template put_fields<T>(field...); });
     if constexpr (Open<T>) put_length_at(start);
   }
 
@@ -135,11 +128,17 @@ class BasicEncoder {
     if constexpr (Dated<T>) return field == T{};
     return false;
   }
-  void put_all_but_unset_last(const auto&... field) {
-    size_t place = 0;
-    size_t count = 0;
-    ((++place, count = is_unset(field) ? count : place), ...);
-    put_first(count, field...);
+  template <class T, class... Ts>
+  void put_fields(const Ts&... field) {
+    if constexpr ((Dated<Ts> || ...)) {
+      static_assert(Open<T>, "a closed record names its new members in LARCH_ADDED_FIELDS");
+      size_t place = 0;
+      size_t count = 0;
+      ((++place, count = is_unset(field) ? count : place), ...);
+      put_first(count, field...);
+    } else {
+      (put(field), ...);
+    }
   }
   void put_first(size_t count, const auto&... field) {
     size_t place = 0;

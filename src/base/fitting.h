@@ -29,20 +29,19 @@ class Fitting {
   }
   template <class... Ts>
   void fit(std::variant<Ts...>& value) {
-    std::visit(
-        [&]<class T>(T& held) {
-          if constexpr (Dated<T>) {
-            static_assert(kStandInAmong<Ts...> < sizeof...(Ts), "the release before could not decode this");
-            static_assert(Open<T>, "nor skip this");
-            if (T::kSince > format_)
-              return cut(value, std::variant<Ts...>(std::in_place_index<kStandInAmong<Ts...>>));
-          }
-          fit_members(held);
-        },
-        value);
+    std::visit([&](auto& held) { this->fit_alternative(value, held); }, value);
   }
 
  private:
+  template <class T, class... Ts>
+  void fit_alternative([[maybe_unused]] std::variant<Ts...>& value, T& held) {
+    if constexpr (Dated<T>) {
+      constexpr size_t kStandIn = kStandInAmong<Ts...>;
+      static_assert(Open<T> && kStandIn < sizeof...(Ts), "the release before could not pass over this");
+      if (T::kSince > format_) return cut(value, std::variant<Ts...>(std::in_place_index<kStandIn>));
+    }
+    fit_members(held);
+  }
   template <class T>
   void fit_members([[maybe_unused]] T& value) {
     [[maybe_unused]] const auto fit_each = [this](auto&... member) { (this->fit(member), ...); };
