@@ -75,8 +75,8 @@ groups:
 
       - alert: LarchDiskFilling
         expr: >
-          larch_disk_free_bytes + larch_kept_log_bytes < 0.15 * larch_disk_size_bytes
-          or predict_linear((larch_disk_free_bytes + larch_kept_log_bytes)[6h:1m], 24 * 3600) < 0
+          larch_disk_free_bytes + larch_kept_log_bytes + larch_kept_changes_bytes < 0.15 * larch_disk_size_bytes
+          or predict_linear((larch_disk_free_bytes + larch_kept_log_bytes + larch_kept_changes_bytes)[6h:1m], 24 * 3600) < 0
         for: 10m
         labels: {severity: critical}
         annotations:

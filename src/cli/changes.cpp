@@ -1,7 +1,7 @@
 // `larch changes`: the feed, as lines of JSON.
 
 #include <absl/strings/escaping.h>
-#include <fmt/format.h>
+#include <fmt/compile.h>
 
 #include <iostream>
 
@@ -48,7 +48,8 @@ class Printer {
   void add(const Change& change) {
     if (std::exchange(time_, change.time) != time_ || date_.empty()) date_ = admin::format_time(time_);
     lines_ += fmt::format(
-        R"({{"position":"{}","transaction":"{}","last":{},"time":"{}","session":{},"op":"{}","ref":)",
+        FMT_COMPILE(
+            R"({{"position":"{}","transaction":"{}","last":{},"time":"{}","session":{},"op":"{}","ref":)"),
         text_of(change.position), name_of_transaction(change.position), change.is_last, date_,
         change.session.value, change.verb);
     reference_.clear();

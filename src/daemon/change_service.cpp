@@ -24,7 +24,7 @@ void ChangeService::record(state::Machine& machine) {
   machine.record_changes([this](feed::Batch&& batch) { keeper_.add(std::move(batch)); });
   let_go_of_store();
   store_ = folder_.store();
-  folder_.store()->before_each_flush([this] { keeper_.settle(); });
+  folder_.store()->before_each_flush([this](const auto& is_urgent) { keeper_.settle(is_urgent); });
 }
 
 void ChangeService::let_go_of_store() {

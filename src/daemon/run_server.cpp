@@ -110,6 +110,10 @@ void run_server(const config::Config& config, ServerId id) {
       {.collect =
            [&](metrics::Page& page) {
              collect(core.health(BootClock::now()), folder, scrubber, page);
+             page.gauge("kept_changes_bytes", "Changes that are kept for the feed. They give way to data.",
+                        static_cast<double>(host.kept_changes().bytes()));
+             page.gauge("kept_changes_seconds", "How far back they reach.",
+                        seconds_in(host.kept_changes().age()));
              page.gauge(
                  "strain",
                  "Share of its time that the core thread works, or the busiest carrier if that is more.",

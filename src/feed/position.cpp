@@ -1,6 +1,6 @@
 #include "feed/position.h"
 
-#include <fmt/core.h>
+#include <fmt/compile.h>
 #include <xxhash.h>
 
 #include <array>
@@ -31,15 +31,16 @@ uint32_t mark_of_entry(std::chrono::microseconds stamp, std::chrono::microsecond
 }
 
 std::string text_of(const Place& place) {
-  return fmt::format("{:013}-{:06}-{:012}", place.entry.value, place.input, place.change);
+  return fmt::format(FMT_COMPILE("{:013}-{:06}-{:012}"), place.entry.value, place.input, place.change);
 }
 
 std::string text_of(const Position& position) {
-  return fmt::format("{:04}-{}-{:08x}", position.epoch, text_of(position.place), position.mark);
+  return fmt::format(FMT_COMPILE("{:04}-{}-{:08x}"), position.epoch, text_of(position.place), position.mark);
 }
 
 std::string name_of_transaction(const Position& position) {
-  return fmt::format("{:04}-{:013}-{:06}", position.epoch, position.place.entry.value, position.place.input);
+  return fmt::format(FMT_COMPILE("{:04}-{:013}-{:06}"), position.epoch, position.place.entry.value,
+                     position.place.input);
 }
 
 Place parse_place(std::string_view text) {

@@ -14,11 +14,19 @@ constexpr Duration kStale = 400ms;
 // Short, so that a frozen server costs little. It grows to suit a thin link.
 constexpr Duration kLeastTimeout = 1s;
 constexpr Duration kMostTimeout = 30s;
+// Pages are sized to take about this long, so that they don't crowd a thin link.
+constexpr Duration kSlowPage = 400ms;
+constexpr uint32_t kSmallestPage = 16 << 10;
+constexpr Duration kLongestRound = 1min;  // Then it goes back to the best server.
 
 }  // namespace
 
 Subscriber::Subscriber(Options options)
-    : options_(std::move(options)), read_(options_.after), taken_(read_), timeout_(kLeastTimeout) {
+    : options_(std::move(options)),
+      read_(options_.after),
+      taken_(read_),
+      timeout_(kLeastTimeout),
+      page_bytes_(kSmallestPage) {
   if (read_ && options_.until &&
       (read_->place > options_.until->place || read_->epoch > options_.until->epoch)) {
     throw Error(
@@ -40,6 +48,7 @@ std::optional<wire::WantChanges> Subscriber::poll(Instant now) {
   if (now < due_) return std::nullopt;
   if (asked_at_ != kNever) {
     timeout_ = std::min(2 * timeout_, kMostTimeout);
+    page_bytes_ = kSmallestPage;
     turn_to_next(now, Status::retry, "no answer in time");
     return std::nullopt;
   }
@@ -47,7 +56,7 @@ std::optional<wire::WantChanges> Subscriber::poll(Instant now) {
   due_ = now + timeout_;
   stalled_since_ = std::min(stalled_since_, now);
   trying_since_ = std::min(trying_since_, now);
-  return wire::WantChanges{{}, ++tag_, server(), options_.roots, read_ ? text_of(*read_) : ""};
+  return wire::WantChanges{{}, ++tag_, server(), options_.roots, read_ ? text_of(*read_) : "", page_bytes_};
 }
 
 void Subscriber::on_break(Instant now, const std::string& why) {
@@ -63,10 +72,14 @@ void Subscriber::on_page(Instant now, wire::ChangesPage&& page) {
     if (page.servers.empty()) return turn_to_next(now, Status::retry, "it has reached no server");
     untried_.assign(page.servers.begin(), page.servers.end());
     servers_ = untried_.size();
+    round_ends_ = now + kLongestRound;
     std::erase_if(failures_,
                   [this](const auto& failure) { return std::ranges::count(untried_, failure.first) == 0; });
   } else if (page.status == Status::ok) {
     timeout_ = std::clamp(std::max(2 * took, timeout_ * 7 / 8), kLeastTimeout, kMostTimeout);
+    if (took > kSlowPage) page_bytes_ = std::max(page_bytes_ / 2, kSmallestPage);
+    if (took < kSlowPage / 2 && page.body.size() >= page_bytes_)
+      page_bytes_ = std::min(2 * page_bytes_, wire::kLargestFeedPage);
     on_pieces(now, page);
   } else if (page.status == Status::retry || page.status == Status::unavailable ||
              page.status == Status::view_lost) {
@@ -89,6 +102,7 @@ void Subscriber::on_pieces(Instant now, const wire::ChangesPage& page) {
   if (read_->place > before || has_read_all_) {
     failures_.clear();
     stalled_since_ = trying_since_ = kNever;
+    if (now >= round_ends_) untried_.clear();
   } else if (now - trying_since_ > kStale) {
     turn_to_next(now, Status::retry, "it has nothing newer, so it may have no leader");
   }

@@ -66,10 +66,12 @@ class Subscriber {
 
   std::deque<ServerId> untried_;  // In this round. When it is empty, the agent is asked for the next.
   size_t servers_ = 0;
+  Instant round_ends_;
   std::map<ServerId, std::pair<Status, std::string>> failures_;  // Since the last progress.
   uint64_t tag_ = 0;
   Instant asked_at_ = kNever;  // Of the unanswered request.
   Duration timeout_;
+  uint32_t page_bytes_;
   Instant due_;
   // The first request since the last progress, and the first of those to this server.
   Instant stalled_since_ = kNever;

@@ -144,8 +144,9 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
 }
 
 void Core::serve_changes(wire::ConnectionId connection, const wire::WantChanges& wish) {
-  // It may else have a history that the cluster has left.
-  if (!raft_.verified() || raft_.is_arbiter())
+  // It may else have a history that the cluster has left, or keep a reader far behind.
+  if (!raft_.verified() || raft_.is_arbiter() ||
+      (!leader_ && applied_ + kMostLagToRead < raft_.commit_index()))
     return transport_.send(connection, refusal_of(wish, Status::retry, "it has not yet caught up"));
   host_.read_changes(connection, wish);
 }

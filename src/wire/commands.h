@@ -39,7 +39,8 @@ struct Unlock {
 struct UnlockAll {
   LARCH_FIELDS()
 };
-// Has every replica keep the database as it is now. `number`: the ViewId, for Page.
+// Has every replica keep the database as it is now. `number`: the ViewId, for Page. `value`: its
+// position in the feed of changes.
 struct OpenView {
   LARCH_FIELDS()
 };

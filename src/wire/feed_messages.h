@@ -10,6 +10,7 @@
 namespace larch::wire {
 
 inline constexpr size_t kMaxFeedRoots = 256;
+inline constexpr uint32_t kLargestFeedPage = 512 << 10;
 
 // Gets one ChangesPage, unless a connection breaks.
 struct WantChanges {
@@ -18,7 +19,8 @@ struct WantChanges {
   ServerId server;         // None: the agent answers, with `servers`.
   std::vector<Key> roots;  // The empty key is every global.
   std::string after;       // A position. Without one, the page only names the oldest that the server has.
-  LARCH_OPEN_FIELDS(route, tag, server, roots, after)
+  uint32_t bytes = kLargestFeedPage;  // The page ends with the piece that passes this.
+  LARCH_OPEN_FIELDS(route, tag, server, roots, after, bytes)
 };
 
 struct ChangesPage {

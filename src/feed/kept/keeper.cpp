@@ -36,11 +36,14 @@ void Keeper::add(Batch&& batch) {
   writer_.submit(std::move(batch));
 }
 
-bool Keeper::settle() {
-  MutexLock lock(mutex_);
-  const bool is_written = progress_.wait_for(
-      lock, kLongestSettling, [this, added = added_bytes_.load()] { return kept_bytes_ >= added; });
-  lock.unlock();
+bool Keeper::settle(const std::function<bool()>& is_urgent) {
+  const uint64_t added = added_bytes_;
+  const Instant deadline = BootClock::now() + kLongestSettling;
+  while (kept_bytes_ < added && BootClock::now() < deadline) {
+    std::this_thread::sleep_for(2 * kPause);
+    if (is_urgent()) break;
+  }
+  const bool is_written = kept_bytes_ >= added;
   try {
     files_.sync();
     return is_written;
@@ -73,11 +76,7 @@ void Keeper::keep(std::vector<Batch>& batches) {
     files_.write();
     trim();
   });
-  {
-    const MutexLock lock(mutex_);
-    kept_bytes_ += bytes;
-  }
-  progress_.notify_all();
+  kept_bytes_ += bytes;
   std::this_thread::sleep_for(kPause);
 }
 

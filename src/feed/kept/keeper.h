@@ -1,7 +1,5 @@
 #pragma once
 
-#include <condition_variable>
-
 #include "base/threads/workers.h"
 #include "feed/kept/files.h"
 
@@ -21,9 +19,9 @@ class Keeper {
 
   // The applying thread's call, before the store gets those entries.
   void add(Batch&& batch);
-  // Makes durable what has been added, or gives up after seconds. A restart makes the changes again only from
-  // the store's last flush, so this comes before each.
-  bool settle();
+  // Makes durable what has been added, but gives up after seconds, or once it is urgent. A restart makes the
+  // changes again only from the store's last flush, so this comes before each.
+  bool settle(const std::function<bool()>& is_urgent = [] { return false; });
   const Files& files() const { return files_; }
 
  private:
@@ -35,9 +33,7 @@ class Keeper {
   const std::function<uint64_t(uint64_t)> room_;
   std::atomic<bool> is_closing_ = false;
   std::atomic<uint64_t> added_bytes_ = 0;
-  Mutex mutex_;  // For `progress_`.
   std::atomic<uint64_t> kept_bytes_ = 0;
-  std::condition_variable progress_;
   bool is_dropping_ = false;  // The applying thread's.
   // The writer's.
   Index next_;

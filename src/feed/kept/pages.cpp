@@ -5,7 +5,6 @@
 namespace larch::feed {
 namespace {
 
-constexpr size_t kFullPageBytes = 512 << 10;
 constexpr size_t kMostBytesSearched = 16 << 20;  // For one page.
 constexpr size_t kMostSpots = 1024;
 constexpr const char* kBeginAgain = "A copy that has come that far must begin again from a new extract";
@@ -22,7 +21,7 @@ const consensus::Epoch* loser_of(const Position& position, const consensus::Epoc
 class Selection {
  public:
   Selection(const wire::WantChanges& wish, Position after, Pages::Authors authors)
-      : roots_(wish.roots), after_(after), authors_(authors), page_{wish.route, wish.tag} {}
+      : wish_(wish), after_(after), authors_(authors), page_{wish.route, wish.tag} {}
 
   bool has_found_position() const { return searched_ > 0; }
   bool has_found_another() const { return has_found_another_; }  // In its place.
@@ -35,14 +34,15 @@ class Selection {
     if (piece.through.place == after_.place || piece.through.mark == 0) return true;
     changes_.clear();
     for_each<NodeChange>(piece.changes, [&](const NodeChange& change) {
-      if (change.touches(roots_) && piece.place_of(change) > after_.place)
+      if (change.touches(wish_.roots) && piece.place_of(change) > after_.place)
         codec::Encoder(changes_).put(change);
     });
     passed_ = changes_.empty() ? std::optional(piece.through) : std::nullopt;
     piece.changes = changes_;
     if (authors_ == Pages::Authors::hidden) piece.author = {};
     if (!passed_) codec::Encoder(page_.body).put(piece);
-    page_.has_more = page_.body.size() >= kFullPageBytes || searched_ >= kMostBytesSearched;
+    page_.has_more =
+        page_.body.size() >= std::min(wish_.bytes, wire::kLargestFeedPage) || searched_ >= kMostBytesSearched;
     return !page_.has_more;
   }
 
@@ -52,7 +52,7 @@ class Selection {
   }
 
  private:
-  const std::vector<Key>& roots_;
+  const wire::WantChanges& wish_;
   const Position after_;
   const Pages::Authors authors_;
   wire::ChangesPage page_;

@@ -15,6 +15,7 @@
 namespace larch::storage {
 namespace {
 
+constexpr uint64_t kUrgentMemtables = 3;
 constexpr int kCompactionNiceness = 6;
 constexpr std::string_view kGapsKey{"\0\0gaps", 6};
 
@@ -46,7 +47,8 @@ class Engine::Listener final : public rocksdb::EventListener {
 
   void OnFlushBegin(rocksdb::DB* /*db*/, const rocksdb::FlushJobInfo& /*flush*/) override {
     const MutexLock lock(engine_.flush_mutex_);
-    if (engine_.before_flush_) engine_.before_flush_();
+    if (engine_.before_flush_)
+      engine_.before_flush_([this] { return engine_.unflushed_memtables() >= kUrgentMemtables; });
   }
   void OnFlushCompleted(rocksdb::DB* /*db*/, const rocksdb::FlushJobInfo& flush) override {
     engine_.durable_index_ = engine_.bookmark(rocksdb::kPersistedTier).index.value;
@@ -192,7 +194,7 @@ state::Bookmark Engine::bookmark(rocksdb::ReadTier tier) const {
   return codec::decode<state::Bookmark>(encoded);
 }
 
-void Engine::before_each_flush(std::function<void()> task) {
+void Engine::before_each_flush(BeforeFlush task) {
   const MutexLock lock(flush_mutex_);
   before_flush_ = std::move(task);
 }

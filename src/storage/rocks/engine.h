@@ -54,7 +54,7 @@ class Engine {
   state::Bookmark bookmark(rocksdb::ReadTier tier) const;
   Index durable_index() const { return {durable_index_.load()}; }
   void start_flush() const;
-  void before_each_flush(std::function<void()> task);
+  void before_each_flush(BeforeFlush task);
   uint64_t unflushed_memtables() const { return property(rocksdb::DB::Properties::kNumImmutableMemTable); }
   void write(rocksdb::WriteBatch& batch) const;
   std::map<std::string, uint64_t> counters();
@@ -117,7 +117,7 @@ class Engine {
   std::atomic<bool> watched_level_is_reached_ = false;
   Mutex measuring_;  // So that the last backlog and space to be read are the last to be set.
   Mutex flush_mutex_;
-  std::function<void()> before_flush_ ABSL_GUARDED_BY(flush_mutex_);
+  BeforeFlush before_flush_ ABSL_GUARDED_BY(flush_mutex_);
   CompactionLimit limit_;
   WritePace pace_;
   GapCache gap_cache_;

@@ -115,9 +115,7 @@ Index RocksStore::durable_index() { return engine_->durable_index(); }
 
 void RocksStore::start_flush() { engine_->start_flush(); }
 
-void RocksStore::before_each_flush(std::function<void()> task) {
-  engine_->before_each_flush(std::move(task));
-}
+void RocksStore::before_each_flush(BeforeFlush task) { engine_->before_each_flush(std::move(task)); }
 
 void RocksStore::checkpoint(const Path& folder) {
   rocksdb::Checkpoint* made = nullptr;

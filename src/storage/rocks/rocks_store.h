@@ -36,7 +36,7 @@ class RocksStore final : public state::Store {
   Index durable_index() override;  // Never waits.
   void start_flush() override;
   // It runs on the flushing thread, before any write so far is durable. This waits for the last to end.
-  void before_each_flush(std::function<void()> task);
+  void before_each_flush(BeforeFlush task);
   // While views keep flushed memtables of over half the memory, old ones are revoked (see Pins), and
   // throw `view_lost`.
   std::shared_ptr<Reader> pin(state::Grip grip) override;

@@ -2,8 +2,12 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 
 namespace larch::storage {
+
+// `is_urgent` says whether writes will soon have to wait for this flush.
+using BeforeFlush = std::function<void(const std::function<bool()>& is_urgent)>;
 
 struct StoreOptions {
   uint64_t memory_bytes = uint64_t{1} << 30;  // For memtables, indexes, filters and cached blocks together.

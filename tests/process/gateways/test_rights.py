@@ -198,3 +198,13 @@ def test_operators_do_only_their_duty(cluster, folder):
     expected = {("admin-desk", "refused: transfer"), ("admin-night", "count a backup as finished"),
                 ("admin", "give admin-night the rights: watch")}
     wait_for(lambda: expected <= set(record(cluster)))
+
+
+def test_the_feed_gives_only_what_its_agent_may_read(ward):
+    ward.client("merge", '^PAT(7,"ward")', "^LOG", agent=1)
+    ward.client("shell", agent=1, input='set ^PAT="hidden" kill ^PAT(8) kill ^PAT\n')
+    for references in [], ["^PAT"], ["^PAT(7)", "^PAT(8)"], ["--follow", "^PAT(70)"]:
+        assert is_refused(ward, "changes", *references)
+    assert [json.loads(line)["ref"] for line in ward.client("changes", "^PAT(7)").splitlines()] == [
+        '^PAT(7,"name")', '^PAT(7,"ward")', '^PAT(7,"ward",1)', "^PAT"]
+    python(ward, "with pytest.raises(larch.Denied): next(larch.changes('PAT'))")

@@ -210,7 +210,8 @@ TEST(Keeper, ItHearsOfAFlushBeforeThatIsDurable) {
   const storage::Scratch folder;
   storage::RocksStore store(folder.path(), {.create = true});
   std::atomic<int64_t> durable_then = -1;
-  store.before_each_flush([&] { durable_then = static_cast<int64_t>(store.durable_index().value); });
+  store.before_each_flush(
+      [&](const auto& /*is_urgent*/) { durable_then = static_cast<int64_t>(store.durable_index().value); });
   store.write({.bookmark = {{7}}});
   for (store.start_flush(); !store.durable_index();) std::this_thread::sleep_for(1ms);
   store.before_each_flush({});
