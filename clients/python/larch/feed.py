@@ -4,8 +4,8 @@ import os
 from typing import Literal, NamedTuple, Self
 
 from . import _native
-from ._base import DEFAULT_TIMEOUT, Socket, as_ref, milliseconds
-from ._types import Ref, Subscript, Value
+from ._base import DEFAULT_TIMEOUT, Socket, as_ref
+from ._types import Ref, Subscript, Value, milliseconds
 from .errors import Invalid
 
 
