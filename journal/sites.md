@@ -51,7 +51,7 @@ At first an arbiter relayed nothing. So a leader that it alone could reach kept 
 | Agents keep a connection to the arbiter, as to any server | Hundreds of connections on the small machine, and it would be one of the usual detours. Not built. |
 | **An agent dials it after 2 s without an attachment** | Chosen. Both sides of a split keep their sessions. On real processes under load the stall was 3.1 and 3.2 s, in two trials. |
 
-While a second store is away, the arbiter's log is bounded only by its disk. Dropping it would quietly leave acknowledged writes at one site, so that stays the operator's choice.
+At first its log was bounded only by its disk while a site was away. [That has changed](promotion.md#the-arbiters-log).
 
 ## What replicas cost
 
@@ -63,7 +63,7 @@ No commit waits for one, but the leader sent each of them every entry at once. T
 | And three replicas | 5.8 to 6.0 |
 | The same, with their entries gathered for 10 ms | 3.3 to 3.6 |
 
-The leader's CPU time was too noisy to compare. A replica is also left out of unanimous elections, or a power cut at the main site would wait for the standby, and its complaints can't move the lead.
+The leader's CPU time was too noisy to compare. A replica is also left out of unanimous elections, though restarted voters [ask the standby](promotion.md), and its complaints can't move the lead.
 
 ## The preferred site
 

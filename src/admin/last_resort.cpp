@@ -111,6 +111,8 @@ LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire
                         has_replicas ? "voter" : "server")};
   }
   const ServerStatus& best = **first;
+  if (best.is_fenced() || best.promotion < cluster.latest_promotion())
+    return {"A promotion has begun, and only `larch promote` can finish it.\n"};
   std::erase_if(members, [&](const auto* server) { return !includes(best.known_members, server->id); });
   const auto is_present = [&](const ServerStatus& server) {
     return server.reachable && !is_ahead(&server, &best) && misplacement_of(server, best).empty();
@@ -131,6 +133,10 @@ LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire
         "folder if the disk is lost: "
         "{}.\n",
         quorum, fmt::join(absent, ", "));
+    return plan;
+  }
+  if (best.awaits_standby) {
+    plan.account += "The standby may have been promoted. Reconnect it, or see `larch site resume`.\n";
     return plan;
   }
   if (ids_of(members, [&](const auto& server) {
@@ -203,7 +209,7 @@ Term term_beyond_reach(const ClusterStatus& cluster, std::chrono::system_clock::
       std::clamp<int64_t>((now - consensus::kForcedTermsBegin) / 1us, 0, int64_t{1} << 52))};
   Term least;
   for (const ServerStatus& server : cluster.servers)
-    least = std::max(least, server.term + consensus::kForcedLeap);
+    least = std::max(least, std::max(server.term, server.promotion) + consensus::kForcedLeap);
   // A clock that is behind can't put forcings in order, but still keeps them apart.
   return by_clock >= least
              ? by_clock

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <nlohmann/json.hpp>
 
 #include "admin/table.h"
@@ -13,6 +14,18 @@ namespace {
 using nlohmann::json;
 
 constexpr uint64_t kSmallLag = 1000;
+
+constexpr std::array kCauses = {"restore", "forced election", "promotion"};
+
+consensus::Member read_member(const json& member) {
+  const bool is_suspended = member.value("suspended", false);
+  return {.id = {member.at("id")},
+          .voter = member.at("voter") && !is_suspended,
+          .is_new = member.value("new", false),
+          .role = consensus::role_named(member.value("role", "voter")),
+          .site = member.value("site", consensus::Place{}.site),
+          .is_suspended = is_suspended};
+}
 
 ServerStatus read_status(const Answer& answer) {
   ServerStatus server{.id = answer.server.id, .address = answer.server.address};
@@ -37,7 +50,12 @@ ServerStatus read_status(const Answer& answer) {
   for (const json& member : status.at("members")) {
     server.known_members.push_back({member.at("id")});
     if (member.at("voter")) server.known_voters.push_back({member.at("id")});
+    server.membership.members.push_back(read_member(member));
   }
+  server.promotion = Term{status.value<uint64_t>("promotion", 0)};
+  server.awaits_standby = status.value("awaits_standby", false);
+  server.start = status.value<uint64_t>("start", 0);
+  server.clock = status.value<int64_t>("clock_us", 0) * 1us;
   for (const json& member : status.value("unreached", json::array()))
     server.unreached.push_back({{member.at("id")}, member.at("address")});
   server.commit_index = Index{status.at("commit_index")};
@@ -71,9 +89,9 @@ void read_layout(const json& status, ClusterStatus& cluster) {
   for (const json& member : status.at("members")) {
     const auto server = std::ranges::find(cluster.servers, ServerId{member.at("id")}, &ServerStatus::id);
     if (server == cluster.servers.end()) continue;
-    server->place = {consensus::role_named(member.value("role", "voter")),
-                     member.value("site", consensus::Place{}.site)};
-    server->suspended = member.value("suspended", false);
+    const consensus::Member known = read_member(member);
+    server->place = {known.role, known.site};
+    server->suspended = known.is_suspended;
   }
 }
 
@@ -141,6 +159,12 @@ const ServerStatus* ClusterStatus::find(ServerId id) const {
   return found == servers.end() ? nullptr : &*found;
 }
 
+Term ClusterStatus::latest_promotion() const {
+  Term latest;
+  for (const ServerStatus& server : servers) latest = std::max(latest, server.promotion);
+  return latest;
+}
+
 size_t ClusterStatus::voters() const {
   return std::ranges::count_if(servers, [](const auto& server) { return server.voter.value_or(false); });
 }
@@ -193,8 +217,7 @@ std::string ClusterStatus::to_text() const {
   }
   if (const consensus::Epoch epoch = epochs.current(); epoch.number > 0) {
     text += fmt::format("Epoch {} began with a {}, after entry {}.\n", epoch.number,
-                        epoch.cause == consensus::Epoch::Cause::restore ? "restore" : "forced election",
-                        epoch.follows.value);
+                        kCauses.at(static_cast<size_t>(epoch.cause)), epoch.follows.value);
   }
   if (!outlook.empty()) text += fmt::format("The preferred site is {}.\n", preferred_site);
   return text + outlook_as_text();

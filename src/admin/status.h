@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "admin/client.h"
-#include "consensus/members/epoch.h"
+#include "consensus/members/membership.h"
 
 namespace larch::admin {
 
@@ -30,6 +30,11 @@ struct ServerStatus {
   Index last_index;
   std::vector<ServerId> known_members;  // By its own log.
   std::vector<ServerId> known_voters;
+  consensus::Membership membership;  // Likewise, with only the members' seats and places.
+  Term promotion;                    // The latest that it has heard of.
+  bool awaits_standby = false;       // To learn whether that was promoted.
+  uint64_t start = 0;
+  Duration clock{};                            // Its own, as it answered.
   std::vector<wire::ServerAddress> unreached;  // Members that it dials in vain, and where.
   Index commit_index;
   Index applied_index;
@@ -38,6 +43,7 @@ struct ServerStatus {
   std::map<std::string, uint64_t> counters;
 
   bool has_role(consensus::Role wanted) const { return place && place->role == wanted; }
+  bool is_fenced() const { return role == "fenced"; }
   bool is_arbiter() const { return has_role(consensus::Role::arbiter); }
 };
 
@@ -49,6 +55,7 @@ struct ClusterStatus {
   consensus::Epochs epochs;
 
   const ServerStatus* find(ServerId id) const;
+  Term latest_promotion() const;
   size_t voters() const;
   size_t verified_voters() const;
   size_t sound_voters() const;

@@ -63,10 +63,11 @@ void RaftImpl::note_heir(ServerId server, Term forced) {
 }
 
 bool RaftImpl::has_trusted_quorum(const Tally& tally) const {
-  return tally.has_trusted_quorum(log_.membership(), writes_.roll());
+  return !is_fenced() && tally.has_trusted_quorum(log_.membership(), writes_.roll());
 }
 
 bool RaftImpl::may_admit_anew(const Tally& tally) const {
+  if (is_fenced()) return is_heir() && tally.includes_all_of(writes_.forcing());
   return tally.unanimous(log_.membership()) || tally.satisfies(log_.membership(), writes_.forcing());
 }
 

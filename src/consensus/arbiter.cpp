@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/planted.h"
+#include "consensus/members/layout.h"
 #include "consensus/raft_impl.h"
 
 // An arbiter is a server whose store is lost, and which never asks for another. Its log is the second copy of
@@ -38,6 +39,28 @@ void RaftImpl::shed_log() {
   if (through <= log_.start().index) return;
   log_.discard_through(through);
   writes_.discard_through(log_.start());
+}
+
+bool RaftImpl::is_overfull() const {
+  return is_arbiter_ &&
+         (short_of_space_ || log_.bytes_between(stored_.by_two, commit_) > options_.overfull_bytes);
+}
+
+// An arbiter can't be a silent site's copy for ever. If two stores are left, the silent voters become
+// replicas, so that the layout says where the writes are. With one store left, the arbiter's copy can't be
+// spared.
+void RaftImpl::relieve_arbiters(const Leader& leader) {
+  if (std::ranges::none_of(leader.followers, [](const auto& each) { return each.second.is_overfull; }) ||
+      are_sound(Enough::to_store, leader, log_.membership()))
+    return;
+  Membership wanted = log_.membership();
+  for (Member& member : wanted.members) {
+    if (member.role == Role::voter && member.id != self_ &&
+        std::max(leader.followers.at(member.id).last_reply, leader.elected) < now_ - options_.suspension)
+      member.role = Role::replica;
+  }
+  prefer_a_site_with_a_voter(wanted);
+  if (wanted != log_.membership() && are_sound(Enough::to_store, leader, goal_of(wanted))) rearrange(wanted);
 }
 
 // In place of a copy.

@@ -23,6 +23,7 @@ void RaftImpl::postpone_standing() {
 
 // A learner, or a server whose removal may not be committed, can have the only log that all would vote for.
 const Member* RaftImpl::own_seat() const {
+  if (is_fenced()) return is_heir() ? log_.membership().find(self_) : nullptr;
   const auto seat_in = [this](const Membership& membership) {
     const Member* own = membership.find_any(self_);
     return own != nullptr && own->is_elector() ? own : nullptr;
@@ -34,7 +35,8 @@ const Member* RaftImpl::own_seat() const {
 
 bool RaftImpl::may_stand() const {
   return own_seat() != nullptr && (fetch_ == Fetch::none || has_damaged_store()) && !disk_stalled() &&
-         writes_.state_synced() && (verified() || now_ >= forgotten_votes_end_);
+         writes_.state_synced() && (verified() || now_ >= forgotten_votes_end_) &&
+         (!is_fenced() || now_ >= promote_at_);
 }
 
 void RaftImpl::run_election_timer() {
@@ -65,8 +67,11 @@ void RaftImpl::start_election(Ballot ballot, bool admits_anew) {
 
 void RaftImpl::request_votes(Ballot ballot, Term term) {
   own_address_ = own_seat()->address;
-  for (const Member& member : log_.membership().electors()) {
-    if (member.id != self_) send(member.id, VoteRequest{ballot, term, log_.last()});
+  const bool asks_standby = ballot == Ballot::poll && !standby_to_ask().empty();
+  for (const Member& member : log_.membership().everyone()) {
+    const bool is_asked = is_fenced() ? std::ranges::count(writes_.forcing().present, member.id) > 0
+                                      : member.is_elector() || asks_standby;
+    if (is_asked && member.id != self_) send(member.id, VoteRequest{ballot, term, log_.last()});
   }
 }
 
@@ -96,6 +101,7 @@ void RaftImpl::on(const Message& message, const VoteRequest& request) {
   const bool behind = freshness(request.last) < freshness(log_.last());
   const bool willing = !bound && !behind && (verified() || now_ >= forgotten_votes_end_);
   VoteReply reply{request.ballot, request.term, message.nonce};
+  reply.missed_no_promotion = missed_no_promotion_ && own_seat() != nullptr;
 
   if (request.ballot == Ballot::poll) {
     reply.granted = willing && request.term > term() && writes_.state_synced();
@@ -123,14 +129,16 @@ void RaftImpl::on(const Message& message, const VoteRequest& request) {
 }
 
 void RaftImpl::on(const Message& message, const VoteReply& reply) {
-  if (!reply.granted || reply.candidate != nonce_ || log_.membership().find_any(message.from) == nullptr)
-    return;
+  if (reply.candidate != nonce_ || log_.membership().find_any(message.from) == nullptr) return;
+  note_no_promotion(message, reply);
+  if (!reply.granted) return;
   const Tally::Vote vote{message.from, message.nonce, message.trust, message.admission, message.forced};
   if (reply.ballot == Ballot::poll) {
     if (!poll_ || reply.term != term() + 1) return;
     poll_->add(vote);
     const bool trusted = has_trusted_quorum(*poll_);
-    if ((trusted || may_admit_anew(*poll_)) && may_stand()) start_election(Ballot::election, !trusted);
+    if ((trusted || may_admit_anew(*poll_)) && may_stand() && standby_to_ask().empty())
+      start_election(Ballot::election, !trusted);
   } else if (auto* candidate = std::get_if<Candidate>(&role_); candidate != nullptr && reply.term == term()) {
     // A slow disk makes any vote late. Only a start that is younger than the election may have forgotten it.
     const bool was_polled =

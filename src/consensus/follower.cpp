@@ -39,6 +39,7 @@ Follower* RaftImpl::follow(const Message& message, Duration sent) {
   note_heir(message.from, message.forced);
   note_recovery_from_try();
   failed_elections_ = 0;
+  missed_no_promotion_ = true;
   return &follower;
 }
 
@@ -52,6 +53,10 @@ void RaftImpl::on(const Message& message, const Append& append) {
   Follower& follower = *following;
   if (append.role) is_arbiter_ = append.role == Role::arbiter;
 
+  if (!has_parted_with_lost(append)) {
+    follower.reply_due = now_;
+    return;
+  }
   if (contradicts_commit(append.previous, append.commit)) return;
   if (!log_.contains(append.previous)) return refuse(message, append, follower);
   if (has_twin(append.previous.index, append.checksum) || !store_entries(append)) return;
@@ -98,7 +103,7 @@ bool RaftImpl::has_twin(Index index, uint32_t their_checksum) {
 bool RaftImpl::copy_may_lose_writes(EntryId their_start, const Epochs& their_epochs) {
   if (log_.id_at(commit_).term > their_start.term) {
     effects_.contradicted = commit_;
-  } else if (log_.last().index && their_epochs.may_have_lost(log_.last().term, their_start.term)) {
+  } else if (log_.last().index && their_epochs.was_forced(log_.last().term, their_start.term)) {
     effects_.contradicted = log_.last().index;
     effects_.by_forcing = true;
   }
@@ -152,7 +157,9 @@ void RaftImpl::answer_leader(Follower& follower) {
                                     .checksum = log_.checksum_at(on_disk),
                                     .poller = std::exchange(follower.poller, {}),
                                     .disk_hangs = writes_.busy_since() <= now_ - kHungDisk,
-                                    .store = store_health()});
+                                    .store = store_health(),
+                                    .is_fenced = is_fenced() && !has_parted_,
+                                    .is_overfull = is_overfull()});
   follower.reported_synced = on_disk;
   follower.reply_due = kNever;
 }

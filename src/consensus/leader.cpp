@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/planted.h"
+#include "consensus/members/standby.h"
 #include "consensus/raft_impl.h"
 
 namespace larch::consensus {
@@ -23,6 +24,7 @@ void RaftImpl::become_leader(Candidate winner) {
   poll_.reset();
   note_heir(self_, winner.admits_anew ? writes_.forcing().term : Term{});
   failed_elections_ = 0;
+  missed_no_promotion_ = true;
   Leader& leader = role_.emplace<Leader>(Leader{.term_start = log_.last().index + 1,
                                                 .elected = now_,
                                                 .earlier_leases_ended = winner.leases_ended,
@@ -47,12 +49,17 @@ void RaftImpl::become_leader(Candidate winner) {
   }
 }
 
-// For the first entry after a forced election, in which the suspended have voted too.
+// For the first entry after a promotion, or a forced election, in which the suspended have voted too.
 std::optional<Membership> RaftImpl::forced_membership() const {
   const Term forced = writes_.forcing().term;
-  if (forced <= log_.membership().epochs.current().term) return std::nullopt;
-  Membership next = log_.membership().reinstated();
-  next.epochs.begin(Epoch::Cause::forced_election, log_.last().index, forced, time_of_forced(forced));
+  if (!is_fenced() && forced <= log_.membership().epochs.current().term) return std::nullopt;
+  Membership next =
+      is_fenced() ? promoted(log_.membership(), writes_.forcing().present) : log_.membership().reinstated();
+  next.promotion = promotion();
+  Epoch& epoch = next.epochs.begin(is_fenced() ? Epoch::Cause::promotion : Epoch::Cause::forced_election,
+                                   log_.last().index, forced, time_of_forced(forced));
+  epoch.follows_term = log_.last().term;
+  epoch.committed = commit_;
   return next;
 }
 
@@ -87,6 +94,8 @@ void RaftImpl::on(const Message& message, const AppendReply& reply) {
   progress.beat_due = std::max(progress.beat_due, Instant(reply.sent) + 2 * options_.heartbeat);
   progress.short_of_space = reply.short_of_space;
   progress.disk_hangs = reply.disk_hangs;
+  progress.is_fenced = reply.is_fenced;
+  progress.is_overfull = reply.is_overfull;
   progress.applied = reply.applied;
   progress.store = reply.store;
   if (leader->followers.contains(reply.poller))
@@ -287,6 +296,7 @@ void RaftImpl::lead(Leader& leader) {
   if (!stays_in_office(leader)) return step_down();
   if (commit_ < leader.term_start && due(leader.commits_from)) advance_commit(leader);
   finish_changes(leader);
+  relieve_arbiters(leader);
   if (is_arbiter_) pass_lead_on(leader);
   tend_escrow(leader);
   for (auto& [id, progress] : leader.followers) replicate(leader, id, progress);
@@ -332,6 +342,10 @@ void RaftImpl::send_append(const Leader& leader, ServerId id, Progress& progress
   if (append.role == Role::arbiter || progress.store == StoreHealth::flawed)
     append.stored = held_by_stores(leader);
   if (append.oldest) append.earliest = log_.earliest_position();
+  // Nobody gives up writes for a promotion that may yet fail, unless its commit needs that server.
+  if (progress.is_fenced &&
+      (log_.membership().is_voter(id) || log_.membership_at(commit_).promotion == promotion()))
+    append.epochs = log_.membership().epochs;
   if (!progress.verified && has_voucher(progress))
     append.voucher = Voucher{progress.nonce, progress.voucher_entry};
   progress.next = progress.next + append.entries.size();

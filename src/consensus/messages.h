@@ -36,9 +36,10 @@ struct VoteReply {
   Nonce candidate;  // A vote is for one start: the next may have a shorter log.
   bool granted = false;
   // These two come with a granted vote in an election.
-  Duration since_leases{};  // Every lease that rested on this voter ended at least this long ago.
-  Deposits deposits;        // Those that the candidate's log may lack.
-  LARCH_OPEN_FIELDS(ballot, term, candidate, granted, since_leases, deposits)
+  Duration since_leases{};           // Every lease that rested on this voter ended at least this long ago.
+  Deposits deposits;                 // Those that the candidate's log may lack.
+  bool missed_no_promotion = false;  // It has run since it last followed a leader.
+  LARCH_OPEN_FIELDS(ballot, term, candidate, granted, since_leases, deposits, missed_no_promotion)
 };
 
 // The leader's word that the start with this nonce is verified once it holds the log up to `through`.
@@ -68,7 +69,9 @@ struct Append {
   std::optional<Role> role;                  // The receiver's, which its log may not show yet.
   Stored stored;                             // To an arbiter, or a server with a flawed store.
   std::optional<SnapshotPosition> earliest;  // With `oldest`. It is committed, and not before `previous`.
-  LARCH_OPEN_FIELDS(previous, entries, commit, sent, oldest, voucher, checksum, store, role, stored, earliest)
+  std::optional<Epochs> epochs;              // To a fenced server, which is to give up what they have lost.
+  LARCH_OPEN_FIELDS(previous, entries, commit, sent, oldest, voucher, checksum, store, role, stored, earliest,
+                    epochs)
 };
 
 // A heartbeat that says nothing of the log, so that it may pass entries which are slow to arrive.
@@ -93,8 +96,10 @@ struct AppendReply {
   ServerId poller;        // A verified one that has polled this follower since its last reply.
   bool disk_hangs = false;
   StoreHealth store = StoreHealth::sound;
+  bool is_fenced = false;
+  bool is_overfull = false;  // An arbiter, with log that no second site has.
   LARCH_OPEN_FIELDS(accepted, synced, sent, mismatch, short_of_space, applied, checksum, poller, disk_hangs,
-                    store)
+                    store, is_fenced, is_overfull)
 };
 
 // The leader asks the receiver to take over.
@@ -112,8 +117,9 @@ struct Message {
   std::variant<Append, AppendReply, VoteRequest, VoteReply, TakeOver, Beat> body;
   Admission admission;  // The sender's. It is verified only if the receiver's roll admits that.
   Roll roll;
-  Term forced;  // Of the forcing that the sender holds, if any.
-  LARCH_OPEN_FIELDS(from, to, term, nonce, trust, address, body, admission, roll, forced)
+  Term forced;     // Of the forcing that the sender holds, if any.
+  Term promotion;  // The latest that the sender has heard of.
+  LARCH_OPEN_FIELDS(from, to, term, nonce, trust, address, body, admission, roll, forced, promotion)
 };
 
 }  // namespace larch::consensus

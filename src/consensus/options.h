@@ -32,6 +32,9 @@ struct Options {
   // A voter that is silent for this long loses its vote, if that lets the rest outlast a reboot. From then on
   // it can't stand in for another that fails, until it is back. See journal/vouching.md.
   Duration suspension = 30s;
+  // From the fencing of the old site until a promoted one elects. It outlasts a session's lease, whose locks
+  // the standby may not know of, and so every shorter lease too.
+  Duration promotion_wait = 11s;
 
   // Sizes count each entry's payload and a small fixed overhead.
   size_t append_bytes = size_t{1} << 20;      // In one message or load, unless a single entry is larger.
@@ -41,6 +44,8 @@ struct Options {
   size_t held_bytes = size_t{16} << 30;       // The same, while a live follower still needs it.
   size_t archive_bytes = size_t{4} << 30;     // The same, while an archive lacks it.
   size_t arbiter_bytes = size_t{1} << 30;  // The same on an arbiter, while a voter lacks it and two have it.
+  // An arbiter that holds this much for a silent site has that site's voters made replicas.
+  size_t overfull_bytes = size_t{4} << 30;
   size_t deposit_bytes = size_t{256} << 10;  // Kept by one follower.
 };
 

@@ -122,6 +122,19 @@ std::optional<uint64_t> Raft::password() const {
 
 void Raft::force(Forcing forcing) { impl_->force(std::move(forcing)); }
 
+bool Raft::heed_promotion(Term promotion) {
+  impl_->heed_promotion(promotion);
+  return impl_->writes().state_synced();
+}
+
+Term Raft::promotion() const { return impl_->promotion(); }
+
+Instant Raft::last_heard(ServerId id, Term before) const { return impl_->last_heard(id, before); }
+
+void Raft::promote(Instant now, std::vector<ServerId> heirs) { impl_->promote(now, std::move(heirs)); }
+
+void Raft::rule_out_promotion() { impl_->rule_out_promotion(); }
+
 ServerId Raft::self() const { return impl_->self(); }
 
 Nonce Raft::nonce() const { return impl_->nonce(); }
@@ -136,7 +149,7 @@ bool Raft::is_arbiter() const { return impl_->is_arbiter(); }
 
 ServerId Raft::serving_leader() const { return membership().is_arbiter(leader()) ? ServerId{} : leader(); }
 
-bool Raft::verified() const { return impl_->verified(); }
+bool Raft::verified() const { return impl_->verified() && !impl_->is_fenced(); }
 
 Index Raft::last_index() const { return impl_->log().last().index; }
 

@@ -31,7 +31,9 @@ struct Effects {
   std::optional<Index> contradicted;
   bool by_twin = false;     // Or rather, it has another with the same index and term.
   bool by_forcing = false;  // Or it may: a forcing came after this entry, and its log begins after that.
-  Instant wake = kNever;    // Poll again no later than this.
+  // The server must list and drop what a promotion has lost, and start again. Nothing else is to be done.
+  std::optional<Parting> parting;
+  Instant wake = kNever;  // Poll again no later than this.
 };
 
 // ok: in effect and committed. pending: ask again. refused: it would break a limit, or names no voter.
@@ -45,7 +47,8 @@ struct Report {
     bool sound = false;  // It could help to commit an entry now.
   };
 
-  std::string role;  // leader, follower, candidate, learner, replica, arbiter, unverified or outsider.
+  std::string
+      role;  // leader, follower, candidate, learner, replica, arbiter, unverified, fenced or outsider.
   Term term;
   ServerId leader;
   Index first_index;
@@ -60,6 +63,10 @@ struct Report {
   std::string preferred_site;
   std::vector<std::string> outlook;
   Epochs epochs;
+  Term promotion;
+  Nonce start;
+  Instant made;
+  bool awaits_standby = false;  // To learn whether that was promoted.
 };
 
 // While it is open, a request is safe once it is synced in the leader's log and deposited with every keeper.
@@ -184,6 +191,17 @@ class Raft {
   // Once all the present hold it, they can elect without the absent, until a leader has committed. It can
   // lose acknowledged writes.
   void force(Forcing forcing);
+
+  // Unless its log has that promotion, this server is fenced: it serves nothing, and follows only a leader
+  // that has it. True once that is on disk.
+  bool heed_promotion(Term promotion);
+  Term promotion() const;  // The latest that it has heard of.
+  // Since this start, and before it heard of that promotion.
+  Instant last_heard(ServerId id, Term before) const;
+  // Once all the heirs have been told, and have waited, they elect one of them and are the only voters.
+  void promote(Instant now, std::vector<ServerId> heirs);
+  // An operator's word that no standby was promoted while this server was off.
+  void rule_out_promotion();
 
   ServerId self() const;
   Nonce nonce() const;

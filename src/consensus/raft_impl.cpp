@@ -27,6 +27,7 @@ RaftImpl::RaftImpl(ServerId self, const Options& options, const Recovered& disk,
       store_lost_(disk.store_is_lost) {
   LARCH_CHECK(options.lease <= shortened_for_drift(options.election_timeout));
   postpone_standing();
+  if (planted(Bug::forget_fence)) writes_.set_promotion({});
 
   SnapshotPosition store = disk.store;
   if (store_lost_ && store.index < log_.start().index)
@@ -39,6 +40,7 @@ RaftImpl::RaftImpl(ServerId self, const Options& options, const Recovered& disk,
   writes_.set_state({term(), disk.hard_state.vote, bad});
   if (!disk.known_bad && !store_behind_log && keeps_promises(disk.forcing.disk, store.index))
     writes_.set_forcing(disk.forcing.forcing);
+  if (is_heir()) writes_.set_forcing({});  // Another site may have been promoted while this one was off.
   if (disk.witness && !bad) {
     writes_.set_roll(disk.witness->roll);
     writes_.start_witnessing(disk.witness->admission);  // Even if that no longer counts.
@@ -70,12 +72,15 @@ void RaftImpl::adopt_store(const SnapshotPosition& position) {
   commit_ = std::max(commit_, position.index);
   delivered_ = position.index;
   replay_ = {};
+  heed_promotion(log_.membership().promotion);
+  has_parted_ = false;  // The copy may be of the old site.
 }
 
 void RaftImpl::on_message(Instant now, Message&& message) {
   now_ = now;
   if (message.to != self_ || message.from == self_ || !message.from) return;
   learn_address(message);
+  if (!shares_promotion(message)) return;
   // A request for a vote may have to be ignored, term and all.
   if (message.term > term() && !std::holds_alternative<VoteRequest>(message.body)) enter_term(message.term);
   heed_roll_of(message);
@@ -168,7 +173,8 @@ Message RaftImpl::envelope(ServerId to, decltype(Message::body) body) const {
           term(),          nonce_,
           trust_,          request ? own_address_ : std::string(),
           std::move(body), writes_.admission(),
-          writes_.roll(),  writes_.forcing().term};
+          writes_.roll(),  writes_.forcing().term,
+          promotion()};
 }
 
 void RaftImpl::send(ServerId to, decltype(Message::body) body) {

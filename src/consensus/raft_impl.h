@@ -3,6 +3,7 @@
 #include <map>
 #include <optional>
 #include <random>
+#include <set>
 #include <utility>
 #include <variant>
 
@@ -51,6 +52,8 @@ struct Progress {
   bool admitted_by_election = false;
   bool short_of_space = false;
   bool disk_hangs = false;
+  bool is_fenced = false;
+  bool is_overfull = false;
   StoreHealth store = StoreHealth::sound;
   Index applied;
 };
@@ -127,6 +130,14 @@ class RaftImpl {
   // admission.cpp
   void force(Forcing forcing);
 
+  // promotion.cpp
+  void heed_promotion(Term promotion);
+  Instant last_heard(ServerId id, Term before) const;
+  void promote(Instant now, std::vector<ServerId> heirs);
+  void rule_out_promotion() { missed_no_promotion_ = true; }
+  Term promotion() const { return writes_.state().promotion; }
+  bool is_fenced() const { return promotion() > log_.membership().promotion; }
+
   // delivery.cpp
   std::vector<Entry> take_committed(size_t max_bytes);
   void on_loaded(LoadId tag, std::vector<Entry> entries);
@@ -185,6 +196,7 @@ class RaftImpl {
     EntryId last;
     Trust trust = Trust::verified;
     Instant heard = kLongAgo;
+    Instant heard_before_promotion = kLongAgo;
   };
 
   enum class Fetch { none, beside_delivery, in_place_of_delivery };
@@ -220,6 +232,13 @@ class RaftImpl {
   void note_heir(ServerId server, Term forced);
   bool has_trusted_quorum(const Tally& tally) const;
   bool may_admit_anew(const Tally& tally) const;
+
+  // promotion.cpp
+  bool shares_promotion(const Message& message);
+  bool is_heir() const;
+  std::string standby_to_ask() const;
+  void note_no_promotion(const Message& message, const VoteReply& reply);
+  bool has_parted_with_lost(const Append& append);
 
   // election.cpp
   void on(const Message& message, const VoteRequest& request);
@@ -281,6 +300,8 @@ class RaftImpl {
   // arbiter.cpp
   Stored held_by_stores(const Leader& leader) const;
   void shed_log();
+  bool is_overfull() const;
+  void relieve_arbiters(const Leader& leader);
   void skip_to(const SnapshotPosition& position);
   void pass_lead_on(Leader& leader);
 
@@ -338,6 +359,11 @@ class RaftImpl {
 
   Trust trust_ = Trust::unverified;
   Instant forgotten_votes_end_;  // An election that an earlier start voted in may run until then.
+
+  bool missed_no_promotion_ = false;
+  std::set<ServerId> unaware_;  // Members that have answered this start, and knew of no later promotion.
+  bool has_parted_ = false;     // It is fenced, but holds nothing that the promotion lost.
+  Instant promote_at_;
 
   Instant promised_until_;  // No vote before this, except in a transfer. Leases rest on it.
   Instant leases_end_;      // Of all those leases.

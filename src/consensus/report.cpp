@@ -31,7 +31,11 @@ Report RaftImpl::report(Instant now) const {
                 .advice = advice(now),
                 .preferred_site = log_.membership().preferred_site,
                 .outlook = outlook_of(log_.membership()),
-                .epochs = log_.membership().epochs};
+                .epochs = log_.membership().epochs,
+                .promotion = promotion(),
+                .start = nonce_,
+                .made = now,
+                .awaits_standby = own_seat() != nullptr && !standby_to_ask().empty()};
   for (const Member& member : log_.membership().members) {
     Report::Peer peer{member};
     if (const Leader* leader = leading()) {
@@ -45,6 +49,7 @@ Report RaftImpl::report(Instant now) const {
 
 std::string RaftImpl::role_name() const {
   if (leading() != nullptr) return "leader";
+  if (is_fenced()) return "fenced";
   if (!verified()) return "unverified";
   const Member* own = log_.membership().find(self_);
   if (own == nullptr) return "outsider";
@@ -83,6 +88,14 @@ std::string RaftImpl::advice(Instant now) const {
     return fmt::format("This server{}, and is copying the leader's store or log, or another server's.",
                        has_damaged_store() ? "'s store is damaged" : " is too far behind for the log");
   }
+  if (is_fenced() && leader()) return "This server is joining the promoted site.";
+  if (is_heir() && now < promote_at_ + 2 * options_.vote_window)
+    return "This server is being promoted, and waits for the old site's leases to end.";
+  if (is_fenced()) {
+    return "A promotion has fenced this server, and it serves nothing until it hears the promoted site. If "
+           "no "
+           "site leads, run `larch promote` again.";
+  }
   if (has_damaged_store() && leader()) {
     return fmt::format(
         "This server's store is {}. It will copy a sound one as soon as that leads. If no server has one, "
@@ -119,6 +132,13 @@ std::string RaftImpl::advice(Instant now) const {
     if (!membership.is_voter(member.id)) continue;
     ++answering;
     if (trust == Trust::verified) ++trusted;
+  }
+  if (const std::string site = standby_to_ask(); !site.empty() && answering >= membership.quorum()) {
+    return fmt::format(
+        "The voters have all restarted, and can't ask site {} whether it was promoted meanwhile. Reconnect "
+        "it, "
+        "or if you know that it was not, run `larch site resume`.",
+        site);
   }
   if (trusted >= membership.vouchers() && answering >= membership.quorum()) return "";
   if (could_be_quorum(membership, bad)) {

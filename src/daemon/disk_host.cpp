@@ -6,6 +6,7 @@
 #include "base/codec.h"
 #include "base/log.h"
 #include "daemon/listings.h"
+#include "daemon/machine_watch.h"
 #include "storage/files/disk_reads.h"
 #include "storage/files/sealed.h"
 #include "storage/files/stop.h"
@@ -391,6 +392,21 @@ std::set<std::string> DiskHost::kept_revocations() const {
 void DiskHost::stop(const std::string& why) {
   log::error("stopping: {}", why);
   std::_Exit(kContradictionExitCode);
+}
+
+// An orderly stop would flush the store. As it is on disk, it may not have the lost writes, and so need no
+// copy.
+void DiskHost::give_up(const consensus::Parting& parting) {
+  folder_.note_parting(parting);
+  start_again(fmt::format("a promotion has lost this server's entries after {}", parting.kept.value));
+}
+
+std::string DiskHost::reminder() {
+  std::error_code unknown;
+  while (!lost_writes_.empty() && !exists(lost_writes_.back(), unknown)) lost_writes_.pop_back();
+  if (lost_writes_.empty()) return "";
+  return fmt::format("Enter the writes in {} again, and then move that file away.",
+                     lost_writes_.back().string());
 }
 
 void DiskHost::reply(wire::ConnectionId connection, wire::CallId tag,

@@ -52,6 +52,8 @@ class DiskHost final : public Host, private net::Loop::Poller {
   std::set<std::string> kept_revocations() const override;
   uint64_t draw_secret() override { return random_number(); }
   void stop(const std::string& why) override;
+  void give_up(const consensus::Parting& parting) override;
+  std::string reminder() override;
   void discard(std::shared_ptr<void> garbage) override {
     chores_.submit([garbage = std::move(garbage)] {});
   }
@@ -101,6 +103,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   net::Loop& loop_;
   wire::Transport& transport_;
   storage::DataFolder& folder_;
+  std::vector<storage::Path> lost_writes_ = folder_.lost_writes_files();
   const Options options_;
   const std::shared_ptr<net::Tls> tls_;
   Core* core_ = nullptr;

@@ -18,11 +18,10 @@ constexpr Duration kTrimPeriod = 3s;
 constexpr Duration kTimeToBeginScan = 5s;
 constexpr int kRestartFailedExitCode = 75;  // EX_TEMPFAIL
 
-// Nothing is flushed or closed, since what is in memory may be older than the disk.
-[[noreturn]] void start_again() {
-  log::warning(
-      "the clocks show that this machine stood still, and it may have been put back to a snapshot: "
-      "starting again");
+}  // namespace
+
+void start_again(std::string_view why) {
+  log::warning("{}: starting again", why);
   std::vector<std::string> words;
   std::ifstream command_line("/proc/self/cmdline");
   for (std::string word; std::getline(command_line, word, '\0');) words.push_back(word);
@@ -33,17 +32,20 @@ constexpr int kRestartFailedExitCode = 75;  // EX_TEMPFAIL
     if (descriptor > STDERR_FILENO) ::fcntl(descriptor, F_SETFD, FD_CLOEXEC);
   }
   ::execv(std::filesystem::read_symlink("/proc/self/exe").c_str(), argv.data());
+  ::execv("/proc/self/exe", argv.data());  // A new package has replaced the file.
   std::_Exit(kRestartFailedExitCode);
 }
-
-}  // namespace
 
 MachineWatch::MachineWatch(net::Loop& loop, storage::DataFolder& folder, consensus::Raft& raft)
     : loop_(loop), folder_(folder), raft_(raft), thread_([this](const std::stop_token& stop) {
         adopt_thread({.name = "machine-watch"});
         for (; !stop.stop_requested(); std::this_thread::sleep_for(kPeriod)) {
           if (!folder_.witness().still_counts(storage::OutsideClocks::read()))
-            return loop_.post([] { start_again(); });
+            return loop_.post([] {
+              start_again(
+                  "the clocks show that this machine stood still, and it may have been put back to a "
+                  "snapshot");
+            });
           check_space();
           check_store();
         }

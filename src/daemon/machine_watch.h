@@ -8,6 +8,9 @@
 
 namespace larch::server {
 
+// Runs the program anew in this process. As in a crash, nothing is flushed or closed.
+[[noreturn]] void start_again(std::string_view why);
+
 // Looks ten times a second, on a thread of its own, at what the machine does to a server: whether its disk is
 // short of space or damaged, and whether it may have been put back to a snapshot. Then the program starts
 // again.

@@ -12,6 +12,7 @@
 #include "metrics/exporter.h"
 #include "net/network.h"
 #include "net/spin_gate.h"
+#include "replica/lost_writes.h"
 #include "storage/files/stop.h"
 #include "storage/scrub/parity.h"
 #include "storage/scrub/scrubber.h"
@@ -88,6 +89,7 @@ void run_server(const config::Config& config, ServerId id) {
   config::prepare_witness_folder(config.witness);
   net::raise_descriptor_limit();
   storage::DataFolder folder = open_data_folder(config, id);
+  replica::give_up_lost_writes(folder);
 
   const Options options{.wall_clock = admin::wall_time, .packet_budget = config.packet_budget};
   net::Loop loop({.spin = Spinner::kLong});

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/log.h"
+#include "server/admin/promotion.h"
 
 namespace larch::server {
 namespace {
@@ -128,6 +129,9 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
   } else if (peer == wire::Role::agent && is_one_of<wire::Usage>(message)) {
     admin_.board().post(now, connection, gatekeeper_.certificate_of(connection),
                         std::get<wire::Usage>(message));
+  } else if (peer == wire::Role::agent && is_one_of<wire::Promoted>(message)) {
+    heed(raft_, std::get<wire::Promoted>(message));
+    follow_raft(now);
   } else if (peer == wire::Role::agent && is_one_of<wire::Alive>(message)) {
     transport_.send(connection, message);
   } else if (peer == wire::Role::server && !is_one_of<wire::RaftFrame, wire::PeerHello>(message) &&
@@ -138,6 +142,7 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
     from_server(now, connection, std::move(message));
   } else if (call != nullptr && AdminService::permits(peer, call->verb)) {
     admin_.on_call(now, connection, std::move(*call), leader_.get());
+    follow_raft(now);
   } else {
     turn_away(now, connection, "the role in this certificate does not permit that");
   }
@@ -372,6 +377,10 @@ void Core::watch_sites(Instant now) {
 }
 
 Instant Core::carry_out(Instant now, consensus::Effects effects) {
+  if (effects.parting) {
+    host_.give_up(*effects.parting);
+    return kNever;
+  }
   if (effects.contradicted && effects.by_twin) {
     host_.stop(fmt::format(
         "server {} leads with another entry {} than this server has, in the same term, so the "
@@ -446,6 +455,7 @@ Health Core::health(Instant now) const {
     if (raft_.is_leader() && peer.member.role == consensus::Role::replica && !peer.member.is_new)
       health.replica_lag = std::max(health.replica_lag, commit_times_.lag_of(now, peer.match));
   }
+  health.reminder = host_.reminder();
   health.unreached = peers_.unreached();
   health.archives = standing.archives.size();
   health.backed_up = standing.backed_up;

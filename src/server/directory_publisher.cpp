@@ -1,5 +1,7 @@
 #include "server/directory_publisher.h"
 
+#include "server/admin/promotion.h"
+
 namespace larch::server {
 namespace {
 
@@ -15,14 +17,15 @@ void DirectoryPublisher::add(wire::ConnectionId agent) {
 
 bool DirectoryPublisher::update(Instant now) {
   if (directory_.term == raft_.term() && directory_.leader == raft_.serving_leader() &&
-      members_ == raft_.membership())
+      directory_.promoted.term == raft_.promotion() && members_ == raft_.membership())
     return false;
-  const bool led = directory_.leader == raft_.self();
+  const bool is_urgent = directory_.leader == raft_.self() || directory_.promoted.term != raft_.promotion();
   members_ = raft_.membership();
   directory_ = {raft_.self(), raft_.term(), raft_.serving_leader(), {}, raft_.nonce().value};
+  directory_.promoted = news_of_promotion(raft_);
   for (const consensus::Member& member : members_.members)
     (member.has_store() ? directory_.servers : directory_.arbiters).push_back({member.id, member.address});
-  due_ = std::min(due_, directory_.leader || led ? now : now + kLeaderlessDelay);
+  due_ = std::min(due_, directory_.leader || is_urgent ? now : now + kLeaderlessDelay);
   poll(now);
   return true;
 }

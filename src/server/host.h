@@ -52,6 +52,10 @@ class Host {
   virtual uint64_t draw_secret() = 0;
   // Ends the process, and leaves its disk as it is.
   virtual void stop(const std::string& why) = 0;
+  // Ends the process as a crash would, and starts it again, fenced, without what that promotion has lost.
+  virtual void give_up(const consensus::Parting& parting) = 0;
+  // Of work that is left for an operator, though the server is sound.
+  virtual std::string reminder() { return ""; }
   // Lets go of something that is slow to destroy. Nothing follows.
   virtual void discard(std::shared_ptr<void> garbage) { garbage.reset(); }
 };

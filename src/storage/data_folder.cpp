@@ -24,26 +24,30 @@ constexpr uint32_t kOldestDiskFormat = 1;  // They differ only in what their log
 constexpr uint32_t kDiskFormatLag = 2;
 constexpr const char* kIdentity = "identity";  // Written last and removed first: it vouches for the rest.
 constexpr const char* kLog = "log";
+constexpr const char* kParting = "parting";
 constexpr const char* kRevocations = "revoked";
 constexpr const char* kChanges = "changes";
 constexpr const char* kRoster = "roster";
 constexpr const char* kSetAside = "damaged";
 constexpr const char* kReplaced =
     "REPLACED";  // Among those files, once the server has caught up without them.
+constexpr std::string_view kLostWritesPrefix = "lost-writes-";
 constexpr std::string_view kStorePrefix = "store-";
 
 Path store_path(const Path& folder, uint64_t generation) {
   return folder / fmt::format("{}{:08}", kStorePrefix, generation);
 }
 
-// Oldest first. Each installed checkpoint gets the next number, and only the newest counts.
-std::set<Path> stores_in(const Path& folder) {
-  std::set<Path> stores;
+std::set<Path> named_in(const Path& folder, std::string_view prefix) {
+  std::set<Path> found;
   for (const auto& entry : fs::directory_iterator(folder)) {
-    if (entry.path().filename().string().starts_with(kStorePrefix)) stores.insert(entry.path());
+    if (entry.path().filename().string().starts_with(prefix)) found.insert(entry.path());
   }
-  return stores;
+  return found;
 }
+
+// Oldest first. Each installed checkpoint gets the next number, and only the newest counts.
+std::set<Path> stores_in(const Path& folder) { return named_in(folder, kStorePrefix); }
 
 std::vector<Path> server_data_in(const Path& folder) {
   std::vector<Path> found;
@@ -115,7 +119,7 @@ File claim_for_forming(const Path& folder) {
   if (!server_data_in(folder).empty()) {
     throw std::runtime_error(fmt::format("{} holds a server's data already", folder.string()));
   }
-  for (const char* name : {kRevocations, kRoster}) fs::remove(folder / name);  // Another cluster's.
+  for (const char* name : {kParting, kRevocations, kRoster}) fs::remove(folder / name);  // Another cluster's.
   fs::remove_all(folder / kChanges);
   return lock;
 }
@@ -191,7 +195,7 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
     log::warning("{} is empty: this server will get its data from the others", folder_.string());
     fs::remove(revocations_file());
     fs::remove_all(changes_folder());
-    start_empty(identity);
+    start_empty();
   } else {
     try {
       format_ = check_identity(folder_, identity);
@@ -200,7 +204,7 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
     } catch (const Damaged& damage) {
       log::error("{} is damaged: {}. Its files go to {}, and this server will get its data from the others",
                  folder_.string(), damage.what(), (folder_ / kSetAside).string());
-      start_empty(identity);
+      start_empty();
     }
   }
   fs::remove_all(checkpoints_folder());  // A torn MANIFEST is tried out there.
@@ -305,7 +309,7 @@ void DataFolder::give_up_store(const Damaged& damage) {
   open_store();
 }
 
-void DataFolder::start_empty(const Identity& identity) {
+void DataFolder::start_empty(Term promotion) {
   mutex_.assume_held();  // It is still opening.
   log_.reset();
   store_.reset();
@@ -313,12 +317,60 @@ void DataFolder::start_empty(const Identity& identity) {
   KeptLog::delete_all_in(folder_ / kLog);  // Nothing would trim it, and the copy needs its room.
   set_aside(folder_, server_data_in(folder_));
   create_empty_store(folder_);
-  finish_creating(folder_, identity, format_, {.hard_state = consensus::HardState{.known_bad = true}});
+  finish_creating(folder_, identity_, format_,
+                  {.hard_state = consensus::HardState{.known_bad = true, .promotion = promotion}});
   recovered_ = {.known_bad = true};
   open_parts();
 }
 
 Path DataFolder::changes_folder() const { return folder_ / kChanges; }
+
+void DataFolder::note_parting(const consensus::Parting& parting) const {
+  or_stop(folder_ / kParting, [&] { write_sealed(folder_ / kParting, codec::encode(parting)); });
+}
+
+std::optional<consensus::Parting> DataFolder::parting() const {
+  if (!fs::exists(folder_ / kParting)) return std::nullopt;
+  try {
+    return codec::decode<consensus::Parting>(read_sealed(folder_ / kParting));
+  } catch (const Damaged&) {
+    return std::nullopt;  // The leader brings it again.
+  }
+}
+
+void DataFolder::give_up(const consensus::Parting& parting) {
+  mutex_.assume_held();  // It is still opening.
+  const Path next_log = folder_ / "log.next";
+  const Path last_log = folder_ / "log.last";
+  for (const Path& leftover : {next_log, last_log, incoming_folder()}) fs::remove_all(leftover);
+  if (has_lost_store_ || recovered_.store.index > parting.kept) {
+    start_empty(parting.promotion);
+  } else {
+    Log::create(next_log,
+                {.hard_state = consensus::HardState{.known_bad = true, .promotion = parting.promotion},
+                 .restart_after = consensus::EntryId{recovered_.store.index, recovered_.store.term}});
+    log_.reset();
+    store_.reset();
+    fs::remove(folder_ / kRoster);
+    fs::rename(folder_ / kLog, last_log);  // A crash just here costs a copy of the store.
+    rename_durably(next_log, folder_ / kLog);
+    fs::remove_all(last_log);
+    recovered_ = {};
+    open_parts();
+  }
+  log_has_been_whole_ = false;
+  fs::remove(folder_ / kParting);
+  sync_folder(folder_);
+}
+
+Path DataFolder::lost_writes_file(uint64_t epoch) const {
+  return folder_ / fmt::format("{}{}.txt", kLostWritesPrefix, epoch);
+}
+
+std::vector<Path> DataFolder::lost_writes_files() const {
+  const std::set<Path> found = named_in(folder_, kLostWritesPrefix);
+  return {found.begin(), found.end()};
+}
 
 Path DataFolder::revocations_file() const { return folder_ / kRevocations; }
 

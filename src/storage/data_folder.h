@@ -51,6 +51,15 @@ class DataFolder {
   void write_log(std::span<const consensus::WriteBatch> batches);
   WitnessFile& witness() { return *witness_; }
 
+  // A promotion has lost the end of this log. That is noted first, and dealt with at the next start.
+  void note_parting(const consensus::Parting& parting) const;
+  std::optional<consensus::Parting> parting() const;
+  const consensus::Recovered& recovered() const { return recovered_; }
+  // Before take_recovered. Drops the log. If the store has gone past the parting, both are set aside instead.
+  void give_up(const consensus::Parting& parting);
+  Path lost_writes_file(uint64_t epoch) const;
+  std::vector<Path> lost_writes_files() const;
+
   // The applying thread's calls. The roster must be kept before the log hears that an entry has applied.
   void keep_roster(const consensus::SnapshotPosition& position, uint64_t origin);
   uint64_t origin() const { return roster_ ? roster_->origin : 0; }
@@ -86,7 +95,7 @@ class DataFolder {
   void give_up_store(const Damaged& damage);
   void note_state(const consensus::HardState& durable);
   void note_if_whole();
-  void start_empty(const Identity& identity);
+  void start_empty(Term promotion = {});
 
   const Path folder_;
   const Identity identity_;

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "wire/promoted.h"
 #include "wire/session_messages.h"
 
 // Between agents, servers and operators' tools.
@@ -35,7 +36,8 @@ struct Directory {
   std::vector<ServerAddress> servers;
   uint64_t start = 0;  // Random, and new at each start: two processes may call themselves `self`.
   std::vector<ServerAddress> arbiters;  // They relay too, for an agent that has no other way.
-  LARCH_OPEN_FIELDS(self, term, leader, servers, start, arbiters)
+  Promoted promoted;
+  LARCH_OPEN_FIELDS(self, term, leader, servers, start, arbiters, promoted)
   bool operator==(const Directory&) const = default;
 };
 

@@ -43,7 +43,8 @@ struct Setup {
   Duration copy_time = 200ms;  // The longest, for a snapshot.
   uint64_t hiccup_odds = 0;    // That one of these takes far longer.
 
-  bool checks_tables = true;  // After each entry, which is too slow with thousands of locks.
+  bool checks_tables = true;     // After each entry, which is too slow with thousands of locks.
+  bool may_lose_writes = false;  // By a promotion. The log is then not watched, so no Caller may be used.
   Workload workload;
   consensus::Options raft;
   server::Options server;

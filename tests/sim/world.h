@@ -36,6 +36,8 @@ class World {
   // Every process on the network between machines.
   std::vector<Process*> machines();
 
+  std::string survey();  // A line for each server.
+
   // Ends all faults, and starts all but the servers that are no members.
   void heal();
   // Demands progress: every action ends, every lock comes free, the whole tree reads right, and every
@@ -46,7 +48,6 @@ class World {
 
  private:
   void demand(const char* what, Duration limit, const std::function<bool()>& done);
-  std::string survey();
   void demand_proofs();
   void audit_tree();
   void audit_replicas();

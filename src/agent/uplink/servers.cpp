@@ -1,9 +1,11 @@
 #include "agent/uplink/servers.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "base/log.h"
+#include "base/planted.h"
 
 namespace larch::agent {
 namespace {
@@ -38,6 +40,19 @@ void Servers::on_directory(wire::ConnectionId connection, wire::Directory direct
   link->refused = false;
   link->probed = false;
   review_at_ = {};
+  if (!planted(Bug::agent_hides_promotion)) spread_promotion(*link);
+}
+
+// A server that has missed a promotion is told of it, and the leader that it names is none.
+void Servers::spread_promotion(Link& heard) {
+  const wire::Promoted named = heard.directory->promoted;
+  const bool is_news = named.term > promoted_.term && named.proof != 0;
+  if (is_news) promoted_ = named;
+  for (Link& link : is_news ? std::span(links_) : std::span(&heard, 1)) {
+    if (!link.directory || link.directory->promoted.term >= promoted_.term) continue;
+    link.directory->leader = {};
+    transport_.send(link.connection, promoted_);
+  }
 }
 
 void Servers::on_detached(wire::ConnectionId connection) {

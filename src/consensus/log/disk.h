@@ -61,8 +61,9 @@ struct HardState {
   ServerId vote;
   bool known_bad = false;  // This disk lost data and has not caught up since.
   EntryId committed;       // Only a replica notes it.
+  Term promotion;          // The latest that this server has heard of.
   LARCH_FIELDS(term, vote, known_bad)
-  LARCH_ADDED_FIELDS(committed.index, committed.term)
+  LARCH_ADDED_FIELDS(committed.index, committed.term, promotion)
   bool operator==(const HardState&) const = default;
 };
 
@@ -117,6 +118,16 @@ struct Forcing {
   Term term;  // Beyond any that the other servers may have reached. Zero if there is no forcing.
   LARCH_FIELDS(present, term)
   bool operator==(const Forcing&) const = default;
+};
+
+// How a server's log differs from the history that a promotion went on with.
+struct Parting {
+  Term promotion;
+  uint64_t epoch = 0;
+  Index kept;                   // Both have the entries up to here.
+  bool is_exact = false;        // Else they may share some more.
+  bool loses_deposits = false;  // The cluster did not recover those of this server.
+  LARCH_OPEN_FIELDS(promotion, epoch, kept, is_exact, loses_deposits)
 };
 
 // What a disk held when its server last answered for it.

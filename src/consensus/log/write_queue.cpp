@@ -16,9 +16,14 @@ WriteBatch& WriteQueue::open() {
 }
 
 void WriteQueue::set_state(const HardState& state) {
-  state_ = {state.term, state.vote, state.known_bad, state_.committed};
+  state_ = {state.term, state.vote, state.known_bad, state_.committed, state_.promotion};
   open().hard_state = state_;
   state_sequence_ = last_sequence_;
+}
+
+void WriteQueue::set_promotion(Term promotion) {
+  state_.promotion = promotion;
+  set_state(state_);
 }
 
 void WriteQueue::keep_commit(EntryId committed) {

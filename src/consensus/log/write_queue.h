@@ -16,7 +16,9 @@ class WriteQueue {
 
   const HardState& state() const { return state_; }
   void set_state(const HardState& state);
-  void keep_commit(EntryId committed);  // The one part of the state that set_state() leaves alone.
+  // The two parts of the state that set_state() leaves alone.
+  void keep_commit(EntryId committed);
+  void set_promotion(Term promotion);
   bool state_synced() const { return state_sequence_ <= written_; }
 
   const Deposits& deposits() const { return deposits_; }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <chrono>
+#include <optional>
 #include <vector>
 
 #include "base/id.h"
@@ -9,17 +10,19 @@ namespace larch::consensus {
 
 // Begins where an operator had the cluster go on from a log that may lack acknowledged writes.
 struct Epoch {
-  enum class Cause : uint8_t { restore, forced_election };
+  enum class Cause : uint8_t { restore, forced_election, promotion };
 
   uint64_t number = 0;  // The first is 1: a cluster is founded in epoch 0.
   Cause cause = Cause::restore;
   Index follows;  // The last entry that it took over. Another history may go on from there.
   Term term;      // No entry of this epoch has a lower one, and none that it took over has one as high.
   std::chrono::seconds time{};  // Since 1970. Fences and session ids leap beyond any given out before it.
-  LARCH_OPEN_FIELDS(number, cause, follows, term, time)
+  Term follows_term;
+  Index committed;  // Every history that it left behind has its entries up to here.
+  LARCH_OPEN_FIELDS(number, cause, follows, term, time, follows_term, committed)
   bool operator==(const Epoch&) const = default;
 };
-constexpr Epoch::Cause last_value(Epoch::Cause /*tag*/) { return Epoch::Cause::forced_election; }
+constexpr Epoch::Cause last_value(Epoch::Cause /*tag*/) { return Epoch::Cause::promotion; }
 
 // The latest, oldest first.
 struct Epochs {
@@ -30,9 +33,13 @@ struct Epochs {
   bool operator==(const Epochs&) const = default;
 
   Epoch current() const { return all.empty() ? Epoch{} : all.back(); }
-  void begin(Epoch::Cause cause, Index follows, Term term, std::chrono::sys_seconds time);
+  // The first that is not in the other list. All zero if that one has been forgotten.
+  std::optional<Epoch> first_beyond(const Epochs& other) const;
+  Epoch& begin(Epoch::Cause cause, Index follows, Term term, std::chrono::sys_seconds time);
   // Whether a log of this cluster that ends in term `earlier` may have entries that were lost by `later`.
   bool may_have_lost(Term earlier, Term later) const;
+  bool was_forced(Term earlier, Term later) const;  // The same, leaving promotions aside.
+  bool has_between(Epoch::Cause cause, Term earlier, Term later) const;
 };
 
 // A forced term must be one that no missing server has reached. So it counts the microseconds since this day

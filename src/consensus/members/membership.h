@@ -79,6 +79,7 @@ struct Membership {
   bool is_steady = false;
   Epochs epochs;
   uint32_t format = kBaseFormat;  // No entry from here on is in a later one. It never falls.
+  Term promotion;                 // Of the last in this history, which `epochs` may have forgotten.
   bool operator==(const Membership&) const = default;
 
   // Earlier formats used only the first bit of `parts`, or the first two.
@@ -87,7 +88,7 @@ struct Membership {
   template <class Self>
   struct Rest {
     Self& self;
-    LARCH_OPEN_FIELDS(self.preferred_site, self.is_steady, self.epochs, self.format)
+    LARCH_OPEN_FIELDS(self.preferred_site, self.is_steady, self.epochs, self.format, self.promotion)
   };
   template <class Self>
   static void visit_fields(Self& self, auto visit) {

@@ -55,11 +55,14 @@ bool Tally::has_quorum(const Membership& membership) const {
 }
 
 bool Tally::satisfies(const Membership& membership, const Forcing& forcing) const {
-  return forcing.term && has_quorum(membership.reinstated()) &&
-         std::ranges::all_of(forcing.present, [&](ServerId id) {
-           const auto vote = std::ranges::find(votes_, id, &Vote::voter);
-           return vote != votes_.end() && vote->forced == forcing.term;
-         });
+  return forcing.term && has_quorum(membership.reinstated()) && includes_all_of(forcing);
+}
+
+bool Tally::includes_all_of(const Forcing& forcing) const {
+  return std::ranges::all_of(forcing.present, [&](ServerId id) {
+    const auto vote = std::ranges::find(votes_, id, &Vote::voter);
+    return vote != votes_.end() && vote->forced == forcing.term;
+  });
 }
 
 }  // namespace larch::consensus

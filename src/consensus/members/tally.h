@@ -30,6 +30,7 @@ class Tally {
   bool has_trusted_quorum(const Membership& membership, const Roll& roll) const;
   // Whatever the state of their disks.
   bool satisfies(const Membership& membership, const Forcing& forcing) const;
+  bool includes_all_of(const Forcing& forcing) const;
 
  private:
   bool has_quorum(const Membership& membership) const;

@@ -148,8 +148,9 @@ class Follower {
     const Term archived = writer_.head().last.term;
     if (recent.back().term < archived) stop_at_loss("the cluster's term is lower than the archive's");
     if (source_.epochs().may_have_lost(archived, recent.back().term)) {
-      stop_at_loss("an election has been forced, and no server still has the archive's last entry",
-                   /*is_sure=*/false);
+      stop_at_loss(
+          "an election was forced or a site promoted, and no server still has the archive's last entry",
+          /*is_sure=*/false);
     }
     // Else a service that is restarted again and again would in the end carry on.
     if (has_parted(archive_.log_folder(cluster_)))

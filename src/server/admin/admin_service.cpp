@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "server/admin/member_orders.h"
+#include "server/admin/promotion.h"
 #include "server/catch_up.h"
 #include "server/rights/duties.h"
 
@@ -14,7 +15,6 @@ namespace {
 constexpr size_t kMaxAwaited = 1024;
 constexpr uint64_t kMaxTransferLag = 10'000;  // Entries.
 constexpr size_t kMaxCertificateName = 64;
-constexpr Term kHighestForcedTerm{uint64_t{1} << 53};  // Readers of JSON may take it as a double.
 const char* const kDone = "{}";
 
 bool is_verb(const std::string& text) {
@@ -50,15 +50,6 @@ bool needs_leader(const std::string& verb) {
 bool takes_what_there_is(const wire::AdminCall& call) {
   if (call.verb != "files_open" && call.verb != "log_read") return call.verb.starts_with("files_");
   return nlohmann::json::parse(call.arguments).value("stale", false);
-}
-
-consensus::Forcing forcing_in(const nlohmann::json& arguments) {
-  consensus::Forcing forcing{.term = {arguments.at("term").get<uint64_t>()}};
-  for (const uint64_t id : arguments.at("present")) forcing.present.push_back({id});
-  if (forcing.term > kHighestForcedTerm) throw Error(Status::invalid, "that term is too high");
-  if (forcing.present.size() > consensus::kMaxMembers)
-    throw Error(Status::invalid, "no cluster has so many members");
-  return forcing;
 }
 
 // For the operators' record. Empty if the call is not worth a line there.
@@ -132,15 +123,8 @@ std::optional<std::string> AdminService::serve(Instant now, wire::ConnectionId c
   if (verb == "status") return health_(now).to_json();
   if (verb == "release") return upgrades_.describe(now);
   upgrades_.check_call(connection, verb);
-  if (verb == "force_verified") {
-    consensus::Forcing forcing = forcing_in(nlohmann::json::parse(call.arguments));
-    if (raft_.leader()) throw Error(Status::retry, "this server still follows a leader");
-    // An arbiter would never see its line in the record, and so send it for ever.
-    if (!raft_.is_arbiter()) {
-      scribe_.record(now, connection, fmt::format("trust the disk of server {} as it is", raft_.self().value),
-                     leader);
-    }
-    raft_.force(std::move(forcing));
+  if (verb == "force_verified" || verb == "fence" || verb == "promote" || verb == "resume") {
+    serve_without_leader(now, connection, call, leader);
     return kDone;
   }
   // A leader's history is the cluster's, and those who must vouch for it may first need its data.
@@ -153,6 +137,29 @@ std::optional<std::string> AdminService::serve(Instant now, wire::ConnectionId c
   }
   if (leader == nullptr) throw Error(Status::retry, "this server is not the leader");
   return serve_as_leader(now, connection, call, *leader);
+}
+
+void AdminService::serve_without_leader(Instant now, wire::ConnectionId connection,
+                                        const wire::AdminCall& call, LeaderTerm* leader) {
+  const auto arguments = nlohmann::json::parse(call.arguments);
+  // An arbiter would never see its line in the record, and so send it for ever.
+  const auto record = [&](const std::string& words) {
+    if (!raft_.is_arbiter()) scribe_.record(now, connection, words, leader);
+  };
+  if (call.verb == "fence") {
+    fence(raft_, arguments);
+  } else if (call.verb == "promote") {
+    promote(now, raft_, arguments);
+    record(fmt::format("promote server {}", raft_.self().value));
+  } else if (call.verb == "resume") {
+    record(fmt::format("let server {} go on without asking the standby", raft_.self().value));
+    raft_.rule_out_promotion();
+  } else {
+    consensus::Forcing forcing = forcing_in(arguments);
+    if (raft_.leader()) throw Error(Status::retry, "this server still follows a leader");
+    record(fmt::format("trust the disk of server {} as it is", raft_.self().value));
+    raft_.force(std::move(forcing));
+  }
 }
 
 std::optional<std::string> AdminService::serve_as_leader(Instant now, wire::ConnectionId connection,

@@ -45,6 +45,8 @@ class AdminService {
   // Returns the reply's body, or nothing if the reply comes later. Throws Error.
   std::optional<std::string> serve(Instant now, wire::ConnectionId connection, wire::AdminCall& call,
                                    LeaderTerm* leader);
+  void serve_without_leader(Instant now, wire::ConnectionId connection, const wire::AdminCall& call,
+                            LeaderTerm* leader);
   std::optional<std::string> serve_as_leader(Instant now, wire::ConnectionId connection,
                                              const wire::AdminCall& call, LeaderTerm& leader);
   void pass_to_host(Instant now, wire::ConnectionId connection, wire::AdminCall& call, LeaderTerm* leader);

@@ -29,6 +29,7 @@ struct Health {
   Duration replica_lag{};
   state::WallTime backed_up{};
   uint64_t certificates_with_rights = 0;
+  std::string reminder;
 
   std::vector<Figure> figures() const;
   std::string to_json() const;

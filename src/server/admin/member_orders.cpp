@@ -8,6 +8,8 @@
 namespace larch::server {
 namespace {
 
+constexpr Term kHighestForcedTerm{uint64_t{1} << 53};  // Readers of JSON may take it as a double.
+
 void check(const consensus::Membership& wanted) {
   if (const std::string flaw = flaw_in(wanted); !flaw.empty()) throw Error(Status::invalid, flaw);
 }
@@ -36,6 +38,20 @@ uint64_t id_in(const nlohmann::json& arguments) {
   const auto id = arguments.value<uint64_t>("id", 0);
   if (id == 0) throw Error(Status::invalid, "an id is needed");
   return id;
+}
+
+Term forced_term_in(const nlohmann::json& arguments) {
+  const Term term{arguments.at("term").get<uint64_t>()};
+  if (term > kHighestForcedTerm) throw Error(Status::invalid, "that term is too high");
+  return term;
+}
+
+consensus::Forcing forcing_in(const nlohmann::json& arguments) {
+  consensus::Forcing forcing{.term = forced_term_in(arguments)};
+  for (const uint64_t id : arguments.at("present")) forcing.present.push_back({id});
+  if (forcing.present.size() > consensus::kMaxMembers)
+    throw Error(Status::invalid, "no cluster has so many members");
+  return forcing;
 }
 
 void add_member(consensus::Raft& raft, const nlohmann::json& arguments) {

@@ -9,6 +9,8 @@
 namespace larch::server {
 
 uint64_t id_in(const nlohmann::json& arguments);
+Term forced_term_in(const nlohmann::json& arguments);
+consensus::Forcing forcing_in(const nlohmann::json& arguments);
 
 void add_member(consensus::Raft& raft, const nlohmann::json& arguments);
 void check_removable(const consensus::Membership& membership, ServerId id);

@@ -68,6 +68,33 @@ def test_a_planned_move_to_the_standby_and_back_under_load(make_cluster):
     cluster.admin("verify")
 
 
+@pytest.mark.sanitized
+def test_a_promotion_is_rehearsed_on_one_machine(make_cluster):
+    cluster = make_cluster(options=["--standby"])
+    cluster.client("incr", "^N")
+    cluster.admin("verify")
+    cluster.servers[6].kill()
+    wait_for(lambda: "back or removed: 6" in cluster.admin("promote", input="no\n", check=False).stderr)
+    cut_power(cluster, *at(cluster, "standby"))
+    assert "no standby answers" in refusal(cluster, "promote", "--yes")
+    cluster.client("incr", "^N")
+    cluster.client("merge", "^M", "^N")
+    cut_power(cluster, *at(cluster, "main"))
+    shutil.rmtree(cluster.servers[5].data)
+    for number in 4, 5:
+        assert "nothing was changed" in refusal(cluster, "promote", "--yes")
+        cluster.servers[number].start()
+        wait_for(lambda: cluster.status()["servers"][number - 1]["reachable"])
+    assert "server 4 leads, at site standby" in cluster.admin("promote", "--yes").stdout
+    assert cluster.client("get", "^N") == "1"
+    cluster.stop()
+    cluster.start().await_sound()
+    assert roles(cluster) == "rrrvvr"
+    lists = [path.read_text() for path in cluster.folder.glob("server-*/lost-writes-1.txt")]
+    assert ["set ^N=2", "set ^M=2"] in [re.findall(r"^set \S+", text, re.MULTILINE) for text in lists]
+    cluster.admin("verify")
+
+
 def test_a_replica_serves_backups_and_its_lag_is_a_metric(make_cluster, folder):
     cluster = make_cluster(options=["--standby"])
 

@@ -19,6 +19,7 @@ class ClientProcess final : public Process {
 
   // It lasts until the process dies.
   Caller& open_caller();
+  client::Core& core() { return *core_; }  // For sessions that the History is not to know of.
   std::list<Actor>& actors() { return actors_; }
   wire::ConnectionId dial(const std::string& address) override;
   void send(wire::ConnectionId connection, const wire::Message& message) override;

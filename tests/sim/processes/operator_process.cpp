@@ -50,7 +50,7 @@ void OperatorProcess::on_message(Instant now, wire::ConnectionId connection, wir
   if (reply == nullptr || reply->status == Status::retry) return;
   const OperatorOrder order = take_first();
   if (reply->status != Status::ok) return;
-  watch_.on_yes();
+  if (!setup_.may_lose_writes) watch_.on_yes();
   timeline().tally("orders done: " + order.verb);
   if (order.on_done) order.on_done();
 }

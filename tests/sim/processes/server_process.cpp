@@ -68,6 +68,7 @@ void ServerProcess::find_flaw() {
 void ServerProcess::on_start() {
   installed_format_ =
       std::max({installed_format_, folder_.format, folder_.roster ? folder_.roster->membership.format : 0});
+  if (folder_.parting) finish_parting();
   open_store();
   const server::Resumed resumed = applier_->resumed();
   // As the real log does, it records the damage before it throws anything away.
@@ -76,6 +77,7 @@ void ServerProcess::on_start() {
   disk.store_is_lost = folder_.has_lost_store();
   disk.store = disk.store_is_lost ? *folder_.roster : resumed.position;
   disk.witness = witness_;
+  disk.forcing = forcing_;
   if (disk.store.index > folder_.log.last()) timeline().tally("starts with the store ahead of the log");
   raft_ = std::make_unique<consensus::Raft>(id_, setup_.raft, disk, random().next(), now());
   raft_->set_store_flawed(folder_.store_is_flawed);
@@ -127,6 +129,7 @@ void ServerProcess::on_death() {
 
 void ServerProcess::on_power_loss() {
   witness_.reset();
+  forcing_ = {};
   set_clock();
 }
 
@@ -197,6 +200,7 @@ void ServerProcess::start_sync() {
       const consensus::WriteBatch& batch = unsynced_.front();
       write_to_disk(batch, MemoryLog::steps_in(batch));
       sequence = batch.sequence;
+      forcing_ = batch.forcing;
       if (!batch.witness) continue;
       witness_ = batch.witness;
       if (!watch_.every_roll_admits(id_, batch.witness->admission)) continue;

@@ -25,7 +25,8 @@ struct Folder {
   bool store_is_flawed = false;
   std::optional<consensus::SnapshotPosition> roster;
   bool is_arbiters = false;
-  uint32_t format = kBaseFormat;  // The latest that its log has ever held.
+  uint32_t format = kBaseFormat;              // The latest that its log has ever held.
+  std::optional<consensus::Parting> parting;  // For the next start.
 
   bool has_lost_store() { return roster && !store.bookmark().index && (log.start.index || is_arbiters); }
 };
@@ -67,6 +68,7 @@ class ServerProcess final : public Process, private server::Host {
     if (running()) post([this, is_short] { raft_->set_short_of_space(is_short); });
   }
   uint64_t snapshots() const { return snapshots_; }
+  const std::vector<consensus::Entry>& given_up() const { return given_up_; }  // To promotions.
 
   bool leads() const { return running() && raft_->is_leader(); }
   // While it is running.
@@ -91,10 +93,12 @@ class ServerProcess final : public Process, private server::Host {
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
   uint64_t draw_secret() override { return random().next(); }
   void stop(const std::string& why) override { timeline().fail("{} stops: {}", name(), why); }
+  void give_up(const consensus::Parting& parting) override;
   void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
 
   Duration work_time(Duration longest, Time stalled_until = {});
   void open_store();
+  void finish_parting();
   void owe_what_was_promised(const ServerProcess& promiser);
   void write_to_disk(const consensus::WriteBatch& batch, size_t steps);
   void watch_sent(const wire::Message& message);
@@ -118,6 +122,7 @@ class ServerProcess final : public Process, private server::Host {
   ServerProcess* successor_ = nullptr;
   Folder folder_;
   std::optional<consensus::Witness> witness_;
+  consensus::HeldForcing forcing_;
   std::optional<Index> owed_;  // What was committed when its folder went bad.
   Term owed_term_;  // It may have lost a vote in this term, which no witness covers if it was unverified.
   Time log_stalled_until_{};
@@ -127,6 +132,7 @@ class ServerProcess final : public Process, private server::Host {
   Duration sync_delay_{};
   bool withholds_revocations_ = false;
   uint64_t snapshots_ = 0;
+  std::vector<consensus::Entry> given_up_;
   uint64_t early_grants_ = 0;
 
   std::unique_ptr<state::Machine> machine_;

@@ -196,13 +196,55 @@ TEST_P(Sites, ReplicasCostWritesNothingAndTheirLagShows) {
   EXPECT_EQ(tally("snapshots installed"), 0);
 }
 
-TEST_P(Sites, VotersRecoverFromAPowerCutWithoutTheReplicas) {
+TEST_P(Sites, VotersRecoverFromAPowerCutOnTheWordOfOneReplicaOrOfAnOperator) {
   begin(laid_out("vvv|rr"));
   Caller& writer = open_writer();
-  lose("standby");
+  server(4).cut_power();
   lose("main");
   revive("main");
   EXPECT_LT(keep_writing(writer, 3s), 4s);
+
+  lose("standby");
+  lose("main");
+  revive("main");
+  for (const uint64_t id : {1, 2, 3}) server(id).raft().rule_out_promotion();
+  EXPECT_LT(keep_writing(writer, 3s), 4s);
+}
+
+TEST_P(Sites, VotersThatRestartInTurnNeedNoStandby) {
+  begin(laid_out("vvv|rr"));
+  Caller& writer = open_writer();
+  lose("standby");
+  for (const uint64_t id : {1, 2, 3, 1}) {
+    reboot(server(id));
+    EXPECT_LT(keep_writing(writer, 3s), 2s);
+  }
+}
+
+TEST_P(Sites, AnArbitersLogStaysBoundedWhileASiteIsAway) {
+  sim::Setup setup = with_short_log(laid_out("vv|vv|a"));
+  setup.raft.overfull_bytes = 1 << 20;
+  begin(setup);
+  Caller& writer = open_writer();
+  GetParam() % 2 == 0 ? lose("standby") : split("main", "standby");
+  run(2 * setup.raft.suspension);
+  EXPECT_EQ(members().voters(), 5);
+  for (int i = 0; i < 40; ++i)
+    EXPECT_TRUE(call(writer, Update(Set{Key::of("Big"), std::string(30'000, 'x')})).ok());
+  EXPECT_LT(keep_writing(writer, 3s), 1s);
+  EXPECT_EQ(members().electors().size(), 3);
+  EXPECT_LT(server(5).folder().log.entries.size(), 20);
+}
+
+TEST_P(Sites, AFullArbiterKeepsTheOnlySecondCopy) {
+  sim::Setup setup = with_short_log(laid_out("v|v|a"));
+  setup.raft.overfull_bytes = 0;
+  begin(setup);
+  Caller& writer = open_writer();
+  split("main", "standby");
+  keep_writing(writer, 2 * setup.raft.suspension);
+  lose("main");
+  EXPECT_LT(keep_writing(writer, 3s), 2s);
 }
 
 TEST_P(Sites, ARebootedReplicaAppliesItsLogWithoutALeader) {

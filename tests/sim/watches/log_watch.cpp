@@ -4,6 +4,7 @@ namespace larch::sim {
 
 void LogWatch::on_leading(ServerId server, Term term, Index last, std::optional<Time> lease,
                           Time earlier_leases_ended) {
+  if (setup_.may_lose_writes) return;
   orders_.on_leading(server, term);
   const auto [found, is_new] = reigns_.try_emplace(term, Reign{server});
   Reign& reign = found->second;
@@ -70,6 +71,7 @@ Time LogWatch::proposal_time(const consensus::Entry& entry) const {
 }
 
 void LogWatch::on_committed(ServerId server, const consensus::Entry& entry) {
+  if (setup_.may_lose_writes) return;
   if (entry.index <= committed()) {
     if (committed_[entry.index.value - 1] != entry) {
       timeline_.fail("server {} committed another entry {}", server.value, entry.index.value);

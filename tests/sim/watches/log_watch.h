@@ -23,7 +23,9 @@ class LogWatch {
   void on_logged(const consensus::Entry& entry);
   void on_synced(ServerId server, const consensus::Entry& entry);
   void on_committed(ServerId server, const consensus::Entry& entry);
-  void on_recorded(ServerId server, const feed::Batch& batch) { history_.feed().on_server(server, batch); }
+  void on_recorded(ServerId server, const feed::Batch& batch) {
+    if (!setup_.may_lose_writes) history_.feed().on_server(server, batch);
+  }
 
   void on_early_grant(ServerId leader) const {
     if (on_early_grant_) on_early_grant_(leader);

@@ -37,6 +37,26 @@ TEST(Epochs, OnlyTermsFromBeforeTheFirstAreJudgedByTheirSize) {
   EXPECT_FALSE(epochs.may_have_lost(Term{kForcedLeap}, Term{9 * kForcedLeap}));
 }
 
+TEST(Epochs, APromotionLosesWritesButIsNoForcing) {
+  Epochs epochs;
+  const Term promotion{9 * kForcedLeap};
+  epochs.begin(Epoch::Cause::promotion, Index{9}, promotion, {}).follows_term = Term{3};
+  EXPECT_TRUE(epochs.may_have_lost(Term{3}, promotion));
+  EXPECT_FALSE(epochs.was_forced(Term{3}, promotion));
+}
+
+TEST(Epochs, OneThatIsForgottenSharesNoEntryForSure) {
+  Epochs epochs;
+  epochs.begin(Epoch::Cause::promotion, Index{1}, Term{1}, {});
+  const Epochs old = epochs;
+  for (uint64_t number = 2; number <= Epochs::kMost + 2; ++number) {
+    epochs.begin(Epoch::Cause::promotion, Index{number}, Term{number}, {});
+    EXPECT_EQ(epochs.first_beyond(old).value_or(epochs.current()).follows.value,
+              number <= Epochs::kMost ? 2 : 0);
+  }
+  EXPECT_FALSE(old.first_beyond(epochs));
+}
+
 TEST(Memberships, APlainOneHasItsOldBytesAndAnyOtherSurvivesItsOwn) {
   Membership membership{{{{1}, "a"}}};
   EXPECT_EQ(codec::encode(membership), std::string("\1\1\1a\1\0", 6));

@@ -19,6 +19,7 @@ struct IdleHost final : Host {
   void preview(Preview /*preview*/) override {}
   void run_admin(wire::ConnectionId /*connection*/, wire::AdminCall /*call*/) override {}
   void stop(const std::string& /*why*/) override {}
+  void give_up(const consensus::Parting& /*parting*/) override {}
 };
 
 TEST(Relays, AnAgentThatAwaitsItsHeartbeatHearsThatTheLinkMoves) {

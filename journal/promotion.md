@@ -1,0 +1,76 @@
+# Promoting a standby
+
+## The problem
+
+Replicas at a second site could take over in a planned move, but not once the main site was lost. That took a restore and new certificates for 300 machines.
+The election itself is a small change to a [forced one](epochs.md). The work is in keeping the old site from serving too, and in taking it back.
+
+## An old site that restarts
+
+Take two runs. In both the main site loses power, and comes back cut off from the standby and from every agent that the standby reaches. In one, an operator promoted the standby meanwhile.
+The voters have the same disks and hear the same silence in both. So either they serve beside a promoted site, or they wait after a plain power cut.
+
+| Option | | |
+|---|---|---|
+| They serve, and rely on being told | Two sites serve for as long as the link is down, and a fire takes both power and link | Refused |
+| Every election needs the standby | A standby would cost availability at each failover | Not built |
+| Every restarted voter must ask, or follow a leader | With the standby away, one dead server and one restart would stop the cluster | Not built |
+| **They ask only if no voter has run all along** | Whoever is not fenced was off, so one that has run since it last followed a leader has missed nothing | Chosen |
+
+The price is that a power cut at the main site, while the standby is away too, needs `larch site resume`. The story `VotersRecoverFromAPowerCutWithoutTheReplicas` asserted the opposite, and was replaced.
+
+The same rule would have stopped the promoted site at its first power cut, since its own standby is the site that burnt. So the old site counts as a standby only once it has caught up.
+In return it can't be promoted from its old log unless most of the other site answers.
+
+## The operator's word goes stale
+
+"They are off" can be true when it is typed, and false a second later. The old site then asks the standby, is told that nothing has happened, and serves. So each server refuses the fence if it has heard
+one of those servers since the tool's survey. I first sent the word's age with the order, but a delay on the way shortens that. Now the tool returns the server's own clock reading.
+
+Two more holes came from reasoning, before any test ran. A survivor at the old site can clear restarted voters too, so it makes the same check. And heirs that kept the order through a restart could finish
+a promotion that a later one had overtaken while they were off, so they forget it.
+
+## How long to wait
+
+| Option | Serves after | |
+|---|---|---|
+| The leader's lease and the caches' | 0.6 s | A lock that was granted in the lost entries is unknown to the standby, and its holder trusts it for 10 s. The planted bug `promote_at_once` shows two holders. |
+| **A session's lease** | 11 s | Chosen. It also gives agents time to fence an old site that was not off after all. |
+
+## Agents as messengers
+
+A fence is for good, so a bare number from an agent would let any application machine stop the hospital. The news carries a hash of the term and the members' first password.
+Agents don't store it. It is a second line of defence, for when the operator's word was false.
+
+## The list of lost writes
+
+The log alone won't do. It has repeats, and transactions that were refused and tried again, and a person who entered both would double a dose. So the list is made of what entries really changed:
+from the server's kept changes as far as its store goes, and beyond that by a replay on a checkpoint, which ends with the deposits in escrow. Some acknowledged writes are only there.
+I first used the archive's replay, which masks the store's secrets. It refused every request of an older session, and the list came out empty. Only the rig showed that, since it compares the list with what clients were told.
+
+An index does not say where two histories parted, since a replica may hold a deposed leader's entries. The epoch gives the term too, and the winner's commit as a safe bound for when the terms differ.
+
+## Without a new copy
+
+I expected the old site to need a whole copy, which is hours at 2 TB. But a store has no log of its own, so on disk it is as of its last flush, and a site that dies has seldom flushed in its last 50 ms.
+So a server that finds its entries lost starts again as after a crash, drops only its log, and catches up. Undoing flushed writes would need their old values, which nothing keeps.
+
+## A move whose link breaks
+
+Any change of votes between sites has a moment when a quorum needs both. A promotion gets out of each such state: `RandomPromotion.GetsOutOfAMoveWhoseLinkHasBroken` cuts the link at a random step.
+
+## The arbiter's log
+
+While a site was away, the arbiter kept all that it lacked, until the disk was full and the database could not grow.
+
+| Option | | |
+|---|---|---|
+| At a bound, it takes no more | Stops the hospital sooner than before | Not built |
+| At a bound, it drops the oldest | The layout would still promise two sites | Not built |
+| **At a bound, the leader makes the silent voters replicas** | It is the operator's own step, and `larch status` and the standby's alert show it | Chosen |
+
+The bound of 4 GiB is a judgement. With one store left there can be none: each write is then on the arbiter, or on one machine.
+
+## What the simulator can't say
+
+Its history knows one log, so the stories of promotion have checks of their own, with plain writes and one lock. Caches and transactions across a promotion rest on every session's ending.

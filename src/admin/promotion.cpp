@@ -1,0 +1,161 @@
+#include "admin/promotion.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "consensus/members/quorums.h"
+#include "consensus/members/standby.h"
+
+namespace larch::admin {
+namespace {
+
+std::vector<uint64_t> numbers_of(const std::vector<ServerId>& ids) {
+  std::vector<uint64_t> numbers(ids.size());
+  std::ranges::transform(ids, numbers.begin(), &ServerId::value);
+  return numbers;
+}
+
+std::pair<Term, Index> log_of(const ServerStatus& server) { return {server.last_term, server.last_index}; }
+
+bool could_inherit(const ServerStatus& server) {
+  return server.reachable && server.place && !server.is_arbiter();
+}
+
+// Of those that answer.
+std::map<std::string, const ServerStatus*> newest_store_by_site(const ClusterStatus& cluster) {
+  std::map<std::string, const ServerStatus*> newest;
+  for (const ServerStatus& server : cluster.servers) {
+    if (!could_inherit(server)) continue;
+    const ServerStatus*& best = newest[server.place->site];
+    if (best == nullptr || log_of(server) > log_of(*best)) best = &server;
+  }
+  return newest;
+}
+
+// Each by its own log, so that an old main site is none until it has joined the promoted one.
+std::string the_standby(const ClusterStatus& cluster) {
+  std::vector<std::string> sites;
+  for (const auto& [site, best] : newest_store_by_site(cluster)) {
+    if (is_standby(best->membership, site)) sites.push_back(site);
+  }
+  if (std::ranges::count(sites, cluster.preferred_site) > 0) return cluster.preferred_site;  // In a move.
+  if (sites.size() == 1) return sites.front();
+  throw std::runtime_error(sites.empty()
+                               ? "no standby answers. To promote any other site, name it with --site"
+                               : "there are several standbys, so name one with --site");
+}
+
+bool could_elect(const ClusterStatus& cluster) {
+  return std::ranges::any_of(cluster.servers, [&](const ServerStatus& by) {
+    return !by.is_fenced() && by.membership.is_voter(by.id) &&
+           are_enough(consensus::Enough::to_agree, by.membership, [&](const consensus::Member& member) {
+             const ServerStatus* voter = cluster.find(member.id);
+             return voter != nullptr && voter->reachable && !voter->lost_data &&
+                    voter->promotion == cluster.latest_promotion();
+           });
+  });
+}
+
+std::string account_of(const Promotion& plan, const ClusterStatus& cluster) {
+  const ServerStatus& best = *cluster.find(plan.best);
+  std::string text = fmt::format(
+      "Site {} would serve, with the voters {}, from the log of server {}. Every session would end.\n"
+      "Any write acknowledged after entry {} is LOST. The old servers list those when they return.\n",
+      plan.site, fmt::join(numbers_of(plan.heirs), ", "), best.id.value, best.last_index.value);
+  for (const ServerId id : plan.fenced) {
+    if (const ServerStatus& server = *cluster.find(id); log_of(server) > log_of(best))
+      text +=
+          fmt::format("Server {} has a newer log, through entry {}.\n", id.value, server.last_index.value);
+  }
+  if (best.is_fenced() || best.promotion < cluster.latest_promotion())
+    text += "An earlier promotion has begun. If it made another site serve, all writes since are LOST too.\n";
+  if (cluster.leader)
+    text += fmt::format("Server {} still leads, but that site can't follow it.\n", cluster.leader.value);
+  if (!plan.fenced.empty())
+    text += fmt::format("These servers would be fenced: {}.\n", fmt::join(numbers_of(plan.fenced), ", "));
+  if (!plan.off.empty()) {
+    text += fmt::format("These servers don't answer, and MUST BE OFF, not just cut off or paused: {}.\n",
+                        fmt::join(numbers_of(plan.off), ", "));
+  }
+  return text;
+}
+
+// Throws if only a few of its servers stand in the way, since no write should be lost for that.
+bool can_move_to(const std::string& site, const ClusterStatus& cluster) {
+  size_t sound = 0;
+  std::vector<ServerId> unsound;
+  for (const ServerStatus& server : cluster.servers) {
+    if (!server.place || server.place->site != site) continue;
+    if (server.sound) {
+      ++sound;
+    } else {
+      unsound.push_back(server.id);
+    }
+  }
+  if (unsound.empty() || sound <= unsound.size()) return unsound.empty();
+  throw std::runtime_error(
+      fmt::format("most of site {} follows the leader, so it can take over without loss once these are back "
+                  "or removed: {}",
+                  site, fmt::join(numbers_of(unsound), ", ")));
+}
+
+}  // namespace
+
+// The heirs come first, since they may refuse.
+std::vector<Promotion::Order> Promotion::orders(const ClusterStatus& surveyed, Term term) const {
+  using nlohmann::json;
+  std::vector<Order> all;
+  all.reserve(2 * heirs.size() + fenced.size());
+  const auto fence = [&](ServerId id) {
+    const ServerStatus& server = *surveyed.find(id);
+    const json word = {{"term", term.value},
+                       {"off", numbers_of(off)},
+                       {"start", server.start},
+                       {"since_us", server.clock / 1us}};
+    all.push_back({id, "fence", word.dump()});
+  };
+  std::ranges::for_each(heirs, fence);
+  std::ranges::for_each(fenced, fence);
+  for (const ServerId id : heirs)
+    all.push_back({id, "promote", json{{"term", term.value}, {"present", numbers_of(heirs)}}.dump()});
+  return all;
+}
+
+Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const std::string& home) {
+  const ServerStatus* leader = cluster.find(cluster.leader);
+  const bool is_led = leader != nullptr && leader->place && leader->promotion == cluster.latest_promotion();
+  if (is_led && (site.empty() ? leader->place->site != home : leader->place->site == site))
+    return {.site = leader->place->site};
+  if (site.empty() && !is_led && could_elect(cluster)) {
+    throw std::runtime_error(
+        "enough voters answer to elect a leader, so see `larch status`. To promote a site all the same, name "
+        "it "
+        "with --site");
+  }
+  if (site.empty()) site = the_standby(cluster);
+  const ServerStatus* best = newest_store_by_site(cluster)[site];
+  if (best == nullptr || !best->last_index)
+    throw std::runtime_error(fmt::format("no server with any data answers at site {}", site));
+
+  Promotion plan{.way = Promotion::Way::forced, .site = site, .best = best->id};
+  for (const ServerStatus& server : cluster.servers) {
+    const bool inherits =
+        could_inherit(server) && server.place->site == site && best->membership.find(server.id) != nullptr;
+    (inherits ? plan.heirs : server.reachable ? plan.fenced : plan.off).push_back(server.id);
+  }
+  if (const std::string flaw = flaw_in_promotion(best->membership, site, plan.heirs, plan.off); !flaw.empty())
+    throw std::runtime_error(flaw);
+  if (is_led && can_move_to(site, cluster)) {
+    return {
+        .way = Promotion::Way::move,
+        .site = site,
+        .account = fmt::format(
+            "Site {} follows the leader, so it would take over, and no write or session be lost.\n", site)};
+  }
+  plan.account = account_of(plan, cluster);
+  return plan;
+}
+
+}  // namespace larch::admin

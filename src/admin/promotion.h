@@ -1,0 +1,37 @@
+#pragma once
+
+#include "admin/status.h"
+
+namespace larch::admin {
+
+// What `larch promote` would do to the cluster that a survey found.
+struct Promotion {
+  enum class Way : uint8_t {
+    none,    // The site serves already.
+    move,    // It follows a leader, and can take over as planned moves do.
+    forced,  // By the orders below.
+  };
+  struct Order {
+    ServerId server;
+    std::string verb;
+    std::string arguments;
+  };
+
+  Way way = Way::none;
+  std::string site;
+  ServerId best;  // The heir whose log the cluster goes on from.
+  std::vector<ServerId> heirs;
+  std::vector<ServerId> fenced;  // The others that answer.
+  std::vector<ServerId> off;     // By the operator's word.
+  std::string account;           // For the operator to read first.
+
+  // Each must be done before the next is given. They may stop anywhere, and a new promotion begin.
+  // The operator's word must have been true at some time since that survey.
+  std::vector<Order> orders(const ClusterStatus& surveyed, Term term) const;
+};
+
+// Without a `site` it takes the standby, unless a site other than `home` leads. Throws std::runtime_error
+// with the reason if that site can't be promoted.
+Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const std::string& home);
+
+}  // namespace larch::admin

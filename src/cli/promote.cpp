@@ -1,0 +1,167 @@
+#include <fmt/core.h>
+
+#include <iostream>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "admin/last_resort.h"
+#include "admin/members.h"
+#include "admin/promotion.h"
+#include "admin/times.h"
+#include "cli/cluster_options.h"
+#include "cli/subcommand.h"
+#include "replica/log/dating.h"
+#include "replica/log/log_piece.h"
+#include "server/applier.h"
+
+namespace larch::cli {
+namespace {
+
+using Way = admin::Promotion::Way;
+
+constexpr Duration kPatience = 60s;
+constexpr Duration kForgettingALeader = 2s;
+constexpr uint64_t kEntriesToDate = 16;
+
+struct Arguments {
+  std::string site;
+  bool yes = false;
+};
+
+template <class Test>
+admin::ClusterStatus survey_until(admin::Client& client, Duration patience, Test is_enough) {
+  for (const Instant deadline = BootClock::now() + patience;;
+       std::this_thread::sleep_for(admin::kRetryPause)) {
+    admin::ClusterStatus cluster = admin::summarize(client.survey());
+    if (is_enough(cluster) || BootClock::now() >= deadline) return cluster;
+  }
+}
+
+admin::ClusterStatus settled_survey(admin::Client& client) {
+  return survey_until(client, kForgettingALeader, [](const admin::ClusterStatus& cluster) {
+    return cluster.leader || std::ranges::none_of(cluster.servers, [](const admin::ServerStatus& server) {
+             return static_cast<bool>(server.follows);
+           });
+  });
+}
+
+std::string home_site(const config::Config& config) {
+  if (!config.preferred_site.empty()) return config.preferred_site;
+  for (const config::Server& server : config.servers) {
+    if (server.place.role == consensus::Role::voter) return server.place.site;
+  }
+  return std::string(consensus::kMainSite);
+}
+
+admin::Promotion plan(const admin::ClusterStatus& cluster, const config::Config& config,
+                      const Arguments& given) {
+  try {
+    return admin::plan_promotion(cluster, given.site, home_site(config));
+  } catch (const std::runtime_error& refusal) {
+    throw std::runtime_error(fmt::format("nothing was changed: {}", refusal.what()));
+  }
+}
+
+// Empty if its last entries have no date.
+std::string date_of_log(admin::Client& client, const admin::ServerStatus& server) {
+  const uint64_t first =
+      std::max(server.first_index.value + kEntriesToDate, server.commit_index.value) - kEntriesToDate;
+  const admin::Answer answer =
+      client.ask(server.id, "log_read", nlohmann::json{{"first", first}, {"stale", true}}.dump());
+  if (answer.status != Status::ok) return "";
+  state::WallTime last{};
+  for (const consensus::Entry& entry : codec::decode<replica::LogPiece>(answer.body).entries)
+    last = replica::runs_of(server::contents_of(entry), last).back().stamp.time;
+  if (last == state::WallTime{}) return "";
+  return fmt::format("That log is whole up to {}, which was {} s ago.\n", admin::format_time(last),
+                     (admin::wall_time() - last) / 1s);
+}
+
+void take_word(const Arguments& given, std::string_view demand) {
+  if (given.yes) return;
+  std::cout << demand << "Type yes to go on: " << std::flush;
+  if (std::string answer; !std::getline(std::cin, answer) || answer != "yes")
+    throw std::runtime_error("nothing was changed");
+}
+
+ServerId carry_out(admin::Client& client, const admin::Promotion& promotion,
+                   const admin::ClusterStatus& surveyed) {
+  const Term term = admin::term_beyond_reach(surveyed, std::chrono::system_clock::now());
+  try {
+    for (const auto& [server, verb, arguments] : promotion.orders(surveyed, term))
+      client.call(server, verb, arguments);
+  } catch (const std::exception& error) {
+    throw std::runtime_error(
+        fmt::format("the promotion stopped at {}. If `larch status` shows no leader, or any fenced server, "
+                    "run this again",
+                    error.what()));
+  }
+  std::cout << "Waiting for the old site's leases to end. The servers will finish this by themselves.\n"
+            << std::flush;
+  const auto serves = [&](const admin::ClusterStatus& cluster) {
+    const admin::ServerStatus* leader = cluster.find(cluster.leader);
+    return leader != nullptr && leader->promotion >= term &&
+           leader->applied_index > cluster.epochs.current().follows;
+  };
+  const admin::ClusterStatus cluster = survey_until(client, kPatience, serves);
+  if (!serves(cluster)) throw std::runtime_error("that site does not serve yet\n" + cluster.to_text());
+  return cluster.leader;
+}
+
+void promote(const config::Config& config, const Arguments& given) {
+  admin::Client client(config);
+  const admin::ClusterStatus cluster = settled_survey(client);
+  const admin::Promotion promotion = plan(cluster, config, given);
+  if (promotion.way == Way::none) {
+    return fmt::print("site {} serves already, so nothing was changed. --site names any other\n",
+                      promotion.site);
+  }
+  std::cout << promotion.account << (promotion.best ? date_of_log(client, *cluster.find(promotion.best)) : "")
+            << std::flush;
+  take_word(given, promotion.off.empty() ? "" : "Make sure that those servers are off. ");
+  if (!given.yes && plan(settled_survey(client), config, given).off != promotion.off)
+    throw std::runtime_error("the servers have changed meanwhile, so nothing was done; run this again");
+  const ServerId leader = promotion.way == Way::move ? admin::prefer_site(client, promotion.site, kPatience)
+                                                     : carry_out(client, promotion, cluster);
+  fmt::print("server {} leads, at site {}\n", leader.value, promotion.site);
+}
+
+void resume(const config::Config& config, const Arguments& given) {
+  admin::Client client(config);
+  const admin::ClusterStatus cluster = admin::summarize(client.survey());
+  const auto waits = [&](const admin::ServerStatus& server) {
+    return server.awaits_standby && server.promotion == cluster.latest_promotion();
+  };
+  if (cluster.leader || std::ranges::none_of(cluster.servers, waits))
+    throw std::runtime_error(
+        "nothing was changed: no server waits for a standby's answer; see `larch status`");
+  take_word(given, "Make sure that the standby was not promoted, or two sites will serve. ");
+  for (const admin::ServerStatus& server : cluster.servers) {
+    if (waits(server)) client.call(server.id, "resume");
+  }
+  fmt::print("server {} leads\n", client.find_leader(30s).value);
+}
+
+std::pair<CLI::App*, Arguments*> add_command(CLI::App& parent, const std::string& name,
+                                             const std::string& description,
+                                             void (*action)(const config::Config&, const Arguments&)) {
+  CLI::App* command = parent.add_subcommand(name, description);
+  auto given = std::make_shared<Arguments>();
+  command->callback(
+      [cluster = ClusterOptions::add_to(*command), given, action] { action(cluster->load(), *given); });
+  command->add_flag("--yes", given->yes, "Don't ask first");
+  return {command, given.get()};
+}
+
+const Subcommands kPromote([](CLI::App& larch) {
+  const auto [command, given] = add_command(larch, "promote", "Make the standby the cluster", promote);
+  command->add_option("--site", given->site, "The site to promote, if not the standby")->type_name("NAME");
+  command->footer(
+      "It says what may be lost, and asks for your word that the servers that don't answer are off.");
+  add_command(group(larch, "site", "Move a cluster between its sites"), "resume",
+              "Let restarted voters serve, though they can't ask the standby whether it was promoted",
+              resume);
+});
+
+}  // namespace
+}  // namespace larch::cli

@@ -1,0 +1,66 @@
+#include "server/admin/promotion.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/planted.h"
+#include "server/admin/member_orders.h"
+#include "state/sessions/secret.h"
+#include "wire/cluster_messages.h"
+
+namespace larch::server {
+namespace {
+
+// Every log of a cluster has its first password. Zero before that.
+uint64_t proof_of(Term promotion, const consensus::Raft& raft) {
+  const std::vector<uint64_t>& passwords = raft.membership().passwords.all;
+  if (passwords.empty()) return 0;
+  return state::digest_of(passwords.front() ^ state::digest_of(passwords.front() ^ promotion.value)) | 1U;
+}
+
+void check_is_latest(const consensus::Raft& raft, Term promotion) {
+  if (promotion < raft.promotion()) throw Error(Status::invalid, "a later promotion has begun");
+}
+
+// One that has started again may have been told here that there is no promotion.
+void check_still_off(const consensus::Raft& raft, const nlohmann::json& word) {
+  if (word.at("start") != raft.nonce().value) throw Error(Status::invalid, "it has restarted meanwhile");
+  const std::chrono::microseconds since(word.at("since_us").get<int64_t>());
+  for (const uint64_t id : word.at("off")) {
+    if (std::chrono::ceil<std::chrono::microseconds>(
+            raft.last_heard({id}, forced_term_in(word)).time_since_epoch()) > since)
+      throw Error(Status::invalid, fmt::format("it has just heard from server {}, which is not off", id));
+  }
+}
+
+}  // namespace
+
+void fence(consensus::Raft& raft, const nlohmann::json& arguments) {
+  const Term promotion = forced_term_in(arguments);
+  check_is_latest(raft, promotion);
+  if (!planted(Bug::promote_past_a_return)) check_still_off(raft, arguments);
+  if (!raft.heed_promotion(promotion)) throw Error(Status::retry, "the fence is not yet on its disk");
+}
+
+void promote(Instant now, consensus::Raft& raft, const nlohmann::json& arguments) {
+  consensus::Forcing forcing = forcing_in(arguments);
+  check_is_latest(raft, forcing.term);
+  if (forcing.term > raft.promotion()) throw Error(Status::invalid, "it is not fenced for this promotion");
+  if (std::set(forcing.present.begin(), forcing.present.end()).size() < 2 || raft.is_arbiter() ||
+      std::ranges::count(forcing.present, raft.self()) == 0)
+    throw Error(Status::invalid, "a promotion needs this server's store, and another's");
+  raft.promote(now, std::move(forcing.present));
+}
+
+wire::Promoted news_of_promotion(const consensus::Raft& raft) {
+  return {raft.promotion(), raft.promotion() ? proof_of(raft.promotion(), raft) : 0};
+}
+
+void heed(consensus::Raft& raft, const wire::Promoted& news) {
+  if ((news.proof != 0 && news.proof == proof_of(news.term, raft)) || planted(Bug::fence_without_proof))
+    raft.heed_promotion(news.term);
+}
+
+}  // namespace larch::server

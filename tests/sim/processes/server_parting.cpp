@@ -1,0 +1,38 @@
+#include "server/escrow/escrow_keeper.h"
+#include "sim/processes/server_process.h"
+
+namespace larch::sim {
+
+void ServerProcess::give_up(const consensus::Parting& parting) {
+  if (std::exchange(folder_.parting, parting)) return;
+  timeline().after(0s, [this] {
+    if (!running() || !folder_.parting) return;
+    kill();
+    start();
+  });
+}
+
+// As DataFolder::give_up does.
+void ServerProcess::finish_parting() {
+  const consensus::Parting parting = *std::exchange(folder_.parting, std::nullopt);
+  MemoryLog& log = folder_.log;
+  for (Index index = parting.kept + 1; index <= log.last(); ++index)
+    std::ranges::copy(log.read_with_kept(index, index), std::back_inserter(given_up_));
+  if (parting.loses_deposits)
+    given_up_.push_back({.payload = server::recovery_of_deposits({}).join(log.deposits.kept)});
+  if (!parting.is_exact) timeline().tally("partings that may list too much");
+
+  consensus::SnapshotPosition position;
+  if (const state::Bookmark bookmark = folder_.store.bookmark(); bookmark.index > parting.kept) {
+    folder_.store = {};
+    timeline().tally("stores given up");
+  } else if (bookmark.index) {
+    position = codec::decode<consensus::SnapshotPosition>(bookmark.consensus);
+    timeline().tally("stores kept through a parting");
+  }
+  folder_.roster.reset();
+  log = {.hard_state = {.known_bad = true, .promotion = parting.promotion},
+         .start = {position.index, position.term}};
+}
+
+}  // namespace larch::sim

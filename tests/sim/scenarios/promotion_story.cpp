@@ -1,0 +1,238 @@
+#include "sim/scenarios/promotion_story.h"
+
+#include <nlohmann/json.hpp>
+
+#include "admin/last_resort.h"
+#include "base/parts.h"
+#include "server/admin/promotion.h"
+#include "tree/zwr.h"
+
+namespace larch::sim {
+namespace {
+
+bool serves(ServerProcess& server) {
+  return server.leads() && server.raft().lease_until() > server.now() &&
+         server.raft().commit_index() >= server.raft().term_start();
+}
+
+}  // namespace
+
+sim::Setup PromotionStory::laid_out(std::string_view layout) {
+  sim::Setup setup = quiet();
+  setup.spare_servers = 0;
+  setup.lay_out(layout);
+  setup.between_sites = 10ms;
+  setup.may_lose_writes = true;
+  return setup;
+}
+
+void PromotionStory::begin(const sim::Setup& setup) {
+  Scenario::begin(setup);
+  watch();
+}
+
+void PromotionStory::watch() {
+  for (ServerProcess& each : world().servers()) {
+    if (!serves(each)) continue;
+    const Term promotion = each.raft().membership().promotion;
+    if (promotion < std::exchange(served_, promotion)) timeline().fail("two sites serve");
+  }
+  timeline().after(5ms, [this] { watch(); });
+}
+
+std::string PromotionStory::serving_site() {
+  const auto found = std::ranges::find_if(world().servers(), serves);
+  return found == world().servers().end() ? "" : world().setup().place_of(found->id()).site;
+}
+
+void PromotionStory::cut_off(const std::string& site, Process& other) {
+  for (Process* each : world().servers_at(site)) cut_both_ways(*each, other);
+}
+
+void PromotionStory::split_servers() {
+  for (Process* each : world().servers_at("standby")) cut_off("main", *each);
+}
+
+void PromotionStory::split() {
+  split_servers();
+  cut_off("standby", agent(0));
+  cut_off("main", agent(1));
+  cut_off("main", world().admin());
+}
+
+PromotionStory::Writer& PromotionStory::add_writer(size_t agent) {
+  return writers_.emplace_back(Writer{world().add_client(agent)});
+}
+
+void PromotionStory::execute(Writer& writer, const Command& command, const Task& on_success) {
+  if (!writer.session) writer.session = writer.process.core().open({});
+  writer.is_waiting = true;
+  writer.session->execute(command, [this, &writer, on_success, began_under = served_](const Result& result) {
+    writer.is_waiting = false;
+    writer.last = result.status;
+    if (!result.ok()) return;
+    writer.promotion = writer.promotion.value_or(served_);
+    if (began_under > *writer.promotion) timeline().fail("a session outlived its epoch");
+    on_success();
+  });
+}
+
+void PromotionStory::write(Writer& writer) {
+  const Key key = Key::of("W", ++last_key_);
+  execute(writer, Update(Set{key, "x"}), [this, key] { acknowledged_[key] = now(); });
+}
+
+void PromotionStory::toggle_lock(Writer& writer) {
+  if (std::exchange(writer.holds_lock, false)) return execute(writer, UnlockAll{}, [] {});
+  execute(writer, lock_now(Key::of("L")), [this, &writer] {
+    writer.holds_lock = true;
+    const auto is_sure = [](const Writer& each) {
+      return each.holds_lock && each.session->state() == SessionState::live;
+    };
+    if (std::ranges::count_if(writers_, is_sure) > 1) timeline().fail("two sessions hold one lock");
+  });
+}
+
+void PromotionStory::keep_busy(Writer& writer) {
+  if (is_ending_) return;
+  if (!writer.is_waiting) {
+    if (writer.session && writer.session->state() == SessionState::expired) {
+      writer.session.reset();
+      writer.promotion.reset();
+      writer.holds_lock = false;
+    }
+    timeline().random().one_in(10) ? toggle_lock(writer) : write(writer);
+  }
+  timeline().after(timeline().random().between(1ms, 40ms), [this, &writer] { keep_busy(writer); });
+}
+
+bool PromotionStory::succeeds(Writer& writer, Duration limit) {
+  return run_until([&] { return !writer.is_waiting; }, limit) && writer.last == Status::ok;
+}
+
+bool PromotionStory::writes(size_t agent, Duration limit) {
+  Writer& writer = add_writer(agent);
+  write(writer);
+  return succeeds(writer, limit);
+}
+
+bool PromotionStory::answers(ServerProcess& each) {
+  return each.running() && world().network().reaches(world().admin(), each);
+}
+
+PromotionStory::Orders PromotionStory::plan(const std::string& site) {
+  std::vector<admin::Answer> survey;
+  for (ServerProcess& each : world().servers()) {
+    admin::Answer& answer = survey.emplace_back(admin::Answer{{each.id(), each.name()}});
+    if (answers(each)) answer = {answer.server, true, Status::ok, each.core().health(each.now()).to_json()};
+  }
+  const admin::ClusterStatus cluster = admin::summarize(survey);
+  try {
+    const Term term = admin::term_beyond_reach(cluster, consensus::kForcedTermsBegin + 24h + now());
+    return admin::plan_promotion(cluster, site, "main").orders(cluster, term);
+  } catch (const std::runtime_error& refusal) {
+    timeline().trace("no promotion: {}", refusal.what());
+    return {};
+  }
+}
+
+bool PromotionStory::give(const Orders& orders) {
+  for (auto order = orders.begin(); order != orders.end() && !failed();) {
+    run(timeline().random().between(1ms, 40ms));
+    ServerProcess& to = world().server(order->server);
+    if (!answers(to)) return false;
+    timeline().trace("the operator orders {} to {} {}", to.name(), order->verb, order->arguments);
+    const auto arguments = nlohmann::json::parse(order->arguments);
+    Status status = Status::ok;
+    try {
+      order->verb == "fence" ? server::fence(to.raft(), arguments)
+                             : server::promote(to.now(), to.raft(), arguments);
+    } catch (const Error& error) {
+      status = error.status();
+    }
+    to.core().poll(to.now());
+    to.request_poll();
+    if (status != Status::ok && status != Status::retry) return false;
+    if (status == Status::ok) ++order;
+  }
+  return !orders.empty();
+}
+
+bool PromotionStory::promote(const std::string& site) {
+  run(700ms);  // The tool waits until the standby has noticed its leader's loss.
+  return give(plan(site)) && run_until([this, before = served_] { return served_ > before; }, 20s);
+}
+
+std::set<Key> PromotionStory::kept() {
+  Writer& reader = add_writer(1);
+  reader.session = reader.process.core().open({});
+  std::set<Key> keys;
+  for (Page page{.root = Key::of("W")};;) {
+    const auto pending = std::make_shared<std::optional<Result>>();
+    reader.session->read(page, [pending](Result result) { *pending = std::move(result); });
+    const Result result = await(pending, 40s);
+    if (!result.ok()) timeline().fail("no progress: the tree can't be read");
+    for (const NodeView& node : result.nodes) keys.insert(Key{std::string(node.key)});
+    if (!result.ok() || !result.flag) return keys;
+    page.after = result.key;
+  }
+}
+
+Duration PromotionStory::span_lost(Time since, Time time) {
+  const std::set<Key> keys = kept();
+  Time earliest = time;
+  for (const auto& [key, when] : acknowledged_) {
+    if (when >= since && !keys.contains(key)) earliest = std::min(earliest, when);
+  }
+  return time - earliest;
+}
+
+bool PromotionStory::is_whole() {
+  const auto leading = std::ranges::find_if(world().servers(), serves);
+  if (leading == world().servers().end()) return false;
+  return std::ranges::all_of(leading->raft().report(leading->now()).members,
+                             [](const consensus::Report::Peer& peer) {
+                               return peer.sound && !peer.member.is_new &&
+                                      peer.member.voter == (peer.member.role != consensus::Role::replica);
+                             });
+}
+
+void PromotionStory::TearDown() {
+  is_ending_ = true;
+  world().heal();
+  for (const Time end = now() + 60s; !failed() && !is_whole(); run(100ms)) {
+    if (now() > end) timeline().fail("no progress: a server never joined{}", world().survey());
+  }
+  run(2s);
+  const std::map<Key, Time> acknowledged = acknowledged_;
+  const std::set<Key> keys = kept();
+  std::set<Key> listed;
+  for (const ServerProcess& each : world().servers()) {
+    for (const consensus::Entry& entry : each.given_up()) {
+      const state::Entry contents = server::contents_of(entry);
+      for_each_part<Set>(contents, [&](const Set& set) { listed.insert(set.key); });
+    }
+  }
+  for (const auto& [key, when] : acknowledged) {
+    if (!keys.contains(key) && !listed.contains(key))
+      timeline().fail("{} is neither kept nor listed", format_reference(key));
+    if (!keys.contains(key)) timeline().tally("writes lost");
+  }
+
+  const state::VerifyToken token{1};
+  world().admin().give({"verify_mark", token.value});
+  run_until([this] { return world().admin().idle(); }, 20s);
+  run(2s);
+  std::set<std::string> digests;
+  for (ServerProcess& each : world().servers()) {
+    if (const auto digest = each.running() ? each.machine().take_digest_job(token) : nullptr)
+      digests.insert(digest());
+  }
+  if (digests.size() != 1) timeline().fail("the stores differ");
+  for (const char* what :
+       {"writes lost", "stores given up", "stores kept through a parting", "partings that may list too much"})
+    RecordProperty(what, static_cast<int>(tally(what)));
+  EXPECT_EQ(timeline().failure(), "");
+}
+
+}  // namespace larch::sim

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <list>
+
+#include "admin/promotion.h"
+#include "sim/scenarios/scenario.h"
+
+namespace larch::sim {
+
+// A promotion loses writes, which the History would never allow. So these stories have checks of their own:
+// no site serves after a later one has, no lock has two holders, no session outlives its epoch, and each
+// acknowledged write is either kept or given up by some server.
+class PromotionStory : public Scenario {
+ protected:
+  using Orders = std::vector<admin::Promotion::Order>;
+  struct Writer {
+    ClientProcess& process;
+    std::unique_ptr<AsyncSession> session;
+    std::optional<Term> promotion;  // Of the site that first answered that session.
+    bool holds_lock = false;
+    bool is_waiting = false;
+    Status last = Status::ok;
+  };
+
+  static sim::Setup laid_out(std::string_view layout);
+  void begin(const sim::Setup& setup);
+  void TearDown() override;
+
+  ServerProcess& server(uint64_t id) { return world().server({id}); }
+  void lose(const std::string& site) { std::ranges::for_each(world().servers_at(site), &Process::cut_power); }
+  void revive(const std::string& site) { std::ranges::for_each(world().servers_at(site), &Process::start); }
+  void cut_off(const std::string& site, Process& other);
+  void split_servers();
+  // Agent 0 stays with the main site, and the others and the operator with the standby.
+  void split();
+
+  Writer& add_writer(size_t agent);
+  void keep_busy(Writer& writer);
+  void write(Writer& writer);
+  void toggle_lock(Writer& writer);
+  bool succeeds(Writer& writer, Duration limit = 5s);
+  bool writes(size_t agent, Duration limit = 5s);
+
+  // The two halves of `larch promote`. A refusal gives no orders.
+  Orders plan(const std::string& site = "");
+  bool give(const Orders& orders);
+  bool promote(const std::string& site = "");  // And waits until it serves.
+  std::string serving_site();
+  // Of the lost writes that were acknowledged between those times, how long before the second the first was.
+  Duration span_lost(Time since, Time time);
+
+ private:
+  void watch();
+  void execute(Writer& writer, const Command& command, const Task& on_success);
+  bool answers(ServerProcess& each);
+  std::set<Key> kept();
+  bool is_whole();
+
+  std::list<Writer> writers_;
+  std::map<Key, Time> acknowledged_;
+  int64_t last_key_ = 0;
+  Term served_;  // The latest promotion whose site has.
+  bool is_ending_ = false;
+};
+
+}  // namespace larch::sim

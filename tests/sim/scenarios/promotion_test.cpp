@@ -1,0 +1,339 @@
+#include "server/admin/promotion.h"
+
+#include "sim/scenarios/promotion_story.h"
+
+namespace larch::sim {
+namespace {
+
+class Promotion : public PromotionStory {};
+INSTANTIATE_TEST_SUITE_P(Seeds, Promotion, some_seeds());
+
+TEST_P(Promotion, TheStandbyServesAndTheOldSiteReturnsAsOneWithoutACopy) {
+  begin(laid_out("vvv|rrr"));
+  for (const size_t number : {0, 1, 0, 1}) keep_busy(add_writer(number));
+  for (const std::string lost : {"main", "standby"}) {
+    run(5s);
+    lose(lost);
+    const Time disaster = now();
+    ASSERT_TRUE(promote());
+    EXPECT_TRUE(writes(0));
+    EXPECT_LT(now() - disaster, 15s);
+    EXPECT_LT(span_lost(disaster - 5s, disaster), 50ms);
+    EXPECT_TRUE(plan(serving_site()).empty());
+    revive(lost);
+  }
+  run(5s);
+  EXPECT_EQ(serving_site(), "main");
+  EXPECT_EQ(tally("stores given up") + tally("snapshots installed"), 0);
+}
+
+TEST_P(Promotion, ALockThatOnlyTheOldSiteKnowsIsWaitedOut) {
+  begin(laid_out("vvv|rrr"));
+  split();
+  Writer& holder = add_writer(0);
+  toggle_lock(holder);
+  ASSERT_TRUE(succeeds(holder));
+  lose("main");
+  ASSERT_TRUE(promote());
+  Writer& next = add_writer(1);
+  toggle_lock(next);
+  EXPECT_TRUE(succeeds(next));
+  world().network().mend_all();
+  write(holder);
+  EXPECT_FALSE(succeeds(holder, 20s));
+  EXPECT_EQ(holder.session->state(), SessionState::expired);
+}
+
+TEST_P(Promotion, AnOldSiteThatRestartsAloneServesNothing) {
+  begin(laid_out("vvv|rrr"));
+  split();
+  std::ranges::for_each(world().servers_at("main"),
+                        GetParam() % 2 == 0 ? &Process::kill : &Process::cut_power);
+  ASSERT_TRUE(promote());
+  revive("main");
+  EXPECT_FALSE(writes(0, 20s));
+}
+
+TEST_P(Promotion, ThePromotedSiteOutlastsAPowerCutAlone) {
+  begin(laid_out("vvv|rr"));
+  lose("main");
+  ASSERT_TRUE(promote());
+  lose("standby");
+  revive("standby");
+  EXPECT_TRUE(writes(0, 10s));
+}
+
+TEST_P(Promotion, AnOldSiteThatWasNotOffIsFencedByAnAgent) {
+  begin(laid_out("vvv|rrr"));
+  keep_busy(add_writer(0));
+  split_servers();
+  cut_off("main", world().admin());
+  run(2s);
+  EXPECT_TRUE(promote());
+  EXPECT_TRUE(writes(0));
+}
+
+TEST_P(Promotion, AnAgentsOwnWordFencesNobody) {
+  begin(laid_out("vvv|rrr"));
+  for (const uint64_t proof : {0, 1}) server::heed(server(4).raft(), {Term{99}, proof});
+  run(1s);
+  EXPECT_TRUE(writes(0)) << "an agent stopped the cluster";
+}
+
+TEST_P(Promotion, ASiteThatReturnsAfterTheOperatorsWordStopsIt) {
+  begin(laid_out("vvv|rrr"));
+  lose("main");
+  run(1s);
+  const Orders orders = plan();
+  revive("main");
+  ASSERT_TRUE(writes(0, 10s));
+  split();
+  EXPECT_FALSE(give(orders));
+  run(15s);
+  EXPECT_EQ(serving_site(), "main");
+}
+
+TEST_P(Promotion, TwoOfFiveAreTooFew) {
+  begin(laid_out("vvv|rrrrr"));
+  for (const uint64_t id : {1, 2, 3, 4, 5, 6}) server(id).cut_power();
+  run(1s);
+  for (const uint64_t id : {1, 2, 3, 4, 5, 6}) {
+    for (Process* other : std::initializer_list<Process*>{&server(7), &server(8), &agent(0), &agent(1)})
+      cut_both_ways(server(id), *other);
+  }
+  EXPECT_FALSE(promote());
+  revive("main");
+  revive("standby");
+  run(5s);
+}
+
+TEST_P(Promotion, TheOldSiteIsNotPromotedBehindTheNewOnesBack) {
+  begin(laid_out("vvv|rrr"));
+  split_servers();
+  lose("main");
+  ASSERT_TRUE(promote());
+  lose("standby");
+  for (const size_t number : {0, 1}) cut_off("standby", agent(number));
+  revive("main");
+  run(1s);
+  EXPECT_FALSE(promote("main"));
+  revive("standby");
+  run(5s);
+}
+
+// Servers 4 and 5 are promoted. The old site then hears only 5, and 6, which was off.
+class PromotionOfTwo : public PromotionStory {
+ protected:
+  void SetUp() override {
+    begin(laid_out("vvv|rrr"));
+    lose("main");
+    server(6).cut_power();
+    run(1s);
+    for (const uint64_t id : {1, 2, 3, 6}) {
+      for (Process* other : std::initializer_list<Process*>{&server(4), &agent(0), &agent(1)})
+        cut_both_ways(server(id), *other);
+    }
+  }
+  void expect_old_site_to_stay_down() {
+    server(6).start();
+    revive("main");
+    run(5s);
+    EXPECT_NE(serving_site(), "main") << "two sites serve";
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, PromotionOfTwo, some_seeds());
+
+TEST_P(PromotionOfTwo, AnEmptiedHeirCannotDenyIt) {
+  ASSERT_TRUE(promote());
+  isolate(server(4));
+  server(5).cut_power();
+  server(5).swap_folder({});
+  server(5).start();
+  expect_old_site_to_stay_down();
+}
+
+TEST_P(PromotionOfTwo, AFenceOutlastsAPowerCut) {
+  ASSERT_TRUE(give(plan()));
+  lose("standby");
+  for (const size_t number : {0, 1}) cut_off("standby", agent(number));
+  server(5).start();
+  expect_old_site_to_stay_down();
+  world().heal();
+  EXPECT_TRUE(promote());
+}
+
+TEST_P(Promotion, AFencedServerTellsTheOthers) {
+  begin(laid_out("vvv|rrr"));
+  for (const size_t number : {0, 1}) cut_off("main", agent(number));
+  split_servers();
+  cut_off("main", world().admin());
+  run(2s);
+  const Index last = server(4).raft().last_index();
+  ASSERT_TRUE(give(plan()));
+  leader().raft().propose(consensus::Payload(codec::encode(state::Entry{})));
+  world().network().mend_all();
+  for (const size_t number : {0, 1}) cut_off("main", agent(number));
+  EXPECT_FALSE(run_until([this] { return static_cast<bool>(server(4).raft().leader()); }, 10s))
+      << "it followed";
+  EXPECT_EQ(server(4).raft().last_index(), last);
+  EXPECT_EQ(serving_site(), "");
+}
+
+TEST_P(Promotion, WritesAreListedThoughTheStandbyHasOthersInTheirPlace) {
+  begin(laid_out("vvv|rr"));
+  Writer& writer = add_writer(0);
+  write(writer);
+  ASSERT_TRUE(succeeds(writer));
+  run(1s);
+  ServerProcess& deposed = leader();
+  for (const uint64_t id : {1, 2, 3}) {
+    if (&server(id) == &deposed) continue;
+    cut_both_ways(server(id), deposed);
+    cut_off("standby", server(id));
+  }
+  for (int i = 0; i < 50; ++i) deposed.raft().propose(consensus::Payload(codec::encode(state::Entry{})));
+  run(200ms);
+  deposed.cut_power();
+  for (int i = 0; i < 10; ++i, run(10ms)) {
+    write(writer);
+    ASSERT_TRUE(succeeds(writer));
+  }
+  lose("main");
+  EXPECT_TRUE(promote());
+}
+
+TEST_P(Promotion, AWriteThatOnlyAKeeperStillHasIsListed) {
+  begin(laid_out("vvv|rr"));
+  Writer& writer = add_writer(0);
+  for (int i = 0; i < 100; ++i, run(10ms)) {
+    write(writer);
+    ASSERT_TRUE(succeeds(writer));
+  }
+  ServerProcess& old = leader();
+  stop_commits();
+  write(writer);
+  ASSERT_TRUE(succeeds(writer, 40ms));
+  lose("main");
+  old.swap_folder({});
+  run(1s);
+  EXPECT_TRUE(promote());
+}
+
+TEST_P(Promotion, ReplicasThatLaggedPastTheLogJoinIt) {
+  sim::Setup setup = laid_out("vvv|rrr");
+  setup.raft.retained_bytes = 0;
+  setup.raft.hold_grace = 1s;
+  setup.server.flush_after_entries = setup.server.batches_per_durable_check = 1;
+  begin(setup);
+  keep_busy(add_writer(0));
+  server(6).cut_power();
+  run(3s);
+  lose("main");
+  run(1s);
+  EXPECT_TRUE(promote());
+  run(3s);
+}
+
+class RandomPromotion : public PromotionStory {
+ protected:
+  Random& random() { return timeline().random(); }
+  ServerProcess& any_server() { return server(1 + random().below(world().setup().servers)); }
+  void stop(Process& process) { random().one_in(2) ? process.kill() : process.cut_power(); }
+
+  void begin_busy(std::string_view layout) {
+    sim::Setup setup = laid_out(layout);
+    if (random().one_in(2)) setup.server.flush_after_entries = random().one_of({1, 30, 300});
+    if (random().one_in(3)) setup.raft.retained_bytes = 0;
+    if (random().one_in(3)) setup.weather.mischief_odds = setup.weather.delay_odds = 100;
+    setup.server.batches_per_durable_check = 1;
+    setup.checks_tables = random().one_in(4);
+    begin(setup);
+    for (const size_t number : {0, 1}) keep_busy(add_writer(number));
+    run(random().between(2s, 3s));
+  }
+
+  // The operator's word is true when it is given, and perhaps no longer.
+  Orders plan_truthfully(const std::string& site) {
+    for (ServerProcess& each : world().servers()) {
+      if (each.running() && !world().network().reaches(world().admin(), each)) stop(each);
+    }
+    return plan(site);
+  }
+
+  void strike() {
+    ServerProcess& victim = any_server();
+    switch (random().below(6)) {
+      case 0:
+        return revive("main");
+      case 1:
+        return world().network().mend_all();
+      case 2:
+        return split();
+      case 3:
+        return cut_both_ways(victim, any_server());
+      case 4:
+        if (victim.running()) stop(victim);
+        return victim.start();
+      default:
+        return victim.start();
+    }
+  }
+
+  // As the runbook says: with every server back, run it again if no site serves.
+  void finish() {
+    world().heal();
+    run(15s);
+    if (!run_until([this] { return !serving_site().empty(); }, 10s)) {
+      EXPECT_TRUE(promote("standby")) << world().survey();
+    }
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomPromotion,
+                         testing::Range<uint64_t>(1, 1 + std::stoul(std::getenv("LARCH_SIM_PROMOTIONS") !=
+                                                                            nullptr
+                                                                        ? std::getenv("LARCH_SIM_PROMOTIONS")
+                                                                        : "40")));
+
+TEST_P(RandomPromotion, IsKilledRunAgainAndRacesWithTheOldSite) {
+  begin_busy(random().one_of(
+      {"vvv|rrr", "vvv|rrr", "vvv|rr", "vva|rr", "vvvaa|rrr", "vvv|vv", "vv|vv|a", "vvv|rr|rr"}));
+  if (random().one_in(2)) random().one_in(2) ? split() : split_servers();
+  run(random().spread(1ms, 3s));
+  for (Process* each : world().servers_at("main")) {
+    if (!random().one_in(4)) stop(*each);
+  }
+  for (int64_t tries = random().between(1, 4); tries > 0; --tries) {
+    run(random().spread(10ms, 2s));
+    Orders orders = plan_truthfully(random().one_of({"", "", "standby", "standby", "main", "third"}));
+    for (int64_t faults = random().between(0, 5); faults > 0; --faults)
+      timeline().after(random().one_in(3) ? random().between(11s, 12s) : random().spread(1ms, 12s),
+                       [this] { strike(); });
+    if (random().one_in(4)) give(plan_truthfully("standby"));
+    run(random().spread(1ms, 4s));
+    if (random().one_in(3)) orders.resize(random().below(orders.size() + 1));
+    give(orders);
+    run(random().one_in(2) ? random().between(10900ms, 11300ms) : random().spread(100ms, 20s));
+  }
+  run(12s);
+  finish();
+}
+
+TEST_P(RandomPromotion, GetsOutOfAMoveWhoseLinkHasBroken) {
+  begin_busy(random().one_of({"vvv|rrr", "vvv|rr"}));
+  world().admin().give({.verb = "site_prefer", .subject = 1, .give_up_at = now() + 3s});
+  run_until([this] { return server(1).raft().membership().preferred_site == "standby"; }, 3s);
+  run(random().between(0ms, 500ms));
+  split();
+  run(2s);
+  if (!run_until([this] { return serving_site() == "standby"; }, 3s)) {
+    lose("main");
+    run(1s);
+    EXPECT_TRUE(promote()) << world().survey();
+  }
+  EXPECT_TRUE(writes(1, 10s));
+  revive("main");
+  run(5s);
+}
+
+}  // namespace
+}  // namespace larch::sim
