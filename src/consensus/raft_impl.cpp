@@ -129,7 +129,7 @@ Effects RaftImpl::poll(Instant now) {
   if (auto* leader = std::get_if<Leader>(&role_)) lead(*leader);
   if (auto* follower = std::get_if<Follower>(&role_)) answer_leader(*follower);
   if (leading() == nullptr) run_election_timer();
-  if (own_seat() == nullptr) keep_commit();
+  if (own_seat() == nullptr && !is_arbiter_) keep_commit();
   if (delivers()) load(replay_, delivered_ + 1, commit_);
   log_.evict(options_.memory_bytes, writes_.synced());
   effects_.write = writes_.take(now, log_.last());

@@ -269,6 +269,22 @@ TEST_P(Sites, AnArbiterWithTheOnlySecondCopyIsNotRemoved) {
   EXPECT_EQ(first.raft().remove_member({5}), consensus::Change::unsafe);
 }
 
+TEST_P(Sites, ANewArbiterThatRestartsBeforeItsLogNamesItAppliesNothing) {
+  sim::Setup setup = laid_out("vvv");
+  setup.places.resize(4);
+  setup.places[3] = {Role::arbiter, "main"};
+  setup.raft.append_bytes = setup.raft.in_flight_bytes = 1000;
+  begin(setup);
+  open_writer();
+  server(4).slow_syncs(100ms);
+  server(4).set_in_service(true);
+  server(4).start();
+  give({"member_add", 4});
+  ASSERT_TRUE(run_until([this] { return server(4).raft().synced_index() > Index{1}; }, 10s));
+  ASSERT_EQ(server(4).raft().membership().find({4}), nullptr);
+  reboot(server(4));
+}
+
 TEST_P(Sites, ReplicasNeverElect) {
   begin(laid_out("vvv|rrr"));
   const size_t terms = world().log().terms_led();
