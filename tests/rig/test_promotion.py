@@ -34,7 +34,7 @@ def test_a_site_that_was_cut_off_and_then_lost_serves_nothing_and_lists_its_writ
         ward.main[0].stop()  # So its store has the lost writes, and the others' have not.
         cut_power(ward.main[1:])
         assert "nothing was changed" in refusal(bed, "promote", input="no\n")
-        disaster = time.monotonic()
+        disaster, fresh = time.monotonic(), next(ward.numbers)
         said = bed.admin("promote", input="yes\n").stdout
         assert re.search(r"is LOST.*MUST BE OFF.*: 1, 2, 3\..*whole up to 2.*site standby", said, re.DOTALL)
         ward.await_orders(far)
@@ -48,8 +48,9 @@ def test_a_site_that_was_cut_off_and_then_lost_serves_nothing_and_lists_its_writ
     assert len(ward.lost()) > 10 and len(ward.lists()) == 3
     assert "lost-writes-1.txt" in bed.admin("status").stdout
     assert [(server.data / "damaged").exists() for server in ward.main] == [True, False, False]
-    for agent in near, far:
-        assert not set(ward.sessions_served(agent, 0, disaster)) & set(ward.sessions_served(agent, disaster))
+    # A write that was under way, and has survived, may still get its stored reply.
+    old = {session for when, _, session in list(ward.acknowledged.values()) if when < disaster}
+    assert all(order < fresh for order, (_, _, by) in list(ward.acknowledged.items()) if by in old)
     bed.admin("site", "prefer", "main")
 
 

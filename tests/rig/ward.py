@@ -21,13 +21,13 @@ class Ward:
         self.main, self.standby = bed.servers_at("main"), bed.servers_at("standby")
         self.acknowledged = {}  # Each order's time, agent and session.
         self.is_closed = threading.Event()
-        self._numbers = itertools.count(1)
+        self.numbers = itertools.count(1)
 
     def work(self, agent):
         while not self.is_closed.wait(0.05):
             with contextlib.suppress(larch.Error), larch.connect(agent.socket, timeout=30) as db:
                 while not self.is_closed.wait(0.002):
-                    number = next(self._numbers)
+                    number = next(self.numbers)
                     db.set(("ORD", number), "given")
                     self.acknowledged[number] = time.monotonic(), agent, db.id
 
