@@ -54,6 +54,7 @@ std::optional<Result> Session::try_read(const Read& read) {
 }
 
 LogPoint Session::restamp(const Provenance& provenance) {
+  if (const LogPoint point = link_->queue().restamp_unguarded(provenance)) return point;
   const Driver::Guard guard = link_->driver().guard();
   return link_->handle().restamp(provenance);
 }

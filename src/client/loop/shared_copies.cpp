@@ -40,6 +40,15 @@ std::optional<Result> SharedCopies::answer_until(Instant until, const Read& read
   return now < until ? copies_.answer(now, read) : std::nullopt;
 }
 
+LogPoint SharedCopies::restamp_until(Instant until, const Provenance& provenance) {
+  const Hold hold = try_hold();
+  if (!hold || behind_) return {};
+  mutex_.assume_held();
+  const Instant now = BootClock::now();
+  if (pauses_.check(now) > Duration::zero()) copies_.on_pause(now);
+  return now < until ? copies_.restamp(now, provenance) : LogPoint{};
+}
+
 void SharedCopies::reset(cache::LeaseTable table) {
   largest_wanted_ = table ? max_bytes_ / 4 : 0;
   next_table_ = std::move(table);

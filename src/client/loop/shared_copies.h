@@ -18,6 +18,7 @@ class SharedCopies {
 
   // For any thread. Answers only before `until`, by the real clock.
   std::optional<Result> answer_until(Instant until, const Read& read);
+  LogPoint restamp_until(Instant until, const Provenance& provenance);
 
   // For the core. As in Copies.
   void reset(cache::LeaseTable table);

@@ -56,6 +56,7 @@ class Session {
   LogPoint restamp(const Provenance& provenance) const;
   // The one call that needs no guard. It reads the real clock.
   std::optional<Result> read_unguarded(const Read& read) const;
+  LogPoint restamp_unguarded(const Provenance& provenance) const;
   static bool may_answer_at_once(const Command& command, Deferral deferral);
   std::optional<Result> try_execute(Command& command, Deferral deferral, const DeferredScope& scope = {});
   void barrier(DeferredScope scope, Callback done);  // With no scope, it reports for them all.

@@ -11,6 +11,7 @@
 #include "gtm/library/engine/routine_name.h"
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/locks/lock_commands.h"
+#include "tree/transaction/guesses.h"
 
 namespace larch::gtm {
 namespace {
@@ -83,7 +84,14 @@ Result Process::read(const Read& read, const Condition& gives_up) {
   if (!settle(gives_up)) return interrupted();
   Ticket ticket = start(read);
   std::optional<Result> result = await_until(ticket, gives_up);
-  return result ? std::move(*result) : interrupted();
+  if (!result) return interrupted();
+  // A copy often comes with the answer. A run that has read only from copies is checked with no round trip.
+  if (result->ok() && !result->provenance.is_guess) {
+    const auto* guess = std::get_if<Guess>(&read);
+    if (std::optional<Result> copied = try_read(guess != nullptr ? question_of(*guess) : read))
+      return std::move(*copied);
+  }
+  return std::move(*result);
 }
 
 std::optional<Result> Process::try_read(const Read& read) {

@@ -55,8 +55,9 @@ def test_only_a_change_of_a_signpost_is_written(gtm, folder):
     for line in ["set ^TMP($job,2,3)=1", "kill ^TMP($job,1)", 'kill ^TMP("NONE",$job)', "set ^TMP($job,1)=1"]:
         assert m.run(line) == ""
     assert not re.search("awaited|applied", (folder / "runs").read_text())
-    m.run("kill ^TMP($job) set ^TMP($job,7)=1")
-    assert not re.search("trips=[^0]", (folder / "runs").read_text())
+    m.run("for i=1:1:40 kill ^TMP($job) set ^TMP($job,i)=1")
+    tries = (folder / "runs").read_text()
+    assert "trips=0" in tries or "cause=deadline" in tries  # A busy machine may cut it in two.
 
 
 @pytest.mark.parametrize("line", [

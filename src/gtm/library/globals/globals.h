@@ -23,7 +23,8 @@ struct Answer {
 // written.
 class Globals {
  public:
-  Globals(Scratch& scratch, Transactions& transactions) : scratch_(scratch), transactions_(transactions) {}
+  Globals(Process& process, Scratch& scratch, Transactions& transactions)
+      : process_(process), scratch_(scratch), transactions_(transactions) {}
 
   // `argument` is a set's value, or an increment's amount. Call it with signals postponed. Throws Error.
   Answer serve(const Reference& reference, std::string_view argument);
@@ -46,11 +47,13 @@ class Globals {
   void move_signpost(std::string_view root, absl::FunctionRef<void()> change);
   void kill_and_notify(const Key& root);  // Of what may have other processes' signposts.
 
+  Process& process_;
   Scratch& scratch_;
   Transactions& transactions_;
   std::array<Read, 4> reads_{Get{}, Data{}, Order{}, Query{}};  // Kept for their buffers.
   Read rare_read_;
   Result last_;
+  Provenance last_notice_;  // Checking that is quicker than a read.
 };
 
 }  // namespace larch::gtm

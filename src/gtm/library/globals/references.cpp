@@ -59,7 +59,7 @@ void serve(Access access, Value* value) {
 
 void intercept_references(Process& process, Scratch& scratch, Transactions& transactions) {
   interpreter = &process.interpreter();
-  globals = new Globals(scratch, transactions);
+  globals = new Globals(process, scratch, transactions);
   intercept_regions(process, transactions, serve);
 }
 

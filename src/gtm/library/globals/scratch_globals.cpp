@@ -6,10 +6,13 @@ namespace larch::gtm {
 
 // A run or a transaction applies at one instant, so one look is enough for it.
 void Globals::read_notice() {
+  const bool is_alone = !transactions_.is_open() && !transactions_.runs().is_open();
+  if (is_alone && last_notice_.copy && process_.restamp()(last_notice_)) return;
   const Result notice = transactions_.read(scratch_.own_notice());
   if (notice.value)
     scratch_.signposts().on_notice(*notice.value,
                                    [this](const Read& read) { return transactions_.read(read); });
+  if (is_alone) last_notice_ = notice.provenance;
   transactions_.on_notice_read();
 }
 

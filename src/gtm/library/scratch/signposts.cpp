@@ -32,14 +32,15 @@ bool Signposts::is_moved_by_set(std::string_view root, std::string_view key) {
 }
 
 bool Signposts::is_moved_by_removal(std::string_view root, std::string_view key, bool with_descendants) {
+  if (key == root) return !sign_of(root).empty();
   if (shown_.find(root) == nullptr || touched_.find(root) != nullptr) return false;
-  if (key == root) return true;
   if (is_below(nodes_.last_before(key), root)) return false;
   const Key node{std::string(key)};
   return !is_below(nodes_.first_from((with_descendants ? Span::subtree(node) : Span::node(node)).end), root);
 }
 
 void Signposts::touch(std::string_view root) {
+  if (touched_.find(root) != nullptr) return;
   touches_ = touched_.empty() ? 1 : touches_ + 1;
   touched_.set(root, "");
 }
