@@ -1,5 +1,7 @@
 # Deferring an unmodified M program's writes
 
+[Runs](m-runs.md) have since replaced this mechanism.
+
 **Problem.** FileMan's add awaits 28 writes and lock calls, and a re-index of 200 records awaits 1,400. [The client](deferred-writes.md) can defer them, but an M program calls no barrier.
 
 **Chosen: its output is the barrier** (external synchrony: Nightingale and others, OSDI 2006).

@@ -79,3 +79,17 @@ A loop of bare `$INCREMENT`s of one counter, which makes no run at all, gave 0.8
 ## What the clock can tell
 
 A program may read the time after a write that has yet to apply. In a prototype, ending runs at the clock, even only under a lock, turned the thirty's 35 runs into 162. So the difference stays, and the manual states it.
+
+## As the default
+
+With runs on, M's deferred writes went: they saved half as much, and a lost write ended the process. Two things stayed.
+`--restart-all` is VistA's only remedy where a process can't be rewound. What a grant brings also serves native clients, which make no runs.
+
+A bare `TSTART` lost its checkpoint, and so could raise `TRESTNOT`, in three needless ways:
+
+- The `stat64` near a process's start was `TSTART` itself loading the global directory. That, and opening its only region, now come before the checkpoint.
+- Output to a socket or to a job's standard output is now held back too. Other files aren't. Bytes can be lost on their way through a socket, but a commit without its line in the program's own log is an outcome that a local file never gives, whereas `TRESTNOT` is one that it does.
+- Any time limit made the terminal's flush timer count as a signal. Now only one that is due does.
+
+The wait in advance for a lock made `LOCK +^A:1` take 2 s to fail. Taking it off the `LOCK`'s own timeout would show a program that reads the clock a timeout that ended early. So the wait is a quarter of the timeout.
+Sixteen users then cancelled 64 of 64 appointments in a median of 2.6 s, against 3.2 s with the whole, side by side at a load of 100.

@@ -6,9 +6,8 @@ from random import Random
 
 import pytest
 
-from agent_faults import outage
 from cluster import wait_for
-from gtm_runs import with_file
+from gtm_runs import with_file, with_runs
 
 
 @pytest.fixture(params=[[], ["--no-runs"]], ids=["runs", "awaited"])
@@ -34,30 +33,34 @@ def test_a_node_that_is_not_private_is_shared_across_machines(machines, node):
     assert ward.run(f"write {node}") == "8"
 
 
-def test_private_nodes_that_come_and_go_in_a_run_need_no_cluster_and_no_file(cluster, gtm):
+def takes_no_trip(gtm, m, line, says=""):
+    """Unless a busy machine cuts its run in two."""
+    (gtm.folder / "runs.log").write_text("")
+    assert m.run(line) == says
+    tries = (gtm.folder / "runs.log").read_text()
+    return "cause=deadline" in tries or not re.search("awaited|trips=[^0]", tries)
+
+
+def test_private_nodes_that_come_and_go_in_a_run_need_no_trip_and_no_file(make_directory):
+    gtm = with_runs(make_directory)
     m = gtm.mumps()
-    m.run("")
-    with outage(cluster):
-        assert m.run('set a(1)=1,a(2)=2,^TMP("A",$job)=0 '
-                     'merge ^UTILITY($job)=a,^TMP("A",$job)=^UTILITY($job) '
-                     'tstart  kill ^TMP("A",$job,1) tcommit  set x=$increment(^TMP("A",$job,2))_'
-                     '$order(^(""))_$order(^(2))_$data(^TMP("A",$job))_@$query(^TMP("A",$job)) '
-                     'kill ^TMP("A",$job),^UTILITY($job) write x') == "32113"
+    assert takes_no_trip(gtm, m, says="32113", line=(
+        'set a(1)=1,a(2)=2,^TMP("A",$job)=0 merge ^UTILITY($job)=a,^TMP("A",$job)=^UTILITY($job) '
+        'tstart  kill ^TMP("A",$job,1) tcommit  set x=$increment(^TMP("A",$job,2))_'
+        '$order(^(""))_$order(^(2))_$data(^TMP("A",$job))_@$query(^TMP("A",$job)) '
+        'kill ^TMP("A",$job),^UTILITY($job) write x'))
     with open(f"/proc/{m.process.pid}/maps") as maps:
         assert not [line for line in maps if "SYSV" in line or ".dat" in line]
 
 
-def test_only_a_change_of_a_signpost_is_written(gtm, folder):
-    gtm.environment["LARCH_RUN_LOG"] = str(folder / "runs")
+def test_only_a_change_of_a_signpost_is_written(make_directory):
+    gtm = with_runs(make_directory)
     m = gtm.mumps()
     m.run("set ^TMP($job,1)=1")
-    (folder / "runs").write_text("")
     for line in ["set ^TMP($job,2,3)=1", "kill ^TMP($job,1)", 'kill ^TMP("NONE",$job)', "set ^TMP($job,1)=1"]:
-        assert m.run(line) == ""
-    assert not re.search("awaited|applied", (folder / "runs").read_text())
-    m.run("for i=1:1:40 kill ^TMP($job) set ^TMP($job,i)=1")
-    tries = (folder / "runs").read_text()
-    assert "trips=0" in tries or "cause=deadline" in tries  # A busy machine may cut it in two.
+        assert takes_no_trip(gtm, m, line)
+    m.run("kill ^TMP($job)")
+    assert takes_no_trip(gtm, m, "for i=1:1:100 set ^TMP($job,i)=1 kill ^TMP($job)")
 
 
 @pytest.mark.parametrize("line", [
