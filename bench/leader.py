@@ -48,9 +48,10 @@ class Cluster:
         self.folder = Path(cleanup.enter_context(tempfile.TemporaryDirectory(prefix="larch-leader-")))
         self.log = cleanup.enter_context((self.folder / "all.log").open("w"))
         self.config = self.folder / "larch.toml"
-        ids = range(1, options.servers + 1)
+        ids = range(1, options.servers + options.replicas + 1)
         self.config.write_text('certificates = "certs"\nwitness = "witness"\nmemory = "4GiB"\n' + "".join(
             f'[[server]]\nid = {server}\naddress = "127.0.0.1:{port}"\ndata = "server-{server}"\n'
+            + 'role = "replica"\n' * (server > options.servers)
             for server, port in zip(ids, free_ports(len(ids)))))
         self.admin("init")
         self.admin("init", "--id", *ids)
@@ -100,6 +101,7 @@ class Cluster:
         spent = nanoseconds_by_thread(leader.pid)
         followers = [server for server in self.servers.values() if server is not leader]
         groups = {"FOLLOWERS": followers, "GENERATOR": [generator], "AGENTS": self.agents}
+        spent["FOLLOWER'S CORE"] = nanoseconds_by_thread(followers[0].pid)["core"]
         for name, processes in groups.items():
             sample = processes[::len(processes) // 32 + 1]
             total = sum(nanoseconds_by_thread(process.pid).total() for process in sample)
@@ -127,11 +129,12 @@ def measure(cluster: Cluster, case: list[str], options: argparse.Namespace) -> N
     with subprocess.Popen([*(perf if options.perf else []), "sleep", str(span)]):
         time.sleep(span)
         took, spent = time.monotonic_ns() - began, cluster.nanoseconds(leader, generator) - spent
+    wards = cluster.leader()[1]["wards"]
     cluster.finish(generator)
     counted = cluster.leader()[1] - counted
     if case[0] == "clinic":
         cluster.finish(cluster.bench(case, "check"))
-    print(f"{case[0]}: {describe(json.loads(result.read_text()))}")
+    print(f"{case[0]}: {describe(json.loads(result.read_text()))}; {wards} agents with stewards")
     print("  cores:", ", ".join(f"{name} {n / took:.2f}" for name, n in sorted(spent.items())
                                 if n > took / 20))
     print("  thousands:", ", ".join(f"{name} {counted[name + '_total'] // 1000}" for name in options.count))
@@ -143,6 +146,7 @@ def main() -> None:
     parser.add_argument("cases", nargs="+")
     parser.add_argument("--agents", type=int, default=1000)
     parser.add_argument("--servers", type=int, default=3)
+    parser.add_argument("--replicas", type=int, default=0, help="beside those")
     parser.add_argument("--leader-cores", type=int, default=0, help="that nothing else may use")
     parser.add_argument("--warm-up", type=float, default=3)
     parser.add_argument("--seconds", type=float, default=4)

@@ -224,7 +224,7 @@ void Core::on_recall(Instant now, const wire::Recall& recall) {
   const bool ends_lease = uplink_.should_end_lease(now) && cache_ && is_idle();
   if (!recall.tag) return;
   if (ends_lease && !planted(Bug::use_ended_lease)) cache_->end_lease();
-  uplink_.answer_recall({recall.tag, ends_lease});
+  uplink_.answer_recall({recall.tag, ends_lease, recall.all});
 }
 
 // To end the lease within an action would cost it another round trip, in which the next recall may come.

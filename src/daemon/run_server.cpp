@@ -81,6 +81,11 @@ storage::DataFolder open_data_folder(const config::Config& config, ServerId id) 
   }
 }
 
+uint32_t forced_wards_percent() {
+  const char* percent = ::secure_getenv("LARCH_FORCED_WARDS_PERCENT");
+  return percent == nullptr ? 0 : static_cast<uint32_t>(std::strtoul(percent, nullptr, 10));
+}
+
 }  // namespace
 
 void run_server(const config::Config& config, ServerId id) {
@@ -91,7 +96,9 @@ void run_server(const config::Config& config, ServerId id) {
   storage::DataFolder folder = open_data_folder(config, id);
   replica::give_up_lost_writes(folder);
 
-  const Options options{.wall_clock = admin::wall_time, .packet_budget = config.packet_budget};
+  const Options options{.wall_clock = admin::wall_time,
+                        .packet_budget = config.packet_budget,
+                        .forced_wards_percent = forced_wards_percent()};
   net::Loop loop({.spin = Spinner::kLong});
   const bool is_restless = std::getenv("LARCH_NETWORK_DRILL") != nullptr;
   net::Network network(
@@ -102,7 +109,7 @@ void run_server(const config::Config& config, ServerId id) {
   host.serve(core);
   const MachineWatch machine_watch(loop, folder, raft);
   const storage::Scrubber scrubber(folder);
-  wire::PauseGuard guard(core, [&](Instant now) { raft.on_pause(now); });
+  wire::PauseGuard guard(core, [&](Instant now) { core.on_pause(now); });
   net::SpinGate gate(loop, guard, kSpinAfterRequest);
   network.serve(gate);
   network.listen_tcp(self.listen);

@@ -7,7 +7,7 @@
 namespace larch::server {
 namespace {
 
-// Entries. The leader would reject most drafts from a store that is further behind.
+// Entries. A store that is further behind could answer few reads.
 constexpr uint64_t kMostLagToRead = 3000;
 constexpr const char* kImpostor = "this certificate is another server's";
 constexpr Duration kComplaintPeriod = 1s;  // Whoever is turned away tends to call again.
@@ -33,7 +33,7 @@ Core::Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const 
       options_(options),
       peers_(transport_, raft, options_),
       gatekeeper_(raft, transport_, host, peers_, resumed.standing),
-      relay_(transport_, host, options_, counters_),
+      relay_({transport_, host, sessions_, options_, counters_}),
       admin_(raft, transport_, host, sessions_, gatekeeper_, scribe_, site_watch_, upgrades_,
              [this](Instant now) { return health(now); }),
       applied_(resumed.position.index) {
@@ -61,7 +61,7 @@ void Core::on_close(Instant now, wire::ConnectionId connection, const std::strin
   admin_.board().on_close(connection);
   directory_.remove(connection);
   peers_.on_close(now, connection);
-  relay_.on_close(connection);
+  relay_.on_close(now, connection);
   host_.abandon_admin(connection);
   if (leader_) leader_->on_connection_closed(now, connection);
 }
@@ -115,7 +115,7 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
         reach_watch_.on_reached(now, attach->epoch);
       leader_->on_message(now, {connection}, std::move(message));
     } else {
-      relay_.from_agent(now, connection, message);
+      relay_.from_agent(now, connection, std::move(message));
     }
   } else if (peer == wire::Role::agent && is_one_of<wire::Deposit>(message)) {
     if (!warden_.admits({connection}, std::get<wire::Deposit>(message))) return;
@@ -138,7 +138,8 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
              !gatekeeper_.is_member(gatekeeper_.server_of(connection))) {
     turn_away(now, connection, gatekeeper_.certificate_of(connection) + " is not a member");
   } else if (peer == wire::Role::server &&
-             is_one_of<wire::RaftFrame, wire::Relayed, wire::PeerHello, wire::Unreachable>(message)) {
+             is_one_of<wire::RaftFrame, wire::Relayed, wire::Bulletin, wire::Clearance, wire::PeerHello,
+                       wire::Unreachable>(message)) {
     from_server(now, connection, std::move(message));
   } else if (call != nullptr && AdminService::permits(peer, call->verb)) {
     admin_.on_call(now, connection, std::move(*call), leader_.get());
@@ -161,6 +162,10 @@ void Core::from_server(Instant now, wire::ConnectionId connection, wire::Message
     on_raft_frame(now, connection, *frame);
   } else if (const auto* relayed = std::get_if<wire::Relayed>(&message)) {
     on_relayed(now, connection, *relayed);
+  } else if (const auto* bulletin = std::get_if<wire::Bulletin>(&message)) {
+    if (relay_.is_upstream(connection)) relay_.on_bulletin(now, *bulletin);
+  } else if (const auto* clearance = std::get_if<wire::Clearance>(&message)) {
+    if (leader_) leader_->on_clearance(connection, *clearance);
   } else if (const auto* complaint = std::get_if<wire::Unreachable>(&message)) {
     on_unreachable(now, connection, *complaint);
   } else if (const auto& hello = std::get<wire::PeerHello>(message);
@@ -196,7 +201,7 @@ void Core::on_raft_frame(Instant now, wire::ConnectionId connection, const wire:
 }
 
 void Core::on_relayed(Instant now, wire::ConnectionId connection, const wire::Relayed& relayed) {
-  if (relay_.is_upstream(connection)) return relay_.from_leader(relayed);
+  if (relay_.is_upstream(connection)) return relay_.from_leader(now, relayed);
   const Path path{connection, relayed.channel};
   if (!path.channel) throw codec::Malformed("a relayed message without a channel");
   if (relayed.message.empty()) {
@@ -260,7 +265,7 @@ void Core::on_scouted(Instant now, Scouting&& scouting) {
 }
 
 void Core::on_read(ReadJobPtr job) {
-  if (job->draft) return relay_.on_read(std::move(job));
+  if (job->of_steward != 0) return relay_.on_read(std::move(job));
   if (leader_) leader_->on_read(std::move(job));
 }
 
@@ -450,6 +455,7 @@ Health Core::health(Instant now) const {
   if (const std::string foreign = gatekeeper_.advice(now); !foreign.empty()) health.raft.advice = foreign;
   if (const std::string too_old = upgrades_.advice(now); !too_old.empty()) health.raft.advice = too_old;
   const state::Standing& standing = gatekeeper_.standing();
+  health.load.ranges += relay_.ranges();
   health.is_arbiter = raft_.is_arbiter();
   for (const consensus::Report::Peer& peer : health.raft.members) {
     if (raft_.is_leader() && peer.member.role == consensus::Role::replica && !peer.member.is_new)

@@ -42,6 +42,12 @@ class Core final : public wire::Endpoint {
   void on_caught_up(Instant now, const Resumed& resumed);  // In place of that. See CatchUp.
   void on_snapshot_failed(Instant now) { raft_.on_snapshot_failed(now); }
 
+  // The clock may have missed some time.
+  void on_pause(Instant now) {
+    raft_.on_pause(now);
+    relay_.on_pause();
+  }
+
   // If this server leads, it starts to pass the lead on.
   void transfer_leadership(Instant now, ServerId target = {});
   bool leads() const { return leader_ != nullptr; }
@@ -80,11 +86,11 @@ class Core final : public wire::Endpoint {
   Gatekeeper gatekeeper_;
   Scribe scribe_{raft_, peers_, host_, gatekeeper_, options_};
   Warden warden_{gatekeeper_, scribe_, counters_};
+  AppliedSessions sessions_;
   Relay relay_;
   SiteWatch site_watch_;
   Upgrades upgrades_{raft_, options_.newest_format};
   AdminService admin_;
-  AppliedSessions sessions_;
   EscrowKeeper keeper_{raft_, transport_, sessions_, counters_, clocks_};
   std::unique_ptr<LeaderTerm> leader_;
   DiskWatch disk_watch_;

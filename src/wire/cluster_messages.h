@@ -13,8 +13,8 @@ namespace larch::wire {
 using Epoch = Id<struct EpochTag>;
 // A follower's name for an attachment that it relays.
 using ChannelId = Id<struct ChannelTag>;
-// A follower's name for one of its drafts.
-using DraftNumber = Id<struct DraftTag>;
+// A leader's name for a write that it announces to its stewards. They rise by one.
+using NoticeId = Id<struct NoticeTag>;
 // The tags that pair a message with its answer.
 using HeartbeatId = Id<struct HeartbeatTag>;
 using RecallId = Id<struct RecallTag>;
@@ -57,7 +57,11 @@ struct Attached {
   Epoch epoch;
   uint32_t packet_budget = 0;  // The leader's. With one, the agent too trades short waits for fewer packets.
   std::string rights;          // The agent's, for as long as the attachment lasts.
-  LARCH_OPEN_FIELDS(epoch, packet_budget, rights)
+  // To the follower that relays it, if that is to be its steward: the attachment's name in notices, and how
+  // far the steward's store must be to answer it.
+  uint64_t ward = 0;
+  Index applied;
+  LARCH_OPEN_FIELDS(epoch, packet_budget, rights, ward, applied)
 };
 // From a server: it refuses or ends the attachment. From an agent: it has stopped using its ranges.
 struct Detached {
@@ -97,7 +101,8 @@ struct Recall {
 struct Recalled {
   RecallId tag;             // Covers the earlier ones too.
   bool ends_lease = false;  // The agent has ended its lease, and awaits no renewal.
-  LARCH_OPEN_FIELDS(tag, ends_lease)
+  bool all = false;         // As in the Recall. Only the leader sends those, so a steward passes this on.
+  LARCH_OPEN_FIELDS(tag, ends_lease, all)
 };
 // The agent has dropped these ranges of its own accord.
 struct Release {
@@ -170,10 +175,11 @@ struct RaftFrame {
 // One message of an attachment, on a follower's relay connection to the leader.
 struct Relayed {
   ChannelId channel;
-  std::string message;      // An encoded Message. Empty: the agent's connection has closed.
-  std::string certificate;  // With an Attach: the name in the agent's.
-  std::string rights;       // And the rights that it was made with.
-  LARCH_OPEN_FIELDS(channel, message, certificate, rights)
+  std::string message;       // An encoded Message. Empty: the agent's connection has closed.
+  std::string certificate;   // With an Attach: the name in the agent's.
+  std::string rights;        // And the rights that it was made with.
+  bool is_for_ward = false;  // It keeps its place among the bulletins.
+  LARCH_OPEN_FIELDS(channel, message, certificate, rights, is_for_ward)
 };
 
 // From a follower, on Raft's connection: it has failed to reach the leader of this term at its address.
@@ -183,22 +189,29 @@ struct Unreachable {
   LARCH_OPEN_FIELDS(term, attachments)
 };
 
-// From a follower, in place of an agent's Reads that it has run on its own store. It keeps the answers.
-struct Draft {
-  DraftNumber number;
-  Index applied;  // The store was at least this far when the reads began.
-  Reads reads;
-  std::vector<Span> seen;    // With the fill's span, every key that the answers depend on.
-  std::optional<Fill> fill;  // Without its nodes.
-  LARCH_OPEN_FIELDS(number, applied, reads, seen, fill)
+// From the leader to a steward, on its relay connection.
+struct Bulletin {
+  // The writes that await its Clearance. Each is a NoticeId, the writer's attachment, a count and spans.
+  std::string notices;
+  std::vector<NoticeId> settled;  // Their writes were dropped, or are in the entries up to `applied`.
+  Index applied;                  // By the leader.
+  LogPoint logged;
+  bool opens = false;    // Those entries also hold every write that it has had no notice of.
+  bool is_last = false;  // It has no wards left, and forgets all.
+  LARCH_OPEN_FIELDS(notices, settled, applied, logged, opens, is_last)
 };
-// To that follower. If accepted, it sends its Answers in this message's place. If not, the leader answers.
-struct Verdict {
-  DraftNumber draft;
-  bool accepted = false;
-  RangeId range;    // The fill's id. None: leave the fill out.
-  LogPoint logged;  // The answers and the fill are true as of this.
-  LARCH_OPEN_FIELDS(draft, accepted, range, logged)
+
+// A steward's answer: no ward of its can hide the writes up to `seen`, but for those that it has delayed.
+struct Clearance {
+  Term term;
+  NoticeId seen;
+  std::vector<NoticeId> delayed;   // Rising, and later than the last `seen`.
+  std::vector<NoticeId> finished;  // Of those that it had delayed before.
+  // Its work since the last, and how busy it is.
+  uint64_t reads = 0;
+  uint64_t recalls = 0;
+  uint32_t strain_percent = 0;
+  LARCH_OPEN_FIELDS(term, seen, delayed, finished, reads, recalls, strain_percent)
 };
 
 // A call by an operator's tool, or by a server that copies files. docs/wire-format.md lists the verbs.

@@ -28,8 +28,8 @@ inline constexpr size_t kMaxClientFrameBytes = 3 << 20;
 using Message =
     std::variant<Goodbye, Open, Opened, Request, Reply, Cancel, Reads, Answers, Ping, Pong, Resend, Directory,
                  Attach, Attached, Detached, Heartbeat, HeartbeatReply, Recall, Recalled, Release, PeerHello,
-                 RaftFrame, Relayed, AdminCall, AdminReply, WantCopies, Copy, CopyHits, Reroute, Draft,
-                 Verdict, Escrow, Escrowed, Deposit, Receipt, Bringing, Brought, TurnReport, Soon, Alive,
+                 RaftFrame, Relayed, AdminCall, AdminReply, WantCopies, Copy, CopyHits, Reroute, Bulletin,
+                 Clearance, Escrow, Escrowed, Deposit, Receipt, Bringing, Brought, TurnReport, Soon, Alive,
                  RevokedServers, Unreachable, Greeting, RunCounts, WantChanges, ChangesPage, Introduction,
                  Limited, Usage, Promoted, Unknown>;
 

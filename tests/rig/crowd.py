@@ -23,7 +23,7 @@ class Load:
     """Starts again if it ends before the faults do, as it may on a slow machine."""
 
     def __init__(self, options, folder, spawn):
-        self.least_drafts = options.least_drafts
+        self.least_reads = options.least_reads
         self._start = lambda: spawn(LARCH, "bench", "mix", "--dir", folder, "--sessions", options.sessions,
                                     "--patients", options.patients, "--threads", 1,
                                     "--seconds", options.seconds + SPARE_SECONDS, "--json", "load.json")
@@ -42,24 +42,23 @@ def counter(cluster, name):
     return {server["id"]: server.get("counters", {}).get(name, 0) for server in cluster.status()["servers"]}
 
 
-def await_drafts(cluster, load):
-    """Waits until followers answer reads that the leader accepts. Returns the busiest, and their rate."""
+def await_stewards(cluster, load):
+    """Waits until followers answer reads. Returns the busiest, and their rate."""
     def sample():
         load.keep_running()
-        leader = cluster.leader().id
-        accepted, drafts = counter(cluster, "drafts_accepted_total"), counter(cluster, "drafts_total")
+        before = counter(cluster, "steward_answers_total")
         time.sleep(1)
-        rate = counter(cluster, "drafts_accepted_total")[leader] - accepted[leader]
-        later = counter(cluster, "drafts_total")
-        busiest = max(later, key=lambda server: later[server] - drafts[server])
-        return rate > load.least_drafts and (cluster.servers[busiest], rate)
+        rise = {server: count - before[server]
+                for server, count in counter(cluster, "steward_answers_total").items()}
+        busiest, rate = max(rise, key=rise.get), sum(rise.values())
+        return rate > load.least_reads and (cluster.servers[busiest], rate)
     return wait_for(sample, what="the leader to send agents through followers")
 
 
 def make_fault(cluster, load, role, kind, seconds, journal):
-    follower, rate = await_drafts(cluster, load)
+    follower, rate = await_stewards(cluster, load)
     server = cluster.leader() if role == "leader" else follower
-    print(f"{kind} the {role}, server {server.id}, for {seconds} s, at {rate} accepted drafts/s", flush=True)
+    print(f"{kind} the {role}, server {server.id}, for {seconds} s, at {rate} stewards' reads/s", flush=True)
     began = time.time()
     server.kill() if kind == "kill" else server.pause()
     time.sleep(seconds)
@@ -110,7 +109,7 @@ def main():
     parser.add_argument("--seconds", type=int, default=150, help="of faults; each kind is made at least once")
     parser.add_argument("--recorders", type=int, default=8, help="more make the checker's search far longer")
     parser.add_argument("--patients", type=int, default=10000, help="of the load")
-    parser.add_argument("--least-drafts", type=int, default=1000, help="accepted a second, before each fault")
+    parser.add_argument("--least-reads", type=int, default=1000, help="a second by stewards, before a fault")
     options = parser.parse_args()
     with contextlib.ExitStack() as cleanup:
         cluster = Cluster(options.dir.resolve(), options.servers, options.agents,

@@ -8,8 +8,8 @@ from nemesis import both_ways
 
 
 def send_through_followers(testbed, agents, done):
-    """Runs until `done` is set. Returns how many drafts were accepted and rejected."""
-    rise, shunned = Rise("drafts_accepted", "drafts_rejected"), None
+    """Runs until `done` is set. Returns how many reads they answered, and how many they doubted."""
+    rise, shunned = Rise("steward_answers", "steward_doubts"), None
     with contextlib.ExitStack() as cut:
         while not done.is_set():
             status = testbed.status()

@@ -57,6 +57,10 @@ LEFT_TO_THE_SIMULATOR += ["keep_deadlock"]  # queues.py makes rings, but plants 
 # Its rounds write too little for any log to be cut.
 LEFT_TO_THE_SIMULATOR += ["follow_other_history", "hide_partial_catch_up", "catch_up_unflushed",
                           "serve_uncommitted_log"]
+# These need a steward to be appointed, lost or late within a commit of a write.
+LEFT_TO_THE_SIMULATOR += ["steward_starts_early", "steward_outlives_lease", "pass_new_steward",
+                          "forget_lost_steward", "clear_before_recalls", "forget_unsettled", "pass_bulletins",
+                          "lease_what_is_unsettled"]
 # The rig moves no name.
 LEFT_TO_THE_SIMULATOR += ["count_old_process"]
 # These need a site that never returns, or an absence of 256 MiB of log or 30 seconds.
@@ -132,8 +136,8 @@ def test_m_programs_with_the_library_outlive_their_agents_and_bear_forks_and_int
 def test_reads_that_followers_answer_break_no_promise(folder):
     counts = counts_of_a_good_run(folder, "--seed", 4, "--seconds", 20, "--pause", 15, "--clinic-rate", 0,
                                   "--through-followers", "--faults", "crash", "slow_disk", "transfer",
-                                  "cut_links", "bounce", "--until", "drafts_accepted", "drafts_rejected")
-    assert counts["drafts_accepted"] and counts["drafts_rejected"]
+                                  "cut_links", "bounce", "--until", "steward_answers", "steward_doubts")
+    assert counts["steward_answers"] and counts["steward_doubts"]
 
 
 def test_damaged_bytes_and_wrong_clocks_cost_only_connections(folder):
@@ -228,7 +232,8 @@ def test_every_planted_bug_has_its_faults_here():
 def assert_caught(folder, bug, faults, *words):
     words = ["--dir", folder, "--seed", 1, "--round", PLANTED_ROUND, "--clinic-rate", 0,
              "--far", "only" if bug in IN_ESCROW else "never", *["--crowded"] * (bug in IN_A_CROWD),
-             *["--hot-locks"] * (bug in AT_HOT_LOCKS), *words, "--faults", *faults]
+             *["--hot-locks"] * (bug in AT_HOT_LOCKS), *["--wards", 100] * (bug == "trust_follower"), *words,
+             "--faults", *faults]
     # A lost deposit may only stop its session. So would any hang, so that doesn't count as catching it.
     rig = run("rig.py", "--seconds", 240, *["--despite-stuck"] * (PLANTS[bug][1] == LOST_DEPOSIT), *words,
               plant=bug)
@@ -270,7 +275,7 @@ def test_agents_kept_from_the_leader_catch_it_trusting_its_followers(folder):
 
 def crowd(folder, plant="none"):
     return run("crowd.py", folder / "crowd", "--agents", 32, "--seconds", 5, "--patients", 300,
-               "--sessions", 128, "--recorders", 4, "--least-drafts", 100, plant=plant)
+               "--sessions", 128, "--recorders", 4, "--least-reads", 100, plant=plant)
 
 
 def test_faults_of_a_crowded_leader_and_its_followers_break_no_promise(folder):

@@ -4,6 +4,7 @@
 
 #include "base/check.h"
 #include "base/planted.h"
+#include "fill/pieces.h"
 
 namespace larch::server {
 namespace {
@@ -36,6 +37,7 @@ bool RangeLeases::has_room(AttachmentId attachment) const {
 }
 
 wire::RangeId RangeLeases::grant(AttachmentId attachment, const Span& span, bool leaves_hole) {
+  if (attachments_.is_ward(attachment)) return {1};  // Its steward will file it, under another id.
   Holder& holder = holders_[attachment];
   const Span& kept = index_.insert(span, {attachment, ++holder.last_range});
   holder.ranges.emplace_hint(holder.ranges.end(), holder.last_range, Range{kept, leaves_hole});
@@ -44,6 +46,20 @@ wire::RangeId RangeLeases::grant(AttachmentId attachment, const Span& span, bool
   ++holder.unrecalled;
   needs_room_ = needs_room_ || is_crowded(holder);
   return holder.last_range;
+}
+
+wire::RangeId RangeLeases::grant(AttachmentId attachment, const wire::Fill& fill, bool leaves_holes) {
+  wire::RangeId first;
+  for (const Span& piece : fill::pieces_of(fill)) {
+    const wire::RangeId id = grant(attachment, piece, leaves_holes);
+    if (!first) first = id;
+  }
+  return first;
+}
+
+Instant RangeLeases::lease_end(AttachmentId attachment) const {
+  const auto found = holders_.find(attachment);
+  return found == holders_.end() ? Instant{} : found->second.lease_end;
 }
 
 void RangeLeases::renew(AttachmentId attachment, Instant until) {

@@ -36,6 +36,9 @@ class RangeLeases {
   bool has_room(AttachmentId attachment) const;
   // If it `leaves_hole`, the agent will want it again after a recall.
   wire::RangeId grant(AttachmentId attachment, const Span& span, bool leaves_hole = false);
+  wire::RangeId grant(AttachmentId attachment, const wire::Fill& fill,
+                      bool leaves_holes = false);  // The first.
+  Instant lease_end(AttachmentId attachment) const;
   void renew(AttachmentId attachment, Instant until);
   void release(AttachmentId attachment, const std::vector<wire::RangeId>& ranges);
 

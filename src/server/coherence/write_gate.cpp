@@ -34,6 +34,7 @@ bool WriteGate::submit(Instant now, Submission&& submission) {
     // Else a pipeline would wait for its writes' recalls one after another.
     if (is_behind_another) leases_.recall_ahead(now, submission.input.attachment, span);
   }
+  stewards_.announce(submission);
   held_[session].push_back({std::move(submission), bytes, now});
   ++held_count_;
   held_bytes_ += bytes;
@@ -54,7 +55,7 @@ bool WriteGate::may_pass(Instant now, const Submission& submission) {
     return false;
   }
   return leases_.clear_for_write(now, submission.input.attachment, submission.session, writes) &&
-         is_unclaimed();
+         stewards_.have_cleared(submission) && is_unclaimed();
 }
 
 size_t WriteGate::resume(Instant now, SessionId session) {
@@ -67,13 +68,18 @@ size_t WriteGate::resume(Instant now, SessionId session) {
     spans += first.writes.size();
     // What came by an attachment that has ended will be sent again.
     const bool wanted = attachments_.attached(first.input.attachment);
-    if (wanted && !may_pass(now, first)) return spans;
+    if (wanted && !may_pass(now, first)) {
+      stewards_.announce(first);
+      return spans;
+    }
     for (const Span& span : first.writes) history_.stop_expecting(span, session);
     claims_.on_request_gone(session);
     shorten_timeout(first, now - queue.front().since);
     --held_count_;
     held_bytes_ -= queue.front().bytes;
+    const wire::NoticeId notice = first.notice;
     if (wanted) on_pass_(now, std::move(first));
+    stewards_.on_left_gate(notice);
   }
   held_.erase(found);
   return spans;
@@ -81,8 +87,10 @@ size_t WriteGate::resume(Instant now, SessionId session) {
 
 Instant WriteGate::poll(Instant now) {
   if (!open_ && now >= opens_at_) open_ = retry_stopped_ = true;
-  const Instant next_recall_end = leases_.expire(now);
+  Instant next_recall_end = leases_.expire(now);
+  next_recall_end = std::min(next_recall_end, stewards_.expire(now));
   std::vector<SessionId> woken = leases_.take_woken();
+  std::ranges::copy(stewards_.take_woken(), std::back_inserter(woken));
   if (std::exchange(retry_stopped_, false)) {
     woken.insert(woken.end(), stopped_.begin(), stopped_.end());
     stopped_.clear();

@@ -9,6 +9,7 @@
 #include "server/coherence/range_leases.h"
 #include "server/coherence/write_history.h"
 #include "server/leader/submission.h"
+#include "server/stewards/stewards.h"
 #include "server/transactions/claims.h"
 
 namespace larch::server {
@@ -26,10 +27,11 @@ class WriteGate {
   using OnPass = std::function<void(Instant, Submission&&)>;
 
   // Until `opens_at`, agents may hold leases from an earlier leader.
-  WriteGate(const Attachments& attachments, RangeLeases& leases, WriteHistory& history, Claims& claims,
-            const Options& options, Instant opens_at, OnPass on_pass)
+  WriteGate(const Attachments& attachments, RangeLeases& leases, Stewards& stewards, WriteHistory& history,
+            Claims& claims, const Options& options, Instant opens_at, OnPass on_pass)
       : attachments_(attachments),
         leases_(leases),
+        stewards_(stewards),
         history_(history),
         claims_(claims),
         options_(options),
@@ -59,6 +61,7 @@ class WriteGate {
 
   const Attachments& attachments_;
   RangeLeases& leases_;
+  Stewards& stewards_;
   WriteHistory& history_;
   Claims& claims_;
   const Options& options_;

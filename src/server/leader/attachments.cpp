@@ -7,16 +7,30 @@
 
 namespace larch::server {
 
-AttachmentId Attachments::attach(Path path, wire::Epoch epoch, const RightsPtr& rights) {
-  LARCH_CHECK(!find(path));
-  (path.channel ? relayed_[path] : direct_[path.connection]) = ++last_;
-  attachments_.emplace(last_, Attachment{path, epoch, rights});
-  send(last_, wire::Attached{epoch, outbox_.budget(), text_of(rights)});
+AttachmentId Attachments::attach(Path path, wire::Epoch epoch, const RightsPtr& rights, Index ward_from) {
+  adopt(++last_, path, epoch);
+  attachments_.at(last_).rights = rights;
+  attachments_.at(last_).is_ward = bool{ward_from};
+  send(last_, wire::Attached{.epoch = epoch,
+                             .packet_budget = outbox_.budget(),
+                             .rights = text_of(rights),
+                             .ward = ward_from ? last_.value : 0,
+                             .applied = ward_from});
   return last_;
+}
+
+void Attachments::adopt(AttachmentId attachment, Path path, wire::Epoch epoch) {
+  LARCH_CHECK(!find(path));
+  (path.channel ? relayed_[path] : direct_[path.connection]) = attachment;
+  attachments_.emplace(attachment, Attachment{path, epoch});
 }
 
 void Attachments::detach(AttachmentId attachment) {
   send(attachment, wire::Detached{epoch(attachment)});
+  forget(attachment);
+}
+
+void Attachments::forget(AttachmentId attachment) {
   relayed(attachment) ? relayed_.erase(path(attachment)) : direct_.erase(path(attachment).connection);
   attachments_.erase(attachment);
 }
@@ -53,7 +67,7 @@ void Attachments::send(Instant now, AttachmentId attachment, wire::Message&& mes
   const auto found = attachments_.find(attachment);
   if (found == attachments_.end()) return;
   if (auto* reply = std::get_if<wire::Reply>(&message)) hide_unreadable(found->second.rights, *reply);
-  server::send(outbox_, now, found->second.path, std::move(message), patience);
+  server::send(outbox_, now, found->second.path, std::move(message), patience, found->second.is_ward);
 }
 
 }  // namespace larch::server

@@ -1,6 +1,7 @@
 #include "server/leader/leader_term.h"
 
 #include "base/overloaded.h"
+#include "server/peers.h"
 
 namespace larch::server {
 
@@ -11,7 +12,7 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
       proposer_(parts.raft, parts.options, parts.counters, parts.clocks, now),
       leases_(attachments_, parts.options, parts.counters),
       lease_grants_(parts.raft, proposer_, attachments_, leases_, parts.options, parts.counters),
-      gate_(attachments_, leases_, history_, claims_, parts.options,
+      gate_(attachments_, leases_, stewards_, history_, claims_, parts.options,
             parts.raft.earlier_leases_ended() + lengthened_for_drift(parts.options.cache_grace),
             [this](Instant at, Submission&& passed) { intake_.log(at, std::move(passed)); }),
       escrow_(
@@ -23,7 +24,7 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
                uncommitted_}),
       reads_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, attachments_, leases_,
               proposer_, history_, escrow_, claims_, uncommitted_}),
-      router_(parts.raft, parts.outbox, attachments_, parts.counters, now) {
+      router_({parts.raft, parts.outbox, attachments_, stewards_, parts.options, parts.counters}, now) {
   // Every program that speaks this wire format knows that state format.
   if (format < kBaseFormat) proposer_.add(now, {{}, state::RaiseFormat{kBaseFormat}});
 }
@@ -45,7 +46,6 @@ void LeaderTerm::dispatch(Instant now, AttachmentId attachment, wire::Message&& 
                  [&](wire::Ping& ping) { intake_.on_ping(now, attachment, std::move(ping)); },
                  [&](wire::Cancel& cancel) { intake_.on_cancel(now, attachment, cancel); },
                  [&](wire::Reads& reads) { on_reads(now, attachment, std::move(reads)); },
-                 [&](wire::Draft& draft) { on_draft(now, attachment, std::move(draft)); },
                  [&](wire::TurnReport& report) { lock_prefetch_.on_report(report); },
                  [&](wire::Heartbeat& heartbeat) { lease_grants_.on_heartbeat(now, attachment, heartbeat); },
                  [&](wire::Recalled& recalled) {
@@ -70,7 +70,13 @@ InputNumber LeaderTerm::order(Instant now, const state::Input& input) {
 
 void LeaderTerm::on_attach(Instant now, Path path, const wire::Attach& attach) {
   on_path_closed(now, path);
-  const AttachmentId fresh = attachments_.attach(path, attach.epoch, attach.rights);
+  const wire::Peer* follower = path.channel ? parts_.outbox.peer(path.connection) : nullptr;
+  const ServerId through = follower != nullptr ? server_named(follower->name) : ServerId{};
+  const Index applied = std::max(applied_, parts_.raft.term_start());
+  const AttachmentId fresh =
+      attachments_.attach(path, attach.epoch, attach.rights, router_.appoints(through) ? applied : Index{});
+  if (attachments_.is_ward(fresh)) stewards_.on_attached(through, path.connection);
+  router_.forget(path.connection);
   leases_.on_attached(fresh);
   escrow_.on_attached(now, fresh);
   if (const AttachmentId old = leases_.attachment_of(attach.gives_up); old && old != fresh)
@@ -87,13 +93,9 @@ void LeaderTerm::on_reads(Instant now, AttachmentId attachment, wire::Reads&& re
   reads_.submit(attachment, std::move(reads));
 }
 
-void LeaderTerm::on_draft(Instant now, AttachmentId attachment, wire::Draft&& draft) {
-  if (!lock_prefetch_.keeps(draft.reads)) return reads_.on_draft(now, attachment, std::move(draft));
-  attachments_.send(attachment, wire::Verdict{draft.number});
-  lock_prefetch_.keep({attachment, std::move(draft.reads)});
-}
-
 void LeaderTerm::detach(Instant now, AttachmentId attachment, bool gave_up_ranges) {
+  if (attachments_.is_ward(attachment))
+    stewards_.on_detached(attachments_.path(attachment).connection, attachment);
   if (attachments_.attached(attachment)) attachments_.detach(attachment);
   leases_.on_detached(now, attachment, gave_up_ranges);
   claims_.on_detached(attachment);
@@ -105,11 +107,12 @@ void LeaderTerm::on_path_closed(Instant now, Path path) {
 
 void LeaderTerm::on_connection_closed(Instant now, wire::ConnectionId connection) {
   for (const AttachmentId attachment : attachments_.on(connection)) detach(now, attachment, false);
-  router_.on_close(connection);
+  router_.forget(connection);
 }
 
 void LeaderTerm::detach_all() {
   for (const AttachmentId attachment : attachments_.all()) attachments_.detach(attachment);
+  stewards_.end_all();
 }
 
 void LeaderTerm::on_applied(Instant now, Applied&& applied) {
@@ -124,7 +127,6 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
   merges_.on_applied(now, outcome);
   large_writes_.on_applied(outcome);
   if (applied.index >= parts_.raft.term_start() && applied.inherited_clear_caches) gate_.open_early(now);
-  reads_.on_applied(now, applied.index);
   // Before the replies, among which the same call's may be.
   for (const auto& [session, lock] : outcome.queued) claims_.on_lock_queued(now, session, lock);
   // Replies before the rest of the outcome, which describes the state after them.
@@ -249,7 +251,9 @@ Instant LeaderTerm::poll(Instant now) {
   wake = std::min(wake, proposer_.poll(now));
   // Then those that time that entry.
   escrow_.choose_escrow(now, router_.is_short_of_packets(), large_writes_.holds_heavy_deposits(now));
-  router_.poll(now);
+  stewards_.publish(now);
+  wake = std::min(wake, router_.poll(now));
+  for (const wire::ConnectionId steward : router_.take_dismissed()) on_connection_closed(now, steward);
   // After the proposer, so that what waited for a failed transfer is logged before the next try stops the
   // log.
   if (transfer_) transfer_->poll(now);

@@ -36,6 +36,7 @@ class LeaderTerm {
     size_t held_requests = 0;
     size_t reads = 0;
     size_t relayed_agents = 0;
+    size_t wards = 0;
   };
 
   // `format` is the state's, as far as it has applied.
@@ -45,6 +46,9 @@ class LeaderTerm {
 
   // Anything that an agent may send. What comes by a path that is not attached is dropped.
   void on_message(Instant now, Path path, wire::Message&& message);
+  void on_clearance(wire::ConnectionId connection, const wire::Clearance& clearance) {
+    stewards_.on_clearance(connection, clearance);
+  }
   void on_path_closed(Instant now, Path path);
   void on_connection_closed(Instant now, wire::ConnectionId connection);
   void on_applied(Instant now, Applied&& applied);
@@ -68,8 +72,10 @@ class LeaderTerm {
   void check(Instant now, std::span<const state::Input> unapplied, Invariants& rules) const;
   Term term() const { return term_; }
   Load load() const {
-    return {attachments_.size(), leases_.size(), gate_.held(), reads_.outstanding(),
-            attachments_.relayed_count()};
+    size_t wards = 0;
+    stewards_.for_each([&](const Stewards::Standing& steward) { wards += steward.wards; });
+    return {attachments_.size(),          leases_.size(), gate_.held(), reads_.outstanding(),
+            attachments_.relayed_count(), wards};
   }
 
  private:
@@ -79,7 +85,6 @@ class LeaderTerm {
   void allow_caching(bool allowed);
   void detach(Instant now, AttachmentId attachment, bool gave_up_ranges);
   void on_reads(Instant now, AttachmentId attachment, wire::Reads&& reads);
-  void on_draft(Instant now, AttachmentId attachment, wire::Draft&& draft);
   void send_outcome(Instant now, state::Outgoing& outgoing);
 
   const Parts parts_;
@@ -91,6 +96,7 @@ class LeaderTerm {
   // Coherence of agents' caches.
   RangeLeases leases_;
   LeaseGrants lease_grants_;
+  Stewards stewards_{parts_.outbox, proposer_, leases_, parts_.counters};
   WriteHistory history_{proposer_};
   LockHistory lock_history_{parts_.options.write_window / 8};
   LockProbes lock_probes_{lock_history_, [this](Preview&& probe) {

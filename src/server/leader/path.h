@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/planted.h"
 #include "wire/outbox.h"
 
 namespace larch::server {
@@ -12,11 +13,15 @@ struct Path {
 };
 
 inline void send(wire::Outbox& outbox, Instant now, Path path, wire::Message&& message,
-                 wire::Patience patience = wire::Patience::none) {
+                 wire::Patience patience = wire::Patience::none, bool is_ward = false) {
   if (!path.channel) {
     outbox.send(now, path.connection, std::move(message), patience);
   } else {
-    outbox.send(now, path.connection, wire::Relayed{path.channel, wire::encode(message)}, patience);
+    // Bare answers touch no range, and may be large.
+    const auto* answers = std::get_if<wire::Answers>(&message);
+    wire::Relayed relayed{path.channel, wire::encode(message)};
+    relayed.is_for_ward = is_ward && (answers == nullptr || (answers->fill && !planted(Bug::pass_bulletins)));
+    outbox.send(now, path.connection, std::move(relayed), patience);
   }
 }
 

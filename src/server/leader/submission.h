@@ -27,6 +27,7 @@ struct Submission {
   InputNumber assumptions_checked;         // A run's guesses and clock.
   Duration last_reading{};                 // Taken out of its ClockTest.
   std::optional<std::vector<Span>> frees;  // Taken out of its wire::Request.
+  wire::NoticeId notice;                   // Once the stewards have been told of it.
 };
 
 }  // namespace larch::server

@@ -154,6 +154,12 @@ wire::Fill read_fill(Reader& tree, const wire::FillRequest& request) {
   return fill;
 }
 
+bool is_worth_leasing(const wire::Fill& fill) {
+  constexpr size_t kMostLeftOut = 16;  // A range with more writes under way would be recalled at once.
+  return !fill.span.empty() && fill.left_out.size() <= kMostLeftOut &&
+         (fill.left_out.empty() || fill.left_out.front() != fill.span);
+}
+
 ViewId view_walked_by(const wire::Reads& reads) {
   ViewId view;
   for (const Read& read : reads.reads) {
@@ -191,7 +197,7 @@ void run(const state::Machine& machine, ReadJob& job) {
       if (refill.span == hole && is_readable(reads.rights, hole)) job.refills.push_back(std::move(refill));
     });
   }
-  if (job.draft) job.seen = read_set(reads, job.answers);
+  if (job.of_steward != 0) job.seen = read_set(reads, job.answers);
 }
 
 }  // namespace larch::server

@@ -15,7 +15,7 @@ inline constexpr size_t kMaxFillBytes = 1 << 20;
 // One Reads message on its way through the reading threads.
 struct ReadJob {
   state::AttachmentId attachment;
-  wire::DraftNumber draft;   // On a follower.
+  uint64_t of_steward = 0;   // Its number there.
   size_t bytes = 0;          // Of memory that `reads` takes, roughly.
   InputNumber last_applied;  // Of this leader, when the job began.
   bool queued = false;       // It has been through the PageQueue.
@@ -23,7 +23,7 @@ struct ReadJob {
   size_t most_bytes = kMaxAnswerBytes;
   wire::Reads reads;
   wire::Answers answers;
-  std::vector<Span> seen;  // For a draft.
+  std::vector<Span> seen;  // For a steward.
   // Of the agent's cache. Their fills go ahead of the answers.
   std::vector<Span> holes;
   std::vector<wire::Fill> refills;
@@ -49,5 +49,8 @@ void run(const state::Machine& machine, ReadJob& job);
 // The nodes of one global around the request's position. Its span is empty if the request is malformed, or if
 // the first node is larger than the budget.
 wire::Fill read_fill(Reader& tree, const wire::FillRequest& request);
+
+// Once what is being written has been left out.
+bool is_worth_leasing(const wire::Fill& fill);
 
 }  // namespace larch::server

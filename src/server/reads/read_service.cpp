@@ -9,9 +9,6 @@
 namespace larch::server {
 namespace {
 
-// A range with more writes under way would be recalled at once.
-constexpr size_t kMostLeftOut = 16;
-
 bool has_fills(const ReadJob& job) { return job.reads.fill || !job.holes.empty(); }
 
 }  // namespace
@@ -92,30 +89,6 @@ bool ReadService::could_miss_logged_write(const Read& read) const {
 void ReadService::line_up(ReadJobPtr job) {
   if (PageQueue::is_for(job->reads)) return pages_.add(std::move(job));
   arrived_.push_back(std::move(job));
-}
-
-// An accepted draft takes effect now, as of the last applied entry, as `sessions` is.
-// An expiry that is logged but not applied is missing from those, and only our own reads can wait for it.
-void ReadService::on_draft(Instant now, AttachmentId attachment, wire::Draft&& draft) {
-  if (now >= parts_.raft.lease_until() || !parts_.sessions.admits(draft.reads.session) ||
-      parts_.proposer.unapplied_expiry() || !drafts_.is_current(draft)) {
-    ++parts_.counters.drafts_rejected;
-    parts_.attachments.send(attachment, wire::Verdict{draft.number});
-    return submit(attachment, std::move(draft.reads));
-  }
-  ++parts_.counters.drafts_accepted;
-  parts_.counters.reads += draft.reads.reads.size();
-  wire::Verdict verdict{.draft = draft.number, .accepted = true, .logged = parts_.proposer.logged()};
-  if (draft.fill && may_lease(attachment, *draft.fill)) {
-    verdict.range = lease(attachment, *draft.fill);
-  } else if (draft.fill) {
-    ++parts_.counters.fills_declined;
-  }
-  parts_.attachments.send(attachment, verdict);
-}
-
-void ReadService::on_applied(Instant now, Index index) {
-  if (parts_.proposer.first_entry_applied()) drafts_.on_applied(now, index, parts_.proposer.last_applied());
 }
 
 void ReadService::refuse(AttachmentId attachment, const wire::Reads& reads, Status status) {
@@ -262,7 +235,7 @@ bool ReadService::grant(const ReadJob& job, wire::Fill& fill, bool in_pieces) {
   if (!may_lease(job.attachment, fill)) return false;
   if (!planted(Bug::lease_what_is_written))
     fill::leave_out(fill, parts_.history.unfit_to_lease(fill.span, job.last_applied));
-  if (fill.left_out.size() > kMostLeftOut || fill.left_out == std::vector{fill.span}) return false;
+  if (!is_worth_leasing(fill)) return false;
   // An agent behind a follower has its holes filled there, which spares this server.
   fill.id = lease(job.attachment, fill, in_pieces && !parts_.attachments.relayed(job.attachment));
   fill.logged = parts_.proposer.logged();
@@ -278,12 +251,7 @@ bool ReadService::may_lease(AttachmentId attachment, const wire::Fill& fill) con
 
 wire::RangeId ReadService::lease(AttachmentId attachment, const wire::Fill& fill, bool leaves_holes) {
   ++parts_.counters.fills;
-  wire::RangeId first;
-  for (const Span& piece : fill::pieces_of(fill)) {
-    const wire::RangeId id = parts_.leases.grant(attachment, piece, leaves_holes);
-    if (!first) first = id;
-  }
-  return first;
+  return parts_.leases.grant(attachment, fill, leaves_holes);
 }
 
 }  // namespace larch::server

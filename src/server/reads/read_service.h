@@ -6,7 +6,6 @@
 #include "server/coherence/range_leases.h"
 #include "server/coherence/write_history.h"
 #include "server/escrow/escrow_leader.h"
-#include "server/follower_reads/draft_validator.h"
 #include "server/host.h"
 #include "server/reads/page_queue.h"
 #include "server/transactions/claims.h"
@@ -33,13 +32,10 @@ class ReadService {
     Claims& claims;
     UncommittedValues& uncommitted;
   };
-  explicit ReadService(const Parts& parts)
-      : parts_(parts), drafts_(parts.history, parts.attachments, parts.options) {}
+  explicit ReadService(const Parts& parts) : parts_(parts) {}
 
   void submit(AttachmentId attachment, wire::Reads&& reads);
   void on_turn(Claims::Turn&& turn);
-  void on_draft(Instant now, AttachmentId attachment, wire::Draft&& draft);
-  void on_applied(Instant now, Index index);
   void on_read(ReadJobPtr job);
   void allow_fills(bool allowed) { fills_allowed_ = allowed; }
   void poll(Instant now, Index applied);
@@ -79,7 +75,6 @@ class ReadService {
   void refuse(AttachmentId attachment, const wire::Reads& reads, Status status);
 
   const Parts parts_;
-  DraftValidator drafts_;
   PageQueue pages_{parts_.attachments, parts_.options};
   std::deque<Parked> parked_;
   std::deque<ReadJobPtr> arrived_;

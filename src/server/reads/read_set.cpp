@@ -38,8 +38,6 @@ std::vector<Span> read_set(const wire::Reads& reads, const wire::Answers& answer
   for (size_t i = 0; i < answers.results.size(); ++i) {
     Span span = span_seen(reads.reads[i], answers.results[i]);
     if (span.empty()) continue;
-    if (answers.fill && answers.fill->span.begin <= span.begin && span.end <= answers.fill->span.end)
-      continue;
     if (spans.size() == kMostSpans || (!spans.empty() && share_first_subscript(spans.back(), span))) {
       spans.back() = {std::min(spans.back().begin, span.begin), std::max(spans.back().end, span.end)};
     } else {

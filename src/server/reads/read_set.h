@@ -7,7 +7,7 @@
 
 namespace larch::server {
 
-// A few spans that, with the fill's, cover every key on which these answers depend.
+// A few spans that cover every key on which these answers depend.
 std::vector<Span> read_set(const wire::Reads& reads, const wire::Answers& answers);
 
 }  // namespace larch::server

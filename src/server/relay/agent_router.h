@@ -7,47 +7,67 @@
 #include "server/admin/counters.h"
 #include "server/leader/attachments.h"
 #include "server/relay/packet_gauge.h"
+#include "server/relay/strain_gauge.h"
+#include "server/stewards/stewards.h"
 
 namespace larch::server {
 
-// A leader that is near its packet budget sends some agents through its followers, which answer their reads
-// and pass the rest on in batches. That costs those agents a round trip, so they are called back once there
-// is room. Without a budget no agent is moved.
+// A leader that is strained, or near its packet budget, sends agents to the other servers at its site, which
+// become their stewards. That costs every write a round trip, so they are called back once there is room.
 class AgentRouter {
  public:
-  AgentRouter(const consensus::Raft& raft, wire::Outbox& outbox, Attachments& attachments, Counters& counters,
-              Instant now)
-      : raft_(raft),
-        outbox_(outbox),
-        attachments_(attachments),
-        counters_(counters),
-        period_start_(now),
-        packets_(outbox.packets()) {}
+  struct Parts {
+    const consensus::Raft& raft;
+    wire::Outbox& outbox;
+    Attachments& attachments;
+    const Stewards& stewards;
+    const Options& options;
+    Counters& counters;
+  };
 
-  void poll(Instant now);
-  void on_close(wire::ConnectionId connection) { sent_away_.erase(connection); }
+  AgentRouter(const Parts& parts, Instant now)
+      : parts_(parts), period_start_(now), packets_(parts.outbox.packets()), counted_(parts.counters) {}
+
+  // Whether an agent that attaches through that server is to be its ward. Else the server only relays it.
+  bool appoints(ServerId server) const;
+  Instant poll(Instant now);
+  // The connections of stewards whose wards must be detached.
+  std::vector<wire::ConnectionId> take_dismissed() { return std::exchange(dismissed_, {}); }
+  // It has closed, or its agent has attached on it.
+  void forget(wire::ConnectionId connection) { sent_away_.erase(connection); }
   // Half the agents or more are away, so the followers' links are filling too.
   bool is_short_of_packets() const;
 
  private:
+  Instant watch_stewards(Instant now);
   void call_back_from(Instant now, ServerId follower);
   void end_period(Instant now);
+  void measure(Instant now);
+  void call_back(size_t count);
+  void send_away(Instant now, size_t count, const std::vector<ServerId>& followers);
+  bool is_fit(ServerId server) const;
   std::vector<ServerId> followers_that_keep_up(Instant now);
-  void move(bool relayed, size_t count, const std::vector<ServerId>& through);
+  Stewards::Standing standing_of(ServerId server) const;
+  std::vector<AttachmentId> choose(bool relayed, size_t count);
 
-  const consensus::Raft& raft_;
-  wire::Outbox& outbox_;
-  Attachments& attachments_;
-  Counters& counters_;
+  const Parts parts_;
   Instant polled_at_;
   Instant judges_from_;
   Instant period_start_;
-  uint64_t packets_;  // These two at that time.
+  uint64_t packets_;  // These three at that time.
+  Counters counted_;
   Index committed_;
   double turns_ = 0;  // Of the event loop, since then.
-  PacketGauge gauge_;
+  PacketGauge packet_gauge_;
+  StrainGauge strain_gauge_;
   size_t moves_ = 0;
+  size_t turn_ = 0;  // Among followers.
+  // Of calling agents back. At zero no steward is wanted.
+  size_t periods_to_dismiss_ = parts_.options.forced_wards_percent > 0 ? 1 : 0;
   std::map<wire::ConnectionId, ServerId> sent_away_;  // By the agent's own connection, which stays open.
+  std::map<ServerId, Instant> awaited_;  // Since when agents have been sent there, while none has arrived.
+  std::map<ServerId, Instant> resting_;  // Until when.
+  std::vector<wire::ConnectionId> dismissed_;
 };
 
 }  // namespace larch::server

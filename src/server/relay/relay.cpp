@@ -1,5 +1,6 @@
 #include "server/relay/relay.h"
 
+#include "base/codec.h"
 #include "fill/pieces.h"
 
 namespace larch::server {
@@ -20,10 +21,9 @@ void Relay::set_leader(Term term, const std::string& address) {
 }
 
 void Relay::end_all() {
-  for (const auto& [id, channel] : channels_) {
-    outbox_.send(channel.agent, wire::Detached{channel.epoch});
-    reader_.end_channel(id);
-  }
+  for (const auto& [id, channel] : channels_)
+    outbox_.send(channel.agent, wire::Detached{channel.attach.epoch});
+  if (steward_) parts_.host.discard(std::move(steward_));  // It may hold a million ranges.
   channels_.clear();
   channel_of_.clear();
   upstream_ = {};
@@ -36,9 +36,9 @@ void Relay::end_all() {
 void Relay::miss_all_tries() { misses_.insert(misses_.end(), tries_.begin(), tries_.end()); }
 
 void Relay::attach(Instant now, wire::ConnectionId agent, const wire::Attach& request) {
-  end_channel_of(agent);
+  end_channel_of(now, agent);
   if (address_.empty()) return outbox_.send(agent, wire::Detached{request.epoch});
-  channels_[++last_channel_] = {agent, request.epoch, now};
+  channels_[++last_channel_] = {agent, request, now};
   channel_of_[agent] = last_channel_;
   if (!upstream_) {
     upstream_ = outbox_.dial(address_);
@@ -50,50 +50,66 @@ void Relay::attach(Instant now, wire::ConnectionId agent, const wire::Attach& re
   pass_on_attach(last_channel_, request);
 }
 
-void Relay::end_channel_of(wire::ConnectionId agent) {
+void Relay::end_channel_of(Instant now, wire::ConnectionId agent, bool gave_up) {
   const auto found = channel_of_.find(agent);
   if (found == channel_of_.end()) return;
   pass_on(found->second, {});
-  reader_.end_channel(found->second);
+  if (const AttachmentId ward = channels_.at(found->second).ward) steward_->on_detached(now, ward, gave_up);
   channels_.erase(found->second);
   channel_of_.erase(found);
 }
 
-void Relay::from_agent(Instant now, wire::ConnectionId agent, const wire::Message& message) {
+void Relay::from_agent(Instant now, wire::ConnectionId agent, wire::Message&& message) {
   if (const auto* request = std::get_if<wire::Attach>(&message)) return attach(now, agent, *request);
   const auto found = channel_of_.find(agent);
   if (found == channel_of_.end()) return;
+  Channel& channel = channels_.at(found->second);
   if (std::holds_alternative<wire::Heartbeat>(message)) {
-    Instant& since = channels_.at(found->second).waits_since;
-    since = std::min(since, now);
+    channel.waits_since = std::min(channel.waits_since, now);
     silent_since_ = std::min(silent_since_, now);
   }
-  const auto* reads = std::get_if<wire::Reads>(&message);
-  if (reads != nullptr && reader_.submit(now, found->second, *reads)) return;
+  if (channel.ward && steward_->from_ward(now, channel.ward, message)) return;
   pass_on(found->second, wire::encode(message));
   const auto* detached = std::get_if<wire::Detached>(&message);
-  if (detached != nullptr && detached->epoch == channels_.at(found->second).epoch) end_channel_of(agent);
+  if (detached != nullptr && detached->epoch == channel.attach.epoch)
+    end_channel_of(now, agent, /*gave_up=*/true);
 }
 
-void Relay::from_leader(const wire::Relayed& relayed) {
+Steward& Relay::steward() {
+  if (!steward_) steward_ = std::make_unique<Steward>(parts_, upstream_, term_);
+  return *steward_;
+}
+
+void Relay::on_bulletin(Instant now, const wire::Bulletin& bulletin) {
+  if (!bulletin.is_last) return steward().on_bulletin(now, bulletin);
+  for (const auto& [id, channel] : channels_) {
+    if (channel.ward) throw codec::Malformed("a steward's office ended before its wards were detached");
+  }
+  if (steward_) parts_.host.discard(std::move(steward_));
+}
+
+void Relay::from_leader(Instant now, const wire::Relayed& relayed) {
   silent_since_ = kNever;
   const auto found = channels_.find(relayed.channel);
   if (found == channels_.end()) return;
-  const wire::ConnectionId agent = found->second.agent;
+  Channel& channel = found->second;
+  const wire::ConnectionId agent = channel.agent;
   wire::Message message = wire::decode(relayed.message);
+  if (channel.ward) steward_->to_ward(now, channel.ward, message);
   if (auto* answers = std::get_if<wire::Answers>(&message))
     return hand_down(relayed.channel, std::move(*answers));
-  if (const auto* verdict = std::get_if<wire::Verdict>(&message)) {
-    if (auto answers = reader_.on_verdict(*verdict)) hand_down(relayed.channel, std::move(*answers));
-    return;
+  const auto* attached = std::get_if<wire::Attached>(&message);
+  if (attached != nullptr || std::holds_alternative<wire::HeartbeatReply>(message))
+    channel.waits_since = kNever;
+  if (attached != nullptr) upstream_leads_ = true;
+  if (attached != nullptr && attached->ward != 0) {
+    steward().on_attached(agent, relayed.channel, *attached);
+    channel.ward = {attached->ward};
   }
-  if (std::holds_alternative<wire::Attached>(message) ||
-      std::holds_alternative<wire::HeartbeatReply>(message))
-    found->second.waits_since = kNever;
-  outbox_.send(agent, message);
-  if (std::holds_alternative<wire::Attached>(message)) upstream_leads_ = true;
-  if (!std::holds_alternative<wire::Detached>(message)) return;
-  end_channel_of(agent);
+  const bool is_detached = std::holds_alternative<wire::Detached>(message);
+  outbox_.send(now, agent, std::move(message), wire::Patience::none);
+  if (!is_detached) return;
+  end_channel_of(now, agent);
   if (upstream_leads_) return;
   // The leader's name may have led elsewhere when we dialled.
   miss_all_tries();
@@ -108,7 +124,7 @@ void Relay::hand_down(wire::ChannelId channel, wire::Answers&& answers) {
     pass_on(channel, wire::encode(wire::Release{fill::ranges_of(*answers.fill)}));
     answers.fill.reset();
   }
-  if (answers.status == Status::ok && outbox_.backlog(agent) > options_.max_answer_backlog) {
+  if (answers.status == Status::ok && outbox_.backlog(agent) > parts_.options.max_answer_backlog) {
     answers.status = Status::retry;
     answers.results.clear();
   }
@@ -118,7 +134,7 @@ void Relay::hand_down(wire::ChannelId channel, wire::Answers&& answers) {
 void Relay::on_open(wire::ConnectionId connection) {
   if (!is_upstream(connection)) return;
   upstream_open_ = true;
-  for (const auto& [id, channel] : channels_) pass_on_attach(id, wire::Attach{channel.epoch});
+  for (const auto& [id, channel] : channels_) pass_on_attach(id, channel.attach);
 }
 
 // The certificate goes with an Attach, since this server may not know yet that it is revoked.
@@ -156,19 +172,19 @@ Instant Relay::close_if_silent(Instant now) {
 Instant Relay::poll(Instant now) {
   reassure_agents();
   const Instant silence_deadline = close_if_silent(now);
-  const Instant wake = std::min(silence_deadline, reader_.poll(now));
-  for (const FollowerReader::Outgoing& outgoing : reader_.take_for_leader()) {
-    if (channels_.contains(outgoing.channel)) pass_on(outgoing.channel, wire::encode(outgoing.message));
-  }
+  if (!steward_) return silence_deadline;
+  const Instant wake = std::min(silence_deadline, steward_->poll(now));
+  for (Steward::ForLeader& left : steward_->take_for_leader())
+    pass_on(left.channel, wire::encode(std::move(left.reads)));
   return wake;
 }
 
-void Relay::on_close(wire::ConnectionId connection) {
+void Relay::on_close(Instant now, wire::ConnectionId connection) {
   if (is_upstream(connection)) {
     if (!upstream_leads_) miss_all_tries();
     end_all();
   } else {
-    end_channel_of(connection);
+    end_channel_of(now, connection);
   }
 }
 

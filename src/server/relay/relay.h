@@ -1,30 +1,39 @@
 #pragma once
 
 #include <map>
+#include <memory>
 #include <string>
 #include <utility>
 #include <vector>
 
-#include "server/follower_reads/follower_reader.h"
+#include "server/stewards/steward.h"
 #include "wire/outbox.h"
 
 namespace larch::server {
 
 // On a follower: passes agents' attachments on to the leader, all on one connection. The leader treats each
-// like a direct one, except that most Reads reach it as Drafts.
+// like a direct one, unless it makes this server that agent's Steward.
 class Relay {
  public:
-  Relay(wire::Outbox& outbox, Host& host, const Options& options, Counters& counters)
-      : outbox_(outbox), options_(options), reader_(host, options, counters) {}
+  explicit Relay(const Steward::Parts& parts) : parts_(parts), outbox_(parts.outbox) {}
 
   // Ends every attachment if the leader or the term has changed. The address is empty while there is none.
   void set_leader(Term term, const std::string& address);
-  void set_applied(Index applied) { reader_.set_applied(applied); }
-  void on_read(ReadJobPtr job) { reader_.on_read(std::move(job)); }
-  void from_agent(Instant now, wire::ConnectionId agent, const wire::Message& message);
-  void from_leader(const wire::Relayed& relayed);
+  void set_applied(Index applied) {
+    if (steward_) steward_->set_applied(applied);
+  }
+  void on_read(ReadJobPtr job) {
+    if (steward_) steward_->on_read(std::move(job));
+  }
+  void on_pause() {
+    if (steward_) steward_->on_pause();
+  }
+  size_t ranges() const { return steward_ ? steward_->ranges() : 0; }
+  void from_agent(Instant now, wire::ConnectionId agent, wire::Message&& message);
+  void from_leader(Instant now, const wire::Relayed& relayed);
+  void on_bulletin(Instant now, const wire::Bulletin& bulletin);
   void on_open(wire::ConnectionId connection);
-  void on_close(wire::ConnectionId connection);
+  void on_close(Instant now, wire::ConnectionId connection);
   Instant poll(Instant now);
   bool is_upstream(wire::ConnectionId connection) const { return connection == upstream_; }
   // The attachments for which the leader's address has led nowhere, or to a process that doesn't lead, since
@@ -34,12 +43,14 @@ class Relay {
  private:
   struct Channel {
     wire::ConnectionId agent;
-    wire::Epoch epoch;
+    wire::Attach attach;
     Instant waits_since = kNever;  // For the answer to its Attach or its Heartbeat.
+    AttachmentId ward;
   };
 
   void attach(Instant now, wire::ConnectionId agent, const wire::Attach& request);
-  void end_channel_of(wire::ConnectionId agent);
+  void end_channel_of(Instant now, wire::ConnectionId agent, bool gave_up = false);
+  Steward& steward();
   void end_all();
   void miss_all_tries();
   void hand_down(wire::ChannelId channel, wire::Answers&& answers);
@@ -48,9 +59,9 @@ class Relay {
   void pass_on_attach(wire::ChannelId channel, const wire::Attach& request);
   void pass_on(wire::ChannelId channel, std::string message, const wire::Peer& agent = {});
 
+  const Steward::Parts parts_;
   wire::Outbox& outbox_;
-  const Options& options_;
-  FollowerReader reader_;
+  std::unique_ptr<Steward> steward_;
   Term term_;
   std::string address_;
   wire::ConnectionId upstream_;

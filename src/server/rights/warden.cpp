@@ -86,12 +86,6 @@ void Warden::screen(Instant now, Path path, wire::Message& message, LeaderTerm* 
     attach->rights = rights;
   } else if (auto* reads = std::get_if<wire::Reads>(&message)) {
     screen(now, path, rights, *reads, leader);
-  } else if (auto* draft = std::get_if<wire::Draft>(&message)) {
-    // The follower may not have heard yet that the rights are narrower.
-    draft->reads.rights = rights;
-    const auto is_forbidden = [&](const Span& span) { return !is_readable(rights, span); };
-    if (std::ranges::any_of(draft->seen, is_forbidden) || (draft->fill && is_forbidden(draft->fill->span)))
-      draft->applied = {};
   } else if (auto* request = std::get_if<wire::Request>(&message); request != nullptr && leader != nullptr) {
     screen(now, path, *rights, request->command, *leader);
   }

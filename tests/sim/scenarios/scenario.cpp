@@ -24,6 +24,13 @@ uint64_t Scenario::tally(const std::string& what) const {
   return found == timeline_.tallies().end() ? 0 : found->second;
 }
 
+uint64_t Scenario::total(uint64_t server::Counters::*counter) {
+  uint64_t sum = 0;
+  for (ServerProcess& server : world().servers())
+    sum += server.running() ? server.core().counters().*counter : 0;
+  return sum;
+}
+
 ServerProcess& Scenario::leader() {
   if (!run_until([this] { return world().leader() != nullptr; }, 10s)) throw std::runtime_error("no leader");
   return *world().leader();

@@ -30,6 +30,7 @@ class Scenario : public testing::TestWithParam<uint64_t> {
     return timeline_.run_until(done, limit);
   }
   uint64_t tally(const std::string& what) const;
+  uint64_t total(uint64_t server::Counters::*counter);  // Over the servers that run.
 
   ServerProcess& leader();  // Waits for one.
   ServerProcess& follower(size_t which = 0);

@@ -28,7 +28,8 @@ TEST(Relays, AnAgentThatAwaitsItsHeartbeatHearsThatTheLinkMoves) {
   const Options options;
   Counters counters;
   wire::Outbox outbox(transport);
-  Relay relay(outbox, host, options, counters);
+  const AppliedSessions sessions;
+  Relay relay({outbox, host, sessions, options, counters});
   const wire::ConnectionId agent = transport.accept();
   const wire::ConnectionId upstream = agent + 1;
   const Instant began{1h};
@@ -40,12 +41,12 @@ TEST(Relays, AnAgentThatAwaitsItsHeartbeatHearsThatTheLinkMoves) {
   relay.set_leader({1}, "leader:1");
   relay.from_agent(began, agent, wire::Attach{wire::Epoch{1}});
   relay.on_open(upstream);
-  relay.from_leader({1, wire::encode(wire::Attached{})});
+  relay.from_leader({}, {1, wire::encode(wire::Attached{})});
   EXPECT_EQ(words_after(300ms), 0);
   relay.from_agent(began + 300ms, agent, wire::Heartbeat{});
   EXPECT_EQ(words_after(600ms), 1);
   EXPECT_EQ(words_after(600ms), 0);
-  relay.from_leader({1, wire::encode(wire::HeartbeatReply{})});
+  relay.from_leader({}, {1, wire::encode(wire::HeartbeatReply{})});
   EXPECT_EQ(words_after(900ms), 0);
 }
 
@@ -55,7 +56,8 @@ TEST(Relays, TheLeaderIsDialledAgainIfItsConnectionFallsSilent) {
   const Options options;
   Counters counters;
   wire::Outbox outbox(transport);
-  Relay relay(outbox, host, options, counters);
+  const AppliedSessions sessions;
+  Relay relay({outbox, host, sessions, options, counters});
   const wire::ConnectionId agent = transport.accept();
   const wire::ConnectionId upstream = agent + 1;
   const Instant began{1h};
@@ -67,7 +69,7 @@ TEST(Relays, TheLeaderIsDialledAgainIfItsConnectionFallsSilent) {
   relay.from_agent(began, agent, wire::Attach{wire::Epoch{1}});
   relay.on_open(upstream);
   relay.from_agent(began, agent, wire::Heartbeat{});
-  relay.from_leader({1, wire::encode(wire::HeartbeatReply{})});
+  relay.from_leader({}, {1, wire::encode(wire::HeartbeatReply{})});
   EXPECT_FALSE(is_closed_after(10s));
   relay.from_agent(began + 10s, agent, wire::Heartbeat{});
   transport.heard[upstream] = began + 12s;  // A large message is ahead of it.
@@ -84,7 +86,8 @@ TEST(Relays, AnswersDoNotPileUpForASlowAgent) {
   const Options options;
   Counters counters;
   wire::Outbox outbox(transport);
-  Relay relay(outbox, host, options, counters);
+  const AppliedSessions sessions;
+  Relay relay({outbox, host, sessions, options, counters});
   const wire::ConnectionId agent = transport.accept();
   relay.set_leader({1}, "leader:1");
   relay.from_agent({}, agent, wire::Attach{wire::Epoch{1}});
@@ -92,7 +95,7 @@ TEST(Relays, AnswersDoNotPileUpForASlowAgent) {
 
   const wire::Relayed large{1,
                             wire::encode(wire::Answers{.results = {{.value = std::string(1 << 20, 'x')}}})};
-  for (int i = 0; i < 40; ++i) relay.from_leader(large);
+  for (int i = 0; i < 40; ++i) relay.from_leader({}, large);
   const auto answers = transport.take<wire::Answers>(agent);
   ASSERT_EQ(answers.size(), 40);
   EXPECT_EQ(answers.front().status, Status::ok);
@@ -106,12 +109,13 @@ TEST(Relays, TheLeadersNameIsDialledAgainIfItLedToAServerThatAttachesNobody) {
   const Options options;
   Counters counters;
   wire::Outbox outbox(transport);
-  Relay relay(outbox, host, options, counters);
+  const AppliedSessions sessions;
+  Relay relay({outbox, host, sessions, options, counters});
   const wire::ConnectionId agent = transport.accept();
   relay.set_leader({1}, "leader:1");
   relay.from_agent({}, agent, wire::Attach{wire::Epoch{1}});
   const wire::ConnectionId wrong = transport.dialled.at("leader:1");
-  relay.from_leader({1, wire::encode(wire::Detached{wire::Epoch{1}})});
+  relay.from_leader({}, {1, wire::encode(wire::Detached{wire::Epoch{1}})});
   relay.from_agent({}, agent, wire::Attach{wire::Epoch{2}});
   EXPECT_TRUE(transport.closed.contains(wrong));
   EXPECT_NE(transport.dialled.at("leader:1"), wrong);
@@ -124,7 +128,8 @@ TEST(Relays, OnlyAConnectionThatNeverLedToTheLeaderIsAMiss) {
   const Options options;
   Counters counters;
   wire::Outbox outbox(transport);
-  Relay relay(outbox, host, options, counters);
+  const AppliedSessions sessions;
+  Relay relay({outbox, host, sessions, options, counters});
   const wire::ConnectionId agent = transport.accept();
   const Instant began{1h};
   const auto misses_after = [&](Duration span) {
@@ -135,13 +140,13 @@ TEST(Relays, OnlyAConnectionThatNeverLedToTheLeaderIsAMiss) {
   EXPECT_FALSE(misses_after(0s));
   EXPECT_FALSE(misses_after(2s));
   EXPECT_TRUE(misses_after(3s));  // A hung process never ends its handshake.
-  relay.on_close(transport.dialled.at("leader:1"));
+  relay.on_close({}, transport.dialled.at("leader:1"));
   EXPECT_FALSE(relay.take_misses().empty());
 
   EXPECT_FALSE(misses_after(4s));
   relay.on_open(transport.dialled.at("leader:1"));
-  relay.from_leader({4, wire::encode(wire::Attached{})});
-  relay.on_close(transport.dialled.at("leader:1"));
+  relay.from_leader({}, {4, wire::encode(wire::Attached{})});
+  relay.on_close({}, transport.dialled.at("leader:1"));
   EXPECT_TRUE(relay.take_misses().empty());
 }
 

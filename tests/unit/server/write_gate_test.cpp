@@ -25,7 +25,8 @@ TEST(WriteGate, LetsAFloodOfGroupsPassOverSeveralPollsAndInOrder) {
   LockProbes probes{locks, nullptr};
   Overlaps overlaps;
   Claims claims{attachments, probes, overlaps, nullptr, options, counters};
-  WriteGate gate(attachments, leases, history, claims, options, opening,
+  Stewards stewards{outbox, proposer, leases, counters};
+  WriteGate gate(attachments, leases, stewards, history, claims, options, opening,
                  [&](Instant /*now*/, Submission&& submission) { passed.push_back(submission.session); });
 
   constexpr size_t kGroupsPerPoll = 32;
