@@ -74,8 +74,8 @@ struct Options {
   // Off: it sends this share of the agents to stewards whatever the load, which costs every write a round
   // trip. Only for tests, by LARCH_FORCED_WARDS_PERCENT. See journal/stewards.md.
   uint32_t forced_wards_percent = 0;
-  size_t max_steward_reads = 1024;         // Any more go to the leader.
-  Duration steward_read_patience = 100ms;  // So does one that takes longer.
+  size_t max_steward_reads = 1 << 14;      // Any more go to the leader.
+  Duration steward_read_patience = 100ms;  // So do those that wait this long while none ends.
   size_t max_settled_writes = 1 << 18;     // So do all, while a steward's store is further behind than this.
   Duration steward_silence = 250ms;        // A steward that answers no bulletin for so long loses its wards,
   Duration steward_rest = 10s;             // and gets none for this long.

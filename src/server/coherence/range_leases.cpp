@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/planted.h"
 #include "fill/pieces.h"
+#include "server/coherence/write_index.h"
 
 namespace larch::server {
 namespace {
@@ -93,9 +94,9 @@ bool RangeLeases::clear_for_write(Instant now, AttachmentId writer, SessionId se
   return awaited == nullptr && !more;
 }
 
-void RangeLeases::recall_ahead(Instant now, AttachmentId writer, const Span& span) {
+void RangeLeases::recall_each_ahead(Instant now, AttachmentId writer, const std::vector<Span>& spans) {
   const uint64_t before = counters_.recalls;
-  recall_others(now, writer, {span});
+  recall_others(now, writer, spans);
   counters_.recalls_ahead += counters_.recalls - before;
 }
 
@@ -106,14 +107,15 @@ RangeLeases::Round RangeLeases::recall_others(Instant now, AttachmentId writer,
   // turns.
   std::vector<Holding> others;
   const auto enough = [&] { return others.size() >= options_.ranges_recalled_at_once; };
-  for (const Span& span : spans) {
+  for_each_cluster(spans, [&](const Span& hull, std::span<const Span> cluster) {
     index_.for_overlapping(
-        span,
-        [&](const Span& /*held*/, const Holding& holding) {
-          if (holding.first != writer) others.push_back(holding);
+        hull,
+        [&](const Span& held, const Holding& holding) {
+          const auto meets = [&](const Span& span) { return span.overlaps(held); };
+          if (holding.first != writer && std::ranges::any_of(cluster, meets)) others.push_back(holding);
         },
         enough);
-  }
+  });
   const bool more = enough();
   std::sort(others.begin(), others.end());
   others.erase(std::unique(others.begin(), others.end()), others.end());

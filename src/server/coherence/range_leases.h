@@ -50,7 +50,10 @@ class RangeLeases {
   // take_woken() names the session, which must then ask again.
   bool clear_for_write(Instant now, AttachmentId writer, SessionId session, const std::vector<Span>& spans);
   // Starts the recalls that such a write would, and nobody waits for them.
-  void recall_ahead(Instant now, AttachmentId writer, const Span& span);
+  void recall_ahead(Instant now, AttachmentId writer, const Span& span) {
+    recall_each_ahead(now, writer, {span});
+  }
+  void recall_each_ahead(Instant now, AttachmentId writer, const std::vector<Span>& spans);
   void on_recalled(AttachmentId attachment, wire::RecallId tag) { finish_recalls_through(attachment, tag); }
   void on_lease_given_up(AttachmentId attachment);
   // Recalls everything, ahead of a transfer. No lease may be renewed afterwards.

@@ -29,11 +29,9 @@ bool WriteGate::submit(Instant now, Submission&& submission) {
     return false;
   }
   const size_t bytes = codec::size_of(submission.input);
-  for (const Span& span : submission.writes) {
-    history_.expect(span, session);
-    // Else a pipeline would wait for its writes' recalls one after another.
-    if (is_behind_another) leases_.recall_ahead(now, submission.input.attachment, span);
-  }
+  history_.expect(submission.writes, session);
+  // Else a pipeline would wait for its writes' recalls one after another.
+  if (is_behind_another) leases_.recall_each_ahead(now, submission.input.attachment, submission.writes);
   stewards_.announce(submission);
   held_[session].push_back({std::move(submission), bytes, now});
   ++held_count_;
@@ -72,7 +70,7 @@ size_t WriteGate::resume(Instant now, SessionId session) {
       stewards_.announce(first);
       return spans;
     }
-    for (const Span& span : first.writes) history_.stop_expecting(span, session);
+    history_.stop_expecting(first.writes);
     claims_.on_request_gone(session);
     shorten_timeout(first, now - queue.front().since);
     --held_count_;

@@ -24,9 +24,7 @@ bool WriteHistory::has_unapplied_write(const Span& span) const {
 
 std::vector<Span> WriteHistory::writes_over(const Span& span, InputNumber since) const {
   std::vector<Span> writes = written_.covering(since, span);
-  expected_.for_overlapping(span, [&](const Span& write, SessionId /*session*/) {
-    if (write.overlaps(span)) writes.push_back(write);
-  });
+  expected_.for_overlapping(span, [&](const Span& write, SessionId /*session*/) { writes.push_back(write); });
   return writes;
 }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "server/coherence/recent_writes.h"
+#include "server/coherence/write_index.h"
 #include "server/leader/proposer.h"
 
 namespace larch::server {
@@ -19,9 +20,9 @@ class WriteHistory {
   Home on_logged(Span span) { return written_.add(last_write_ = proposer_.last_added(), std::move(span)); }
   InputNumber last_write() const { return last_write_; }
   // A write waits at the gate. No new range will cover it, or readers could keep it waiting for ever.
-  void expect(const Span& span, SessionId session) { expected_.insert(span, session); }
+  void expect(const std::vector<Span>& spans, SessionId session) { expected_.insert(spans, session); }
   bool is_expected(const Span& span, SessionId session) const;
-  void stop_expecting(const Span& span, SessionId session) { expected_.erase(span, session); }
+  void stop_expecting(const std::vector<Span>& spans) { expected_.erase(spans); }
   // The holders of a contended lock write this span. Only their grants bring ranges that cover it.
   void reserve(const Span& span) { reserved_.insert(span, {}); }
   void unreserve(const Span& span) { reserved_.erase(span, {}); }
@@ -47,7 +48,7 @@ class WriteHistory {
   const Proposer& proposer_;
   RecentWrites written_;
   InputNumber last_write_;
-  SpanIndex<SessionId> expected_;
+  WriteIndex<SessionId> expected_;
   SpanIndex<std::monostate> reserved_;
   std::map<InputNumber, size_t> pins_;
 };

@@ -21,7 +21,7 @@ AttachmentId Attachments::attach(Path path, wire::Epoch epoch, const RightsPtr& 
 
 void Attachments::adopt(AttachmentId attachment, Path path, wire::Epoch epoch) {
   LARCH_CHECK(!find(path));
-  (path.channel ? relayed_[path] : direct_[path.connection]) = attachment;
+  (path.channel ? relayed_[path.connection][path.channel] : direct_[path.connection]) = attachment;
   attachments_.emplace(attachment, Attachment{path, epoch});
 }
 
@@ -31,7 +31,14 @@ void Attachments::detach(AttachmentId attachment) {
 }
 
 void Attachments::forget(AttachmentId attachment) {
-  relayed(attachment) ? relayed_.erase(path(attachment)) : direct_.erase(path(attachment).connection);
+  const auto [connection, channel] = path(attachment);
+  if (!channel) {
+    direct_.erase(connection);
+  } else if (auto& channels = relayed_.at(connection); channels.size() > 1) {
+    channels.erase(channel);
+  } else {
+    relayed_.erase(connection);
+  }
   attachments_.erase(attachment);
 }
 
@@ -40,17 +47,19 @@ AttachmentId Attachments::find(Path path) const {
     const auto found = direct_.find(path.connection);
     return found == direct_.end() ? AttachmentId{} : found->second;
   }
-  const auto found = relayed_.find(path);
-  return found == relayed_.end() ? AttachmentId{} : found->second;
+  const auto channels = relayed_.find(path.connection);
+  if (channels == relayed_.end()) return {};
+  const auto found = channels->second.find(path.channel);
+  return found == channels->second.end() ? AttachmentId{} : found->second;
 }
 
 std::vector<AttachmentId> Attachments::on(wire::ConnectionId connection) const {
   std::vector<AttachmentId> found;
   if (const AttachmentId direct = find({connection})) found.push_back(direct);
-  for (auto at = relayed_.lower_bound({connection});
-       at != relayed_.end() && at->first.connection == connection; ++at) {
-    found.push_back(at->second);
+  if (const auto channels = relayed_.find(connection); channels != relayed_.end()) {
+    for (const auto& [channel, attachment] : channels->second) found.push_back(attachment);
   }
+  std::ranges::sort(found);
   return found;
 }
 

@@ -46,7 +46,7 @@ class Attachments {
     return attachment.value >> kCounterBits == last_.value >> kCounterBits;
   }
   size_t size() const { return attachments_.size(); }
-  size_t relayed_count() const { return relayed_.size(); }
+  size_t relayed_count() const { return attachments_.size() - direct_.size(); }
 
   // These do nothing for one that has ended, or that belonged to another leader. They keep the order.
   void send(Instant now, AttachmentId attachment, wire::Message&& message, wire::Patience patience);
@@ -76,7 +76,7 @@ class Attachments {
   AttachmentId last_;
   absl::flat_hash_map<AttachmentId, Attachment> attachments_;
   absl::flat_hash_map<wire::ConnectionId, AttachmentId> direct_;
-  std::map<Path, AttachmentId> relayed_;
+  absl::flat_hash_map<wire::ConnectionId, absl::flat_hash_map<wire::ChannelId, AttachmentId>> relayed_;
 };
 
 }  // namespace larch::server

@@ -24,7 +24,8 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
                uncommitted_}),
       reads_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, attachments_, leases_,
               proposer_, history_, escrow_, claims_, uncommitted_}),
-      router_({parts.raft, parts.outbox, attachments_, stewards_, parts.options, parts.counters}, now) {
+      router_({parts.raft, parts.outbox, attachments_, proposer_, stewards_, parts.options, parts.counters},
+              now) {
   // Every program that speaks this wire format knows that state format.
   if (format < kBaseFormat) proposer_.add(now, {{}, state::RaiseFormat{kBaseFormat}});
 }

@@ -10,6 +10,8 @@ namespace {
 
 constexpr Duration kPeriod = 200ms;
 constexpr Duration kFollowerSilence = 60ms;  // One with a slow disk still answers within a heartbeat.
+constexpr Duration kProbePeriod = 8ms;
+constexpr double kStrainToBeLate = 0.7;
 constexpr Duration kLongestMove = 1s;
 // Each agent that moves has to check its cache again, so only one in so many moves in a period.
 constexpr size_t kStepsToMoveAll = 10;
@@ -36,8 +38,11 @@ Instant AgentRouter::poll(Instant now) {
   // What the outbox held when this server paused has only now left, however long ago Raft sent it.
   if (now >= std::exchange(polled_at_, now) + kFollowerSilence) judges_from_ = now + kFollowerSilence;
   if (!sent_away_.empty() && now >= judges_from_) {
-    for (const ServerId follower : parts_.raft.silent_followers(kFollowerSilence))
-      call_back_from(now, follower);
+    for (const ServerId follower : parts_.raft.silent_followers(kFollowerSilence)) {
+      // Under strain it may only be late, and to move its agents would make all later still.
+      if (std::max(standing_of(follower).strain, parts_.outbox.strain()) < kStrainToBeLate)
+        call_back_from(now, follower);
+    }
   }
   if (now >= period_start_ + kPeriod) end_period(now);
   return watch_stewards(now);
@@ -52,7 +57,7 @@ Instant AgentRouter::watch_stewards(Instant now) {
                             ? kNever
                             : std::max(steward.owes_since + parts_.options.steward_silence, judges_from_);
     if (now < due && appoints(steward.server)) {
-      wake = std::min(wake, due);
+      wake = std::min({wake, due, probe(now, steward.owes_since)});
       return;
     }
     if (now >= due) {
@@ -65,6 +70,16 @@ Instant AgentRouter::watch_stewards(Instant now) {
     wake = now;
   });
   return wake;
+}
+
+// Raft shows who is silent only while it has something to send, and a silent steward stops every write.
+Instant AgentRouter::probe(Instant now, Instant owed_since) {
+  if (owed_since == kNever) return kNever;
+  const Instant due = std::max(owed_since + kProbePeriod, next_probe_);
+  if (now < due) return due;
+  next_probe_ = now + kProbePeriod;
+  parts_.proposer.want_entry();
+  return now;
 }
 
 // Its agents would take a second to notice by themselves.
@@ -112,6 +127,7 @@ void AgentRouter::end_period(Instant now) {
   if (const uint32_t forced = parts_.options.forced_wards_percent; forced > 0) {
     fewest = agents - agents * std::min(forced, 100U) / 100;
   } else if (strain_gauge_.is_busy()) {
+    fewest = 0;
     std::erase_if(followers,
                   [&](ServerId each) { return standing_of(each).strain >= parts_.outbox.strain(); });
   } else if (!packet_gauge_.is_busy()) {

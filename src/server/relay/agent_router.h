@@ -20,6 +20,7 @@ class AgentRouter {
     const consensus::Raft& raft;
     wire::Outbox& outbox;
     Attachments& attachments;
+    Proposer& proposer;
     const Stewards& stewards;
     const Options& options;
     Counters& counters;
@@ -40,6 +41,7 @@ class AgentRouter {
 
  private:
   Instant watch_stewards(Instant now);
+  Instant probe(Instant now, Instant owed_since);
   void call_back_from(Instant now, ServerId follower);
   void end_period(Instant now);
   void measure(Instant now);
@@ -53,6 +55,7 @@ class AgentRouter {
   const Parts parts_;
   Instant polled_at_;
   Instant judges_from_;
+  Instant next_probe_;
   Instant period_start_;
   uint64_t packets_;  // These three at that time.
   Counters counted_;

@@ -11,6 +11,7 @@ namespace larch::server {
 namespace {
 
 constexpr Duration kReportPeriod = 100ms;
+constexpr Duration kLongestQueue = 900ms;  // A queue that moves is no reason to burden the leader.
 
 // A server that has restarted lacks the views from before.
 bool is_for_leader(const Read& read) {
@@ -152,22 +153,37 @@ bool Steward::start_read(Instant now, AttachmentId id, wire::Reads& reads) {
   if (!applied_ || applied_ < ward.reads_from || !unsettled_.knows_all(applied_) ||
       (now >= ward.sure_until && !reads.fill && !planted(Bug::steward_outlives_lease)) ||
       !suits_steward(reads) || !parts_.sessions.admits(reads.session) ||
-      at_host_.size() + finished_.size() >= parts_.options.max_steward_reads ||
-      bytes_at_host_ >= parts_.options.max_read_bytes) {
+      unread_.size() + finished_.size() >= parts_.options.max_steward_reads ||
+      unread_bytes_ >= parts_.options.max_read_bytes) {
     return false;
   }
   const uint64_t number = ++parts_.counters.steward_reads;
-  bytes_at_host_ += at_host_[number] = weight_of(reads);
+  unread_bytes_ += unread_[number] = weight_of(reads);
   arrived_.push_back(make_job({.of_steward = number, .reads = reads}));
   running_.emplace_hint(running_.end(), number,
                         Running{id, applied_, now + parts_.options.steward_read_patience, std::move(reads)});
   return true;
 }
 
+void Steward::run_reads() {
+  std::vector<ReadJobPtr> jobs;
+  const auto answers_owed = [this] { return unread_.size() - arrived_.size() + finished_.size(); };
+  for (; !arrived_.empty() && answers_owed() < parts_.options.max_running_reads; arrived_.pop_front()) {
+    const uint64_t number = arrived_.front()->of_steward;
+    if (const auto read = running_.find(number); read != running_.end()) {
+      read->second.applied = std::max(read->second.applied, applied_);
+      jobs.push_back(std::move(arrived_.front()));
+    } else {
+      unread_bytes_ -= unread_.extract(number).mapped();
+    }
+  }
+  if (!jobs.empty()) parts_.host.read(std::move(jobs));
+}
+
 void Steward::on_read(ReadJobPtr job) {
-  const auto bytes = at_host_.extract(job->of_steward);
+  const auto bytes = unread_.extract(job->of_steward);
   if (!bytes) return;  // It is from an earlier time in office.
-  bytes_at_host_ -= bytes.mapped();
+  unread_bytes_ -= bytes.mapped();
   finished_.push_back(std::move(job));
 }
 
@@ -186,6 +202,7 @@ bool Steward::finish_read(Instant now, ReadJob& job) {
     }
   }
   running_.erase(running);
+  stalled_from_ = now + parts_.options.steward_read_patience;
   return true;
 }
 
@@ -229,7 +246,8 @@ void Steward::leave_to_leader(Running&& read) {
 Instant Steward::give_up_slow_reads(Instant now) {
   for (; !running_.empty(); running_.erase(running_.begin())) {
     Running& oldest = running_.begin()->second;
-    if (now < oldest.deadline) return oldest.deadline;
+    const Instant deadline = std::clamp(stalled_from_, oldest.deadline, oldest.deadline + kLongestQueue);
+    if (now < deadline) return deadline;
     ++parts_.counters.steward_reads_given_up;
     leave_to_leader(std::move(oldest));
   }
@@ -240,7 +258,7 @@ Instant Steward::poll(Instant now) {
   const Instant next_recall_end = finish_recalls(now);
   send_clearance(now);
   std::erase_if(finished_, [&](const ReadJobPtr& job) { return finish_read(now, *job); });
-  if (!arrived_.empty()) parts_.host.read(std::exchange(arrived_, {}));
+  run_reads();
   const Instant next_deadline = give_up_slow_reads(now);
   unsettled_.forget(running_.empty() ? applied_ : running_.begin()->second.applied,
                     parts_.options.max_settled_writes);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <vector>
 
@@ -66,6 +67,7 @@ class Steward {
   };
 
   bool start_read(Instant now, AttachmentId id, wire::Reads& reads);
+  void run_reads();
   // False if it must wait for a renewal.
   bool finish_read(Instant now, ReadJob& job);
   bool is_settled(const ReadJob& job, Index applied) const;
@@ -94,11 +96,12 @@ class Steward {
   Counters reported_;
 
   std::map<uint64_t, Running> running_;  // By ReadJob::of_steward.
-  std::vector<ReadJobPtr> arrived_;
+  std::deque<ReadJobPtr> arrived_;
+  Instant stalled_from_;
   std::vector<ReadJobPtr> finished_;
-  // The bytes of the jobs that the host has, even if they were given up.
-  absl::flat_hash_map<uint64_t, size_t> at_host_;
-  size_t bytes_at_host_ = 0;
+  // The bytes of the jobs that have arrived or are running, even if they were given up.
+  absl::flat_hash_map<uint64_t, size_t> unread_;
+  size_t unread_bytes_ = 0;
   std::vector<ForLeader> for_leader_;
 };
 

@@ -8,7 +8,7 @@ namespace larch::server {
 const UnsettledWrites::Write& UnsettledWrites::add(wire::NoticeId notice, Write write) {
   const auto [added, is_new] = writes_.try_emplace(notice, std::move(write));
   if (!is_new) throw codec::Malformed("two notices with one number");
-  for (const Span& span : added->second.spans) index_.insert(span, notice);
+  index_.insert(added->second.spans, notice);
   return added->second;
 }
 
@@ -35,7 +35,7 @@ void UnsettledWrites::forget(Index applied, size_t most) {
     const Write& write = oldest->second;
     if (write.settled_by > applied && settled_.size() <= most) return;
     if (!planted(Bug::forget_unsettled)) forgotten_ = std::max(forgotten_, write.settled_by);
-    for (const Span& span : write.spans) index_.erase(span, oldest->first);
+    index_.erase(write.spans);
     writes_.erase(oldest);
   }
 }

@@ -5,8 +5,8 @@
 #include <deque>
 #include <vector>
 
+#include "server/coherence/write_index.h"
 #include "state/entry.h"
-#include "tree/span_index.h"
 #include "wire/cluster_messages.h"
 
 namespace larch::server {
@@ -34,7 +34,7 @@ class UnsettledWrites {
 
  private:
   absl::flat_hash_map<wire::NoticeId, Write> writes_;
-  SpanIndex<wire::NoticeId> index_;
+  WriteIndex<wire::NoticeId> index_;
   std::deque<wire::NoticeId> settled_;
   Index forgotten_;
   bool is_open_ = false;

@@ -207,7 +207,7 @@ TEST_P(Leases, AFollowerWhoseStoreIsTwoSecondsBehindStillAnswersWhatNobodyWrote)
   const Time began = now();
   const Increment count{Key::of("N")};
   std::optional<std::string> sum;
-  for (int writes = 0; now() < began + 2s; run(300us)) {
+  for (int writes = 0; now() < began + 2s; run(10us)) {
     sum = call(writer, count).value;
     if (++writes % 50 == 0) call(reader, Get{patient});  // So the lease goes on.
   }
