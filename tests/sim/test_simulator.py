@@ -27,7 +27,6 @@ SYMPTOMS = {
     "serve_uncommitted_log": "before it was on two disks|committed another entry",
     "trust_follower": "stale or wrong read",
     "steward_starts_early": "stale or wrong read",
-    "steward_outlives_lease": "stale or wrong read",
     "pass_new_steward": "stale or wrong read",
     "forget_lost_steward": "stale or wrong read",
     "clear_before_recalls": "stale or wrong read",
@@ -65,6 +64,7 @@ SYMPTOMS = {
 }
 # Those that random seeds reach too seldom, and the scripted story that catches each.
 STORIES = {
+    "steward_outlives_lease": ("OneThatIsCutOffWithItsAgents", "stale or wrong read"),
     "arbiter_drops_early": ("AVoterGetsWhatOnlyTheArbiterHas", "the other site did not take over"),
     "vouch_while_votes_change": ("NobodyVouchesAloneWhileAVoteIsGivenBack", "two elected without the writes"),
     "promote_at_once": ("ALockThatOnlyTheOldSiteKnowsIsWaitedOut", "two sessions hold one lock"),

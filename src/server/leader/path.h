@@ -20,7 +20,9 @@ inline void send(wire::Outbox& outbox, Instant now, Path path, wire::Message&& m
     // Bare answers touch no range, and may be large.
     const auto* answers = std::get_if<wire::Answers>(&message);
     wire::Relayed relayed{path.channel, wire::encode(message)};
-    relayed.is_for_ward = is_ward && (answers == nullptr || (answers->fill && !planted(Bug::pass_bulletins)));
+    relayed.is_for_ward = is_ward && (answers == nullptr || answers->fill);
+    if (planted(Bug::pass_bulletins) && (answers != nullptr || std::holds_alternative<wire::Reply>(message)))
+      relayed.is_for_ward = false;
     outbox.send(now, path.connection, std::move(relayed), patience);
   }
 }
