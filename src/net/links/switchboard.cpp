@@ -192,11 +192,13 @@ bool Switchboard::poll(Instant now) {
   // If the whole process stood still, the carriers may have yet to run. The logic must not take that for its
   // peers' silence.
   const bool has_stalled = now - std::exchange(polled_at_, now) > kStall && is_away_;
+  // A carrier whose events have gone untaken for so long reads nothing until they are.
+  const bool had_news = has_stalled && look();
   if (has_stalled) {
     for (const std::shared_ptr<Post>& post : posts_) post->carrier.visit_sockets();
   }
   judge_load(now);
-  return has_stalled && look();
+  return (has_stalled && look()) || had_news;
 }
 
 void Switchboard::judge_load(Instant now) {
