@@ -50,13 +50,17 @@ class Cluster:
         self.config = self.folder / "larch.toml"
         ids = range(1, options.servers + options.replicas + 1)
         self.config.write_text('certificates = "certs"\nwitness = "witness"\nmemory = "4GiB"\n' + "".join(
-            f'[[server]]\nid = {server}\naddress = "127.0.0.1:{port}"\ndata = "server-{server}"\n'
-            + 'role = "replica"\n' * (server > options.servers)
+            f'[[server]]\nid = {server}\naddress = "127.0.0.{server if options.apart else 1}:{port}"\n'
+            f'data = "server-{server}"\n' + 'role = "replica"\n' * (server > options.servers)
             for server, port in zip(ids, free_ports(len(ids)))))
         self.admin("init")
         self.admin("init", "--id", *ids)
+        # A server counts its cores as it starts.
+        cores = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, cores[:options.server_cores or None])
         self.servers = {server: self.spawn("server", "--config", self.config, "--id", server)
                         for server in ids}
+        os.sched_setaffinity(0, cores)
         self.admin("status", "--wait", 60)
         self.sockets = [self.folder / f"{number}.sock" for number in range(options.agents)]
         self.agents = [self.spawn("agent", "--config", self.config, "--socket", path)
@@ -80,14 +84,16 @@ class Cluster:
         status = json.loads(self.admin("status", "--json", "--wait", 20))
         return self.servers[status["leader"]], Counter(status["servers"][status["leader"] - 1]["counters"])
 
-    def set_apart(self, leader: Process, count: int) -> None:
-        """Gives the leader cores of its own, as if it had a machine."""
+    def set_apart(self, servers: list[Process], count: int) -> None:
+        """Gives each of these cores of its own, as if it had a machine."""
         cores = sorted(os.sched_getaffinity(0))
-        os.sched_setaffinity(0, cores[count:])
+        own = {server.pid: cores[place * count:][:count] for place, server in enumerate(servers)}
+        rest = cores[len(servers) * count:]
+        os.sched_setaffinity(0, rest)
         for process in [*self.servers.values(), *self.agents]:
             for thread in os.listdir(f"/proc/{process.pid}/task"):
                 with suppress(ProcessLookupError):
-                    os.sched_setaffinity(int(thread), cores[:count] if process is leader else cores[count:])
+                    os.sched_setaffinity(int(thread), own.get(process.pid, rest))
 
     def bench(self, case: list[str], phase: str, *words: object) -> Process:
         sockets = self.sockets if phase == "run" else self.sockets[:4]
@@ -148,6 +154,9 @@ def main() -> None:
     parser.add_argument("--servers", type=int, default=3)
     parser.add_argument("--replicas", type=int, default=0, help="beside those")
     parser.add_argument("--leader-cores", type=int, default=0, help="that nothing else may use")
+    parser.add_argument("--server-cores", type=int, default=0, help="the same for every server")
+    parser.add_argument("--apart", action="store_true",
+                        help="give each server its own loopback address, so that it may become a steward")
     parser.add_argument("--warm-up", type=float, default=3)
     parser.add_argument("--seconds", type=float, default=4)
     parser.add_argument("--count", nargs="+", default=["requests", "reads", "recalls", "entries", "receipts"],
@@ -159,7 +168,9 @@ def main() -> None:
     with ExitStack() as cleanup:
         cluster = Cluster(options, cleanup)
         if options.leader_cores:
-            cluster.set_apart(cluster.leader()[0], options.leader_cores)
+            cluster.set_apart([cluster.leader()[0]], options.leader_cores)
+        elif options.server_cores:
+            cluster.set_apart(list(cluster.servers.values()), options.server_cores)
         for case in options.cases:
             measure(cluster, shlex.split(case), options)
 

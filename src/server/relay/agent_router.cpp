@@ -16,6 +16,8 @@ constexpr Duration kLongestMove = 1s;
 // Each agent that moves has to check its cache again, so only one in so many moves in a period.
 constexpr size_t kStepsToMoveAll = 10;
 
+std::string_view host_in(std::string_view address) { return address.substr(0, address.rfind(':')); }
+
 }  // namespace
 
 bool AgentRouter::is_short_of_packets() const {
@@ -128,8 +130,12 @@ void AgentRouter::end_period(Instant now) {
     fewest = agents - agents * std::min(forced, 100U) / 100;
   } else if (strain_gauge_.is_busy()) {
     fewest = 0;
-    std::erase_if(followers,
-                  [&](ServerId each) { return standing_of(each).strain >= parts_.outbox.strain(); });
+    // Stewards add to the sum of the work, so one on this machine would only take cores from us.
+    const std::string_view own_host = host_in(parts_.raft.address_of(parts_.raft.self()));
+    std::erase_if(followers, [&](ServerId each) {
+      return standing_of(each).strain >= parts_.outbox.strain() ||
+             host_in(parts_.raft.address_of(each)) == own_host;
+    });
   } else if (!packet_gauge_.is_busy()) {
     if (!strain_gauge_.is_calm() || periods_to_dismiss_ == 0) return;
     const size_t room = parts_.outbox.budget() == 0 ? step : packet_gauge_.room_for(direct, step);
