@@ -11,6 +11,9 @@ namespace {
 // So a bulletin is seldom cut into pieces.
 constexpr size_t kBulletinBytes = 4 << 10;
 constexpr size_t kMostSettled = 512;
+// A steward that works this hard is late with reason, and the leader could carry its agents no better.
+constexpr double kOverworked = 0.7;
+constexpr Duration kLongestExcuse = 750ms;
 
 }  // namespace
 
@@ -86,6 +89,7 @@ void Stewards::on_clearance(wire::ConnectionId connection, const wire::Clearance
   for (const wire::NoticeId notice : clearance.finished) {
     if (const auto delayed = office->delayed.extract(notice)) wake_if_cleared(notice, delayed.mapped());
   }
+  if (clearance.seen <= office->seen) return;
   while (office->seen < clearance.seen) {
     const wire::NoticeId notice = ++office->seen;
     if (std::ranges::binary_search(clearance.delayed, notice) && !planted(Bug::clear_before_recalls)) {
@@ -96,7 +100,7 @@ void Stewards::on_clearance(wire::ConnectionId connection, const wire::Clearance
   }
   auto& unanswered = office->unanswered;
   while (!unanswered.empty() && unanswered.front().first <= office->seen) unanswered.pop_front();
-  office->owes_since = unanswered.empty() ? kNever : unanswered.front().second;
+  office->owes_since = kNever;  // Until publish().
 }
 
 Instant Stewards::expire(Instant now) {
@@ -138,9 +142,12 @@ void Stewards::publish(Instant now) {
   wire::NoticeId seen_by_all = last_notice_;
   for (Office& office : offices_) {
     seen_by_all = std::min(seen_by_all, office.seen);
-    if ((office.unanswered.empty() ? office.seen : office.unanswered.back().first) == last_notice_) continue;
-    office.unanswered.emplace_back(last_notice_, now);
-    office.owes_since = std::min(office.owes_since, now);
+    auto& unanswered = office.unanswered;
+    if ((unanswered.empty() ? office.seen : unanswered.back().first) < last_notice_)
+      unanswered.emplace_back(last_notice_, now);
+    if (unanswered.empty() || office.owes_since != kNever) continue;
+    const bool is_excused = std::max(office.strain, outbox_.strain()) > kOverworked;
+    office.owes_since = std::min(now, unanswered.front().second + (is_excused ? kLongestExcuse : 0ms));
   }
   while (unseen_.size() > last_notice_ - seen_by_all) unseen_.pop_front();
 }
