@@ -14,7 +14,7 @@ The generator wastes about half of its time, as each of its threads polls all it
 | Logging a request: its spans, the write window, the entry | 16% | About 0.5 µs a write, by estimate |
 | Handing messages to carriers, and waking those | 7% | |
 
-Small changes won't halve that. Replicas that own their agents' leases remove the first two rows. Behind the core thread, the applier takes 1.9 µs for a set and the store's writer 1.55,
+Small changes won't halve that. [Stewards](stewards.md) remove the first two rows. Behind the core thread, the applier takes 1.9 µs for a set and the store's writer 1.55,
 so durable writes would stop near 520,000 a second. With kills among them the writer takes 3.6 µs a request, and is the limit already.
 
 ## Escrow at saturation

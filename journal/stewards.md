@@ -36,3 +36,43 @@ A steward's own answer is as of the last input that a bulletin named: by 3, no w
 **A change of leader.** Every lease is still the leader's, with the same bound, and by 5 a steward's answers end with it. So the new leader's wait covers them. Before a transfer the leader takes each lease back through the steward, which stops using it.
 
 **Sessions.** A steward's store may not show an expiry yet. So it answers only what a cache may, and marks the answer as cached. The client drops it if its session is in doubt by then.
+
+## Results
+
+Each figure is one run of `bench/leader.py`, 3 s after a warm-up of 8 or 10, with the deferred clinic, 1,000 agents and the generator on one quiet 32-core EPYC virtual machine.
+
+**With three cores for each server** (`--server-cores 3`, 20,000 patients), which stands in for small machines. Under four cores a server has no carriers, so this shows stewards at their best.
+
+| Servers | Offered 1,000,000: thousand requests/s | A view's p99, ms | The leader's core thread |
+|---|---|---|---|
+| 3, without stewards | 301 | None ended | 0.96 |
+| 3, before the last change below | 372 | None ended | 0.98 |
+| 5 | 996 | 180 | 0.71 |
+| 3, and 2 replicas | 1,008 | 1,275 | 0.69 |
+
+Offered 400,000 with 50 hot edits a second, three servers carried 273,000 with a view's p99 of 6,308 ms, and with stewards 395,000 and 222 ms.
+
+**With all cores shared** (40,000 patients, offered 1.7 million), they lost.
+
+| Thousand requests/s | 3 servers | 5 servers |
+|---|---|---|
+| Without stewards | 1,257 | 1,255 |
+| With | 987 | 867 |
+| And with held writes indexed by record | 1,046 | 870 |
+
+The agents and the generator take 15 to 17 cores, and the machine was full already. Stewards add to the sum: each files every write, and codes its agents' requests twice. The followers went from 2 cores to 10, and the leader from 9 to 3.
+Each agent that moves also checks its whole cache again, which these short runs include. So the leader makes no steward of a server on its own host. The goal of 2.5 times on one machine is missed, and separate machines have not been measured.
+
+## Wrong guesses
+
+- **That a notice would be nearly free.** Every write now waits at the gate, where each of its spans went into a treap: 20% of the leader's core thread. `WriteIndex` files a record's fields as one entry, and still finds only what is written.
+  The treap then took 4% of the leader's samples. To send the entries' bounds in place of the spans would be cheaper still, but would recall what lies between.
+- **That 60 ms of silence means a lost follower.** With five overloaded servers the leader called agents back 4,000 times in one run. Under strain it now waits for 250 ms.
+- **That Raft would notice a frozen steward in time.** Its silence stops every write, so Raft had only heartbeats to send, and stalls were 113 to 147 ms in the simulator. The leader now logs an empty entry every 8 ms while a steward is late.
+- **That a steward 250 ms behind should be dismissed.** With three overloaded servers both were, and the leader had every agent again. Under strain one that still answers may now be a second behind.
+
+## What stays
+
+Drafts are gone. An agent that can't reach the leader is only relayed, and the leader reads for it, so no write waits for a steward at a light load.
+The packet budget and its spacing of recalls stay. Strain can't see a machine that runs out of packets, a steward recalls from hundreds of agents too, and only separate machines could show that they are needless.
+A slow carrier, which `PacketGauge` can't see, now moves agents by its strain.
