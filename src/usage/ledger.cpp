@@ -35,6 +35,7 @@ void Ledger::add(Instant now, const wire::Usage& clients) {
   for (const wire::SessionEffort& more : clients.sessions) {
     usage::add(sums_.total, more.effort);
     if (sessions_.size() == kMostSessions && !sessions_.contains(more.session)) continue;
+    heard_.insert(more.session);
     wire::SessionEffort& row = sessions_[more.session];
     row.session = more.session;
     row.routine = more.routine.substr(0, kMaxNameLength);
@@ -53,6 +54,9 @@ std::optional<wire::Usage> Ledger::take_report(Instant now) {
   if (since_ > now - kReportPeriod) return std::nullopt;
   sums_.period += now - std::exchange(since_, now);
   wire::Usage report = sums_;
+  // Else a load that has ended would hide live writers for most of a minute.
+  std::erase_if(sessions_, [this](const auto& each) { return !heard_.contains(each.first); });
+  heard_.clear();
   report.sessions = take_busiest(sessions_);
   report.globals = take_busiest(globals_);
   halve(sums_.total);

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <unordered_map>
+#include <unordered_set>
 
 #include "usage/efforts.h"
 
@@ -22,6 +23,7 @@ class Ledger {
   wire::Usage sums_;  // Without its rows.
   std::unordered_map<SessionId, wire::SessionEffort> sessions_;
   std::unordered_map<std::string, wire::GlobalEffort> globals_;
+  std::unordered_set<SessionId> heard_;  // Since the last report.
   Instant since_ = kNever;
 };
 

@@ -1,5 +1,6 @@
 #include "usage/meter.h"
 
+#include <cmath>
 #include <utility>
 
 #include "base/parts.h"
@@ -10,11 +11,13 @@ namespace {
 constexpr uint64_t kReadsPerSample = 64;
 constexpr size_t kMostGlobals = 64;
 
-// Uneven, so that a loop over a few globals can't keep in step with it. The mean is kReadsPerSample.
-uint64_t gap_after(uint64_t reads) {
+// As if each read were drawn by lot, so that neither a loop nor a short session skews the estimate.
+uint64_t gap_for(uint64_t seed) {
   constexpr uint64_t kGoldenRatio = 0x9e3779b97f4a7c15;
-  const uint64_t mixed = reads * kGoldenRatio;
-  return 1 + (((mixed ^ (mixed >> 32)) * kGoldenRatio) >> 32) % (2 * kReadsPerSample - 1);
+  const uint64_t mixed = seed * kGoldenRatio;
+  const double chance =
+      std::ldexp(static_cast<double>((((mixed ^ (mixed >> 32)) * kGoldenRatio) >> 32) + 1), -32);
+  return 1 + static_cast<uint64_t>(std::log(chance) / std::log(1 - 1.0 / kReadsPerSample));
 }
 
 std::string_view global_of(std::string_view key) {
@@ -29,13 +32,13 @@ std::string_view subject_of(const Claim& claim) {
 
 }  // namespace
 
+Meter::Meter(uint64_t seed) : seed_(seed), next_sample_(gap_for(seed)) {}
+
 void Meter::sample(const Read& read, uint64_t reads) {
-  // The first stand for themselves, or a program that made one read would be charged with many.
-  const bool is_early = reads < kReadsPerSample;
-  next_sample_.store(reads + (is_early ? 1 : gap_after(reads)), std::memory_order_relaxed);
+  next_sample_.store(reads + gap_for(seed_ + reads), std::memory_order_relaxed);
   std::string_view subject;
   for_each_part<Key>(read, [&](const Key& key) { subject = std::max<std::string_view>(subject, key.bytes); });
-  charge(subject, &wire::Effort::reads, reads <= kReadsPerSample ? 1 : kReadsPerSample);
+  charge(subject, &wire::Effort::reads, kReadsPerSample);
 }
 
 void Meter::on_sent(Instant now, const Command& command) {

@@ -11,7 +11,9 @@ namespace larch::usage {
 // several threads at once. Nothing here waits, so counts that collide are lost.
 class Meter {
  public:
-  // A cached read takes some 50 ns, so most are only counted, and a sample stands for their globals.
+  explicit Meter(uint64_t seed);
+
+  // A cached read is so quick that most are only counted, and a sample stands for their globals.
   void on_read(const Read& read) {
     const uint64_t reads = reads_.load(std::memory_order_relaxed) + 1;
     reads_.store(reads, std::memory_order_relaxed);
@@ -36,8 +38,9 @@ class Meter {
   void begin_wait(Instant now, std::string_view key);
   void count_wait(Instant now, bool is_over);
 
+  const uint64_t seed_;
   std::atomic<uint64_t> reads_ = 0;
-  std::atomic<uint64_t> next_sample_ = 1;
+  std::atomic<uint64_t> next_sample_;
   std::atomic<bool> wants_routine_ = true;
   std::atomic_flag is_charging_;
   std::map<std::string, wire::Effort, std::less<>> globals_;  // For whoever has set that flag.

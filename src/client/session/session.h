@@ -211,7 +211,7 @@ class Session {
   RequestNumber last_number_;
   RequestNumber confirmed_;
 
-  mutable usage::Meter meter_;
+  mutable usage::Meter meter_{nonce_};
   HeldLocks locks_;
   FailedLocks failed_locks_;
   std::set<uint64_t>

@@ -11,6 +11,7 @@ import pytest
 
 from cluster import LARCH, larch, wait_for
 from omi_client import OmiError
+from test_careless_clients import ANSWERS, READS, Nonsense, RawSession, listed
 
 CHARTS = {'^PAT(7,"name")': "Ada", '^PAT(7,"ward")': "B", '^PAT(8,"name")': "hidden", "^LOG(1)": "seen"}
 
@@ -142,6 +143,20 @@ def test_new_rights_end_what_is_cached_and_outlast_a_restart(ward):
     for slip in (["agent-wart", "--read-only"], ["agent-ward", "--watch"], ["admin", "--watch"],
                  ["server-1", "--read-only"], ["agent-ward", "--read", "^PAT("]):
         assert ward.admin("rights", *slip, check=False).returncode != 0
+
+
+@pytest.mark.sanitized
+def test_nonsense_stops_no_server_and_reaches_nothing_hidden(cluster):
+    cluster.client("set", "^B(1)", "hidden")
+    limit(cluster, "--write", "^A(1)")
+    nonsense = Nonsense(seed=1)
+    session = RawSession(cluster.agents[0].socket, nonce=1)
+    for _ in range(300):
+        session.execute(nonsense.command())
+        batch = listed([nonsense.read() for _ in range(3)])
+        assert b"hidden" not in session.ask(READS, session.credentials + b"\x01\x01" + batch + b"\0", ANSWERS)
+    assert cluster.client("extract", "^B", agent=1).splitlines()[2:] == ['^B(1)="hidden"']
+    assert all(server.running for server in cluster.servers.values())
 
 
 def test_omi_answers_not_authorized(ward, dial):

@@ -1,5 +1,7 @@
 #include "sim/scenarios/scenario.h"
 
+#include "tree/transaction/guesses.h"
+
 // Agent 1 may only read ^R from some moment, while the followers' stores stand still.
 namespace larch::sim {
 namespace {
@@ -51,6 +53,16 @@ TEST_P(NarrowedRights, AFollowerThatHasYetToLearnThemRelaysAndReadsInVain) {
   for (int time = 0; time < 8; ++time) ASSERT_EQ(call(*limited, Get{secret}).value, "hidden");
   give("read ^R");
   expect_limits();
+}
+
+TEST_P(NarrowedRights, ARightGuessAtWhatLiesPastTheirEdgeFailsAsAWrongOneDoes) {
+  const Query next{secret.child(1)};
+  ASSERT_TRUE(call(*honest, Update(Set{secret.child(2), "hidden"})).ok());
+  const Commit guess{.updates = {Set{next.key, "guessed"}},
+                     .guesses = {test_of(next, call(*honest, next)).value()}};
+  give("write ^S(1)");
+  EXPECT_EQ(call(*limited, guess).status, Status::conflict);
+  EXPECT_TRUE(call(*limited, next).key.empty());
 }
 
 TEST_P(NarrowedRights, AKeeperTakesNoDepositBeyondThem) {
