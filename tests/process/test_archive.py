@@ -288,5 +288,5 @@ def test_operators_actions_are_recorded_with_their_certificates(cluster, archive
     for acts in (map(json.loads, live), archiver.history("--admin", "--since", since)):
         assert [(act["certificate"], act["what"]) for act in acts if "log" not in act["what"]] == [
             ("admin-night", what) for what in [
-                f"end session {session}", f"copy the store of server {source}",
+                f"end session {session}", f"copy the store of server {source}", "count a backup as finished",
                 f"add server 4 at 127.0.0.1:{cluster.port + 3}", "remove server 4", "revoke agent-app1"]]

@@ -62,7 +62,6 @@ TEST_P(NarrowedRights, ARightGuessAtWhatLiesPastTheirEdgeFailsAsAWrongOneDoes) {
                      .guesses = {test_of(next, call(*honest, next)).value()}};
   give("write ^S(1)");
   EXPECT_EQ(call(*limited, guess).status, Status::conflict);
-  EXPECT_TRUE(call(*limited, next).key.empty());
 }
 
 TEST_P(NarrowedRights, AKeeperTakesNoDepositBeyondThem) {

@@ -1,0 +1,29 @@
+# Rights
+
+**Problem.** Every certificate could do everything of its kind. In a trial, a reporting machine killed a chart, and the backup machine moved the leader.
+US hospitals must admit only the programs that were granted access, and record activity (45 CFR 164.312). etcd has roles by key prefix, and FoundationDB has none.
+
+## Choices
+
+These were argued, not measured. Only the chosen ones were built.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Where they live | In the certificate, with a replicated table that overrides it by name | The table alone: `larch init` needs no cluster, and a new key would be unlimited until somebody remembered. The certificate alone: no change without a visit to the machine. |
+| Where a request is judged | As it reaches the leader, which logs a refusal in its place | An unlogged reply leaves a gap in the session's numbers, and may contradict a copy that applied under an earlier leader. In the state machine, a forbidden kill would first recall every cache. |
+| A walk from above | Refused, whatever the data | A filtered tree gives a report that is silently incomplete, and the state machine would need the filter for each guess and proof. |
+| `$QUERY` at the edge | The end | An error would break GT.M's own `MERGE`, which steps one node past the subtree. |
+| Clients that run ahead | They know the rights, but only to stop running ahead | A client's own refusal would miss the record, and be wrong just after a right was widened. |
+
+Tests by value are reads. A condition, a guess or a proof about a hidden node is refused, and a guess at a `$QUERY` that passes the edge always loses.
+A client closes the gaps between many reads, so the leader cuts those spans back to the rights.
+
+## What failed
+
+- **A keeper that lags.** The first design had keepers judge deposits by what they had applied. In the simulator, three seeds in five then wrote after the change: the leader died, and its
+  successor recovered a deposit from a keeper whose store stood still. Closing the escrow doesn't help, since keepers take deposits until the term ends. Judging them again at recovery could undo
+  an acknowledged write. Now a deposit says how many changes its keeper had applied, and one with too few is skipped. That loses nothing, since the leader vouches for no request after a change until
+  an escrow opens whose keepers have applied it.
+- **A new leader** has the same gap, so it answers requests with `retry` until its first entry has applied. It could not have answered them sooner, but they are now logged later.
+- **Clients' own housekeeping.** Python's `connect` failed, as it reads `^%` to await the session, and so do five other places. That one node now seems absent rather than forbidden.
+  M's locks for `$JOB` are open to all for the same reason.
