@@ -106,7 +106,9 @@ void Core::on_message(Instant now, wire::ConnectionId connection, wire::Message&
 void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer, wire::Message&& message) {
   if (auto* introduction = std::get_if<wire::Introduction>(&message))
     return upgrades_.on_introduction(connection, peer, std::move(*introduction));
-  if (peer == wire::Role::agent && !upgrades_.fit(format_, message)) return;
+  // Not in what is only relayed, since a follower may lag, and an arbiter applies no format at all.
+  const bool may_be_logged = peer == wire::Role::agent && (leader_ || is_one_of<wire::Deposit>(message));
+  if (may_be_logged && !upgrades_.fit(format_, message)) return;
   auto* call = std::get_if<wire::AdminCall>(&message);
   if (peer == wire::Role::agent && agents_may_send(message)) {
     warden_.screen(now, {connection}, message, leader_.get());
