@@ -35,7 +35,7 @@ class Network:
     tools: Path = BUILD  # The build that has delay-relay and peer-bench.
     link_ms: int = LINK_MS  # Or 0, for no relay.
     clients: int = 1
-    link_kbit: int = 0  # A second, or 0 for no limit.
+    link_kbit: int = 0  # A second towards a client, or 0 for no limit.
 
 
 @dataclass(frozen=True)

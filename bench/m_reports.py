@@ -68,7 +68,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--ways", nargs="+", default=["file", str(BUILD / "larch")], help=WAYS_HELP)
     parser.add_argument("--link-ms", type=int, default=LINK_MS, help="the clients' round trip")
-    parser.add_argument("--link-kbit", type=int, default=0, help="a second. It adds a bystander")
+    parser.add_argument("--link-kbit", type=int, default=0, help="a second, of answers. It adds a bystander")
     parser.add_argument("--only", default="", help="a pattern in the shapes' names")
     given = parser.parse_args()
     enter_private_network()

@@ -28,14 +28,12 @@ class Lane {
 
   asio::io_context& context() { return context_; }
   // No bytes stand for the end of the stream.
-  // `sent_until`: when that direction's last byte has left.
-  void hold(std::shared_ptr<Direction> direction, std::string bytes, Clock::time_point& sent_until) {
-    sent_until = std::max(sent_until, Clock::now()) + per_byte_ * std::ssize(bytes);
-    const Clock::time_point due = sent_until + delay_;
+  void hold(std::shared_ptr<Direction> direction, std::string bytes, Clock::time_point sent) {
+    const Clock::time_point due = sent + delay_;
     held_.insert(std::ranges::upper_bound(held_, due, {}, &Held::due),
                  {due, std::move(direction), std::move(bytes)});
   }
-  size_t largest_chunk() const { return per_byte_ > 0s ? kPacketBytes : SIZE_MAX; }
+  Clock::duration per_byte() const { return per_byte_; }  // Towards a client.
   void run();
 
  private:
@@ -53,15 +51,18 @@ class Lane {
 
 class Direction : public std::enable_shared_from_this<Direction> {
  public:
-  Direction(Lane& lane, std::shared_ptr<tcp::socket> from, std::shared_ptr<tcp::socket> to)
-      : lane_(lane), from_(std::move(from)), to_(std::move(to)) {}
+  Direction(Lane& lane, std::shared_ptr<tcp::socket> from, std::shared_ptr<tcp::socket> to,
+            Clock::duration per_byte)
+      : lane_(lane), from_(std::move(from)), to_(std::move(to)), per_byte_(per_byte) {}
 
   void read() {
     paused_ = unwritten_ >= kMostHeldBytes;
     if (paused_) return;
-    from_->async_read_some(asio::buffer(chunk_, lane_.largest_chunk()),
+    from_->async_read_some(asio::buffer(chunk_, per_byte_ > 0s ? kPacketBytes : chunk_.size()),
                            [this, self = shared_from_this()](asio::error_code error, size_t size) {
                              unwritten_ += size;
+                             sent_until_ =
+                                 std::max(sent_until_, Clock::now()) + per_byte_ * static_cast<int64_t>(size);
                              lane_.hold(self, std::string(chunk_.data(), size), sent_until_);
                              if (!error) read();
                            });
@@ -93,6 +94,7 @@ class Direction : public std::enable_shared_from_this<Direction> {
   Lane& lane_;
   std::shared_ptr<tcp::socket> from_;
   std::shared_ptr<tcp::socket> to_;
+  Clock::duration per_byte_;
   std::array<char, 65536> chunk_{};
   std::string due_;
   std::string writing_;
@@ -122,8 +124,8 @@ void join(Lane& lane, tcp::socket accepted, uint16_t port) {
                           if (error) return;
                           for (const auto& socket : {client, server})
                             socket->set_option(tcp::no_delay(true), error);
-                          std::make_shared<Direction>(lane, client, server)->read();
-                          std::make_shared<Direction>(lane, server, client)->read();
+                          std::make_shared<Direction>(lane, client, server, 0s)->read();
+                          std::make_shared<Direction>(lane, server, client, lane.per_byte())->read();
                         });
 }
 
@@ -143,8 +145,7 @@ int run(int argc, char** argv) {
   size_t threads = 1;
   std::vector<std::pair<uint16_t, uint16_t>> routes;
   app.add_option("--delay-us", delay_us, "In each direction")->check(CLI::Range(0, 10'000'000));
-  app.add_option("--kbit", kbit, "A second, in each direction of each connection, or 0")
-      ->check(CLI::NonNegativeNumber);
+  app.add_option("--kbit", kbit, "A second, towards each client, or 0")->check(CLI::NonNegativeNumber);
   app.add_option("--threads", threads)->check(CLI::Range(1, 256));
   app.add_option("--route", routes, "The port to listen on, and the port to forward to")->required();
   CLI11_PARSE(app, argc, argv)
