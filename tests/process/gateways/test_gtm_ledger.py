@@ -27,6 +27,16 @@ def test_lone_writes_among_longer_stretches_pause_nothing(make_directory):
     assert outcomes(gtm)["awaited"] <= 1
 
 
+def test_a_large_heap_is_saved_only_once_that_pays(make_directory):
+    gtm = with_runs(make_directory)
+    m = gtm.mumps()
+    m.run("for i=1:1:60000 set v(i)=$justify(i,1000)")
+    m.run("for i=1:1:20 set ^A=i hang 0")
+    assert outcomes(gtm)["applied"] == 0
+    m.run("for i=1:1:3000 set ^A(i)=i")
+    assert outcomes(gtm)["awaited"] < 200
+
+
 def kilobytes(m):
     """Its own memory and its saved image, once it has waited for input."""
     time.sleep(1.1)

@@ -28,6 +28,14 @@ constexpr uint8_t kWarmest = 32;
 constexpr size_t kManyPages = 512;
 constexpr size_t kTooManyPages = 4096;
 
+constexpr Duration kCopyOfPage = 4us;
+
+long page_faults() {
+  rusage usage{};
+  ::getrusage(RUSAGE_SELF, &usage);
+  return usage.ru_minflt + usage.ru_majflt;
+}
+
 Memory reserve(void* place, size_t size) {
   void* start = ::mmap(place, size, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | (place ? MAP_FIXED : 0), -1, 0);
   expect(start != MAP_FAILED, "address space, see `ulimit -v`");
@@ -155,9 +163,7 @@ void Image::add_to_file(Region& region) {
 
 // No page becomes warm without a fault.
 void Image::find_warm_pages() {
-  rusage usage{};
-  ::getrusage(RUSAGE_SELF, &usage);
-  const long faults = usage.ru_minflt + usage.ru_majflt;
+  const long faults = page_faults();
   if (std::exchange(faults_when_listed_, faults) == faults && faults != 0) return;
   for (Region& region : regions_) {
     if (planted(Bug::rewind_misses_code) && &region == &regions_[kCode]) continue;
@@ -167,6 +173,14 @@ void Image::find_warm_pages() {
         warmth = warmth != 0 ? warmth : kWarmest;
     });
   }
+}
+
+Duration Image::cost_of_save() const {
+  const auto all = static_cast<long>(size() / kPage);
+  if (size() <= kTooManyPages * kPage) return kCopyOfPage * all;
+  long unsaved = all;  // One fault may have brought a huge page of these.
+  for (const Region& region : regions_) unsaved -= std::ssize(region.warmth);
+  return kCopyOfPage * std::min(all, std::max(unsaved, page_faults() - faults_when_saved_));
 }
 
 void Image::save() {
@@ -189,6 +203,7 @@ void Image::save() {
     cool(region, is_cheap ? 1 : warm <= kTooManyPages ? kWarmest - 1 : kWarmest);
     if (region.saved.size() < region.usable) add_to_file(region);
   }
+  faults_when_saved_ = page_faults();
   LARCH_CHECK(!expected_ || contents() == expected_);
 }
 
@@ -264,7 +279,6 @@ bool Image::has_file_to_itself() {
 
 // The child of a PIPE device is about to run its command. That is worth waiting as long as a copy would take.
 bool Image::outwait_children() {
-  constexpr Duration kCopyOfPage = 4us;
   constexpr Duration kPause = 100us;
   if (has_file_to_itself()) return true;
   const Instant last = BootClock::now() + kCopyOfPage * static_cast<int64_t>(size() / kPage);

@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/time.h"
 #include "gtm/library/rewind/pages.h"
 #include "net/descriptor.h"
 
@@ -30,6 +31,7 @@ class Image {
 
   void open();  // Before the first save.
   void save();
+  Duration cost_of_save() const;
   void restore();
   // If much exists twice, frees the saved copies of the warm pages. Not while there is a checkpoint.
   void shed();
@@ -61,6 +63,7 @@ class Image {
   std::unique_ptr<WrittenPages> written_;
   bool can_shed_ = false;  // A private copy outlasts a hole in the file.
   std::optional<long> faults_when_listed_;
+  long faults_when_saved_ = 0;
   enum class Sharing : uint8_t { none, until_unlocked, for_good } sharing_ = Sharing::none;
   void* childs_lock_ = nullptr;
   // With $larch_gtm_check_image, a plain copy.

@@ -147,6 +147,8 @@ std::string_view why_impossible() {
 
 bool has_checkpoint() { return saved.exists.load(std::memory_order_relaxed); }
 
+Duration cost_of_checkpoint() { return is_prepared() ? image->cost_of_save() : 0s; }
+
 [[gnu::noinline]] bool checkpoint() {
   LARCH_CHECK(are_signals_postponed() && owner != nullptr && why_impossible().empty());
   LARCH_CHECK(!has_checkpoint());

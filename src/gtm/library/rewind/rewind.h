@@ -53,6 +53,7 @@ void set_owner(Owner& owner);
 std::string_view why_impossible();
 
 bool has_checkpoint();
+Duration cost_of_checkpoint();  // At about its worst, if one were taken now.
 
 // Returns false, and then true again after each go_back(), with errno and the postponing of signals as they
 // were. There must be no checkpoint yet. The whole C stack is restored but not the library's heap, so no

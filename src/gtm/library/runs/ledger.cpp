@@ -2,17 +2,22 @@
 
 #include <algorithm>
 #include <ctime>
+#include <utility>
 
 namespace larch::gtm {
 namespace {
 
 constexpr int kFaultsAndCheckpoint = 2;  // The faults that made its pages warm took about as long again.
-constexpr int kWritersHeldUp = 4;        // Nothing tells how many there were.
+constexpr int kHeldUp = 4;               // Nothing tells how many there were.
 constexpr size_t kMostAwaitedCalls = 16;
 constexpr size_t kMostDoublings = 4;
 constexpr size_t kMostPatience = 1024;
 constexpr size_t kCallsOfSmallCommit = 128;
 constexpr Duration kShortestStretch = 1ms;
+constexpr Duration kLongTurn = 10ms;
+constexpr Duration kCheapCheckpoint = 32ms;     // That of a whole process of 32 MB.
+constexpr Duration kLongestForgoneTrip = 20ms;  // Before its first commit a process knows none.
+constexpr int kMostInterest = 16;
 
 Duration processor_time() {
   timespec time{};
@@ -22,7 +27,10 @@ Duration processor_time() {
 
 }  // namespace
 
-void Ledger::before_checkpoint() { run_ = {.began = processor_time()}; }
+void Ledger::before_checkpoint() {
+  run_ = {.began = processor_time()};
+  forgone_ = {};
+}
 
 void Ledger::begin_try() {
   run_.try_began = processor_time();
@@ -32,50 +40,63 @@ void Ledger::begin_try() {
 
 void Ledger::on_commit(Duration took) {
   ++run_.trips;
-  trip_ = std::min(took, run_.spared <= kCallsOfSmallCommit ? trip_ + trip_ / 8 + 10us : trip_);
+  trip_ = std::min(took, run_.spared <= kCallsOfSmallCommit ? trip_ + trip_ / 64 + 10us : trip_);
 }
 
-void Ledger::on_applied(bool held_up_writers, bool fell_due) {
+void Ledger::on_applied(bool held_up_others, bool fell_due) {
   const Duration first_try_began = run_.first_try_began.value_or(run_.began);
   const Duration last_try = processor_time() - run_.try_began;
-  const Duration gain =
-      trip_ * static_cast<int64_t>(run_.spared + run_.guesses) - trip_ * static_cast<int64_t>(run_.trips) -
-      kFaultsAndCheckpoint * (first_try_began - run_.began) - (run_.try_began - first_try_began) -
-      (held_up_writers ? kWritersHeldUp * last_try : 0s);
-  credit_ = std::min(credit_ + gain, kMostCredit);
+  const int64_t trips_saved =
+      static_cast<int64_t>(run_.spared + run_.guesses) - static_cast<int64_t>(run_.trips);
+  const Duration of_memory = kFaultsAndCheckpoint * (first_try_began - run_.began);
+  const Duration of_rivals = run_.try_began - first_try_began + (held_up_others ? kHeldUp * last_try : 0s);
+  const Duration gain = trip_ * trips_saved - of_memory - of_rivals;
+
+  credit_ = std::min(credit_ + trip_ * std::max<int64_t>(trips_saved, 0) - of_memory, kMostCredit);
+  if (credit_ == kMostCredit) interest_ = 1;
+  if (credit_ < 0s) {
+    interest_ = std::min(2 * interest_, kMostInterest);
+    forgone_ = std::exchange(credit_, {}) * interest_;
+  }
+
   if (gain > 0s) {
     unpaid_ = 0;
-    if (credit_ == kMostCredit) pauses_ = 0;
-  } else {
+    if (++paid_ >= kFirstPause) pauses_ = 0;
+  } else if (fell_due) {
+    // One long turn has held others up as much as many short ones.
+    unpaid_ += 1 + static_cast<size_t>(of_rivals / kLongTurn);
+    most_calls_ = calls_;
+    longest_stretch_ = std::max(last_try / 2, kShortestStretch);
+  } else if (calls_ <= kMostAwaitedCalls) {
     if (unpaid_++ == 0) {
       most_calls_ = 1;
       longest_stretch_ = Duration::max();
     }
     most_calls_ = std::max(most_calls_, calls_);
-    if (fell_due) longest_stretch_ = std::clamp(last_try / 2, kShortestStretch, longest_stretch_);
   }
   if (fell_due) calls_ = 0;
-  if (credit_ < 0s || (unpaid_ >= patience_ && most_calls_ <= kMostAwaitedCalls)) pause();
+  if (unpaid_ < patience_) return;
+  stretches_left_ = kFirstPause << std::min(pauses_++, kMostDoublings);
+  unpaid_ = paid_ = 0;
 }
 
-void Ledger::pause() {
-  const Duration debt = std::max<Duration>(-credit_, 0s);
-  const int times = 1 << std::min(pauses_++, kMostDoublings);
-  if (debt > 0s) most_calls_ = 1;
-  // The next checkpoint may cost as much again.
-  stretches_left_ = times * (kFirstPause + static_cast<size_t>(debt / 250us));
-  debt_ = times * debt;
-  credit_ += debt;
-  unpaid_ = 0;
+bool Ledger::awaits_call(Duration checkpoint) {
+  if (is_paused() && pause_goes_on()) return true;
+  if (is_too_dear(checkpoint) && calls_ > 0) forgone_ += std::min<Duration>(trip_, kLongestForgoneTrip);
+  return is_too_dear(checkpoint);
 }
 
-bool Ledger::awaits_call() {
+bool Ledger::is_too_dear(Duration checkpoint) const {
+  return forgone_ < (checkpoint > kCheapCheckpoint ? checkpoint * interest_ : 0s);
+}
+
+bool Ledger::pause_goes_on() {
   const Duration work = processor_time();
   if (work - stretch_began_ >= longest_stretch_) calls_ = 0;
   if (calls_ == 0) {
     stretch_began_ = work;
     if (--stretches_left_ == 0) patience_ = std::max(patience_ / 2, kFirstPatience / 2);
-  } else if (calls_ >= most_calls_ && (debt_ -= trip_) < 0s) {
+  } else if (calls_ >= most_calls_) {
     stretches_left_ = 0;
     patience_ = std::min(2 * patience_, kMostPatience);
   }

@@ -108,7 +108,9 @@ bool Runs::should_begin() {
 }
 
 bool Runs::pays() {
-  if (!ledger_.is_paused() || mode_ != Mode::idle || !ledger_.awaits_call()) return true;
+  if (mode_ != Mode::idle || !is_enabled() || drill_.is_on() ||
+      !ledger_.awaits_call(rewind::cost_of_checkpoint()))
+    return true;
   rewind::shed_memory();
   return false;
 }
@@ -311,9 +313,10 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
     tally_.end_try(Outcome::applied, cause, {}, try_.calls);
     if (try_.answers > 0) fallbacks_ = 0;
     lulls_.on_applied();
+    const bool fell_due = cause == "deadline";
     // A transaction takes a checkpoint in any case.
     if (try_.transactions == 0 && !drill_.is_on())
-      ledger_.on_applied(run_.lost_tries() > 0 && !try_.has_locked, cause == "deadline");
+      ledger_.on_applied(run_.lost_tries() > 0 && (!try_.has_locked || fell_due), fell_due);
     advance_.on_handed_over();
     if (try_.transactions > 0) advance_.forget_wants();
     become_idle();

@@ -22,7 +22,7 @@ Result Runs::read(const Read& read, bool may_begin) {
 
 Result Runs::read_uncached(const Read& read, bool may_begin) {
   check_failure();
-  if (may_begin && !ledger_.is_paused() && should_begin()) {
+  if (may_begin && !ledger_.awaits_read(rewind::cost_of_checkpoint()) && should_begin()) {
     if (std::optional<Result> answer = run_.read_unless_guessed(read)) return std::move(*answer);
     owed_ = Owed::run;
     throw Leave();
