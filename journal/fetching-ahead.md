@@ -61,4 +61,24 @@ Those are single runs of the first version, whose window failed as described nex
   It now shrinks only after 100 ms without a timely answer, and not below the 32 KiB that one step to the next record fetches anyway.
 - **Fetching by record where the index follows the file's order.** One report made 5,393 fills in place of 6. A trail now stands back after 64 pointers in a row into wide fills.
 
-A thin link is tested only in the agent's unit test, where the queue stays within 32 KiB.
+## A thin link
+
+The window counted each record at the size of a file's first two, and a fetch could bring 256 KiB. So records that grew could pass it a thousandfold. Now a fetch brings at most four times what it is counted at, and the size is a running mean.
+
+`bench/m_reports.py --link-kbit 1000 --link-ms 10`, in single runs on a very busy machine. The bystander writes through the same agent.
+
+| | Seconds: 0.7.0 | Now | A bystander's longest wait, ms: 0.7.0 | Now |
+|---|---:|---:|---:|---:|
+| Along a list | 135 | 5.5 | 1,073 | 230 |
+| Half of the entries | 65 | 6.6 | 1,079 | 263 |
+| Records that grow a hundredfold | 17 | 3.8 | 225 to 255 | 121 |
+| Forty lists of five | 16 to 19 | 21 | 96 to 153 | 325 |
+
+The last row gains nothing, and may lose. We have not separated that from the machine's noise.
+
+## Fewer calls to the agent
+
+Each record's first read was a call to the agent. A reader who skips nothing now gets up to 15 further records with each answer.
+On an idle machine "Along a list" went from 97 to 93 ms, and "Two globals and a pointer" from 238 to 189. We had expected twice the speed, so the limit is probably the fetches themselves, at about 35 µs each.
+
+The hospital's report makes 6,540 to 6,930 records a second, which is 15 times 0.7.0's. Of its 74 ms, 28 are what a file takes, and 32 are six misses: 12 for a cold index, 13 for the three examples, and 7 while the lead grows. The goal of 20 times allows 56.

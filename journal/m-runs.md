@@ -43,7 +43,7 @@ Rewinding from inside would have leaked a few strings each time, for the life of
 **`MERGE`.** I first sent its sets into the run one by one, and forbade a cut in between. An error then left half a copy, where awaited calls leave none. Now it collects its group as before, and the run takes that whole. So only transactions need a rule against cuts.
 
 **A lull, instead of a mark and a window.** The model had a second checkpoint before the first stale read, and a cut after the last busy unlock. Both keep computing out of a turn.
-A lull does that with no second checkpoint, where the computing has no writes in it. It doesn't help an action that writes all the time, such as a registration. The mark was not built.
+A lull does that with no second checkpoint, where the computing has no writes in it. It doesn't help an action that writes all the time, such as a registration. The mark was never used, and [has been deleted](when-runs-pay.md#batch-jobs).
 
 **One commit at a time.** In the re-index, a run computes for about 55 ms and waits for 25. A tight loop of kills and sets computes for 10 ms and waits for 30, most of it for the servers' 10 µs an update.
 Going on during the commit would gain at most a third in either, and would need a run to read through its unanswered predecessor. It was not built.
@@ -78,7 +78,7 @@ A loop of bare `$INCREMENT`s of one counter, which makes no run at all, gave 0.8
 
 ## What the clock can tell
 
-A program may read the time after a write that has yet to apply. In a prototype, ending runs at the clock, even only under a lock, turned the thirty's 35 runs into 162. So the difference stays, and the manual states it.
+A program may read the time after a write that has yet to apply. In a prototype, ending runs at the clock, even only under a lock, turned the thirty's 35 runs into 162. So the difference stays, [narrowed](clock-after-a-write.md).
 
 ## As the default
 
