@@ -59,7 +59,8 @@ After the two cures we had only a machine with five times as much work as cores,
 | 50 MB of changing locals | 42 | 59 | 91 |
 | 100 MB of strings | 41 | 61 | 60 |
 
-The log shows that the last takes no checkpoint of its heap at all. **The third still loses.** With such long trips the batch jobs gain far more than the ledger charges for the writers that they hold up, so they go on.
+The log shows that the last takes no checkpoint of its heap at all. With such long trips the third's batch jobs gained more than they were charged, so a long turn is now charged for its trips too.
+**It still loses:** 0.81 and 0.57 of `--no-runs`, in two such measurements of 5 s, which include the time until the jobs pause. The fourth then gave 1.07 and 0.82. The final rules have not been timed on an idle machine.
 
 ## Batch jobs
 
@@ -77,6 +78,21 @@ unless a run could read through its unanswered predecessor. And each mirrored st
 
 The hospital's re-index of 500 records went from 5,430 to 5,560 to 6,080 records a second, in three idle runs. That is 7.0 to 11.4 times a file's time, but only because the file's own rate varied from 40,500 to 63,600. The goal of 8 is not reliably met.
 Tight loops make 150,000 writes, or 49,000 records that read and write twice, a second: 10.7, 11.4 and, for a re-index, 7.9 times a file's time, though the loop's own reading of the clock slows the file.
+
+## Cached reads
+
+In ns with M's loop, as the quickest of 150 batches of 2,000 on a busy machine. The goal is 2.5 times a file's. The change is a search of the next 16 nodes before the whole range.
+
+| | A file | Before | After |
+|---|---:|---:|---:|
+| The next record | 145 | 334 | 313 |
+| Scattered records | 489 | 484 | 500 |
+| `$ORDER` | 175 | 386 | 352 |
+| `$DATA` | 126 | 276 | 247 |
+| The next record, in a run | 145 | 620 | 616 |
+| Twenty nodes again and again, in a run | 146 | 548 | 539 |
+
+So a read in a run misses it. The extra 300 ns are spread over the overlay, the read's span and what guessing remembers. Noting a repeated read once saves only memory and the commit's sorting.
 
 ## Memory
 

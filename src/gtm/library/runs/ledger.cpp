@@ -49,7 +49,9 @@ void Ledger::on_applied(bool held_up_others, bool fell_due) {
   const int64_t trips_saved =
       static_cast<int64_t>(run_.spared + run_.guesses) - static_cast<int64_t>(run_.trips);
   const Duration of_memory = kFaultsAndCheckpoint * (first_try_began - run_.began);
-  const Duration of_rivals = run_.try_began - first_try_began + (held_up_others ? kHeldUp * last_try : 0s);
+  // A batch job is back for its next turn at once, and each also lasts its trips.
+  const Duration turn = last_try + (fell_due && last_try > kShortestStretch ? 2 * trip_ : 0s);
+  const Duration of_rivals = run_.try_began - first_try_began + (held_up_others ? kHeldUp * turn : 0s);
   const Duration gain = trip_ * trips_saved - of_memory - of_rivals;
 
   credit_ = std::min(credit_ + trip_ * std::max<int64_t>(trips_saved, 0) - of_memory, kMostCredit);

@@ -316,7 +316,7 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
     const bool fell_due = cause == "deadline";
     // A transaction takes a checkpoint in any case.
     if (try_.transactions == 0 && !drill_.is_on())
-      ledger_.on_applied(run_.lost_tries() > 0 && (!try_.has_locked || fell_due), fell_due);
+      ledger_.on_applied(run_.lost_tries() > 0 && (!try_.has_locked || (fell_due && !is_at_lull)), fell_due);
     advance_.on_handed_over();
     if (try_.transactions > 0) advance_.forget_wants();
     become_idle();
