@@ -14,6 +14,7 @@ struct PromptServer final : wire::Endpoint {
 
   void on_open(Instant /*now*/, wire::ConnectionId /*connection*/, wire::Role /*peer*/) override {}
   void on_message(Instant /*now*/, wire::ConnectionId connection, wire::Message&& message) override {
+    if (std::holds_alternative<wire::Introduction>(message)) return;
     network.send(connection, wire::AdminReply{std::get<wire::AdminCall>(message).tag, Status::ok, "{}"});
   }
   void on_close(Instant /*now*/, wire::ConnectionId /*connection*/, const std::string& /*reason*/) override {}
