@@ -8,6 +8,7 @@ namespace {
 constexpr double kShare = 0.8;
 constexpr Duration kTrial = 400ms;
 constexpr Duration kLongestBetweenTrials = 60s;  // Then trials take under 1% of the time.
+constexpr Duration kAfterSlowTrial = 15s;
 // Time that went unused, as in a sync, is made up for only this far back.
 constexpr Duration kLongestCatchingUp = 50ms;
 
@@ -34,7 +35,9 @@ void Pace::on_received(Instant now, uint64_t bytes) {
                measured_[1]};
   trial_began_.reset();
   trial_bytes_ = 0;
-  next_trial_ = now + between_trials_;
+  // Either it met a stall, or the copy now takes all that there is. Further trials soon tell which.
+  const bool has_slowed = measured_[0] < kShare * std::ranges::max(measured_);
+  next_trial_ = now + (has_slowed ? std::min(between_trials_, kAfterSlowTrial) : between_trials_);
   between_trials_ = std::min(2 * between_trials_, kLongestBetweenTrials);
 }
 

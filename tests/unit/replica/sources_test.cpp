@@ -86,7 +86,7 @@ TEST(Pace, TakesMostOfALinkOfAnySpeedAndFollowsItsChanges) {
       }
       return seconds_in(busy) / seconds_in(span);
     };
-    share_over(200s);
+    share_over(130s);
     EXPECT_NEAR(share_over(120s), 0.8, 0.02);
   }
 }
