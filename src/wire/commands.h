@@ -154,8 +154,10 @@ struct Commit {
 
   std::optional<Refusal> refusal;  // From the leader, in place of all the rest.
 
-  ClockTest clock;  // The leader takes it out if it holds.
-  LARCH_OPEN_FIELDS(conditions, updates, locks, reads, proof, guesses, parts, cover, refusal, clock)
+  ClockTest clock;         // The leader takes it out if it holds.
+  bool is_of_run = false;  // So no program sees its conflict.
+  LARCH_OPEN_FIELDS(conditions, updates, locks, reads, proof, guesses, parts, cover, refusal, clock,
+                    is_of_run)
 };
 // Changes nothing by itself. The updates are kept for a Commit that comes right after the last part.
 struct CommitPart {

@@ -13,7 +13,8 @@ namespace larch::server {
 struct Reading {
   ReadSpans::Unpacked reads;
   InputNumber checked;
-  std::optional<Refusal> doubt;  // The window can't tell, so only its proof can.
+  std::optional<Refusal> doubt;       // The window can't tell, so only its proof can.
+  bool needs_rivals_to_fail = false;  // Writes of what it read, whose own tests are yet to come.
 };
 
 // A session's input on its way to the log.

@@ -5,7 +5,7 @@
 
 namespace larch::server {
 
-// The lock names that this term's latest requests have asked for or freed, whether or not they succeeded.
+// The lock names that this term's latest requests have asked for or freed.
 class LockHistory {
  public:
   explicit LockHistory(size_t most_names) : window_(most_names) {}
@@ -13,6 +13,7 @@ class LockHistory {
   // `frees` was the request's own, which isn't logged.
   void on_logged(InputNumber input, const wire::Request& request,
                  const std::optional<std::vector<Span>>& frees);
+  void take_back(InputNumber input) { window_.take_back(input); }  // A commit that has failed.
 
   // Each looks for another session's request after the names' dates. If it can't tell, it finds one.
   std::optional<Refusal> find_use(SessionId session, const DatedSpans& names,

@@ -4,14 +4,14 @@ namespace larch::server {
 namespace {
 
 constexpr size_t kSlots = 1 << 14;
-// The write may have failed, or its node been killed. So right guesses can be refused for this long.
+// An ancestor may have been killed since. So right guesses can be refused for this long.
 constexpr Duration kMemory = 250ms;
 
 size_t hash_of(std::string_view bytes) { return std::hash<std::string_view>()(bytes); }
 
 }  // namespace
 
-void RecentValues::on_logged(Instant now, const wire::Request& request) {
+void RecentValues::on_logged(Instant now, InputNumber input, const wire::Request& request) {
   const auto* commit = std::get_if<Commit>(&request.command);
   if (commit != nullptr && !commit->guesses.empty()) slots_.resize(kSlots);
   if (slots_.empty()) return;
@@ -20,7 +20,7 @@ void RecentValues::on_logged(Instant now, const wire::Request& request) {
     Slot& slot = slots_[key_hash % kSlots];
     if (const auto* set = std::get_if<Set>(&update);
         set != nullptr && (commit != nullptr || slot.key_hash == key_hash)) {
-      slot = {key_hash, hash_of(set->value), request.session.id, now + kMemory};
+      slot = {key_hash, hash_of(set->value), request.session.id, input, now + kMemory};
     } else if (slot.key_hash == key_hash) {
       slot = {};
     }
@@ -35,7 +35,8 @@ const Condition* RecentValues::first_wrong(Instant now, SessionId session,
     const size_t key_hash = hash_of(guess.key.bytes);
     const Slot& slot = slots_[key_hash % kSlots];
     if (slot.key_hash == key_hash && slot.writer != session && now < slot.until &&
-        slot.value_hash != hash_of(guess.value))
+        slot.value_hash != hash_of(guess.value) &&
+        failed_.at(slot.input.value % failed_.size()) != slot.input)
       return &guess;
   }
   return nullptr;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <vector>
 
 #include "wire/session_messages.h"
@@ -10,7 +11,8 @@ namespace larch::server {
 // with this the leader can refuse most wrong ones. Those would hold up claims and mislead their holders.
 class RecentValues {
  public:
-  void on_logged(Instant now, const wire::Request& request);
+  void on_logged(Instant now, InputNumber input, const wire::Request& request);
+  void take_back(InputNumber input) { failed_.at(input.value % failed_.size()) = input; }
   const Condition* first_wrong(Instant now, SessionId session, const std::vector<Condition>& guesses) const;
 
  private:
@@ -18,10 +20,12 @@ class RecentValues {
     size_t key_hash = 0;
     size_t value_hash = 0;
     SessionId writer;
+    InputNumber input;
     Instant until;
   };
 
   std::vector<Slot> slots_;  // None until the term's first guess.
+  std::array<InputNumber, 1024> failed_{};
 };
 
 }  // namespace larch::server

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/parts.h"
 #include "base/planted.h"
 
 namespace larch::server {
@@ -27,10 +26,11 @@ std::vector<Span> spans_removed(const Command& command) {
   return united(std::move(spans));
 }
 
-bool takes_locks(const Commit& commit) {
-  bool found = false;
-  for_each_part<Lock>(commit.locks, [&](const Lock& /*lock*/) { found = true; });
-  return found;
+// Whether the state machine tests anything before it writes.
+bool is_conditional(const Command& command) {
+  if (std::holds_alternative<Atomic>(command)) return conditions_in(command) > 0;
+  const auto* commit = std::get_if<Commit>(&command);
+  return commit != nullptr && (!commit->reads.empty() || conditions_in(command) + locks_in(command) > 0);
 }
 
 }  // namespace
@@ -59,10 +59,10 @@ void Resolver::check(Submission& submission) {
     reading.doubt = Refusal{Refusal::Cause::other_leader};
   } else if (auto refusal =
                  window_.check(reading.reads, {request.session.id, request.number}, reading.checked)) {
-    // It may hold the very lock that they need. A run has no need of this, since it is rewound unseen.
-    if (!commit.proof.empty() && commit.guesses.empty() && !takes_locks(commit) &&
-        meets_only_tentative_writes(reading, {request.session.id, request.number}))
-      refusal->cause = Refusal::Cause::too_old;
+    // A run has no need of this, since it is rewound unseen.
+    reading.needs_rivals_to_fail = !commit.proof.empty() && !commit.is_of_run &&
+                                   meets_only_tentative_writes(reading, {request.session.id, request.number});
+    if (reading.needs_rivals_to_fail) refusal->cause = Refusal::Cause::too_old;
     reading.doubt = std::move(refusal);
   }
   reading.checked = proposer_.last_added();
@@ -148,21 +148,25 @@ void Resolver::on_logged(Instant now, InputNumber input, const Submission& submi
   locks_.on_logged(input, request, submission.frees);
   const auto* commit = std::get_if<Commit>(&request.command);
   if (commit != nullptr) overlaps_.on_logged(submission.session, input, *commit, submission.last_reading);
-  if (submission.writes.empty()) return;
   while (!tentative_.empty() && proposer_.has_applied(tentative_.front().input)) tentative_.pop_front();
-  if (commit != nullptr && takes_locks(*commit))
-    tentative_.push_back({input, {request.session.id, request.number}});
-  values_.on_logged(now, request);
+  if (is_conditional(request.command)) tentative_.push_back({input, {request.session.id, request.number}});
+  if (submission.writes.empty()) return;
+  values_.on_logged(now, input, request);
   const std::vector<Span> removed = spans_removed(request.command);
   for (const Span& span : submission.writes)
     window_.add(input, {request.session.id, request.number}, span, overlaps_any(removed, span));
 }
 
 void Resolver::on_reply(const wire::Reply& reply) {
-  if (reply.result.status != Status::conflict) return;
-  for (const Tentative& each : tentative_) {
-    if (each.writer == WriteWindow::Writer{reply.session, reply.number}) window_.take_back(each.input);
-  }
+  // Either verdict is stored, so no copy of that request has written, or ever will.
+  if (reply.result.status != Status::conflict && reply.result.status != Status::condition_failed) return;
+  const auto failed =
+      std::ranges::find(tentative_, WriteWindow::Writer{reply.session, reply.number}, &Tentative::writer);
+  if (failed == tentative_.end()) return;
+  window_.take_back(failed->input);
+  locks_.take_back(failed->input);
+  values_.take_back(failed->input);
+  tentative_.erase(tentative_.begin(), std::next(failed));  // Replies come in the log's order.
 }
 
 }  // namespace larch::server

@@ -29,7 +29,7 @@ class Resolver {
   void on_reply(const wire::Reply& reply);
 
  private:
-  // A commit that has yet to apply, and writes nothing if one of its locks is taken.
+  // A request that has yet to apply, and does nothing if one of its tests fails.
   struct Tentative {
     InputNumber input;
     WriteWindow::Writer writer;

@@ -198,7 +198,7 @@ std::optional<Refusal> WriteWindow::check(const ReadSpans::Unpacked& reads, Writ
       if (write.writer != reader &&
           (overtakes(reads.keys, begin, end, write.input) ||
            (removes && overtakes(reads.occupied, begin, end, write.input))) &&
-          std::ranges::count(excused, write.input) == 0)
+          !std::ranges::binary_search(excused, write.input))
         return Refusal{Refusal::Cause::written, {std::string(begin)}};
       const uint32_t back = chain.link == kEveryWrite ? 1 : write.back.at(chain.link);
       serial = back == 0 ? 0 : serial - back;
