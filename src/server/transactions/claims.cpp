@@ -13,6 +13,7 @@ constexpr Duration kLongestAbsence = 2s;
 // The lock's holder may be waiting for a turn, and the leader can't tell. With a frozen claimant's turn
 // after it, this must stay under 2 s.
 constexpr Duration kLongestPause = 300ms;
+constexpr Duration kNextLookOfCall = 50ms;
 constexpr Duration kLongestPlace = 2 * kLongestClaim;
 constexpr std::chrono::milliseconds kAsGoodAsEver = 1h;
 constexpr SpanBudget kMostOfOneWrite{kMaxClaimedSpans, 32 << 10};
@@ -205,15 +206,17 @@ bool Claims::holds_back(Instant now, SessionId session, const Command& command,
       is_early ? claims_.at(ahead.back()) : obstacle_of_request(ticket, session, stage, spans);
   if (!obstacle) return false;
   entries_.at(obstacle).behind.push_back(ticket);
-  if (!is_new) return true;
-  ++counters_.writes_behind_claims;
-  held_requests_[session] = ++last_ticket_;
-  // Its own claim keeps an early commit's place.
-  add(ticket, {.session = session,
-               .stage = stage,
-               .writes = is_early ? std::vector<Span>() : coarsened(spans, kMostOfOneWrite)});
-  if (stage == Stage::call && timeout < kAsGoodAsEver)
-    set_deadline(ticket, entries_.at(ticket), now + timeout);
+  if (is_new) {
+    ++counters_.writes_behind_claims;
+    held_requests_[session] = ++last_ticket_;
+    // Its own claim keeps an early commit's place.
+    add(ticket, {.session = session,
+                 .stage = stage,
+                 .writes = is_early ? std::vector<Span>() : coarsened(spans, kMostOfOneWrite),
+                 .end_of_turn = timeout < kAsGoodAsEver ? now + timeout : kNever});
+  }
+  if (Entry& entry = entries_.at(ticket); stage == Stage::call)
+    set_deadline(ticket, entry, std::min(entry.end_of_turn, now + kNextLookOfCall));
   return true;
 }
 
@@ -222,11 +225,26 @@ Claims::Ticket Claims::obstacle_of_request(Ticket ticket, SessionId session, Sta
                                            const std::vector<Span>& spans) const {
   const Ticket own = is_holder(session) ? claims_.at(session) : last_ticket_ + 1;
   Ticket latest;
+  bool is_in_use = false;
   for (const Span& span : spans) {
     (stage == Stage::call ? reads_ : held_).for_overlapping(span, [&](const Span& /*span*/, Ticket other) {
-      if (other > latest && other < own && entries_.at(other).stage != Stage::paused &&
-          is_in_way_of(other, ticket, session, spans))
-        latest = other;
+      if (other >= own || (other <= latest && is_in_use)) return;
+      const Stage its = entries_.at(other).stage;
+      if (its == Stage::paused || !is_in_way_of(other, ticket, session, spans)) return;
+      latest = std::max(latest, other);
+      is_in_use =
+          is_in_use || its == Stage::holding || awaiting_locks_.contains(other) || unsettled_.contains(other);
+    });
+  }
+  // Claims that queue for something else must not keep a free lock idle.
+  return !latest || is_in_use ? latest : last_call_before(ticket, spans);
+}
+
+Claims::Ticket Claims::last_call_before(Ticket ticket, const std::vector<Span>& spans) const {
+  Ticket latest;
+  for (const Span& span : spans) {
+    writes_.for_overlapping(span, [&](const Span& /*span*/, Ticket other) {
+      if (other > latest && other < ticket && entries_.at(other).stage == Stage::call) latest = other;
     });
   }
   return latest;
@@ -258,7 +276,11 @@ bool Claims::is_in_way_of(Ticket other, Ticket ticket, SessionId session,
                           const std::vector<Span>& spans) const {
   const Entry& entry = entries_.at(other);
   if (entry.stage != Stage::waiting && entry.stage != Stage::call) return entry.stage != Stage::absent;
-  if (other > ticket || awaited_holders_.contains(session)) return false;
+  if (other > ticket) return false;
+  // A holder that asks for that very name has freed it.
+  if (awaited_holders_.contains(session))
+    return entry.awaited_holder == session && !claims_.contains(session) &&
+           std::ranges::find_first_of(entry.awaited, spans) != entry.awaited.end();
   return entry.awaited.empty() ||
          std::ranges::any_of(entry.awaited, [&](const Span& name) { return overlaps_any(spans, name); });
 }
@@ -369,7 +391,11 @@ void Claims::expire(Instant now) {
     const Stage stage = entry.stage;
     if (stage == Stage::call || stage == Stage::waiting) {
       set_deadline(ticket, entry, kNever);
-      stage == Stage::call ? hurry(entry.session) : void(unsettled_.insert(ticket));
+      if (stage == Stage::waiting) {
+        unsettled_.insert(ticket);
+      } else {
+        now >= entry.end_of_turn ? hurry(entry.session) : woken_.push_back(entry.session);
+      }
       continue;
     }
     // The lock's holder may be in the line, and each claim ahead of it would wait as long.

@@ -77,7 +77,7 @@ class Claims {
     holding,
     paused,  // In its turn, but waiting for a lock.
     write,   // No claim, but a request that waits for a holder.
-    call,    // No claim, but a lock call that waits for all that came before it.
+    call,    // No claim, but a lock call that waits for all before it, as long as turns use its names.
   };
   struct Entry {
     bool is_claim() const { return stage < Stage::write; }
@@ -89,7 +89,7 @@ class Claims {
     size_t bytes = 0;
     Turn turn;
     Instant deadline = kNever;
-    Instant end_of_turn;
+    Instant end_of_turn;          // Or of a lock call's timeout.
     Instant latest_end = kNever;  // However often its session claims again.
     RequestNumber lock;           // The last that it has been paused for.
     std::vector<Ticket> behind;   // To be looked at again when it goes.
@@ -111,6 +111,7 @@ class Claims {
   Turn begin_turn(Instant now, Ticket ticket, Entry& entry, const std::set<Ticket>& overlapped);
   Ticket obstacle_of_request(Ticket ticket, SessionId session, Stage stage,
                              const std::vector<Span>& spans) const;
+  Ticket last_call_before(Ticket ticket, const std::vector<Span>& spans) const;
   bool has_its_locks(Instant now, Ticket ticket, Entry& entry);
   void await_holder(Entry& entry, SessionId holder);
   void adopt_held_writes(Ticket ticket, Entry& entry);

@@ -41,13 +41,14 @@ LockProbes::Finding LockProbes::look(Instant now, SessionId session) {
 
   Finding awaited;
   Finding ready{.is_ready = true};
+  SessionId holder;
   for (const state::TakenLock& taken : watch.taken) {
     const ClaimedLock& lock = watch.locks.at(taken.position);
     ready.names.push_back(lock.name);
     const Instant end = watch.probed_at + (watch.patience - std::min(taken.held_for, watch.patience));
     if (!lock.waits || now >= end) continue;
     awaited.names.push_back(lock.name);
-    if (!awaited.holder) awaited.holder = taken.holder;
+    if (!holder) holder = taken.holder;
     watch.ready_by = std::max(watch.ready_by, std::min(end, watch.first_look + kLongestClaim));
   }
   if (now >= watch.ready_by) return ready;
@@ -56,6 +57,8 @@ LockProbes::Finding LockProbes::look(Instant now, SessionId session) {
   const bool is_current = watch.taken.empty() ? !history_.may_be_kept(session, watch.names)
                                               : !history_.find_use(session, watch.names);
   if (is_current && awaited.names.empty()) return ready;
+  // One that has freed the lock since must not pass the line with its next call.
+  if (is_current) awaited.holder = holder;
   if (!is_current && applied_ > watch.names.as_of.front()) probe(session, watch);
   return awaited;
 }

@@ -26,6 +26,11 @@ class Claims : public TransactionStory {
     }
     return program;
   }
+  static Pending ask_for(Caller& caller, const Claim& claim) {
+    auto turn = std::make_shared<std::optional<Result>>();
+    caller.session().read(claim, into(turn));
+    return turn;
+  }
   Pending start_adding(Program& program) {
     const int sum = std::stoi(read(program, Get{a}).value.value()) + 1;
     return start_commit(program, {.updates = {set(a, std::to_string(sum))}});
@@ -191,24 +196,41 @@ TEST_P(Claims, AHolderThatClaimsAgainKeepsItsPlaceForThreeSeconds) {
 
 TEST_P(Claims, LockCallsWaitInTheLineAgainOnceAPauseIsOver) {
   const Key name = Key::of("L");
-  Program& holder = loser(3);
+  const Claim claim{.reads = {Span::node(a)}, .hold = 1s, .locks = {{name}}};
+  Program& holder = program_at(0);
   ASSERT_TRUE(call(*clerk, Lock{{b}}).ok());
-  ASSERT_TRUE(await(start_claim(holder)).ok());
+  ASSERT_TRUE(await(ask_for(holder.caller, claim)).ok());
   const Pending pause = start(holder.caller, Lock{{b}});
   run(50ms);
   ASSERT_TRUE(call(*clerk, UnlockAll{}).ok());
   ASSERT_TRUE(await(pause).ok());
 
-  const Claim claim{.reads = {Span::node(a)}, .hold = 100ms, .locks = {{name}}};
-  const auto turn = std::make_shared<std::optional<Result>>();
-  open(0).session().read(claim, into(turn));
+  const Pending turn = ask_for(open(0), claim);
   run(20ms);
   const Pending later = start(*clerk, Lock{{name}});
   run(100ms);
   EXPECT_FALSE(later->has_value()) << "it passed an earlier claim";
   EXPECT_TRUE(await(start_adding(holder)).ok());
   EXPECT_TRUE(await(turn).ok());
+  EXPECT_FALSE(later->has_value()) << "it passed an earlier claim";
   EXPECT_TRUE(await(later).ok());
+}
+
+TEST_P(Claims, AFreeLockDoesNotWaitForClaimsThatQueueForSomethingElse) {
+  const Key name = Key::of("L");
+  ASSERT_TRUE(await(start_claim(loser(3))).ok());
+  Caller& user = open(0);
+  ASSERT_TRUE(await(ask_for(user, {.hold = 1s, .locks = {{name}}})).ok());
+  const Pending turn = ask_for(open(0), {.reads = {Span::node(a)}, .hold = 100ms, .locks = {{name}}});
+  run(100ms);
+  const Pending behind_user = start(*clerk, Lock{{name}});
+  run(20ms);
+  EXPECT_FALSE(behind_user->has_value());
+  ask_for(user, {});
+  EXPECT_TRUE(await(behind_user, 100ms).ok());
+  ASSERT_TRUE(call(*clerk, UnlockAll{}).ok());
+  EXPECT_TRUE(await(start(*clerk, Lock{{name}}), 40ms).ok());
+  EXPECT_FALSE(turn->has_value());
 }
 
 TEST_P(Claims, ACommitThatFindsItsLockTakenGivesTheHolderNoConflict) {
@@ -227,6 +249,25 @@ TEST_P(Claims, ACommitThatFindsItsLockTakenGivesTheHolderNoConflict) {
     run(gap);
     EXPECT_TRUE(commit(holder, {set(a, "held")}).ok()) << gap.count();
     EXPECT_EQ(await(doomed).status, Status::conflict);
+  }
+}
+
+TEST_P(Claims, NorDoesAnyOtherWriteThatFailsItsTest) {
+  const Condition wrong{b, larch::Test::has_value};
+  const std::vector<Update> updates{set(a, "never")};
+  Caller& session = open(0);
+  Caller& other = open(0);
+  for (int round = 0; round < 64; ++round) {
+    Program reader(session);
+    Program rival(other);
+    read(reader, Get{a});
+    const Pending doomed =
+        round % 2 == 0 ? start(other, Atomic{{wrong}, updates}) : start_commit(rival, {{wrong}, updates});
+    run(round / 4 * 1ms);
+    Commit own{.updates = {set(a, "read")}};
+    if (round % 4 < 2) own.locks = {BriefLock{{{b}}}};
+    EXPECT_TRUE(await(start_commit(reader, own)).ok()) << round;
+    EXPECT_EQ(await(doomed).status, Status::condition_failed);
   }
 }
 
