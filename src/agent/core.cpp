@@ -39,6 +39,7 @@ LogPoint logged_by(const wire::Message& message) {
                                },
                                [](const wire::Reply& reply) { return reply.logged; },
                                [](const wire::Receipt& receipt) { return receipt.logged; },
+                               [](const wire::Tips& tips) { return tips.logged; },
                                [](const wire::HeartbeatReply& reply) { return reply.logged; },
                                [](const auto& /*other*/) { return LogPoint{}; }},
                     message);
@@ -211,6 +212,9 @@ void Core::on_server_message(Instant now, wire::Message&& message) {
                           if (cache_) cache_->turns().on_bringing(bringing);
                         },
                         [&](const wire::Brought& brought) { on_brought(brought); },
+                        [&](const wire::Tips& tips) {
+                          if (cache_) cache_->guesser().on_tips(tips);
+                        },
                         [&](const wire::Opened& opened) { end_wait(opened.route, message); },
                         [&](const wire::Soon& soon) { wake_ahead(soon.route); },
                         [&](const wire::Pong& pong) { end_wait(pong.route, message); },
@@ -223,8 +227,15 @@ void Core::on_recall(Instant now, const wire::Recall& recall) {
   if (cache_) cache_->on_recall(now, recall);
   const bool ends_lease = uplink_.should_end_lease(now) && cache_ && is_idle();
   if (!recall.tag) return;
+  send_watches();  // Ahead of the answer, so as to hear of the write that waits for it.
   if (ends_lease && !planted(Bug::use_ended_lease)) cache_->end_lease();
   uplink_.answer_recall({recall.tag, ends_lease, recall.all});
+}
+
+void Core::send_watches() {
+  if (!cache_) return;
+  if (wire::Watch watch = cache_->guesser().watches().take_unsent(); !watch.spans.empty())
+    uplink_.send(std::move(watch));
 }
 
 // To end the lease within an action would cost it another round trip, in which the next recall may come.
@@ -376,6 +387,7 @@ void Core::on_request(Instant now, Client& client, wire::Message& message) {
     return;
   }
   ++counters_.requests;
+  send_watches();
   if (std::holds_alternative<Lock>(request.command)) fill_holes(now, request.session);
   if (cache_) {
     cache_->on_request(now, request);
@@ -430,18 +442,23 @@ bool Core::answer_from_cache(Instant now, const Client& client, const wire::Read
 }
 
 bool Core::answer_by_guess(Instant now, Client& client, const wire::Reads& reads, const Guess& guess) {
-  std::optional<Result> answer = cache_ ? cache_->guesser().answer(guess) : std::nullopt;
+  if (!cache_) return false;
+  Guesser& guesser = cache_->guesser();
+  std::optional<Result> answer = guesser.answer(guess);
+  // Else a node that has changed once would be guessed for ever.
+  if (answer ? !guesser.watches().on_guess(subject_of(reads.reads.front())) && guess.wants_lease
+             : guess.can_be_put_off) {
+    wire::Reads own{.session = reads.session, .tag = ++last_fetch_for_guess_, .reads = {reads.reads.front()}};
+    cache_->before_forwarding(now, own);
+    if (own.fill && !answer) answer = Result{.flag = true};
+    if (own.fill) forward(client, std::move(own));
+  }
   if (!answer) return false;
   send_to(client.route, wire::Answers{.session = reads.session.id,
                                       .tag = reads.tag,
                                       .cached = true,
                                       .results = {*std::move(answer)},
                                       .guessed = true});
-  if (!guess.wants_lease) return true;
-  // Else a node that has changed once would be guessed for ever.
-  wire::Reads own{.session = reads.session, .tag = ++last_fetch_for_guess_, .reads = {reads.reads.front()}};
-  cache_->before_forwarding(now, own);
-  if (own.fill) forward(client, std::move(own));
   return true;
 }
 

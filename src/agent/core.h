@@ -73,6 +73,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
 
   void on_new_rights();
   void send_releases();
+  void send_watches();
   void reassure_clients(Instant now);
   void end_wait(wire::Route route, const wire::Message& answer);
   void fetch_ahead(Instant now, const wire::Credentials& session);

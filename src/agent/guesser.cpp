@@ -2,6 +2,7 @@
 
 #include "cache/lookup.h"
 #include "tree/transaction/guesses.h"
+#include "tree/transaction/reach.h"
 
 namespace larch::agent {
 
@@ -19,6 +20,12 @@ std::optional<Guess> Guesser::unwrap(wire::Reads& reads) {
 std::optional<Result> Guesser::answer(const Guess& guess) {
   is_in_use_ = true;
   return guess.expects_nothing ? Result{} : sketch_.guess(question_of(guess));
+}
+
+void Guesser::on_tips(const wire::Tips& tips) {
+  if (!std::ranges::all_of(tips.updates, [](const Update& update) { return is_valid(update); })) return;
+  for (const Update& update : tips.updates) sketch_.on_update(update);
+  watches_.on_written(tips.updates);
 }
 
 void Guesser::on_forwarded(const wire::Reads& reads, bool was_guess) {
@@ -44,12 +51,18 @@ void Guesser::on_answers(const wire::Answers& answers) {
   if (!is_claim) return sketch_.on_answer(questions.front(), first);
   const std::vector<Result> results = codec::decode<wire::Claimed>(*first.value).answers;
   for (size_t position = 0; position < std::min(questions.size(), results.size()); ++position) {
-    if (results[position].ok()) sketch_.on_answer(questions[position], results[position]);
+    const Read& question = questions[position];
+    const Result& truth = results[position];
+    if (!truth.ok()) continue;
+    if (const auto guess = sketch_.guess(question); guess && *guess != truth)
+      watches_.add(seen_by(question, truth).keys);
+    sketch_.on_answer(question, truth);
   }
 }
 
 void Guesser::on_applied(const Command& command) {
   if (!is_in_use_) return;
+  watches_.on_written(updates_of(command));
   if (const auto* commit = std::get_if<Commit>(&command)) {
     for (const Condition& guess : commit->guesses) {
       if (guess.test == Test::absent) sketch_.on_update(Kill{guess.key});
@@ -64,7 +77,7 @@ void Guesser::on_applied(const Command& command) {
 }
 
 void Guesser::on_recall(const cache::Range& range) {
-  if (is_in_use_) sketch_.on_recall(range);
+  if (is_in_use_ && sketch_.on_recall(range)) watches_.add(range.span());
 }
 
 }  // namespace larch::agent

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "agent/watches.h"
 #include "cache/sketch.h"
 
 namespace larch::agent {
@@ -14,13 +15,19 @@ class Guesser {
   // Turns each Guess into its plain read, and returns the first read if that was one.
   static std::optional<Guess> unwrap(wire::Reads& reads);
   std::optional<Result> answer(const Guess& guess);
+  bool is_in_use() const { return is_in_use_; }
+  Watches& watches() { return watches_; }
 
+  void on_tips(const wire::Tips& tips);
   void on_forwarded(const wire::Reads& reads, bool was_guess);
   void on_answers(const wire::Answers& answers);
   void on_applied(const Command& command);
   void on_recall(const cache::Range& range);
-  void on_detached() { asked_.clear(); }
   void forget_all() { sketch_ = cache::Sketch(kMostBytes); }
+  void on_detached() {
+    asked_.clear();
+    watches_ = {};
+  }
 
  private:
   static constexpr size_t kMostBytes = 16 << 20;
@@ -31,6 +38,7 @@ class Guesser {
 
   bool is_in_use_ = false;
   cache::Sketch sketch_{kMostBytes};
+  Watches watches_;
   absl::flat_hash_map<std::pair<wire::Route, SessionId>, Asked> asked_;
 };
 

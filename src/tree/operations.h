@@ -122,7 +122,9 @@ struct Guess {
   std::variant<Get, Data, Order, Query> read;
   bool wants_lease = false;      // The agent may also fetch the range, for later reads.
   bool expects_nothing = false;  // It guesses that no node is there, whatever its stale copies say.
-  LARCH_OPEN_FIELDS(read, wants_lease, expects_nothing)
+  // If it has no guess and fetches the range, it answers at once, with only `flag` set.
+  bool can_be_put_off = false;
+  LARCH_OPEN_FIELDS(read, wants_lease, expects_nothing, can_be_put_off)
 };
 
 using Read = std::variant<Get, Data, Order, Query, Page, Claim, Guess>;

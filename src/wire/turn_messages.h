@@ -15,6 +15,22 @@ struct Soon {
   Route route;
   LARCH_OPEN_FIELDS(route)
 };
+// From an agent whose runs guess from its stale copies of these spans. It asks for Tips about the next so
+// many requests that write in each.
+struct Watch {
+  static constexpr int kRequests = 64;
+  static constexpr size_t kMostSpans = 64;
+
+  std::vector<Span> spans;
+  LARCH_OPEN_FIELDS(spans)
+};
+// What another agent's request has written there. Any may be left out, so they are good only
+// for guesses.
+struct Tips {
+  std::vector<Update> updates;
+  LogPoint logged;  // As in Fill.
+  LARCH_OPEN_FIELDS(updates, logged)
+};
 // Ahead of the grant of that lock call, which the agent keeps back until the Brought that always follows.
 struct Bringing {
   SessionId session;

@@ -82,7 +82,7 @@ std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& 
     scout->on_read(now, holdings_, {key, place, walks, is_miss, reached});
   }
   if (is_miss) {
-    missed_ = {std::move(*miss), place, streak};
+    missed_ = {std::move(*miss), place, streak, scout != nullptr && scout->is_on_trail()};
     return std::nullopt;
   }
   if (now >= holdings_.lease_end() || is_being_written(touched)) return std::nullopt;
@@ -128,7 +128,8 @@ void Cache::on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t 
   entry.used = true;
   entry.patches = 0;
   entry.unread_refills = 0;
-  entry.was_read = true;
+  if (!std::exchange(entry.was_read, true) && entry.wide && !entry.refilled)
+    policy_.on_piece_read(entry.place);
   entry.viewed = entry.viewed || streak > 1;
   const size_t bytes = entry.range->bytes();
   const bool wanted =
@@ -238,7 +239,7 @@ void Cache::on_recall(Instant now, const wire::Recall& recall) {
     if (range == holdings_.ranges().end()) continue;
     ++counters_.recalls;
     guesser_.on_recall(*range->second.range);
-    range->second.borrowed ? holdings_.forget(range) : fetcher_.on_recall(now, range);
+    range->second.borrowed ? holdings_.forget(range) : fetcher_.on_recall(now, range, guesser_.is_in_use());
   }
 }
 

@@ -17,6 +17,8 @@ constexpr size_t kMaxHoles = 128;
 constexpr int kMostUnreadRefills = 16;  // A hole then waits for a miss.
 // A shorter one has only held up a writer. One may be chance, but two in a row are a counter.
 constexpr Duration kShortestUsefulLease = 20ms;
+// Runs can guess from a hole, so a piece that keeps being written is not filled again unasked.
+constexpr Duration kShortestLeaseBesideRuns = 60s;
 constexpr int kRefillsPerShortLease = kMostUnreadRefills / 2;
 constexpr size_t kMostRevalidatedBytes = 128 << 10;
 constexpr size_t kRoomToGrow = 4 << 10;
@@ -66,7 +68,7 @@ const Key& subject_of(const Read& read) {
 void Fetcher::on_miss(Instant now, Missed missed, wire::Reads& reads) {
   Fetch fetch{.miss = std::move(missed.miss), .place = missed.place, .asked_at = now};
   if (records_ahead_.contains(missed.place.record)) return;
-  if (can_fetch(fetch.miss.position()) && choose_bounds(now, reads, missed.streak, fetch)) {
+  if (can_fetch(fetch.miss.position()) && choose_bounds(now, reads, missed, fetch)) {
     fetches_.push_back(ask(std::move(fetch), reads));
   }
 }
@@ -76,7 +78,8 @@ bool Fetcher::can_fetch(cache::Position position) const {
   return fetches_.size() < kMaxFetches && std::none_of(fetches_.begin(), fetches_.end(), is_fetching);
 }
 
-bool Fetcher::choose_bounds(Instant now, const wire::Reads& reads, uint32_t streak, Fetch& fetch) {
+bool Fetcher::choose_bounds(Instant now, const wire::Reads& reads, const Missed& missed, Fetch& fetch) {
+  const uint32_t streak = missed.streak;
   const cache::Position position = fetch.miss.position();
   const Key& key = subject_of(reads.reads.front());
   if (key.empty()) return false;
@@ -85,8 +88,12 @@ bool Fetcher::choose_bounds(Instant now, const wire::Reads& reads, uint32_t stre
   const auto before = holdings_.ranges().find({record.begin, true});
   const bool reads_on =
       before != holdings_.ranges().end() && before->second.wide && before->second.was_read && streak <= 1;
-  const FillPolicy::Miss miss{reads.session.id, fetch.place, streak, position.within(record) && !reads_on,
-                              records_named(policy_, reads.reads, fetch.place)};
+  const FillPolicy::Miss miss{reads.session.id,
+                              fetch.place,
+                              streak,
+                              position.within(record) && !reads_on,
+                              records_named(policy_, reads.reads, fetch.place),
+                              reads.route && !missed.is_on_trail};
   if (!policy_.is_worth_a_fill(miss)) return false;
   if (const auto stale = holdings_.ranges().find(position); stale != holdings_.ranges().end()) {
     bound_by_stale(stale, fetch);
@@ -253,6 +260,8 @@ std::optional<wire::Reply> Fetcher::on_answers(Instant now, wire::Answers& answe
   }
   if (fetch->asked_at) window_.on_round_trip(now - *fetch->asked_at);
   const bool is_ahead = fetch->bytes_ahead > 0;
+  if (fetch->asked_at && fill && !is_ahead && !fetch->stale)
+    policy_.on_fill(fetch->place, fetch->plan, fill->packed.size(), now - *fetch->asked_at);
   if (is_ahead) {
     records_ahead_.erase(fetch->place.record);
     window_.on_answered(now, fetch->bytes_ahead,
@@ -313,13 +322,15 @@ void Fetcher::release(const wire::Fill& fill) {
   for (const wire::RangeId id : fill::ranges_of(fill)) holdings_.release(id);
 }
 
-void Fetcher::on_recall(Instant now, Holdings::Iterator range) {
+void Fetcher::on_recall(Instant now, Holdings::Iterator range, bool runs_guess) {
   Holdings::Entry& entry = range->second;
   if (entry.ahead && !entry.was_read && now < entry.since + kLongestLead) policy_.on_spoilt(now, entry.place);
   const bool is_churning = now < entry.since + kShortestUsefulLease;
   if (!entry.wide || !entry.refilled || is_churning) policy_.on_loss(entry.place, entry.range->bytes());
   if (!entry.wide) return holdings_.forget(range);
   if (is_churning) entry.unread_refills += kRefillsPerShortLease;
+  if (runs_guess && entry.refilled && now < entry.since + kShortestLeaseBesideRuns)
+    entry.unread_refills = kMostUnreadRefills;
   holdings_.make_stale(range);
   note_hole(range->first);
 }

@@ -22,6 +22,7 @@ class Fetcher {
     cache::Miss miss;
     FillPolicy::Place place;
     uint32_t streak = 0;
+    bool is_on_trail = false;
   };
 
   Fetcher(Holdings& holdings, FillPolicy& policy, Counters& counters, uint32_t piece_bytes)
@@ -38,7 +39,7 @@ class Fetcher {
   bool keep_grant(wire::Reply& reply);
 
   // Nearly every action reads a dictionary, so a recalled piece of one stays as a hole.
-  void on_recall(Instant now, Holdings::Iterator range);
+  void on_recall(Instant now, Holdings::Iterator range, bool runs_guess);
   // Fetches for all the holes, to go with a call that must wait for the leader anyway. The leader answers
   // only sessions, so they borrow the caller's.
   std::vector<wire::Reads> fill_holes(Instant now, const wire::Credentials& session);
@@ -66,7 +67,7 @@ class Fetcher {
   };
 
   bool can_fetch(cache::Position position) const;
-  bool choose_bounds(Instant now, const wire::Reads& reads, uint32_t streak, Fetch& fetch);
+  bool choose_bounds(Instant now, const wire::Reads& reads, const Missed& missed, Fetch& fetch);
   void bound_by_record(const Key& key, const FillPolicy::Plan& plan, Fetch& fetch);
   void bound_by_stale(Holdings::Iterator stale, Fetch& fetch);
   void follow(const FillPolicy::Plan& plan, Fetch& fetch) const;

@@ -30,6 +30,12 @@ constexpr Duration kScatterGap = 20ms;
 constexpr uint32_t kScatteredMisses = 3;
 constexpr uint32_t kWideFillsEarned = 8;
 
+// Far from the servers a wide fill costs less than half a trip. It is then a good bet in any file of small
+// records, for as long as other pieces of such fills get read.
+constexpr Duration kLeastWideDelay = 3ms;
+constexpr size_t kSmallFill = 2 << 10;
+constexpr uint32_t kMostBetsLost = 16;
+
 // What a file may fetch before it is asked for: 250 pieces a second, of which four seconds' may be saved up.
 constexpr Duration kAllowancePerPiece = 4ms;
 constexpr Duration kMostAllowance = 4s;
@@ -49,7 +55,7 @@ void count_read_lock(uint32_t& count) { count = std::min(count + kReadLockWorth,
 
 FillPolicy::Account::Account() : credit(kFirstCredit) {}
 
-FillPolicy::FillPolicy() : streaks_(kStreaks) {}
+FillPolicy::FillPolicy() : streaks_(kStreaks), wide_delay_(kLeastWideDelay) {}
 
 FillPolicy::Place FillPolicy::place_of(std::string_view key) const {
   for (Place place{hash_of(ancestor_or_self(key, 0))};; ++place.depth) {
@@ -102,6 +108,10 @@ FillPolicy::Plan FillPolicy::plan(Instant now, const Miss& miss) {
     if (!miss.in_record) return {.wide = true, .budget = kWideBudget};  // A scan will read it all.
     file.wide_fills_left = kWideFillsEarned;
   }
+  if (miss.is_blind && file.wide_fills_left == 0 && is_worth_a_bet(file)) {
+    file.bets_lost += 2;
+    file.wide_fills_left = 1;
+  }
   if (file.credit > 0 && file.wide_fills_left > 0 && may_fetch_ahead(now, miss.place, kPiecesInWideFill)) {
     --account(miss.place.file).wide_fills_left;
     return {.wide = true, .budget = kWideBudget};
@@ -135,17 +145,45 @@ void FillPolicy::on_spoilt(Instant now, Place place) { account(place.file).spoil
 
 bool FillPolicy::is_scattering(Instant now, const Miss& miss) {
   Streak& run = streak(miss.session, miss.place);
-  if (now - std::exchange(run.missed_at, now) > kScatterGap) run.scattered = 0;
+  const Duration trips =
+      miss.is_blind && trip_ && wide_delay_ < kScatteredMisses * *trip_ ? 2 * quickest_ : 0ms;
+  if (now - std::exchange(run.missed_at, now) > kScatterGap + trips) run.scattered = 0;
   if (miss.streak > 1) return false;
   run.scattered += miss.records;
   return run.scattered >= kScatteredMisses;
+}
+
+bool FillPolicy::is_worth_a_bet(const Account& file) const {
+  return quickest_ > 2 * kLeastWideDelay && trip_ > 2 * wide_delay_ &&
+         file.small_records + 1 >= kScatteredMisses && file.bets_lost < kMostBetsLost;
+}
+
+void FillPolicy::on_fill(Place place, const Plan& plan, size_t packed_bytes, Duration took) {
+  if (!trip_) trip_ = took;
+  quickest_ = std::min(quickest_, took);
+  if (plan.budget == kWideBudget && packed_bytes > kWideBudget / 16) {
+    wide_delay_ += (took - *trip_ - wide_delay_) / 8;
+  } else if (!plan.wide) {
+    uint32_t& small = account(place.file).small_records;
+    small = packed_bytes < kSmallFill ? std::min(small + 1, kScatteredMisses) : 0;
+    *trip_ += took < *trip_ ? (took - *trip_) / 2 : std::min(took - *trip_, *trip_) / 8;
+    wide_delay_ -= wide_delay_ / 32;  // So that one is tried again.
+  }
+  wide_delay_ = std::max(wide_delay_, kLeastWideDelay);
+}
+
+void FillPolicy::on_piece_read(Place place) {
+  if (uint32_t& lost = account(place.file).bets_lost; lost > 0) --lost;
 }
 
 void FillPolicy::on_hit(Place place, size_t bytes) { earn(place, 1 + units(bytes)); }
 
 void FillPolicy::on_copy(Place place, size_t bytes) { earn(place, kCopyWorth + units(bytes)); }
 
-void FillPolicy::on_loss(Place place, size_t bytes) { earn(place, -kLossCost - units(bytes)); }
+void FillPolicy::on_loss(Place place, size_t bytes) {
+  earn(place, -kLossCost - units(bytes));
+  if (uint32_t& lost = account(place.file).bets_lost; lost < 2 * kMostBetsLost) ++lost;
+}
 
 FillPolicy::Account& FillPolicy::account(uint64_t file) {
   if (files_.size() == kMaxFiles && !files_.contains(file)) files_.clear();

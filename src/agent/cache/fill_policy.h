@@ -30,6 +30,7 @@ class FillPolicy {
     uint32_t streak = 0;
     bool in_record = true;  // False if the read steps from one record to another.
     uint32_t records = 1;   // Of this file, that the reads of its batch name.
+    bool is_blind = true;   // No guess has answered it, and no trail says what comes next.
   };
   struct Plan {
     bool wide = false;  // Bounded by the file, not the record.
@@ -57,6 +58,8 @@ class FillPolicy {
   // Such a record has held up a writer before anybody read it, as when several machines serve one queue.
   void on_spoilt(Instant now, Place place);
 
+  void on_fill(Place place, const Plan& plan, size_t packed_bytes, Duration took);
+  void on_piece_read(Place place);  // For the first time since a wide fill brought it.
   void on_hit(Place place, size_t bytes);
   // Hits on a client's copy aren't seen here, so the reads that earned the copy stand for them.
   void on_copy(Place place, size_t bytes);
@@ -71,6 +74,8 @@ class FillPolicy {
     uint32_t misses = 0;
     uint64_t last_filled_in_debt = 0;  // A record.
     uint32_t wide_fills_left = 0;
+    uint32_t small_records = 0;  // In a row.
+    uint32_t bets_lost = 0;  // A wide fill counts two and a loss one, less one for each piece that is read.
     Instant allowance_spent_until;
     Instant spoilt_until;
     uint32_t locks_read = 0;  // Falls with each lock, and rises faster if its session reads on under it.
@@ -87,11 +92,15 @@ class FillPolicy {
   Account& account(uint64_t file);
   Streak& streak(SessionId session, Place place);
   bool is_scattering(Instant now, const Miss& miss);
+  bool is_worth_a_bet(const Account& file) const;
   void earn(Place place, int64_t amount);
 
   absl::flat_hash_map<uint64_t, Account> files_;
   // A fixed table, indexed by hash. A collision costs at most a fill too many or too few.
   std::vector<Streak> streaks_;
+  Duration quickest_ = Duration::max();  // Of all fills, so that a busy leader does not seem far away.
+  std::optional<Duration> trip_;         // Of a record's fill, lately.
+  Duration wide_delay_;                  // What a wide fill takes beyond that.
 };
 
 }  // namespace larch::agent

@@ -104,6 +104,7 @@ void Scout::on_miss(Holdings& holdings, File& file, Key record) {
   } else {
     file.trail = std::move(trail);
   }
+  followed_ = &file.trail.value();
 }
 
 // The newest first.

@@ -21,6 +21,7 @@ class Scout {
   };
 
   void on_read(Instant now, Holdings& holdings, const Seen& read);
+  bool is_on_trail() const { return followed_ != nullptr; }  // Whether that read followed one, or showed one.
   void fetch_ahead(Holdings& holdings, Fetch fetch);
   // The records that the last read's trail has fetched next, while `hand_over` takes them.
   void hand_over(Trail::HandOver hand_over);

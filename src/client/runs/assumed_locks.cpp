@@ -61,6 +61,18 @@ bool AssumedLocks::frees_earlier(const Key& name) const {
       steps_, [&](const Step& step) { return step.kind >= Kind::unlock && overlap(step.name, name); });
 }
 
+bool AssumedLocks::is_one_lock_above(std::string_view key) const {
+  if (steps_.size() != 1 || steps_.front().kind != Kind::kept) return false;
+  const std::string& name = steps_.front().name.bytes;
+  return key.size() > name.size() && key.starts_with(name);
+}
+
+std::optional<Command> AssumedLocks::as_one_unlock() const {
+  if (steps_.size() != 1 || steps_.front().kind < Kind::unlock) return std::nullopt;
+  const auto& [kind, mode, name] = steps_.front();
+  return kind == Kind::unlock ? Command(Unlock{{name}, mode}) : Command(UnlockAll{});
+}
+
 std::vector<LockStep> AssumedLocks::steps() const {
   std::vector<LockStep> all;
   for (const auto& [kind, mode, name] : steps_) {

@@ -21,6 +21,8 @@ class AssumedLocks {
   bool keeps(const Key& name) const;
   bool frees_earlier(const Key& name) const;  // Whether it may free an overlapping lock from before the run.
   std::vector<LockStep> steps() const;
+  bool is_one_lock_above(std::string_view key) const;  // That it keeps.
+  std::optional<Command> as_one_unlock() const;
 
  private:
   enum class Kind : uint8_t { kept, brief, unlock, unlock_all };

@@ -7,6 +7,7 @@ namespace {
 
 // Nothing tells when a name has become quiet, so one call in so many finds out.
 constexpr int kCallsUntilNextLook = 64;
+constexpr int kCallsUnderSuspicion = 4;
 // A header's lock must not be awaited for long, since each who does holds it for several trips.
 constexpr int kWaitsAfterLongHold = 2;
 
@@ -26,8 +27,21 @@ bool BusyLocks::must_await(const Lock& lock) {
   });
 }
 
-void BusyLocks::on_freed_meanwhile(const ClaimedLock& lock) {
-  busy_.raise(lock.name.bytes, kCallsUntilNextLook);
+void BusyLocks::on_freed_meanwhile(const ClaimedLock& lock, const AssumedLocks& calls, bool is_new) {
+  if (!is_new && calls.keeps(lock.name) && suspected_.has(lock.name.bytes))
+    return on_refused(lock, calls, false);
+  suspect(lock.name);
+}
+
+bool BusyLocks::should_claim_first(const Key& name) {
+  if (busy_.lessen(name.bytes)) return true;
+  suspected_.lessen(name.bytes);
+  return false;
+}
+
+void BusyLocks::suspect(const Key& name) {
+  if (suspected_.has(name.bytes)) busy_.raise(name.bytes, kCallsUntilNextLook);
+  suspected_.raise(name.bytes, kCallsUnderSuspicion);
 }
 
 void BusyLocks::on_refused(const ClaimedLock& lock, const AssumedLocks& calls, bool is_new) {
@@ -38,8 +52,10 @@ void BusyLocks::on_refused(const ClaimedLock& lock, const AssumedLocks& calls, b
   const bool is_kept = !is_new && calls.keeps(name);
   if (is_kept && !lock.waits) {
     polled_.raise(name.depth() > 0 ? name.parent_bytes() : name.bytes, kCallsUntilNextLook);
+  } else if (is_kept) {
+    awaited_.raise(name.bytes, kCallsUntilNextLook);
   } else {
-    (is_kept ? awaited_ : busy_).raise(name.bytes, kCallsUntilNextLook);
+    suspect(name);
   }
   (is_hopeless || is_kept ? taken_ : refused_).push_back(name);
 }

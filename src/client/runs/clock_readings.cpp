@@ -19,6 +19,7 @@ void ClockReadings::date(const ReadSet& reads, LogPoint before) {
 void ClockReadings::before_reading(Duration wall_clock, Duration resolution) {
   if (resolution == kShowsNoTime) return;
   if (locks_dated_ + guesses_dated_ > 0) first_ = std::min(first_, wall_clock - wall_clock % resolution);
+  is_fine_ |= resolution < 1ms && locks_dated_ + guesses_dated_ > 0;
   unused_resolution_ = std::min(unused_resolution_.value_or(resolution), resolution);
 }
 

@@ -22,6 +22,8 @@ class ClockReadings {
   void on_use(Duration wall_clock);
 
   bool can_be_checked() const { return can_be_checked_; }
+  // Then a run whose turn overlaps another's would often have read the earlier time.
+  bool is_fine() const { return is_fine_; }
   ClockTest test() const;
 
  private:
@@ -29,6 +31,7 @@ class ClockReadings {
   size_t guesses_dated_ = 0;
   Term term_;
   bool can_be_checked_ = true;
+  bool is_fine_ = false;
   DatedReads names_;
   DatedReads keys_;
   DatedReads occupied_;

@@ -9,6 +9,10 @@ namespace larch::client {
 class Doubts {
  public:
   bool has(std::string_view name) const { return !counts_.empty() && counts_.contains(hash_of(name)); }
+  int count(std::string_view name) const {
+    const auto found = counts_.find(hash_of(name));
+    return found == counts_.end() ? 0 : found->second;
+  }
   void raise(std::string_view name, int count) {
     if (counts_.size() == kMostNames) counts_.clear();
     counts_[hash_of(name)] = count;

@@ -12,7 +12,9 @@ namespace {
 constexpr size_t kMostGuesses = kMaxClaimedReads * 3 / 4;
 constexpr size_t kMostGuessedBytes = 12 << 10;
 // A wrong guess costs two trips more than a right one, and a needless claim only one.
-constexpr int kDoubtAfterMistake = 3;
+// Each right one lessens a doubt by one. A lone mistake is forgiven, since the agent then asks for tips.
+constexpr int kDoubtPerMistake = 2;
+constexpr int kMostDoubt = 5;
 constexpr int kPlainReadsAfterFruitlessRun = 4;
 constexpr int kMostDoublings = 5;
 constexpr size_t kMostGuessesWithProbes = 2048;
@@ -85,7 +87,8 @@ std::optional<Result> Guessing::answer_if_probe(const Read& read) {
 
 Result Guessing::ask_agent(const Read& read, int lost_tries) {
   std::optional<Guess> guess = guess_at(read);
-  const bool is_changing = changing_.has(name_of(read));
+  const int doubt = changing_.count(name_of(read));
+  const bool is_changing = doubt > 0;
   if (!guess) return source_.read(read);
   // A turn is too dear to stake on such a guess.
   if (is_changing && lost_tries > 0) {
@@ -96,9 +99,11 @@ Result Guessing::ask_agent(const Read& read, int lost_tries) {
     return source_.read(read);
   }
   guess->wants_lease = !is_changing && !changing_.has(name_of(Get{subject_of(*guess)}));
+  guess->can_be_put_off = can_be_put_off_;
   Result answer = source_.read(*guess);
   if (!answer.provenance.is_guess) return answer;
-  if (is_changing && doubted_.empty()) doubted_ = subject_of(*guess);
+  if (answer.flag) return Result::failure(Status::retry, "the agent is fetching it");
+  if (doubt > kDoubtPerMistake && doubted_.empty()) doubted_ = subject_of(*guess);
   guessed_bytes_ += Proof::bytes_of(answer);
   most_guesses_ = std::max(most_guesses_, transaction_.reads().guesses().size() + 1);
   return answer;
@@ -150,7 +155,11 @@ void Guessing::on_lost(const Key& culprit, bool has_changed) {
   lost_guesses_ = transaction_.reads().guesses();
   last_assumed_empty_ = assumed_empty_;
   culprit_ = culprit;
-  if (has_changed) changing_.raise(name_of(Get{culprit}), kDoubtAfterMistake);
+  blamed_.clear();
+  if (has_changed) {
+    on_mistake(Get{culprit});
+    blamed_ = name_of(Get{culprit});
+  }
   if (const auto later = read_later_.find(culprit); later != read_later_.end()) {
     for (const Key& key : later->second) transaction_.reads().also_ask(Get{key});
   }
@@ -158,6 +167,11 @@ void Guessing::on_lost(const Key& culprit, bool has_changed) {
     transaction_.reads().also_ask(Data{first});
     transaction_.reads().also_ask(last_record_beside(first));
   }
+}
+
+void Guessing::on_mistake(const Read& question) {
+  if (const std::string name = name_of(question); name != blamed_)
+    changing_.raise(name, std::min(changing_.count(name) + kDoubtPerMistake, kMostDoubt));
 }
 
 void Guessing::on_claimed() {
@@ -169,7 +183,7 @@ void Guessing::on_claimed() {
     if (is_met(guess, *truth)) {
       changing_.lessen(name_of(question));
     } else {
-      changing_.raise(name_of(question), kDoubtAfterMistake);
+      on_mistake(question);
     }
   }
   new_records_.forget_values();
@@ -181,7 +195,10 @@ void Guessing::on_claimed() {
   last_record_ = NewRecords::last_named_by(header != nullptr ? header->value.value_or("") : "", last->key);
 }
 
-void Guessing::on_applied(bool only_read) {
+void Guessing::on_applied(bool only_read, int lost_tries) {
+  for (const Condition& guess : transaction_.reads().guesses()) {
+    if (lost_tries == 0) changing_.lessen(name_of(question_of(guess)));
+  }
   const bool was_fruitless = only_read && most_guesses_ < kGuessesThatPayForRun && !first_question_.empty();
   if (was_fruitless) fruitless_.raise(first_question_, kPlainReadsAfterFruitlessRun << fruitless_runs_);
   fruitless_runs_ = was_fruitless ? std::min(fruitless_runs_ + 1, kMostDoublings) : 0;

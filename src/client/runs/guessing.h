@@ -16,7 +16,9 @@ class Guessing {
  public:
   Guessing(RunSource& source, Transaction& transaction) : source_(source), transaction_(transaction) {}
 
+  // If that is allowed, it fails as `retry` if the agent has begun to fetch the answer.
   Result answer(const Read& read, int lost_tries);
+  void allow_putting_off(bool allowed) { can_be_put_off_ = allowed; }
   std::optional<Result> answer_outside_run(const Read& read);
   // After each call of the transaction, which can't be changed inside one.
   void hide_empty_subtrees();
@@ -27,7 +29,7 @@ class Guessing {
   void begin_try();
   void on_lost(const Key& culprit, bool has_changed);  // Before the transaction restarts.
   void on_claimed();                                   // After it has its claim's answers.
-  void on_applied(bool only_read);
+  void on_applied(bool only_read, int lost_tries);
   NewRecords& new_records() { return new_records_; }
 
  private:
@@ -35,6 +37,7 @@ class Guessing {
   std::optional<Result> answer_if_new(const Read& read, const NewRecords::Candidate& candidate);
   std::optional<Result> answer_if_probe(const Read& read);
   Result ask_agent(const Read& read, int lost_tries);
+  void on_mistake(const Read& question);
 
   RunSource& source_;
   Transaction& transaction_;
@@ -57,6 +60,8 @@ class Guessing {
   size_t guessed_bytes_ = 0;
   size_t most_guesses_ = 0;  // In one try of this run.
   Key doubted_;
+  std::string blamed_;  // The question whose mistake has been counted for this try.
+  bool can_be_put_off_ = false;
 };
 
 }  // namespace larch::client

@@ -26,7 +26,7 @@ constexpr Duration kGraceUnderLock = 5ms;
 constexpr size_t kMostUpdates = kMaxAtomicSteps * 3 / 4;
 constexpr size_t kMostBytes = kMaxAtomicBytes / 4;
 constexpr size_t kRepeatsOfPoll = 256;
-constexpr int kTurnsAloneAfterEarlyLosses = 8;
+constexpr int kMostTurnsAlone = 16;
 
 bool ends_session(Status status) {
   return status == Status::expired || status == Status::unknown_session || status == Status::outcome_unknown;
@@ -48,6 +48,7 @@ struct Run::State {
     size_t repeats = 0;
     std::optional<Increment> last;
     bool has_sent_last = false;
+    bool was_put_off = false;  // It ended at a read, so that its lock and that record travel together.
   };
   // What lasts through all the tries of one run.
   struct Tries {
@@ -74,6 +75,7 @@ struct Run::State {
   void excuse(Duration waited);
   void note_change();
   void note_set(const Set& set);
+  bool opens_record(const Read& read) const;
   bool is_probably_lost() const;
   Next commit();
   Next on_applied(Result verdict);
@@ -137,6 +139,12 @@ void Run::State::note_repeat(const Read& read) {
   }
 }
 
+// Whether the try has only locked a record, and now reads in it.
+bool Run::State::opens_record(const Read& read) const {
+  return transaction.reads().empty() && !transaction.has_writes() && transaction.level() == 0 &&
+         tries.lost == 0 && now.busy_lock.empty() && now.locks.is_one_lock_above(cache::nearby_start(read));
+}
+
 bool Run::State::is_probably_lost() const {
   if (!now.clock.can_be_checked() || !transaction.reads().can_be_checked()) return true;
   return !tries.has_turn && !(guessing.doubted().empty() && now.busy_lock.empty());
@@ -146,9 +154,16 @@ Run::Next Run::State::commit() {
   const client::ReadSet& reads = transaction.reads();
   if (!transaction.has_writes() && now.locks.empty() && reads.are_plain() && reads.holds_here(restamp()))
     return on_applied({});
+  // The leader hands the lock on at once if the unlock can't be refused.
+  if (auto unlock = now.locks.as_one_unlock();
+      unlock && reads.empty() && !transaction.has_writes() && !now.last && !tries.has_turn) {
+    stage = Stage::committing;
+    return {Step::ask, {*std::move(unlock)}};
+  }
   Commit commit{.updates = transaction.writes().updates(), .locks = now.locks.steps()};
   transaction.reads().describe(commit, restamp());
   commit.clock = now.clock.test();
+  commit.is_of_run = true;
   // A commit in parts gives no sums.
   if (now.last) commit.updates.emplace_back(*now.last);
   now.has_sent_last = now.last && !needs_parts(commit.updates);
@@ -170,7 +185,7 @@ Run::Next Run::State::on_applied(Result verdict) {
     if (tries.is_early) early_losses = 0;
     batch_losses += tries.lost > 0 ? 1 : -1;
     batch_losses = now.ended < now.due ? 0 : std::clamp(batch_losses, 0, 4 * kLossesOfContendedBatch);
-    guessing.on_applied(!transaction.has_writes() && now.locks.empty());
+    guessing.on_applied(!transaction.has_writes() && now.locks.empty(), tries.lost);
     if (!now.last) return close(Step::go_on, {});
     if (!now.has_sent_last) {
       stage = Stage::incrementing;
@@ -189,10 +204,12 @@ bool Run::State::blame_lock(const Result& cause) {
     if (cause.number == kLockIsTaken ? lock.name != cause.key : !client::overlap(lock.name, cause.key))
       continue;
     is_known = true;
+    if (now.was_put_off) continue;  // It might have freed that lock again.
+    const bool is_new = guessing.new_records().has_new_number(lock.name.bytes);
     if (cause.number == kLockIsTaken) {
-      busy_locks.on_refused(lock, now.locks, guessing.new_records().has_new_number(lock.name.bytes));
+      busy_locks.on_refused(lock, now.locks, is_new);
     } else {
-      busy_locks.on_freed_meanwhile(lock);
+      busy_locks.on_freed_meanwhile(lock, now.locks, is_new);
     }
   }
   return is_known;
@@ -222,7 +239,8 @@ Claim Run::State::claim_for_next_try() {
   if (!claim.takes_uncommitted || will_end_elsewhere) return claim;
 
   claim.is_of_run = true;
-  claim.starts_early = tries.lost == 1 && (turns_alone = std::max(turns_alone - 1, 0)) == 0;
+  claim.starts_early =
+      tries.lost == 1 && !now.clock.is_fine() && (turns_alone = std::max(turns_alone - 1, 0)) == 0;
   claim.forecasts = std::move(now.forecasts);
   for (const Forecast& forecast : claim.forecasts) std::erase(claim.writes, Span::node(forecast.key));
   const auto is_of_new_record = [&records = guessing.new_records()](const Span& span) {
@@ -236,7 +254,7 @@ Claim Run::State::claim_for_next_try() {
 
 Run::Next Run::State::lose(Result cause) {
   const bool is_for_lock = cause.number == kLockIsTaken || cause.number == kLockWasFreed;
-  if (tries.is_early && ++early_losses > 1) turns_alone = kTurnsAloneAfterEarlyLosses;
+  if (tries.is_early && ++early_losses > 1) turns_alone = std::min(early_losses, kMostTurnsAlone);
   if (++tries.lost == kMostTries || (is_for_lock && !blame_lock(cause)))
     return close(Step::await_calls, std::move(cause));
   guessing.on_lost(cause.key, stage == Stage::committing && !is_for_lock);
@@ -277,9 +295,12 @@ bool Run::is_open() const { return state_->stage != State::Stage::closed; }
 int Run::lost_tries() const { return state_->tries.lost; }
 
 Result Run::read(const Read& read) {
+  state_->guessing.allow_putting_off(state_->opens_record(read));
   Result answer =
       state_->call([&](Transaction::Database database) { return state_->transaction.read(read, database); });
   if (answer.ok()) state_->guessing.new_records().on_answer(read, answer);
+  state_->guessing.allow_putting_off(false);
+  state_->now.was_put_off |= answer.status == Status::retry;
   state_->note_repeat(read);
   return answer;
 }
@@ -309,9 +330,12 @@ bool Run::lock(const Lock& lock) {
   State& state = *state_;
   LARCH_CHECK(state.stage == State::Stage::running);
   if (state.busy_locks.must_await(lock) || !state.now.locks.lock(lock)) return false;
+  const size_t known = state.transaction.reads().locks().size();
   state.transaction.on_lock(lock);
+  const bool is_first = state.transaction.reads().locks().size() > known;
   for (const Key& name : lock.names) {
-    if (state.busy_locks.should_claim_first(name)) state.now.busy_lock = name;
+    if (state.tries.lost == 0 && is_first && state.busy_locks.should_claim_first(name))
+      state.now.busy_lock = name;
   }
   return true;
 }

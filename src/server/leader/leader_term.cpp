@@ -21,7 +21,7 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
       grant_fills_({parts.raft, parts.host, parts.counters, attachments_, leases_, proposer_, history_}),
       intake_({parts.raft, parts.sessions, parts.options, parts.counters, attachments_, proposer_, gate_,
                history_, early_recalls_, escrow_, lock_prefetch_, early_grants_, fences_, resolver_, claims_,
-               uncommitted_}),
+               uncommitted_, tipster_}),
       reads_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, attachments_, leases_,
               proposer_, history_, escrow_, claims_, uncommitted_}),
       router_({parts.raft, parts.outbox, attachments_, proposer_, stewards_, parts.options, parts.counters},
@@ -47,6 +47,7 @@ void LeaderTerm::dispatch(Instant now, AttachmentId attachment, wire::Message&& 
                  [&](wire::Ping& ping) { intake_.on_ping(now, attachment, std::move(ping)); },
                  [&](wire::Cancel& cancel) { intake_.on_cancel(now, attachment, cancel); },
                  [&](wire::Reads& reads) { on_reads(now, attachment, std::move(reads)); },
+                 [&](wire::Watch& watch) { tipster_.on_watch(attachment, watch); },
                  [&](wire::TurnReport& report) { lock_prefetch_.on_report(report); },
                  [&](wire::Heartbeat& heartbeat) { lease_grants_.on_heartbeat(now, attachment, heartbeat); },
                  [&](wire::Recalled& recalled) {
@@ -141,6 +142,7 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
     uncommitted_.on_ended(session);
   }
   uncommitted_.forget_applied();
+  tipster_.on_applied(proposer_.last_applied());
   lock_probes_.on_applied(proposer_.last_applied());
   claims_.on_news_of_locks();
 }
@@ -156,6 +158,7 @@ void LeaderTerm::send_outcome(Instant now, state::Outgoing& outgoing) {
     claims_.on_reply(*reply);
     resolver_.on_reply(*reply);
     reply->logged = proposer_.logged();
+    tipster_.on_reply(*reply);
     if (!reply->result.ok() && uncommitted_.on_failed(*reply)) overlaps_.doubt_all();
     if (early_grants_.on_reply(outgoing.attachment, *reply)) return;
     lock_prefetch_.on_reply(*reply);

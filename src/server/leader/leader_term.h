@@ -116,6 +116,7 @@ class LeaderTerm {
   // Transactions.
   Resolver resolver_{proposer_, lock_history_, overlaps_, parts_.options, parts_.counters};
   UncommittedValues uncommitted_{proposer_};
+  Tipster tipster_{attachments_, history_, parts_.options};
   // Answers ahead of the commit.
   EscrowLeader escrow_;
   Fences fences_;

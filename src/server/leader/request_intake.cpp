@@ -126,6 +126,7 @@ void RequestIntake::log(Instant now, Submission&& submission) {
     parts_.fences.on_logged(input, request->command);
     parts_.resolver.on_logged(now, input, submission);
     end_turn(input, submission, request->command);
+    parts_.tipster.on_logged(now, input, submission);
   }
   parts_.escrow.on_logged(input, submission);
   for (Span& span : submission.writes)

@@ -5,6 +5,7 @@
 #include "server/locks/early_grants.h"
 #include "server/locks/lock_prefetch.h"
 #include "server/transactions/resolver.h"
+#include "server/transactions/tipster.h"
 #include "server/transactions/uncommitted_values.h"
 
 namespace larch::server {
@@ -30,6 +31,7 @@ class RequestIntake {
     Resolver& resolver;
     Claims& claims;
     UncommittedValues& uncommitted;
+    Tipster& tipster;
   };
   explicit RequestIntake(const Parts& parts) : parts_(parts) {}
 

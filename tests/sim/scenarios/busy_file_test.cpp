@@ -19,7 +19,7 @@ class BusyFile : public RunStory {
     Duration measured = 1s;
     size_t rate() const { return waits.size() * 1s / measured; }
   };
-  static constexpr size_t kWarmUpActions = 500;  // Each session takes a dozen to learn what to trust.
+  static constexpr size_t kWarmUpActions = 4;  // For each session.
   static constexpr size_t kMeasuredActions = 300;
 
   void SetUp() override {
@@ -36,6 +36,7 @@ class BusyFile : public RunStory {
       for (size_t number = 0; number < crowd->sessions; ++number)
         all.emplace_back(&runner_at(all.size() % 32), crowd);
     }
+    first_ = kWarmUpActions * all.size();
     for (const auto& [runner, crowd] : all) think(*runner, *crowd);
     ASSERT_TRUE(run_until([this] { return busy_ == 0; }, 20s));
     for (size_t number = 0; number < crowds.size(); ++number) {
@@ -58,15 +59,15 @@ class BusyFile : public RunStory {
 
  private:
   void think(Runner& runner, Crowd& crowd) {
-    if (actions_ >= kWarmUpActions + kMeasuredActions) return;
+    if (actions_ >= first_ + kMeasuredActions) return;
     ++busy_;
     world().clients().front().after(
         timeline().random().between(0s, 2 * crowd.think), [this, &runner, &crowd] {
           if (crowd.awaits) runner.await_calls();
           runner.start(crowd.program, [this, &runner, &crowd, began = now()](const Result& result) {
             EXPECT_TRUE(result.ok());
-            if (++actions_ == kWarmUpActions) from_ = now();
-            if (actions_ > kWarmUpActions && actions_ <= kWarmUpActions + kMeasuredActions) {
+            if (++actions_ == first_) from_ = now();
+            if (actions_ > first_ && actions_ <= first_ + kMeasuredActions) {
               until_ = now();
               crowd.waits.push_back(now() - began);
               crowd.counts += runner.counts();
@@ -78,6 +79,7 @@ class BusyFile : public RunStory {
   }
 
   size_t actions_ = 0;
+  size_t first_ = 0;
   Time from_{};
   Time until_{};
   size_t busy_ = 0;
@@ -109,6 +111,18 @@ TEST_P(BusyFile, TimeRisesThoughTurnsOverlap) {
   }};
   measure({&crowd});
   EXPECT_GT(crowd.rate(), 300U);
+  EXPECT_EQ(crowd.counts.awaited, 0);
+}
+
+// A finer clock keeps turns from overlapping.
+TEST_P(BusyFile, TimeRisesThoughTurnsOverlapAcrossItsTicks) {
+  Crowd crowd{.program = [this](Runner& m) {
+    m.execute(Lock{{file.child(0)}});
+    const int64_t number = add_record(m, file, 200us);
+    m.execute(set(file.child(number, 1), std::to_string(m.clock(2ms).count())));
+    m.execute(Unlock{{file.child(0)}});
+  }};
+  measure({&crowd});
   EXPECT_EQ(crowd.counts.awaited, 0);
 }
 

@@ -20,14 +20,15 @@ class Runs : public RunStory {
     m.compute(computing);
     m.execute(Unlock{{name}});
   }
-  // Its agent then has a stale copy with that value, and no lease.
+  // Its agent then has a stale copy with that value, and gets neither recalls nor tips.
   void make_stale(const Key& key, const std::string& value) {
     ASSERT_TRUE(call(*clerk, set(key, value)).ok());
     finish(*one, [&](Runner& m) {
       m.execute(set(Key::of("G"), "x"));
       m.ask(Get{key});
     });
-    ASSERT_TRUE(call(*clerk, set(key, value)).ok());
+    for (int times = 0; times < wire::Watch::kRequests; ++times)
+      ASSERT_TRUE(call(*clerk, set(key, value)).ok());
   }
   void expect_time_to_rise_past(const Command& release) {
     ASSERT_TRUE(call(*clerk, Lock{{name}}).ok());
@@ -49,7 +50,7 @@ class Runs : public RunStory {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Runs, some_seeds());
 
-TEST_P(Runs, AnAddWaitsOnceIfNothingIsStaleAndTwiceIfItsFileIsBusy) {
+TEST_P(Runs, AnAddWaitsOnceUnlessAnotherHasOnlyJustAdded) {
   const auto add = [this](Runner& m) { add_record(m, file); };
   for (int round = 0; round < 10; ++round) {
     const int waits = finish(*one, add).waits();
@@ -59,7 +60,11 @@ TEST_P(Runs, AnAddWaitsOnceIfNothingIsStaleAndTwiceIfItsFileIsBusy) {
     const int waits = finish(round % 2 == 0 ? *other : *one, add).waits();
     EXPECT_TRUE(round < 6 || waits == 2) << round << ": " << waits;
   }
-  EXPECT_EQ(value_of(file.child(0)), "30");
+  for (int round = 0; round < 20; ++round, run(10ms)) {
+    const int waits = finish(round % 2 == 0 ? *other : *one, add).waits();
+    EXPECT_TRUE(round < 8 || waits == 1) << round << ": " << waits;
+  }
+  EXPECT_EQ(value_of(file.child(0)), "50");
 }
 
 TEST_P(Runs, ProbingOnFromANumberThatWasReadBeforeTheRunCostsNoTrips) {
@@ -282,6 +287,29 @@ TEST_P(Runs, ItAppliesOnceThoughItsLeaderIsLost) {
   ASSERT_TRUE(await(adding).ok());
   EXPECT_EQ(value_of(file.child(0)), "2");
   EXPECT_EQ(value_of(a), "1");
+}
+
+TEST_P(Runs, ALockAndItsColdRecordTravelTogether) {
+  int waits = 0;
+  for (int64_t number = 1; number <= 20; ++number) {
+    const Key record = Key::of("P", number);
+    ASSERT_TRUE(call(*clerk, set(record.child(0), "cold")).ok());
+    run(100ms);
+    const Runner::Counts counts = finish(*one, [&](Runner& m) {
+      m.execute(Lock{{record}});
+      EXPECT_EQ(m.ask(Get{record.child(0)}).value, "cold");
+    });
+    waits += counts.waits();
+  }
+  EXPECT_LT(waits, 25);
+}
+
+TEST_P(Runs, AWriteThatFailsSpoilsNoGuess) {
+  const auto add = [this](Runner& m) { add_record(m, file); };
+  for (int round = 0; round < 12; ++round, run(20ms)) finish(round % 2 == 0 ? *other : *one, add);
+  EXPECT_FALSE(call(*clerk, Atomic{{{a, larch::Test::absent}}, {set(file.child(0), "99")}}).ok());
+  run(20ms);
+  EXPECT_EQ(finish(*one, add).waits(), 1);
 }
 
 }  // namespace

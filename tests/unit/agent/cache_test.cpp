@@ -494,7 +494,7 @@ class AgentAhead : public AgentCache {
     start(64 << 20);
   }
 
-  // Nothing is answered until the reader must wait. The link is too long for wide fills.
+  // Nothing is answered until the reader must wait.
   Result read_far(const Read& read) {
     receive(client_,
             wire::Reads{.session = kSession, .tag = ++last_reads_, .allow_cached = true, .reads = {read}});
@@ -541,6 +541,11 @@ TEST_F(AgentAhead, FollowsAnIndexBackwardsPastEntriesThatAreNotWanted) {
 TEST_F(AgentAhead, FetchesNothingForReadsThatFollowNoOrder) {
   for (int n = 1; n < 300; ++n) list(n * n * 911 % kRecords);
   EXPECT_EQ(asked(), 0);
+}
+
+TEST_F(AgentAhead, ADictionaryComesInAFewWideFillsThoughEachMissTakesLong) {
+  for (int n = 1; n < 300; ++n) read_far(Get{Key::of("ORDER", order_at(n * n * 911 % kRecords), 0)});
+  EXPECT_LT(waits_, 10);
 }
 
 TEST_F(AgentAhead, AShortListWastesLittle) {
