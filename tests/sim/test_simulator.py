@@ -28,11 +28,9 @@ SYMPTOMS = {
     "trust_follower": "stale or wrong read",
     "steward_starts_early": "stale or wrong read",
     "pass_new_steward": "stale or wrong read",
-    "forget_lost_steward": "stale or wrong read",
     "clear_before_recalls": "stale or wrong read",
     "forget_unsettled": "stale or wrong read",
     "lease_what_is_unsettled": "stale or wrong read",
-    "pass_bulletins": "stale or wrong read",
     "time_out_heir": "a grant was undone|wrong word on the last holder",
     "pass_heir": "a grant was undone|conflicting locks|fencing number",
     "trust_stale_ruling": "a deadlock that is none",
@@ -64,6 +62,8 @@ SYMPTOMS = {
 }
 # Those that random seeds reach too seldom, and the scripted story that catches each.
 STORIES = {
+    "pass_bulletins": ("NoNoticePassesALargeRange", "stale or wrong read"),
+    "forget_lost_steward": ("OneThatIsCutOffWithItsAgents", "stale or wrong read"),
     "steward_outlives_lease": ("OneThatIsCutOffWithItsAgents", "stale or wrong read"),
     "arbiter_drops_early": ("AVoterGetsWhatOnlyTheArbiterHas", "the other site did not take over"),
     "vouch_while_votes_change": ("NobodyVouchesAloneWhileAVoteIsGivenBack", "two elected without the writes"),

@@ -10,8 +10,7 @@ class Stewards : public Scenario {
  protected:
   static constexpr size_t kAgents = 6;
 
-  void begin_with(std::string_view layout) {
-    sim::Setup setup = quiet();
+  void begin_with(std::string_view layout, sim::Setup setup = quiet()) {
     setup.lay_out(layout);
     setup.between_sites = 20ms;
     setup.agents = kAgents;
@@ -82,7 +81,9 @@ TEST_P(Stewards, AReplicaThatIsCutOffStallsNoWriteFor100ms) {
 }
 
 TEST_P(Stewards, OneThatIsCutOffWithItsAgentsHoldsWritesForOneLeaseAndThenAnswersNothing) {
-  begin_with("vvvr");
+  sim::Setup setup = quiet();
+  setup.raft.election_timeout = 1s;  // Else it would drop its agents by itself, before their leases end.
+  begin_with("vvvr", setup);
   for (size_t number = 1; number < kAgents; ++number) cut_both_ways(agent(number), leader());
   cut_from_servers(replica());
   const Key unread = Key::of("E", 1);
@@ -91,6 +92,26 @@ TEST_P(Stewards, OneThatIsCutOffWithItsAgentsHoldsWritesForOneLeaseAndThenAnswer
   reads.reserve(kAgents);
   for (Caller* caller : callers) reads.push_back(start(*caller, Get{unread}));
   for (const Pending& read : reads) EXPECT_EQ(await(read).value, "new");
+}
+
+TEST_P(Stewards, NoNoticePassesALargeRangeThatTheLeaderHasRead) {
+  sim::Setup setup = quiet();
+  setup.server.max_steward_reads = 0;
+  begin_with("vvv", setup);
+  Random random(1);
+  for (int line = 1; line <= 100; ++line) {
+    std::string text(2000, ' ');
+    for (char& byte : text) byte = static_cast<char>(random.between(0, 255));
+    ASSERT_TRUE(call(*callers[0], Set{Key::of("NOTE", 1, line), text}).ok());
+  }
+  for (const size_t which : {0, 1})
+    world().network().shape(leader(), follower(which), {.bits_per_second = 20'000'000});
+  const Key title = Key::of("NOTE", 1, 0);
+  const Pending first = start(*callers[1], Get{title});
+  run(10ms);
+  ASSERT_TRUE(call(*callers[0], Set{title, "new"}).ok());
+  ASSERT_TRUE(await(first).ok());
+  EXPECT_EQ(call(*callers[1], Get{title}).value, "new");
 }
 
 TEST_P(Stewards, AFrozenAgentHoldsOnlyWritesToItsOwnRanges) {
