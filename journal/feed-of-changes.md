@@ -21,6 +21,21 @@ Applying is deterministic, so every server records the same, and a reader fills 
 the files need only be durable when the store is: RocksDB's hook at the start of a flush syncs them. The archive fetches the same pieces. Where it lacks
 some, a replay makes them with the same recorder, which replaced history's own matching of requests with replies and its tracking of staged parts.
 
+## What recording costs
+
+These are medians and ranges of four runs each, in turn, on an idle 32-core EPYC, before and after "Record what entries change, for a feed and for the archive".
+
+| | Before | After |
+|---|---|---|
+| `apply_bench`, thousands of scattered sets a second | 614 (497 to 621) | 558 (485 to 668) |
+| Thousands of groups of 20 updates | 38.8 (35.9 to 39.8) | 37.1 (34.9 to 39.0) |
+| The clinic's peak: a save's median, in ms | 15.9 (14.4 to 16.3) | 15.6 (15.5 to 16.0) |
+| Its p99 | 24.6 (21.5 to 28.8) | 22.5 (21.0 to 24.1) |
+| An open's p99 | 3.5 (3.1 to 4.0) | 3.9 (3.5 to 4.1) |
+
+So a saturated applier may lose 4 to 9%, though each median is within the range before. In a profile of the clinic, the recorder's own functions had 2% of the applier's samples,
+and the writing thread took 4% of the leader's CPU.
+
 ## Large merges
 
 A large merge, or a transaction in parts, takes effect at once and is copied later. Listing the nodes as they are copied would cost nothing, and a copy would still end right.

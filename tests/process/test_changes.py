@@ -201,6 +201,31 @@ def test_a_position_that_is_too_old_or_that_a_restore_has_lost_is_refused(cluste
         assert "has lost" in refusal(new, "--after", lost["position"])
 
 
+def test_after_a_promotion_only_a_position_that_the_standby_had_goes_on(make_cluster):
+    cluster = make_cluster(options=["--standby"])
+    main, standby = ([each for each in cluster.servers.values() if each.site == site]
+                     for site in ("main", "standby"))
+    cluster.client("set", "^A", "kept")
+    cluster.admin("verify")
+    for server in standby:
+        server.kill()
+    cluster.client("set", "^A", "lost")
+    kept, lost = changes(cluster)
+    for server in main:
+        server.kill()
+    for server in standby:
+        server.start()
+    wait_for(lambda: all(server["reachable"] for server in cluster.status()["servers"][3:]))
+    cluster.admin("promote", "--yes")
+    cluster.client("set", "^A", "new")
+    for returning in [], main:
+        for server in returning:
+            server.start()
+        cluster.await_sound()
+        assert [each["value"] for each in changes(cluster, "--after", kept["position"])] == ["new"]
+        assert "epoch 1 goes on from" in refusal(cluster, "--follow", "--after", lost["position"])
+
+
 def test_archived_changes_give_what_a_replay_does_and_a_replay_fills_their_gaps(cluster, folder):
     with archiving(cluster, folder / "backups") as archiver:
         for round_ in range(3):
