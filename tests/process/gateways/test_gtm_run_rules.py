@@ -266,15 +266,17 @@ def test_scratch_nodes_that_a_run_has_replaced_use_up_no_room(make_directory):
     assert m.run('set x=$justify("",1E5) for i=1:1:100 set ^A=i,^TMP($job)=x') == ""
 
 
-def test_the_agents_metrics_name_the_global_at_fault_but_no_subscript(m, other, metrics_port):
-    def page():
-        with urllib.request.urlopen(f"http://127.0.0.1:{metrics_port + 3}/metrics") as response:
-            return response.read().decode()
+def agents_metrics(first_port):
+    with urllib.request.urlopen(f"http://127.0.0.1:{first_port + 3}/metrics") as response:
+        return response.read().decode()
 
+
+def test_the_agents_metrics_name_the_global_at_fault_but_no_subscript(m, other, metrics_port):
     other.run('lock +^CHART("secret")')
     m.run('set ^A=1 lock +^CHART("secret"):0')
-    wait_for(lambda: re.search(r'larch_run_tries_total{outcome="refused",\S+,global="CHART"} 1', page()))
-    assert "secret" not in page()
+    wait_for(lambda: re.search(r'larch_run_tries_total{outcome="refused",\S+,global="CHART"} 1',
+                               agents_metrics(metrics_port)))
+    assert "secret" not in agents_metrics(metrics_port)
 
 
 def test_an_expired_session_gets_its_error_at_the_first_call(cluster, m, other):
@@ -299,3 +301,9 @@ def test_an_interrupt_in_an_outage_is_served_once_after_the_commit(cluster, m, o
         m.process.send_signal(signal.SIGUSR1)
         assert not m.finished(within=1.5)
     assert m.result() + m.run("write served") + other.run("write ^A") == "111"
+
+
+def test_the_agents_metrics_say_why_a_process_makes_no_runs(mixed, metrics_port):
+    mixed.mumps().run("set ^TMP=1,^A=1")
+    line = 'outcome="not_begun",cause="it_uses_a_local_database_file"'
+    wait_for(lambda: line in agents_metrics(metrics_port))
