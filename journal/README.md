@@ -11,6 +11,7 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [Numbers, stepping and reading extracts](tree-rules.md)
 - [A session's order is kept by its client](session-order.md)
 - [Formats that can grow](extensible-formats.md)
+- [Upgrades that stop nothing](rolling-upgrades.md)
 
 ## Replication
 
@@ -26,6 +27,7 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [Roles and sites](sites.md)
 - [One server is dead, and another reboots](vouching.md)
 - [Epochs](epochs.md)
+- [Promoting a standby](promotion.md)
 - [A day of log, outside Raft](kept-log.md)
 
 ## Transactions and deferred writes
@@ -86,6 +88,7 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [Which of the leader's speed mechanisms pay](cutting-mechanisms.md)
 - [Carriers: sockets and TLS leave the core thread, but only under load](carriers.md)
 - [What limits the leader once its networking has moved](leader-roofline.md)
+- [Stewards: followers own their agents' ranges](stewards.md)
 
 ## Storage
 
@@ -110,10 +113,14 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 
 - [Rebuilds and backups copy RocksDB's files](copying-files.md)
 - [Going back to any moment](log-archive.md)
+- [One record of what changed, for the feed and for history](feed-of-changes.md)
 - [Telling a header from data](imports.md)
 - [Moving in by building tables](building-tables.md)
+- [Moving in while the site works](moving-in-live.md)
 - [Reading all of a large store](verify-and-extract.md)
 - [Metrics, certificates and the install page](operations.md)
+- [Who is busy](who-is-busy.md)
+- [Rights](rights.md)
 
 ## Clients
 
@@ -144,6 +151,8 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [Saving an M process's memory](rewinding-memory.md)
 - [Runs: guesses, locks, the clock and turns](runs-and-claims.md)
 - [What an M process does in a run](m-runs.md)
+- [When runs pay](when-runs-pay.md)
+- [The clock after a write](clock-after-a-write.md)
 - [Checking runs](checking-runs.md)
 
 ## Tests

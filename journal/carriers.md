@@ -47,7 +47,9 @@ In the second run of each clinic row the leader had 10 cores to itself.
 
 **A wrong guess:** that the core thread's time for a write would fall to a third. With 8 agents a packet holds hundreds of sets, so there was little networking to save, and that time has not fallen at all.
 It includes what transactions added, and the turns of a loop that no longer batches as much. We suspect a third cause: a decoded message is several cache lines, and its key and value more, all last written by
-another core, where its frame was one or two. Handing small frames over still encoded is the next thing to try. The two rows that got worse are single runs, and unexplained.
+another core, where its frame was one or two. Handing small frames over still encoded is the next thing to try. The two rows that got worse are single runs.
+
+Three more runs of each, alternating with 0.7.0 on an idle machine, gave these medians, with the worst in brackets. Sets from 4,096 sessions went from 272,000 (205,000) to 349,000 (319,000). Those from 16,000 went from 340,000 (232,000) to 300,000 (290,000), which is still unexplained. The hot lock was no slower.
 
 The carriers also cost CPU. In the flood of sets they took 5.7 cores, over half of it spinning, and the agents 6.1 against 1.3, as they were answered in smaller batches.
 

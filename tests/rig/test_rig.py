@@ -66,6 +66,11 @@ LEFT_TO_THE_SIMULATOR += ["count_old_process"]
 # These need a site that never returns, or an absence of 256 MiB of log or 30 seconds.
 LEFT_TO_THE_SIMULATOR += ["commit_at_one_site", "keep_at_one_site", "arbiter_drops_early",
                           "vouch_while_votes_change"]
+# These need a promotion to race with the old site.
+LEFT_TO_THE_SIMULATOR += ["promote_at_once", "promote_too_few", "promote_the_unasked",
+                          "promote_past_a_return", "hear_the_unfenced", "forget_fence",
+                          "restart_without_asking", "ask_an_empty_standby", "agent_hides_promotion",
+                          "fence_without_proof", "part_by_index", "part_without_deposits"]
 # These need a flood that outruns the leader's window, a keeper's race, or a lock that a commit takes.
 LEFT_TO_THE_SIMULATOR += ["forget_window", "keeper_ignores_reads", "commit_past_holder"]
 # Each needs one exact order of a run and a lock call.
