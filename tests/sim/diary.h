@@ -68,11 +68,13 @@ struct Diary {
   size_t next_write = 0;    // All before it have applied, or never may.
   RequestNumber confirmed;  // The library has said that it has every reply up to this.
   Version seen = 0;
-  std::vector<Hold> holds;    // As the caller believes, until it begins any unlock.
-  std::vector<Hold> kept;     // The same, once for each count, until it begins to unlock that one.
-  std::set<uint64_t> fences;  // That the cluster has told it.
+  std::vector<Hold> holds;       // As the caller believes, until it begins any unlock.
+  std::vector<Hold> kept;        // The same, once for each count, until it begins to unlock that one.
+  std::set<uint64_t> fences;     // That the cluster has told it.
+  std::set<std::string> agents;  // That it has sent requests to.
   RequestNumber last_sent;
   std::map<RequestNumber, Time> first_sent;
+  std::map<RequestNumber, Command> sent;  // Until it is answered. The log has no more of a denied one.
   RequestNumber last_lock_sent;
   size_t locks_sent = 0;
   size_t unlocks_sent = 0;

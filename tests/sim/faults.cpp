@@ -31,6 +31,7 @@ Faults::Faults(World& world)
                                    {"membership changes", &Faults::change_members},
                                    {"changes of roles and sites", &Faults::rearrange},
                                    {"changes of release", &Faults::change_releases},
+                                   {"changes of rights", &Faults::change_rights},
                                    {"lost sites", &Faults::lose_site},
                                    {"split sites", &Faults::split_sites},
                                    {"reboots beside dead servers", &Faults::reboot_beside_the_dead},

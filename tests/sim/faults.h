@@ -72,6 +72,7 @@ class Faults {
   void spoil_transfer();
   void change_members();
   void end_session();
+  void change_rights();
   void change_releases();
   void restart_in_release(ServerProcess& server, uint32_t newest_format);
   void lose_site();

@@ -153,13 +153,15 @@ void History::on_deposits(ServerId keeper, const consensus::Deposits& deposits) 
                           ++last_place_);
 }
 
-void History::on_sent(const wire::Request& request) {
+void History::on_sent(const wire::Request& request, const std::string& agent) {
   Diary* diary = find(request.session.id);
   if (diary == nullptr) return;
+  diary->agents.insert(agent);
   diary->confirmed = std::max(diary->confirmed, request.confirmed);
   if (request.number <= diary->last_sent) return;
   diary->last_sent = request.number;
   diary->first_sent[request.number] = timeline_.now();
+  diary->sent[request.number] = request.command;
   expect_refused_writes_again(*diary);
   if (std::holds_alternative<Lock>(request.command)) {
     ++diary->locks_sent;
@@ -232,6 +234,7 @@ void History::note_inputs(const state::Entry& entry) {
                                   "rulings: relent"};
       timeline_.tally(kNames.at(static_cast<size_t>(ruling->what)));
     }
+    rights_.on_committed(input);
     if (const auto* open = std::get_if<wire::Open>(&input.what)) {
       by_nonce_[open->nonce] = &diaries_.at(std::stoul(open->owner.user));
     } else if (const wire::Request* request = request_in(input)) {
@@ -279,6 +282,8 @@ void History::on_reply(const wire::Reply& reply) {
   Diary* diary = find(reply.session);
   if (reply.repeat) timeline_.tally("repeats answered from stored replies");
   if (diary == nullptr || !state::uses_number(reply)) return;
+  if (reply.result.status == Status::denied) return on_denied(*diary, reply);
+  diary->sent.erase(reply.number);
   if (reply.result.status == Status::unavailable) return on_no_room(*diary, reply);
   const Command& command = diary->logged.at(reply.number);
   if (reply.result.ok() || !std::holds_alternative<Lock>(command)) diary->last_not_refused = reply.number;
@@ -311,15 +316,29 @@ void History::on_no_room(Diary& diary, const wire::Reply& reply) {
   ++write.refusals;
 }
 
+void History::on_denied(Diary& diary, const wire::Reply& reply) {
+  const Command command = std::move(diary.sent.extract(reply.number).mapped());
+  rights_.check_denied(diary, command);
+  diary.last_not_refused = reply.number;
+  grants_.on_outcome(diary, reply.number, reply.result, versions_.size() - 1);
+  if (const auto* batch = std::get_if<Batch>(&command)) {
+    timeline_.tally("batches denied");
+    diary.doomed = true;
+    return on_batch(diary, reply, *batch);
+  }
+  if (!writes_tree(command)) return;
+  while (diary.writes.at(diary.next_write).refused) ++diary.next_write;
+  diary.writes[diary.next_write++].refused = true;
+}
+
 // Any transaction may be refused, and so may conditions that are slow to test, so long as that changes
 // nothing and its caller is told so.
 void History::on_conflict(Diary& diary, const wire::Reply& reply) {
   timeline_.tally("transactions in conflict");
   while (diary.writes.at(diary.next_write).refused) ++diary.next_write;
   Diary::Write& write = diary.writes[diary.next_write++];
-  if (reply.result.status == Status::conflict
-          ? !std::holds_alternative<Commit>(write.command)
-          : reply.result.status != Status::denied && conditions_in(write.command) == 0)
+  if (reply.result.status == Status::conflict ? !std::holds_alternative<Commit>(write.command)
+                                              : conditions_in(write.command) == 0)
     timeline_.fail("{} was answered {}", describe(write.command), describe(reply.result));
   write.refused = true;
 }
@@ -392,6 +411,7 @@ void History::take_effect(Diary& diary, RequestNumber number, const Command& com
     return timeline_.fail("{} of session #{} applied twice, out of order, or though refused",
                           describe(command), diary.number);
   }
+  rights_.check_applied(diary, number, command);
   Diary::Write& write = diary.writes[diary.next_write++];
   if (write.outrun_after && number > *write.outrun_after)
     timeline_.fail("{} of session #{} applied after its lock had passed on", describe(command), diary.number);

@@ -11,6 +11,7 @@
 #include "sim/timeline.h"
 #include "sim/watches/feed_watch.h"
 #include "sim/watches/grant_watch.h"
+#include "sim/watches/rights_watch.h"
 #include "state/machine.h"
 #include "support/memory_store.h"
 
@@ -39,7 +40,7 @@ class History {
   void on_deposits(ServerId keeper, const consensus::Deposits& deposits);
 
   // From client libraries.
-  void on_sent(const wire::Request& request);
+  void on_sent(const wire::Request& request, const std::string& agent);
 
   // From callers.
   Diary& open_diary();
@@ -64,6 +65,7 @@ class History {
   bool grants_settled() const { return grants_.settled(); }
   state::Machine& reference() { return machine_; }
   const FeedWatch& feed() const { return feed_; }
+  RightsWatch& rights() { return rights_; }
   const Model& latest() const { return *versions_.back().tree; }
   const std::deque<Diary>& diaries() const { return diaries_; }
 
@@ -96,6 +98,7 @@ class History {
   void on_reply(const wire::Reply& reply);
   void expect_refused_writes_again(Diary& diary);
   void on_no_room(Diary& diary, const wire::Reply& reply);
+  void on_denied(Diary& diary, const wire::Reply& reply);
   void on_conflict(Diary& diary, const wire::Reply& reply);
   Result apply_transaction(const Diary& diary, const Diary::Write& write, Model& tree);
   void replay_run(const Diary& diary, const Attempt& attempt, const Model& after);
@@ -116,6 +119,7 @@ class History {
   uint64_t highest_fence_ = 0;
   FeedWatch feed_{timeline_};
   GrantWatch grants_{timeline_};
+  RightsWatch rights_{timeline_};
   std::vector<Stage> versions_;
   Version floor_ = 0;               // Some caller has seen this.
   std::vector<Version> floors_{0};  // The same, at each moment up to the first unchecked.

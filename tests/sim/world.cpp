@@ -174,6 +174,10 @@ void World::audit() {
     });
   });
   demand("an operator's order was never carried out", kRecovery, [this] { return admin_.idle(); });
+  for (size_t agent = 0; agent < agents_.size(); ++agent) {
+    if (history_.rights().limits(agents_[agent].name())) admin_.give({"rights_set", agent});
+  }
+  demand("the auditor never got its rights", kRecovery, [this] { return admin_.idle(); });
   demand("an operator's yes never took effect", kRecovery, [this] { return orders_.unproven().empty(); });
   demand("a grant that was told never reached the log", kRecovery,
          [this] { return history_.grants_settled(); });

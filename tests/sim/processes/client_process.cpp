@@ -15,12 +15,13 @@ ClientProcess::ClientProcess(Timeline& timeline, Network& network, History& hist
 }
 
 wire::ConnectionId ClientProcess::dial(const std::string& address) {
+  agent_ = address;
   table_ = address == neighbour_.name() ? neighbour_.lease_table() : cache::LeaseTable();
   return Process::dial(address);
 }
 
 void ClientProcess::send(wire::ConnectionId connection, const wire::Message& message) {
-  if (const auto* request = std::get_if<wire::Request>(&message)) history_.on_sent(*request);
+  if (const auto* request = std::get_if<wire::Request>(&message)) history_.on_sent(*request, agent_);
   Process::send(connection, message);
 }
 

@@ -42,7 +42,8 @@ class ClientProcess final : public Process {
 
   History& history_;
   const AgentProcess& neighbour_;
-  cache::LeaseTable table_;  // Of the agent that was dialled last.
+  std::string agent_;        // That was dialled last.
+  cache::LeaseTable table_;  // Its own.
   const ClientOptions options_;
   const Workload workload_;
   const size_t actor_count_;

@@ -19,10 +19,6 @@ class NarrowedRights : public Scenario {
     run(1s);
     for (const size_t which : {0, 1}) follower(which).stall_store(3s);
   }
-  void TearDown() override {
-    give("");  // For the audit.
-    Scenario::TearDown();
-  }
   void give(const std::string& rights) {
     world().admin().give({.verb = "rights_set", .subject = 1, .rights = rights});
     ASSERT_TRUE(run_until([&] { return world().admin().idle(); }, 5s));
