@@ -10,7 +10,7 @@ bool outlives_sessions(Table table) {
   return table == Table::clock || table == Table::key_extents || table == Table::merges ||
          table == Table::merge_detours || table == Table::running_kills || table == Table::lock_counters ||
          table == Table::view_counter || table == Table::marks || table == Table::mark_counter ||
-         table == Table::acts;
+         table == Table::acts || table == Table::rights;
 }
 
 void let_sessions_expire(Store& store, const Bookmark& bookmark) {

@@ -59,6 +59,8 @@ LogPiece LogSource::read(Index first, Duration patience) {
       return piece;
     }
     if (answer.status == Status::invalid) throw Error(answer.status, answer.body);  // This tool is too old.
+    // Any other server may go by old rights.
+    if (answer.status == Status::denied && server.id == leader_) throw Error(answer.status, answer.body);
     shunned_until_[server.id] = now + kShunned;
     if (lacking.empty()) {
       lacked_at = now;
