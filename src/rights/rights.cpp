@@ -26,6 +26,9 @@ bool is_hint_to_job(const Update& update) {
          (std::holds_alternative<Increment>(update) || std::holds_alternative<Zkill>(update));
 }
 
+// Only an agent that may write some global has a use for those counters, and it could fill the disk anyway.
+bool holds_data(const Key& root) { return !root.bytes.starts_with(kLocalLockMark); }
+
 std::vector<Key> roots_in(Scanner& scanner) {
   std::vector<Key> roots;
   do {
@@ -134,7 +137,9 @@ std::optional<Refusal> Rights::refusal_of(const Command& command) const {
     if (!first) first = refusal_of(read);
   };
   for_each_part<Update>(command, [&](const Update& update) {
-    require(may_write(key_of(update)) || is_hint_to_job(update), Cause::may_not_write, key_of(update));
+    require(
+        may_write(key_of(update)) || (is_hint_to_job(update) && std::ranges::any_of(writable_, holds_data)),
+        Cause::may_not_write, key_of(update));
   });
   for_each_part<Merge>(command, [&](const Merge& merge) {
     require(may_write(merge.destination), Cause::may_not_write, merge.destination);

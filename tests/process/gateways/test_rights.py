@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import LARCH, larch, wait_for
+from cluster import LARCH, Cluster, larch, wait_for
 from omi_client import OmiError
 from test_careless_clients import ANSWERS, READS, Nonsense, RawSession, listed
 
@@ -67,7 +67,8 @@ def test_a_read_only_agent_changes_nothing_and_stays_so_when_renewed(cluster):
     limit(cluster, "--read-only")
     before = cluster.client("extract").splitlines()[2:]
     assert len(before) == len(CHARTS)
-    for command in (["set", "^A", 1], ["kill", "^PAT(7)"], ["incr", "^N"], ["merge", "^A", "^LOG"]):
+    for command in (["set", "^A", 1], ["kill", "^PAT(7)"], ["incr", "^N"], ["merge", "^A", "^LOG"],
+                    ["incr", "^%LarchKilled(1)"]):
         assert is_refused(cluster, *command)
     assert cluster.client("extract", agent=1).splitlines()[2:] == before
 
@@ -174,7 +175,7 @@ def test_m_raises_at_the_very_command(ward, make_directory):
     mumps = make_directory("--local", "TMP").mumps()
     for command in ("set ^LOG(1)=1", "kill ^PAT", "if $get(^PAT(8))", "if $increment(^LOG(2))", "lock +^LOG",
                     "merge ^LOG(3)=^PAT(7)", "merge ^PAT(7,3)=^PAT(8)", "if $order(^PAT(7))",
-                    "set ^TMP($job,1)=1"):
+                    "set ^TMP(1,1)=1"):
         line = f"set at=1,^PAT(7,1)=1 {command} set at=2,^PAT(7,1)=2"
         for begin, end in (("", ""), ("tstart ()", "tcommit")):
             assert mumps.run("kill ^PAT(7,1)") == ""
@@ -182,6 +183,37 @@ def test_m_raises_at_the_very_command(ward, make_directory):
             assert mumps.run("write at,^PAT(7,1),$tlevel") == "110", (command, begin)
     assert mumps.run('merge copy=^PAT(7) write copy("ward")') == "B"
     assert ward.client("extract", "^LOG").splitlines()[2:] == ['^LOG(1)="seen"']
+
+
+def test_a_read_only_m_report_has_scratch_that_nobody_else_sees(cluster, either):
+    limit(cluster, "--read-only")
+    (either.folder / "CHILD.m").write_text(" set ^TMP($job,1)=1\n")
+    report = either.mumps()
+    assert report.run('kill ^TMP($job) merge ^TMP($job)=^PAT set ^TMP("LIST",$job)=1') == ""
+    assert report.run("tstart () kill ^TMP($job,7) set ^TMP($job,9)=$increment(^TMP($job)) tcommit") == ""
+    assert report.run('write $order(^TMP($job,"")),$order(^TMP(""),-1),$data(^TMP($job))') == "8LIST11"
+    assert "%LARCH-E-DENIED" in report.run("job ^CHILD")  # Which would miss them.
+    assert report.run("write ^TMP($job,9)") == "1"
+    report.halt()
+
+    parent = either.mumps()
+    assert parent.run("job ^CHILD") == ""
+    assert "%LARCH-E-DENIED" in parent.run("write $data(^TMP($zjob))")
+    assert len(cluster.client("extract", agent=1).splitlines()[2:]) == len(CHARTS)
+    assert not any("refused" in what for _, what in record(cluster))
+
+
+def test_a_restore_keeps_what_larch_rights_set(cluster, folder):
+    cluster.admin("rights", "agent", "--read-only")
+    cluster.admin("backup", folder / "backups")
+    restored = Cluster(folder / "restored")
+    larch("restore", "--from", folder / "backups", "--dir", restored.folder, "--port", restored.port)
+    try:
+        assert is_refused(restored.start(), "set", "^A", 1)
+        restored.admin("rights", "agent", "--everything")
+        restored.client("set", "^A", 1)
+    finally:
+        restored.stop()
 
 
 @pytest.mark.sanitized
@@ -209,7 +241,9 @@ def test_operators_do_only_their_duty(cluster, folder):
     larch("backup", folder / "backups", "--config", keeper)
     assert backup_time() > 0
     cluster.admin("rights", "admin-night", "--watch")
-    assert "has no right" in larch("backup", folder / "backups", "--config", keeper, check=False).stderr
+    for more in [], ["--follow"]:
+        refused = larch("backup", folder / "backups", *more, "--config", keeper, check=False)
+        assert "has no right" in refused.stderr
     expected = {("admin-desk", "refused: transfer"), ("admin-night", "count a backup as finished"),
                 ("admin", "give admin-night the rights: watch")}
     wait_for(lambda: expected <= set(record(cluster)))

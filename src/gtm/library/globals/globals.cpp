@@ -164,13 +164,14 @@ Answer Globals::update(const Reference& reference, std::string_view argument, Sc
 Answer Globals::update_own(const Reference& reference, std::string_view argument, std::string_view root) {
   const auto [access, key, last_subscript] = reference;
   const bool removes = access == Access::kill || access == Access::zkill;
-  transactions_.check_right_to_write(root);  // For its signpost.
+  const bool is_hidden = scratch_.must_hide(root);
+  if (!is_hidden) transactions_.check_right_to_write(root);  // For its signpost.
   // Ending the run frees what it has replaced.
   if (!removes && !scratch_.nodes().has_room(key, argument)) transactions_.runs().cut("scratch");
   follow_kills();
   Signposts& signposts = scratch_.signposts();
-  if (removes ? signposts.is_moved_by_removal(root, key, access == Access::kill)
-              : signposts.is_moved_by_set(root, key)) {
+  if (!is_hidden && (removes ? signposts.is_moved_by_removal(root, key, access == Access::kill)
+                             : signposts.is_moved_by_set(root, key))) {
     move_signpost(root, [&] { change_own(reference, argument); });
   } else {
     change_own(reference, argument);

@@ -23,6 +23,7 @@ void Globals::check_reachable(std::string_view root) {
 // Where there is no marker, Larch has all that there is.
 Answer Globals::read_foreign(const Reference& reference, std::string_view node, Scratch::Place place) {
   const std::string_view root = node.substr(0, place.root);
+  scratch_.check_not_hidden(root, [this](const Read& read) { return transactions_.read(read); });
   if (running_merge() != nullptr) check_reachable(root);  // The servers may do the copying, and later.
   if (node == root && (reference.access == Access::get || reference.access == Access::data))
     return read(reference, node, place);

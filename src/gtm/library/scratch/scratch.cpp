@@ -27,6 +27,11 @@ Key sharing_lock(pid_t job) { return Key::of(local_lock_name("%LarchShares"), jo
 
 Key notice_of(pid_t job) { return Key::of("%LarchKilled", job); }
 
+Error no_right_to_share(std::string_view root) {
+  return {Status::denied, fmt::format("jobs can't share what they put in ^{} without the right to write it",
+                                      root.substr(0, root.find('\0')))};
+}
+
 pid_t job_of(std::string_view root) { return std::stoi(Key{std::string(root)}.last_subscript()); }
 pid_t job_of(const Process& process) { return std::stoi(std::string(process.interpreter().job().string())); }
 
@@ -67,6 +72,23 @@ bool Scratch::is_private(pid_t job) {
   if (reachable_.size() == kMostRemembered) reachable_.clear();
   reachable_.insert(job);
   return false;
+}
+
+bool Scratch::is_forbidden(std::string_view root) const {
+  return process_.is_limited() && process_.foresees_refusal(Update(Kill{{std::string(root)}}));
+}
+
+void Scratch::check_not_hidden(std::string_view root, Transaction::Database read) {
+  if (is_sharing_ && is_forbidden(root) && read(Data{{std::string(root)}}).number == 0)
+    throw no_right_to_share(root);
+}
+
+void Scratch::check_none_hidden() {
+  for (const auto* node = nodes_.first_from(""); node != nullptr;) {
+    const Key root{std::string(node->key().substr(0, place_of(node->key()).root))};
+    if (!signposts_.has(root.bytes)) throw no_right_to_share(root.bytes);
+    node = nodes_.first_from(Span::subtree(root).end);
+  }
 }
 
 void Scratch::check_reachable(std::string_view root, Transaction::Database read) {
@@ -157,12 +179,16 @@ void Scratch::copy_out_but(const std::set<Key>& markers, const std::function<Res
   std::vector<Key> copied;
   std::string_view root;
   Key marker;
+  bool is_left_out = false;
   for (const auto* node = nodes_.first_from(""); node != nullptr; node = nodes_.after(*node)) {
     const std::string_view top = node->key().substr(0, place_of(node->key()).root);
     if (node->key() == top) continue;
     const bool is_first = std::exchange(root, top) != top;
-    if (is_first) marker = Signposts::marker_of(root);
-    if (markers.contains(marker)) continue;
+    if (is_first) {
+      marker = Signposts::marker_of(root);
+      is_left_out = markers.contains(marker) || !signposts_.has(root);
+    }
+    if (is_left_out) continue;
     if (is_first) {
       copied.push_back(marker);
       groups.add_if_there(marker, signposts_.afresh(root));
@@ -177,6 +203,7 @@ void Scratch::copy_out_but(const std::set<Key>& markers, const std::function<Res
 
 void Scratch::share() {
   if (is_sharing_ || process_.settings().local_globals.empty()) return;
+  check_none_hidden();
   copy_out([this](Command group) { return process_.execute(std::move(group)); });
   or_throw(process_.execute(Lock{{sharing_lock(job_of(process_))}}));
   is_sharing_ = true;

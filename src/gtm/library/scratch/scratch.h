@@ -38,6 +38,10 @@ class Scratch {
   Signposts& signposts() { return signposts_; }
   const Read& own_notice() const { return own_notice_; }
 
+  // A root that the agent has no right to write gets no signpost, and ends with the process.
+  bool must_hide(std::string_view root) { return is_forbidden(root) && !signposts_.has(root); }
+  // Throws `denied` if that root of another job's is absent, and may be a hidden one of this process's child.
+  void check_not_hidden(std::string_view root, Transaction::Database read);
   // Throws `invalid` if another process keeps that subtree to itself, or died with it.
   void check_reachable(std::string_view root, Transaction::Database read);
   // The other jobs that may be alive, and have a signpost at or under `root`.
@@ -55,6 +59,8 @@ class Scratch {
   Place look_at(std::string_view key);
   void copy_out(const std::function<Result(Command)>& execute);
   void copy_out_but(const std::set<Key>& markers, const std::function<Result(Command)>& execute);
+  bool is_forbidden(std::string_view root) const;
+  void check_none_hidden();
   bool is_locked(Key name);
   bool is_private(pid_t job);
 

@@ -24,6 +24,7 @@ class Signposts {
   bool is_moved_by_set(std::string_view root, std::string_view key);
   bool is_moved_by_removal(std::string_view root, std::string_view key, bool with_descendants);
   void touch(std::string_view root);
+  bool has(std::string_view root) { return shown_.find(root) != nullptr || touched_.find(root) != nullptr; }
   bool are_any_touched() const { return !touched_.empty(); }
   bool are_many_touched() const { return touches_ >= kManyTouched; }
   // The net effect on the touched roots, or just on the emptied ones under a node. It is then taken as shown.
@@ -64,7 +65,7 @@ class Signposts {
   PrivateNodes& nodes_;
   // These are kept as nodes, so that a rollback or a rewind undoes them too.
   PrivateNodes shown_{kNoLimit};    // By root: its $DATA as a byte, and its value.
-  PrivateNodes touched_{kNoLimit};  // Every other root is as it is shown.
+  PrivateNodes touched_{kNoLimit};  // Every other root is as it is shown, or is hidden.
   PrivateNodes notice_{kNoLimit};   // The last, under the empty key.
   size_t touches_ = 0;
 };
