@@ -145,6 +145,7 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
                  "runs that fell back to awaited calls", "guesses from agents", "commits that kept locks",
                  "readings of the clock under assumed locks",
                  "agents called back from a silent follower",
+                 "writes denied", "batches denied", "deposits that were kept under old rights",
                  "requests recovered after a receipt", "requests recovered without a receipt"]:
         assert tallies.get(what, 0) > 0, what
 
