@@ -11,3 +11,6 @@
 **Cost.** `$ZINTERRUPT` can run in the middle of a line, before a `LOCK` whose names are free.
 
 **Wrong guesses.** [Serving interrupts in lock waits](k17-lock-waits-ignore-time-and-interrupts.md) was not enough, as the grant can come first. And the function that serves events is on no stack, since it ends in a jump to the one that raises errors. The probe reads its address from the call.
+
+**With runs** the first test failed now and then, and in about four of ten new processes. Opening the local file ended the run among the `LOCK`'s names, so the wait for the earlier write came after the hook.
+Such a run is now rewound once, and ends before the names (`test_nor_does_one_in_the_commit_of_a_run_that_the_locks_names_end`). A deadline may still end a run there. An interrupt in that wait repeats the names, as one in the `LOCK`'s own wait does on a file.

@@ -120,6 +120,20 @@ def test_an_interrupt_in_a_wait_for_larch_never_repeats_a_lock_that_follows(clus
         assert m.run("lock  zdeallocate  write n") == "1", command
 
 
+@pytest.mark.parametrize("name", ["^TMP($increment(n))", '^PAT($increment(n)_$zsearch("none"))'])
+def test_nor_does_one_in_the_commit_of_a_run_that_the_locks_names_end(cluster, gtm, name):
+    holder, m = gtm.mumps(), gtm.mumps()
+    holder.run("lock (^PAT,^TMP)")
+    m.run('set $zinterrupt="set ^SERVED=1",n=$data(^A)')
+    with outage(cluster):
+        assert m.run(f"write ! set ^A=1 lock +{name}") == ""
+        assert not m.finished(within=0.2)
+        m.process.send_signal(signal.SIGUSR1)
+    wait_for(lambda: holder.run("write $data(^SERVED)") == "1")
+    holder.run("lock")
+    assert m.result() + m.run("write n,^A") == "11"
+
+
 def test_an_interrupt_before_a_zdeallocate_repeats_nothing(gtm):
     m = gtm.mumps()
     line = 'set n=0 lock +a set n=n+1 if $zsigproc($job,10)=0 lock  zdeallocate a write n'

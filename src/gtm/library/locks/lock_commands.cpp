@@ -313,6 +313,8 @@ void guard_lock_commands(const Interpreter& this_interpreter) {
 
 uint64_t lock_command_number() { return number; }
 
+bool is_among_lock_names() { return !unfinished.empty() && unfinished.front().frame >= interpreter->frame(); }
+
 bool lock_repeats_a_name_over(size_t most) { return running.names.repeats_one_over(most); }
 
 bool is_unlock_before_lock() { return restart_point != 0; }

@@ -11,6 +11,8 @@ void guard_lock_commands(const Interpreter& interpreter);
 
 // Changes with each such command.
 uint64_t lock_command_number();
+// Whether one has begun to work out its names, and has yet to ask for them.
+bool is_among_lock_names();
 // Of the one that is running, in any regions.
 bool lock_repeats_a_name_over(size_t most);
 // Whether all locks are being freed by a LOCK that goes on to take others.

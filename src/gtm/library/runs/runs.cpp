@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "client/runs/clock_readings.h"
 #include "gtm/library/engine/signals.h"
+#include "gtm/library/locks/lock_commands.h"
 
 namespace larch::gtm {
 namespace {
@@ -79,9 +80,10 @@ void Runs::enable(std::function<bool()> is_in_transaction, std::function<bool()>
     });
   }
   // An interrupt that is served in the wait would have the names worked out again.
-  interpreter.before(Operation::begin_locks, [](Call&) {
+  interpreter.before(Operation::begin_locks, [this](Call&) {
     const SignalsPostponed postponed;
     rewind::safe_point();
+    if (is_open() && ++try_.lock_commands == cut_before_names_) rewind::barrier("lock");
   });
   for (const Operation operation :
        {Operation::hang, Operation::read, Operation::read_length, Operation::read_character}) {
@@ -158,7 +160,7 @@ void Runs::pay() {
 void Runs::begin(Mode mode) {
   LARCH_CHECK(mode_ == Mode::idle);
   mode_ = mode;
-  cut_before_ = 0;
+  cut_before_ = cut_before_names_ = 0;
   tally_.begin_try();
   ledger_.before_checkpoint();
   if (rewind::checkpoint()) {
@@ -236,10 +238,20 @@ void Runs::must_settle(Cause cause, std::string_view what) {
   } else if (!drill_.dooms_try() && is_in_transaction_() && can_put_off(cause)) {
     try_.overdue = what;
     rewind::set_deadline(BootClock::now() + kNextLook);
+  } else if (must_end_before_names(cause)) {
+    cut_before_names_ = try_.lock_commands;
+    lose(Owed::same_try, Outcome::uncuttable, what);
   } else {
     end(what);
   }
   at_edge();
+}
+
+// An interrupt that came in the wait for earlier writes would have the names worked out again. Only once for
+// each run, and not for a deadline, which would make a busy batch job do its work twice.
+bool Runs::must_end_before_names(Cause cause) const {
+  return cause != Cause::deadline && cut_before_names_ == 0 && try_.has_changed && try_.lock_commands > 0 &&
+         is_among_lock_names() && !is_in_transaction_() && !drill_.dooms_try();
 }
 
 void Runs::before_routines() {

@@ -84,6 +84,7 @@ class Runs final : rewind::Owner, Speculation {
     size_t calls = 0;    // Of those that would begin a run.
     size_t answers = 0;  // That the program has had, to any call.
     size_t transactions = 0;
+    size_t lock_commands = 0;
     Instant transaction_began;
     Duration transaction_waited{};
     bool is_alone = false;     // Nothing came before the last transaction.
@@ -127,6 +128,7 @@ class Runs final : rewind::Owner, Speculation {
   bool holds(int descriptor, std::string_view bytes);
   bool holds_alarm();
   bool can_put_off(rewind::Cause cause);
+  bool must_end_before_names(rewind::Cause cause) const;
   void stop_before_transaction(std::string_view cause, bool may_run_alone, const Key& culprit = {});
   bool is_first_call() const { return try_.answers == 0 && try_.calls == 1 && try_.transactions == 0; }
   void check_failure();
@@ -154,6 +156,7 @@ class Runs final : rewind::Owner, Speculation {
   Instant deadline_ = kNever;
   size_t cut_before_ = 0;          // The transaction, from 1, that an earlier try could not get through.
   bool may_run_alone_ = false;     // If not, it is awaited.
+  size_t cut_before_names_ = 0;    // The lock command, from 1, among whose names an earlier try had to end.
   std::optional<Ticket> claim_;    // For the next try.
   size_t awaited_ = 0;             // How many more calls are to begin no run.
   size_t fallbacks_ = 0;           // Since a run last applied.
