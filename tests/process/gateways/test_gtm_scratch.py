@@ -7,7 +7,8 @@ from random import Random
 import pytest
 
 from cluster import wait_for
-from gtm_runs import with_file, with_runs
+from gtm_runs import outcomes, with_file, with_runs
+from known_issues import known_issue, promised
 
 
 @pytest.fixture(params=[[], ["--no-runs"]], ids=["runs", "awaited"])
@@ -128,6 +129,50 @@ def test_no_kill_from_above_passes_unseen_among_owners_that_come_and_go(machines
         for m, job in zip(owners, jobs):
             assert killer.run(f'write $data(^TMP("A",{job}))') == m.run('write $data(^TMP("A",$job))')
             m.run('kill ^TMP("A",$job)')
+
+
+def test_a_kill_reaches_the_owner_though_the_last_ones_notice_was_removed(machines):
+    owner, killer = (gtm.mumps() for gtm in machines)
+    for _ in range(2):
+        owner.run("set ^TMP($job,1)=1")
+        killer.run("kill ^%LarchKilled,^TMP")
+        assert owner.run("write $data(^TMP($job,1))") == "0"
+
+
+def test_a_walk_over_the_globals_names_meets_no_notices(gtm):
+    gtm.mumps().run("set (^%A,^%LarchKilledToo,^TMP($job,1))=1")
+    walk = 'write $order(^%A),$order(^%LarchKilledToo,-1),$data(^%LarchKilled)'
+    assert gtm.mumps().run("kill ^TMP " + walk) == "^%LarchKilledToo^%A10"
+
+
+def test_a_kill_finds_the_live_job_among_many_dates_in_few_trips(cluster, make_directory):
+    make_directory("--no-local").mumps().run('for day=1:1:3000 set ^TMP("A",2E7+day)=1')
+    owner, gtm = make_directory().mumps(), with_runs(make_directory)
+    owner.run('set ^TMP("A",$job,1)=1')
+    assert gtm.mumps().run('kill ^TMP("A")') + owner.run("write $data(^TMP)") == "0"
+    assert outcomes(gtm)["awaited"] < 300
+
+
+def test_a_root_with_no_room_for_a_marker_is_in_larch(either):
+    m = either.mumps()
+    for length in range(988, 996):
+        for job in "$job", "20270108":
+            node = f'^TMP($justify("",{length}),{job},1)'
+            assert m.run(f"set {node}=7") + m.run(f"write {node}") == "7"
+
+
+@known_issue("A kill by a client that is not M doesn't reach the owner of private nodes")
+def test_any_clients_kill_reaches_the_owner(cluster, gtm):
+    owner = gtm.mumps()
+    owner.run("set ^TMP($job,1)=1")
+    cluster.client("kill", "^TMP(" + owner.run("write $job") + ")")
+    promised(owner.run("write $data(^TMP($job,1))") == "0")
+
+
+@known_issue("$QUERY gives the marker's name for another job's first private node")
+def test_a_query_gives_no_marker(gtm):
+    gtm.mumps().run("set ^TMP($job,1)=1")
+    promised("%LarchPrivate" not in gtm.mumps().run("write $query(^TMP)"))
 
 
 def test_what_was_lost_with_a_killed_process_is_an_error_until_it_is_purged(gtm):

@@ -131,6 +131,8 @@ Answer Globals::read_shared(const Reference& reference, std::string_view node, S
   const bool was_just_there = last_.number % 10 == 1 && std::get<Data>(reads_[1]).key.bytes == node;
   ask(*read);
   if (reference.access == Access::get && !last_.value) transactions_.on_missing_value(was_just_there);
+  if (node.empty() && Scratch::names_notices(last_.key.bytes))
+    ask(Order{last_.key, is_reverse(reference.access)});
   // An earlier process with the same $JOB may have left nodes there.
   while (side != Side::plain && scratch_.place_of(last_.key.bytes).side == Side::own) {
     const bool reverse = is_reverse(reference.access);

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/random.h"
 #include "gtm/library/globals/groups.h"
 #include "gtm/library/jobs/job_numbers.h"
 #include "tree/subscript.h"
@@ -15,6 +16,7 @@ namespace {
 constexpr Duration kPatience = 1s;
 constexpr Duration kPause = 50ms;
 constexpr size_t kMostRemembered = 16384;
+constexpr size_t kParts = 16;  // So a list of live jobs takes hardly more trips than asking about each.
 
 // A whole number of eight digits is its exponent, and then at most four pairs of them.
 bool looks_like_job(std::string_view subscript) {
@@ -25,7 +27,14 @@ bool looks_like_job(std::string_view subscript) {
 // Held by a process that has moved its scratch nodes to Larch.
 Key sharing_lock(pid_t job) { return Key::of(local_lock_name("%LarchShares"), job); }
 
-Key notice_of(pid_t job) { return Key::of("%LarchKilled", job); }
+constexpr std::string_view kNotices = "%LarchKilled";
+Key notice_of(pid_t job) { return Key::of(kNotices, job); }
+
+// By a random amount, so that one which has been removed doesn't come back as its owner last saw it.
+Increment change_notice(pid_t job) {
+  constexpr uint64_t kAmounts = 1'000'000'000;
+  return {notice_of(job), std::to_string(1 + random_number() % kAmounts)};
+}
 
 Error no_right_to_share(std::string_view root) {
   return {Status::denied, fmt::format("jobs can't share what they put in ^{} without the right to write it",
@@ -36,6 +45,10 @@ pid_t job_of(std::string_view root) { return std::stoi(Key{std::string(root)}.la
 pid_t job_of(const Process& process) { return std::stoi(std::string(process.interpreter().job().string())); }
 
 }  // namespace
+
+bool Scratch::names_notices(std::string_view key) {
+  return key.size() == kNotices.size() + 1 && key.starts_with(kNotices);
+}
 
 Scratch::Place Scratch::look_at(std::string_view key) {
   if (key.empty()) return {Side::above};
@@ -51,6 +64,7 @@ Scratch::Place Scratch::look_at(std::string_view key) {
     }
     const Side side = next != own_job_ ? Side::foreign : is_sharing_ ? Side::shared : Side::own;
     key.remove_suffix(rest.size());
+    if (!Signposts::has_room_for_marker(key)) break;
     if (side == Side::own) last_root_ = key;
     return {side, key.size()};
   }
@@ -58,21 +72,36 @@ Scratch::Place Scratch::look_at(std::string_view key) {
 }
 
 // The lock is shared, so that two who ask don't take each other for its holder.
-bool Scratch::is_locked(Key name) {
-  Result result = process_.execute(Lock{{name}, LockMode::shared, 0ms});
+bool Scratch::is_any_locked(std::vector<Key> names) {
+  Result result = process_.execute(Lock{names, LockMode::shared, 0ms});
   if (result.status == Status::lock_timeout) return true;
   or_throw(std::move(result));
-  or_throw(process_.execute(Unlock{{std::move(name)}, LockMode::shared}));
+  or_throw(process_.execute(Unlock{std::move(names), LockMode::shared}));
   return false;
 }
 
-bool Scratch::is_private(pid_t job) {
-  if (reachable_.contains(job)) return false;
-  if (is_locked(JobNumbers::lock_name(job)) && !is_locked(sharing_lock(job))) return true;
-  if (reachable_.size() == kMostRemembered) reachable_.clear();
-  reachable_.insert(job);
-  return false;
+// Most of a long list are dates or dead jobs, so it asks about many at once.
+std::vector<pid_t> Scratch::private_among(std::span<const pid_t> jobs) {
+  if (jobs.empty()) return {};
+  if (jobs.size() <= kMaxLockNames) {
+    std::vector<Key> names;
+    for (const pid_t job : jobs) names.push_back(JobNumbers::lock_name(job));
+    if (!is_any_locked(std::move(names)) || (jobs.size() == 1 && is_any_locked({sharing_lock(jobs[0])}))) {
+      if (reachable_.size() + jobs.size() > kMostRemembered) reachable_.clear();
+      reachable_.insert(jobs.begin(), jobs.end());
+      return {};
+    }
+  }
+  if (jobs.size() == 1) return {jobs[0]};
+  std::vector<pid_t> found;
+  const size_t most = (jobs.size() + kParts - 1) / kParts;
+  for (size_t first = 0; first < jobs.size(); first += most)
+    std::ranges::copy(private_among(jobs.subspan(first, std::min(most, jobs.size() - first))),
+                      std::back_inserter(found));
+  return found;
 }
+
+bool Scratch::is_private(pid_t job) { return !reachable_.contains(job) && !private_among({&job, 1}).empty(); }
 
 bool Scratch::is_forbidden(std::string_view root) const {
   return process_.is_limited() && process_.foresees_refusal(Update(Kill{{std::string(root)}}));
@@ -136,9 +165,9 @@ std::set<pid_t> Scratch::jobs_with_signposts(const Key& root, Transaction::Datab
 
 std::vector<Update> Scratch::kill_with_notices(const Key& root, Transaction::Database read) {
   std::vector<Update> updates;
-  for (const pid_t job : jobs_with_signposts(root, read)) {
-    if (is_private(job)) updates.emplace_back(Increment{notice_of(job)});
-  }
+  const std::set<pid_t> jobs = jobs_with_signposts(root, read);
+  for (const pid_t job : private_among(std::vector(jobs.begin(), jobs.end())))
+    updates.emplace_back(change_notice(job));
   updates.emplace_back(Kill{root});
   return updates;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <span>
 
 #include "client/transaction/transaction.h"
 #include "gtm/library/process.h"
@@ -37,6 +38,7 @@ class Scratch {
   PrivateNodes& nodes() { return nodes_; }
   Signposts& signposts() { return signposts_; }
   const Read& own_notice() const { return own_notice_; }
+  static bool names_notices(std::string_view key);  // Whether it is their global, with no subscript.
 
   // A root that the agent has no right to write gets no signpost, and ends with the process.
   bool must_hide(std::string_view root) { return is_forbidden(root) && !signposts_.has(root); }
@@ -61,7 +63,8 @@ class Scratch {
   void copy_out_but(const std::set<Key>& markers, const std::function<Result(Command)>& execute);
   bool is_forbidden(std::string_view root) const;
   void check_none_hidden();
-  bool is_locked(Key name);
+  bool is_any_locked(std::vector<Key> names);
+  std::vector<pid_t> private_among(std::span<const pid_t> jobs);
   bool is_private(pid_t job);
 
   Process& process_;

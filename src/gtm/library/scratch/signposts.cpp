@@ -8,6 +8,7 @@ namespace larch::gtm {
 namespace {
 
 constexpr char kHasChildren = 10;
+constexpr std::string_view kMarker = "%LarchPrivate";
 
 bool is_below(const PrivateNodes::Node* node, std::string_view root) {
   return node != nullptr && node->key().size() > root.size() && node->key().starts_with(root);
@@ -23,7 +24,12 @@ std::vector<std::string> keys_in(PrivateNodes& nodes, std::string_view above) {
 
 }  // namespace
 
-Key Signposts::marker_of(std::string_view root) { return Key{std::string(root)}.child("%LarchPrivate"); }
+Key Signposts::marker_of(std::string_view root) { return Key{std::string(root)}.child(kMarker); }
+
+bool Signposts::has_room_for_marker(std::string_view root) {
+  constexpr size_t kMarkerBytes = kMarker.size() + 2;  // With its tag and its zero.
+  return root.size() + kMarkerBytes < kMaxKeyBytes;
+}
 
 bool Signposts::is_moved_by_set(std::string_view root, std::string_view key) {
   const auto* shown = shown_.find(root);

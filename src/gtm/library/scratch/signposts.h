@@ -19,6 +19,7 @@ class Signposts {
   explicit Signposts(PrivateNodes& nodes) : nodes_(nodes) {}
 
   static Key marker_of(std::string_view root);
+  static bool has_room_for_marker(std::string_view root);
 
   // Whether this change of a node at or under `root` needs touch() first.
   bool is_moved_by_set(std::string_view root, std::string_view key);
