@@ -37,3 +37,13 @@ A client closes the gaps between many reads, so the leader cuts those spans back
 
 The simulator changes rights among its other faults, often beside a stalled store and a leader that is cut off while it gives receipts. A denial must follow from rights that one of the session's agents was given,
 and a write that was first sent after the operator's yes must obey them. At first it accepted `denied` for any write.
+
+With half of all faults made changes of rights, 15,000 seeds had 60,377 changes and skipped 4,790 deposits, and none failed. The same mix notices each safeguard's removal, though only in one seed of 400 to 1,500:
+
+| Removed | Failed seeds | Symptom |
+|---|---:|---|
+| The leader stops vouching after a change | 3 of 1,882 | An acknowledged call is lost |
+| A new escrow's keepers must have applied it | 3 of 1,108 | An acknowledged write is lost |
+| Recovery skips old deposits | 2 of 3,000 | A commit contradicts its receipts |
+
+The new leader's `retry` costs nothing that shows. One writer's longest wait, as medians of ten on a busy machine, was 571 ms before and 568 ms after when the leader was killed, and 14 and 13 ms in a transfer.

@@ -74,7 +74,7 @@ struct Diary {
   std::set<std::string> agents;  // That it has sent requests to.
   RequestNumber last_sent;
   std::map<RequestNumber, Time> first_sent;
-  std::map<RequestNumber, Command> sent;  // Until it is answered. The log has no more of a denied one.
+  std::map<RequestNumber, Command> sent;  // Of a denied one, the log has only the refusal.
   RequestNumber last_lock_sent;
   size_t locks_sent = 0;
   size_t unlocks_sent = 0;

@@ -283,7 +283,6 @@ void History::on_reply(const wire::Reply& reply) {
   if (reply.repeat) timeline_.tally("repeats answered from stored replies");
   if (diary == nullptr || !state::uses_number(reply)) return;
   if (reply.result.status == Status::denied) return on_denied(*diary, reply);
-  diary->sent.erase(reply.number);
   if (reply.result.status == Status::unavailable) return on_no_room(*diary, reply);
   const Command& command = diary->logged.at(reply.number);
   if (reply.result.ok() || !std::holds_alternative<Lock>(command)) diary->last_not_refused = reply.number;
@@ -317,7 +316,7 @@ void History::on_no_room(Diary& diary, const wire::Reply& reply) {
 }
 
 void History::on_denied(Diary& diary, const wire::Reply& reply) {
-  const Command command = std::move(diary.sent.extract(reply.number).mapped());
+  const Command& command = diary.sent.at(reply.number);
   rights_.check_denied(diary, command);
   diary.last_not_refused = reply.number;
   grants_.on_outcome(diary, reply.number, reply.result, versions_.size() - 1);
