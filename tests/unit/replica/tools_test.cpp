@@ -47,6 +47,7 @@ class ScriptedServer final : public wire::Endpoint {
   void on_close(Instant /*now*/, wire::ConnectionId /*connection*/, const std::string& /*reason*/) override {}
   Instant poll(Instant /*now*/) override { return kNever; }
   void on_message(Instant /*now*/, wire::ConnectionId connection, wire::Message&& message) override {
+    if (std::holds_alternative<wire::Introduction>(message)) return;
     const auto& call = std::get<wire::AdminCall>(message);
     const Line line = call.verb == "status" ? Line{.body = status(), .delay = id_.value == 1 ? 0ms : 50ms}
                                             : script_(id_, call);
