@@ -24,11 +24,17 @@ The position is a node that each batch's transaction reads and sets. That makes 
 
 **A wrong guess** about that failure was that the writers had stalled, since the copied files were all of one instant. That was the time of the copy.
 
-**The end record is written over** when a process opens the journal again, so the reader never passes it.
+**The end record is written over** when a process opens the journal again, so the reader passes it only if a sound record follows, as when a process was killed while it closed the file.
+
+**A closed journal is not a stopped site.** With journaling turned off, or switched to another name, the follower said that every journal had ended. The header marks most such files, but not one that nobody had open when journaling went off. So the follower also compares the database's transaction number with the journal's last, as GT.M does.
+
+**A recovery's new journal can have the old one's date and first number.** A restarted follower took it for the old one, kept the undone updates and skipped new ones. The position now has the file's checksum seed.
+
+**Sound records can be taken back.** Padding can carry a commit's first records to the disk, and if its process is killed, GT.M writes over them. So the reader keeps no place inside a transaction, and believes in damage only on a second reading. If all of a commit's records got out that way, the cluster would have a transaction that the site lacks. That was never seen, and only a comparison would show it.
 
 ## Comparing
 
-A comparison of 2 TB takes hours, and so can't be in the stop. An online backup closes every journal at its instant, so following just those files brings the cluster to exactly that backup. No option was needed beyond `--to-end`, which the switch needs anyway.
+A comparison of 2 TB takes hours, and so can't be in the stop. An online backup closes every journal at its instant, so following just those files brings the cluster to exactly that backup. At first `--to-end` served for that too, but it must refuse old files.
 
 Walking both sides in step would name the nodes that differ, but a global that spans regions is extracted out of order. A count and a sum of hashes for each global needs no order and no memory.
 

@@ -67,7 +67,8 @@ class Printer {
   void add_as_m(const Change& change) {
     std::string_view rest = change.value ? *change.value : std::string_view();
     const char* so_far = "";
-    for (; rest.size() > kValueBytesInALineOfM; rest.remove_prefix(kValueBytesInALineOfM)) {
+    const size_t beside_key = change.key.bytes.size() > kMaxKeyBytes / 2 ? 0 : kValueBytesInALineOfM;
+    for (; rest.size() > beside_key; rest.remove_prefix(std::min(rest.size(), kValueBytesInALineOfM))) {
       lines_.append("set value=").append(std::exchange(so_far, "value_"));
       append_string(rest.substr(0, kValueBytesInALineOfM), lines_, Dialect::utf8_extract);
       lines_ += '\n';

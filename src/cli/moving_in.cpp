@@ -17,11 +17,13 @@ constexpr Duration kBetweenReports = 5s;
 constexpr Duration kBetweenLooks = 20ms;
 // A site also closes a journal for a moment to begin the next generation.
 constexpr Duration kLeastTimeClosed = 2s;
+constexpr Duration kLongestSwitch = 5s;
 constexpr double kPatienceSeconds = 300;
 
 struct Arguments : AgentOptions {
   journals::FollowOptions follow;
   bool to_end = false;
+  bool to_backup = false;
   std::vector<std::string> extracts;
   extract::Hints hints;
 };
@@ -35,19 +37,32 @@ void follow(const Arguments& arguments) {
   if (arguments.follow.since > admin::wall_time()) throw CLI::ValidationError("--since", "is in the future");
   journals::Follower follower(arguments.open(), arguments.follow);
   Instant last_open = BootClock::now();
+  Instant left_since = kNever;
+  const bool exits = arguments.to_end || arguments.to_backup;
   for (Instant next_report = last_open;;) {
     const bool is_behind = follower.advance();
     const Instant now = BootClock::now();
-    if (is_behind || !follower.has_ended()) last_open = now;
-    if (arguments.to_end && now - last_open >= kLeastTimeClosed) break;
+    const journals::Region* const unfinished = follower.unfinished();
+    const journals::Region* const left = arguments.to_backup ? nullptr : follower.left_behind();
+    left_since = left == nullptr ? kNever : std::min(left_since, now);
+    if (left != nullptr && !is_behind && now - left_since >= kLongestSwitch) {
+      throw std::runtime_error(left->path() +
+                               ": the site no longer writes to it. Give the region's current journal, or if "
+                               "its journaling is off, load the site again, from a later backup");
+    }
+    if (is_behind || unfinished != nullptr || left != nullptr) last_open = now;
+    if (exits && now - last_open >= kLeastTimeClosed) break;
     if (now >= next_report) {
       next_report = now + kBetweenReports;
       const auto latest = is_behind ? follower.latest() : std::nullopt;
-      report(follower, fmt::format("{} s behind", latest ? (admin::wall_time() - *latest) / 1s : 0));
+      std::string standing = fmt::format("{} s behind", latest ? (admin::wall_time() - *latest) / 1s : 0);
+      if (exits && !is_behind && unfinished != nullptr)
+        standing += ", but " + unfinished->path() + " is open";
+      report(follower, standing);
     }
     if (!is_behind) std::this_thread::sleep_for(kBetweenLooks);
   }
-  report(follower, "and every journal has ended");
+  report(follower, arguments.to_backup ? "up to the backup" : "and every journal has ended");
 }
 
 void compare(const Arguments& arguments) {
@@ -107,7 +122,9 @@ void add_moving_in_subcommands(CLI::App& larch) {
   add_time(*command, "--since", "Any time before the loaded backup or extract began", [arguments](auto time) {
     arguments->follow.since = std::chrono::floor<journals::Time>(time);
   })->required();
-  command->add_flag("--to-end", arguments->to_end, "Exit once those files are closed, and all is applied");
+  command->add_flag("--to-end", arguments->to_end, "Exit once the site has stopped, and all is applied");
+  command->add_flag("--to-backup", arguments->to_backup, "Exit at the end of files that a backup has closed")
+      ->excludes("--to-end");
 
   command =
       add("compare", "Say which globals differ between the cluster and extracts, and then exit 4", compare);

@@ -24,7 +24,9 @@ class Follower {
 
   // Reads a batch and starts to store it. False if there was none, and then all before it is stored.
   bool advance();
-  bool has_ended() const { return site_.has_ended(); }
+  // Some such region, or null.
+  const Region* unfinished() const { return site_.find(&Region::has_ended, false); }
+  const Region* left_behind() const { return site_.find(&Region::is_left_behind, true); }
   uint64_t updates() const { return updates_; }
   std::optional<Time> latest() const { return latest_; }  // When the site made the last of those.
 

@@ -7,15 +7,25 @@
 #include <algorithm>
 #include <array>
 #include <system_error>
+#include <utility>
 
 namespace larch::journals {
 namespace {
 
 // Each ends with the mark of a little-endian machine.
 constexpr std::array<std::string_view, 2> kLabels{"GDSJNL28\1", "YDBJNL45\1"};
-constexpr size_t kHeaderBytes = 1100;
+constexpr size_t kHeaderBytes = 1624;
 constexpr size_t kFirstRecord = 64 << 10;
 constexpr size_t kBytesPerRead = 256 << 10;
+
+// The number of the database's next transaction, or zero if its file can't be read from here.
+uint64_t next_number_in(const std::string& database) {
+  const net::Descriptor file(open(database.c_str(), O_RDONLY | O_CLOEXEC));
+  std::string header(8 << 10, '\0');
+  if (!file || pread(file.get(), header.data(), header.size(), 0) < 0) return 0;
+  if (header.starts_with("GDSDYNUNX03")) return number_at<uint64_t>(header, 384);  // V6 made it.
+  return header.starts_with("GDSDYNUNX04") ? number_at<uint64_t>(header, 4920) : 0;
+}
 
 }  // namespace
 
@@ -27,6 +37,11 @@ Generation::Generation(std::string path)
 
 void Generation::fail(std::string_view cause) const {
   throw std::runtime_error(fmt::format("{}: {}", path_, cause));
+}
+
+// Turning journaling off leaves no mark in a journal that nobody has open.
+bool Generation::is_left_behind() const {
+  return header_.is_retired || next_number_in(header_.database) > header_.end_number;
 }
 
 bool Generation::is_at(const std::string& path) const {
@@ -59,6 +74,7 @@ void Generation::read_header() {
              .sure_bytes = number_at<uint32_t>(bytes, 240),
              .salt = number_at<uint32_t>(bytes, 316),
              .is_open = number_at<uint32_t>(bytes, 252) != 0,
+             .is_retired = number_at<uint32_t>(bytes, 1620) != 0,
              .database = name_at(328),
              .previous = name_at(584)};
 }
@@ -73,11 +89,20 @@ void Generation::refill() {
 
 // The site pads each write with whatever is in its buffer, old records too. Only their checksums tell.
 std::string_view Generation::next_in_buffer() {
+  const auto record_at = [this](uint64_t offset) {
+    return first_record(std::string_view(buffer_).substr(offset - buffer_offset_));
+  };
+  const auto is_sound = [&](uint64_t offset) {
+    const std::string_view record = record_at(offset);
+    return !record.empty() && has_right_checksum(record, offset, header_.salt);
+  };
   for (;;) {
-    const std::string_view record = first_record(std::string_view(buffer_).substr(offset_ - buffer_offset_));
+    const std::string_view record = record_at(offset_);
     if (record.empty()) return {};
-    if (!is_filler(record)) return has_right_checksum(record, offset_, header_.salt) ? record : "";
-    offset_ += record.size();
+    const uint64_t end = offset_ + record.size();
+    // A process that is killed as it closes the file leaves an end in the middle.
+    if (!is_filler(record) && !(ends_file(record) && is_sound(end))) return is_sound(offset_) ? record : "";
+    offset_ = end;
   }
 }
 
@@ -89,9 +114,12 @@ std::string_view Generation::await_record() {
     refill();
     record = next_in_buffer();
   } while (record.empty() && offset_ > buffer_offset_);
-  has_ended_ = ends_file(record) && !header_.is_open;
+  has_ended_ = ends_file(record) && !header_.is_open && offset_ >= header_.sure_bytes;
   if (!record.empty() && !ends_file(record)) return record;
-  if (offset_ < header_.sure_bytes) fail(fmt::format("it is damaged or cut short at byte {}", offset_));
+  // Only a second reading is sure, since the site writes over the records of a process killed in its commit.
+  if (offset_ < header_.sure_bytes && std::exchange(doubted_offset_, offset_) == offset_)
+    fail(fmt::format("it is damaged or cut short at byte {}", offset_));
+  is_in_transaction_ = false;
   buffer_offset_ = offset_ = checked_offset_;
   buffer_.clear();
   return {};
@@ -99,8 +127,11 @@ std::string_view Generation::await_record() {
 
 std::optional<Record> Generation::next() {
   for (std::string_view bytes; !(bytes = await_record()).empty();) {
-    checked_offset_ = offset_ += bytes.size();
-    if (std::optional<Record> record = decode(bytes)) return record;
+    offset_ += bytes.size();
+    std::optional<Record> record = decode(bytes);
+    if (record) is_in_transaction_ = record->kind == Record::Kind::part;
+    if (!is_in_transaction_) checked_offset_ = offset_;
+    if (record) return record;
   }
   return std::nullopt;
 }

@@ -13,6 +13,7 @@ struct Header {
   uint64_t sure_bytes = 0;    // It has whole records at least this far.
   uint32_t salt = 0;
   bool is_open = false;
+  bool is_retired = false;  // The site will never write to it again.
   std::string database;
   std::string previous;  // The path of the generation before, if any.
 };
@@ -23,10 +24,12 @@ class Generation {
   explicit Generation(std::string path);
 
   const Header& header() const { return header_; }
-  // The next update or commit, or none for now.
+  // The next update or commit, or none for now. A transaction that was under way then comes again.
   std::optional<Record> next();
   // Whether next() last gave none because the site has closed the file. It may yet open it again.
   bool has_ended() const { return has_ended_; }
+  // Of one that has ended: whether its database has gone on without it, or is set to.
+  bool is_left_behind() const;
   bool is_at(const std::string& path) const;
   [[noreturn]] void fail(std::string_view cause) const;
 
@@ -41,9 +44,11 @@ class Generation {
   net::Descriptor file_;
   Header header_;
   uint64_t offset_;
-  uint64_t checked_offset_ = offset_;  // Only fillers lie between the two.
+  uint64_t checked_offset_ = offset_;  // The site may yet write over what lies between the two.
+  uint64_t doubted_offset_ = 0;        // Where it last seemed to be damaged.
   uint64_t buffer_offset_ = offset_;
   std::string buffer_;
+  bool is_in_transaction_ = false;
   bool has_ended_ = false;
 };
 

@@ -9,7 +9,8 @@ std::string Position::text() const {
   std::ostringstream out;
   out << since.count();
   for (const auto& [database, place] : places)
-    out << ' ' << std::quoted(database) << ' ' << place.generation.count() << ' ' << place.next_number;
+    out << ' ' << std::quoted(database) << ' ' << place.generation.count() << ' ' << place.salt << ' '
+        << place.next_number;
   return out.str();
 }
 
@@ -19,8 +20,9 @@ Position Position::parse(const std::string& text) {
   in >> seconds;
   Position position{Time(seconds)};
   std::string database;
-  for (uint64_t number = 0; in >> std::quoted(database) >> seconds >> number;)
-    position.places[database] = {Time(seconds), number};
+  uint32_t salt = 0;
+  for (uint64_t number = 0; in >> std::quoted(database) >> seconds >> salt >> number;)
+    position.places[database] = {Time(seconds), salt, number};
   if (position.text() != text) throw std::runtime_error("^%larchFollow holds no position");
   return position;
 }

@@ -55,7 +55,7 @@ Generation first_generation(const std::string& path, Time since, std::optional<P
   }
   const std::string sought = "the one last followed, which began at " + admin::format_time(place->generation);
   return search_back(path, sought, [&](const Header& header) {
-    return header.created == place->generation && header.first_number <= place->next_number &&
+    return header.created == place->generation && header.salt == place->salt &&
            (header.is_open || place->next_number <= header.end_number);
   });
 }
@@ -71,17 +71,24 @@ Region::Region(std::string path, Time since, std::optional<Place> place)
 std::string Region::database_of(const std::string& path) { return open_newest(path).header().database; }
 
 const Share* Region::peek() {
-  while (!is_whole_) {
-    std::optional<Record> record = current_.next();
-    if (!record && current_.is_at(path_)) return nullptr;
-    if (!record) record = current_.next();  // It may have grown just before it was renamed.
-    if (record) {
-      add(std::move(*record));
-    } else if (!enter_next_generation()) {
-      return nullptr;
-    }
+  while (!read_share()) {
+    if (current_.is_at(path_)) return nullptr;
+    // It may have grown just before it was renamed.
+    if (!read_share() && !enter_next_generation()) return nullptr;
   }
   return &*share_;
+}
+
+bool Region::read_share() {
+  for (std::optional<Record> record; !is_whole_ && (record = current_.next());) add(std::move(*record));
+  if (is_whole_) return true;
+  if (share_ && current_.has_ended()) fail_for_commit();
+  share_.reset();
+  return false;
+}
+
+void Region::fail_for_commit() const {
+  current_.fail(fmt::format("transaction {} has no commit", share_->number));
 }
 
 Share Region::take() {
@@ -92,8 +99,7 @@ Share Region::take() {
 
 void Region::add(Record record) {
   if (record.number < next_number_ || record.time < since_) return;
-  if (share_ && share_->number != record.number)
-    current_.fail(fmt::format("transaction {} has no commit", share_->number));
+  if (share_ && share_->number != record.number) fail_for_commit();
   if (!share_) share_ = {record.time, record.number, record.token};
   if (record.update) share_->ranked_updates.emplace_back(record.rank, std::move(*record.update));
   if (record.kind == Record::Kind::commit) share_->regions = record.regions;
@@ -102,7 +108,7 @@ void Region::add(Record record) {
 
 bool Region::enter_next_generation() {
   if (!std::filesystem::exists(path_)) return false;
-  if (!current_.has_ended() || share_)
+  if (!current_.has_ended())
     current_.fail("it was replaced without being closed, so load the site again, from a later backup");
   Generation next = search_back(path_, "the updates made before then", [&](const Header& header) {
     return !header.previous.empty() && current_.is_at(path_of_previous(header, path_));

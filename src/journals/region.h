@@ -9,6 +9,7 @@ namespace larch::journals {
 // How far a region has been followed.
 struct Place {
   Time generation{};  // When that was created.
+  uint32_t salt = 0;  // A recovery makes another of the same date.
   uint64_t next_number = 0;
 };
 
@@ -31,10 +32,14 @@ class Region {
 
   const Share* peek();  // Null if there is none for now.
   Share take();
-  Place place() const { return {current_.header().created, next_number_}; }
+  Place place() const { return {current_.header().created, current_.header().salt, next_number_}; }
   bool has_ended() const { return !is_whole_ && current_.has_ended() && current_.is_at(path_); }
+  bool is_left_behind() const { return has_ended() && current_.is_left_behind(); }
+  const std::string& path() const { return path_; }
 
  private:
+  bool read_share();
+  [[noreturn]] void fail_for_commit() const;
   void add(Record record);
   bool enter_next_generation();
 

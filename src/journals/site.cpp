@@ -66,12 +66,16 @@ void Site::note_wait_for(const Share& share) {
   waiting_since_ = std::min(waiting_since_, now);
   if (!idle_.empty() && now - waiting_since_ < kLongestWaitForShares) return;
   throw std::runtime_error(fmt::format(
-      "a transaction at {} wrote to {} regions, but is in fewer of these journals; name every region's",
+      "a transaction at {} wrote to {} regions, but is in fewer of these journals. Name every region's. "
+      "If you have, a process may have died in that commit",
       admin::format_time(share.time), share.regions));
 }
 
-bool Site::has_ended() const {
-  return std::ranges::all_of(regions_, [](const auto& named) { return named.second.has_ended(); });
+const Region* Site::find(bool (Region::*test)() const, bool answer) const {
+  for (const auto& [database, region] : regions_) {
+    if ((region.*test)() == answer) return &region;
+  }
+  return nullptr;
 }
 
 }  // namespace larch::journals

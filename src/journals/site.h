@@ -19,7 +19,8 @@ class Site {
 
   // None if there is none for now. Throws std::runtime_error if the rest of one doesn't come.
   std::optional<Transaction> next();
-  bool has_ended() const;
+  // The first region of which `test` gives that answer, or null.
+  const Region* find(bool (Region::*test)() const, bool answer) const;
   const Regions& regions() const { return regions_; }
 
  private:

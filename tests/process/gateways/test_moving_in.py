@@ -5,6 +5,7 @@ import glob
 import json
 import os
 import shutil
+import struct
 import subprocess
 import time
 
@@ -103,8 +104,8 @@ def start_following(cluster, site):
         follower.communicate()
 
 
-def follow(cluster, site, *options, journals=None):
-    return larch("gtm-follow", "--to-end", "--since", site.since, *options, *(journals or site.journals),
+def follow(cluster, site, *options, journals=None, until="--to-end"):
+    return larch("gtm-follow", until, "--since", site.since, *options, *(journals or site.journals),
                  env=cluster.environment(), check=False)
 
 
@@ -133,7 +134,7 @@ def test_a_site_under_load_moves_in_though_its_follower_and_the_leader_die(clust
 
     extract, closed = site.extract_backup("second")
     assert larch("compare", extract, env=cluster.environment(), check=False).returncode == 4
-    assert follow(cluster, site, journals=closed).returncode == 0
+    assert follow(cluster, site, journals=closed, until="--to-backup").returncode == 0
     assert cluster.client("compare", extract).startswith("the same")
 
     for turn in range(6):
@@ -183,6 +184,8 @@ def test_a_site_goes_back_with_what_it_wrote_after_the_switch(cluster, site, gtm
     assert program.run("for turn=1:1:300 do transfer^mover,other^mover") == ""
     assert program.run('set bytes="" for n=1:1:70000 set bytes=bytes_$char($random(256))') == ""
     assert program.run('set ^NOTE($extract(bytes,1,900))=bytes,^NOTE="007",^NOTE(1)=""') == ""
+    assert program.run('set odd="" for n=1:1:500 set odd=odd_$char(255,34)') == ""
+    assert program.run("set ^NOTE(odd)=odd") == ""
     program.halt()
     script = larch("changes", "--after", position, "--as-m", env=cluster.environment()).stdout
     site.tool("mumps", "-run", "%XCMD", "for  read line quit:$zeof  xecute line", input=script)
@@ -213,6 +216,68 @@ def test_a_gap_in_the_journals_is_refused(cluster, site, start_following):
     cluster.client("kill", "^%larchFollow")
     assert "the journals lack the updates since" in follow(cluster, site).stderr
     assert cluster.client("data", "^A(3)") == "0"
+
+
+@pytest.mark.parametrize("state", ["off", "on,before,filename=other.mjl"])
+def test_a_journal_that_the_site_has_left_is_not_taken_for_the_end(cluster, site, state):
+    site.run("set ^FAR(1)=1")
+    site.tool("mupip", "set", f"-journal={state}", "-region", "FAR")
+    site.run("set ^FAR(2)=2")
+    if state != "off":
+        (site.folder / "far.dat").unlink()  # The journal alone shows it.
+    assert "far.mjl: the site no longer writes to it" in follow(cluster, site).stderr
+    if state != "off":
+        assert follow(cluster, site, journals=[site.journals[0], site.folder / "other.mjl"]).returncode == 0
+        assert cluster.client("get", "^FAR(2)") == "2"
+
+
+def test_a_recovery_that_undid_what_was_followed_is_refused(cluster, site):
+    site.run("set ^A(1)=1")
+    moment = time.strftime('"%d-%b-%Y %H:%M:%S"')
+    site.run("hang 1.1 set ^A(2)=2")
+    assert follow(cluster, site).returncode == 0
+    site.tool("mupip", "journal", "-recover", "-backward", f"-since={moment}", f"-before={moment}", "*")
+    site.run("set ^A(3)=3 write:$data(^A(2)) 1")
+    assert "a recovery has undone" in follow(cluster, site).stderr
+
+
+def crc32c(data):
+    """Without its last inversion, as GT.M has it."""
+    value = 0xffffffff
+    for byte in data:
+        value ^= byte
+        for _ in range(8):
+            value = value >> 1 ^ 0x82f63b78 * (value & 1)
+    return value
+
+
+def test_what_killed_processes_leave_in_a_journal_is_passed(cluster, site, start_following):
+    """Real kills leave these too seldom: an end in the middle, and padding over a commit that had begun."""
+    site.run("set ^A(1)=1 tstart () set ^A(2)=2 tcommit")
+    site.run("set ^A(3)=3")
+    journal = bytearray(site.journals[0].read_bytes())
+    first, start = {}, 65536
+    while size := struct.unpack_from("I", journal, start)[0] >> 8:
+        first.setdefault(journal[start], (start, start + size))
+        start += size
+    (farewell, after), (part, commit), (_, end) = first[2], first[15], first[17]
+    journal[farewell] = 12
+    journal[farewell + 12:farewell + 16] = b"\xff" * 4
+    checksum = crc32c(journal[farewell:after] + struct.pack("I", farewell) + journal[316:320])
+    struct.pack_into("I", journal, farewell + 12, checksum)
+
+    so_far = journal[:commit]
+    struct.pack_into("4I", so_far, 240, 65536, 0, 0, 1)  # Its header says that it is open.
+    site.journals[0].write_bytes(so_far)
+    follower = start_following("--to-end")
+    wait_for(lambda: cluster.client("data", "^A(1)") == "1")
+    struct.pack_into("I", journal, part, end - part << 8 | 18)
+    struct.pack_into("I", journal, end - 4, end - part | 0xeb << 24)
+    with site.journals[0].open("r+b") as file:
+        os.pwrite(file.fileno(), journal[part:], part)
+        os.pwrite(file.fileno(), journal[:512], 0)
+    assert follower.wait(60) == 0, follower.stdout.read()
+    assert cluster.client("extract", "^A").splitlines()[2:] == ['^A(1)="1"', '^A(3)="3"']
 
 
 def test_mistakes_are_named_and_change_nothing(cluster, site):
