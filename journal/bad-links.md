@@ -63,3 +63,47 @@ Asio has one thread for all lookups, and gave the first address the whole time l
 | Odd names | No server within 40 s | 0.28 s |
 
 With pieces but no turns for large writes, the first case carried 170 MiB/s in a quieter minute, and the bystander waited 166 to 193 ms. So the turns may cost large writes a third of their rate.
+
+## The windows and timeouts of 0.8.0
+
+TCP alone would fill every buffer along a thin link, so the sender keeps only a window of pieces unacknowledged. The window starts at 32 KiB,
+doubles while acknowledgements are prompt, and shrinks once all have been late for 200 ms. That keeps the link's queue near 20 ms, or half of the round trip if that is more.
+After a second without pieces it is at most 256 KiB. A range leaves whole as soon as the window has any room.
+A link gets no more ranges, only answers, while more waits for it than 128 KiB and what it has delivered in the last half second.
+
+Small messages are acknowledged once in 16 KiB. A connection has on its way at most 64 KiB of them, and as much again as it has delivered in the last half second.
+The rest wait in the sender, where sessions take turns and renewals pass them. Raft's entries have their own limit instead.
+
+A renewal goes through the log, so its answer is as late as commits are. An agent that hears the leader meanwhile tells the waiting client so,
+and a client with several agents then stays. An agent whose own heartbeat has gone unanswered for 2 s says nothing, so the client moves on.
+
+An agent gives up a connection that has brought nothing for 0.8 s and four round trips after a heartbeat, which is at most 2.8 s. After an `Attach` it allows one round trip.
+If that goes unanswered, it asks all servers for a sign of life, and tries those first that gave one. A follower gives up its relaying connection after 3 s of silence.
+When an attachment ends, whatever of it is unsent is dropped, and clients send their calls again.
+
+While it has no attachment, an agent dials a server that doesn't answer every 200 ms. Each client's last ping, if under 1.2 s old, follows the `Attach` at once.
+So a renewal leaves within 200 ms and three round trips of the end of a cut.
+
+| Limit | Value | At the limit |
+|---|---|---|
+| Looking up a name for the first time | 10 s | The dial fails. |
+| Connecting over TCP | 1 s for each address | The dial fails. |
+| A server's answer to `larch status` | 1 s, and four times as long as connecting took | It is shown as unreachable. |
+| TLS handshake and preamble | 10 s | The connection closes. |
+| Accepted connections that have yet to finish that | A quarter of the limit on open files, or 8,192 | The oldest closes. |
+| Open files of a server or an agent | Three quarters of its hard limit (`ulimit -Hn`) | It closes new connections, and logs why. |
+| Data or keepalive probes unacknowledged | 10 s | The connection closes. |
+| TLS records under one key | 1,048,576 | The sender moves to its next key. |
+| Output queued for a local client | 16 MiB | The connection closes, and the client resumes its sessions on a new one. |
+| Output queued on any other connection | 256 MiB | The connection closes. |
+| Input from one connection at a time | 64 KiB from a local peer, 128 KiB over TLS | The others are read first. |
+| Messages in a turn | 512 from servers, and 512 from agents | The rest wait for the next turn. |
+
+Agents and tools dial the addresses in their file, which may differ from the members' own, as behind NAT.
+
+| Who | Also dials a member's own address if |
+|---|---|
+| An agent | Its file lacks that id, the member's address has changed since it first answered, or it has not answered as a follower or leader at the file's address for 2 s. An agent learns the members' addresses from the servers, so it must have reached one since it started. |
+| A tool | Its file lacks that id, or no server that knows a leader answers as that member at the file's address. `larch status` notes a file's address that failed. |
+
+If an agent's connection leads to another server, or to one that doesn't follow the leader, the agent dials that name again every 2 to 4 s.

@@ -57,3 +57,26 @@ Held writes stay in one treap: in an index by subtree, a range that crosses subt
 | The writers' MiB a second | 23 to 107 | 125 to 147 |
 
 We could not reproduce an earlier finding of 160 to 240 ms for 0.7.0. `larch locks` lists a million locks in 3.2 s, and a bystander waits at most 18 ms. That came with [the lock table](lock-table.md).
+
+## Figures
+
+`bench/leader.py` loads three servers through many agents on one machine, and shows what each kind of thread costs. These are from two or three runs on a quiet 32-core EPYC virtual machine.
+
+| Agents | Case | Result |
+|---|---|---|
+| 1,000 | `clinic --defer-writes --patients 40000 --think 0.1 --threads 8 --rate 8e5` | A view's p99 is 37 to 40 ms |
+| 1,000 | The same, offered over 2 million | 1.2 to 1.3 million requests/s |
+| 8 | `set --sessions 4096` | 358,000 to 389,000 durable writes/s |
+
+`build/net_bench` echoes messages, of 64 bytes unless stated, between two threads over loopback, for 3 seconds a case. These figures
+are from single runs on a 32-core virtual machine that was busy with other work.
+
+| Case | Unix socket | Rings | TLS |
+|---|---|---|---|
+| Round trip, median, threads sleeping between messages | 16 µs | 16 µs | 28 µs |
+| The same, spinning for up to 50 µs | 8 µs | 4 µs | 24 µs |
+| Messages a second, 1,024 in flight | 3.3 million | 3.0 million | 1.6 million |
+| Messages of 1 MiB a second, 8 in flight, sleeping | 900 | 872 | 344 |
+| The same, spinning | 803 | 1,238 | 336 |
+| 1,000 handshakes at once | | | 0.9 s |
+| Round trip on another connection meanwhile | | | p99 0.15 ms, longest 10 ms |

@@ -76,3 +76,32 @@ With 1,000 agents the leader still handled 31,300 packets a second against 0.5.0
 
 The p99 of views and opens there is that of cold agents, which take five or six trips to warm up: with 1,000 agents, each does under one action a second.
 Fetching a dictionary widely at its second miss and not its third might save one more. That was not tried.
+
+## The waits of 0.8.0
+
+| What waits | For at most | At 20,000 |
+|---|---|---|
+| Entries for followers, who take turns, and what a follower passes on for its agents | The time of 20 packets for each turn, or 2 ms | 1 ms |
+| A reply that no caller awaits, such as a heartbeat's | The time of 200 packets, or 60 ms | 10 ms |
+| A write's recalls, beyond the first 64 agents | The time of 5 packets for each, or 1 ms; 0.5 s in all | 0.25 ms each |
+| A client's ping, on an agent whose round trip to the leader is under 250 ms | 0.5 s | |
+| What matters only once an agent sends, such as a recall from one whose lease has lapsed | Until the reply to its next heartbeat | |
+| Anything for an agent, once agents have had the whole budget | Its turn | |
+
+The leader tells each agent its budget. The agent then renews its cache's lease only along with a call, and otherwise sends one heartbeat a second.
+If its leader's connection closes, it waits 0.5 s for a new leader before it tries a follower.
+
+A leader that uses nine tenths of its budget for 0.8 s sends agents to stewards, a tenth of them every 200 ms. It keeps at least half with one follower,
+a fifth with two, and a seventeenth with four. After 0.8 s below three quarters it calls back as many as will fit. A leader whose loop falls behind at a lower rate takes that rate for its budget,
+and regains 2% of the setting each second. If a follower leaves Raft's messages unanswered for 60 ms while another answers, the
+leader calls that follower's agents back at once.
+
+This runs the clinic on one machine, against servers whose packets share one queue at 22 µs each, with a round trip of 1.7 ms. Options after `--` go to `larch bench clinic`,
+whose one thread would add 0.7 ms to each call. [Another entry](past-comparisons.md#with-1000-agents) has figures.
+
+It needs root, iproute2 and about 12 cores.
+
+```sh
+./run build && cmake --build build --target packet-link
+sudo bench/packet_link/many_agents.py --agents 1000 --budget 20000 -- --threads 4
+```

@@ -86,3 +86,24 @@ I first valued a saved wake-up at 50 µs. That gave up too much beside the burst
 **The 503 ms is not explained.** With 15% of the cores taken in bursts, spinning still beat sleeping. With half taken and 2 ms between machines, the p99 was
 300 ms with no spinning at all, and 335 with the old rule (medians of three). So a chain of this many hops suffers from waiting cores whatever it does. A host's
 scheduler may also punish a guest that spins in ways that this test can't show.
+
+## The rules of 0.8.0, and what idle clients cost
+
+Waking a thread takes longer than most of Larch's steps, so a thread looks for its next event for 50 µs before it sleeps, and for up to 1 ms while
+two of its waits in three end within that. An event loop learns this for each kind of message that it last sent or received.
+It yields in each round, and rests from spinning for about 100 ms once other threads have kept the core for a tenth of its time.
+If spinning goes on losing more time than it saves, the rests grow to between 2.5 and 5 s. A process never spins if its set of cores, or a CPU quota on its cgroup or one above it, is
+under four cores. The quota is read once.
+
+A client is woken while its reply is still on the way: when its agent lacks only one receipt, or only what a grant brings, and when it is
+next for a lock. The agent counts these in `larch_wakings_ahead_total`.
+
+Pings and heartbeats start no spin. Clients send their pings at the same 20 instants of each second, so an agent wakes once for many, and the leader logs them with its next entry.
+With 300 idle agents it uses a tenth of a core (`many_agents.py --agents 300 --rate 100 --sessions 300 --packet-us 0 --delay-us 0`).
+
+| Idle clients, each with a connection and a session | 0 | 100 | 300 | 1,000 |
+|---|---|---|---|---|
+| The agent's share of a core, % | 0.05 | 0.7 | 1.3 | 2.8 |
+
+These are medians of three runs of `bench/idle_agent.py` on a shared 32-core virtual machine. While any OMI program is connected, the
+search for stopped ones adds about 1% on a machine with 500 to 1,000 processes.
