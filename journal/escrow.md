@@ -73,3 +73,29 @@ Three of the four planted bugs fall within 300 seeds. Committing recovered write
 
 Holding every request made the wait for old cache leases matter more. It ran 300 ms from the election, though those leases end 550 ms after the old leader was last heard. The election's jitter and
 its margin over the lease were being waited twice. Each vote now says how long ago its leases ended. In the simulator, writes resume 530 to 590 ms after a crash, where the old rule gave 610 to 760 by its constants.
+
+## When it opens in 0.8.0, and why
+
+| Condition | Why |
+|---|---|
+| Most commits take at least 1.5 times the leader's own sync of that entry, and 150 µs more. | On a very short network, a keeper's extra syncs cost more than is saved. |
+| There are under 20,000 suitable requests a second. One that is pipelined counts as an eighth. | Each costs a keeper two packets. |
+| The leader's strain is under 0.5, or under 0.8 to stay open; or there are under 2,000 such requests a second. | Escrow costs its core thread half as much again. |
+| Under a packet budget, fewer than half the agents go through followers. | Beyond that the followers have no packets to spare. |
+| No request that was deposited has waited as heavy, or for a scout to come free, in the last second. | A new leader would apply them all in one entry. |
+| No change of members is under way. | The keepers must be a quorum of the members that will vote. |
+
+The keepers are the followers that have lately synced entries soonest, but never an arbiter, and one is at another site if the voters span two. The leader closes the escrow when a keeper restarts, falls
+1 MiB behind or is silent for 300 ms. After 2 s it also does so if a keeper takes 1.5 times as long as another follower and 1 ms
+more. It opens the next escrow once all that the last one covered has committed. Meanwhile requests take two round trips.
+
+In the metrics, `larch_receipts_total` on the leader counts the requests that it vouched for, and
+`larch_deposits_refused_total` on a keeper counts those that it turned down.
+
+## What it costs in packets
+
+For each request that it answers, escrow adds one packet from the leader, which is the receipt, and one to and one from each keeper.
+At light load, telling the keepers of a commit costs the leader one more packet each way. While escrow is open the leader also starts
+an entry whenever its disk is idle, so it makes more and smaller ones. Under a packet budget, the usual reply then shares a packet with
+the next message to that agent, and waits up to 10 ms for one at a budget of 20,000. It leaves at once if a keeper may have refused the request, which the leader infers
+from a conflicting call of another session within the last two commits. A pipeline shares all these packets.
