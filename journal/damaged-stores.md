@@ -30,3 +30,12 @@ server, since the leader or its heir was unverified. And that server needed a co
 - If every store is flawed, the cluster serves but nothing is mended, and each server stops when a read or a compaction meets its block.
 - If the only sound server was away for longer than the others keep their logs, it can't be brought up to date.
 - It costs a copy of the whole store, and room for it.
+
+## Flawed and lost stores
+
+| The store is | Found by | Meanwhile its server |
+|---|---|---|
+| Flawed | The scrub, `larch verify`, a backup or a rebuild | Applies the log and can lead, but hands over to any server whose store is sound. |
+| Lost | A read of the bad block, which stops the server, or the next start | Votes and takes entries. It leads only if its log is the longest, until a sound server has that log. |
+
+Either is rebuilt once a sound server leads. A lost store is just made again if the log reaches back to its first entry.

@@ -76,3 +76,22 @@ compare clocks, which can't tell a revert from a long pause, and treat both as a
 the snapshot. This was tested with a mocked wall clock and with given readings, not on a hypervisor.
 
 **A wrong turn.** The witness's new `flock` first shared a descriptor with its mapping. A killed process's memory outlives its descriptors by some milliseconds, so a quick restart was refused.
+
+## The finer rules, as of 0.8.0
+
+A disk is *known to be bad* if it was empty, had a damaged log, fell short of its witness, or was replaced by another process's. The server records that
+until it is verified. A unanimous election fails if known-bad disks could have been a quorum, and empty folders
+never form a cluster. `larch status` then says which servers are missing or bad.
+
+A forced election's term is the microseconds since 2025 by the operator's clock, and at least a million above the highest that the tool sees, so a
+missing server can't have reached it. The forcing lasts until a leader commits, and outlasts a restart but not a reboot. Its first entry begins an *epoch*, as a restore does, and
+dooms every session. Fencing numbers and session ids leap.
+
+An unverified server casts no vote for its first second, by when no election that it has forgotten will count one.
+
+A server that has committed entries which its leader lacks exits with code 65. It stops in the same way if the leader has another entry with the same index and term, as after a snapshot of its memory was put back. One that
+is so far behind that it needs a copy can compare only terms and epochs. It stops if it has committed in a later term than the leader's log begins in, or if an
+election was forced meanwhile, even if it only lagged.
+
+A server that has fallen behind may not know the present members. So while it has no leader it also takes Raft's messages, and nothing else, from a server that shows the last password that it knows to be committed.
+Every log that could win its vote has that one. A server with no data has none, and follows any server that calls.

@@ -40,3 +40,29 @@ one is not, and the same span is the leader's patience with silent followers, wh
   only steps down, and the server drains the caches before it asks for a transfer.
 - **Snapshots have no message.** The leader marks a probe as its oldest entry, and a follower that can't match it
   fetches the store outside Raft.
+
+## The times and limits of 0.8.0
+
+| What | Value |
+|---|---|
+| Heartbeat | 50 ms |
+| Leader's lease, from sending a message that a quorum answers | 250 ms |
+| No vote, after hearing a leader or starting | 300 ms |
+| A follower stands after silence for | 300 to 450 ms; 150 more away from the preferred site, and 300 more without a sound store |
+| A leader steps down without word from a quorum for | 450 ms |
+| A leader steps down with a quorum but no lease for | 1 s, and up to 64 s if that recurs |
+| A new leader hands over if a follower has applied its first entry, and it hasn't, for | 700 ms |
+| An election takes the votes of unverified servers that missed its poll for | 1 s |
+| One try at a transfer holds up writes for at most | 300 ms, plus up to 3 s for two of its target's syncs |
+| A transfer is given up after | 5 s |
+| Sent to one follower and not yet on its disk | 8 MiB |
+| Deposits kept by one follower | 256 KiB |
+| Log kept in memory | 64 MiB |
+| Log kept behind the store | 256 MiB |
+| The same, while a live follower needs it | 16 GiB |
+| The same, while an archive lacks it | 4 GiB |
+| The same, while the disk is nearly full | 1 MiB, or 8 MiB for a live follower |
+| Log kept by an arbiter | All that two stores lack, and 256 MiB more, or 1 GiB while any voter lacks it |
+| A silent site's voters become replicas when an arbiter holds for it | 4 GiB |
+| Entries for a replica gather for | 10 ms |
+| A silent server's vote is suspended after | 30 s |

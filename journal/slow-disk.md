@@ -32,3 +32,14 @@ In the last row every commit needs the slow disk, whoever leads. A set took 0.9 
 
 Only the last was built. Its handover took 2 to 3 ms in these runs. [Replication](../docs/replication.md#a-slow-disk) has the rule.
 It also moves the lead in the first row, where that gains nothing yet: a sync says nothing of which reads will miss next.
+
+## All the rules, as of 0.8.0
+
+A leader gives way, if others do better, when:
+
+| For | This holds |
+|---|---|
+| 1 s | Its syncs are *late*: five times as long as their commits, and over 250 ms plus 50 ms for each MB ahead. It hands over at most once a minute. |
+| 1 s | One sync has taken four times as long as a quorum of followers need. After 3 s it also counts on those that it can't hear, at most once a minute. |
+| 1 s | Commits wait over 250 ms for a slow disk, only because it can't hear servers that a quick follower can. |
+| 2 s | Its store has applied nothing, and a follower's is past that entry. |
