@@ -43,3 +43,34 @@ A lone merge that nobody awaits keeps the gentle pace, since hurrying raises a b
 A large kill of the source still waits for its own nodes. Avoiding that needs generations in keys, or killed nodes that stay hidden in place and belong to the job.
 
 At ten times the charts' size, on a busy machine, a bystander waited up to 279 and 209 ms in two runs. It was worst where each copy is also killed, and [the kills were the cause](deleted-keys.md#kills-of-fresh-copies-8d0e7e8).
+
+## The rules and the pace of 0.8.0
+
+| A command that | First | Can get `retry` |
+|---|---|---|
+| Changes one node of the source or the destination | Settles that node, whether or not it exists | No, unless it is in a group that must settle over 1,024 nodes or 1 MiB |
+| Kills part of the destination | Nothing. The part is marked afterwards, and a job with nothing left ends. | No |
+| Kills part of the source | Settles that part, unless it also kills the whole destination | If over 1,024 nodes are left there. While the disks are nearly full, only if they are in small parts |
+| Merges out of the destination, or into either side | Settles the overlap | Likewise |
+
+After a `retry`, steps take the wanted part first, so the wait is in proportion to that part and not to the job.
+
+While the disks are nearly full no step comes, so a request that only kills leaves each part with over 1,024 nodes or 1 MiB left as a *running kill*, and settles smaller ones. After 16 large parts it leaves the rest unmeasured.
+There can be 256, and a kill takes the places of those that it covers. Reads pass over those nodes,
+a write there first deletes and marks its node, and a merge that overlaps it gets `retry`. Once no job needs the part, the next entries delete it around its marks.
+
+Jobs take turns of 512 nodes or 512 KiB. A step is one turn, and steps are 10 ms apart while others write, or else 2 ms. They are *hurried* while a request waits for one,
+four jobs run, or a kill does. Then a step is eight turns, three are in flight, and there is no pause. Steps wait while the disks are nearly full or the followers lag.
+
+What requests copy themselves is rationed to 250,000 nodes a second of cluster time, with a burst of 8,000. Beyond that the limits of 1,024 nodes above fall to 32, and steps do the rest.
+
+A request that gets `retry` because of a merge joins a queue, and steps are hurried. It leaves when it is answered, or 3 seconds after its last try. So a client that needs longer to send it again loses its place.
+The queue holds 1,024, and further requests count as behind them all. Only a merge that would become a job is ever held back, and only for a request ahead of it:
+
+| Ahead of it | It gets `retry` if |
+|---|---|
+| A kill or a group | Its source or destination overlaps what that writes. Over 16 spans are joined into 16, across the gaps that are deepest in the tree. |
+| The oldest merge, once that has been the oldest for 500 ms | It would be in that merge's way, or take its last place. |
+
+So a kill or a group waits for at most the jobs that were running and the merges that were ahead of it. A merge waits for the requests ahead of it and the jobs that are then in its way.
+Each merge ahead adds at most 500 ms, the jobs that start in that time, and its client's pause of up to 200 ms.

@@ -47,3 +47,39 @@ and 0.7.0 still recognises it and names the version.
 ## Next
 
 [Rolling upgrades](rolling-upgrades.md) build on this.
+
+## What each state format changed
+
+Format 2 adds early grants: the `Fenced` input, which is an unlock with its heir's fencing number; and
+the work of a term's first entry, which stops the timeouts of heirs and skips fencing numbers.
+
+Format 3 allows escrow. A term's first entry may hold recovered requests, and a `set` of up to 4,096 bytes is no longer refused because its entry has
+already written 32 MiB.
+
+Formats 2 and 3 leave all that was stored before them as it is.
+
+Format 4 adds:
+
+- An entry forgets at most 1,024 ended sessions.
+- An entry ends at most 256 lapsed sessions and 64 for each millisecond that it adds, up to 4,096. The others' leases last until a later entry.
+- A session's first view gets `retry` while 8,192 are open. In earlier formats it fails once 1,024 are.
+- The command `Batch`, for deferred writes, and the condition that a read still gives its answer.
+- An increment drops the digits of a fraction as M does. In earlier formats it fails unless its sum is exact.
+- Writes into a large merge go ahead (the `M` and `N` rows, and marks). In earlier formats they get `retry` until it is copied, and only eight run at once.
+- The input `NoRoom`, which fails a request because the disks are nearly full, and the limit on what a group's conditions read.
+- Notes.
+- Escrow for more than sets and unlocks. No such request is refused because its entry is full, a `Fenced` input may hold a lock call, and a recovered lock
+  call that can't be granted at once is skipped.
+
+Format 5 adds:
+
+- The input `Advised`: a request, what the leader found its conditions to be (unknown, holds, fails, or over a limit on reading), and whether the disks are nearly full.
+- Running kills (the `k` row), the queue of refused requests (the `Q` rows), the limit of 8 jobs on one source, and the limits on what a group steps over and its updates read.
+- A new session's row holds a digest of its secret (`I` in place of `i`).
+- An entry whose term is over 500,000 beyond the last one's follows a forced election. After its inputs, it raises an older state to this format, dooms every session and ends their waits.
+  It also takes the term for microseconds since 2025, and raises the last fencing number to 2^26 for each whole second from 2020 to then, or by 2^40 if that is no rise. The last session id rises to a 64th of that.
+- A failed `Batch` dooms its session. In format 4 it ends the session and frees its locks at once.
+
+Format 6 adds transactions and new rules for locks. A condition can no longer repeat a read, and a leader's findings are ignored. Their rules are frozen in `src/state/data/old_conditions.cpp`.
+
+From format 6, the reply that opens a view also has its position.

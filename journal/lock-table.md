@@ -66,3 +66,14 @@ The simulator tangles locks, checks that each deadlock is a real ring, and catch
 ## Room for later
 
 `can_grant` and `take` serve a transaction's locks. "Has anybody held this name since then" fits the tree: stamp a node when a lock on it or below it ends, and fold the stamp into its parent when the node is pruned.
+
+## The rations of format 6
+
+Four kinds of work have a ration in each entry. A name costs two units, one for each subscript, and one for each 64 bytes.
+
+| Work | Units |
+|---|---|
+| Granting waits for one name, but for heirs | 256, and 512 for each millisecond that the entry adds, up to 4,096 |
+| Looking at lists whose turn has come | As many again |
+| Removing a session's holds as they end. If they don't all fit, they get an `E` row | 4,096. Up to 16 holds that don't expire always fit. |
+| Removing those, by session and in the order granted | 512 for each millisecond, up to 4,096. Each grant also removes as much as it asks for. |
