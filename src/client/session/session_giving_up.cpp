@@ -19,6 +19,14 @@ Result ended_because(std::string_view cause) {
                   cause));
 }
 
+// Orphans are sent one at a time, so each retry during an outage would cost a round trip after it.
+bool is_retry_of(const QueuedCall& earlier, const QueuedCall& call) {
+  if (earlier.settled || earlier.result || earlier.behind_failure || call.scope != QueuedCall::InScope::no)
+    return false;
+  return (earlier.is<UnlockAll>() && call.is<UnlockAll>()) ||
+         (earlier.is<CloseSession>() && call.is<CloseSession>());
+}
+
 }  // namespace
 
 // Gives back what was granted to a caller who has gone.
@@ -70,7 +78,7 @@ void Session::give_up() {
       cancel_at_ = {};
     }
     call.is_orphan = true;
-    if (keep) kept.push_back(std::move(call));
+    if (keep && (kept.empty() || !is_retry_of(kept.back(), call))) kept.push_back(std::move(call));
   }
   for (Barrier& barrier : std::exchange(barriers_, {})) {
     (barrier.scope ? *barrier.scope : missed_).on_barrier_given_up(barrier.after, missed_);

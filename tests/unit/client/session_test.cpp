@@ -298,6 +298,20 @@ TEST_F(GivingUp, AnUnlockIsStillCarriedOut) {
   EXPECT_THAT(numbers_sent(), ElementsAre(1));
 }
 
+TEST_F(GivingUp, RetriesOfAnUnlockOfAllDoNotPileUp) {
+  start({.give_up_after = 10ms});
+  for (int tries = 0; tries < 100; ++tries) {
+    session_->execute(UnlockAll{}, record());
+    run(10ms);
+  }
+  EXPECT_EQ(std::ranges::count(statuses_, Status::outcome_unknown), 100);
+  set();
+  reply(1);
+  reply(2);
+  reply(3);
+  EXPECT_EQ(statuses_.back(), Status::ok);
+}
+
 TEST_F(GivingUp, AnAbandonedSessionCancelsItsWaitAndStopsRenewing) {
   start();
   lock();
