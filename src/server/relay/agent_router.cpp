@@ -42,8 +42,11 @@ Instant AgentRouter::poll(Instant now) {
   if (!sent_away_.empty() && now >= judges_from_) {
     for (const ServerId follower : parts_.raft.silent_followers(kFollowerSilence)) {
       // Under strain it may only be late, and to move its agents would make all later still.
-      if (std::max(standing_of(follower).strain, parts_.outbox.strain()) < kStrainToBeLate)
-        call_back_from(now, follower);
+      const Stewards::Standing standing = standing_of(follower);
+      if (std::max(standing.strain, parts_.outbox.strain()) >= kStrainToBeLate) continue;
+      call_back_from(now, follower);
+      // Else it would get agents again between its silences, and stop every write in each.
+      if (standing.wards > 0 && appoints(follower)) dismiss(now, follower);
     }
   }
   if (now >= period_start_ + kPeriod) end_period(now);
@@ -58,20 +61,23 @@ Instant AgentRouter::watch_stewards(Instant now) {
     const Instant due = steward.owes_since == kNever
                             ? kNever
                             : std::max(steward.owes_since + parts_.options.steward_silence, judges_from_);
-    if (now < due && appoints(steward.server)) {
+    const bool is_late = now >= due || steward.lags;
+    if (!is_late && appoints(steward.server)) {
       wake = std::min({wake, due, probe(now, steward.owes_since)});
       return;
     }
-    if (now >= due) {
-      log::warning("server {} keeps writes waiting: calling its agents back", steward.server.value);
-      resting_[steward.server] = now + parts_.options.steward_rest;
-      ++parts_.counters.stewards_dismissed;
-    }
+    if (is_late) dismiss(now, steward.server);
     call_back_from(now, steward.server);
     dismissed_.push_back(steward.connection);
     wake = now;
   });
   return wake;
+}
+
+void AgentRouter::dismiss(Instant now, ServerId steward) {
+  log::warning("server {} keeps writes waiting: calling its agents back", steward.value);
+  resting_[steward] = now + parts_.options.steward_rest;
+  ++parts_.counters.stewards_dismissed;
 }
 
 // Raft shows who is silent only while it has something to send, and a silent steward stops every write.

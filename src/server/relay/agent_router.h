@@ -41,6 +41,7 @@ class AgentRouter {
 
  private:
   Instant watch_stewards(Instant now);
+  void dismiss(Instant now, ServerId steward);
   Instant probe(Instant now, Instant owed_since);
   void call_back_from(Instant now, ServerId follower);
   void end_period(Instant now);

@@ -52,7 +52,8 @@ bool Steward::from_ward(Instant now, AttachmentId id, wire::Message& message) {
                                },
                                [&](wire::Recalled& recalled) {
                                  if (!recalled.all) leases_.on_recalled(id, recalled.tag);
-                                 if (recalled.all || recalled.ends_lease) leases_.on_lease_given_up(id);
+                                 // Not for `all`, since a renewal may have followed that Recall.
+                                 if (recalled.ends_lease) leases_.on_lease_given_up(id);
                                  return !recalled.all;
                                },
                                [&](wire::Heartbeat& heartbeat) {
@@ -149,6 +150,8 @@ void Steward::send_clearance(Instant now) {
 bool Steward::start_read(Instant now, AttachmentId id, wire::Reads& reads) {
   Ward& ward = wards_.at(id);
   ward.has_read = true;
+  // The store is still at a read that was given up, so this one would only wait as long.
+  if (now >= stalled_from_ && unread_.size() > running_.size()) return false;
   // An agent that asks for a range asks for a lease too.
   if (!applied_ || applied_ < ward.reads_from || !unsettled_.knows_all(applied_) ||
       (now >= ward.sure_until && !reads.fill && !planted(Bug::steward_outlives_lease)) ||

@@ -14,6 +14,10 @@ constexpr size_t kMostSettled = 512;
 // A steward that works this hard is late with reason, and the leader could carry its agents no better.
 constexpr double kOverworked = 0.7;
 constexpr Duration kLongestExcuse = 750ms;
+// A bad link slows every write, though the steward behind it is never silent.
+constexpr Duration kLate = 20ms;
+constexpr size_t kMostLateAnswers = 8;
+constexpr Duration kLongestLag = 1s;
 
 }  // namespace
 
@@ -98,8 +102,6 @@ void Stewards::on_clearance(wire::ConnectionId connection, const wire::Clearance
       wake_if_cleared(notice, session_of(notice));
     }
   }
-  auto& unanswered = office->unanswered;
-  while (!unanswered.empty() && unanswered.front().first <= office->seen) unanswered.pop_front();
   office->owes_since = kNever;  // Until publish().
 }
 
@@ -142,14 +144,27 @@ void Stewards::publish(Instant now) {
   wire::NoticeId seen_by_all = last_notice_;
   for (Office& office : offices_) {
     seen_by_all = std::min(seen_by_all, office.seen);
-    auto& unanswered = office.unanswered;
-    if ((unanswered.empty() ? office.seen : unanswered.back().first) < last_notice_)
-      unanswered.emplace_back(last_notice_, now);
-    if (unanswered.empty() || office.owes_since != kNever) continue;
-    const bool is_excused = std::max(office.strain, outbox_.strain()) > kOverworked;
-    office.owes_since = std::min(now, unanswered.front().second + (is_excused ? kLongestExcuse : 0ms));
+    time_answers(now, office);
   }
   while (unseen_.size() > last_notice_ - seen_by_all) unseen_.pop_front();
+}
+
+void Stewards::time_answers(Instant now, Office& office) {
+  const bool is_excused = std::max(office.strain, outbox_.strain()) > kOverworked;
+  auto& unanswered = office.unanswered;
+  for (; !unanswered.empty() && unanswered.front().first <= office.seen; unanswered.pop_front()) {
+    office.late_answers =
+        !is_excused && now > unanswered.front().second + kLate ? office.late_answers + 1 : 0;
+    if (office.late_answers == 1) office.late_since = now;
+    const auto is_prompt = [](const Office& other) { return other.is_prompt && other.wards > 0; };
+    office.is_prompt = now <= unanswered.front().second + kLate / 2;
+    office.lags = office.late_answers > kMostLateAnswers && now > office.late_since + kLongestLag &&
+                  std::ranges::any_of(offices_, is_prompt);
+  }
+  if ((unanswered.empty() ? office.seen : unanswered.back().first) < last_notice_)
+    unanswered.emplace_back(last_notice_, now);
+  if (!unanswered.empty() && office.owes_since == kNever)
+    office.owes_since = std::min(now, unanswered.front().second + (is_excused ? kLongestExcuse : 0ms));
 }
 
 void Stewards::send_bulletin() {

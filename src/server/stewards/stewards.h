@@ -19,6 +19,7 @@ class Stewards {
     size_t wards = 0;
     double strain = 0;
     Instant owes_since = kNever;  // The answer to a bulletin.
+    bool lags = false;            // Its answers have long been late, while another's are prompt.
   };
 
   Stewards(wire::Outbox& outbox, const Proposer& proposer, const RangeLeases& leases, Counters& counters)
@@ -54,6 +55,9 @@ class Stewards {
     wire::NoticeId seen;
     std::map<wire::NoticeId, SessionId> delayed;
     std::deque<std::pair<wire::NoticeId, Instant>> unanswered;  // The last notice of each turn.
+    size_t late_answers = 0;                                    // In a row, and since when.
+    Instant late_since;
+    bool is_prompt = false;  // By its last answer.
     std::deque<AttachmentId> former_wards;
     // The last input that it had no notice of, until it is told that this has applied.
     std::optional<InputNumber> missed;
@@ -63,6 +67,7 @@ class Stewards {
   bool has_cleared(wire::NoticeId notice) const;
   void wake_if_cleared(wire::NoticeId notice, SessionId session);
   SessionId session_of(wire::NoticeId notice) const;
+  void time_answers(Instant now, Office& office);
   void end(Office&& office);
   void send_bulletin();
 

@@ -25,7 +25,7 @@ class UnsettledWrites {
   void settle(wire::NoticeId notice, Index applied);
   // Every write that had no notice is in the entries up to this one.
   void open(Index applied);
-  // Those that are settled by `applied`, and the oldest of any beyond `most`.
+  // Those that are settled by `applied`, and the oldest of any beyond `most` or 128 MiB.
   void forget(Index applied, size_t most);
 
   // The rest are about a store that has applied that entry.
@@ -36,6 +36,7 @@ class UnsettledWrites {
   absl::flat_hash_map<wire::NoticeId, Write> writes_;
   WriteIndex<wire::NoticeId> index_;
   std::deque<wire::NoticeId> settled_;
+  size_t settled_bytes_ = 0;
   Index forgotten_;
   bool is_open_ = false;
 };

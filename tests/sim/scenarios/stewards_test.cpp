@@ -114,6 +114,33 @@ TEST_P(Stewards, NoNoticePassesALargeRangeThatTheLeaderHasRead) {
   EXPECT_EQ(call(*callers[1], Get{title}).value, "new");
 }
 
+TEST_P(Stewards, OneThatIsAlwaysLateLosesItsAgents) {
+  begin_with("vvvr");
+  world().network().shape(replica(), leader(), {.delay = 30ms});
+  keep_writing(*callers[0], 2s);
+  EXPECT_LT(keep_writing(*callers[0], 3s), 20ms);
+  EXPECT_EQ(total(&Counters::stewards_dismissed), 1);
+}
+
+TEST_P(Stewards, NoneLosesItsAgentsIfAllAreAsLate) {
+  begin_with("vvv");
+  for (const size_t which : {0, 1}) world().network().shape(follower(which), leader(), {.delay = 30ms});
+  keep_writing(*callers[0], 3s);
+  EXPECT_EQ(total(&Counters::stewards_dismissed), 0);
+}
+
+TEST_P(Stewards, OneThatKeepsFreezingGetsNoAgentsBack) {
+  begin_with("vvvr");
+  int stalls = 0;
+  for (int round = 0; round < 6; ++round) {
+    replica().pause();
+    stalls += keep_writing(*callers[0], 300ms) > 50ms ? 1 : 0;
+    replica().resume();
+    keep_writing(*callers[0], 1s);
+  }
+  EXPECT_EQ(stalls, 1);
+}
+
 TEST_P(Stewards, AFrozenAgentHoldsOnlyWritesToItsOwnRanges) {
   begin_with("vvv");
   agent(1).pause();

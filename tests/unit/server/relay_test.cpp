@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
 #include "server/relay/reach_watch.h"
 #include "unit/scripted_transport.h"
 
@@ -148,6 +149,91 @@ TEST(Relays, OnlyAConnectionThatNeverLedToTheLeaderIsAMiss) {
   relay.from_leader({}, {4, wire::encode(wire::Attached{})});
   relay.on_close({}, transport.dialled.at("leader:1"));
   EXPECT_TRUE(relay.take_misses().empty());
+}
+
+// A relay that is the steward of its one agent.
+class OneWard : public testing::Test {
+ protected:
+  OneWard() {
+    relay.set_leader({1}, "leader:1");
+    relay.from_agent(now, agent, wire::Attach{wire::Epoch{1}});
+    relay.on_open(upstream);
+    from_leader(wire::Attached{.epoch = {1}, .ward = 7, .applied = {1}});
+  }
+
+  void from_leader(const wire::Message& message) { relay.from_leader(now, {1, wire::encode(message)}); }
+
+  ScriptedTransport transport;
+  IdleHost host;
+  const Options options;
+  Counters counters;
+  wire::Outbox outbox{transport};
+  AppliedSessions sessions;
+  Relay relay{{outbox, host, sessions, options, counters}};
+  const wire::ConnectionId agent = transport.accept();
+  const wire::ConnectionId upstream = agent + 1;
+  const Instant now{1h};
+};
+
+// A transfer was given up while its recall was still on its way.
+TEST_F(OneWard, ALateAnswerToARecallOfAllEndsNoLaterLease) {
+  const Span span = Span::node(Key::of("A"));
+  from_leader(wire::Recall{.tag = {1}, .all = true});
+  relay.from_agent(now, agent, wire::Heartbeat{.tag = {1}, .wants_lease = true});
+  from_leader(wire::HeartbeatReply{.tag = {1}, .lease = 400ms});
+  from_leader(wire::Answers{.fill = wire::Fill{.id = {1}, .span = span}});
+  relay.from_agent(now, agent, wire::Recalled{.tag = {1}, .all = true});
+
+  wire::Bulletin bulletin;
+  codec::Encoder notice(bulletin.notices);
+  notice.put(wire::NoticeId{1});
+  notice.put(AttachmentId{8});
+  notice.put(size_t{1});
+  notice.put(span);
+  relay.on_bulletin(now, bulletin);
+  relay.poll(now);
+  EXPECT_EQ(transport.take<wire::Clearance>(upstream).at(0).delayed, std::vector{wire::NoticeId{1}});
+}
+
+TEST_F(OneWard, OnlyTheFirstReadWaitsForAStalledDisk) {
+  const wire::Reads reads{.session = {SessionId{1}, 5}, .allow_cached = true, .reads = {Get{Key::of("A")}}};
+  sessions.reset({{reads.session.id, state::SecretCheck(state::digest_of(reads.session.secret))}});
+  relay.on_bulletin(now, {.applied = {1}, .logged = {.term = {1}}, .opens = true});
+  relay.set_applied({1});
+  relay.from_agent(now, agent, wire::Heartbeat{.tag = {1}, .wants_lease = true});
+  from_leader(wire::HeartbeatReply{.tag = {1}, .lease = 400ms});
+  transport.sent.clear();
+  const auto passed_on_with_read_at = [&](Duration later) {
+    relay.poll(now + later);
+    relay.from_agent(now + later, agent, reads);
+    relay.poll(now + later);
+    return transport.take<wire::Relayed>(upstream).size();
+  };
+  EXPECT_EQ(passed_on_with_read_at(0ms), 0);
+  EXPECT_EQ(passed_on_with_read_at(100ms), 2);
+  EXPECT_EQ(passed_on_with_read_at(101ms), 1);
+  relay.on_read(make_job({.of_steward = 1}));
+  EXPECT_EQ(passed_on_with_read_at(102ms), 0);
+}
+
+TEST(UnsettledWrites, AStoreThatStandsStillKeepsOnlySoManyBytesOfThem) {
+  UnsettledWrites writes;
+  const Index stalled_at{1};
+  writes.open(stalled_at);
+  const auto add_megabyte = [&](uint64_t number) {
+    UnsettledWrites::Write write;
+    for (int node = 0; node < 500; ++node)
+      write.spans.push_back(Span::node(Key::of("A", node, std::string(1000, 'x'))));
+    writes.add({number}, std::move(write));
+    writes.settle({number}, stalled_at + number);
+    writes.forget(stalled_at, Options{}.max_settled_writes);
+  };
+  for (uint64_t number = 1; number <= 100; ++number) add_megabyte(number);
+  EXPECT_TRUE(writes.knows_all(stalled_at));
+  for (uint64_t number = 101; number <= 140; ++number) add_megabyte(number);
+  EXPECT_EQ(writes.find({1}), nullptr);
+  EXPECT_FALSE(writes.knows_all(stalled_at));
+  EXPECT_TRUE(writes.knows_all(stalled_at + 40));
 }
 
 TEST(ReachWatch, NoComplaintMovesTheLeadWhileTheAgentsFindTheirOwnWay) {
