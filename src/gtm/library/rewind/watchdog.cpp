@@ -39,11 +39,12 @@ std::atomic<Instant> barks_at = kNever;
 Duration retry_in_library = kRetryInLibrary;
 std::atomic<bool> has_news = false;
 
+// It is relative, since a preloaded library may shift the clock, and each bark would then start the next.
 void set_timer(Instant when) {
-  const Duration time = when == kNever ? 0s : std::max<Duration>(when.time_since_epoch(), 1ns);
+  const Duration time = when == kNever ? 0s : std::max<Duration>(when - BootClock::now(), 1ns);
   const itimerspec setting{.it_value = {time / 1s, time % 1s / 1ns}};
   barks_at = when;
-  ::timer_settime(timer, TIMER_ABSTIME, &setting, nullptr);
+  ::timer_settime(timer, 0, &setting, nullptr);
   // A handler that came in between wanted it sooner.
   if (const Instant wanted = barks_at; wanted < when) set_timer(wanted);
 }
