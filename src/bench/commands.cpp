@@ -220,6 +220,10 @@ void add_clinic(CLI::App& command, const std::shared_ptr<Choices>& choices) {
       .add_option("--patients", options->patients,
                   "To load; 0 for so many that 3% of opens meet another editor")
       ->check(CLI::Range(int64_t{0}, kMostPatients));
+  command
+      .add_option("--progress", options->progress,
+                  "Every so many seconds, each thread prints their figures as a line of JSON; 0 for never")
+      ->check(CLI::Range(0.0, 86400.0));
   add_mix_options(command, options->mix);
   add_deferring_flags(command, options->run.deferring);
   add_lost_sessions_flag(command, options->allow_lost_sessions);

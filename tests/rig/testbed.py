@@ -116,6 +116,9 @@ class NodeWithDisk(Node):
     def set_wall_clock(self, days_ahead):
         self._tell_shim("clock", days_ahead * 86400)
 
+    def set_free_bytes(self, most):
+        self._tell_shim("free", most)
+
     def set_nearly_full(self, is_full):
         (self._undo / "full").touch() if is_full else (self._undo / "full").unlink(missing_ok=True)
 
@@ -126,8 +129,8 @@ class NodeWithDisk(Node):
         (self._undo / f"fail-{call}").unlink()
 
     def _tell_shim(self, name, number):
-        (self._undo / "next").symlink_to(str(number))
-        (self._undo / "next").replace(self._undo / name)
+        (self._undo / f"next-{name}").symlink_to(str(number))
+        (self._undo / f"next-{name}").replace(self._undo / name)
 
     def lose_unsynced(self, random):
         """Takes back each unsynced write, or in a torn one some of its sectors. Returns how many."""
@@ -221,6 +224,7 @@ class Bystander(Node):
 
 class Testbed:
     __test__ = False
+    memory = "64MiB"
 
     def __init__(self, folder, program=LARCH, in_guests=False):
         self.folder = folder
@@ -349,7 +353,7 @@ class Testbed:
         return Guest(self.folder / f"{node}.clocks") if self.in_guests else None
 
     def _configure(self, servers):
-        rest = f'certificates = "certs"\nmemory = "64MiB"\n{self._settings}' + "".join(
+        rest = f'certificates = "certs"\nmemory = "{self.memory}"\n{self._settings}' + "".join(
             self._entries[each.id] for each in servers)
         texts = {f"{server.name}.toml": f'witness = "{server.witness}"\n{rest}' for server in servers}
         for name, text in {**texts, self.config.name: rest}.items():

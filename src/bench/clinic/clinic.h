@@ -14,6 +14,7 @@ struct ClinicOptions {
   ClinicMix mix;
   int64_t patients = 0;  // To load. Zero for so many that about 3% of opens meet another editor.
   bool allow_lost_sessions = false;
+  double progress = 0;  // Every so many seconds, each thread prints a report of them. Zero for never.
   Observer* observer = nullptr;
 };
 

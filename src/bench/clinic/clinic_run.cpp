@@ -127,6 +127,7 @@ class Ward {
     for (int64_t editor = 0; number_ == 0 && editor < editors; ++editor) {
       worker_.spawn(maintain_dictionary(worker_.add_terminal(), editor, editors));
     }
+    if (clinic_.options.progress > 0) worker_.spawn(print_progress(duration_of(clinic_.options.progress)));
 
     const double gap = static_cast<double>(wards_) / clinic_.actions_per_second;
     Duration even{};
@@ -147,6 +148,24 @@ class Ward {
   }
 
  private:
+  // Borrows the meter's figures, so that each line has only its own period's, and gives them back at the end.
+  Task<> print_progress(Duration period) {
+    Report borrowed;
+    for (Instant from = meter_.schedule().from; from + period < meter_.schedule().end;) {
+      co_await worker_.sleep_until(from + period);
+      Report recent;
+      recent.measured = BootClock::now() - from;
+      recent.waits.swap(meter_.report.waits);
+      recent.counts.swap(meter_.report.counts);
+      borrowed.add(recent);
+      recent.failures = meter_.report.failures;
+      fmt::print("{}", to_json(recent));
+      static_cast<void>(std::fflush(stdout));
+      from += recent.measured;
+    }
+    meter_.report.add(borrowed);
+  }
+
   // False if the run is so far behind that the action is given up.
   Task<bool> wait_for_turn(Instant due) {
     constexpr int kMostStartsInATurn = 8;  // Lets answers in between late starts.

@@ -61,5 +61,12 @@ def test_m_parts_on_larch_share_the_native_forms_data_and_final_check(cluster, g
     assert all(part["saves"] > 0 for part in merged["parts"])
 
 
+def test_progress_gives_each_period_once_and_takes_nothing_from_the_result(local):
+    *periods, whole = map(json.loads, clinic(local, "--progress", 0.25, "--json").stdout.splitlines())
+    assert periods and whole["passed"] and whole["final_check_done"]
+    for count in (lambda report: report["requests"], lambda report: report["waits"]["view"]["count"]):
+        assert sum(map(count, periods)) <= count(whole)
+
+
 def test_without_a_global_directory_the_error_says_so():
     assert "gtmgbldir" in larch("bench", "clinic", "--mumps", env={}, check=False).stderr

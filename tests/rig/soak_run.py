@@ -1,0 +1,338 @@
+"""The soak's cluster, loads, faults and checks. soak.py ends whatever it leaves running."""
+
+import itertools
+import json
+import multiprocessing
+import os
+import queue
+import random
+import re
+import shutil
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+
+from cluster import LARCH, ROOT, Cluster, free_ports, larch, wait_for
+from nemesis import Nemesis
+from soak_samples import Progress, disk_bytes, metrics, usage, usage_of_children
+from testbed import BUILD, Agent, Node, Testbed
+
+LAYOUT = "vvv|rr"
+AGENTS = 4
+DISTANCE = 0.001  # Seconds between servers, so that escrow opens.
+STEADY = 0.15, 0.9  # Of the run. A restart or an election would hide a leak, so this phase spares most.
+AGENT_FAULTS = ["crash_agent", "stop_agent", "freeze_agent", "cut_agent"]
+STEADY_FAULTS = AGENT_FAULTS + ["crash", "stop", "freeze", "power_loss", "slow_disk", "isolate",
+                                "freeze_client"]
+STORM_FAULTS = STEADY_FAULTS + ["crash_all", "power_loss_all", "empty_disk", "hide_leader", "zombie_leader",
+                                "strand_leader", "transfer", "reset_connections", "split_sites",
+                                "change_rights", "crash_client"]
+BY_PROXIES = ["cut_agent", "isolate", "hide_leader", "zombie_leader", "strand_leader", "reset_connections",
+              "split_sites"]
+PATIENCE = ["--timeout", 120]
+
+
+def output_of(*words, **options):
+    done = subprocess.run(list(map(str, words)), capture_output=True, **options)
+    assert done.returncode == 0, f"{words} failed:\n{(done.stdout + done.stderr).decode('latin-1')[-8000:]}"
+    return done.stdout.decode("latin-1")
+
+
+class SoakBed(Testbed):
+    def __init__(self, options):
+        super().__init__(options.folder)
+        self.memory = options.memory
+        self.metrics_ports = {}
+        self._options = options
+        self._route = {"RIG_BYPASS": str(self._bypass)} if options.direct else {}
+        self._ports = itertools.count(free_ports(16))
+
+    def add_agent(self):
+        agent = Agent(self.program, len(self.agents) + 1, self.config, next(self._ports))
+        port = self.metrics_ports[agent] = next(self._ports)
+        agent.argv += ["--cache", self._options.cache, "--metrics", f"127.0.0.1:{port}"]
+        agent.env.update(self._route)
+        self.agents.append(agent.start())
+        wait_for(lambda: metrics(port).get("healthy"), what=agent.name)
+
+    def _define_server(self, role, site):
+        server = super()._define_server(role, site)
+        port = self.metrics_ports[server] = next(self._ports)
+        self._entries[server.id] += f'metrics = "127.0.0.1:{port}"\n'
+        server.env.pop("LARCH_NETWORK_DRILL", None)
+        server.env.update(self._route)
+        if self._options.wards:
+            server.env["LARCH_FORCED_WARDS_PERCENT"] = str(self._options.wards)
+        return server
+
+
+class SoakNemesis(Nemesis):
+    """One fault at a time, and none that excuses the loss of a session."""
+
+    victims = None  # Or the only servers and agents that it may strike.
+
+    def strike(self, names, gap, deadline):
+        for self._name in itertools.cycle(self.random.sample(names, len(names))):
+            time.sleep(max(0, min(gap * self.random.uniform(0.5, 1.5), deadline - time.time())))
+            if time.time() >= deadline:
+                return
+            getattr(self, self._name)()
+            self.counts[self._name] += 1
+            self.bed.await_sound()
+
+    def change_rights(self):
+        rights = ["--everything"] if self.counts[self._name] % 2 else ["--read", "all", "--write", "all"]
+        with self._noted(*rights):
+            self.bed.admin("rights", "agent", *rights)
+
+    def _a_while(self):
+        """After 10 s without the cluster, a session may expire, and M's timed LOCK raises an error."""
+        self._sleep(0.05, 3) if self._name in [*AGENT_FAULTS, "crash_all"] else super()._a_while()
+
+    def _victim_among(self, nodes):
+        return self.random.choice([node for node in nodes if node in self.victims])
+
+    def _server(self):
+        return self._victim_among(self.bed.servers) if self.victims else super()._server()
+
+    def _agent(self):
+        return self._victim_among(self.bed.agents) if self.victims else super()._agent()
+
+    def _minority(self):
+        return [self._server()]
+
+    def _others(self, *servers):
+        """Replicas first, since a fault that takes a second server of five must leave two voters."""
+        return sorted(super()._others(*servers), key=lambda server: server.role != "replica")
+
+
+class Soak:
+    def __init__(self, options):
+        self.options = options
+        self.folder = options.folder
+        self.seconds = options.minutes * 60
+        self.period = min(10, max(1, self.seconds / 60))  # Between samples.
+        self.bed = SoakBed(options)
+        self.helper = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))  # Spares the proxies.
+        self.clinic = ["bench", "clinic", "--rate", options.rate, "--think", options.think]
+        self.copier = ["env", f"PYTHONPATH={BUILD / 'python'}", sys.executable,
+                       ROOT / "tests/rig/soak_copy.py"]
+        self.copy = self.folder / "copy.sqlite"
+        self.results = [self.folder / f"clinic-{number}.json" for number in range(1, AGENTS + 1)]
+
+    def run(self):
+        print(f"Seed {self.options.seed}, process group {os.getpgrp()}, in {self.folder}")
+        self._start()
+        try:
+            self._sample_during(self._strike, self._back_up, self._run_hospitals, self._await_clinic)
+            self._sample_during(self._check)
+        except Exception:
+            for listing in ("status", "locks", "sessions"):
+                (self.folder / f"{listing}.txt").write_text(self.bed.admin(listing, check=False).stdout)
+            raise
+        self._check_restore()
+
+    def _start(self):
+        bed = self.bed
+        bed.start(LAYOUT, 0)
+        for _ in range(AGENTS):
+            bed.add_agent()
+        self.socket = bed.agents[0].socket
+        self.environments = list(map(self._m_environment, bed.agents))
+        self.feed = Node("feed", [*self.copier, "follow", self.copy, bed.agents[-1].socket], self.folder)
+        self.feed.start()
+        output_of(LARCH, *self.clinic, "--phase", "load", "--agent", self.socket)
+        self.feed.kill()
+        self._digest("finish", self.copy, self.socket)  # Before the servers' room shrinks.
+        self.feed.start()
+        self.archive = Node("archive", [LARCH, "backup", "--follow", bed.archive, "--config", bed.config],
+                            self.folder).start()
+        wait_for(lambda: "restores can begin" in self.archive.log.read_text(), 300, "the first backup")
+        bed.proxies.distance = DISTANCE
+        self.began = time.time() + 3 + self.options.sessions / 50
+        self.parts = list(map(self._start_part, range(AGENTS)))
+        self.progress = Progress(part.log for part in self.parts)
+
+    def _m_environment(self, agent):
+        exports = larch("gtm-env", "--agent", agent.socket, self.folder / f"gtm-{agent}").stdout
+        variables = output_of("sh", "-c", exports + "env -0").split("\0")[:-1]
+        return {**dict(text.split("=", 1) for text in variables), "gtm_tmp": str(self.folder / "tmp")}
+
+    def _start_part(self, number):
+        part = Node(f"clinic-{number + 1}",
+                    [LARCH, *self.clinic, "--mumps", "--phase", "run", "--sessions", self.options.sessions,
+                     "--part", f"{number}/{AGENTS}", "--start-at", self.began, "--warm-up", 0, "--threads", 1,
+                     "--seconds", self.seconds, "--progress", self.period, "--json", self.results[number]],
+                    self.folder)
+        part.env = self.environments[number]
+        return part.start()
+
+    def _elapsed(self):
+        return time.time() - self.began
+
+    def _say(self, text):
+        print(f"{self._elapsed() / 60:6.1f} min  {text}")
+
+    def _note(self, file, **fields):
+        with (self.folder / f"{file}.jsonl").open("a") as lines:
+            print(json.dumps({"seconds": round(self._elapsed(), 3), **fields}), file=lines)
+
+    def _sample_during(self, *jobs):
+        """Raises the first failure at once, without waiting for the other jobs."""
+        outcomes = queue.Queue()
+
+        def attempt(job):
+            try:
+                outcomes.put(job())
+            except Exception as error:
+                outcomes.put(error)
+
+        for job in jobs:
+            threading.Thread(target=attempt, args=[job], daemon=True).start()
+        left = len(jobs)
+        while left:
+            try:
+                if error := outcomes.get(timeout=self.period - (self._elapsed() - 0.5) % self.period):
+                    raise error
+                left -= 1
+                continue
+            except queue.Empty:
+                pass
+            self._sample()
+
+    def _sample(self):
+        found = {}
+        for node in [*self.bed.servers, *self.bed.agents, self.feed, self.archive]:
+            node.check_alive()
+            port = self.bed.metrics_ports.get(node)
+            found[node.name] = {**(metrics(port) if port else {}), **usage(node.pid)}
+            assert not found[node.name].get("contradictions_total"), f"escrow misled {node}"
+        for server in self.bed.servers:
+            figures = found[server.name]
+            for kind in ("log", "changes", "store"):
+                figures[f"{kind}_disk_bytes"] = disk_bytes(*server.data.glob(f"{kind}*"))
+            if reserve := figures.get("disk_reserve_bytes"):  # Or each would keep half of the one real disk.
+                server.set_free_bytes(2 * int(reserve) + (self.options.room_mib << 20))
+        whole = disk_bytes(self.folder)
+        found["rig"] = {"whole_disk_bytes": whole, "backups_disk_bytes": disk_bytes(self.bed.archive),
+                        "copy_disk_bytes": disk_bytes(self.copy),
+                        "messages_disk_bytes": disk_bytes(*(node.log for node in self.bed.metrics_ports)),
+                        "load_average": os.getloadavg()[0], "cpu_seconds_total": time.process_time()}
+        if 0 < self._elapsed() < self.seconds - 1:
+            parents = [part.pid for part in self.parts]
+            found["mumps"] = self.helper.submit(usage_of_children, parents).result()
+            found["clinic"] = self.progress.since_last()
+        for owner, figures in found.items():
+            self._note("samples", of=owner, figures=figures)
+        assert whole < self.options.most_gb * 1e9, "the folder has outgrown --most-gb"
+        assert shutil.disk_usage(self.folder).free > 1e9, "the disk is nearly full"
+
+    def _strike(self):
+        bed = self.bed
+        nemesis = SoakNemesis(bed, [self.feed, self.archive], random.Random(self.options.seed),
+                              self.folder / "faults.txt")
+
+        def phase(name, faults, until, victims=()):
+            self._say(f"{name} {victims or ''}")
+            self._note("phases", name=name, rate=self.options.rate, victims=list(map(str, victims)))
+            nemesis.victims = victims
+            possible = [fault for fault in faults if not (self.options.direct and fault in BY_PROXIES)]
+            nemesis.strike(possible, self.options.gap, self.began + until * self.seconds)
+
+        time.sleep(max(0, -self._elapsed()))
+        phase("first storm", STORM_FAULTS, STEADY[0])
+        leader = bed.leader()
+        follower = [server for server in bed.servers_at("main") if server is not leader][-1]
+        phase("steady", STEADY_FAULTS, STEADY[1], [follower, bed.servers[-1], bed.agents[-1]])
+        phase("last storm", STORM_FAULTS, 1)
+        self._say(f"faults: {dict(nemesis.counts)}")
+
+    def _back_up(self):
+        """A fault may make one fail, but not every try for minutes."""
+        def backup():
+            done = self.bed.admin("backup", self.bed.archive, "--keep", 1, check=False, timeout=900)
+            with (self.folder / "backups.log").open("a") as log:
+                log.write(done.stdout + done.stderr)
+            return done.returncode == 0
+
+        for twelfth in range(1, 12):
+            time.sleep(max(0, self.seconds * twelfth / 12 - self._elapsed()))
+            wait_for(backup, 300, "a backup")
+            self.bed.admin("top", "--count", 1, check=False)
+
+    def _run_hospitals(self):
+        """The clinic has no scratch, no TSTART and no process that ends, so the hospital runs beside it."""
+        rounds = 0
+        while self._elapsed() < self.seconds:
+            rounds += 1
+            self._run_hospital(rounds)
+        self._say(f"{rounds} rounds of the hospital passed their checks")
+
+    def _run_hospital(self, seed):
+        def hospital(*words, **options):
+            output_of(sys.executable, ROOT / "bench/m_hospital.py", *words, timeout=1800, **options)
+
+        def extracted():
+            """A fault may take its view."""
+            with end.open("wb") as file:
+                return subprocess.run([LARCH, "extract", "^TMP", *names, "--agent", self.socket], stdout=file,
+                                      stderr=subprocess.DEVNULL).returncode == 0
+
+        data, log, end = (self.folder / f"hospital{suffix}" for suffix in (".zwr", ".json", "-end.zwr"))
+        size = ["--seed", seed, "--patients", 200, "--records", 100, "--backlog", 100, "--lock-seconds", 600]
+        hospital("data", data, *size)
+        text = "".join(path.read_text("latin-1") for path in [data, *ROOT.glob("bench/hospital/routines/*")])
+        names = sorted(set(re.findall(r"\^ZH[A-Z]+", text)))
+        for name in names:
+            larch("kill", name, "--agent", self.socket, *PATIENCE)
+        larch("load", data, "--agent", self.socket, *PATIENCE)
+        hospital("run", log, "--workloads", "thirty", "mix", "tasks", "batch", "loop", "report",
+                 "--rounds", 1, "--transactions", "--terminals", 20, "--rate", 10, *size,
+                 "--seconds", min(60, self.seconds / 10), env=self.environments[seed % AGENTS])
+        wait_for(extracted, 300, "an extract")
+        hospital("check", end, log)
+
+    def _await_clinic(self):
+        while any(part.running for part in self.parts):
+            assert self._elapsed() < self.seconds + 300, "the clinic hangs"
+            assert self._elapsed() > self.seconds - 1 or all(part.running for part in self.parts), \
+                "a part of the clinic has ended early"
+            time.sleep(0.5)
+
+    def _digest(self, *words):
+        return output_of(*self.copier, *words, timeout=3600).strip()
+
+    def _check(self):
+        self._say(output_of(LARCH, "bench", "merge", *self.results, "--agent", self.socket, timeout=3600))
+        wait_for(lambda: not json.loads(self.bed.admin("locks", "--json").stdout), what="no locks")
+        larch("set", "^SoakEnd", 1, "--agent", self.socket)
+        self.feed.kill()
+        with ThreadPoolExecutor() as pool:
+            copy = pool.submit(self._digest, "finish", self.copy, self.socket)
+            self.digest = self._digest("digest", self.socket)
+        assert copy.result() == self.digest, f"the copy has {copy.result()}, and the database {self.digest}"
+        self._say(f"the feed's copy equals the database: {self.digest}")
+        verdict = self.bed.admin("verify", timeout=3600).stdout
+        assert f"all {len(self.bed.servers)} replicas hold the same" in verdict, verdict
+        self._say("so does every server, with the standby")
+        wait_for(lambda: "set ^SoakEnd" in larch("history", "^SoakEnd", "--from", self.bed.archive).stdout,
+                 300, "the archive")
+        assert "has a gap" not in self.archive.log.read_text(), "the archive has a gap"
+
+    def _check_restore(self):
+        self.archive.stop()
+        for node in self.bed.metrics_ports:
+            node.stop()
+        self.bed.check_logs()
+        for server in self.bed.servers[1:]:  # They equal the first, and the restore needs their room.
+            shutil.rmtree(server.data)
+        restored = Cluster(self.folder / "restored")
+        larch("restore", self.bed.archive, "--at", "latest", "--dir", restored.folder,
+              "--port", restored.port, timeout=3600)
+        digest = self._digest("digest", restored.start().agents[0].socket)
+        restored.stop()
+        assert digest == self.digest, f"the restore has {digest}, and the database {self.digest}"
+        shutil.rmtree(restored.folder)
+        self._say("so does a restore from the last backup and the archive")

@@ -1,0 +1,126 @@
+"""Plots the soak's samples, and says which don't level off."""
+
+import collections
+import itertools
+import json
+import re
+import statistics
+
+# These count events, or say nothing of a size.
+NOT_SIZES = re.compile(r".*(_total|_index|_timestamp_seconds)|term|epoch|(newest_)?format"
+                       r"|disk_(free|size)_bytes|store_((compacted|flushed)_bytes|longest_write_us"
+                       r"|writes_over_100_ms|views_revoked|keys_killed_one_by_one)")
+ONLY_PLOTTED = re.compile(r".*_max_ms|load_average")
+# The clinic never deletes an order.
+WITH_THE_DATA = re.compile(r"store_(file_bytes|tables|memory_needed_bytes)|disk_reserve_bytes"
+                           r"|(store|backups|copy|messages|whole)_disk_bytes")
+LEAST_RISE = 0.05
+MECHANISMS = ["run_tries", "conflicts", "claims", "receipts", "recalls", "steward_answers", "terms_led",
+              "snapshots", "expiries", "contradictions"]
+PAGES = {"waits": r".*_ms|requests_per_s|cores|strain|load_average",
+         "memory": r".*(private|shared|memory|memtable|cache).*_bytes",
+         "descriptors": r".*(descriptors|threads|mappings|processes)",
+         "disk": r".*_bytes|kept_.*",
+         "tables": r".*"}
+
+
+def read_lines(path):
+    """A killed run may have left half a line."""
+    return map(json.loads, path.read_text().split("\n")[:-1] if path.exists() else [])
+
+
+def rises(points):
+    """Of a counter that starts again with its process: the time, the seconds passed and the rise."""
+    return [(time, time - before, value - old if value >= old else 0)
+            for (before, old), (time, value) in itertools.pairwise(points)]
+
+
+def read_series(folder):
+    series = collections.defaultdict(dict)
+    for sample in read_lines(folder / "samples.jsonl"):
+        for name, value in sample["figures"].items():
+            series[name].setdefault(sample["of"], []).append((sample["seconds"], value))
+    for owner, points in series["cpu_seconds_total"].items():
+        series["cores"][owner] = [(time, rise / passed) for time, passed, rise in rises(points)]
+    return series
+
+
+def quarters(points, start, end):
+    """The median of each, or None if one has under three samples."""
+    edges = [start + (end - start) * number / 4 for number in range(5)]
+    parts = [[value for time, value in points if low <= time < high]
+             for low, high in itertools.pairwise(edges)]
+    return list(map(statistics.median, parts)) if min(map(len, parts)) >= 3 else None
+
+
+def grows(name, medians):
+    """The first quarter is for warming up."""
+    _, second, third, last = medians
+    least = max(LEAST_RISE * second, 64 << 10 if name.endswith("_bytes") else 2)
+    return second <= third < last and last - second >= least
+
+
+def plot(series, start, end, folder):
+    try:
+        from matplotlib import colormaps
+        from matplotlib.figure import Figure
+    except ImportError:
+        return print("No plots: install python3-matplotlib, and run again with --summarize.")
+    owners = sorted({owner for lines in series.values() for owner in lines})
+    left = {name for name, lines in series.items()
+            if not NOT_SIZES.fullmatch(name) and any(value for line in lines.values() for _, value in line)}
+    for page, pattern in PAGES.items():
+        names = sorted(name for name in left if re.fullmatch(pattern, name))
+        left -= set(names)
+        rows = max(1, (len(names) + 3) // 4)
+        figure = Figure(figsize=(20, 3 * rows), layout="constrained")
+        for number, name in enumerate(names, 1):
+            axes = figure.add_subplot(rows, 4, number, title=name, xlabel="minutes")
+            axes.axvspan(start / 60, end / 60, color="0.95")
+            for owner, points in series[name].items():
+                axes.plot([time / 60 for time, _ in points], [value for _, value in points], label=owner,
+                          linewidth=1, color=colormaps["tab20"](owners.index(owner) % 20))
+            axes.set_yscale("symlog" if name.endswith("_ms") else "linear")
+            axes.set_ylim(bottom=0)
+            axes.legend(fontsize=6, ncols=2, loc="upper left")
+        figure.savefig(folder / f"{page}.png", dpi=80)
+
+
+def print_totals(series):
+    def values(name):
+        return [value for points in series[name].values() for _, value in points] or [0]
+
+    cores = {owner: statistics.fmean(value for _, value in points)
+             for owner, points in series["cores"].items() if points}
+    print(f"Requests a second: {statistics.fmean(values('requests_per_s')):,.0f}.",
+          f"Most disk: {max(values('whole_disk_bytes')) / 1e9:.1f} GB. Cores: {sum(cores.values()):.1f}.")
+    counts = {name: sum(rise for points in series[f"{name}_total"].values() for *_, rise in rises(points))
+              for name in MECHANISMS}
+    print("Counted:", ", ".join(f"{count:,.0f} {name}" for name, count in counts.items()))
+
+
+def summarize(folder):
+    """Returns whether the steady phase leaves a doubt."""
+    series = read_series(folder)
+    print_totals(series)
+    phases = {phase["name"]: phase for phase in read_lines(folder / "phases.jsonl")}
+    last = max((time for time, _ in series["whole_disk_bytes"].get("rig", [])), default=0)
+    steady = phases.get("steady", {"seconds": last, "victims": []})
+    start, end = steady["seconds"], phases.get("last storm", {"seconds": last})["seconds"]
+    judged = {(name, owner): medians for name, lines in series.items()
+              if not NOT_SIZES.fullmatch(name) and not ONLY_PLOTTED.fullmatch(name)
+              for owner, points in lines.items()
+              if owner not in steady["victims"] and (medians := quarters(points, start, end))}
+    rising = sorted(key for key, medians in judged.items() if grows(key[0], medians))
+    growing = [key for key in rising if not WITH_THE_DATA.fullmatch(key[0])]
+    print(f"{len(growing)} of {len(judged)} figures don't level off, by their medians in each quarter of "
+          f"{(end - start) / 60:.1f} steady minutes." if judged else "The run is too short to judge.")
+    for name, owner in sorted(rising, key=growing.__contains__):
+        print("  GROWS        " if (name, owner) in growing else "  with the data", f"{owner:10} {name:32}",
+              *(f"{median:16,.1f}" for median in judged[name, owner]))
+    carried = judged.get(("requests_per_s", "clinic"))
+    lags = carried is not None and min(carried[1:]) < steady["rate"]
+    if lags:
+        print("THE LOAD LAGGED. Requests a second:", *(f"{median:,.0f}" for median in carried))
+    plot(series, start, end, folder)
+    return bool(growing) or lags or not judged
