@@ -1,0 +1,28 @@
+# The soak
+
+Runs of minutes once hid [a collapse at two hours](lease-table-over-time.md). [The soak](../docs/fault-rig.md#the-soak) looks for the next.
+
+## Choices
+
+| Problem | Choice | What lost, and why |
+|---|---|---|
+| A restart empties a process, and an election the leader's tables, so faults hide leaks. | Storms at both ends, and between them faults on only one follower, replica and agent. The last storm meets aged state. | Faults all through: no server would live for two minutes. |
+| The clinic gave its waits and wrong answers only at its end. | `larch bench clinic --progress` | Many short clinics: no M process would grow old. |
+| Each server keeps log in half of the free disk, and changes in a quarter. Five on one disk would fill it, and level off only then. | The shim reports twice the reserve and a fixed room R as free. The rule `kept <= (R + kept) / 2` then stops the log at R, and the changes at R / 3. | A small tmpfs for each: the reserve grows with the store, so the room would shrink as the run goes on. |
+| The feed's copy gains tens of millions of nodes. | SQLite, with a checksum for each value, and the position in the same commit. Its reader is killed too. | A second cluster: three more copies on the disk. |
+| The clinic has no scratch or `TSTART`, and its processes never end. | Small rounds of the hospital beside it, each checked and then killed. | One long hospital: its check keeps every action in memory. |
+
+## Wrong guesses
+
+- The first run kept every server down for 11 s, and M's timed `LOCK` raised `CANCELLED`, as the manual says it does after 10 s. The clinic traps no error, so whole outages now last at most 3 s.
+- At a load average of 180 on 32 cores, the clinic fell to a quarter of its rate and stayed there. I blamed the rig's proxies, but it lagged without them too.
+  Of 600 sessions, 506 were in line for `^ZBOR(0)`. Its holder makes two reads and a commit before the next grant's commit, a commit took 35 ms, and the clinic asks for that lock 20 times a second.
+  So the soak now says when the load lags. Side by side at 8,000 requests/s on that machine, in one run of 18 s each, a save's median was:
+
+| Route | No stewards, ms | Stewards for half the agents, ms |
+|---|---:|---:|
+| Through proxies, with servers 1 ms apart | 168 | 394 |
+| `--direct` | 103 | 124 |
+| `--direct`, without runs | 621 | |
+
+Proxies stay the default, since only they give partitions, and escrow never opened without them.
