@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <fmt/compile.h>
 
+#include <climits>
 #include <iostream>
 
 #include "admin/times.h"
@@ -83,9 +84,14 @@ class Printer {
     lines_ += fmt::format(R"({{"position":"{}","op":"progress"}})", position) + '\n';
   }
 
+  // A pipe takes each such write whole. Else a signal could leave `kill ^PAT` of `kill ^PAT(7)`.
   void flush() {
-    if (!(std::cout << lines_ << std::flush))
-      throw std::system_error(errno, std::generic_category(), "can't write");
+    for (std::string_view rest = lines_; !rest.empty();) {
+      const size_t size = rest.rfind('\n', std::max<size_t>(PIPE_BUF - 1, rest.find('\n'))) + 1;
+      if (!(std::cout << rest.substr(0, size) << std::flush))
+        throw std::system_error(errno, std::generic_category(), "can't write");
+      rest.remove_prefix(size);
+    }
     lines_.clear();
   }
 

@@ -2,6 +2,7 @@
 
 import base64
 import json
+import select
 import shutil
 import subprocess
 import sys
@@ -61,6 +62,17 @@ def test_each_change_has_its_result_and_only_what_applied_is_listed(cluster):
     assert changes(cluster, "--progress", "^QUIET")[-1]["position"] > listed[-1]["position"]
     assert "not a position" in refusal(cluster, "--after", start[:-1])
     assert "is empty" in refusal(cluster, "--after", "")
+
+
+def test_a_reader_that_is_killed_leaves_no_part_of_a_line_of_m_in_its_pipe(cluster):
+    python(cluster, "db = larch.connect()\nwith db.atomic():\n"
+                    "    for n in range(9000): db.kill(('PAT', 10**6 + n))")
+    with subprocess.Popen([LARCH, "changes", "--as-m"], env=cluster.environment(), stdout=subprocess.PIPE,
+                          pipesize=4096) as reader:
+        select.select([reader.stdout], [], [], 60)
+        reader.kill()
+        reader.wait()
+        assert reader.stdout.read().endswith(b")\n")
 
 
 LARGE = """
