@@ -42,11 +42,8 @@ Instant AgentRouter::poll(Instant now) {
   if (!sent_away_.empty() && now >= judges_from_) {
     for (const ServerId follower : parts_.raft.silent_followers(kFollowerSilence)) {
       // Under strain it may only be late, and to move its agents would make all later still.
-      const Stewards::Standing standing = standing_of(follower);
-      if (std::max(standing.strain, parts_.outbox.strain()) >= kStrainToBeLate) continue;
-      call_back_from(now, follower);
-      // Else it would get agents again between its silences, and stop every write in each.
-      if (standing.wards > 0 && appoints(follower)) dismiss(now, follower);
+      if (std::max(standing_of(follower).strain, parts_.outbox.strain()) < kStrainToBeLate)
+        call_back_from(now, follower);
     }
   }
   if (now >= period_start_ + kPeriod) end_period(now);

@@ -129,18 +129,6 @@ TEST_P(Stewards, NoneLosesItsAgentsIfAllAreAsLate) {
   EXPECT_EQ(total(&Counters::stewards_dismissed), 0);
 }
 
-TEST_P(Stewards, OneThatKeepsFreezingGetsNoAgentsBack) {
-  begin_with("vvvr");
-  int stalls = 0;
-  for (int round = 0; round < 6; ++round) {
-    replica().pause();
-    stalls += keep_writing(*callers[0], 300ms) > 50ms ? 1 : 0;
-    replica().resume();
-    keep_writing(*callers[0], 1s);
-  }
-  EXPECT_EQ(stalls, 1);
-}
-
 TEST_P(Stewards, AFrozenAgentHoldsOnlyWritesToItsOwnRanges) {
   begin_with("vvv");
   agent(1).pause();
