@@ -62,6 +62,10 @@ After the two cures we had only a machine with five times as much work as cores,
 The log shows that the last takes no checkpoint of its heap at all. With such long trips the third's batch jobs gained more than they were charged, so a long turn is now charged for its trips too.
 **It still loses:** 0.81 and 0.57 of `--no-runs`, in two such measurements of 5 s, which include the time until the jobs pause. The fourth then gave 1.07 and 0.82. The final rules have not been timed on an idle machine.
 
+**Why it loses.** Over 20 s the jobs never paused. Each run was refused, and then had a turn for its whole 50 ms, since a call every millisecond leaves no lull. Those were 14.5 turns a second, and each of the three writers got about one write between two.
+A turn spared its job 47 trips, which the ledger takes for a gain once a commit lasts over about 6 ms. So the writers made 46 a second, where `--no-runs` made 143, and 29 against 46 at 20 ms.
+These are medians of three, on a 32-core machine that ran three such benchmarks and one more load at once. Shorter turns for a run that holds no lock would cure it at the job's expense, and have not been tried.
+
 ## Batch jobs
 
 A tight re-index's run of 3,072 updates took this much processor time, in ms on a busy machine: 13 in the process, 6.5 in the agent, 3.5 on the leader's core thread, 1.5 to apply and 4.5 to store. The link adds 3.
