@@ -309,3 +309,54 @@ A fault's figure is the longest call of the spared machine's library and `gtm` s
 | Every server loses power for 3 s | 4.6 | 5.1 |
 | The same for 4 s, just after the leader is cut off, and it loses its disk | 5.9 | 6.6 |
 | Another agent's machine is cut off for 4 to 15 s, has 2 Mbit/s, is frozen for 17 s or loses power | 0.6 | 0.6 |
+
+## The stalls of 0.6.0 on separate machines
+
+These are of release 0.6.0: two runs, of 440 s and 140 s, on ten virtual machines about 2 ms apart. They recorded 2,452,726 calls on three servers and 2,645,816 on five, and passed with 7 to 9 ms allowed for the clocks.
+A figure is the longest call on a spared machine, leaving out lock calls and those behind one. Each fault struck one to four times.
+
+| Fault | 3 servers, s | 5 servers, s |
+|---|---:|---:|
+| The leader is killed, frozen or cut off | 0.7 | 0.7 |
+| It is cut off from all, and then loses power | 1.3 | 0.6 |
+| It is hidden from every agent for 16 s | 1.0 | 1.1 |
+| Meanwhile a follower loses power | 0.7 | 1.3 |
+| Every server loses power for 3 s | 4.6 | 5.1 |
+| The same for 4 s, just after the leader is cut off, and it loses its disk | 5.9 | 6.6 |
+
+A hypervisor's power cut usually keeps unsynced writes, so it would not show a missing sync.
+
+## The verdicts of 0.8.0
+
+| Verdict | It means that |
+|---|---|
+| `linearizable` | No order of a cell's calls agrees with a plain map, real time, each session's order and the locks. A write of unknown outcome may apply later or never, but before its session's next success. |
+| `undecided` | The search passed 20 million positions, or two million for transactions. This fails too. |
+| `session-order`, `fitting-answers` | Answers came out of order, or a refusal had no cause. |
+| `locks-never-overlap`, `locks-guard-writes`, `fences-rise` | Holders overlapped, or their writes or fencing numbers were out of order. |
+| `locks-come-free` | A free lock was refused. A dead holder counts for 12 s of a working cluster. |
+| `timeouts-never-early` | A lock call timed out too soon. |
+| `no-live-session-expires` | A session expired whose client was not stopped or cut off for 7 s. |
+| `frozen-sessions-expire` | A frozen client's session outlived 12 s of a working cluster, or 14 s for OMI. |
+| `expired-stays-refused`, `revoked-stays-out` | A call succeeded after an expiry or a revocation. |
+| `calls-are-answered` | A call still waited 20 s after the healing. |
+| `jobs-are-unique` | Two live GT.M processes had one `$JOB`. |
+| `gateways-only-delay` | GT.M lost its connection, or an OMI program did while its agent ran. |
+| `places-are-unique`, `places-follow-time` | An increment was lost, or its sum disagrees with real time. |
+| `steps-replay` | An answer differs from the replay's. |
+| `next-holder-is-warned` | A grant's warning of a dead holder was missing or needless. |
+| `copies-are-states`, `copies-are-instants` | A restore has a state that never was, or is not of its moment. |
+| `archive-is-whole` | The archive has a gap. |
+| `strictly-serializable` | No order agrees with real time and gives every answer, those of a last sweep included. A step with no answer may apply once or never, and a refused one never. |
+| `fourth-try-succeeds` | With no fault and no election, a transaction on single nodes needed a fifth try within 1.5 s. |
+
+In `observer.py`, M programs tell what they have done by output, sockets, files, shell commands and exits. All that was told must be stored (`told-is-stored`), and so must all that was read (`seen-is-stored`). A crash must leave a prefix (`writes-are-a-prefix`).
+
+`queues.py` lines up asyncio sessions in a known order. No waiter may pass an earlier one that conflicts (`waiters-keep-order`), and in a ring only the last is told `deadlock` (`rings-fail-one-wait`).
+
+`tests/rig/transactions.py` runs nine Python sessions, six M programs and three makers of runs on three agents, with the servers far apart, under the rig's faults. They contend for three small cells, which change every 2 s.
+A step is a plain call, a block, a `transact`, a `TSTART` or a run, of random gets, `$DATA`, `$ORDER`, walks, sets, increments, kills and merges. Some only read, some outlast their claims, and some travel in parts.
+Two of a cell's three globals are seldom written, so they are read from caches. One more Python session on each agent reads a node of a fourth cell 60 times in a block, and now and then sets it, so that copies are recalled under open transactions.
+`serial_order.py` searches each cell for an order of whole steps.
+
+In the record, a deferred write is answered at its barrier, or by `refused` if it can never apply.
