@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include "consensus/members/layout.h"
+#include "consensus/members/standby.h"
 #include "consensus/raft_impl.h"
 
 namespace larch::consensus {
@@ -110,7 +111,11 @@ std::string RaftImpl::advice(Instant now) const {
     return verified() ? "" : "This server's disk may be out of date. It counts again once it has caught up.";
   }
   const Membership& membership = log_.membership();
-  if (own_seat() == nullptr && membership.find(self_) != nullptr) return "This replica hears no leader.";
+  if (const Member* own = membership.find(self_); own != nullptr && own_seat() == nullptr) {
+    return fmt::format(
+        "This replica hears no leader.{}",
+        is_standby(membership, own->site) ? " If the voters' site is lost, run `larch promote`." : "");
+  }
   if (own_seat() == nullptr) {
     return "This server knows of no cluster that it belongs to, and waits for a leader to call. "
            "If it is not a member, add it with `larch member add`.";
@@ -120,7 +125,7 @@ std::string RaftImpl::advice(Instant now) const {
   std::vector<ServerId> bad;
   size_t answering = 0;
   size_t trusted = 0;
-  for (const Member& member : membership.electors()) {
+  for (const Member& member : needed_for_unanimity(membership)) {
     const auto contact = contacts_.find(member.id);
     if (member.id != self_ &&
         (contact == contacts_.end() || contact->second.heard < now - options_.vote_window)) {

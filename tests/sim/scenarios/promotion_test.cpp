@@ -63,6 +63,16 @@ TEST_P(Promotion, ThePromotedSiteOutlastsAPowerCutAlone) {
   EXPECT_TRUE(writes(0, 10s));
 }
 
+TEST_P(Promotion, APowerCutAtThePromotedSiteNeedsNoOldArbiter) {
+  begin(laid_out(GetParam() % 2 == 0 ? "vva|rr" : "vvvaa|rrr"));
+  lose("main");
+  ASSERT_TRUE(promote());
+  EXPECT_TRUE(writes(0));
+  lose("standby");
+  revive("standby");
+  EXPECT_TRUE(writes(0, 10s));
+}
+
 TEST_P(Promotion, AnOldSiteThatWasNotOffIsFencedByAnAgent) {
   begin(laid_out("vvv|rrr"));
   keep_busy(add_writer(0));
