@@ -288,7 +288,9 @@ ServerId Client::find_leader(Duration patience) {
           servers_.push_back(answer.server);
         return answer.server.id;
       }
-      if (answer.status != Status::ok) findings += "\n  " + describe(answer);
+      Answer finding = answer;
+      if (answer.status == Status::ok) finding.body = nlohmann::json::parse(answer.body).value("advice", "");
+      if (answer.status != Status::ok || !finding.body.empty()) findings += "\n  " + describe(finding);
     }
     if (BootClock::now() + kRetryPause >= deadline) throw Unreachable("no server is the leader" + findings);
     std::this_thread::sleep_for(kRetryPause);

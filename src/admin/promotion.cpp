@@ -37,14 +37,17 @@ std::map<std::string, const ServerStatus*> newest_store_by_site(const ClusterSta
 // Each by its own log, so that an old main site is none until it has joined the promoted one.
 std::string the_standby(const ClusterStatus& cluster) {
   std::vector<std::string> sites;
-  for (const auto& [site, best] : newest_store_by_site(cluster)) {
+  const auto newest = newest_store_by_site(cluster);
+  for (const auto& [site, best] : newest) {
     if (is_standby(best->membership, site)) sites.push_back(site);
   }
   if (std::ranges::count(sites, cluster.preferred_site) > 0) return cluster.preferred_site;  // In a move.
   if (sites.size() == 1) return sites.front();
-  throw std::runtime_error(sites.empty()
-                               ? "no standby answers. To promote any other site, name it with --site"
-                               : "there are several standbys, so name one with --site");
+  if (sites.empty())
+    throw std::runtime_error("no standby answers. To promote any other site, name it with --site");
+  throw std::runtime_error(fmt::format(
+      "there are several standbys, so name one with --site. None has a newer log than site {}",
+      std::ranges::max(sites, {}, [&](const std::string& site) { return log_of(*newest.at(site)); })));
 }
 
 bool could_elect(const ClusterStatus& cluster) {
@@ -69,8 +72,11 @@ std::string account_of(const Promotion& plan, const ClusterStatus& cluster) {
       text +=
           fmt::format("Server {} has a newer log, through entry {}.\n", id.value, server.last_index.value);
   }
-  if (best.is_fenced() || best.promotion < cluster.latest_promotion())
-    text += "An earlier promotion has begun. If it made another site serve, all writes since are LOST too.\n";
+  if (best.is_fenced() || best.promotion < cluster.latest_promotion()) {
+    text +=
+        "An earlier promotion has begun. If it made another site serve, all writes since are LOST too.\n"
+        "Some that it lost may be back, so pass over its lists as far as this log goes.\n";
+  }
   if (cluster.leader)
     text += fmt::format("Server {} still leads, but that site can't follow it.\n", cluster.leader.value);
   if (!plan.fenced.empty())

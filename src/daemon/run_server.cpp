@@ -24,6 +24,7 @@ namespace {
 constexpr Duration kStopPatience = 2s;
 constexpr Duration kSpinAfterRequest = 10ms;  // Covers its commit.
 constexpr Duration kStopCheck = 10ms;
+constexpr Duration kAdvicePeriod = 5s;
 
 void collect(const Health& health, storage::DataFolder& folder, const storage::Scrubber& scrubber,
              metrics::Page& page) {
@@ -67,18 +68,30 @@ std::string trouble_in(const Health& health) {
 
 // A disk that fails now stops the server as it would later. Other errors, such as of permissions, are not
 // its.
-storage::DataFolder open_data_folder(const config::Config& config, ServerId id) {
+auto or_stop_for_the_disk(const auto& work) {
   try {
-    return {
-        config.server(id).data,
-        {config.cluster_id(), id},
-        {.witness_folder = config.witness,
-         .store = {.memory_bytes = memory_of(config, id), .page_cache = config.page_cache, .serves = true}}};
+    return work();
   } catch (const std::system_error& error) {
     const int code = error.code().value();
     if (code == EIO || code == ENOSPC || code == EDQUOT) storage::stop_on_disk_error(error.what());
     throw;
   }
+}
+
+storage::DataFolder open_data_folder(const config::Config& config, ServerId id) {
+  return {
+      config.server(id).data,
+      {config.cluster_id(), id},
+      {.witness_folder = config.witness,
+       .store = {.memory_bytes = memory_of(config, id), .page_cache = config.page_cache, .serves = true}}};
+}
+
+// Whoever has just started a server looks in its log first.
+void log_why_there_is_no_leader(net::Loop& loop, const consensus::Raft& raft) {
+  loop.every(kAdvicePeriod, [&raft, logged = std::make_shared<std::string>()] {
+    const std::string advice = raft.leader() ? "" : raft.report(BootClock::now()).advice;
+    if (std::exchange(*logged, advice) != advice && !advice.empty()) log::warning("{}", advice);
+  });
 }
 
 uint32_t forced_wards_percent() {
@@ -93,8 +106,8 @@ void run_server(const config::Config& config, ServerId id) {
   const auto tls = std::make_shared<net::Tls>(config.server_tls(id));
   config::prepare_witness_folder(config.witness);
   net::raise_descriptor_limit();
-  storage::DataFolder folder = open_data_folder(config, id);
-  replica::give_up_lost_writes(folder);
+  storage::DataFolder folder = or_stop_for_the_disk([&] { return open_data_folder(config, id); });
+  or_stop_for_the_disk([&] { replica::give_up_lost_writes(folder); });
 
   const Options options{.wall_clock = admin::wall_time,
                         .packet_budget = config.packet_budget,
@@ -141,6 +154,7 @@ void run_server(const config::Config& config, ServerId id) {
       if (!led || (raft.leader() && !raft.is_leader()) || BootClock::now() > deadline) loop.stop();
     });
   });
+  log_why_there_is_no_leader(loop, raft);
   log::info("server {} is listening on {}", id.value, self.listen);
   loop.run();
 }

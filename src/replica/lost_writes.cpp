@@ -18,7 +18,12 @@ constexpr size_t kPieceBytes = 1 << 20;
 
 class List {
  public:
-  explicit List(const storage::Path& path) : file_(path, O_WRONLY | O_CREAT | O_TRUNC) {}
+  explicit List(const storage::Path& path) : path_(path), file_(path, O_WRONLY | O_CREAT | O_TRUNC) {}
+  // Unless it has been renamed, it is of no use, and may have filled the disk.
+  ~List() {
+    std::error_code ignored;
+    fs::remove(path_, ignored);
+  }
 
   // A transaction has one heading.
   void add(const feed::Piece& piece) {
@@ -36,9 +41,10 @@ class List {
     });
   }
   void add_gap(Index after, Index through) {
-    put(fmt::format(
-        "\n; INCOMPLETE: this server can't tell what entries {} to {} wrote. See the other servers' lists.",
-        after.value + 1, through.value));
+    put(
+        fmt::format("\n; INCOMPLETE: this server can't tell what entries {} to {} wrote. See the other "
+                    "servers' lists, or the archive's history.",
+                    after.value + 1, through.value));
     has_gap_ = true;
   }
   void put(const std::string& line) {
@@ -46,7 +52,7 @@ class List {
     if (unwritten_.size() >= kPieceBytes) write();
   }
   void finish() {
-    put(fmt::format("\n; {} lost writes", writes_));
+    put(fmt::format("\n; {} lost writes{}", writes_, has_gap_ ? ", but the list is INCOMPLETE" : ""));
     write();
     file_.sync();
   }
@@ -55,6 +61,7 @@ class List {
  private:
   void write() { file_.write(file_.size(), std::exchange(unwritten_, {})); }
 
+  const storage::Path path_;
   storage::File file_;
   std::string unwritten_;
   feed::Place transaction_;
@@ -113,12 +120,9 @@ void write_list(storage::DataFolder& folder, const consensus::Parting& parting, 
   list_stored(folder, parting.kept, folder.has_lost_store() ? last : disk.store.index, list);
   if (!folder.has_lost_store()) list_unstored(folder, parting, last, list);
   list.finish();
-  if (list.is_empty()) {
-    fs::remove(unfinished);
-  } else {
-    storage::rename_durably(unfinished, path);
-    log::warning("{} lists the writes that the promotion lost", path.string());
-  }
+  if (list.is_empty()) return;
+  storage::rename_durably(unfinished, path);
+  log::warning("{} lists the writes that the promotion lost", path.string());
 }
 
 }  // namespace
@@ -126,7 +130,8 @@ void write_list(storage::DataFolder& folder, const consensus::Parting& parting, 
 void give_up_lost_writes(storage::DataFolder& folder) {
   const std::optional<consensus::Parting> parting = folder.parting();
   if (!parting) return;
-  const storage::Path path = folder.lost_writes_file(parting->epoch);
+  const storage::Path path = folder.lost_writes_file(parting->promotion);
+  folder.log().trim_kept(0);  // It goes in any case, and the list may need its room.
   if (!folder.is_arbiters() && !fs::exists(path)) write_list(folder, *parting, path);
   if (fs::exists(folder.changes_folder())) feed::Files(folder.changes_folder()).begin_after({parting->kept});
   folder.give_up(*parting);

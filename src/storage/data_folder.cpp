@@ -1,7 +1,7 @@
 #include "storage/data_folder.h"
 
 #include <fcntl.h>
-#include <fmt/core.h>
+#include <fmt/chrono.h>
 
 #include <algorithm>
 #include <set>
@@ -186,7 +186,8 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
       options_(std::move(options)),
       lock_(make_and_lock(folder_)) {
   if (fs::space(folder_).available < kRoomToRun) KeptLog::delete_all_in(folder_ / kLog);
-  if (fs::space(folder_).available < kRoomToRun) fs::remove_all(changes_folder());
+  // After a parting, they may be the only record of the lost writes.
+  if (fs::space(folder_).available < kRoomToRun && !parting()) fs::remove_all(changes_folder());
   // The store can't open on a disk that an unfinished rebuild has filled.
   if (fs::space(folder_).available < kRoomToRun) fs::remove_all(incoming_folder());
   witness_ =
@@ -363,8 +364,11 @@ void DataFolder::give_up(const consensus::Parting& parting) {
   sync_folder(folder_);
 }
 
-Path DataFolder::lost_writes_file(uint64_t epoch) const {
-  return folder_ / fmt::format("{}{}.txt", kLostWritesPrefix, epoch);
+// Two histories may have epochs of one number, but no two promotions have the same second.
+Path DataFolder::lost_writes_file(Term promotion) const {
+  const std::tm time =
+      fmt::gmtime(std::chrono::system_clock::to_time_t(consensus::time_of_forced(promotion)));
+  return folder_ / fmt::format("{}{:%Y%m%dT%H%M%SZ}.txt", kLostWritesPrefix, time);
 }
 
 std::vector<Path> DataFolder::lost_writes_files() const {

@@ -57,7 +57,7 @@ class DataFolder {
   const consensus::Recovered& recovered() const { return recovered_; }
   // Before take_recovered. Drops the log. If the store has gone past the parting, both are set aside instead.
   void give_up(const consensus::Parting& parting);
-  Path lost_writes_file(uint64_t epoch) const;
+  Path lost_writes_file(Term promotion) const;
   std::vector<Path> lost_writes_files() const;
 
   // The applying thread's calls. The roster must be kept before the log hears that an entry has applied.

@@ -1,6 +1,7 @@
 """`larch promote` on real processes under load, with 20 ms between the sites."""
 
 import re
+import shutil
 import subprocess
 import time
 
@@ -8,7 +9,9 @@ import pytest
 
 from cluster import LARCH, wait_for
 from nemesis import both_ways
-from ward import busy_ward, cut_power, start
+from stalls import larch
+from testbed import BUILD
+from ward import busy_ward, cut_power, lists_of, orders_in, start
 
 
 @pytest.fixture
@@ -46,11 +49,12 @@ def test_a_site_that_was_cut_off_and_then_lost_serves_nothing_and_lists_its_writ
     ward.await_orders()
     ward.check_old_site_is_the_standby()
     assert len(ward.lost()) > 10 and len(ward.lists()) == 3
-    assert "lost-writes-1.txt" in bed.admin("status").stdout
+    assert str(lists_of(ward.main[0])[0]) in bed.admin("status").stdout
     assert [(server.data / "damaged").exists() for server in ward.main] == [True, False, False]
     # A write that was under way, and has survived, may still get its stored reply.
     old = {session for when, _, session in list(ward.acknowledged.values()) if when < disaster}
     assert all(order < fresh for order, (_, _, by) in list(ward.acknowledged.items()) if by in old)
+    assert all(ward.acknowledged[order][0] < disaster for order in ward.lost())
     bed.admin("site", "prefer", "main")
 
 
@@ -75,6 +79,8 @@ def test_restarted_voters_wait_for_a_word_and_a_sound_standby_takes_over_without
     cut_power(ward.standby + ward.main)
     start(ward.main)
     wait_for(lambda: "larch site resume" in bed.status()["servers"][0]["advice"], what="the advice")
+    wait_for(lambda: "larch site resume" in ward.main[0].log.read_text(), what="the advice in the log")
+    assert "larch site resume" in refusal(bed, "sessions")
     assert "enough voters answer" in refusal(bed, "promote", "--yes")
     assert "could restart" in refusal(bed, "promote", "--yes", "--site", "main")
     assert "no server with any data" in refusal(bed, "promote", "--yes", "--site", "nowhere")
@@ -86,3 +92,61 @@ def test_restarted_voters_wait_for_a_word_and_a_sound_standby_takes_over_without
     assert "serves already" in bed.admin("promote", "--yes").stdout
     ward.check_old_site_is_the_standby()
     assert not ward.lost()
+
+
+def test_a_second_standby_that_missed_a_promotion_is_promoted_and_both_losses_are_listed(tmp_path_factory):
+    with busy_ward(tmp_path_factory.mktemp("rig"), "vvv|rr|rr") as ward:
+        bed, third = ward.bed, ward.bed.servers_at("third")
+        cut_power(ward.standby + third)
+        ward.await_orders()
+        cut_power(ward.main)
+        start(ward.standby)
+        wait_for(lambda: "unreachable" not in ward.roles()[3:5], what="the standby")
+        bed.admin("promote", "--yes")
+        start(ward.main)
+        ward.await_orders()
+        wait_for(lambda: ward.roles()[:3] == ["replica"] * 3, what="the old site to stand by")
+        ward.await_orders()
+        cut_power(ward.standby)
+        start(third)
+        wait_for(lambda: "unreachable" not in ward.roles()[5:], what="the third site")
+        assert "newer log than site main" in refusal(bed, "promote", "--yes")
+        first_lists = "".join(ward.lists())
+        said = bed.admin("promote", "--yes", "--site", "third").stdout
+        assert "may be back" in said
+        # The third site may have had a few entries more than the standby.
+        last = int(re.search(r"after entry (\d+)", said)[1])
+        regained = [writes for entry, writes in re.findall(r" entry (\d+),.*\n((?:.+\n)+)", first_lists)
+                    if int(entry) <= last]
+        wait_for(lambda: [len(lists_of(server)) for server in ward.main] == [2] * 3, what="second lists")
+        start(ward.standby)
+        ward.check_old_site_is_the_standby(orders_in("".join(regained)))
+
+
+def test_a_list_that_fills_the_disk_waits_for_room_and_one_with_a_gap_says_so(ward):
+    bed, (cramped, forgetful, _) = ward.bed, ward.main
+    cut_power(ward.standby)
+    with larch.connect(bed.agents[0].socket) as db:
+        for number in range(60):
+            db.set(("SCAN", number), b"\xff" * 500_000)  # Four times as long in the list.
+    written = max(server["applied_index"] for server in bed.status()["servers"])
+    wait_for(lambda: all(server["applied_index"] >= written for server in bed.status()["servers"][:3]))
+    for server in ward.main:
+        server.stop()
+    start(ward.standby)
+    wait_for(lambda: "unreachable" not in ward.roles()[3:], what="the standby")
+    bed.admin("promote", "--yes")
+
+    disk = bed.folder / "disk"
+    used = sum(path.lstat().st_size for path in cramped.data.rglob("*")) >> 20
+    disk.symlink_to(f"size:{used + 70}:{cramped.data}")
+    cramped.env.update(LARCH_DISK_FAULT=str(disk), LD_PRELOAD=str(BUILD / "libdisk_faults.so"))
+    shutil.rmtree(forgetful.data / "changes")
+    start([cramped, forgetful])
+    with cramped.with_bad_disk():
+        wait_for(lambda: cramped.check_alive() or cramped.disk_stops >= 2, what="the disk to fill twice")
+        disk.unlink()
+        wait_for(lambda: cramped.check_alive() or ward.roles()[:2] == ["replica"] * 2, what="both to join")
+    whole, partial = ward.lists()
+    assert whole.count("\nset ^SCAN(") == 60 and whole.count("INCOMPLETE") == 0
+    assert "INCOMPLETE" in partial.splitlines()[-1]

@@ -46,27 +46,29 @@ class Ward:
             return {number for number in acknowledged if db.get(("ORD", number)) is None}
 
     def lists(self):
-        return [path.read_text() for server in self.main for path in server.data.glob("lost-writes-*.txt")]
+        return [path.read_text() for server in self.bed.servers for path in lists_of(server)]
 
     def roles(self):
         return [server["role"] for server in self.bed.status()["servers"]]
 
-    def check_old_site_is_the_standby(self):
+    def check_old_site_is_the_standby(self, regained=frozenset()):
         self.bed.await_sound()
         wait_for(lambda: self.roles()[:3] == ["replica"] * 3, what="the old site to stand by")
         text = "".join(self.lists())
-        listed = set(map(int, re.findall(r'^set \^ORD\((\d+)\)="given"$', text, re.MULTILINE)))
-        assert self.lost() == listed & set(self.acknowledged) and "INCOMPLETE" not in text
+        listed = orders_in(text) - regained
+        lost = self.lost()
+        assert lost == listed & set(self.acknowledged), f"lost, and not listed: {lost - listed}"
+        assert "INCOMPLETE" not in text
         self.bed.admin("verify")
 
 
 @contextlib.contextmanager
-def busy_ward(folder):
+def busy_ward(folder, layout="vvv|rrr"):
     bed = Testbed(folder)
     with contextlib.ExitStack() as stack:
         pool = stack.enter_context(ThreadPoolExecutor(4))
         stack.callback(bed.stop)
-        bed.start("vvv|rrr", 2)
+        bed.start(layout, 2)
         ward = Ward(bed)
         writers = [pool.submit(ward.work, agent) for agent in 2 * bed.agents]
         stack.callback(ward.is_closed.set)
@@ -76,6 +78,14 @@ def busy_ward(folder):
         for writer in writers:
             writer.result()
     bed.check_logs()
+
+
+def orders_in(text):
+    return set(map(int, re.findall(r'^set \^ORD\((\d+)\)="given"$', text, re.MULTILINE)))
+
+
+def lists_of(server):
+    return sorted(server.data.glob("lost-writes-*.txt"))
 
 
 def cut_power(servers):

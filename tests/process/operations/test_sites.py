@@ -90,7 +90,7 @@ def test_a_promotion_is_rehearsed_on_one_machine(make_cluster):
     cluster.stop()
     cluster.start().await_sound()
     assert roles(cluster) == "rrrvvr"
-    lists = [path.read_text() for path in cluster.folder.glob("server-*/lost-writes-1.txt")]
+    lists = [path.read_text() for path in cluster.folder.glob("server-*/lost-writes-*.txt")]
     assert ["set ^N=2", "set ^M=2"] in [re.findall(r"^set \S+", text, re.MULTILINE) for text in lists]
     cluster.admin("verify")
 

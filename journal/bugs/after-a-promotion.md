@@ -1,0 +1,18 @@
+# Three faults after a promotion
+
+Real clusters showed these, under M and Python writers whose acknowledged writes were compared with the database and the lists.
+
+**A second loss had no list.** The list was named by its epoch's number, and a file of that name meant that the work was done. But a standby that has missed a promotion begins an epoch
+of the same number. Three servers so gave up about 1,150 writes each, and listed none. The name is now the promotion's time, which comes from its term, and each such term is a second beyond the last.
+
+**A list that filled the disk could destroy its own source.** The server exited, and left the half-written file. A start on a full disk deletes the kept changes, from which the list is made.
+Now the kept log goes first, a half-written list is deleted, the changes stay while a parting is noted, and the exit code is 74.
+
+**The old arbiter stopped the promoted site.** After a power cut every elector must answer, and the arbiter that burnt was still one. It now counts only once it has joined, as the old stores do.
+Excusing every new member would be simpler, but it would also weaken clusters that were never promoted: a disk that is put back to before a member's first vote could then elect without it.
+That risk is taken here only for arbiters, and a disk from before a member was added has always had it.
+
+**Left.** Old servers ignore a leader that their lost entries removed, and stay fenced until another leads. Taking its word would let any removed server make the others give up their logs.
+A standby that missed a promotion may hold entries that it lost. Promoting that standby brings them back, after they were listed. The lists may be long gone by then, so the tool can only say so.
+
+**Tests.** `tests/rig/test_promotion.py`, and `Promotion.APowerCutAtThePromotedSiteNeedsNoOldArbiter`.
