@@ -155,6 +155,7 @@ def test_a_removed_server_is_not_forced_to_lead_when_no_disk_remembers_its_remov
     two.stop()
     old_disk = shutil.copytree(two.data, cluster.folder / "old-disk")
     two.start()
+    cluster.await_sound()
     cluster.client("set", "^A", "server 3 has the longer log")
     cluster.admin("verify")
     removed.kill()
