@@ -75,3 +75,8 @@ It lives in the state, so a rebuilt server gets it with its copy. A founder form
 formed on different machines must agree, so the floor comes from the date in the new authority's certificate.
 
 **A restore dropped locks without a word,** though their holders' edits may be half done. Sessions now expire through the state machine, so the next holder gets `after_expiry`.
+
+## Folders in format 1
+
+Manifests and heads in format 1 have no fingerprint, and such a head tells only of its last gap. Earlier ones are where a file ends short of 64 MiB, so a file that is lost right after a gap counts as part of it. A head gets one from its log when `--follow` starts. Such a backup, or a stale one of a server that has only just been rebuilt,
+is compared with the log by its term when it is replayed, and `--follow` takes a new one. Format 1 doesn't say whether a backup may be stale, so such backups count in the order in which they were taken.
