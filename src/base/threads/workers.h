@@ -36,15 +36,14 @@ class Workers {
  public:
   Workers(WorkerOptions options, std::function<void(std::vector<Job>&)> run)
       : options_(std::move(options)), run_(std::move(run)), spinner_(options_.spin) {
-    for (size_t i = 0; i < options_.threads; ++i) threads_.emplace_back([this] { work(); });
-  }
-  ~Workers() {
-    {
-      const MutexLock lock(mutex_);
-      stopping_ = true;
+    try {
+      for (size_t i = 0; i < options_.threads; ++i) threads_.emplace_back([this] { work(); });
+    } catch (...) {
+      stop();  // Or those that did start would be joined for ever.
+      throw;
     }
-    wake_.notify_all();
   }
+  ~Workers() { stop(); }
 
   void submit(Job job) {
     MutexLock lock(mutex_);
@@ -77,6 +76,14 @@ class Workers {
 
  private:
   static constexpr Duration kQuickJob = 20us;
+
+  void stop() {
+    {
+      const MutexLock lock(mutex_);
+      stopping_ = true;
+    }
+    wake_.notify_all();
+  }
 
   // Unlocks, and wakes a thread unless one is on its way to the queue already.
   void announce(std::unique_lock<std::mutex>& lock, bool overdue = false)

@@ -1,11 +1,36 @@
 #include "base/threads/workers.h"
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
+#include <unistd.h>
+#include <fstream>
 
 #include <future>
 
 namespace larch {
 namespace {
+
+#if !defined(__SANITIZE_ADDRESS__) && !defined(__SANITIZE_THREAD__)  // They can't bear a limit on addresses.
+[[noreturn]] void start_too_many_threads() {
+  rlim_t pages = 0;
+  std::ifstream("/proc/self/statm") >> pages;
+  const rlim_t most = pages * getpagesize() + (256 << 20);
+  const rlimit limit{most, most};
+  setrlimit(RLIMIT_AS, &limit);
+  alarm(60);
+  try {
+    const Chores chores({.name = "many", .threads = 1000});
+  } catch (const std::system_error&) {
+    _exit(0);
+  }
+  _exit(1);
+}
+
+TEST(Workers, ThrowRatherThanHangIfOnlySomeThreadsCanStart) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(start_too_many_threads(), testing::ExitedWithCode(0), "");
+}
+#endif
 
 TEST(Workers, AJobBehindOneThatBlocksGetsAThreadOfItsOwn) {
   std::promise<void> second_ran;
