@@ -115,7 +115,8 @@ void check_never_ran(const config::Config& config, ServerId id) {
 }
 
 void form_server(const config::Config& config, ServerId id) {
-  const consensus::Membership founders = founders_of(config);
+  consensus::Membership founders = founders_of(config);
+  founders.first_format = founders.format - kBaseFormat;
   check_never_ran(config, id);
   storage::DataFolder::form(config.server(id).data, {config.cluster_id(), id}, founders);
 }

@@ -80,6 +80,7 @@ struct Membership {
   Epochs epochs;
   uint32_t format = kBaseFormat;  // No entry from here on is in a later one. It never falls.
   Term promotion;                 // Of the last in this history, which `epochs` may have forgotten.
+  uint32_t first_format = 0;      // How far beyond kBaseFormat the cluster was formed.
   bool operator==(const Membership&) const = default;
 
   // Earlier formats used only the first bit of `parts`, or the first two.
@@ -88,7 +89,8 @@ struct Membership {
   template <class Self>
   struct Rest {
     Self& self;
-    LARCH_OPEN_FIELDS(self.preferred_site, self.is_steady, self.epochs, self.format, self.promotion)
+    LARCH_OPEN_FIELDS(self.preferred_site, self.is_steady, self.epochs, self.format, self.promotion,
+                      self.first_format)
   };
   template <class Self>
   static void visit_fields(Self& self, auto visit) {

@@ -138,7 +138,8 @@ bool Gatekeeper::hears_raft_from(Instant now, ServerId id) {
 uint64_t Gatekeeper::origin() const {
   if (standing_->origin != 0) return standing_->origin;
   if (log_origin_ != 0) return log_origin_;
-  return raft_.last_index() ? kFormedEmpty : 0;
+  // Raft would take two releases' first entries for the same one.
+  return raft_.last_index() ? kFormedEmpty + raft_.membership().first_format : 0;
 }
 
 bool Gatekeeper::shares_origin(Instant now, ServerId id, uint64_t origin) {
@@ -153,9 +154,9 @@ std::string Gatekeeper::advice(Instant now) const {
   for (const auto& [id, until] : foreign_until_) {
     if (now >= until) continue;
     return fmt::format(
-        "This server and server {} were not restored from the same backup and moment, so they ignore each "
-        "other. "
-        "Stop the wrong one, empty its data folder, and restore it as the others were.",
+        "This server and server {} were not restored from the same backup and moment, or formed by the same "
+        "release, so they ignore each other. Stop the wrong one, empty its data folder, and if the others "
+        "were restored, restore it as they were.",
         id.value);
   }
   return "";
