@@ -11,5 +11,7 @@ target_link_libraries(larch_gtm PRIVATE larch_client larch_gnp larch_gtm_setup)
 target_link_options(larch_gtm PRIVATE LINKER:--version-script=${PROJECT_SOURCE_DIR}/src/capi/exports.map
                     LINKER:--build-id LINKER:--gc-sections LINKER:-z,now LINKER:-z,nodelete
                     -static-libstdc++ -static-libgcc)
+# By this, gtm-env knows its own release's library.
+target_link_options(larch_gtm PRIVATE LINKER:-soname,liblarch-gtm.so.${PROJECT_VERSION})
 add_dependencies(larch_gtm larch_gtm_preload)
 install(TARGETS larch_gtm LIBRARY DESTINATION lib/larch)
