@@ -58,6 +58,9 @@ EDITS = [
      r" LARCH_OPEN_FIELDS(key, text) };\n\1, Shout>;"),
     ("src/wire/commands.cpp", r" spans_written\(const Command& command\) \{",
      r"\g<0> if (const auto* shout = std::get_if<Shout>(&command)) return {Span::node(shout->key)};"),
+    ("src/rights/rights.cpp", r"(variant_size_v<Command> == \d+)(.*?)for_each_part<Update>",
+     r"\1 + 1\2if (const auto* shout = std::get_if<Shout>(&command))"
+     r" require(may_write(shout->key), Cause::may_not_write, shout->key);\nfor_each_part<Update>"),
     ("src/state/executor.cpp", r"\[&\]\(UnknownCommand&",
      r'[&](Shout& shout) { return write(Update(Set{shout.key, shout.text + "!"}), advice); },\n\g<0>'),
 
