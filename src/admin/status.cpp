@@ -179,10 +179,11 @@ size_t ClusterStatus::verified_voters() const {
       servers, [](const auto& server) { return server.voter.value_or(false) && server.verified; });
 }
 
-bool ClusterStatus::whole() const {
-  return leader && std::ranges::all_of(servers, [](const ServerStatus& server) {
-           return !server.voter.value_or(false) ||
-                  (server.sound && !server.suspended && server.lag < kSmallLag);
+bool ClusterStatus::whole(bool with_replicas) const {
+  return leader && std::ranges::all_of(servers, [&](const ServerStatus& server) {
+           const bool counts =
+               server.voter.value_or(false) || (with_replicas && server.has_role(consensus::Role::replica));
+           return !counts || (server.sound && !server.suspended && server.lag < kSmallLag);
          });
 }
 

@@ -61,7 +61,7 @@ struct ClusterStatus {
   size_t sound_voters() const;
 
   // There is a leader, and every voter has its vote, and is sound and close behind it.
-  bool whole() const;
+  bool whole(bool with_replicas = false) const;
 
   std::string to_text() const;
   std::string outlook_as_text() const;

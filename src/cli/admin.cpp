@@ -20,6 +20,7 @@ namespace {
 // Each command has its own, and uses a few of them.
 struct Arguments {
   bool json = false;
+  bool with_replicas = false;
   bool yes = false;
   std::string reference;
   std::string certificate;
@@ -82,12 +83,13 @@ Command add_command(CLI::App& parent, const std::string& name, const std::string
 void status(Invocation& run) {
   const Instant deadline = BootClock::now() + run.arguments.span();
   admin::ClusterStatus cluster = admin::summarize(run.client.survey());
-  while (!cluster.whole() && BootClock::now() < deadline) {
+  while (!cluster.whole(run.arguments.with_replicas) && BootClock::now() < deadline) {
     std::this_thread::sleep_for(100ms);
     cluster = admin::summarize(run.client.survey());
   }
   fmt::print("{}", run.arguments.json ? cluster.to_json() : cluster.to_text());
-  if (!cluster.leader || (run.arguments.seconds > 0 && !cluster.whole())) throw CLI::RuntimeError(1);
+  if (!cluster.leader || (run.arguments.seconds > 0 && !cluster.whole(run.arguments.with_replicas)))
+    throw CLI::RuntimeError(1);
 }
 
 void locks(Invocation& run) {
@@ -225,8 +227,9 @@ void revoke(Invocation& run) {
 
 void add_views(CLI::App& larch) {
   const Command show = add_command(larch, "status", "Show each server's role and lag", status).with_json();
-  show.app.add_option("--wait", show.arguments.seconds,
-                      "Wait up to this many seconds for every voter to catch up");
+  CLI::Option* wait = show.app.add_option("--wait", show.arguments.seconds,
+                                          "Wait up to this many seconds for every voter to catch up");
+  show.app.add_flag("--all", show.arguments.with_replicas, "Wait for every replica too")->needs(wait);
   show.app.footer("Exits 1 if there is no leader, or if the wait runs out.");
 
   const Command list = add_command(larch, "locks", "Show who holds locks and who waits", locks).with_json();
