@@ -157,7 +157,7 @@ class Site(contextlib.ExitStack):
             machine = self.cluster.agents.index(process)
             release.install_in(self._prefix(machine))
             self.log_in(machine, release)
-        self.cluster.admin("status", "--wait", 60, program=release.program)
+        self.cluster.admin("status", "--wait", 60, "--all", program=release.program)
         self.await_work()
 
     def finish(self):

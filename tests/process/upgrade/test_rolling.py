@@ -4,17 +4,19 @@ import contextlib
 import ctypes
 import re
 import runpy
+import shutil
 
 import pytest
 
 from archiving import archiving
-from cluster import ROOT, Cluster, free_ports, larch, wait_for
-from gateways.gtm import Directory
+from cluster import ROOT, Cluster, Process, free_ports, larch, wait_for
+from gateways.gtm import NO_AGENT, Directory
 from load import lock_holder
 from site_of_two_releases import BUILD, NEXT_BUILD, Release, Site
 
 NEXT_RELEASE = runpy.run_path(str(ROOT / "scripts" / "next_release.py"))
 MARK = NEXT_RELEASE["MARK"]
+LIBRARY = "lib/larch/liblarch-gtm.so"
 
 
 @pytest.fixture
@@ -80,6 +82,14 @@ def test_one_release_is_listed_and_has_nothing_to_confirm(cluster, folder):
     assert "already" in cluster.admin("upgrade", "--confirm").stdout
 
 
+def test_the_wait_between_steps_covers_a_replica(cluster):
+    replica = add_member(cluster, 4, "replica")
+    replica.stop()
+    assert cluster.admin("status", "--wait", 1, "--all", check=False).returncode == 1
+    replica.start()
+    cluster.admin("status", "--wait", 60, "--all")
+
+
 def test_a_job_gets_its_parents_library_though_the_package_has_been_replaced(cluster, folder, old):
     options = ["--agent", cluster.agents[0].socket]
     with contextlib.closing(Directory(old.program, options, folder / "gtm")) as directory:
@@ -89,6 +99,59 @@ def test_a_job_gets_its_parents_library_though_the_package_has_been_replaced(clu
         (old.prefix / "lib" / "larch" / "liblarch-gtm.so").write_text("another")
         assert parent.run("job ^child write 1") == "1"
         wait_for(lambda: parent.run("write $data(^Child)") == "1", what="the job")
+
+
+def test_a_half_unpacked_library_never_takes_the_place_of_the_kept_one(folder, old):
+    def log_in():
+        return larch("gtm-env", *NO_AGENT, folder / "gtm", program=old.program, check=False)
+
+    assert log_in().returncode == 0
+    whole = (old.prefix / LIBRARY).read_bytes()
+    (old.prefix / LIBRARY).write_bytes(whole[:len(whole) // 2])
+    assert "whole package" in log_in().stderr
+    assert [kept.read_bytes() == whole for kept in (folder / "gtm").glob("*.so")] == [True]
+
+
+@pytest.mark.next_release
+def test_a_login_amid_an_upgrade_gets_the_environment_and_library_of_one_release(cluster, folder, old, new):
+    """The old program has started, but its agent holds it up until the package has been replaced."""
+    agent = cluster.agents[0]
+    with contextlib.ExitStack() as stack:
+        agent.pause()
+        login = Process([old.program, "gtm-env", "--agent", agent.socket, folder / "gtm"], folder / "printed")
+        stack.callback(login.start().kill)
+        login.pause()
+        new.install_in(old.prefix)
+        agent.resume()
+        login.resume()
+        wait_for(lambda: not login.running, what="the login")
+    assert "export gtmgbldir" in login.log.read_text()
+    [kept] = (folder / "gtm").glob("*.so")
+    assert kept.name.startswith(new.name) and kept.read_bytes() == (new.prefix / LIBRARY).read_bytes()
+
+
+@pytest.mark.next_release
+def test_founders_of_two_releases_ignore_each_other(folder, old, new):
+    cluster = Cluster(folder)
+    servers = "".join(f'[[server]]\nid = {n}\naddress = "127.0.0.1:{cluster.port + n}"\ndata = "server-{n}"\n'
+                      for n in [1, 2, 3])
+    cluster.config.write_text(f'certificates = "certs"\nwitness = "witness"\nmemory = "64MiB"\n{servers}')
+    options = ["--config", cluster.config]
+    larch("init", *options)
+    with contextlib.ExitStack() as stack:
+        for number, release in [(1, new), (2, new), (3, old)]:
+            larch("init", *options, "--id", number, program=release.program)
+            server = Process([new.program, "server", *options, "--id", number], folder / f"{number}.log")
+            stack.callback(server.start().stop)
+        wait_for(lambda: "the same release" in cluster.status()["servers"][2]["advice"], what="its advice")
+        assert cluster.status()["servers"][2]["last_index"] == 1
+
+        server.stop()
+        shutil.rmtree(folder / "server-3")
+        for _ in range(2):
+            server.restart()
+            cluster.admin("status", "--wait", 60)
+            cluster.admin("verify")
 
 
 @pytest.mark.next_release
@@ -182,6 +245,8 @@ def test_the_old_release_refuses_whatever_is_confirmed_and_spoils_none_of_it(mak
         before = archiver.catch_up()
         assert confirm(cluster, old).returncode == 0
         assert shout(cluster, new).returncode == 0
+        cluster.admin("rights", "agent", "--read-only")
+        assert "no right to write" in shout(cluster, new).stderr
         archiver.catch_up()
 
     for server in [cluster.followers()[0], arbiter]:
