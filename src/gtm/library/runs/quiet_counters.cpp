@@ -16,17 +16,22 @@ bool follows(const Increment& increment, const std::string& before, const std::s
 
 }  // namespace
 
+QuietCounters::Counter& QuietCounters::about(const Key& counter) {
+  if (counters_.size() == kMostCounters && !counters_.contains(counter)) counters_.clear();
+  return counters_[counter];
+}
+
 void QuietCounters::on_sum(const Increment& increment, const std::string& sum) {
-  if (counters_.size() == kMostCounters && !counters_.contains(increment.key)) counters_.clear();
-  Counter& counter = counters_[increment.key];
+  Counter& counter = about(increment.key);
   counter.streak = follows(increment, counter.last_sum, sum) ? counter.streak + 1 : 0;
   counter.last_sum = sum;
 }
 
-bool QuietCounters::take_if_quiet(const Key& counter) {
-  const auto found = counters_.find(counter);
-  if (found == counters_.end() || found->second.streak < found->second.needed) return false;
-  found->second.last_try = try_;
+bool QuietCounters::take_if_quiet(const Key& counter, bool is_cached) {
+  if (!is_cached && !counters_.contains(counter)) return false;
+  Counter& known = about(counter);
+  if (known.streak < known.needed && (!is_cached || known.needed > Counter().needed)) return false;
+  known.last_try = try_;
   return true;
 }
 

@@ -14,7 +14,8 @@ class QuietCounters {
   void on_sum(const Increment& increment, const std::string& sum);  // That the servers worked out.
 
   void begin_try() { ++try_; }
-  bool take_if_quiet(const Key& counter);
+  // One that is cached has not been written by another machine of late, so it is quiet until it costs a try.
+  bool take_if_quiet(const Key& counter, bool is_cached);
   void on_lost(const Key& culprit);  // Empty if it isn't known.
 
  private:
@@ -24,6 +25,8 @@ class QuietCounters {
     size_t needed = 2;
     uint64_t last_try = 0;
   };
+
+  Counter& about(const Key& counter);
 
   std::map<Key, Counter> counters_;
   uint64_t try_ = 0;

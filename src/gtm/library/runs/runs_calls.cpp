@@ -38,13 +38,14 @@ Result Runs::read_in_run(const Read& read) {
     return result;
   }
   if (result.status == Status::cancelled && owed_ == Owed::nothing) fall_back(1, "outage");
-  cut("error");
+  cut(result.status == Status::retry ? "lock" : "error");
   return process_.read(read);
 }
 
 Result Runs::update(Update update) {
   auto* const sum = std::get_if<Increment>(&update);
-  if (sum != nullptr && is_enabled() && !is_in_transaction_() && !counters_.take_if_quiet(sum->key))
+  if (sum != nullptr && is_enabled() && !is_in_transaction_() &&
+      !counters_.take_if_quiet(sum->key, is_open() && process_.try_read(Get{sum->key})))
     return increment(std::move(*sum));
   want();
   if (!is_open()) return process_.execute(std::move(update));
