@@ -33,6 +33,13 @@ bool is_conditional(const Command& command) {
   return commit != nullptr && (!commit->reads.empty() || conditions_in(command) + locks_in(command) > 0);
 }
 
+// Its only tests are of values that its turn brought from logged writes.
+bool is_nearly_sure(const Command& command) {
+  const auto* commit = std::get_if<Commit>(&command);
+  return commit != nullptr && !commit->is_of_run && commit->reads.empty() && commit->conditions.empty() &&
+         locks_in(command) == 0;
+}
+
 }  // namespace
 
 void Resolver::on_arrival(Instant now, Submission& submission) {
@@ -73,7 +80,7 @@ void Resolver::check(Submission& submission) {
 bool Resolver::meets_only_tentative_writes(const Reading& reading, WriteWindow::Writer reader) {
   std::vector<InputNumber> inputs;
   for (const Tentative& each : tentative_) {
-    if (!proposer_.has_applied(each.input)) inputs.push_back(each.input);
+    if (!each.is_nearly_sure && !proposer_.has_applied(each.input)) inputs.push_back(each.input);
   }
   return !inputs.empty() && !window_.check(reading.reads, reader, reading.checked, inputs);
 }
@@ -149,7 +156,8 @@ void Resolver::on_logged(Instant now, InputNumber input, const Submission& submi
   const auto* commit = std::get_if<Commit>(&request.command);
   if (commit != nullptr) overlaps_.on_logged(submission.session, input, *commit, submission.last_reading);
   while (!tentative_.empty() && proposer_.has_applied(tentative_.front().input)) tentative_.pop_front();
-  if (is_conditional(request.command)) tentative_.push_back({input, {request.session.id, request.number}});
+  if (is_conditional(request.command))
+    tentative_.push_back({input, {request.session.id, request.number}, is_nearly_sure(request.command)});
   if (submission.writes.empty()) return;
   values_.on_logged(now, input, request);
   const std::vector<Span> removed = spans_removed(request.command);

@@ -33,6 +33,7 @@ class Resolver {
   struct Tentative {
     InputNumber input;
     WriteWindow::Writer writer;
+    bool is_nearly_sure = false;
   };
 
   void check(Submission& submission);

@@ -23,7 +23,7 @@ class Tips : public testing::Test {
   const Key open = Key::of("R", 1);
   const Key secret = Key::of("S", 1);
   const Instant now{1h};
-  const Options options;
+  Options options;
   Counters counters;
   ScriptedTransport transport;
   wire::Outbox outbox{transport};
