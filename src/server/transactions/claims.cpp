@@ -14,6 +14,7 @@ constexpr Duration kLongestAbsence = 2s;
 // after it, this must stay under 2 s.
 constexpr Duration kLongestPause = 300ms;
 constexpr Duration kNextLookOfCall = 50ms;
+constexpr size_t kMostPassed = 4;
 constexpr Duration kLongestPlace = 2 * kLongestClaim;
 constexpr std::chrono::milliseconds kAsGoodAsEver = 1h;
 constexpr SpanBudget kMostOfOneWrite{kMaxClaimedSpans, 32 << 10};
@@ -288,6 +289,7 @@ bool Claims::is_in_way_of(Ticket other, Ticket ticket, SessionId session,
 // The latest, so that each in a line waits for the one just ahead.
 Claims::Ticket Claims::obstacle_of(Ticket ticket, const Entry& entry, std::set<Ticket>& overlapped) const {
   Ticket latest;
+  std::set<Ticket> passed;
   const auto consider = [&](const Span& /*span*/, Ticket other) {
     if (other <= latest || other == ticket || overlapped.contains(other) ||
         !is_in_way_of(other, ticket, entry.session, entry.reads))
@@ -296,13 +298,23 @@ Claims::Ticket Claims::obstacle_of(Ticket ticket, const Entry& entry, std::set<T
     if (entry.starts_early && other < ticket && earlier.stage == Stage::holding &&
         overlaps_.may_overlap(earlier.session, entry.reads)) {
       overlapped.insert(other);
+    } else if (passed.size() <= kMostPassed && is_far_from_turn(earlier)) {
+      passed.insert(other);
     } else {
       latest = other;
     }
   };
   for (const Span& span : entry.reads) writes_.for_overlapping(span, consider);
   for (const Span& span : entry.writes) reads_.for_overlapping(span, consider);
+  if (passed.size() > kMostPassed) latest = std::max(latest, *passed.rbegin());
   return latest || overlapped.size() <= Overlaps::kMostAhead ? latest : *overlapped.begin();
+}
+
+// Such a claim may be passed, or one long line would hold up every file that any claim in it names.
+bool Claims::is_far_from_turn(const Entry& entry) const {
+  const auto obstacle = entries_.find(entry.obstacle);
+  return entry.stage == Stage::waiting && obstacle != entries_.end() &&
+         obstacle->second.stage == Stage::waiting;
 }
 
 bool Claims::has_its_locks(Instant now, Ticket ticket, Entry& entry) {
@@ -357,7 +369,8 @@ std::vector<Claims::Turn> Claims::grant(Instant now) {
     Entry& entry = entries_.at(ticket);
     if (entry.stage != Stage::waiting) continue;
     std::set<Ticket> overlapped;
-    if (const Ticket obstacle = obstacle_of(ticket, entry, overlapped)) {
+    entry.obstacle = obstacle_of(ticket, entry, overlapped);
+    if (const Ticket obstacle = entry.obstacle) {
       entries_.at(obstacle).behind.push_back(ticket);
       if (entries_.at(obstacle).stage == Stage::write) adopt_held_writes(ticket, entry);
       continue;

@@ -92,6 +92,7 @@ class Claims {
     Instant end_of_turn;          // Or of a lock call's timeout.
     Instant latest_end = kNever;  // However often its session claims again.
     RequestNumber lock;           // The last that it has been paused for.
+    Ticket obstacle;              // Of a waiting claim, at the last look.
     std::vector<Ticket> behind;   // To be looked at again when it goes.
     // The locks for which alone it waits. Meanwhile it is passed by all that want none of them.
     std::vector<Span> awaited;
@@ -108,6 +109,7 @@ class Claims {
   void wake_behind(Entry& entry);
   bool is_in_way_of(Ticket other, Ticket ticket, SessionId session, const std::vector<Span>& spans) const;
   Ticket obstacle_of(Ticket ticket, const Entry& entry, std::set<Ticket>& overlapped) const;
+  bool is_far_from_turn(const Entry& entry) const;
   Turn begin_turn(Instant now, Ticket ticket, Entry& entry, const std::set<Ticket>& overlapped);
   Ticket obstacle_of_request(Ticket ticket, SessionId session, Stage stage,
                              const std::vector<Span>& spans) const;

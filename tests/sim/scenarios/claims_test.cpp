@@ -271,5 +271,29 @@ TEST_P(Claims, NorDoesAnyOtherWriteThatFailsItsTest) {
   }
 }
 
+TEST_P(Claims, OneThatIsFarBackInAnotherLineIsPassedUntilItIsNext) {
+  const auto claim_of = [](const std::vector<Span>& spans) {
+    return Claim{.reads = spans, .writes = spans, .hold = 1500ms};
+  };
+  std::vector<Caller*> callers(5);
+  for (Caller*& each : callers) call(*(each = &open(0)), Get{a});
+  const auto queue = [&](size_t caller, const std::vector<Span>& spans) {
+    Pending turn = ask_for(*callers.at(caller), claim_of(spans));
+    run(30ms);
+    return turn;
+  };
+  queue(0, {Span::node(a)});
+  queue(1, {Span::node(a)});
+  const Pending both = queue(2, {Span::node(a), Span::node(b)});
+  EXPECT_TRUE(queue(3, {Span::node(b)})->has_value());
+  queue(0, {});
+  queue(3, {});
+  const Pending late = queue(4, {Span::node(b)});
+  EXPECT_FALSE(both->has_value());
+  queue(1, {});
+  EXPECT_TRUE(both->has_value());
+  EXPECT_FALSE(late->has_value());
+}
+
 }  // namespace
 }  // namespace larch::sim
