@@ -19,7 +19,10 @@ std::optional<Guess> Guesser::unwrap(wire::Reads& reads) {
 
 std::optional<Result> Guesser::answer(const Guess& guess) {
   is_in_use_ = true;
-  return guess.expects_nothing ? Result{} : sketch_.guess(question_of(guess));
+  if (!guess.expects_nothing) return sketch_.guess(question_of(guess));
+  // A node that had a value of its own is a field, whose number follows one just read by chance.
+  if (!sketch_.guess(Get{subject_of(guess)}).value_or(Result{}).value) return Result{};
+  return sketch_.guess(question_of(guess)).value_or(Result{.number = 1});
 }
 
 void Guesser::on_tips(const wire::Tips& tips) {

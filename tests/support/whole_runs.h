@@ -20,7 +20,7 @@ class WholeRuns : RunSource {
       if (next.step == Step::await_calls)
         return Result::failure(Status::conflict, "its calls must be awaited");
       if (next.step != Step::try_again) return next.result;
-      run_.on_claimed(answer);
+      if (!next.calls.empty()) run_.on_claimed(answer);
     }
   }
   Session& session() { return session_; }

@@ -187,6 +187,9 @@ void Cache::on_request(Instant now, const wire::Request& request) {
 
 std::optional<wire::Reads> Cache::fetch_for(const wire::Request& request) {
   const auto* lock = std::get_if<Lock>(&request.command);
+  if (const auto* run = std::get_if<Commit>(&request.command);
+      run != nullptr && run->updates.empty() && !run->locks.empty())
+    lock = std::get_if<Lock>(&run->locks.back());
   if (lock == nullptr || lock->names.empty()) return std::nullopt;
   return fetcher_.fetch_for_lock(request, lock->names.front());
 }

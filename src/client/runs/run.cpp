@@ -258,6 +258,14 @@ Run::Next Run::State::lose(Result cause) {
   if (++tries.lost == kMostTries || (is_for_lock && !blame_lock(cause)))
     return close(Step::await_calls, std::move(cause));
   guessing.on_lost(cause.key, stage == Stage::committing && !is_for_lock);
+  // The next try will end before its first lock, with nothing to commit.
+  if (const auto& locks = transaction.reads().locks(); is_for_lock && !transaction.has_writes() &&
+                                                       !locks.empty() &&
+                                                       busy_locks.is_awaited(locks.front().name)) {
+    transaction = {};
+    begin_try();
+    return {Step::try_again, {}, std::move(cause)};
+  }
   stage = Stage::claiming;
   tries.has_turn = true;
   return {Step::try_again, {Read(claim_for_next_try())}, std::move(cause)};

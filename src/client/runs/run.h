@@ -33,7 +33,7 @@ class Run {
     enum class Step : uint8_t {
       ask,    // Make `calls` back to back, and give the last one's result to on_answer().
       go_on,  // The run has applied. `result` is that of its last increment, which may have failed.
-      // Rewind, and make the same calls again, with no begin(). `calls` has the claim, which may travel
+      // Rewind, and make the same calls again, with no begin(). `calls` has any claim, which may travel
       // during the rewind. Give its result to on_claimed() before any other call, and before the clock is
       // read.
       try_again,

@@ -183,7 +183,7 @@ void Runner::follow(Run::Next next, bool has_sum) {
     attempt_.calls.clear();
     awaits_one_call_ = false;
   }
-  if (next.step == Step::try_again) {
+  if (next.step == Step::try_again && !next.calls.empty()) {
     ++counts_.claims;
     timeline_.tally("runs tried again");
     return caller_.session().read(std::get<Read>(next.calls.at(0)), later([this](const Result& answer) {

@@ -312,5 +312,19 @@ TEST_P(Runs, AWriteThatFailsSpoilsNoGuess) {
   EXPECT_EQ(finish(*one, add).waits(), 1);
 }
 
+TEST_P(Runs, AlsoIfOutputComesBetweenThem) {
+  for (int64_t number = 1; number <= 10; ++number) {
+    const Key record = Key::of("P", number);
+    ASSERT_TRUE(call(*clerk, set(record.child(0), "cold")).ok());
+    run(100ms);
+    const Runner::Counts counts = finish(*one, [&](Runner& m) {
+      m.execute(Lock{{record}});
+      m.output();
+      for (int64_t field = 0; field < 4; ++field) m.ask(Get{record.child(field)});
+    });
+    EXPECT_TRUE(number < 3 || counts.waits() == 1) << number << ": " << counts.waits();
+  }
+}
+
 }  // namespace
 }  // namespace larch::sim
