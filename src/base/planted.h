@@ -70,7 +70,6 @@ enum class Bug {
   fence_without_proof,
   part_by_index,
   part_without_deposits,
-  unguarded_output,
   rewind_allows_any_growth,
   rewind_beneath_call_out,
   rewind_hides_clock,

@@ -82,7 +82,6 @@ LEFT_TO_TRANSACTIONS = {  # Each with the faults that bring it out.
     "trust_guesses": [], "write_past_claim": [], "trust_other_term": ["transfer"],
     "replay_unproven": ["strand_leader"], "refuse_replay": ["strand_leader"]}
 LEFT_TO_THE_LEDGER = ["preview_past_write", "outlive_failed_batch"]
-LEFT_TO_THE_OBSERVER = ["unguarded_output"]
 
 
 @pytest.fixture
@@ -230,7 +229,7 @@ def test_every_planted_bug_has_its_faults_here():
     header = (ROOT / "src" / "base" / "planted.h").read_text()
     # test_gtm_rewind.py has the rest.
     assert set(re.findall(r"^  (?!rewind_)(\w+),$", header, re.MULTILINE)) == {
-        "none", *PLANTS, *LEFT_TO_THE_SIMULATOR, *LEFT_TO_THE_LEDGER, *LEFT_TO_THE_OBSERVER,
+        "none", *PLANTS, *LEFT_TO_THE_SIMULATOR, *LEFT_TO_THE_LEDGER,
         *LEFT_TO_TRANSACTIONS}
 
 

@@ -102,7 +102,6 @@ STORIES = {
     "lock_past_claim": ("AClaimDelaysALockCallWithNoTimeoutButNeverFailsIt", "a lock call passed a claim"),
     "use_ended_lease": ("AnAgentThatIsRecalledOftenEndsItsLease", "stale or wrong read"),
 }
-NOT_SIMULATED = ["unguarded_output"]  # It is in the library inside GT.M.
 
 
 def simulate(*arguments, plant="none"):
@@ -160,7 +159,7 @@ def test_every_planted_bug_has_a_symptom_here():
     header = (ROOT / "src" / "base" / "planted.h").read_text()
     # test_gtm_rewind.py has the rest.
     assert set(re.findall(r"^  (?!rewind_)(\w+),$", header, re.MULTILINE)) == {
-        "none", *SYMPTOMS, *STORIES, *NOT_SIMULATED}
+        "none", *SYMPTOMS, *STORIES}
 
 
 def failures(bug: str) -> Iterator[tuple[int, str]]:
