@@ -150,6 +150,7 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [Rewinding an unmodified engine](rewinding.md)
 - [Saving an M process's memory](rewinding-memory.md)
 - [Runs: guesses, locks, the clock and turns](runs-and-claims.md)
+- [Where a run's trips went](fewer-trips.md)
 - [What an M process does in a run](m-runs.md)
 - [When runs pay](when-runs-pay.md)
 - [The clock after a write](clock-after-a-write.md)
