@@ -26,3 +26,17 @@ Runs of minutes once hid [a collapse at two hours](lease-table-over-time.md). [T
 | `--direct`, without runs | 621 | |
 
 Proxies stay the default, since only they give partitions, and escrow never opened without them.
+
+## The first run
+
+It had 16 minutes at 8,000 requests/s, with `--memory 64MiB --cache 8MiB --room-mib 64`, at a load average of 110 to 230. Every check passed, but it was too short for everything to level off.
+
+| Median in each steady quarter | 1 | 2 | 3 | 4 |
+|---|---:|---:|---:|---:|
+| The largest server's private memory, MB | 264 | 379 | 402 | 424 |
+| An M process's, MB | 1.60 | 1.66 | 1.71 | 1.75 |
+| Sessions in line for a lock | 1 | 11 | 92 | 140 |
+| A store, MB | 18 | 21 | 27 | 32 |
+
+At ten times the rate, two hours would make five stores of 2.1 GB, about 3.5 GB of log and changes, a copy of 1.3 GB, and 5 to 8 GB of backups: 20 to 24 GB.
+A shorter run found [a hang at a server's start](bugs/server-hangs-without-threads.md).
