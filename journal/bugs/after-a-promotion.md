@@ -11,8 +11,10 @@ Now the kept log goes first, a half-written list is deleted, the changes stay wh
 **The old arbiter stopped the promoted site.** After a power cut every elector must answer, and the arbiter that burnt was still one. It now counts only once it has joined, as the old stores do.
 Excusing every new member would be simpler, but it would also weaken clusters that were never promoted: a disk that is put back to before a member's first vote could then elect without it.
 That risk is taken here only for arbiters, and a disk from before a member was added has always had it.
+The simulator showed the loss with three heirs: one disk empty, one put back, and one server off since before the arbiters joined. They even elected while both arbiters were up and refusing.
+So an arbiter is excused only while it is silent. One bad disk does no harm, since a quorum has the entry by which the arbiter joins before it gets a vote.
 
 **Left.** Old servers ignore a leader that their lost entries removed, and stay fenced until another leads. Taking its word would let any removed server make the others give up their logs.
 A standby that missed a promotion may hold entries that it lost. Promoting that standby brings them back, after they were listed. The lists may be long gone by then, so the tool can only say so.
 
-**Tests.** `tests/rig/test_promotion.py`, and `Promotion.APowerCutAtThePromotedSiteNeedsNoOldArbiter`.
+**Tests.** `tests/rig/test_promotion.py`, and `Promotion.*OldArbiter*`.

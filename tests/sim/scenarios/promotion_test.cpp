@@ -73,6 +73,66 @@ TEST_P(Promotion, APowerCutAtThePromotedSiteNeedsNoOldArbiter) {
   EXPECT_TRUE(writes(0, 10s));
 }
 
+TEST_P(Promotion, AnOldArbiterThatReturnsAfterAPowerCutHoldsNothingUp) {
+  begin(laid_out("vva|rr"));
+  split();
+  ASSERT_TRUE(writes(0));
+  lose("main");
+  ASSERT_TRUE(promote());
+  world().network().mend_all();
+  lose("standby");
+  if (GetParam() % 2 == 0) server(3).swap_folder({});
+  server(3).start();
+  revive("standby");
+  EXPECT_TRUE(writes(0, 10s));
+}
+
+TEST_P(Promotion, AnOldArbiterThatAnswersIsHeededByDisksFromBeforeItJoined) {
+  begin(laid_out("vvvaa|rrr"));
+  lose("main");
+  ASSERT_TRUE(promote());
+  run(1s);
+  const Folder without_arbiters = server(7).folder();
+  server(8).cut_power();
+  for (const uint64_t id : {4, 5}) server(id).start();
+  ASSERT_TRUE(run_until([&] { return server(6).raft().membership().voters() == 5; }, 15s));
+  ASSERT_TRUE(writes(0));
+  for (const uint64_t id : {4, 5, 6, 7}) server(id).cut_power();
+  const Folder whole = server(6).folder();
+  server(6).swap_folder({});
+  server(7).swap_folder(without_arbiters);
+  for (const uint64_t id : {4, 5, 6, 7, 8}) server(id).start();
+  const auto leads_without_arbiters = [](ServerProcess& each) {
+    return each.leads() && each.raft().membership().voters() < 5;
+  };
+  EXPECT_FALSE(
+      run_until([&] { return std::ranges::any_of(world().servers(), leads_without_arbiters); }, 20s));
+  server(6).cut_power();
+  server(6).swap_folder(whole);
+}
+
+TEST_P(Promotion, AnOldArbiterThatHasItsVoteBackIsWaitedFor) {
+  begin(laid_out("vva|rr"));
+  lose("main");
+  ASSERT_TRUE(promote());
+  run(1s);
+  ServerProcess& arbiter = server(3);
+  ServerProcess& restored = leader();
+  ServerProcess& lagging = server(&restored == &server(4) ? 5 : 4);
+  const Folder without_arbiter = restored.folder();
+  arbiter.start();
+  ASSERT_TRUE(run_until([&] { return restored.raft().membership().is_voter(arbiter.id()); }, 10s));
+  lagging.cut_power();
+  ASSERT_TRUE(writes(0));
+  arbiter.cut_power();
+  restored.cut_power();
+  restored.swap_folder(without_arbiter);
+  revive("standby");
+  EXPECT_FALSE(run_until([&] { return restored.leads() || lagging.leads(); }, 20s));
+  arbiter.start();
+  EXPECT_TRUE(writes(0, 10s));
+}
+
 TEST_P(Promotion, AnOldSiteThatWasNotOffIsFencedByAnAgent) {
   begin(laid_out("vvv|rrr"));
   keep_busy(add_writer(0));
