@@ -23,3 +23,7 @@ A dead holder's lock came free after 10 s in a quiet cluster, and not within 35 
 The test now lists it. That this caused the two failures is inferred.
 
 **Workers on one lock waited for over a second.** That is their queue. With 12 of them and a standby, at a load average of 100, a probe waited 0.5 s for that lock while nothing was restarted, and up to 0.85 s while a leader was.
+
+**Left: a late frame can make a server that went back look new.** The leader dates a frame by its arrival, so a confirmation can pass just after a partition heals.
+Dating it by its clock's echo would narrow that race, but not close it: a server may go back just after a fresh frame. It would also refuse every confirmation while a member's round trip is near half a second,
+and the simulator's frames have no clocks to test it with. So the manual states the race.
