@@ -282,12 +282,12 @@ void History::on_reply(const wire::Reply& reply) {
   Diary* diary = find(reply.session);
   if (reply.repeat) timeline_.tally("repeats answered from stored replies");
   if (diary == nullptr || !state::uses_number(reply)) return;
+  if (diary->expired != Time::max())
+    timeline_.fail("{} applied after its session expired", describe(diary->logged.at(reply.number)));
   if (reply.result.status == Status::denied) return on_denied(*diary, reply);
   if (reply.result.status == Status::unavailable) return on_no_room(*diary, reply);
   const Command& command = diary->logged.at(reply.number);
   if (reply.result.ok() || !std::holds_alternative<Lock>(command)) diary->last_not_refused = reply.number;
-  if (diary->expired != Time::max())
-    timeline_.fail("{} applied after its session expired", describe(command));
   const auto* commit = std::get_if<Commit>(&command);
   if (reply.result.status == Status::conflict || (commit != nullptr && commit->refusal)) {
     on_conflict(*diary, reply);

@@ -161,7 +161,12 @@ TEST_P(Leases, NoFollowerAnswersASessionWhoseExpiryTheLeaderHasYetToApply) {
   ASSERT_EQ(total(&server::Counters::steward_answers), 1);
   world().admin().give({"session_end", reader.session().id().value});
   run(2s);
-  for (; now() < reader.diary().renewed + 9800ms; run(50ms)) call(reader, Get{patient});
+  const auto answers_by = [&](Duration age) {
+    for (; now() < reader.diary().renewed + age; run(50ms)) call(reader, Get{patient});
+    return total(&server::Counters::steward_answers);
+  };
+  const uint64_t answered = answers_by(9200ms);
+  EXPECT_GT(answers_by(9800ms), answered) << "its steward answers until the session is in doubt";
   run(reader.diary().renewed + 9900ms - now());
   leader().stall_store(1s);
   ASSERT_TRUE(run_until([&] { return tally("sessions expired") == 1; }, 700ms));
@@ -183,7 +188,9 @@ TEST_P(Leases, NoReadWaitsForALockWaitThatIsTimingOut) {
   run(100ms);
   leader().stall_store(1s);
   run(300ms);
+  const uint64_t answered = total(&server::Counters::steward_answers);
   for (Caller* reader : {&relayed, &direct}) EXPECT_TRUE(await(start(*reader, Get{patient}), 100ms).ok());
+  EXPECT_EQ(total(&server::Counters::steward_answers), answered + 1);
   EXPECT_EQ(total(&server::Counters::steward_doubts), 0);
   EXPECT_FALSE(waiter->has_value());
   EXPECT_EQ(await(waiter).status, Status::lock_timeout);
