@@ -40,3 +40,6 @@ It had 16 minutes at 8,000 requests/s, with `--memory 64MiB --cache 8MiB --room-
 
 At ten times the rate, two hours would make five stores of 2.1 GB, about 3.5 GB of log and changes, a copy of 1.3 GB, and 5 to 8 GB of backups: 20 to 24 GB.
 A shorter run found [a hang at a server's start](bugs/server-hangs-without-threads.md).
+
+On a machine of its own, one run of 48 s with the defaults carried 91,000 requests/s on 8.5 cores. But the rig's one Python process, with the proxies, used most of a core, and a save's median was 56 to 495 ms.
+So at the peak, prefer `--direct`, and run the proxies' faults at a lower rate.
