@@ -89,6 +89,8 @@ def disks(cluster):
 def test_small_kills_in_no_order_give_room_back(disks):
     disks.leave_free(100)
     wait_for(lambda: disks.most_mebibytes("*.log") < 80, what="the logs to be cut")
+    # A disk that was sized during a compaction would not be short after it.
+    wait_for(lambda: disks.most_mebibytes("*.sst") < 120 and disks.most_mebibytes("*") < 290, what="a lull")
     disks.leave_free(160)
     wait_for(lambda: not disks.take_writes(), what="a shortage")
     ends_first = [0, DOCUMENTS - 1, *random.Random(1).sample(range(DOCUMENTS), DOCUMENTS * 2 // 3)]
