@@ -8,11 +8,10 @@ of the same number. Three servers so gave up about 1,150 writes each, and listed
 **A list that filled the disk could destroy its own source.** The server exited, and left the half-written file. A start on a full disk deletes the kept changes, from which the list is made.
 Now the kept log goes first, a half-written list is deleted, the changes stay while a parting is noted, and the exit code is 74.
 
-**The old arbiter stopped the promoted site.** After a power cut every elector must answer, and the arbiter that burnt was still one. It now counts only once it has joined, as the old stores do.
-Excusing every new member would be simpler, but it would also weaken clusters that were never promoted: a disk that is put back to before a member's first vote could then elect without it.
-That risk is taken here only for arbiters, and a disk from before a member was added has always had it.
-The simulator showed the loss with three heirs: one disk empty, one put back, and one server off since before the arbiters joined. They even elected while both arbiters were up and refusing.
-So an arbiter is excused only while it is silent. One bad disk does no harm, since a quorum has the entry by which the arbiter joins before it gets a vote.
+**The old arbiter stopped the promoted site.** After a power cut every elector must answer, and the arbiter that burnt was still one.
+Two fixes were built and taken out again. "Let a promoted site restart without the old arbiter" counted it only once it had joined. But a disk that is put back to before then doesn't know that it has.
+The simulator showed the loss with three heirs: one disk empty, one put back, and one server off since before the arbiters joined. They elected a leader that lacked acknowledged writes in 3 of 3 seeds, against none before.
+"Excuse an old arbiter only while it is silent" still lost them when the arbiters were off, in 2 of 2. So the old rule stands, and the manual has the operator remove a lost arbiter.
 
 **Left.** Old servers ignore a leader that their lost entries removed, and stay fenced until another leads. Taking its word would let any removed server make the others give up their logs.
 A standby that missed a promotion may hold entries that it lost. Promoting that standby brings them back, after they were listed. The lists may be long gone by then, so the tool can only say so.

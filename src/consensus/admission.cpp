@@ -68,15 +68,7 @@ bool RaftImpl::has_trusted_quorum(const Tally& tally) const {
 
 bool RaftImpl::may_admit_anew(const Tally& tally) const {
   if (is_fenced()) return is_heir() && tally.includes_all_of(writes_.forcing());
-  const Membership& membership = log_.membership();
-  // An arbiter is excused only while it is silent: our log may be too old to show that it has joined.
-  const auto withholds_vote = [&](const Member& member) {
-    const auto contact = contacts_.find(member.id);
-    return contact != contacts_.end() && contact->second.heard >= now_ - options_.vote_window &&
-           std::ranges::count(tally.votes(), member.id, &Tally::Vote::voter) == 0;
-  };
-  return (tally.unanimous(membership) && std::ranges::none_of(membership.electors(), withholds_vote)) ||
-         tally.satisfies(membership, writes_.forcing());
+  return tally.unanimous(log_.membership()) || tally.satisfies(log_.membership(), writes_.forcing());
 }
 
 }  // namespace larch::consensus

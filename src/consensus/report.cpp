@@ -125,7 +125,7 @@ std::string RaftImpl::advice(Instant now) const {
   std::vector<ServerId> bad;
   size_t answering = 0;
   size_t trusted = 0;
-  for (const Member& member : needed_for_unanimity(membership)) {
+  for (const Member& member : membership.electors()) {
     const auto contact = contacts_.find(member.id);
     if (member.id != self_ &&
         (contact == contacts_.end() || contact->second.heard < now - options_.vote_window)) {

@@ -25,13 +25,6 @@ bool could_be_quorum(const Membership& membership, const std::vector<ServerId>& 
          voters + learners >= membership.quorum();
 }
 
-std::vector<Member> needed_for_unanimity(const Membership& membership) {
-  std::vector<Member> needed = membership.electors();
-  if (membership.promotion)
-    std::erase_if(needed, [](const Member& member) { return member.is_new && !member.has_store(); });
-  return needed;
-}
-
 void Tally::add(const Vote& vote) {
   std::erase_if(votes_, [&](const Vote& earlier) { return earlier.voter == vote.voter; });
   votes_.push_back(vote);
@@ -39,7 +32,7 @@ void Tally::add(const Vote& vote) {
 
 bool Tally::unanimous(const Membership& membership) const {
   std::vector<ServerId> bad;
-  for (const Member& member : needed_for_unanimity(membership)) {
+  for (const Member& member : membership.electors()) {
     const auto vote = std::ranges::find(votes_, member.id, &Vote::voter);
     if (vote == votes_.end()) return false;
     if (vote->trust == Trust::known_bad) bad.push_back(member.id);

@@ -8,9 +8,6 @@ namespace larch::consensus {
 
 // Whether so many of these disks are known to be bad that they could have been a quorum.
 bool could_be_quorum(const Membership& membership, const std::vector<ServerId>& bad);
-// The electors, but for an arbiter that has yet to join a promoted site. As with the old site's stores, a
-// committed entry makes it count again before it gets a vote.
-std::vector<Member> needed_for_unanimity(const Membership& membership);
 
 // The votes for one candidate in one term.
 class Tally {

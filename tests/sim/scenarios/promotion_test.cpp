@@ -63,11 +63,17 @@ TEST_P(Promotion, ThePromotedSiteOutlastsAPowerCutAlone) {
   EXPECT_TRUE(writes(0, 10s));
 }
 
-TEST_P(Promotion, APowerCutAtThePromotedSiteNeedsNoOldArbiter) {
+TEST_P(Promotion, APowerCutAtThePromotedSiteNeedsNoOldArbiterThatWasRemoved) {
   begin(laid_out(GetParam() % 2 == 0 ? "vva|rr" : "vvvaa|rrr"));
   lose("main");
   ASSERT_TRUE(promote());
   EXPECT_TRUE(writes(0));
+  for (const consensus::Member& member : std::vector(leader().raft().membership().members)) {
+    if (member.has_store()) continue;
+    world().admin().give({"member_remove", member.id.value});
+    ASSERT_TRUE(run_until([this] { return world().admin().idle(); }, 20s));
+  }
+  run(2s);
   lose("standby");
   revive("standby");
   EXPECT_TRUE(writes(0, 10s));
@@ -87,7 +93,7 @@ TEST_P(Promotion, AnOldArbiterThatReturnsAfterAPowerCutHoldsNothingUp) {
   EXPECT_TRUE(writes(0, 10s));
 }
 
-TEST_P(Promotion, AnOldArbiterThatAnswersIsHeededByDisksFromBeforeItJoined) {
+TEST_P(Promotion, AnOldArbiterIsAwaitedByDisksFromBeforeItJoined) {
   begin(laid_out("vvvaa|rrr"));
   lose("main");
   ASSERT_TRUE(promote());
@@ -101,7 +107,10 @@ TEST_P(Promotion, AnOldArbiterThatAnswersIsHeededByDisksFromBeforeItJoined) {
   const Folder whole = server(6).folder();
   server(6).swap_folder({});
   server(7).swap_folder(without_arbiters);
-  for (const uint64_t id : {4, 5, 6, 7, 8}) server(id).start();
+  revive("standby");
+  if (GetParam() % 2 == 0) {
+    for (const uint64_t id : {4, 5}) server(id).start();
+  }
   const auto leads_without_arbiters = [](ServerProcess& each) {
     return each.leads() && each.raft().membership().voters() < 5;
   };
