@@ -8,6 +8,7 @@ import tempfile
 import time
 from pathlib import Path
 
+import stalls  # noqa: F401 It lets the others find `cluster`.
 from ward import busy_ward, cut_power, start
 from cluster import wait_for
 from testbed import load_words

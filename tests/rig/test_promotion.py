@@ -9,9 +9,8 @@ import pytest
 
 from cluster import LARCH, wait_for
 from nemesis import both_ways
-from stalls import larch
 from testbed import BUILD
-from ward import busy_ward, cut_power, lists_of, orders_in, start
+from ward import busy_ward, client, cut_power, lists_of, orders_in, start
 
 
 @pytest.fixture
@@ -126,7 +125,7 @@ def test_a_second_standby_that_missed_a_promotion_is_promoted_and_both_losses_ar
 def test_a_list_that_fills_the_disk_waits_for_room_and_one_with_a_gap_says_so(ward):
     bed, (cramped, forgetful, _) = ward.bed, ward.main
     cut_power(ward.standby)
-    with larch.connect(bed.agents[0].socket) as db:
+    with client().connect(bed.agents[0].socket) as db:
         for number in range(60):
             db.set(("SCAN", number), b"\xff" * 500_000)  # Four times as long in the list.
     written = max(server["applied_index"] for server in bed.status()["servers"])

@@ -1,6 +1,7 @@
 """A main site and a standby, 20 ms apart, and writers whose every order can be accounted for."""
 
 import contextlib
+import importlib
 import itertools
 import random
 import re
@@ -8,9 +9,13 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from stalls import larch
 from cluster import wait_for
 from testbed import Testbed
+
+
+def client():
+    """Imported late, since a sanitized build's can't be, and its tests are collected with these."""
+    return importlib.import_module("stalls").larch
 
 
 class Ward:
@@ -25,7 +30,7 @@ class Ward:
 
     def work(self, agent):
         while not self.is_closed.wait(0.05):
-            with contextlib.suppress(larch.Error), larch.connect(agent.socket, timeout=30) as db:
+            with contextlib.suppress(client().Error), client().connect(agent.socket, timeout=30) as db:
                 while not self.is_closed.wait(0.002):
                     number = next(self.numbers)
                     db.set(("ORD", number), "given")
@@ -42,7 +47,7 @@ class Ward:
 
     def lost(self):
         acknowledged = set(self.acknowledged)
-        with larch.connect(self.bed.agents[1].socket) as db:
+        with client().connect(self.bed.agents[1].socket) as db:
             return {number for number in acknowledged if db.get(("ORD", number)) is None}
 
     def lists(self):
