@@ -16,11 +16,12 @@ class WholeRuns : RunSource {
     for (run_.begin();;) {
       Run::Next next = work(run_) ? run_.end() : Run::Next{Step::await_calls, run_.abandon()};
       while (next.step == Step::ask) next = run_.on_answer(await(std::move(next.calls)));
+      const bool has_calls = !next.calls.empty();
       const Result answer = await(std::move(next.calls));
       if (next.step == Step::await_calls)
         return Result::failure(Status::conflict, "its calls must be awaited");
       if (next.step != Step::try_again) return next.result;
-      if (!next.calls.empty()) run_.on_claimed(answer);
+      if (has_calls) run_.on_claimed(answer);
     }
   }
   Session& session() { return session_; }
