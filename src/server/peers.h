@@ -5,7 +5,7 @@
 
 #include "consensus/raft.h"
 #include "server/options.h"
-#include "wire/outbox.h"
+#include "wire/flow/outbox.h"
 
 namespace larch::server {
 

@@ -1,6 +1,6 @@
 #include "base/check.h"
 #include "base/codec.h"
-#include "wire/multiplexer.h"
+#include "wire/flow/multiplexer.h"
 
 namespace larch::wire {
 namespace {

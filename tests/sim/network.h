@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "sim/timeline.h"
-#include "wire/multiplexer.h"
+#include "wire/flow/multiplexer.h"
 #include "wire/transport.h"
 
 namespace larch::sim {

@@ -6,7 +6,7 @@
 #include "agent/counters.h"
 #include "agent/uplink/pulse.h"
 #include "agent/uplink/servers.h"
-#include "wire/outbox.h"
+#include "wire/flow/outbox.h"
 
 namespace larch::agent {
 

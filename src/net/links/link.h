@@ -6,7 +6,7 @@
 
 #include "net/byte_queue.h"
 #include "net/tls/tls_session.h"
-#include "wire/multiplexer.h"
+#include "wire/flow/multiplexer.h"
 
 namespace larch::net {
 

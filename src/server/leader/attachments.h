@@ -8,7 +8,7 @@
 #include "rights/rights.h"
 #include "server/leader/path.h"
 #include "state/entry.h"
-#include "wire/outbox.h"
+#include "wire/flow/outbox.h"
 
 namespace larch::server {
 

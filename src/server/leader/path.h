@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/planted.h"
-#include "wire/outbox.h"
+#include "wire/flow/outbox.h"
 
 namespace larch::server {
 

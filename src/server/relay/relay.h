@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "server/stewards/steward.h"
-#include "wire/outbox.h"
+#include "wire/flow/outbox.h"
 
 namespace larch::server {
 

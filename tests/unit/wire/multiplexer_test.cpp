@@ -1,4 +1,4 @@
-#include "wire/multiplexer.h"
+#include "wire/flow/multiplexer.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "wire/piece_window.h"
+#include "wire/flow/piece_window.h"
 
 #include <algorithm>
 #include <utility>

@@ -6,9 +6,9 @@
 #include <string>
 #include <string_view>
 
-#include "wire/allowance.h"
-#include "wire/lanes.h"
-#include "wire/piece_window.h"
+#include "wire/flow/allowance.h"
+#include "wire/flow/lanes.h"
+#include "wire/flow/piece_window.h"
 
 namespace larch::wire {
 

@@ -1,4 +1,4 @@
-#include "wire/outbox.h"
+#include "wire/flow/outbox.h"
 
 #include <algorithm>
 #include <utility>

@@ -1,4 +1,4 @@
-#include "wire/allowance.h"
+#include "wire/flow/allowance.h"
 
 #include <utility>
 

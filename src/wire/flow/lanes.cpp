@@ -1,4 +1,4 @@
-#include "wire/lanes.h"
+#include "wire/flow/lanes.h"
 
 #include <algorithm>
 #include <array>
