@@ -42,7 +42,7 @@ class DatabaseCheck:
         yield from self._counters()
         yield from self._tasks()
         self._expect_headers_and_indexes()
-        for key in self._expected.keys() | self.found.keys():
+        for key in self._expected | self.found:  # What is missing or wrong comes before what is extra.
             if (found := self.found.get(key)) != (expected := self._expected.get(key)):
                 yield f"{reference_to(key)} is {found!r}, and should be {expected!r}"
 
