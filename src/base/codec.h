@@ -16,7 +16,7 @@
 
 #include "base/fields.h"
 
-// The one binary encoding of messages and stored records; docs/wire-format.md specifies it.
+// The one binary encoding of messages and stored records.
 // An enum E needs a function `constexpr E last_value(E)` beside it, so that decoding can check its range.
 // With `unknown_value(E)` too, a value beyond that range is decoded as this one.
 namespace larch::codec {

@@ -1,4 +1,4 @@
-/* The C API of Larch. docs/c-api.md is the manual.
+/* The C API of Larch.
  *
  * Each request returns at once with a larch_call, never null, which the caller must free. A session's
  * requests take effect exactly once and in order, so to pipeline them is just to make several before waiting.
@@ -168,7 +168,7 @@ larch_call* larch_unlock_all(larch_session* session);
 void larch_cancel_lock(larch_session* session);
 void larch_cancel(larch_session* session, const larch_call* lock); /* The same, for this lock. */
 
-/* ---- Transactions. docs/transactions.md has the rules. ---- */
+/* ---- Transactions. ---- */
 
 /* Runs `work` on a block's handle, and commits if it returns true. If it returns false, nothing applies, and
  * the call ends as LARCH_CANCELLED. After a conflict it waits for its turn and runs `work` again, up to 100
@@ -199,7 +199,7 @@ typedef enum larch_block_step {
 } larch_block_step;
 larch_call* larch_step(larch_session* block, larch_block_step step);
 
-/* ---- Deferred writes. docs/deferred-writes.md has the rules. ---- */
+/* ---- Deferred writes. ---- */
 
 /* A handle on the same session, to be freed with larch_session_free(). On it, a set, kill or unlock is mostly
  * answered at once, and then LARCH_OK means only that it was accepted. Tell nobody of it before a barrier. */

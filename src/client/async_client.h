@@ -42,7 +42,7 @@ enum class SessionState {
 
 // Whether a write with no result may return before it is acknowledged. That saves a round trip for each. It
 // is off by default, since the program must then call the barrier before it tells anyone of its work. Turn it
-// on for a run of writes. docs/deferred-writes.md has the rules, and journal/deferred-writes.md the reasons.
+// on for a run of writes. journal/deferred-writes.md has the reasons.
 enum class Deferral { no, yes };
 
 enum class DeferredState {

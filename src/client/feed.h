@@ -18,8 +18,8 @@ struct FeedOptions {
   std::function<void()> on_wait = [] {};
 };
 
-// The committed changes, in order; docs/changes.md has the rules. It has a connection of its own, and no
-// thread. For one thread at a time. Its calls throw Error: `view_lost` if the changes are gone for good.
+// The committed changes, in order. It has a connection of its own, and no thread. For one thread at a time.
+// Its calls throw Error: `view_lost` if the changes are gone for good.
 //   for (const Change& change : Feed({.after = position, .follow = true})) ...
 class Feed {
  public:

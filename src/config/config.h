@@ -11,7 +11,7 @@
 #include "net/tls/tls.h"
 #include "wire/cluster_messages.h"
 
-// The cluster's one configuration file; docs/configuration.md describes it. Paths here are absolute.
+// The cluster's one configuration file. Paths here are absolute.
 namespace larch::config {
 
 inline constexpr const char* kDefaultFile = "/etc/larch/larch.toml";

@@ -14,7 +14,7 @@
 #include "consensus/members/tally.h"
 #include "consensus/raft.h"
 
-// The inside of Raft. raft.h states the contracts, and docs/replication.md the reasoning.
+// The inside of Raft. raft.h states the contracts.
 namespace larch::consensus {
 
 inline constexpr Instant kLongAgo = Instant::min();

@@ -4,7 +4,7 @@
 
 namespace larch::console {
 
-// Runs one line of `larch shell`, which docs/command-line.md describes. Throws Error.
+// Runs one line of `larch shell`. Throws Error.
 void run_line(ShellState& shell, std::string_view line);
 
 }  // namespace larch::console

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-// What the first lines of a file say about it. docs/import-export.md has the rules.
+// What the first lines of a file say about it.
 namespace larch::extract {
 
 inline constexpr size_t kMaxHeaderLines = 10;

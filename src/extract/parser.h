@@ -20,7 +20,7 @@ struct Hints {
   bool no_header = false;
 };
 
-// Reads the nodes of a ZWR or GO extract, and tells which it is. docs/import-export.md lists what it accepts.
+// Reads the nodes of a ZWR or GO extract, and tells which it is.
 class Parser {
  public:
   enum class Format { unknown, zwr, go };

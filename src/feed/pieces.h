@@ -10,7 +10,7 @@
 #include "wire/session_messages.h"
 
 // What committed entries really changed, in the one form in which it is recorded, kept, sent and archived.
-// docs/disk-format.md specifies it.
+// These structs are the stored format.
 namespace larch::feed {
 
 // `edit` is a set of $PIECE or $EXTRACT. All but the kills leave the change's value in the node.

@@ -5,7 +5,7 @@
 
 #include "tree/nodes.h"
 
-// How a Fill's nodes cross the network; docs/wire-format.md specifies it.
+// How a Fill's nodes cross the network; docs/internals/wire-format.md specifies it.
 namespace larch::fill {
 
 // No fill of a server's takes more, in any form.

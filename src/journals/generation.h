@@ -3,7 +3,7 @@
 #include "journals/records.h"
 #include "net/descriptor.h"
 
-// Reads the journals of a running GT.M or YottaDB site. docs/moving-in.md says what for.
+// Reads the journals of a running GT.M or YottaDB site.
 namespace larch::journals {
 
 struct Header {

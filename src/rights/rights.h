@@ -16,8 +16,8 @@ enum class Duty { none, watch, backup, everything };
 class Rights;
 using RightsPtr = std::shared_ptr<const Rights>;  // Null may do everything.
 
-// What a limited certificate may do; docs/rights.md has the rules. Certificates, the log and the wire hold it
-// as text, such as `read all; write ^TMP,^PAT(7)` or `backup`. The empty text sets no limit.
+// What a limited certificate may do. Certificates, the log and the wire hold it as text, such as
+// `read all; write ^TMP,^PAT(7)` or `backup`. The empty text sets no limit.
 class Rights {
  public:
   static constexpr size_t kLongestText = 8192;

@@ -19,7 +19,7 @@ inline constexpr Duration kMaxTick = 250ms;
 // A state starts in format 1, and RaiseFormat moves it on.
 inline constexpr uint32_t kFormatWithHandovers = 2;
 inline constexpr uint32_t kFormatWithEscrow = 3;
-inline constexpr uint32_t kFormat4 = 4;  // docs/state-format.md lists what these add.
+inline constexpr uint32_t kFormat4 = 4;  // journal/extensible-formats.md lists what these add.
 inline constexpr uint32_t kFormat5 = 5;
 inline constexpr uint32_t kFormat6 = 6;
 using larch::kNewestFormat;

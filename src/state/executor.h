@@ -8,8 +8,7 @@
 
 namespace larch::state {
 
-// What time and each message from a client do to the tables, and what is answered. docs/sessions.md has the
-// rules.
+// What time and each message from a client do to the tables, and what is answered.
 class Executor {
  public:
   explicit Executor(Tables& tables) : tables_(tables) {}

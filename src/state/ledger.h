@@ -11,7 +11,7 @@
 #include "state/options.h"
 #include "state/store.h"
 
-// How everything but the tree is stored; docs/state-format.md specifies it.
+// How everything but the tree is stored. These letters and the rows' structs are the stored format.
 namespace larch::state {
 
 enum class Table : char {

@@ -24,8 +24,7 @@ struct FolderOptions {
   LogOptions log;
 };
 
-// All that one server keeps on disk; docs/disk-format.md describes it. Calls throw std::runtime_error with a
-// message for the operator.
+// All that one server keeps on disk. Calls throw std::runtime_error with a message for the operator.
 class DataFolder {
  public:
   // Makes `folder` that of a founder of a new cluster. Refuses one that holds a server's data.

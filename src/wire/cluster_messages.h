@@ -214,7 +214,7 @@ struct Clearance {
   LARCH_OPEN_FIELDS(term, seen, delayed, finished, reads, recalls, strain_percent)
 };
 
-// A call by an operator's tool, or by a server that copies files. docs/wire-format.md lists the verbs.
+// A call by an operator's tool, or by a server that copies files.
 struct AdminCall {
   CallId tag;
   std::string verb;

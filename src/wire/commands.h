@@ -134,8 +134,8 @@ struct ClockTest {
   bool is_trivial() const { return unfreed.empty() && unwritten.empty(); }
 };
 
-// A transaction, which applies at one instant or not at all; docs/transactions.md has the rules. It fails as
-// `conflict` unless its reads and guesses hold and each Lock can be granted at once, with no warning.
+// A transaction, which applies at one instant or not at all. It fails as `conflict` unless its reads and
+// guesses hold and each Lock can be granted at once, with no warning.
 // `nodes`: the sums of the increments in `updates`. `number`: the fencing number of its locks, or with
 // `condition_failed` the position. With `conflict`, `key` names the cause if that is known.
 struct Commit {

@@ -2,7 +2,7 @@
 
 #include "wire/session_messages.h"
 
-// Which requests may be answered from escrow, before their commit. docs/escrow.md has the reasons.
+// Which requests may be answered from escrow, before their commit.
 namespace larch::wire {
 
 inline constexpr size_t kMaxEscrowedBytes = 16 << 10;

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-// What the recorder and the checker have in common. docs/fault-rig.md describes the record.
+// What the recorder and the checker have in common. docs/internals/fault-rig.md describes the record.
 namespace rig {
 
 using Words = std::vector<std::string>;

@@ -14,7 +14,7 @@
 
 namespace larch::agent {
 
-// The agent's coherent cache; docs/cache.md says why its answers are linearizable.
+// The agent's coherent cache.
 // The leader recalls a range before any other agent's write to it. This agent's own writes are tracked here.
 class Cache {
  public:

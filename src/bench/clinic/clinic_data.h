@@ -8,8 +8,8 @@
 #include "bench/random.h"
 #include "tree/operations.h"
 
-// The clinic's globals. docs/benchmarks.md shows their layout. All text is derived from the seed and the
-// key, so that any machine can check any answer.
+// The clinic's globals. All text is derived from the seed and the key, so that any machine can check any
+// answer.
 namespace larch::bench {
 
 inline constexpr int64_t kEntryFields = 8;  // Of one entry in a chart, numbered from 0.

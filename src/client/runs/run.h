@@ -22,10 +22,10 @@ class RunSource {
   virtual Duration wall_clock() { return std::chrono::system_clock::now().time_since_epoch(); }
 };
 
-// A stretch of one session's calls that applies at one instant, for a program that can be rewound;
-// docs/transactions.md has the rules. Locks are assumed free and reads may be guessed, so the program must
-// show nobody anything until the run has applied. Keep one for the session's life, since it learns what to
-// guess. It sends nothing by itself, except for reads.
+// A stretch of one session's calls that applies at one instant, for a program that can be rewound. Locks are
+// assumed free and reads may be guessed, so the program must show nobody anything until the run has applied.
+// Keep one for the session's life, since it learns what to guess. It sends nothing by itself, except for
+// reads.
 class Run {
  public:
   // What the caller must do after end(), and after each answer.

@@ -24,7 +24,7 @@ struct Receipt {
   DeferredScope scope;
 };
 
-// One session's calls, from being made to being answered, and its lease. docs/order.md has the rules.
+// One session's calls, from being made to being answered, and its lease.
 //
 // The queue is in the order of the calls, and they are answered from its front. The numbered ones come first,
 // and so do the orphans and the accepted writes. In flight is either one batch of reads or a run of requests,

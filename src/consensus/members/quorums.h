@@ -5,7 +5,7 @@
 
 #include "consensus/members/membership.h"
 
-// Which members are enough for what. docs/replication.md gives the reasons.
+// Which members are enough for what.
 namespace larch::consensus {
 
 enum class Enough : uint8_t {

@@ -4,7 +4,7 @@
 
 namespace larch::omi {
 
-// Plays the server on one OMI connection. docs/omi.md says what it promises.
+// Plays the server on one OMI connection.
 std::unique_ptr<Translator> make_translator(Peer& peer);
 
 }  // namespace larch::omi

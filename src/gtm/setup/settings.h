@@ -131,7 +131,7 @@ struct Settings {
   // TRESTNOT. It is off because a restart repeats any output, which such a TSTART forbids. Turn it on if no
   // such transaction has any, as in VistA. See journal/m-transactions.md.
   bool restart_all = false;
-  bool runs = true;               // If not, each call is awaited. See docs/gtm-runs.md.
+  bool runs = true;               // If not, each call is awaited.
   bool has_failed_proof = false;  // This engine could not be shown to rewind.
 
   bool is_local(std::string_view global) const;

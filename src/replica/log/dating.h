@@ -4,7 +4,7 @@
 
 #include "state/entry.h"
 
-// When the things in the log happened. docs/backup.md has the rules.
+// When the things in the log happened.
 namespace larch::replica {
 
 // A stamp, and the inputs that it dates. An entry has one, or one for each request recovered from escrow.

@@ -10,7 +10,7 @@
 #include "replica/log/dating.h"
 #include "storage/files/file.h"
 
-// One cluster's committed log, in a folder of its own beside the backups. docs/disk-format.md specifies it.
+// One cluster's committed log, in a folder of its own beside the backups.
 namespace larch::replica {
 
 inline constexpr uint64_t kSegmentBytes = 64 << 20;

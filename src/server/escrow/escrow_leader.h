@@ -15,7 +15,8 @@
 namespace larch::server {
 
 // The leader's half of escrow. Its Receipt says that a request is on its disk, and what the reply will be,
-// wherever in the log a later leader has to put it. docs/escrow.md says why each condition is needed.
+// wherever in the log a later leader has to put it. docs/internals/escrow.md says why each condition is
+// needed.
 class EscrowLeader {
  public:
   struct Parts {

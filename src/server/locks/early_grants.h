@@ -13,7 +13,7 @@
 namespace larch::server {
 
 // Tells the next waiter that it has a lock as soon as the unlock arrives, so that the unlock can share a sync
-// with that waiter's first write. docs/locks.md says why no later leader can decide otherwise.
+// with that waiter's first write. docs/internals/escrow.md says why no later leader can decide otherwise.
 class EarlyGrants {
  public:
   struct Grant {

@@ -15,8 +15,8 @@
 
 namespace larch::server {
 
-// Gives transactions and runs that have lost their turns, in one line with lock calls and writes;
-// docs/transactions.md has the rules. Two claims are in each other's way if one writes what the other reads.
+// Gives transactions and runs that have lost their turns, in one line with lock calls and writes. Two claims
+// are in each other's way if one writes what the other reads.
 // A lock name is a node of another tree here, which an exclusive lock reads and writes. Whatever this
 // decides, the Resolver and the state machine keep histories serial.
 class Claims {

@@ -9,7 +9,7 @@
 namespace larch::server {
 
 // Keeps a cluster of two releases to the older one's format, until an operator raises it. The format is part
-// of the membership, so arbiters, backups and archives have it too. See docs/upgrades.md.
+// of the membership, so arbiters, backups and archives have it too.
 class Upgrades {
  public:
   Upgrades(consensus::Raft& raft, uint32_t newest_format) : raft_(raft), newest_format_(newest_format) {}

@@ -8,7 +8,7 @@
 #include "state/ledger.h"
 #include "state/locks/ruling.h"
 
-// All that is replicated of the locks; docs/state-format.md specifies it.
+// All that is replicated of the locks. These structs are the stored format.
 namespace larch::state {
 
 // Why a session lost all its locks.

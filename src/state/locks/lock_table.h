@@ -14,8 +14,8 @@ namespace larch::state {
 // later.
 inline constexpr size_t kMostHoldsWithHeirs = 16;
 
-// Decides who gets which lock; docs/locks.md has the rules. A call's work is in proportion to the length of
-// its names. Whatever needs a longer search is left to the Referee, whose rulings come through the log.
+// Decides who gets which lock. A call's work is in proportion to the length of its names. Whatever needs a
+// longer search is left to the Referee, whose rulings come through the log.
 class LockTable final : public Locks {
  public:
   LockTable(const Options& options, Ledger& ledger, LockRows rows);

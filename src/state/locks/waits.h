@@ -45,7 +45,7 @@ class Waits {
   // Call it when a lock on the node or below it has ended.
   void wake_at(LockNode& node);
 
-  // The rules of docs/locks.md, "Who goes first".
+  // Who goes first.
   std::optional<uint32_t> first_held_up(const Asker& asker, std::span<const Key> names) const;
   static bool takes_turns(const Asker& asker, Place place);
   static bool has_wait_ahead(const Asker& asker, Place place);

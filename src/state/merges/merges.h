@@ -17,8 +17,7 @@ namespace larch::state {
 
 // Carries out merges, and the writes that meet them. A small merge is copied at once. A large one takes
 // effect as a job, which readers lay over the tree and steps then copy. A write to what a job has left first
-// has that part *settled*: copied and marked as done, which no reader can notice. docs/state-format.md has
-// the rules.
+// has that part *settled*: copied and marked as done, which no reader can notice.
 class Merges {
  public:
   Merges(const Options& options, Ledger& ledger, const Rows& rows, TreeWriter& writer);

@@ -8,7 +8,7 @@
 #include "consensus/log/disk.h"
 #include "storage/files/direct.h"
 
-// The bytes of the log's segments; docs/disk-format.md specifies them. Parsing throws Damaged.
+// The bytes of the log's segments. These structs are the stored format. Parsing throws Damaged.
 namespace larch::storage {
 
 // It has the segment's first block to itself.

@@ -9,7 +9,7 @@
 
 // Beside each table lies a file of about 1% of its size, from which its bad blocks are made again in place.
 // A table never changes, so a mended one has the very bytes that were written, whatever has been applied or
-// compacted since. docs/disk-format.md has the format, and journal/mending-blocks.md the reasons.
+// compacted since. parity.cpp has the format, and journal/mending-blocks.md the reasons.
 namespace larch::storage {
 
 Path parity_path(const Path& table);

@@ -7,7 +7,7 @@
 namespace larch::wire {
 
 // The messages of one lane arrive in the order sent. Those of another lane may pass one that waits.
-// docs/wire-format.md says why no protocol needs more.
+// docs/internals/wire-format.md says why no protocol needs more.
 struct Lane {
   enum class Kind {
     common,    // Also for all that touches an agent's ranges or their lease.

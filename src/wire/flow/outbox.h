@@ -10,7 +10,7 @@
 
 namespace larch::wire {
 
-// How long a message may wait to share a packet. docs/network.md gives the times.
+// How long a message may wait to share a packet.
 enum class Patience {
   none,
   unawaited,  // No caller waits for it, but more for that peer is likely soon.

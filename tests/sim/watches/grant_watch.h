@@ -6,8 +6,8 @@
 
 namespace larch::sim {
 
-// Holds each grant that a caller is told against docs/locks.md, and against what the log decides, earlier or
-// later. It shares no code with the lock table.
+// Holds each grant that a caller is told against the rules of locks, and against what the log decides,
+// earlier or later. It shares no code with the lock table.
 class GrantWatch {
  public:
   struct Start {

@@ -9,7 +9,7 @@
 
 namespace larch::state {
 
-// The rules of docs/locks.md, by brute force.
+// The manual's rules for locks, by brute force.
 struct LockModel {
   struct Waiter {
     SessionId session;

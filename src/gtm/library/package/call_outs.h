@@ -4,7 +4,7 @@
 
 namespace larch::gtm {
 
-// Lets M code use the package `larch`, on the process's session. docs/gtm-call-outs.md describes it.
+// Lets M code use the package `larch`, on the process's session.
 void enable_call_outs(Process& process);
 
 }  // namespace larch::gtm

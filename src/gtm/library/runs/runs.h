@@ -19,7 +19,7 @@
 namespace larch::gtm {
 
 // Lets the program go on past its writes and locks without waiting, and commits each such run as one
-// transaction. If that is refused, the process is rewound. docs/gtm-runs.md has the rules.
+// transaction. If that is refused, the process is rewound.
 // Outside a run, each call is awaited. Call it with signals postponed.
 class Runs final : rewind::Owner, Speculation {
  public:
