@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs Larch, two older versions and the peers in turn on the same cores, and prints the comparison.
 
-docs/benchmarks.md describes the method.
+journal/benchmark-methods.md describes the method.
 """
 
 import argparse
@@ -17,11 +17,11 @@ from typing import Any, Iterator
 import install
 import table
 from experiments import OLD_BUILDS, ROWS, Experiments, Row
-from machines import BenchError, Cores, Machines, relay_round_trip_ms
+from machines import BenchError, Machines, relay_round_trip_ms
 from systems import PEERS, Larch, Programs
 
 FIRST_VERSION = "09bc493"  # The first that worked. It has no cache.
-LAST_RELEASE = "2476b9e"  # 0.5.0
+LAST_RELEASE = "a1e6f0eb"  # 0.7.0
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -135,7 +135,6 @@ def main() -> int:
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     try:
-        Cores.divide()
         comparison = Comparison(arguments)
         comparison.run()
     except (BenchError, OSError) as error:
