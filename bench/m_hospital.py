@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs a hospital's M programs, checks every answer and the database, and gives their waits.
 
-docs/hospital.md describes it. `compare` needs: cmake --build build --target product peer-bench delay-relay
+journal/benchmark-methods.md describes it.
+`compare` needs: cmake --build build --target product peer-bench delay-relay
 """
 
 import argparse

@@ -47,7 +47,7 @@ Three 8-core virtual machines ran the servers, with `memory = "1GiB"` and `packe
 tables: **these runs don't show cold reads from a disk.** Thirty one-core machines ran ten agents each, with the awaited clinic at 80,000 requests/s.
 The database had about 490 million nodes of charts and orders, and the tables took 20 to 22 GB on each server.
 
-Each row is one run of release 0.6.0, with waits in ms and in brackets in [trips](../docs/benchmarks.md#trips).
+Each row is one run of release 0.6.0, with waits in ms and in brackets in [trips](../docs/figures.md#trips).
 
 | Meanwhile | Seconds | Trip | View p99 | Open p99 | Save p50, p99 | Longest request |
 |---|---|---|---|---|---|---|

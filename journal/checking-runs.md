@@ -42,7 +42,7 @@ One difference is inherent. In `SET ^A=1,T=$ZUT`, others may see `^A` only 50 ms
 
 ## The goals
 
-Single runs on an idle 32-core machine, 2 ms from the servers, at "Let auto-relink see a routine as a lock's last holder left it". [The manual](../docs/hospital.md) has the commands and the rest.
+Single runs on an idle 32-core machine, 2 ms from the servers, at "Let auto-relink see a routine as a lock's last holder left it". [The manual](../docs/figures.md#the-hospital) has the commands and the rest.
 Trips are time beyond the program's own, divided by one durable write's, so they exceed a count of waits.
 
 | | 0.7.0 | Runs | Goal | |

@@ -1,6 +1,6 @@
 # Where a run's trips went
 
-Runs had cut the [hospital's](../docs/hospital.md) thirty actions to two waits each, yet they took 196 trips, and a save's p99 at 20 ms was 54.
+Runs had cut the [hospital's](../docs/figures.md#the-hospital) thirty actions to two waits each, yet they took 196 trips, and a save's p99 at 20 ms was 54.
 We put each action beside its lines of `LARCH_RUN_LOG`, and had the leader print each recall.
 
 | An add to a shared file | Trips, roughly |

@@ -54,7 +54,7 @@ Where it differs:
 
 ## The baseline
 
-[The manual](../docs/hospital.md#results) has the table. 0.7.0 ran three times on a machine of its own, but the host was short of cores for the first two:
+[The manual](../docs/figures.md#the-hospital) has the table. 0.7.0 ran three times on a machine of its own, but the host was short of cores for the first two:
 
 | Its cores waited for the host, s | A trip, ms | The thirty, ms | Their trips | The mix's saves, p50 and p99 ms | In trips | Cold report, a second |
 |---:|---:|---:|---:|---:|---:|---:|

@@ -31,9 +31,9 @@ and 178 against 71 with a pause of 10 ms before each (one run). The clinic's gap
 
 ## Figures of 0.6.0
 
-[The clinic's M form](../docs/benchmarks.md#the-m-form) has 150 terminals on one agent, 2 ms from the servers:
+[The clinic's M form](benchmark-methods.md#the-m-form) has 150 terminals on one agent, 2 ms from the servers:
 `bench/m_clinic.py --sessions 150 --rate 10000 --seconds 10 --warm-up 2`, which needs `iproute2`. A run has about 350 saves, so their p99 is noisy.
-The figures are in milliseconds, and are ranges over three runs in turn, on a 32-core AMD EPYC virtual machine that ran nothing else. A [trip](../docs/benchmarks.md#trips) took about 2.8 ms. The local file and GT.CM keep no journal.
+The figures are in milliseconds, and are ranges over three runs in turn, on a 32-core AMD EPYC virtual machine that ran nothing else. A [trip](../docs/figures.md#trips) took about 2.8 ms. The local file and GT.CM keep no journal.
 
 | | Reading a chart, p50 | View, p99 | Open, p99 | Save, p50 | Save, p99 | Save, p99 in trips |
 |---|---:|---:|---:|---:|---:|---:|

@@ -1,6 +1,6 @@
 # What the runs on many machines taught
 
-[The manual](../docs/scale.md) has today's figures. This has what the first sitting missed, why, and what we changed.
+[The manual](../docs/figures.md#on-many-machines) has today's figures. This has what the first sitting missed, why, and what we changed.
 
 Unless stated, the trials ran on three 8-core servers with `packet_budget = 20000`, and 297 agents on 33 one-core machines. A scratch switch chose the option while the servers ran, and each figure is one run of 8 to 10 s.
 

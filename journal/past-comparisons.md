@@ -1,10 +1,10 @@
 # Past comparisons
 
-[The manual](../docs/benchmarks.md) has only today's figures. This file says which commits those are of, and keeps the tables that they replaced.
+[The manual](../docs/figures.md) has only today's figures. This file says which commits those are of, and keeps the tables that they replaced.
 
 ## 0.6.0's results
 
-All the systems [took turns](../docs/benchmarks.md#the-comparison) on one 32-core AMD EPYC virtual machine with one virtual disk, which ran nothing else. Each figure is the median of three runs,
+All the systems [took turns](benchmark-methods.md#the-comparison) on one 32-core AMD EPYC virtual machine with one virtual disk, which ran nothing else. Each figure is the median of three runs,
 with the worst in brackets. A ratio says how many times better Larch is than the best peer, and is bold where it misses its goal.
 The first version, the cached gets, the last three rows, ZooKeeper's pipelined save and the plots are from another machine of that kind, and from [slightly earlier code](#for-060).
 
@@ -40,7 +40,7 @@ The first plot has every trial of one search for the clinic's capacity, which fo
 
 ### In trips
 
-These are 2 ms apart, where a [trip](../docs/benchmarks.md#trips) took 2.6 to 3.1 ms. The deferred saves are of the runs above, and the rest of this section is from other machines of the same kind.
+These are 2 ms apart, where a [trip](../docs/figures.md#trips) took 2.6 to 3.1 ms. The deferred saves are of the runs above, and the rest of this section is from other machines of the same kind.
 Release 0.5.0 lacks these workloads, so it was built with a later `larch bench`.
 
 | | Larch | 0.5.0 | Goal |
@@ -59,7 +59,7 @@ They come from `bench/compare.py --rows each-write adds` and `bench/primitives/r
 
 ### Other shapes of traffic
 
-`bench/compare.py --rows mixes depths --mixes 101 102 103` runs [other hospitals' traffic](../docs/benchmarks.md#other-hospitals-traffic), 2 ms apart. Nothing was tuned on these seeds.
+`bench/compare.py --rows mixes depths --mixes 101 102 103` runs [other hospitals' traffic](benchmark-methods.md#other-hospitals-traffic), 2 ms apart. Nothing was tuned on these seeds.
 
 | | View, p99 ms | Open, p99 ms | Save, p99 ms | Save, p50 trips a call |
 |---|---|---|---|---|

@@ -1,6 +1,6 @@
 # Heavy uses beside a bystander, on release 0.6.0
 
-These are the full tables behind [the manual's page](../docs/stalls.md). [Those of 0.5.0](stalls-of-0.5.0.md) show what came before.
+These are the full tables behind [the summary](past-figures.md#heavy-uses-beside-a-bystander). [Those of 0.5.0](stalls-of-0.5.0.md) show what came before.
 
 The figures below are from a 32-core virtual machine that was busy with other work (load 20 to 40). Each is one run, or a range of three unless it says otherwise.
 At ten times, `listings`, `large_values`, `thin_servers` and `chart_merges` ran on a machine of that kind with no other work.

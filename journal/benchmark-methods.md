@@ -1,43 +1,12 @@
-# Benchmarks
+# How the benchmarks work
 
-Every benchmark checks its answers. [The hospital](hospital.md), in unmodified M, is the main one. This page has `larch bench`, which uses the C++ client, and its comparison with other systems.
-
-## Results
-
-The systems [took turns](#the-comparison) on an otherwise idle 32-core AMD EPYC virtual machine with one disk. Each figure is release 0.6.0's median of three runs.
-[The journal](../journal/past-comparisons.md) has the worst runs, other shapes of traffic, and earlier releases.
-
-| 2 ms apart | Larch | Best peer |
-|---|---:|---|
-| View: p99 ms | 4.1 | ZooKeeper 654 |
-| Open: p99 ms | 4.6 | ZooKeeper 669 |
-| Serial save: p99 ms | 71 | ZooKeeper 151 |
-| The same calls, [deferred](deferred-writes.md) | 15.7 | PostgreSQL, pipelined, 46 |
-| Pipelined save, with `atomic` | 12.3 | The same |
-| Hand-overs/s of a hot lock | 205 | PostgreSQL 97 |
-
-| With no added delay | Larch | Best peer |
-|---|---:|---|
-| Clinic, p99 within 5 ms: requests/s | 499,000 | ZooKeeper 74,000 |
-| Mix, p99 within 5 ms: requests/s | 224,000 | ZooKeeper 92,000 |
-| Durable writes/s | 291,000 | ZooKeeper 93,000 |
-| Lone durable set: p50 µs | 352 | ZooKeeper 819 |
-| Lone cached get: p50 µs | 0.67 | Valkey 63 |
-| Hand-overs/s of a hot lock | 1,775 | PostgreSQL 593 |
-| Longest stall, leader killed at 80,000/s: ms | 570 | |
-
-### Where Larch wins least
-
-- A serial save is at its floor, which is one trip for each call. The peers take two.
-- A lone set or a hand-over passes a dozen threads that spin, so on a host that is short of cores Larch can lose those rows.
-- The search for a capacity is coarse: one slow trial costs it 15% or more.
+[The manual](../docs/figures.md) has the figures, and enough of the method to read them. This has the rest, for somebody who changes or doubts a benchmark.
 
 ## Trips
 
 A *trip* is the floor of one durable write: a bare exchange with two servers at once, each of which syncs 4 KiB before it answers.
 A wait in trips is that wait divided by the median trip of the same run, so it leaves out what the network and the disks cost. The probe shares no code with Larch's network or storage.
 
-<!-- not run: needs two other machines -->
 ```sh
 larch bench trip-server --listen 0.0.0.0:7500 --dir /var/lib/larch    # on two of the servers' machines
 larch bench clinic --trip db1:7500,db2:7500
@@ -64,7 +33,7 @@ Beside those, pollers drain a queue, and a definition changes each second. `--st
 Actions arrive at random, whatever the database does, and a wait runs from its intended start. Percentiles are at most 3% too high.
 
 Every answer is compared with what it must be, and no read may be older than one that its process has had. At the end each acknowledged save must be on file once, with its indexes, dose and message, and no lock may be left.
-[The fault rig](fault-rig.md) checks whole histories across machines.
+The fault rig checks whole histories across machines.
 
 ### Other hospitals' traffic
 
@@ -83,12 +52,11 @@ Every answer is compared with what it must be, and no read may be older than one
 ### The M form
 
 With `--mumps`, each session is a `mumps` process, on whichever database the environment names. A save makes 33 writes and lock calls, with 42 reads between them.
-`bench/m_clinic.py` runs that on a local file, GT.CM and Larch in turn, 2 ms from the servers. It is much simpler than real programs, which [the hospital](hospital.md) models.
-In either form, `--progress SECONDS` prints the figures as it goes, as for [the soak](fault-rig.md#the-soak).
+`bench/m_clinic.py` runs that on a local file, GT.CM and Larch in turn, 2 ms from the servers. It is much simpler than real programs, which the hospital models.
+In either form, `--progress SECONDS` prints the figures as it goes, as for the soak.
 
 ### From many machines
 
-<!-- not run: needs many machines -->
 ```sh
 larch bench clinic --agent "$SOCKET" --phase load      # once; or in parts, after --phase clear
 larch bench clinic --agent "$SOCKET" --phase run --part "$I/300" --start-at "$UNIX_TIME" --json "part-$I.json"
@@ -113,7 +81,6 @@ These have one request in flight for each session. They replace `^ZBMIX`, and ca
 
 ## The comparison
 
-<!-- not run: takes half an hour on 24 cores -->
 ```sh
 ./run build
 bench/compare.py                                        # every row, against the best peers
@@ -135,3 +102,53 @@ The peers' drivers (`bench/drivers`) run the same workload code and check every 
 | PostgreSQL 18.6 | A row for a patient; advisory for short ones | Advisory locks aren't replicated |
 | etcd 3.5 | A conditional put, or its lock service | An increment is one blind write |
 | Valkey 9 | `SET NX`, polled | Locks aren't waited for on replicas |
+
+## The hospital
+
+### Workloads
+
+| `--workloads` | Who does what |
+|---|---|
+| `thirty` | Four users on four machines take turns at 30 actions, from signing on to signing off. Nobody queues, but every header has changed since its reader last saw it. The figures add up each action's median. |
+| `mix` | A working day: 150 terminals, 20 to a machine, make 50 actions a second. A thousandth of the patients get a tenth of them. An *open* locks a chart for ordering, a *view* shows one, and the rest are *saves*. Tasks run meanwhile. |
+| `saves` | 32 users on 32 machines repeat one save, flat out and then at half of that rate. `vital` adds to one file, `visit` to three and the task queue, and `phone` to the audit file and a counter. |
+| `adds` | They add to one file flat out. Each locks the record that it hopes for before the header, as FileMan does. |
+| `crowd` | 256 users repeat `vital` flat out, far beyond what its file can take. |
+| `tasks` | One manager and 16 workers go through a backlog. |
+| `batch`, `loop`, `report` | One job re-indexes 500 records. Another posts each to an account, under its lock. A third lists 500 of 100,000 cold records, along an index. |
+
+The routines are in `bench/hospital/routines`. They look up each field in a dictionary, run its index and trigger code with `XECUTE`, stamp records with `$HOROLOG` under a lock, and keep scratch in `^TMP($JOB)`.
+With `--transactions` a cancellation uses `TSTART`, which GT.CM and 0.7.0 refuse. `--seed` draws other data and traffic, and `--link-ms 20` moves the clients further from the servers.
+
+| In 30 actions | Reads | Writes | Locks | Writes under no lock | Trips on 0.7.0 |
+|---|---:|---:|---:|---:|---:|
+| Traces of VistA | 24,728 | 1,725 | 266 | 55% | 2,225 |
+| The hospital | 24,587 | 1,666 | 268 | 59% | 2,180 |
+
+[The journal](hospital.md) says how those were counted, and where the two differ.
+
+Two smaller benchmarks take the same `--ways`. `bench/m_reports.py` times cold reports of other shapes, and `bench/m_shapes.py` small actions that are chosen to be bad for runs.
+
+### Waits and checks
+
+A wait runs from the typing of a line to the end of its screen. A terminal types nothing meanwhile, so a database that can't keep up shows a lower rate.
+Afterwards each terminal's lines are typed again, alone, on a local file. That gives the right answers, and the program's own computing, which figures in trips leave out.
+
+- Every dictionary, table and record that only its own user changes must read as it did on the file.
+- A chart must show each order and address that was saved before, and none that was typed later. One user at a time has it open, and counters never skip or repeat.
+- In the final extract, each saved record exists once, in the right chart, as the file has it. Indexes and headers agree with the records, each audited edit follows the one before, stamps don't go back, and each task ran once or still waits. Nothing else may be there.
+
+A failed check or an M error exits 1.
+
+### On many machines
+
+```sh
+bench/m_hospital.py data --patients 100000 data.zwr && larch load data.zwr
+# On each machine, after `larch gtm-env`, with I from 0:
+bench/m_hospital.py run "part-$I.json" --patients 100000 --terminals 6000 --rate 130 --seconds 300 \
+    --part "$I" --parts 300 --start-at "$UNIX_TIME" --trip db1:7500 --trip db2:7500 --workloads mix
+larch extract > end.zwr && bench/m_hospital.py check end.zwr part-*.json
+```
+
+The data is in globals that begin with `^ZH`, which must be empty at first. Each workload can run once on it, and `check` needs the logs of all of them.
+Both keep the log and a few copies of the data in memory, at 17 kB a patient for each. `check` allows the machines' clocks to differ by `--skew-ms`, which is 10.
