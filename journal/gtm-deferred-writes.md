@@ -41,4 +41,4 @@ Real FileMan, 2 ms apart, on a busy machine, in ms. It is one run of medians of 
 | Deferred, and reads pass | 48 | 16 | 15 | 56 |
 
 Deferral alone gains a fifth, since FileMan reads after nearly every write. A trace of the last row shows that an add then waits in five places: four uncontended locks and its output.
-An edit waits in two. No barrier came from GT.M's own housekeeping. [The guide](../docs/gtm.md) has today's figures.
+An edit waits in two. No barrier came from GT.M's own housekeeping. [The manual](../docs/figures.md) has today's figures.

@@ -13,7 +13,7 @@ The first version, the cached gets, the last three rows, ZooKeeper's pipelined s
 | View: p99 ms | 4.1 (4.7) | 3.9 (4.5) | 738 (755) | ZooKeeper 654 (671) | 158 | 10 |
 | Open: p99 ms | 4.6 (5.2) | 6.9 (7.5) | 721 (738) | ZooKeeper 669 (671) | 146 | 10 |
 | Serial save: p99 ms | 71 (101) | 76 (80) | 159 (159) | ZooKeeper 151 (210) | **2.1** | 2.2 |
-| The same calls, [deferred](../docs/deferred-writes.md) | 15.7 (17.3) | | | PostgreSQL, pipelined, 46 (49) | 2.9 | 2 |
+| The same calls, [deferred](../docs/performance.md#deferred-writes) | 15.7 (17.3) | | | PostgreSQL, pipelined, 46 (49) | 2.9 | 2 |
 | Pipelined save, with `atomic` | 12.3 (13.1) | 16 (18.4) | | The same | 3.7 | |
 | Hand-overs/s of a hot lock | 205 (187) | 194 (193) | 78 (77) | PostgreSQL 97 (96) | 2.1 | 2 |
 
@@ -55,7 +55,7 @@ Release 0.5.0 lacks these workloads, so it was built with a later `larch bench`.
 | By 300 | 2.8 (2.8) | 2.8 (2.8) | 3.5 |
 | The same turn, deferred, by 3, 40 and 300 | 1.8, 2.4 (2.5) and 1.8 | | 2.5 |
 
-They come from `bench/compare.py --rows each-write adds` and `bench/primitives/run.py --apart GT.M`. [Locks](../docs/locks.md#hot-locks) has the turn from GT.M.
+They come from `bench/compare.py --rows each-write adds` and `bench/primitives/run.py --apart GT.M`.
 
 ### Other shapes of traffic
 
@@ -156,7 +156,7 @@ The row marked ‡ is of 3a333d3 and the peers, in turn on one machine.
 | Longest write after an agent is killed: ms | 470 (481) † | | | | | 1,000 |
 | Busiest idle process: % of a core | 2.7 (2.7) † | | | | | 5 |
 
-In the clinic, 96 to 97% of reads were answered in the client's process. [A real GT.M process](../docs/gtm.md) is compared with GT.CM on its own page.
+In the clinic, 96 to 97% of reads were answered in the client's process.
 
 The cache costs nothing measurable in the mix. With 512 sessions it carried 213,000 requests/s (183,000), against 210,000 (192,000)
 with every agent at `--cache 0`. Those were three runs of 2 s each, in turn, at f0e472b, on a machine with other work (load average 16).

@@ -187,3 +187,83 @@ The saves are awaited, and a clinic is eight machines. The plot leaves out the c
 | 84 | A clinic is cut off for about 15 s | Elsewhere, 0.20 s | | That clinic's 160 |
 
 The recovery depends on the hosts that are left. On 1,000 machines a leader's loss cost no session, and the longest action took 1.76 s. But the p99, which had been 100 to 150 ms, stayed at 400 to 640 for the remaining 15 s, since the only follower's host was starving it.
+
+## Stalls of 0.6.0
+
+`tests/rig/stalls.py --trials 10` measures stalls on real processes on one machine: three servers and four agents under the clinic load, with warm caches. A trial's figure is the
+longest call of four clients that lock, read and write in a loop, from just before the fault until 3 s after it. These are of release 0.6.0. The machine has 32 AMD EPYC cores, and
+with its other work had a load average of 13 to 30. The fault rig gives stalls on separate machines.
+
+At the peak of 80,000 requests/s and 6,000 sessions:
+
+| Fault | Target, ms | Least | Median | Longest |
+|---|---|---|---|---|
+| None | | 2 | 5 | 10 |
+| The leader is killed | 1,000 | 326 | 569 | 571 |
+| The leader is frozen | 2,000 | 327 | 358 | 574 |
+| The leader hands over | 100 | 4 | 6 | 16 |
+| The leader is stopped cleanly | 100 | 5 | 10 | 98 |
+| A follower is killed | 100 | 3 | 6 | 11 |
+| A follower is frozen | 100 | 3 | 4 | 14 |
+| Every server is killed and loses its witness: the wait beyond the outage | | 1,447 | 1,836 | 2,264 |
+| An agent is killed: the wait of a write to what it had cached | 1,000 | 142 | 309 | 466 |
+| An agent is killed: from its client's last ping until 400 locks are free | 10,000 to 11,000 | 10,132 | 10,133 | 10,135 |
+
+With `--crowded --busy 32 --rate 10000 --sessions 600`, which adds a packet budget and 32 busy agents:
+
+| Fault | Target, ms | Least | Median | Longest |
+|---|---|---|---|---|
+| None | | 10 | 15 | 65 |
+| The leader is killed | 1,000 | 323 | 568 | 573 |
+| The leader is frozen | 2,000 | 330 | 569 | 573 |
+| The leader hands over | 100 | 9 | 13 | 72 |
+| A follower that carries a timed agent is killed | 100 | 50 | 65 | 73 |
+| That follower is frozen | 100 | 77 | 84 | 88 |
+
+The agents of a lost follower stall for 60 ms and a new attachment, and are called back 0.25 ms apart at a budget of 20,000. So **the target is missed on a very busy machine, and with
+more than about 100 agents behind one follower**. An agent stalls for about a second if it chose that follower itself, or if its own connection to the leader has broken since it was sent away.
+
+## Transactions
+
+`bench/transactions/measure.py` runs three servers and eight agents on one 32-core AMD EPYC virtual machine, with 2 ms between each two. A trip took 3.1 ms. These are medians of three runs.
+
+| | |
+|---|---|
+| A commit of 50 writes, 1,000 reads and 5 locks | 1.22 trips, in one run where a trip took 2.6 ms |
+| The same, if it must recall | 6.4 ms, or 2.1 trips |
+| A cached read from C++, in a transaction and outside one | 1.05 and 0.52 µs |
+| Eight machines that each read and set one node | 356 commits/s (292 to 358), with a p99 of 30 ms, and none took over two tries |
+| The same by 64 sessions | 343 commits/s |
+| A commit of 100,000 short sets, and a bystander's longest wait | 282 ms, and 56 |
+| The same with 64 MiB | 999 ms, and 44 |
+| The same with 100,000 kills | 842 ms, and 1,004 |
+
+`bench/transactions/transfers.py` moves money among 100,000 accounts on the same links, beside PostgreSQL 18.6 at `SERIALIZABLE` with a synchronous standby.
+
+| Commits/s | 16 sessions | 256 sessions |
+|---|---|---|
+| Larch: two gets and two sets | 2,060 | 17,800 |
+| PostgreSQL: the same, statement by statement | 980 | 6,460 |
+| PostgreSQL: the same in a procedure | 2,990 | 10,600 |
+| Larch: two adds | 5,710 | 37,800 |
+| PostgreSQL: one `UPDATE` | 3,010 | 12,600 |
+
+From M, with awaited calls, 1,000 cached reads and 50 sets commit in 4.3 ms, where one set takes 2.6, and eight machines commit 385 times a second to one node (`bench/m_transactions.py`, 2 ms away, 32-core AMD EPYC).
+
+## The feed of changes
+
+One run of `bench/changes/feed.py`, with three servers on a busy 32-core virtual machine:
+
+| | |
+|---|---|
+| From a write's start to its arrival, idle | 57 ms in the median, and 67 at most |
+| The same, beside the clinic's 80,000 requests/s | 22 ms, and 64 at most |
+| Changes a second, for one `larch changes` or Python reader | 480,000 and 450,000, where `larch load` wrote 280,000 |
+| Nodes of a merge listed in a second | 2.2 million |
+
+Recording costs a saturated applier under a tenth of its rate. The clinic's waits stay within their usual spread.
+
+## Rewinding
+
+A checkpoint or a rewind takes about 0.4 µs for each page that the program has changed of late (`bench/rewinding.py`, AMD EPYC, Linux 7.3). In VistA a checkpoint takes 250 µs.
+Before Linux 6.7, or where `userfaultfd` is forbidden, as in Docker by default, finding those pages adds 0.15 ms in VistA, and more in a larger process.

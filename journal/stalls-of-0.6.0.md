@@ -24,7 +24,7 @@ A large call on a thin link took at most 1.2 times its time on the wire.
 
 ## Merges and kills
 
-[Big trees](../docs/big-trees.md) says how this work is bounded.
+[Big trees](../docs/performance.md#large-kills-and-merges) says how this work is bounded.
 
 | Case | At its size | Result | Longest wait, ms |
 |---|---|---|---:|

@@ -3,7 +3,7 @@
 In 0.7.0 an atomic block sent a hash of each answer, and every replica repeated the reads while applying. That capped a block at 4,096 steps. Its cost was unknown until it had run, so the leader had grown scouts' findings,
 two-stage cordons and six queues to predict it. A loser had no way to its turn: in a throwaway, a slow M transaction failed its fourth try beside a plain `$INCREMENT`, even under a gate over the whole cluster.
 
-Figures are from `bench/transactions/measure.py`, with 2 ms between all machines. Rates and waits are medians of three runs. [The manual](../docs/transactions.md#speed) has the hardware.
+Figures are from `bench/transactions/measure.py`, with 2 ms between all machines. Rates and waits are medians of three runs. [The past figures](past-figures.md#transactions) have the hardware.
 
 ## Dating a read
 

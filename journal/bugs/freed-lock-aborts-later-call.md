@@ -11,5 +11,5 @@
 **Test.** `ALockThatWasCancelledOrUndone...` and `AFreedLockThatTheProgramStillCountsOn...`, in `tests/unit/client/queue_test.cpp`.
 
 **Cost.** A lock call that times out, is freed unread and is never unlocked still aborts later calls, until one `aborted` is read. Only a
-clock could tell those from [a pipeline's tail](../../docs/order.md#behind-a-failed-lock). A time limit was dropped, since a paused program
+clock could tell those from [a pipeline's tail](../../docs/sessions.md#order). A time limit was dropped, since a paused program
 would then write without its lock.

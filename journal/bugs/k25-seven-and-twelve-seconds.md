@@ -9,7 +9,7 @@ The rig allows two seconds for that. No lease of 10 s can outlast every cut of 1
 The 8 s that the process test gave up are still tested, in `Leases.AClientThatIsFrozenFor8SecondsKeepsItsLock`, whose time is exact. A cut of under 7 s that does end a session is a bug, and this entry excuses none.
 
 **12 s.** That is the checker's allowance, `kLongestLease`. It needs one, since it sees only the clients' side and not when a renewal was logged. The product's rule is 10 s from the logged renewal: `Leases.OneEndsExactlyTenSecondsAfterItsRenewal`.
-In [the manual's trials](../../docs/promises.md#stalls), 400 locks were free 10.13 s after the last ping.
+In [the trials of 0.6.0](../past-figures.md#stalls-of-060), 400 locks were free 10.13 s after the last ping.
 
 **What stands.** The 10 s are cluster time, which stands still while no renewal could be logged. So an outage adds its length to a dead holder's lock. Counting it would expire every live session too, since
 nobody can tell dead from slow meanwhile, and nobody could be granted the lock until it ends. A lease also runs a little over when hundreds lapse at once.

@@ -6,7 +6,7 @@
 
 **Cause.** A failed lock aborted only what was queued at that instant, and the program was still making calls.
 
-**Fix.** `FailedLocks` keeps a failure until the program has taken it, and calls are aborted meanwhile. [The rules](../../docs/order.md) say
+**Fix.** `FailedLocks` keeps a failure until the program has taken it, and calls are aborted meanwhile. [The rules](../../docs/sessions.md#order) say
 when it has.
 
 **Test.** `CallsAreAbortedUntilTheProgramHasTakenTheLocksFailure` and the two after it, in `tests/unit/client/queue_test.cpp`; `QueueModel`,

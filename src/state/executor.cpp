@@ -1,3 +1,6 @@
+// A session's requests are numbered from 1. The next number is carried out, a used one gets its stored reply,
+// and one that skips ahead gets `retry`, so that an unlock can't overtake the write that it protects. Each
+// request confirms earlier replies, which are then dropped. An ended session still gives those that it has.
 #include "state/executor.h"
 
 #include <fmt/core.h>

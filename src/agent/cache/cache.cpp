@@ -1,3 +1,10 @@
+// Why cached answers are linearizable:
+// - The leader recalls a range before another agent's write to it. All of an agent's ranges hang on one
+//   lease, which bounds that wait. Recalls and renewals arrive in order, so a lapse loses no range.
+// - Until this agent's own write is answered, it forwards any read that the write could affect.
+// - After a change of leader or connection, every range is stale until the leader has seen its checksum.
+// - Each range has a number in shared memory, which is cleared before a write may pass. A client checks that
+//   and the lease around each read, so a frozen client holds nobody up.
 #include "agent/cache/cache.h"
 
 #include <absl/container/inlined_vector.h>

@@ -1,4 +1,4 @@
-// What becomes of a session's calls when a lock call fails. docs/order.md has the rules.
+// What becomes of a session's calls when a lock call fails. docs/sessions.md has the rules.
 #include <algorithm>
 #include <utility>
 

@@ -1,5 +1,7 @@
 // The calls that a session answers without waiting for the cluster: deferred writes and covered locks.
-// docs/deferred-writes.md has the rules.
+// A lock is covered if the session holds that name in that mode, or it or an ancestor exclusively. The
+// request that unlocks a cover also takes the locks that outlive it. docs/performance.md has deferral's
+// rules.
 #include <utility>
 
 #include "base/check.h"

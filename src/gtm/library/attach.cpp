@@ -1,4 +1,6 @@
-// The library's start and end in an M process. docs/gtm-library.md says how the parts fit together.
+// The library's start and end in an M process. `gtm/setup` finds where the stripped engine keeps what we must
+// see, and `gtm/preload` loads us into engines alone. `engine` redirects the engine's imports and operations,
+// and `guards` makes up for the ways in which a remote region differs from a file.
 #include <pthread.h>
 #include <unistd.h>
 

@@ -1,3 +1,7 @@
+// Claims wait in order of arrival. A write waits only for a turn that has begun. A lock call also waits
+// behind earlier claims while turns use its names, but never fails for that. A session whose lock a claim
+// awaits passes all that wait. A turn begins once its locks are free, or their holders have taken too long,
+// and ends when its session writes or commits, loses its agent, or runs out of time.
 #include "server/transactions/claims.h"
 
 #include <algorithm>

@@ -1,3 +1,11 @@
+// A call is held up at a name by:
+// - another session's conflicting lock;
+// - an earlier conflicting wait for that name or a descendant, unless the caller holds an overlapping lock;
+// - a conflicting wait that insists on an overlapping name, or reserves that name or a descendant, unless
+//   that waits for the caller's own locks.
+// So later calls pass a wait for an ancestor, and a list at its other names. To end that, a short list
+// reserves its names once it has lost a turn, and any wait insists after a second, for twice as long each
+// time. In a ring that only the last two rules close, nobody fails: one wait is excused from them.
 #include "state/locks/waits.h"
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-"""The rules of docs/gtm-runs.md, where a second process or a fault takes part."""
+"""The rules of runs in docs/gtm-programs.md, where a second process or a fault takes part."""
 
 import os
 import re

@@ -1,4 +1,4 @@
-// Holds random programs to the rules of docs/order.md, over a real state machine.
+// Holds random programs to the order of docs/sessions.md, over a real state machine.
 #include "client/transaction/block.h"
 #include "client/walk.h"
 #include "unit/client/client_fixture.h"
