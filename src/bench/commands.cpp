@@ -207,6 +207,8 @@ void add_clinic(CLI::App& command, const std::shared_ptr<Choices>& choices) {
       ->check(CLI::Range(1.0, 1e9));
   command.add_option("--think", options->think, "Mean seconds between an open and its save")
       ->check(CLI::Range(0.0, 600.0));
+  command.add_option("--edit-share", options->edit_share, "Of actions; the rest are views")
+      ->check(CLI::Range(0.001, 1.0));
   command
       .add_option_function<std::string>(
           "--style",

@@ -10,6 +10,7 @@ struct ClinicOptions {
   RunOptions run{.sessions = 6000, .seconds = 20, .warm_up = 3};
   double rate = 80000;  // Requests a second in the serial style. The pipelined style does the same actions.
   double think = 2;     // The mean, in seconds.
+  double edit_share = 0.4;  // Of actions. That makes about one request in ten a write or a lock.
   Style style = Style::serial;
   ClinicMix mix;
   int64_t patients = 0;  // To load. Zero for so many that about 3% of opens meet another editor.

@@ -9,7 +9,6 @@
 namespace larch::bench {
 namespace {
 
-constexpr double kEditShare = 0.4;  // Of actions. It makes about one request in ten a write or a lock.
 constexpr double kViewSkew = 0.99;
 constexpr double kEditSkew = 0.5;
 constexpr double kColdViewShare = 0.2;  // Drawn uniformly.
@@ -34,11 +33,14 @@ class Chooser {
     int64_t entries;
   };
 
-  explicit Chooser(const ClinicData& data)
-      : data_(data), viewed_(data.patients(), kViewSkew), edited_(data.patients(), kEditSkew) {}
+  Chooser(const ClinicData& data, double edit_share)
+      : data_(data),
+        edit_share_(edit_share),
+        viewed_(data.patients(), kViewSkew),
+        edited_(data.patients(), kEditSkew) {}
 
   Action draw(Random& random) const {
-    const bool edits = random.chance(kEditShare);
+    const bool edits = random.chance(edit_share_);
     const int64_t patient = random.chance(edits ? kColdEditShare : kColdViewShare)
                                 ? random.between(1, data_.patients())
                                 : (edits ? edited_ : viewed_).draw(random);
@@ -64,6 +66,7 @@ class Chooser {
 
  private:
   const ClinicData& data_;
+  double edit_share_;
   Zipf viewed_;
   Zipf edited_;
 };
@@ -73,14 +76,14 @@ struct Clinic {
   Clinic(const ClinicOptions& chosen, const ClinicData& loaded, ClinicActions& chosen_actions)
       : options(chosen),
         data(loaded),
-        chooser(data),
+        chooser(data, options.edit_share),
         actions(chosen_actions),
         actions_per_second(options.rate / chooser.mean_requests(options.mix)),
-        lanes(static_cast<int64_t>(std::ceil(actions_per_second * kEditShare / kMessagesPerLane))),
-        files(static_cast<int64_t>(std::ceil(actions_per_second * kEditShare / kAddsPerFile))),
+        lanes(static_cast<int64_t>(std::ceil(actions_per_second * options.edit_share / kMessagesPerLane))),
+        files(static_cast<int64_t>(std::ceil(actions_per_second * options.edit_share / kAddsPerFile))),
         header_files(keys::kFiles, files, options.allow_lost_sessions),
-        header_lock_share(
-            std::min(kMostHeaderLockShare, kHeaderLocksPerSecond / (actions_per_second * kEditShare))),
+        header_lock_share(std::min(kMostHeaderLockShare,
+                                   kHeaderLocksPerSecond / (actions_per_second * options.edit_share))),
         run(options.run.start_at > 0 ? std::llround(options.run.start_at * 1000)
                                      : std::chrono::system_clock::now().time_since_epoch() / 1ms) {}
 
@@ -382,6 +385,7 @@ Report run_clinic(Target& target, const ClinicOptions& options) {
                      {"rate", fmt::format("{:.0f}", options.rate)},
                      {"sessions", std::to_string(run.sessions)},
                      {"think", fmt::format("{:g}", options.think)},
+                     {"edit-share", fmt::format("{:g}", options.edit_share)},
                      {"patients", std::to_string(data.patients())},
                      {"seed", std::to_string(data.seed())},
                      {"parts", std::to_string(run.part.count)},
