@@ -1,16 +1,20 @@
-"""Runs the clinic workload on a local cluster, and kills the leader midway."""
+"""Runs an unmodified M program and the clinic workload on a local cluster, and kills the leader midway."""
 
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
 import sys
 import tempfile
 import time
+from contextlib import ExitStack
 from pathlib import Path
 
 LARCH = os.environ.get("LARCH_BINARY", "build/larch")
+ROUTINE = Path(__file__).with_name("orders.m")
+CLERKS = 8
 SECONDS = 16
 WARM_UP = 2
 # The whole network's peak, or as much of it as this machine's cores carry beside three servers.
@@ -42,10 +46,29 @@ def kill_leader(folder: Path) -> None:
     os.kill(next(server["pid"] for server in servers if server["id"] == leader), signal.SIGKILL)
 
 
-def show(folder: Path) -> int:
-    subprocess.run([LARCH, "status", "--dir", folder], check=True)
+def m_environment(agent: str, folder: Path) -> dict[str, str]:
+    exports = subprocess.check_output([LARCH, "gtm-env", "--agent", agent, folder], text=True)
+    variables = subprocess.check_output(["sh", "-c", exports + "env -0"], text=True).split("\0")[:-1]
+    return dict(variable.split("=", 1) for variable in variables)
+
+
+def start_m(entry: str, environment: dict[str, str], folder: Path) -> subprocess.Popen[bytes]:
+    """Runs in a new folder, and prints to `output` there."""
+    folder.mkdir()
+    shutil.copy(ROUTINE, folder)
+    with (folder / "output").open("w") as output:
+        return subprocess.Popen([f"{environment['gtm_dist']}/mumps", "-run", entry], cwd=folder,
+                                env={**environment, "gtmroutines": "."}, stdin=subprocess.DEVNULL,
+                                stdout=output)
+
+
+def numbers_printed(folder: Path, pattern: str) -> list[int]:
+    return sorted(int(line) for path in folder.glob(f"{pattern}/output") for line in path.read_text().split())
+
+
+def run_clinic(folder: Path) -> bool:
     clinic = [LARCH, "bench", "clinic", "--dir", str(folder), *LOAD]
-    announce("larch " + " ".join(clinic[1:]))
+    announce("Beside them: larch " + " ".join(clinic[1:]))
     with subprocess.Popen(clinic, stderr=subprocess.PIPE, text=True) as workload:
         for line in workload.stderr or ():
             print(line, end="", flush=True)
@@ -54,11 +77,30 @@ def show(folder: Path) -> int:
                 if workload.poll() is not None:
                     sys.exit("the workload ended before the leader could be killed")
                 kill_leader(folder)
+    return workload.returncode == 0
+
+
+def show(folder: Path, cleanup: ExitStack) -> int:
+    subprocess.run([LARCH, "status", "--dir", folder], check=True)
+    agents = [agent["socket"] for agent in json.loads((folder / "cluster.json").read_text())["agents"]]
+    environments = [m_environment(agent, folder / f"gtm-{n}") for n, agent in enumerate(agents)]
+    announce(f"{CLERKS} GT.M processes run this program, which knows nothing of Larch")
+    print(ROUTINE.read_text(), end="")
+    clerks = [start_m("orders", environments[n % len(agents)], folder / f"clerk-{n}") for n in range(CLERKS)]
+    for clerk in clerks:
+        cleanup.callback(clerk.kill)
+    passed = run_clinic(folder)
+    subprocess.run([LARCH, "set", "^STOP", "1", "--agent", agents[0]], check=True)
+    if any([clerk.wait() for clerk in clerks]):
+        sys.exit("an M process failed")
+    start_m("stored^orders", environments[0], folder / "audit").wait()
+    told, stored = numbers_printed(folder, "clerk-*"), numbers_printed(folder, "audit")
+    announce(f"The M clerks were told of {len(told)} orders, and the charts hold {len(stored)}")
+    passed &= bool(told) and told == stored == list(range(1, len(told) + 1))
     announce("The cluster afterwards")
     subprocess.run([LARCH, "status", "--dir", folder], check=False)
-    passed = workload.returncode == 0
     announce("Every check passed: nothing was lost or doubled" if passed else "THE WORKLOAD FAILED")
-    return workload.returncode
+    return 0 if passed else 1
 
 
 def main() -> int:
@@ -67,11 +109,11 @@ def main() -> int:
         announce("Starting three servers and two agents")
         command = [LARCH, "up", "--dir", folder, "--agents", "2", "--port", str(free_port()),
                    "--memory", "512MiB", "--witness", f"{folder}/witness"]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up:
-            try:
-                return show(Path(folder)) if up.stdout and up.stdout.readline() == "ready\n" else 1
-            finally:
-                up.terminate()
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as up, ExitStack() as cleanup:
+            cleanup.callback(up.terminate)
+            if up.stdout and up.stdout.readline() == "ready\n":
+                return show(Path(folder), cleanup)
+    return 1
 
 
 if __name__ == "__main__":

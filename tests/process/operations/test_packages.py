@@ -40,7 +40,13 @@ def test_a_package_runs_the_clinic(generator, folder, make_cluster, monkeypatch)
     monkeypatch.chdir(folder)
     shutil.copy(prefix / "share" / "larch" / "larch.toml", "example.toml")
     assert "server-3.pem" in harness.larch("init", "--config", "example.toml").stdout
-    assert "checks passed" in make_cluster().client("bench", "clinic", *SMALL_CLINIC, "--seconds", 2)
+    cluster = make_cluster()
+    clinic = ["bench", "clinic", *map(str, SMALL_CLINIC), "--seconds", "2"]
+    assert "checks passed" in cluster.client(*clinic)
+    exports = cluster.client("gtm-env", "--agent", cluster.agents[0].socket, folder / "gtm")
+    assert str(harness.ROOT) not in exports
+    assert "checks passed" in subprocess.check_output(
+        ["sh", "-c", f'{exports}\nexec "$@"', "sh", harness.LARCH, *clinic, "--mumps"], text=True)
 
 
 def test_preparing_a_machine_gives_larch_a_disk_that_is_mounted_already(folder):
