@@ -132,8 +132,9 @@ class Sandbox:
     def mumps(self, text):
         self.save("example.m", text)
         self.sh(
-            """eval "$(larch gtm-env --agent "$LARCH_AGENT" example-gtm)"
-            export gtmroutines=". $gtmroutines" gtm_etrap='write $zstatus,! zhalt 1'
+            """unset gtmroutines
+            eval "$(larch gtm-env --agent "$LARCH_AGENT" example-gtm)"
+            export gtm_etrap='write $zstatus,! zhalt 1'
             "$gtm_dist/mumps" -run example"""
         )
 
