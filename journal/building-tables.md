@@ -7,7 +7,7 @@ caps it near 800,000. A hospital's 55 billion nodes would take 31 to 47 hours, w
 Our disk read 2.3 GB/s for `dd`. Moving as much in reads and writes together allows 26 million, and a quiet machine made 28. One that reads 690 MB/s and writes 470 allows 6.6. So the disk is the limit,
 and the parser was left as it was. Unsorted nodes move 157 bytes, not 89.
 
-[Sizing](../docs/sizing.md#moving-data) has the results on a quiet machine. Figures below are single runs on 32 cores with a load of 40 to 90.
+[The last section](#on-a-quiet-machine) has the results on a quiet machine. Figures below are single runs on 32 cores with a load of 40 to 90.
 
 ## Where the tables go
 
@@ -56,3 +56,23 @@ but must know how the file was cut, and so with how many threads. A file is know
 Shuffled VistA came out right after two kills, and after a full disk in reading and another in merging.
 
 **Left undone.** Zstandard would save a quarter of the last level, at twice the CPU for a cold seek. Following a running GT.M's journals is not built.
+
+## On a quiet machine
+
+```sh
+ninja -C build product clinic_zwr && bench/storage/moving_data.py --dir NEW --patients 1000000
+```
+
+| | Real: 0.47 GB, 13.5 million nodes | Real: 4.7 GB, 135 million | Extrapolated: 2 TB, 58 billion |
+|---|---|---|---|
+| `load --to`, one sorted file | 0.7 s | 4.9 s, or 28 million nodes/s | 35 minutes |
+| The same, of 16 unsorted files | 1.3 s | 17.3 s, or 7.8 million | 2 hours or more |
+| `restore`, of all three | 1.0 s | 15.0 s | 36 minutes for each |
+| `extract --from` | 0.9 s | 6.7 s | 48 minutes |
+| `extract` of one global from the cluster | 1.0 million nodes/s | 1.1 million | 15 hours for all |
+| `verify`, idle | 1.7 s | 13.4 s | 1.6 hours |
+| `dd` of the same three stores | 0.7 s | 6.1 s, or 2.3 GB/s | |
+
+The disk sets these times, except those of the unsorted load and the extracts. Real VistA's nodes take a third of the room, so a terabyte of them needs three times the CPU.
+At 80,000 requests/s on the smaller store, the clinic's p99 for a view, an open and a save was 3.6, 5.5 and 23 ms alone, and 3.3, 3.9 and 27 beside verifies.
+Under such load `verify` slows down, at worst to 35 hours for 2 TB.

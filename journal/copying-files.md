@@ -16,7 +16,7 @@ mends it or is rebuilt itself. The checksum is also the file's name in a backup,
 
 **Distance.** A rebuild that ran at 150 to 170 MB/s on loopback made only 63 to 70 MB/s between machines 2 ms apart. The receiver asked
 for one chunk of 512 KiB at a time, so the source's read, the round trip and the receiver's write took turns. It then kept eight requests on their
-way, on the same connection. The window of [pieces](../docs/network.md#large-messages) was the other suspect, and needed no change. Larger chunks
+way, on the same connection. The window of [pieces](../docs/internals/network.md#thin-links) was the other suspect, and needed no change. Larger chunks
 would have left the same turns, and run into the timeout on a thin link.
 
 These are MB/s of `larch backup --rate 200MiB`, which copies as a rebuild does, for 800 MB through `bench/relay`. Each is the range of three alternating

@@ -6,7 +6,7 @@
 **The first rules** had only been reasoned out. A starting server is unverified. A per-boot witness verifies it, or an
 entry that a majority committed without it. Without a leader, an election needs a majority plus one vote for each
 unverified voter, or all the voters. The first half of that comes down to a verified majority, which is how it is coded.
-`docs/replication.md` has the rules as they are now.
+`docs/internals/replication.md` has the rules as they are now.
 
 ## Found by the simulator
 

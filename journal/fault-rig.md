@@ -71,7 +71,7 @@ With eight recorders, a failover leaves a dozen writes to one cell in flight tog
 ### After the last fixes
 
 Commit `7f12e2b` was checked again by a model that wrote none of its code. Each run was made once, and all passed.
-The [docs](../docs/fault-rig.md) have the sizes of the hour of faults, the crowd and the two runs on separate machines.
+The [docs](../docs/internals/fault-rig.md) have the sizes of the hour of faults, the crowd and the two runs on separate machines.
 Beside those ran 100,000 seeds of the simulator, `reopen.py`, and `upgrade.py --round 40` from 0.1.0 (seed 235163, 118 faults,
 1.6 million calls). The hour and the simulator shared 20 cores, at a load average of about 40.
 

@@ -37,3 +37,33 @@ Three real servers, each with one core, `memory = "32MiB"` and a file system of 
 and 342, 392 and 401 after; a kill then freed the space. The load on 25 GB disks has not been repeated.
 We did not try having RocksDB postpone a compaction that doesn't fit: the one from level 0 only grows while it waits, and kills free space through it.
 The limit is a task limiter, because `SetDBOptions` writes a file and waits behind stalled writes.
+
+## The rules of 0.8.0
+
+Equal disks fill together, so servers keep a reserve. A server is *short of space* when its file system has less free than the sum of these:
+
+| For | Size |
+|---|---|
+| The log | 512 MiB, or a quarter of a smaller disk |
+| Flushes | The write buffers in use |
+| Compactions | 48 write buffers (3 GiB), and all that is in RocksDB's level 0 and the level it merges into, but at most the size of the store |
+
+It stays so until it has an eighth more. `larch status` says which servers are short, and `larch_disk_reserve_bytes` gives the sum.
+Those two levels swell to many gigabytes when a bulk load outruns compaction, so a load can be refused while over a third of the disk is free. Room returns as compaction catches up.
+With less than twice the reserve free, a server runs one compaction at a time instead of three, because RocksDB deletes nothing that the others discard until the longest has ended.
+Running compactions together may read as much as the reserve has for them, or a quarter of the free space beyond the reserve.
+While those fit beyond the reserve, others still get its whole share, so a long one doesn't hold up the rest. A table that would need more is split first.
+
+While no quorum of live voters has room, each set, increment, merge, and group that holds one, fails with `unavailable` and a message that names the cause.
+It has not applied, and may be sent again. If its caller has been told `outcome_unknown`, the library sends it again until there is room, and the session's later calls wait.
+The library drops the write and ends the session instead if a call that was pipelined behind it has applied, if the program closes the session, or if an unlock waits out the session's timeout.
+Its locks then pass on when its lease ends, and their next holders are warned.
+Deferred writes wait for room instead. Reads, locks, unlocks, renewals and kills go on. Running merges stop copying. So a kill of a merge's source frees what has yet to be copied only once the merge has ended, or its copy is killed too.
+A server that is short keeps almost no log. It starts at once to compact away any kill of over 8 MiB, and within 5 seconds smaller ones, a few tables at a time.
+A compaction copies the live data around a kill. So while a walk, backup or rebuild keeps replaced tables, or the disk has no room for that copy, only kills of over 48 tables go ahead, and the others wait.
+
+A follower that is away for over 10 seconds while the leader is short usually needs a rebuild, which takes room for a second copy of the store and 64 MiB more.
+Without that room it stays up, logs how much it needs, and tries again every few seconds. It doesn't count towards a quorum until its disk is enlarged or enough data is killed.
+
+One full disk among three stops only that server. The reserve is not allocated in advance, so give the data folder a file system of its own.
+Once half of it is gone, a server ends the walks, backups, rebuilds and scans that keep its replaced tables.

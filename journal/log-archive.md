@@ -53,7 +53,7 @@ even when the archiver is dead. The cap is 4 GiB rather than the 16 for a follow
 
 ## Measured
 
-`bench/archive.py --seconds 12`, six runs on a quiet 32-core machine, at 80,000 requests/s. [The docs](../docs/backup.md#size-and-speed) have the ranges. A save's p99 in ms, in the order run:
+`bench/archive.py --seconds 12`, six runs on a quiet 32-core machine, at 80,000 requests/s. [The last section](#size-and-speed-in-080) has the ranges. A save's p99 in ms, in the order run:
 
 | Run | Before | Beside the archive | After |
 |---|---|---|---|
@@ -80,3 +80,32 @@ formed on different machines must agree, so the floor comes from the date in the
 
 Manifests and heads in format 1 have no fingerprint, and such a head tells only of its last gap. Earlier ones are where a file ends short of 64 MiB, so a file that is lost right after a gap counts as part of it. A head gets one from its log when `--follow` starts. Such a backup, or a stale one of a server that has only just been rebuilt,
 is compared with the log by its term when it is replayed, and `--follow` takes a new one. Format 1 doesn't say whether a backup may be stale, so such backups count in the order in which they were taken.
+
+## What wrong clocks do in 0.8.0
+
+The leader dates each entry by the middle one of the voters' wall clocks, so one wrong clock of three, or two of five, changes nothing. A server
+that has failed keeps its say for five minutes after the leader last heard it. Clocks agree if they are within 0.1 s and a round trip of each other. A leader or keeper
+whose clock disagrees says so in its log.
+
+| The clocks | `--at` and `--until` |
+|---|---|
+| One was wrong while another had no say, so no majority agreed. | They refuse a time that could be on either side of a write made meanwhile. `history` dates such a write `EARLIEST..LATEST`. |
+| A keeper's and the leader's disagreed, and that leader was lost. | The same, for the writes recovered from escrow. |
+| Most were set back, by over 0.25 s. | They refuse a time that came twice, unless a backup has begun between the change and that time. They warn of the change at other times. |
+| Most jumped ahead, by over 3 s. | In the log that looks like an outage. They warn at a time within it, and refuse if the clocks later went back. |
+| Most were wrong alike, and stayed so. | Nothing shows it. Times are those that the clocks gave. |
+
+After a refusal, find the entry with `history`, and use `--at-entry`. Operators' actions are dated by the clock of the server that was asked.
+
+## Size and speed in 0.8.0
+
+`bench/archive.py --seconds 12`, after `ninja -C build lengthen_archive`, archives the clinic at its peak of 80,000 requests/s, and repeats that log to make an hour.
+This is one run on a busy 32-core AMD EPYC virtual machine.
+
+| | Measured | Extrapolated to a day at the peak |
+|---|---|---|
+| The archive's growth | | 24 to 29 GB of log, and 20 GB of changes |
+| Its greatest age, as `larch_archive_age_ms` gives it | 0.79 s | |
+| `history` of one chart over an hour, with the page cache dropped | 1.0 s, and 3.3 s of CPU | 25 s, or as long as the disk takes to read the changes |
+| `recover` of it, likewise | 1.4 s | The same |
+| A restore's replay, of a database in memory, in 0.7.0 | 16 to 24 times as fast as the log was written | 60 to 90 minutes, and far longer if it reads the disk |

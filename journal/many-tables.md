@@ -54,3 +54,34 @@ small levels helps, which is why `memory` now follows the machine. A filter of r
 
 **Readers.** With reads of 1 ms, 64 sessions got 171 to 219 cold charts a second. A reading thread takes sixteen jobs at a time, which is right in memory, so only a few
 threads had work. While reads reach the disk, each job now gets one of 64 threads: 1,757 on 2 TB, at a load of 88.
+
+## On phantoms, in 0.8.0
+
+Phantom tables are sparse files that an unchanged server reads as full ones, with 1 ms added to each read. They show reads and memory, but not a real disk's tails or weeks of compaction.
+
+```sh
+ninja -C build phantoms && bench/storage/on_phantoms.py --dir NEW --terabytes 2 --memory 4GiB
+```
+
+| From phantoms: 2 TB with 4 GiB | |
+|---|---|
+| Start of the cluster | 0.7 s. On a busy machine, 10 TB took 3.6 s. |
+| The clinic's p99 at 80,000 requests/s: view, open, save | 45, 45 and 67 ms |
+| Cold increments, by 64 sessions | 7,700 a second, with 3.9 reads on each server |
+| Cold charts, 15 s after the start | 1,100 a second, with 7.9 reads |
+| The same with 16 MB of `memory` for each GB, measured on 0.22 TB | 3,200 a second, with 4.3 reads |
+
+The leader makes the charts' reads, so it needs a disk of well over 3,000 IOPS. `bench/storage/big_database.py` runs the clinic, a restart and a rebuild on real tables.
+
+## The estimates for 2 TB
+
+Take 2 TB as the tables' size on disk. The clinic's nodes take about 34 bytes each there, so that is about 58 billion nodes.
+
+| | Estimate | From |
+|---|---|---|
+| Disk for each server | 4.5 TB of NVMe | The data, a second copy during a rebuild, and a tenth more for compaction |
+| Log | 0.4 GB, up to 16 GiB during a rebuild, and 65 to 100 GB kept | Measured, its limit, and 30 hours at the peak |
+| Machine's memory | 64 GB or more | 4.4 GB of indexes, 6.5 GB of filters, and room for the charts in use |
+| Compaction at 80,000 requests/s | About 5 MB/s | 3 MB/s at 6.6 GB, with two more levels |
+| Rebuild of a server | 2 to 11 hours | The measured rates at the peak |
+| First backup | 5.3 hours or more | The default `--rate` |

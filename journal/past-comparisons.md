@@ -76,7 +76,7 @@ Records at the second subscript cost what those at the first do. A view's p99 wa
 
 ### With 1,000 agents
 
-`bench/packet_link/many_agents.py --seconds 8` ran 80,000 requests/s on [the modelled link](../docs/network.md#the-packet-budget), for each release in turn. Each cell has all three runs.
+`bench/packet_link/many_agents.py --seconds 8` ran 80,000 requests/s on [the modelled link](../docs/internals/network.md#thin-links), for each release in turn. Each cell has all three runs.
 
 | | View, p99 ms | Open, p99 ms | Serial save, p99 ms | The leader's packets/s |
 |---|---|---|---|---|
@@ -98,9 +98,9 @@ The waits are level, though Larch's leader used 3.4 cores against 2.6.
 ### Limits of the figures
 
 - The search for a capacity is coarse, since one slow trial costs it 15% or more.
-- The virtual cores waited for their host for under 0.2% of the CPU time used. A lone set or a hand-over passes a dozen threads that [spin](../docs/network.md#spinning), which the peers' don't.
+- The virtual cores waited for their host for under 0.2% of the CPU time used. A lone set or a hand-over passes a dozen threads that [spin](../docs/internals/network.md#threads), which the peers' don't.
   So on a host that is short of cores Larch can lose those two rows, as [an earlier version did](#on-a-busy-host).
-- [Escrow](../docs/escrow.md) stays closed on loopback, so the second table gains nothing from it.
+- [Escrow](../docs/internals/escrow.md) stays closed on loopback, so the second table gains nothing from it.
 - The pipelined save puts the write of the orders' header in its atomic group, and not in a call of its own.
 
 ## For 0.6.0
@@ -163,7 +163,7 @@ with every agent at `--cache 0`. Those were three runs of 2 s each, in turn, at 
 
 **How far to trust it.**
 
-- These clusters have too few agents to be [crowded](../docs/network.md#the-packet-budget), so 0.5.0 differs little. In three runs at 3a333d3 a serial save's p99 was 73 to 76 ms,
+- These clusters have too few agents to be [crowded](../docs/internals/network.md#thin-links), so 0.5.0 differs little. In three runs at 3a333d3 a serial save's p99 was 73 to 76 ms,
   and a pipelined one's 15 to 16. Durable writes were 308,000 to 394,000 a second in six runs, against 345,000 to 424,000 for 8581e77 in turn, so they may have lost up to a tenth.
   The ranges of the mix, the lone set, the hot lock on loopback and the stall overlapped.
 - The clinic's search is too coarse to tell the releases apart, since one slow trial costs it 15% or more. In four more runs each on a calm host,

@@ -210,4 +210,4 @@ The goal for a save's p99 is 100 ms. A trip took 5.5 to 5.8 ms under this load.
 | A client machine | 15% | 200 each way | |
 
 **The limit is the leader's packets, and the one thread that handles them.** It sent its whole budget, so every call queued for about three trips, and a save makes three such calls one after another.
-The thread that applies the log was 41% busy. The clinic's one header lock, which is wanted 20 times a second, had a p99 of 143 ms, and is the next limit. [Escrow](../docs/escrow.md#when-it-is-open) is closed at this load.
+The thread that applies the log was 41% busy. The clinic's one header lock, which is wanted 20 times a second, had a p99 of 143 ms, and is the next limit. [Escrow](../docs/internals/escrow.md#when-it-is-open) is closed at this load.

@@ -53,3 +53,13 @@ A script edits a copy of the sources, so the product has no `#ifdef` for it. A n
 On 17 sampled files, `-O2 -g1` took 70 s, and `-O1` and `-O0` 56 s each: the time goes to templates. A precompiled header of the standard library gained nothing.
 
 The test looks for the new fields' text in every stored file. My first version passed for a wrong reason, since the archive is compressed. Only the opposite check, that the text is there after confirming, showed that.
+
+## The stalls that we measured
+
+`tests/rig/upgrade_stalls.py` goes up, back and up again under load. These were its longest locked edits, with three servers on one 32-core machine that other work had overloaded:
+
+| A leader restarts | A follower | An agent | Confirming |
+|---|---|---|---|
+| 355 ms | 234 ms | 311 ms | 82 ms |
+
+Sixteen programs that queued for one lock waited for up to 1.3 s.

@@ -1,6 +1,6 @@
 # The soak
 
-Runs of minutes once hid [a collapse at two hours](lease-table-over-time.md). [The soak](../docs/fault-rig.md#the-soak) looks for the next.
+Runs of minutes once hid [a collapse at two hours](lease-table-over-time.md). [The soak](../docs/internals/fault-rig.md#the-soak) looks for the next.
 
 ## Choices
 

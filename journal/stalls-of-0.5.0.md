@@ -22,7 +22,7 @@ The machines had 32 AMD EPYC cores. The killed and the frozen leader are of comm
 average under 10 of 2f34adc, all with nothing else running. The frozen follower is of f0e472b, beside some other work.
 The killed agent is of an earlier commit, on a machine so busy that calls often took over 100 ms with no fault.
 
-These rows are of `7e886f4`, with [a crowded leader](../docs/network.md#the-packet-budget):
+These rows are of `7e886f4`, with [a crowded leader](../docs/internals/network.md#thin-links):
 `--crowded --rate 10000 --sessions 600 --warm-up 3`, on four cores of a machine with a load average of 35 to 46.
 
 | Fault, beside a crowd | Trials | Least, ms | Median | Longest | On target |

@@ -8,7 +8,7 @@ No leader changed but the distant one. **Bold figures miss the limit.** Each of 
 
 ## Links and large values
 
-[The network](../docs/network.md#large-messages) says how small calls pass large ones. A proxy makes the thin and long links, and its queue has no end.
+[The network](../docs/internals/network.md#thin-links) says how small calls pass large ones. A proxy makes the thin and long links, and its queue has no end.
 
 | Case | At its size | Longest wait, ms | At ten times | Longest wait, ms |
 |---|---|---:|---|---:|

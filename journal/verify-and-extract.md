@@ -2,7 +2,7 @@
 
 **Problem.** At 2 TB, `verify` would take 10 to 16 hours, and gave up at 12. `extract` would take 32, and lost its view after one.
 
-Figures here are single runs of three servers on one disk and 32 cores, at a load of 40 to 75. [Sizing](../docs/sizing.md#moving-data) has quieter ones.
+Figures here are single runs of three servers on one disk and 32 cores, at a load of 40 to 75. [Sizing](../docs/sizing.md#how-long-jobs-take) has quieter ones.
 
 ## Views
 

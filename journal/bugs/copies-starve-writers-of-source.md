@@ -7,7 +7,7 @@
 **Cause.** Nothing remembered a request that running merges had refused. New jobs began during its client's pause, each with nothing copied. A merge that overlapped the copies, or waited for a place, starved likewise.
 So could a merge whose source was being checked, since each small merge into that source sent the check back.
 
-**Fix.** From format 5, refused requests join a stored [queue](../../docs/state-format.md#the-queue) (`MergeQueue`). A merge that would become a job gives way to writers ahead of it, and to the oldest merge.
+**Fix.** From format 5, refused requests join a stored [queue](../../docs/internals/state-format.md#large-merges) (`MergeQueue`). A merge that would become a job gives way to writers ahead of it, and to the oldest merge.
 Nobody gives way to a later request, so none wait for each other. The claim of a verdict is never held back, since it has a place that the oldest merge may need. A small merge sends a check back only for a key that won't fit.
 The block and the kill now take 0.5 to 0.7 s, and 3.3 s beside 100 terminals.
 

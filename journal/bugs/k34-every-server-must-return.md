@@ -2,7 +2,7 @@
 
 **Found by** the developers, who chose it and put it in the README. After a power cut everywhere, a cluster of five likewise needs all five.
 
-**Cause.** After a boot, a server can't know that its disk is the one that it last wrote. So it [counts for nothing](../../docs/replication.md#doubtful-disks) until a leader vouches for it, or every member votes.
+**Cause.** After a boot, a server can't know that its disk is the one that it last wrote. So it [counts for nothing](../../docs/internals/replication.md#doubtful-disks) until a leader vouches for it, or every member votes.
 
 **Why no promise is broken.** The brief promises that a write survives any single crash. Each of these cases takes two or more machines down at once, and even then nothing is lost or answered wrongly: calls wait or are refused.
 Service returns with the missing server, or with an empty folder in its place, or when an operator runs `larch member force-verified`.

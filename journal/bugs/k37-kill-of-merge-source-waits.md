@@ -7,7 +7,7 @@
 **Cause.** The kill needs the copy first, and a leader logs no step without room.
 
 **Fix.** The leader tells the state machine that there is no room (`Advised`). The kill then takes effect at once, and deletes all that no merge needs. The rest becomes a
-[running kill](../../docs/state-format.md#large-merges), which readers pass over, and which is deleted without any step once the merge has ended or its copy is killed.
+[running kill](../../docs/internals/state-format.md#large-merges), which readers pass over, and which is deleted without any step once the merge has ended or its copy is killed.
 
 **Tests.** `KilledSource.*`, `RunningMerge.AKillOfItsSourceGoesThroughWhileTheDisksAreNearlyFull`. The model of the tree and the replay test now send such kills at random.
 

@@ -7,7 +7,7 @@
 **Cause.** Agents and tools learnt only ids that they lacked. The file's address always won, since behind NAT it may be the only one that works.
 
 **Fix.** An agent notes which of the cluster's addresses each configured one stood for, and dials the member's own when that changes or was never learnt. A tool tries the member's own address
-when the file's gives no server that knows a leader. `docs/replication.md` has the rules.
+when the file's gives no server that knows a leader. `docs/internals/replication.md` has the rules.
 
 **Tests.** `AgentsServers.AMemberThatMoves*`, `AgentsServers.AMemberThatMovedBeforeTheAgentStartedIsDialledToo`, `test_a_tool_with_an_old_file_finds_a_leader_whose_address_has_changed`.
 

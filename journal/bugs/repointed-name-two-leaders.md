@@ -7,7 +7,7 @@
 **Cause.** A member was whichever verified process a connection led to. The leader had dialled again and vouched for the new process. The other follower kept its idle connection to the
 old one, which its own witness still verified. Nothing recorded that it had been replaced.
 
-**Fix.** Admissions and the roll (`consensus/roll.h`, `consensus/admission.cpp`, and "Two processes with one id" in `docs/replication.md`). Safety no longer rests on connections.
+**Fix.** Admissions and the roll (`consensus/roll.h`, `consensus/admission.cpp`, and "Who counts as a member" in `docs/internals/replication.md`). Safety no longer rests on connections.
 For progress, `Peers` also looks a name up again while a caller is unproven. Else the follower would never find the new process once the leader had died.
 
 **Tests.** `Admission.*`, the stories `MovedName.*`, and the simulator's fault that moves a name and leaves the old process running. The planted bug `count_old_process` switches the roll off.

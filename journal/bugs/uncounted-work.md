@@ -10,7 +10,7 @@ as applied. The state machine metered only gets and answers.
 
 **Fix.**
 
-- `UnappliedWork` sums heavy, light and unweighed work from `LargeWrites` until it applies, and each sum has [a bound](../../docs/overload.md#the-queues). So ordinary increments and conditions still skip the scout.
+- `UnappliedWork` sums heavy, light and unweighed work from `LargeWrites` until it applies, and each sum has [a bound](../../docs/internals/network.md#full-queues). So ordinary increments and conditions still skip the scout.
 - The scout tests conditions. If they are costly, the leader logs its findings for those that no write has touched since (`Findings`, `Advised`), and no replica reads them.
   That leans on `WriteHistory`, as cache fills do. Scouts now read through `LiveTree`, and wait for `WriteBehind`'s batch, since an answer depends on them.
 - Only four scouts at a time go on past 256 KiB, so a flood leaves threads for ordinary saves.

@@ -21,7 +21,7 @@ Nodes chart(int64_t count) {
   return chart(count, [] { return "3150101^ASPIRIN^81 MG"; });
 }
 
-// These three follow docs/wire-format.md, and not the code.
+// These three follow docs/internals/wire-format.md, and not the code.
 template <class... Fields>
 std::string encoded(const Fields&... fields) {
   return (codec::encode(fields) + ...);
