@@ -24,7 +24,7 @@ constexpr uint8_t kWantsAcknowledgement = 2;
 
 constexpr size_t kPiecesInRange = 64;  // At most.
 
-// A second's bytes on the thinnest links that docs/internals/network.md allows.
+// A second's bytes on the thinnest links that docs/sizing.md allows.
 constexpr size_t kSecondToAnAgent = Multiplexer::kLeastCongestion;
 constexpr size_t kSecondBetweenServers = 10 * kSecondToAnAgent;
 // Nothing can pass what is on its way, and a link may fall to its thinnest at any moment. So however fast it

@@ -7,7 +7,7 @@ namespace {
 
 constexpr uint64_t kMegabit = 1'000'000;
 
-// Links at the limits in docs/internals/network.md, with more work than they carry in a lease. An idle session on the
+// Links at the limits in docs/sizing.md, with more work than they carry in a lease. An idle session on the
 // first agent holds a lock.
 class CrowdedLinks : public Scenario {
  protected:
