@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Runs the M clinic for hours, with faults, backups, the archive, a standby and a copy kept by the feed.
 
-docs/internals/fault-rig.md describes it. It exits 1 if a check fails, and 3 if something grows or the load lags.
+docs/internals/fault-rig.md describes it. It exits 1 if a check fails, and 3 if something grows or the load
+lags.
 """
 
 import argparse
