@@ -55,10 +55,10 @@ def wait_for(condition, timeout=60, what="a condition"):
     return value
 
 
-def larch(*arguments, check=True, timeout=120, program=LARCH, **options):
+def larch(*arguments, check=True, timeout=120, program=None, **options):
     """Runs the program to its end, and returns the CompletedProcess with its output as text."""
-    done = subprocess.run([program, *map(str, arguments)], capture_output=True, text=True, timeout=timeout,
-                          **options)
+    done = subprocess.run([program or LARCH, *map(str, arguments)], capture_output=True, text=True,
+                          timeout=timeout, **options)
     assert not CRASH_REPORT.search(done.stderr), done.stderr
     assert not check or done.returncode == 0, f"{arguments} failed:\n{done.stdout}{done.stderr}"
     return done
