@@ -6,6 +6,7 @@
 #include <functional>
 #include <limits>
 #include <string>
+#include <system_error>
 #include <thread>
 #include <utility>
 #include <vector>
@@ -17,7 +18,7 @@ namespace larch {
 
 struct WorkerOptions {
   std::string name;
-  size_t threads = 1;
+  size_t threads = 1;                                 // At most.
   size_t batch = std::numeric_limits<size_t>::max();  // Jobs that one thread takes at a time.
   int niceness = 0;
   Duration spin{};  // One idle thread at a time may spin.
@@ -30,20 +31,23 @@ struct WorkerOptions {
 void adopt_thread(const WorkerOptions& options);
 
 // Threads that take jobs from one queue, in batches. With one thread, jobs run in order.
+// A thread starts when all the others are busy, and then stays.
 // Without `most_waiting`, the queue's bound is the caller's. Jobs not yet begun at destruction are dropped.
 template <class Job>
 class Workers {
  public:
   Workers(WorkerOptions options, std::function<void(std::vector<Job>&)> run)
       : options_(std::move(options)), run_(std::move(run)), spinner_(options_.spin) {
-    try {
-      for (size_t i = 0; i < options_.threads; ++i) threads_.emplace_back([this] { work(); });
-    } catch (...) {
-      stop();  // Or those that did start would be joined for ever.
-      throw;
-    }
+    const MutexLock lock(mutex_);
+    start_thread();
   }
-  ~Workers() { stop(); }
+  ~Workers() {
+    {
+      const MutexLock lock(mutex_);
+      stopping_ = true;
+    }
+    wake_.notify_all();
+  }
 
   void submit(Job job) {
     MutexLock lock(mutex_);
@@ -69,7 +73,7 @@ class Workers {
   }
   void wait_until_idle() {
     MutexLock lock(mutex_);
-    while (!queue_.empty() || sleeping_ < options_.threads) idle_.wait(lock);
+    while (!queue_.empty() || sleeping_ < started_) idle_.wait(lock);
   }
   size_t queued() const { return queued_.load(std::memory_order_relaxed); }
   void allow_spinning(bool allowed) { may_spin_.store(allowed, std::memory_order_relaxed); }
@@ -77,18 +81,28 @@ class Workers {
  private:
   static constexpr Duration kQuickJob = 20us;
 
-  void stop() {
-    {
-      const MutexLock lock(mutex_);
-      stopping_ = true;
+  void start_thread() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    threads_.emplace_back([this, is_first = started_ == 0] {
+      if (is_first) adopt_thread(options_);  // The others inherit its name and niceness.
+      work();
+    });
+    ++started_;
+  }
+
+  // Only our own threads call this, so that a job seldom waits for a start, and submit() never makes one.
+  void keep_a_spare() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
+    if (busy_ < started_ || started_ >= options_.threads) return;
+    try {
+      start_thread();
+    } catch (const std::system_error&) {
+      // The machine has no more for now. Those that we have will do the work.
     }
-    wake_.notify_all();
   }
 
   // Unlocks, and wakes a thread unless one is on its way to the queue already.
   void announce(std::unique_lock<std::mutex>& lock, bool overdue = false)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_) {
-    const bool can_wait = !overdue && jobs_are_quick_ && sleeping_ < options_.threads;
+    const bool can_wait = !overdue && jobs_are_quick_ && sleeping_ < started_;
     const bool wake = !queue_.empty() && !looking_ && sleeping_ > 0 && !can_wait;
     if (queue_.empty()) help_due_ = kNever;
     if (wake) looking_ = true;
@@ -107,13 +121,13 @@ class Workers {
   }
 
   void work() {
-    adopt_thread(options_);
     std::vector<Job> jobs;
-    for (;;) {
+    for (bool was_busy = false;; was_busy = true) {
       MutexLock lock(mutex_);
+      if (was_busy) --busy_;
       if (queue_.empty() && !looking_ && !spin_failed_ && !spinning_ && may_spin_) spin(lock);
       while (queue_.empty() && !stopping_) {
-        if (++sleeping_ == options_.threads) idle_.notify_all();
+        if (++sleeping_ == started_) idle_.notify_all();
         wake_.wait(lock);
         --sleeping_;
         looking_ = false;
@@ -123,6 +137,8 @@ class Workers {
       for (; !queue_.empty() && jobs.size() < options_.batch; queue_.pop_front()) {
         jobs.push_back(std::move(queue_.front()));
       }
+      ++busy_;
+      keep_a_spare();
       announce(lock);
       const Instant quick_until = BootClock::now() + static_cast<int>(jobs.size()) * kQuickJob;
       run_(jobs);
@@ -135,7 +151,9 @@ class Workers {
   const std::function<void(std::vector<Job>&)> run_;
   Mutex mutex_;
   std::deque<Job> queue_ ABSL_GUARDED_BY(mutex_);
+  size_t started_ ABSL_GUARDED_BY(mutex_) = 0;
   size_t sleeping_ ABSL_GUARDED_BY(mutex_) = 0;
+  size_t busy_ ABSL_GUARDED_BY(mutex_) = 0;
   bool looking_ ABSL_GUARDED_BY(mutex_) = false;
   bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
   bool spinning_ ABSL_GUARDED_BY(mutex_) = false;
@@ -147,7 +165,7 @@ class Workers {
   std::atomic<bool> may_spin_ = options_.spin > 0s;
   std::condition_variable wake_;
   std::condition_variable idle_;
-  std::vector<std::jthread> threads_;
+  std::vector<std::jthread> threads_ ABSL_GUARDED_BY(mutex_);
 };
 
 using Task = std::function<void()>;

@@ -3,9 +3,11 @@
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 #include <unistd.h>
-#include <fstream>
 
+#include <filesystem>
+#include <fstream>
 #include <future>
+#include <latch>
 
 namespace larch {
 namespace {
@@ -14,23 +16,53 @@ namespace {
 [[noreturn]] void start_too_many_threads() {
   rlim_t pages = 0;
   std::ifstream("/proc/self/statm") >> pages;
-  const rlim_t most = pages * getpagesize() + (256 << 20);
+  const rlim_t most = pages * getpagesize() + (64 << 20);
   const rlimit limit{most, most};
   setrlimit(RLIMIT_AS, &limit);
   alarm(60);
-  try {
-    const Chores chores({.name = "many", .threads = 1000});
-  } catch (const std::system_error&) {
-    _exit(0);
+  std::atomic<int> done = 0;
+  Chores chores({.name = "many", .threads = 1000});
+  for (int job = 0; job < 1000; ++job) {
+    chores.submit([&] {
+      std::this_thread::sleep_for(5ms);
+      ++done;
+    });
   }
-  _exit(1);
+  chores.wait_until_idle();
+  _exit(done == 1000 ? 0 : 1);
 }
 
-TEST(Workers, ThrowRatherThanHangIfOnlySomeThreadsCanStart) {
+TEST(Workers, DoEveryJobThoughOnlySomeThreadsCanStart) {
   GTEST_FLAG_SET(death_test_style, "threadsafe");
   EXPECT_EXIT(start_too_many_threads(), testing::ExitedWithCode(0), "");
 }
 #endif
+
+int threads_named(std::string_view wanted) {
+  int count = 0;
+  for (const auto& thread : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::string name;
+    std::ifstream(thread.path() / "comm") >> name;
+    count += name == wanted ? 1 : 0;
+  }
+  return count;
+}
+
+TEST(Workers, StartOneThreadMoreThanWereEverBusyUpToTheirLimit) {
+  Chores chores({.name = "on-demand", .threads = 8, .niceness = 1});
+  const int niceness = std::min(getpriority(PRIO_PROCESS, 0) + 1, 19);
+  for (const int jobs : {1, 5, 8}) {
+    std::latch together(jobs);
+    for (int job = 0; job < jobs; ++job) {
+      chores.submit([&] {
+        EXPECT_EQ(getpriority(PRIO_PROCESS, 0), niceness);
+        together.arrive_and_wait();
+      });
+    }
+    chores.wait_until_idle();
+    EXPECT_EQ(threads_named("on-demand"), std::min(jobs + 1, 8));
+  }
+}
 
 TEST(Workers, AJobBehindOneThatBlocksGetsAThreadOfItsOwn) {
   std::promise<void> second_ran;
