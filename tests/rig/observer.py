@@ -24,7 +24,7 @@ from pathlib import Path
 sys.path[:0] = [str(Path(__file__).resolve().parents[1] / path) for path in ["process", "process/gateways"]]
 
 from cluster import larch  # noqa: E402
-from nemesis import ESCROW_FAULTS, LANES  # noqa: E402
+from nemesis import ESCROW_FAULTS, LANES, RECONNECTION, SURVIVED_OUTAGE  # noqa: E402
 from omi_client import Agent  # noqa: E402
 from rig import RELAYS  # noqa: E402
 from small_run import make_faults, run_on_three_servers  # noqa: E402
@@ -34,7 +34,6 @@ FAULTS = [*LANES["servers"], *LANES["network"], *LANES["clients"], *ESCROW_FAULT
 LOST_SESSION = re.compile("%LARCH-E-EXPIRED|%LARCH-F-SETUP.*(expired|lease)")
 # A timed LOCK may give up once its lease is in doubt, which no shorter outage may bring about.
 GAVE_UP = re.compile(r"error (\d+) .*%LARCH-E-CANCELLED, the time ran out while the cluster was away")
-SURVIVED_OUTAGE, RECONNECTION = 7, 2
 CLIENT_FAULTS = ["crash_client", "freeze_client", "freeze_client_long"]
 QUORUM_FAULTS = ["crash_all", "power_loss_all", "amnesia", "strand_in_blackout", "cut_links"]
 

@@ -15,7 +15,7 @@ import time
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 from cluster import LARCH, ROOT, Cluster, free_ports, larch, wait_for
-from nemesis import Nemesis
+from soak_faults import BY_PROXIES, PATIENCE, STEADY_FAULTS, STORM_FAULTS, SoakNemesis
 from soak_samples import Progress, disk_bytes, metrics, usage, usage_of_children
 from testbed import BUILD, Agent, Node, Testbed
 
@@ -23,15 +23,6 @@ LAYOUT = "vvv|rr"
 AGENTS = 4
 DISTANCE = 0.001  # Seconds between servers, so that escrow opens.
 STEADY = 0.15, 0.9  # Of the run. A restart or an election would hide a leak, so this phase spares most.
-AGENT_FAULTS = ["crash_agent", "stop_agent", "freeze_agent", "cut_agent"]
-STEADY_FAULTS = AGENT_FAULTS + ["crash", "stop", "freeze", "power_loss", "slow_disk", "isolate",
-                                "freeze_client"]
-STORM_FAULTS = STEADY_FAULTS + ["crash_all", "power_loss_all", "empty_disk", "hide_leader", "zombie_leader",
-                                "strand_leader", "transfer", "reset_connections", "split_sites",
-                                "change_rights", "crash_client"]
-BY_PROXIES = ["cut_agent", "isolate", "hide_leader", "zombie_leader", "strand_leader", "reset_connections",
-              "split_sites"]
-PATIENCE = ["--timeout", 120]
 
 
 def output_of(*words, **options):
@@ -45,17 +36,32 @@ class SoakBed(Testbed):
         super().__init__(options.folder)
         self.memory = options.memory
         self.metrics_ports = {}
+        self.m_environments = {}
+        self.cancels = self.folder / "cancels"
+        self.cancels.mkdir()
         self._options = options
         self._route = {"RIG_BYPASS": str(self._bypass)} if options.direct else {}
         self._ports = itertools.count(free_ports(16))
 
-    def add_agent(self):
-        agent = Agent(self.program, len(self.agents) + 1, self.config, next(self._ports))
+    def start_all(self):
+        self.start(LAYOUT, 0)
+        *self.agents, self.spare_agent = map(self._start_agent, range(1, AGENTS + 2))
+
+    def _start_agent(self, number):
+        agent = Agent(self.program, number, self.config, next(self._ports))
         port = self.metrics_ports[agent] = next(self._ports)
         agent.argv += ["--cache", self._options.cache, "--metrics", f"127.0.0.1:{port}"]
         agent.env.update(self._route)
-        self.agents.append(agent.start())
+        agent.start()
         wait_for(lambda: metrics(port).get("healthy"), what=agent.name)
+        self.m_environments[agent] = self._m_environment(agent)
+        return agent
+
+    def _m_environment(self, agent):
+        exports = larch("gtm-env", "--agent", agent.socket, self.folder / f"gtm-{agent}").stdout
+        variables = output_of("sh", "-c", exports + "env -0").split("\0")[:-1]
+        return {**dict(text.split("=", 1) for text in variables), "gtm_tmp": str(self.folder / "tmp"),
+                "LARCH_BENCH_CANCELS": str(self.cancels)}
 
     def _define_server(self, role, site):
         server = super()._define_server(role, site)
@@ -66,46 +72,6 @@ class SoakBed(Testbed):
         if self._options.wards:
             server.env["LARCH_FORCED_WARDS_PERCENT"] = str(self._options.wards)
         return server
-
-
-class SoakNemesis(Nemesis):
-    """One fault at a time, and none that excuses the loss of a session."""
-
-    victims = None  # Or the only servers and agents that it may strike.
-
-    def strike(self, names, gap, deadline):
-        for self._name in itertools.cycle(self.random.sample(names, len(names))):
-            time.sleep(max(0, min(gap * self.random.uniform(0.5, 1.5), deadline - time.time())))
-            if time.time() >= deadline:
-                return
-            getattr(self, self._name)()
-            self.counts[self._name] += 1
-            self.bed.await_sound()
-
-    def change_rights(self):
-        rights = ["--everything"] if self.counts[self._name] % 2 else ["--read", "all", "--write", "all"]
-        with self._noted(*rights):
-            self.bed.admin("rights", "agent", *rights)
-
-    def _a_while(self):
-        """After 10 s without the cluster, a session may expire, and M's timed LOCK raises an error."""
-        self._sleep(0.05, 3) if self._name in [*AGENT_FAULTS, "crash_all"] else super()._a_while()
-
-    def _victim_among(self, nodes):
-        return self.random.choice([node for node in nodes if node in self.victims])
-
-    def _server(self):
-        return self._victim_among(self.bed.servers) if self.victims else super()._server()
-
-    def _agent(self):
-        return self._victim_among(self.bed.agents) if self.victims else super()._agent()
-
-    def _minority(self):
-        return [self._server()]
-
-    def _others(self, *servers):
-        """Replicas first, since a fault that takes a second server of five must leave two voters."""
-        return sorted(super()._others(*servers), key=lambda server: server.role != "replica")
 
 
 class Soak:
@@ -136,11 +102,9 @@ class Soak:
 
     def _start(self):
         bed = self.bed
-        bed.start(LAYOUT, 0)
-        for _ in range(AGENTS):
-            bed.add_agent()
+        bed.start_all()
         self.socket = bed.agents[0].socket
-        self.environments = list(map(self._m_environment, bed.agents))
+        self.environments = [bed.m_environments[agent] for agent in bed.agents]
         self.feed = Node("feed", [*self.copier, "follow", self.copy, bed.agents[-1].socket], self.folder)
         self.feed.start()
         output_of(LARCH, *self.clinic, "--phase", "load", "--agent", self.socket)
@@ -154,11 +118,6 @@ class Soak:
         self.began = time.time() + 3 + self.options.sessions / 50
         self.parts = list(map(self._start_part, range(AGENTS)))
         self.progress = Progress(part.log for part in self.parts)
-
-    def _m_environment(self, agent):
-        exports = larch("gtm-env", "--agent", agent.socket, self.folder / f"gtm-{agent}").stdout
-        variables = output_of("sh", "-c", exports + "env -0").split("\0")[:-1]
-        return {**dict(text.split("=", 1) for text in variables), "gtm_tmp": str(self.folder / "tmp")}
 
     def _start_part(self, number):
         part = Node(f"clinic-{number + 1}",
@@ -231,12 +190,13 @@ class Soak:
 
     def _strike(self):
         bed = self.bed
-        nemesis = SoakNemesis(bed, [self.feed, self.archive], random.Random(self.options.seed),
-                              self.folder / "faults.txt")
+        nemesis = self.nemesis = SoakNemesis(bed, [self.feed, self.archive], random.Random(self.options.seed),
+                                             self.folder / "faults.txt")
 
         def phase(name, faults, until, victims=()):
             self._say(f"{name} {victims or ''}")
-            self._note("phases", name=name, rate=self.options.rate, victims=list(map(str, victims)))
+            self._note("phases", name=name, rate=self.options.rate,
+                       victims=list(map(str, [*victims, bed.spare_agent])))
             nemesis.victims = victims
             possible = [fault for fault in faults if not (self.options.direct and fault in BY_PROXIES)]
             nemesis.strike(possible, self.options.gap, self.began + until * self.seconds)
@@ -306,6 +266,7 @@ class Soak:
 
     def _check(self):
         self._say(output_of(LARCH, "bench", "merge", *self.results, "--agent", self.socket, timeout=3600))
+        self._say(f"{self.nemesis.check_cancels()} timed locks gave up, each in a long outage")
         wait_for(lambda: not json.loads(self.bed.admin("locks", "--json").stdout), what="no locks")
         larch("set", "^SoakEnd", 1, "--agent", self.socket)
         self.feed.kill()
