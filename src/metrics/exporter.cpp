@@ -8,6 +8,7 @@
 #include <ctime>
 #include <fstream>
 
+#include "base/heap.h"
 #include "net/sockets.h"
 
 namespace larch::metrics {
@@ -29,6 +30,8 @@ void add_process(Page& page) {
   double resident_pages = 0;
   std::ifstream("/proc/self/statm") >> all_pages >> resident_pages;
   page.gauge("resident_memory_bytes", "Memory in use.", resident_pages * getpagesize());
+  if (const auto heap = heap_bytes())
+    page.gauge("heap_bytes", "Memory that is allocated, and not yet freed.", *heap);
   page.counter("cpu_seconds", "Processor time used.", static_cast<double>(std::clock()) / CLOCKS_PER_SEC);
 }
 
