@@ -17,11 +17,6 @@ WITH_THE_DATA = re.compile(r"store_(file_bytes|tables|memory_needed_bytes)|disk_
 LEAST_RISE = 0.05
 MECHANISMS = ["run_tries", "conflicts", "claims", "receipts", "recalls", "steward_answers", "terms_led",
               "snapshots", "expiries", "contradictions"]
-PAGES = {"waits": r".*_ms|requests_per_s|cores|strain|load_average",
-         "memory": r".*(private|shared|memory|memtable|cache).*_bytes",
-         "descriptors": r".*(descriptors|threads|mappings|processes)",
-         "disk": r".*_bytes|kept_.*",
-         "tables": r".*"}
 
 
 def read_lines(path):
@@ -38,7 +33,11 @@ def rises(points):
 def read_series(folder):
     series = collections.defaultdict(dict)
     for sample in read_lines(folder / "samples.jsonl"):
-        for name, value in sample["figures"].items():
+        figures = sample["figures"]
+        if "heap_bytes" in figures:  # Write buffers count in the store's memory, but are not on the heap.
+            blocks = figures.get("store_memory_bytes", 0) - figures.get("store_memtable_bytes", 0)
+            figures["heap_less_blocks_bytes"] = figures["heap_bytes"] - blocks
+        for name, value in figures.items():
             series[name].setdefault(sample["of"], []).append((sample["seconds"], value))
     for owner, points in series["cpu_seconds_total"].items():
         series["cores"][owner] = [(time, rise / passed) for time, passed, rise in rises(points)]
@@ -62,28 +61,13 @@ def grows(name, medians):
 
 def plot(series, start, end, folder):
     try:
-        from matplotlib import colormaps
-        from matplotlib.figure import Figure
+        import soak_plots
     except ImportError:
         return print("No plots: install python3-matplotlib, and run again with --summarize.")
-    owners = sorted({owner for lines in series.values() for owner in lines})
-    left = {name for name, lines in series.items()
-            if not NOT_SIZES.fullmatch(name) and any(value for line in lines.values() for _, value in line)}
-    for page, pattern in PAGES.items():
-        names = sorted(name for name in left if re.fullmatch(pattern, name))
-        left -= set(names)
-        rows = max(1, (len(names) + 3) // 4)
-        figure = Figure(figsize=(20, 3 * rows), layout="constrained")
-        for number, name in enumerate(names, 1):
-            axes = figure.add_subplot(rows, 4, number, title=name, xlabel="minutes")
-            axes.axvspan(start / 60, end / 60, color="0.95")
-            for owner, points in series[name].items():
-                axes.plot([time / 60 for time, _ in points], [value for _, value in points], label=owner,
-                          linewidth=1, color=colormaps["tab20"](owners.index(owner) % 20))
-            axes.set_yscale("symlog" if name.endswith("_ms") else "linear")
-            axes.set_ylim(bottom=0)
-            axes.legend(fontsize=6, ncols=2, loc="upper left")
-        figure.savefig(folder / f"{page}.png", dpi=80)
+    faults = folder / "faults.txt"
+    soak_plots.plot_overview(series, start, end, faults.exists() and faults.read_text().count("\n"), folder)
+    sizes = {name: lines for name, lines in series.items() if not NOT_SIZES.fullmatch(name)}
+    soak_plots.plot_everything(sizes, start, end, folder)
 
 
 def print_totals(series):
