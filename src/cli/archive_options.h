@@ -90,7 +90,9 @@ struct ArchiveOptions {
   replica::Point skimmed_point() const { return point(backups(), replica::Search::skim); }
   replica::Point point(const std::vector<replica::Backup>& among,
                        replica::Search search = replica::Search::whole) const {
-    if (!moment) {
+    // What `larch load --to` made came from no server, so no log can follow it.
+    const bool is_loaded = among.back().source == ServerId{};
+    if (!moment || (is_loaded && std::holds_alternative<replica::Latest>(*moment))) {
       replica::check_that_newest_is_known(among);
       return replica::Point::of(among.back());
     }

@@ -42,6 +42,12 @@ def test_a_cluster_formed_of_files_is_like_one_that_loaded_them(cluster, folder)
         new.admin("verify")
 
 
+def test_the_latest_moment_of_a_load_is_the_load(folder):
+    larch("load", "--to", folder / "backups", "-", input="^A=1\n")
+    with restored(folder / "backups", folder / "restored", "--at", "latest") as new:
+        assert new.client("get", "^A") == "1"
+
+
 def test_a_load_that_is_killed_again_and_again_ends_with_every_last_value(folder):
     numbers = random.Random(1).choices(range(20_000), k=30_000)
     files = [folder / f"part-{part}.zwr" for part in range(100)]
