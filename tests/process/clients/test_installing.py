@@ -73,6 +73,22 @@ def test_cmake_finds_the_package(shared, prefix, folder):
     output(folder / "build" / "a", env=shared.environment())
 
 
+def test_a_project_that_adds_the_repository_gets_only_the_clients(folder):
+    (folder / "a.cpp").write_text('#include "client/client.h"\nint main() { larch::Client client; }\n')
+    (folder / "CMakeLists.txt").write_text(
+        f"""
+        cmake_minimum_required(VERSION 3.16)
+        project(user CXX)
+        set(CMAKE_CXX_STANDARD 20)
+        add_subdirectory({ROOT} larch EXCLUDE_FROM_ALL)
+        add_executable(a a.cpp)
+        target_link_libraries(a PRIVATE larch_client)"""
+    )
+    output("cmake", "-G", "Ninja", "-S", folder, "-B", folder / "build")
+    assert "librocksdb" not in (folder / "build" / "CMakeCache.txt").read_text()
+    assert "src/client/" in output("ninja", "-C", folder / "build", "-t", "commands", "a")
+
+
 def check_installed(site, cluster):
     script = "import larch; db = larch.connect(); print(db.increment(('N',)), larch.__file__)"
     printed = output(sys.executable, "-c", script, env={**cluster.environment(), "PYTHONPATH": site})
