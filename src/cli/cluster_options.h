@@ -1,7 +1,9 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <filesystem>
 #include <memory>
+#include <stdexcept>
 #include <string>
 
 #include "cli/instead_of.h"
@@ -26,7 +28,15 @@ class ClusterOptions {
     return options;
   }
 
-  config::Config load() const { return config::load(dir_.empty() ? file_ : dir_ + "/larch.toml"); }
+  config::Config load() const {
+    if (!dir_.empty()) return config::load(dir_ + "/larch.toml");
+    if (std::error_code error; !std::filesystem::exists(file_, error) && !error) {
+      throw std::runtime_error("can't read " + file_ +
+                               ": No such file or directory. Name the cluster's file with --config or "
+                               "LARCH_CONFIG, or give --dir for a cluster from `larch up`");
+    }
+    return config::load(file_);
+  }
 
  private:
   std::string file_ = config::kDefaultFile;

@@ -34,6 +34,10 @@ def test_a_folder_beats_the_variable_and_clashes_with_the_option(words, option):
     assert "inherited" not in complaint(*words, "--dir", "")
 
 
+def test_a_missing_configuration_says_how_to_name_a_cluster():
+    assert "give --dir" in complaint("status")
+
+
 def test_an_empty_agent_is_refused_rather_than_replaced_by_the_variable():
     assert "--agent" in complaint("kill", "--agent", "", "^A")
 
