@@ -51,9 +51,9 @@ struct Metric {
 
 inline constexpr std::array kTotals = {
     Metric{"requests", &Counters::requests, "Writes and lock calls sent to the leader."},
-    Metric{"deposits", &Counters::deposits, "Those of them that also went into escrow."},
-    Metric{"early_replies", &Counters::early_replies, "Those answered from receipts, ahead of their commit."},
-    Metric{"contradictions", &Counters::contradictions, "Those whose commit then gave another reply."},
+    Metric{"deposits", &Counters::deposits, "Writes and lock calls that also went into escrow."},
+    Metric{"early_replies", &Counters::early_replies, "Requests answered from receipts, before commit."},
+    Metric{"contradictions", &Counters::contradictions, "Early replies that the commit then contradicted."},
     Metric{"reads_forwarded", &Counters::reads_forwarded, "Reads sent to the leader."},
     Metric{"reads_cached", &Counters::reads_cached, "Reads answered from the agent's cache."},
     Metric{"reads_on_copies", &Counters::reads_on_copies, "Reads that clients answered from their copies."},
