@@ -57,10 +57,7 @@ void add(CLI::App& larch) {
             "Other files that mean Larch, in a directory of your own");
   command->add_flag("--restart-all", settings.restart_all,
                     "Take a TSTART with no list of variables for TSTART *, so that it can restart");
-  command->add_flag("--runs,!--no-runs", settings.runs,
-                    "Go on to the next output without waiting, as by default, or await each call");
-  // Runs have replaced it, but it must fail no login script.
-  command->add_flag("--defer-writes")->group("");
+  command->add_flag("!--no-runs", settings.runs, "Await each call, in place of going on to the next output");
   command->add_option("--gtm-dist", options->gtm_dist, "The folder of `mumps`; by default, Debian's")
       ->type_name("DIR")
       ->envname("gtm_dist");

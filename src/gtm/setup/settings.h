@@ -129,7 +129,7 @@ struct Settings {
   size_t local_mib = 1024;                 // For what a process has in those under its own $JOB.
   // Takes a TSTART that has no list of variables for `TSTART *`, so that a conflict restarts it and raises no
   // TRESTNOT. It is off because a restart repeats any output, which such a TSTART forbids. Turn it on if no
-  // such transaction has any, as in VistA. See journal/m-transactions.md.
+  // such transaction has any, as in VistA, and processes can't be rewound. See journal/m-transactions.md.
   bool restart_all = false;
   bool runs = true;               // If not, each call is awaited.
   bool has_failed_proof = false;  // This engine could not be shown to rewind.
