@@ -19,16 +19,6 @@ bool is_lock_of_job(const Key& name) {
   return name.depth() == 1 && (name.name() == "$%LarchJob" || name.name() == "$%LarchShares");
 }
 
-// And it watches a counter here, by which others tell it that they have killed its scratch nodes.
-Key counters_of_jobs() { return Key::of("%LarchKilled"); }
-bool is_hint_to_job(const Update& update) {
-  return key_of(update).parent() == counters_of_jobs() &&
-         (std::holds_alternative<Increment>(update) || std::holds_alternative<Zkill>(update));
-}
-
-// Only an agent that may write some global has a use for those counters, and it could fill the disk anyway.
-bool holds_data(const Key& root) { return !root.bytes.starts_with(kLocalLockMark); }
-
 std::vector<Key> roots_in(Scanner& scanner) {
   std::vector<Key> roots;
   do {
@@ -72,7 +62,6 @@ RightsPtr Rights::parse(std::string_view text) {
     rights->duty_ = text == "watch" ? Duty::watch : Duty::backup;
     return rights;
   }
-  rights->readable_ = {counters_of_jobs()};
   Scanner scanner(text);
   do {
     scanner.skip(' ');
@@ -138,9 +127,7 @@ std::optional<Refusal> Rights::refusal_of(const Command& command) const {
     if (!first) first = refusal_of(read);
   };
   for_each_part<Update>(command, [&](const Update& update) {
-    require(
-        may_write(key_of(update)) || (is_hint_to_job(update) && std::ranges::any_of(writable_, holds_data)),
-        Cause::may_not_write, key_of(update));
+    require(may_write(key_of(update)), Cause::may_not_write, key_of(update));
   });
   for_each_part<Merge>(command, [&](const Merge& merge) {
     require(may_write(merge.destination), Cause::may_not_write, merge.destination);

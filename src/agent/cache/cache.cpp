@@ -12,6 +12,7 @@
 #include <algorithm>
 
 #include "base/planted.h"
+#include "cache/glance.h"
 
 namespace larch::agent {
 namespace {
@@ -80,10 +81,13 @@ std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& 
 
   const Key& key = subject_of(read);
   const auto place = policy_.place_of(key.bytes);
-  const uint32_t streak = policy_.on_read(session, place, key);
+  // A glance will be made again, so it earns a copy as a streak does.
+  const bool is_glance = cache::is_glance(read);
+  const uint32_t streak = is_glance ? 2 : policy_.on_read(session, place, key);
   auto* miss = std::get_if<cache::Miss>(&outcome);
   const bool walks = !std::holds_alternative<Get>(read) && !std::holds_alternative<Data>(read);
-  Scout* const scout = is_miss || !used.empty() ? scout_for(now, session, is_miss || walks) : nullptr;
+  Scout* const scout =
+      !is_glance && (is_miss || !used.empty()) ? scout_for(now, session, is_miss || walks) : nullptr;
   if (scout != nullptr) {
     const auto reached = is_miss ? miss->position() : cache::Position{used.back()->range->span().begin};
     scout->on_read(now, holdings_, {key, place, walks, is_miss, reached});

@@ -6,6 +6,7 @@ from random import Random
 
 import pytest
 
+from agent_faults import outage
 from cluster import wait_for
 from gtm_runs import outcomes, with_file, with_runs
 from known_issues import known_issue, promised
@@ -34,18 +35,27 @@ def test_a_node_that_is_not_private_is_shared_across_machines(machines, node):
     assert ward.run(f"write {node}") == "8"
 
 
-def takes_no_trip(gtm, m, line, says=""):
-    """Unless a busy machine cuts its run in two."""
-    (gtm.folder / "runs.log").write_text("")
-    assert m.run(line) == says
-    tries = (gtm.folder / "runs.log").read_text()
-    return "cause=deadline" in tries or not re.search("awaited|trips=[^0]", tries)
+def stored(cluster):
+    return cluster.client("extract").splitlines()[2:]
 
 
-def test_private_nodes_that_come_and_go_in_a_run_need_no_trip_and_no_file(make_directory):
-    gtm = with_runs(make_directory)
+def check_needs_no_cluster(cluster, m, line, says=""):
+    """Once its roots are cached, the line must be seen to finish while its agent is frozen."""
+    def finishes_in_an_outage():
+        assert m.run(line) == says
+        with outage(cluster):
+            m.start(line)
+            has_finished = m.finished(1)
+        assert m.result() == says
+        return has_finished
+
+    # A busy machine may cut a run in two, or outlast the cache's lease. That proves nothing either way.
+    wait_for(finishes_in_an_outage)
+
+
+def test_private_nodes_that_come_and_go_in_a_run_need_no_cluster_and_no_file(cluster, gtm):
     m = gtm.mumps()
-    assert takes_no_trip(gtm, m, says="32113", line=(
+    check_needs_no_cluster(cluster, m, says="32113", line=(
         'set a(1)=1,a(2)=2,^TMP("A",$job)=0 merge ^UTILITY($job)=a,^TMP("A",$job)=^UTILITY($job) '
         'tstart  kill ^TMP("A",$job,1) tcommit  set x=$increment(^TMP("A",$job,2))_'
         '$order(^(""))_$order(^(2))_$data(^TMP("A",$job))_@$query(^TMP("A",$job)) '
@@ -54,14 +64,20 @@ def test_private_nodes_that_come_and_go_in_a_run_need_no_trip_and_no_file(make_d
         assert not [line for line in maps if "SYSV" in line or ".dat" in line]
 
 
-def test_only_a_change_of_a_signpost_is_written(make_directory):
-    gtm = with_runs(make_directory)
+def test_only_a_change_of_a_signpost_needs_the_cluster(cluster, gtm):
     m = gtm.mumps()
     m.run("set ^TMP($job,1)=1")
-    for line in ["set ^TMP($job,2,3)=1", "kill ^TMP($job,1)", 'kill ^TMP("NONE",$job)', "set ^TMP($job,1)=1"]:
-        assert takes_no_trip(gtm, m, line)
-    m.run("kill ^TMP($job)")
-    assert takes_no_trip(gtm, m, "for i=1:1:100 set ^TMP($job,i)=1 kill ^TMP($job)")
+    for line in ["set ^TMP($job,2,$increment(n))=1", "set ^TMP($job,3,$increment(n))=1 kill ^(n-1)",
+                 'kill ^TMP("NONE",$job)', "for i=1:1:100 set ^UTILITY($job,i)=1 kill ^UTILITY($job)"]:
+        check_needs_no_cluster(cluster, m, line)
+
+
+def test_other_jobs_signposts_recall_nothing_of_an_owners(cluster, machines):
+    jobs = [gtm.mumps() for gtm in machines]
+    for _ in range(20):
+        for line in 'set ^TMP("A",$job,1)=1', 'kill ^TMP("A",$job)':
+            assert [m.run(line) for m in jobs] == ["", ""]
+    assert sum(server["counters"]["recalls_total"] for server in cluster.status()["servers"]) == 0
 
 
 @pytest.mark.parametrize("line", [
@@ -131,18 +147,14 @@ def test_no_kill_from_above_passes_unseen_among_owners_that_come_and_go(machines
             m.run('kill ^TMP("A",$job)')
 
 
-def test_a_kill_reaches_the_owner_though_the_last_ones_notice_was_removed(machines):
+def test_kills_leave_nothing_behind_however_the_owner_ends(cluster, machines):
     owner, killer = (gtm.mumps() for gtm in machines)
     for _ in range(2):
         owner.run("set ^TMP($job,1)=1")
-        killer.run("kill ^%LarchKilled,^TMP")
+        killer.run("kill ^TMP")
         assert owner.run("write $data(^TMP($job,1))") == "0"
-
-
-def test_a_walk_over_the_globals_names_meets_no_notices(gtm):
-    gtm.mumps().run("set (^%A,^%LarchKilledToo,^TMP($job,1))=1")
-    walk = 'write $order(^%A),$order(^%LarchKilledToo,-1),$data(^%LarchKilled)'
-    assert gtm.mumps().run("kill ^TMP " + walk) == "^%LarchKilledToo^%A10"
+    owner.process.kill()
+    assert stored(cluster) == []
 
 
 def test_a_kill_finds_the_live_job_among_many_dates_in_few_trips(cluster, make_directory):
@@ -150,7 +162,7 @@ def test_a_kill_finds_the_live_job_among_many_dates_in_few_trips(cluster, make_d
     owner, gtm = make_directory().mumps(), with_runs(make_directory)
     owner.run('set ^TMP("A",$job,1)=1')
     assert gtm.mumps().run('kill ^TMP("A")') + owner.run("write $data(^TMP)") == "0"
-    assert outcomes(gtm)["awaited"] < 300
+    assert outcomes(gtm)["awaited"] == 0
 
 
 def test_a_root_with_no_room_for_a_marker_is_in_larch(either):
@@ -161,18 +173,91 @@ def test_a_root_with_no_room_for_a_marker_is_in_larch(either):
             assert m.run(f"set {node}=7") + m.run(f"write {node}") == "7"
 
 
-@known_issue("A kill by a client that is not M doesn't reach the owner of private nodes")
-def test_any_clients_kill_reaches_the_owner(cluster, gtm):
+@pytest.mark.parametrize("end", ["halt", "job ^idle"])
+@pytest.mark.parametrize("killed", ["^TMP", '^TMP("A")', '^TMP("A",{job})'])
+def test_any_clients_kill_reaches_the_owner(cluster, either, killed, end):
+    (either.folder / "idle.m").write_text(" quit\n")
+    owner = either.mumps()
+    job = owner.run('set ^TMP("A",$job)=1,^($job,1)=1 write $job')
+    cluster.client("kill", killed.format(job=job), agent=1)
+    assert owner.run('set ^TMP("A",$job,2)=2 write $data(^(1)),$data(^TMP("A",$job))') == "010"
+    owner.halt() if end == "halt" else owner.run(end)
+    assert stored(cluster) == [f'^TMP("A",{job},2)="2"']
+
+
+@pytest.mark.parametrize("way", ["{}", "tstart () {} tcommit", "tstart () {0} trollback  {0}"])
+def test_any_clients_writes_reach_the_owner(cluster, either, way):
+    owner = either.mumps()
+    job = owner.run('set (^TMP($job,1),^(2),^(4),^UTILITY($job,1))="m" kill ^TMP("NEW",$job) write $job')
+    for node in "^TMP({},2)", "^TMP({},3)", "^UTILITY({})", '^TMP("NEW",{},1)':
+        cluster.client("set", node.format(job), "c", agent=1)
+    line = 'merge a=^TMP($job) set x=a(1)_a(2)_a(3)_a(4)_^UTILITY($job)_^($job,1)_^TMP("NEW",$job,1),^(1)="m"'
+    assert owner.run(way.format(line)) + owner.run("write x") == "mccmcmc"
+    assert cluster.client("get", f'^TMP("NEW",{job},1)') == "m"
+    assert owner.run('kill ^TMP($job),^UTILITY($job),^TMP("NEW",$job)') == ""
+    assert owner.run("set ^TMP($job,5)=5") == ""
+    assert stored(cluster) == [f'^TMP({job},"%LarchPrivate")="^TMP({job},5)"']
+
+
+def test_a_halt_overwrites_no_clients_write_and_undoes_no_kill(cluster, gtm):
     owner = gtm.mumps()
-    owner.run("set ^TMP($job,1)=1")
-    cluster.client("kill", "^TMP(" + owner.run("write $job") + ")")
-    promised(owner.run("write $data(^TMP($job,1))") == "0")
+    job = owner.run('write $job for i=1:1:5000 set (^TMP($job,i),^TMP("A",$job,i))="m"')
+    cluster.client("kill", '^TMP("A")')
+    for i in 1, 5000:
+        cluster.client("set", f"^TMP({job},{i})", "c")
+    owner.halt()
+    assert stored(cluster) == [f'^TMP({job},{i})="{"mc"[i in (1, 5000)]}"' for i in range(1, 5001)]
 
 
-@known_issue("$QUERY gives the marker's name for another job's first private node")
-def test_a_query_gives_no_marker(gtm):
-    gtm.mumps().run("set ^TMP($job,1)=1")
-    promised("%LarchPrivate" not in gtm.mumps().run("write $query(^TMP)"))
+def test_the_owner_and_another_client_lose_no_increment_of_a_root(cluster, either):
+    owner = either.mumps()
+    job = owner.run("set ^TMP($job,1)=1 write $job")
+    owner.start("for n=0:1 quit:$data(^Stop)  hang .001*($increment(^TMP($job))>0)")
+    cluster.client("shell", input=f"write $incr(^TMP({job}))\n" * 200 + "set ^Stop=1\n", agent=1)
+    assert owner.result() + owner.run("write ^TMP($job)-n") == "200"
+
+
+def test_a_marker_that_another_client_has_copied_is_an_error_until_it_is_killed(cluster, either):
+    owner = either.mumps()
+    owner.run('set ^TMP("A",$job,1)=1')
+    cluster.client("merge", '^TMP("B")', '^TMP("A")')
+    assert "KILL the whole of it" in owner.run('write $get(^TMP("B",$job,1))')
+    assert "keeps its part" in either.mumps().run('write $query(^TMP("B"))')
+    assert owner.run('kill ^TMP("B",$job) write $data(^TMP("B"))') == "0"
+
+
+@known_issue("A client that is not M can't name a live job's private descendants")
+@pytest.mark.parametrize("verb", ["data", "kill"])
+def test_any_client_reaches_a_private_descendant(cluster, gtm, verb):
+    owner = gtm.mumps()
+    node = owner.run("set ^TMP($job,1)=1 write $reference")
+    cluster.client(verb, node)
+    promised(cluster.client("data", node) == owner.run(f"write $data({node})"))
+
+
+def test_a_query_names_another_jobs_first_node(machines):
+    owner, other = (gtm.mumps() for gtm in machines)
+    for change in ['set ^TMP($job,"z""",$char(0,255))=1', "set ^TMP($job,5,1)=1,^(2)=1", "set ^TMP($job,-.5)=1",
+                   "kill ^TMP($job,-.5)", "zkill ^TMP($job,5,1)", "set ^TMP($job,5)=1", "kill ^TMP($job,5)"]:
+        assert owner.run(change + " write $query(^TMP)") == other.run("write $query(^TMP)")
+
+
+def test_a_walk_of_its_own_root_ends_beside_other_jobs(either):
+    jobs = [either.mumps() for _ in range(3)]
+    for m in jobs:
+        m.run("set ^TMP($job,1)=1,^(2)=2")
+    for m in jobs:
+        assert m.run('merge a=^TMP($job) write a(2) set q=$name(^TMP($job)) '
+                     'for  set q=$query(@q) quit:q\'[$job  write @q') == "212"
+
+
+def test_a_transaction_that_uses_a_local_file_shows_no_root_late(make_directory):
+    gtm = make_directory("--local", "ZZ")
+    gtm.add_local_file()
+    m = gtm.mumps()
+    assert m.run("tstart () set ^TMP=1,^ZZ($job,1)=1 kill ^ZZ($job) tcommit") == ""
+    assert "local file" in m.run("tstart () set ^TMP=2,^ZZ($job,1)=1 tcommit")
+    assert m.run("trollback:$tlevel  write ^TMP,$data(^ZZ)") == "10"
 
 
 def test_what_was_lost_with_a_killed_process_is_an_error_until_it_is_purged(gtm):

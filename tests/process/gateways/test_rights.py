@@ -67,8 +67,7 @@ def test_a_read_only_agent_changes_nothing_and_stays_so_when_renewed(cluster):
     limit(cluster, "--read-only")
     before = cluster.client("extract").splitlines()[2:]
     assert len(before) == len(CHARTS)
-    for command in (["set", "^A", 1], ["kill", "^PAT(7)"], ["incr", "^N"], ["merge", "^A", "^LOG"],
-                    ["incr", "^%LarchKilled(1)"]):
+    for command in (["set", "^A", 1], ["kill", "^PAT(7)"], ["incr", "^N"], ["merge", "^A", "^LOG"]):
         assert is_refused(cluster, *command)
     assert cluster.client("extract", agent=1).splitlines()[2:] == before
 
@@ -185,22 +184,20 @@ def test_m_raises_at_the_very_command(ward, make_directory):
     assert ward.client("extract", "^LOG").splitlines()[2:] == ['^LOG(1)="seen"']
 
 
-def test_a_read_only_m_report_has_scratch_that_nobody_else_sees(cluster, either):
+def test_scratch_nodes_need_the_right_to_write(cluster, either):
     limit(cluster, "--read-only")
-    (either.folder / "CHILD.m").write_text(" set ^TMP($job,1)=1\n")
+    assert "no right to write ^TMP" in either.mumps().run("set ^TMP($job,1)=1")
+
+
+def test_a_report_that_may_write_only_scratch_is_seen_by_others(cluster, either):
+    limit(cluster, "--read", "all", "--write", "^TMP")
     report = either.mumps()
     assert report.run('kill ^TMP($job) merge ^TMP($job)=^PAT set ^TMP("LIST",$job)=1') == ""
     assert report.run("tstart () kill ^TMP($job,7) set ^TMP($job,9)=$increment(^TMP($job)) tcommit") == ""
     assert report.run('write $order(^TMP($job,"")),$order(^TMP(""),-1),$data(^TMP($job))') == "8LIST11"
-    assert "%LARCH-E-DENIED" in report.run("job ^CHILD")  # Which would miss them.
-    assert report.run("write ^TMP($job,9)") == "1"
-    report.halt()
-
-    parent = either.mumps()
-    assert parent.run("job ^CHILD") == ""
-    assert "%LARCH-E-DENIED" in parent.run("write $data(^TMP($zjob))")
-    assert len(cluster.client("extract", agent=1).splitlines()[2:]) == len(CHARTS)
+    assert cluster.client("data", report.run("write $name(^TMP($job))"), agent=1) == "11"
     assert not any("refused" in what for _, what in record(cluster))
+    assert "%LARCH-E-DENIED" in report.run("kill ^PAT(7)")
 
 
 def test_a_restore_keeps_what_larch_rights_set(cluster, folder):

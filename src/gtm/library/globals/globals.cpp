@@ -51,6 +51,11 @@ Read* with_key(std::array<Read, 4>& reads, std::string_view key) {
   return &read;
 }
 
+const PrivateNodes::Node* nearest(PrivateNodes& nodes, const Reference& reference) {
+  return is_reverse(reference.access) ? nodes.last_before(reference.position)
+                                      : nodes.first_from(reference.position);
+}
+
 Answer answer_of(const Result& result) {
   return {result.key.bytes, result.value, static_cast<int>(result.number)};
 }
@@ -67,18 +72,40 @@ Answer Globals::serve(const Reference& reference, std::string_view argument) {
 }
 
 Answer Globals::read(const Reference& reference, std::string_view node, Scratch::Place place) {
-  const Access access = reference.access;
-  const bool sees_both = place.side == Side::above || (place.side != Side::plain && is_query(access));
-  if (place.side != Side::own && !sees_both) return read_shared(reference, node, place.side);
-  follow_kills();
-  const Answer own = read_own(reference);
-  if (place.side == Side::own) {
-    if (Merging* merging = access == Access::data ? running_merge() : nullptr) merging->read_no_more();
-    if (!sees_both || own.key.starts_with(node.substr(0, place.root))) return own;
+  if (place.side == Side::above || (place.side != Side::plain && is_query(reference.access))) {
+    for (;;) {
+      if (const std::optional<Answer> answer = read_both(reference, node, place)) return *answer;
+    }
   }
+  if (place.side != Side::own) return read_shared(reference, node, place.side);
+  if (Merging* merging = reference.access == Access::data ? running_merge() : nullptr)
+    merging->on_own_source();
+  return is_private(node.substr(0, place.root)) ? read_own(reference)
+                                                : read_shared(reference, node, place.side);
+}
+
+bool Globals::is_in_private_root(std::string_view key) {
+  const Scratch::Place place = scratch_.place_of(key);
+  return place.side == Side::own && is_private(std::string(key.substr(0, place.root)));
+}
+
+// It gives nothing after a surprise.
+std::optional<Answer> Globals::read_both(const Reference& reference, std::string_view node,
+                                         Scratch::Place place) {
+  const Access access = reference.access;
+  if (const std::string_view root = node.substr(0, place.root); place.side == Side::own && is_private(root)) {
+    if (const Answer own = read_own(reference); own.key.starts_with(root)) return own;
+    if (const Merging* merging = running_merge(); merging != nullptr && merging->has_own_source())
+      return Answer{};
+  }
+  const uint64_t surprises = surprises_;
   // The signpost of a subtree that it has just emptied must not count.
   if (access == Access::data || is_order(access)) transactions_.write_signposts(node);
   Answer shared = read_shared(reference, node, place.side);
+  const Answer own = read_own(reference);
+  // Another client may have killed the node that it rests on.
+  if (own.number != 0 || !own.key.empty()) is_in_private_root(nearest(scratch_.nodes(), reference)->key());
+  if (surprises_ != surprises) return std::nullopt;
   if (own.number != 0) shared.number = shared.number % 10 + 10;
   const bool own_comes_first =
       !own.key.empty() && (shared.key.empty() || (own.key < shared.key) != is_reverse(access));
@@ -92,7 +119,7 @@ Answer Globals::read_own(const Reference& reference) {
     const auto* node = nodes.find(position);
     return node != nullptr ? Answer{.value = node->value()} : Answer{};
   }
-  const auto* node = is_reverse(access) ? nodes.last_before(position) : nodes.first_from(position);
+  const auto* node = nearest(nodes, reference);
   if (access == Access::data) {
     const bool has_value = node != nullptr && node->key() == position;
     if (has_value) node = nodes.after(*node);
@@ -123,7 +150,7 @@ const Read* Globals::read_for(const Reference& reference, std::string_view node)
 Answer Globals::read_shared(const Reference& reference, std::string_view node, Side side) {
   const Read* const read = read_for(reference, node);
   if (read == nullptr) return {};
-  Merging* const merging = side != Side::above ? running_merge() : nullptr;
+  Merging* const merging = side != Side::above && side != Side::own ? running_merge() : nullptr;
   const auto ask = [&](const Read& asked) {
     last_ = merging != nullptr ? merging->read(asked) : transactions_.read(asked, /*may_begin_run=*/true);
   };
@@ -131,12 +158,18 @@ Answer Globals::read_shared(const Reference& reference, std::string_view node, S
   const bool was_just_there = last_.number % 10 == 1 && std::get<Data>(reads_[1]).key.bytes == node;
   ask(*read);
   if (reference.access == Access::get && !last_.value) transactions_.on_missing_value(was_just_there);
-  if (node.empty() && Scratch::names_notices(last_.key.bytes))
-    ask(Order{last_.key, is_reverse(reference.access)});
-  // An earlier process with the same $JOB may have left nodes there.
-  while (side != Side::plain && scratch_.place_of(last_.key.bytes).side == Side::own) {
-    const bool reverse = is_reverse(reference.access);
-    ask(is_query(reference.access) ? Read(Query{last_.key, reverse}) : Read(Order{last_.key, reverse}));
+  const bool reverse = is_reverse(reference.access);
+  while (side != Side::plain && is_query(reference.access)) {
+    if (is_in_private_root(last_.key.bytes)) {
+      ask(Query{last_.key, reverse});  // That was only a signpost.
+      continue;
+    }
+    // MERGE wants the value too. If the name is in its source, its next step raises the error.
+    const Scratch::Place found = scratch_.place_of(last_.key.bytes);
+    if (found.side != Side::foreign || running_merge() != nullptr) break;
+    const std::string root = last_.key.bytes.substr(0, found.root);
+    if (root == last_.key.bytes || node.starts_with(root) || enter_foreign(root, reverse)) break;
+    ask(*read);
   }
   return answer_of(last_);
 }
@@ -149,36 +182,41 @@ Answer Globals::update(const Reference& reference, std::string_view argument, Sc
   }
   transactions_.check_may_update();
   const std::string_view root = reference.position.substr(0, place.root);
-  if (place.side == Side::own) return update_own(reference, argument, root);
+  const bool kills_root = access == Access::kill && root == reference.position;
+  if (place.side == Side::own) {
+    transactions_.check_right_to_write(root);  // For its signpost.
+    while (is_private(root, kills_root)) {
+      if (update_own(reference, argument, root))
+        return access == Access::increment ? Answer{.value = last_.value} : Answer{};
+    }
+  }
   Update update = update_of(reference, argument);
-  const bool is_foreign_root = place.side == Side::foreign && root == reference.position;
-  if (access == Access::kill && (place.side == Side::above || is_foreign_root)) {
-    kill_and_notify(key_of(update));
+  if (kills_root || (access == Access::kill && place.side == Side::above)) {
+    transactions_.update(std::move(update));
+    scratch_.signposts().forget(reference.position);
     return {};
   }
-  if (place.side == Side::foreign) check_reachable(root);
+  if (place.side == Side::foreign) scratch_.check_reachable(root, reader());
   Merging* const merging = access == Access::set ? running_merge() : nullptr;
   last_ = merging != nullptr ? merging->set(std::get<Set>(std::move(update)))
                              : transactions_.update(std::move(update));
   return {.value = last_.value};
 }
 
-Answer Globals::update_own(const Reference& reference, std::string_view argument, std::string_view root) {
+bool Globals::update_own(const Reference& reference, std::string_view argument, std::string_view root) {
   const auto [access, key, last_subscript] = reference;
   const bool removes = access == Access::kill || access == Access::zkill;
-  const bool is_hidden = scratch_.must_hide(root);
-  if (!is_hidden) transactions_.check_right_to_write(root);  // For its signpost.
   // Ending the run frees what it has replaced.
-  if (!removes && !scratch_.nodes().has_room(key, argument)) transactions_.runs().cut("scratch");
-  follow_kills();
-  Signposts& signposts = scratch_.signposts();
-  if (!is_hidden && (removes ? signposts.is_moved_by_removal(root, key, access == Access::kill)
-                             : signposts.is_moved_by_set(root, key))) {
-    move_signpost(root, [&] { change_own(reference, argument); });
-  } else {
-    change_own(reference, argument);
+  if (!removes && transactions_.runs().is_open() && !scratch_.nodes().has_room(key, argument)) {
+    transactions_.runs().cut("scratch");
+    if (!is_private(root)) return false;
   }
-  return access == Access::increment ? Answer{.value = last_.value} : Answer{};
+  Signposts& signposts = scratch_.signposts();
+  if (removes ? signposts.is_moved_by_removal(root, key, access == Access::kill)
+              : signposts.is_moved_by_set(root, key))
+    return move_signpost(root, [&] { change_own(reference, argument); });
+  change_own(reference, argument);
+  return true;
 }
 
 void Globals::change_own(const Reference& reference, std::string_view argument) {

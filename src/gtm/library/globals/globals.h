@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gtm/library/engine/reference.h"
+#include "gtm/library/scratch/looks.h"
 #include "gtm/library/transactions/transactions.h"
 
 namespace larch::gtm {
@@ -31,21 +32,27 @@ class Globals {
 
  private:
   Answer read(const Reference& reference, std::string_view node, Scratch::Place place);
+  std::optional<Answer> read_both(const Reference& reference, std::string_view node, Scratch::Place place);
+  Answer read_foreign(const Reference& reference, std::string_view node, Scratch::Place place);
   Answer read_own(const Reference& reference);
   const Read* read_for(const Reference& reference, std::string_view node);  // Null if it can find nothing.
   Answer read_shared(const Reference& reference, std::string_view node, Scratch::Side side);
   Answer update(const Reference& reference, std::string_view argument, Scratch::Place place);
-  Answer update_own(const Reference& reference, std::string_view argument, std::string_view root);
+  bool update_own(const Reference& reference, std::string_view argument, std::string_view root);
   void change_own(const Reference& reference, std::string_view argument);
 
-  void follow_kills() {
-    if (scratch_.signposts().are_any_shown() && !transactions_.has_read_notice()) read_notice();
+  auto reader() {
+    return [this](const Read& read) { return transactions_.read(read); };
   }
-  void read_notice();
-  void check_reachable(std::string_view root);
-  Answer read_foreign(const Reference& reference, std::string_view node, Scratch::Place place);
-  void move_signpost(std::string_view root, absl::FunctionRef<void()> change);
-  void kill_and_notify(const Key& root);  // Of what may have other processes' signposts.
+  // Takes in what other clients have done at one of this process's roots. False if all its nodes are now in
+  // Larch, or if it is being killed, and that must be done there.
+  bool is_private(std::string_view root, bool is_being_killed = false);
+  bool is_in_private_root(std::string_view key);
+  void move_out(std::string_view root);
+  // $QUERY has found `last_` below another job's root. This puts it right, or says to ask again.
+  bool enter_foreign(const std::string& root, bool is_reverse);
+  // This and update_own() are false if another client has just changed the root, and nothing was done.
+  bool move_signpost(std::string_view root, absl::FunctionRef<void()> change);
 
   Process& process_;
   Scratch& scratch_;
@@ -53,7 +60,8 @@ class Globals {
   std::array<Read, 4> reads_{Get{}, Data{}, Order{}, Query{}};  // Kept for their buffers.
   Read rare_read_;
   Result last_;
-  Provenance last_notice_;  // Checking that is quicker than a read.
+  Looks looks_;
+  uint64_t surprises_ = 0;  // How often a look has changed the private nodes.
 };
 
 }  // namespace larch::gtm

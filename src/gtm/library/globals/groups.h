@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <functional>
 #include <utility>
 
@@ -18,14 +17,15 @@ class Groups {
     group_.updates.push_back(std::move(update));
   }
 
-  // They go in one group, which fails as `condition_failed` unless the node has a value.
-  void add_if_there(const Key& node, std::vector<Update> updates) {
-    size_t bytes = node.bytes.size();
-    for (const Update& update : updates) bytes += bytes_of(update);
-    make_room(updates.size() + 1, bytes);
-    if (group_.conditions.empty() || group_.conditions.back().key != node)
-      group_.conditions.push_back({node, Test::has_value});
-    std::ranges::move(updates, std::back_inserter(group_.updates));
+  // Its group fails as `condition_failed` if the node has a value already, or if `witness` has none.
+  void add_if_new(Set set, const Key& witness) {
+    make_room(3, witness.bytes.size() + 2 * set.key.bytes.size() + set.value.size());
+    if (group_.conditions.empty() || witness != last_witness_) {
+      group_.conditions.push_back({witness, Test::has_value});
+      last_witness_ = witness;
+    }
+    group_.conditions.push_back({set.key, Test::no_value});
+    group_.updates.emplace_back(std::move(set));
   }
 
   bool empty() const { return group_.updates.empty(); }
@@ -46,6 +46,7 @@ class Groups {
 
   std::function<Result(Command)> execute_;
   Atomic group_;
+  Key last_witness_;
   size_t bytes_ = 0;
 };
 

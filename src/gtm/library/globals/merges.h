@@ -16,7 +16,9 @@ class Merging {
 
   bool is_in_trigger() const;  // Of a local destination. Its references are no part of the copy.
   Result read(const Read& read);
-  void read_no_more() { is_read_ = true; }  // No further node of the source is in Larch.
+  // The source lies within one of this process's scratch roots.
+  void on_own_source() { has_own_source_ = true; }
+  bool has_own_source() const { return has_own_source_; }
   Result set(Set set);
   void end();
 
@@ -31,6 +33,7 @@ class Merging {
   Key last_read_;
   std::optional<Result> first_;  // The source's first node as $DATA found it, until the engine has read it.
   bool is_read_ = false;
+  bool has_own_source_ = false;
   Groups groups_;
 };
 

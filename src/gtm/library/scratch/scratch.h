@@ -21,7 +21,7 @@ class Scratch {
     above,    // In Larch, but some of its descendants may be private.
     shared,   // In Larch, with all its descendants.
     foreign,  // The same, but under a number that may be another process's $JOB.
-    own,
+    own,      // Private, unless another client has put a descendant of its root in Larch.
   };
   struct Place {
     Side side = Side::plain;
@@ -37,21 +37,16 @@ class Scratch {
   }
   PrivateNodes& nodes() { return nodes_; }
   Signposts& signposts() { return signposts_; }
-  const Read& own_notice() const { return own_notice_; }
-  static bool names_notices(std::string_view key);  // Whether it is their global, with no subscript.
 
-  // A root that the agent has no right to write gets no signpost, and ends with the process.
-  bool must_hide(std::string_view root) { return is_forbidden(root) && !signposts_.has(root); }
-  // Throws `denied` if that root of another job's is absent, and may be a hidden one of this process's child.
-  void check_not_hidden(std::string_view root, Transaction::Database read);
+  static Error lost(std::string_view root);  // For a marker that no process stands behind.
   // Throws `invalid` if another process keeps that subtree to itself, or died with it.
   void check_reachable(std::string_view root, Transaction::Database read);
-  // The other jobs that may be alive, and have a signpost at or under `root`.
-  std::set<pid_t> jobs_with_signposts(const Key& root, Transaction::Database read);
-  // For a transaction whose calls are awaited.
-  std::vector<Update> kill_with_notices(const Key& root, Transaction::Database read);
-  void kill_alone(const Key& root);  // As a transaction of its own.
+  // Outside a run or a transaction, makes a change that moves the signpost which that page reads. False if
+  // another client has changed the root first, and then nothing is done.
+  bool change_alone(const Page& page, absl::FunctionRef<void()> change);
 
+  // Puts the private descendants in place of the markers. Any node that Larch has already stays as it is.
+  void copy_out(std::string_view above);
   // Moves the private nodes to Larch, where they stay, as do later ones. There must be no transaction.
   void share();
   // As the process ends: moves what it has left, as a file would keep it.
@@ -59,18 +54,13 @@ class Scratch {
 
  private:
   Place look_at(std::string_view key);
-  void copy_out(const std::function<Result(Command)>& execute);
-  void copy_out_but(const std::set<Key>& markers, const std::function<Result(Command)>& execute);
-  bool is_forbidden(std::string_view root) const;
-  void check_none_hidden();
-  bool is_any_locked(std::vector<Key> names);
-  std::vector<pid_t> private_among(std::span<const pid_t> jobs);
+  void copy_out(std::string_view above, const std::function<Result(Command)>& execute);
+  bool is_locked(const Key& name);
   bool is_private(pid_t job);
 
   Process& process_;
   PrivateNodes nodes_;
   Signposts signposts_{nodes_};
-  Read own_notice_;
   std::string own_job_;    // As a subscript.
   std::string last_root_;  // The last private one that was met.
   bool is_sharing_ = false;

@@ -2,16 +2,20 @@
 
 #include <algorithm>
 
-#include "tree/subscript.h"
+#include "tree/zwr.h"
 
 namespace larch::gtm {
 namespace {
 
-constexpr char kHasChildren = 10;
 constexpr std::string_view kMarker = "%LarchPrivate";
 
-bool is_below(const PrivateNodes::Node* node, std::string_view root) {
-  return node != nullptr && node->key().size() > root.size() && node->key().starts_with(root);
+std::optional<std::string> value_in(PrivateNodes& nodes, std::string_view key) {
+  const auto* node = nodes.find(key);
+  return node != nullptr ? std::optional<std::string>(node->value()) : std::nullopt;
+}
+
+void put(PrivateNodes& nodes, std::string_view key, const std::optional<std::string>& value) {
+  value ? nodes.set(key, *value) : nodes.zkill(key);
 }
 
 std::vector<std::string> keys_in(PrivateNodes& nodes, std::string_view above) {
@@ -31,18 +35,42 @@ bool Signposts::has_room_for_marker(std::string_view root) {
   return root.size() + kMarkerBytes < kMaxKeyBytes;
 }
 
+Key Signposts::named_by(std::string_view marker_value) try {
+  Key key = parse_reference(marker_value);
+  check_node(key.bytes);
+  return key;
+} catch (const Error&) {
+  return {};
+}
+
+Signposts::Sight Signposts::look(Page page, absl::FunctionRef<Result(const Read&)> read) {
+  for (Sight sight;;) {
+    const Result found = read(page);
+    sight.provenance = page.after.empty() ? found.provenance : Provenance{};
+    for (const NodeView node : found.nodes) {
+      if (node.key == page.root.bytes) {
+        sight.sign.value = node.value;
+      } else if (node.key == marker_of(page.root.bytes).bytes) {
+        sight.sign.first = named_by(node.value).bytes;
+      } else {
+        sight.has_more = true;
+      }
+    }
+    if (sight.has_more || !found.flag) return sight;
+    page.after = found.key;
+  }
+}
+
 bool Signposts::is_moved_by_set(std::string_view root, std::string_view key) {
-  const auto* shown = shown_.find(root);
-  return (key == root || shown == nullptr || shown->value().front() < kHasChildren) &&
-         touched_.find(root) == nullptr;
+  const auto* first = firsts_.find(root);
+  return (first == nullptr || key < first->value()) && touched_.find(root) == nullptr;
 }
 
 bool Signposts::is_moved_by_removal(std::string_view root, std::string_view key, bool with_descendants) {
-  if (key == root) return !sign_of(root).empty();
-  if (shown_.find(root) == nullptr || touched_.find(root) != nullptr) return false;
-  if (is_below(nodes_.last_before(key), root)) return false;
-  const Key node{std::string(key)};
-  return !is_below(nodes_.first_from((with_descendants ? Span::subtree(node) : Span::node(node)).end), root);
+  if (key == root) return sign_of(root) != Sign{};
+  const auto* first = firsts_.find(root);
+  return first != nullptr && (with_descendants ? first->value().starts_with(key) : first->value() == key) &&
+         touched_.find(root) == nullptr;
 }
 
 void Signposts::touch(std::string_view root) {
@@ -58,71 +86,43 @@ Signposts::Sign Signposts::sign_of(std::string_view root) {
     sign.value = node->value();
     node = nodes_.after(*node);
   }
-  sign.has_children = is_below(node, root);
+  if (node != nullptr && node->key().starts_with(root)) sign.first = node->key();
   return sign;
 }
 
 Signposts::Sign Signposts::shown_of(std::string_view root) {
-  const auto* node = shown_.find(root);
-  if (node == nullptr) return {};
-  Sign sign{.has_children = node->value().front() >= kHasChildren};
-  if (node->value().front() % kHasChildren != 0) sign.value = node->value().substr(1);
-  return sign;
+  return {value_in(values_, root), value_in(firsts_, root)};
 }
 
 void Signposts::show(std::string_view root, const Sign& sign) {
-  if (sign.empty()) return shown_.zkill(root);
-  const auto data = static_cast<char>((sign.has_children ? kHasChildren : 0) + (sign.value ? 1 : 0));
-  shown_.set(root, data + sign.value.value_or(""));
-}
-
-// Only what differs is written, so as to bring back nothing that another process is just killing.
-std::vector<Update> Signposts::updates(std::string_view root, const Sign& from, const Sign& to) {
-  const Key node{std::string(root)};
-  std::vector<Update> all;
-  // An earlier process with the same number may have left nodes, which this one has never seen.
-  if (from.empty() != to.empty()) all.emplace_back(Kill{node});
-  if (to.empty()) return all;
-  if (from.value != to.value) all.push_back(to.value ? Update(Set{node, *to.value}) : Zkill{node});
-  if (from.has_children != to.has_children)
-    all.push_back(to.has_children ? Update(Set{marker_of(root), ""}) : Zkill{marker_of(root)});
-  return all;
+  put(values_, root, sign.value);
+  put(firsts_, root, sign.first);
 }
 
 std::vector<Update> Signposts::take_updates(std::optional<std::string_view> emptied_under) {
   std::vector<Update> all;
   for (const std::string& root : keys_in(touched_, emptied_under.value_or(""))) {
-    const Sign sign = sign_of(root);
-    if (emptied_under && !sign.empty()) continue;
+    const Sign to = sign_of(root);
+    if (emptied_under && to != Sign{}) continue;
+    const Sign from = shown_of(root);
+    if (from.value != to.value) all.push_back(to.value ? Update(Set{{root}, *to.value}) : Zkill{{root}});
+    if (const Key marker = marker_of(root); from.first != to.first)
+      all.push_back(to.first ? Update(Set{marker, format_reference({*to.first})}) : Zkill{marker});
     touched_.zkill(root);
-    std::ranges::move(updates(root, shown_of(root), sign), std::back_inserter(all));
-    show(root, sign);
+    show(root, to);
   }
   return all;
 }
 
-void Signposts::on_killed(std::string_view above) {
-  nodes_.kill(above);
-  shown_.kill(above);
-  touched_.kill(above);
+void Signposts::forget(std::string_view above) {
+  for (PrivateNodes* store : stores()) store->kill(above);
 }
 
-void Signposts::on_notice(std::string_view notice, absl::FunctionRef<Result(const Read&)> read) {
-  if (const auto* last = notice_.find(""); last != nullptr && last->value() == notice) return;
-  for (const std::string& root : keys_in(shown_, "")) {
-    const uint64_t data = read(Data{{root}}).number;
-    Sign sign = shown_of(root);
-    if (sign.value && data % kHasChildren == 0) {
-      sign.value.reset();
-      nodes_.zkill(root);
-    }
-    if (sign.has_children && data < kHasChildren) {
-      sign.has_children = false;
-      nodes_.kill_descendants(root);
-    }
-    show(root, sign);
-  }
-  notice_.set("", notice);
+void Signposts::adopt(std::string_view root, const Sign& sign) {
+  const Sign shown = shown_of(root);
+  if (sign.value != shown.value) put(nodes_, root, sign.value);
+  if (sign.first != shown.first) nodes_.kill_descendants(root);
+  show(root, sign);
 }
 
 Signposts::Mark Signposts::mark() {

@@ -4,7 +4,6 @@
 #include <functional>
 
 #include "gtm/library/engine/errors.h"
-#include "gtm/library/globals/groups.h"
 #include "gtm/library/globals/regions.h"
 #include "gtm/library/guards/views.h"
 #include "gtm/library/locks/lock_commands.h"
@@ -37,12 +36,12 @@ void Transactions::restore() {
   levels_.clear();
   locks_ = locks_at_checkpoint_;
   scratch_.signposts().undo_to(scratch_at_checkpoint_);
-  has_read_notice_ = false;
+  ++stretch_;
 }
 
 void Transactions::drop() {
   if (!is_open()) scratch_.signposts().keep();
-  has_read_notice_ = false;
+  ++stretch_;
 }
 
 void Transactions::catch_up() {
@@ -124,9 +123,11 @@ bool Transactions::commit(uintptr_t depth) {
     throw Error(Status::invalid, "a call-in or a trigger can't commit a transaction that began outside it");
   // The engine may yet find a conflict in that file, and restart what Larch has applied.
   const bool has_used_file = process_.interpreter().has_used_file();
-  if (has_used_file && shared_.has_writes())
-    throw Error(Status::invalid, "a transaction that changes Larch's nodes can't use a local file too");
-  if (!has_used_file) write_signposts();
+  write_signposts();
+  if (has_used_file && shared_.has_writes()) {
+    throw Error(Status::invalid,
+                "a transaction that changes Larch's nodes, even scratch ones, can't use a local file too");
+  }
   // A lone read would pass unchecked. But M may rely on it until now, with a lock or a local file.
   if (reads_ == 1 && !shared_.has_writes()) read(first_read_);
   if (shared_.has_writes() && !unseen_locks_.retake_for_commit()) {
@@ -185,7 +186,7 @@ void Transactions::roll_back(size_t level) {
 // Back to the TSTART that left that level.
 void Transactions::undo(size_t level) {
   scratch_.signposts().undo_to(levels_[level].scratch);
-  has_read_notice_ = false;
+  ++stretch_;
   locks_.grants.clear();
   const std::vector<Key> dropped = locks_.holds.restore(levels_[level].holds);
   if (!process_.is_exiting()) runs_.give_back(dropped);
@@ -199,10 +200,9 @@ void Transactions::end() {
   unseen_locks_.end_try();
   if (std::exchange(has_turn_, false) && !process_.is_exiting()) process_.send(Read(Claim{}));
   runs_.end_guard();
-  has_read_notice_ = false;
+  ++stretch_;
   const bool has_started_job = std::exchange(has_started_job_, false);
   try {
-    if (!process_.is_exiting()) write_signposts();  // They are still owed if it has used a local file.
     if (!process_.is_exiting() && has_started_job) scratch_.share();
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
     // An error would deny that the transaction has ended. The job gets one if it looks for those nodes.
@@ -276,16 +276,23 @@ void Transactions::write_signposts(std::optional<std::string_view> emptied_under
     return;
   }
   const Signposts::Mark before = signposts.mark();
+  try {
+    as_one_step([&] {
+      for (Update& each : signposts.take_updates(emptied_under)) update(std::move(each));
+    });
+  } catch (const Error&) {
+    signposts.undo_to(before);
+    throw;
+  }
+}
+
+void Transactions::as_one_step(absl::FunctionRef<void()> updates) {
   const size_t level = shared_.level();
   shared_.begin_level();
   try {
-    Groups groups([this](Command group) { return process_.execute(std::move(group)); });
-    for (Update& each : signposts.take_updates(emptied_under))
-      is_open() ? void(update(std::move(each))) : groups.add(std::move(each));
-    groups.send();
+    updates();
   } catch (const Error&) {
     shared_.roll_back(level);
-    signposts.undo_to(before);
     throw;
   }
   shared_.commit_level();

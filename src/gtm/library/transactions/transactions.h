@@ -47,12 +47,13 @@ class Transactions final : rewind::State {
   void check_may_update() const;
   void check_right_to_write(std::string_view node);
 
-  // As Signposts::take_updates. If it fails, they stay owed. Outside a run or a transaction, keep() them
-  // next.
+  // In an awaited transaction. If it throws, its updates are undone.
+  void as_one_step(absl::FunctionRef<void()> updates);
+
+  // As Signposts::take_updates. If it fails, they stay owed.
   void write_signposts(std::optional<std::string_view> emptied_under = {});
-  // Whether this run or transaction has looked for kills of its private nodes.
-  bool has_read_notice() const { return has_read_notice_; }
-  void on_notice_read() { has_read_notice_ = is_open() || runs_.is_open(); }
+  // Names the present run or transaction, until any of it is undone. Outside them it is 0.
+  uint64_t stretch() const { return is_open() || runs_.is_open() ? stretch_ : 0; }
 
   Process& process() { return process_; }
   Runs& runs() { return runs_; }
@@ -120,7 +121,7 @@ class Transactions final : rewind::State {
   uint32_t tries_ = 0;
   bool awaits_local_commit_ = false;
   bool has_started_job_ = false;
-  bool has_read_notice_ = false;
+  uint64_t stretch_ = 1;
 };
 
 }  // namespace larch::gtm
