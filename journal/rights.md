@@ -28,8 +28,7 @@ A client closes the gaps between many reads, so the leader cuts those spans back
 - **Clients' own housekeeping.** Python's `connect` failed, as it reads `^%` to await the session, and so do five other places. That one node now seems absent rather than forbidden.
   M's locks for `$JOB` are open to all for the same reason.
 - **Scratch on a read-only machine.** Signposts are writes, so `SET ^TMP($J,1)=1` was refused, and with it nearly every M report. Letting every agent write signposts would let it store any value under
-  any job's root. So such a root has none, and behaves as in a local file that only its owner opens. The ways in which jobs hand scratch to each other raise errors, since they would else find nothing.
-  That also left a read-only agent no use for `^%LarchKilled`, which it could grow without bound.
+  any job's root. For a while such a root had none, but others then found it absent. Now [it is refused](scratch-globals.md#any-clients-changes), and a machine for reports gets the right to write the scratch globals.
 - **A restore** dropped the table, as it drops revocations. But a revocation is about a key, and rights are about a name: `agent`, once narrowed, came back unlimited. The table is now kept.
 - **An archive without the right** took `denied` for an outage, and tried for ever in silence. It now stops when the leader says so. An arbiter's word is not enough, as it goes by the certificate.
 

@@ -25,7 +25,7 @@ Other jobs read `^XUTL("XQ",$J)`, so that stays in Larch.
 - **A parent reads what its child left.** So a process moves what it has left as it halts. Dropping it would be quicker, and a wrong answer.
 - **A walk from above** at first met no other process's private nodes, and raised no error. Signposts have closed that gap.
 
-An earlier process with the same number may have left nodes. A walk steps over those, and a new signpost kills them.
+An earlier process with the same number may have left nodes. The new one sees them, as it would on a file.
 
 ## Signposts
 
@@ -41,7 +41,7 @@ An earlier process with the same number may have left nodes. A walk steps over t
 | **The root's value and one marker child, in place, as a run's net effect** | Chosen. Walks need no code, and the site's own purge clears what a killed process leaves. |
 
 I first meant the marker to replace the root's value. `OCXOPURG` reads other jobs' expiry times there, so the value is shown too. An error for `KILL` of a live job's root would have been simpler, but stops `XQ82` at the first listener.
-So the killer, in one transaction, finds the signposts and increments `^%LarchKilled(job)` for each live owner. That global is nearly always empty and cached. The owner could instead read its own signposts, but its neighbours keep changing that range.
+So at first the killer, in one transaction, found the signposts and incremented a *notice*, `^%LarchKilled(job)`, for each live owner. The figures in this section are of that version.
 
 All three purges now leave what they leave on a file. The costs, on a busy machine:
 
@@ -59,6 +59,43 @@ Two first versions were too slow. Reading the notice at each private reference t
 And a report that used scratch on each line became a run, which needed a trip to check any read that the agent had answered. Such a read is now made again from the copy that came with it: 7 trips in 3,000 lines. A read that no cache holds still costs such a run a second trip.
 
 A random comparison with a file found that `$ORDER` over namespaces showed one that the process itself had just emptied. So a walk first writes the removals that are owed below it.
+
+## Any client's changes
+
+Only M left notices. After a kill from Python, the owner went on with nodes that had no marker, and at `HALT` it dropped them all, with those that it had added since. It never saw another client's sets either, and its next signpost killed them. Nothing purged a dead owner's notice.
+
+| Option | |
+|---|---|
+| Every client leaves notices | Only M knows which globals are scratch, and each kill anywhere would first search its subtree. |
+| The servers leave them, or refuse the write | The applier would read for every key that has a number of eight digits. And escrow has answered some writes before they apply. |
+| No private nodes, now that runs write only their net effect | The simplest. But a run ends at 3,072 updates or 50 ms, so each large report would go through the log. |
+| The owner reads only the roots that it has shown | It misses a result that another client leaves under an empty root. |
+| **The owner reads every root that it uses, from the cache** | Chosen, and the only one built. |
+
+A run or a transaction looks once at each root, and that is one of its reads. Outside those, each reference checks that the cached copy still holds.
+If the marker has gone, so do the private descendants. A new value is adopted. Any other descendant moves the root to Larch until it is emptied, and there Larch's nodes win, since each private change followed a look.
+
+I had thought that neighbours' signposts would keep recalling that range. They would if the agent fetched `^TMP("LIST")` as a record. For such a *glance* it fetches only the root, and then two machines' jobs send each other no recall.
+
+| Counted from `LARCH_RUN_LOG`, in one run each, 2 ms away on a busy machine | Notices | Looks |
+|---|---:|---:|
+| The hospital's thirty: commits and claims | 528 | 524 |
+| Its reads of over 1 ms | 523 | 470 |
+| VistA's thirty, three times by each of four users: commits and claims | 509 | 501 |
+| Their reads of over 1 ms, of scratch globals | 31 | 502 |
+| The same, of other globals | 2,989 | 3,220 |
+
+**The price is a trip at a process's first use of each root,** and one of its agent's 61,440 ranges. VistA's thirty use about 70 roots, so a new process waits about a sixth more often than it did on a cold agent. A thousand such processes on one agent would evict each other's, which I haven't measured.
+Beyond 256 new roots in quick succession, a process reads them as any other nodes, and gets many with one fetch.
+
+Three more wrong answers went with it:
+
+- **`$QUERY` gave the marker's name.** An error would stop most walks of a job's own root, which end by stepping into the next job's. So the marker's value now names the first descendant. A loop that removes its first node between outputs pays a trip for each.
+  Naming the last one too would cost every report a trip a line, so a reverse `$QUERY` raises the error.
+- **A machine with no right to write hid its roots.** No lock can show those to a walk, so the set is refused.
+- **A transaction that used a local file wrote its signposts after the engine's commit.** Nothing makes those two one, so it now fails as it does for any node of Larch's.
+
+**Left.** A client that is not M finds a private descendant absent, and its kill of one changes nothing that the owner could see. Closing that needs the servers' refusal above, and the same test in every cache.
 
 ## The store
 

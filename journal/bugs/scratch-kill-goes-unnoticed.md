@@ -11,7 +11,6 @@
 - A kill above 3,000 nodes such as `^TMP("D",date)` took 13 s, as it asked of each date whether it was a live job. It now asks about a list at once, and splits one that has a live job.
 - A root within 15 bytes of the longest key had no room for its marker, and any use raised `LIMIT`. Such a root is now in Larch.
 
-**Tests.** In `test_gtm_scratch.py`, from `test_a_kill_reaches_the_owner_though_the_last_ones_notice_was_removed` on.
+**Tests.** In `test_gtm_scratch.py`, from `test_kills_leave_nothing_behind_however_the_owner_ends` on.
 
-**Left.** An owner that is killed after a notice leaves that one node in `^%LarchKilled`. A kill from above reads the subtree's keys first, at about a microsecond each.
-`$QUERY` could raise an error in place of giving a marker. But a walk of a job's own root usually ends by stepping into the next job's, and only compares the name.
+**Since then** [the owner looks at its own roots](../scratch-globals.md#any-clients-changes), and the notices and the killer's search are gone.

@@ -118,6 +118,19 @@ def test_a_process_that_is_stopped_in_its_commit_leaves_both_parts(cluster, pair
     assert other.run(f"write $data(^A)=$data(^TMP({job}))") == "1"
 
 
+def test_a_stop_in_a_commit_leaves_its_private_descendants_too(cluster, pair):
+    m, other = pair
+    job = m.run("write $job")
+    pause(m, "tstart () set ^A=1,^TMP($job,1)=1 PAUSE write ! tcommit")
+    with outage(cluster):
+        assert m.run("") == ""
+        assert not m.finished(within=.5)
+        m.process.terminate()
+        assert not m.finished(within=.5)
+    m.process.wait(60)
+    assert other.run(f"write $data(^A)=$data(^TMP({job},1))") == "1"
+
+
 def test_a_transaction_may_span_lines_in_direct_mode(gtm):
     names = ",".join(f"v{number}" for number in range(100))
     gtm.tool("mumps", "-direct", commands=f"tstart ({names})\nset ^A=1\nwrite 1/0\ntcommit\n")

@@ -183,7 +183,10 @@ Answer Globals::update(const Reference& reference, std::string_view argument, Sc
   transactions_.check_may_update();
   const std::string_view root = reference.position.substr(0, place.root);
   const bool kills_root = access == Access::kill && root == reference.position;
-  if (place.side == Side::own) {
+  // Larch gets a root's value in any case, so setting that can leave the first look, and its trip, for later.
+  const bool is_blind = place.side == Side::own && access == Access::set && root == reference.position &&
+                        !looks_.has(root) && scratch_.signposts().is_unused(root);
+  if (place.side == Side::own && !is_blind) {
     transactions_.check_right_to_write(root);  // For its signpost.
     while (is_private(root, kills_root)) {
       if (update_own(reference, argument, root))
@@ -197,7 +200,7 @@ Answer Globals::update(const Reference& reference, std::string_view argument, Sc
     return {};
   }
   if (place.side == Side::foreign) scratch_.check_reachable(root, reader());
-  Merging* const merging = access == Access::set ? running_merge() : nullptr;
+  Merging* const merging = access == Access::set && !is_blind ? running_merge() : nullptr;
   last_ = merging != nullptr ? merging->set(std::get<Set>(std::move(update)))
                              : transactions_.update(std::move(update));
   return {.value = last_.value};

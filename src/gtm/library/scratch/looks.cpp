@@ -8,10 +8,10 @@ namespace larch::gtm {
 namespace {
 
 constexpr size_t kMostRoots = 1024;
-// A root's first glance takes a trip, and one of the agent's ranges. So a process that meets over 64 new
+// A root's first glance takes a trip, and one of the agent's ranges. So a process that meets over 256 new
 // roots in quick succession reads the rest as it would any nodes, and gets many with one fetch.
 constexpr Duration kAllowancePerRoot = 100ms;
-constexpr Duration kMostAllowance = 64 * kAllowancePerRoot;
+constexpr Duration kMostAllowance = 256 * kAllowancePerRoot;
 
 }  // namespace
 

@@ -19,6 +19,7 @@ class Looks {
 
   // It lasts until a call for another root.
   Look& of(std::string_view root) { return entry_of(root).look; }
+  bool has(std::string_view root) const { return entries_.contains(root); }
   Page page_for(std::string_view root);
 
  private:

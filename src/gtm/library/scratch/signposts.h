@@ -48,6 +48,7 @@ class Signposts {
   void forget(std::string_view above);  // And the nodes, since Larch has killed or taken them.
 
   Sign shown_of(std::string_view root);
+  bool is_unused(std::string_view root) { return sign_of(root) == Sign{} && shown_of(root) == Sign{}; }
   // Does to the nodes what another client has done to their signpost. Its marker is as shown, or has gone.
   void adopt(std::string_view root, const Sign& sign);
 
