@@ -84,7 +84,7 @@ A program may read the time after a write that has yet to apply. In a prototype,
 
 With runs on, M's deferred writes went: they saved half as much, and a lost write ended the process. Two things stayed.
 `--restart-all` is VistA's only remedy where a process can't be rewound. What a grant brings also serves native clients, which make no runs.
-Without its learnt habits, two trials of adds to one file gave 2.2 and 2.3 a second for 3.0 and 2.9 with awaited calls, and 21 and 17 for 100 and 76 with runs. But the machine was overloaded, and a trip took 1.1 to 2.6 times as long in the trials without, so that proves little.
+[A count of trips](what-a-grant-brings.md#after-runs) shows that its learnt habits still pay.
 
 A bare `TSTART` lost its checkpoint, and so could raise `TRESTNOT`, in three needless ways:
 

@@ -65,3 +65,20 @@ The leader sends one more packet a turn, as the borrowed value did, and reads fo
 before it brings anything, where the guess worked from the first. A program that locks a different node each time and reads only that node now pays one round trip, which the guess saved.
 
 The planted bugs `bring_past_writes` and `keep_returned_range` are each caught within ten seeds.
+
+## After runs
+
+M programs now rarely await a lock, so I counted whether the habits could go. A scratch switch made the leader ignore the agents' reports. Native clients and M without runs make these same calls.
+
+| Simulated trips in a turn, and reads that waited in 100 turns | With habits | Without |
+|---|---:|---:|
+| Three reads and two sets, 3 waiters | 2.95, 0 | 5.07, 200 |
+| The same, 300 waiters | 3.00, 0 | 4.28, 145 |
+| With 3 waiters, beside 10 viewers | 3.04, 0 | 5.22, 200 |
+| FileMan's way, 40 sessions | 4.16, 0 | 6.09, 213 |
+| The same, 300 sessions | 4.07, 4 | 5.88, 204 |
+| 26 deferred sets, 3 waiters | 1.86, 0 | 4.05, 200 |
+| 3 deferred sets, 300 waiters | 1.82, 0 | 3.25, 145 |
+
+On real processes, in one run of `larch bench add --sessions 4` through four agents, the leader answered 8 reads and sent 4 recalls in 236 turns. Without habits it was 586 and 175, in 172 turns.
+So they save 1.3 to 2.2 trips a turn, and they stay.
