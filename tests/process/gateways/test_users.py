@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from cluster import LARCH, Process, wait_for
+from known_issues import known_issue, promised
 from omi_client import Agent
 
 pytestmark = pytest.mark.skipif(os.getuid() != 0, reason="only root can run programs as other users")
@@ -157,6 +158,19 @@ def test_another_users_frozen_program_loses_its_locks_and_its_neighbours_do_not(
         frozen.process.send_signal(signal.SIGCONT)
         assert "error 6, modifier 9" in frozen('omi.set(["^A"], "late")')
     assert quiet('omi.define(["^A"])') == silent('omi.define(["^A"])') == "0"
+
+
+@known_issue("A stopped OMI program whose client id is not its process id can keep its locks")
+def test_a_frozen_program_that_names_no_process_loses_its_locks(unprivileged_agent, start_program):
+    frozen, rival = start_program(), start_program()
+    assert frozen('omi.lock(["^F"], 0)') == "True"
+    frozen.process.send_signal(signal.SIGSTOP)
+    for name in "^T", "^U":  # Two leases in a row, by the cluster's own clock.
+        timer = start_program(user=2)
+        assert timer(f'omi.lock(["{name}"], 0)') == "True"
+        timer.process.kill()
+        wait_for(lambda: rival(f'omi.lock(["{name}"], 0)') == "True", timeout=300)
+    promised(rival('omi.lock(["^F"], 0)') == "True")
 
 
 def test_a_stopped_child_that_inherited_the_socket_costs_its_parent_no_lock(cluster, start_program):
