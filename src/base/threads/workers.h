@@ -39,7 +39,7 @@ class Workers {
   Workers(WorkerOptions options, std::function<void(std::vector<Job>&)> run)
       : options_(std::move(options)), run_(std::move(run)), spinner_(options_.spin) {
     const MutexLock lock(mutex_);
-    start_thread();
+    if (options_.threads > 0) start_thread();
   }
   ~Workers() {
     {
