@@ -1,6 +1,5 @@
 """^TMP and its like: what lies under a process's own $JOB is in its memory, and all the rest is in Larch."""
 
-import re
 import signal
 from random import Random
 
@@ -237,8 +236,9 @@ def test_any_client_reaches_a_private_descendant(cluster, gtm, verb):
 
 def test_a_query_names_another_jobs_first_node(machines):
     owner, other = (gtm.mumps() for gtm in machines)
-    for change in ['set ^TMP($job,"z""",$char(0,255))=1', "set ^TMP($job,5,1)=1,^(2)=1", "set ^TMP($job,-.5)=1",
-                   "kill ^TMP($job,-.5)", "zkill ^TMP($job,5,1)", "set ^TMP($job,5)=1", "kill ^TMP($job,5)"]:
+    for change in ['set ^TMP($job,"z""",$char(0,255))=1', "set ^TMP($job,5,1)=1,^(2)=1",
+                   "set ^TMP($job,-.5)=1", "kill ^TMP($job,-.5)", "zkill ^TMP($job,5,1)",
+                   "set ^TMP($job,5)=1", "kill ^TMP($job,5)"]:
         assert owner.run(change + " write $query(^TMP)") == other.run("write $query(^TMP)")
 
 
