@@ -50,6 +50,10 @@ class DiskHost final : public Host, private net::Loop::Poller {
   std::vector<state::Act> kept_acts() const override;
   void keep_revocations(const std::set<std::string>& certificates) override;
   std::set<std::string> kept_revocations() const override;
+  void raise_folder_format(uint32_t format) override {
+    act_keeper_.submit([this, format] { folder_.make_way_for(format); });
+  }
+  uint32_t folder_format() const override { return folder_.format(); }
   uint64_t draw_secret() override { return random_number(); }
   void stop(const std::string& why) override;
   void give_up(const consensus::Parting& parting) override;

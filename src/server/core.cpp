@@ -417,6 +417,7 @@ Instant Core::carry_out(Instant now, consensus::Effects effects) {
   }
   if (effects.write && effects.write->roster) effects.write->roster->origin = gatekeeper_.origin();
   if (effects.write) host_.write_log(std::move(*effects.write));
+  peers_.set_folder_format(host_.folder_format());
   for (const consensus::Message& message : effects.messages)
     peers_.send(now, message, gatekeeper_.origin(), clocks_.reading_for(message.to));
   for (const consensus::Load& load : effects.loads) host_.load_entries(load);

@@ -89,7 +89,7 @@ class Core final : public wire::Endpoint {
   AppliedSessions sessions_;
   Relay relay_;
   SiteWatch site_watch_;
-  Upgrades upgrades_{raft_, options_.newest_format};
+  Upgrades upgrades_{raft_, host_, options_.newest_format};
   AdminService admin_;
   EscrowKeeper keeper_{raft_, transport_, sessions_, counters_, clocks_};
   std::unique_ptr<LeaderTerm> leader_;

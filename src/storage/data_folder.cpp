@@ -200,7 +200,7 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
   } else {
     try {
       format_ = check_identity(folder_, identity);
-      make_way_for({});
+      make_way_for(kBaseFormat);
       open_parts();
     } catch (const Damaged& damage) {
       log::error("{} is damaged: {}. Its files go to {}, and this server will get its data from the others",
@@ -215,18 +215,17 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
   note_state(recovered_.hard_state);
 }
 
-// The folder stays open to the release before until the first byte that it could not read.
-void DataFolder::make_way_for(const consensus::Membership& membership) {
+void DataFolder::make_way_for(uint32_t format) {
   const std::lock_guard lock(format_mutex_);
-  if (membership.format <= format_) return;
-  or_stop(folder_ / kIdentity, [&] { write_identity(folder_, identity_, membership.format); });
-  format_ = membership.format;
+  if (format <= format_) return;
+  or_stop(folder_ / kIdentity, [&] { write_identity(folder_, identity_, format); });
+  format_ = format;
 }
 
 void DataFolder::write_log(std::span<const consensus::WriteBatch> batches) {
   for (const consensus::WriteBatch& batch : batches) {
     for (const consensus::Entry& entry : batch.entries) {
-      if (entry.membership) make_way_for(*entry.membership);
+      if (entry.membership) make_way_for(entry.membership->format);
     }
     if (!batch.roster) continue;
     has_lost_store_ = true;
@@ -261,7 +260,7 @@ bool DataFolder::is_arbiters() {
 void DataFolder::write_roster(const consensus::SnapshotPosition& position, uint64_t origin) {
   const std::lock_guard lock(roster_mutex_);
   if (roster_ && roster_->position.membership == position.membership && roster_->origin == origin) return;
-  make_way_for(position.membership);
+  make_way_for(position.membership.format);
   roster_ = {position, origin};
   write_sealed(folder_ / kRoster, codec::encode(*roster_));
 }
@@ -385,7 +384,7 @@ std::shared_ptr<RocksStore> DataFolder::store() {
 
 consensus::SnapshotPosition DataFolder::install_incoming() {
   consensus::SnapshotPosition position = position_of(describe_checkpoint(incoming_folder()).bookmark);
-  make_way_for(position.membership);
+  make_way_for(position.membership.format);
   const std::string newest = stores_in(folder_).rbegin()->filename();
   const Path path = store_path(folder_, std::stoull(newest.substr(kStorePrefix.size())) + 1);
   rename_durably(incoming_folder(), path);

@@ -67,6 +67,8 @@ class DataFolder {
   // If so, store() is an empty stand-in, which the log can't be applied to.
   bool has_lost_store() const { return has_lost_store_; }
   bool is_arbiters();
+  void make_way_for(uint32_t format);  // No earlier release opens the folder after that.
+  uint32_t format() const { return format_; }
   std::shared_ptr<RocksStore> store();
   // For the checkpoints that others copy. Emptied at each start.
   Path checkpoints_folder() const { return folder_ / "checkpoints"; }
@@ -88,7 +90,6 @@ class DataFolder {
   static constexpr const char* kIncoming = "incoming";
 
   void write_roster(const consensus::SnapshotPosition& position, uint64_t origin);
-  void make_way_for(const consensus::Membership& membership);
   void open_parts();
   void open_store();
   void give_up_store(const Damaged& damage);
@@ -105,8 +106,8 @@ class DataFolder {
   std::unique_ptr<Log> log_;
   consensus::Recovered recovered_;
   std::mutex format_mutex_;
-  uint32_t format_ = kBaseFormat;  // The latest that the file `identity` allows.
-  std::mutex roster_mutex_;        // An arbiter's comes with the log's writes.
+  std::atomic<uint32_t> format_ = kBaseFormat;  // The latest that the file `identity` allows.
+  std::mutex roster_mutex_;                     // An arbiter's comes with the log's writes.
   std::optional<consensus::Roster> roster_;
   std::atomic<bool> has_lost_store_ = false;
   std::atomic<bool> log_has_been_whole_ = false;

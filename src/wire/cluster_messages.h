@@ -169,8 +169,9 @@ struct RaftFrame {
   std::optional<ClockReading> clock;
   uint32_t format = 0;         // Of the sender's log.
   uint32_t newest_format = 0;  // That the sender could use.
+  uint32_t folder_format = 0;  // No release before this format will open the sender's data folder.
   LARCH_FIELDS(message, in_log_order, origin, clock)
-  LARCH_ADDED_FIELDS(format, newest_format)
+  LARCH_ADDED_FIELDS(format, newest_format, folder_format)
 };
 // One message of an attachment, on a follower's relay connection to the leader.
 struct Relayed {

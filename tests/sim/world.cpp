@@ -14,20 +14,6 @@ state::Options of_next_release(state::Options options) {
   return options;
 }
 
-// A server that went back while the format was being raised can do nothing until it is new again. The order
-// may still be on its way when the faults end.
-void upgrade_those_left_behind(auto& servers) {
-  if (std::ranges::none_of(servers, [](ServerProcess& each) { return each.folder().format == kNextFormat; }))
-    return;
-  for (ServerProcess& each : servers) {
-    if (each.has_next_release()) continue;
-    const bool was_running = each.running();
-    each.kill();
-    each.install_release(kNextFormat);
-    if (was_running) each.start();
-  }
-}
-
 }  // namespace
 
 World::World(Timeline& timeline, Setup setup)
@@ -127,8 +113,12 @@ void World::heal() {
     process.resume();
     process.start();
   };
-  upgrade_those_left_behind(servers_);
   for (ServerProcess& each : servers_) {
+    // No confirmation can keep the old package off a new machine or disk.
+    if (watch_.was_confirmed() && each.has_new_folder() && !each.has_next_release()) {
+      each.kill();
+      each.install_release(kNextFormat);
+    }
     each.stall_log({});
     each.stall_store({});
     each.slow_disk({});
@@ -164,7 +154,6 @@ void World::demand(const char* what, Duration limit, const std::function<bool()>
       demand_proofs();  // A session whose write was lost is stuck, and that is the better explanation.
       timeline_.fail("no progress: {}{}", what, survey());
     }
-    upgrade_those_left_behind(servers_);
     timeline_.run_for(kAuditPeriod);
   }
 }

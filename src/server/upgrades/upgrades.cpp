@@ -32,7 +32,8 @@ void Upgrades::on_introduction(wire::ConnectionId connection, wire::Role role,
 bool Upgrades::admits(Instant now, const wire::RaftFrame& frame, const consensus::Message& message) {
   if (members_.size() > consensus::kMaxMembers)
     std::erase_if(members_, [&](const auto& each) { return raft_.membership().find(each.first) == nullptr; });
-  members_[message.from] = {frame.newest_format, now};
+  members_[message.from] = {frame.newest_format, frame.folder_format, now};
+  if (message.from == raft_.leader()) close_folder(frame.folder_format);
   // The raise may never have committed. An old leader then needs the sender's replies to overwrite it.
   if (frame.format <= newest_format_ || is_reply(message)) return true;
   const bool is_news = refused_at_ < now - kRefusalsLast;
@@ -43,6 +44,12 @@ bool Upgrades::admits(Instant now, const wire::RaftFrame& frame, const consensus
                  message.from.value, frame.format, newest_format_);
   }
   return false;
+}
+
+void Upgrades::close_folder(uint32_t format) {
+  if (format <= asked_of_folder_ || format > newest_format_) return;
+  asked_of_folder_ = format;
+  host_.raise_folder_format(format);
 }
 
 std::string Upgrades::advice(Instant now) const {
@@ -67,7 +74,7 @@ std::vector<std::string> Upgrades::obstacles(Instant now, uint32_t to) const {
   for (const consensus::Member& member : raft_.membership().members) {
     const auto known = members_.find(member.id);
     Heard heard = known != members_.end() ? known->second : Heard{.at = Instant::min()};
-    if (member.id == raft_.self()) heard = {newest_format_, now};
+    if (member.id == raft_.self()) heard = {.newest_format = newest_format_, .at = now};
     if (heard.at < now - kFresh) {
       found.push_back(fmt::format("the leader does not hear server {}", member.id.value));
     } else if (heard.newest_format < to) {
@@ -101,11 +108,22 @@ std::string Upgrades::describe(Instant now) const {
 void Upgrades::raise(Instant now, uint32_t to) {
   consensus::Membership wanted = raft_.membership();
   if (to <= wanted.format) return;
+  const auto refusal = [&](const std::string& cause) {
+    const char* outcome = asked_of_folder_ < to
+                              ? "nothing has changed"
+                              : "some servers can no longer go back, but this must be run again";
+    return Error(Status::invalid, fmt::format("{}, since {}", outcome, cause));
+  };
   if (const std::vector<std::string> found = obstacles(now, to); !found.empty())
-    throw Error(Status::invalid, fmt::format("nothing has changed, since {}", fmt::join(found, ", and ")));
+    throw refusal(fmt::to_string(fmt::join(found, ", and ")));
+  close_folder(to);
+  const auto could_go_back = [&](const consensus::Member& member) {
+    return (member.id == raft_.self() ? host_.folder_format() : members_.at(member.id).folder_format) < to;
+  };
+  if (std::ranges::any_of(wanted.members, could_go_back)) return;
   wanted.format = to;
   if (raft_.rearrange(wanted) == consensus::Change::unsafe)
-    throw Error(Status::invalid, "nothing has changed, since too few voters are sound; see `larch status`");
+    throw refusal("too few voters are sound; see `larch status`");
 }
 
 // An old tool would drop what it doesn't know from the entries that it archives.

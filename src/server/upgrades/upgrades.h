@@ -4,15 +4,20 @@
 #include <string>
 
 #include "consensus/raft.h"
+#include "server/host.h"
 #include "wire/transport.h"
 
 namespace larch::server {
 
 // Keeps a cluster of two releases to the older one's format, until an operator raises it. The format is part
 // of the membership, so arbiters, backups and archives have it too.
+//
+// A raise is logged only once every member has closed its folder to the older release. That word, unlike its
+// release, stays true however late it arrives.
 class Upgrades {
  public:
-  Upgrades(consensus::Raft& raft, uint32_t newest_format) : raft_(raft), newest_format_(newest_format) {}
+  Upgrades(consensus::Raft& raft, Host& host, uint32_t newest_format)
+      : raft_(raft), host_(host), newest_format_(newest_format) {}
 
   void on_introduction(wire::ConnectionId connection, wire::Role role, wire::Introduction introduction);
   void on_close(wire::ConnectionId connection) { guests_.erase(connection); }
@@ -39,14 +44,18 @@ class Upgrades {
   };
   struct Heard {
     uint32_t newest_format = 0;
+    uint32_t folder_format = 0;
     Instant at;
   };
 
   static bool cut_down(uint32_t format, wire::Message& message);
+  void close_folder(uint32_t format);
   std::vector<std::string> obstacles(Instant now, uint32_t to) const;
 
   consensus::Raft& raft_;
+  Host& host_;
   const uint32_t newest_format_;
+  uint32_t asked_of_folder_ = host_.folder_format();
   std::map<wire::ConnectionId, Guest> guests_;
   std::map<ServerId, Heard> members_;
   uint32_t refused_format_ = 0;

@@ -16,12 +16,22 @@ void ServerProcess::form(const consensus::Membership& founders) {
   write_to_disk(batch, MemoryLog::steps_in(batch));
   witness_ = batch.witness;
   in_service_ = true;
+  has_new_folder_ = false;
 }
 
 void ServerProcess::swap_folder(const Folder& folder) {
   owe_what_was_promised(*this);
   folder_ = folder;
+  has_new_folder_ = true;
   folder_.store.crash();
+}
+
+void ServerProcess::raise_folder_format(uint32_t format) {
+  after(work_time(setup_.sync_time, log_stalled_until_), [this, format] {
+    folder_.format = std::max(folder_.format, format);
+    has_new_folder_ = false;
+    watch_.on_folder_closed(id_);
+  });
 }
 
 void ServerProcess::owe_what_was_promised(const ServerProcess& promiser) {
@@ -156,6 +166,7 @@ void ServerProcess::after_event() {
       timeline().fail("{} broke an invariant: {}", name(), rule);
   }
   if (!raft_->is_leader()) return;
+  watch_.on_leaders_membership(raft_->membership());
   const Instant lease = raft_->lease_until();
   watch_.on_leading(id_, raft_->term(), raft_->last_index(),
                     lease == Instant::min() ? std::nullopt : std::optional(time_of(lease) - 10ns),

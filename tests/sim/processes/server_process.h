@@ -25,8 +25,9 @@ struct Folder {
   bool store_is_flawed = false;
   std::optional<consensus::SnapshotPosition> roster;
   bool is_arbiters = false;
-  uint32_t format = kBaseFormat;              // The latest that its log has ever held.
+  uint32_t format = kBaseFormat;              // It is closed to earlier releases.
   std::optional<consensus::Parting> parting;  // For the next start.
+  Term listed_for;                            // The latest promotion whose list of lost writes it has.
 
   bool has_lost_store() { return roster && !store.bookmark().index && (log.start.index || is_arbiters); }
 };
@@ -45,6 +46,8 @@ class ServerProcess final : public Process, private server::Host {
   // For its next start. If the older release then refuses the folder, the operator puts the newer one back.
   void install_release(uint32_t newest_format) { installed_format_ = newest_format; }
   bool has_next_release() const { return installed_format_ == kNextFormat; }
+  // It came, or its folder was swapped, after any confirmation that it took part in.
+  bool has_new_folder() const { return has_new_folder_; }
   Folder& folder() { return folder_; }
   // While it is not running.
   void swap_folder(const Folder& folder);
@@ -91,6 +94,8 @@ class ServerProcess final : public Process, private server::Host {
   void scout(server::Scouting scouting) override;
   void read(std::vector<server::ReadJobPtr> jobs) override;
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
+  void raise_folder_format(uint32_t format) override;
+  uint32_t folder_format() const override { return folder_.format; }
   uint64_t draw_secret() override { return random().next(); }
   void stop(const std::string& why) override { timeline().fail("{} stops: {}", name(), why); }
   void give_up(const consensus::Parting& parting) override;
@@ -117,6 +122,7 @@ class ServerProcess final : public Process, private server::Host {
   LogWatch& watch_;
 
   bool in_service_ = false;
+  bool has_new_folder_ = true;
   uint32_t installed_format_ = kNewestFormat;
   ServerProcess* forerunner_ = nullptr;
   ServerProcess* successor_ = nullptr;

@@ -75,12 +75,30 @@ TEST_P(Upgrade, AnOldServerOnAnEmptyDiskTakesNothingFromAConfirmedCluster) {
   EXPECT_TRUE(run_until([&] { return late.raft().verified(); }, 10s));
 }
 
+TEST_P(Upgrade, AServerThatGoesBackAtTheLastMomentIsNotLeftBehind) {
+  begin_with("vvv");
+  Caller& writer = open(0);
+  roll_all(kNextFormat);
+  ServerProcess& late = follower(0);
+  ServerProcess& other = follower(1);
+  late.kill();
+  EXPECT_FALSE(confirms());
+  roll(late.id().value, kNewestFormat);
+  other.kill();
+  EXPECT_TRUE(call(writer, Update(Set{Key::of("After"), "1"})).ok());
+
+  for (const ServerProcess* each : {&other, &late}) roll(each->id().value, kNextFormat);
+  EXPECT_TRUE(confirms());
+}
+
 TEST_P(Upgrade, ARaiseThatNeverCommittedHoldsUpNoServerThatWentBack) {
   begin_with("vvv");
   Caller& writer = open(0);
   roll_all(kNextFormat);
   ServerProcess& stranded = leader();
   const std::array others{&follower(0), &follower(1)};
+  // As if the others' folders had been closed, and then put back to older copies.
+  for (uint64_t id = 1; id <= 3; ++id) world().log().on_folder_closed({id});
   cut_from_servers(stranded);
   stranded.post([&] {
     consensus::Membership raised = stranded.raft().membership();

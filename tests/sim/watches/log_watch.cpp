@@ -58,6 +58,14 @@ void LogWatch::on_logged(const consensus::Entry& entry) {
     one_site_through_ = std::max(one_site_through_, entry.index);
 }
 
+void LogWatch::on_leaders_membership(const consensus::Membership& membership) {
+  if (membership.format == kBaseFormat || std::exchange(was_raised_, true)) return;
+  for (const consensus::Member& member : membership.members) {
+    if (!closed_.contains(member.id))
+      timeline_.fail("the format rose while server {} could go back", member.id.value);
+  }
+}
+
 void LogWatch::on_synced(ServerId server, const consensus::Entry& entry) {
   if (entry.index > committed()) synced_[{entry.index, entry.term}].insert(server);
 }

@@ -27,6 +27,11 @@ class LogWatch {
     if (!setup_.may_lose_writes) history_.feed().on_server(server, batch);
   }
 
+  // To the older release. Every member must have done that before the format rises.
+  void on_folder_closed(ServerId server) { closed_.insert(server); }
+  void on_leaders_membership(const consensus::Membership& membership);
+  bool was_confirmed() const { return !closed_.empty(); }
+
   void on_early_grant(ServerId leader) const {
     if (on_early_grant_) on_early_grant_(leader);
   }
@@ -75,6 +80,8 @@ class LogWatch {
   std::map<std::pair<Index, Term>, std::set<ServerId>> synced_;  // Of uncommitted entries.
   std::vector<consensus::Entry> committed_;
   consensus::Membership membership_;
+  std::set<ServerId> closed_;
+  bool was_raised_ = false;
   Index one_site_through_;  // An entry that leaves voters at only one site also frees those before it.
   consensus::Roll rolls_;   // All of them, joined.
 };
