@@ -63,6 +63,8 @@ class LeaderTerm {
 
   // It can't be undone: if the target doesn't take over, another server will.
   void transfer_leadership(Instant now, ServerId target);
+  // A planned transfer waits for this, for 2 s at most. Else a run of them would keep dead holders' locks.
+  bool is_free_to_leave(Instant now) const { return transfer_ || proposer_.owes_no_time(now); }
   // A transfer to anyone that is never given up, for a caller that won't ask again.
   void promise_to_leave(Instant now);
   void detach_all();

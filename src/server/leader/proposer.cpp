@@ -73,6 +73,12 @@ bool Proposer::time_stands_still(Instant now) const {
   return now < renewals_due_ || proposed_.time - applied_.time >= kMostUnappliedTime;
 }
 
+bool Proposer::owes_no_time(Instant now) const {
+  const bool all_are_fresh =
+      !next_lapse_ || *next_lapse_ - proposed_.time >= kSessionLease - kTimeToPingAgain;
+  return now >= found_by_ || (first_entry_applied() && all_are_fresh);
+}
+
 void Proposer::propose_full_batches(Instant now) {
   for (; raft_.can_propose() && !full_batches_.empty(); full_batches_.pop_front())
     propose(now, full_batches_.front());
@@ -94,11 +100,13 @@ void Proposer::propose(Instant now, const Batch& batch) {
 
   const bool is_secretly_long = now >= found_by_ && !std::exchange(has_been_found_, true) &&
                                 proposed_.time + elapsed + options_.tick < kTimeToFindLeader;
+  // A successor that has just restarted doesn't know how this term began.
+  const bool says_long = is_secretly_long || (caches_clear_ && owes_no_time(now));
   // These notes are no input of anyone's, so they take no number.
   const std::optional<state::Stamp> stamp = clocks_.stamp_as_leader(raft_.membership());
   std::string payload = state::Entry::encode(
-      elapsed, caches_clear_, batch.inputs + (stamp ? 1 : 0) + (is_secretly_long ? 1 : 0), batch.encoded);
-  if (is_secretly_long) codec::Encoder(payload).put(state::Input{{}, state::Note{state::LongTerm{}}});
+      elapsed, caches_clear_, batch.inputs + (stamp ? 1 : 0) + (says_long ? 1 : 0), batch.encoded);
+  if (says_long) codec::Encoder(payload).put(state::Input{{}, state::Note{state::LongTerm{}}});
   if (stamp) codec::Encoder(payload).put(state::Input{{}, state::Note{*stamp}});
   proposed_.index = raft_.propose(consensus::Payload(std::move(payload)));
   proposed_.inputs = proposed_.inputs + batch.inputs;

@@ -40,6 +40,8 @@ class Proposer {
   void on_renewal_dropped(Instant now);
   // After those, cluster time stops short of any lease's end until every agent has had the time to find us.
   void set_after_short_terms(bool is_after) { after_short_terms_ = is_after; }
+  // Every client has renewed its lease lately, or has had the time to. A successor then holds no time back.
+  bool owes_no_time(Instant now) const;
   // Proposes what is due, and returns when more will be.
   Instant poll(Instant now);
   void on_applied(Instant now, Index index, std::optional<Duration> next_timeout,

@@ -5,7 +5,6 @@ import os
 import shutil
 import subprocess
 import sys
-import time
 import urllib.request
 from pathlib import Path
 
@@ -48,7 +47,6 @@ class Site(contextlib.ExitStack):
         self.terminals = []  # With the release of each.
         self.workers = 0
         self._programs = []
-        self._began = self._servers_moved = time.time()
 
     def begin(self, release):
         self.callback(self.archiver.start().stop)
@@ -160,8 +158,6 @@ class Site(contextlib.ExitStack):
             release.install_in(self._prefix(machine))
             self.log_in(machine, release)
         self.cluster.admin("status", "--wait", 60, "--all", program=release.program)
-        if process not in [*self.cluster.agents, self.archiver]:
-            self._servers_moved = time.time()
         self.await_work()
 
     def finish(self):
@@ -175,10 +171,7 @@ class Site(contextlib.ExitStack):
         for program in self._programs:
             program.stop()
         records = list(self.folder.glob("*.record"))
-        # No lease ends while one leader quickly follows another. With no agent, this excuses no expiry.
-        faults = self.folder / "faults"
-        faults.write_text(f"fault {self._began:.6f} {self._servers_moved:.6f} -\n")
-        subprocess.run([BUILD / "rig_check", faults, *records], check=True)
+        subprocess.run([BUILD / "rig_check", *records], check=True)
         wait_for(lambda: all(each["program"] != "rig_record" for each in self.cluster.listing("sessions")))
         abandoned = sum(record.read_text().split().count("abandon") for record in records)
         assert self.cluster.status()["servers"][self.cluster.leader().id - 1]["counters"][

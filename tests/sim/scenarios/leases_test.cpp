@@ -79,6 +79,32 @@ TEST_P(Leases, TermsTooShortForADistantAgentToRenewInExpireNobody) {
   EXPECT_EQ(call(open(1), lock_now(patient)).status, Status::lock_timeout);
 }
 
+TEST_P(Leases, QuickHandoversAndRestartsNeitherSaveADeadHolderNorEndADistantOne) {
+  begin();
+  const Key other = Key::of("P", 2);
+  ASSERT_TRUE(call(open(0), lock_now(other)).ok());
+  ASSERT_TRUE(call(open(1), lock_now(patient)).ok());
+  for (ServerProcess& server : world().servers()) {
+    world().network().shape(server, agent(0), {.delay = 300ms});
+    world().network().shape(agent(0), server, {.delay = 300ms});
+  }
+  run(5s);
+  timeline().after(timeline().random().between(0s, 8s), [this] {
+    agent(1).kill();
+    timeline().after(11s, [this] { EXPECT_EQ(tally("sessions expired"), 1); });
+  });
+  for (const Time end = now() + 30s; now() < end;) {
+    ServerProcess& next = follower();
+    next.kill();
+    next.start();
+    run(600ms);
+    world().admin().give({"transfer", next.id().value});
+    ASSERT_TRUE(run_until([this] { return world().admin().idle(); }, 5s));
+  }
+  EXPECT_EQ(tally("sessions expired"), 1);
+  EXPECT_EQ(call(open(0), lock_now(other)).status, Status::lock_timeout);
+}
+
 // The term in which the first lease ends is long, though little cluster time passes in it.
 TEST_P(Leases, ATermThatHeldTimeBackEndsARunOfShortOnes) {
   begin();
