@@ -72,9 +72,16 @@ std::string account_of(const Promotion& plan, const ClusterStatus& cluster) {
       text +=
           fmt::format("Server {} has a newer log, through entry {}.\n", id.value, server.last_index.value);
   }
-  if (best.is_fenced() || best.promotion < cluster.latest_promotion()) {
+  const auto is_of_another_standby = [&](ServerId id) {
+    const consensus::Member* member = best.membership.find(id);
+    return member != nullptr && member->site != plan.site && is_standby(best.membership, member->site);
+  };
+  const bool has_begun = best.is_fenced() || best.promotion < cluster.latest_promotion();
+  if (has_begun || std::ranges::any_of(plan.off, is_of_another_standby)) {
+    text += has_begun ? "An earlier promotion has begun. If it made another site serve"
+                      : "Another standby is silent. If it was promoted";
     text +=
-        "An earlier promotion has begun. If it made another site serve, all writes since are LOST too.\n"
+        ", all writes since are LOST too.\n"
         "Some that it lost may be back, so pass over its lists as far as this log goes.\n";
   }
   if (cluster.leader)
@@ -86,6 +93,21 @@ std::string account_of(const Promotion& plan, const ClusterStatus& cluster) {
                         fmt::join(numbers_of(plan.off), ", "));
   }
   return text;
+}
+
+// Its log may have writes that were listed as lost, and that somebody has entered again.
+void check_missed_no_promotion(const ServerStatus& best, const ClusterStatus& cluster) {
+  const ServerStatus& witness =
+      *std::ranges::max_element(cluster.servers, {}, [](const ServerStatus& server) {
+        return std::tuple(server.finished_promotion, !server.is_arbiter(), log_of(server));
+      });
+  if (witness.finished_promotion <= best.last_term) return;
+  const bool has_it = could_inherit(witness) && witness.last_term >= witness.finished_promotion;
+  throw std::runtime_error(fmt::format(
+      "site {} missed a promotion that server {} knows of, so it could bring back writes that were listed as "
+      "lost. Promote {}, or else restore a backup",
+      best.place->site, witness.id.value,
+      has_it ? "site " + witness.place->site : "the site that served last"));
 }
 
 // Throws if only a few of its servers stand in the way, since no write should be lost for that.
@@ -160,6 +182,7 @@ Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const s
         .account = fmt::format(
             "Site {} follows the leader, so it would take over, and no write or session be lost.\n", site)};
   }
+  check_missed_no_promotion(*best, cluster);
   plan.account = account_of(plan, cluster);
   return plan;
 }

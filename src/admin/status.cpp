@@ -53,6 +53,7 @@ ServerStatus read_status(const Answer& answer) {
     server.membership.members.push_back(read_member(member));
   }
   server.promotion = Term{status.value<uint64_t>("promotion", 0)};
+  server.finished_promotion = Term{status.value<uint64_t>("finished_promotion", 0)};
   server.awaits_standby = status.value("awaits_standby", false);
   server.start = status.value<uint64_t>("start", 0);
   server.clock = status.value<int64_t>("clock_us", 0) * 1us;

@@ -32,6 +32,7 @@ struct ServerStatus {
   std::vector<ServerId> known_voters;
   consensus::Membership membership;  // Likewise, with only the members' seats and places.
   Term promotion;                    // The latest that it has heard of.
+  Term finished_promotion;           // The latest that it knows to have elected a leader.
   bool awaits_standby = false;       // To learn whether that was promoted.
   uint64_t start = 0;
   Duration clock{};                            // Its own, as it answered.

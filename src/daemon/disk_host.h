@@ -57,6 +57,9 @@ class DiskHost final : public Host, private net::Loop::Poller {
   uint64_t draw_secret() override { return random_number(); }
   void stop(const std::string& why) override;
   void give_up(const consensus::Parting& parting) override;
+  bool has_listed(Term promotion) const override {
+    return !lost_writes_.empty() && lost_writes_.back() == folder_.lost_writes_file(promotion);
+  }
   std::string reminder() override;
   void discard(std::shared_ptr<void> garbage) override {
     chores_.submit([garbage = std::move(garbage)] {});

@@ -465,6 +465,8 @@ Health Core::health(Instant now) const {
       health.replica_lag = std::max(health.replica_lag, commit_times_.lag_of(now, peer.match));
   }
   health.reminder = host_.reminder();
+  health.finished_promotion =
+      host_.has_listed(raft_.promotion()) ? raft_.promotion() : raft_.membership().promotion;
   health.unreached = peers_.unreached();
   health.archives = standing.archives.size();
   health.backed_up = standing.backed_up;

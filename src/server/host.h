@@ -57,6 +57,8 @@ class Host {
   virtual void stop(const std::string& why) = 0;
   // Ends the process as a crash would, and starts it again, fenced, without what that promotion has lost.
   virtual void give_up(const consensus::Parting& parting) = 0;
+  // Whether the folder has a list of the writes that this promotion lost.
+  virtual bool has_listed(Term promotion) const = 0;
   // Of work that is left for an operator, though the server is sound.
   virtual std::string reminder() { return ""; }
   // Lets go of something that is slow to destroy. Nothing follows.

@@ -7,7 +7,8 @@ import time
 
 import pytest
 
-from cluster import LARCH, wait_for
+from cluster import LARCH, larch, wait_for
+from known_issues import known_issue, promised
 from nemesis import both_ways
 from testbed import BUILD
 from ward import busy_ward, client, cut_power, lists_of, orders_in, start
@@ -111,8 +112,11 @@ def test_a_second_standby_that_missed_a_promotion_is_promoted_and_both_losses_ar
         wait_for(lambda: "unreachable" not in ward.roles()[5:], what="the third site")
         assert "newer log than site main" in refusal(bed, "promote", "--yes")
         first_lists = "".join(ward.lists())
+        assert "Promote site main" in refusal(bed, "promote", "--yes", "--site", "third")
+        cut_power(ward.main)
         said = bed.admin("promote", "--yes", "--site", "third").stdout
         assert "may be back" in said
+        start(ward.main)
         # The third site may have had a few entries more than the standby.
         last = int(re.search(r"after entry (\d+)", said)[1])
         regained = [writes for entry, writes in re.findall(r" entry (\d+),.*\n((?:.+\n)+)", first_lists)
@@ -120,6 +124,29 @@ def test_a_second_standby_that_missed_a_promotion_is_promoted_and_both_losses_ar
         wait_for(lambda: [len(lists_of(server)) for server in ward.main] == [2] * 3, what="second lists")
         start(ward.standby)
         ward.check_old_site_is_the_standby(orders_in("".join(regained)))
+
+
+@known_issue("no server that answers knows of the promotion that this standby missed")
+def test_no_promotion_brings_back_a_write_that_was_listed_as_lost(tmp_path_factory):
+    with busy_ward(tmp_path_factory.mktemp("rig"), "vvv|rr|rr") as ward:
+        bed, third = ward.bed, ward.bed.servers_at("third")
+        cut_power(ward.standby)
+        larch("set", "^DOSE", 1, "--agent", bed.agents[0].socket)
+        written = max(server["applied_index"] or 0 for server in bed.status()["servers"])
+        wait_for(lambda: all(server["applied_index"] > written for server in bed.status()["servers"][5:]))
+        for server in third:
+            server.stop()
+        cut_power(ward.main)
+        start(ward.standby)
+        wait_for(lambda: "unreachable" not in ward.roles()[3:5], what="the standby")
+        bed.admin("promote", "--yes")
+        start(ward.main)
+        wait_for(lambda: "set ^DOSE" in "".join(ward.lists()), what="a list")
+        cut_power(ward.main + ward.standby)
+        start(third)
+        wait_for(lambda: "unreachable" not in ward.roles()[5:], what="the third site")
+        if bed.admin("promote", "--yes", check=False).returncode == 0:
+            promised(larch("data", "^DOSE", "--agent", bed.agents[1].socket).stdout == "0\n")
 
 
 def test_a_list_that_fills_the_disk_waits_for_room_and_one_with_a_gap_says_so(ward):

@@ -30,6 +30,7 @@ struct Health {
   state::WallTime backed_up{};
   uint64_t certificates_with_rights = 0;
   std::string reminder;
+  Term finished_promotion;  // The latest that is known to have elected a leader.
 
   std::vector<Figure> figures() const;
   std::string to_json() const;

@@ -20,6 +20,7 @@ void ServerProcess::finish_parting() {
     std::ranges::copy(log.read_with_kept(index, index), std::back_inserter(given_up_));
   if (parting.loses_deposits)
     given_up_.push_back({.payload = server::recovery_of_deposits({}).join(log.deposits.kept)});
+  if (!folder_.is_arbiters) folder_.listed_for = parting.promotion;
   if (!parting.is_exact) timeline().tally("partings that may list too much");
 
   consensus::SnapshotPosition position;

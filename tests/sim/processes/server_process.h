@@ -99,6 +99,7 @@ class ServerProcess final : public Process, private server::Host {
   uint64_t draw_secret() override { return random().next(); }
   void stop(const std::string& why) override { timeline().fail("{} stops: {}", name(), why); }
   void give_up(const consensus::Parting& parting) override;
+  bool has_listed(Term promotion) const override { return promotion && folder_.listed_for == promotion; }
   void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
 
   Duration work_time(Duration longest, Time stalled_until = {});

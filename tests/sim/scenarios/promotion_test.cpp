@@ -73,7 +73,6 @@ TEST_P(Promotion, APowerCutAtThePromotedSiteNeedsNoOldArbiterThatWasRemoved) {
     world().admin().give({"member_remove", member.id.value});
     ASSERT_TRUE(run_until([this] { return world().admin().idle(); }, 20s));
   }
-  run(2s);
   lose("standby");
   revive("standby");
   EXPECT_TRUE(writes(0, 10s));
@@ -108,14 +107,18 @@ TEST_P(Promotion, AnOldArbiterIsAwaitedByDisksFromBeforeItJoined) {
   server(6).swap_folder({});
   server(7).swap_folder(without_arbiters);
   revive("standby");
-  if (GetParam() % 2 == 0) {
-    for (const uint64_t id : {4, 5}) server(id).start();
-  }
   const auto leads_without_arbiters = [](ServerProcess& each) {
     return each.leads() && each.raft().membership().voters() < 5;
   };
-  EXPECT_FALSE(
-      run_until([&] { return std::ranges::any_of(world().servers(), leads_without_arbiters); }, 20s));
+  const auto elects_without = [&] { return std::ranges::any_of(world().servers(), leads_without_arbiters); };
+  // They answer from the first, are silent through another start, and then answer late.
+  for (const uint64_t id : {4, 5}) server(id).start();
+  EXPECT_FALSE(run_until(elects_without, 20s));
+  for (const uint64_t id : {4, 5, 6, 7, 8}) server(id).cut_power();
+  revive("standby");
+  EXPECT_FALSE(run_until(elects_without, 20s));
+  for (const uint64_t id : {4, 5}) server(id).start();
+  EXPECT_FALSE(run_until(elects_without, 20s));
   server(6).cut_power();
   server(6).swap_folder(whole);
 }
@@ -198,6 +201,45 @@ TEST_P(Promotion, TheOldSiteIsNotPromotedBehindTheNewOnesBack) {
   EXPECT_FALSE(promote("main"));
   revive("standby");
   run(5s);
+}
+
+// The third site has a write that the standby's promotion loses, and is off meanwhile.
+class MissedPromotion : public PromotionStory {
+ protected:
+  void SetUp() override {
+    begin(laid_out("vvv|rr|rr"));
+    run(2s);
+    split_servers();
+    ASSERT_TRUE(writes(0));
+    run(1s);
+    lose("main");
+    lose("third");
+    ASSERT_TRUE(promote("standby"));
+    world().network().mend_all();
+    server(1).start();
+  }
+  void expect_refusal() {
+    lose("standby");
+    revive("third");
+    run(1s);
+    EXPECT_FALSE(promote("third")) << "a write that was listed as lost is back";
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, MissedPromotion, some_seeds());
+
+TEST_P(MissedPromotion, IsShownByAServerThatFollowedIt) {
+  ASSERT_TRUE(
+      run_until([this] { return server(1).running() && server(1).raft().membership().promotion; }, 10s));
+  run(1s);
+  server(1).folder().listed_for = {};
+  expect_refusal();
+}
+
+TEST_P(MissedPromotion, IsShownByAListOfLostWrites) {
+  ASSERT_TRUE(run_until([this] { return !server(1).given_up().empty(); }, 10s));
+  cut_off("standby", server(1));
+  ASSERT_FALSE(server(1).raft().membership().promotion);
+  expect_refusal();
 }
 
 // Servers 4 and 5 are promoted. The old site then hears only 5, and 6, which was off.

@@ -10,6 +10,9 @@ namespace larch::server {
 namespace {
 
 struct IdleHost final : Host {
+  void raise_folder_format(uint32_t /*format*/) override {}
+  uint32_t folder_format() const override { return kBaseFormat; }
+  bool has_listed(Term /*promotion*/) const override { return false; }
   void write_log(consensus::WriteBatch /*batch*/) override {}
   void load_entries(const consensus::Load& /*load*/) override {}
   void apply(std::vector<consensus::Entry> /*entries*/) override {}
