@@ -389,6 +389,27 @@ std::set<std::string> DiskHost::kept_revocations() const {
   }
 }
 
+void DiskHost::keep_rights(const wire::RightsInForce& rights) {
+  act_keeper_.submit([this, rights] {
+    try {
+      storage::write_sealed(folder_.rights_file(), codec::encode(rights));
+    } catch (const std::system_error& error) {
+      log::warning("a restart may bring back old rights until this server reaches a member: {}",
+                   error.what());
+    }
+  });
+}
+
+wire::RightsInForce DiskHost::kept_rights() const {
+  if (!exists(folder_.rights_file())) return {};
+  try {
+    return codec::decode<wire::RightsInForce>(storage::read_sealed(folder_.rights_file()));
+  } catch (const std::runtime_error& error) {
+    log::warning("this server may go by old rights until it reaches a member: {}", error.what());
+    return {};
+  }
+}
+
 void DiskHost::stop(const std::string& why) {
   log::error("stopping: {}", why);
   std::_Exit(kContradictionExitCode);

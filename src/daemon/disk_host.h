@@ -50,6 +50,8 @@ class DiskHost final : public Host, private net::Loop::Poller {
   std::vector<state::Act> kept_acts() const override;
   void keep_revocations(const std::set<std::string>& certificates) override;
   std::set<std::string> kept_revocations() const override;
+  void keep_rights(const wire::RightsInForce& rights) override;
+  wire::RightsInForce kept_rights() const override;
   void raise_folder_format(uint32_t format) override {
     act_keeper_.submit([this, format] { folder_.make_way_for(format); });
   }

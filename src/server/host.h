@@ -48,6 +48,9 @@ class Host {
   // All that are known. Those of an applied entry are durable before Core::on_applied. Nothing follows.
   virtual void keep_revocations(const std::set<std::string>& /*certificates*/) {}
   virtual std::set<std::string> kept_revocations() const { return {}; }
+  // In order. Nothing follows.
+  virtual void keep_rights(const wire::RightsInForce& /*rights*/) {}
+  virtual wire::RightsInForce kept_rights() const { return {}; }
   // Closes the data folder to the releases before that format. folder_format() shows when that is durable.
   virtual void raise_folder_format(uint32_t format) = 0;
   virtual uint32_t folder_format() const = 0;

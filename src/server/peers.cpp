@@ -41,6 +41,11 @@ void Peers::set_revoked(const std::set<std::string>& certificates) {
   for (const auto& [id, peer] : peers_) greet_everywhere(peer);
 }
 
+void Peers::set_rights(const wire::RightsInForce& rights) {
+  rights_ = rights;
+  for (const auto& [id, peer] : peers_) greet_everywhere(peer);
+}
+
 void Peers::greet_everywhere(const Peer& peer) {
   if (peer.dialled_open) greet(peer, peer.dialled);
   greet(peer, peer.accepted);
@@ -58,7 +63,8 @@ void Peers::tell_passwords(ServerId id, Peer& peer) {
 
 void Peers::greet(const Peer& peer, wire::ConnectionId connection) {
   if (connection)
-    transport_.send(connection, wire::PeerHello{raft_.self(), peer.own_call, revoked_, peer.passwords});
+    transport_.send(connection,
+                    wire::PeerHello{raft_.self(), peer.own_call, revoked_, peer.passwords, rights_});
 }
 
 void Peers::on_hello(Instant now, wire::ConnectionId connection, const wire::PeerHello& hello) {

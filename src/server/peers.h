@@ -31,6 +31,7 @@ class Peers {
   std::vector<wire::ServerAddress> unreached() const;  // Those to which no dialled connection is open.
   // Every hello names these, so a peer has them before any vote or entry of ours.
   void set_revoked(const std::set<std::string>& certificates);
+  void set_rights(const wire::RightsInForce& rights);
   void set_folder_format(uint32_t format) { folder_format_ = format; }  // Every frame says it.
   // Dropped if there is no connection yet.
   void send(Instant now, const consensus::Message& message, uint64_t origin,
@@ -75,6 +76,7 @@ class Peers {
   const Options& options_;
   std::map<ServerId, Peer> peers_;
   std::vector<std::string> revoked_;
+  wire::RightsInForce rights_;
   uint32_t folder_format_ = 0;
   uint64_t last_call_ = raft_.nonce().value;
   Instant next_doubt_;

@@ -26,6 +26,7 @@ constexpr const char* kIdentity = "identity";  // Written last and removed first
 constexpr const char* kLog = "log";
 constexpr const char* kParting = "parting";
 constexpr const char* kRevocations = "revoked";
+constexpr const char* kRights = "rights";
 constexpr const char* kChanges = "changes";
 constexpr const char* kRoster = "roster";
 constexpr const char* kSetAside = "damaged";
@@ -119,7 +120,8 @@ File claim_for_forming(const Path& folder) {
   if (!server_data_in(folder).empty()) {
     throw std::runtime_error(fmt::format("{} holds a server's data already", folder.string()));
   }
-  for (const char* name : {kParting, kRevocations, kRoster}) fs::remove(folder / name);  // Another cluster's.
+  for (const char* name : {kParting, kRevocations, kRights, kRoster})
+    fs::remove(folder / name);  // Another cluster's.
   fs::remove_all(folder / kChanges);
   return lock;
 }
@@ -195,6 +197,7 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
   if (server_data_in(folder_).empty()) {
     log::warning("{} is empty: this server will get its data from the others", folder_.string());
     fs::remove(revocations_file());
+    fs::remove(rights_file());
     fs::remove_all(changes_folder());
     start_empty();
   } else {
@@ -376,6 +379,8 @@ std::vector<Path> DataFolder::lost_writes_files() const {
 }
 
 Path DataFolder::revocations_file() const { return folder_ / kRevocations; }
+
+Path DataFolder::rights_file() const { return folder_ / kRights; }
 
 std::shared_ptr<RocksStore> DataFolder::store() {
   const MutexLock lock(mutex_);

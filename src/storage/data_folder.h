@@ -76,6 +76,7 @@ class DataFolder {
   Path changes_folder() const;
   // For the operators' actions that are not yet in the log.
   Path revocations_file() const;
+  Path rights_file() const;
   Path acts_file() const { return folder_ / "acts"; }
   bool is_scrub_paused() const { return exists(folder_ / "pause-scrub"); }  // By an operator.
   // Where a checkpoint from another server is gathered. It survives a restart, so that the copy can resume.

@@ -141,6 +141,22 @@ inline Receipt receipt_for(const Escrowed& escrowed) {
   return {escrowed.request.route, escrowed.request.session.id, escrowed.request.number, escrowed.tag};
 }
 
+// The rights by a leader's store, once that had all of earlier terms. Other stores may lag, and arbiters
+// have none.
+struct RightsInForce {
+  struct Duty {
+    std::string certificate;
+    std::string rights;
+    LARCH_OPEN_FIELDS(certificate, rights)
+  };
+
+  Term term;
+  uint64_t changes = 0;  // Agents' too.
+  std::vector<Duty> operators;
+  LARCH_OPEN_FIELDS(term, changes, operators)
+
+  std::pair<Term, uint64_t> version() const { return {term, changes}; }
+};
 // The first message each way on a connection that one server opens to another for Raft. It is repeated
 // whenever it changes.
 struct PeerHello {
@@ -148,7 +164,8 @@ struct PeerHello {
   uint64_t call = 0;  // Names the newest connection that the sender has dialled to the receiver.
   std::vector<std::string> revoked;  // Every revoked certificate that the sender knows of.
   std::vector<uint64_t> passwords;   // Those in the sender's log, if that has the receiver as a member.
-  LARCH_OPEN_FIELDS(from, call, revoked, passwords)
+  RightsInForce rights;              // The latest that it has heard.
+  LARCH_OPEN_FIELDS(from, call, revoked, passwords, rights)
 };
 // From a server to each agent and tool, if there are any: when it connects, and whenever there is one more.
 struct RevokedServers {

@@ -1,5 +1,6 @@
 #include "server/admin/gatekeeper.h"
 
+#include <iterator>
 #include <utility>
 
 #include "base/log.h"
@@ -7,8 +8,10 @@
 namespace larch::server {
 namespace {
 
+constexpr std::string_view kOperators = "admin";  // Their certificates' names start so.
 constexpr uint64_t kFormedEmpty = 1;
-constexpr Duration kMemory = 3s;  // Of a foreign server.
+constexpr Duration kMemory = 3s;      // Of a foreign server.
+constexpr Duration kRightsHold = 3s;  // Through a failover.
 constexpr Duration kComplaintPeriod = 1min;
 
 bool lasts(const std::map<ServerId, Instant>& ends, ServerId id, Instant now) {
@@ -40,7 +43,7 @@ std::vector<Path> Gatekeeper::revoke(const std::set<std::string>& certificates) 
 }
 
 void Gatekeeper::on_hello(const wire::PeerHello& hello) {
-  unheeded_[hello.from] = {hello.revoked.begin(), hello.revoked.end()};
+  unheeded_[hello.from] = hello;
   passwords_shown_[hello.from].insert(hello.passwords.begin(), hello.passwords.end());
 }
 
@@ -49,19 +52,57 @@ std::vector<Path> Gatekeeper::update(std::shared_ptr<const state::Standing> stan
   const bool has_new_rights = !standing_ || standing->rights != standing_->rights;
   standing_ = std::move(standing);
   std::vector<Path> ended = revoke(standing_->revoked);
-  if (!has_new_rights) return ended;
-  for (const auto& [path, holder] : holders_) {
-    const auto given = standing_->rights->find(holder.certificate);
-    if (given != standing_->rights->end() && given->second != text_of(holder.rights) &&
-        !is_revoked(holder.certificate))
-      ended.push_back(path);
-  }
+  if (has_new_rights) std::ranges::copy(with_old_rights(), std::back_inserter(ended));
   return ended;
 }
 
+std::vector<Path> Gatekeeper::proclaim_rights() {
+  wire::RightsInForce rights{raft_.term(), standing_->rights_changes};
+  if (rights.version() <= in_force_.version()) return {};
+  for (const auto& [name, text] : *standing_->rights) {
+    if (name.starts_with(kOperators)) rights.operators.push_back({name, text});
+  }
+  return adopt(std::move(rights));
+}
+
+std::vector<Path> Gatekeeper::adopt(wire::RightsInForce rights) {
+  if (rights.version() <= in_force_.version()) return {};
+  if (rights.changes > 0 || in_force_.changes > 0) host_.keep_rights(rights);
+  in_force_ = std::move(rights);
+  peers_.set_rights(in_force_);
+  return with_old_rights();
+}
+
+void Gatekeeper::poll(Instant now) {
+  if (raft_.leader() && in_force_.term >= raft_.term()) rights_hold_until_ = now + kRightsHold;
+}
+
+const std::string* Gatekeeper::given_to(const std::string& certificate) const {
+  if (certificate.starts_with(kOperators) && in_force_.changes >= standing_->rights_changes) {
+    const auto told =
+        std::ranges::find(in_force_.operators, certificate, &wire::RightsInForce::Duty::certificate);
+    return told == in_force_.operators.end() ? nullptr : &told->rights;
+  }
+  const auto given = standing_->rights->find(certificate);
+  return given == standing_->rights->end() ? nullptr : &given->second;
+}
+
+std::vector<Path> Gatekeeper::with_old_rights() const {
+  std::vector<Path> found;
+  for (const auto& [path, holder] : holders_) {
+    const std::string* given = given_to(holder.certificate);
+    if ((given != nullptr ? *given : holder.issued_rights) != holder.admitted_with &&
+        !is_revoked(holder.certificate))
+      found.push_back(path);
+  }
+  return found;
+}
+
 void Gatekeeper::admit(Path path, Holder holder, const std::string& issued_rights) {
-  const auto given = standing_->rights->find(holder.certificate);
-  holder.rights = Rights::of(given != standing_->rights->end() ? given->second : issued_rights);
+  const std::string* given = given_to(holder.certificate);
+  holder.issued_rights = issued_rights;
+  holder.admitted_with = given != nullptr ? *given : issued_rights;
+  holder.rights = Rights::of(holder.admitted_with);
   has_met_limits_ |= holder.rights != nullptr;
   holders_[path] = std::move(holder);
 }
@@ -86,7 +127,10 @@ state::RightsByName Gatekeeper::list_rights() const {
 std::vector<Path> Gatekeeper::heed(ServerId id) {
   const auto told = unheeded_.find(id);
   if (told == unheeded_.end() || !is_member(id)) return {};
-  return revoke(unheeded_.extract(told).mapped());
+  wire::PeerHello hello = std::move(unheeded_.extract(told).mapped());
+  std::vector<Path> ended = revoke({hello.revoked.begin(), hello.revoked.end()});
+  std::ranges::copy(adopt(std::move(hello.rights)), std::back_inserter(ended));
+  return ended;
 }
 
 bool Gatekeeper::on_open(wire::ConnectionId connection) {

@@ -22,6 +22,7 @@ class Gatekeeper {
              std::shared_ptr<const state::Standing> standing)
       : raft_(raft), transport_(transport), host_(host), peers_(peers) {
     revoke(host.kept_revocations());
+    peers.set_rights(in_force_);
     update(std::move(standing));
   }
 
@@ -32,6 +33,14 @@ class Gatekeeper {
   void on_hello(const wire::PeerHello& hello);
   // Like update(), for what that server has told, once it is known to be a member.
   std::vector<Path> heed(ServerId id);
+  // On a leader whose store has all of earlier terms.
+  std::vector<Path> proclaim_rights();
+  void poll(Instant now);
+  // False once it has gone too long without a leader's word. It then serves only what a rescue needs.
+  bool knows_operators_rights(Instant now) const { return now < rights_hold_until_; }
+  bool knows_agents_rights(Instant now) const {
+    return knows_operators_rights(now) && standing_->rights_changes >= in_force_.changes;
+  }
   bool is_revoked(const std::string& certificate) const { return revoked_.contains(certificate); }
 
   // False if its certificate is revoked.
@@ -65,9 +74,14 @@ class Gatekeeper {
     std::string certificate;
     ServerId server;
     RightsPtr rights;
+    std::string issued_rights;
+    std::string admitted_with;
   };
 
   void admit(Path path, Holder holder, const std::string& issued_rights);
+  std::vector<Path> adopt(wire::RightsInForce rights);
+  const std::string* given_to(const std::string& certificate) const;  // Null if it has what it was made with.
+  std::vector<Path> with_old_rights() const;
   std::vector<Path> revoke(const std::set<std::string>& certificates);
 
   const consensus::Raft& raft_;
@@ -77,7 +91,9 @@ class Gatekeeper {
   std::shared_ptr<const state::Standing> standing_;
   std::set<std::string> revoked_;  // By the standing, or on a member's word.
   wire::RevokedServers revoked_servers_;
-  std::map<ServerId, std::set<std::string>> unheeded_;
+  wire::RightsInForce in_force_ = host_.kept_rights();
+  Instant rights_hold_until_ = Instant::min();
+  std::map<ServerId, wire::PeerHello> unheeded_;
   std::map<ServerId, std::set<uint64_t>> passwords_shown_;
   std::map<Path, Holder> holders_;
   bool has_met_limits_ = false;
