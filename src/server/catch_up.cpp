@@ -37,10 +37,11 @@ std::vector<consensus::Entry> CatchUp::on_entries(Instant now, std::vector<conse
   return entries;
 }
 
-void CatchUp::on_silence(Instant now) {
+void CatchUp::on_silence(Instant now, Duration most_patience) {
   sources_.push_back(source());
   sources_.pop_front();
-  if (++silences_ >= sources_.size() && (now - progress_ >= patience_ || position() >= at_least_))
+  if (++silences_ >= sources_.size() &&
+      (now - progress_ >= std::min(patience_, most_patience) || position() >= at_least_))
     sources_.clear();
 }
 

@@ -32,7 +32,7 @@ class CatchUp {
 
   // The answer, which is empty if the source lacks them. Returns those to apply.
   std::vector<consensus::Entry> on_entries(Instant now, std::vector<consensus::Entry> entries, bool has_more);
-  void on_silence(Instant now);
+  void on_silence(Instant now, Duration most_patience = Duration::max());
 
  private:
   const Index began_at_;

@@ -19,6 +19,8 @@ constexpr Duration kBetweenLooks = 250ms;
 constexpr Duration kBetweenTries = 500ms;  // About as long as Raft pauses.
 constexpr Duration kBetweenReports = 30s;
 constexpr Duration kPatienceOfOneTry = 2s;
+constexpr Duration kBetweenGlances = 2s;
+constexpr Duration kGlance = 250ms;
 constexpr uint64_t kUsualCopyRate = 200 << 20;
 constexpr Duration kLongestWaitForSource = 15min;
 // Pieces of log are sized to take about this long, so that they suit a distant link and a thin one.
@@ -27,13 +29,18 @@ constexpr Duration kLeastTimeout = 5s;
 constexpr Duration kMostTimeout = 2min;
 constexpr uint64_t kLeastPieceBytes = 16 << 10;
 
-Duration time_to_copy(const storage::Path& folder) {
+uint64_t bytes_in(const storage::Path& folder) {
   uint64_t bytes = 0;
   std::error_code missing;
   for (const auto& file : fs::directory_iterator(folder, missing)) {
     if (const uint64_t size = file.file_size(missing); !missing) bytes += size;
   }
-  return std::clamp<Duration>(1s * (bytes / kUsualCopyRate), kPatienceOfOneTry, kLongestWaitForSource);
+  return bytes;
+}
+
+Duration time_to_copy(const storage::Path& folder) {
+  return std::clamp<Duration>(1s * (bytes_in(folder) / kUsualCopyRate), kPatienceOfOneTry,
+                              kLongestWaitForSource);
 }
 
 }  // namespace
@@ -48,7 +55,23 @@ Fetch::Fetch(storage::DataFolder& folder, const wire::ServerAddress& leader, std
   look_around();
 }
 
-void Fetch::look_around() { cluster_ = admin::summarize(client_.survey()); }
+void Fetch::look_around() {
+  cluster_ = admin::summarize(client_.survey());
+  if (!is_in_a_hurry()) return;
+  // One whose disk hangs still answers, and is then as good as dead.
+  for (admin::ServerStatus& server : cluster_.servers) {
+    if (server.id != folder_.server() && !server.sound) server.verified = false;
+  }
+}
+
+bool Fetch::is_in_a_hurry() const {
+  return !memory_.lacks_room_for_two && commits_wait_for(cluster_, folder_.server());
+}
+
+bool Fetch::can_give(ServerId source) const {
+  return source &&
+         source_of_store(cluster_, folder_.server(), at_least_, source, /*may_wait=*/true) == source;
+}
 
 server::CatchUp::End Fetch::catch_up(consensus::EntryId store, const Apply& apply) {
   if (store.index == memory_.log_left_at) return server::CatchUp::End::copy;
@@ -59,12 +82,17 @@ server::CatchUp::End Fetch::catch_up(consensus::EntryId store, const Apply& appl
   uint64_t received = 0;
   Duration timeout = kLeastTimeout;
   Instant next_report = began;
+  const auto on_silence = [&](Instant now) {
+    const bool hurries = is_in_a_hurry();
+    if (hurries && !memory_.missed) memory_.missed = catch_up.source();
+    catch_up.on_silence(now, hurries ? kPatienceOfOneTry : Duration::max());
+    std::this_thread::sleep_for(admin::kRetryPause);
+    if (catch_up.source()) look_around();
+  };
   for (ServerId source; (source = catch_up.source()) && !stop_.stop_requested();) {
     const Instant asked = BootClock::now();
     if (const admin::ServerStatus* status = cluster_.find(source); status == nullptr || !status->reachable) {
-      catch_up.on_silence(asked);
-      std::this_thread::sleep_for(admin::kRetryPause);
-      if (catch_up.source()) look_around();
+      on_silence(asked);
       continue;
     }
     const nlohmann::json wanted{{"first", catch_up.position().value}, {"bytes", piece_bytes}};
@@ -79,8 +107,7 @@ server::CatchUp::End Fetch::catch_up(consensus::EntryId store, const Apply& appl
         timeout *= 2;
         continue;
       }
-      catch_up.on_silence(now);
-      std::this_thread::sleep_for(admin::kRetryPause);
+      on_silence(now);
       continue;
     }
     LogPiece piece = answer.status == Status::ok ? codec::decode<LogPiece>(answer.body) : LogPiece{};
@@ -106,26 +133,59 @@ server::CatchUp::End Fetch::catch_up(consensus::EntryId store, const Apply& appl
     log::info("caught up to entry {} with {} bytes of log in {:.1f} s", catch_up.position().value, received,
               seconds_in(BootClock::now() - began));
   }
+  if (catch_up.end() == server::CatchUp::End::install) {
+    memory_.missed = {};
+    fs::remove_all(parked_folder());
+  }
   return catch_up.end();
 }
 
-// Commits may be waiting for this server, so a source gets no longer than copying again would take.
+void Fetch::park_copy(ServerId source) {
+  if (exists(parked_folder())) return;
+  storage::make_folder(folder_.checkpoints_folder());
+  fs::rename(folder_.incoming_folder(), parked_folder());
+  memory_.missed = source;
+}
+
+// Unless the other copy has overtaken it.
+void Fetch::resume_parked_copy() {
+  if (bytes_in(parked_folder()) > bytes_in(folder_.incoming_folder())) {
+    fs::remove_all(folder_.incoming_folder());
+    storage::rename_durably(parked_folder(), folder_.incoming_folder());
+    replace_file(folder_.source_file(), std::to_string(memory_.missed.value));
+  }
+  fs::remove_all(parked_folder());
+  memory_.missed = {};
+}
+
+void Fetch::look_for_missed_source() {
+  if (!memory_.missed || BootClock::now() < next_look_) return;
+  if (client_.ask(memory_.missed, "status", "{}", kGlance).reached) look_around();
+  next_look_ = BootClock::now() + kBetweenGlances;
+  if (can_give(memory_.missed))
+    throw std::runtime_error(fmt::format("server {} is back, and may be quicker", memory_.missed.value));
+}
+
+// A source gets no longer than copying again would take.
 Duration Fetch::patience_left() const {
   return std::clamp(memory_.fruitful, time_to_copy(folder_.incoming_folder()), kLongestWaitForSource) -
          memory_.fruitless;
 }
 
 ServerId Fetch::choose_source() {
+  if (can_give(memory_.missed)) resume_parked_copy();
   ServerId previous;
   if (exists(folder_.incoming_folder())) std::ifstream(folder_.source_file()) >> previous.value;
   const Duration patience = patience_left();
   // One that is back is left only once a whole try has given nothing.
   const ServerId preferred = patience > 0s || memory_.gave_last_time ? previous : ServerId{};
   for (const Instant deadline = BootClock::now() + patience;; look_around()) {
-    const bool may_wait = previous && BootClock::now() < deadline;
+    const bool is_worth_a_wait = previous && BootClock::now() < deadline;
+    const bool may_wait = is_worth_a_wait && !is_in_a_hurry();
     if (const ServerId source =
             source_of_store(cluster_, folder_.server(), at_least_, preferred, may_wait, memory_.failed)) {
       if (source == previous) return source;
+      if (is_worth_a_wait && !may_wait) park_copy(previous);
       memory_.fruitful = memory_.fruitless = {};
       storage::make_folder(folder_.incoming_folder());
       replace_file(folder_.source_file(), std::to_string(source.value));
@@ -145,6 +205,7 @@ void Fetch::copy_from(ServerId source, std::function<Index()> last_needed) {
     memory_.fruitful += progress - before;
     memory_.gave_last_time = true;
     memory_.fruitless = {};
+    look_for_missed_source();
   };
   try {
     copy_recent_checkpoint(ask_of(client_, source), at_least_,
@@ -156,6 +217,10 @@ void Fetch::copy_from(ServerId source, std::function<Index()> last_needed) {
                             .on_progress = on_progress},
                            folder_.incoming_folder());
   } catch (const NoRoomForCopy&) {
+    if (exists(parked_folder())) {
+      memory_.lacks_room_for_two = true;
+      resume_parked_copy();
+    }
     memory_.log_left_at = {};
     folder_.log().trim_kept(0);
     // Each try has the source flush its store.
@@ -168,6 +233,7 @@ void Fetch::copy_from(ServerId source, std::function<Index()> last_needed) {
     throw;
   }
   memory_ = {};
+  fs::remove_all(parked_folder());
 }
 
 void Fetch::copy_store(std::function<Index()> last_needed) {

@@ -22,6 +22,8 @@ class Fetch {
     bool gave_last_time = false;
     std::vector<ServerId> failed;  // The latest last.
     Index log_left_at;             // Where a copy proved quicker.
+    ServerId missed;  // It was not waited for, since commits were waiting. Its return may still save hours.
+    bool lacks_room_for_two = false;
   };
 
   // Asks the leader who the members are.
@@ -38,6 +40,12 @@ class Fetch {
  private:
   void look_around();
   Duration patience_left() const;
+  bool is_in_a_hurry() const;
+  bool can_give(ServerId source) const;
+  storage::Path parked_folder() const { return folder_.checkpoints_folder() / "parked"; }
+  void park_copy(ServerId source);
+  void resume_parked_copy();
+  void look_for_missed_source();
   ServerId choose_source();
   void copy_from(ServerId source, std::function<Index()> last_needed);
 
@@ -47,6 +55,7 @@ class Fetch {
   const std::stop_token stop_;
   admin::Client client_;
   admin::ClusterStatus cluster_;
+  Instant next_look_;
 };
 
 }  // namespace larch::replica

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "consensus/members/quorums.h"
 #include "consensus/messages.h"
 
 namespace larch::replica {
@@ -52,6 +53,17 @@ ServerId source_of_store(const admin::ClusterStatus& cluster, ServerId self, Ind
   }
   const auto ready = std::ranges::find_if(sources, is_ready);
   return ready == sources.end() ? ServerId{} : *ready;
+}
+
+bool commits_wait_for(const admin::ClusterStatus& cluster, ServerId self) {
+  const ServerStatus* leader = cluster.find(cluster.leader);
+  const auto could_commit = [&](bool with_self) {
+    return are_enough(consensus::Enough::to_commit, leader->membership, [&](const consensus::Member& member) {
+      const ServerStatus* server = cluster.find(member.id);
+      return server != nullptr && (member.id == self ? with_self && server->verified : server->sound);
+    });
+  };
+  return leader != nullptr && could_commit(true) && !could_commit(false);
 }
 
 bool is_copy_quicker(uint64_t store_bytes, uint64_t log_bytes, uint64_t entries_done, uint64_t entries_left) {

@@ -14,6 +14,9 @@ std::vector<ServerId> sources_of_log(const admin::ClusterStatus& cluster, Server
 ServerId source_of_store(const admin::ClusterStatus& cluster, ServerId self, Index at_least,
                          ServerId previous, bool may_wait, const std::vector<ServerId>& failed = {});
 
+// Nothing can commit until this server has caught up.
+bool commits_wait_for(const admin::ClusterStatus& cluster, ServerId self);
+
 // A small store that is written over and over has a day of log that is far larger than itself. `log_bytes`
 // have brought `entries_done`.
 bool is_copy_quicker(uint64_t store_bytes, uint64_t log_bytes, uint64_t entries_done, uint64_t entries_left);
