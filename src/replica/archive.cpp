@@ -12,7 +12,6 @@
 #include "base/file.h"
 #include "base/log.h"
 #include "base/threads/in_order.h"
-#include "net/descriptor.h"
 #include "replica/log/change_archive.h"
 #include "replica/log/log_archive.h"
 #include "storage/files/checksum.h"
@@ -30,7 +29,6 @@ using storage::Path;
 constexpr int kOldestFormat = 1;  // It has no "fingerprint" or "may_be_stale".
 constexpr int kFormat = 2;
 constexpr const char* kSourcePrefix = "source-";
-constexpr const char* kDoubt = "damage-found";
 constexpr size_t kFilesAtOnce = 8;
 constexpr uint64_t kCopyStepBytes = 1 << 20;
 constexpr std::chrono::minutes kLongestStart{1};  // From when a backup began to its checkpoint.
@@ -245,8 +243,6 @@ void Archive::check(const Backup& backup, const Path& copy_into) const {
 
 void Archive::check(const Backup& backup, const storage::CheckpointFile& file, const Path& copy_into) const {
   const auto damaged = [&](const char* how) {
-    const net::Descriptor made(
-        ::open((folder_ / kDoubt).c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR));
     return Damaged(fmt::format("backup {} is damaged: {} {}", backup.number, place_of(file).string(), how));
   };
   if (!fs::exists(place_of(file))) throw damaged("is missing");
@@ -277,28 +273,6 @@ ServerId Archive::last_source(const std::string& cluster) const {
 
 void Archive::note_source(const Backup& begun) const {
   storage::write_sealed(folder_ / (kSourcePrefix + begun.cluster), std::to_string(begun.source.value));
-}
-
-bool Archive::is_in_doubt() const { return fs::exists(folder_ / kDoubt); }
-
-void Archive::end_doubt() const { fs::remove(folder_ / kDoubt); }
-
-std::set<std::string> Archive::checked_files() const {
-  std::set<std::string> checked;
-  if (is_in_doubt()) return checked;
-  for (const uint64_t number : numbers()) {
-    try {
-      const fs::file_time_type taken = fs::last_write_time(manifest_path(number));
-      for (const storage::CheckpointFile& file : read(number).listing.files) {
-        std::error_code missing;
-        if (!checked.contains(file.checksum) && fs::file_size(place_of(file), missing) == file.size &&
-            fs::last_write_time(place_of(file)) <= taken)
-          checked.insert(file.checksum);
-      }
-    } catch (const std::runtime_error&) {  // NOLINT(bugprone-empty-catch): its files are read.
-    }
-  }
-  return checked;
 }
 
 void Archive::add(Backup& backup) const {

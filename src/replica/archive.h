@@ -1,7 +1,6 @@
 #pragma once
 
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -56,8 +55,7 @@ class Archive {
   // Whether the archived log has the backup's own entry, with its fingerprint if it has one. Throws
   // storage::Damaged.
   bool is_in_log(const Backup& backup) const;
-  // Checks every byte, and copies the files into `folder` unless that is empty. Throws storage::Damaged, and
-  // then leaves the archive in doubt, if it may write there.
+  // Checks every byte, and copies the files into `folder` unless that is empty. Throws storage::Damaged.
   void check(const Backup& backup, const storage::Path& copy_into = {}) const;
   // Fills `folder` with links to the tables, and copies of the files that opening a store rewrites.
   void lend(const Backup& backup, const storage::Path& folder) const;
@@ -66,10 +64,6 @@ class Archive {
   // The server whose files a backup of that cluster last began to copy, if any.
   ServerId last_source(const std::string& cluster) const;
   void note_source(const Backup& begun) const;
-  bool is_in_doubt() const;
-  void end_doubt() const;
-  // The checksums of files that nothing has written since a backup took them. None while in doubt.
-  std::set<std::string> checked_files() const;
   // Gives the backup its number. Its files must be in place and synced.
   void add(Backup& backup) const;
   // Deletes all but that cluster's newest `count` backups and the last taken, its log before them, and every

@@ -5,7 +5,6 @@
 #include <xxhash.h>
 
 #include <nlohmann/json.hpp>
-#include <set>
 
 #include "admin/status.h"
 #include "base/codec.h"
@@ -30,8 +29,6 @@ namespace {
 constexpr int kTriesForAFingerprint = 3;
 constexpr Duration kLeastPatience = 5s;
 constexpr uint64_t kRoomForLog = 32 << 20;
-constexpr uint64_t kBackupsPerCheck = 32;
-constexpr uint64_t kAlwaysChecked = 64 << 20;
 
 struct Source {
   ServerId id;
@@ -68,30 +65,10 @@ void check_room(const Archive& archive, std::span<const storage::CheckpointFile>
   Download::check_room(files, std::bind_front(&Archive::place_of, &archive), kRoomForLog);
 }
 
-// The checksums of files that earlier backups have checked, and that this one need not read. So that rot is
-// still found and replaced, each has its turn in every 32 backups, and a small store's always do.
-std::set<std::string> trusted_among(const Listing& coming, const Archive& archive) {
-  const std::set<std::string> checked = archive.checked_files();
-  if (checked.empty()) return {};
-  const uint64_t last = archive.numbers().back();
-  std::set<std::string> trusted;
-  uint64_t bytes = 0;
-  for (const storage::CheckpointFile& file : coming.files) {
-    if (!checked.contains(file.checksum)) continue;
-    const bool has_turn =
-        (XXH3_64bits(file.checksum.data(), file.checksum.size()) + last) % kBackupsPerCheck == 0;
-    bytes += file.size;
-    if (!has_turn && bytes > kAlwaysChecked) trusted.insert(file.checksum);
-  }
-  return trusted;
-}
-
 // The log grows meanwhile, and needs the room more than half a backup does.
 void copy_files(Download& download, const Archive& archive) {
-  const std::set<std::string> trusted = trusted_among(download.listing(), archive);
   try {
     for (const storage::CheckpointFile& file : download.listing().files) {
-      if (trusted.contains(file.checksum)) continue;
       check_room(archive, {&file, 1});
       download.copy(file, archive.place_of(file));
     }
@@ -244,11 +221,9 @@ BackupReport take_backup(const config::Config& config, const Archive& archive, c
                            .patience = options.patience,
                            .allow_stale = options.allow_stale,
                            .stop = options.stop};
-  const bool was_in_doubt = archive.is_in_doubt();
   const uint64_t received = copy_first_sound(
       client, sources_among(answers, last_source(archive, backup.cluster), options), fetch, archive, backup);
   archive.add(backup);
-  if (was_in_doubt) archive.end_doubt();
   if (options.keep) archive.keep_newest(backup.cluster, *options.keep);
   try {
     if (!options.allow_stale)

@@ -68,37 +68,20 @@ def test_a_restored_cluster_rebuilds_a_wiped_server_and_ignores_the_old_clusters
     assert refusal.returncode == 1 and "has already run" in refusal.stderr and not server.data.exists()
 
 
-def test_backups_take_turns_to_read_their_old_files_unless_damage_shows(cluster, folder):
+def test_the_next_backup_replaces_every_old_file_that_has_rotted(cluster, folder):
     lines = (f'^BIG({n})="{os.urandom(500_000).hex()}"\n' for n in range(130))
     (folder / "big.zwr").write_text("".join(lines))
     cluster.client("load", "--no-header", folder / "big.zwr")
     wait_for(lambda: back_up(cluster, "--keep", 1)[2] < 1e6, what="compactions to end")
     files = [file for file in (folder / "backups/files").iterdir() if file.stat().st_size > 2e6]
-
-    def rot(silently=True):
-        for file in filter(Path.exists, files):
-            before = file.stat()
-            with file.open("r+b") as opened:
-                opened.write(b"rotten")
-            if silently:
-                os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
-
-    def is_rotten(file):
-        with contextlib.suppress(FileNotFoundError), file.open("rb") as opened:
-            return opened.read(6) == b"rotten"
-
-    def is_sound_after(backups):
-        for _ in range(backups):
-            back_up(cluster, "--keep", 1)
-        return not any(map(is_rotten, files))
-    rot()
-    assert "is damaged" in larch("restore", folder / "backups", "--check", check=False).stderr
-    assert is_sound_after(1)
-    rot(silently=False)
-    assert is_sound_after(1)
-    rot()
-    assert not is_sound_after(1)
-    assert is_sound_after(31)
+    assert sum(file.stat().st_size for file in files) > 64 << 20
+    for file in files:
+        before = file.stat()
+        with file.open("r+b") as opened:
+            opened.write(b"rotten")
+        os.utime(file, ns=(before.st_atime_ns, before.st_mtime_ns))
+    back_up(cluster, "--keep", 1)
+    larch("restore", folder / "backups", "--check")
 
 
 def test_a_second_backup_copies_only_what_is_new_though_its_source_now_leads(cluster, restore, folder):
