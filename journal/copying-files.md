@@ -59,4 +59,6 @@ With a load of 100 from other work on that disk and those cores, the source's ru
 That tolerance is the next thing to try on a quiet machine. We also suspected that the two rules ratchet each other down, but a model of both recovered.
 Through a loopback limited to 400 Mbit/s, on a busy machine, a copy took 75% of the link. There every message shares that link and waits behind chunks of 10 ms, and a light clinic's p99s rose by 1.7 to 3.6 times.
 
-**Backups** keep to their last source even when it leads, since a whole copy costs any server more than an increment costs the leader. They read every file that they kept, to find rot. Now each file has its turn once in 32 backups.
+**Backups** keep to their last source even when it leads, since a whole copy costs any server more than an increment costs the leader. They read every file that they kept, to find rot. For a time each file had its turn only once in 32 backups, which spared the backup's disk all but a 32nd of that reading.
+But up to 31 backups then reported success and could not be restored, and `--keep` deleted the older ones meanwhile. Parity beside each file would mend small rot only, and a scrub by the archive
+would leave a window, and nothing for sites with no archive. So each backup again reads every file. By arithmetic that is 67 minutes for 2 TB at 500 MB/s, on the backup's machine alone.

@@ -59,6 +59,29 @@ So a server that finds its entries lost starts again as after a crash, drops onl
 
 Any change of votes between sites has a moment when a quorum needs both. A promotion gets out of each such state: `RandomPromotion.GetsOutOfAMoveWhoseLinkHasBroken` cuts the link at a random step.
 
+No rule can do without the operator. Suppose that one site always served, whichever message was the last to cross the link. If none crosses, that is the old site, and if all do, the new.
+So some one message makes the difference. Its sender can't tell whether it arrived, and so serves in both cases or in neither. Then one of the two cases has two sites serving, or none.
+
+| Option | |
+|---|---|
+| The old site takes the votes back after a silence | The new one may have committed their removal, and serve too |
+| One joint change, in place of a vote at a time | The moment remains, and a move takes only 0.2 s already. It would be a second way to change members, beside vouching and suspensions. |
+| A vote at a third site decides | That is the layout with an arbiter, whose moves change no votes |
+
+## A standby that missed a promotion
+
+Its log may hold writes that the earlier promotion lost, and that a person has entered again from the list. It would also discard all that was written since, though a server that has it may be at hand.
+
+| Option | |
+|---|---|
+| Cut its log back to where the earlier promotion began | Its store has applied those entries, and keeps no old values |
+| Refuse only if its log goes beyond that point | A keeper's deposits can be lost writes too, and it still discards the most |
+| Refuse whenever any server has heard of a promotion that the standby lacks | A promotion that was killed halfway could never be run again |
+| **Refuse if any server that answers has that promotion in its log, or has its list of lost writes** | Chosen. The list covers a server that has dropped its log, and will be copying a store for hours. |
+
+When all such servers are silent, the standby's disks and messages are the same as if nothing had been promoted. Refusing then would make a second standby useless in the one disaster that it is for.
+So the tool warns whenever another standby is silent, and `test_no_promotion_brings_back_a_write_that_was_listed_as_lost` is an expected failure.
+
 ## The arbiter's log
 
 While a site was away, the arbiter kept all that it lacked, until the disk was full and the database could not grow.

@@ -46,3 +46,18 @@ With half of all faults made changes of rights, 15,000 seeds had 60,377 changes 
 | Recovery skips old deposits | 2 of 3,000 | A commit contradicts its receipts |
 
 The new leader's `retry` costs nothing that shows. One writer's longest wait, as medians of ten on a busy machine, was 571 ms before and 568 ms after when the leader was killed, and 14 and 13 ms in a transfer.
+
+## Servers that lag, have no store, or are cut off
+
+Rights lived only in the store. So an arbiter let a demoted operator fence the whole cluster, for ever, and a follower that was an hour behind fed an hour of changes to an agent that had lost them.
+
+| Option | |
+|---|---|
+| Ask the leader at each call | A rescue has no leader to ask |
+| Refuse everything on a server that lags | An arbiter must take a fence, and never catches up |
+| Acknowledge a change only when every member has it | One dead server would block the revocation that its theft calls for |
+| Each server passes on its store's rights, with their count | A lost history's count may be the higher, and would win |
+| **The leader proclaims them in each term, and servers pass that on** | Chosen. It goes in the hellos, as revocations do, so it passes a queue of entries. Terms leap at a promotion, so the living history wins. |
+
+Only operators' rights travel, since agents' may fill 32 MB. For the feed the count is enough: a server whose store has seen fewer changes sends the reader to another.
+The word lapses 3 s after the leader is lost, and only a rescue's calls are then served. Those must go by the last word heard, since a server that is cut off can't tell that from a dead quorum.

@@ -13,7 +13,7 @@ And an M process handed its `JOB`s an environment that fits only the library tha
 | A logged input, as `RaiseFormat` was | An arbiter applies nothing, so it would never learn. The log's writer would have to decode every payload to close the folder in time. |
 | **A field of the membership** | Chosen. Arbiters, rosters, bookmarks, backups and archives carry it already, and the log's writer sees it. Raft gained no logic: a raise is a rearrangement. The applier makes the old input of it. |
 
-The leader raises it only if every member has said, in the last 500 ms, that it could read the next. Somebody may still go back just then. So each Raft frame names the format of its sender's log.
+The leader raises it only once every member has [closed its folder](bugs/loosened-checks.md) to the old release. Somebody may still start that on a new disk. So each Raft frame names the format of its sender's log.
 I first meant an old server to stop when it saw a later one. But a raise may never commit, and the one stranded leader that has it would then stop the two that went back.
 So an old server ignores such a sender's requests, as in a partition, and takes its replies, by which it overwrites the raise. `upgrade_test.cpp` tells that story.
 

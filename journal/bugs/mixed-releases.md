@@ -16,14 +16,8 @@ Nothing can start a half-written `larch`, so the manual has the tarball's files 
 **The wait between steps passed over replicas.** `status --wait` asks whether a voter may stop, so it passed with a standby that had not come back, and the confirmation was then refused.
 That is right for a restart while the standby is away, so the manual's upgrade uses `--all`.
 
-## Two things that were no faults
+Two more were at first excused in the checks, and [mended later](loosened-checks.md).
 
-**The checker failed 2 of 30 loaded upgrades,** and its verdicts were not kept. The test changes leaders several times a second, and [no lease ends](../../docs/promises.md) during such a spell, but the checker was not told of it.
-A dead holder's lock came free after 10 s in a quiet cluster, and not within 35 s of such changes. With dead recorders, 20 s of them broke `locks-come-free`, and the same records passed once the spell was listed as a fault.
-The test now lists it. That this caused the two failures is inferred.
+## One thing that was no fault
 
 **Workers on one lock waited for over a second.** That is their queue. With 12 of them and a standby, at a load average of 100, a probe waited 0.5 s for that lock while nothing was restarted, and up to 0.85 s while a leader was.
-
-**Left: a late frame can make a server that went back look new.** The leader dates a frame by its arrival, so a confirmation can pass just after a partition heals.
-Dating it by its clock's echo would narrow that race, but not close it: a server may go back just after a fresh frame. It would also refuse every confirmation while a member's round trip is near half a second,
-and the simulator's frames have no clocks to test it with. So the manual states the race.

@@ -6,4 +6,4 @@
 
 **Test.** `test_backups_take_turns_to_read_their_old_files_unless_damage_shows`.
 
-**Cost.** Rot that nobody has seen still waits for its turn.
+**Cost.** Rot that nobody had seen still waited for its turn. So the turns, this mark and its test [were later taken out](../copying-files.md).
