@@ -221,8 +221,11 @@ TEST_P(Transactions, OneInPartsAppliesOnceThoughItsLeaderIsLostAmongThem) {
   begin_with(setup);
   Commit many;
   many.updates.assign(200, Increment{a});
+  const server::Counters& counters = leader().core().counters();
+  const uint64_t cut_at = counters.requests + 40 * GetParam();
   const Pending large = start_commit(*one, many, true);
-  run(10ms * GetParam());
+  ASSERT_TRUE(run_until([&] { return counters.requests >= cut_at; }, 1s));
+  run(2ms * (5 - GetParam()));
   EXPECT_FALSE(large->has_value());
   for (ServerProcess& server : world().servers()) server.cut_power();
   world().heal();
