@@ -24,12 +24,13 @@ The loaded upgrade's checker failed 2 runs of 30, and was told to excuse leases 
 | 12.5 | The first lock is still held, 2.2 s into the last term |
 | 18.5 | So is a lock 12.2 s after the second |
 
-That is [the hold after short terms](short-terms-expire-distant-sessions.md), which stops cluster time for every lease. Those terms made only 4.2 s of the 5 s that it needs, but a restarted server assumes the worst.
+That is [the hold after short terms](short-terms-expire-distant-sessions.md), which stops cluster time for every lease. Those terms made only 4.2 s of the 5 s that it needs, but a restarted server assumed the worst.
+The sum is now in the store's bookmark. A simulated story found the same fault after crashes, once its seeds had shifted. But longer runs of handovers would still have brought on the hold.
 
 | Option | |
 |---|---|
 | Don't count terms that end by plan | A distant agent misses those too, and its live sessions would expire |
 | Every planned handover waits until the term is 2 s old | Slows each for the sake of a rare dead client |
-| **It waits so only if some lease has gone 2 s without renewal** | Chosen. Either way no client is owed time, so the last entry says that the term was long, and a restarted successor need assume nothing. |
+| **It waits so only if some lease has gone 2 s without renewal** | Chosen. Either way no client is owed time, so the last entry says that the term was long. |
 
 A leader that gives way for a fault still goes at once. `Leases.QuickHandoversAndRestarts*` kept the dead holder's lock to its end, in 5 seeds of 5, and now frees it within 11 s.

@@ -10,7 +10,7 @@
 
 **A wrong turn.** At first every new leader held back like that. One ordinary failover could then keep a dead holder's lock for seconds longer.
 
-**What stands.** The sum is not stored, so a restarted server assumes the worst until it has applied 2 s of one term. An agent that needs over 2 s to attach and ping is not covered.
+**What stands.** The sum was not stored until [that kept locks too long](loosened-checks.md). An agent that needs over 2 s to attach and ping is not covered.
 
 **Tests.** `Leases.TermsTooShortForADistantAgentToRenewInExpireNobody`, and `OneChangeOfLeaderJustBeforeALeaseEndsDoesNotPutThatOff` for the wrong turn.
 

@@ -21,10 +21,27 @@ state::Entry contents_of(const consensus::Entry& entry) {
   return contents;
 }
 
+namespace {
+
+// A store's bookmark. Others read it as a SnapshotPosition, and skip the rest.
+struct Mark {
+  consensus::SnapshotPosition& position;
+  ShortTerms& short_terms;
+  LARCH_FIELDS(position.index, position.term, position.membership)
+  LARCH_ADDED_FIELDS(short_terms)
+};
+static_assert(sizeof(consensus::SnapshotPosition) ==
+                  sizeof(consensus::EntryId) + sizeof(consensus::Membership),
+              "a position's added fields must leave their first place to the bookmark's");
+
+}  // namespace
+
 Applier::Applier(state::Store& store, state::Machine& machine, const Options& options)
     : store_(store), machine_(machine), options_(options) {
   const state::Bookmark bookmark = store.bookmark();
-  if (!bookmark.consensus.empty()) position_ = codec::decode<consensus::SnapshotPosition>(bookmark.consensus);
+  if (bookmark.consensus.empty()) return;
+  Mark mark{position_, short_terms_};
+  codec::Decoder(bookmark.consensus).get(mark);
 }
 
 Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
@@ -44,7 +61,7 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
     decoded.starts_term = starts_term;
     decoded.forced_at = forced_at;
     decoded.epoch = position_.membership.epochs.current().number;
-    machine_.apply(std::move(decoded), {entry.index, codec::encode(position_)});
+    machine_.apply(std::move(decoded), {entry.index, codec::encode(Mark{position_, short_terms_})});
     bytes += weight_of(entry);
   }
   state::Outcome outcome = machine_.commit();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <span>
 
+#include "base/fields.h"
 #include "base/time.h"
 #include "state/entry.h"
 
@@ -27,12 +28,13 @@ class ShortTerms {
     }
   }
   bool endanger_leases() const { return in_a_row_ >= kHalfALease; }
+  LARCH_OPEN_FIELDS(in_a_row_, this_term_)
+  bool operator==(const ShortTerms&) const = default;
 
  private:
   static constexpr Duration kHalfALease = 5s;
 
-  // Cluster time in those just before this term. A start has forgotten them, and assumes the worst.
-  Duration in_a_row_ = kHalfALease;
+  Duration in_a_row_{};  // Cluster time in those just before this term.
   Duration this_term_{};
 };
 

@@ -100,7 +100,7 @@ void Proposer::propose(Instant now, const Batch& batch) {
 
   const bool is_secretly_long = now >= found_by_ && !std::exchange(has_been_found_, true) &&
                                 proposed_.time + elapsed + options_.tick < kTimeToFindLeader;
-  // A successor that has just restarted doesn't know how this term began.
+  // A handover that owes nobody time ends a run of short terms, as a long term does.
   const bool says_long = is_secretly_long || (caches_clear_ && owes_no_time(now));
   // These notes are no input of anyone's, so they take no number.
   const std::optional<state::Stamp> stamp = clocks_.stamp_as_leader(raft_.membership());

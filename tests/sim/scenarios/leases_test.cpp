@@ -105,6 +105,25 @@ TEST_P(Leases, QuickHandoversAndRestartsNeitherSaveADeadHolderNorEndADistantOne)
   EXPECT_EQ(call(open(0), lock_now(other)).status, Status::lock_timeout);
 }
 
+TEST_P(Leases, ARestartedServerKnowsThatTheShortTermsWereFew) {
+  sim::Setup setup = quiet();
+  setup.server.flush_after_entries = 1;
+  begin(setup);
+  run(3s);
+  ASSERT_TRUE(call(open(0), lock_now(patient)).ok());
+  agent(0).kill();
+  run(8s);
+  for (int term = 0; term < 5; ++term) {
+    for (ServerProcess& server : world().servers()) {
+      server.kill();
+      server.start();
+    }
+    leader();
+    run(800ms);
+  }
+  EXPECT_EQ(tally("sessions expired"), 1);
+}
+
 // The term in which the first lease ends is long, though little cluster time passes in it.
 TEST_P(Leases, ATermThatHeldTimeBackEndsARunOfShortOnes) {
   begin();
