@@ -36,6 +36,7 @@ void add(CLI::App& larch) {
 
   command->add_option("--agent", settings.agent, "The socket of this machine's agent")
       ->type_name("SOCKET")
+      ->envname("LARCH_AGENT")
       ->required()
       ->check([](const std::string& path) {
         if (path.empty()) return "the path is empty";
@@ -61,7 +62,7 @@ void add(CLI::App& larch) {
   command->add_option("--gtm-dist", options->gtm_dist, "The folder of `mumps`; by default, Debian's")
       ->type_name("DIR")
       ->envname("gtm_dist");
-  command->footer("Use it as: eval \"$(larch gtm-env --agent SOCKET DIR)\"");
+  command->footer("Use it as: eval \"$(larch gtm-env DIR)\"");
   larch.failure_message([command](const CLI::App* app, const CLI::Error& error) {
     if (command->parsed()) print_guard();
     return CLI::FailureMessage::simple(app, error);

@@ -133,7 +133,7 @@ class Sandbox:
         self.save("example.m", text)
         self.sh(
             """unset gtmroutines
-            eval "$(larch gtm-env --agent "$LARCH_AGENT" example-gtm)"
+            eval "$(larch gtm-env example-gtm)"
             export gtm_etrap='write $zstatus,! zhalt 1'
             "$gtm_dist/mumps" -run example"""
         )

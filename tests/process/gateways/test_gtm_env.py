@@ -133,9 +133,18 @@ def test_none_of_yottadbs_own_variables_is_left_to_name_another_database(folder)
     assert not given.keys() & Directory(LARCH, NO_AGENT, folder, given).environment.keys()
 
 
+def test_the_agent_is_that_of_the_environment_unless_one_is_typed(folder):
+    words = ["gtm-env", "--cluster", "f" * 16, folder / "gtm"]
+    environment = {**os.environ, "LARCH_AGENT": f"{folder}/inherited"}
+    assert f"_agent='{folder}/inherited'" in larch(*words, env=environment).stdout
+    assert f"_agent='{folder}/typed'" in larch(*words, "--agent", folder / "typed", env=environment).stdout
+
+
 def test_a_list_of_sockets_is_refused(folder):
-    refused = larch("gtm-env", "--agent", f"{folder}/a,{folder}/b", folder / "gtm", check=False)
-    assert refused.returncode != 0 and "not a list" in refused.stderr and not (folder / "gtm").exists()
+    both = f"{folder}/a,{folder}/b"
+    for options, variables in [(["--agent", both], {}), ([], {"LARCH_AGENT": both})]:
+        refused = larch("gtm-env", *options, folder / "gtm", env={**os.environ, **variables}, check=False)
+        assert refused.returncode != 0 and "not a list" in refused.stderr and not (folder / "gtm").exists()
 
 
 def test_a_later_login_runs_no_tool_until_the_options_change(folder):
