@@ -214,15 +214,15 @@ void report(const replica::Comparison& comparison) {
   }
   if (comparison.verdict() == Verdict::not_made) throw std::runtime_error("the comparison could not be made");
   if (comparison.verdict() == Verdict::different) {
-    fmt::print("the replicas DIFFER\n");
+    fmt::print("the servers DIFFER\n");
     throw CLI::RuntimeError(kExitDifferent);
   }
-  fmt::print("all {} replicas hold the same tree, sessions and locks\n", comparison.replicas.size());
+  fmt::print("all {} servers hold the same tree, sessions and locks\n", comparison.replicas.size());
 }
 
 void add_verify(CLI::App& larch) {
   auto seconds = std::make_shared<uint32_t>(INT32_MAX);
-  CLI::App& command = *larch.add_subcommand("verify", "Compare the replicas' contents at one log entry");
+  CLI::App& command = *larch.add_subcommand("verify", "Compare the servers' contents at one log entry");
   const auto cluster = ClusterOptions::add_to(command);
   command.add_option("--timeout", *seconds,
                      "Seconds that the servers may take to read their stores; no limit by default");

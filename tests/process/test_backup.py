@@ -191,7 +191,7 @@ def test_without_a_majority_a_backup_must_be_allowed_to_be_stale(cluster, folder
 def test_verify_passes_under_load(cluster):
     with clinic(cluster, 3):
         for _ in range(5):
-            assert "all 3 replicas hold the same" in cluster.admin("verify").stdout
+            assert "all 3 servers hold the same" in cluster.admin("verify").stdout
 
 
 def test_verify_finds_a_planted_difference(cluster):
@@ -201,7 +201,7 @@ def test_verify_finds_a_planted_difference(cluster):
     server.start()
     cluster.await_sound()
     result = cluster.admin("verify", check=False)
-    assert result.returncode == 3 and "DIFFER" in result.stdout
+    assert result.returncode == 3 and "the servers DIFFER" in result.stdout
 
 
 def test_verify_never_passes_without_every_member(cluster):

@@ -276,7 +276,7 @@ class Soak:
         assert copy.result() == self.digest, f"the copy has {copy.result()}, and the database {self.digest}"
         self._say(f"the feed's copy equals the database: {self.digest}")
         verdict = self.bed.admin("verify", timeout=3600).stdout
-        assert f"all {len(self.bed.servers)} replicas hold the same" in verdict, verdict
+        assert f"all {len(self.bed.servers)} servers hold the same" in verdict, verdict
         self._say("so does every server, with the standby")
         wait_for(lambda: "set ^SoakEnd" in larch("history", "^SoakEnd", "--from", self.bed.archive).stdout,
                  300, "the archive")
