@@ -81,6 +81,9 @@ def test_metrics_and_health_follow_the_cluster(make_cluster):
     assert set(re.findall(r"larch_\w+", (ROOT / "packaging" / "alerts.yml").read_text())) <= set(metrics)
     assert [fetch(leader_port, "/health")[0], fetch(agent_port, "/health")[0]] == [200, 200]
     assert fetch(leader_port, "/other")[0] == 404
+    # A line of help is read without its neighbours.
+    pages = fetch(leader_port, "/metrics")[1] + fetch(agent_port, "/metrics")[1]
+    assert not re.findall(r"# HELP \w+ (?:Those|That|Their|Of) .*", pages)
 
     # The alert for lost redundancy relies on this index moving in an idle cluster.
     before = scrape(leader_port)["larch_slowest_voter_index"]
