@@ -426,8 +426,9 @@ std::string DiskHost::reminder() {
   std::error_code unknown;
   while (!lost_writes_.empty() && !exists(lost_writes_.back(), unknown)) lost_writes_.pop_back();
   if (lost_writes_.empty()) return "";
-  return fmt::format("Enter the writes in {} again, and then move that file away.",
-                     lost_writes_.back().string());
+  return fmt::format(
+      "Enter the writes in {} again, and then move that file away. Other servers may list the same ones.",
+      lost_writes_.back().string());
 }
 
 void DiskHost::reply(wire::ConnectionId connection, wire::CallId tag,
