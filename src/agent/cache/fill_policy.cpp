@@ -29,6 +29,7 @@ constexpr uint32_t kMostLocksRead = 16;
 constexpr Duration kScatterGap = 20ms;
 constexpr uint32_t kScatteredMisses = 3;
 constexpr uint32_t kWideFillsEarned = 8;
+constexpr int kStepsOfSweep = 8;  // Random reads go one way for so long once in 180,000 times.
 
 // Far from the servers a wide fill costs less than half a trip. It is then a good bet in any file of small
 // records, for as long as other pieces of such fills get read.
@@ -48,6 +49,15 @@ constexpr size_t kStreaks = 1 << 14;
 
 uint64_t hash_of(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
 int64_t units(size_t bytes) { return static_cast<int64_t>(bytes / kBytesPerUnit); }
+
+// Rises with the record's subscript, unless two begin alike.
+uint64_t rank_of(const Key& key, FillPolicy::Place place) {
+  const std::string_view rest =
+      std::string_view(key.bytes).substr(ancestor_or_self(key.bytes, place.depth).size());
+  uint64_t rank = 0;
+  for (size_t i = 0; i < sizeof rank; ++i) rank = rank << 8 | (i < rest.size() ? uint8_t(rest[i]) : 0);
+  return rank;
+}
 
 void count_read_lock(uint32_t& count) { count = std::min(count + kReadLockWorth, kMostLocksRead); }
 
@@ -78,6 +88,9 @@ uint32_t FillPolicy::on_read(SessionId session, Place place, const Key& key) {
   if (std::exchange(run.record, place.record) != place.record) {
     run.length = 1;
     run.locked = false;
+    const uint64_t before = std::exchange(run.rank, rank_of(key, place));
+    if (run.rank > before) run.trend = std::clamp(run.trend + 1, 1, kStepsOfSweep);
+    if (run.rank < before) run.trend = std::clamp(run.trend - 1, -kStepsOfSweep, -1);
   } else if (run.key != key_hash) {
     ++run.length;
   }
@@ -87,7 +100,8 @@ uint32_t FillPolicy::on_read(SessionId session, Place place, const Key& key) {
 }
 
 void FillPolicy::on_write(Instant now, SessionId session, Place place) {
-  streak(session, place) = {};
+  Streak& run = streak(session, place);
+  run = {.rank = run.rank, .trend = run.trend};
   // Other agents probably write it as often, and each of their writes would recall a guess.
   may_fetch_ahead(now, place);
 }
@@ -112,7 +126,11 @@ FillPolicy::Plan FillPolicy::plan(Instant now, const Miss& miss) {
     file.bets_lost += 2;
     file.wide_fills_left = 1;
   }
-  if (file.credit > 0 && file.wide_fills_left > 0 && may_fetch_ahead(now, miss.place, kPiecesInWideFill)) {
+  // A job that sweeps through a file and writes there would keep its allowance spent for ever.
+  int& trend = streak(miss.session, miss.place).trend;
+  if (file.credit > 0 && file.wide_fills_left > 0 &&
+      (may_fetch_ahead(now, miss.place, kPiecesInWideFill) || std::abs(trend) == kStepsOfSweep)) {
+    trend = 0;
     --account(miss.place.file).wide_fills_left;
     return {.wide = true, .budget = kWideBudget};
   }

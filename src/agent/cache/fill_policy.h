@@ -86,6 +86,8 @@ class FillPolicy {
     uint32_t length = 0;
     uint32_t scattered = 0;  // Records missed in quick succession.
     Instant missed_at;
+    uint64_t rank = 0;
+    int trend = 0;  // How many records in a row have each been after the last, or if negative, before it.
     bool locked = false;  // The session has just locked `record`.
   };
 
