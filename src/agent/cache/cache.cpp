@@ -139,8 +139,10 @@ void Cache::on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t 
   entry.used = true;
   entry.patches = 0;
   entry.unread_refills = 0;
-  if (!std::exchange(entry.was_read, true) && entry.wide && !entry.refilled)
-    policy_.on_piece_read(entry.place);
+  if (!std::exchange(entry.was_read, true)) {
+    if (entry.refilled) lapsed_.on_refill_read();
+    if (entry.wide && !entry.refilled) policy_.on_piece_read(entry.place);
+  }
   entry.viewed = entry.viewed || streak > 1;
   const size_t bytes = entry.range->bytes();
   const bool wanted =
@@ -168,7 +170,11 @@ bool Cache::is_being_written(const Span& span) const {
 }
 
 void Cache::before_forwarding(Instant now, wire::Reads& reads) {
-  if (auto missed = std::exchange(missed_, {})) fetcher_.on_miss(now, std::move(*missed), reads);
+  std::optional<Fetcher::Missed> missed = std::exchange(missed_, {});
+  if (!missed) return;
+  for (const std::string& begin : lapsed_.on_miss(holdings_, missed->miss.position()))
+    fetcher_.note_hole(begin);
+  fetcher_.on_miss(now, *std::move(missed), reads);
 }
 
 std::string_view Cache::leftover() const {
@@ -247,7 +253,7 @@ size_t Cache::patch(std::span<const Update> updates) {
 }
 
 void Cache::on_recall(Instant now, const wire::Recall& recall) {
-  if (recall.all) holdings_.make_all_stale();
+  if (recall.all) make_all_stale();
   for (const wire::RangeId id : recall.ranges) {
     const auto range = holdings_.find(id);
     if (range == holdings_.ranges().end()) continue;
@@ -257,8 +263,13 @@ void Cache::on_recall(Instant now, const wire::Recall& recall) {
   }
 }
 
-void Cache::on_detached() {
+void Cache::make_all_stale() {
+  lapsed_.before_lapse(holdings_);
   holdings_.make_all_stale();
+}
+
+void Cache::on_detached() {
+  make_all_stale();
   writes_.clear();
   being_written_ = {};
   fetcher_.clear();

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "agent/cache/fetcher.h"
+#include "agent/cache/lapsed_ranges.h"
 #include "agent/cache/scout.h"
 #include "agent/cache/turns.h"
 #include "agent/counters.h"
@@ -79,6 +80,7 @@ class Cache {
               std::vector<wire::Copy>& copies);
   bool copy(Instant now, Holdings::Entry& entry, size_t largest_copy, std::vector<wire::Copy>& copies);
   Scout* scout_for(Instant now, SessionId session, bool starts);
+  void make_all_stale();
   bool is_being_written(const Span& span) const;
   size_t patch(std::span<const Update> updates);  // With the first few. Returns how many.
 
@@ -86,6 +88,7 @@ class Cache {
   Holdings holdings_;
   FillPolicy policy_;
   Fetcher fetcher_;
+  LapsedRanges lapsed_;
   Turns turns_{holdings_, counters_};
   Guesser guesser_;
   absl::flat_hash_map<Exchange, Write> writes_;  // Every Request in flight.

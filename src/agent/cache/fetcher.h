@@ -40,6 +40,7 @@ class Fetcher {
 
   // Nearly every action reads a dictionary, so a recalled piece of one stays as a hole.
   void on_recall(Instant now, Holdings::Iterator range, bool runs_guess);
+  void note_hole(const std::string& begin);  // Of any stale range.
   // Fetches for all the holes, to go with a call that must wait for the leader anyway. The leader answers
   // only sessions, so they borrow the caller's.
   std::vector<wire::Reads> fill_holes(Instant now, const wire::Credentials& session);
@@ -77,7 +78,6 @@ class Fetcher {
   std::optional<Fetch> plan_refill(Instant now, const std::string& begin, Holdings::Iterator found);
   void on_unasked(Instant now, const wire::Fill& fill);
   void install(Instant now, Fetch& fetch, const wire::Fill& fill);
-  void note_hole(const std::string& begin);
   void release(const wire::Fill& fill);
 
   Holdings& holdings_;

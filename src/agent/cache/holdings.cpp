@@ -10,8 +10,13 @@ Holdings::Iterator Holdings::find(wire::RangeId id) {
 }
 
 void Holdings::add(std::shared_ptr<const cache::Range> range, const Holding& holding) {
-  ranges_.for_overlapping(range->span(), [&](Iterator at) { release(at); });
+  uint64_t arrival = ++last_arrival_;
+  ranges_.for_overlapping(range->span(), [&](Iterator at) {
+    arrival = std::min(arrival, at->second.arrival);
+    release(at);
+  });
   const auto at = ranges_.insert(std::move(range), holding);
+  at->second.arrival = arrival;
   if (holding.id) by_id_[holding.id] = at;
 }
 

@@ -21,8 +21,10 @@ struct Holding {
   bool borrowed = false;  // For one turn under a lock, whose next holder would have to recall it.
   bool refilled = false;  // It has taken the place of a stale range.
   bool ahead = false;     // It was fetched along a trail.
+  bool lapsed = false;    // It is stale, and among the LapsedRanges.
   int unread_refills = 0;
   Instant since;
+  uint64_t arrival = 0;  // Counts up. A range inherits it from those whose place it takes.
   uint32_t hits = 0;     // Since it last changed or was copied.
   uint32_t patches = 0;  // Since the last hit.
   bool was_read = false;
@@ -77,6 +79,7 @@ class Holdings {
   Map ranges_;
   absl::flat_hash_map<wire::RangeId, Iterator> by_id_;
   std::vector<wire::RangeId> released_;
+  uint64_t last_arrival_ = 0;
   Instant lease_end_;
   LogPoint as_of_;
 

@@ -90,6 +90,11 @@ class AgentCache : public AgentTest {
     round_trips_of_view(patient);
     return sent<wire::Copy>(client_).back();
   }
+  void fail_over_to(uint64_t leader) {
+    tell(leader, leader, leader);
+    accept_attach(leader);
+    receive(client_, wire::Resend{});
+  }
   bool holds(const wire::Copy& copy) { return table_.generation(copy.slot) == copy.generation; }
 
   MapReader::Map tree_;
@@ -259,6 +264,49 @@ TEST_F(AgentCache, AfterAFailoverRangesAreCheckedBeforeUse) {
   EXPECT_EQ(round_trips_of_view(2), 1);
   EXPECT_EQ(read(Get{field(2, 9)}).value, "changed");
   EXPECT_EQ(core_->counters().revalidations, 1);
+}
+
+TEST_F(AgentCache, AnActionOfManyRangesIsWarmSoonAfterEachFailover) {
+  const auto key = [](int number) { return Key::of(fmt::format("G{}", number * 37 % 300), 1); };
+  const auto round_trips_of_action = [&] {
+    const int before = round_trips_;
+    for (int number = 0; number < 300; ++number)
+      EXPECT_EQ(read(Get{key(number)}).value, tree_[key(number).bytes]);
+    return round_trips_ - before;
+  };
+  for (int number = 0; number < 300; ++number) tree_[key(number).bytes] = "first";
+  EXPECT_EQ(round_trips_of_action(), 300);
+  EXPECT_EQ(round_trips_of_action(), 0);
+  for (const int leader : {2, 3}) {
+    fail_over_to(leader);
+    tree_[key(100).bytes] = std::to_string(leader);
+    EXPECT_LE(round_trips_of_action(), 8);
+  }
+}
+
+TEST_F(AgentCache, AfterAFailoverFewRangesAreCheckedThatNobodyReads) {
+  const auto key = [](int number) { return Key::of(fmt::format("G{}", number), 1); };
+  for (int number = 0; number < 2000; ++number, run(1ms)) read(Get{key(number / 2)});
+  fail_over_to(2);
+  for (int number = 0; number < 1000; number += 100) read(Get{key(number)});
+  EXPECT_GT(core_->counters().revalidations, 10);
+  EXPECT_LE(core_->counters().revalidations, 16 + 3 * 10);
+}
+
+TEST_F(AgentCache, AJobThatSweepsThroughAFileGetsWideFillsThoughItWritesThere) {
+  for (int entry = 0; entry < 2000; ++entry) tree_[Key::of("FILE", entry, 0).bytes] = "record";
+  const auto write_index = [this](int entries) {
+    Atomic group;
+    while (entries-- > 0) group.updates.emplace_back(Set{Key::of("FILE", "B", entries), ""});
+    request(client_, group);
+    reply();
+  };
+  write_index(2000);
+  for (int entry = 0; entry < 2000; ++entry) {
+    read(Get{Key::of("FILE", entry, 0)});
+    if (entry % 5 == 0) write_index(10);
+  }
+  EXPECT_LE(round_trips_, 10);
 }
 
 TEST_F(AgentCache, MemoryIsBoundedAndEvictionsAreReleased) {
