@@ -91,6 +91,7 @@ void LeaderTerm::on_reads(Instant now, AttachmentId attachment, wire::Reads&& re
       leases_.recall_ahead(now, attachment, Span::node(forecast.key));
     return claims_.submit(attachment, std::move(reads));
   }
+  if (!claims_.empty() && parts_.sessions.admits(reads.session)) claims_.on_read(now, reads.session.id);
   if (lock_prefetch_.keeps(reads)) return lock_prefetch_.keep({attachment, std::move(reads)});
   reads_.submit(attachment, std::move(reads));
 }
@@ -149,6 +150,7 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
 
 void LeaderTerm::on_preview(Preview&& preview) {
   if (!preview.probe) return escrow_.on_preview(std::move(preview));
+  for (const state::TakenLock& taken : preview.probe->taken) claims_.on_lock_wanted(taken.holder);
   lock_probes_.on_probed(*std::move(preview.probe));
   claims_.on_news_of_locks();
 }

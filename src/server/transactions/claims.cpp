@@ -1,6 +1,6 @@
 // Claims wait in order of arrival. A write waits only for a turn that has begun. A lock call also waits
 // behind earlier claims while turns use its names, but never fails for that. A session whose lock a claim
-// awaits passes all that wait. A turn begins once its locks are free, or their holders have taken too long,
+// names passes those that wait. A turn begins once its locks are free, or their holders have taken too long,
 // and ends when its session writes or commits, loses its agent, or runs out of time.
 #include "server/transactions/claims.h"
 
@@ -165,6 +165,20 @@ void Claims::on_foreseen(SessionId session, std::vector<Update> updates) {
   wake_behind(entries_.at(claims_.at(session)));
 }
 
+void Claims::on_lock_wanted(SessionId holder) {
+  const auto found = claims_.find(holder);
+  if (found == claims_.end() || entries_.at(found->second).stage != Stage::waiting) return;
+  if (!std::exchange(entries_.at(found->second).has_wanted_lock, true)) unsettled_.insert(found->second);
+}
+
+void Claims::on_read(Instant now, SessionId session) {
+  if (!is_holder(session)) return;
+  const Ticket ticket = claims_.at(session);
+  Entry& entry = entries_.at(ticket);
+  entry.end_of_turn = std::max(entry.end_of_turn, std::min(entry.longest_turn_ends, now + entry.hold));
+  set_deadline(ticket, entry, entry.end_of_turn);
+}
+
 void Claims::hold(Ticket ticket, Entry& entry) {
   entry.stage = Stage::holding;
   for (const Span& span : entry.reads) held_.insert(span, ticket);
@@ -299,6 +313,8 @@ Claims::Ticket Claims::obstacle_of(Ticket ticket, const Entry& entry, std::set<T
         !is_in_way_of(other, ticket, entry.session, entry.reads))
       return;
     const Entry& earlier = entries_.at(other);
+    if (entry.has_wanted_lock && earlier.stage == Stage::waiting && earlier.times_overtaken < kMostPassed)
+      return;
     if (entry.starts_early && other < ticket && earlier.stage == Stage::holding &&
         overlaps_.may_overlap(earlier.session, entry.reads)) {
       overlapped.insert(other);
@@ -369,13 +385,18 @@ void Claims::adopt_held_writes(Ticket ticket, Entry& entry) {
 
 std::vector<Claims::Turn> Claims::grant(Instant now) {
   std::vector<Turn> turns;
-  for (const Ticket ticket : std::exchange(unsettled_, {})) {
+  std::vector<Ticket> tickets(unsettled_.begin(), unsettled_.end());
+  unsettled_.clear();
+  std::stable_partition(tickets.begin(), tickets.end(),
+                        [this](Ticket each) { return entries_.at(each).has_wanted_lock; });
+  for (const Ticket ticket : tickets) {
     Entry& entry = entries_.at(ticket);
     if (entry.stage != Stage::waiting) continue;
     std::set<Ticket> overlapped;
     entry.obstacle = obstacle_of(ticket, entry, overlapped);
     if (const Ticket obstacle = entry.obstacle) {
       entries_.at(obstacle).behind.push_back(ticket);
+      if (obstacle > ticket && entries_.at(obstacle).has_wanted_lock) ++entry.times_overtaken;
       if (entries_.at(obstacle).stage == Stage::write) adopt_held_writes(ticket, entry);
       continue;
     }
@@ -388,7 +409,9 @@ Claims::Turn Claims::begin_turn(Instant now, Ticket ticket, Entry& entry,
                                 const std::set<Ticket>& overlapped) {
   ++counters_.claims;
   entry.latest_end = std::min(entry.latest_end, now + kLongestPlace);
-  entry.end_of_turn = std::min(entry.latest_end, now + claim_in(entry.turn.reads).hold);
+  entry.hold = claim_in(entry.turn.reads).hold;
+  entry.longest_turn_ends = std::min(entry.latest_end, now + kLongestClaim);
+  entry.end_of_turn = std::min(entry.latest_end, now + entry.hold);
   std::vector<SessionId> ahead;
   for (const Ticket earlier : overlapped) {
     ahead.push_back(entries_.at(earlier).session);
