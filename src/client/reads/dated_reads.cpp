@@ -23,6 +23,7 @@ void DatedReads::add(Span&& span, InputNumber as_of, uint32_t copy) {
 
   DatedSpans fewer = within({kMostKept.count / 4, kMostKept.bytes / 4});
   entries_.clear();
+  has_joined_ = true;
   bytes_ = 0;
   for (size_t position = 0; position < fewer.spans.size(); ++position)
     add(std::move(fewer.spans[position]), fewer.as_of[position], 0);
@@ -32,13 +33,28 @@ void DatedReads::refresh(const std::vector<InputNumber>& now_as_of) {
   for (Entry& entry : entries_) entry.as_of = std::max(entry.as_of, now_as_of.at(entry.copy));
 }
 
-DatedSpans DatedReads::within(SpanBudget most) const {
+DatedSpans DatedReads::within(SpanBudget most) const { return joined(in_order(), most); }
+
+DatedSpans DatedReads::innermost_within(SpanBudget most) const {
+  if (has_joined_) return within(most);  // One span may then stand for several.
+  std::vector<const Entry*> inner;
+  for (const Entry* entry : in_order()) {
+    while (!inner.empty() && inner.back()->span.end >= entry->span.end) inner.pop_back();
+    inner.push_back(entry);
+  }
+  return joined(inner, most);
+}
+
+std::vector<const DatedReads::Entry*> DatedReads::in_order() const {
   std::vector<const Entry*> sorted;
   sorted.reserve(entries_.size());
   for (const Entry& entry : entries_) sorted.push_back(&entry);
   std::ranges::sort(sorted,
                     [](const Entry* one, const Entry* other) { return one->span.begin < other->span.begin; });
+  return sorted;
+}
 
+DatedSpans DatedReads::joined(const std::vector<const Entry*>& sorted, SpanBudget most) {
   DatedSpans dated;
   InputNumber last_as_of;
   for (const Entry* entry : sorted) {

@@ -112,8 +112,9 @@ void ReadSet::describe(Commit& commit, Restamp restamp) {
   for (const CopyId& copy : try_.copies) now_as_of.push_back(restamp({.copy = copy}).input);
   try_.keys.refresh(now_as_of);
   try_.occupied.refresh(now_as_of);
-  commit.reads = ReadSpans::pack(try_.spans_terms ? Term{} : try_.term.value_or(Term{}),
-                                 {try_.keys.within(kMostReadSpans), try_.occupied.within(kMostReadSpans)});
+  commit.reads =
+      ReadSpans::pack(try_.spans_terms ? Term{} : try_.term.value_or(Term{}),
+                      {try_.keys.within(kMostReadSpans), try_.occupied.innermost_within(kMostReadSpans)});
   commit.guesses = try_.guesses;
   const ReadList& reads = try_.first_reads;
   const bool is_provable = !commit.reads.empty() && reads.size() == try_.count &&

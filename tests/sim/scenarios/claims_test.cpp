@@ -295,5 +295,53 @@ TEST_P(Claims, OneThatIsFarBackInAnotherLineIsPassedUntilItIsNext) {
   EXPECT_FALSE(late->has_value());
 }
 
+TEST_P(Claims, ATurnLastsWhileItsHolderIsReadingButNotForEver) {
+  Program& cold = loser(1);
+  ASSERT_TRUE(await(start_claim(cold)).ok());
+  const Time began = now();
+  const Pending write = start(*clerk, set(a, "held"));
+  for (int64_t record = 0; !write->has_value() && record < 50; ++record, run(50ms))
+    read(cold, Get{Key::of("C", record)});
+  EXPECT_GT(now() - began, kLongestClaim - 100ms);
+  EXPECT_LT(now() - began, kLongestClaim + 100ms);
+}
+
+TEST_P(Claims, OneWhoseLockIsWantedPassesTheLineButStarvesNobody) {
+  const Claim claim{.reads = {Span::node(a)}, .writes = {Span::node(a)}, .hold = kLongestClaim};
+  const auto queue = [&](Caller& caller, const Claim& asked) {
+    Pending turn = ask_for(caller, asked);
+    run(30ms);
+    return turn;
+  };
+  std::vector<Caller*> callers(12);
+  for (Caller*& each : callers) call(*(each = &open(0)), Get{a});
+  Caller* in_turn = callers.at(10);
+  queue(*in_turn, claim);
+  const Pending next = queue(*callers.at(11), claim);
+  for (size_t round = 0; round < 5; ++round) {
+    Caller& holder = *callers.at(round);
+    Claim wanting = claim;
+    wanting.locks = {{Key::of("L", static_cast<int64_t>(round))}};
+    ASSERT_TRUE(call(holder, Lock{{wanting.locks.front().name}}).ok());
+    const Pending turn = queue(holder, claim);
+    queue(*callers.at(5 + round), wanting);
+    queue(*std::exchange(in_turn, &holder), {});
+    EXPECT_EQ(turn->has_value(), round < 4);
+    EXPECT_EQ(next->has_value(), round == 4);
+  }
+}
+
+TEST_P(Claims, AKillBesideANodeThatWasFoundLeavesTheirParentOccupied) {
+  const Key file = Key::of("G", 1);
+  for (const int64_t killed : {2, 1}) {
+    ASSERT_TRUE(call(*clerk, Atomic{.updates = {set(file.child(1, 0), ""), set(file.child(2, 0), "")}}).ok());
+    Program& program = program_at(0);
+    EXPECT_EQ(read(program, Data{file}).number, 10);
+    EXPECT_EQ(read(program, Data{file.child(1)}).number, 10);
+    ASSERT_TRUE(call(*clerk, Update(Kill{file.child(killed, 0)})).ok());
+    EXPECT_EQ(commit(program, {set(a, "1")}).status, killed == 1 ? Status::conflict : Status::ok);
+  }
+}
+
 }  // namespace
 }  // namespace larch::sim
