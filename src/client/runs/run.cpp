@@ -110,7 +110,7 @@ void Run::State::begin_try() {
 
 // Else a long link or a busy machine would cut each action in pieces, which hold their locks for trips.
 void Run::State::excuse(Duration waited) {
-  if (batch_losses == 0 && source.now() - waited < now.due)
+  if (batch_losses < kLossesOfContendedBatch && source.now() - waited < now.due)
     now.due = std::min(now.due + waited, now.began + kLongestRunWithWaits);
 }
 
@@ -373,6 +373,8 @@ bool Run::has_assumed() const {
 }
 
 Instant Run::due() const { return state_->now.due + (state_->now.locks.keeps_any() ? kGraceUnderLock : 0ms); }
+
+void Run::fall_due() { state_->now.due = std::min(state_->now.due, state_->source.now()); }
 
 Run::Next Run::end(std::optional<Increment> last) {
   State& state = *state_;

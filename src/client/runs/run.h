@@ -88,6 +88,7 @@ class Run {
   // From then on, end it at the first place where it may be cut: it is full, or holds others up. Any call
   // may move this.
   Instant due() const;
+  void fall_due();  // Before an end() at a deadline of the caller's own.
 
   // At level 0. `last` applies after all the rest, reads nothing, and so meets no conflict.
   Next end(std::optional<Increment> last = {});

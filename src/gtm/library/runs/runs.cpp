@@ -304,6 +304,7 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
   try_.has_changed |= last || !spare.empty();
   if (last) ledger_.on_spared_wait();
   const bool is_at_lull = BootClock::now() >= lull();
+  if (cause == "deadline" && !is_at_lull) run_.fall_due();
   Run::Next next = run_.end(std::move(last));
   while (next.step == Step::ask) {
     const Instant sent = BootClock::now();
