@@ -150,7 +150,6 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
 
 void LeaderTerm::on_preview(Preview&& preview) {
   if (!preview.probe) return escrow_.on_preview(std::move(preview));
-  for (const state::TakenLock& taken : preview.probe->taken) claims_.on_lock_wanted(taken.holder);
   lock_probes_.on_probed(*std::move(preview.probe));
   claims_.on_news_of_locks();
 }

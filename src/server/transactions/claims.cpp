@@ -1,6 +1,6 @@
 // Claims wait in order of arrival. A write waits only for a turn that has begun. A lock call also waits
 // behind earlier claims while turns use its names, but never fails for that. A session whose lock a claim
-// names passes those that wait. A turn begins once its locks are free, or their holders have taken too long,
+// awaits passes all that wait. A turn begins once its locks are free, or their holders have taken too long,
 // and ends when its session writes or commits, loses its agent, or runs out of time.
 #include "server/transactions/claims.h"
 
@@ -165,12 +165,6 @@ void Claims::on_foreseen(SessionId session, std::vector<Update> updates) {
   wake_behind(entries_.at(claims_.at(session)));
 }
 
-void Claims::on_lock_wanted(SessionId holder) {
-  const auto found = claims_.find(holder);
-  if (found == claims_.end() || entries_.at(found->second).stage != Stage::waiting) return;
-  if (!std::exchange(entries_.at(found->second).has_wanted_lock, true)) unsettled_.insert(found->second);
-}
-
 void Claims::on_read(Instant now, SessionId session) {
   if (!is_holder(session)) return;
   const Ticket ticket = claims_.at(session);
@@ -313,8 +307,6 @@ Claims::Ticket Claims::obstacle_of(Ticket ticket, const Entry& entry, std::set<T
         !is_in_way_of(other, ticket, entry.session, entry.reads))
       return;
     const Entry& earlier = entries_.at(other);
-    if (entry.has_wanted_lock && earlier.stage == Stage::waiting && earlier.times_overtaken < kMostPassed)
-      return;
     if (entry.starts_early && other < ticket && earlier.stage == Stage::holding &&
         overlaps_.may_overlap(earlier.session, entry.reads)) {
       overlapped.insert(other);
@@ -385,18 +377,13 @@ void Claims::adopt_held_writes(Ticket ticket, Entry& entry) {
 
 std::vector<Claims::Turn> Claims::grant(Instant now) {
   std::vector<Turn> turns;
-  std::vector<Ticket> tickets(unsettled_.begin(), unsettled_.end());
-  unsettled_.clear();
-  std::stable_partition(tickets.begin(), tickets.end(),
-                        [this](Ticket each) { return entries_.at(each).has_wanted_lock; });
-  for (const Ticket ticket : tickets) {
+  for (const Ticket ticket : std::exchange(unsettled_, {})) {
     Entry& entry = entries_.at(ticket);
     if (entry.stage != Stage::waiting) continue;
     std::set<Ticket> overlapped;
     entry.obstacle = obstacle_of(ticket, entry, overlapped);
     if (const Ticket obstacle = entry.obstacle) {
       entries_.at(obstacle).behind.push_back(ticket);
-      if (obstacle > ticket && entries_.at(obstacle).has_wanted_lock) ++entry.times_overtaken;
       if (entries_.at(obstacle).stage == Stage::write) adopt_held_writes(ticket, entry);
       continue;
     }

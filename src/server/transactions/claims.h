@@ -51,9 +51,6 @@ class Claims {
   void on_lock_queued(Instant now, SessionId session, RequestNumber lock);
   void on_reply(const wire::Reply& reply);
   void on_foreseen(SessionId session, std::vector<Update> updates);  // As Overlaps::on_foreseen.
-  // Some claim names a lock of that session's. Turns that need it are in vain until the session has had its
-  // own.
-  void on_lock_wanted(SessionId holder);
   void on_read(Instant now, SessionId session);  // A holder whose cache is cold needs longer.
   void on_news_of_locks() { unsettled_.merge(awaiting_locks_); }
   void on_detached(AttachmentId attachment);
@@ -104,8 +101,6 @@ class Claims {
     std::vector<Span> forecast;
     std::vector<Span> firm;  // Its other writes, less its brief locks.
     bool starts_early = false;
-    bool has_wanted_lock = false;  // It then passes those that wait,
-    size_t times_overtaken = 0;    // but each only a few times.
     Duration hold{};
     Instant longest_turn_ends;
   };

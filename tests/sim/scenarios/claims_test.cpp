@@ -306,31 +306,6 @@ TEST_P(Claims, ATurnLastsWhileItsHolderIsReadingButNotForEver) {
   EXPECT_LT(now() - began, kLongestClaim + 100ms);
 }
 
-TEST_P(Claims, OneWhoseLockIsWantedPassesTheLineButStarvesNobody) {
-  const Claim claim{.reads = {Span::node(a)}, .writes = {Span::node(a)}, .hold = kLongestClaim};
-  const auto queue = [&](Caller& caller, const Claim& asked) {
-    Pending turn = ask_for(caller, asked);
-    run(30ms);
-    return turn;
-  };
-  std::vector<Caller*> callers(12);
-  for (Caller*& each : callers) call(*(each = &open(0)), Get{a});
-  Caller* in_turn = callers.at(10);
-  queue(*in_turn, claim);
-  const Pending next = queue(*callers.at(11), claim);
-  for (size_t round = 0; round < 5; ++round) {
-    Caller& holder = *callers.at(round);
-    Claim wanting = claim;
-    wanting.locks = {{Key::of("L", static_cast<int64_t>(round))}};
-    ASSERT_TRUE(call(holder, Lock{{wanting.locks.front().name}}).ok());
-    const Pending turn = queue(holder, claim);
-    queue(*callers.at(5 + round), wanting);
-    queue(*std::exchange(in_turn, &holder), {});
-    EXPECT_EQ(turn->has_value(), round < 4);
-    EXPECT_EQ(next->has_value(), round == 4);
-  }
-}
-
 TEST_P(Claims, AKillBesideANodeThatWasFoundLeavesTheirParentOccupied) {
   const Key file = Key::of("G", 1);
   for (const int64_t killed : {2, 1}) {
