@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <algorithm>
 #include <optional>
 
 #include "agent/watches.h"
@@ -12,6 +13,8 @@ namespace larch::agent {
 // Answers runs' reads that the cache can't, from what it has seen pass. It costs nothing until the first.
 class Guesser {
  public:
+  explicit Guesser(size_t cache_bytes) : most_bytes_(std::clamp<size_t>(cache_bytes, 1 << 20, 16 << 20)) {}
+
   // Turns each Guess into its plain read, and returns the first read if that was one.
   static std::optional<Guess> unwrap(wire::Reads& reads);
   std::optional<Result> answer(const Guess& guess);
@@ -23,21 +26,21 @@ class Guesser {
   void on_answers(const wire::Answers& answers);
   void on_applied(const Command& command);
   void on_recall(const cache::Range& range);
-  void forget_all() { sketch_ = cache::Sketch(kMostBytes); }
+  void forget_all() { sketch_ = cache::Sketch(most_bytes_); }
   void on_detached() {
     asked_.clear();
     watches_ = {};
   }
 
  private:
-  static constexpr size_t kMostBytes = 16 << 20;
   struct Asked {
     std::string questions;  // A ReadList.
     bool is_claim = false;
   };
 
   bool is_in_use_ = false;
-  cache::Sketch sketch_{kMostBytes};
+  size_t most_bytes_;
+  cache::Sketch sketch_{most_bytes_};
   Watches watches_;
   absl::flat_hash_map<std::pair<wire::Route, SessionId>, Asked> asked_;
 };

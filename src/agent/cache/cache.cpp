@@ -43,7 +43,8 @@ size_t rising_within(Span room, std::span<const Update> updates) {
 Cache::Cache(size_t max_bytes, uint32_t piece_bytes, cache::LeaseTable table, Counters& counters)
     : counters_(counters),
       holdings_(max_bytes, std::move(table)),
-      fetcher_(holdings_, policy_, counters, piece_bytes) {}
+      fetcher_(holdings_, policy_, counters, piece_bytes),
+      guesser_(max_bytes) {}
 
 Cache::Served Cache::serve(Instant now, const wire::Reads& reads, size_t largest_copy) {
   Served served;
