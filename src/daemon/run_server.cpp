@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "admin/times.h"
+#include "base/heap.h"
 #include "base/log.h"
 #include "base/random.h"
 #include "base/threads/cores.h"
@@ -106,18 +107,26 @@ void run_server(const config::Config& config, ServerId id) {
   const auto tls = std::make_shared<net::Tls>(config.server_tls(id));
   config::prepare_witness_folder(config.witness);
   net::raise_descriptor_limit();
+  keep_trimming_heap();
   storage::DataFolder folder = or_stop_for_the_disk([&] { return open_data_folder(config, id); });
   or_stop_for_the_disk([&] { replica::give_up_lost_writes(folder); });
 
-  const Options options{.wall_clock = admin::wall_time,
-                        .packet_budget = config.packet_budget,
-                        .forced_wards_percent = forced_wards_percent()};
+  Options options{.wall_clock = admin::wall_time,
+                  .packet_budget = config.packet_budget,
+                  .forced_wards_percent = forced_wards_percent()};
+  consensus::Options raft_options;
+  // Off, since long transactions would be refused. Only for a short soak, whose caches must be full within
+  // seconds, so that a leak stands out. See journal/soak.md.
+  if (::secure_getenv("LARCH_SHRUNKEN_LIMITS") != nullptr) {
+    options.write_window = 1 << 12;
+    raft_options.memory_bytes = 256 << 10;
+  }
   net::Loop loop({.spin = Spinner::kLong});
   const bool is_restless = std::getenv("LARCH_NETWORK_DRILL") != nullptr;
   net::Network network(
       loop, {.tls = tls, .cores = std::max<size_t>(usable_cores(), 1), .is_restless = is_restless});
   DiskHost host(loop, network, folder, options, tls);
-  consensus::Raft raft(id, {}, folder.take_recovered(), random_number(), folder.locked_at());
+  consensus::Raft raft(id, raft_options, folder.take_recovered(), random_number(), folder.locked_at());
   Core core(raft, network, host, options, host.resumed());
   host.serve(core);
   const MachineWatch machine_watch(loop, folder, raft);
