@@ -46,6 +46,8 @@ def parse():
         parser.add_argument(f"--{name}", type=type(default), default=default, help=meaning + " (%(default)s)")
     # Off, since it loses faults and escrow. A busy machine needs its shorter trips. See journal/soak.md.
     parser.add_argument("--direct", action="store_true", help="no proxies, so no distance or partitions")
+    parser.add_argument("--quick", action="store_true",
+                        help="shrink the servers' fixed limits, and have a few chosen faults and no storms")
     parser.add_argument("--summarize", action="store_true", help="only judge and plot the folder's samples")
     return parser.parse_args()
 

@@ -29,6 +29,7 @@ class SoakNemesis(Nemesis):
     """One fault at a time, and none that excuses the loss of one of the loads' sessions."""
 
     victims = None  # Or the only servers and agents that it may strike.
+    most_overtime = 16  # Seconds for which a long outage goes on after a LOCK has given up.
 
     def __init__(self, *arguments):
         super().__init__(*arguments)
@@ -65,11 +66,11 @@ class SoakNemesis(Nemesis):
             self.bed.admin("rights", "agent", *rights)
 
     def long_outage(self):
-        """Of every server, for 11 to 26 s. A timed LOCK must give up, and the session keep its locks."""
+        """Of every server. A timed LOCK must give up, and the session keep its locks."""
         with self._holder(self.bed.agents[0]) as ask:
             with self._noted(), self._down(self.bed.servers):
                 ask("lock +^SoakWanted:1", "%LARCH-E-CANCELLED")
-                self._sleep(2, 16)
+                self._sleep(2, self.most_overtime)
             ask("set ^SoakHeld=1", "ok")
             assert not self._is_free("^SoakHeld"), "an outage cost a lock"
             assert self._is_free("^SoakWanted"), "a LOCK that gave up was granted"

@@ -23,6 +23,7 @@ LAYOUT = "vvv|rr"
 AGENTS = 4
 DISTANCE = 0.001  # Seconds between servers, so that escrow opens.
 STEADY = 0.15, 0.9  # Of the run. A restart or an election would hide a leak, so this phase spares most.
+EMPTY_AT_REST = ["sessions", "locks", "lock_waits", "views", "held_requests", "reads_in_progress"]
 
 
 def output_of(*words, **options):
@@ -40,7 +41,9 @@ class SoakBed(Testbed):
         self.cancels = self.folder / "cancels"
         self.cancels.mkdir()
         self._options = options
-        self._route = {"RIG_BYPASS": str(self._bypass)} if options.direct else {}
+        self._variables = {"RIG_BYPASS": str(self._bypass)} if options.direct else {}
+        if options.quick:  # What threads keep for reuse would count as allocated.
+            self._variables.update(LARCH_SHRUNKEN_LIMITS="1", MALLOC_CONF="tcache:false")
         self._ports = itertools.count(free_ports(16))
 
     def start_all(self):
@@ -51,7 +54,7 @@ class SoakBed(Testbed):
         agent = Agent(self.program, number, self.config, next(self._ports))
         port = self.metrics_ports[agent] = next(self._ports)
         agent.argv += ["--cache", self._options.cache, "--metrics", f"127.0.0.1:{port}"]
-        agent.env.update(self._route)
+        agent.env.update(self._variables)
         agent.start()
         wait_for(lambda: metrics(port).get("healthy"), what=agent.name)
         self.m_environments[agent] = self._m_environment(agent)
@@ -68,7 +71,7 @@ class SoakBed(Testbed):
         port = self.metrics_ports[server] = next(self._ports)
         self._entries[server.id] += f'metrics = "127.0.0.1:{port}"\n'
         server.env.pop("LARCH_NETWORK_DRILL", None)
-        server.env.update(self._route)
+        server.env.update(self._variables)
         if self._options.wards:
             server.env["LARCH_FORCED_WARDS_PERCENT"] = str(self._options.wards)
         return server
@@ -94,6 +97,7 @@ class Soak:
         try:
             self._sample_during(self._strike, self._back_up, self._run_hospitals, self._await_clinic)
             self._sample_during(self._check)
+            self._sample()
         except Exception:
             for listing in ("status", "locks", "sessions"):
                 (self.folder / f"{listing}.txt").write_text(self.bed.admin(listing, check=False).stdout)
@@ -193,20 +197,27 @@ class Soak:
         nemesis = self.nemesis = SoakNemesis(bed, [self.feed, self.archive], random.Random(self.options.seed),
                                              self.folder / "faults.txt")
 
-        def phase(name, faults, until, victims=()):
+        def phase(name, faults, quick_faults, until, victims=()):
             self._say(f"{name} {victims or ''}")
             self._note("phases", name=name, rate=self.options.rate,
                        victims=list(map(str, [*victims, bed.spare_agent])))
             nemesis.victims = victims
-            possible = [fault for fault in faults if not (self.options.direct and fault in BY_PROXIES)]
-            nemesis.strike(possible, self.options.gap, self.began + until * self.seconds)
+            if self.options.quick:
+                nemesis.most_overtime = 2
+                for fault in quick_faults:
+                    nemesis.strike_once(fault)
+                time.sleep(max(0, until * self.seconds - self._elapsed()))
+            else:
+                possible = [fault for fault in faults if not (self.options.direct and fault in BY_PROXIES)]
+                nemesis.strike(possible, self.options.gap, self.began + until * self.seconds)
 
         time.sleep(max(0, -self._elapsed()))
-        phase("first storm", STORM_FAULTS, STEADY[0])
+        phase("first storm", STORM_FAULTS, [], STEADY[0])
         leader = bed.leader()
         follower = [server for server in bed.servers_at("main") if server is not leader][-1]
-        phase("steady", STEADY_FAULTS, STEADY[1], [follower, bed.servers[-1], bed.agents[-1]])
-        phase("last storm", STORM_FAULTS, 1)
+        phase("steady", STEADY_FAULTS, ["power_loss", "lose_agent"], STEADY[1],
+              [follower, bed.servers[-1], bed.agents[-1]])
+        phase("last storm", STORM_FAULTS, ["long_outage"], 1)
         self._say(f"faults: {dict(nemesis.counts)}")
 
     def _back_up(self):
@@ -248,7 +259,8 @@ class Soak:
         for name in names:
             larch("kill", name, "--agent", self.socket, *PATIENCE)
         larch("load", data, "--agent", self.socket, *PATIENCE)
-        hospital("run", log, "--workloads", "thirty", "mix", "tasks", "batch", "loop", "report",
+        workloads = ["mix"] if self.options.quick else ["thirty", "mix", "tasks", "batch", "loop", "report"]
+        hospital("run", log, "--workloads", *workloads,
                  "--rounds", 1, "--transactions", "--terminals", 20, "--rate", 10, *size,
                  "--seconds", min(60, self.seconds / 10), env=self.environments[seed % AGENTS])
         wait_for(extracted, 300, "an extract")
@@ -268,6 +280,9 @@ class Soak:
         self._say(output_of(LARCH, "bench", "merge", *self.results, "--agent", self.socket, timeout=3600))
         self._say(f"{self.nemesis.check_cancels()} timed locks gave up, each in a long outage")
         wait_for(lambda: not json.loads(self.bed.admin("locks", "--json").stdout), what="no locks")
+        for server, table in itertools.product(self.bed.servers, EMPTY_AT_REST):
+            wait_for(lambda: metrics(self.bed.metrics_ports[server]).get(table) == 0, 120,
+                     f"{server} to have no {table}")
         larch("set", "^SoakEnd", 1, "--agent", self.socket)
         self.feed.kill()
         with ThreadPoolExecutor() as pool:

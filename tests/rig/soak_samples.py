@@ -20,6 +20,8 @@ def metrics(port):
             if line.startswith("larch_"):
                 name, value = line.removeprefix("larch_").rsplit(" ", 1)
                 found[name.split("{")[0]] += float(value)
+                if 'outcome="applied"' in name:
+                    found["runs_applied_total"] += float(value)
                 found["metric_lines"] += 1
     return dict(found)
 
