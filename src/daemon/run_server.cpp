@@ -52,8 +52,8 @@ void collect(const Health& health, storage::DataFolder& folder, const storage::S
                static_cast<double>(scrubber.passes()));
   storage::KeptLog& kept = folder.log().kept();
   gauge("kept_log_bytes", "Log that is kept for servers that are away. It gives way to data.", kept.bytes());
-  gauge("kept_log_seconds", "How far back that reaches.", kept.age() / 1s);
-  page.counter("kept_log_damaged", "Files of it that were dropped as damaged.",
+  gauge("kept_log_seconds", "How far back the kept log reaches.", kept.age() / 1s);
+  page.counter("kept_log_damaged", "Files of the kept log that were dropped as damaged.",
                static_cast<double>(kept.rotten()));
   const storage::DiskSpace space = folder.store()->space();
   gauge("disk_free_bytes", "Free space under the data folder.", space.free);
@@ -143,7 +143,7 @@ void run_server(const config::Config& config, ServerId id) {
              collect(core.health(BootClock::now()), folder, scrubber, page);
              page.gauge("kept_changes_bytes", "Changes that are kept for the feed. They give way to data.",
                         static_cast<double>(host.kept_changes().bytes()));
-             page.gauge("kept_changes_seconds", "How far back they reach.",
+             page.gauge("kept_changes_seconds", "How far back the feed's changes reach.",
                         seconds_in(host.kept_changes().age()));
              page.gauge(
                  "strain",
