@@ -64,6 +64,13 @@ def test_each_change_has_its_result_and_only_what_applied_is_listed(cluster):
     assert "is empty" in refusal(cluster, "--after", "")
 
 
+def test_a_transaction_gives_only_its_net_effect(cluster):
+    python(cluster, "db = larch.connect()\nwith db.atomic():\n"
+                    "    db['B'] = 1; db['A'] = 2; db['B'] = 3; db['C', 1] = 4; del db['C']")
+    assert [(each["op"], each["ref"], each.get("value"), each["last"]) for each in changes(cluster)] == [
+        ("kill", "^C", None, False), ("set", "^A", "2", False), ("set", "^B", "3", True)]
+
+
 def test_a_reader_that_is_killed_leaves_no_part_of_a_line_of_m_in_its_pipe(cluster):
     python(cluster, "db = larch.connect()\nwith db.atomic():\n"
                     "    for n in range(9000): db.kill(('PAT', 10**6 + n))")
