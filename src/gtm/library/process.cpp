@@ -98,8 +98,14 @@ std::optional<Result> Process::try_read(const Read& read) {
   return session_ ? session_->try_read(read) : std::nullopt;
 }
 
+bool Process::has_lasting_session() const {
+  if (!session_ || forked_ || exiting_) return false;
+  const SessionState state = session_->state();
+  return state == SessionState::live || state == SessionState::in_doubt;
+}
+
 bool Process::is_ready() {
-  if (!session_ || forked_ || exiting_ || session_->state() != SessionState::live) return false;
+  if (!has_lasting_session() || session_->state() != SessionState::live) return false;
   return settle([last = BootClock::now() + kLongestWait] { return BootClock::now() >= last; });
 }
 

@@ -93,6 +93,7 @@ class Process {
     if (session_ && session_->wants_routine()) note_routine();
   }
   void set_speculation(Speculation& speculation) { speculation_ = &speculation; }
+  bool has_lasting_session() const;  // It is live or in doubt.
   // Whether the session is live, and has no call unanswered after a short wait.
   bool is_ready();
 

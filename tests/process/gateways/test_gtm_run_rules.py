@@ -212,6 +212,28 @@ def test_a_conflict_is_hidden_in_the_first_use_of_the_database(cluster, gtm, oth
     assert m.result() == "2"
 
 
+def test_a_conflict_is_hidden_after_an_outage_has_ended_the_run(cluster, m, other):
+    def start(_end):
+        with outage(cluster):
+            # Its run takes ^BUSY for free and so only locks. That commit is not awaited for long.
+            m.start("tstart  lock +^BUSY:0 set:'$test x=^A lock +^L set:'$test ^B=x tcommit  write $data(x)")
+            assert not m.finished(within=2)
+
+    lose_awaited_try(cluster, other, start)
+    assert m.result() == "0"  # By its last try, ^BUSY was free.
+
+
+def test_a_conflict_is_hidden_if_the_session_was_in_doubt_at_the_start(cluster, m, other):
+    def start(end):
+        with standstill(cluster):
+            assert "CANCELLED" in m.run("lock +^FREE:1")
+            m.start(f"tstart  set x=^A {end} write ^B")
+            assert not m.finished(within=0.5)
+
+    lose_awaited_try(cluster, other, start)
+    assert m.result() == "2"
+
+
 def test_output_to_a_socket_is_held_back_too(cluster, m, other):
     with socket.create_server(("127.0.0.1", 0)) as listener:
         m.run(f'open "s":(connect="127.0.0.1:{listener.getsockname()[1]}:TCP"):60:"socket"')

@@ -106,7 +106,8 @@ bool Runs::should_begin() {
     --awaited_;
     return false;
   }
-  return can_checkpoint();
+  // An outage prevents only a run. A transaction that awaits its calls still needs its checkpoint.
+  return can_checkpoint() && process_.is_ready();
 }
 
 bool Runs::pays() {
@@ -124,7 +125,7 @@ bool Runs::can_checkpoint() {
   }
   // Or the signal that ended the last run would end each later one too.
   run_postponed_handlers();
-  return !is_told_to_stop() && process_.is_ready();
+  return !is_told_to_stop() && process_.has_lasting_session();
 }
 
 void Runs::want() {
