@@ -41,6 +41,11 @@ class _Pages:
             raise self.failure
         self.failure = ViewLost("the walk was interrupted")  # Until the page is safe.
 
+    def close(self) -> None:
+        if self.more:
+            self.more = False
+            del self.walk  # That frees its view.
+
 
 class Walk(Iterator[Pair]):
     def __init__(self, route: Route, place: Place) -> None:
@@ -90,6 +95,12 @@ class Walk(Iterator[Pair]):
             self._load()
         return nodes.popleft()
 
+    def close(self) -> None:
+        """End it early, as a generator's does."""
+        with self._loading:
+            self._pages.close()
+            self._nodes.clear()
+
 
 # Each session's long walks.
 _waiting: "weakref.WeakKeyDictionary[Seat, weakref.WeakSet[Walk]]" = weakref.WeakKeyDictionary()
@@ -116,8 +127,15 @@ class AsyncWalk(AsyncIterator[T]):
         self._shape = shape
         self._pages: _Pages | None = None
         self._nodes: deque[Pair] = deque()
+        self._is_closed = False
+
+    async def aclose(self) -> None:
+        """End it early, as a generator's does."""
+        self._is_closed, self._pages = True, None
 
     async def __anext__(self) -> T:
+        if self._is_closed:
+            raise StopAsyncIteration
         pages = self._pages = self._pages or _Pages(self._route, self._place)
         if pages.seat.level is not pages.level:
             pages.check()

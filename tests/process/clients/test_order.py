@@ -264,6 +264,24 @@ def test_more_walks_may_wait_for_their_loops_than_a_session_has_views(db):
     assert [len(list(walk)) for walk in walks] == list(range(24, 64))
 
 
+def test_closing_a_walk_ends_it_and_frees_its_view(in_asyncio, db):
+    async def work(session):
+        for walk in [session["Q"].items() for _ in range(40)]:
+            await anext(walk)
+            await walk.aclose()
+            assert await anext(walk, None) is None
+
+    for name in range(24):
+        db["Q", name] = "x" * 100_000
+    walks = []
+    for _ in range(40):
+        walks.append(db.walk(("Q",)))
+        next(walks[-1])
+        walks[-1].close()
+    assert not any(map(list, walks))
+    in_asyncio(work)
+
+
 def test_a_grant_serves_only_one_with(larch, db, other):
     with db.lock(("A",)):
         grant = db["A"].lock()
