@@ -85,8 +85,11 @@ I had thought that neighbours' signposts would keep recalling that range. They w
 | Their reads of over 1 ms, of scratch globals | 31 | 502 |
 | The same, of other globals | 2,989 | 3,220 |
 
+A second run of VistA with looks gave 464, 438 and 2,464. Both matched a file in every answer and node.
+
 **The price is a trip at a process's first use of each root,** and one of its agent's 61,440 ranges. VistA's thirty use about 70 roots, so a new process waits about a sixth more often than it did on a cold agent. A thousand such processes on one agent would evict each other's, which I haven't measured.
 Beyond 256 new roots in quick succession, a process reads them as any other nodes, and gets many with one fetch.
+A private read outside a run takes about 240 ns on a busy machine. A root whose own value is nearly 1 MiB fits no fetch, so there it takes a trip. `HALT` moves half as many nodes a trip, since each now has a condition.
 
 Three more wrong answers went with it:
 

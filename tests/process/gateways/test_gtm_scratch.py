@@ -172,6 +172,12 @@ def test_a_root_with_no_room_for_a_marker_is_in_larch(either):
             assert m.run(f"set {node}=7") + m.run(f"write {node}") == "7"
 
 
+def test_a_root_may_have_the_longest_value(either):
+    m = either.mumps()
+    assert m.run("set ^TMP($job,1)=1,^TMP($job)=$justify(1,2**20)") == ""
+    assert m.run("write $length(^TMP($job))+^($job,1)") == str(2**20 + 1)
+
+
 @pytest.mark.parametrize("end", ["halt", "job ^idle"])
 @pytest.mark.parametrize("killed", ["^TMP", '^TMP("A")', '^TMP("A",{job})'])
 def test_any_clients_kill_reaches_the_owner(cluster, either, killed, end):

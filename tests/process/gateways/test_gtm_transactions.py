@@ -4,6 +4,7 @@ import pytest
 
 from agent_faults import outage
 from cluster import wait_for
+from known_issues import known_issue, promised
 
 
 @pytest.fixture(params=[[], ["--no-runs"]], ids=["runs", "awaited"])
@@ -48,6 +49,17 @@ def test_a_conflict_with_no_list_of_variables_is_an_error_that_leaves_no_update(
     said = m.run("")
     assert "TRESTNOT" in said and said.endswith("100")
     assert other.run("lock +^L:0 write $test") == "1"
+
+
+@pytest.mark.parametrize("reads", [1, pytest.param(3000, marks=known_issue(
+    "A TSTART with no list of variables can fail after input, though nobody wrote what it read"))])
+def test_a_new_leader_fails_no_transaction_that_has_read_input(cluster, gtm, reads):
+    m = gtm.mumps()
+    pause(m, f'tstart  xecute "for i=1:1:{reads} set ^TMP($job,i)=$get(^A(i))" PAUSE tcommit')
+    cluster.admin("member", "transfer")
+    said = m.run("")
+    promised("TRESTNOT" not in said)
+    assert said == ""
 
 
 def test_restart_all_lets_it_restart_with_all_its_variables(make_directory):
