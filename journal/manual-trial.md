@@ -17,9 +17,9 @@ did not try the packages or the services.
 
 | Trouble | Mend |
 |---|---|
-| Moving in sent it to the page on restores, whose `--at latest` failed, since a loaded backup has no log. `larch up` then formed an empty cluster in that folder, and `gtm-follow` followed into it. | The latest moment of a load is the load. The page has its own commands. |
-| `gtm-follow --to-end` said that every journal had ended while M processes were still attached. A backup starts new journals, and an idle process doesn't open them. Two such processes later wrote to the old database. | The switch now waits for `mupip rundown` to succeed. |
-| In a shell that had run `gtm-env`, the way back wrote every change to Larch again, and exited 0. | The page says which environment to use, and to compare. |
+| Moving in sent it to the page on restores, whose `--at latest` failed, since a loaded backup has no log. `larch up` then formed an empty cluster in that folder, and `gtm-follow` followed into it. | The latest moment of a load is the load. The page has its own commands, and `gtm-follow` refuses. |
+| `gtm-follow --to-end` said that every journal had ended while M processes were still attached. A backup starts new journals, and an idle process doesn't open them. Two such processes later wrote to the old database. | [It waits for them](moving-in-live.md#three-silent-losses). |
+| In a shell that had run `gtm-env`, the way back wrote every change to Larch again, and exited 0. | Its first line halts there. |
 | "A global directory that names the copy" had no commands. | It has them. |
 | `add_subdirectory` needed RocksDB, and added the servers and tests: 889 build steps, where the program needed 125. | A subproject is only the clients. |
 | With `LARCH_DIR` exported, `larch status` said only that `/etc/larch/larch.toml` was missing. | It names `--dir` and `--config`. |
@@ -31,7 +31,4 @@ The worst were in examples that no test runs, where one page hands over to anoth
 
 ## Left as it was
 
-`--to-end` could look for attached processes itself, by the shared memory that the database's header names. That would
-tie it to more of each engine's layout, and can't work on copied journals, whereas `mupip rundown` is the engine's own
-answer. `gtm-follow` doesn't know whether the backup was loaded, which only the comparison shows. `larch restore --dir`
-forms one site.
+`larch restore --dir` forms one site.

@@ -32,6 +32,24 @@ The position is a node that each batch's transaction reads and sets. That makes 
 
 **Sound records can be taken back.** Padding can carry a commit's first records to the disk, and if its process is killed, GT.M writes over them. So the reader keeps no place inside a transaction, and believes in damage only on a second reading. If all of a commit's records got out that way, the cluster would have a transaction that the site lacks. That was never seen, and only a comparison would show it.
 
+## Three silent losses
+
+[A newcomer](manual-trial.md) lost writes in three ways, each with exit status 0. At first the manual only warned of them.
+
+**An idle process.** A backup begins new journals, which a process opens only at its next write. So every journal can be closed while programs still run.
+
+| Option | Verdict |
+|---|---|
+| Run `mupip rundown` | It needs the site's environment, and changes the site. |
+| Count the attachments of the database's shared memory, or search `/proc` | Both depend on the user, the namespace and the machine. |
+| **Wait until the database's header names no shared memory** | Chosen. The last process to leave clears that word, and so does a rundown. |
+
+So `--to-end` now needs the database file, and refuses without it. A program that has never touched a region is still unseen, and only a read-only file stops it.
+
+**No load, or a late `--since`.** An extract doesn't say of which transaction it is, so the first start checks the two things that can be known. An empty cluster needs journals that have every update since transaction 1. And the header has the number at which MUPIP's last backup ended, so no update from that number on may be older than `--since`. A site that loaded a later snapshot of its own must then give an earlier time too, which costs only time. If the journals don't reach that backup, nothing is refused, since no time would do. A partial load, or an older backup than the last, still shows only in a comparison.
+
+**Going back into Larch.** `larch changes` could refuse in a shell that has run `gtm-env`, but the shell that matters is the one that runs its output. So the test is that output's first line.
+
 ## Comparing
 
 A comparison of 2 TB takes hours, and so can't be in the stop. An online backup closes every journal at its instant, so following just those files brings the cluster to exactly that backup. At first `--to-end` served for that too, but it must refuse old files.

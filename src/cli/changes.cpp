@@ -17,6 +17,11 @@ namespace {
 
 constexpr Duration kProgressPeriod = 1s;
 constexpr size_t kValueBytesInALineOfM = 200;  // XECUTE limits its text, and a function's arguments.
+// The first line of M. On Larch the rest would succeed, and the old database would never get them.
+constexpr std::string_view kHaltOnLarch =
+    R"(if $ztrnlnm("larch_gtm_library")'="" write "larch: nothing was changed, as this M process uses Larch. )"
+    R"(Run these lines in the old environment, without larch gtm-env",! zhalt 1)"
+    "\n";
 
 struct Arguments : AgentOptions {
   std::vector<std::string> references;
@@ -66,6 +71,7 @@ class Printer {
 
   // With $ZCH, which means the same in both of M's character sets.
   void add_as_m(const Change& change) {
+    lines_ += std::exchange(first_line_of_m_, {});
     std::string_view rest = change.value ? *change.value : std::string_view();
     const char* so_far = "";
     const size_t beside_key = change.key.bytes.size() > kMaxKeyBytes / 2 ? 0 : kValueBytesInALineOfM;
@@ -97,6 +103,7 @@ class Printer {
 
  private:
   std::string lines_;
+  std::string_view first_line_of_m_ = kHaltOnLarch;
   std::chrono::microseconds time_{};
   std::string date_;
   std::string reference_;

@@ -50,7 +50,9 @@ void follow(const Arguments& arguments) {
                                ": the site no longer writes to it. Give the region's current journal, or if "
                                "its journaling is off, load the site again, from a later backup");
     }
-    if (is_behind || unfinished != nullptr || left != nullptr) last_open = now;
+    const bool have_ended = !is_behind && unfinished == nullptr && left == nullptr;
+    const auto in_use = arguments.to_end && have_ended ? follower.database_in_use() : std::nullopt;
+    if (!have_ended || in_use) last_open = now;
     if (exits && now - last_open >= kLeastTimeClosed) break;
     if (now >= next_report) {
       next_report = now + kBetweenReports;
@@ -58,6 +60,7 @@ void follow(const Arguments& arguments) {
       std::string standing = fmt::format("{} s behind", latest ? (admin::wall_time() - *latest) / 1s : 0);
       if (exits && !is_behind && unfinished != nullptr)
         standing += ", but " + unfinished->path() + " is open";
+      if (in_use) standing += ", but " + *in_use + " is in use, or needs `mupip rundown`";
       report(follower, standing);
     }
     if (!is_behind) std::this_thread::sleep_for(kBetweenLooks);

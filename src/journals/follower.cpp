@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "admin/times.h"
+#include "journals/database.h"
 #include "tree/zwr.h"
 
 namespace larch::journals {
@@ -25,7 +26,9 @@ Cursor end_of_piece(Cursor begin, Cursor end) {
 }  // namespace
 
 Follower::Follower(Session session, FollowOptions options)
-    : session_(std::move(session)), options_(std::move(options)) {}
+    : session_(std::move(session)), options_(std::move(options)) {
+  if (!position_) check_start();
+}
 
 Site::Regions Follower::open_regions() const {
   Position position = position_ ? Position::parse(*position_) : Position{options_.since};
@@ -47,6 +50,42 @@ Site::Regions Follower::open_regions() const {
                                          format_literal(position.places.begin()->first)));
   }
   return regions;
+}
+
+// The load must hold every update before `since`. An extract doesn't name its instant, so this is all we
+// know.
+void Follower::check_start() {
+  const bool is_empty = !session_.order(Key());
+  for (const std::string& path : options_.journals) {
+    if (is_empty && Region::first_update_from(path, 1).value_or(Time::min()) < options_.since) {
+      throw std::runtime_error(
+          path +
+          ": its region has updates from before --since, and the cluster is empty. Load the site first");
+    }
+    const std::optional<Database> database = Database::at(Region::database_of(path));
+    if (!database || database->backup_number <= 1) continue;
+    const Time unsaved = Region::first_update_from(path, database->backup_number).value_or(Time::max());
+    if (unsaved < options_.since) {
+      throw std::runtime_error(fmt::format(
+          "{}: --since would leave out the site's update at {}, after its last backup. Give a time before "
+          "that, and before the loaded backup or extract began",
+          path, admin::format_time(unsaved)));
+    }
+  }
+}
+
+std::optional<std::string> Follower::database_in_use() const {
+  for (const auto& [path, region] : site_.regions()) {
+    const std::optional<Database> database = Database::at(path);
+    if (!database) {
+      throw std::runtime_error(
+          fmt::format("can't tell whether the site has stopped, as its database {} can't be read. Use "
+                      "--to-end where it can",
+                      format_literal(path)));
+    }
+    if (database->is_in_use) return path;
+  }
+  return std::nullopt;
 }
 
 bool Follower::is_wanted(const Update& update, Time time) const {

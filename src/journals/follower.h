@@ -27,11 +27,14 @@ class Follower {
   // Some such region, or null.
   const Region* unfinished() const { return site_.find(&Region::has_ended, false); }
   const Region* left_behind() const { return site_.find(&Region::is_left_behind, true); }
+  // Some database file that a process has open. It may write again, though its journal has ended.
+  std::optional<std::string> database_in_use() const;
   uint64_t updates() const { return updates_; }
   std::optional<Time> latest() const { return latest_; }  // When the site made the last of those.
 
  private:
   Site::Regions open_regions() const;
+  void check_start();
   bool is_wanted(const Update& update, Time time) const;
   std::vector<Update> read_batch();
   void store(std::vector<Update> batch, const std::optional<std::string>& from, const std::string& to);

@@ -9,6 +9,8 @@
 #include <system_error>
 #include <utility>
 
+#include "journals/database.h"
+
 namespace larch::journals {
 namespace {
 
@@ -17,15 +19,6 @@ constexpr std::array<std::string_view, 2> kLabels{"GDSJNL28\1", "YDBJNL45\1"};
 constexpr size_t kHeaderBytes = 1624;
 constexpr size_t kFirstRecord = 64 << 10;
 constexpr size_t kBytesPerRead = 256 << 10;
-
-// The number of the database's next transaction, or zero if its file can't be read from here.
-uint64_t next_number_in(const std::string& database) {
-  const net::Descriptor file(open(database.c_str(), O_RDONLY | O_CLOEXEC));
-  std::string header(8 << 10, '\0');
-  if (!file || pread(file.get(), header.data(), header.size(), 0) < 0) return 0;
-  if (header.starts_with("GDSDYNUNX03")) return number_at<uint64_t>(header, 384);  // V6 made it.
-  return header.starts_with("GDSDYNUNX04") ? number_at<uint64_t>(header, 4920) : 0;
-}
 
 }  // namespace
 
@@ -41,7 +34,8 @@ void Generation::fail(std::string_view cause) const {
 
 // Turning journaling off leaves no mark in a journal that nobody has open.
 bool Generation::is_left_behind() const {
-  return header_.is_retired || next_number_in(header_.database) > header_.end_number;
+  const std::optional<Database> database = Database::at(header_.database);
+  return header_.is_retired || (database && database->next_number > header_.end_number);
 }
 
 bool Generation::is_at(const std::string& path) const {

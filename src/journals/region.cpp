@@ -70,6 +70,19 @@ Region::Region(std::string path, Time since, std::optional<Place> place)
 
 std::string Region::database_of(const std::string& path) { return open_newest(path).header().database; }
 
+std::optional<Time> Region::first_update_from(const std::string& path, uint64_t number) {
+  Header first;
+  try {
+    first =
+        search_back(path, "", [&](const Header& header) { return header.first_number <= number; }).header();
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+  Region region(path, {}, Place{first.created, first.salt, number});
+  const Share* share = region.peek();
+  return share != nullptr ? share->time : Time::max();
+}
+
 const Share* Region::peek() {
   while (!read_share()) {
     if (current_.is_at(path_)) return nullptr;

@@ -29,6 +29,9 @@ class Region {
   // Without a place, it starts with the first update at or after `since`.
   Region(std::string path, Time since, std::optional<Place> place);
   static std::string database_of(const std::string& path);
+  // When the site made its first update from that transaction on, or Time::max() if it has made none.
+  // None if the journals don't go back so far.
+  static std::optional<Time> first_update_from(const std::string& path, uint64_t number);
 
   const Share* peek();  // Null if there is none for now.
   Share take();

@@ -23,6 +23,7 @@ add -name FAR -region=FAR
 add -name SPAN(10:20) -region=FAR
 exit
 """
+RUN_INPUT = "for  read line quit:$zeof  xecute line"
 
 
 class Site:
@@ -188,7 +189,49 @@ def test_a_site_goes_back_with_what_it_wrote_after_the_switch(cluster, site, gtm
     assert program.run("set ^NOTE(odd)=odd") == ""
     program.halt()
     script = larch("changes", "--after", position, "--as-m", env=cluster.environment()).stdout
-    site.tool("mumps", "-run", "%XCMD", "for  read line quit:$zeof  xecute line", input=script)
+    site.tool("mumps", "-run", "%XCMD", RUN_INPUT, input=script)
+    assert cluster.client("compare", site.extract("all.zwr")).startswith("the same")
+
+
+def test_the_way_back_does_not_run_on_larch(cluster, gtm):
+    cluster.client("set", "^A", "old")
+    script = larch("changes", "--as-m", env=cluster.environment()).stdout
+    cluster.client("set", "^A", "new")
+    result = subprocess.run([f"{gtm.environment['gtm_dist']}/mumps", "-run", "%XCMD", RUN_INPUT],
+                            input=script, env=gtm.environment, cwd=gtm.folder, capture_output=True, text=True)
+    assert result.returncode == 1 and "without larch gtm-env" in result.stdout
+    assert cluster.client("get", "^A") == "new"
+
+
+def test_the_end_waits_for_a_process_that_has_been_idle_since_the_backup(cluster, site, start_following):
+    idle = site.mumps()
+    assert idle.run("set ^FAR(1)=1") == ""
+    site.extract_backup("first")
+    follower = start_following("--to-end")
+    assert any("far.dat is in use" in line for line in follower.stdout)
+    assert "far.dat is in use" in follower.stdout.readline()
+    assert idle.run("set ^FAR(2)=2") == ""
+    idle.halt()
+    assert follower.wait(60) == 0
+    assert cluster.client("get", "^FAR(2)") == "2"
+
+    (site.folder / "far.dat").unlink()
+    assert "can't tell whether the site has stopped" in follow(cluster, site).stderr
+
+
+def test_a_start_that_would_miss_updates_is_refused(cluster, site):
+    site.run("set ^A(1)=1 hang 1")
+    in_time = now()
+    extract, _ = site.extract_backup("first")
+    site.run("set ^A(2)=2 hang 1")
+    site.set_journals("on,before")
+    site.since = in_time
+    assert "the cluster is empty" in follow(cluster, site).stderr
+    cluster.client("load", extract)
+    site.since = now()
+    assert "after its last backup" in follow(cluster, site).stderr
+    site.since = in_time
+    assert follow(cluster, site).returncode == 0
     assert cluster.client("compare", site.extract("all.zwr")).startswith("the same")
 
 
@@ -224,9 +267,10 @@ def test_a_journal_that_the_site_has_left_is_not_taken_for_the_end(cluster, site
     site.tool("mupip", "set", f"-journal={state}", "-region", "FAR")
     site.run("set ^FAR(2)=2")
     if state != "off":
-        (site.folder / "far.dat").unlink()  # The journal alone shows it.
+        (site.folder / "far.dat").rename(site.folder / "hidden")  # The journal alone shows it.
     assert "far.mjl: the site no longer writes to it" in follow(cluster, site).stderr
     if state != "off":
+        (site.folder / "hidden").rename(site.folder / "far.dat")
         assert follow(cluster, site, journals=[site.journals[0], site.folder / "other.mjl"]).returncode == 0
         assert cluster.client("get", "^FAR(2)") == "2"
 

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+namespace larch::journals {
+
+// What the header of a site's database file says, and its journals don't.
+struct Database {
+  uint64_t next_number = 0;    // As Record::number.
+  uint64_t backup_number = 0;  // The first that MUPIP's last backup lacks, or 1 if it has made none.
+  bool is_in_use = false;      // Also after its last process has died, until a rundown.
+
+  static std::optional<Database> at(const std::string& path);  // None if it can't be read from here.
+};
+
+}  // namespace larch::journals
