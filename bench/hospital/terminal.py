@@ -41,7 +41,9 @@ class Terminal:
                 break
             if line.startswith(b"-") or not line:
                 raise BenchError(f"{token} {call} failed: {(output + line)[-1000:].decode(errors='replace')}")
-            output += line
+            # A process that starts in an outage says so, on its standard error.
+            if self.actions or output or not line.startswith(b"%LARCH-I-WAITING, "):
+                output += line
         answered = time.time()
         self.actions.append(
             Action(token, call, phase, typed, answered, f"{zlib.crc32(output)}{line.decode()[:-1]}"))

@@ -25,6 +25,8 @@ from testbed import BUILD  # noqa: E402
 PROGRAMS = ["larch", "lib*.so*", "python/larch/*.*", "CMakeCache.txt"]
 SCRIPTS = ["tests/rig/*.py", "tests/process/cluster.py", "bench/*.py", "bench/hospital/*.py",
            "bench/hospital/routines/*"]
+QUICK = {"direct": True, "minutes": 0.75, "rate": 40000, "sessions": 32, "think": 0.01, "gap": 2, "seed": 1,
+         "memory": "32MiB", "cache": "1MiB", "room_mib": 128}
 
 
 def parse():
@@ -46,9 +48,10 @@ def parse():
         parser.add_argument(f"--{name}", type=type(default), default=default, help=meaning + " (%(default)s)")
     # Off, since it loses faults and escrow. A busy machine needs its shorter trips. See journal/soak.md.
     parser.add_argument("--direct", action="store_true", help="no proxies, so no distance or partitions")
-    parser.add_argument("--quick", action="store_true",
-                        help="shrink the servers' fixed limits, and have a few chosen faults and no storms")
+    parser.add_argument("--quick", action="store_true", help="45 s, with three faults and shrunken limits")
     parser.add_argument("--summarize", action="store_true", help="only judge and plot the folder's samples")
+    if parser.parse_args().quick:
+        parser.set_defaults(**QUICK)
     return parser.parse_args()
 
 
@@ -89,7 +92,7 @@ def main():
     passed = run_from_copy(folder / "frozen")
     growing = summarize(folder)
     print("Every check passed." if passed else f"THE SOAK FAILED, or was stopped. See {folder}.")
-    return 1 if not passed else 3 if growing else 0
+    return 1 if not passed else 3 if growing and not options.quick else 0
 
 
 if __name__ == "__main__":

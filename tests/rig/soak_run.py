@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import math
 import multiprocessing
 import os
 import queue
@@ -24,6 +25,9 @@ AGENTS = 4
 DISTANCE = 0.001  # Seconds between servers, so that escrow opens.
 STEADY = 0.15, 0.9  # Of the run. A restart or an election would hide a leak, so this phase spares most.
 EMPTY_AT_REST = ["sessions", "locks", "lock_waits", "views", "held_requests", "reads_in_progress"]
+# The most at rest after the quick form, whose caches all fit in these. The cache of blocks is left out.
+QUICK_LIMITS = {"server": {"heap_less_blocks_bytes": 24 << 20, "descriptors": 128},
+                "agent": {"heap_bytes": 8 << 20, "descriptors": 32}}
 
 
 def output_of(*words, **options):
@@ -97,7 +101,6 @@ class Soak:
         try:
             self._sample_during(self._strike, self._back_up, self._run_hospitals, self._await_clinic)
             self._sample_during(self._check)
-            self._sample()
         except Exception:
             for listing in ("status", "locks", "sessions"):
                 (self.folder / f"{listing}.txt").write_text(self.bed.admin(listing, check=False).stdout)
@@ -165,12 +168,15 @@ class Soak:
                 pass
             self._sample()
 
+    def _figures_of(self, node):
+        port = self.bed.metrics_ports.get(node)
+        return {**(metrics(port) if port else {}), **usage(node.pid)}
+
     def _sample(self):
         found = {}
         for node in [*self.bed.servers, *self.bed.agents, self.feed, self.archive]:
             node.check_alive()
-            port = self.bed.metrics_ports.get(node)
-            found[node.name] = {**(metrics(port) if port else {}), **usage(node.pid)}
+            found[node.name] = self._figures_of(node)
             assert not found[node.name].get("contradictions_total"), f"escrow misled {node}"
         for server in self.bed.servers:
             figures = found[server.name]
@@ -205,6 +211,7 @@ class Soak:
             if self.options.quick:
                 nemesis.most_overtime = 2
                 for fault in quick_faults:
+                    time.sleep(self.options.gap)
                     nemesis.strike_once(fault)
                 time.sleep(max(0, until * self.seconds - self._elapsed()))
             else:
@@ -212,12 +219,12 @@ class Soak:
                 nemesis.strike(possible, self.options.gap, self.began + until * self.seconds)
 
         time.sleep(max(0, -self._elapsed()))
-        phase("first storm", STORM_FAULTS, [], STEADY[0])
+        phase("first storm", STORM_FAULTS, ["long_outage"], STEADY[0])
         leader = bed.leader()
         follower = [server for server in bed.servers_at("main") if server is not leader][-1]
         phase("steady", STEADY_FAULTS, ["power_loss", "lose_agent"], STEADY[1],
               [follower, bed.servers[-1], bed.agents[-1]])
-        phase("last storm", STORM_FAULTS, ["long_outage"], 1)
+        phase("last storm", STORM_FAULTS, [], 1)
         self._say(f"faults: {dict(nemesis.counts)}")
 
     def _back_up(self):
@@ -276,13 +283,25 @@ class Soak:
     def _digest(self, *words):
         return output_of(*self.copier, *words, timeout=3600).strip()
 
+    def _check_at_rest(self):
+        """It waits, since a compaction or a closing connection ends in time, and a leak doesn't."""
+        limits = {(server, table): 0 for server in self.bed.servers for table in EMPTY_AT_REST}
+        if self.options.quick:
+            limits |= {(node, name): most for node in self.bed.servers + self.bed.agents
+                       for name, most in QUICK_LIMITS[node.name.split("-")[0]].items()}
+        over, deadline = dict.fromkeys(limits), time.monotonic() + 120
+        while over:
+            assert time.monotonic() < deadline, f"too much is left at rest: {over}"
+            time.sleep(0.2)
+            figures = {node: self._figures_of(node) for node in dict(over.keys())}
+            over = {(node, name): value for node, name in over
+                    if (value := figures[node].get(name, math.inf)) > limits[node, name]}
+
     def _check(self):
         self._say(output_of(LARCH, "bench", "merge", *self.results, "--agent", self.socket, timeout=3600))
         self._say(f"{self.nemesis.check_cancels()} timed locks gave up, each in a long outage")
         wait_for(lambda: not json.loads(self.bed.admin("locks", "--json").stdout), what="no locks")
-        for server, table in itertools.product(self.bed.servers, EMPTY_AT_REST):
-            wait_for(lambda: metrics(self.bed.metrics_ports[server]).get(table) == 0, 120,
-                     f"{server} to have no {table}")
+        self._check_at_rest()
         larch("set", "^SoakEnd", 1, "--agent", self.socket)
         self.feed.kill()
         with ThreadPoolExecutor() as pool:

@@ -23,6 +23,9 @@ def metrics(port):
                 if 'outcome="applied"' in name:
                     found["runs_applied_total"] += float(value)
                 found["metric_lines"] += 1
+    if "heap_bytes" in found:  # Write buffers count in the store's memory, but are not on the heap.
+        blocks = found["store_memory_bytes"] - found["store_memtable_bytes"]
+        found["heap_less_blocks_bytes"] = found["heap_bytes"] - blocks
     return dict(found)
 
 

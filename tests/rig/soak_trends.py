@@ -15,7 +15,7 @@ ONLY_PLOTTED = re.compile(r".*_max_ms|load_average")
 WITH_THE_DATA = re.compile(r"store_(file_bytes|tables|memory_needed_bytes)|disk_reserve_bytes"
                            r"|(store|backups|copy|messages|whole)_disk_bytes")
 LEAST_RISE = 0.05
-MECHANISMS = ["runs_applied", "conflicts", "claims", "receipts", "recalls", "steward_answers", "terms_led",
+MECHANISMS = ["run_tries", "conflicts", "claims", "receipts", "recalls", "steward_answers", "terms_led",
               "snapshots", "expiries", "contradictions"]
 
 
@@ -33,11 +33,7 @@ def rises(points):
 def read_series(folder):
     series = collections.defaultdict(dict)
     for sample in read_lines(folder / "samples.jsonl"):
-        figures = sample["figures"]
-        if "heap_bytes" in figures:  # Write buffers count in the store's memory, but are not on the heap.
-            blocks = figures.get("store_memory_bytes", 0) - figures.get("store_memtable_bytes", 0)
-            figures["heap_less_blocks_bytes"] = figures["heap_bytes"] - blocks
-        for name, value in figures.items():
+        for name, value in sample["figures"].items():
             series[name].setdefault(sample["of"], []).append((sample["seconds"], value))
     for owner, points in series["cpu_seconds_total"].items():
         series["cores"][owner] = [(time, rise / passed) for time, passed, rise in rises(points)]
