@@ -41,6 +41,7 @@ void ServerProcess::owe_what_was_promised(const ServerProcess& promiser) {
 
 void ServerProcess::replace(ServerProcess& forerunner) {
   network().listen(*this);
+  has_new_folder_ = true;
   in_service_ = std::exchange(forerunner.in_service_, false);
   forerunner_ = &forerunner;
   successor_ = nullptr;

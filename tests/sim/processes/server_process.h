@@ -46,7 +46,7 @@ class ServerProcess final : public Process, private server::Host {
   // For its next start. If the older release then refuses the folder, the operator puts the newer one back.
   void install_release(uint32_t newest_format) { installed_format_ = newest_format; }
   bool has_next_release() const { return installed_format_ == kNextFormat; }
-  // It came, or its folder was swapped, after any confirmation that it took part in.
+  // It came, took over a name or had its folder swapped, after any confirmation that it took part in.
   bool has_new_folder() const { return has_new_folder_; }
   Folder& folder() { return folder_; }
   // While it is not running.
