@@ -14,7 +14,7 @@ The simulator now fails at any raise before each member has closed a folder. Its
 
 ## Planned handovers kept a dead holder's locks
 
-The loaded upgrade's checker failed 2 runs of 30, and was told to excuse leases for the whole test. Without that excuse it failed again, with `locks-come-free`, and this time the records were kept.
+The loaded upgrade's checker failed 2 runs of 30, and was told to excuse leases for the whole test. Without that excuse it failed 1 of 15, with `locks-come-free`, and this time the records were kept.
 
 | Seconds | |
 |---:|---|
@@ -34,3 +34,4 @@ The sum is now in the store's bookmark. A simulated story found the same fault a
 | **It waits so only if some lease has gone 2 s without renewal** | Chosen. Either way no client is owed time, so the last entry says that the term was long. |
 
 A leader that gives way for a fault still goes at once. `Leases.QuickHandoversAndRestarts*` kept the dead holder's lock to its end, in 5 seeds of 5, and now frees it within 11 s.
+With recorders that abandon sessions 20 times as often, the upgrade failed 1 run of 5 before and none of 9 after. That is too few to prove much, so the evidence is the records and the story.
