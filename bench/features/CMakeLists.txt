@@ -1,0 +1,5 @@
+add_executable(features_cpp features.cpp)
+target_link_libraries(features_cpp PRIVATE larch_client)
+add_executable(features_c features.c)
+target_include_directories(features_c PRIVATE ${PROJECT_SOURCE_DIR}/src/capi)
+target_link_libraries(features_c PRIVATE larch_c)
