@@ -20,6 +20,7 @@ from pathlib import Path
 from typing import Any
 
 SECONDS_TO_START = 3
+SECONDS_TO_RECOVER = 8
 SHOWN_WAITS = ("request", "save", "view")
 Process = subprocess.Popen[bytes]
 
@@ -146,6 +147,22 @@ def measure(cluster: Cluster, case: list[str], options: argparse.Namespace) -> N
     print("  thousands:", ", ".join(f"{name} {counted[name + '_total'] // 1000}" for name in options.count))
 
 
+def lose_leader(cluster: Cluster, case: list[str], options: argparse.Namespace) -> None:
+    result, leader = cluster.folder / "result.json", cluster.leader()[0]
+    start = time.time() + SECONDS_TO_START
+    generator = cluster.bench(case, "run", "--start-at", start, "--warm-up", options.warm_up,
+                              "--seconds", 2 + SECONDS_TO_RECOVER, "--json", result)
+    time.sleep(start + options.warm_up + 2 - time.time())
+    leader.kill()
+    cluster.finish(generator)
+    if case[0] == "clinic":
+        cluster.finish(cluster.bench(case, "check"))
+    timeline = json.loads(result.read_text())["timeline"]
+    slots, p99s = round(1e9 / timeline["slot_ns"]), timeline["p99_ms"]
+    print("Each second's worst p99 in ms, with the leader killed after two:",
+          *(round(max(p99s[first:first + slots])) for first in range(0, len(p99s), slots)))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__,
                                      formatter_class=argparse.ArgumentDefaultsHelpFormatter)
@@ -157,6 +174,7 @@ def main() -> None:
     parser.add_argument("--server-cores", type=int, default=0, help="the same for every server")
     parser.add_argument("--apart", action="store_true",
                         help="give each server its own loopback address, so that it may become a steward")
+    parser.add_argument("--kill-leader", action="store_true", help="in a second run of the last case")
     parser.add_argument("--warm-up", type=float, default=3)
     parser.add_argument("--seconds", type=float, default=4)
     parser.add_argument("--count", nargs="+", default=["requests", "reads", "recalls", "entries", "receipts"],
@@ -173,6 +191,8 @@ def main() -> None:
             cluster.set_apart(list(cluster.servers.values()), options.server_cores)
         for case in options.cases:
             measure(cluster, shlex.split(case), options)
+        if options.kill_leader:
+            lose_leader(cluster, shlex.split(options.cases[-1]), options)
 
 
 if __name__ == "__main__":
