@@ -25,15 +25,15 @@ Descriptor checked(int descriptor, const char* call) {
 
 }  // namespace
 
-Carrier::Carrier(Loop& loop, const std::string& thread_name)
+Carrier::Carrier(Loop& loop, const std::string& thread_name, Duration spin)
     : loop_(loop),
       sockets_(checked(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")),
       read_space_(std::make_unique_for_overwrite<char[]>(kMostReadBytes)) {  // NOLINT(*-avoid-c-arrays)
   if (thread_name.empty()) return;
   bell_ = checked(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd");
-  thread_ = std::thread([this, thread_name] {
+  thread_ = std::thread([this, thread_name, spin] {
     adopt_thread({.name = thread_name});
-    run();
+    run(spin);
   });
 }
 
@@ -69,8 +69,8 @@ void Carrier::ring() {
   if (is_asleep_ && is_asleep_.exchange(false)) eventfd_write(bell_.get(), 1);
 }
 
-void Carrier::run() {
-  Spinner spinner(Spinner::kLong);
+void Carrier::run(Duration spin) {
+  Spinner spinner(spin);
   const auto found_work = [this] { return work(/*reads=*/is_away_, /*on_own_thread=*/true); };
   while (!is_stopping_) {
     if (found_work()) continue;

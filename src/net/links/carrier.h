@@ -42,7 +42,7 @@ class Carrier {
   };
 
   // Without a name it has no thread, and stays at home. Throws std::system_error.
-  Carrier(Loop& loop, const std::string& thread_name);
+  Carrier(Loop& loop, const std::string& thread_name, Duration spin);
   // Closes every link, after what it was told to send.
   ~Carrier();
 
@@ -100,7 +100,7 @@ class Carrier {
   void on_events_taken(uint64_t weight_so_far);
   void ring();
 
-  void run();
+  void run(Duration spin);
   void sleep();
   // Returns whether there was anything to do.
   bool work(bool reads, bool on_own_thread);

@@ -5,6 +5,7 @@
 #include <asio/posix/stream_descriptor.hpp>
 
 #include "base/codec.h"
+#include "base/threads/spinner.h"
 #include "net/sockets.h"
 
 namespace larch::net {
@@ -15,6 +16,8 @@ constexpr size_t kMostCarriers = 8;
 // A commit must not wait behind a thousand agents, so links between servers have carriers of their own.
 constexpr size_t kCoresPerServersCarrier = 8;
 constexpr size_t kMostServersCarriers = 2;
+// A leader has four other threads that spin, and they must not lose their cores. See journal/carriers.md.
+constexpr size_t kFewestCoresToSpin = 8;
 
 // A commit takes several turns, so none may be long.
 constexpr size_t kEventsInTurn = 512;
@@ -30,8 +33,10 @@ constexpr Duration kStall = 50ms;
 }  // namespace
 
 struct Switchboard::Post {
-  Post(Loop& loop, const std::string& thread_name, size_t events)
-      : carrier(loop, thread_name), watcher(loop.context(), carrier.descriptor()), events_in_turn(events) {}
+  Post(Loop& loop, const std::string& thread_name, Duration spin, size_t events)
+      : carrier(loop, thread_name, spin),
+        watcher(loop.context(), carrier.descriptor()),
+        events_in_turn(events) {}
   ~Post() { watcher.release(); }
 
   Carrier carrier;
@@ -45,9 +50,10 @@ struct Switchboard::Post {
 Switchboard::Switchboard(Loop& loop, const NetworkOptions& options, Owner& owner)
     : loop_(loop), options_(options), owner_(owner) {
   if (!options.tls) return;
-  const auto add_posts = [this](size_t count, const std::string& thread_name) {
+  const Duration spin = options.cores >= kFewestCoresToSpin ? Spinner::kLong : Duration{};
+  const auto add_posts = [&](size_t count, const std::string& thread_name) {
     for (size_t i = 0; i < count; ++i)
-      posts_.push_back(std::make_shared<Post>(loop_, thread_name, kEventsInTurn / count));
+      posts_.push_back(std::make_shared<Post>(loop_, thread_name, spin, kEventsInTurn / count));
   };
   if (options.cores < kCoresPerCarrier) {
     add_posts(1, "");
