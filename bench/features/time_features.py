@@ -31,7 +31,7 @@ VALUE = "v" * 40
 JOBS = [("transaction", 1), ("transaction", 1000), ("transaction", 100_000),
         *((job, size) for size in (1 << 15, 1 << 20) for job in ("set", "get")),
         *((job, size) for size in (100, 500_000) for job in ("load", "feed", "walk"))]
-LACKS = {"M": ["feed"], "Python": [], "C": ["feed"], "C++": [], "larch": ["transaction"]}
+LACKS = {"M": "feed", "Python": "", "C": "feed", "C++": "", "larch": "transaction"}
 
 
 def command_line(job: str, size: int, position: str) -> int:
@@ -114,7 +114,8 @@ def main() -> None:
             timer = Timer()
             with opened(way, build, database) as client:
                 for (job, size), cells in rows.items():
-                    cells.append("" if job in LACKS[way] else number(timer.median_ms(client, job, size)))
+                    cells.append("" if job == LACKS[way] else number(timer.median_ms(client, job, size)))
+                    print(way, job, size, cells[-1], file=sys.stderr)
     print(f"| ms | {' | '.join(given.ways)} |\n|---|{'---:|' * len(given.ways)}")
     for (job, size), cells in rows.items():
         print(f"| {job} of {size:,} | {' | '.join(cells)} |")
