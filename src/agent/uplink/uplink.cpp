@@ -10,6 +10,10 @@ namespace {
 
 // Sessions may have gone unrenewed for long, so no ping waits in this first part of an attachment.
 constexpr Duration kPromptPings = 1s;
+// A packet for each process's ping was three quarters of a leader's packets. So only a few may leave apart,
+// and then one in each gap. See journal/machines-0.8.0.md.
+constexpr Duration kPingGap = 250ms;
+constexpr int kPingsApart = 4;
 // After a heartbeat. With the wait for that, under the two seconds that a silent loss may cost.
 constexpr Duration kSilence = 800ms;
 // TCP takes several round trips to open its window, or to mend a loss, and delivers nothing meanwhile.
@@ -105,14 +109,14 @@ Instant Uplink::poll(Instant now) {
   }
   if (!way_ && now >= attach_at_) attach(now);
   const uint64_t packets = outbox_.packets();
-  outbox_.poll(now);
+  const Instant pings_due = outbox_.poll(now);
   if (outbox_.packets() != packets) company_ = std::max(company_, Pulse::Company::pings);
   if (pulse_) beat(now);
   company_ = Pulse::Company::none;
 
   const Instant next = !way_ ? attach_at_ : pulse_ ? pulse_->next_poll() : kNever;
   const wire::ConnectionId in_use = way_ ? way_->connection : wire::ConnectionId{};
-  return std::min({next, silence_deadline(), servers_.poll(now, in_use, /*in_haste=*/!pulse_)});
+  return std::min({next, pings_due, silence_deadline(), servers_.poll(now, in_use, /*in_haste=*/!pulse_)});
 }
 
 void Uplink::leave(Instant now) {
@@ -188,8 +192,14 @@ void Uplink::answer_recall(const wire::Recalled& answer) {
 }
 
 void Uplink::forward_ping(Instant now, wire::Ping ping) {
-  if (saves_packets() && pulse_ && now >= attach_sent_ + kPromptPings && round_trip_ < kFarRoundTrip)
-    return outbox_.send(now, way_->connection, std::move(ping), wire::Patience::renewal);
+  if (pulse_ && now >= attach_sent_ + kPromptPings && round_trip_ < kFarRoundTrip) {
+    if (saves_packets()) return outbox_.send(now, way_->connection, std::move(ping), wire::Patience::renewal);
+    if (now >= pings_leave_at_) {
+      pings_paid_until_ = std::max(pings_paid_until_, now) + kPingGap;
+      pings_leave_at_ = pings_paid_until_ - kPingsApart * kPingGap;
+    }
+    if (now < pings_leave_at_) return outbox_.send_by(pings_leave_at_, way_->connection, std::move(ping));
+  }
   company_ = std::max(company_, Pulse::Company::pings);
   send(std::move(ping));
 }

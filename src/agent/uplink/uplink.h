@@ -80,6 +80,8 @@ class Uplink {
   std::optional<Way> way_;  // Of the attachment, or of the Attach that awaits its answer.
   wire::Epoch epoch_{random_() / 2};
   Instant attach_at_;
+  Instant pings_paid_until_;  // Each packet of them costs a gap.
+  Instant pings_leave_at_;
   Instant attach_sent_;
   Term attached_term_;  // These two of the last attachment.
   wire::Epoch attached_epoch_;

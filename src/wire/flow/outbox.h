@@ -19,7 +19,7 @@ enum class Patience {
   notice,  // It matters only once the peer sends.
 };
 
-// The one place where messages wait to save packets. Without a budget nothing does. With one, a message waits
+// The one place where messages wait to save packets. Without a budget few do. With one, a message waits
 // as long as its patience allows, and whatever leaves takes along all that is held for its connection, so
 // the order is kept. Once agents have had the whole budget, they wait in line. Messages to servers stand
 // outside that, so that neither kind can starve the other.
@@ -34,6 +34,7 @@ class Outbox final : public Transport {
 
   void send(ConnectionId connection, const Message& message) override;
   void send(Instant now, ConnectionId connection, Message&& message, Patience patience);
+  void send_by(Instant due, ConnectionId connection, const Message& message);  // Even without a budget.
   // One of a steady stream to a server, which leaves in that server's next turn.
   void send_in_batch(ConnectionId connection, const Message& message);
   // Last in each turn.
@@ -60,7 +61,6 @@ class Outbox final : public Transport {
   };
 
   Instant deadline(Instant now, Patience patience);
-  void send_by(Instant due, ConnectionId connection, const Message& message);
   bool is_rationed(ConnectionId connection) const;
   bool must_queue(ConnectionId connection) const;
   void hold(ConnectionId connection, Box& box, const Message& message);
