@@ -307,7 +307,7 @@ void Core::on_answers(Instant now, wire::Message& message) {
     if (const auto done = client->second.reading.extract(answers.session))
       client->second.reading_bytes -= done.mapped();
   }
-  if (cache_) cache_->guesser().on_answers(answers);
+  if (cache_) cache_->guesser().on_answers(now, answers);
   std::optional<wire::Reply> grant = cache_ ? cache_->on_answers(now, answers) : std::nullopt;
   if (transport_.backlog(connection_of(answers.route)) > 2 * kMaxUnreadBytes) {
     answers.status = Status::retry;
@@ -444,7 +444,7 @@ bool Core::answer_from_cache(Instant now, const Client& client, const wire::Read
 bool Core::answer_by_guess(Instant now, Client& client, const wire::Reads& reads, const Guess& guess) {
   if (!cache_) return false;
   Guesser& guesser = cache_->guesser();
-  std::optional<Result> answer = guesser.answer(guess);
+  std::optional<Result> answer = guesser.answer(now, guess);
   // Else a node that has changed once would be guessed for ever.
   if (answer ? !guesser.watches().on_guess(subject_of(reads.reads.front())) && guess.wants_lease
              : guess.can_be_put_off) {

@@ -5,6 +5,14 @@
 #include "tree/transaction/reach.h"
 
 namespace larch::agent {
+namespace {
+
+constexpr Duration kRestFromGuessing = 60s;
+constexpr size_t kMostUnguessed = 1024;
+
+std::string_view global_of(std::string_view key) { return ancestor_or_self(key, 0); }
+
+}  // namespace
 
 std::optional<Guess> Guesser::unwrap(wire::Reads& reads) {
   std::optional<Guess> first;
@@ -17,9 +25,15 @@ std::optional<Guess> Guesser::unwrap(wire::Reads& reads) {
   return first && reads.allow_cached && cache::is_cacheable(reads.reads.front()) ? first : std::nullopt;
 }
 
-std::optional<Result> Guesser::answer(const Guess& guess) {
+bool Guesser::guesses_in(Instant now, std::string_view key) const {
+  const auto rest = unguessed_.find(global_of(key));
+  return is_in_use_ && (rest == unguessed_.end() || now >= rest->second);
+}
+
+std::optional<Result> Guesser::answer(Instant now, const Guess& guess) {
   is_in_use_ = true;
-  if (!guess.expects_nothing) return sketch_.guess(question_of(guess));
+  if (!guess.expects_nothing)
+    return guesses_in(now, subject_of(guess).bytes) ? sketch_.guess(question_of(guess)) : std::nullopt;
   // A node that had a value of its own is a field, whose number follows one just read by chance.
   if (!sketch_.guess(Get{subject_of(guess)}).value_or(Result{}).value) return Result{};
   return sketch_.guess(question_of(guess)).value_or(Result{.number = 1});
@@ -34,7 +48,9 @@ void Guesser::on_tips(const wire::Tips& tips) {
 void Guesser::on_forwarded(const wire::Reads& reads, bool was_guess) {
   if (!is_in_use_) return;
   if (const auto* claim = std::get_if<Claim>(&reads.reads.front())) {
-    asked_[{reads.route, reads.session.id}] = {claim->questions, true};
+    Asked& asked = asked_[{reads.route, reads.session.id}] = {claim->questions, true};
+    for (const Span& write : claim->writes) asked.written.emplace(global_of(write.begin));
+    for (const Forecast& forecast : claim->forecasts) asked.written.emplace(global_of(forecast.key.bytes));
   } else if (was_guess) {
     ReadList one;
     one.add(reads.reads.front());
@@ -42,7 +58,7 @@ void Guesser::on_forwarded(const wire::Reads& reads, bool was_guess) {
   }
 }
 
-void Guesser::on_answers(const wire::Answers& answers) {
+void Guesser::on_answers(Instant now, const wire::Answers& answers) {
   if (asked_.empty()) return;
   const auto asked = asked_.extract({answers.route, answers.session});
   if (!asked || answers.results.empty() || !answers.results.front().ok()) return;
@@ -58,9 +74,18 @@ void Guesser::on_answers(const wire::Answers& answers) {
     const Result& truth = results[position];
     if (!truth.ok()) continue;
     if (const auto guess = sketch_.guess(question); guess && *guess != truth)
-      watches_.add(seen_by(question, truth).keys);
+      on_mistake(now, asked.mapped(), seen_by(question, truth).keys);
     sketch_.on_answer(question, truth);
   }
+}
+
+// If it was watched, the leader has had no tips to spare. A run that writes there would need its turn anyway.
+// But one that only reads, as in a dictionary, would have waited less for a read, and held up no writer.
+void Guesser::on_mistake(Instant now, const Asked& claim, const Span& span) {
+  const std::string_view global = global_of(span.begin);
+  if (claim.written.contains(global) || !watches_.covers(span.begin)) return watches_.add(span);
+  if (unguessed_.size() == kMostUnguessed) unguessed_.clear();
+  unguessed_.insert_or_assign(std::string(global), now + kRestFromGuessing);
 }
 
 void Guesser::on_applied(const Command& command) {
@@ -79,8 +104,9 @@ void Guesser::on_applied(const Command& command) {
   }
 }
 
-void Guesser::on_recall(const cache::Range& range) {
-  if (is_in_use_ && sketch_.on_recall(range)) watches_.add(range.span());
+void Guesser::on_recall(Instant now, const cache::Range& range) {
+  if (is_in_use_ && sketch_.on_recall(range) && guesses_in(now, range.span().begin))
+    watches_.add(range.span());
 }
 
 }  // namespace larch::agent

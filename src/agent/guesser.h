@@ -3,7 +3,9 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <map>
 #include <optional>
+#include <set>
 
 #include "agent/watches.h"
 #include "cache/sketch.h"
@@ -17,16 +19,16 @@ class Guesser {
 
   // Turns each Guess into its plain read, and returns the first read if that was one.
   static std::optional<Guess> unwrap(wire::Reads& reads);
-  std::optional<Result> answer(const Guess& guess);
-  bool is_in_use() const { return is_in_use_; }
+  std::optional<Result> answer(Instant now, const Guess& guess);
+  bool guesses_in(Instant now, std::string_view key) const;  // In its global.
   Watches& watches() { return watches_; }
 
   void on_tips(const wire::Tips& tips);
   void on_forwarded(const wire::Reads& reads, bool was_guess);
-  void on_answers(const wire::Answers& answers);
+  void on_answers(Instant now, const wire::Answers& answers);
   void on_applied(const Command& command);
-  void on_recall(const cache::Range& range);
   void forget_all() { sketch_ = cache::Sketch(most_bytes_); }
+  void on_recall(Instant now, const cache::Range& range);
   void on_detached() {
     asked_.clear();
     watches_ = {};
@@ -36,12 +38,16 @@ class Guesser {
   struct Asked {
     std::string questions;  // A ReadList.
     bool is_claim = false;
+    std::set<std::string, std::less<>> written;  // The globals that its run writes.
   };
+
+  void on_mistake(Instant now, const Asked& claim, const Span& span);
 
   bool is_in_use_ = false;
   size_t most_bytes_;
   cache::Sketch sketch_{most_bytes_};
   Watches watches_;
+  std::map<std::string, Instant, std::less<>> unguessed_;  // Globals, and until when.
   absl::flat_hash_map<std::pair<wire::Route, SessionId>, Asked> asked_;
 };
 

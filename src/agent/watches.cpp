@@ -15,6 +15,11 @@ Watches::Map::iterator Watches::first_ending_after(const std::string& key) {
   return after != watches_.begin() && std::prev(after)->second.end > key ? std::prev(after) : after;
 }
 
+Watches::Map::iterator Watches::around(const std::string& key) {
+  const auto at = first_ending_after(key);
+  return at != watches_.end() && at->first <= key ? at : watches_.end();
+}
+
 void Watches::add(const Span& span) {
   if (span.empty() || unsent_.spans.size() == wire::Watch::kMostSpans) return;
   if (watches_.size() == kMostWatches) watches_.clear();
@@ -42,8 +47,8 @@ void Watches::on_written(std::span<const Update> updates) {
 }
 
 bool Watches::on_guess(const Key& key) {
-  const auto at = first_ending_after(key.bytes);
-  if (at == watches_.end() || at->first > key.bytes) return false;
+  const auto at = around(key.bytes);
+  if (at == watches_.end()) return false;
   Watch& watch = at->second;
   if (watch.guesses == kGuessesWorthALease) return false;
   ++watch.guesses;

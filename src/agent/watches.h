@@ -12,6 +12,7 @@ class Watches {
  public:
   void add(const Span& span);                        // It joins and renews those that it overlaps.
   void on_written(std::span<const Update> updates);  // By one request.
+  bool covers(const std::string& key) { return around(key) != watches_.end(); }
   // True if a guess about that key is as good as a lease, which the next writer would have to recall.
   bool on_guess(const Key& key);
   wire::Watch take_unsent() { return std::exchange(unsent_, {}); }
@@ -25,6 +26,7 @@ class Watches {
   };
   using Map = std::map<std::string, Watch>;
 
+  Map::iterator around(const std::string& key);
   Map::iterator first_ending_after(const std::string& key);
 
   Map watches_;

@@ -259,8 +259,9 @@ void Cache::on_recall(Instant now, const wire::Recall& recall) {
     const auto range = holdings_.find(id);
     if (range == holdings_.ranges().end()) continue;
     ++counters_.recalls;
-    guesser_.on_recall(*range->second.range);
-    range->second.borrowed ? holdings_.forget(range) : fetcher_.on_recall(now, range, guesser_.is_in_use());
+    guesser_.on_recall(now, *range->second.range);
+    range->second.borrowed ? holdings_.forget(range)
+                           : fetcher_.on_recall(now, range, guesser_.guesses_in(now, range->first));
   }
 }
 
