@@ -112,6 +112,26 @@ TEST_F(BudgetedLeader, HasASuccessorWithoutOneThatKeepsLeasesRunning) {
   }
 }
 
+TEST_F(BudgetedLeader, HasASuccessorWithoutOneThatGetsALonePingAtOnceAndACrowdsInFewPackets) {
+  packet_budget_ = 0;
+  tell(2, 2, 2);
+  accept_attach(2);
+  idle(2s);
+  client_ = add_client();
+  ping(client_);
+  EXPECT_THAT(sent<wire::Ping>(uplink_), SizeIs(1));
+  size_t packets = 0;
+  size_t held = 0;
+  for (const Instant end = now_ + 10s; now_ < end; idle(10ms)) {
+    ping(client_);
+    const size_t left = sent<wire::Ping>(uplink_).size();
+    packets += left > 0 ? 1 : 0;
+    held = held + 1 - left;
+    ASSERT_LE(held, 25U) << "one has waited for over 250 ms";
+  }
+  EXPECT_LE(packets, 50U);
+}
+
 TEST_F(BudgetedLeader, GetsPingsTogetherWithinHalfASecondOrAheadOfACall) {
   ping(client_);
   idle(400ms);
