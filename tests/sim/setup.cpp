@@ -38,6 +38,7 @@ void vary_server(Random& random, server::Options& server) {
   server.max_unweighed_reads = random.one_of<size_t>({0, 20, 4096});
   server.write_window = random.one_of<size_t>({2, 20, 1 << 12});
   vary(random, server.max_claims, {1, 2});
+  server.longest_line = random.one_of<size_t>({1, 2, 64});
   vary(random, server.max_reads, {2, 4});
   vary(random, server.max_running_reads, {1, 2});
   vary(random, server.ranges_recalled_at_once, {1, 2});

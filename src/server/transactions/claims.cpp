@@ -18,6 +18,9 @@ constexpr Duration kLongestAbsence = 2s;
 // after it, this must stay under 2 s.
 constexpr Duration kLongestPause = 300ms;
 constexpr Duration kNextLookOfCall = 50ms;
+constexpr size_t kMostCallsInLine = 256;  // Each looks at the others that often.
+// Else the crowd's answers could make the next holder late too. With one more turn, it is no more than 2 s.
+constexpr Duration kBetweenRollsOfLobbies = 400ms;
 constexpr size_t kMostPassed = 4;
 constexpr Duration kLongestPlace = 2 * kLongestClaim;
 constexpr std::chrono::milliseconds kAsGoodAsEver = 1h;
@@ -48,6 +51,7 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
   // A holder claims again once it has its locks. At the back of the line it would keep those from the others.
   const bool keeps_place = last != claims_.end() && entries_.at(last->second).stage != Stage::waiting;
   const Instant latest_end = keeps_place ? entries_.at(last->second).latest_end : kNever;
+  const bool is_in_turn = keeps_place && entries_.at(last->second).stage != Stage::absent;
   const Ticket ticket = keeps_place ? last->second : ++last_ticket_;
   end(session);
 
@@ -58,7 +62,6 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
     return answer(turn, Status::retry);
   }
   claims_[session] = ticket;
-  unsettled_.insert(ticket);
   probes_.begin(session, claim);
   Entry entry{session, Stage::waiting, claim.reads, claim.writes, weight_of(turn.reads)};
   entry.firm = claim.writes;
@@ -78,23 +81,76 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
   entry.writes = united(std::move(entry.writes));
   entry.turn = std::move(turn);
   entry.latest_end = latest_end;
+  if (!is_in_turn && !awaited_holders_.contains(session)) entry.door = door_for(entry);
   add(ticket, std::move(entry));
 }
 
 void Claims::add(Ticket ticket, Entry&& entry) {
-  for (const Span& span : entry.reads) reads_.insert(span, ticket);
-  for (const Span& span : entry.writes) writes_.insert(span, ticket);
+  if (entry.door) {
+    lobbies_[*entry.door].insert(ticket);
+    lobbies_are_due_ = true;
+  } else {
+    join_line(ticket, entry);
+  }
   bytes_ += entry.bytes;
   entries_.emplace(ticket, std::move(entry));
 }
 
-void Claims::remove(Ticket ticket) {
-  Entry& entry = entries_.at(ticket);
+void Claims::join_line(Ticket ticket, Entry& entry) {
+  if (entry.is_claim()) unsettled_.insert(ticket);
+  if (entry.is_in_line || entry.stage == Stage::absent) return;
+  step_out(ticket, entry);
+  entry.is_in_line = true;
+  for (const Span& span : entry.reads) reads_.insert(span, ticket);
+  for (const Span& span : entry.writes) writes_.insert(span, ticket);
+}
+
+void Claims::step_out(Ticket ticket, Entry& entry) {
+  lobbies_are_due_ = lobbies_are_due_ || entry.door || (entry.is_in_line && !lobbies_.empty());
+  if (const auto door = std::exchange(entry.door, {})) lobbies_.at(*door).erase(ticket);
+  if (!std::exchange(entry.is_in_line, false)) return;
   for (const Span& span : entry.reads) {
     reads_.erase(span, ticket);
     if (entry.stage == Stage::holding) held_.erase(span, ticket);
   }
   for (const Span& span : entry.writes) writes_.erase(span, ticket);
+}
+
+// What one of the claims in it writes.
+const Span* Claims::full_line_in(const Span& span) const {
+  const Span* found = nullptr;
+  size_t waiting = 0;
+  writes_.for_overlapping(span, [&](const Span& written, Ticket other) {
+    if (found == nullptr && entries_.at(other).stage == Stage::waiting && ++waiting == options_.longest_line)
+      found = &written;
+  });
+  return found;
+}
+
+std::optional<Claims::Door> Claims::door_for(const Entry& entry) const {
+  for (const auto& [door, tickets] : lobbies_) {
+    if (overlaps_any(entry.reads, {door.first, door.second})) return door;
+  }
+  if (claims_.size() <= options_.longest_line) return std::nullopt;
+  for (const Span& read : entry.reads) {
+    if (const Span* full = full_line_in(read))
+      return Door{std::max(full->begin, read.begin), std::min(full->end, read.end)};
+  }
+  return std::nullopt;
+}
+
+void Claims::admit_from_lobbies() {
+  for (const auto& [door, tickets] : lobbies_) {
+    while (!tickets.empty() && full_line_in({door.first, door.second}) == nullptr)
+      join_line(*tickets.begin(), entries_.at(*tickets.begin()));
+  }
+  std::erase_if(lobbies_, [](const auto& lobby) { return lobby.second.empty(); });
+  lobbies_are_due_ = false;
+}
+
+void Claims::remove(Ticket ticket) {
+  Entry& entry = entries_.at(ticket);
+  step_out(ticket, entry);
   bytes_ -= entry.bytes;
   set_deadline(ticket, entry, kNever);
   unsettled_.erase(ticket);
@@ -211,7 +267,8 @@ bool Claims::holds_back(Instant now, SessionId session, const Command& command,
   const Ticket ticket = is_new ? last_ticket_ + 1 : held->second;
   const auto* lock = std::get_if<Lock>(&command);
   const std::chrono::milliseconds timeout = lock != nullptr ? lock->timeout.value_or(kAsGoodAsEver) : 0ms;
-  Stage stage = timeout > 0ms && paused_ == 0 && !is_holder(session) ? Stage::call : Stage::write;
+  const bool may_queue = paused_ == 0 && !is_holder(session) && held_requests_.size() < kMostCallsInLine;
+  Stage stage = timeout > 0ms && may_queue ? Stage::call : Stage::write;
   if (!is_new) stage = entries_.at(ticket).stage;
   const std::vector<SessionId>& ahead = overlaps_.still_ahead_of(session);
   const bool is_early = !ahead.empty() && std::holds_alternative<Commit>(command);
@@ -350,7 +407,8 @@ void Claims::await_holder(Entry& entry, SessionId holder) {
   if (before == holder) return;
   if (before && --awaited_holders_.at(before) == 0) awaited_holders_.erase(before);
   if (!holder || awaited_holders_[holder]++ > 0) return;
-  if (const auto claim = claims_.find(holder); claim != claims_.end()) unsettled_.insert(claim->second);
+  if (const auto claim = claims_.find(holder); claim != claims_.end())
+    join_line(claim->second, entries_.at(claim->second));
   hurry(holder);
 }
 
@@ -376,10 +434,11 @@ void Claims::adopt_held_writes(Ticket ticket, Entry& entry) {
 }
 
 std::vector<Claims::Turn> Claims::grant(Instant now) {
+  if (lobbies_are_due_) admit_from_lobbies();
   std::vector<Turn> turns;
   for (const Ticket ticket : std::exchange(unsettled_, {})) {
     Entry& entry = entries_.at(ticket);
-    if (entry.stage != Stage::waiting) continue;
+    if (entry.stage != Stage::waiting || entry.door) continue;
     std::set<Ticket> overlapped;
     entry.obstacle = obstacle_of(ticket, entry, overlapped);
     if (const Ticket obstacle = entry.obstacle) {
@@ -438,8 +497,11 @@ void Claims::expire(Instant now) {
 
 // Whatever stopped that holder may have stopped others, and each of those would waste a whole turn.
 void Claims::call_the_roll(Instant now) {
+  const bool includes_lobbies = now >= next_roll_of_lobbies_;
+  if (includes_lobbies) next_roll_of_lobbies_ = now + kBetweenRollsOfLobbies;
   for (auto& [ticket, entry] : entries_) {
-    if (entry.stage != Stage::waiting) continue;
+    if (entry.stage != Stage::waiting || (entry.door && !includes_lobbies)) continue;
+    step_out(ticket, entry);
     entry.stage = Stage::absent;
     wake_behind(entry);
     set_deadline(ticket, entry, now + kLongestAbsence);
@@ -448,7 +510,7 @@ void Claims::call_the_roll(Instant now) {
 }
 
 Instant Claims::next_due(Instant now) const {
-  if (!woken_.empty() || !unsettled_.empty()) return now;
+  if (!woken_.empty() || !unsettled_.empty() || lobbies_are_due_) return now;
   return deadlines_.empty() ? kNever : deadlines_.begin()->first;
 }
 

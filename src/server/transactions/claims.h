@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -19,6 +20,9 @@ namespace larch::server {
 // are in each other's way if one writes what the other reads.
 // A lock name is a node of another tree here, which an exclusive lock reads and writes. Whatever this
 // decides, the Resolver and the state machine keep histories serial.
+//
+// A look at one claim visits all that it overlaps. So a crowd waits in a lobby, where no look sees it, and
+// joins the line by its tickets.
 class Claims {
  public:
   // A Reads whose one read is the Claim.
@@ -80,6 +84,7 @@ class Claims {
     write,   // No claim, but a request that waits for a holder.
     call,    // No claim, but a lock call that waits for all before it, as long as turns use its names.
   };
+  using Door = std::pair<std::string, std::string>;  // The bounds of a span whose line is full.
   struct Entry {
     bool is_claim() const { return stage < Stage::write; }
 
@@ -88,6 +93,8 @@ class Claims {
     std::vector<Span> reads;
     std::vector<Span> writes;
     size_t bytes = 0;
+    std::optional<Door> door;  // Of the lobby in which it waits.
+    bool is_in_line = false;
     Turn turn;
     Instant deadline = kNever;
     Instant end_of_turn;          // Or of a lock call's timeout.
@@ -106,6 +113,11 @@ class Claims {
   };
 
   void add(Ticket ticket, Entry&& entry);
+  void join_line(Ticket ticket, Entry& entry);
+  void step_out(Ticket ticket, Entry& entry);  // Of the line or a lobby.
+  const Span* full_line_in(const Span& span) const;
+  std::optional<Door> door_for(const Entry& entry) const;
+  void admit_from_lobbies();
   void hold(Ticket ticket, Entry& entry);
   void remove(Ticket ticket);
   void set_deadline(Ticket ticket, Entry& entry, Instant deadline);
@@ -145,6 +157,9 @@ class Claims {
   std::set<Ticket> unsettled_;  // Claims that may be grantable.
   std::set<Ticket> awaiting_locks_;
   std::vector<SessionId> woken_;
+  std::map<Door, std::set<Ticket>> lobbies_;
+  bool lobbies_are_due_ = false;
+  Instant next_roll_of_lobbies_;
 };
 
 }  // namespace larch::server

@@ -7,18 +7,81 @@
 namespace larch::server {
 namespace {
 
-TEST(Claims, AWideOneGetsItsTurnThoughReadersKeepSomeWriteInItHeldBack) {
-  const Instant now{1h};
+class ClaimsTest : public testing::Test {
+ protected:
+  void ask_to_add(SessionId session, const Span& span) {
+    wire::Reads reads;
+    reads.session.id = session;
+    reads.reads.emplace_back(Claim{.reads = {span}, .writes = {span}, .hold = kHold});
+    claims.submit(agent, std::move(reads));
+  }
+  std::vector<SessionId> granted() {
+    std::vector<SessionId> sessions;
+    for (const Claims::Turn& turn : claims.grant(now)) sessions.push_back(turn.reads.session.id);
+    return sessions;
+  }
+  void form_crowd() {
+    for (uint64_t session = 1; session <= kCrowd; ++session) ask_to_add({session}, header);
+  }
+  // The holder's turn runs out. Returns those who are told to ask again.
+  std::vector<wire::Answers> roll_call() {
+    claims.expire(now += kHold);
+    return transport.take<wire::Answers>(connection);
+  }
+
+  static constexpr uint64_t kCrowd = 6000;
+  static constexpr Duration kHold = 100ms;
+  const Span header = Span::node(Key::of("FILE", 0));
+  Instant now{1h};
   const Options options;
   Counters counters;
   ScriptedTransport transport;
   wire::Outbox outbox{transport};
   Attachments attachments{outbox, {1}};
-  const AttachmentId agent = attachments.attach({transport.accept()}, wire::Epoch{1});
+  const wire::ConnectionId connection = transport.accept();
+  const AttachmentId agent = attachments.attach({connection}, wire::Epoch{1});
   LockHistory history{16};
   LockProbes probes{history, [](const Preview& /*unanswered*/) {}};
   Overlaps overlaps;
   Claims claims{attachments, probes, overlaps, nullptr, options, counters};
+};
+
+TEST_F(ClaimsTest, ACrowdIsServedInOrderAndHoldsUpNoOtherFile) {
+  form_crowd();
+  const SessionId bystander{9 * kCrowd};
+  ask_to_add(bystander, Span::node(Key::of("OTHER", 0)));
+  ASSERT_EQ(granted(), (std::vector{SessionId{1}, bystander}));
+  for (uint64_t session = 1; session < kCrowd; ++session) {
+    claims.end({session});
+    ask_to_add({kCrowd + session}, header);  // Just as the line has room.
+    ASSERT_EQ(granted(), std::vector{SessionId{session + 1}});
+  }
+}
+
+TEST_F(ClaimsTest, ACrowdKeepsItsOrderThroughARollCallAndOnlyTheLineAnswersTheNext) {
+  form_crowd();
+  granted();
+  const std::vector<wire::Answers> called = roll_call();
+  ASSERT_EQ(called.size(), kCrowd - 1);
+  for (const wire::Answers& each : called) ask_to_add(each.session, header);
+  EXPECT_EQ(granted(), std::vector{SessionId{2}});
+  EXPECT_LE(roll_call().size(), options.longest_line);
+}
+
+TEST_F(ClaimsTest, AFrozenCrowdWastesOnlyAFewTurns) {
+  form_crowd();
+  granted();
+  for (const wire::Answers& each : roll_call()) ask_to_add(each.session, header);
+  const SessionId alive{kCrowd + 1};
+  ask_to_add(alive, header);
+  const Instant frozen_at = now;
+  while (granted() != std::vector{alive}) {
+    ASSERT_LT(now, frozen_at + 500ms);
+    if (roll_call().back().session == alive) ask_to_add(alive, header);
+  }
+}
+
+TEST_F(ClaimsTest, AWideOneGetsItsTurnThoughReadersKeepSomeWriteInItHeldBack) {
   const auto claim = [&](SessionId session, const Span& span) {
     wire::Reads reads;
     reads.session.id = session;
