@@ -14,6 +14,7 @@ namespace {
 // From this try on, the engine shuts every other writer out of its local files, and expects no conflict.
 constexpr uint32_t kLastTry = 3;
 constexpr int kNoList = -1;  // As TSTART's count of variables.
+constexpr Duration kLongWait = 300ms;  // For a lock. It has ended any turn.
 
 int (*next_get)(Value*) = nullptr;
 bool needs_value = false;  // The engine raises GVUNDEF if the present get finds none.
@@ -70,6 +71,7 @@ void Transactions::restart() {
   }
   unseen_locks_.end_try();
   reads_ = 0;
+  has_waited_long_ = false;
   claim_ = shared_.restart(BootClock::now() - began_);
   began_ = BootClock::now();
 }
@@ -149,6 +151,17 @@ void Transactions::take_turn() {
   began_ = BootClock::now();
 }
 
+// The lock's last holder has probably changed what this try read. If each in a queue went on to its commit,
+// one round of them could outlast a leader, and then none would ever commit.
+void Transactions::end_try_if_lost() {
+  has_waited_long_ = false;
+  if (!runs_.is_guarding()) return;
+  std::vector<Command> check = shared_.check_requests(process_.restamp());
+  if (check.empty()) return;
+  const Result verdict = process_.execute_all(std::move(check));
+  if (verdict.status == Status::conflict && runs_.is_guarding()) on_conflict(verdict.key);
+}
+
 bool Transactions::reads_hold() { return succeeds(shared_.check_requests(process_.restamp())); }
 
 bool Transactions::succeeds(std::vector<Command> requests) {
@@ -196,6 +209,7 @@ void Transactions::end() {
   levels_.clear();
   shared_ = {};
   reads_ = 0;
+  has_waited_long_ = false;
   claim_.reset();
   unseen_locks_.end_try();
   if (std::exchange(has_turn_, false) && !process_.is_exiting()) process_.send(Read(Claim{}));
@@ -244,6 +258,7 @@ Result Transactions::ask(const Read& read) {
 
 Result Transactions::read(const Read& read, bool may_begin_run) {
   if (claim_) take_turn();
+  if (has_waited_long_) end_try_if_lost();
   Result result = is_awaited() ? shared_.read(read, std::bind_front(&Transactions::ask, this))
                                : runs_.read(read, may_begin_run);
   if (!result.ok()) or_throw(Result(result));
@@ -302,7 +317,9 @@ Result Transactions::lock(const std::vector<Key>& names, const LockWait& wait) {
   const Duration timeout = lock_time_left();
   if (!process_.foresees_refusal(Lock{names}) && runs_.lock(names, timeout)) return {};
   if (!is_open()) return process_.lock(names, LockMode::exclusive, wait);
+  const Instant asked = BootClock::now();
   Result result = unseen_locks_.lock(names, wait);
+  has_waited_long_ |= reads_ > 0 && BootClock::now() - asked >= kLongWait;
   if (result.ok()) shared_.on_lock({.names = names, .timeout = timeout > 0s ? Timeout() : Timeout(0ms)});
   return result;
 }

@@ -95,6 +95,7 @@ class Transactions final : rewind::State {
   void before_job();
   void allow_restart();
   void take_turn();
+  void end_try_if_lost();
   Result ask(const Read& read);  // For the transaction.
   // Each is false if it met a conflict.
   bool reads_hold();
@@ -114,6 +115,7 @@ class Transactions final : rewind::State {
   Instant began_;               // The present try.
   std::optional<Claim> claim_;  // For it, until it first needs Larch.
   bool has_turn_ = false;
+  bool has_waited_long_ = false;  // For a lock, since it last read.
   size_t reads_ = 0;  // That Larch has answered for it.
   Read first_read_;
   // The engine's counters, as they were last seen.
