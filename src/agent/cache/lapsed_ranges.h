@@ -10,7 +10,7 @@ namespace larch::agent {
 
 // A change of leader makes every range stale, and a real action would pay a round trip for each of hundreds.
 // Programs tend to need them in the order in which they came. So a miss in one also asks about the next few,
-// for as long as those get read. Only speed depends on it. journal/warm-after-failover.md has the figures.
+// for as long as those get read. journal/failovers-under-contention.md has the figures.
 class LapsedRanges {
  public:
   void before_lapse(Holdings& holdings);

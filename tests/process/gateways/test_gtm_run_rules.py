@@ -176,6 +176,15 @@ def test_a_conflict_is_hidden_even_if_the_calls_were_awaited(cluster, m, other):
     assert other.run("lock +^N(1):0 write $test lock +^N(2):0 write $test") == "10"
 
 
+def test_an_awaited_try_that_was_lost_in_a_long_wait_goes_no_further(cluster, m, other):
+    other.run("set ^A=1 lock +^L,+^BUSY")
+    m.start("tstart  set ^B=^A lock +^BUSY:0,+^L lock:^B=1 +^BUSY tcommit  write ^B")
+    wait_for(lambda: len(cluster.listing("locks", "^L")) == 2)
+    assert not m.finished(within=0.5)
+    other.run("set ^A=2 lock -^L")
+    assert m.result() == "2"
+
+
 @pytest.fixture
 def terminal(m):
     """The user's end of a terminal that the process has open as `tty`."""

@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <functional>
+#include <thread>
 
 #include "gtm/library/engine/errors.h"
+#include "gtm/library/engine/signals.h"
 #include "gtm/library/globals/regions.h"
 #include "gtm/library/guards/views.h"
 #include "gtm/library/locks/lock_commands.h"
@@ -14,7 +16,6 @@ namespace {
 // From this try on, the engine shuts every other writer out of its local files, and expects no conflict.
 constexpr uint32_t kLastTry = 3;
 constexpr int kNoList = -1;  // As TSTART's count of variables.
-constexpr Duration kLongWait = 300ms;  // For a lock. It has ended any turn.
 
 int (*next_get)(Value*) = nullptr;
 bool needs_value = false;  // The engine raises GVUNDEF if the present get finds none.
@@ -71,12 +72,13 @@ void Transactions::restart() {
   }
   unseen_locks_.end_try();
   reads_ = 0;
-  has_waited_long_ = false;
+  crowding_.begin_try();
   claim_ = shared_.restart(BootClock::now() - began_);
   began_ = BootClock::now();
 }
 
 void Transactions::on_conflict(const Key& culprit) {
+  if (culprit.empty()) crowding_.on_lost_to_nobody();
   if (!runs_.is_guarding()) return allow_restart();
   runs_.lose_guarded(culprit);
   restart();
@@ -146,16 +148,17 @@ bool Transactions::commit(uintptr_t depth) {
 void Transactions::take_turn() {
   std::optional<Claim> claim = std::exchange(claim_, std::nullopt);
   if (!claim || (claim->reads.empty() && claim->writes.empty())) return;
+  const Instant rested = BootClock::now() + crowding_.take_rest(BootClock::now());
+  while (BootClock::now() < rested && first_postponed_signal() == 0) std::this_thread::sleep_for(10ms);
   has_turn_ = true;
   shared_.on_claimed(or_throw(process_.read(*claim)));
   began_ = BootClock::now();
 }
 
-// The lock's last holder has probably changed what this try read. If each in a queue went on to its commit,
-// one round of them could outlast a leader, and then none would ever commit.
+// The lock's last holder has probably changed what this try read. To go on would only hold up the others.
 void Transactions::end_try_if_lost() {
-  has_waited_long_ = false;
   if (!runs_.is_guarding()) return;
+  if (crowding_.gives_way()) return on_conflict({});
   std::vector<Command> check = shared_.check_requests(process_.restamp());
   if (check.empty()) return;
   const Result verdict = process_.execute_all(std::move(check));
@@ -209,7 +212,7 @@ void Transactions::end() {
   levels_.clear();
   shared_ = {};
   reads_ = 0;
-  has_waited_long_ = false;
+  crowding_ = {};
   claim_.reset();
   unseen_locks_.end_try();
   if (std::exchange(has_turn_, false) && !process_.is_exiting()) process_.send(Read(Claim{}));
@@ -258,7 +261,7 @@ Result Transactions::ask(const Read& read) {
 
 Result Transactions::read(const Read& read, bool may_begin_run) {
   if (claim_) take_turn();
-  if (has_waited_long_) end_try_if_lost();
+  if (crowding_.take_long_wait()) end_try_if_lost();
   Result result = is_awaited() ? shared_.read(read, std::bind_front(&Transactions::ask, this))
                                : runs_.read(read, may_begin_run);
   if (!result.ok()) or_throw(Result(result));
@@ -319,7 +322,7 @@ Result Transactions::lock(const std::vector<Key>& names, const LockWait& wait) {
   if (!is_open()) return process_.lock(names, LockMode::exclusive, wait);
   const Instant asked = BootClock::now();
   Result result = unseen_locks_.lock(names, wait);
-  has_waited_long_ |= reads_ > 0 && BootClock::now() - asked >= kLongWait;
+  if (reads_ > 0) crowding_.on_lock(BootClock::now() - asked);
   if (result.ok()) shared_.on_lock({.names = names, .timeout = timeout > 0s ? Timeout() : Timeout(0ms)});
   return result;
 }

@@ -8,6 +8,7 @@
 #include "gtm/library/process.h"
 #include "gtm/library/runs/runs.h"
 #include "gtm/library/scratch/scratch.h"
+#include "gtm/library/transactions/crowding.h"
 #include "gtm/library/transactions/unseen_locks.h"
 
 namespace larch::gtm {
@@ -115,7 +116,7 @@ class Transactions final : rewind::State {
   Instant began_;               // The present try.
   std::optional<Claim> claim_;  // For it, until it first needs Larch.
   bool has_turn_ = false;
-  bool has_waited_long_ = false;  // For a lock, since it last read.
+  Crowding crowding_;
   size_t reads_ = 0;  // That Larch has answered for it.
   Read first_read_;
   // The engine's counters, as they were last seen.
