@@ -185,6 +185,18 @@ def test_an_awaited_try_that_was_lost_in_a_long_wait_goes_no_further(cluster, m,
     assert m.result() == "2"
 
 
+def test_those_that_wait_long_for_locks_and_lose_to_nobody_go_in_single_file(cluster, m, other):
+    other.run("set ^A=1 lock +^L,+^BUSY,+^%LarchSingleFile")
+    m.start("tstart  set ^B=^A lock +^BUSY:0,+^K,-^K,+^L tcommit  write ^B")
+    wait_for(lambda: len(cluster.listing("locks", "^L")) == 2)
+    assert not m.finished(within=0.5)
+    other.run("lock +^K,-^L")  # Its commit can't take that name back.
+    wait_for(lambda: len(cluster.listing("locks", "^%LarchSingleFile")) == 2)
+    other.run("lock")
+    assert m.result() == "1"
+    assert other.run("lock +^%LarchSingleFile:5 write $test") == "1"
+
+
 @pytest.fixture
 def terminal(m):
     """The user's end of a terminal that the process has open as `tty`."""

@@ -2,10 +2,8 @@
 
 #include <algorithm>
 #include <functional>
-#include <thread>
 
 #include "gtm/library/engine/errors.h"
-#include "gtm/library/engine/signals.h"
 #include "gtm/library/globals/regions.h"
 #include "gtm/library/guards/views.h"
 #include "gtm/library/locks/lock_commands.h"
@@ -15,7 +13,8 @@ namespace {
 
 // From this try on, the engine shuts every other writer out of its local files, and expects no conflict.
 constexpr uint32_t kLastTry = 3;
-constexpr int kNoList = -1;  // As TSTART's count of variables.
+constexpr int kNoList = -1;            // As TSTART's count of variables.
+constexpr Duration kLongWait = 300ms;  // For a lock. It has ended any turn.
 
 int (*next_get)(Value*) = nullptr;
 bool needs_value = false;  // The engine raises GVUNDEF if the present get finds none.
@@ -72,13 +71,13 @@ void Transactions::restart() {
   }
   unseen_locks_.end_try();
   reads_ = 0;
-  crowding_.begin_try();
+  has_waited_long_ = owes_check_ = false;
   claim_ = shared_.restart(BootClock::now() - began_);
   began_ = BootClock::now();
 }
 
 void Transactions::on_conflict(const Key& culprit) {
-  if (culprit.empty()) crowding_.on_lost_to_nobody();
+  if (culprit.empty() && has_waited_long_) single_file_.want();  // No rival has won either.
   if (!runs_.is_guarding()) return allow_restart();
   runs_.lose_guarded(culprit);
   restart();
@@ -148,8 +147,7 @@ bool Transactions::commit(uintptr_t depth) {
 void Transactions::take_turn() {
   std::optional<Claim> claim = std::exchange(claim_, std::nullopt);
   if (!claim || (claim->reads.empty() && claim->writes.empty())) return;
-  const Instant rested = BootClock::now() + crowding_.take_rest(BootClock::now());
-  while (BootClock::now() < rested && first_postponed_signal() == 0) std::this_thread::sleep_for(10ms);
+  single_file_.join_if_wanted();
   has_turn_ = true;
   shared_.on_claimed(or_throw(process_.read(*claim)));
   began_ = BootClock::now();
@@ -158,7 +156,6 @@ void Transactions::take_turn() {
 // The lock's last holder has probably changed what this try read. To go on would only hold up the others.
 void Transactions::end_try_if_lost() {
   if (!runs_.is_guarding()) return;
-  if (crowding_.gives_way()) return on_conflict({});
   std::vector<Command> check = shared_.check_requests(process_.restamp());
   if (check.empty()) return;
   const Result verdict = process_.execute_all(std::move(check));
@@ -212,10 +209,11 @@ void Transactions::end() {
   levels_.clear();
   shared_ = {};
   reads_ = 0;
-  crowding_ = {};
+  has_waited_long_ = owes_check_ = false;
   claim_.reset();
   unseen_locks_.end_try();
   if (std::exchange(has_turn_, false) && !process_.is_exiting()) process_.send(Read(Claim{}));
+  single_file_.leave();
   runs_.end_guard();
   ++stretch_;
   const bool has_started_job = std::exchange(has_started_job_, false);
@@ -261,7 +259,7 @@ Result Transactions::ask(const Read& read) {
 
 Result Transactions::read(const Read& read, bool may_begin_run) {
   if (claim_) take_turn();
-  if (crowding_.take_long_wait()) end_try_if_lost();
+  if (std::exchange(owes_check_, false)) end_try_if_lost();
   Result result = is_awaited() ? shared_.read(read, std::bind_front(&Transactions::ask, this))
                                : runs_.read(read, may_begin_run);
   if (!result.ok()) or_throw(Result(result));
@@ -322,7 +320,7 @@ Result Transactions::lock(const std::vector<Key>& names, const LockWait& wait) {
   if (!is_open()) return process_.lock(names, LockMode::exclusive, wait);
   const Instant asked = BootClock::now();
   Result result = unseen_locks_.lock(names, wait);
-  if (reads_ > 0) crowding_.on_lock(BootClock::now() - asked);
+  if (reads_ > 0 && BootClock::now() - asked >= kLongWait) has_waited_long_ = owes_check_ = true;
   if (result.ok()) shared_.on_lock({.names = names, .timeout = timeout > 0s ? Timeout() : Timeout(0ms)});
   return result;
 }
@@ -401,6 +399,7 @@ void Transactions::intercept_commands() {
     if (!is_open() || process_.is_forked()) return;
     const SignalsPostponed postponed;
     unseen_locks_.give_back();
+    single_file_.leave();
   };
   process_.engine().before("fork", before_wait);
   interpreter.before(Operation::call_out, before_wait);
