@@ -64,7 +64,8 @@ The log shows that the last takes no checkpoint of its heap at all. With such lo
 
 **Why it loses.** Over 20 s the jobs never paused. Each run was refused, and then had a turn for its whole 50 ms, since a call every millisecond leaves no lull. Those were 14.5 turns a second, and each of the three writers got about one write between two.
 A turn spared its job 47 trips, which the ledger takes for a gain once a commit lasts over about 6 ms. So the writers made 46 a second, where `--no-runs` made 143, and 29 against 46 at 20 ms.
-These are medians of three, on a 32-core machine that ran three such benchmarks and one more load at once. Shorter turns for a run that holds no lock would cure it at the job's expense, and have not been tried.
+These are medians of three, on a 32-core machine that ran three such benchmarks and one more load at once.
+A job that keeps losing should have had turns of 5 ms. But these read `$ZUT`, whose deadline came just before the run's own, so no run counted as having fallen due. Now it does. At 6 ms, on a busy machine, the writers went from 94 a second to 168, where `--no-runs` made 205 (medians of three).
 
 ## Batch jobs
 
@@ -82,6 +83,9 @@ unless a run could read through its unanswered predecessor. And each mirrored st
 
 The hospital's re-index of 500 records went from 5,430 to 5,560 to 6,080 records a second, in three idle runs. That is 7.0 to 11.4 times a file's time, but only because the file's own rate varied from 40,500 to 63,600. The goal of 8 is not reliably met.
 Tight loops make 150,000 writes, or 49,000 records that read and write twice, a second: 10.7, 11.4 and, for a re-index, 7.9 times a file's time, though the loop's own reading of the clock slows the file.
+
+**One re-index in several ran at a tenth of its speed.** Each write spends 4 ms of a file's allowance for wide fills, and a job that misses on each record writes twice in each 3 ms. So once the allowance was spent, only a slow trip let it recover.
+Now eight records in rising or falling order earn a wide fill regardless. In a unit test, 2,000 records take at most 10 trips.
 
 ## Cached reads
 
