@@ -273,8 +273,12 @@ void AdminService::pass_to_host(Instant now, wire::ConnectionId connection, wire
   if (gatekeeper_.server_of(connection) && !raft_.leader())
     throw Error(Status::retry, "without a leader, this server can't tell who is a member");
   if (!gatekeeper_.server_of(connection) && !gatekeeper_.knows_operators_rights(now) &&
-      !takes_what_there_is(call))
-    throw Error(Status::retry, "without a leader, this server can't tell what rights you have");
+      !takes_what_there_is(call)) {
+    const bool is_lost = raft_.store_health() == consensus::StoreHealth::absent;
+    throw Error(Status::retry,
+                fmt::format("this server can't tell what rights you have, since {}",
+                            is_lost ? "its store is lost" : "it hears no leader that is ready"));
+  }
   if (call.verb == "files_open") {
     scribe_.record(now, connection, fmt::format("copy the store of server {}", raft_.self().value), leader);
   } else if (call.verb == "log_changes") {
