@@ -85,7 +85,7 @@ The hospital's re-index of 500 records went from 5,430 to 5,560 to 6,080 records
 Tight loops make 150,000 writes, or 49,000 records that read and write twice, a second: 10.7, 11.4 and, for a re-index, 7.9 times a file's time, though the loop's own reading of the clock slows the file.
 
 **One re-index in several ran at a tenth of its speed.** Each write spends 4 ms of a file's allowance for wide fills, and a job that misses on each record writes twice in each 3 ms. So once the allowance was spent, only a slow trip let it recover.
-Now eight records in rising or falling order earn a wide fill regardless. In a unit test, 2,000 records take at most 10 trips.
+Now eight records in rising or falling order earn a wide fill regardless. On a busy machine the job had missed 16 to 42 times before it escaped, and now misses 10 or 11 times. The full tenfold loss needs steady trips, so we saw it only once, and infer that this was its cause.
 
 ## Cached reads
 
