@@ -1,5 +1,7 @@
 #include "server/coherence/write_history.h"
 
+#include <utility>
+
 namespace larch::server {
 
 bool WriteHistory::is_expected(const Span& span, SessionId session) const {
@@ -37,8 +39,10 @@ bool WriteHistory::is_reserved(const std::string& key) const {
 
 std::vector<Span> WriteHistory::unfit_to_lease(const Span& span, InputNumber since) const {
   std::vector<Span> unfit = writes_over(span, since);
-  reserved_.for_overlapping(
-      span, [&](const Span& reserved, std::monostate /*none*/) { unfit.push_back(reserved); });
+  const Span* last = nullptr;  // Thousands of claims may have reserved one node.
+  reserved_.for_overlapping(span, [&](const Span& reserved, std::monostate /*none*/) {
+    if (std::exchange(last, &reserved) != &reserved) unfit.push_back(reserved);
+  });
   return unfit;
 }
 

@@ -81,19 +81,22 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
   entry.writes = united(std::move(entry.writes));
   entry.turn = std::move(turn);
   entry.latest_end = latest_end;
-  if (!is_in_turn && !awaited_holders_.contains(session)) entry.door = door_for(entry);
-  add(ticket, std::move(entry));
+  std::optional<Door> door;
+  if (!is_in_turn && !awaited_holders_.contains(session)) door = door_for(ticket, entry);
+  add(ticket, std::move(entry), std::move(door));
 }
 
-void Claims::add(Ticket ticket, Entry&& entry) {
-  if (entry.door) {
-    lobbies_[*entry.door].insert(ticket);
-    lobbies_are_due_ = true;
-  } else {
-    join_line(ticket, entry);
-  }
+void Claims::add(Ticket ticket, Entry&& entry, std::optional<Door> door) {
+  wait_at(std::move(door), ticket, entry);
   bytes_ += entry.bytes;
   entries_.emplace(ticket, std::move(entry));
+}
+
+void Claims::wait_at(std::optional<Door> door, Ticket ticket, Entry& entry) {
+  if (!door) return join_line(ticket, entry);
+  step_out(ticket, entry);
+  lobbies_[*door].insert(ticket);
+  entry.door = std::move(door);
 }
 
 void Claims::join_line(Ticket ticket, Entry& entry) {
@@ -116,33 +119,45 @@ void Claims::step_out(Ticket ticket, Entry& entry) {
   for (const Span& span : entry.writes) writes_.erase(span, ticket);
 }
 
-// What one of the claims in it writes.
-const Span* Claims::full_line_in(const Span& span) const {
-  const Span* found = nullptr;
+// What a full line of earlier claims have in common, if it overlaps that span. Later ones don't count, or a
+// crowd that comes in by another door could keep this one shut for ever.
+std::optional<Span> Claims::full_line_in(const SpanIndex<Ticket>& index, const Span& span,
+                                         Ticket ticket) const {
+  Span common;
   size_t waiting = 0;
-  writes_.for_overlapping(span, [&](const Span& written, Ticket other) {
-    if (found == nullptr && entries_.at(other).stage == Stage::waiting && ++waiting == options_.longest_line)
-      found = &written;
+  index.for_overlapping(span, [&](const Span& theirs, Ticket other) {
+    if (waiting == options_.longest_line || other >= ticket || entries_.at(other).stage != Stage::waiting)
+      return;
+    if (theirs.begin >= common.end) waiting = 0;  // They come in the order of their beginnings.
+    if (waiting++ == 0 || theirs.end < common.end) common.end = theirs.end;
+    common.begin = theirs.begin;
   });
-  return found;
+  return waiting == options_.longest_line ? std::optional(std::move(common)) : std::nullopt;
 }
 
-std::optional<Claims::Door> Claims::door_for(const Entry& entry) const {
-  for (const auto& [door, tickets] : lobbies_) {
-    if (overlaps_any(entry.reads, {door.first, door.second})) return door;
-  }
+std::optional<Claims::Door> Claims::door_for(Ticket ticket, const Entry& entry) const {
   if (claims_.size() <= options_.longest_line) return std::nullopt;
-  for (const Span& read : entry.reads) {
-    if (const Span* full = full_line_in(read))
-      return Door{std::max(full->begin, read.begin), std::min(full->end, read.end)};
+  std::optional<Span> full;
+  for (auto read = entry.reads.begin(); !full && read != entry.reads.end(); ++read)
+    full = full_line_in(writes_, *read, ticket);
+  for (auto write = entry.writes.begin(); !full && write != entry.writes.end(); ++write)
+    full = full_line_in(reads_, *write, ticket);
+  if (!full) return std::nullopt;
+  for (const auto& [door, tickets] : lobbies_) {
+    if (door.first < full->end && full->begin < door.second) return door;
   }
-  return std::nullopt;
+  return Door{full->begin, full->end};
 }
 
 void Claims::admit_from_lobbies() {
   for (const auto& [door, tickets] : lobbies_) {
-    while (!tickets.empty() && full_line_in({door.first, door.second}) == nullptr)
-      join_line(*tickets.begin(), entries_.at(*tickets.begin()));
+    while (!tickets.empty()) {
+      const Ticket first = *tickets.begin();
+      Entry& entry = entries_.at(first);
+      std::optional<Door> next = door_for(first, entry);
+      if (next == door) break;
+      wait_at(std::move(next), first, entry);
+    }
   }
   std::erase_if(lobbies_, [](const auto& lobby) { return lobby.second.empty(); });
   lobbies_are_due_ = false;

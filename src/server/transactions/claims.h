@@ -112,11 +112,12 @@ class Claims {
     Instant longest_turn_ends;
   };
 
-  void add(Ticket ticket, Entry&& entry);
+  void add(Ticket ticket, Entry&& entry, std::optional<Door> door = {});
+  void wait_at(std::optional<Door> door, Ticket ticket, Entry& entry);  // Without one, in the line.
   void join_line(Ticket ticket, Entry& entry);
   void step_out(Ticket ticket, Entry& entry);  // Of the line or a lobby.
-  const Span* full_line_in(const Span& span) const;
-  std::optional<Door> door_for(const Entry& entry) const;
+  std::optional<Span> full_line_in(const SpanIndex<Ticket>& index, const Span& span, Ticket ticket) const;
+  std::optional<Door> door_for(Ticket ticket, const Entry& entry) const;
   void admit_from_lobbies();
   void hold(Ticket ticket, Entry& entry);
   void remove(Ticket ticket);

@@ -9,12 +9,13 @@ namespace {
 
 class ClaimsTest : public testing::Test {
  protected:
-  void ask_to_add(SessionId session, const Span& span) {
+  void ask(SessionId session, std::vector<Span> read, std::vector<Span> written) {
     wire::Reads reads;
     reads.session.id = session;
-    reads.reads.emplace_back(Claim{.reads = {span}, .writes = {span}, .hold = kHold});
+    reads.reads.emplace_back(Claim{.reads = std::move(read), .writes = std::move(written), .hold = kHold});
     claims.submit(agent, std::move(reads));
   }
+  void ask_to_add(SessionId session, const Span& span) { ask(session, {span}, {span}); }
   std::vector<SessionId> granted() {
     std::vector<SessionId> sessions;
     for (const Claims::Turn& turn : claims.grant(now)) sessions.push_back(turn.reads.session.id);
@@ -79,6 +80,31 @@ TEST_F(ClaimsTest, AFrozenCrowdWastesOnlyAFewTurns) {
     ASSERT_LT(now, frozen_at + 500ms);
     if (roll_call().back().session == alive) ask_to_add(alive, header);
   }
+}
+
+TEST_F(ClaimsTest, AStandingCrowdOnTwoNodesLetsInAClaimOnOne) {
+  const std::vector both{header, Span::node(Key::of("OTHER", 0))};
+  constexpr uint64_t kLone = 200;
+  for (uint64_t session = 1; session < kLone; ++session) ask({session}, both, both);
+  ask_to_add({kLone}, both.back());
+  for (uint64_t session = 1; session < 2 * kLone; ++session) {
+    ASSERT_EQ(granted(), std::vector{SessionId{session}});
+    claims.end({session});
+    ask({kLone + session}, both, both);
+  }
+}
+
+// As with $ORDER(^LOG(""),-1)+1, so that no two write the same node.
+TEST_F(ClaimsTest, ACrowdThatAppendsWaitsInTheLobbyToo) {
+  const auto ask_to_append = [&](SessionId session) {
+    const Span entry = Span::node(Key::of("LOG", static_cast<int>(session.value)));
+    ask(session, {{entry.begin, Span::subtree(Key::of("LOG")).end}}, {entry});
+  };
+  for (uint64_t session = 1; session <= 1000; ++session) ask_to_append({session});
+  ASSERT_EQ(granted(), std::vector{SessionId{1}});
+  for (const wire::Answers& each : roll_call()) ask_to_append(each.session);
+  ASSERT_EQ(granted(), std::vector{SessionId{2}});
+  EXPECT_LE(roll_call().size(), options.longest_line);
 }
 
 TEST_F(ClaimsTest, AWideOneGetsItsTurnThoughReadersKeepSomeWriteInItHeldBack) {
