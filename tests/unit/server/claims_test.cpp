@@ -34,7 +34,7 @@ class ClaimsTest : public testing::Test {
   static constexpr Duration kHold = 100ms;
   const Span header = Span::node(Key::of("FILE", 0));
   Instant now{1h};
-  const Options options;
+  const Options options{};
   Counters counters;
   ScriptedTransport transport;
   wire::Outbox outbox{transport};
