@@ -197,6 +197,23 @@ def test_those_that_wait_long_for_locks_and_lose_to_nobody_go_in_single_file(clu
     assert other.run("lock +^%LarchSingleFile:5 write $test") == "1"
 
 
+def test_the_single_file_makes_no_deadlock(cluster, crowd, other):
+    first, second = crowd[:2]
+    other.run("set ^A=1 lock +^BUSY,+^L(1),+^L(2),+^%LarchSingleFile")
+    second.run("lock +^CHART")
+    for n, m in enumerate([first, second], 1):
+        m.start(f"tstart  set (x,^B({n}))=^A lock +^BUSY:0,+^K({n}),-^K({n}),+^L({n}) lock:x=2 +^CHART "
+                "tcommit  lock  write x")
+        wait_for(lambda: len(cluster.listing("locks", f"^L({n})")) == 2)
+        assert not m.finished(within=0.5)
+    other.run("lock +^K(1),-^L(1)")
+    wait_for(lambda: len(cluster.listing("locks", "^%LarchSingleFile")) == 2)
+    other.run("lock +^K(2),-^L(2)")
+    wait_for(lambda: len(cluster.listing("locks", "^%LarchSingleFile")) == 3)
+    other.run("set ^A=2 lock")
+    assert [first.result(), second.result()] == ["2", "2"]
+
+
 @pytest.fixture
 def terminal(m):
     """The user's end of a terminal that the process has open as `tty`."""

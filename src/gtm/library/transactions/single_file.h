@@ -13,7 +13,7 @@ class SingleFile {
   explicit SingleFile(Process& process) : process_(process) {}
 
   void want() { is_wanted_ = true; }
-  void join_if_wanted();  // It may give up.
+  void join_if_wanted(bool has_other_locks);  // It may give up.
   void leave();
 
  private:

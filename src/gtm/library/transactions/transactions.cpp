@@ -147,7 +147,7 @@ bool Transactions::commit(uintptr_t depth) {
 void Transactions::take_turn() {
   std::optional<Claim> claim = std::exchange(claim_, std::nullopt);
   if (!claim || (claim->reads.empty() && claim->writes.empty())) return;
-  single_file_.join_if_wanted();
+  single_file_.join_if_wanted(!locks_.holds.empty());
   has_turn_ = true;
   shared_.on_claimed(or_throw(process_.read(*claim)));
   began_ = BootClock::now();
