@@ -55,7 +55,7 @@ Holding that lock for the first 12 s brings it about every time. Each figure is 
 | **That check, and those that waited long and lost to nobody queue for one lock** | 27, and 33 in 73 s |
 
 The check clears the crowd within a second of any commit, but does nothing until one succeeds, which is luck. The lock, `^%LarchSingleFile`, outlives a leader as no claim does.
-Nobody else ever waits for it, and they wait for at most 30 s.
+Nobody else ever waits for it, and they wait for at most 30 s, or [2 s with a lock in hand](bugs/single-file-deadlocks.md).
 
 **What is left.** They now progress, but slowly: the median was 44 and 23 s, against 85 before. Step 2 still spreads to each newcomer, who then disturbs the one in front.
 A run that could assume that a `LOCK` with no timeout *fails* would end that, but its commit would need a new test in the state machine.
