@@ -30,7 +30,7 @@ Client = Callable[[str, int, str], int]
 VALUE = "v" * 40
 JOBS = [("transaction", 1), ("transaction", 1000), ("transaction", 100_000),
         *((job, size) for size in (1 << 15, 1 << 20) for job in ("set", "get")),
-        *((job, size) for size in (100, 500_000) for job in ("load", "feed", "walk"))]
+        *((job, size) for size in (100, 200_000) for job in ("load", "feed", "walk"))]
 LACKS = {"M": "feed", "Python": "", "C": "feed", "C++": "", "larch": "transaction"}
 
 

@@ -249,6 +249,12 @@ void move_by_reading(Session& block, const Key& from, const Key& to) {
   block.set(to, std::to_string(to_balance + 1));
 }
 
+void move_by_reading_both(Session& block, const Key& from, const Key& to) {
+  const std::vector<Result> balances = block.pipeline({Read(Get{from}), Read(Get{to})});
+  block.set(from, std::to_string(std::stoll(or_throw(balances[0]).value.value()) - 1));
+  block.set(to, std::to_string(std::stoll(or_throw(balances[1]).value.value()) + 1));
+}
+
 void move_by_adding(Session& block, const Key& from, const Key& to) {
   block.add(from, "-1");
   block.add(to, "1");
@@ -329,6 +335,8 @@ bool run(std::string_view workload, Clients& clients) {
       {"adds-thinking", [&] { busy_file(clients, 32, 175ms); }},
       {"transfers-reading-16", [&] { transfers(clients, 16, move_by_reading); }},
       {"transfers-reading-256", [&] { transfers(clients, 256, move_by_reading); }},
+      {"transfers-pipelined-16", [&] { transfers(clients, 16, move_by_reading_both); }},
+      {"transfers-pipelined-256", [&] { transfers(clients, 256, move_by_reading_both); }},
       {"transfers-adding-16", [&] { transfers(clients, 16, move_by_adding); }},
       {"transfers-adding-256", [&] { transfers(clients, 256, move_by_adding); }},
       {"large-short", [&] { large(clients, 20); }},

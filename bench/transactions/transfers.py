@@ -16,6 +16,7 @@ from systems import AGENTS, THREADS, Larch, Postgres, Programs  # noqa: E402
 
 # As in transactions.cpp.
 ACCOUNTS = 100_000
+LARCH_FORMS = ["reading", "pipelined", "adding"]
 SESSIONS = [16, 256]
 SECONDS = 5
 WARM_UP_S = 2  # Not counted: pgbench connects and prepares one session after another.
@@ -56,7 +57,7 @@ def measure_larch(machines: Machines, programs: Programs) -> None:
     with contextlib.closing(cluster):
         cluster.start()
         sockets = [cluster.socket(agent) for agent in range(AGENTS)]
-        for workload in (f"transfers-{form}-{count}" for form in ("reading", "adding") for count in SESSIONS):
+        for workload in (f"transfers-{form}-{count}" for form in LARCH_FORMS for count in SESSIONS):
             before, filled = machines.cpu_seconds(), cluster.fill_bytes()
             report = run(
                 pinned(machines.cores.clients, [programs.tools / "transactions_bench", workload, *sockets]))
