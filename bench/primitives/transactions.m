@@ -1,4 +1,4 @@
-transactions ; See bench/m_transactions.py.
+transactions ; See bench/m_transactions.py. Each empty line makes its run wait for the disks.
         quit
 large   ; Writes the median ms of a transaction of 1,000 reads and 50 sets, and of one plain set.
         for n=1:1:1000 set table(n)=n
@@ -12,7 +12,7 @@ save    tstart ()
         quit
 median(action)
         new ms,round,start,times
-        for round=1:1:201 set start=$zut xecute action set times($zut-start+(round/1E3))=""
+        for round=1:1:201 set start=$zut xecute action write ! set times($zut-start+(round/1E3))=""
         set ms="" for round=1:1:101 set ms=$order(times(ms))
         quit ms\10/100
 hot     ; Reads and sets one node for five seconds. Writes the commits, the most restarts, and the longest ms.
@@ -22,7 +22,7 @@ hot     ; Reads and sets one node for five seconds. Writes the commits, the most
         for  set start=$zut quit:start>end  do
         . tstart ()
         . set ^Hot=$get(^Hot)+1 set:$trestart>most most=$trestart
-        . tcommit
+        . tcommit  write !
         . set commits=commits+1 set:$zut-start>longest longest=$zut-start
         write commits," ",most," ",longest\1000,!
         quit
