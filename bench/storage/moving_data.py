@@ -5,6 +5,7 @@ import argparse
 import os
 import shutil
 import subprocess
+import tempfile
 import time
 from contextlib import ExitStack
 from pathlib import Path
@@ -73,8 +74,9 @@ def serve(options: argparse.Namespace, cleanup: ExitStack) -> None:
     cluster.result(cluster.start("verify"))
     print(f"verify: {time.monotonic() - began:.1f} s")
     began = time.monotonic()
-    subprocess.run([options.larch, "extract", "^ZBOR", "--agent", cluster.socket],
-                   stdout=subprocess.DEVNULL, check=True)
+    with tempfile.TemporaryFile(dir=options.dir) as file:
+        subprocess.run([options.larch, "extract", "^ZBOR", "--agent", cluster.socket],
+                       stdout=file, check=True)
     rate = NODES_IN_ORDER * options.patients / (time.monotonic() - began)
     print(f"extract of the orders from the cluster: {rate:.0f} nodes/s")
     for verifying in False, True:

@@ -162,7 +162,7 @@ void extract(const Arguments& arguments) {
   console::Progress progress("extract");
   const bool on_screen = isatty(STDOUT_FILENO) != 0;
   const Dialect dialect = arguments.hints.dialect.value_or(Dialect::extract);
-  console::dump(session, std::move(roots), dialect, std::cout, [&](uint64_t nodes) {
+  console::dump(session, std::move(roots), dialect, [&](uint64_t nodes) {
     if (!on_screen) progress.show(nodes);
   });
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <ostream>
-
 #include "console/load.h"
 
 namespace larch::console {
@@ -11,7 +9,7 @@ std::vector<Key> outermost(std::vector<Key> roots);
 
 // Writes a ZWR extract of these subtrees as they were at one instant, in collation order and each node once.
 // With no roots it writes every global. Returns the count of nodes.
-uint64_t dump(Session& session, std::vector<Key> roots, Dialect dialect, std::ostream& out,
-              const OnProgress& on_progress);
+// It writes to standard output, and walks once if that is a file, and else twice.
+uint64_t dump(Session& session, std::vector<Key> roots, Dialect dialect, const OnProgress& on_progress);
 
 }  // namespace larch::console

@@ -1,6 +1,7 @@
 import glob
 import os
 import random
+import re
 import subprocess
 import threading
 
@@ -75,6 +76,10 @@ def awkward_nodes(seed, count):
 
 def body(extract):
     return extract.split(b"\n")[2:]
+
+
+def extract_into(file, cluster, *options, prefix=()):
+    return subprocess.run([*prefix, LARCH, "extract", *options], stdout=file, env=cluster.environment())
 
 
 def test_our_extract_is_gtms_line_for_line(run, gtm, folder):
@@ -167,6 +172,43 @@ def test_an_extract_that_is_cut_at_a_lines_end_is_refused(shared):
     assert load(shared, "".join(lines)).returncode == 0
     done = load(shared, "".join(lines[:-1]))
     assert done.returncode == 1 and "counts 3 nodes, and it has 2" in done.stderr
+
+
+@pytest.mark.parametrize("mode", ["r+b", "ab"])
+def test_a_file_gets_what_a_pipe_does_and_keeps_what_is_around_it(run, shared, folder, mode):
+    run("load", "-", input=b"".join(b'^A(%d)="v"\n' % number for number in range(40000)))
+    (folder / "out").write_bytes(b"before\n")
+    with open(folder / "out", mode, buffering=0) as file:
+        file.seek(0, os.SEEK_END)
+        assert extract_into(file, shared).returncode == 0
+        file.write(b"after")
+    before, label, date, *nodes, after = (folder / "out").read_bytes().split(b"\n")
+    assert (before, after) == (b"before", b"after")
+    assert re.fullmatch(rb"Larch extract of 40000 nodes at \S+", label)
+    assert re.fullmatch(rb"\S+  \S+ +ZWR", date)
+    assert [*nodes, b""] == body(run("extract").stdout)
+
+
+@pytest.mark.parametrize("charset", ["M", "UTF-8"])
+def test_an_extract_into_a_file_loads_here_and_in_gtm(run, shared, gtm, folder, charset):
+    run("load", "-", input=awkward_nodes(4, 200))
+    before = run("extract").stdout
+    with open(folder / "ours.zwr", "wb") as file:
+        assert extract_into(file, shared, "--charset", charset).returncode == 0
+    gtm("mupip", "load", "ours.zwr", utf8=charset != "M")
+    gtm("mupip", "extract", "-format=zwr", "out.zwr")
+    assert body((folder / "out.zwr").read_bytes()) == body(before)
+    run("shell", input=b"kill ^%z,^A,^AB,^a1")
+    run("load", folder / "ours.zwr")
+    assert body(run("extract").stdout) == body(before)
+
+
+def test_a_file_whose_extract_never_finished_is_refused(run, shared, folder):
+    run("load", "-", input=b"^A(1)=1\n^A(2)=2\n^B=" + b"1" * 2000)
+    with open(folder / "cut.zwr", "wb") as file:
+        assert extract_into(file, shared, prefix=["prlimit", "--fsize=1000", "--core=0"]).returncode != 0
+    whole_lines = (folder / "cut.zwr").read_bytes().partition(b"^B")[0]
+    assert re.search(b"cut short.* and it has 2", run("load", "-", input=whole_lines, status=1).stderr)
 
 
 def test_a_misspelt_file_name_loads_nothing(run, folder):
