@@ -12,4 +12,7 @@ It waited likewise for the only server that had kept the log which it lacked.
 That is done only while commits wait. A disk with no room for both copies waits as before, and a restart drops the one that was set aside.
 Commits still wait for the copy itself, which is seconds only for a small store. Five voters avoid that.
 
-**Tests.** The last two in `test_catching_up.py`. A sparse file stands for hours of copying.
+**A source that comes and goes.** At first its return deleted the second copy. So one that died whenever it was asked for files made that copy start from nothing each time, and the rebuild could never end.
+The two copies now swap places, and both are kept until one is whole. A source counts as back only when the leader finds it sound, since one whose disk hangs still answers.
+
+**Tests.** The last three in `test_catching_up.py`. A sparse file stands for hours of copying.

@@ -50,7 +50,8 @@ def add_fourth_voter(cluster):
     cluster.admin("member", "add", 4)
 
 
-def test_a_rebuild_that_commits_need_leaves_a_dead_source_and_goes_back_if_it_returns(cluster, folder):
+def break_off_a_long_copy(cluster, folder):
+    """Returns its source, and the stopped server that was copying."""
     add_fourth_voter(cluster)
     cluster.await_sound()
     *others, source, away = cluster.servers.values()
@@ -63,10 +64,15 @@ def test_a_rebuild_that_commits_need_leaves_a_dead_source_and_goes_back_if_it_re
     (away.data / "incoming").mkdir()
     with (away.data / "incoming" / "999999.sst").open("wb") as sparse:
         sparse.truncate(1 << 40)
+    return source, away
 
-    def sources():
-        return [int(each) for each in re.findall(r"from the files of server (\d+)", away.log.read_text())]
 
+def sources_of(server):
+    return [int(each) for each in re.findall(r"from the files of server (\d+)", server.log.read_text())]
+
+
+def test_a_rebuild_that_commits_need_leaves_a_dead_source_and_goes_back_if_it_returns(cluster, folder):
+    source, away = break_off_a_long_copy(cluster, folder)
     source.kill()
     fault = folder / "fault"
     fault.symlink_to("stall:incoming/")  # So that the second copy is still under way when the source returns.
@@ -77,10 +83,35 @@ def test_a_rebuild_that_commits_need_leaves_a_dead_source_and_goes_back_if_it_re
     wait_for(lambda: cluster.status()["servers"][source.id - 1]["sound"], what="the source")
     time.sleep(2)  # It looks for that server so often.
     fault.unlink()
-    wait_for(lambda: sources()[-1] == source.id, what="the first source's turn")
+    wait_for(lambda: sources_of(away)[-1] == source.id, what="the first source's turn")
     cluster.await_sound()
     assert cluster.client("incr", "^DOSE") == "2"
     assert not (away.data / "checkpoints" / "parked").exists()
+    cluster.admin("verify")
+
+
+def test_a_source_that_returns_only_to_die_again_costs_the_second_copy_nothing(cluster, folder):
+    source, away = break_off_a_long_copy(cluster, folder)
+    source.kill()
+    fault, sources_fault = folder / "fault", folder / "source's fault"
+    fault.symlink_to("stall:incoming/")
+    away.start(faulty_disk(fault))
+    wait_for(lambda: "copying a checkpoint" in away.log.read_text(), what="a copy from another server")
+    begun = wait_for(lambda: list((away.data / "incoming").iterdir()), what="its first file")[0]
+    (folder / "link").hardlink_to(begun)
+    sources_fault.symlink_to("stall:checkpoints/")
+    source.start(faulty_disk(sources_fault))
+    wait_for(lambda: cluster.status()["servers"][source.id - 1]["sound"], what="the source")
+    time.sleep(2)  # It looks for that server so often.
+    fault.unlink()
+    wait_for(lambda: source.id in sources_of(away), what="the first source's turn")
+    links = (folder / "link").stat().st_nlink
+    source.kill()
+    assert links == 2, "the second copy was deleted"
+    assert cluster.client("incr", "^DOSE", "--timeout", 100) == "2"
+    assert sources_of(away)[-1] == sources_of(away)[0]
+    source.start()
+    cluster.await_sound()
     cluster.admin("verify")
 
 

@@ -29,6 +29,11 @@ constexpr Duration kLeastTimeout = 5s;
 constexpr Duration kMostTimeout = 2min;
 constexpr uint64_t kLeastPieceBytes = 16 << 10;
 
+// No fault of the source in use.
+struct SourceIsBack : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 uint64_t bytes_in(const storage::Path& folder) {
   uint64_t bytes = 0;
   std::error_code missing;
@@ -69,7 +74,8 @@ bool Fetch::is_in_a_hurry() const {
 }
 
 bool Fetch::can_give(ServerId source) const {
-  return source &&
+  const admin::ServerStatus* status = cluster_.find(source);
+  return source && status != nullptr && status->sound &&
          source_of_store(cluster_, folder_.server(), at_least_, source, /*may_wait=*/true) == source;
 }
 
@@ -140,21 +146,28 @@ server::CatchUp::End Fetch::catch_up(consensus::EntryId store, const Apply& appl
   return catch_up.end();
 }
 
-void Fetch::park_copy(ServerId source) {
-  if (exists(parked_folder())) return;
+void Fetch::swap_copies() {
+  const storage::Path spare = folder_.checkpoints_folder() / "parking";
   storage::make_folder(folder_.checkpoints_folder());
-  fs::rename(folder_.incoming_folder(), parked_folder());
+  for (const storage::Path& each : {parked_folder(), folder_.incoming_folder()}) storage::make_folder(each);
+  fs::rename(folder_.incoming_folder(), spare);
+  storage::rename_durably(parked_folder(), folder_.incoming_folder());
+  fs::rename(spare, parked_folder());
+}
+
+void Fetch::park_copy(ServerId source) {
+  if (bytes_in(parked_folder()) >= bytes_in(folder_.incoming_folder())) return;
+  swap_copies();
   memory_.missed = source;
 }
 
-// Unless the other copy has overtaken it.
+// Unless the other copy has overtaken it. That is kept too, or a source that comes and goes would let neither
+// finish.
 void Fetch::resume_parked_copy() {
   if (bytes_in(parked_folder()) > bytes_in(folder_.incoming_folder())) {
-    fs::remove_all(folder_.incoming_folder());
-    storage::rename_durably(parked_folder(), folder_.incoming_folder());
+    swap_copies();
     replace_file(folder_.source_file(), std::to_string(memory_.missed.value));
   }
-  fs::remove_all(parked_folder());
   memory_.missed = {};
 }
 
@@ -163,7 +176,7 @@ void Fetch::look_for_missed_source() {
   if (client_.ask(memory_.missed, "status", "{}", kGlance).reached) look_around();
   next_look_ = BootClock::now() + kBetweenGlances;
   if (can_give(memory_.missed))
-    throw std::runtime_error(fmt::format("server {} is back, and may be quicker", memory_.missed.value));
+    throw SourceIsBack(fmt::format("server {} is back, and may be quicker", memory_.missed.value));
 }
 
 // A source gets no longer than copying again would take.
@@ -219,12 +232,15 @@ void Fetch::copy_from(ServerId source, std::function<Index()> last_needed) {
   } catch (const NoRoomForCopy&) {
     if (exists(parked_folder())) {
       memory_.lacks_room_for_two = true;
-      resume_parked_copy();
+      if (memory_.missed) resume_parked_copy();
+      fs::remove_all(parked_folder());
     }
     memory_.log_left_at = {};
     folder_.log().trim_kept(0);
     // Each try has the source flush its store.
     pause_until(BootClock::now() + kPauseWithoutRoom, stop_);
+    throw;
+  } catch (const SourceIsBack&) {
     throw;
   } catch (const std::runtime_error&) {
     memory_.fruitless += BootClock::now() - progress + kBetweenTries;

@@ -43,6 +43,7 @@ class Fetch {
   bool is_in_a_hurry() const;
   bool can_give(ServerId source) const;
   storage::Path parked_folder() const { return folder_.checkpoints_folder() / "parked"; }
+  void swap_copies();
   void park_copy(ServerId source);
   void resume_parked_copy();
   void look_for_missed_source();
