@@ -95,6 +95,21 @@ std::string account_of(const Promotion& plan, const ClusterStatus& cluster) {
   return text;
 }
 
+// For when no log that has the missed promotion is left.
+std::string way_to_forget_promotion(const ServerStatus& best, const ClusterStatus& cluster) {
+  std::vector<std::string> steps;
+  for (const ServerStatus& server : cluster.servers) {
+    if (server.finished_promotion <= best.last_term) continue;
+    const bool knows_by_list = !server.is_arbiter() && server.last_term < server.finished_promotion;
+    steps.push_back(knows_by_list ? fmt::format("move server {}'s list of lost writes away", server.id.value)
+                                  : fmt::format("start server {} on an empty folder", server.id.value));
+  }
+  return fmt::format(
+      ". If that site is gone for good, you may instead {}, and run this again. Listed writes may then be "
+      "back, so look before you enter any",
+      fmt::join(steps, ", "));
+}
+
 // Its log may have writes that were listed as lost, and that somebody has entered again.
 void check_missed_no_promotion(const ServerStatus& best, const ClusterStatus& cluster) {
   const ServerStatus& witness =
@@ -105,9 +120,10 @@ void check_missed_no_promotion(const ServerStatus& best, const ClusterStatus& cl
   const bool has_it = could_inherit(witness) && witness.last_term >= witness.finished_promotion;
   throw std::runtime_error(fmt::format(
       "site {} missed a promotion that server {} knows of, so it could bring back writes that were listed as "
-      "lost. Promote {}, or else restore a backup",
+      "lost. Promote {}, or else restore a backup{}",
       best.place->site, witness.id.value,
-      has_it ? "site " + witness.place->site : "the site that served last"));
+      has_it ? "site " + witness.place->site : "the site that served last",
+      has_it ? "" : way_to_forget_promotion(best, cluster)));
 }
 
 // Throws if only a few of its servers stand in the way, since no write should be lost for that.

@@ -149,6 +149,34 @@ def test_no_promotion_brings_back_a_write_that_was_listed_as_lost(tmp_path_facto
             promised(larch("data", "^DOSE", "--agent", bed.agents[1].socket).stdout == "0\n")
 
 
+def test_the_old_site_can_serve_again_if_the_promoted_one_burns_just_after_a_list(ward):
+    bed, (first, *others) = ward.bed, ward.main
+    cut_power(ward.standby)
+    ward.await_orders()
+    cut_power(ward.main)
+    start(ward.standby)
+    wait_for(lambda: "unreachable" not in ward.roles()[3:], what="the standby")
+    old_sites_orders = set(ward.acknowledged)
+    bed.admin("promote", "--yes")
+    disk = bed.folder / "fault"
+    disk.symlink_to("stall:lost-writes")
+    first.env.update(LARCH_DISK_FAULT=str(disk), LD_PRELOAD=str(BUILD / "libdisk_faults.so"))
+    first.start()
+    wait_for(lambda: list(first.data.glob("lost-writes-*")), what="the start of a list")
+    cut_power(ward.standby)
+    for server in ward.standby:
+        shutil.rmtree(server.data)
+    disk.unlink()
+    start(others + ward.standby)
+    wait_for(lambda: "unreachable" not in ward.roles(), what="every server")
+
+    assert f"move server {first.id}'s list" in refusal(bed, "promote", "--yes", "--site", "main")
+    lists_of(first)[0].unlink()
+    assert "may be back" in bed.admin("promote", "--yes", "--site", "main").stdout
+    ward.await_orders()
+    assert not ward.lost() & old_sites_orders
+
+
 def test_a_list_that_fills_the_disk_waits_for_room_and_one_with_a_gap_says_so(ward):
     bed, (cramped, forgetful, _) = ward.bed, ward.main
     cut_power(ward.standby)
