@@ -92,7 +92,13 @@ TEST_P(Promotion, AnOldArbiterThatReturnsAfterAPowerCutHoldsNothingUp) {
   EXPECT_TRUE(writes(0, 10s));
 }
 
-TEST_P(Promotion, AnOldArbiterIsAwaitedByDisksFromBeforeItJoined) {
+class DisksFromBeforeOldArbitersJoined : public PromotionStory {
+ protected:
+  void expect_no_leader_without_them(Duration silence);
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, DisksFromBeforeOldArbitersJoined, some_seeds());
+
+void DisksFromBeforeOldArbitersJoined::expect_no_leader_without_them(Duration silence) {
   begin(laid_out("vvvaa|rrr"));
   lose("main");
   ASSERT_TRUE(promote());
@@ -111,7 +117,8 @@ TEST_P(Promotion, AnOldArbiterIsAwaitedByDisksFromBeforeItJoined) {
     return each.leads() && each.raft().membership().voters() < 5;
   };
   const auto elects_without = [&] { return std::ranges::any_of(world().servers(), leads_without_arbiters); };
-  // They answer from the first, are silent through another start, and then answer late.
+  EXPECT_FALSE(silence > 0s && run_until(elects_without, silence));
+  // They answer, are silent through another start, and then answer late.
   for (const uint64_t id : {4, 5}) server(id).start();
   EXPECT_FALSE(run_until(elects_without, 20s));
   for (const uint64_t id : {4, 5, 6, 7, 8}) server(id).cut_power();
@@ -122,6 +129,10 @@ TEST_P(Promotion, AnOldArbiterIsAwaitedByDisksFromBeforeItJoined) {
   server(6).cut_power();
   server(6).swap_folder(whole);
 }
+
+TEST_P(DisksFromBeforeOldArbitersJoined, AwaitThoseThatAnswerAtOnce) { expect_no_leader_without_them(0s); }
+
+TEST_P(DisksFromBeforeOldArbitersJoined, AwaitThoseThatAreSilent) { expect_no_leader_without_them(20s); }
 
 TEST_P(Promotion, AnOldArbiterThatHasItsVoteBackIsWaitedFor) {
   begin(laid_out("vva|rr"));

@@ -91,6 +91,31 @@ TEST_P(Upgrade, AServerThatGoesBackAtTheLastMomentIsNotLeftBehind) {
   EXPECT_TRUE(confirms());
 }
 
+TEST_P(Upgrade, AConfirmationThatCrashesCutShortLeavesAClusterThatServes) {
+  begin_with(GetParam() % 2 == 0 ? "vvv" : "vvr|vv|a");
+  Caller& writer = open(0);
+  roll_all(kNextFormat);
+  ServerProcess& first = leader();
+  world().admin().give({"format_raise", kNextFormat});
+  ASSERT_TRUE(run_until([&] { return first.folder().format == kNextFormat; }, 5s));
+  run(timeline().random().between(0ms, 150ms));
+  for (uint64_t id = 1; id <= world().setup().servers; ++id) {
+    if (&server(id) != &first && timeline().random().next() % 2 == 0) continue;
+    server(id).cut_power();
+    server(id).install_release(kNewestFormat);  // If its folder is closed, the newer one is put back.
+    server(id).start();
+  }
+  ASSERT_TRUE(run_until([this] { return world().admin().idle(); }, 20s));
+  EXPECT_TRUE(await(start(writer, Update(Set{Key::of("After"), "1"})), 10s).ok());
+  const Index written = leader().raft().commit_index();
+  run(5s);
+  for (uint64_t id = 1; id <= world().setup().servers; ++id)
+    EXPECT_GE(server(id).raft().commit_index(), written) << id;
+
+  roll_all(kNextFormat);
+  EXPECT_TRUE(confirms());
+}
+
 TEST_P(Upgrade, ARaiseThatNeverCommittedHoldsUpNoServerThatWentBack) {
   begin_with("vvv");
   Caller& writer = open(0);
