@@ -151,6 +151,7 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [Saving an M process's memory](rewinding-memory.md)
 - [Runs: guesses, locks, the clock and turns](runs-and-claims.md)
 - [Where a run's trips went](fewer-trips.md)
+- [Failovers under contention](failovers-under-contention.md)
 - [What an M process does in a run](m-runs.md)
 - [When runs pay](when-runs-pay.md)
 - [The clock after a write](clock-after-a-write.md)
@@ -161,20 +162,25 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [The simulator: how to check, and how far to trust it](simulator.md)
 - [The fault rig and its checker](fault-rig.md)
 - [The soak](soak.md)
+- [A newcomer's trial of the manual](manual-trial.md)
 - [Checking transactions in the fault rig](checking-transactions.md)
 - [Four of the finders' scripts that the fixes outdated](scripts-that-the-fixes-outdated.md)
 
 ## Benchmarks
 
 - [The clinic workload, and how peers are compared](clinic-workload.md)
+- [How the benchmarks work](benchmark-methods.md)
 - [The clinic in M](m-clinic.md)
 - [A benchmark with the shape of VistA](hospital.md)
 - [Real VistA, by hand](real-vista.md)
 - [The baseline: 09bc493](baseline.md)
 - [The clinic's peak did not fall in 0.4.0](clinic-peak.md)
 - [What the runs on many machines taught](many-machines.md)
+- [Release 0.8.0 on many machines](machines-0.8.0.md)
+- [The goals for 2 TB, and what 0.8.0 reached](goals-at-two-terabytes.md)
 - [Why long runs slowed down](slow-hosts.md)
 - [The stalls that 0.5.0 measured](stalls-of-0.5.0.md)
 - [Heavy uses beside a bystander, on release 0.6.0](stalls-of-0.6.0.md)
 - [Past comparisons](past-comparisons.md)
+- [Figures that the manual once had](past-figures.md)
 - [Runs on many machines, up to release 0.6.0](past-machine-runs.md)
