@@ -27,8 +27,9 @@ class StrainGauge {
   bool is_calm() const { return periods_to_calm_ == 0; }
 
  private:
-  static constexpr double kBusy = 0.8;
-  static constexpr double kCalm = 0.4;
+  // On separate machines, waits grew tenfold by 0.7. See journal/machines-0.8.0.md.
+  static constexpr double kBusy = 0.6;
+  static constexpr double kCalm = 0.3;
   static constexpr double kRequestsPerRead = 4;  // By their cost. A recall costs about as much as a request.
   static constexpr double kLeastMovable = 20'000;  // With less, it is other work that strains the leader.
   static constexpr unsigned kPeriodsToBusy = 4;    // The burst after a failover is shorter.

@@ -17,7 +17,7 @@ TEST(StrainGauge, WantsStewardsOnlyForLastingStrainThatTheyWouldRelieve) {
   EXPECT_FALSE(after(3, kCrowded).is_busy());
   EXPECT_FALSE(after(50, {.strain = 1, .requests = 400'000, .reads = 10'000}).is_busy());
   EXPECT_FALSE(after(50, {.strain = 1, .requests = 500, .reads = 500}).is_busy());
-  EXPECT_FALSE(after(50, {.strain = 0.7, .requests = 80'000, .reads = 48'000}).is_busy());
+  EXPECT_FALSE(after(50, {.strain = 0.5, .requests = 80'000, .reads = 48'000}).is_busy());
 }
 
 TEST(StrainGauge, KeepsThemUntilTheLeaderHasLongHadRoomOrOnlyWrites) {
