@@ -310,7 +310,6 @@ void Core::follow_raft(Instant now) {
     reach_watch_ = {};
     leader_ = std::make_unique<LeaderTerm>(
         LeaderTerm::Parts{raft_, transport_, host_, sessions_, options_, counters_, clocks_}, format_, now);
-    if (relay_.was_steward_lately(now)) leader_->expect_strain(now);
   }
   publish_directory(now);
 }

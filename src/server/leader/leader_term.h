@@ -44,7 +44,6 @@ class LeaderTerm {
   LeaderTerm(const LeaderTerm&) = delete;
   LeaderTerm& operator=(const LeaderTerm&) = delete;
 
-  void expect_strain(Instant now) { router_.expect_strain(now); }
   // Anything that an agent may send. What comes by a path that is not attached is dropped.
   void on_message(Instant now, Path path, wire::Message&& message);
   void on_clearance(wire::ConnectionId connection, const wire::Clearance& clearance) {

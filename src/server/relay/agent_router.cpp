@@ -126,18 +126,17 @@ void AgentRouter::end_period(Instant now) {
   std::vector<ServerId> followers = followers_that_keep_up(now);
   const size_t agents = parts_.attachments.size();
   const size_t direct = agents - parts_.attachments.relayed_count();
-  const bool expects_strain = now < expects_strain_until_;
-  const size_t step = expects_strain ? agents : agents / kStepsToMoveAll + 1;
+  const size_t step = agents / kStepsToMoveAll + 1;
   // Under an even share, since it also carries the log. But the followers' links are no wider.
   size_t fewest = std::max<size_t>(agents / (1 + followers.size() * followers.size()), 1);
   if (const uint32_t forced = parts_.options.forced_wards_percent; forced > 0) {
     fewest = agents - agents * std::min(forced, 100U) / 100;
-  } else if (expects_strain || strain_gauge_.is_busy()) {
+  } else if (strain_gauge_.is_busy()) {
     fewest = 0;
     // Stewards add to the sum of the work, so one on this machine would only take cores from us.
     const std::string_view own_host = host_in(parts_.raft.address_of(parts_.raft.self()));
     std::erase_if(followers, [&](ServerId each) {
-      return (!expects_strain && standing_of(each).strain >= parts_.outbox.strain()) ||
+      return standing_of(each).strain >= parts_.outbox.strain() ||
              host_in(parts_.raft.address_of(each)) == own_host;
     });
   } else if (!packet_gauge_.is_busy()) {

@@ -31,9 +31,6 @@ class AgentRouter {
 
   // Whether an agent that attaches through that server is to be its ward. Else the server only relays it.
   bool appoints(ServerId server) const;
-  // The last leader needed stewards. So agents are sent on as they arrive, while their caches are stale
-  // anyway.
-  void expect_strain(Instant now) { expects_strain_until_ = now + 1500ms; }
   Instant poll(Instant now);
   // The connections of stewards whose wards must be detached.
   std::vector<wire::ConnectionId> take_dismissed() { return std::exchange(dismissed_, {}); }
@@ -57,7 +54,6 @@ class AgentRouter {
   std::vector<AttachmentId> choose(bool relayed, size_t count);
 
   const Parts parts_;
-  Instant expects_strain_until_;
   Instant polled_at_;
   Instant judges_from_;
   Instant next_probe_;

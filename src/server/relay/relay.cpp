@@ -81,7 +81,6 @@ Steward& Relay::steward() {
 }
 
 void Relay::on_bulletin(Instant now, const wire::Bulletin& bulletin) {
-  steward_until_ = now + 3s;
   if (!bulletin.is_last) return steward().on_bulletin(now, bulletin);
   for (const auto& [id, channel] : channels_) {
     if (channel.ward) throw codec::Malformed("a steward's office ended before its wards were detached");

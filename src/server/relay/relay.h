@@ -29,7 +29,6 @@ class Relay {
     if (steward_) steward_->on_pause();
   }
   size_t ranges() const { return steward_ ? steward_->ranges() : 0; }
-  bool was_steward_lately(Instant now) const { return now < steward_until_; }
   void from_agent(Instant now, wire::ConnectionId agent, wire::Message&& message);
   void from_leader(Instant now, const wire::Relayed& relayed);
   void on_bulletin(Instant now, const wire::Bulletin& bulletin);
@@ -63,7 +62,6 @@ class Relay {
   const Steward::Parts parts_;
   wire::Outbox& outbox_;
   std::unique_ptr<Steward> steward_;
-  Instant steward_until_;  // Long enough after the last bulletin for an election.
   Term term_;
   std::string address_;
   wire::ConnectionId upstream_;

@@ -53,19 +53,6 @@ TEST_P(Routing, ALeaderNearItsBudgetKeepsAFifthOfItsAgentsAndCallsTheRestBackOnc
   EXPECT_EQ(away(), 0);
 }
 
-TEST_P(Routing, AStewardThatComesToLeadSendsTheAgentsOnAtOnceAndCallsThemBackIfItIsQuiet) {
-  begin_with(1000);
-  work(3s);
-  ASSERT_GT(away(), 0);
-  leader().kill();
-  leader();
-  run(700ms);
-  EXPECT_EQ(away(), kAgents);
-  work(100ms);
-  run(5s);
-  EXPECT_EQ(away(), 0);
-}
-
 TEST_P(Routing, AgentsReturnAfterABurstIfTheSteadyLoadFitsTheBudget) {
   begin_with(1000);
   const Duration pause = 25ms;  // That uses over half of it.
