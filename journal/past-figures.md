@@ -175,7 +175,7 @@ At ten times the peak, with deferred writes, the leader sent its whole packet bu
 
 The saves are awaited, and a clinic is eight machines. The plot leaves out the clinics that were cut off.
 
-![Waits and requests/s through a series of faults on 300 machines](../docs/images/faults-on-machines.png)
+![Waits and requests/s through a series of faults on 300 machines](images/faults-on-machines.png)
 
 | Second | Fault | Longest view, open or save | p99 back after | Sessions lost |
 |---|---|---|---|---|

@@ -158,7 +158,7 @@ The goals also allow nothing for what these actions add: a durable write in a vi
 The saves are awaited, and a clinic is eight machines. No action should take over 1.5 s after a crash or 2.5 s after a silent loss, and the p99 should be back within 3 s.
 The plot leaves out the clinics that were cut off.
 
-![Waits and requests/s through a series of faults on 300 machines](../docs/images/faults-on-machines.png)
+![Waits and requests/s through a series of faults on 300 machines](images/faults-on-machines.png)
 
 | Second | Fault | Longest view, open or save | p99 back after | Sessions lost |
 |---|---|---|---|---|

@@ -61,7 +61,7 @@ Offered 400,000 with 50 hot edits a second, three servers carried 273,000 with a
 | And with held writes indexed by record | 1,046 | 870 |
 
 The agents and the generator take 15 to 17 cores, and the machine was full already. Stewards add to the sum: each files every write, and codes its agents' requests twice. The followers went from 2 cores to 10, and the leader from 9 to 3.
-Each agent that moves also checks its whole cache again, which these short runs include. So the leader makes no steward of a server on its own host. The goal of 2.5 times on one machine is missed, and separate machines have not been measured.
+Each agent that moves also checks its whole cache again, which these short runs include. So the leader makes no steward of a server on its own host. The goal of 2.5 times on one machine is missed, and separate machines [came later](machines-0.8.0.md).
 
 ## Wrong guesses
 

@@ -10,7 +10,7 @@ namespace {
 
 // Sessions may have gone unrenewed for long, so no ping waits in this first part of an attachment.
 constexpr Duration kPromptPings = 1s;
-// A packet for each process's ping was three quarters of a leader's packets. So only a few may leave apart,
+// A packet for each process's ping was over a quarter of a leader's packets. So only a few may leave apart,
 // and then one in each gap. See journal/machines-0.8.0.md.
 constexpr Duration kPingGap = 250ms;
 constexpr int kPingsApart = 4;
