@@ -7,6 +7,7 @@
 #include "base/overloaded.h"
 #include "base/pause_watch.h"
 #include "base/planted.h"
+#include "cache/glance.h"
 
 namespace larch::agent {
 namespace {
@@ -406,7 +407,8 @@ void Core::on_reads(Instant now, Client& client, wire::Message& message) {
   reads.route = client.route;
   const bool is_reading = transport_.backlog(connection_of(client.route)) <= kMaxUnreadBytes;
   const std::optional<Guess> guess = Guesser::unwrap(reads);
-  if (is_reading && answer_from_cache(now, client, reads)) return fetch_ahead(now, reads.session);
+  const bool is_glance = guess && cache::is_glance_by_guess(*guess);
+  if (is_reading && answer_from_cache(now, client, reads, is_glance)) return fetch_ahead(now, reads.session);
   if (is_reading && guess && answer_by_guess(now, client, reads, *guess)) return;
   if (!is_reading || !admits_reads(client, reads)) {
     send_to(client.route,
@@ -425,9 +427,9 @@ void Core::on_reads(Instant now, Client& client, wire::Message& message) {
   forward(client, message);
 }
 
-bool Core::answer_from_cache(Instant now, const Client& client, const wire::Reads& reads) {
+bool Core::answer_from_cache(Instant now, const Client& client, const wire::Reads& reads, bool is_glance) {
   if (!cache_) return false;
-  Cache::Served served = cache_->serve(now, reads, client.largest_copy);
+  Cache::Served served = cache_->serve(now, reads, client.largest_copy, is_glance);
   if (served.results.empty()) return false;
   for (wire::Copy& copy : served.copies) {
     if (!client.reads_room) cache::bring_nodes(copy, table_);

@@ -13,4 +13,10 @@ inline bool is_glance(const Read& read) {
   return page != nullptr && page->limit == kGlanceNodes && page->after.empty();
 }
 
+// A run's glance at a subtree that is probably empty. The agent says that it is, and fetches it meanwhile.
+inline Guess glance_by_guess(const Data& root) {
+  return {.read = root, .wants_lease = true, .expects_nothing = true};
+}
+inline bool is_glance_by_guess(const Guess& guess) { return guess.wants_lease && guess.expects_nothing; }
+
 }  // namespace larch::cache

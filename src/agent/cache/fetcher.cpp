@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
-#include "cache/glance.h"
 #include "fill/packing.h"
 #include "fill/pieces.h"
 
@@ -85,7 +84,7 @@ bool Fetcher::choose_bounds(Instant now, const wire::Reads& reads, const Missed&
   const cache::Position position = fetch.miss.position();
   const Key& key = subject_of(reads.reads.front());
   if (key.empty()) return false;
-  if (cache::is_glance(reads.reads.front()) && position.within(Span::subtree(key))) {
+  if (missed.is_glance && position.within(Span::subtree(key))) {
     follow({.budget = kGlanceBudget}, fetch);
     fetch.bounds = Span::subtree(key);
     narrow(fetch);

@@ -1,4 +1,5 @@
 // How private nodes keep in step with their signposts in Larch. See journal/scratch-globals.md.
+#include "cache/glance.h"
 #include "gtm/library/globals/globals.h"
 #include "gtm/library/globals/merges.h"
 
@@ -8,8 +9,13 @@ namespace larch::gtm {
 bool Globals::is_private(std::string_view root, bool is_being_killed) {
   const uint64_t stretch = transactions_.stretch();
   Looks::Look& last = looks_.of(root);
+  const bool is_first = std::exchange(last.is_first, false);
   if (stretch != 0 ? last.stretch == stretch : last.provenance.copy && process_.restamp()(last.provenance))
     return last.is_private;
+  if (last.is_private && is_taken_for_empty(root, is_first && running_merge() == nullptr)) {
+    last = {true, stretch};
+    return true;
+  }
   Signposts& signposts = scratch_.signposts();
   for (;; move_out(root)) {
     const Signposts::Sight sight = Signposts::look(looks_.page_for(root), reader());
@@ -25,6 +31,16 @@ bool Globals::is_private(std::string_view root, bool is_being_killed) {
     last = {!sight.has_more, stretch, stretch == 0 ? sight.provenance : Provenance{}};
     return last.is_private;
   }
+}
+
+// A run needn't wait to hear that an unused root is empty, since its commit checks that.
+bool Globals::is_taken_for_empty(std::string_view root, bool may_begin_run) {
+  Runs& runs = transactions_.runs();
+  if (!runs.is_open() && (!may_begin_run || transactions_.is_open())) return false;
+  const Page page = looks_.page_for(root);
+  if (!cache::is_glance(page) || !scratch_.signposts().is_unused(root) || process_.try_read(page))
+    return false;
+  return runs.guesses_empty(page.root);
 }
 
 // Whatever Larch has there is newer, since every change of a private node follows a look.

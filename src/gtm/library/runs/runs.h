@@ -40,6 +40,7 @@ class Runs final : rewind::Owner, Speculation {
   void cut(std::string_view cause);  // Ends the run here, if there is one.
 
   Result read(const Read& read, bool may_begin);  // Only then does it throw Leave outside a run.
+  bool guesses_empty(const Key& root);            // It begins a run for that if it can. False if it can't.
   Result update(Update update);
   // Each is false unless a run has taken the call. Then none is open.
   bool lock(const std::vector<Key>& names, Duration timeout);

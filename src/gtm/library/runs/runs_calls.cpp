@@ -30,6 +30,16 @@ Result Runs::read_uncached(const Read& read, bool may_begin) {
   return source_.read(read);
 }
 
+bool Runs::guesses_empty(const Key& root) {
+  if (is_open()) {
+    run_.expect_empty(root);
+    return read_in_run(Data{root}) == Result{} && is_open();
+  }
+  if (ledger_.awaits_read(rewind::cost_of_checkpoint()) || !should_begin()) return false;
+  owed_ = Owed::run;
+  throw Leave();
+}
+
 Result Runs::read_in_run(const Read& read) {
   Result result = run_.read(read);
   if (result.ok()) {

@@ -12,9 +12,10 @@ class Looks {
  public:
   // It holds for the rest of its run or transaction. Outside those, it holds while its cached copy does.
   struct Look {
-    bool is_private = false;
+    bool is_private = true;
     uint64_t stretch = 0;
     Provenance provenance;
+    bool is_first = false;  // None has begun yet.
   };
 
   // It lasts until a call for another root.
@@ -24,7 +25,7 @@ class Looks {
 
  private:
   struct Entry {
-    Look look;
+    Look look{.is_first = true};
     bool is_one_of_many = false;
   };
   using Entries = std::map<std::string, Entry, std::less<>>;
