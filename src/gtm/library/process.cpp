@@ -264,9 +264,9 @@ std::optional<Result> Process::await_until(Ticket& ticket, const Condition& give
   }
 }
 
-Result Process::execute_at_exit(Command command) {
+Result Process::execute_at_exit(larch::Call call) {
   session_->cancel_lock();
-  return session_->start(std::move(command))
+  return session_->start(std::move(call))
       .take(kLongestGoodbye)
       .value_or(Result::failure(Status::outcome_unknown, "the cluster is away"));
 }
@@ -274,7 +274,7 @@ Result Process::execute_at_exit(Command command) {
 void Process::close() {
   if (!session_ || forked_) return;
   session_->hurry_counts();
-  execute_at_exit(CloseSession{});
+  execute_at_exit(Command(CloseSession{}));
 }
 
 void tell_user(std::string_view code, std::string_view text) {

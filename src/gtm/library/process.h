@@ -98,7 +98,7 @@ class Process {
   bool is_ready();
 
   // Gives up if the cluster takes too long to answer. No handler runs meanwhile.
-  Result execute_at_exit(Command command);
+  Result execute_at_exit(larch::Call call);
   // Frees every lock, unless the cluster takes too long to answer.
   void close();
 

@@ -1,6 +1,7 @@
 """^TMP and its like: what lies under a process's own $JOB is in its memory, and all the rest is in Larch."""
 
 import signal
+import time
 from random import Random
 
 import pytest
@@ -9,6 +10,7 @@ from agent_faults import outage
 from cluster import wait_for
 from gtm_runs import outcomes, with_file, with_runs
 from known_issues import known_issue, promised
+from test_yottadb_errors import needs_yottadb
 
 
 @pytest.fixture(params=[[], ["--no-runs"]], ids=["runs", "awaited"])
@@ -36,6 +38,10 @@ def test_a_node_that_is_not_private_is_shared_across_machines(machines, node):
 
 def stored(cluster):
     return cluster.client("extract").splitlines()[2:]
+
+
+def total(cluster, counter):
+    return sum(server["counters"][counter + "_total"] for server in cluster.status()["servers"])
 
 
 def check_needs_no_cluster(cluster, m, line, says=""):
@@ -71,12 +77,37 @@ def test_only_a_change_of_a_signpost_needs_the_cluster(cluster, gtm):
         check_needs_no_cluster(cluster, m, line)
 
 
+def test_a_run_waits_for_no_new_root(cluster, make_directory):
+    """With the servers frozen, it must be seen to reach the clock that follows its first use of some."""
+    m = make_directory().mumps()
+
+    def passes_new_roots():
+        m.run("set n=$increment(^N)")
+        for server in cluster.servers.values():
+            server.pause()
+        m.start("kill ^TMP(n,1,$job) set ^TMP(n,2,$job)=$data(^TMP(n,3,$job)),^TMP(n,2,$job,1)=1 write $zut")
+        assert not m.finished(.1)
+        thawed = time.time()
+        for server in cluster.servers.values():
+            server.resume()
+        return int(m.result()) / 1e6 < thawed
+
+    wait_for(passes_new_roots)
+
+
+@pytest.mark.parametrize("way", ["{}", "set ^A=1 {}", "tstart  {} trollback "])
+def test_a_root_that_was_filled_before_its_first_use_is_not_taken_for_empty(cluster, gtm, way):
+    owner = gtm.mumps()
+    cluster.client("set", f'^TMP("IN",{owner.run("write $job")},1)', "c", agent=1)
+    assert owner.run(way.format('set x=$get(^TMP("IN",$job,1))') + " write x") == "c"
+
+
 def test_other_jobs_signposts_recall_nothing_of_an_owners(cluster, machines):
     jobs = [gtm.mumps() for gtm in machines]
     for _ in range(20):
         for line in 'set ^TMP("A",$job,1)=1', 'kill ^TMP("A",$job)':
             assert [m.run(line) for m in jobs] == ["", ""]
-    assert sum(server["counters"]["recalls_total"] for server in cluster.status()["servers"]) == 0
+    assert total(cluster, "recalls") == 0
 
 
 @pytest.mark.parametrize("line", [
@@ -214,6 +245,20 @@ def test_a_halt_overwrites_no_clients_write_and_undoes_no_kill(cluster, gtm):
     assert stored(cluster) == [f'^TMP({job},{i})="{"mc"[i in (1, 5000)]}"' for i in range(1, 5001)]
 
 
+def test_a_halt_takes_no_trip_for_each_node_that_another_client_has_changed(cluster, gtm):
+    owner = gtm.mumps()
+    job = owner.run('write $job for i=1:1:500 set (^TMP($job,i),^TMP("K",i,$job,1))="m",^A(i*2)="c"')
+    owner.run('set ^UTILITY($job,1)="m"')
+    cluster.client("kill", '^TMP("K")')
+    cluster.client("merge", f"^TMP({job})", "^A")
+    cluster.client("kill", "^A")
+    before = total(cluster, "requests")
+    owner.halt()
+    assert total(cluster, "requests") - before < 50
+    mixed = [f'^TMP({job},{i})="{"cm"[i % 2]}"' for i in range(1, 1001) if i <= 500 or i % 2 == 0]
+    assert stored(cluster) == [*mixed, f'^UTILITY({job},1)="m"']
+
+
 def test_the_owner_and_another_client_lose_no_increment_of_a_root(cluster, either):
     owner = either.mumps()
     job = owner.run("set ^TMP($job,1)=1 write $job")
@@ -246,6 +291,26 @@ def test_a_query_names_another_jobs_first_node(machines):
                    "set ^TMP($job,-.5)=1", "kill ^TMP($job,-.5)", "zkill ^TMP($job,5,1)",
                    "set ^TMP($job,5)=1", "kill ^TMP($job,5)"]:
         assert owner.run(change + " write $query(^TMP)") == other.run("write $query(^TMP)")
+
+
+def test_a_query_reads_no_further_than_its_answer(cluster, make_directory):
+    agent = cluster.agents[0]
+    agent.argv += ["--cache", "0"]
+    agent.restart()
+    wait_for(agent.is_listening)
+    m = make_directory().mumps()
+    job = m.run("write $job for i=1:1:100 set ^TMP(i,$job,1)=1")
+    before = total(cluster, "reads")
+    assert m.run("write $query(^TMP)") == f"^TMP(1,{job},1)"
+    assert total(cluster, "reads") - before < 20
+
+
+@needs_yottadb
+def test_a_reverse_query_that_stops_short_of_another_jobs_nodes_is_no_error(either):
+    either.mumps().run('set ^TMP("A",$job,1)=1')
+    m = either.mumps()
+    for _ in "unshown", "shown":
+        assert m.run('set ^TMP("B",$job,1)=7 write @$query(^TMP("C"),-1)') == "7"
 
 
 def test_a_walk_of_its_own_root_ends_beside_other_jobs(either):

@@ -56,6 +56,11 @@ const PrivateNodes::Node* nearest(PrivateNodes& nodes, const Reference& referenc
                                       : nodes.first_from(reference.position);
 }
 
+// An empty key is the end.
+bool comes_first(std::string_view own, std::string_view shared, bool reverse) {
+  return !own.empty() && (shared.empty() || (own < shared) != reverse);
+}
+
 Answer answer_of(const Result& result) {
   return {result.key.bytes, result.value, static_cast<int>(result.number)};
 }
@@ -107,9 +112,7 @@ std::optional<Answer> Globals::read_both(const Reference& reference, std::string
   if (own.number != 0 || !own.key.empty()) is_in_private_root(nearest(scratch_.nodes(), reference)->key());
   if (surprises_ != surprises) return std::nullopt;
   if (own.number != 0) shared.number = shared.number % 10 + 10;
-  const bool own_comes_first =
-      !own.key.empty() && (shared.key.empty() || (own.key < shared.key) != is_reverse(access));
-  return own_comes_first ? own : shared;
+  return comes_first(own.key, shared.key, is_reverse(access)) ? own : shared;
 }
 
 Answer Globals::read_own(const Reference& reference) {
@@ -160,6 +163,8 @@ Answer Globals::read_shared(const Reference& reference, std::string_view node, S
   if (reference.access == Access::get && !last_.value) transactions_.on_missing_value(was_just_there);
   const bool reverse = is_reverse(reference.access);
   while (side != Side::plain && is_query(reference.access)) {
+    // What lies beyond the nearest private node is no answer, and must cost no time and raise no error.
+    if (comes_first(read_own(reference).key, last_.key.bytes, reverse)) return {};
     if (is_in_private_root(last_.key.bytes)) {
       ask(Query{last_.key, reverse});  // That was only a signpost.
       continue;

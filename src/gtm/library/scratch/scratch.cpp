@@ -7,6 +7,7 @@
 
 #include "gtm/library/globals/groups.h"
 #include "gtm/library/jobs/job_numbers.h"
+#include "tree/spans.h"
 #include "tree/subscript.h"
 
 namespace larch::gtm {
@@ -28,6 +29,24 @@ Key sharing_lock(pid_t job) { return Key::of(local_lock_name("%LarchShares"), jo
 
 pid_t job_of(std::string_view root) { return std::stoi(Key{std::string(root)}.last_subscript()); }
 pid_t job_of(const Process& process) { return std::stoi(std::string(process.interpreter().job().string())); }
+
+// Only the first condition that fails is named. Its global's next keys spare a trip for each of the rest.
+void leave_out_unmet(Atomic& group, const Key& failed, const Result& next) {
+  std::set<std::string_view> stored;
+  for (const NodeView node : next.nodes) stored.insert(node.key);
+  std::vector<Span> unmet;
+  for (const Condition& each : group.conditions) {
+    const bool is_marker = each.test == Test::has_value;
+    const bool is_known = next.ok() && each.key.name() == failed.name() && each.key > failed &&
+                          (!next.flag || each.key <= next.key);
+    if (each.key == failed || (is_known && stored.contains(each.key.bytes) != is_marker))
+      unmet.push_back(is_marker ? Span::subtree(each.key.parent()) : Span::node(each.key));
+  }
+  unmet = united(std::move(unmet));
+  const auto is_left_out = [&](const Key& key) { return overlaps_any(unmet, Span::node(key)); };
+  std::erase_if(group.conditions, [&](const Condition& each) { return is_left_out(each.key); });
+  std::erase_if(group.updates, [&](const Update& each) { return is_left_out(key_of(each)); });
+}
 
 }  // namespace
 
@@ -108,22 +127,22 @@ bool Scratch::change_alone(const Page& page, absl::FunctionRef<void()> change) {
 }
 
 void Scratch::copy_out(std::string_view above) {
-  copy_out(above, [this](Command group) { return process_.execute(std::move(group)); });
+  copy_out(above, [this](larch::Call call) {
+    const auto* read = std::get_if<Read>(&call);
+    return read != nullptr ? process_.read(*read) : process_.execute(std::get<Command>(std::move(call)));
+  });
 }
 
 // A subtree that another client has killed must not come back. The markers go last, so that it can be done
 // again after a failure.
-void Scratch::copy_out(std::string_view above, const std::function<Result(Command)>& execute) {
+void Scratch::copy_out(std::string_view above, const std::function<Result(larch::Call)>& execute) {
   Groups groups([&](Command command) {
     for (auto& group = std::get<Atomic>(command); !group.updates.empty();) {
-      Result result = execute(group);
+      Result result = execute(command);
       if (result.status != Status::condition_failed) return result;
-      const Condition failed = group.conditions.at(result.number);
-      const Span left_out =
-          failed.test == Test::no_value ? Span::node(failed.key) : Span::subtree(failed.key.parent());
-      std::erase_if(group.conditions,
-                    [&](const Condition& each) { return left_out.contains(each.key.bytes); });
-      std::erase_if(group.updates, [&](const Update& each) { return left_out.contains(key_of(each).bytes); });
+      const Key failed = group.conditions.at(result.number).key;
+      const Page next{.root = Key::of(failed.name()), .after = failed, .values = false};
+      leave_out_unmet(group, failed, execute(Read(next)));
     }
     return Result{};
   });
@@ -150,7 +169,7 @@ void Scratch::share() {
 }
 
 void Scratch::leave() try {
-  copy_out("", [this](Command group) { return process_.execute_at_exit(std::move(group)); });
+  copy_out("", [this](larch::Call call) { return process_.execute_at_exit(std::move(call)); });
 } catch (const Error& error) {
   tell_user("W-SCRATCH", fmt::format("the scratch nodes that it left may be lost: {}", error.what()));
 }

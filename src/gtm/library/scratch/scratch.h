@@ -54,7 +54,7 @@ class Scratch {
 
  private:
   Place look_at(std::string_view key);
-  void copy_out(std::string_view above, const std::function<Result(Command)>& execute);
+  void copy_out(std::string_view above, const std::function<Result(larch::Call)>& execute);
   bool is_locked(const Key& name);
   bool is_private(pid_t job);
 
