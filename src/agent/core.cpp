@@ -448,8 +448,9 @@ bool Core::answer_by_guess(Instant now, Client& client, const wire::Reads& reads
   Guesser& guesser = cache_->guesser();
   std::optional<Result> answer = guesser.answer(now, guess);
   // Else a node that has changed once would be guessed for ever.
-  if (answer ? !guesser.watches().on_guess(subject_of(reads.reads.front())) && guess.wants_lease
-             : guess.can_be_put_off) {
+  if (cache::is_glance_by_guess(guess) ||
+      (answer ? !guesser.watches().on_guess(subject_of(reads.reads.front())) && guess.wants_lease
+              : guess.can_be_put_off)) {
     wire::Reads own{.session = reads.session, .tag = ++last_fetch_for_guess_, .reads = {reads.reads.front()}};
     cache_->before_forwarding(now, own);
     if (own.fill && !answer) answer = Result{.flag = true};

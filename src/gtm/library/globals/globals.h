@@ -47,7 +47,7 @@ class Globals {
   // Takes in what other clients have done at one of this process's roots. False if all its nodes are now in
   // Larch, or if it is being killed, and that must be done there.
   bool is_private(std::string_view root, bool is_being_killed = false);
-  bool is_taken_for_empty(std::string_view root, bool may_begin_run);
+  bool is_taken_for_empty(std::string_view root, Looks::Look& last);
   bool is_in_private_root(std::string_view key);
   void move_out(std::string_view root);
   // $QUERY has found `last_` below another job's root. This puts it right, or says to ask again.

@@ -9,11 +9,10 @@ namespace larch::gtm {
 bool Globals::is_private(std::string_view root, bool is_being_killed) {
   const uint64_t stretch = transactions_.stretch();
   Looks::Look& last = looks_.of(root);
-  const bool is_first = std::exchange(last.is_first, false);
   if (stretch != 0 ? last.stretch == stretch : last.provenance.copy && process_.restamp()(last.provenance))
     return last.is_private;
-  if (last.is_private && is_taken_for_empty(root, is_first && running_merge() == nullptr)) {
-    last = {true, stretch};
+  if (last.is_private && is_taken_for_empty(root, last)) {
+    last = {true, stretch, {}, last.has_asked_for_run};
     return true;
   }
   Signposts& signposts = scratch_.signposts();
@@ -34,12 +33,14 @@ bool Globals::is_private(std::string_view root, bool is_being_killed) {
 }
 
 // A run needn't wait to hear that an unused root is empty, since its commit checks that.
-bool Globals::is_taken_for_empty(std::string_view root, bool may_begin_run) {
+bool Globals::is_taken_for_empty(std::string_view root, Looks::Look& last) {
   Runs& runs = transactions_.runs();
-  if (!runs.is_open() && (!may_begin_run || transactions_.is_open())) return false;
+  if (!runs.is_open() && (last.has_asked_for_run || transactions_.is_open() || running_merge() != nullptr))
+    return false;
   const Page page = looks_.page_for(root);
   if (!cache::is_glance(page) || !scratch_.signposts().is_unused(root) || process_.try_read(page))
     return false;
+  last.has_asked_for_run |= !runs.is_open();
   return runs.guesses_empty(page.root);
 }
 

@@ -15,7 +15,7 @@ class Looks {
     bool is_private = true;
     uint64_t stretch = 0;
     Provenance provenance;
-    bool is_first = false;  // None has begun yet.
+    bool has_asked_for_run = false;  // Only once until it has really looked, or it might never get on.
   };
 
   // It lasts until a call for another root.
@@ -25,7 +25,7 @@ class Looks {
 
  private:
   struct Entry {
-    Look look{.is_first = true};
+    Look look;
     bool is_one_of_many = false;
   };
   using Entries = std::map<std::string, Entry, std::less<>>;
