@@ -87,7 +87,7 @@ I had thought that neighbours' signposts would keep recalling that range. They w
 
 A second run of VistA with looks gave 464, 438 and 2,464. Both matched a file in every answer and node.
 
-**The price is a trip at a process's first use of each root,** and one of its agent's 61,440 ranges. VistA's thirty use about 70 roots, so a new process waits about a sixth more often than it did on a cold agent. A thousand such processes on one agent would evict each other's, which I haven't measured.
+**The price is a trip at a process's first use of each root,** unless [a run guesses it](#guessing-that-a-root-is-empty), and one of its agent's 61,440 ranges. VistA's thirty use about 70 roots, so a thousand such processes on one agent evict each other's.
 Beyond 256 new roots in quick succession, a process reads them as any other nodes, and gets many with one fetch.
 A private read outside a run takes about 240 ns on a busy machine. A root whose own value is nearly 1 MiB fits no fetch, so there it takes a trip. `HALT` moves half as many nodes a trip, since each now has a condition.
 
@@ -99,6 +99,33 @@ Three more wrong answers went with it:
 - **A transaction that used a local file wrote its signposts after the engine's commit.** Nothing makes those two one, so it now fails as it does for any node of Larch's.
 
 **Left.** A client that is not M finds a private descendant absent, and its kill of one changes nothing that the owner could see. Closing that needs the servers' refusal above, and the same test in every cache.
+
+## Guessing that a root is empty
+
+Looks more than doubled the waits of a new VistA process on a warm agent. They came back in old processes too, probably because a walk of `^TMP` puts one wide range in place of the roots' own, and another machine's next signpost recalls that. One process at a time showed no cost at all, since nothing recalled its wide range.
+
+| Option | |
+|---|---|
+| One range for a whole namespace | Every signpost in it would recall it from every agent. |
+| Neighbouring `$JOB`s for each machine, under one range | Numbers would be reused far sooner, and each signpost would revoke the neighbours' copies. |
+| Guess in every run, and take no range | A run that only reads would need a trip each time, and every commit would carry the guesses. |
+| **Guess if an unused root isn't cached, while the agent fetches it** | Chosen, and the only one built. |
+
+The guess is that `$DATA` gives 0, and the commit checks it like any other. A wrong one costs a rewind.
+
+These are the waits of one user's thirty actions: commits, claims, and reads of 10 ms or more, from `LARCH_RUN_LOG`. Four users on four agents took turns, 10 ms from the servers, on a busy machine. Each process did the actions twice, and signed off only the second time. Each figure is the mean of four processes.
+
+| | Cold agent | New process | Its second time | Of those two, looks |
+|---|---:|---:|---:|---:|
+| Notices | 466 | 54, 51 | 43, 46 | 0 |
+| Looks | 519 | 120, 140 | 51, 84 | 2 to 70 |
+| Guesses, where only a root's first look may begin a run | 499 | 60, 60 | 59, 60 | 9 to 17 |
+| And the agent fetches just the root for a guess | 458 | 58, 56 | 52, 56 | 9 to 13 |
+| **And any look may begin a run, and always fetches** | 441 | 50, 48 | 43, 48 | 0 to 4 |
+
+The first row is an older build, which differs in other ways too.
+
+**Left.** Each root still takes a range. One that has nodes is never guessed, so it costs a trip whenever its range has gone. Without runs, so does each new root, and each removal of a root's first node.
 
 ## The store
 
