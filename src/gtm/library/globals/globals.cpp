@@ -190,7 +190,7 @@ Answer Globals::update(const Reference& reference, std::string_view argument, Sc
   const bool kills_root = access == Access::kill && root == reference.position;
   // Larch gets a root's value in any case, so setting that can leave the first look, and its trip, for later.
   const bool is_blind = place.side == Side::own && access == Access::set && root == reference.position &&
-                        !transactions_.runs().is_open() && !looks_.has(root) &&
+                        (!looks_.has(root) || looks_.of(root).is_put_off) &&
                         scratch_.signposts().is_unused(root);
   if (place.side == Side::own && !is_blind) {
     transactions_.check_right_to_write(root);  // For its signpost.
@@ -209,7 +209,7 @@ Answer Globals::update(const Reference& reference, std::string_view argument, Sc
   Merging* const merging = access == Access::set && !is_blind ? running_merge() : nullptr;
   last_ = merging != nullptr ? merging->set(std::get<Set>(std::move(update)))
                              : transactions_.update(std::move(update));
-  if (is_blind) looks_.of(root).is_private = false;  // So that no run guesses that it is empty.
+  if (is_blind) looks_.of(root) = {.is_private = false, .is_put_off = true};
   return {.value = last_.value};
 }
 

@@ -16,6 +16,7 @@ class Looks {
     uint64_t stretch = 0;
     Provenance provenance;
     bool has_asked_for_run = false;  // Only once until it has really looked, or it might never get on.
+    bool is_put_off = false;         // Its value was set with no look, so it is not to be guessed empty.
   };
 
   // It lasts until a call for another root.
