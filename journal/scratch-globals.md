@@ -121,9 +121,9 @@ These are the waits of one user's thirty actions: commits, claims, and reads of 
 | Looks | 519 | 120, 140 | 51, 84 | 2 to 70 |
 | Guesses, where only a root's first look may begin a run | 499 | 60, 60 | 59, 60 | 9 to 17 |
 | And the agent fetches just the root for a guess | 458 | 58, 56 | 52, 56 | 9 to 13 |
-| **And any look may begin a run, and always fetches** | 441 | 50, 48 | 43, 48 | 0 to 4 |
+| **And any look may begin a run, and always fetches** | 449 | 53, 47 | 44, 48 | 0 to 3 |
 
-The first row is an older build, which differs in other ways too.
+The first row is an older build, which differs in other ways too. I also tried guessing for the set of a new root's value, which needs no look. That made it wait in an outage, so it is blind again.
 
 **Left.** Each root still takes a range. One that has nodes is never guessed, so it costs a trip whenever its range has gone. Without runs, so does each new root, and each removal of a root's first node.
 
