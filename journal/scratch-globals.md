@@ -125,7 +125,7 @@ These are the waits of one user's thirty actions: commits, claims, and reads of 
 
 The first row is an older build, which differs in other ways too. I also tried guessing for the set of a new root's value, which needs no look. That made it wait in an outage, so it is blind again.
 
-**Left.** Each root still takes a range. One that has nodes is never guessed, so it costs a trip whenever its range has gone. Without runs, so does each new root, and each removal of a root's first node.
+**Left.** Each root still takes a range. One that has nodes is never guessed, so it costs a trip whenever its range has gone. So does one whose first use sets its value, at its next use. Without runs, so does each new root, and each removal of a root's first node.
 
 ## The store
 
