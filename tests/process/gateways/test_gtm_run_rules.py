@@ -185,33 +185,17 @@ def test_an_awaited_try_that_was_lost_in_a_long_wait_goes_no_further(cluster, m,
     assert m.result() == "2"
 
 
-def test_those_that_wait_long_for_locks_and_lose_to_nobody_go_in_single_file(cluster, m, other):
-    other.run("set ^A=1 lock +^L,+^BUSY,+^%LarchSingleFile")
-    m.start("tstart  set ^B=^A lock +^BUSY:0,+^K,-^K,+^L tcommit  write ^B")
-    wait_for(lambda: len(cluster.listing("locks", "^L")) == 2)
-    assert not m.finished(within=0.5)
-    other.run("lock +^K,-^L")  # Its commit can't take that name back.
-    wait_for(lambda: len(cluster.listing("locks", "^%LarchSingleFile")) == 2)
-    other.run("lock")
-    assert m.result() == "1"
-    assert other.run("lock +^%LarchSingleFile:5 write $test") == "1"
-
-
-def test_the_single_file_makes_no_deadlock(cluster, crowd, other):
-    first, second = crowd[:2]
-    other.run("set ^A=1 lock +^BUSY,+^L(1),+^L(2),+^%LarchSingleFile")
-    second.run("lock +^CHART")
-    for n, m in enumerate([first, second], 1):
-        m.start(f"tstart  set (x,^B({n}))=^A lock +^BUSY:0,+^K({n}),-^K({n}),+^L({n}) lock:x=2 +^CHART "
-                "tcommit  lock  write x")
+def test_a_loser_that_waits_for_a_lock_holds_up_no_unrelated_loser(cluster, crowd, other):
+    other.run("set ^A=1 lock +^BUSY,+^L(1),+^L(2)")
+    for n, m in enumerate(crowd[:2], 1):
+        m.start(f"tstart  set ^B({n})=^A lock +^BUSY:0,+^K({n}),-^K({n}),+^L({n}) tcommit  write ^B({n})")
         wait_for(lambda: len(cluster.listing("locks", f"^L({n})")) == 2)
         assert not m.finished(within=0.5)
-    other.run("lock +^K(1),-^L(1)")
-    wait_for(lambda: len(cluster.listing("locks", "^%LarchSingleFile")) == 2)
-    other.run("lock +^K(2),-^L(2)")
-    wait_for(lambda: len(cluster.listing("locks", "^%LarchSingleFile")) == 3)
-    other.run("set ^A=2 lock")
-    assert [first.result(), second.result()] == ["2", "2"]
+    for n in 1, 2:
+        other.run(f"lock +^K({n}),-^L({n})")  # Its commit can't take that name back.
+    wait_for(lambda: len(cluster.listing("locks", "^K")) == 4, timeout=25)
+    other.run("lock")
+    assert [m.result() for m in crowd[:2]] == ["1", "1"]
 
 
 @pytest.fixture

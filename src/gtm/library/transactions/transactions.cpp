@@ -71,13 +71,12 @@ void Transactions::restart() {
   }
   unseen_locks_.end_try();
   reads_ = 0;
-  has_waited_long_ = owes_check_ = false;
+  owes_check_ = false;
   claim_ = shared_.restart(BootClock::now() - began_);
   began_ = BootClock::now();
 }
 
 void Transactions::on_conflict(const Key& culprit) {
-  if (culprit.empty() && has_waited_long_) single_file_.want();  // No rival has won either.
   if (!runs_.is_guarding()) return allow_restart();
   runs_.lose_guarded(culprit);
   restart();
@@ -147,7 +146,6 @@ bool Transactions::commit(uintptr_t depth) {
 void Transactions::take_turn() {
   std::optional<Claim> claim = std::exchange(claim_, std::nullopt);
   if (!claim || (claim->reads.empty() && claim->writes.empty())) return;
-  single_file_.join_if_wanted(!locks_.holds.empty());
   has_turn_ = true;
   shared_.on_claimed(or_throw(process_.read(*claim)));
   began_ = BootClock::now();
@@ -209,11 +207,10 @@ void Transactions::end() {
   levels_.clear();
   shared_ = {};
   reads_ = 0;
-  has_waited_long_ = owes_check_ = false;
+  owes_check_ = false;
   claim_.reset();
   unseen_locks_.end_try();
   if (std::exchange(has_turn_, false) && !process_.is_exiting()) process_.send(Read(Claim{}));
-  single_file_.leave();
   runs_.end_guard();
   ++stretch_;
   const bool has_started_job = std::exchange(has_started_job_, false);
@@ -320,7 +317,7 @@ Result Transactions::lock(const std::vector<Key>& names, const LockWait& wait) {
   if (!is_open()) return process_.lock(names, LockMode::exclusive, wait);
   const Instant asked = BootClock::now();
   Result result = unseen_locks_.lock(names, wait);
-  if (reads_ > 0 && BootClock::now() - asked >= kLongWait) has_waited_long_ = owes_check_ = true;
+  if (reads_ > 0 && BootClock::now() - asked >= kLongWait) owes_check_ = true;
   if (result.ok()) shared_.on_lock({.names = names, .timeout = timeout > 0s ? Timeout() : Timeout(0ms)});
   return result;
 }
@@ -399,7 +396,6 @@ void Transactions::intercept_commands() {
     if (!is_open() || process_.is_forked()) return;
     const SignalsPostponed postponed;
     unseen_locks_.give_back();
-    single_file_.leave();
   };
   process_.engine().before("fork", before_wait);
   interpreter.before(Operation::call_out, before_wait);

@@ -8,7 +8,6 @@
 #include "gtm/library/process.h"
 #include "gtm/library/runs/runs.h"
 #include "gtm/library/scratch/scratch.h"
-#include "gtm/library/transactions/single_file.h"
 #include "gtm/library/transactions/unseen_locks.h"
 
 namespace larch::gtm {
@@ -110,16 +109,14 @@ class Transactions final : rewind::State {
   Locks locks_at_checkpoint_;
   Signposts::Mark scratch_at_checkpoint_{};
   UnseenLocks unseen_locks_{process_};
-  SingleFile single_file_{process_};
   std::vector<Level> levels_;
   Transaction shared_;          // Its part in Larch, which has one level fewer.
   uintptr_t first_depth_ = 0;   // Of the outermost TSTART.
   Instant began_;               // The present try.
   std::optional<Claim> claim_;  // For it, until it first needs Larch.
   bool has_turn_ = false;
-  bool has_waited_long_ = false;  // For a lock, in this try.
-  bool owes_check_ = false;       // It has not read since.
-  size_t reads_ = 0;              // That Larch has answered for it.
+  bool owes_check_ = false;  // It has waited long for a lock, and not read since.
+  size_t reads_ = 0;         // That Larch has answered for it.
   Read first_read_;
   // The engine's counters, as they were last seen.
   uint32_t restarts_ = 0;
