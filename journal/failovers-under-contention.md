@@ -52,12 +52,28 @@ Holding that lock for the first 12 s brings it about every time. Each figure is 
 | That, and a loser becomes a run again | 0 |
 | That check, and a loser rests for up to 16 s at random | 1 |
 | That check, rests of up to 8 s, and giving way at the next three long waits ("Let awaited transactions that crowd each other rest and give way") | 10, 14 |
-| **That check, and those that waited long and lost to nobody queue for one lock** | 27, and 33 in 73 s |
+| That check, and those that waited long and lost to nobody queue for one lock ("Send crowded transactions in single file, in place of resting") | 27, and 33 in 73 s |
 
-The check clears the crowd within a second of any commit, but does nothing until one succeeds, which is luck. The lock, `^%LarchSingleFile`, outlives a leader as no claim does.
-Nobody else ever waits for it, and they wait for at most 30 s, or [2 s with a lock in hand](bugs/single-file-deadlocks.md).
+The check clears the crowd within a second of any commit, but does nothing until one succeeds, which is luck.
 
-**What is left.** They now progress, but slowly: the median was 44 and 23 s, against 85 before. Step 2 still spreads to each newcomer, who then disturbs the one in front.
+### Why the lock was taken out
+
+That lock, `^%LarchSingleFile`, outlived a leader as no claim does. We measured it again, in three runs of each build, side by side. Every run's data was right.
+
+| | Cancellations | Seconds until all had ended | Median, s | Longest, s |
+|---|---|---|---|---|
+| With the lock ("Let the single file make no deadlock") | 38, 41, 34 | 88, 76, 79 | 22, 20, 30 | 56, 58, 77 |
+| **The check alone** | 24, 24, 42 | 90, 91, 80 | 38, 56, 10 | 83, 87, 41 |
+
+So it probably helps this forced crowd, by a quarter on average, and it is steadier: the check alone once made only 5. But the best run had no lock, and the lock was a gate over the whole cluster.
+
+- A holder that waited for a user's lock held up losers that shared no written node with it, for up to 30 s. `test_a_loser_that_waits_for_a_lock_holds_up_no_unrelated_loser` shows that with no failover.
+- A dead or frozen holder would keep it for its session's 10 s, where a claimant may delay others for only 2 s.
+- It [made cycles](bugs/single-file-deadlocks.md) that no program had.
+
+"Take out the single file" removed it. A better queue would be for the nodes in dispute, as a claim is, and yet outlive a leader.
+
+**What is left.** The crowd progresses slowly, and by luck: the median is 10 to 56 s, against 85 before. Step 2 still spreads to each newcomer, who then disturbs the one in front.
 A run that could assume that a `LOCK` with no timeout *fails* would end that, but its commit would need a new test in the state machine.
 
 The clinic's one stall of 26 s left no log, and we did not reproduce it.

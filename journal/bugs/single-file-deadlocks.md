@@ -9,4 +9,4 @@ A `LOCK` with a timeout under 2 s can still fail for such a cycle.
 
 [VistA's forced crowd](../failovers-under-contention.md) made 21 cancellations before and 22 after, with medians of 61 and 68 s. That is one run of each, side by side on a busy machine.
 
-**Test.** `test_the_single_file_makes_no_deadlock`.
+**Since then** the lock [has been taken out](../failovers-under-contention.md#why-the-lock-was-taken-out), and such cycles with it.
