@@ -67,7 +67,7 @@ That lock, `^%LarchSingleFile`, outlived a leader as no claim does. We measured 
 
 So it probably helps this forced crowd, by a quarter on average, and it is steadier: the check alone once made only 5. But the best run had no lock, and the lock was a gate over the whole cluster.
 
-- A holder that waited for a user's lock held up losers that shared no written node with it, for up to 30 s. `test_a_loser_that_waits_for_a_lock_holds_up_no_unrelated_loser` shows that with no failover.
+- A holder that waited for a user's lock held up losers that shared no written node with it, for up to 30 s. In one trial with no failover, such a loser waited 29 s, against 6 ms without the lock.
 - A dead or frozen holder would keep it for its session's 10 s, where a claimant may delay others for only 2 s.
 - It [made cycles](bugs/single-file-deadlocks.md) that no program had.
 

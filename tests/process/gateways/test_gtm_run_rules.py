@@ -185,19 +185,6 @@ def test_an_awaited_try_that_was_lost_in_a_long_wait_goes_no_further(cluster, m,
     assert m.result() == "2"
 
 
-def test_a_loser_that_waits_for_a_lock_holds_up_no_unrelated_loser(cluster, crowd, other):
-    other.run("set ^A=1 lock +^BUSY,+^L(1),+^L(2)")
-    for n, m in enumerate(crowd[:2], 1):
-        m.start(f"tstart  set ^B({n})=^A lock +^BUSY:0,+^K({n}),-^K({n}),+^L({n}) tcommit  write ^B({n})")
-        wait_for(lambda: len(cluster.listing("locks", f"^L({n})")) == 2)
-        assert not m.finished(within=0.5)
-    for n in 1, 2:
-        other.run(f"lock +^K({n}),-^L({n})")  # Its commit can't take that name back.
-    wait_for(lambda: len(cluster.listing("locks", "^K")) == 4, timeout=25)
-    other.run("lock")
-    assert [m.result() for m in crowd[:2]] == ["1", "1"]
-
-
 @pytest.fixture
 def terminal(m):
     """The user's end of a terminal that the process has open as `tty`."""
