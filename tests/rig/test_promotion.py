@@ -177,6 +177,41 @@ def test_the_old_site_can_serve_again_if_the_promoted_one_burns_just_after_a_lis
     assert not ward.lost() & old_sites_orders
 
 
+@known_issue("a returning server gives up its log before it has a new copy")
+def test_only_listed_writes_are_lost_if_the_promoted_site_burns_as_the_whole_old_one_returns(ward):
+    bed = ward.bed
+    for server in ward.main:
+        server.restart()  # So that it has a store, and the later orders only in its log.
+        bed.await_sound()
+    ward.await_orders()
+    cut_power(ward.standby)
+    ward.await_orders()
+    cut_power(ward.main)
+    start(ward.standby)
+    wait_for(lambda: "unreachable" not in ward.roles()[3:], what="the standby")
+    old_sites_orders = set(ward.acknowledged)
+    bed.admin("promote", "--yes")
+    disk = bed.folder / "fault"
+    disk.symlink_to("stall:lost-writes")
+    for server in ward.main:
+        server.env.update(LARCH_DISK_FAULT=str(disk), LD_PRELOAD=str(BUILD / "libdisk_faults.so"))
+    start(ward.main)
+    wait_for(lambda: all(list(server.data.glob("lost-writes-*")) for server in ward.main), what="three lists")
+    cut_power(ward.standby)
+    for server in ward.standby:
+        shutil.rmtree(server.data)
+    disk.unlink()
+    start(ward.standby)
+    wait_for(lambda: "unreachable" not in ward.roles(), what="every server")
+
+    listed = orders_in("".join(ward.lists()))
+    for server in ward.main:
+        lists_of(server)[0].unlink()
+    bed.admin("promote", "--yes", "--site", "main")
+    unlisted = (ward.lost() & old_sites_orders) - listed
+    promised(not unlisted, f"{len(unlisted)} orders are lost, and not listed")
+
+
 def test_a_list_that_fills_the_disk_waits_for_room_and_one_with_a_gap_says_so(ward):
     bed, (cramped, forgetful, _) = ward.bed, ward.main
     cut_power(ward.standby)
