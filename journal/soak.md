@@ -138,16 +138,29 @@ Of 240 figures, 24 were still rising. At this rate the log reached its limit onl
 
 ## Two hours at the peak
 
-It had the defaults and `--direct`, on twelve cores of a busy machine. These are its first 54 minutes, in which it carried 96,000 requests/s and lost no session.
+It ran 55a35f8c with the defaults and `--direct`, on twelve cores of a machine whose other twenty built and tested. It carried 95,576 requests/s through 403 faults, beside 84 rounds of the hospital, and lost no session.
+Every answer was right. The feed's copy of 45.8 million nodes, every server and a restore equalled the database. It needed 14.4 GB. [The plot](../docs/images/soak.png) is in the manual.
 
-| Median, from minute | 18 | 27 | 36 | 45 |
+Of 240 figures, 28 were still rising, apart from those that follow the data. The servers' memory, the log, the kept changes and the tables of locks and sessions were level.
+
+| Median in each steady quarter | 1 | 2 | 3 | 4 |
 |---|---:|---:|---:|---:|
-| The leader's private memory, MB, with `memory = "512MiB"` | 873 | 895 | 906 | 911 |
-| An agent's cache, MB, of 268 | 202 | 192 | 218 | 268 |
-| An M process's private memory, MB | 1.90 | 1.99 | 2.08 | 2.15 |
-| The leader's log, MB | 569 | 586 | 586 | 586 |
-| Its store, MB | 391 | 485 | 582 | 667 |
-| Its descriptors | 70 | 76 | 80 | 82 |
-| Sessions in line for a lock | 14 | 12 | 14 | 14 |
-| A save's median, ms | 12 | 13 | 14 | 11 |
-| A save's p99 in each 10 s, ms | 49 | 65 | 63 | 44 |
+| A save's p99 in each 10 s, ms | 56 | 47 | 69 | 327 |
+| A view's | 33 | 27 | 28 | 103 |
+| An M process's private memory, MB | 1.97 | 2.18 | 2.37 | 2.59 |
+| An agent's shared memory, MB | 140 | 169 | 191 | 203 |
+| The leader's descriptors | 74 | 83 | 90 | 97 |
+
+**The waits did not level off.** They were flat for 80 minutes, and then rose in one step. That was the minute in which I started the whole test suite on the other cores and the same disk, which spoilt the experiment.
+
+| Median for each 10 s | Minutes 70 to 80 | 83 to 106 |
+|---|---:|---:|
+| The leader's log entries | 13,578 | 6,241 |
+| Its CPU, s | 20.9 | 20.6 |
+| The M processes' CPU, s | 18.2 | 30.4 |
+| The sampler's own CPU, s | 0.12 | 0.24 |
+| Time stolen by the host, s | 0.97 | 1.78 |
+
+The sampler does the same work all through, and its cost doubled too. So the machine probably got slower, but only a run on a machine of its own can show that Larch didn't.
+In the last storm the load then fell behind, with 400 sessions in line for a lock. The longest stall was 25.6 s, and 10,820 actions never started. That gave the whole run a p99 of 17.7 s for a view or an open, and 2.0 s for a save.
+It is the pattern of [a lagging load](#a-lagging-load): with no spare capacity, a backlog drains slowly.
