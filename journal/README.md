@@ -162,6 +162,7 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [The simulator: how to check, and how far to trust it](simulator.md)
 - [The fault rig and its checker](fault-rig.md)
 - [The soak](soak.md)
+- [The last check of 0.8.0's promises](last-check.md)
 - [A newcomer's trial of the manual](manual-trial.md)
 - [Checking transactions in the fault rig](checking-transactions.md)
 - [Four of the finders' scripts that the fixes outdated](scripts-that-the-fixes-outdated.md)
