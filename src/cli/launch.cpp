@@ -4,6 +4,7 @@
 #include "cli/size_option.h"
 #include "cli/subcommand.h"
 #include "consensus/members/layout.h"
+#include "launch/certificates.h"
 #include "launch/local_cluster.h"
 #include "launch/setup.h"
 
@@ -66,7 +67,12 @@ void init(const InitOptions& options) {
   order.rights = options.rights.text();
   order.life = std::chrono::days(options.days);
   const auto written = launch::make_certificates(config, order);
-  for (const auto& file : written) fmt::print("wrote {}\n", file.string());
+  for (const auto& [file, rights] : written) {
+    fmt::print("wrote {}\n", file.string());
+    if (rights)
+      fmt::print("  for {} days, with the rights: {}\n", options.days,
+                 rights->empty() ? "everything" : printable(Rights::of(*rights)));
+  }
   if (written.empty()) fmt::print("every certificate is already in {}\n", config.certificates.string());
 }
 

@@ -12,6 +12,7 @@
 #include "admin/status.h"
 #include "base/file.h"
 #include "base/log.h"
+#include "launch/certificates.h"
 #include "launch/child.h"
 #include "launch/setup.h"
 #include "net/address.h"

@@ -1,11 +1,13 @@
 #include "rights/rights.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/overloaded.h"
 #include "base/parts.h"
+#include "tree/job_locks.h"
 #include "tree/transaction/guesses.h"
 #include "tree/zwr.h"
 
@@ -13,11 +15,6 @@ namespace larch {
 namespace {
 
 using Cause = Refusal::Cause;
-
-// Every M process holds its $JOB as a lock, and another once it shares its scratch nodes.
-bool is_lock_of_job(const Key& name) {
-  return name.depth() == 1 && (name.name() == "$%LarchJob" || name.name() == "$%LarchShares");
-}
 
 std::vector<Key> roots_in(Scanner& scanner) {
   std::vector<Key> roots;
@@ -36,6 +33,31 @@ void add(std::vector<Key>& roots, std::vector<Key> more) {
   for (Key& root : more) {
     if (roots.empty() || !roots.back().contains(root)) roots.push_back(std::move(root));
   }
+}
+
+std::vector<Key> shared_by(const std::vector<Key>& some, const std::vector<Key>& others) {
+  std::vector<Key> shared;
+  for (const Key& one : some) {
+    for (const Key& other : others) {
+      if (one.contains(other) || other.contains(one)) shared.push_back(std::max(one, other));
+    }
+  }
+  return shared;
+}
+
+std::string text_for(std::vector<Key> readable, const std::vector<Key>& writable) {
+  std::erase_if(readable, [&](const Key& root) { return std::ranges::binary_search(writable, root); });
+  std::vector<std::string> clauses;
+  const auto add_clause = [&](std::string clause, const std::vector<Key>& roots) {
+    for (char separator = ' '; const Key& root : roots) {
+      clause += std::exchange(separator, ',');
+      root.empty() ? void(clause += "all") : append_reference(root.bytes, clause, Dialect::utf8_extract);
+    }
+    if (!roots.empty()) clauses.push_back(std::move(clause));
+  };
+  add_clause("read", readable);
+  add_clause("write", writable);
+  return clauses.empty() ? "nothing" : fmt::to_string(fmt::join(clauses, "; "));
 }
 
 // It keeps only the global's name, which is all that its message has.
@@ -82,6 +104,21 @@ RightsPtr Rights::of(std::string_view text) try { return parse(text); } catch (c
   return nothing;
 }
 
+std::string Rights::common_to(std::string_view one, std::string_view other) {
+  const RightsPtr first = of(one);
+  const RightsPtr second = of(other);
+  if (!first || !second) return text_of(first ? first : second);
+  if (first->duty_ != Duty::none && second->duty_ != Duty::none)
+    return (first->duty_ < second->duty_ ? first : second)->text_;
+  return text_for(shared_by(first->readable_, second->readable_),
+                  shared_by(first->writable_, second->writable_));
+}
+
+std::string Rights::printable() const {
+  const bool is_ascii = std::ranges::all_of(text_, [](unsigned char byte) { return byte < 128; });
+  return is_ascii ? text_ : text_for(readable_, writable_);
+}
+
 const Key* Rights::root_of(const Roots& roots, std::string_view key) {
   const auto later = std::ranges::partition_point(roots, [&](const Key& root) { return root.bytes <= key; });
   return later != roots.begin() && key.starts_with(std::prev(later)->bytes) ? &*std::prev(later) : nullptr;
@@ -101,7 +138,19 @@ std::vector<Span> Rights::parts_within(const Roots& roots, const Span& span) {
   return parts;
 }
 
-bool Rights::may_lock(const Key& name) const { return may_write(name) || is_lock_of_job(name); }
+std::vector<Span> Rights::unwritable_parts(const std::vector<Span>& spans) const {
+  std::vector<Span> parts;
+  for (Span rest : spans) {
+    for (Span& writable : writable_parts(rest)) {
+      if (rest.begin < writable.begin) parts.push_back({rest.begin, std::move(writable.begin)});
+      rest.begin = std::move(writable.end);
+    }
+    if (!rest.empty()) parts.push_back(std::move(rest));
+  }
+  return parts;
+}
+
+bool Rights::may_lock(const Key& name) const { return may_write(name) || is_job_lock(name); }
 
 std::optional<Refusal> Rights::refusal_of(const Read& read) const {
   using Found = std::optional<Refusal>;
@@ -133,13 +182,16 @@ std::optional<Refusal> Rights::refusal_of(const Command& command) const {
     require(may_write(merge.destination), Cause::may_not_write, merge.destination);
     require(may_read(merge.source), Cause::may_not_read, merge.source);
   });
+  size_t job_locks = 0;
   for_each_part<Lock>(command, [&](const Lock& lock) {
-    for (const Key& name : lock.names) require(may_lock(name), Cause::may_not_lock, name);
+    for (const Key& name : lock.names)
+      require(may_write(name) || (is_job_lock(name) && ++job_locks <= kMostJobLocks), Cause::may_not_lock,
+              name);
   });
   for_each_part<Condition>(command, [&](const Condition& test) { require_read(question_of(test)); });
   if (const auto* commit = std::get_if<Commit>(&command)) {
     std::ranges::for_each(reads_in(commit->proof), require_read);
-    // Its parts have been judged. This is so that it fails as they did, and recalls nothing for a reader.
+    // A span may cross what no part writes, so the rest of each is judged as it applies: see `forbidden`.
     for (const Span& span : commit->cover)
       require(may_write({span.begin}), Cause::may_not_write, {span.begin});
   }

@@ -25,7 +25,10 @@ class Rights {
   static RightsPtr parse(std::string_view text);  // Throws Error.
   // Text that it can't parse, as a later release's may be, permits nothing.
   static RightsPtr of(std::string_view text);
+  // The text of what both permit.
+  static std::string common_to(std::string_view one, std::string_view other);
   const std::string& text() const { return text_; }
+  std::string printable() const;  // The same rights in UTF-8, whatever bytes their subscripts have.
 
   Duty duty() const { return duty_; }
 
@@ -37,6 +40,7 @@ class Rights {
   // The parts of a span that it may read or write, in order.
   std::vector<Span> readable_parts(const Span& span) const { return parts_within(readable_, span); }
   std::vector<Span> writable_parts(const Span& span) const { return parts_within(writable_, span); }
+  std::vector<Span> unwritable_parts(const std::vector<Span>& spans) const;
 
   // None of these depends on the data, so a refusal tells nothing about it.
   std::optional<Refusal> refusal_of(const Read& read) const;
@@ -57,5 +61,6 @@ class Rights {
 };
 
 inline std::string text_of(const RightsPtr& rights) { return rights ? rights->text() : ""; }
+inline std::string printable(const RightsPtr& rights) { return rights ? rights->printable() : ""; }
 
 }  // namespace larch
