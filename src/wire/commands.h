@@ -156,8 +156,11 @@ struct Commit {
 
   ClockTest clock;         // The leader takes it out if it holds.
   bool is_of_run = false;  // So no program sees its conflict.
+  // It only checks reads in mid-try, so its session's claim goes on. The leader takes this out, and unset it
+  // has no byte, so it needs no new format.
+  Since<6, bool> keeps_turn;
   LARCH_OPEN_FIELDS(conditions, updates, locks, reads, proof, guesses, parts, cover, refusal, clock,
-                    is_of_run)
+                    is_of_run, keeps_turn)
 };
 // Changes nothing by itself. The updates are kept for a Commit that comes right after the last part.
 struct CommitPart {

@@ -178,7 +178,9 @@ std::vector<Command> Transaction::commit_requests(Restamp restamp) {
   return requests_for({expected_, writes_.updates()}, restamp);
 }
 
-std::vector<Command> Transaction::check_requests(Restamp restamp) { return requests_for({}, restamp); }
+std::vector<Command> Transaction::check_requests(Restamp restamp, Turn turn) {
+  return requests_for({.keeps_turn = {turn == Turn::kept}}, restamp);
+}
 
 std::vector<Command> Transaction::requests_for(Commit commit, Restamp restamp) {
   // A lone read was true at some instant, but a program may count on its being true at the commit.

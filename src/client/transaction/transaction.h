@@ -60,7 +60,9 @@ class Transaction {
   // Execute these back to back, and the last one's result is the verdict. With none, that is ok.
   std::vector<Command> commit_requests(Restamp restamp);
   // The same with no writes and no conditions: whether all that it has read is still so.
-  std::vector<Command> check_requests(Restamp restamp);
+  // If it keeps the turn, then whatever the verdict, only a commit or another Claim ends that.
+  enum class Turn { ended, kept };
+  std::vector<Command> check_requests(Restamp restamp, Turn turn = Turn::ended);
   // Then it must be checked before the program is shown any outcome, even a rollback.
   bool saw_uncommitted() const { return reads_.saw_uncommitted(); }
 

@@ -15,6 +15,13 @@ void advise(Submission& submission, bool has_room_to_grow) {
     submission.input.what = state::Advised{std::move(*request), {.is_short_of_space = true}};
 }
 
+// Whether it is a try's last request. The mark that says otherwise is not for the log.
+bool take_end_of_try(Submission& submission) {
+  auto* request = std::get_if<wire::Request>(&submission.input.what);
+  auto* commit = request != nullptr ? std::get_if<Commit>(&request->command) : nullptr;
+  return commit != nullptr && !std::exchange(commit->keeps_turn, {}).value;
+}
+
 }  // namespace
 
 void RequestIntake::on_request(Instant now, AttachmentId attachment, wire::Request&& request,
@@ -117,6 +124,7 @@ void RequestIntake::fence_if_lock(Submission& submission) {
 
 void RequestIntake::log(Instant now, Submission&& submission) {
   parts_.resolver.decide(now, submission);
+  const bool ends_try = take_end_of_try(submission);
   if (auto* request = std::get_if<wire::Request>(&submission.input.what))
     submission.frees.swap(request->frees);
   if (submission.wish) fence_if_lock(submission);
@@ -125,7 +133,7 @@ void RequestIntake::log(Instant now, Submission&& submission) {
   if (const wire::Request* request = state::request_in(submission.input)) {
     parts_.fences.on_logged(input, request->command);
     parts_.resolver.on_logged(now, input, submission);
-    end_turn(input, submission, request->command);
+    end_turn(input, submission, ends_try);
     parts_.tipster.on_logged(now, input, submission);
   }
   parts_.escrow.on_logged(input, submission);
@@ -133,11 +141,11 @@ void RequestIntake::log(Instant now, Submission&& submission) {
     parts_.early_recalls.on_write(parts_.history.on_logged(std::move(span)));
 }
 
-void RequestIntake::end_turn(InputNumber input, const Submission& submission, const Command& command) {
+void RequestIntake::end_turn(InputNumber input, const Submission& submission, bool ends_try) {
   const bool writes = !submission.writes.empty();
   if (parts_.claims.empty()) return writes ? parts_.uncommitted.pass_over(input) : void();
   if (writes) parts_.uncommitted.on_logged(input, submission);
-  if (writes || std::holds_alternative<Commit>(command)) parts_.claims.end(submission.session);
+  if (writes || ends_try) parts_.claims.end(submission.session);
 }
 
 void RequestIntake::refuse(AttachmentId attachment, const wire::Message& refusal) {

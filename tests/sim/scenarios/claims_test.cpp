@@ -54,6 +54,17 @@ TEST_P(Claims, ASlowFourthTrySucceedsAmongPlainIncrementsAndOthersPass) {
   EXPECT_EQ(value_of(a), "25");
 }
 
+TEST_P(Claims, ACheckEndsTheTurnUnlessItAsksToKeepIt) {
+  Program& program = loser(3);
+  ASSERT_TRUE(await(start_claim(program)).ok());
+  const Pending increment = start(*clerk, Update(Increment{a}));
+  ASSERT_TRUE(call(program.caller, Commit{.keeps_turn = {true}}).ok());
+  run(100ms);
+  EXPECT_FALSE(increment->has_value());
+  ASSERT_TRUE(call(program.caller, Commit{}).ok());
+  EXPECT_TRUE(await(increment, 100ms).ok());
+}
+
 TEST_P(Claims, LosersTakeTurnsInOrderAndEachStartsBeforeTheLastHasCommitted) {
   std::vector<Program*> losers;
   for (size_t number = 0; number < 6; ++number) losers.push_back(&loser(1, number % 2));
