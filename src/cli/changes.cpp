@@ -17,10 +17,16 @@ namespace {
 
 constexpr Duration kProgressPeriod = 1s;
 constexpr size_t kValueBytesInALineOfM = 200;  // XECUTE limits its text, and a function's arguments.
-// The first line of M. On Larch the rest would succeed, and the old database would never get them.
-constexpr std::string_view kHaltOnLarch =
+// The first lines of M. On Larch the rest would succeed, and the old database would never get them. And the
+// changes are results, to which a trigger would add its own. M can count triggers only by listing them.
+constexpr std::string_view kGuards =
     R"(if $ztrnlnm("larch_gtm_library")'="" write "larch: nothing was changed, as this M process uses Larch. )"
     R"(Run these lines in the old environment, without larch gtm-env",! zhalt 1)"
+    "\n"
+    R"(set value("io")=$io open "/dev/null" use "/dev/null":length=0 )"
+    R"(set $y=0,value=$ztrigger("select"),value=$y close "/dev/null" use value("io") )"
+    R"(if value write "larch: nothing was changed, as this database has triggers. Save them with )"
+    R"(mupip trigger -select, delete them, run these lines, and then put them back",! zhalt 1)"
     "\n";
 
 struct Arguments : AgentOptions {
@@ -71,7 +77,7 @@ class Printer {
 
   // With $ZCH, which means the same in both of M's character sets.
   void add_as_m(const Change& change) {
-    lines_ += std::exchange(first_line_of_m_, {});
+    lines_ += std::exchange(first_lines_of_m_, {});
     std::string_view rest = change.value ? *change.value : std::string_view();
     const char* so_far = "";
     const size_t beside_key = change.key.bytes.size() > kMaxKeyBytes / 2 ? 0 : kValueBytesInALineOfM;
@@ -103,7 +109,7 @@ class Printer {
 
  private:
   std::string lines_;
-  std::string_view first_line_of_m_ = kHaltOnLarch;
+  std::string_view first_lines_of_m_ = kGuards;
   std::chrono::microseconds time_{};
   std::string date_;
   std::string reference_;

@@ -14,6 +14,7 @@
 #include "console/load_missing.h"
 #include "console/progress.h"
 #include "console/shell.h"
+#include "journals/loads.h"
 #include "net/descriptor.h"
 #include "tree/number.h"
 
@@ -38,6 +39,7 @@ struct Arguments : AgentOptions {
   WithoutCluster extract_from;
 
   Key key() const { return parse_reference(reference); }
+  auto patience() const { return std::chrono::ceil<std::chrono::milliseconds>(duration_of(timeout_seconds)); }
 
   // Checks the request first, so that a mistake is reported even with no cluster to ask.
   template <class Request>
@@ -121,9 +123,8 @@ void merge(const Arguments& arguments) {
 }
 
 std::string load_missing(Session& session, extract::Parser parser, const Arguments& arguments) {
-  const auto patience = std::chrono::ceil<std::chrono::milliseconds>(duration_of(arguments.timeout_seconds));
   const console::Refilled counts = console::load_missing(
-      session, std::move(parser), patience, [](const Set& node, const std::string& kept) {
+      session, std::move(parser), arguments.patience(), [](const Set& node, const std::string& kept) {
         print(fmt::format("conflict: {} keeps {}, and the file has {}", format_reference(node.key),
                           format_literal(kept), format_literal(node.value)));
       });
@@ -150,6 +151,7 @@ std::string load_file(Session& session, const std::string& path, const Arguments
 void load(const Arguments& arguments) {
   if (arguments.load_to(arguments.list, arguments.hints)) return;
   Session session = arguments.open();
+  const std::optional<ScopedLock> admitted = journals::admit_load(session, arguments.patience());
   for (const std::string& path : arguments.list)
     print(fmt::format("{}: {}", path, load_file(session, path, arguments)));
 }

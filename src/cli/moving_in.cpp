@@ -17,12 +17,10 @@ constexpr Duration kBetweenReports = 5s;
 constexpr Duration kBetweenLooks = 20ms;
 // A site also closes a journal for a moment to begin the next generation.
 constexpr Duration kLeastTimeClosed = 2s;
-constexpr Duration kLongestSwitch = 5s;
 constexpr double kPatienceSeconds = 300;
 
 struct Arguments : AgentOptions {
   journals::FollowOptions follow;
-  bool to_end = false;
   bool to_backup = false;
   std::vector<std::string> extracts;
   extract::Hints hints;
@@ -35,23 +33,23 @@ void report(const journals::Follower& follower, std::string_view standing) {
 
 void follow(const Arguments& arguments) {
   if (arguments.follow.since > admin::wall_time()) throw CLI::ValidationError("--since", "is in the future");
-  journals::Follower follower(arguments.open(), arguments.follow);
+  journals::FollowOptions options = arguments.follow;
+  options.feed = {.agents = arguments.agents(), .give_up_after = duration_of(arguments.timeout_seconds)};
+  journals::Follower follower(arguments.open(), std::move(options));
   Instant last_open = BootClock::now();
-  Instant left_since = kNever;
-  const bool exits = arguments.to_end || arguments.to_backup;
+  const bool exits = arguments.follow.to_end || arguments.to_backup;
   for (Instant next_report = last_open;;) {
     const bool is_behind = follower.advance();
     const Instant now = BootClock::now();
     const journals::Region* const unfinished = follower.unfinished();
     const journals::Region* const left = arguments.to_backup ? nullptr : follower.left_behind();
-    left_since = left == nullptr ? kNever : std::min(left_since, now);
-    if (left != nullptr && !is_behind && now - left_since >= kLongestSwitch) {
-      throw std::runtime_error(left->path() +
+    if (const journals::Region* gone = follower.abandoned(); gone != nullptr && !arguments.to_backup) {
+      throw std::runtime_error(gone->path() +
                                ": the site no longer writes to it. Give the region's current journal, or if "
                                "its journaling is off, load the site again, from a later backup");
     }
     const bool have_ended = !is_behind && unfinished == nullptr && left == nullptr;
-    const auto in_use = arguments.to_end && have_ended ? follower.database_in_use() : std::nullopt;
+    const auto in_use = arguments.follow.to_end && have_ended ? follower.database_in_use() : std::nullopt;
     if (!have_ended || in_use) last_open = now;
     if (exits && now - last_open >= kLeastTimeClosed) break;
     if (now >= next_report) {
@@ -61,10 +59,13 @@ void follow(const Arguments& arguments) {
       if (exits && !is_behind && unfinished != nullptr)
         standing += ", but " + unfinished->path() + " is open";
       if (in_use) standing += ", but " + *in_use + " is in use, or needs `mupip rundown`";
+      if (const auto hidden = follower.unreadable_database())
+        standing += ", but " + *hidden + " can't be read, so its journaling may have stopped";
       report(follower, standing);
     }
     if (!is_behind) std::this_thread::sleep_for(kBetweenLooks);
   }
+  if (arguments.follow.to_end) follower.end_move();
   report(follower, arguments.to_backup ? "up to the backup" : "and every journal has ended");
 }
 
@@ -125,7 +126,11 @@ void add_moving_in_subcommands(CLI::App& larch) {
   add_time(*command, "--since", "Any time before the loaded backup or extract began", [arguments](auto time) {
     arguments->follow.since = std::chrono::floor<journals::Time>(time);
   })->required();
-  command->add_flag("--to-end", arguments->to_end, "Exit once the site has stopped, and all is applied");
+  command->add_flag("--to-end", arguments->follow.to_end,
+                    "End the move once the site has stopped, and all is applied");
+  command->add_flag("--reopen", arguments->follow.reopens, "Go on with a move that has ended");
+  command->add_flag("--trust-load", arguments->follow.trusts_load,
+                    "Begin though the site's files can't show that the load fits its journals");
   command->add_flag("--to-backup", arguments->to_backup, "Exit at the end of files that a backup has closed")
       ->excludes("--to-end");
 

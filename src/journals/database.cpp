@@ -12,6 +12,7 @@ namespace larch::journals {
 
 std::optional<Database> Database::at(const std::string& path) {
   constexpr uint32_t kNoSharedMemory = UINT32_MAX;
+  constexpr uint32_t kJournalIsOn = 2;
   const net::Descriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   std::string header(8 << 10, '\0');
   if (!file || pread(file.get(), header.data(), header.size(), 0) < 0) return std::nullopt;
@@ -21,7 +22,9 @@ std::optional<Database> Database::at(const std::string& path) {
   const auto whole_backup = number_at<uint64_t>(header, 216);
   return Database{.next_number = number_at<uint64_t>(header, is_from_v6 ? 384 : 4920),
                   .backup_number = std::max(incremental_backup, whole_backup),
-                  .is_in_use = number_at<uint32_t>(header, 516) != kNoSharedMemory};
+                  .is_in_use = number_at<uint32_t>(header, 516) != kNoSharedMemory,
+                  .is_journaled = number_at<uint32_t>(header, 912) == kJournalIsOn,
+                  .journal = header.substr(1024, number_at<uint8_t>(header, 916))};
 }
 
 }  // namespace larch::journals

@@ -4,6 +4,9 @@
 
 #include "admin/times.h"
 #include "journals/database.h"
+#include "journals/loads.h"
+#include "journals/start.h"
+#include "tree/subscript.h"
 #include "tree/zwr.h"
 
 namespace larch::journals {
@@ -15,6 +18,7 @@ constexpr size_t kBatchBytes = 4 << 20;
 constexpr size_t kPieceUpdates = kMaxCommitUpdates - 1;
 constexpr size_t kPieceBytes = kMaxCommitBytes - (8 << 20);
 
+using Stage = Position::Stage;
 using Cursor = std::vector<Update>::const_iterator;
 
 Cursor end_of_piece(Cursor begin, Cursor end) {
@@ -23,21 +27,56 @@ Cursor end_of_piece(Cursor begin, Cursor end) {
   return begin;
 }
 
+[[noreturn]] void refuse_after_end(std::string_view sign) {
+  throw std::runtime_error(fmt::format(
+      "this move has ended{}, so the site's updates could undo the cluster's own. If the switch was called "
+      "off, give --reopen, and compare again",
+      sign));
+}
+
+// Else its global has a collation of its own, and the load has that node under another key.
+bool is_encoded_as_ours(std::string_view key) {
+  for (subscript::take(key); !key.empty();) {
+    if (!subscript::well_formed(subscript::take(key))) return false;
+  }
+  return true;
+}
+
 }  // namespace
 
 Follower::Follower(Session session, FollowOptions options)
     : session_(std::move(session)), options_(std::move(options)) {
-  if (!position_) check_start();
+  check_start(options_.journals, position_, options_.trusts_load);
 }
 
-Site::Regions Follower::open_regions() const {
-  Position position = position_ ? Position::parse(*position_) : Position{options_.since};
+Position Follower::first_position() {
+  Position position = stored_ ? Position::parse(*stored_) : Position{options_.since};
+  if (position.stage != Stage::following) against_loads_.emplace(keep_loads_out(session_));
+  if (!stored_) position.began_empty = !session_.order(Key());
+  if (position.stage != Stage::ended || options_.reopens) {
+    position.stage = Stage::following;
+  } else if (options_.to_end) {
+    check_unwritten_since(position.end);
+  } else {
+    refuse_after_end("");
+  }
   if (position.since != options_.since) {
     throw std::runtime_error(
         fmt::format("this cluster has followed a site since {}. Give that time to go on, or kill "
                     "^%larchFollow to start again",
                     admin::format_time(position.since)));
   }
+  for (const std::string& name : std::exchange(position.left_out, options_.left_out)) {
+    if (options_.left_out.contains(name)) continue;
+    throw std::runtime_error(fmt::format(
+        "^{} has been left out so far. Name it in --except to go on, or kill ^%larchFollow to start again",
+        name));
+  }
+  return position;
+}
+
+Site::Regions Follower::open_regions() const {
+  Position position = position_;
   Site::Regions regions;
   for (const std::string& path : options_.journals) {
     const std::string database = Region::database_of(path);
@@ -52,26 +91,27 @@ Site::Regions Follower::open_regions() const {
   return regions;
 }
 
-// The load must hold every update before `since`. An extract doesn't name its instant, so this is all we
-// know.
-void Follower::check_start() {
-  const bool is_empty = !session_.order(Key());
-  for (const std::string& path : options_.journals) {
-    if (is_empty && Region::first_update_from(path, 1).value_or(Time::min()) < options_.since) {
-      throw std::runtime_error(
-          path +
-          ": its region has updates from before --since, and the cluster is empty. Load the site first");
+// Returns the position up to which that is so. The way back's updates always come after such a write.
+std::string Follower::check_unwritten_since(const std::string& end) const {
+  FeedOptions options = options_.feed;
+  options.after = end;
+  try {
+    Feed feed(std::move(options));
+    for (const Change& change : feed) {
+      if (change.session != session_.id() && change.key != kPositionNode)
+        refuse_after_end(", and the cluster has been written to since");
     }
-    const std::optional<Database> database = Database::at(Region::database_of(path));
-    if (!database || database->backup_number <= 1) continue;
-    const Time unsaved = Region::first_update_from(path, database->backup_number).value_or(Time::max());
-    if (unsaved < options_.since) {
-      throw std::runtime_error(fmt::format(
-          "{}: --since would leave out the site's update at {}, after its last backup. Give a time before "
-          "that, and before the loaded backup or extract began",
-          path, admin::format_time(unsaved)));
-    }
+    return feed.position();
+  } catch (const Error& error) {
+    refuse_after_end(fmt::format(", and the cluster may have been written to since ({})", error.what()));
   }
+}
+
+std::optional<std::string> Follower::unreadable_database() const {
+  for (const auto& [path, region] : site_.regions()) {
+    if (!Database::at(path)) return path;
+  }
+  return std::nullopt;
 }
 
 std::optional<std::string> Follower::database_in_use() const {
@@ -95,7 +135,8 @@ bool Follower::is_wanted(const Update& update, Time time) const {
     check(update);
     return true;
   } catch (const Error& error) {
-    if (removes(update)) return false;  // No such node can be here.
+    if (removes(update) && is_encoded_as_ours(key_of(update).bytes))
+      return false;  // No such node can be here.
     throw std::runtime_error(fmt::format("can't store the site's update of the global {} at {}: {}",
                                          format_literal(name), admin::format_time(time), error.what()));
   }
@@ -118,14 +159,40 @@ std::vector<Update> Follower::read_batch() {
 
 bool Follower::advance() {
   std::vector<Update> batch = read_batch();
-  Position reached{options_.since};
-  for (const auto& [database, region] : site_.regions()) reached.places[database] = region.place();
-  if (storing_.valid()) storing_.get();
-  if (reached.text() == position_) return false;
+  for (const auto& [database, region] : site_.regions()) position_.places[database] = region.place();
+  if (storing_.valid()) {
+    storing_.get();
+    if (position_.stage == Stage::following) against_loads_.reset();
+  }
+  if (position_.text() == stored_) {
+    if (!options_.to_end && Position::stage_of(session_.get(kPositionNode).value_or("")) == Stage::ended)
+      refuse_after_end("");
+    return false;
+  }
+  if (position_.stage == Stage::ended) position_.end = check_unwritten_since(position_.end);
   updates_ += batch.size();
-  storing_ = std::async(std::launch::async, &Follower::store, this, std::move(batch),
-                        std::exchange(position_, reached.text()), reached.text());
+  start_storing(std::move(batch));
   return true;
+}
+
+void Follower::end_move() {
+  if (std::exchange(position_.stage, Stage::ended) == Stage::ended) {
+    position_.end = check_unwritten_since(position_.end);
+  } else {
+    FeedOptions options = options_.feed;
+    options.roots = {kPositionNode};
+    options.after = "now";
+    Feed feed(std::move(options));
+    while (feed.next() != nullptr) continue;
+    position_.end = feed.position();
+  }
+  start_storing({});
+  storing_.get();
+}
+
+void Follower::start_storing(std::vector<Update> batch) {
+  storing_ = std::async(std::launch::async, &Follower::store, this, std::move(batch),
+                        std::exchange(stored_, position_.text()), position_.text());
 }
 
 void Follower::store(std::vector<Update> batch, const std::optional<std::string>& from,

@@ -1,20 +1,21 @@
 #pragma once
 
 #include <future>
-#include <set>
 
-#include "client/client.h"
+#include "client/feed.h"
 #include "journals/position.h"
 #include "journals/site.h"
 
 namespace larch::journals {
 
-using Globals = std::set<std::string, std::less<>>;  // Names, without carets.
-
 struct FollowOptions {
   std::vector<std::string> journals;  // One for each region.
   Time since{};
   Globals left_out;
+  bool to_end = false;
+  bool trusts_load = false;
+  bool reopens = false;  // A move that has ended.
+  FeedOptions feed;      // How to reach the cluster's.
 };
 
 // Applies a site's transactions to the cluster. Its calls throw std::runtime_error, and then it is spent.
@@ -24,24 +25,33 @@ class Follower {
 
   // Reads a batch and starts to store it. False if there was none, and then all before it is stored.
   bool advance();
+  // Once all is stored: records that the move is over, which stops every other follower.
+  void end_move();
   // Some such region, or null.
   const Region* unfinished() const { return site_.find(&Region::has_ended, false); }
   const Region* left_behind() const { return site_.find(&Region::is_left_behind, true); }
+  const Region* abandoned() const { return site_.find(&Region::is_abandoned, true); }
+  // Some database file that can't say whether its journal is still written.
+  std::optional<std::string> unreadable_database() const;
   // Some database file that a process has open. It may write again, though its journal has ended.
   std::optional<std::string> database_in_use() const;
   uint64_t updates() const { return updates_; }
   std::optional<Time> latest() const { return latest_; }  // When the site made the last of those.
 
  private:
+  Position first_position();
   Site::Regions open_regions() const;
-  void check_start();
+  std::string check_unwritten_since(const std::string& end) const;
+  void start_storing(std::vector<Update> batch);
   bool is_wanted(const Update& update, Time time) const;
   std::vector<Update> read_batch();
   void store(std::vector<Update> batch, const std::optional<std::string>& from, const std::string& to);
 
   Session session_;
   FollowOptions options_;
-  std::optional<std::string> position_ = session_.get(kPositionNode);
+  std::optional<ScopedLock> against_loads_;
+  std::optional<std::string> stored_ = session_.get(kPositionNode);
+  Position position_ = first_position();
   Site site_{open_regions()};
   uint64_t updates_ = 0;
   std::optional<Time> latest_;

@@ -20,6 +20,15 @@ constexpr size_t kHeaderBytes = 1624;
 constexpr size_t kFirstRecord = 64 << 10;
 constexpr size_t kBytesPerRead = 256 << 10;
 
+// None if it can't be read from here by that name.
+std::optional<uint32_t> salt_of(const std::string& path) {
+  try {
+    return Generation(path).header().salt;
+  } catch (const std::runtime_error&) {
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 
 Generation::Generation(std::string path)
@@ -35,7 +44,12 @@ void Generation::fail(std::string_view cause) const {
 // Turning journaling off leaves no mark in a journal that nobody has open.
 bool Generation::is_left_behind() const {
   const std::optional<Database> database = Database::at(header_.database);
-  return header_.is_retired || (database && database->next_number > header_.end_number);
+  if (has_ended_ && header_.is_retired) return true;
+  if (!database) return false;
+  if (has_ended_ && database->next_number > header_.end_number) return true;
+  if (has_ended_ && !database->is_in_use) return false;
+  // After a failed write or a crash, the site drops a journal without closing it.
+  return !database->is_journaled || salt_of(database->journal).value_or(header_.salt) != header_.salt;
 }
 
 bool Generation::is_at(const std::string& path) const {
@@ -60,7 +74,8 @@ void Generation::read_header() {
     fail("its format is not that of GT.M V7.0 or YottaDB r2.0x on a little-endian machine");
   if (number_at<uint32_t>(bytes, 1096) != 0) fail("it is encrypted");
   if (number_at<uint32_t>(bytes, 244) != 0)
-    fail("a recovery has undone some of its updates, so load the site again, from a later backup");
+    throw Recovered(
+        path_ + ": a recovery has undone some of its updates, so load the site again, from a later backup");
   const auto name_at = [&](size_t offset) { return std::string(bytes.substr(offset, 256).c_str()); };
   header_ = {.created = Time(number_at<int64_t>(bytes, 192)),
              .first_number = number_at<uint64_t>(bytes, 208),
@@ -100,14 +115,36 @@ std::string_view Generation::next_in_buffer() {
   }
 }
 
-// The record that ends a file is never passed, since the next process to open the file writes over it.
-std::string_view Generation::await_record() {
+// Filler isn't checked, so it may have been old padding, over which the site has since written records. Once
+// a sound record has been seen at `to`, all before it is final.
+bool Generation::has_only_filler(uint64_t from, uint64_t to) const {
+  while (from < to) {
+    const std::string start = read_at(from, sizeof(uint32_t));
+    if (claimed_size(start) == 0 || !(is_filler(start) || ends_file(start))) return false;
+    from += claimed_size(start);
+  }
+  return from == to;
+}
+
+std::string_view Generation::next_in_file() {
   std::string_view record = next_in_buffer();
   if (!record.empty() && !ends_file(record)) return record;
   do {
     refill();
     record = next_in_buffer();
   } while (record.empty() && offset_ > buffer_offset_);
+  return record;
+}
+
+// The record that ends a file is never passed, since the next process to open the file writes over it.
+std::string_view Generation::await_record() {
+  const uint64_t start = offset_;
+  std::string_view record = next_in_file();
+  while (!record.empty() && !has_only_filler(start, offset_)) {
+    buffer_offset_ = offset_ = start;
+    buffer_.clear();
+    record = next_in_file();
+  }
   has_ended_ = ends_file(record) && !header_.is_open && offset_ >= header_.sure_bytes;
   if (!record.empty() && !ends_file(record)) return record;
   // Only a second reading is sure, since the site writes over the records of a process killed in its commit.

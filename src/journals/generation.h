@@ -18,17 +18,22 @@ struct Header {
   std::string previous;  // The path of the generation before, if any.
 };
 
+struct Recovered : std::runtime_error {
+  using runtime_error::runtime_error;
+};
+
 // One journal file, which may still be growing. Its calls throw std::runtime_error, naming the file.
 class Generation {
  public:
   explicit Generation(std::string path);
 
   const Header& header() const { return header_; }
+  const std::string& path() const { return path_; }
   // The next update or commit, or none for now. A transaction that was under way then comes again.
   std::optional<Record> next();
   // Whether next() last gave none because the site has closed the file. It may yet open it again.
   bool has_ended() const { return has_ended_; }
-  // Of one that has ended: whether its database has gone on without it, or is set to.
+  // Of one that has no more for now: whether its database has gone on without it, or is set to.
   bool is_left_behind() const;
   bool is_at(const std::string& path) const;
   [[noreturn]] void fail(std::string_view cause) const;
@@ -37,7 +42,9 @@ class Generation {
   std::string read_at(uint64_t offset, size_t bytes) const;
   void read_header();
   void refill();
+  bool has_only_filler(uint64_t from, uint64_t to) const;
   std::string_view next_in_buffer();
+  std::string_view next_in_file();
   std::string_view await_record();
 
   std::string path_;

@@ -26,9 +26,13 @@ class Site {
  private:
   using Head = std::pair<Region*, const Share*>;
   std::optional<Transaction> take_whole(const Head& first);
+  void remember(const Region& region, const Share& share);
+  void find_survivors(const Region& killer, const Share& share, Values& survivors);
+  RecentSets& recent_of(const Region& region);
   void note_wait_for(const Share& share);
 
   Regions regions_;
+  std::map<const Region*, RecentSets> recent_;
   std::vector<Head> heads_;
   std::vector<Region*> idle_;  // Looked at only now and then while others are busy.
   size_t until_next_look_ = 0;

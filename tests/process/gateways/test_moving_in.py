@@ -65,6 +65,10 @@ class Site:
         self.tool("mupip", "extract", "-format=zwr", name)
         return self.folder / name
 
+    def archive_old_journals(self):
+        for old in self.folder.glob("*.mjl_*"):
+            old.rename(old.with_name("archived-" + old.name))
+
     def extract_backup(self, name):
         """Returns the extract, and the journals that end at the backup's instant."""
         copy = self.folder / name
@@ -116,6 +120,18 @@ def await_progress(cluster, follower):
         return cluster.client("get", "--default", "", "^%larchFollow")
     before = position()
     wait_for(lambda: position() != before)
+
+
+def load_a_backup(cluster, site):
+    time.sleep(1.1)  # Journals are dated in seconds.
+    site.since = now()
+    cluster.client("load", site.extract_backup("first")[0])
+
+
+def check_moves_in_whole(cluster, site, *options):
+    result = follow(cluster, site, *options)
+    assert result.returncode == 0, result.stderr
+    assert cluster.client("compare", site.extract("whole.zwr")).startswith("the same")
 
 
 def check_transfers_are_whole(cluster):
@@ -336,9 +352,180 @@ def test_mistakes_are_named_and_change_nothing(cluster, site):
     assert cluster.client("data", "^A") == "0"
 
     assert follow(cluster, site, "--except", "TMP").returncode == 0
-    assert "far.dat" in follow(cluster, site, journals=site.journals[:1]).stderr
+    assert "far.dat" in follow(cluster, site, "--except", "TMP", journals=site.journals[:1]).stderr
     cluster.client("set", "^A(2)", "after the switch")
-    assert follow(cluster, site).returncode == 0
+    assert follow(cluster, site, "--except", "TMP", "--reopen").returncode == 0
     site.since = "2020-01-01T00:00Z"
     assert "has followed a site since" in follow(cluster, site).stderr
     assert cluster.client("get", "^A(2)") == "after the switch"
+
+
+def test_a_kill_spares_what_another_region_set_after_it(cluster, site):
+    site.run("for n=1:1:9 kill ^SPAN set ^SPAN(1)=n kill ^SPAN set ^SPAN(11)=n,^SPAN(12)=n kill ^SPAN(12)")
+    site.run("kill ^FAR")
+    check_moves_in_whole(cluster, site)
+
+
+def test_so_does_a_kill_that_reaches_its_journal_after_those_sets_were_followed(cluster, site):
+    site.run("set ^SPAN(1)=1")
+    late = shutil.copy(site.journals[0], site.folder / "late.mjl")
+    site.run("kill ^SPAN set ^SPAN(11)=1,^SPAN(12)=1")
+    site.tool("mupip", "set", "-journal=on,before", "-region", "FAR")
+    site.run("zkill ^SPAN(12) set ^SPAN(13)=1")
+    assert follow(cluster, site, journals=[late, site.journals[1]], until="--to-backup").returncode == 0
+    check_moves_in_whole(cluster, site)
+
+
+def test_a_kill_in_a_global_of_another_collation_is_not_dropped(cluster, site):
+    site.run('if $$set^%GBLDEF("^A",1,0) set ^A(1)=1,^A(2)=2')
+    load_a_backup(cluster, site)
+    site.run("kill ^A(1)")
+    assert 'global "A"' in follow(cluster, site).stderr
+
+
+def test_no_follower_undoes_a_write_made_after_the_end(cluster, site, start_following):
+    site.run("set ^A=1")
+    stray = start_following()
+    wait_for(lambda: cluster.client("data", "^A") == "1")
+    assert follow(cluster, site).returncode == 0
+    cluster.client("set", "^A", "newer")
+    site.run("set ^A=2")
+    for until in ("--to-end", "--to-backup"):
+        assert "this move has ended" in follow(cluster, site, until=until).stderr
+    for follower in (stray, start_following()):
+        assert follower.wait(60) == 1
+    assert cluster.client("get", "^A") == "newer"
+    check_moves_in_whole(cluster, site, "--reopen")
+
+
+def test_the_end_can_be_moved_on_until_the_cluster_is_written_to(cluster, site, start_following):
+    assert follow(cluster, site).returncode == 0
+    straggler = site.mumps()
+    assert straggler.run("set ^A=1") == ""
+    follower = start_following("--to-end")
+    wait_for(lambda: cluster.client("data", "^A") == "1")
+    cluster.client("set", "^A", "newer")
+    assert straggler.run("set ^A=2") == ""
+    straggler.halt()
+    assert follower.wait(60) == 1 and "has been written to since" in follower.stdout.read()
+    assert cluster.client("get", "^A") == "newer"
+
+
+def test_a_position_of_the_last_release_bars_no_load_and_is_followed_on(cluster, site):
+    site.run("set ^A=1")
+    assert follow(cluster, site, until="--to-backup").returncode == 0
+    cluster.client("set", "^%larchFollow", cluster.client("get", "^%larchFollow").split('"" "" ')[1])
+    cluster.client("load", "-", input="^A=1\n")
+    site.run("set ^B=1")
+    check_moves_in_whole(cluster, site)
+
+
+def test_a_load_is_refused_from_the_first_batch_to_the_end(cluster, site):
+    site.run("set ^A=1,^B=1")
+    load_a_backup(cluster, site)
+    site.run("set ^A=2 kill ^B")
+    assert follow(cluster, site, until="--to-backup").returncode == 0
+    for options in ([], ["--missing-only"]):
+        again = larch("load", *options, site.folder / "first/all.zwr", env=cluster.environment(), check=False)
+        assert again.returncode == 1 and "a site is moving in" in again.stderr
+    check_moves_in_whole(cluster, site)
+    cluster.client("load", "-", input="^C=1\n")
+
+
+def test_following_does_not_begin_during_a_load(cluster, site):
+    with subprocess.Popen([LARCH, "load", "-"], env=cluster.environment(), stdin=subprocess.PIPE) as load:
+        load.stdin.write(b"".join(b'^A(%d)="%0999d"\n' % (n, n) for n in range(9000)))
+        load.stdin.flush()
+        wait_for(lambda: cluster.client("data", "^A") == "10")
+        assert "a load or another follower is at work" in follow(cluster, site).stderr
+    assert load.returncode == 0
+
+
+def test_a_global_that_was_left_out_once_stays_so(cluster, site):
+    assert follow(cluster, site, until="--to-backup").returncode == 0
+    site.run("set ^A=1,^B=1")
+    assert follow(cluster, site, "--except", "A,B", until="--to-backup").returncode == 0
+    assert "^B has been left out" in follow(cluster, site, "--except", "A").stderr
+    cluster.client("kill", "^%larchFollow")
+    check_moves_in_whole(cluster, site)
+
+
+def test_the_way_back_fires_no_trigger(cluster, site):
+    (site.folder / "some").write_text('+^FAR(:) -commands=set -xecute="if $increment(^TOTAL)"\n')
+    (site.folder / "none").write_text("-*\n")
+    site.tool("mupip", "trigger", "-triggerfile=some")
+    cluster.client("load", "-", input="^TOTAL=1\n^FAR(1)=1\n")
+    script = larch("changes", "--as-m", env=cluster.environment()).stdout
+    with pytest.raises(subprocess.CalledProcessError) as refusal:
+        site.tool("mumps", "-run", "%XCMD", RUN_INPUT, input=script)
+    assert "this database has triggers" in refusal.value.stdout
+    site.run("write:$data(^TOTAL) 1")
+    site.tool("mupip", "trigger", "-noprompt", "-triggerfile=none")
+    site.tool("mumps", "-run", "%XCMD", RUN_INPUT, input=script)
+    assert cluster.client("compare", site.extract("all.zwr")).startswith("the same")
+
+
+@pytest.mark.parametrize("state", ["off", "on,before,filename=other.mjl", "deleted"])
+def test_a_journal_that_the_site_dropped_without_closing_stops_the_follower(cluster, site, start_following,
+                                                                            state):
+    """A full disk leaves these, as does a crash."""
+    process = site.mumps()
+    assert process.run('set ^FAR(1)=1 view "JNLFLUSH"') == ""
+    site.journals[1] = shutil.copy(site.journals[1], site.folder / "open.mjl")
+    process.halt()
+    follower = start_following()
+    wait_for(lambda: cluster.client("data", "^FAR(1)") == "1")
+    if state == "deleted":
+        site.journals[1].unlink()
+    else:
+        site.tool("mupip", "set", f"-journal={state}", "-region", "FAR")
+    assert follower.wait(60) == 1 and "open.mjl: the site no longer writes to it" in follower.stdout.read()
+
+
+@pytest.mark.parametrize("mishap, cause", [("archived", "don't reach back to the site's last backup"),
+                                           ("hidden", "can't be read"), ("empty", "that no backup has")])
+def test_a_late_start_is_refused_though_the_usual_signs_are_missing(cluster, site, mishap, cause):
+    site.run("set ^A=1" if mishap == "empty" else "set ^FAR(1)=1")
+    load_a_backup(cluster, site)
+    site.run("set ^FAR(2)=2")
+    site.set_journals("on,before")
+    if mishap == "archived":
+        site.archive_old_journals()
+    if mishap == "hidden":
+        (site.folder / "far.dat").unlink()
+    time.sleep(1.1)
+    site.since = now()
+    assert cause in follow(cluster, site, until="--to-backup").stderr
+    if mishap == "archived":
+        cluster.client("load", site.extract("later.zwr"))
+        check_moves_in_whole(cluster, site, "--trust-load")
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_a_recovery_to_before_the_loaded_backup_is_refused(cluster, site, is_archived):
+    site.run("set ^A(1)=1")
+    moment = time.strftime('"%d-%b-%Y %H:%M:%S"')
+    site.run("hang 1.1 set ^A(2)=2")
+    load_a_backup(cluster, site)
+    site.tool("mupip", "journal", "-recover", "-backward", f"-since={moment}", f"-before={moment}", "*")
+    if is_archived:
+        site.archive_old_journals()
+    assert "the load may not fit these journals" in follow(cluster, site).stderr
+
+
+def test_a_recovery_before_the_backup_is_no_bar(cluster, site):
+    site.run("set ^A(1)=1")
+    site.tool("mupip", "journal", "-recover", "-backward", "*")
+    load_a_backup(cluster, site)
+    site.run("set ^A(2)=2,^FAR=1")
+    check_moves_in_whole(cluster, site)
+
+
+def test_a_region_that_was_made_anew_after_the_backup_is_refused(cluster, site):
+    site.run("set ^FAR(1)=1")
+    load_a_backup(cluster, site)
+    time.sleep(1.1)
+    (site.folder / "far.dat").unlink()
+    site.tool("mupip", "create", "-region=FAR")
+    site.tool("mupip", "set", "-journal=enable,on,before", "-region", "FAR")
+    assert "far.mjl: its journals begin after --since" in follow(cluster, site).stderr

@@ -1,0 +1,34 @@
+#include "journals/recent_sets.h"
+
+namespace larch::journals {
+namespace {
+
+constexpr Time kKept{5};  // A site writes its journals out each second, unless it is set otherwise.
+
+}  // namespace
+
+void RecentSets::add(const Update& update, Time time) {
+  const Key& key = key_of(update);
+  if (const auto* set = std::get_if<Set>(&update)) {
+    nodes_[key] = {time, set->value};
+  } else if (std::holds_alternative<Zkill>(update)) {
+    nodes_.erase(key);
+  } else {
+    for (auto node = nodes_.lower_bound(key); node != nodes_.end() && key.contains(node->first);)
+      node = nodes_.erase(node);
+  }
+}
+
+void RecentSets::forget_older(Time now) {
+  if (now - from_ < 2 * kKept) return;
+  from_ = now - kKept;
+  std::erase_if(nodes_, [&](const auto& node) { return node.second.time < from_; });
+}
+
+void RecentSets::copy(const Key& root, Time since, Values& into) const {
+  for (auto node = nodes_.lower_bound(root); node != nodes_.end() && root.contains(node->first); ++node) {
+    if (node->second.time >= since) into[node->first] = node->second.value;
+  }
+}
+
+}  // namespace larch::journals

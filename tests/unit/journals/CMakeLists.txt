@@ -1,0 +1,1 @@
+larch_test(journals larch_journals)
