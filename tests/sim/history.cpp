@@ -59,6 +59,7 @@ std::string identity_of(Command command) {
     commit->reads = {};
     commit->proof = {};
     commit->clock = {};
+    commit->keeps_turn = {};
     commit->locks = {};
   }
   return codec::encode(command);
