@@ -1,5 +1,7 @@
 # Scratch globals without a local file
 
+Private nodes [have been removed](#private-nodes-removed). The sections before that one tell of them as they were in 0.8.0.
+
 **Problem.** `^TMP` and `^UTILITY` were in a file on each machine, and so were their locks. Fourteen VistA routines lock a name there that has no `$JOB`, and mean others to see it. So two clerks on two machines could register one patient at once.
 With deferred writes each process had its own file, and then even neighbours could.
 
@@ -133,3 +135,22 @@ Each node is one allocation, and a B-tree holds the pointers. So undoing keeps t
 The first version took 1.0 to 1.3 times a file's time for a scattered read. Comparing keys eight bytes at a time, without a call to `memcmp`, and remembering the last private root, brought that to 0.7 to 0.9. `bench/m_transactions.py` measures it.
 
 A file was bounded by its disk. Spilling to Larch would turn a large report into hours of round trips, so beyond 1 GiB a set fails, and the limit can be raised. A kill that frees over 16 MiB gives the memory back to the system.
+
+## Private nodes removed
+
+Their last commit is 1d8d19b7. A node with two homes caused thirteen bugs: lost nodes, torn merges, a half-applied transaction, and loops that kept charts locked. Some could have been mended, but not that memory dies with its process. So every node is now in Larch, as it was with `--no-local`.
+
+A design review measured 0.8.0 both ways, 2 ms from the servers. These are medians of alternate runs on an overloaded machine, where a cost of 20% could hide. Real VistA wasn't measured, nor `--no-runs`, where each scratch set takes a trip.
+
+| | Private | In Larch |
+|---|---:|---:|
+| The hospital's thirty actions, ms (four runs) | 669 | 676 |
+| 100,000 scratch sets, s (three runs) | 0.21 | 1.3 |
+| 1,000 lines of output, each after a scratch set, s | 0.013 | 5.1 |
+
+Scratch nodes now also fill the feed and the archive, and count towards `TRANS2BIG`.
+
+`gtm-env` still takes `--local`, `--no-local` and `--local-mib`, unlisted, and they do nothing. A refusal would fail every login of a site whose script has one.
+
+Jobs of 0.8.0 keep writing markers during an upgrade, and killed ones left theirs. `Markers` makes what they stand for an error. It looks in every global, since each site chose its own list, and a saved list was itself a bug.
+That costs one more read below any other number of eight digits among the first three subscripts, except for a set, or a get that finds a value. It spares the process's own `$JOB`, where an old marker has one chance in 90 million.

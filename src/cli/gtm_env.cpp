@@ -9,15 +9,6 @@
 namespace larch::cli {
 namespace {
 
-CLI::Option* add_names(CLI::App& command, const std::string& option, std::vector<std::string>& names,
-                       const std::string& help) {
-  return command.add_option(option, names, help)
-      ->type_name("NAMES")
-      ->delimiter(',')
-      ->allow_extra_args(false)
-      ->capture_default_str();
-}
-
 void print_guard() {
   fmt::print("{}", gtm::kShellGuard);
   (void)std::fflush(stdout);
@@ -28,7 +19,6 @@ void add(CLI::App& larch) {
       "gtm-env", "Write a GT.M global directory that uses Larch, and print the environment for it");
   const auto options = std::make_shared<gtm::DirectoryOptions>();
   gtm::Settings& settings = options->settings;
-  settings.local_globals = {"TMP", "UTILITY"};
 
   command->add_option("folder", settings.folder, "Where the global directory goes")
       ->type_name("DIR")
@@ -45,17 +35,15 @@ void add(CLI::App& larch) {
   command->add_option("--cluster", settings.cluster, "The cluster's id, so that no agent need be running")
       ->type_name("ID");
 
-  CLI::Option* local = add_names(*command, "--local", settings.local_globals,
-                                 "The globals in which a process keeps what lies under its $JOB, as TMP,ZZ*");
-  command->add_option("--local-mib", settings.local_mib, "The most memory that a process may use for that")
-      ->check(CLI::Range(1, 1 << 20))
-      ->capture_default_str();
+  // The login scripts of 0.8.0 pass these, and a refusal would lock every user out. They do nothing.
+  command->add_option("--local,--local-mib")->take_all()->group("");
+  command->add_flag("--no-local")->group("");
   command
-      ->add_flag_callback(
-          "--no-local", [&settings] { settings.local_globals.clear(); }, "Keep every node in Larch")
-      ->excludes(local);
-  add_names(*command, "--database", settings.databases,
-            "Other files that mean Larch, in a directory of your own");
+      ->add_option("--database", settings.databases,
+                   "Other files that mean Larch, in a directory of your own")
+      ->type_name("NAMES")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   command->add_flag("--restart-all", settings.restart_all,
                     "Take a TSTART with no list of variables for TSTART *, so that it can restart");
   command->add_flag("!--no-runs", settings.runs, "Await each call, in place of going on to the next output");

@@ -173,7 +173,7 @@ class Round:
             words = [sys.executable, "-S", RELAYS / "omi_calls.py", agent.omi_port]
             return f"exec {shlex.join(map(str, words))}"
         folder = self.folder / f"{agent}-{protocol}"
-        options = ["--agent", agent.socket, "--database", "/second.dat", "--no-local"]
+        options = ["--agent", agent.socket, "--database", "/second.dat"]
         exports = larch("gtm-env", *options, folder).stdout
         self._cleanup.callback(end_jobs_in, folder)
         mumps = f'{exports}cd {shlex.quote(str(folder))} && exec "$gtm_dist/mumps"'

@@ -25,7 +25,6 @@ namespace larch::gtm {
 namespace {
 
 Process* process = nullptr;
-Scratch* scratch = nullptr;
 Transactions* transactions = nullptr;
 
 void exit_process(int status) {
@@ -45,10 +44,7 @@ void watch_for_last_quit() {
 void close_session() {
   const SignalsPostponed postponed;
   process->on_exit();
-  if (!process->is_forked()) {
-    transactions->before_exit();
-    scratch->leave();
-  }
+  if (!process->is_forked()) transactions->before_exit();
   process->close();
 }
 
@@ -75,17 +71,16 @@ extern "C" void larch_attach(int is_mumps) try {
   guard_replaced_directories(interpreter.engine());
 
   process = new Process(interpreter, std::move(settings));
-  scratch = new Scratch(*process);
   Runs& runs = *new Runs(*process);
-  transactions = new Transactions(*process, *scratch, runs);
+  transactions = new Transactions(*process, runs);
   check_admitted(process->settings().agent);
   ::pthread_atfork(nullptr, nullptr, [] { process->on_fork(); });
   if (std::atexit(close_session) != 0) throw std::bad_alloc();
   if (is_mumps != 0) watch_for_last_quit();
   process->engine().redirect("exit", exit_process);
   process->engine().redirect("_exit", exit_at_once);
-  intercept_references(*process, *scratch, *transactions);
-  intercept_merges(*process, *scratch, *transactions);
+  intercept_references(*process, *transactions);
+  intercept_merges(*process, *transactions);
   transactions->intercept_commands();
   intercept_jobs(*process);
   enable_call_outs(*process);

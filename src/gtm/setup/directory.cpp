@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <algorithm>
-
 #include "base/file.h"
 #include "gtm/setup/agent.h"
 #include "gtm/setup/build_id.h"
@@ -12,7 +10,6 @@
 #include "gtm/setup/probe.h"
 #include "gtm/setup/proof.h"
 #include "gtm/setup/shared_folder.h"
-#include "tree/operations.h"
 
 namespace larch::gtm {
 namespace {
@@ -25,23 +22,6 @@ constexpr std::string_view kCallOutFile = "larch.xc";
 constexpr std::string_view kLayoutMemo = "layout.memo";
 constexpr std::string_view kProofMemo = "proof.memo";
 constexpr std::string_view kDirectoryMemo = "directory.memo";
-
-std::string name_pattern(std::string_view option, std::string_view text) {
-  const std::string_view pattern = text.starts_with('^') ? text.substr(1) : text;
-  const std::string_view name = pattern.ends_with('*') ? pattern.substr(0, pattern.size() - 1) : pattern;
-  try {
-    check(Read(Get{Key::of(name)}));
-  } catch (const Error& error) {
-    throw std::runtime_error(fmt::format("{} {}: {}", option, text, error.what()));
-  }
-  return std::string(pattern);
-}
-
-void normalize(std::string_view option, std::vector<std::string>& patterns) {
-  for (std::string& pattern : patterns) pattern = name_pattern(option, pattern);
-  std::ranges::sort(patterns);
-  patterns.erase(std::unique(patterns.begin(), patterns.end()), patterns.end());
-}
 
 // The node is called 0 because GT.M opens the file itself, silently, if the node's name means this machine.
 // GT.M would crash as it looked for the statistics of a region that has no file.
@@ -134,7 +114,6 @@ std::string shell_commands(const Environment& environment, const fs::path& routi
 
 std::string write_global_directory(DirectoryOptions options) {
   Settings& settings = options.settings;
-  normalize("--local", settings.local_globals);
   const fs::path folder = settings.folder = fs::weakly_canonical(fs::absolute(settings.folder));
   settings.agent = fs::absolute(settings.agent);
   const fs::path gtm_dist = find_gtm(options.gtm_dist);

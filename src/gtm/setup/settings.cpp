@@ -71,13 +71,6 @@ Layout Layout::parse(const std::string& text) {
   return layout;
 }
 
-bool Settings::is_local(std::string_view global) const {
-  return std::ranges::any_of(local_globals, [&](std::string_view pattern) {
-    return pattern.ends_with('*') ? global.starts_with(pattern.substr(0, pattern.size() - 1))
-                                  : global == pattern;
-  });
-}
-
 std::string Settings::database_name() const { return fmt::format("{}{}/larch.dat", kMadeName, cluster); }
 
 bool Settings::is_own_database(std::string_view file) const {
@@ -104,8 +97,6 @@ Environment Settings::environment() const {
           {"larch_gtm_cluster", cluster},
           {"larch_gtm_layout", layout.text()},
           {"larch_gtm_databases", joined(databases)},
-          {"larch_gtm_local", joined(local_globals)},
-          {"larch_gtm_local_mib", std::to_string(local_mib)},
           {"larch_gtm_restarts", restart_all ? "all" : "listed"},
           {"larch_gtm_runs", !runs              ? "off"
                              : has_failed_proof ? "unproven"
@@ -119,8 +110,6 @@ Settings Settings::from_environment() {
           .cluster = variable("larch_gtm_cluster"),
           .layout = Layout::parse(variable("larch_gtm_layout")),
           .databases = split(variable("larch_gtm_databases")),
-          .local_globals = split(variable("larch_gtm_local")),
-          .local_mib = std::stoul(variable("larch_gtm_local_mib")),
           .restart_all = variable("larch_gtm_restarts") == "all",
           .runs = runs == "on" || runs == "unproven",
           .has_failed_proof = runs == "unproven"};

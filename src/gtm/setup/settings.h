@@ -124,9 +124,7 @@ struct Settings {
   std::filesystem::path agent;
   std::string cluster;  // Its id.
   Layout layout;
-  std::vector<std::string> databases;      // More file names that mean this cluster.
-  std::vector<std::string> local_globals;  // The scratch globals. Each name may end in `*`.
-  size_t local_mib = 1024;                 // For what a process has in those under its own $JOB.
+  std::vector<std::string> databases;  // More file names that mean this cluster.
   // Takes a TSTART that has no list of variables for `TSTART *`, so that a conflict restarts it and raises no
   // TRESTNOT. It is off because a restart repeats any output, which such a TSTART forbids. Turn it on if no
   // such transaction has any, as in VistA, and processes can't be rewound. See journal/m-transactions.md.
@@ -134,7 +132,6 @@ struct Settings {
   bool runs = true;               // If not, each call is awaited.
   bool has_failed_proof = false;  // This engine could not be shown to rewind.
 
-  bool is_local(std::string_view global) const;
   // The file in larch.gld. It names the cluster, so that another's directory is not taken for this one's.
   std::string database_name() const;
   bool is_own_database(std::string_view file) const;

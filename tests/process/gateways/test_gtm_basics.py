@@ -9,7 +9,7 @@ from random import Random
 import pytest
 
 import m_programs
-from cluster import larch, wait_for
+from cluster import wait_for
 
 SEEDS = range(int(os.environ.get("LARCH_M_SEEDS", 2)))
 
@@ -263,13 +263,6 @@ def test_increments_by_fractions_give_gtms_own_sums(gtm):
     check = (f"set sum=0 for i=1:1:1500 set by={amounts},sum=sum+by "
              'write:$increment(^S,by)\'=sum!(^S\'=sum) by," " set:i#9=0 (^S,sum)=by')
     assert gtm.mumps().run(check) == ""
-
-
-@pytest.mark.parametrize("name", ["1A", "A -region=DEFAULT", "A\nexit", "*"])
-def test_gtm_env_takes_nothing_but_names_as_local_globals(folder, name):
-    refused = larch("gtm-env", "--agent", "none", "--local", name, folder, check=False)
-    assert refused.returncode == 1 and "--local" in refused.stderr
-    assert not list(folder.iterdir())
 
 
 def test_a_cycle_through_two_regions_is_broken(gtm):

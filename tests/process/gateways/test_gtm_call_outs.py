@@ -46,7 +46,6 @@ def test_groups_replace_transactions_among_many_jobs(gtm):
     ('&larch.begin(),&larch.set("^A(",1)', "INVALID"),
     ('&larch.begin(),&larch.set("^A")', "2 arguments"),
     ('&larch.begin(),&larch.has("^A","any")', "novalue"),
-    ('&larch.begin(),&larch.set("^TMP(1)",1)', "scratch global"),
     ('&larch.begin() xecute "for i=1:1:5000 do &larch.kill(""^A"")" do &larch.kill("^A")', "LIMIT"),
     ('&larch.set("^A",1)', "starts with begin"),
     ('&larch.begin() tstart  do &larch.kill("^A")', "no part of a transaction")])

@@ -150,7 +150,7 @@ def test_a_list_of_sockets_is_refused(folder):
 def test_a_later_login_runs_no_tool_until_the_options_change(folder):
     def runs_tools(*options):
         subprocess.run(["strace", "-fo", folder / "calls", "-e", "execve", LARCH, "gtm-env", *NO_AGENT,
-                        "--no-local", *options, folder / "gtm"], check=True, stdout=subprocess.DEVNULL)
+                        *options, folder / "gtm"], check=True, stdout=subprocess.DEVNULL)
         return "/mumps" in (folder / "calls").read_text()
 
     assert runs_tools()
@@ -185,7 +185,7 @@ def test_a_restricted_user_is_told_so_and_needs_only_one_login_by_another(folder
     installed = Directory(LARCH, NO_AGENT, folder / "other").environment["gtm_dist"]
     shutil.copytree(installed, dist, symlinks=True, ignore=shutil.ignore_patterns("gtmsecshr*", "utf8"))
     (dist / "restrict.txt").write_text("ZHALT\nLIBRARY\n")
-    options = f"--no-local --gtm-dist {dist}"
+    options = f"--gtm-dist {dist}"
     assert log_in(ANN, options).wait(60) != 0
     assert "restrict.txt restricts this user" in capfd.readouterr().err
     for user in 0, ANN:

@@ -295,7 +295,7 @@ def test_a_last_quit_saves_its_writes_and_frees_locks(cluster, make_directory, n
 
 
 def test_the_engines_own_globals_are_empty_where_larch_is_the_only_region(make_directory):
-    m = make_directory("--no-local").mumps()
+    m = make_directory().mumps()
     assert m.run('write $data(^%YGS),$data(^%YGS("DEFAULT")),$data(^%YA)') == "000"
     assert m.run('write $$STAT^%YGBLSTAT("*","SET")') == ""
 

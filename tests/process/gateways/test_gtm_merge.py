@@ -66,7 +66,7 @@ def test_a_merge_into_its_own_source_through_another_directory_changes_nothing(g
 
 
 def test_a_trigger_on_a_local_destination_may_read_larch(folder, make_directory):
-    gtm = make_directory("--local", "OWN", gtm_tmp=str(folder))  # Triggers need a path with no space.
+    gtm = make_directory(gtm_tmp=str(folder))  # Triggers need a path with no space.
     gtm.add_local_file()
     (gtm.folder / "copy.trg").write_text(
         '+^TMP(n=:) -commands=set '

@@ -292,11 +292,6 @@ def test_times_that_are_stored_under_a_lock_never_go_backwards(crowd):
     assert said == [""] * 4
 
 
-def test_scratch_nodes_that_a_run_has_replaced_use_up_no_room(make_directory):
-    m = make_directory("--local-mib", 1).mumps()
-    assert m.run('set x=$justify("",1E5) for i=1:1:100 set ^A=i,^TMP($job)=x') == ""
-
-
 def agents_metrics(first_port):
     with urllib.request.urlopen(f"http://127.0.0.1:{first_port + 3}/metrics") as response:
         return response.read().decode()

@@ -1,15 +1,12 @@
-"""^TMP and its like: what lies under a process's own $JOB is in its memory, and all the rest is in Larch."""
+"""^TMP and its like are ordinary globals, also under a process's own $JOB."""
 
 import signal
-import time
 from random import Random
 
 import pytest
 
-from agent_faults import outage
 from cluster import wait_for
 from gtm_runs import outcomes, with_file, with_runs
-from known_issues import known_issue, promised
 from test_yottadb_errors import needs_yottadb
 
 
@@ -26,9 +23,9 @@ def test_a_lock_on_a_scratch_name_holds_across_machines(machines, name):
     assert desk.run(f"lock +{name}:0 write $test") == "0"
 
 
-@pytest.mark.parametrize("node", ["^TMP", '^TMP("QUEUE",1)', "^TMP(20240101,1)", "^TMP(1,2,3,{job})",
+@pytest.mark.parametrize("node", ["^TMP", '^TMP("QUEUE",1)', "^TMP(20240101,1)", "^TMP({job},1)",
                                   '^TMP("X{job}")', '^XUTL("XQ",{job})', "^TMPL({job})"])
-def test_a_node_that_is_not_private_is_shared_across_machines(machines, node):
+def test_a_node_is_shared_across_machines(machines, node):
     ward, desk = (gtm.mumps() for gtm in machines)
     node = node.format(job=ward.run("write $job"))
     assert ward.run(f"set {node}=7") == ""
@@ -44,92 +41,11 @@ def total(cluster, counter):
     return sum(server["counters"][counter + "_total"] for server in cluster.status()["servers"])
 
 
-def check_needs_no_cluster(cluster, m, line, says=""):
-    """Once its roots are cached, the line must be seen to finish while its agent is frozen."""
-    def finishes_in_an_outage():
-        assert m.run(line) == says
-        with outage(cluster):
-            m.start(line)
-            has_finished = m.finished(1)
-        assert m.result() == says
-        return has_finished
-
-    # A busy machine may cut a run in two, or outlast the cache's lease. That proves nothing either way.
-    wait_for(finishes_in_an_outage)
-
-
-def test_private_nodes_that_come_and_go_in_a_run_need_no_cluster_and_no_file(cluster, gtm):
-    m = gtm.mumps()
-    check_needs_no_cluster(cluster, m, says="32113", line=(
-        'set a(1)=1,a(2)=2,^TMP("A",$job)=0 merge ^UTILITY($job)=a,^TMP("A",$job)=^UTILITY($job) '
-        'tstart  kill ^TMP("A",$job,1) tcommit  set x=$increment(^TMP("A",$job,2))_'
-        '$order(^(""))_$order(^(2))_$data(^TMP("A",$job))_@$query(^TMP("A",$job)) '
-        'kill ^TMP("A",$job),^UTILITY($job) write x'))
-    with open(f"/proc/{m.process.pid}/maps") as maps:
-        assert not [line for line in maps if "SYSV" in line or ".dat" in line]
-
-
-def test_only_a_change_of_a_signpost_needs_the_cluster(cluster, gtm):
-    m = gtm.mumps()
-    m.run("set ^TMP($job,1)=1")
-    for line in ["set ^TMP($job,2,$increment(n))=1", "set ^TMP($job,3,$increment(n))=1 kill ^(n-1)",
-                 'kill ^TMP("NONE",$job)', "for i=1:1:100 set ^UTILITY($job,i)=1 kill ^UTILITY($job)"]:
-        check_needs_no_cluster(cluster, m, line)
-
-
-@pytest.mark.parametrize("first, patience", [("kill ^TMP(n,2,$job) ", 60), pytest.param("", 1, marks=(
-    pytest.mark.xfail(strict=True, reason="a root whose first use sets its value is never guessed")))])
-def test_a_run_waits_for_no_new_root(cluster, make_directory, first, patience):
-    """With the servers frozen, it must be seen to reach the clock that follows its first use of some."""
-    m = make_directory().mumps()
-
-    def passes_new_roots():
-        m.run("set n=$increment(^N)")
-        for server in cluster.servers.values():
-            server.pause()
-        m.start(first + "kill ^TMP(n,1,$job) set ^TMP(n,2,$job)=$data(^TMP(n,3,$job)),^TMP(n,2,$job,1)=1 "
-                "write $zut")
-        assert not m.finished(.1)
-        thawed = time.time()
-        for server in cluster.servers.values():
-            server.resume()
-        return int(m.result()) / 1e6 < thawed
-
-    wait_for(passes_new_roots, patience)
-
-
 @pytest.mark.parametrize("way", ["{}", "set ^A=1 {}", "tstart  {} trollback "])
 def test_a_root_that_was_filled_before_its_first_use_is_not_taken_for_empty(cluster, gtm, way):
     owner = gtm.mumps()
     cluster.client("set", f'^TMP("IN",{owner.run("write $job")},1)', "c", agent=1)
     assert owner.run(way.format('set x=$get(^TMP("IN",$job,1))') + " write x") == "c"
-
-
-def test_other_jobs_signposts_recall_nothing_of_an_owners(cluster, machines):
-    jobs = [gtm.mumps() for gtm in machines]
-    for _ in range(20):
-        for line in 'set ^TMP("A",$job,1)=1', 'kill ^TMP("A",$job)':
-            assert [m.run(line) for m in jobs] == ["", ""]
-    assert total(cluster, "recalls") == 0
-
-
-@pytest.mark.parametrize("line", [
-    "write $get(^TMP(j,1))", 'write $order(^TMP("A",j,""))', "write $data(^TMP(j,1))",
-    "set ^TMP(j,1)=2", "set ^TMP(j)=2", "kill ^TMP(j,1)", "merge a=^TMP(j)", "merge ^A=^TMP(j)",
-    "merge ^A=^TMP", "set ^A(j)=2 merge ^TMP=^A", "zwrite ^TMP", "write @$query(^TMP)",
-    "write $query(^TMP(j))"])
-def test_a_reference_to_a_live_jobs_private_nodes_is_an_error(gtm, line):
-    owner, other = gtm.mumps(), gtm.mumps()
-    job = owner.run('set (^TMP($job,1),^TMP("A",$job,1))=1 write $job')
-    assert f"job {job} keeps its part of ^TMP" in other.run(f"set j={job} {line}")
-    assert owner.run("write ^TMP($job,1)") == "1"
-
-
-def test_where_a_live_job_has_no_private_node_others_may_read_but_not_write(gtm):
-    owner, other = gtm.mumps(), gtm.mumps()
-    other.run("set j=" + owner.run("set ^TMP($job)=7 write $job"))
-    assert other.run('write ^TMP(j),$data(^TMP(j,1)),$order(^TMP(j,"")),$query(^TMP(j))') == "70"
-    assert "keeps its part of ^TMP" in other.run("set ^TMP(j,1)=1")
 
 
 def test_others_see_each_private_root_as_on_a_file(machines, make_directory):
@@ -191,19 +107,19 @@ def test_kills_leave_nothing_behind_however_the_owner_ends(cluster, machines):
 
 
 def test_a_kill_finds_the_live_job_among_many_dates_in_few_trips(cluster, make_directory):
-    make_directory("--no-local").mumps().run('for day=1:1:3000 set ^TMP("A",2E7+day)=1')
+    make_directory().mumps().run('for day=1:1:3000 set ^TMP("A",2E7+day)=1')
     owner, gtm = make_directory().mumps(), with_runs(make_directory)
     owner.run('set ^TMP("A",$job,1)=1')
     assert gtm.mumps().run('kill ^TMP("A")') + owner.run("write $data(^TMP)") == "0"
     assert outcomes(gtm)["awaited"] == 0
 
 
-def test_a_root_with_no_room_for_a_marker_is_in_larch(either):
+def test_a_key_with_no_room_for_a_marker_can_be_read(either):
     m = either.mumps()
     for length in range(988, 996):
         for job in "$job", "20270108":
             node = f'^TMP($justify("",{length}),{job},1)'
-            assert m.run(f"set {node}=7") + m.run(f"write {node}") == "7"
+            assert m.run(f"set {node}=7") + m.run(f"write {node},$data({node})") == "71"
 
 
 def test_a_root_may_have_the_longest_value(either):
@@ -235,7 +151,7 @@ def test_any_clients_writes_reach_the_owner(cluster, either, way):
     assert cluster.client("get", f'^TMP("NEW",{job},1)') == "m"
     assert owner.run('kill ^TMP($job),^UTILITY($job),^TMP("NEW",$job)') == ""
     assert owner.run("set ^TMP($job,5)=5") == ""
-    assert stored(cluster) == [f'^TMP({job},"%LarchPrivate")="^TMP({job},5)"']
+    assert stored(cluster) == [f'^TMP({job},5)="5"']
 
 
 def test_a_halt_overwrites_no_clients_write_and_undoes_no_kill(cluster, gtm):
@@ -248,20 +164,6 @@ def test_a_halt_overwrites_no_clients_write_and_undoes_no_kill(cluster, gtm):
     assert stored(cluster) == [f'^TMP({job},{i})="{"mc"[i in (1, 5000)]}"' for i in range(1, 5001)]
 
 
-def test_a_halt_takes_no_trip_for_each_node_that_another_client_has_changed(cluster, gtm):
-    owner = gtm.mumps()
-    job = owner.run('write $job for i=1:1:500 set (^TMP($job,i),^TMP("K",i,$job,1))="m",^A(i*2)="c"')
-    owner.run('set ^UTILITY($job,1)="m"')
-    cluster.client("kill", '^TMP("K")')
-    cluster.client("merge", f"^TMP({job})", "^A")
-    cluster.client("kill", "^A")
-    before = total(cluster, "requests")
-    owner.halt()
-    assert total(cluster, "requests") - before < 50
-    mixed = [f'^TMP({job},{i})="{"cm"[i % 2]}"' for i in range(1, 1001) if i <= 500 or i % 2 == 0]
-    assert stored(cluster) == [*mixed, f'^UTILITY({job},1)="m"']
-
-
 def test_the_owner_and_another_client_lose_no_increment_of_a_root(cluster, either):
     owner = either.mumps()
     job = owner.run("set ^TMP($job,1)=1 write $job")
@@ -270,22 +172,12 @@ def test_the_owner_and_another_client_lose_no_increment_of_a_root(cluster, eithe
     assert owner.result() + owner.run("write ^TMP($job)-n") == "200"
 
 
-def test_a_marker_that_another_client_has_copied_is_an_error_until_it_is_killed(cluster, either):
-    owner = either.mumps()
-    owner.run('set ^TMP("A",$job,1)=1')
-    cluster.client("merge", '^TMP("B")', '^TMP("A")')
-    assert "KILL the whole of it" in owner.run('write $get(^TMP("B",$job,1))')
-    assert "keeps its part" in either.mumps().run('write $query(^TMP("B"))')
-    assert owner.run('kill ^TMP("B",$job) write $data(^TMP("B"))') == "0"
-
-
-@known_issue("A client that is not M can't name a live job's private descendants")
 @pytest.mark.parametrize("verb", ["data", "kill"])
-def test_any_client_reaches_a_private_descendant(cluster, gtm, verb):
+def test_any_client_reaches_a_jobs_node(cluster, gtm, verb):
     owner = gtm.mumps()
     node = owner.run("set ^TMP($job,1)=1 write $reference")
     cluster.client(verb, node)
-    promised(cluster.client("data", node) == owner.run(f"write $data({node})"))
+    assert cluster.client("data", node) == owner.run(f"write $data({node})")
 
 
 def test_a_query_names_another_jobs_first_node(machines):
@@ -325,25 +217,6 @@ def test_a_walk_of_its_own_root_ends_beside_other_jobs(either):
                      'for  set q=$query(@q) quit:q\'[$job  write @q') == "212"
 
 
-def test_a_transaction_that_uses_a_local_file_shows_no_root_late(make_directory):
-    gtm = make_directory("--local", "ZZ")
-    gtm.add_local_file()
-    m = gtm.mumps()
-    assert m.run("tstart () set ^TMP=1,^ZZ($job,1)=1 kill ^ZZ($job) tcommit") == ""
-    assert "local file" in m.run("tstart () set ^TMP=2,^ZZ($job,1)=1 tcommit")
-    assert m.run("trollback:$tlevel  write ^TMP,$data(^ZZ)") == "10"
-
-
-def test_what_was_lost_with_a_killed_process_is_an_error_until_it_is_purged(gtm):
-    m, other = gtm.mumps(), gtm.mumps()
-    job = m.run("lock +^L set ^TMP($job)=7,^TMP($job,1)=1 write $job")
-    m.process.kill()
-    other.run("lock +^L")
-    assert other.run('write ^TMP($order(^TMP("")))') == "7"
-    assert f"lost with the memory of job {job}" in other.run(f"write $get(^TMP({job},1))")
-    assert other.run(f'kill ^TMP({job}) write $get(^TMP({job},1)),$order(^%)') == ""
-
-
 CHILD = """\
 child(parent) set ^TMP(parent,"sum",$job)=^TMP(parent,1)+^TMP("B",parent,5000),^TMP($job)="left"
  quit
@@ -375,16 +248,82 @@ def test_what_a_process_leaves_stays_but_not_its_open_transaction(machines, end)
     assert other.run(f'write $length(^TMP("RESULT",{job},2)),",",^(3),$data(^A)') == f"{2**20},30"
 
 
-def test_private_nodes_have_a_limit_and_give_their_memory_back(make_directory):
-    m = make_directory("--local-mib", 64).mumps()
+def test_a_job_that_starts_in_a_transaction_reads_what_its_parent_had_set(either):
+    (either.folder / "child.m").write_text("child(parent) set ^SEEN=^TMP(parent,1) quit\n")
+    m, watcher = either.mumps(), either.mumps()
+    assert m.run('set ^TMP($job,1)=7 tstart () job ^child($job) write "open",! read line') == "open"
+    wait_for(lambda: watcher.run("write $get(^SEEN)") == "7")
 
-    def resident_mib():
-        with open(f"/proc/{m.process.pid}/statm") as status:
-            return int(status.read().split()[1]) * 4096 >> 20
 
-    m.run("set ^TMP($job)=1")
-    before = resident_mib()
-    assert "over 64 MiB" in m.run('for i=1:1 set ^TMP($job,i)=$justify(i,100)')
-    assert 50 < resident_mib() - before < 80
-    assert m.run('write $order(^TMP($job,""),-1)=(i-1) kill ^TMP($job) set ^TMP($job)=2') == "1"
-    assert resident_mib() - before < 10
+def test_others_use_a_jobs_nodes_while_it_lives_and_after_it_is_killed(machines):
+    owner, other = (gtm.mumps() for gtm in machines)
+    other.run("set j=" + owner.run("set ^TMP($job,1)=1,^(2)=2 write $job"))
+    assert other.run("kill ^TMP(j,1) write $increment(^TMP(j,2))") == "3"
+    assert owner.run("set ^TMP($job,3)=4 write $data(^(1)),^(2)") == "03"
+    owner.process.kill()
+    assert other.run("write ^TMP(j,2),^(3)") == "34"
+
+
+@pytest.mark.parametrize("copy", ['^TMP("LIST")', "^TMP($job)"])
+def test_a_merge_into_scratch_is_of_one_instant(machines, copy):
+    m, writer = (gtm.mumps() for gtm in machines)
+    writer.start('for n=1:1 tstart () xecute "for i=1:1:20 set ^PAT(7,i)=n" tcommit  hang .001')
+    wait_for(lambda: m.run("write $data(^PAT(7))") == "10")
+    for _ in range(200):
+        assert m.run(f"set c=$name({copy}) merge @c=^PAT(7) write @c@(1)=@c@(20)") == "1"
+
+
+def test_a_kill_of_a_jobs_first_node_sets_nothing(cluster, either):
+    """Nearly full disks take only kills."""
+    m = either.mumps()
+    m.run("set ^TMP($job,1)=1,^(2)=2")
+    before = set(stored(cluster))
+    m.run("kill ^TMP($job,1)")
+    assert set(stored(cluster)) < before
+
+
+def test_a_query_ends_in_a_restarted_transaction_whose_neighbour_has_gone(either):
+    m, neighbour = either.mumps(), either.mumps()
+    neighbour.run('set ^TMP("B",$job,1)=1,^N=0')
+    assert m.run('set ^TMP("A",$job,1)=1 tstart () set n=^N write:$trestart=1 "again",! read:$trestart=1 x '
+                 'set q=$query(^TMP("A",$job,1)),^OUT=q write:\'$trestart "first",! read:\'$trestart x '
+                 'tcommit  write "done",q') == "first"
+    neighbour.run("set ^N=1")
+    assert m.run("") == "again"
+    neighbour.run('kill ^TMP("B",$job)')
+    assert m.run("") == "done"
+
+
+@pytest.mark.parametrize("options", [["--no-local"], ["--local", "TMP,W*", "--local=X", "--local-mib", 1]])
+def test_the_options_of_an_old_login_script_hide_nothing(cluster, make_directory, options):
+    node = make_directory(*options).mumps().run("set ^WORK($job,1)=7 write $reference")
+    assert cluster.client("get", node) == "7"
+
+
+@pytest.fixture
+def marked(cluster, either):
+    """A process that finds what job `j` of 0.8.0 has left, in a global that its site chose."""
+    cluster.client("shell", input='set ^W("A",12345678)="root"\nset ^W("A",12345678,5)="moved"\n'
+                   'set ^W("A",12345678,"%LarchPrivate")="^W(""A"",12345678,1)"\n')
+    m = either.mumps()
+    m.run('set j=12345678,root=$name(^W("A",j))')
+    return m
+
+
+def test_what_an_old_marker_stands_for_is_an_error_until_its_root_is_killed(marked):
+    for line in ["if $get(@root@(1))", "if $data(@root@(2))", 'if $order(@root@(""))', "if $query(@root)",
+                 'if $order(@root@(""),-1)', "if $increment(@root@(1))", "kill @root@(1)", "merge a=@root",
+                 "merge ^A=@root", "merge a=^W", "if @$query(^W(\"A\",j,0))", "tstart () if $get(@root@(1))"]:
+        assert "job 12345678 of Larch 0.8.0" in marked.run(line), line
+        marked.run("trollback:$tlevel")
+    for line in ["set x=$&larch.walk(root,.w)", 'set x=$&larch.merge("^A",root)',
+                 'do &larch.begin(),&larch.has($name(@root@(1)),"nodata") set x=$&larch.commit(.applied)']:
+        assert "ZCSTATUSRET" in marked.run(line), line
+        assert "job 12345678 of Larch 0.8.0" in marked.run("do &larch.error(.text) write text")
+    assert marked.run("kill @root write $data(@root@(1)),$data(^W),$data(^A)") == "000"
+
+
+def test_an_old_marker_hides_no_value_that_is_there(marked):
+    assert marked.run("write @root,@root@(5),$data(@root)") == "rootmoved11"
+    assert marked.run("zkill @root write $query(^W)") == '^W("A",12345678,1)'
+    assert marked.run('kill @root@("%LarchPrivate") write $order(@root@(""))') == "5"

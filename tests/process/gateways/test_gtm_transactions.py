@@ -130,17 +130,17 @@ def test_a_process_that_is_stopped_in_its_commit_leaves_both_parts(cluster, pair
     assert other.run(f"write $data(^A)=$data(^TMP({job}))") == "1"
 
 
-def test_a_stop_in_a_commit_leaves_its_private_descendants_too(cluster, pair):
+def test_a_commit_that_outlasts_its_process_applies_whole(cluster, pair):
     m, other = pair
-    job = m.run("write $job")
+    job = m.run("lock +^L set ^TMP($job,0)=0 write $job")
     pause(m, "tstart () set ^A=1,^TMP($job,1)=1 PAUSE write ! tcommit")
     with outage(cluster):
         assert m.run("") == ""
         assert not m.finished(within=.5)
         m.process.terminate()
-        assert not m.finished(within=.5)
+        m.finished(within=6)
     m.process.wait(60)
-    assert other.run(f"write $data(^A)=$data(^TMP({job},1))") == "1"
+    assert other.run(f"lock +^L write $data(^A)=$data(^TMP({job},1))") == "1"
 
 
 def test_a_transaction_may_span_lines_in_direct_mode(gtm):

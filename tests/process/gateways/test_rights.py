@@ -171,7 +171,7 @@ def test_omi_answers_not_authorized(ward, dial):
 
 
 def test_m_raises_at_the_very_command(ward, make_directory):
-    mumps = make_directory("--local", "TMP").mumps()
+    mumps = make_directory().mumps()
     for command in ("set ^LOG(1)=1", "kill ^PAT", "if $get(^PAT(8))", "if $increment(^LOG(2))", "lock +^LOG",
                     "merge ^LOG(3)=^PAT(7)", "merge ^PAT(7,3)=^PAT(8)", "if $order(^PAT(7))",
                     "set ^TMP(1,1)=1"):
@@ -187,6 +187,11 @@ def test_m_raises_at_the_very_command(ward, make_directory):
 def test_scratch_nodes_need_the_right_to_write(cluster, either):
     limit(cluster, "--read-only")
     assert "no right to write ^TMP" in either.mumps().run("set ^TMP($job,1)=1")
+
+
+def test_m_needs_no_right_to_an_old_markers_place(cluster, either):
+    limit(cluster, "--read", "^ORD(20270108,1)", "--write", "^ORD(20270108,1)")
+    assert either.mumps().run("kill ^ORD(20270108,1,2) write $data(^ORD(20270108,1,2))") == "0"
 
 
 def test_a_report_that_may_write_only_scratch_is_seen_by_others(cluster, either):

@@ -6,8 +6,6 @@
 namespace larch::gtm {
 namespace {
 
-using Side = Scratch::Side;
-
 constexpr std::string_view kStep{"\x01\0", 2};  // Also an empty subscript.
 
 bool is_order(Access access) { return access == Access::order || access == Access::previous; }
@@ -51,88 +49,20 @@ Read* with_key(std::array<Read, 4>& reads, std::string_view key) {
   return &read;
 }
 
-const PrivateNodes::Node* nearest(PrivateNodes& nodes, const Reference& reference) {
-  return is_reverse(reference.access) ? nodes.last_before(reference.position)
-                                      : nodes.first_from(reference.position);
-}
-
-// An empty key is the end.
-bool comes_first(std::string_view own, std::string_view shared, bool reverse) {
-  return !own.empty() && (shared.empty() || (own < shared) != reverse);
-}
-
 Answer answer_of(const Result& result) {
   return {result.key.bytes, result.value, static_cast<int>(result.number)};
 }
 
 }  // namespace
 
+Globals::Globals(Transactions& transactions)
+    : transactions_(transactions),
+      markers_(transactions.process(), std::bind_front(&Globals::get_unguessed, this)) {}
+
 Answer Globals::serve(const Reference& reference, std::string_view argument) {
   transactions_.follow_engine();
   transactions_.process().note_routine_if_due();
-  const std::string_view node = node_of(reference);
-  const Scratch::Place place = scratch_.place_of(node);
-  if (is_update(reference.access)) return update(reference, argument, place);
-  return place.side == Side::foreign ? read_foreign(reference, node, place) : read(reference, node, place);
-}
-
-Answer Globals::read(const Reference& reference, std::string_view node, Scratch::Place place) {
-  if (place.side == Side::above || (place.side != Side::plain && is_query(reference.access))) {
-    for (;;) {
-      if (const std::optional<Answer> answer = read_both(reference, node, place)) return *answer;
-    }
-  }
-  if (place.side != Side::own) return read_shared(reference, node, place.side);
-  if (Merging* merging = reference.access == Access::data ? running_merge() : nullptr)
-    merging->on_own_source();
-  return is_private(node.substr(0, place.root)) ? read_own(reference)
-                                                : read_shared(reference, node, place.side);
-}
-
-bool Globals::is_in_private_root(std::string_view key) {
-  const Scratch::Place place = scratch_.place_of(key);
-  return place.side == Side::own && is_private(std::string(key.substr(0, place.root)));
-}
-
-// It gives nothing after a surprise.
-std::optional<Answer> Globals::read_both(const Reference& reference, std::string_view node,
-                                         Scratch::Place place) {
-  const Access access = reference.access;
-  if (const std::string_view root = node.substr(0, place.root); place.side == Side::own && is_private(root)) {
-    if (const Answer own = read_own(reference); own.key.starts_with(root)) return own;
-    if (const Merging* merging = running_merge(); merging != nullptr && merging->has_own_source())
-      return Answer{};
-  }
-  const uint64_t surprises = surprises_;
-  // The signpost of a subtree that it has just emptied must not count.
-  if (access == Access::data || is_order(access)) transactions_.write_signposts(node);
-  Answer shared = read_shared(reference, node, place.side);
-  const Answer own = read_own(reference);
-  // Another client may have killed the node that it rests on.
-  if (own.number != 0 || !own.key.empty()) is_in_private_root(nearest(scratch_.nodes(), reference)->key());
-  if (surprises_ != surprises) return std::nullopt;
-  if (own.number != 0) shared.number = shared.number % 10 + 10;
-  return comes_first(own.key, shared.key, is_reverse(access)) ? own : shared;
-}
-
-Answer Globals::read_own(const Reference& reference) {
-  PrivateNodes& nodes = scratch_.nodes();
-  const auto [access, position, last_subscript] = reference;
-  if (access == Access::get) {
-    const auto* node = nodes.find(position);
-    return node != nullptr ? Answer{.value = node->value()} : Answer{};
-  }
-  const auto* node = nearest(nodes, reference);
-  if (access == Access::data) {
-    const bool has_value = node != nullptr && node->key() == position;
-    if (has_value) node = nodes.after(*node);
-    return {.number = (has_value ? 1 : 0) + (node != nullptr && node->key().starts_with(position) ? 10 : 0)};
-  }
-  const size_t within = is_order(access) ? last_subscript : position.find('\0') + 1;
-  if (node == nullptr || !node->key().starts_with(position.substr(0, within))) return {};
-  if (is_query(access)) return {node->key(), node->value()};
-  // The parent itself has no further zero, and so gives the empty key.
-  return {node->key().substr(0, node->key().find('\0', within) + 1)};
+  return is_update(reference.access) ? update(reference, argument) : read(reference);
 }
 
 const Read* Globals::read_for(const Reference& reference, std::string_view node) {
@@ -150,98 +80,67 @@ const Read* Globals::read_for(const Reference& reference, std::string_view node)
   return order;
 }
 
-Answer Globals::read_shared(const Reference& reference, std::string_view node, Side side) {
-  const Read* const read = read_for(reference, node);
-  if (read == nullptr) return {};
-  Merging* const merging = side != Side::above && side != Side::own ? running_merge() : nullptr;
-  const auto ask = [&](const Read& asked) {
-    last_ = merging != nullptr ? merging->read(asked) : transactions_.read(asked, /*may_begin_run=*/true);
-  };
+Answer Globals::read(const Reference& reference) {
+  const Access access = reference.access;
+  const std::string_view node = node_of(reference);
   // ZWRITE gets a value once $DATA has said that there is one.
   const bool was_just_there = last_.number % 10 == 1 && std::get<Data>(reads_[1]).key.bytes == node;
-  ask(*read);
-  if (reference.access == Access::get && !last_.value) transactions_.on_missing_value(was_just_there);
-  const bool reverse = is_reverse(reference.access);
-  while (side != Side::plain && is_query(reference.access)) {
-    // What lies beyond the nearest private node is no answer, and must cost no time and raise no error.
-    if (comes_first(read_own(reference).key, last_.key.bytes, reverse)) return {};
-    if (is_in_private_root(last_.key.bytes)) {
-      ask(Query{last_.key, reverse});  // That was only a signpost.
-      continue;
+  const Read* const read = read_for(reference, node);
+  if (read == nullptr) return {};
+  std::string_view root = markers_.root_of(node);
+  if (!through_empty_subscript(root).empty()) root = {};
+  if (!root.empty() && access == Access::get) {
+    // A value that Larch has is good, whatever else is hidden.
+    if (running_merge() == nullptr) {
+      ask(*read);
+      if (last_.value) return answer_of(last_);
     }
-    // MERGE wants the value too. If the name is in its source, its next step raises the error.
-    const Scratch::Place found = scratch_.place_of(last_.key.bytes);
-    if (found.side != Side::foreign || running_merge() != nullptr) break;
-    const std::string root = last_.key.bytes.substr(0, found.root);
-    if (root == last_.key.bytes || node.starts_with(root) || enter_foreign(root, reverse)) break;
-    ask(*read);
+    markers_.check_above(node);
+  } else if (!root.empty()) {
+    access == Access::data&& running_merge() == nullptr ? markers_.check_above(node) : markers_.check(root);
   }
+  ask(*read);
+  if (access == Access::get && !last_.value) transactions_.on_missing_value(was_just_there);
+  if (is_query(access)) enter_root(root, is_reverse(access));
   return answer_of(last_);
 }
 
-Answer Globals::update(const Reference& reference, std::string_view argument, Scratch::Place place) {
+void Globals::ask(const Read& read) {
+  Merging* const merging = running_merge();
+  last_ = merging != nullptr ? merging->read(read) : transactions_.read(read, /*may_begin_run=*/true);
+}
+
+// $QUERY may have stepped into a root with a marker. That is no error, since most walks of one job's root
+// end in the next job's. If a MERGE's source has it, the next step raises one.
+void Globals::enter_root(std::string_view from, bool is_reverse) {
+  const std::string root(markers_.root_of(last_.key.bytes));
+  if (root.empty() || root == from || root == last_.key.bytes || running_merge() != nullptr) return;
+  if (is_reverse) return markers_.check(root);
+  std::optional<Key> first = markers_.first_hidden(root);
+  if (!first) return;
+  if (last_.key == Markers::marker_of(root)) last_ = transactions_.read(Query{last_.key});
+  if (last_.key.empty() || *first < last_.key) last_ = {.value = "", .key = std::move(*first)};
+}
+
+Result Globals::get_unguessed(const Get& get) {
+  Result result = transactions_.read(get, /*may_begin_run=*/running_merge() == nullptr);
+  if (result.value) transactions_.runs().cut("error");
+  return result;
+}
+
+Answer Globals::update(const Reference& reference, std::string_view argument) {
   const Access access = reference.access;
   if (!through_empty_subscript(reference.position).empty()) {
     if (access == Access::kill || access == Access::zkill) return {};
     check_node(reference.position);
   }
   transactions_.check_may_update();
-  const std::string_view root = reference.position.substr(0, place.root);
-  const bool kills_root = access == Access::kill && root == reference.position;
-  // Larch gets a root's value in any case, so setting that can leave the first look, and its trip, for later.
-  const bool is_blind = place.side == Side::own && access == Access::set && root == reference.position &&
-                        (!looks_.has(root) || looks_.of(root).is_put_off) &&
-                        scratch_.signposts().is_unused(root);
-  if (place.side == Side::own && !is_blind) {
-    transactions_.check_right_to_write(root);  // For its signpost.
-    while (is_private(root, kills_root)) {
-      if (update_own(reference, argument, root))
-        return access == Access::increment ? Answer{.value = last_.value} : Answer{};
-    }
-  }
+  if (access != Access::set) markers_.check_above(reference.position);
   Update update = update_of(reference, argument);
-  if (kills_root || (access == Access::kill && place.side == Side::above)) {
-    transactions_.update(std::move(update));
-    scratch_.signposts().forget(reference.position);
-    return {};
-  }
-  if (place.side == Side::foreign) scratch_.check_reachable(root, reader());
-  Merging* const merging = access == Access::set && !is_blind ? running_merge() : nullptr;
+  Merging* const merging = access == Access::set ? running_merge() : nullptr;
   last_ = merging != nullptr ? merging->set(std::get<Set>(std::move(update)))
                              : transactions_.update(std::move(update));
-  if (is_blind) looks_.of(root) = {.is_private = false, .is_put_off = true};
   return {.value = last_.value};
-}
-
-bool Globals::update_own(const Reference& reference, std::string_view argument, std::string_view root) {
-  const auto [access, key, last_subscript] = reference;
-  const bool removes = access == Access::kill || access == Access::zkill;
-  // Ending the run frees what it has replaced.
-  if (!removes && transactions_.runs().is_open() && !scratch_.nodes().has_room(key, argument)) {
-    transactions_.runs().cut("scratch");
-    if (!is_private(root)) return false;
-  }
-  Signposts& signposts = scratch_.signposts();
-  if (removes ? signposts.is_moved_by_removal(root, key, access == Access::kill)
-              : signposts.is_moved_by_set(root, key))
-    return move_signpost(root, [&] { change_own(reference, argument); });
-  change_own(reference, argument);
-  return true;
-}
-
-void Globals::change_own(const Reference& reference, std::string_view argument) {
-  PrivateNodes& nodes = scratch_.nodes();
-  const std::string_view key = reference.position;
-  if (reference.access == Access::kill) {
-    nodes.kill(key);
-  } else if (reference.access == Access::zkill) {
-    nodes.zkill(key);
-  } else if (reference.access == Access::set) {
-    nodes.set(key, argument);
-  } else {
-    last_.value = updated_value(update_of(reference, argument), read_own({Access::get, key, 0}).value);
-    nodes.set(key, *last_.value);
-  }
 }
 
 }  // namespace larch::gtm

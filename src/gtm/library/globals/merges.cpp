@@ -57,9 +57,8 @@ bool asks_for(const Read& read, const Key& source, const Key& first) {
 
 }  // namespace
 
-Merging::Merging(Process& process, Scratch& scratch, Transactions& transactions)
+Merging::Merging(Process& process, Transactions& transactions)
     : process_(process),
-      scratch_(scratch),
       transactions_(transactions),
       frame_(process.interpreter().frame()),
       groups_([&process](Command group) { return process.execute(std::move(group)); }) {}
@@ -99,9 +98,8 @@ Result Merging::set(Set set) {
   if (std::optional<Key> source = std::exchange(source_, std::nullopt)) {
     const size_t below = last_read_.bytes.size() - source->bytes.size();
     Key destination{set.key.bytes.substr(0, set.key.bytes.size() - below)};
-    // Otherwise some of the copy may belong in this process's memory, or in another's.
-    is_read_ = scratch_.place_of(destination.bytes).side != Scratch::Side::above;
-    if (is_read_) return or_throw(runs.merge({std::move(destination), std::move(*source)}));
+    is_read_ = true;
+    return or_throw(runs.merge({std::move(destination), std::move(*source)}));
   }
   groups_.add(std::move(set));
   return {};
@@ -114,8 +112,8 @@ void Merging::end() {
   or_throw(transactions_.runs().apply(groups_.take()));
 }
 
-void intercept_merges(Process& process, Scratch& scratch, Transactions& transactions) {
-  begin_merging = new std::function<void()>([&] { merging.emplace(process, scratch, transactions); });
+void intercept_merges(Process& process, Transactions& transactions) {
+  begin_merging = new std::function<void()>([&] { merging.emplace(process, transactions); });
   next_merge = process.interpreter().replace(Operation::merge, merge);
   process.engine().before(process.engine().long_jump(), [](Call&) { has_jumped = true; });
   rewind::keep(*new KeptMerging);

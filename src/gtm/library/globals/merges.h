@@ -12,13 +12,10 @@ namespace larch::gtm {
 // fit in. In a transaction, each is just one of its own. A call that fails throws Error.
 class Merging {
  public:
-  Merging(Process& process, Scratch& scratch, Transactions& transactions);
+  Merging(Process& process, Transactions& transactions);
 
   bool is_in_trigger() const;  // Of a local destination. Its references are no part of the copy.
   Result read(const Read& read);
-  // The source lies within one of this process's scratch roots.
-  void on_own_source() { has_own_source_ = true; }
-  bool has_own_source() const { return has_own_source_; }
   Result set(Set set);
   void end();
 
@@ -26,18 +23,16 @@ class Merging {
   Result read_start();
 
   Process& process_;
-  Scratch& scratch_;
   Transactions& transactions_;
   const uintptr_t frame_;
   std::optional<Key> source_;  // If all of that is in Larch.
   Key last_read_;
   std::optional<Result> first_;  // The source's first node as $DATA found it, until the engine has read it.
   bool is_read_ = false;
-  bool has_own_source_ = false;
   Groups groups_;
 };
 
-void intercept_merges(Process& process, Scratch& scratch, Transactions& transactions);
+void intercept_merges(Process& process, Transactions& transactions);
 // The MERGE that the engine is in the middle of, or null.
 Merging* running_merge();
 

@@ -57,9 +57,9 @@ void serve(Access access, Value* value) {
 
 }  // namespace
 
-void intercept_references(Process& process, Scratch& scratch, Transactions& transactions) {
+void intercept_references(Process& process, Transactions& transactions) {
   interpreter = &process.interpreter();
-  globals = new Globals(process, scratch, transactions);
+  globals = new Globals(transactions);
   intercept_regions(process, transactions, serve);
 }
 

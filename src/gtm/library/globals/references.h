@@ -5,6 +5,6 @@
 namespace larch::gtm {
 
 // Serves every read and write that M code makes in a region of Larch's.
-void intercept_references(Process& process, Scratch& scratch, Transactions& transactions);
+void intercept_references(Process& process, Transactions& transactions);
 
 }  // namespace larch::gtm

@@ -161,8 +161,7 @@ void prepare_call(const Process& process, Call& call) {
   const auto name = [&](int index) { return global_named(call.argument<Value*>(kFirst + index)->string()); };
   for (int index = 0; index < std::min(references, call.argument<int>(kCount)); ++index) {
     is_elsewhere.at(index) =
-        !name(index).empty() && (process.settings().is_local(name(index)) ||
-                                 !is_sent_to_library(process.interpreter(), process.settings(), name(index)));
+        !name(index).empty() && !is_sent_to_library(process.interpreter(), process.settings(), name(index));
   }
   const SignalsPostponed postponed;
   std::vector<std::string> globals;

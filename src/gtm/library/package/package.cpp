@@ -16,6 +16,7 @@ Error no_group() { return {Status::invalid, "a group starts with begin"}; }
 
 Package::Package(Process& process)
     : process_(process),
+      markers_(process, [&process](const Get& get) { return or_throw(process.read(get)); }),
       dialect_(is_utf8_mode() ? Dialect::utf8_extract : Dialect::extract),
       group_(no_group()) {}
 
@@ -26,13 +27,21 @@ Key Package::parse(std::string_view text, Key (Scanner::*part)()) const {
   if (std::ranges::count(elsewhere_, key.name()) != 0)
     throw Error(
         Status::invalid,
-        fmt::format(
-            "^{} is not in Larch alone: it is a scratch global, or the global directory sends it elsewhere",
-            key.name()));
+        fmt::format("^{} is not in Larch alone: the global directory sends it elsewhere", key.name()));
   return key;
 }
 
-Key Package::node(std::string_view reference) const { return parse(reference, &Scanner::reference); }
+Key Package::node(std::string_view reference) {
+  Key key = parse(reference, &Scanner::reference);
+  markers_.check_above(key.bytes);
+  return key;
+}
+
+Key Package::subtree(std::string_view reference) {
+  Key key = parse(reference, &Scanner::reference);
+  markers_.check(markers_.root_of(key.bytes));
+  return key;
+}
 
 void Package::check_outside_transaction() const {
   if (auto refusal = process_.refusal_in_transaction()) or_throw(std::move(*refusal));
@@ -69,7 +78,7 @@ std::string_view Package::sum(long position) const {
 
 void Package::merge(std::string_view destination, std::string_view source) {
   check_outside_transaction();
-  or_throw(process_.execute(Merge{node(destination), node(source)}));
+  or_throw(process_.execute(Merge{node(destination), subtree(source)}));
 }
 
 bool Package::share(std::string_view name, Instant deadline) {
@@ -90,7 +99,7 @@ long Package::open_walk(std::string_view root) {
   if (walks_.size() >= kMaxWalks)
     throw Error(Status::limit, fmt::format("a process may have {} walks open", kMaxWalks));
   OpenWalk& open =
-      walks_.emplace(++last_walk_, OpenWalk{process_.session().walk({.root = node(root)})}).first->second;
+      walks_.emplace(++last_walk_, OpenWalk{process_.session().walk({.root = subtree(root)})}).first->second;
   advance(last_walk_, open);
   return last_walk_;
 }

@@ -296,7 +296,6 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
     stop_before_transaction(cause, !try_.is_alone && cause == "deadline");
     return std::nullopt;
   }
-  if (!write_all(take_last_writes_())) return std::nullopt;
   const std::vector<Key> spare = advance_.all_but(try_.kept);
   if (!spare.empty() && !run_.unlock({spare})) {
     fall_back(try_.calls, cause);

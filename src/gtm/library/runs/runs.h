@@ -40,7 +40,6 @@ class Runs final : rewind::Owner, Speculation {
   void cut(std::string_view cause);  // Ends the run here, if there is one.
 
   Result read(const Read& read, bool may_begin);  // Only then does it throw Leave outside a run.
-  bool guesses_empty(const Key& root);            // It begins a run for that if it can. False if it can't.
   Result update(Update update);
   // Each is false unless a run has taken the call. Then none is open.
   bool lock(const std::vector<Key>& names, Duration timeout);
@@ -50,11 +49,6 @@ class Runs final : rewind::Owner, Speculation {
   void want();  // Begins a run if it can. These two need that first, before their caller changes anything.
   Result merge(Merge merge);
   Result apply(Atomic group);  // Of sets.
-
-  // Writes of which only the net effect matters. They are asked for as each run ends.
-  void set_last_writes(std::function<std::vector<Update>()> take) { take_last_writes_ = std::move(take); }
-  void on_last_write() { after_spared_wait(); }
-  bool write_all(std::vector<Update> updates);  // In a run. False if a rewind is owed.
 
   // A transaction that can be no part of a run is *guarded*: its calls are awaited, but it has a checkpoint
   // until its first barrier. So a conflict can still be hidden.
@@ -147,7 +141,6 @@ class Runs final : rewind::Owner, Speculation {
   HeldOutput output_;
   LocksInAdvance advance_{process_};
   std::function<bool()> is_in_transaction_;
-  std::function<std::vector<Update>()> take_last_writes_;
 
   Mode mode_ = Mode::idle;
   Owed owed_ = Owed::nothing;

@@ -30,16 +30,6 @@ Result Runs::read_uncached(const Read& read, bool may_begin) {
   return source_.read(read);
 }
 
-bool Runs::guesses_empty(const Key& root) {
-  if (is_open()) {
-    run_.expect_empty(root);
-    return read_in_run(Data{root}) == Result{} && is_open();
-  }
-  if (ledger_.awaits_read(rewind::cost_of_checkpoint()) || !should_begin()) return false;
-  owed_ = Owed::run;
-  throw Leave();
-}
-
 Result Runs::read_in_run(const Read& read) {
   Result result = run_.read(read);
   if (result.ok()) {
@@ -109,14 +99,6 @@ Result Runs::apply(Atomic group) {
     cut("error");
   }
   return process_.execute(std::move(group));
-}
-
-bool Runs::write_all(std::vector<Update> updates) {
-  try_.has_changed |= !updates.empty();
-  if (std::ranges::all_of(updates, [this](Update& each) { return run_.write(std::move(each)).ok(); }))
-    return true;
-  fall_back(try_.calls, "error");
-  return false;
 }
 
 bool Runs::lock(const std::vector<Key>& names, Duration timeout) {

@@ -28,21 +28,11 @@ int get_needed_value(Value* value) {
 
 }  // namespace
 
-void Transactions::save() {
-  locks_at_checkpoint_ = locks_;
-  scratch_at_checkpoint_ = scratch_.signposts().mark();
-}
+void Transactions::save() { locks_at_checkpoint_ = locks_; }
 
 void Transactions::restore() {
   levels_.clear();
   locks_ = locks_at_checkpoint_;
-  scratch_.signposts().undo_to(scratch_at_checkpoint_);
-  ++stretch_;
-}
-
-void Transactions::drop() {
-  if (!is_open()) scratch_.signposts().keep();
-  ++stretch_;
 }
 
 void Transactions::catch_up() {
@@ -97,7 +87,7 @@ void Transactions::begin(uintptr_t depth, bool can_restart) {
     first_depth_ = depth;
     began_ = BootClock::now();
   }
-  levels_.push_back({scratch_.signposts().mark(), locks_.holds});
+  levels_.push_back(locks_.holds);
 }
 
 // Whether M code has been entered anew since the transaction began, by a call-in or a trigger. The engine may
@@ -125,10 +115,8 @@ bool Transactions::commit(uintptr_t depth) {
     throw Error(Status::invalid, "a call-in or a trigger can't commit a transaction that began outside it");
   // The engine may yet find a conflict in that file, and restart what Larch has applied.
   const bool has_used_file = process_.interpreter().has_used_file();
-  write_signposts();
   if (has_used_file && shared_.has_writes()) {
-    throw Error(Status::invalid,
-                "a transaction that changes Larch's nodes, even scratch ones, can't use a local file too");
+    throw Error(Status::invalid, "a transaction that changes Larch's nodes can't use a local file too");
   }
   // A lone read would pass unchecked. But M may rely on it until now, with a lock or a local file.
   if (reads_ == 1 && !shared_.has_writes()) read(first_read_);
@@ -196,10 +184,8 @@ void Transactions::roll_back(size_t level) {
 
 // Back to the TSTART that left that level.
 void Transactions::undo(size_t level) {
-  scratch_.signposts().undo_to(levels_[level].scratch);
-  ++stretch_;
   locks_.grants.clear();
-  const std::vector<Key> dropped = locks_.holds.restore(levels_[level].holds);
+  const std::vector<Key> dropped = locks_.holds.restore(levels_[level]);
   if (!process_.is_exiting()) runs_.give_back(dropped);
 }
 
@@ -212,24 +198,6 @@ void Transactions::end() {
   unseen_locks_.end_try();
   if (std::exchange(has_turn_, false) && !process_.is_exiting()) process_.send(Read(Claim{}));
   runs_.end_guard();
-  ++stretch_;
-  const bool has_started_job = std::exchange(has_started_job_, false);
-  try {
-    if (!process_.is_exiting() && has_started_job) scratch_.share();
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
-    // An error would deny that the transaction has ended. The job gets one if it looks for those nodes.
-  }
-  scratch_.signposts().keep();
-}
-
-// The new process may be told this one's $JOB, so as to use its scratch nodes.
-void Transactions::before_job() {
-  follow_engine();
-  if (is_open()) {
-    has_started_job_ = true;
-  } else {
-    scratch_.share();
-  }
 }
 
 void Transactions::before_exit() {
@@ -265,9 +233,8 @@ Result Transactions::read(const Read& read, bool may_begin_run) {
 
 // A run or a transaction would hear of a refusal only at its commit. So the servers are asked at once, with a
 // write that can never apply.
-void Transactions::check_right_to_write(std::string_view node) {
+void Transactions::check_right_to_write(const Key& key) {
   if (!process_.is_limited()) return;
-  const Key key{std::string(node)};
   Atomic test{{{key, Test::has_value}, {key, Test::no_value}}, {Zkill{key}}};
   if (!process_.foresees_refusal(test)) return;
   if (Result result = process_.execute(std::move(test)); result.status != Status::condition_failed)
@@ -275,40 +242,10 @@ void Transactions::check_right_to_write(std::string_view node) {
 }
 
 Result Transactions::update(Update update) {
-  check_right_to_write(key_of(update).bytes);
+  check_right_to_write(key_of(update));
   if (!is_awaited()) return or_throw(runs_.update(std::move(update)));
   take_turn();
   return checked(shared_.write(std::move(update), std::bind_front(&Transactions::ask, this)));
-}
-
-void Transactions::write_signposts(std::optional<std::string_view> emptied_under) {
-  Signposts& signposts = scratch_.signposts();
-  if (!signposts.are_any_touched()) return;
-  if (runs_.is_open()) {
-    if (!runs_.write_all(signposts.take_updates(emptied_under))) throw Runs::Leave();
-    return;
-  }
-  const Signposts::Mark before = signposts.mark();
-  try {
-    as_one_step([&] {
-      for (Update& each : signposts.take_updates(emptied_under)) update(std::move(each));
-    });
-  } catch (const Error&) {
-    signposts.undo_to(before);
-    throw;
-  }
-}
-
-void Transactions::as_one_step(absl::FunctionRef<void()> updates) {
-  const size_t level = shared_.level();
-  shared_.begin_level();
-  try {
-    updates();
-  } catch (const Error&) {
-    shared_.roll_back(level);
-    throw;
-  }
-  shared_.commit_level();
 }
 
 Result Transactions::lock(const std::vector<Key>& names, const LockWait& wait) {
@@ -337,7 +274,6 @@ void Transactions::intercept_commands() {
   const Interpreter& interpreter = process_.interpreter();
   const Layout& layout = interpreter.layout();
   rewind::keep(*this);
-  runs_.set_last_writes([this] { return scratch_.signposts().take_updates(); });
   rewind::keep_values(needs_value);
   // M code and YottaDB's C API reach each command by their own calls. If `step` fails, the engine restarts.
   const auto intercept = [&](Operation operation, const std::vector<size_t>& api_calls, const auto& step) {
@@ -381,7 +317,6 @@ void Transactions::intercept_commands() {
     if (is_open() && restarts_ == 0) allow_restart();
   });
   next_get = interpreter.replace(Operation::get, get_needed_value);
-  interpreter.before(Operation::job, [this](Call&) { or_raise([this] { before_job(); }); });
   // A restart ends with a jump, but ZGOTO rolls back unseen. The locks must go before the program waits.
   const Hook follow = [this](Call&) {
     needs_value = false;

@@ -7,7 +7,6 @@
 #include "gateway/gnp/holds.h"
 #include "gtm/library/process.h"
 #include "gtm/library/runs/runs.h"
-#include "gtm/library/scratch/scratch.h"
 #include "gtm/library/transactions/unseen_locks.h"
 
 namespace larch::gtm {
@@ -23,13 +22,12 @@ struct Locks {
   std::string error;                 // The reply that failed it.
 };
 
-// What TSTART must be able to undo: Larch's nodes, the private ones, and the locks. The engine itself counts
+// What TSTART must be able to undo: Larch's nodes and the locks. The engine itself counts
 // the levels, and restores the variables and the stack. In a run, a transaction is only a level of that.
 // Call it with signals postponed. A call that fails throws Error, which may be the order to restart.
 class Transactions final : rewind::State {
  public:
-  Transactions(Process& process, Scratch& scratch, Runs& runs)
-      : process_(process), scratch_(scratch), runs_(runs) {}
+  Transactions(Process& process, Runs& runs) : process_(process), runs_(runs) {}
 
   // Hooks the commands. It must outlast the engine.
   void intercept_commands();
@@ -45,15 +43,6 @@ class Transactions final : rewind::State {
   void on_missing_value(bool was_just_there);  // The last get found none.
   // Throws in a transaction that the engine began by itself, for a trigger on a local file.
   void check_may_update() const;
-  void check_right_to_write(std::string_view node);
-
-  // In an awaited transaction. If it throws, its updates are undone.
-  void as_one_step(absl::FunctionRef<void()> updates);
-
-  // As Signposts::take_updates. If it fails, they stay owed.
-  void write_signposts(std::optional<std::string_view> emptied_under = {});
-  // Names the present run or transaction, until any of it is undone. Outside them it is 0.
-  uint64_t stretch() const { return is_open() || runs_.is_open() ? stretch_ : 0; }
 
   Process& process() { return process_; }
   Runs& runs() { return runs_; }
@@ -64,21 +53,14 @@ class Transactions final : rewind::State {
     return shared_.has_writes() ? unseen_locks_.keep_until_commit(std::move(names)) : names;
   }
   // Those that were held at the last TSTART, or null.
-  const gnp::Holds* old_locks() const { return is_open() ? &levels_.back().holds : nullptr; }
+  const gnp::Holds* old_locks() const { return is_open() ? &levels_.back() : nullptr; }
 
   void before_exit();
 
  private:
-  // How things stood at one TSTART.
-  struct Level {
-    Signposts::Mark scratch;
-    gnp::Holds holds;
-  };
-
   // No checkpoint is taken in a transaction.
   void save() override;
   void restore() override;
-  void drop() override;
 
   bool is_awaited() const { return is_open() && !runs_.is_open(); }
   void catch_up();
@@ -92,7 +74,7 @@ class Transactions final : rewind::State {
   void roll_back(size_t level);
   void undo(size_t level);
   void end();
-  void before_job();
+  void check_right_to_write(const Key& key);
   void allow_restart();
   void take_turn();
   void end_try_if_lost();
@@ -103,17 +85,15 @@ class Transactions final : rewind::State {
   Result checked(Result result) const;
 
   Process& process_;
-  Scratch& scratch_;
   Runs& runs_;
   Locks locks_;
   Locks locks_at_checkpoint_;
-  Signposts::Mark scratch_at_checkpoint_{};
   UnseenLocks unseen_locks_{process_};
-  std::vector<Level> levels_;
-  Transaction shared_;          // Its part in Larch, which has one level fewer.
-  uintptr_t first_depth_ = 0;   // Of the outermost TSTART.
-  Instant began_;               // The present try.
-  std::optional<Claim> claim_;  // For it, until it first needs Larch.
+  std::vector<gnp::Holds> levels_;  // The locks at each TSTART.
+  Transaction shared_;              // Its part in Larch, which has one level fewer.
+  uintptr_t first_depth_ = 0;       // Of the outermost TSTART.
+  Instant began_;                   // The present try.
+  std::optional<Claim> claim_;      // For it, until it first needs Larch.
   bool has_turn_ = false;
   bool owes_check_ = false;  // It has waited long for a lock, and not read since.
   size_t reads_ = 0;         // That Larch has answered for it.
@@ -122,8 +102,6 @@ class Transactions final : rewind::State {
   uint32_t restarts_ = 0;
   uint32_t tries_ = 0;
   bool awaits_local_commit_ = false;
-  bool has_started_job_ = false;
-  uint64_t stretch_ = 1;
 };
 
 }  // namespace larch::gtm
