@@ -149,7 +149,7 @@ class Agent(Process):
 class Cluster:
     """`servers` maps ids to Servers, and `agents` is a list. `options` are more words for `larch up`."""
 
-    def __init__(self, folder, servers=3, agents=1, options=(), env=None):
+    def __init__(self, folder, servers=3, agents=1, options=(), env=None, program=LARCH):
         self.folder = Path(folder)
         self.config = self.folder / "larch.toml"
         self.port = free_ports(servers + 4)  # Some to spare, for new members.
@@ -157,7 +157,7 @@ class Cluster:
         self.agents = []
         self._env = {**os.environ, **(env or {})}
         self._up = None
-        self._argv = [LARCH, "up", "--dir", self.folder, "--servers", servers, "--agents", agents,
+        self._argv = [program, "up", "--dir", self.folder, "--servers", servers, "--agents", agents,
                       "--port", self.port, "--witness", self.folder / "witness", *options]
         if "--memory" not in options:
             self._argv += ["--memory", "128MiB"]

@@ -45,7 +45,7 @@ def work(seed):
 threads = [threading.Thread(target=work, args=[seed]) for seed in range(8)]
 [thread.start() for thread in threads]
 [thread.join() for thread in threads]
-assert min(seen["timeout"], seen["Deadlock"], seen["ConditionFailed"]) > 0, seen
+assert min(seen["timeout"], seen["Deadlock"], seen["ConditionFailed"] + seen["Conflict"]) > 0, seen
 print("ready", flush=True)
 input()
 """
@@ -71,24 +71,25 @@ def tree_of(cluster):
     return cluster.client("extract").splitlines()[2:]
 
 
-def make(folder, cleanup):
+def make(folder, cleanup, fixture=FIXTURE, form=5, add_more=lambda cluster, cleanup: None):
     threading.Thread(target=asyncio.run, args=[released.relay_slowly()], daemon=True).start()
     cluster = released.configured(folder, listen_from=released.FIRST_PORT + 10)
     harness.larch("init", "--config", cluster.config, "--id", 1, 2, 3)
     cleanup.callback(cluster.stop)
     cluster.start()
-    harness.wait_for(lambda: all(each["counters"]["format"] == 5 for each in cluster.status()["servers"]))
+    harness.wait_for(lambda: all(each["counters"]["format"] == form for each in cluster.status()["servers"]))
     cluster.client("load", "-", input="\n".join(["label", "ZWR", *nodes("BIG", range(600)), ""]))
     cleanup.enter_context(running(cluster, HOLD))
 
     with archiving(cluster, folder / "backups") as archive:
         cleanup.enter_context(running(cluster, CONTEND))
+        add_more(cluster, cleanup)
         facts = {"tree": tree_of(cluster), "locks": locks_of(cluster)}
         archive.catch_up()
     for server in cluster.servers.values():
         server.kill()
     cluster.stop()
-    released.pack(FIXTURE, cluster, facts)
+    released.pack(fixture, cluster, facts)
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""A loaded cluster whose machines each have a package of their own, of this release or of the next."""
+"""A loaded cluster whose machines each have a package of their own, of this release or of another."""
 
 import contextlib
 import os
@@ -15,6 +15,7 @@ from gateways.gtm import Directory
 HERE = Path(__file__).parent
 BUILD = Path(LARCH).parent
 NEXT_BUILD = ROOT / "build-next" / "build"
+RELEASED_BUILD = ROOT / "build-released" / "build"
 
 
 class Release:

@@ -1,4 +1,4 @@
-"""The data folders, backups and archives that releases 0.5.0, 0.6.0 and 0.7.0 wrote open whole."""
+"""The data folders, backups and archives that releases 0.5.0 to 0.8.0 wrote open whole."""
 
 import shutil
 import socket
@@ -8,10 +8,13 @@ import pytest
 import released
 import released_archive
 import released_contention
+import released_rights
 from archiving import Archiver
 from cluster import Cluster, larch, wait_for
 
 pytestmark = pytest.mark.sanitized
+each_contended = pytest.mark.parametrize("fixture", [released_contention.FIXTURE, released_rights.FIXTURE],
+                                         ids=lambda path: path.name)
 
 
 def take_turn(claim):
@@ -99,7 +102,7 @@ def test_a_log_with_batches_and_a_mass_expiry_replays_by_its_own_rules(folder, s
 def test_a_released_archive_restores_to_a_moment(folder, start, moment, option):
     facts = released.unpack(released_archive.FIXTURE, folder)
     larch("restore", folder / "backups", "--check")
-    cluster = start(restore(folder, *([option, facts[moment]] if option else [])))
+    cluster = start(restore(folder, *([option, facts[moment]] if option else ["--backup", 1])))
     assert cluster.client("extract").splitlines()[2:] == released_archive.tree(moment)
 
 
@@ -120,8 +123,9 @@ def test_a_released_archive_carries_on_after_the_upgrade(folder, start):
     assert restored.client("extract").splitlines()[2:] == [*released_archive.tree("crash"), '^Z(1)="v"']
 
 
-def test_contended_blocks_and_locks_replay_to_what_their_release_showed(folder, start):
-    facts = released.unpack(released_contention.FIXTURE, folder)
+@each_contended
+def test_contended_blocks_and_locks_replay_to_what_their_release_showed(folder, start, fixture):
+    facts = released.unpack(fixture, folder)
     cluster = start(configure(folder))
     wait_for(lambda: released_contention.locks_of(cluster) == facts["locks"], what="the log's replay")
     assert released_contention.tree_of(cluster) == facts["tree"]
@@ -131,7 +135,8 @@ def test_contended_blocks_and_locks_replay_to_what_their_release_showed(folder, 
     check_none_was_rebuilt(cluster)
 
 
-def test_their_archive_restores_to_the_same(folder, start):
-    facts = released.unpack(released_contention.FIXTURE, folder)
+@each_contended
+def test_their_archive_restores_to_the_same(folder, start, fixture):
+    facts = released.unpack(fixture, folder)
     larch("restore", folder / "backups", "--check")
     assert released_contention.tree_of(start(restore(folder, "--at", "latest"))) == facts["tree"]

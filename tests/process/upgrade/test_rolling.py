@@ -1,4 +1,4 @@
-"""Upgrades to the release that scripts/next_release.py makes up, and back, while programs work."""
+"""Upgrades and the way back, under load: from the last release, and to one that scripts/ makes up."""
 
 import contextlib
 import ctypes
@@ -12,7 +12,7 @@ from archiving import archiving
 from cluster import ROOT, Cluster, Process, free_ports, larch, wait_for
 from gateways.gtm import NO_AGENT, Directory
 from load import lock_holder
-from site_of_two_releases import BUILD, NEXT_BUILD, Release, Site
+from site_of_two_releases import BUILD, NEXT_BUILD, RELEASED_BUILD, Release, Site
 
 NEXT_RELEASE = runpy.run_path(str(ROOT / "scripts" / "next_release.py"))
 MARK = NEXT_RELEASE["MARK"]
@@ -222,6 +222,44 @@ def test_a_loaded_cluster_is_upgraded_taken_back_and_upgraded_again(make_cluster
 
         assert held <= locks_for_life()
         print(f"the longest action took {site.finish():.3f} s")
+
+
+@pytest.mark.next_release
+def test_a_loaded_cluster_of_the_last_release_goes_to_this_one_and_back(make_cluster, folder):
+    last, this = Release(RELEASED_BUILD, folder / "last"), Release(BUILD, folder / "this")
+    cluster = make_cluster(servers=5, agents=2, options=["--arbiter"], program=last.program)
+    *voters, arbiter = cluster.servers.values()
+
+    def locks_for_life():
+        return {(lock["name"], lock["session"]) for lock in cluster.listing("locks", "^Own")}
+
+    with Site(cluster, folder) as site:
+        site.archiver.argv[0] = str(last.program)
+        site.begin(last)
+        site.await_work()
+        held = locks_for_life()
+        for release in [this, last]:
+            site.move(cluster.agents[0], release)
+            for server in voters:
+                site.move(server, release)
+                cluster.admin("member", "transfer", server.id)
+                site.await_work()
+                cluster.admin("rights", "agent", "--write", "all")
+                cluster.admin("verify")
+            for process in [arbiter, site.archiver, cluster.agents[1]]:
+                site.move(process, release)
+            cluster.admin("backup", "--to", site.archiver.backups, program=release.program)
+        for process in [*voters, arbiter, site.archiver, cluster.agents[0]]:
+            site.move(process, this)
+        assert "now in format" in confirm(cluster, this).stdout
+        cluster.admin("rights", "agent", "--everything")
+        site.start_job(*site.terminals[0])
+        site.await_work()
+        cluster.admin("verify")
+        assert held and held <= locks_for_life()
+        site.finish()
+        archived = site.archiver.recover("^Count", "--at", site.archiver.catch_up()).stdout
+        assert archived.splitlines()[2:] == cluster.client("extract", "^Count").splitlines()[2:]
 
 
 @pytest.mark.next_release
