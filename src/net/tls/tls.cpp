@@ -34,8 +34,29 @@ std::string holder_of(const X509& certificate) {
   return openssl::subject_field(certificate, is_server ? NID_commonName : NID_organizationalUnitName);
 }
 
+struct NotYetValid : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Open connections would hide a certificate that nobody accepts, until the next restart or failover.
+void check_as_peer(const TlsFiles& files, X509& authority, X509& certificate) {
+  const std::unique_ptr<X509_STORE, decltype(&X509_STORE_free)> store(X509_STORE_new(), X509_STORE_free);
+  const std::unique_ptr<X509_STORE_CTX, decltype(&X509_STORE_CTX_free)> check(X509_STORE_CTX_new(),
+                                                                              X509_STORE_CTX_free);
+  require(store && check && X509_STORE_add_cert(store.get(), &authority) == 1 &&
+              X509_STORE_CTX_init(check.get(), store.get(), &certificate, nullptr) == 1,
+          "can't check " + files.identity.string());
+  if (X509_verify_cert(check.get()) == 1) return;
+  ERR_clear_error();
+  const int cause = X509_STORE_CTX_get_error(check.get());
+  const std::string words = fmt::format("{} or its authority would be refused: {}", files.identity.string(),
+                                        X509_verify_cert_error_string(cause));
+  if (cause == X509_V_ERR_CERT_NOT_YET_VALID) throw NotYetValid(words);
+  throw std::runtime_error(words);
+}
+
 // A renewed authority keeps its key and its subject, which has the cluster's id.
-void check_renewal(const TlsFiles& files, X509& in_use, const X509& authority, const X509& certificate) {
+void check_renewal(const TlsFiles& files, X509& in_use, X509& authority, X509& certificate) {
   if (X509_NAME_cmp(X509_get_issuer_name(&in_use), X509_get_subject_name(&authority)) != 0 ||
       X509_verify(&in_use, X509_get0_pubkey(&authority)) != 1) {
     ERR_clear_error();
@@ -45,6 +66,7 @@ void check_renewal(const TlsFiles& files, X509& in_use, const X509& authority, c
     throw std::runtime_error(fmt::format("{} was made for {}, and this is {}", files.identity.string(),
                                          holder_of(certificate), holder_of(in_use)));
   }
+  check_as_peer(files, authority, certificate);
 }
 
 }  // namespace
@@ -63,12 +85,12 @@ void Tls::load() {
     ERR_clear_error();
     throw std::runtime_error(identity + " was not signed by " + files_.authority.string());
   }
-  if (context_) check_renewal(files_, *SSL_CTX_get0_certificate(context_.get()), *authority, *certificate);
   const auto expiry = std::min(openssl::expiry_of(*authority), openssl::expiry_of(*certificate));
   if (expiry < std::chrono::system_clock::now()) {
     throw std::runtime_error(
         identity + " or its authority has expired by this machine's clock; `larch init --renew` renews them");
   }
+  if (context_) check_renewal(files_, *SSL_CTX_get0_certificate(context_.get()), *authority, *certificate);
 
   auto context = new_context();
   require(X509_STORE_add_cert(SSL_CTX_get_cert_store(context.get()), authority.get()) == 1 &&
@@ -87,10 +109,14 @@ void Tls::reload() {
     contents.clear();
   }
   const MutexLock lock(mutex_);
-  if (std::exchange(seen_, contents) == contents) return;
+  const bool is_new = std::exchange(seen_, contents) != contents;
+  if (!std::exchange(awaits_start_, false) && !is_new) return;
   try {
     load();
     log::info("loaded the new certificate in {}", files_.identity.string());
+  } catch (const NotYetValid& error) {
+    awaits_start_ = true;
+    if (is_new) log::error("keeping the old certificate until the new one begins: {}", error.what());
   } catch (const std::runtime_error& error) {
     log::error("keeping the old certificate: {}", error.what());
   }

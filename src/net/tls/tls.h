@@ -43,7 +43,8 @@ class Tls {
   mutable Mutex mutex_;
   std::shared_ptr<ssl_ctx_st> context_ ABSL_GUARDED_BY(mutex_);
   std::chrono::system_clock::time_point expiry_ ABSL_GUARDED_BY(mutex_);
-  std::string seen_ ABSL_GUARDED_BY(mutex_);  // The files' contents at the last attempt.
+  std::string seen_ ABSL_GUARDED_BY(mutex_);           // The files' contents at the last attempt.
+  bool awaits_start_ ABSL_GUARDED_BY(mutex_) = false;  // Those were not valid yet.
 };
 
 }  // namespace larch::net

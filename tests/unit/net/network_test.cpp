@@ -2,6 +2,7 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include "net/tls/openssl.h"
 #include "unit/net/fixture.h"
 
 namespace larch::net {
@@ -112,6 +113,27 @@ TEST_F(NetworkTest, ABadCertificateFileLeavesTheGoodOneInUse) {
   remove(folder_ / "server-1.pem");
   tls->reload();
   EXPECT_EQ(tls->context(), context);
+}
+
+TEST_F(NetworkTest, ARenewalIsTakenUpOnlyOnceItIsValid) {
+  const auto tls = as(Role::server, "server-1").tls;
+  const auto context = tls->context();
+  const std::string file = certify(Role::server, "server-1").identity;
+  const auto certificate = openssl::read_certificate(file);
+  const auto key = openssl::read_key(file);
+  const time_t start = time(nullptr) + 2;
+  ASN1_TIME_set(X509_getm_notBefore(certificate.get()), start);
+  X509_sign(certificate.get(), openssl::read_key(folder_ / "ours.key").get(), EVP_sha256());
+  {
+    const openssl::Owned<BIO> output(BIO_new_file(file.c_str(), "w"));
+    PEM_write_bio_X509(output.get(), certificate.get());
+    PEM_write_bio_PrivateKey(output.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr);
+  }
+  EXPECT_TRUE(run_until([&] {
+    tls->reload();
+    return tls->context() != context;
+  }));
+  EXPECT_GE(time(nullptr), start);
 }
 
 TEST_F(NetworkTest, AnotherClustersFilesAreNoRenewal) {
