@@ -6,7 +6,10 @@ namespace larch::sim {
 namespace {
 
 void run_world(Timeline& timeline) {
-  World world(timeline, draw_setup(timeline.random()));
+  Setup setup = draw_setup(timeline.random());
+  // An upgrade that is not yet confirmed. The copy leaves each seed's other draws as they are.
+  if (Random(timeline.random()).one_in(3)) setup.format = kBaseFormat;
+  World world(timeline, std::move(setup));
   bool spared = false;
   {
     const Faults faults(world);

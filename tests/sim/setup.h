@@ -27,6 +27,7 @@ struct Workload {
 
 // The shape of a run. The defaults are the product's, on a quick and quiet network.
 struct Setup {
+  uint32_t format = kNewestFormat;  // At the start.
   size_t servers = 3;
   size_t spare_servers = 2;              // With empty folders, to be added.
   std::vector<consensus::Place> places;  // By id, the spares' too. Any further are voters at the main site.

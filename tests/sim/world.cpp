@@ -24,7 +24,7 @@ World::World(Timeline& timeline, Setup setup)
       watch_(timeline, setup_, history_, orders_),
       admin_(timeline, network_, orders_, setup_) {
   network_.set_weather(setup_.weather);
-  consensus::Membership founders;
+  consensus::Membership founders{.format = setup_.format, .first_format = setup_.format - kBaseFormat};
   for (ServerId id{1}; id.value <= setup_.servers + setup_.spare_servers; ++id) {
     const ServerProcess& added = servers_.emplace_back(timeline, network_, id, setup_, watch_);
     // Agents are told of the spares too, as they must be before the last founder is removed.

@@ -7,6 +7,7 @@ class Upgrade : public Scenario {
  protected:
   void begin_with(std::string_view layout) {
     sim::Setup setup = quiet();
+    setup.format = kBaseFormat;
     setup.lay_out(layout);
     begin(setup);
     leader();

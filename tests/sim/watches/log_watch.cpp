@@ -59,7 +59,7 @@ void LogWatch::on_logged(const consensus::Entry& entry) {
 }
 
 void LogWatch::on_leaders_membership(const consensus::Membership& membership) {
-  if (membership.format == kBaseFormat || std::exchange(was_raised_, true)) return;
+  if (membership.format == setup_.format || std::exchange(was_raised_, true)) return;
   for (const consensus::Member& member : membership.members) {
     if (!closed_.contains(member.id))
       timeline_.fail("the format rose while server {} could go back", member.id.value);
