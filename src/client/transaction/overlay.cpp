@@ -57,13 +57,19 @@ Result Overlay::answer(const Order& order) {
   return {.key = std::move(precedes(own.bytes, shown.bytes, order.reverse) ? own : shown)};
 }
 
-Result Overlay::answer(const Query& query) {
+Result Overlay::answer(const Query& query, Edge edge) {
+  if (!differs_from_stored(query)) return stored_(query);
+  check(query);
   Span span = span_within_reach(query);
   Key own = writes_.first_own(span, query.reverse);
   if (!own.empty()) (query.reverse ? span.begin : span.end) = own.bytes;
   Result shown = writes_.hides_all(span) ? Result() : stored_(query);
+  // Only now, since new rights come just ahead of the first answer by them.
+  Key root = edge(query);
+  if (root.empty()) root = Key::of(query.key.name());
+  if (!root.contains(own)) own = {};
   if (!shown.key.empty() && writes_.hides(shown.key.bytes)) {
-    shown.key = shown_node(Key::of(query.key.name()), shown.key, query.reverse);
+    shown.key = root.contains(shown.key) ? shown_node(root, shown.key, query.reverse) : Key();
     shown.value = shown.key.empty() ? Writes::Value() : shown_value(shown.key);
   }
   if (own.empty() || precedes(shown.key.bytes, own.bytes, query.reverse)) return shown;

@@ -10,6 +10,8 @@ class Overlay {
  public:
   // The database's answer, which is ok. It may throw, to give up.
   using Stored = absl::FunctionRef<Result(const Read&)>;
+  // The subtree at whose edge the agent's rights end that Query. Empty if it may go on through its global.
+  using Edge = absl::FunctionRef<Key(const Query&)>;
 
   // `latest` has all of `writes`, and perhaps more. It learns what they do, for the next walk.
   Overlay(Writes& writes, Writes& latest, Stored stored)
@@ -18,6 +20,7 @@ class Overlay {
   // Throws Error as check() does, or if a blind update can't be applied. A page may be short though more
   // follows, but is then not empty.
   Result answer(const Read& read);
+  Result answer(const Query& query, Edge edge);
   Writes::Value value(const Key& key);
 
  private:
@@ -27,7 +30,9 @@ class Overlay {
   Result answer(const Get& get);
   Result answer(const Data& data);
   Result answer(const Order& order);
-  Result answer(const Query& query);
+  Result answer(const Query& query) {
+    return answer(query, [](const Query& /*any*/) { return Key(); });
+  }
   Result answer(const Page& page);
 
   // These are about the stored nodes that are *shown*, which are those that are not hidden.

@@ -73,6 +73,12 @@ Result Transaction::with_overlay(Writes& writes, Database database, const Work& 
   return result_of([&] { return work(overlay); });
 }
 
+Result Transaction::read(const Read& read, Database database, Edge edge) {
+  const auto* query = std::get_if<Query>(&read);
+  if (query == nullptr) return this->read(read, database);
+  return with_overlay(writes_, database, [&](Overlay& overlay) { return overlay.answer(*query, edge); });
+}
+
 Result Transaction::read_as_of(Snapshot& snapshot, const Read& read, Database database) {
   if (const auto* page = std::get_if<Page>(&read); (page != nullptr && page->view) || !is_plain(read))
     return Result::failure(Status::invalid, "a transaction reads only live nodes");

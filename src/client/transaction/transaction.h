@@ -19,6 +19,8 @@ class Transaction {
  public:
   // Answers a read. A failure becomes the call's result.
   using Database = absl::FunctionRef<Result(const Read&)>;
+  // As AsyncSession::edge_of.
+  using Edge = absl::FunctionRef<Key(const Query&)>;
   using Restamp = client::ReadSet::Restamp;
   using Snapshot = client::Writes;
   // Lets a merge go on from where its `database` threw, if no other call has come between.
@@ -29,6 +31,7 @@ class Transaction {
 
   // A page may be short though more follows.
   Result read(const Read& read, Database database) { return read_as_of(writes_, read, database); }
+  Result read(const Read& read, Database database, Edge edge);  // If it may be a Query.
   // For a walk, which sees the writes that were made before it. It is void once any of those is undone.
   Snapshot snapshot() const { return writes_; }
   Result read_as_of(Snapshot& snapshot, const Read& read, Database database);
