@@ -19,8 +19,19 @@ struct Arguments {
   RightsOptions rights;
 };
 
+std::map<std::string, std::string> list(admin::Client& client) {
+  std::map<std::string, std::string> listed;
+  for (;;) {
+    const std::string after = listed.empty() ? "" : listed.rbegin()->first;
+    std::map<std::string, std::string> page =
+        nlohmann::json::parse(client.call_leader("rights", nlohmann::json{{"after", after}}.dump()));
+    if (page.upper_bound(after) == page.end()) return listed;
+    listed.merge(page);
+  }
+}
+
 void show(const Arguments& arguments, admin::Client& client) {
-  std::map<std::string, std::string> listed = nlohmann::json::parse(client.call_leader("rights"));
+  std::map<std::string, std::string> listed = list(client);
   const std::string& wanted = arguments.certificate;
   std::erase_if(listed, [&](const auto& each) { return !wanted.empty() && each.first != wanted; });
   if (listed.empty())
@@ -36,14 +47,15 @@ void show(const Arguments& arguments, admin::Client& client) {
 
 void rights(const Arguments& arguments, const config::Config& config) {
   admin::Client client(config);
-  const std::optional<std::string> text = arguments.rights.text();
-  if (!text) return show(arguments, client);
+  const std::optional<std::string> typed = arguments.rights.text();
+  if (!typed) return show(arguments, client);
+  const std::string text = printable(Rights::parse(*typed));
   const std::string& name = arguments.certificate;
   if (name.empty()) throw CLI::RequiredError("NAME");
   admin::check_named(config, name, arguments.unlisted);
-  client.call_leader("rights_set", nlohmann::json{{"name", name}, {"rights", *text}}.dump());
+  client.call_leader("rights_set", nlohmann::json{{"name", name}, {"rights", text}}.dump());
   const std::vector<ServerId> behind = admin::members_yet_to_learn(client);
-  fmt::print("{} now has the rights: {}\n", name, text->empty() ? "everything" : *text);
+  fmt::print("{} now has the rights: {}\n", name, text.empty() ? "everything" : text);
   for (const ServerId id : behind)
     fmt::print("server {} is away or behind, and learns of that as it catches up\n", id.value);
 }

@@ -125,11 +125,11 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
                        gatekeeper_.standing().rights_changes);
   } else if (peer == wire::Role::agent && is_one_of<wire::WantChanges>(message)) {
     const auto& wish = std::get<wire::WantChanges>(message);
-    if (const std::optional<Result> denied = warden_.denial_of(now, {connection}, wish.roots, leader_.get()))
-      return transport_.send(connection, refusal_of(wish, Status::denied, denied->value.value_or("")));
     if (!gatekeeper_.knows_agents_rights(now))
       return transport_.send(connection,
                              refusal_of(wish, Status::retry, "it has no leader, or has not yet caught up"));
+    if (const std::optional<Result> denied = warden_.denial_of(now, {connection}, wish.roots, leader_.get()))
+      return transport_.send(connection, refusal_of(wish, Status::denied, denied->value.value_or("")));
     serve_changes(connection, wish);
   } else if (peer == wire::Role::agent && is_one_of<wire::Usage>(message)) {
     admin_.board().post(now, connection, gatekeeper_.certificate_of(connection),
@@ -450,7 +450,7 @@ Instant Core::poll(Instant now) {
     peers_.send(raft_.leader(), wire::Unreachable{raft_.term(), std::move(misses)});
   if (leader_ && leader_->ready()) expel(now, gatekeeper_.proclaim_rights());
   gatekeeper_.poll(now);
-  admin_.poll(leader_.get());
+  wake = std::min(wake, admin_.poll(now, leader_.get()));
   if (raft_.commit_index() != committed || leader_.get() != led_by || raft_.can_propose() != could_propose)
     wake = now;
   return std::min({wake, peers_.poll(now), relay_.poll(now), directory_.poll(now), transport_.poll(now)});

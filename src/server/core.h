@@ -85,7 +85,6 @@ class Core final : public wire::Endpoint {
   Peers peers_;
   Gatekeeper gatekeeper_;
   Scribe scribe_{raft_, peers_, host_, gatekeeper_, options_};
-  Warden warden_{gatekeeper_, scribe_, counters_};
   AppliedSessions sessions_;
   Relay relay_;
   SiteWatch site_watch_;
@@ -103,6 +102,7 @@ class Core final : public wire::Endpoint {
   Index stalled_within_;  // If the applier is stuck, it is at this entry or before it.
   state::Counts counts_;
   uint32_t format_ = 0;
+  Warden warden_{gatekeeper_, scribe_, counters_, sessions_, format_};
   uint64_t rights_changes_ = 0;
   size_t applying_bytes_ = 0;
   Instant next_complaint_;

@@ -22,6 +22,7 @@ inline constexpr uint32_t kFormatWithEscrow = 3;
 inline constexpr uint32_t kFormat4 = 4;  // journal/extensible-formats.md lists what these add.
 inline constexpr uint32_t kFormat5 = 5;
 inline constexpr uint32_t kFormat6 = 6;
+inline constexpr uint32_t kFormat7 = 7;
 using larch::kNewestFormat;
 // So that no fencing number is given out twice, though its Fenced input was lost with its leader.
 inline constexpr uint64_t kFencesSkippedEachTerm = 1 << 24;
@@ -88,10 +89,17 @@ struct Advised {
   LARCH_FIELDS(request, advice)
 };
 
+// After a change of rights, from format 7 on. A lock call that waits, and came by none of these attachments,
+// gets `retry`. So it is judged again.
+struct ReturnWaits {
+  std::vector<AttachmentId> attached;  // In order.
+  LARCH_OPEN_FIELDS(attached)
+};
+
 struct Input {
   AttachmentId attachment;  // Where the answer goes.
   std::variant<wire::Request, wire::Ping, wire::Open, wire::Cancel, EndSession, MarkForVerify, MergeStep,
-               RaiseFormat, Fenced, NoRoom, Note, Advised, Ruling>
+               RaiseFormat, Fenced, NoRoom, Note, Advised, Ruling, ReturnWaits>
       what;
   uint64_t rights_changes = 0;  // Of a deposit: how many its keeper had applied when it judged it.
   LARCH_FIELDS(attachment, what)
@@ -102,6 +110,20 @@ inline const wire::Request* request_in(const Input& input) {
   if (const auto* advised = std::get_if<Advised>(&input.what)) return &advised->request;
   const auto* fenced = std::get_if<Fenced>(&input.what);
   return fenced != nullptr ? &fenced->request : std::get_if<wire::Request>(&input.what);
+}
+
+// What the leader logs in place of a request that the rights forbid.
+inline bool is_denied(const Command& command) {
+  const auto* commit = std::get_if<Commit>(&command);
+  return commit != nullptr && commit->refusal && commit->refusal->is_for_rights();
+}
+
+// With neither a grant, a timeout nor a deadlock.
+inline bool may_end_wait(const Input& input) {
+  const wire::Request* request = request_in(input);
+  return std::holds_alternative<wire::Cancel>(input.what) ||
+         std::holds_alternative<ReturnWaits>(input.what) ||
+         (request != nullptr && is_denied(request->command));
 }
 
 // The payload of a log entry. Cluster time moves on by `elapsed`, the leases and waits that are then due end,

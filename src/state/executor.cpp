@@ -88,7 +88,10 @@ void Executor::handle(AttachmentId attachment, wire::Request&& request, std::opt
     reply(*progress.waiting, session->id, request.number,
           Result::failure(Status::retry, "a later copy of the request is waiting"));
     tables_.locks->confirm_wait(session->id);
-    return tables_.sessions.set_waiting(*session, caller);
+    tables_.sessions.set_waiting(*session, caller);
+    if (tables_.ledger.format() < kFormat7 || !is_denied(request.command)) return;
+    fail_wait(*session, denial(std::get<Commit>(request.command).refusal.value()));
+    return grant_waits();
   }
 
   const bool is_batch = is_deferred(request.command);
@@ -178,6 +181,25 @@ void Executor::handle(const Ruling& ruling) {
   if (table != nullptr && table->follow(ruling)) {
     fail_wait(*tables_.sessions.find(ruling.wait.session),
               Result::failure(Status::deadlock, "the lock's holder is waiting for this session's locks"));
+  }
+  grant_waits();
+}
+
+void Executor::handle(const ReturnWaits& order) {
+  LockTable* table = tables_.locks->table();
+  if (table == nullptr) return;
+  std::vector<Session*> waiters;
+  for (const Wait& wait : table->waits().by_arrival()) {
+    // If an earlier leader told it that it has the lock, it must get it.
+    if (!wait.is_doubted) waiters.push_back(tables_.sessions.find(wait.id.session));
+  }
+  for (Session* session : waiters) {
+    const Caller caller = session->progress.waiting.value();
+    if (std::ranges::binary_search(order.attached, caller.attachment)) continue;
+    table->drop_wait(session->id);
+    tables_.sessions.set_waiting(*session, std::nullopt);
+    reply(caller, session->id, session->progress.used + 1,
+          Result::failure(Status::retry, "its agent may have other rights"));
   }
   grant_waits();
 }

@@ -24,6 +24,7 @@ class Executor {
   void handle(const wire::Cancel& cancel);
   void handle(const RaiseFormat& raise);
   void handle(const Ruling& ruling);
+  void handle(const ReturnWaits& order);
   // Any session may have been told of a write, lock or unlock that a forced election has lost.
   void doom_all();
 

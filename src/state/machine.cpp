@@ -176,6 +176,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
                           [&](MergeStep& /*step*/) { tables.merges.step(tables.now); },
                           [&](RaiseFormat& raise) { executor.handle(raise); },
                           [&](Ruling& ruling) { executor.handle(ruling); },
+                          [&](ReturnWaits& order) { executor.handle(order); },
                           [&](Advised& advised) {
                             executor.handle(input.attachment, std::move(advised.request), {}, advised.advice);
                           },

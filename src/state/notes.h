@@ -87,6 +87,9 @@ struct SetRights {
   std::string rights;
   LARCH_OPEN_FIELDS(certificate, rights)
 };
+// A restore puts this before the rights that it keeps. They then only narrow what a certificate was made
+// with, since that is newer.
+inline constexpr std::string_view kAtMost = "at most ";
 using RightsByName = std::map<std::string, std::string>;
 
 // A backup has been finished. It holds the database as it was at that time.

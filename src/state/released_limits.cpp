@@ -4,6 +4,7 @@
 
 #include "state/entry.h"
 #include "state/options.h"
+#include "tree/job_locks.h"
 #include "wire/escrow.h"
 
 namespace larch::state {
@@ -23,6 +24,7 @@ static_assert(kOptions.max_locks == 2'000'000);
 static_assert(kOptions.max_lock_name_bytes == 128 << 20);
 static_assert(kOptions.max_lock_nodes == 6'000'000);
 static_assert(kOptions.max_session_locks == 20'000);
+static_assert(kMostJobLocks == 4);
 static_assert(kOptions.max_names_in_long_waits == 16'384);
 static_assert(kOptions.max_lock_count == kMaxLockCount);
 static_assert(kOptions.max_abandoned_locks == 100'000);

@@ -29,6 +29,14 @@ void begin_anew(Store& store, const Bookmark& bookmark, const Beginning& beginni
   for (const auto& [key, value] : rows.all()) {
     if (!outlives_sessions(static_cast<Table>(key[0]))) tables.ledger.erase_row(key);
   }
+  for (const auto& [name, text] : *tables.notebook.standing()->rights) {
+    if (text.empty()) {
+      tables.ledger.erase(Table::rights, name);
+    } else {
+      const std::string kept = text.starts_with(kAtMost) ? text : std::string(kAtMost) + text;
+      tables.ledger.put(Table::rights, name, kept);
+    }
+  }
   tables.sessions.begin_anew();
   skip_lost_numbers(tables, beginning.least_fence);
   tables.ledger.put(Table::origin, OnlyRow{}, beginning.origin);

@@ -76,8 +76,10 @@ void check_commit(const Commit& commit) {
   // Its reads are costly to unpack, so those who need them check them.
   check_limit(commit.proof.reads.size(), kMaxProofBytes, "bytes of proof");
   check_limit(commit.cover.size(), kMaxCoverSpans, "spans in its cover");
-  if (!std::ranges::all_of(commit.cover, &Span::is_sound) || !are_apart(commit.cover))
-    throw Error(Status::invalid, "the transaction's cover is malformed");
+  for (const std::vector<Span>* spans : {&commit.cover, &commit.forbidden.value}) {
+    if (!std::ranges::all_of(*spans, &Span::is_sound) || !are_apart(*spans))
+      throw Error(Status::invalid, "the transaction's cover is malformed");
+  }
   check_limit(codec::size_of(commit), kMaxRequestBytes, "bytes in one request");
 }
 

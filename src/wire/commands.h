@@ -159,8 +159,10 @@ struct Commit {
   // It only checks reads in mid-try, so its session's claim goes on. The leader takes this out, and unset it
   // has no byte, so it needs no new format.
   Since<6, bool> keeps_turn;
+  // From the leader: the parts of `cover` that its agent may not write now, whatever it could before.
+  Since<7, std::vector<Span>> forbidden;
   LARCH_OPEN_FIELDS(conditions, updates, locks, reads, proof, guesses, parts, cover, refusal, clock,
-                    is_of_run, keeps_turn)
+                    is_of_run, keeps_turn, forbidden)
 };
 // Changes nothing by itself. The updates are kept for a Commit that comes right after the last part.
 struct CommitPart {

@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kMaxAwaited = 1024;
 constexpr uint64_t kMaxTransferLag = 10'000;  // Entries.
 constexpr size_t kMaxCertificateName = 64;
+constexpr size_t kRightsInPage = 128;
 const char* const kDone = "{}";
 
 bool is_verb(const std::string& text) {
@@ -119,7 +120,11 @@ std::optional<std::string> AdminService::serve(Instant now, wire::ConnectionId c
                             rights->duty() == Duty::watch ? "watching" : "backups", word));
   }
   if (verb == "usage") return board_.recent(now);
-  if (verb == "rights") return nlohmann::json(gatekeeper_.list_rights()).dump();
+  if (verb == "rights") {
+    const auto asked = nlohmann::json::parse(call.arguments);
+    const size_t most = asked.contains("after") ? kRightsInPage : SIZE_MAX;
+    return nlohmann::json(gatekeeper_.list_rights(asked.value("after", ""), most)).dump();
+  }
   if (verb == "status") return health_(now).to_json();
   if (verb == "release") return upgrades_.describe(now);
   upgrades_.check_call(connection, verb);
@@ -215,7 +220,8 @@ std::optional<std::string> AdminService::serve_as_leader(Instant now, wire::Conn
   record();
   if (awaited_.size() >= kMaxAwaited || !leader.ready()) throw Error(Status::retry, "the leader is busy");
   const state::Input input = input_for(now, connection, call);
-  awaited_.push_back({connection, call.tag, leader.term(), leader.order(now, input)});
+  awaited_.push_back({connection, call.tag, leader.term(), leader.order(now, input),
+                      call.verb == "rights_set" || call.verb == "revoke"});
   return std::nullopt;
 }
 
@@ -313,17 +319,33 @@ void AdminService::transfer(Instant now, ServerId target, LeaderTerm& leader) {
   throw Error(Status::retry, "the transfer is in progress");
 }
 
-void AdminService::poll(const LeaderTerm* leader) {
+// Its agents were detached as it applied. What they were given or had asked for before must end too.
+Instant AdminService::await_expelled(Instant now, Awaited& awaited, LeaderTerm& leader) {
+  if (!awaited.expels || leader.term() != awaited.term || !leader.has_applied(awaited.input)) return kNever;
+  if (awaited.leases_end == kNever) awaited.leases_end = leader.end_of_detached_leases();
+  if (now < awaited.leases_end) return awaited.leases_end;
+  // Only now, so that an agent that comes straight back keeps its places in the queues.
+  awaited.input = leader.return_detached_waits(now);
+  awaited.expels = false;
+  return now;
+}
+
+Instant AdminService::poll(Instant now, LeaderTerm* leader) {
+  Instant wake = kNever;
+  for (Awaited& awaited : awaited_) {
+    if (leader != nullptr) wake = std::min(wake, await_expelled(now, awaited, *leader));
+  }
   std::erase_if(awaited_, [&](const Awaited& awaited) {
     if (leader == nullptr || leader->term() != awaited.term) {
       transport_.send(awaited.connection,
                       wire::AdminReply{awaited.tag, Status::retry, "the leader has changed"});
       return true;
     }
-    if (!leader->has_applied(awaited.input)) return false;
+    if (awaited.expels || !leader->has_applied(awaited.input)) return false;
     transport_.send(awaited.connection, wire::AdminReply{awaited.tag, Status::ok, kDone});
     return true;
   });
+  return wake;
 }
 
 }  // namespace larch::server

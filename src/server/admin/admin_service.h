@@ -31,7 +31,7 @@ class AdminService {
   static bool permits(wire::Role role, const std::string& verb);
   // `leader` is null unless this server leads.
   void on_call(Instant now, wire::ConnectionId connection, wire::AdminCall&& call, LeaderTerm* leader);
-  void poll(const LeaderTerm* leader);
+  Instant poll(Instant now, LeaderTerm* leader);
   usage::Board& board() { return board_; }
 
  private:
@@ -40,8 +40,11 @@ class AdminService {
     wire::CallId tag;
     Term term;
     InputNumber input;
+    bool expels = false;  // It may take rights from agents.
+    Instant leases_end = kNever;
   };
 
+  static Instant await_expelled(Instant now, Awaited& awaited, LeaderTerm& leader);
   // Returns the reply's body, or nothing if the reply comes later. Throws Error.
   std::optional<std::string> serve(Instant now, wire::ConnectionId connection, wire::AdminCall& call,
                                    LeaderTerm* leader);

@@ -67,7 +67,8 @@ std::vector<Path> Gatekeeper::proclaim_rights() {
 
 std::vector<Path> Gatekeeper::adopt(wire::RightsInForce rights) {
   if (rights.version() <= in_force_.version()) return {};
-  if (rights.changes > 0 || in_force_.changes > 0) host_.keep_rights(rights);
+  // A restored cluster has limits, though it has counted no change.
+  if (rights.changes > 0 || !rights.operators.empty() || in_force_.changes > 0) host_.keep_rights(rights);
   in_force_ = std::move(rights);
   peers_.set_rights(in_force_);
   return with_old_rights();
@@ -78,7 +79,8 @@ void Gatekeeper::poll(Instant now) {
 }
 
 const std::string* Gatekeeper::given_to(const std::string& certificate) const {
-  if (certificate.starts_with(kOperators) && in_force_.changes >= standing_->rights_changes) {
+  if (certificate.starts_with(kOperators) && in_force_.term &&
+      in_force_.changes >= standing_->rights_changes) {
     const auto told =
         std::ranges::find(in_force_.operators, certificate, &wire::RightsInForce::Duty::certificate);
     return told == in_force_.operators.end() ? nullptr : &told->rights;
@@ -87,21 +89,24 @@ const std::string* Gatekeeper::given_to(const std::string& certificate) const {
   return given == standing_->rights->end() ? nullptr : &given->second;
 }
 
+std::string Gatekeeper::rights_for(const Holder& holder) const {
+  const std::string* given = given_to(holder.certificate);
+  if (given == nullptr) return holder.issued_rights;
+  if (!given->starts_with(state::kAtMost)) return *given;
+  return Rights::common_to(holder.issued_rights, given->substr(state::kAtMost.size()));
+}
+
 std::vector<Path> Gatekeeper::with_old_rights() const {
   std::vector<Path> found;
   for (const auto& [path, holder] : holders_) {
-    const std::string* given = given_to(holder.certificate);
-    if ((given != nullptr ? *given : holder.issued_rights) != holder.admitted_with &&
-        !is_revoked(holder.certificate))
-      found.push_back(path);
+    if (rights_for(holder) != holder.admitted_with && !is_revoked(holder.certificate)) found.push_back(path);
   }
   return found;
 }
 
 void Gatekeeper::admit(Path path, Holder holder, const std::string& issued_rights) {
-  const std::string* given = given_to(holder.certificate);
   holder.issued_rights = issued_rights;
-  holder.admitted_with = given != nullptr ? *given : issued_rights;
+  holder.admitted_with = rights_for(holder);
   holder.rights = Rights::of(holder.admitted_with);
   has_met_limits_ |= holder.rights != nullptr;
   holders_[path] = std::move(holder);
@@ -115,13 +120,19 @@ const RightsPtr& Gatekeeper::rights_of(Path path) const {
   return holder == holders_.end() ? kNothing : holder->second.rights;
 }
 
-state::RightsByName Gatekeeper::list_rights() const {
-  state::RightsByName all = *standing_->rights;
+state::RightsByName Gatekeeper::list_rights(const std::string& after, size_t most) const {
+  state::RightsByName all;
   for (const auto& [path, holder] : holders_) {
-    if (!holder.server) all.emplace(holder.certificate, text_of(holder.rights));
+    if (!holder.server) all.emplace(holder.certificate, rights_for(holder));
   }
-  std::erase_if(all, [this](const auto& each) { return is_revoked(each.first); });
-  return all;
+  all.insert(standing_->rights->begin(), standing_->rights->end());
+  state::RightsByName page;
+  for (auto each = all.upper_bound(after); each != all.end() && page.size() < most; ++each) {
+    const auto& [name, text] = *each;
+    const size_t start = text.starts_with(state::kAtMost) ? state::kAtMost.size() : 0;
+    if (!is_revoked(name)) page[name] = text.substr(0, start) + printable(Rights::of(text.substr(start)));
+  }
+  return page;
 }
 
 std::vector<Path> Gatekeeper::heed(ServerId id) {

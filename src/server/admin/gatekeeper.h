@@ -53,7 +53,7 @@ class Gatekeeper {
   std::string certificate_of(Path path) const;
   const RightsPtr& rights_of(Path path) const;
   // Of each certificate that is in use here, or that has been given rights.
-  state::RightsByName list_rights() const;
+  state::RightsByName list_rights(const std::string& after, size_t most) const;
   ServerId server_of(wire::ConnectionId connection) const;  // None, unless the certificate is a server's.
 
   // Only a member may relay, copy files or ask anything.
@@ -81,6 +81,7 @@ class Gatekeeper {
   void admit(Path path, Holder holder, const std::string& issued_rights);
   std::vector<Path> adopt(wire::RightsInForce rights);
   const std::string* given_to(const std::string& certificate) const;  // Null if it has what it was made with.
+  std::string rights_for(const Holder& holder) const;
   std::vector<Path> with_old_rights() const;
   std::vector<Path> revoke(const std::set<std::string>& certificates);
 

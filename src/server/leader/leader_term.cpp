@@ -8,12 +8,14 @@ namespace larch::server {
 LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
     : parts_(parts),
       term_(parts.raft.term()),
+      format_(format),
+      end_of_detached_leases_(parts.raft.earlier_leases_ended() +
+                              lengthened_for_drift(parts.options.cache_grace)),
       attachments_(parts.outbox, term_),
       proposer_(parts.raft, parts.options, parts.counters, parts.clocks, now),
       leases_(attachments_, parts.options, parts.counters),
       lease_grants_(parts.raft, proposer_, attachments_, leases_, parts.options, parts.counters),
-      gate_(attachments_, leases_, stewards_, history_, claims_, parts.options,
-            parts.raft.earlier_leases_ended() + lengthened_for_drift(parts.options.cache_grace),
+      gate_(attachments_, leases_, stewards_, history_, claims_, parts.options, end_of_detached_leases_,
             [this](Instant at, Submission&& passed) { intake_.log(at, std::move(passed)); }),
       escrow_(
           {parts.raft, parts.host, parts.sessions, parts.options, parts.counters, proposer_, attachments_},
@@ -70,6 +72,13 @@ InputNumber LeaderTerm::order(Instant now, const state::Input& input) {
   return number;
 }
 
+InputNumber LeaderTerm::return_detached_waits(Instant now) {
+  // An entry is wanted either way, since inputs that are in no hurry may await one.
+  proposer_.want_entry();
+  if (format_ < state::kFormat7) return proposer_.last_added();
+  return proposer_.add(now, {{}, state::ReturnWaits{attachments_.all()}});
+}
+
 void LeaderTerm::on_attach(Instant now, Path path, const wire::Attach& attach) {
   on_path_closed(now, path);
   const wire::Peer* follower = path.channel ? parts_.outbox.peer(path.connection) : nullptr;
@@ -100,6 +109,7 @@ void LeaderTerm::detach(Instant now, AttachmentId attachment, bool gave_up_range
   if (attachments_.is_ward(attachment))
     stewards_.on_detached(attachments_.path(attachment).connection, attachment);
   if (attachments_.attached(attachment)) attachments_.detach(attachment);
+  end_of_detached_leases_ = std::max(end_of_detached_leases_, now + parts_.options.cache_lease);
   leases_.on_detached(now, attachment, gave_up_ranges);
   claims_.on_detached(attachment);
 }
@@ -121,6 +131,7 @@ void LeaderTerm::detach_all() {
 void LeaderTerm::on_applied(Instant now, Applied&& applied) {
   state::Outcome& outcome = applied.outcome;
   applied_ = applied.index;
+  format_ = outcome.format;
   // First, since all the rest ask it what has applied.
   proposer_.on_applied(now, applied.index, outcome.next_entry(), outcome.next_lapse);
   if (proposer_.first_entry_applied()) {

@@ -60,6 +60,10 @@ class LeaderTerm {
   // Logs an operator's input. It has been applied once has_applied(the result).
   InputNumber order(Instant now, const state::Input& input);
   bool has_applied(InputNumber input) const { return proposer_.has_applied(input); }
+  // After this, only agents that are attached now can have anything cached.
+  Instant end_of_detached_leases() const { return end_of_detached_leases_; }
+  // Once the result has applied, nothing that came by an ended attachment can take effect any more.
+  InputNumber return_detached_waits(Instant now);
 
   // It can't be undone: if the target doesn't take over, another server will.
   void transfer_leadership(Instant now, ServerId target);
@@ -91,6 +95,8 @@ class LeaderTerm {
 
   const Parts parts_;
   const Term term_;
+  uint32_t format_;
+  Instant end_of_detached_leases_;
   Attachments attachments_;
   Proposer proposer_;
   FollowerLag follower_lag_;

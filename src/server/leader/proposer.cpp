@@ -43,7 +43,7 @@ InputNumber Proposer::add(Instant now, const state::Input& input, Haste haste) {
   ++gathered_.inputs;
   added_.bytes += gathered_.encoded.size() - before;
   ++added_.inputs;
-  if (std::holds_alternative<wire::Cancel>(input.what)) last_cancel_ = added_.inputs;
+  if (state::may_end_wait(input)) last_cancel_ = added_.inputs;
   // Pings that sat in the last of the room until each tick could keep all else out for ever.
   entry_wanted_ |= haste == Haste::at_once || !has_room();
   if (haste != Haste::with_tick)

@@ -87,7 +87,7 @@ void Warden::screen(Instant now, Path path, wire::Message& message, LeaderTerm* 
   } else if (auto* reads = std::get_if<wire::Reads>(&message)) {
     screen(now, path, rights, *reads, leader);
   } else if (auto* request = std::get_if<wire::Request>(&message); request != nullptr && leader != nullptr) {
-    screen(now, path, *rights, request->command, *leader);
+    screen(now, path, *rights, *request, *leader);
   }
 }
 
@@ -103,14 +103,19 @@ void Warden::screen(Instant now, Path path, const RightsPtr& rights, wire::Reads
   }
 }
 
-void Warden::screen(Instant now, Path path, const Rights& rights, Command& command, LeaderTerm& leader) {
+void Warden::screen(Instant now, Path path, const Rights& rights, wire::Request& request,
+                    LeaderTerm& leader) {
+  Command& command = request.command;
   auto* commit = std::get_if<Commit>(&command);
   if (std::optional<Refusal> refusal = rights.refusal_of(command)) {
-    record(now, path, *refusal, &leader);
+    // A repeat gets the reply that it had before.
+    if (request.number > sessions_.used_by(request.session.id)) record(now, path, *refusal, &leader);
     refusal->was_deferred = std::holds_alternative<Batch>(command);
     command = Commit{.refusal = std::move(refusal)};
   } else if (commit != nullptr) {
     narrow(rights, *commit);
+    if (format_ >= state::kFormat7 && commit->parts > 0 && is_valid(command))
+      commit->forbidden = {rights.unwritable_parts(commit->cover)};
   }
 }
 

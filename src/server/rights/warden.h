@@ -2,6 +2,7 @@
 
 #include "server/admin/counters.h"
 #include "server/admin/scribe.h"
+#include "server/applied_sessions.h"
 
 namespace larch::server {
 
@@ -9,8 +10,10 @@ namespace larch::server {
 // change, so all its messages are judged alike.
 class Warden {
  public:
-  Warden(const Gatekeeper& gatekeeper, Scribe& scribe, Counters& counters)
-      : gatekeeper_(gatekeeper), scribe_(scribe), counters_(counters) {}
+  // `format` is the state's, as far as it has applied.
+  Warden(const Gatekeeper& gatekeeper, Scribe& scribe, Counters& counters, const AppliedSessions& sessions,
+         const uint32_t& format)
+      : gatekeeper_(gatekeeper), scribe_(scribe), counters_(counters), sessions_(sessions), format_(format) {}
 
   // Every server calls this before it does anything else with the message. Reads and an Attach get their
   // `rights`. On the leader a forbidden request becomes a refusal, which is logged and so uses up its number.
@@ -22,13 +25,15 @@ class Warden {
 
  private:
   void screen(Instant now, Path path, const RightsPtr& rights, wire::Reads& reads, LeaderTerm* leader);
-  void screen(Instant now, Path path, const Rights& rights, Command& command, LeaderTerm& leader);
+  void screen(Instant now, Path path, const Rights& rights, wire::Request& request, LeaderTerm& leader);
   void record_extracts(Instant now, Path path, const wire::Reads& reads, LeaderTerm* leader);
   void record(Instant now, Path path, const Refusal& refusal, LeaderTerm* leader);
 
   const Gatekeeper& gatekeeper_;
   Scribe& scribe_;
   Counters& counters_;
+  const AppliedSessions& sessions_;
+  const uint32_t& format_;
 };
 
 }  // namespace larch::server

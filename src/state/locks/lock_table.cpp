@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "base/planted.h"
 #include "state/entry.h"
+#include "tree/job_locks.h"
 
 namespace larch::state {
 namespace {
@@ -18,6 +19,13 @@ LockLoad load_of(const std::vector<Key>& names) {
   LockLoad load;
   for (const Key& name : names) load += LockLoad::of(name.bytes);
   return load;
+}
+
+size_t job_locks_of(const Holder* holder) {
+  size_t count = 0;
+  if (holder == nullptr) return count;
+  for (const Stake& hold : holder->holds) count += is_job_lock({hold.node->name()}) ? 1 : 0;
+  return count;
 }
 
 size_t work_earned_in(ClusterTime elapsed, const Options& options) {
@@ -270,10 +278,12 @@ bool LockTable::warns(const Lock& request) const {
 std::optional<Result> LockTable::exceeded_limit(SessionId session, const Lock& request, Limits limits) const {
   const auto most = [limits](size_t usual) { return limits == Limits::usual ? usual : usual + usual / 8; };
   LockLoad load;
+  size_t job_locks = 0;
   for (auto name = request.names.begin(); name != request.names.end();) {
     const auto after_repeats = std::upper_bound(name, request.names.end(), *name);
     const Stake* hold = holds_.find(session, request.mode, name->bytes);
     if (hold == nullptr) load += LockLoad::of(name->bytes);
+    if (hold == nullptr && is_job_lock(*name)) ++job_locks;
     if ((hold == nullptr ? 0 : hold->count) + static_cast<size_t>(after_repeats - name) >
         options_.max_lock_count)
       return over_limit("a lock's count is at most {}", options_.max_lock_count);
@@ -282,6 +292,9 @@ std::optional<Result> LockTable::exceeded_limit(SessionId session, const Lock& r
   if (load.names == 0) return std::nullopt;
   if (hold_count_of(session) + load.names > most(options_.max_session_locks))
     return over_limit("a session holds at most {} locks", options_.max_session_locks);
+  if (job_locks > 0 && ledger_.format() >= kFormat7 &&
+      job_locks + job_locks_of(holds_.of(session)) > kMostJobLocks)
+    return over_limit("a session holds at most {} locks of job numbers", kMostJobLocks);
   load += holds_.load();
   load += waits_.load();
   if (load.names > most(options_.max_locks))

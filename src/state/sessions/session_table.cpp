@@ -217,7 +217,9 @@ std::vector<LargeReplies> SessionTable::take_large_replies() {
   return all;
 }
 
-void SessionTable::set_waiting(Session& session, const Caller& caller) { change(session).waiting = caller; }
+void SessionTable::set_waiting(Session& session, std::optional<Caller> caller) {
+  change(session).waiting = caller;
+}
 
 void SessionTable::save() {
   for (Session* session : changed_) {

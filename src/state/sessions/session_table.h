@@ -100,7 +100,7 @@ class SessionTable {
   static Result stored_reply(const Session& session, RequestNumber number);
   void confirm(Session& session, RequestNumber number);
   std::vector<LargeReplies> take_large_replies();  // Those that have changed since the last call.
-  void set_waiting(Session& session, const Caller& caller);
+  void set_waiting(Session& session, std::optional<Caller> caller);
 
   // Hands the ledger the progress of each session, once however often it changed.
   void save();

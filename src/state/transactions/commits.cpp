@@ -77,6 +77,8 @@ std::optional<Result> apply_in_parts(Tables& tables, SessionId session, Commit&&
   // The leader has recalled, and told other transactions of, only the cover.
   if (!commit.updates.empty() || !tables.parts.is_covered(session, commit.cover))
     throw Error(Status::invalid, "a transaction in parts writes outside them, or outside its cover");
+  if (const std::optional<Key> key = tables.parts.first_within(session, commit.forbidden.value))
+    return denial({Refusal::Cause::may_not_write, *key});
   std::vector<Merge> merges;
   for (const auto& [global, merge] : staged->merges) merges.push_back(merge);
   commit.updates = staged->others;

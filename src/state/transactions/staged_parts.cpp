@@ -126,6 +126,22 @@ bool StagedParts::is_covered(SessionId session, const std::vector<Span>& cover) 
                              [&](const Update& update) { return is_within_one(cover, span_of(update)); });
 }
 
+std::optional<Key> StagedParts::first_within(SessionId session, const std::vector<Span>& spans) const {
+  if (spans.empty()) return std::nullopt;
+  const Staged& staged = staged_.at(session);
+  const std::string& prefix = staged.hidden.bytes;
+  const auto cursor = pending_.cursor(Span::subtree(staged.hidden));
+  for (const Span& span : spans) {
+    if (!cursor->seek(prefix + span.begin)) break;
+    if (const std::string_view key = cursor->key().substr(prefix.size()); span.contains(key))
+      return Key{std::string(key)};
+  }
+  for (const Update& update : staged.contents.others) {
+    if (overlaps_any(spans, span_of(update))) return key_of(update);
+  }
+  return std::nullopt;
+}
+
 void StagedParts::hand_over(SessionId session) {
   for (uint32_t position = 0; position < staged_.at(session).parts; ++position)
     ledger_.erase(Table::staged_parts, RowKey{session, position});

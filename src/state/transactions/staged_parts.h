@@ -28,6 +28,8 @@ class StagedParts {
   Contents* find(SessionId session, uint32_t parts);
   // Whether all that the session's parts write lies in those spans.
   bool is_covered(SessionId session, const std::vector<Span>& cover) const;
+  // A key that they write in those spans, which are apart.
+  std::optional<Key> first_within(SessionId session, const std::vector<Span>& spans) const;
   void hand_over(SessionId session);  // Its hidden nodes now belong to their merges.
   void drop(SessionId session);
   void drop_stalled(ClusterTime now);

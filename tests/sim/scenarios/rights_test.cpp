@@ -60,6 +60,41 @@ TEST_P(NarrowedRights, ARightGuessAtWhatLiesPastTheirEdgeFailsAsAWrongOneDoes) {
   EXPECT_EQ(call(*limited, guess).status, Status::conflict);
 }
 
+TEST_P(NarrowedRights, AWaitOfAnAgentThatIsAwayIsJudgedAgain) {
+  ASSERT_TRUE(call(*honest, lock_now(key)).ok());
+  const Pending wait = start(*limited, Lock{{key}});
+  run(100ms);
+  agent(1).pause();
+  give("read ^R");
+  ASSERT_TRUE(call(*honest, UnlockAll{}).ok());
+  agent(1).resume();
+  EXPECT_EQ(await(wait).status, Status::denied);
+  EXPECT_TRUE(call(*honest, lock_now(key)).ok());
+  call(*honest, UnlockAll{});
+}
+
+TEST_P(NarrowedRights, AWaitThatIsStillPermittedGetsItsLock) {
+  ASSERT_TRUE(call(*honest, lock_now(key)).ok());
+  const Pending wait = start(*limited, Lock{{key}});
+  run(100ms);
+  agent(1).pause();
+  give("write ^R");
+  agent(1).resume();
+  ASSERT_TRUE(call(*honest, UnlockAll{}).ok());
+  EXPECT_TRUE(await(wait).ok());
+  call(*limited, UnlockAll{});
+}
+
+TEST_P(NarrowedRights, ACutOffAgentAnswersNothingFromItsCache) {
+  for (int time = 0; time < 20; ++time) {
+    ASSERT_EQ(call(*limited, Get{secret}).value, "hidden");
+    run(20ms);
+  }
+  for (ServerProcess& server : world().servers()) cut_both_ways(server, agent(1));
+  give("read ^R");
+  EXPECT_FALSE(await(start(*limited, Get{secret}), 1s).ok());
+}
+
 TEST_P(NarrowedRights, AKeeperTakesNoDepositBeyondThem) {
   give("read ^R");
   run(4s);

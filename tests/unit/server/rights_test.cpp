@@ -12,6 +12,23 @@ namespace {
 
 RightsPtr ward() { return Rights::parse("read ^A(2),^A(2,1),^C; write ^B(1,2),door"); }
 
+TEST(Rights, ThatAreCommonPermitWhatBothDo) {
+  EXPECT_EQ(Rights::common_to("", "watch"), "watch");
+  EXPECT_EQ(Rights::common_to("backup", "watch"), "watch");
+  EXPECT_EQ(Rights::common_to("read all", "write all"), "read all");
+  EXPECT_EQ(Rights::common_to("read ^A", "read ^B"), "nothing");
+  EXPECT_EQ(Rights::common_to("read ^A(2,1,3); write ^B,^C", ward()->text()),
+            "read ^A(2,1,3),^C; write ^B(1,2)");
+}
+
+TEST(Rights, LeaveTheRestOfASpanUnwritable) {
+  const Span all = Span::subtree(Key::of("B"));
+  const Span writable = Span::subtree(Key::of("B", 1, 2));
+  EXPECT_EQ(ward()->unwritable_parts({all}),
+            (std::vector<Span>{{all.begin, writable.begin}, {writable.end, all.end}}));
+  EXPECT_TRUE(ward()->unwritable_parts({writable}).empty());
+}
+
 std::vector<Key> all_keys() {
   std::vector<Key> keys = {Key::of("A"), Key::of("B"), Key::of("C")};
   for (size_t next = 0; keys[next].depth() < 3; ++next) {

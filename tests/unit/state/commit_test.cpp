@@ -99,6 +99,23 @@ TEST(CommitInParts, OfAHundredThousandSetsCopiesNoneAtItsInstant) {
   EXPECT_TRUE(nodes_in(replica.driver.memory(), Span::subtree({})).empty());
 }
 
+TEST(CommitInParts, IsDeniedIfAPartWritesWhatHasBeenForbiddenSince) {
+  const Key between = Key::of("A", 2);
+  const std::vector<std::pair<Update, Status>> cases{{Set{between.child(1), "v"}, Status::denied},
+                                                     {Kill{between}, Status::denied},
+                                                     {Set{Key::of("A", 3), "v"}, Status::ok}};
+  for (const auto& [update, status] : cases) {
+    Replica replica;
+    ASSERT_EQ(replica.status(CommitPart{0, kMaxAtomicBytes, {Set{Key::of("A", 1), "v"}, update}}),
+              Status::ok);
+    EXPECT_EQ(
+        replica.status(Commit{
+            .parts = 1, .cover = {Span::subtree(Key::of("A"))}, .forbidden = {{Span::subtree(between)}}}),
+        status);
+    EXPECT_EQ(replica.tree().empty(), status == Status::denied);
+  }
+}
+
 TEST(CommitInParts, PastALimitIsRefusedBeforeAnyIsSent) {
   for (const auto& updates : {many_sets(kMaxCommitUpdates + 1), many_sets(81, kMaxValueBytes)}) {
     try {

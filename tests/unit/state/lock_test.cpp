@@ -50,6 +50,32 @@ TEST_F(Locking, OneCoversItsSubtreeAndExcludesItsAncestors) {
   EXPECT_TRUE(granted_now(b, exclusive(Key::of(local_lock_name("P")))));
 }
 
+TEST_F(Locking, ADeniedCopyOfAWaitingCallEndsItsWait) {
+  driver.call(a, exclusive(patient(1)));
+  ASSERT_TRUE(waits(b, exclusive(patient(1))));
+  driver.apply({{kAttachment, b.request(Commit{.refusal = Refusal{Refusal::Cause::may_not_lock}})}});
+  EXPECT_EQ(std::get<wire::Reply>(driver.outcome().outgoing.back().message).result.status, Status::denied);
+  driver.call(a, UnlockAll{});
+  EXPECT_TRUE(granted_now(c, exclusive(patient(1))));
+}
+
+TEST_F(Locking, OnlyWaitsOfEndedAttachmentsThatNoLeaderMayHaveGrantedAreReturned) {
+  driver.call(a, exclusive(patient(1)));
+  ASSERT_TRUE(waits(b, exclusive(patient(1))));
+  ASSERT_TRUE(waits(c, exclusive(patient(1))));
+  driver.apply({{{}, ReturnWaits{{kAttachment}}}});
+  EXPECT_FALSE(driver.receive(c));
+  driver.begin_term();
+  driver.apply({{{}, ReturnWaits{}}});
+  EXPECT_EQ(driver.receive(c).value().status, Status::retry);
+  driver.restart();
+  driver.call(a, UnlockAll{});
+  EXPECT_TRUE(granted_since(b));
+  driver.call(b, UnlockAll{});
+  EXPECT_FALSE(granted_since(c));
+  EXPECT_TRUE(granted_now(c, exclusive(patient(1))));
+}
+
 TEST_F(Locking, ARequestPassesAWaiterOnAnAncestor) {
   driver.call(a, exclusive(patient(1)));
   ASSERT_TRUE(waits(b, exclusive(patient())));
