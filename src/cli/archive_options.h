@@ -7,6 +7,7 @@
 #include <string>
 
 #include "admin/times.h"
+#include "base/log.h"
 #include "replica/log/moment.h"
 
 namespace larch::cli {
@@ -54,7 +55,7 @@ struct ArchiveOptions {
 
   void add_choices(CLI::App& command) {
     auto* one =
-        command.add_option("--backup", number, "Start from this backup; the newest that will do by default")
+        command.add_option("--backup", number, "Start from this backup; with no moment, take it alone")
             ->check(CLI::PositiveNumber);
     command.add_option("--cluster", cluster, "Which cluster's backups, if the folder has several's")
         ->type_name("ID")
@@ -69,8 +70,10 @@ struct ArchiveOptions {
         throw CLI::ValidationError("--at", error.what());
       }
     };
-    auto* time = command.add_option_function<std::string>("--at", at, "As of this time, or `latest`")
-                     ->type_name("TIME");
+    auto* time =
+        command
+            .add_option_function<std::string>("--at", at, "As of this time, or `latest`, the archive's end")
+            ->type_name("TIME");
     command
         .add_option_function<uint64_t>(
             "--at-entry", [this](uint64_t entry) { moment = Index{entry}; },
@@ -85,19 +88,36 @@ struct ArchiveOptions {
     return number != 0 ? std::vector{archive.read(number)} : archive.backups_of_one(cluster);
   }
 
-  replica::Point point() const { return point(backups()); }
+  // With neither a backup nor a moment, it is all that the folder has.
+  replica::Point point(replica::Search search = replica::Search::whole) const {
+    const std::vector<replica::Backup> among = backups();
+    if (moment || !exists(replica::Archive(folder).log_folder(among.back().cluster)))
+      return point(among, moment, search);
+    if (number != 0) {
+      log::warning("this is backup {} alone, without the archived log. `--at latest` adds that", number);
+      return point(among, moment, search);
+    }
+    replica::check_that_newest_is_known(among);
+    try {
+      replica::check_that_log_leads_to(replica::Archive(folder), among.back());
+      return point(among, replica::Latest{}, search);
+    } catch (const std::runtime_error& error) {
+      throw std::runtime_error(
+          fmt::format("{}. To do without the log, give --backup {}", error.what(), among.back().number));
+    }
+  }
   // For a look at some subtrees, which seldom needs the log on the way.
-  replica::Point skimmed_point() const { return point(backups(), replica::Search::skim); }
-  replica::Point point(const std::vector<replica::Backup>& among,
+  replica::Point skimmed_point() const { return point(replica::Search::skim); }
+  replica::Point point(const std::vector<replica::Backup>& among, const std::optional<replica::Moment>& at,
                        replica::Search search = replica::Search::whole) const {
     // What `larch load --to` made came from no server, so no log can follow it.
     const bool is_loaded = among.back().source == ServerId{};
-    if (!moment || (is_loaded && std::holds_alternative<replica::Latest>(*moment))) {
+    if (!at || (is_loaded && std::holds_alternative<replica::Latest>(*at))) {
       replica::check_that_newest_is_known(among);
       return replica::Point::of(among.back());
     }
-    replica::Point point = replica::find_point(replica::Archive(folder), among, *moment, search);
-    if (std::holds_alternative<state::WallTime>(*moment)) replica::warn_of_setbacks(point);
+    replica::Point point = replica::find_point(replica::Archive(folder), among, *at, search);
+    if (std::holds_alternative<state::WallTime>(*at)) replica::warn_of_setbacks(point);
     return point;
   }
 };

@@ -73,6 +73,11 @@ void add_backup(CLI::App& larch) {
     if (arguments->follow) replica::follow_log(cluster->load(), replica::Archive(arguments->folder), options);
     const auto report = replica::take_backup(cluster->load(), replica::Archive(arguments->folder), options);
     fmt::print("{}, of which {} were copied\n", describe(report.backup), report.bytes_copied);
+    if (!report.parted) return;
+    throw std::runtime_error(
+        fmt::format("that backup is sound, but --keep deleted nothing, as {} may hold writes that the "
+                    "cluster has lost. Keep this folder, and start a new one",
+                    *report.parted));
   });
 }
 
@@ -121,11 +126,15 @@ void list(const replica::Archive& archive, const std::string& cluster) {
   }
 }
 
-// Without a moment, also all the log that a restore could use.
+// Without a moment, also every other backup, and all the log that a restore could use.
 void check(const replica::Archive& archive, const RestoreArguments& arguments) {
   const std::vector<replica::Backup> backups = arguments.backups();
-  const replica::Point point = arguments.point(backups);
-  archive.check(point.backup);
+  const replica::Point point = arguments.point(backups, arguments.moment);
+  if (arguments.moment || arguments.number != 0) {
+    archive.check(point.backup);
+  } else {
+    archive.check_all(backups);
+  }
   fmt::print("{}, all intact\n", describe(point));
   const storage::Path log = archive.log_folder(point.backup.cluster);
   if (arguments.moment || !exists(log)) return;
@@ -156,8 +165,6 @@ void restore(const RestoreArguments& arguments) {
     restore_local_cluster(archive, point, arguments.local);
     fmt::print("restored {}\nstart it with: larch up --dir {}\n", describe(point),
                arguments.local.folder.string());
-    if (!arguments.moment && exists(archive.log_folder(point.backup.cluster)))
-      fmt::print("the archived log was not replayed; `--at latest` would have added it\n");
   } else if (!arguments.ids.empty()) {
     if (arguments.number == 0 && !arguments.moment)
       throw CLI::RequiredError("With --id, one of --backup, --at and --at-entry");
@@ -183,7 +190,7 @@ void add_restore(CLI::App& larch) {
   arguments->add_moment(command);
   auto* list = command.add_flag("--list", arguments->list, "Only list the backups");
   auto* check =
-      command.add_flag("--check", arguments->check, "Only check every byte of the backup and the log")
+      command.add_flag("--check", arguments->check, "Only check every byte of the backups and the log")
           ->excludes(list);
   auto* dir =
       command.add_option("--dir", arguments->local.folder, "Form a whole cluster here, for `larch up`")

@@ -34,6 +34,7 @@ struct Arguments : AgentOptions {
   bool value_only = false;
   bool gentle = false;
   bool missing_only = false;
+  bool overwrite = false;
   extract::Hints hints;
   WithoutCluster load_to;
   WithoutCluster extract_from;
@@ -128,8 +129,24 @@ std::string load_missing(Session& session, extract::Parser parser, const Argumen
         print(fmt::format("conflict: {} keeps {}, and the file has {}", format_reference(node.key),
                           format_literal(kept), format_literal(node.value)));
       });
-  return fmt::format("stored {} nodes; {} were there already, and {} conflicts kept their values",
-                     counts.stored, counts.same, counts.conflicts);
+  if (!arguments.missing_only && counts.conflicts == 0)
+    return fmt::format("loaded {} nodes", counts.stored + counts.same);
+  std::string outcome =
+      fmt::format("stored {} nodes; {} were there already, and {} conflicts kept their values", counts.stored,
+                  counts.same, counts.conflicts);
+  if (arguments.missing_only) return outcome;
+  throw Error(Status::invalid,
+              outcome + ", as the file is from a backup and they may be newer. --overwrite replaces them");
+}
+
+// A cluster that was restored has another id, but a recovered file is still of its past.
+bool is_of_own_past(extract::Parser& parser, const Session& session) {
+  try {
+    const std::optional<extract::Past>& past = parser.past();
+    return past && (past->is_recovered || past->cluster == session.cluster());
+  } catch (const std::runtime_error& error) {
+    throw console::bad_line(parser, error, /*loaded=*/0);
+  }
 }
 
 // Returns what to tell the user.
@@ -140,7 +157,8 @@ std::string load_file(Session& session, const std::string& path, const Arguments
   extract::Parser parser(extract::source_of(file.get()), arguments.hints);
   console::Progress progress(path);
   try {
-    if (arguments.missing_only) return load_missing(session, std::move(parser), arguments);
+    if (arguments.missing_only || (!arguments.overwrite && is_of_own_past(parser, session)))
+      return load_missing(session, std::move(parser), arguments);
     return fmt::format("loaded {} nodes", console::load(session, std::move(parser), pace,
                                                         [&](uint64_t nodes) { progress.show(nodes); }));
   } catch (const Error& error) {
@@ -229,6 +247,10 @@ void add_data_subcommands(CLI::App& larch) {
   command = add("load", "Load ZWR or GO extracts", load);
   command->add_flag("--missing-only", arguments->missing_only,
                     "Under a lock, store only the nodes that have no value, and list the conflicts");
+  command
+      ->add_flag("--overwrite", arguments->overwrite,
+                 "Replace values even if the file is from this cluster's backups")
+      ->excludes("--missing-only");
   command->add_flag("--gentle", arguments->gentle, "Go slower, to delay other sessions' writes less");
   add_charset(*command, arguments->hints, "The exporter's character set, if the header doesn't name it");
   command->add_flag("--no-header", arguments->hints.no_header,

@@ -46,10 +46,17 @@ struct Arguments : ArchiveOptions {
   }
 };
 
+void warn_if_parted(const storage::Path& log) {
+  if (!replica::has_parted(log)) return;
+  log::warning(
+      "this archive has stopped, as the cluster may have lost its last writes. It has none made since");
+}
+
 // From the newest backup from which a replay meets every entry since then.
 std::vector<replica::Stretch> stretches_asked_for(const Arguments& arguments,
                                                   const replica::Archive& archive) {
   std::vector<replica::Backup> backups = arguments.backups();
+  warn_if_parted(archive.log_folder(backups.front().cluster));
   const auto later =
       arguments.since ? replica::newest_before(archive, backups, *arguments.since) : std::nullopt;
   if (later)
@@ -72,6 +79,7 @@ void show_acts(const Arguments& arguments, const ClusterOptions& cluster) {
     const replica::Archive archive(arguments.folder);
     const std::vector<replica::Backup> backups = arguments.backups();
     const storage::Path log = archive.log_folder(backups.front().cluster);
+    warn_if_parted(log);
     std::optional<replica::Backup> from;
     if (arguments.since) from = replica::newest_before(archive, backups, *arguments.since);
     if (arguments.number != 0) from = followed(archive, backups).front().backup;
@@ -117,8 +125,9 @@ void recover(const Arguments& arguments) {
   const Key root = arguments.root();
   const replica::Point point = arguments.skimmed_point();
   const Dialect dialect = arguments.charset == "M" ? Dialect::extract : Dialect::utf8_extract;
-  const uint64_t nodes = replica::write_extract(replica::Archive(arguments.folder), point,
-                                                {{root}, dialect, arguments.scratch_folder()}, std::cout);
+  const uint64_t nodes =
+      replica::write_extract(replica::Archive(arguments.folder), point,
+                             {{root}, dialect, arguments.scratch_folder(), /*is_recovered=*/true}, std::cout);
   std::cerr << fmt::format("recovered {} nodes from {}\n", nodes, describe(point));
 }
 

@@ -3,6 +3,7 @@
 #include <iostream>
 #include <thread>
 
+#include "base/control_groups.h"
 #include "cli/agent_options.h"
 #include "cli/archive_options.h"
 #include "cli/subcommand.h"
@@ -87,13 +88,28 @@ void compare(const Arguments& arguments) {
   }
   both.erase(std::string(journals::kPositionNode.name()));
   for (const std::string& name : arguments.follow.left_out) both.erase(name);
+  journals::Digests may_repeat;
+  for (const auto& [name, sides] : both) {
+    if (sides[0].runs > 1 && sides[0].nodes > sides[1].nodes && sides[1].nodes > 0)
+      may_repeat[name] = sides[0];
+  }
+  const auto is_file = [](const std::string& path) {
+    return path != "-" && std::filesystem::is_regular_file(path);
+  };
+  if (std::ranges::all_of(arguments.extracts, is_file)) {
+    for (const auto& [name, digest] : journals::without_repeats(
+             arguments.extracts, arguments.hints, std::exchange(may_repeat, {}), usable_memory() / 4))
+      both[name][0] = digest;
+  }
 
   uint64_t same_nodes = 0;
   std::string differences;
   for (const auto& [name, sides] : both) {
     same_nodes += sides[0].nodes;
     if (sides[0] == sides[1]) continue;
-    differences += fmt::format("^{} differs: {} nodes in the files, and {} in the cluster\n", name,
+    const char* verdict =
+        may_repeat.contains(name) ? "differs, or has repeats, which can't be told in a pipe" : "differs";
+    differences += fmt::format("^{} {}: {} nodes in the files, and {} in the cluster\n", name, verdict,
                                sides[0].nodes, sides[1].nodes);
   }
   extract::write(std::cout, differences);

@@ -76,14 +76,18 @@ class BatchWriter {
 
 }  // namespace
 
+Error bad_line(const extract::Parser& parser, const std::exception& cause, uint64_t loaded) {
+  return {Status::invalid, fmt::format("line {}: {}. Loaded the {} nodes before it, and none after.",
+                                       parser.line_number(), cause.what(), loaded)};
+}
+
 uint64_t load(Session& session, extract::Parser parser, Pace pace, const OnProgress& on_progress) {
   BatchWriter writer(session, pace, on_progress);
   const auto next_node = [&] {
     try {
       return parser.next();
     } catch (const std::runtime_error& error) {
-      throw Error(Status::invalid, fmt::format("line {}: {}. Loaded the {} nodes before it, and none after.",
-                                               parser.line_number(), error.what(), writer.finish()));
+      throw bad_line(parser, error, writer.finish());
     }
   };
   while (auto node = next_node()) writer.add(std::move(*node), parser.line_number());

@@ -100,9 +100,19 @@ bool is_exporters_stamp(std::string_view line) {
   return holds(trim_end(line), kStamp);
 }
 
-// MUPIP's date has no engine's name before it.
-bool is_stamp_of_percent_go(std::string_view line) {
-  return has_date(line) && (line.starts_with("GT.M ") || line.starts_with("YottaDB "));
+// MUPIP's date has no engine's name before it, and two blanks after it.
+Exporter exporter_of(std::string_view stamp) {
+  static const std::regex kOfMupip(R"(^\d\d-[A-Z]{3}-\d{4}  \d\d:\d\d:\d\d( GL?O)?$)");
+  if (holds(trim_end(stamp), kOfMupip)) return Exporter::mupip;
+  const bool names_engine = stamp.starts_with("GT.M ") || stamp.starts_with("YottaDB ");
+  return names_engine && has_date(stamp) ? Exporter::percent_go : Exporter::other;
+}
+
+std::optional<Past> past_in(const std::string& line) {
+  static const std::regex kMark(R"(^(Recovered|Extracted) from the backups of (\S+) on )");
+  std::smatch match;
+  if (line.size() > kLongestDateLine || !std::regex_search(line, match, kMark)) return std::nullopt;
+  return Past{match[2], match[1] == "Recovered"};
 }
 
 uint64_t nodes_in_label(const std::string& line) {
@@ -171,6 +181,10 @@ std::string label_of_extract(uint64_t nodes) {
   return "Larch extract of " + std::to_string(nodes) + " nodes";
 }
 
+std::string mark_of(const Past& past) {
+  return (past.is_recovered ? "Recovered" : "Extracted") + (" from the backups of " + past.cluster) + " on ";
+}
+
 bool is_end_marker(std::string_view line) { return line.starts_with('*') && line.ends_with('*'); }
 
 void check_kind(const Lines& first) {
@@ -201,7 +215,8 @@ Header find_header(const Lines& first) {
   bool dated = false;
   for (size_t at = 0; at < header.lines; ++at) {
     header.names_utf8 |= trim_end(first[at]).ends_with("UTF-8");
-    header.wraps_lines |= at > 0 && is_stamp_of_percent_go(first[at]);
+    if (at > 0 && header.exporter == Exporter::other) header.exporter = exporter_of(first[at]);
+    if (!header.past) header.past = past_in(first[at]);
     dated |= has_date(first[at]);
     header.nodes += nodes_in_label(first[at]);
   }

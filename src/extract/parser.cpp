@@ -12,6 +12,8 @@ namespace larch::extract {
 namespace {
 
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+constexpr std::string_view kEndOfDosFile = "\x1a";
+constexpr size_t kLongestLineOfMupip = 1 << 20;
 // Where GT.M starts a new line unasked: in ^%GO's file, and in one that is opened with no width.
 constexpr size_t kWidthOfPercentGo = 2044;
 constexpr size_t kWidthOfAFile = 32767;
@@ -39,7 +41,13 @@ bool starts_with_zwr_node(std::string_view line) try {
 
 }  // namespace
 
+const std::optional<Past>& Parser::past() {
+  skip_header();
+  return past_;
+}
+
 void Parser::skip_header() {
+  if (std::exchange(has_read_header_, true)) return;
   while (lookahead_.size() < kMaxHeaderLines) {
     at_.line = lookahead_.size() + 1;
     std::optional<std::string_view> line;
@@ -63,7 +71,8 @@ void Parser::skip_header() {
   if (header.names_zwr) at_.format = Format::zwr;
   at_.is_extract = header.is_certain;
   at_.nodes_promised = header.nodes;
-  at_.wraps_lines = header.wraps_lines;
+  at_.exporter = header.exporter;
+  past_ = header.past;
   const Dialect unnamed = header.is_certain ? Dialect::extract : Dialect::either_extract;
   at_.dialect = hints_.dialect.value_or(header.names_utf8 ? Dialect::utf8_extract : unnamed);
   for (at_.line = 0; at_.line < header.lines;) next_line();
@@ -84,22 +93,27 @@ std::optional<std::string_view> Parser::next_line() {
   return current_;
 }
 
-// The next line that is not blank, or nothing if none is near. Lines that were given out earlier end.
+// Null at the end. Lines that were given out earlier end.
+const std::string* Parser::peek_line(size_t ahead) {
+  while (ahead >= lookahead_.size()) {
+    if (bad_line_after_lookahead_) std::rethrow_exception(bad_line_after_lookahead_);
+    const auto line = lines_.next();
+    if (!line) return nullptr;
+    lookahead_.emplace_back(*line);
+  }
+  return &lookahead_[ahead];
+}
+
+// The next line that is not blank, or nothing if none is near.
 std::string_view Parser::peek_text() {
-  for (size_t at = 0; at < kMaxHeaderLines; ++at) {
-    if (at == lookahead_.size()) {
-      if (bad_line_after_lookahead_) std::rethrow_exception(bad_line_after_lookahead_);
-      const auto line = lines_.next();
-      if (!line) break;
-      lookahead_.emplace_back(*line);
-    }
+  for (size_t at = 0; at < kMaxHeaderLines && peek_line(at) != nullptr; ++at) {
     if (const std::string_view text = trim_end(lookahead_[at]); !text.empty()) return text;
   }
   return {};
 }
 
 std::optional<Set> Parser::next() {
-  if (at_.line == 0) skip_header();
+  skip_header();
   while (const auto line = next_line()) {
     const std::string_view text = trim_end(*line);
     if (text.empty() || is_end_marker(text)) continue;
@@ -158,17 +172,41 @@ Set Parser::parse_node(std::string_view line) {
     if (!value) throw Error(Status::invalid, "the file ends before this reference's value");
     if (crlf && value->ends_with('\r')) value->remove_suffix(1);
     node.value = *value;
-    check_go_value_is_whole(node.value);
+    check_go_value_is_whole(node);
   }
   check_value(node.value);
   return node;
 }
 
+// Exporters other than MUPIP end a file with two empty lines, and one that we don't know may so end each
+// global. Any other blank line is part of a value.
+bool Parser::may_go_on_in_blanks(std::string_view global) {
+  const size_t most = at_.exporter == Exporter::mupip ? 0 : 2;
+  for (size_t at = 0; peek_line(at) != nullptr; ++at) {
+    const std::string& line = lookahead_[at];
+    if (const std::string_view text = trim_end(line); !text.empty()) {
+      if (at == 0 || is_end_marker(text)) return false;
+      return at < most || at_.exporter != Exporter::other ||
+             text.substr(0, text.find('(')).substr(1) == global;
+    }
+    if (line == kEndOfDosFile) return peek_line(at + 1) != nullptr;
+    if (at == most || !(line.empty() || line == "\r")) return true;
+  }
+  return false;
+}
+
 // Nothing marks a GO value's end but the reference after it.
-void Parser::check_go_value_is_whole(std::string_view value) {
-  if (at_.wraps_lines && has_width(value, kWidthOfPercentGo)) refuse_wrapped(kWidthOfPercentGo);
+void Parser::check_go_value_is_whole(const Set& node) {
+  const std::string_view value = node.value;
+  if (at_.exporter == Exporter::percent_go && has_width(value, kWidthOfPercentGo))
+    refuse_wrapped(kWidthOfPercentGo);
   const std::string_view next = peek_text();
-  if (next.empty() || is_end_marker(next) || is_reference_alone(next)) return;
+  if (next.empty() || (is_end_marker(next) && at_.exporter == Exporter::other) || is_reference_alone(next)) {
+    if (!may_go_on_in_blanks(node.key.name())) return;
+    throw Error(Status::invalid,
+                "a blank line follows this value, so it may end in a line feed, which GO can't hold; "
+                "export the globals as ZWR, or remove that line if it is no part of the value");
+  }
   for (const size_t width : {kWidthOfPercentGo, kWidthOfAFile}) {
     if (has_width(value, width)) refuse_wrapped(width);
   }
@@ -182,16 +220,26 @@ void Parser::check_go_value_is_whole(std::string_view value) {
 }
 
 // `mupip load` refuses a file whose label names another character set than its own.
-std::string zwr_header(Dialect dialect, uint64_t nodes, std::string_view position) {
+std::string zwr_header(Dialect dialect, uint64_t nodes, std::string_view position,
+                       const std::optional<Past>& past) {
   const std::string now = fmt::format("{:%d-%b-%Y  %H:%M:%S}", fmt::localtime(std::time(nullptr)));
-  return fmt::format("{}{}{}{}\n{} ZWR\n", label_of_extract(nodes), position.empty() ? "" : " at ", position,
-                     dialect == Dialect::utf8_extract ? " UTF-8" : "", upper_case(now));
+  return fmt::format("{}{}{}{}\n{}{} ZWR\n", label_of_extract(nodes), position.empty() ? "" : " at ",
+                     position, dialect == Dialect::utf8_extract ? " UTF-8" : "", past ? mark_of(*past) : "",
+                     upper_case(now));
 }
 
 void append_zwr_line(const NodeView& node, std::string& out, Dialect dialect) {
+  const size_t start = out.size();
   append_reference(node.key, out, dialect);
+  const size_t reference_bytes = out.size() - start;
   out.push_back('=');
   append_string(node.value, out, dialect);
+  if (out.size() - start > kLongestLineOfMupip) {
+    fmt::print(
+        stderr,
+        "larch: the line of {} is over 1 MiB, so GT.M's `mupip load` may stop there without an error\n",
+        std::string_view(out).substr(start, reference_bytes));
+  }
   out.push_back('\n');
 }
 

@@ -32,9 +32,9 @@ class Parser {
     uint64_t nodes_promised = 0;
     Format format = Format::unknown;
     Dialect dialect = Dialect::extract;
-    bool wraps_lines = false;
+    Exporter exporter = Exporter::other;
     bool is_extract = false;  // An exporter's header or a node has been seen.
-    LARCH_FIELDS(offset, line, nodes, nodes_promised, format, dialect, wraps_lines, is_extract)
+    LARCH_FIELDS(offset, line, nodes, nodes_promised, format, dialect, exporter, is_extract)
   };
 
   explicit Parser(Source source, Hints hints = {}) : lines_(std::move(source)), hints_(hints) {}
@@ -44,6 +44,8 @@ class Parser {
   // The next node, which has passed check(), or none at the end. Throws Error for a bad line, or at the
   // end of an extract that is cut short.
   std::optional<Set> next();
+  // Reads the header if it must, and throws as next() does.
+  const std::optional<Past>& past();
   // The last line read, which after an error is the bad one.
   uint64_t line_number() const { return at_.line; }
   uint64_t offset() const { return at_.offset; }
@@ -52,9 +54,11 @@ class Parser {
  private:
   void skip_header();
   std::optional<std::string_view> next_line();
+  const std::string* peek_line(size_t ahead);
   std::string_view peek_text();
   Set parse_node(std::string_view line);
-  void check_go_value_is_whole(std::string_view value);
+  void check_go_value_is_whole(const Set& node);
+  bool may_go_on_in_blanks(std::string_view global);
 
   LineReader lines_;
   Hints hints_;
@@ -62,12 +66,15 @@ class Parser {
   std::exception_ptr bad_line_after_lookahead_;
   std::string current_;  // The line last taken from lookahead_.
   Place at_;
+  bool has_read_header_ = at_.line > 0;
+  std::optional<Past> past_;
 };
 constexpr Parser::Format last_value(Parser::Format /*any*/) { return Parser::Format::go; }
 
 // The two lines with which an extract made now begins.
-std::string zwr_header(Dialect dialect, uint64_t nodes, std::string_view position = {});
-// Appends a node's line as `mupip extract -format=zwr` writes it.
+std::string zwr_header(Dialect dialect, uint64_t nodes, std::string_view position = {},
+                       const std::optional<Past>& past = {});
+// Appends a node's line as `mupip extract -format=zwr` writes it. Warns if `mupip load` would stop there.
 void append_zwr_line(const NodeView& node, std::string& out, Dialect dialect = Dialect::extract);
 // Flushes too. Throws std::system_error.
 void write(std::ostream& out, std::string_view text);

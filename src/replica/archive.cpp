@@ -47,6 +47,10 @@ std::string copy_and_checksum(const File& from, const Path& path) {
   return parity.checksum();
 }
 
+std::string damage_of(uint64_t backup, std::string_view fault) {
+  return fmt::format("backup {} is damaged: {}", backup, fault);
+}
+
 std::string read_manifest(const Path& path) {
   try {
     return storage::read_sealed(path);
@@ -241,16 +245,52 @@ void Archive::check(const Backup& backup, const Path& copy_into) const {
   if (!copy_into.empty()) storage::sync_folder(copy_into);
 }
 
-void Archive::check(const Backup& backup, const storage::CheckpointFile& file, const Path& copy_into) const {
-  const auto damaged = [&](const char* how) {
-    return Damaged(fmt::format("backup {} is damaged: {} {}", backup.number, place_of(file).string(), how));
+void Archive::check_all(const std::vector<Backup>& backups) const {
+  std::map<std::string, std::string> faults;  // By checksum.
+  std::vector<const storage::CheckpointFile*> files;
+  for (const Backup& backup : backups) {
+    for (const storage::CheckpointFile& file : backup.listing.files) {
+      if (faults.try_emplace(file.checksum).second) files.push_back(&file);
+    }
+  }
+  const auto check_one = [&](size_t at, const std::stop_token& /*stop*/) -> std::string {
+    try {
+      return fault_of(*files[at], {});
+    } catch (const std::system_error& error) {
+      if (error.code() != std::errc::io_error) throw;
+      return error.what();
+    }
   };
-  if (!fs::exists(place_of(file))) throw damaged("is missing");
+  auto checked = files.begin();
+  in_order(files.size(), {.name = "checker", .threads = kFilesAtOnce}, 2 * kFilesAtOnce, check_one,
+           [&](std::string fault) { faults[(*checked++)->checksum] = std::move(fault); });
+
+  std::vector<std::string> damage;
+  for (const uint64_t number : read_all().damaged)
+    damage.push_back(damage_of(number, "its manifest can't be read"));
+  for (const Backup& backup : backups) {
+    const auto bad = std::ranges::find_if(backup.listing.files,
+                                          [&](const auto& file) { return !faults[file.checksum].empty(); });
+    // `--keep` may have deleted it meanwhile.
+    if (bad != backup.listing.files.end() &&
+        (&backup == &backups.back() || fs::exists(manifest_path(backup.number))))
+      damage.push_back(damage_of(backup.number, faults[bad->checksum]));
+  }
+  if (!damage.empty()) throw Damaged(fmt::format("{}", fmt::join(damage, "; ")));
+}
+
+void Archive::check(const Backup& backup, const storage::CheckpointFile& file, const Path& copy_into) const {
+  if (const std::string fault = fault_of(file, copy_into); !fault.empty())
+    throw Damaged(damage_of(backup.number, fault));
+}
+
+std::string Archive::fault_of(const storage::CheckpointFile& file, const Path& copy_into) const {
+  if (!fs::exists(place_of(file))) return place_of(file).string() + " is missing";
   const File stored(place_of(file), O_RDONLY);
   if (copy_into.empty()) stored.forget_cached();
   const std::string checksum =
       copy_into.empty() ? storage::Checksum::of(stored) : copy_and_checksum(stored, copy_into / file.name);
-  if (checksum != file.checksum) throw damaged("fails its checksum");
+  return checksum == file.checksum ? "" : place_of(file).string() + " fails its checksum";
 }
 
 void Archive::lend(const Backup& backup, const Path& folder) const {

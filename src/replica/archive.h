@@ -57,6 +57,8 @@ class Archive {
   bool is_in_log(const Backup& backup) const;
   // Checks every byte, and copies the files into `folder` unless that is empty. Throws storage::Damaged.
   void check(const Backup& backup, const storage::Path& copy_into = {}) const;
+  // Checks each of their files once, and every manifest. Throws storage::Damaged, naming each damaged backup.
+  void check_all(const std::vector<Backup>& backups) const;
   // Fills `folder` with links to the tables, and copies of the files that opening a store rewrites.
   void lend(const Backup& backup, const storage::Path& folder) const;
 
@@ -82,6 +84,8 @@ class Archive {
   bool is_behind(const Backup& backup, const Backup& earlier) const;
   storage::Path manifest_path(uint64_t number) const;
   void check(const Backup& backup, const storage::CheckpointFile& file, const storage::Path& copy_into) const;
+  // Empty if it is sound.
+  std::string fault_of(const storage::CheckpointFile& file, const storage::Path& copy_into) const;
 
   storage::Path folder_;
 };

@@ -16,6 +16,7 @@
 #include "replica/copy/download.h"
 #include "replica/log/log_source.h"
 #include "replica/log/replay.h"
+#include "replica/parting.h"
 #include "state/ledger.h"
 #include "state/lost_numbers.h"
 #include "state/restore.h"
@@ -180,17 +181,40 @@ uint64_t copy_first_sound(admin::Client& client, std::vector<Source> sources, co
   for (;;) {
     const std::unique_ptr<Download> download = open_first(client, sources, options, archive, backup);
     archive.note_source(backup);
+    const auto try_next = [&]<class Failure>(const Failure& failure) {
+      sources.erase(sources.begin(), std::next(std::ranges::find(sources, backup.source, &Source::id)));
+      if (sources.empty()) throw Failure(failure);
+      log::warning("{}, so server {} is tried", failure.what(), sources.front().id.value);
+    };
     try {
       copy_files(*download, archive);
       return download->bytes_received();
     } catch (const storage::Damaged& damage) {
-      const std::string cause =
-          fmt::format("cannot copy from server {}: {}", backup.source.value, damage.what());
-      sources.erase(sources.begin(), std::next(std::ranges::find(sources, backup.source, &Source::id)));
-      if (sources.empty()) throw storage::Damaged(cause);
-      log::warning("{}, so server {} is tried", cause, sources.front().id.value);
+      try_next(storage::Damaged(
+          fmt::format("cannot copy from server {}: {}", backup.source.value, damage.what())));
+    } catch (const SourceFailed& failure) {
+      try_next(failure);
     }
   }
+}
+
+// `holdings` date from before the backup began, so it has all of them that the cluster has.
+std::optional<std::string> holder_of_lost_writes(admin::Client& client, const Archive& archive,
+                                                 const Backup& backup, std::vector<Holding> holdings,
+                                                 const consensus::Epochs& epochs) {
+  if (has_parted(archive.log_folder(backup.cluster))) return "the archived log";
+  holdings.push_back(holding_of(backup));
+  bool answers = true;
+  return find_parted(holdings, epochs, [&](Index index) -> std::optional<Fingerprint> {
+    try {
+      if (answers && index <= backup.listing.index)
+        return fingerprint_on(client, backup.source, index,
+                              {.patience = 0s, .allow_stale = backup.may_be_stale});
+    } catch (const std::runtime_error&) {
+      answers = false;  // The epochs then decide.
+    }
+    return std::nullopt;
+  });
 }
 
 // The new authority's date is a time on which all founders agree.
@@ -212,6 +236,8 @@ BackupReport take_backup(const config::Config& config, const Archive& archive, c
   const storage::File lock = storage::lock_folder(archive.folder());
   remove_abandoned_scratch(archive.folder());
 
+  std::vector<Holding> holdings;
+  if (options.keep) holdings = holdings_of(archive, backup.cluster);
   std::vector<admin::Answer> answers = client.survey();
   if (!options.allow_stale && !admin::summarize(answers).leader) {
     client.find_leader();
@@ -224,14 +250,19 @@ BackupReport take_backup(const config::Config& config, const Archive& archive, c
   const uint64_t received = copy_first_sound(
       client, sources_among(answers, last_source(archive, backup.cluster), options), fetch, archive, backup);
   archive.add(backup);
-  if (options.keep) archive.keep_newest(backup.cluster, *options.keep);
+  std::optional<std::string> parted;
+  if (options.keep) {
+    parted =
+        holder_of_lost_writes(client, archive, backup, std::move(holdings), admin::summarize(answers).epochs);
+    if (!parted) archive.keep_newest(backup.cluster, *options.keep);
+  }
   try {
     if (!options.allow_stale)
       client.call_leader("backed_up", fmt::format(R"({{"time":{}}})", began / 1us), 3s);
   } catch (const std::runtime_error& error) {
     log::warning("the backup is sound, but the cluster's metrics don't show it: {}", error.what());
   }
-  return {backup, received};
+  return {backup, received, parted};
 }
 
 void restore_server(const Archive& archive, const Point& point, const config::Config& config, ServerId id) {

@@ -23,6 +23,8 @@ struct BackupOptions {
 struct BackupReport {
   Backup backup;
   uint64_t bytes_copied = 0;
+  // What in the folder may have writes that the cluster has lost. Then `keep` has deleted nothing.
+  std::optional<std::string> parted;
 };
 
 // Adds a backup that holds every write acknowledged before the call. Throws std::runtime_error; a later call

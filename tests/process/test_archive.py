@@ -115,6 +115,28 @@ def test_under_faults_a_restore_has_exactly_the_writes_acknowledged_by_then(clus
     assert len(archiver.history("^WA")) == 2 * len(writers[0].acknowledged)
 
 
+def test_with_no_moment_the_whole_archive_is_restored(cluster, archiver, folder):
+    cluster.client("set", "^A", "archived")
+    archiver.catch_up()
+    assert nodes_of(larch("extract", "--from", archiver.backups).stdout) == ['^A="archived"']
+    assert nodes_of(larch("extract", "--from", archiver.backups, "--backup", 1).stdout) == []
+    with restored(archiver.backups, folder / "new") as new:
+        assert new.client("get", "^A") == "archived"
+
+
+@pytest.mark.parametrize("command", ["recover", "extract"])
+def test_a_file_from_the_backups_replaces_no_value_unasked(cluster, archiver, command):
+    cluster.client("shell", input='set ^A(1)="old",^A(2)="old"\n')
+    past = larch(command, "^A", "--from", archiver.backups, "--at", archiver.catch_up()).stdout
+    cluster.client("shell", input='kill ^A set ^A(1)="new"\n')
+    done = larch("load", "-", input=past, env=cluster.environment(), check=False)
+    assert done.returncode == 1 and done.stdout.startswith("conflict: ^A(1) keeps")
+    assert nodes_of(cluster.client("extract")) == ['^A(1)="new"', '^A(2)="old"']
+    for options in (["--overwrite"], []):
+        assert cluster.client("load", *options, "-", input=past) == "-: loaded 2 nodes"
+    assert cluster.client("get", "^A(1)") == "old"
+
+
 def test_the_runbooks_undo_loses_nothing(cluster, archiver, folder):
     cluster.client("shell", input='set ^PAT(7,"drug",1)="warfarin",^PAT(7,"name")="Ada",^PAT(7,"ward")=1\n')
     cluster.admin("backup", archiver.backups)

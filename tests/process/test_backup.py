@@ -177,7 +177,7 @@ def test_a_damaged_backup_is_refused_and_the_next_backup_does_not_build_on_it(cl
     for path in (backups / "files").iterdir():
         path.write_bytes(b"x" * path.stat().st_size)
     back_up(cluster)
-    larch("restore", backups, "--check")
+    larch("restore", backups, "--check", "--backup", 2)
 
 
 def test_without_a_majority_a_backup_must_be_allowed_to_be_stale(cluster, folder):

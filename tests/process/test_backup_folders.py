@@ -31,8 +31,22 @@ def test_an_unreadable_old_manifest_does_not_block_a_sound_backup(cluster, folde
     for _ in range(2):
         cluster.admin("backup", backups)
     done = with_bad_sector(backups / "backup-000001", "restore", backups, "--check")
+    assert done.returncode == 1 and "backup 1 is damaged" in done.stderr
+    done = with_bad_sector(backups / "backup-000001", "restore", backups, "--dir", folder / "new")
     assert done.returncode == 0, done.stderr
     assert "backup 2" in done.stdout
+
+
+def test_a_check_names_every_old_backup_that_has_rotted(cluster, folder):
+    backups = folder / "backups"
+    for server in (1, 2):
+        cluster.admin("backup", backups, "--server", server)
+    for file in (backups / "files").iterdir():
+        file.write_bytes(b"x" * file.stat().st_size)
+    cluster.admin("backup", backups, "--server", 3)
+    done = larch("restore", backups, "--check", check=False)
+    assert done.returncode == 1
+    assert [f"backup {number} is damaged" in done.stderr for number in (1, 2, 3)] == [True, True, False]
 
 
 def test_an_unreadable_old_manifest_does_not_block_retention(cluster, folder):

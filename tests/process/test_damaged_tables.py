@@ -7,7 +7,7 @@ import pytest
 
 from archiving import restored
 from cluster import wait_for
-from test_disks import flip_byte, restart_on_faulty_disk
+from test_disks import faulty_disk, flip_byte, restart_on_faulty_disk
 
 NOTES = [os.urandom(5000).hex() for _ in range(300)]
 
@@ -101,6 +101,31 @@ def test_a_backup_turns_from_a_damaged_source_to_a_sound_one(charts, folder):
     charts.admin("backup", folder / "later")
     with restored(folder / "later", folder / "again") as copy:
         check_mended(copy)
+
+
+@pytest.mark.parametrize("where", ["middle", "end"])
+def test_a_backup_outlives_unreadable_sectors_and_so_does_its_source(charts, folder, where):
+    source = charts.followers()[0]
+    fault = restart_on_faulty_disk(charts, source)
+    charts.admin("backup", folder / "later", "--server", source.id)  # It is now the usual source.
+    shutil.rmtree(folder / "later/files")
+    table = largest_table(source)
+    end = table.stat().st_size // (2 if where == "middle" else 1)
+    fault.symlink_to(f"sectors:{end - 500_000}:{end}:{table.name}")
+    assert "is tried" in charts.admin("backup", folder / "later").stderr
+    assert source.running
+
+
+def test_an_unreadable_last_block_is_mended_at_a_start(charts, folder):
+    server, fault = charts.followers()[0], folder / "fault"
+    server.stop()
+    table = largest_table(server)
+    whole = table.read_bytes()
+    fault.symlink_to(f"sectors:{len(whole) - 1}:{len(whole)}:{table.name}")
+    server.start(faulty_disk(fault))
+    wait_for(lambda: charts.admin("verify", check=False).returncode == 0 or not server.running)
+    assert "mended 1 bad blocks" in server.log.read_text()
+    assert table.read_bytes() == whole
 
 
 def test_a_replaced_disk_is_filled_though_its_source_is_damaged(charts):

@@ -74,6 +74,20 @@ def test_a_cluster_that_was_put_back_to_a_cold_copy_is_not_joined_to_its_archive
     assert '^A="lost"' in archiver.recover("^A", "--at", "latest", "--backup", 1).stdout
 
 
+@pytest.mark.parametrize("sign", ["mark", "shorter", "longer"])
+def test_keep_deletes_nothing_from_a_folder_that_has_lost_writes(cluster, folder, sign):
+    archiver = lose_archived_writes(cluster, folder)
+    if sign == "mark":
+        assert "has lost writes" in larch(*archiver.argv[1:], check=False).stderr
+        assert "has stopped" in larch("history", "^A", "--from", archiver.backups).stderr
+        assert "different histories" in larch("extract", "--from", archiver.backups, check=False).stderr
+    if sign == "longer":
+        grow_log_past(cluster, archived_through(archiver.backups))
+    done = cluster.admin("backup", archiver.backups, "--keep", 1, check=False)
+    assert done.returncode == 1 and "backup 3" in done.stdout and "deleted nothing" in done.stderr
+    assert '^A="lost"' in archiver.recover("^A", "--at", "latest", "--backup", 1).stdout
+
+
 def test_a_check_says_when_the_log_ends_before_the_backup(cluster, folder):
     with archiving(cluster, folder / "backups") as archiver:
         archiver.catch_up()

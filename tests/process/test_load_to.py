@@ -42,6 +42,12 @@ def test_a_cluster_formed_of_files_is_like_one_that_loaded_them(cluster, folder)
         new.admin("verify")
 
 
+def test_a_load_leaves_the_current_folder_alone(folder):
+    (folder / ".parity").write_text("mine")
+    larch("load", "--to", "backups", "-", input="^A=1\n", cwd=folder)
+    assert (folder / ".parity").read_text() == "mine"
+
+
 def test_the_latest_moment_of_a_load_is_the_load(folder):
     larch("load", "--to", folder / "backups", "-", input="^A=1\n")
     with restored(folder / "backups", folder / "restored", "--at", "latest") as new:

@@ -32,6 +32,11 @@ struct FetchOptions {
 using Ask = std::function<admin::Pending(const std::string& verb, const std::string& arguments)>;
 Ask ask_of(admin::Client& client, ServerId server);
 
+class SourceFailed : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
 class NoRoomForCopy : public std::runtime_error {
  public:
   using std::runtime_error::runtime_error;

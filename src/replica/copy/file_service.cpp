@@ -12,7 +12,6 @@
 #include "replica/log/log_piece.h"
 #include "storage/files/direct.h"
 #include "storage/files/scan_pace.h"
-#include "storage/files/stop.h"
 #include "storage/scrub/parity.h"
 
 namespace larch::replica {
@@ -24,28 +23,29 @@ namespace {
 constexpr Duration kSpacePeriod = 250ms;
 constexpr Duration kLongestPerTable = 2ms;  // To link it and list it.
 
-// A checkpoint's tables are links to the store's, which have the parity.
-storage::Checkpoint describe_and_mend(const Path& folder, const Path& store) {
-  for (std::set<std::string> mended;;) {
-    try {
-      return storage::describe_checkpoint(folder);
-    } catch (const storage::Damaged& damage) {
-      const std::optional<std::string> table = storage::table_named_in(damage.what());
-      if (!table || !mended.insert(*table).second || !exists(folder / *table)) throw;
-      if (!exists(store / *table)) throw Error(Status::retry, "a table was replaced meanwhile");
-      storage::mend_table(store / *table);
-    }
+// A copy takes whole files, so damage in one has shaped no answer, and need not stop the server.
+void refuse_if_damaged(const std::function<void()>& check) {
+  try {
+    check();
+  } catch (const storage::Damaged& damage) {
+    throw Error(Status::unavailable, fmt::format("this server's store is damaged: {}", damage.what()));
   }
 }
 
-// A running store never reads its MANIFEST back, and RocksDB takes some damage there for a torn tail.
-storage::Checkpoint describe(const Path& folder, const Path& store, Index applied) {
-  storage::Checkpoint checkpoint = describe_and_mend(folder, store);
-  if (checkpoint.bookmark.index < applied) {
-    throw storage::Damaged(fmt::format("the store has entry {}, but its MANIFEST on disk ends at entry {}",
-                                       applied.value, checkpoint.bookmark.index.value));
+// A checkpoint's tables are links to the store's, so the store mends them, or notes its flaw.
+storage::Checkpoint describe_and_mend(const Path& folder, storage::RocksStore& store) {
+  for (std::set<std::optional<std::string>> checked;;) {
+    try {
+      return storage::describe_checkpoint(folder, storage::OnDiskError::fail);
+    } catch (const std::runtime_error& error) {
+      const std::optional<std::string> name = storage::table_named_in(error.what());
+      if (!checked.insert(name).second) throw;
+      if (!name && dynamic_cast<const storage::Damaged*>(&error) != nullptr) store.check_tables({});
+      for (const storage::CheckpointFile& table : store.tables()) {
+        if (table.name == name) store.check_table(table, [](uint64_t /*bytes*/) {});
+      }
+    }
   }
-  return checkpoint;
 }
 
 }  // namespace
@@ -74,14 +74,10 @@ struct FileService::Offer {
     return nlohmann::json(Listing{listing.index, {files.begin(), files.end()}}).dump();
   }
 
-  // A copy takes whole files, so damage in one has shaped no answer, and need not stop the server.
   void mend(const storage::CheckpointFile& listed) const {
     const std::shared_ptr<storage::RocksStore> source = store.lock();
-    try {
-      if (source && listed.name.ends_with(".sst")) source->check_table(listed, [](uint64_t /*bytes*/) {});
-    } catch (const storage::Damaged& damage) {
-      throw Error(Status::unavailable, fmt::format("this server's store is damaged: {}", damage.what()));
-    }
+    if (source && listed.name.ends_with(".sst"))
+      refuse_if_damaged([&] { source->check_table(listed, [](uint64_t /*bytes*/) {}); });
   }
 
   std::string read(const storage::CheckpointFile& listed, uint64_t offset, uint64_t size) const {
@@ -189,10 +185,14 @@ std::string FileService::open(uint64_t number, Index at_least) {
 
   storage::make_folder(folder_.checkpoints_folder());
   const auto offer = std::make_shared<Offer>(folder_.checkpoints_folder() / std::to_string(++made_));
-  store->checkpoint(offer->folder);
   offer->store = store;
-  storage::Checkpoint checkpoint =
-      storage::or_stop(store->folder(), [&] { return describe(offer->folder, store->folder(), applied); });
+  storage::Checkpoint checkpoint;
+  refuse_if_damaged([&] {
+    store->check_manifest();
+    store->checkpoint(offer->folder);
+    checkpoint = describe_and_mend(offer->folder, *store);
+  });
+  if (checkpoint.bookmark.index < applied) throw Error(Status::retry, "the checkpoint is behind its store");
   std::ranges::sort(checkpoint.files, {}, &storage::CheckpointFile::name);
   offer->listing = {checkpoint.bookmark.index, std::move(checkpoint.files)};
   offer->last_use = BootClock::now();

@@ -21,6 +21,12 @@ constexpr Duration kStale = 600ms;
 constexpr Duration kShunned = 5s;
 constexpr Duration kLookPeriod = 5s;
 
+// A reader asks again from the last entry that has a payload, so it would get this piece for ever.
+bool ends_at_hole(const LogPiece& piece) {
+  return piece.has_more && std::all_of(piece.entries.begin() + 1, piece.entries.end(),
+                                       [](const consensus::Entry& entry) { return entry.payload.empty(); });
+}
+
 }  // namespace
 
 // The newest leader's log has every acknowledged write, even one that is still in escrow. Its word alone
@@ -47,12 +53,13 @@ LogPiece LogSource::read(Index first, Duration patience) {
   for (size_t tries = 1;; ++tries) {
     look_around();
     const wire::ServerAddress server = choose();
-    const admin::Answer answer = ask(server, first);
+    admin::Answer answer = ask(server, first);
     check_cluster();
     const Instant now = BootClock::now();
     if (std::exchange(current_, server.id) != server.id) progress_ = now;
+    LogPiece piece = answer.status == Status::ok ? codec::decode<LogPiece>(answer.body) : LogPiece{};
+    if (ends_at_hole(piece)) answer.status = Status::view_lost;
     if (answer.status == Status::ok) {
-      auto piece = codec::decode<LogPiece>(answer.body);
       if (std::exchange(newest_, piece.entries.at(0).index + piece.entries.size()) != newest_)
         progress_ = now;
       if (now - progress_ > kStale) shunned_until_[server.id] = now + kShunned;

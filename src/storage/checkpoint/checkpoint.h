@@ -22,8 +22,10 @@ struct Checkpoint {
   std::vector<CheckpointFile> files;
 };
 
+enum class OnDiskError : uint8_t { stop, fail };  // The latter throws std::system_error.
+
 // Changes nothing and reads few tables. Throws Damaged.
-Checkpoint describe_checkpoint(const Path& folder);
+Checkpoint describe_checkpoint(const Path& folder, OnDiskError on_error = OnDiskError::stop);
 
 // The position that a bookmark holds. All zero for an empty store.
 consensus::SnapshotPosition position_of(const state::Bookmark& bookmark);

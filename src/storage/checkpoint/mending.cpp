@@ -104,6 +104,16 @@ std::optional<std::string> checksum_in_manifest(const Path& table) {
   return checksum;
 }
 
+void check_manifest(const Path& manifest, uint64_t bytes) {
+  try {
+    const size_t sound = sound_bytes(File(manifest, O_RDONLY).read(0, bytes));
+    if (sound < bytes) throw Damaged(fmt::format("{} has a bad record at byte {}", manifest.string(), sound));
+  } catch (const std::system_error& error) {
+    if (error.code() == std::errc::io_error) throw Damaged(error.what());
+    if (error.code() != std::errc::no_such_file_or_directory) throw;  // A new one may have replaced it.
+  }
+}
+
 void delete_unused_tables(const Path& store) {
   if (!settle_manifest(store)) return;
   std::set<Path> unused;

@@ -13,6 +13,9 @@ namespace larch::storage {
 // replaced.
 std::optional<std::string> checksum_in_manifest(const Path& table);
 
+// Reads that much of an open store's MANIFEST, and throws Damaged unless it is all whole records.
+void check_manifest(const Path& manifest, uint64_t bytes);
+
 // Those that a closed store's MANIFEST doesn't name. RocksDB would do it, but only after writing a new one.
 // Deletes none if the MANIFEST is torn.
 void delete_unused_tables(const Path& store);

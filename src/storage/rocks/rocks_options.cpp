@@ -38,7 +38,7 @@ struct TableChecksum final : rocksdb::FileChecksumGenerator {
   // After a crash, a table may get the number of one that never counted.
   explicit TableChecksum(Path path) : table(std::move(path)) {
     std::error_code none;
-    std::filesystem::remove(parity_path(table), none);
+    if (table.extension() == ".sst") std::filesystem::remove(parity_path(table), none);
   }
   void Update(const char* bytes, size_t size) override { parity.add(std::string_view(bytes, size)); }
   void Finalize() override {

@@ -8,6 +8,7 @@
 #include "base/codec.h"
 #include "base/file.h"
 #include "base/log.h"
+#include "storage/checkpoint/mending.h"
 #include "storage/files/scan_pace.h"
 #include "storage/files/stop.h"
 #include "storage/rocks/clearing.h"
@@ -151,8 +152,23 @@ void RocksStore::check_table(const CheckpointFile& table, const std::function<vo
   throw Damaged(flaw);
 }
 
+void RocksStore::check_manifest() {
+  std::vector<std::string> names;
+  uint64_t bytes = 0;
+  throw_if_failed(engine_->db().GetLiveFiles(names, &bytes, /*flush_memtable=*/false));
+  try {
+    for (const std::string& name : names) {
+      if (name.starts_with("/MANIFEST")) storage::check_manifest(folder() / name.substr(1), bytes);
+    }
+  } catch (const Damaged& damage) {
+    note_flaw(damage.what());
+    throw;
+  }
+}
+
 void RocksStore::check_tables(const std::stop_token& stop) {
   const bool was_flawed = is_flawed_;
+  check_manifest();
   const std::vector<CheckpointFile> all = tables();
   std::atomic<size_t> next = 0;
   const auto check_some = [&] {

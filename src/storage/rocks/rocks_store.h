@@ -51,7 +51,10 @@ class RocksStore final : public state::Store {
   std::vector<CheckpointFile> tables();  // Oldest first.
   // See scrub_table. If it is beyond mending and still in use, notes the flaw and throws Damaged.
   void check_table(const CheckpointFile& table, const std::function<void(uint64_t)>& after_read);
-  // Checks each. If all are sound, an earlier flaw is forgotten. Throws Error once `stop` is requested.
+  // Likewise. A running store never reads it back, and RocksDB takes some damage there for a torn tail.
+  void check_manifest();
+  // Checks each, and the MANIFEST. If all are sound, an earlier flaw is forgotten. Throws Error once `stop`
+  // is requested.
   void check_tables(const std::stop_token& stop);
   // For damage that was found beside RocksDB, and has shaped no answer. The note outlasts a restart.
   void note_flaw(std::string_view flaw);

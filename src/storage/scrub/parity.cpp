@@ -242,7 +242,10 @@ void mend_table(const Path& table, std::string_view checksum) {
 
   // Only bad blocks are written, so a crash leaves the table no worse.
   const File writable(table, O_WRONLY);
-  for (const auto& [block, bytes] : patches) writable.write(block * kBlockBytes, bytes);
+  for (auto [block, bytes] : patches) {
+    bytes.resize(kBlockBytes);  // Else Linux would first read the last block, which may be unreadable.
+    writable.write(block * kBlockBytes, bytes);
+  }
   fs::resize_file(table, label->size);
   writable.sync();
   last_mended = table;

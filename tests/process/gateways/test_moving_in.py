@@ -262,6 +262,26 @@ def test_compare_names_each_global_that_differs(cluster, folder):
         "^D differs: 1 nodes in the files, and 0 in the cluster"])
 
 
+def test_compare_counts_only_the_last_line_of_a_node(cluster, folder):
+    files = [folder / "first.zwr", folder / "corrections.zwr"]
+    files[0].write_text("^A(1)=1\n^A(2)=2\n^B=1\n^B=2\n")
+    files[1].write_text("^A(2)=3\n")
+    cluster.client("load", *files)
+    assert cluster.client("compare", *files) == "the same: 3 nodes in 2 globals"
+    result = larch("compare", *reversed(files), env=cluster.environment(), check=False)
+    assert result.stdout == "^A differs: 2 nodes in the files, and 2 in the cluster\n"
+
+
+def test_mupip_loads_an_extract_of_a_backup_unless_larch_has_named_a_line_too_long(site, folder):
+    larch("load", "--to", folder / "backups", "-", input="^A=1\n^B(7)=\"" + "a\x01" * 200_000 + '"\n')
+    short = larch("extract", "^A", "--from", folder / "backups")
+    (site.folder / "short.zwr").write_text(short.stdout)
+    site.tool("mupip", "load", "short.zwr")
+    site.run("write:^A'=1 1")
+    assert short.stderr == ""
+    assert "^B(7) is over 1 MiB" in larch("extract", "--from", folder / "backups").stderr
+
+
 def test_a_gap_in_the_journals_is_refused(cluster, site, start_following):
     site.run("set ^A(1)=1")
     follower = start_following()

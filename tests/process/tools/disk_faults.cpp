@@ -5,6 +5,7 @@
 //   slow:TEXT   each sync takes 0.2 s
 //   crawl:TEXT  each read takes 0.5 s, and first makes a file that is named as the link with .read added
 //   drag:TEXT   each read takes 5 ms
+//   sectors:FROM:TO:TEXT  those bytes can't be read until whole blocks are written over them
 //   size:MIB:FOLDER  the folder is on a disk of that size
 //   leap:SECONDS     the wall clock is that far ahead, as when a snapshot is resumed
 // Only files with TEXT in their paths are affected.
@@ -39,6 +40,14 @@ bool shows(const std::string& fault, int descriptor) {
   return chosen.starts_with(fault) &&
          target_of("/proc/self/fd/" + std::to_string(descriptor)).find(chosen.substr(fault.size())) !=
              std::string::npos;
+}
+
+bool meets_bad_sectors(int descriptor, size_t size, uint64_t offset) {
+  const std::string chosen = control() == nullptr ? "" : target_of(control());
+  if (!chosen.starts_with("sectors:")) return false;
+  const size_t to = chosen.find(':', 8) + 1;
+  return shows(chosen.substr(0, chosen.find(':', to) + 1), descriptor) &&
+         offset + size > std::stoull(chosen.substr(8)) && offset < std::stoull(chosen.substr(to));
 }
 
 struct SmallDisk {
@@ -111,9 +120,14 @@ ssize_t write(int descriptor, const void* bytes, size_t size) {
   return faulty_write("write", descriptor, bytes, size);
 }
 ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
+  if (meets_bad_sectors(descriptor, size, offset)) {
+    if (size % 4096 != 0) return fail(EIO);  // Linux would first read the rest of the block.
+    unlink(control());
+  }
   return faulty_write("pwrite", descriptor, bytes, size, offset);
 }
 ssize_t pread(int descriptor, void* bytes, size_t size, off_t offset) {
+  if (meets_bad_sectors(descriptor, size, offset)) return fail(EIO);
   if (shows("crawl:", descriptor)) {
     close(creat((std::string(control()) + ".read").c_str(), 0600));
     usleep(500'000);

@@ -218,6 +218,20 @@ TEST(Parser, AGoValueThatNoReferenceFollowsIsNotGivenOut) {
               AllOf(StartsWith("line 4"), HasSubstr("RSM's %GS")));
 }
 
+TEST(Parser, NorIsOneThatBlankLinesFollow) {
+  const std::string mupip = "label\n05-JAN-2027  10:52:00\n";
+  const std::string percent_go = "label\nGT.M 05-JAN-2027 10:52:00\n";
+  for (const std::string& file :
+       {"^A\nx\n\n^B\ny\n"s, "^A\nx\r\n\n^B\ny\n"s, "^A\n\n\n^B\ny\n"s, "^A\nx\n \t\n^B\ny\n"s, "^A\nx\n \n"s,
+        "^A\nx\n\n\n^A(1)\ny\n"s, percent_go + "^A\nx\n\n\n^B\ny\n",
+        "^A\nx" + std::string(30, '\n') + "^B\ny\n", mupip + "^A\nx\n\n", mupip + "^A\nx\n***\n^B\ny\n",
+        percent_go + "^A\nx\n\n\n\n"}) {
+    EXPECT_THAT(parsed(file), AllOf(StartsWith("line "), HasSubstr("follows this value"))) << file;
+  }
+  for (const std::string& file : {mupip + "^A\nx\n", mupip + "^A\nx\n\x1a", percent_go + "^A\nx\n\n\n"})
+    EXPECT_EQ(parsed(file), "^A=\"x\"\n") << file;
+}
+
 TEST(Parser, ABlockExportIsNamed) {
   EXPECT_THAT(parsed("\x06\0\0\0~%GOF~\x0f\0\x01\0\x03\x01\0\n\r"s), HasSubstr("block export (%GOF)"));
   EXPECT_EQ(parsed("^A=\"~%GOF~\"\n"), "^A=\"~%GOF~\"\n");

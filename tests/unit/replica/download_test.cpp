@@ -8,7 +8,6 @@
 #include "base/codec.h"
 #include "replica/copy/file_service.h"
 #include "replica/log/log_piece.h"
-#include "storage/files/stop.h"
 #include "storage/scrub/parity.h"
 #include "unit/storage/failed_write_back.h"
 #include "unit/storage/scratch.h"
@@ -285,7 +284,8 @@ TEST_F(DownloadTest, ASourceMendsTheBadBlocksThatACopyMeets) {
   const std::shared_ptr<storage::RocksStore> store = source_.folder.store();
   store->checkpoint(scratch_ / "flushed");
   const Path table = storage::files_ending(store->folder(), ".sst").at(0);
-  for (const uint64_t offset : {uint64_t{10}, uint64_t{100'000}, fs::file_size(table) - 1}) {
+  for (const uint64_t offset :
+       {uint64_t{10}, uint64_t{100'000}, fs::file_size(table) - 1, fs::file_size(table) - 12}) {
     storage::flip_byte(table, offset);
     fs::remove_all(copy());
     Download(source_.ask(), {}, {}).copy_all(copy());
@@ -310,22 +310,29 @@ TEST(RottenSource, GivesNoCopyAndKnowsOfItsFlawUntilItsTablesPassACheck) {
   EXPECT_FALSE(store->is_flawed());
 }
 
-TEST(DownloadDeathTest, ASourceWhoseManifestHasLostItsTailStopsRatherThanOfferAnOldState) {
-  const storage::DeathScratch scratch;
-  const auto copy_old_state = [&] {
-    Source source(scratch / "");
-    const Path store = source.folder.store()->folder();
-    const std::string current = read_file(store / "CURRENT");
-    const Path manifest = store / current.substr(0, current.size() - 1);
-    const Download first(source.ask(), {}, {});
-    const uint64_t next_record = fs::file_size(manifest);
-    source.folder.store()->write({.bookmark = {Index{6}}});
-    const Download second(source.ask(), {}, {});
-    constexpr uint64_t kHighByteOfLength = 5;
-    storage::flip_byte(manifest, next_record + kHighByteOfLength);
-    const Download third(source.ask(), {}, {});
-  };
-  EXPECT_EXIT(copy_old_state(), testing::ExitedWithCode(storage::kDiskFailureExitCode), "ends at entry 5");
+TEST_F(DownloadTest, ASourceWithATableThatWillNotOpenGoesOnWithAFlaw) {
+  const std::shared_ptr<storage::RocksStore> store = source_.folder.store();
+  store->checkpoint(scratch_ / "flushed");
+  const Path table = storage::files_ending(store->folder(), ".sst").at(0);
+  fs::remove(storage::parity_path(table));
+  storage::flip_byte(table, fs::file_size(table) - 12);
+  EXPECT_THROW(Download(source_.ask(), {}, {}), SourceFailed);
+  EXPECT_TRUE(store->is_flawed());
+}
+
+TEST_F(DownloadTest, ASourceWhoseManifestHasLostItsTailOffersNoOldStateAndFailsItsChecks) {
+  const std::shared_ptr<storage::RocksStore> store = source_.folder.store();
+  const std::string current = read_file(store->folder() / "CURRENT");
+  const Path manifest = store->folder() / current.substr(0, current.size() - 1);
+  const Download first(source_.ask(), {}, {});
+  const uint64_t next_record = fs::file_size(manifest);
+  store->write({.bookmark = {Index{6}}});
+  const Download second(source_.ask(), {}, {});
+  constexpr uint64_t kHighByteOfLength = 5;
+  storage::flip_byte(manifest, next_record + kHighByteOfLength);
+  EXPECT_THROW(Download(source_.ask(), {}, {}), SourceFailed);
+  EXPECT_THROW(store->check_tables({}), storage::Damaged);
+  EXPECT_TRUE(store->is_flawed());
 }
 
 }  // namespace

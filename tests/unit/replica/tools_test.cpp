@@ -150,6 +150,14 @@ TEST_F(Tools, ThereIsAGapOnceAllThatAnswerLackTheLog) {
   EXPECT_TRUE(read_log(200ms).entries.empty());
 }
 
+TEST_F(Tools, AServerWhoseLogHasAHoleRightAfterTheEntryLacksTheLog) {
+  serve([](ServerId /*id*/, const wire::AdminCall& /*call*/) {
+    return Line{.body =
+                    codec::encode(LogPiece{{{Index{5}, Term{1}}, {Index{6}, Term{2}}}, /*has_more=*/true})};
+  });
+  EXPECT_TRUE(read_log(0s).entries.empty());
+}
+
 TEST_F(Tools, AServerThatRefusesAtOnceDoesNotCutShortTheWaitForAThinLink) {
   serve([calls = std::make_shared<int>()](ServerId id, const wire::AdminCall& /*call*/) {
     if (++*calls > 9) return Line{Status::view_lost};  // Ends a test that would fail.
