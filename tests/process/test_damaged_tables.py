@@ -110,8 +110,9 @@ def test_a_backup_outlives_unreadable_sectors_and_so_does_its_source(charts, fol
     charts.admin("backup", folder / "later", "--server", source.id)  # It is now the usual source.
     shutil.rmtree(folder / "later/files")
     table = largest_table(source)
+    os.link(table, folder / "bad")  # So that no new file gets its inode.
     end = table.stat().st_size // (2 if where == "middle" else 1)
-    fault.symlink_to(f"sectors:{end - 500_000}:{end}:{table.name}")
+    fault.symlink_to(f"sectors:{end - 500_000}:{end}:{table.stat().st_ino}")
     assert "is tried" in charts.admin("backup", folder / "later").stderr
     assert source.running
 
@@ -121,11 +122,24 @@ def test_an_unreadable_last_block_is_mended_at_a_start(charts, folder):
     server.stop()
     table = largest_table(server)
     whole = table.read_bytes()
-    fault.symlink_to(f"sectors:{len(whole) - 1}:{len(whole)}:{table.name}")
+    fault.symlink_to(f"sectors:{len(whole) - 1}:{len(whole)}:{table.stat().st_ino}")
     server.start(faulty_disk(fault))
     wait_for(lambda: charts.admin("verify", check=False).returncode == 0 or not server.running)
     assert "mended 1 bad blocks" in server.log.read_text()
     assert table.read_bytes() == whole
+
+
+@pytest.mark.parametrize("files", ["store-*/*.sst", "store-*/MANIFEST-*", "log/*.log"])
+def test_sectors_that_a_start_can_neither_read_nor_mend_lead_to_a_rebuild(charts, folder, files):
+    server, fault = charts.followers()[0], folder / "fault"
+    server.stop()
+    size, file = max((file.stat().st_size, file) for file in server.data.glob(files))
+    os.link(file, folder / "bad")  # So that no new file gets its inode.
+    fault.symlink_to(f"sectors:{size // 2}:{size}:{file.stat().st_ino}")
+    server.start(faulty_disk(fault))
+    wait_for(lambda: (server.data / "damaged").exists() or not server.running)
+    assert server.running
+    check_mended(charts)
 
 
 def test_a_replaced_disk_is_filled_though_its_source_is_damaged(charts):

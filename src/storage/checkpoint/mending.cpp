@@ -13,6 +13,7 @@
 #include "base/file.h"
 #include "base/log.h"
 #include "storage/checkpoint/checkpoint.h"
+#include "storage/files/bad_sectors.h"
 #include "storage/files/crc32c.h"
 #include "storage/files/stop.h"
 
@@ -57,6 +58,13 @@ size_t sound_bytes(std::string_view manifest) {
   }
 }
 
+std::string read_stored(const Path& path) {
+  return minding_sectors(path, [&] {
+    const File file(path, O_RDONLY);
+    return file.read(0, file.size());
+  });
+}
+
 // In a folder of links, since the store itself would delete the tables that the shorter MANIFEST doesn't
 // name.
 Index try_out(const Path& manifest, std::string_view records, const Path& scratch) {
@@ -71,7 +79,7 @@ Index try_out(const Path& manifest, std::string_view records, const Path& scratc
 
 std::optional<Path> manifest_of(const Path& store) {
   if (!fs::exists(store / "CURRENT")) return std::nullopt;
-  const std::string current = read_file(store / "CURRENT");
+  const std::string current = read_stored(store / "CURRENT");
   const std::string name = current.substr(0, current.find('\n'));
   const auto is_named = [&](const Path& file) { return file.filename() == name; };
   if (std::ranges::none_of(fs::directory_iterator(store), is_named)) return std::nullopt;
@@ -86,7 +94,7 @@ bool settle_manifest(const Path& store) {
   file.sync();
   file.forget_cached();
   sync_folder(store);  // For CURRENT.
-  return sound_bytes(read_file(*manifest)) == fs::file_size(*manifest);
+  return sound_bytes(read_stored(*manifest)) == fs::file_size(*manifest);
 }
 
 }  // namespace
@@ -130,7 +138,7 @@ void cut_torn_manifest(const Path& store, Index log_start, const Path& scratch) 
   if (!found) return;  // Opening the store reports a missing file.
 
   const Path& manifest = *found;
-  const std::string bytes = read_file(manifest);
+  const std::string bytes = read_stored(manifest);
   const size_t sound = sound_bytes(bytes);
   if (sound == bytes.size()) return;
   const std::string fault = fmt::format("{} has a bad record at byte {}", manifest.string(), sound);

@@ -31,4 +31,14 @@ std::string_view read_direct(const File& file, uint64_t offset, uint64_t size, s
   return blocks.view().substr(0, count).substr(std::min(lead, count), size);
 }
 
+std::optional<std::string_view> try_read(const File& file, uint64_t offset, uint64_t size,
+                                         std::string& buffer) {
+  try {
+    return read_direct(file, offset, size, buffer);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::io_error) throw;
+    return std::nullopt;
+  }
+}
+
 }  // namespace larch::storage

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -29,5 +30,8 @@ class Blocks {
 File open_direct(const Path& path, int flags);
 // Any stretch of such a file. The result lies in `buffer`, and is short only at the end of the file.
 std::string_view read_direct(const File& file, uint64_t offset, uint64_t size, std::string& buffer);
+// The same, or none if the disk can't read it.
+std::optional<std::string_view> try_read(const File& file, uint64_t offset, uint64_t size,
+                                         std::string& buffer);
 
 }  // namespace larch::storage

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/random.h"
+#include "storage/files/bad_sectors.h"
 #include "storage/files/stop.h"
 
 namespace larch::storage {
@@ -94,7 +95,9 @@ void Log::replay(Recovered& recovered) {
       throw Damaged(
           fmt::format("part of the log before {} is missing or damaged", current_->path().string()));
     }
-    const std::string_view bytes = current_->read({0, current_->size()}, buffer);
+    const std::string_view bytes = minding_sectors(current_->path(), [&] {
+      return current_->read({0, current_->size()}, buffer);
+    });
     end = parse_frames(bytes, header.salt, [&](const Frame& frame, Extent at) {
       mutex_.assume_held();
       index_.add(frame, header.number, at);

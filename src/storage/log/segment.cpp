@@ -8,6 +8,7 @@
 #include <cstring>
 #include <thread>
 
+#include "storage/files/bad_sectors.h"
 #include "storage/files/stop.h"
 
 namespace larch::storage {
@@ -39,7 +40,9 @@ void write_blocks(SyncWriter& writer, const File& file, uint64_t offset, std::st
 Segment::Segment(const Path& path)
     : file_(open_uncached(path, O_RDWR)),
       size_(file_.size()),
-      header_(parse_header(read({0, kBlockBytes}))) {}
+      header_(parse_header(minding_sectors(path, [this] {
+        return read({0, kBlockBytes});
+      }))) {}
 
 std::shared_ptr<Segment> Segment::begin(const Path& spare, const SegmentHeader& header) {
   const File file = open_uncached(spare, O_WRONLY);

@@ -2,6 +2,7 @@
 
 #include <rocksdb/file_system.h>
 
+#include "storage/files/bad_sectors.h"
 #include "storage/files/disk_reads.h"
 #include "storage/files/stop.h"
 #include "storage/rocks/damage_watch.h"
@@ -46,9 +47,10 @@ struct RandomAccessFile final : rocksdb::FSRandomAccessFileOwnerWrapper {
     // An error that no bad block explains is the whole disk's.
     if (!(status.ok() && is_whole()) && DamageWatch::try_to_mend(name_) && blocks_mended() != mended_before)
       status = target()->Read(offset, size, io, result, scratch, debug);
-    if (!checked(status).ok() || is_whole()) return status;
+    const bool is_unreadable = status.IsIOError() && has_bad_sector(name_);
+    if (!is_unreadable && (!checked(status).ok() || is_whole())) return status;
     // A compaction's read-ahead doesn't notice that it got too little, and later aborts.
-    const std::string damage = name_ + " has been cut short";
+    const std::string damage = name_ + (is_unreadable ? " has unreadable sectors" : " has been cut short");
     DamageWatch::report(damage);
     return IOStatus::Corruption(damage);
   }

@@ -84,17 +84,6 @@ std::optional<Label> read_label(const Path& table) {
   return label.seal == label.due_seal() && label.file_size() == size ? std::optional(label) : std::nullopt;
 }
 
-// None if the disk can't read it.
-std::optional<std::string_view> try_read(const File& file, uint64_t offset, uint64_t size,
-                                         std::string& buffer) {
-  try {
-    return read_direct(file, offset, size, buffer);
-  } catch (const std::system_error& error) {
-    if (error.code() != std::errc::io_error) throw;
-    return std::nullopt;
-  }
-}
-
 // A block that is missing or unreadable is visited as empty.
 void for_each_block(const File& table, const Label& label,
                     const std::function<void(uint64_t, std::string_view)>& visit) {

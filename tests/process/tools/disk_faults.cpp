@@ -5,7 +5,7 @@
 //   slow:TEXT   each sync takes 0.2 s
 //   crawl:TEXT  each read takes 0.5 s, and first makes a file that is named as the link with .read added
 //   drag:TEXT   each read takes 5 ms
-//   sectors:FROM:TO:TEXT  those bytes can't be read until whole blocks are written over them
+//   sectors:FROM:TO:INODE  those bytes can't be read until whole blocks are written over them
 //   size:MIB:FOLDER  the folder is on a disk of that size
 //   leap:SECONDS     the wall clock is that far ahead, as when a snapshot is resumed
 // Only files with TEXT in their paths are affected.
@@ -46,7 +46,8 @@ bool meets_bad_sectors(int descriptor, size_t size, uint64_t offset) {
   const std::string chosen = control() == nullptr ? "" : target_of(control());
   if (!chosen.starts_with("sectors:")) return false;
   const size_t to = chosen.find(':', 8) + 1;
-  return shows(chosen.substr(0, chosen.find(':', to) + 1), descriptor) &&
+  struct stat file {};
+  return fstat(descriptor, &file) == 0 && file.st_ino == std::stoull(chosen.substr(chosen.rfind(':') + 1)) &&
          offset + size > std::stoull(chosen.substr(8)) && offset < std::stoull(chosen.substr(to));
 }
 
