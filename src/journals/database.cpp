@@ -20,7 +20,8 @@ std::optional<Database> Database::at(const std::string& path) {
   if (!is_from_v6 && !header.starts_with("GDSDYNUNX04")) return std::nullopt;
   const auto incremental_backup = number_at<uint64_t>(header, 208);
   const auto whole_backup = number_at<uint64_t>(header, 216);
-  return Database{.next_number = number_at<uint64_t>(header, is_from_v6 ? 384 : 4920),
+  return Database{.created = Time(number_at<uint32_t>(header, 184)),
+                  .next_number = number_at<uint64_t>(header, is_from_v6 ? 384 : 4920),
                   .backup_number = std::max(incremental_backup, whole_backup),
                   .is_in_use = number_at<uint32_t>(header, 516) != kNoSharedMemory,
                   .is_journaled = number_at<uint32_t>(header, 912) == kJournalIsOn,

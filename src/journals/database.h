@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -8,6 +9,7 @@ namespace larch::journals {
 
 // What the header of a site's database file says, and its journals don't.
 struct Database {
+  std::chrono::seconds created{};
   uint64_t next_number = 0;    // As Record::number.
   uint64_t backup_number = 0;  // The first that MUPIP's last backup lacks, or 1 if it has made none.
   bool is_in_use = false;      // Also after its last process has died, until a rundown.

@@ -47,7 +47,10 @@ bool Generation::is_left_behind() const {
   if (has_ended_ && header_.is_retired) return true;
   if (!database) return false;
   if (has_ended_ && database->next_number > header_.end_number) return true;
-  if (has_ended_ && !database->is_in_use) return false;
+  if (has_ended_ && !database->is_in_use) {  // Another file may have taken the database's place.
+    return database->next_number < header_.end_number ||
+           (!database->is_journaled && database->created > header_.created);
+  }
   // After a failed write or a crash, the site drops a journal without closing it.
   return !database->is_journaled || salt_of(database->journal).value_or(header_.salt) != header_.salt;
 }

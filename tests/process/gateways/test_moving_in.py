@@ -549,3 +549,10 @@ def test_a_region_that_was_made_anew_after_the_backup_is_refused(cluster, site):
     site.tool("mupip", "create", "-region=FAR")
     site.tool("mupip", "set", "-journal=enable,on,before", "-region", "FAR")
     assert "far.mjl: its journals begin after --since" in follow(cluster, site).stderr
+
+
+def test_a_database_that_was_put_back_to_an_older_copy_is_not_taken_for_the_end(cluster, site):
+    older = (site.folder / "far.dat").read_bytes()
+    site.run("set ^FAR(1)=1")
+    (site.folder / "far.dat").write_bytes(older)
+    assert "far.mjl: the site no longer writes to it" in follow(cluster, site).stderr
