@@ -89,18 +89,24 @@ struct RestoreArguments : ArchiveOptions {
   std::vector<uint64_t> ids;
 };
 
+void print(const replica::KeptRights& kept) {
+  for (const auto& [name, rights] : kept) fmt::print("{} may do {}, as larch rights had set\n", name, rights);
+}
+
 // A folder with a configuration but no data would start as a cluster of empty servers, so a failure leaves
 // none.
-void restore_local_cluster(const replica::Archive& archive, const replica::Point& point,
-                           const launch::LocalCluster& local) {
+replica::KeptRights restore_local_cluster(const replica::Archive& archive, const replica::Point& point,
+                                          const launch::LocalCluster& local) {
   if (exists(local.folder) && !is_empty(local.folder)) {
     throw std::runtime_error(local.folder.string() + " is not empty; a restore forms a new cluster");
   }
   storage::delete_at_a_stop(local.folder);
   try {
     const config::Config config = launch::write_local_config(local);
+    replica::KeptRights kept;
     for (const config::Server& server : config.servers)
-      replica::restore_server(archive, point, config, server.id);
+      kept = replica::restore_server(archive, point, config, server.id);
+    return kept;
   } catch (const std::exception&) {
     std::error_code ignored;
     remove_all(canonical(local.folder, ignored), ignored);
@@ -162,7 +168,7 @@ void restore(const RestoreArguments& arguments) {
     check(archive, arguments);
   } else if (!arguments.local.folder.empty()) {
     const replica::Point point = arguments.point();
-    restore_local_cluster(archive, point, arguments.local);
+    print(restore_local_cluster(archive, point, arguments.local));
     fmt::print("restored {}\nstart it with: larch up --dir {}\n", describe(point),
                arguments.local.folder.string());
   } else if (!arguments.ids.empty()) {
@@ -170,10 +176,12 @@ void restore(const RestoreArguments& arguments) {
       throw CLI::RequiredError("With --id, one of --backup, --at and --at-entry");
     const config::Config config = config::load(arguments.config_file);
     const replica::Point point = arguments.point();
+    replica::KeptRights kept;
     for (const uint64_t id : arguments.ids) {
-      replica::restore_server(archive, point, config, ServerId{id});
+      kept = replica::restore_server(archive, point, config, ServerId{id});
       fmt::print("formed server {} from {}\n", id, describe(point));
     }
+    print(kept);
   } else {
     throw CLI::RequiredError("One of --dir, --id, --list and --check");
   }

@@ -265,7 +265,8 @@ BackupReport take_backup(const config::Config& config, const Archive& archive, c
   return {backup, received, parted};
 }
 
-void restore_server(const Archive& archive, const Point& point, const config::Config& config, ServerId id) {
+KeptRights restore_server(const Archive& archive, const Point& point, const config::Config& config,
+                          ServerId id) {
   if (config.cluster_id() == point.backup.cluster) {
     throw std::runtime_error(
         "these are the certificates of the cluster that was backed up, whose servers could then join the new "
@@ -278,6 +279,7 @@ void restore_server(const Archive& archive, const Point& point, const config::Co
   launch::check_never_ran(config, id);
   net::raise_descriptor_limit();
   const consensus::Membership founders = launch::founders_of(config);
+  KeptRights kept;
   storage::DataFolder::form_from(
       config.server(id).data, {config.cluster_id(), id}, [&](const storage::Path& into) {
         archive.check(point.backup, into);
@@ -298,7 +300,11 @@ void restore_server(const Archive& archive, const Point& point, const config::Co
                         point.inputs.value_or(0), position.term.value, clock.count(), fence.value);
         state::begin_anew(store, {position.index, codec::encode(position)},
                           {.origin = XXH3_64bits(origin.data(), origin.size()), .least_fence = fence});
+        state::Rows(store).for_each<std::string, std::string>(
+            state::Table::rights,
+            [&](std::string name, std::string text) { kept[std::move(name)] = std::move(text); });
       });
+  return kept;
 }
 
 }  // namespace larch::replica

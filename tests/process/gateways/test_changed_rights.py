@@ -61,7 +61,8 @@ def test_a_reader_gets_only_a_few_locks_of_job_numbers(cluster):
 
 def test_rights_from_before_a_restore_only_narrow_a_new_certificate(cluster, restore):
     cluster.admin("rights", "agent-ward", "--unlisted", "--read", "all", "--write", "^PAT")
-    restored, _ = restore()
+    restored, said = restore()
+    assert said.count("agent-ward may do at most read all; write ^PAT, as") == 1
     limit(restored, "--write", "^PAT(7)", "--write", "^LOG")
     assert is_refused(restored, "get", "^PAT(8)")
     assert is_refused(restored, "set", "^LOG(1)", 1)
