@@ -16,6 +16,10 @@ UnappliedAccesses::Conflicts UnappliedAccesses::add(InputNumber input, const wir
                                                     bool wants_receipt) {
   std::vector<Access> accesses = accesses_of(request.command);
   Conflicts conflicts{barrier_};
+  // An earlier copy of this call decides its answer, and may have been logged as a refusal, with no accesses.
+  Latest& latest = latest_[request.session.id];
+  if (latest.highest >= request.number) conflicts.awaited = std::max(barrier_, latest.input);
+  latest = {input, std::max(latest.highest, request.number)};
   if (wants_receipt) {
     for (const Access& access : accesses) find_conflicts(request, access, conflicts);
   }
@@ -24,8 +28,7 @@ UnappliedAccesses::Conflicts UnappliedAccesses::add(InputNumber input, const wir
   if (unlock != nullptr) add_accesses(unlock->names, unlock->mode, accesses);
 
   const auto* lock = std::get_if<Lock>(&request.command);
-  calls_.push_back(
-      {input, request.session.id, request.number, applied_, lock != nullptr && lock->timeout != 0ms});
+  calls_.push_back({input, request.session.id, applied_, lock != nullptr && lock->timeout != 0ms});
   for (Access& access : accesses) {
     // An earlier call that only reads what this one writes may come after it instead, unless it has been
     // told. Then the keepers hold it, and refuse this one.
@@ -44,12 +47,10 @@ void UnappliedAccesses::find_conflicts(const wire::Request& request, const Acces
       ++looks_;
       if (!span.overlaps(access.span)) return;
       const Call& call = *std::ranges::lower_bound(calls_, input, {}, &Call::input);
-      // A session's calls keep their order. But a preview sees only what has applied, and an earlier copy of
-      // this very call would make it a repeat.
-      const bool is_in_the_way = call.session == request.session.id
-                                     ? access.kind == Access::Kind::read || call.number >= request.number
-                                     : conflict(kind, access.kind);
       const bool is_anothers = call.session != request.session.id;
+      // A session's calls keep their order. But a preview sees only what has applied.
+      const bool is_in_the_way =
+          is_anothers ? conflict(kind, access.kind) : access.kind == Access::Kind::read;
       // A replay skips a lock that overlaps a wait, even if both are shared.
       if (is_in_the_way || (is_anothers && call.may_wait) || (are_sharers && ++sharers > kMostSharers))
         found.awaited = std::max(found.awaited, input);
@@ -77,7 +78,10 @@ void UnappliedAccesses::on_applied(InputNumber applied) {
   const auto unapplied = std::ranges::upper_bound(calls_, applied, {}, &Call::input);
   if (unapplied == calls_.begin()) return;
   forgotten_ = std::prev(unapplied)->applied_before;
-  while (calls_.front().input <= forgotten_) calls_.pop_front();
+  for (; calls_.front().input <= forgotten_; calls_.pop_front()) {
+    const auto latest = latest_.find(calls_.front().session);
+    if (latest->second.input == calls_.front().input) latest_.erase(latest);
+  }
   for (RecentWrites* index : {&writes_, &shared_locks_, &exclusive_locks_}) index->forget_through(forgotten_);
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <deque>
 
 #include "server/coherence/recent_writes.h"
@@ -30,9 +32,13 @@ class UnappliedAccesses {
   struct Call {
     InputNumber input;
     SessionId session;
-    RequestNumber number;
     InputNumber applied_before;
     bool may_wait = false;  // For a lock.
+  };
+
+  struct Latest {
+    InputNumber input;
+    RequestNumber highest;  // Of all its session's.
   };
 
   void find_conflicts(const wire::Request& request, const Access& access, Conflicts& found) const;
@@ -42,6 +48,7 @@ class UnappliedAccesses {
   InputNumber forgotten_;
   InputNumber barrier_;
   std::deque<Call> calls_;
+  absl::flat_hash_map<SessionId, Latest> latest_;  // Of those.
   RecentWrites writes_;
   RecentWrites shared_locks_;
   RecentWrites exclusive_locks_;

@@ -39,6 +39,16 @@ TEST_F(UnappliedAccessesTest, ACallContestsForOneCommitAfterItHasApplied) {
   EXPECT_FALSE(is_contested(2, "B"));
 }
 
+TEST_F(UnappliedAccessesTest, ACallAwaitsAnEarlierCopyOfItselfThatWasRefused) {
+  const auto awaited_by = [&](uint64_t number, const Command& command) {
+    return accesses.add(++last, {.session = {{1}}, .number = {number}, .command = command}, true).awaited;
+  };
+  const Commit order{.updates = {Set{Key::of("A"), "aspirin"}}};
+  awaited_by(1, Commit{.refusal = Refusal{}});
+  EXPECT_EQ(awaited_by(1, order), InputNumber{1});
+  EXPECT_EQ(awaited_by(2, order), InputNumber{});
+}
+
 TEST_F(UnappliedAccessesTest, EachOfABurstOfLocksLooksAtFewOthers) {
   constexpr uint64_t kBurst = 2000;
   for (const Lock& lock :
