@@ -14,6 +14,12 @@ void Copies::reset(cache::LeaseTable table) {
   ++tables_;
 }
 
+void Copies::set_rights(RightsMark rights) {
+  last_ = nullptr;
+  ranges_.clear();
+  rights_ = rights;
+}
+
 void Copies::add(Instant now, wire::Copy&& copy) {
   // In a time namespace this process's clock may be behind the agent's, and then the lease can't be judged.
   if (now.time_since_epoch() < copy.clock) reset({});
@@ -51,7 +57,7 @@ bool Copies::answer_nearby(const Read& read, Result& result) try {
   if (!holds()) return false;
   last_->used = true;
   ++hits_;
-  result.provenance = {.as_of = as_of, .copy = {tables_, last_->slot, last_->generation}};
+  result.provenance = {.as_of = as_of, .copy = {tables_, last_->slot, last_->generation}, .rights = rights_};
   return true;
 } catch (const std::exception&) {
   return false;
@@ -79,6 +85,7 @@ std::optional<Result> Copies::answer_anywhere(const Read& read) {
     if (result == nullptr || !std::ranges::all_of(used, holds)) return std::nullopt;
     ++hits_;
     result->provenance.as_of = as_of;
+    result->provenance.rights = rights_;
     const auto is_first = [&](const Stamp& stamp) { return stamp.generation == used.front().generation; };
     if (!used.empty() && std::ranges::all_of(used, is_first))
       result->provenance.copy = {tables_, used.front().slot, used.front().generation};

@@ -17,6 +17,7 @@ class Copies {
 
   // Drops every copy. Without a table, none is taken from then on.
   void reset(cache::LeaseTable table);
+  void set_rights(RightsMark rights);  // Drops every copy too.
   size_t largest_wanted() const { return table_ ? max_bytes_ / 4 : 0; }
   void add(Instant now, wire::Copy&& copy);
   void on_pause(Instant now) { trusted_from_ = now + kDistrustAfterPause; }
@@ -41,6 +42,7 @@ class Copies {
   const size_t max_bytes_;
   cache::LeaseTable table_;
   uint32_t tables_ = 0;  // How many there have been, since each agent has generations of its own.
+  RightsMark rights_ = kNoLimit;
   cache::RangeMap<Stamp> ranges_;
   // Where the last read ended, since the next is usually beside it.
   cache::RangeMap<Stamp>::Entry* last_ = nullptr;

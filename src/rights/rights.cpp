@@ -1,6 +1,7 @@
 #include "rights/rights.h"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <utility>
@@ -117,6 +118,11 @@ std::string Rights::common_to(std::string_view one, std::string_view other) {
 std::string Rights::printable() const {
   const bool is_ascii = std::ranges::all_of(text_, [](unsigned char byte) { return byte < 128; });
   return is_ascii ? text_ : text_for(readable_, writable_);
+}
+
+RightsMark mark_of(const RightsPtr& rights) {
+  if (!rights) return kNoLimit;
+  return std::max(XXH32(rights->text().data(), rights->text().size(), 0), kSeveralRights + 1);
 }
 
 const Key* Rights::root_of(const Roots& roots, std::string_view key) {

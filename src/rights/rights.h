@@ -61,6 +61,7 @@ class Rights {
 };
 
 inline std::string text_of(const RightsPtr& rights) { return rights ? rights->text() : ""; }
+RightsMark mark_of(const RightsPtr& rights);
 inline std::string printable(const RightsPtr& rights) { return rights ? rights->printable() : ""; }
 
 }  // namespace larch

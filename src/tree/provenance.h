@@ -29,11 +29,21 @@ struct CopyId {
   auto operator<=>(const CopyId&) const = default;
 };
 
+// Stands for an agent's rights. Zero if they are not known.
+using RightsMark = uint32_t;
+inline constexpr RightsMark kNoLimit = 1;
+inline constexpr RightsMark kSeveralRights = 2;
+
+constexpr RightsMark mark_of_both(RightsMark one, RightsMark other) {
+  return one == 0 || other == 0 || one == other ? one | other : kSeveralRights;
+}
+
 // Where an answer came from, so that a transaction can have it checked later.
 struct Provenance {
   LogPoint as_of;         // The answer is true for as long as no later input writes what it rests on.
   CopyId copy;            // If one copy gave it all.
   bool is_guess = false;  // It may be false, so only its value can be checked.
+  RightsMark rights = 0;  // Under others, the answer might have been another.
 };
 // That of an answer which no write can change. So it holds as of the latest point that is known.
 inline constexpr Provenance kRestsOnNothing{.copy = {.generation = UINT64_MAX}};

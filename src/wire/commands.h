@@ -161,8 +161,10 @@ struct Commit {
   Since<6, bool> keeps_turn;
   // From the leader: the parts of `cover` that its agent may not write now, whatever it could before.
   Since<7, std::vector<Span>> forbidden;
+  // Those under which it read. It fails under any others. The servers take this out too.
+  Since<6, RightsMark> rights;
   LARCH_OPEN_FIELDS(conditions, updates, locks, reads, proof, guesses, parts, cover, refusal, clock,
-                    is_of_run, keeps_turn, forbidden)
+                    is_of_run, keeps_turn, forbidden, rights)
 };
 // Changes nothing by itself. The updates are kept for a Commit that comes right after the last part.
 struct CommitPart {

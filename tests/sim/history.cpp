@@ -60,6 +60,8 @@ std::string identity_of(Command command) {
     commit->proof = {};
     commit->clock = {};
     commit->keeps_turn = {};
+    commit->forbidden = {};
+    commit->rights = {};
     commit->locks = {};
   }
   return codec::encode(command);

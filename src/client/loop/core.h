@@ -89,7 +89,10 @@ class Core final : public wire::Endpoint {
   std::string trouble() const;  // Why calls go unanswered.
   void expect_to_hear(Instant now) { unheard_since_ = std::min(unheard_since_, now); }
 
-  void set_rights(std::string_view text) { is_limited_ = (rights_ = Rights::of(text)) != nullptr; }
+  void set_rights(std::string_view text) {
+    is_limited_ = (rights_ = Rights::of(text)) != nullptr;
+    copies_.set_rights(mark_of(rights_));
+  }
   void note_any_pause(Instant now);
   void on_opened(Instant now, const wire::Opened& opened);
   void on_pong(const wire::Pong& pong);

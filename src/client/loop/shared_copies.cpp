@@ -25,6 +25,7 @@ SharedCopies::Hold SharedCopies::catch_up() {
   if (!hold || !behind_) return hold;
   mutex_.assume_held();
   if (auto table = std::exchange(next_table_, {})) copies_.reset(std::move(*table));
+  if (const auto rights = std::exchange(next_rights_, {})) copies_.set_rights(*rights);
   if (const auto when = std::exchange(paused_at_, {})) copies_.on_pause(*when);
   behind_ = false;
   return hold;
@@ -47,6 +48,12 @@ LogPoint SharedCopies::restamp_until(Instant until, const Provenance& provenance
   const Instant now = BootClock::now();
   if (pauses_.check(now) > Duration::zero()) copies_.on_pause(now);
   return now < until ? copies_.restamp(now, provenance) : LogPoint{};
+}
+
+void SharedCopies::set_rights(RightsMark rights) {
+  next_rights_ = rights;
+  behind_ = true;
+  catch_up();
 }
 
 void SharedCopies::reset(cache::LeaseTable table) {

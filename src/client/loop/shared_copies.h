@@ -22,6 +22,7 @@ class SharedCopies {
 
   // For the core. As in Copies.
   void reset(cache::LeaseTable table);
+  void set_rights(RightsMark rights);
   size_t largest_wanted() const { return largest_wanted_; }
   void add(Instant now, wire::Copy&& copy);
   void on_pause(Instant now);
@@ -39,10 +40,11 @@ class SharedCopies {
   Copies copies_ ABSL_GUARDED_BY(mutex_);
   PauseWatch pauses_ ABSL_GUARDED_BY(mutex_);  // The core's own may not have looked yet.
   std::atomic<bool> stuck_ = false;            // The last wait for the mutex failed, so the next is no wait.
-  std::atomic<bool> behind_ = false;  // The next two are yet to reach the copies, so none may answer.
+  std::atomic<bool> behind_ = false;  // The next three are yet to reach the copies, so none may answer.
 
   // Only the core touches these.
   std::optional<cache::LeaseTable> next_table_;
+  std::optional<RightsMark> next_rights_;
   std::optional<Instant> paused_at_;
   size_t largest_wanted_ = 0;
 };

@@ -29,22 +29,27 @@ void narrow(const Rights& rights, ReadSpans& reads) try {
 }
 
 // The state machine knows nothing of rights, so it must not test a $QUERY that could pass their edge.
-void narrow(const Rights& rights, Commit& commit) {
+// Returns whether the commit is as it was.
+bool narrow(const Rights& rights, Commit& commit) {
   for (const Condition& guess : commit.guesses) {
     const Key* fence = rights.fence_of(question_of(guess));
     if (fence == nullptr || guess.value.starts_with(fence->bytes)) continue;
     commit = {.refusal = Refusal{Refusal::Cause::written, guess.key}};
-    return;
+    return false;
   }
-  for (ReadSpans* spans : {&commit.reads, &commit.clock.unfreed, &commit.clock.unwritten})
+  bool is_same = true;
+  for (ReadSpans* spans : {&commit.reads, &commit.clock.unfreed, &commit.clock.unwritten}) {
+    const std::string before = spans->packed;
     narrow(rights, *spans);
+    is_same &= spans->packed == before;
+  }
   try {
     const auto is_fenced = [&](const Read& read) { return rights.fence_of(read) != nullptr; };
-    if (std::ranges::any_of(ReadList::unpack(commit.proof.reads, kMaxProofReads), is_fenced))
-      commit.proof = {};
-  } catch (const Error&) {
-    commit.proof = {};
+    if (std::ranges::none_of(ReadList::unpack(commit.proof.reads, kMaxProofReads), is_fenced)) return is_same;
+  } catch (const Error&) {  // A malformed proof goes too.
   }
+  commit.proof = {};
+  return false;
 }
 
 // So that it holds back nobody, and learns of no lock, outside the rights.
@@ -61,14 +66,12 @@ void narrow(const Rights& rights, Claim& claim) {
   std::erase_if(claim.forecasts, [&](const Forecast& forecast) { return !rights.may_write(forecast.key); });
 }
 
-// Those of a keeper, which are tested by their proof after a change of leader, must be as the leader's.
-bool may_be_escrowed(const Rights& rights, const Command& command) {
-  if (rights.refusal_of(command)) return false;
-  const auto* commit = std::get_if<Commit>(&command);
-  if (commit == nullptr) return true;
-  Commit narrowed = *commit;
-  narrow(rights, narrowed);
-  return codec::encode(narrowed) == codec::encode(*commit);
+// Rights shape answers, and what is checked of them. So reads hold only under the rights that they were made
+// with. This takes the mark out.
+bool was_read_under_others(const RightsPtr& rights, Command& command) {
+  auto* commit = std::get_if<Commit>(&command);
+  const RightsMark mark = commit != nullptr ? std::exchange(commit->rights, {}).value : 0;
+  return mark != 0 && mark != mark_of(rights);
 }
 
 }  // namespace
@@ -77,17 +80,14 @@ void Warden::screen(Instant now, Path path, wire::Message& message, LeaderTerm* 
   const RightsPtr& rights = gatekeeper_.rights_of(path);
   if (const auto* reads = std::get_if<wire::Reads>(&message); reads != nullptr && !path.channel)
     record_extracts(now, path, *reads, leader);
-  if (!rights) return;
-  if (auto* escrowed = std::get_if<wire::Escrowed>(&message);
-      escrowed != nullptr && leader != nullptr && !may_be_escrowed(*rights, escrowed->request.command))
-    message = wire::Request(std::move(escrowed->request));
-
-  if (auto* attach = std::get_if<wire::Attach>(&message)) {
+  auto* escrowed = std::get_if<wire::Escrowed>(&message);
+  if (auto* request = escrowed != nullptr ? &escrowed->request : std::get_if<wire::Request>(&message)) {
+    if (leader != nullptr && !screen(now, path, rights, *request, *leader) && escrowed != nullptr)
+      message = wire::Request(std::move(*request));
+  } else if (auto* attach = std::get_if<wire::Attach>(&message)) {
     attach->rights = rights;
-  } else if (auto* reads = std::get_if<wire::Reads>(&message)) {
+  } else if (auto* reads = std::get_if<wire::Reads>(&message); reads != nullptr && rights) {
     screen(now, path, rights, *reads, leader);
-  } else if (auto* request = std::get_if<wire::Request>(&message); request != nullptr && leader != nullptr) {
-    screen(now, path, *rights, *request, *leader);
   }
 }
 
@@ -103,20 +103,26 @@ void Warden::screen(Instant now, Path path, const RightsPtr& rights, wire::Reads
   }
 }
 
-void Warden::screen(Instant now, Path path, const Rights& rights, wire::Request& request,
+bool Warden::screen(Instant now, Path path, const RightsPtr& rights, wire::Request& request,
                     LeaderTerm& leader) {
   Command& command = request.command;
-  auto* commit = std::get_if<Commit>(&command);
-  if (std::optional<Refusal> refusal = rights.refusal_of(command)) {
+  if (std::optional<Refusal> refusal = rights ? rights->refusal_of(command) : std::nullopt) {
     // A repeat gets the reply that it had before.
     if (request.number > sessions_.used_by(request.session.id)) record(now, path, *refusal, &leader);
     refusal->was_deferred = std::holds_alternative<Batch>(command);
     command = Commit{.refusal = std::move(refusal)};
-  } else if (commit != nullptr) {
-    narrow(rights, *commit);
-    if (format_ >= state::kFormat7 && commit->parts > 0 && is_valid(command))
-      commit->forbidden = {rights.unwritable_parts(commit->cover)};
+    return false;
   }
+  if (was_read_under_others(rights, command)) {
+    command = Commit{.refusal = Refusal{Refusal::Cause::written}};
+    return false;
+  }
+  auto* commit = std::get_if<Commit>(&command);
+  if (!rights || commit == nullptr) return true;
+  const bool is_as_it_came = narrow(*rights, *commit);
+  if (format_ >= state::kFormat7 && commit->parts > 0 && is_valid(command))
+    commit->forbidden = {rights->unwritable_parts(commit->cover)};
+  return is_as_it_came;
 }
 
 // An extract is a walk, on a view, of a whole global or of them all. Later pages add no line.
@@ -135,9 +141,13 @@ void Warden::record_extracts(Instant now, Path path, const wire::Reads& reads, L
   }
 }
 
-bool Warden::admits(Path path, const wire::Deposit& deposit) const {
+// It is tested by its proof after a change of leader, so it must be as the leader's copy is.
+bool Warden::admits(Path path, wire::Deposit& deposit) const {
   const RightsPtr& rights = gatekeeper_.rights_of(path);
-  return !rights || may_be_escrowed(*rights, deposit.copy.request.command);
+  Command& command = deposit.copy.request.command;
+  if (was_read_under_others(rights, command)) return false;
+  auto* commit = std::get_if<Commit>(&command);
+  return !rights || (!rights->refusal_of(command) && (commit == nullptr || narrow(*rights, *commit)));
 }
 
 std::optional<Result> Warden::denial_of(Instant now, Path path, const std::vector<Key>& roots,

@@ -19,13 +19,14 @@ class Warden {
   // `rights`. On the leader a forbidden request becomes a refusal, which is logged and so uses up its number.
   void screen(Instant now, Path path, wire::Message& message, LeaderTerm* leader);
   // A keeper's deposits are logged unscreened if the leader is lost.
-  bool admits(Path path, const wire::Deposit& deposit) const;
+  bool admits(Path path, wire::Deposit& deposit) const;
   // Unless it may read all these subtrees. None stands for the whole tree.
   std::optional<Result> denial_of(Instant now, Path path, const std::vector<Key>& roots, LeaderTerm* leader);
 
  private:
   void screen(Instant now, Path path, const RightsPtr& rights, wire::Reads& reads, LeaderTerm* leader);
-  void screen(Instant now, Path path, const Rights& rights, wire::Request& request, LeaderTerm& leader);
+  // False if it is changed, and so no longer as its keepers have it.
+  bool screen(Instant now, Path path, const RightsPtr& rights, wire::Request& request, LeaderTerm& leader);
   void record_extracts(Instant now, Path path, const wire::Reads& reads, LeaderTerm* leader);
   void record(Instant now, Path path, const Refusal& refusal, LeaderTerm* leader);
 

@@ -95,6 +95,15 @@ TEST_P(NarrowedRights, ACutOffAgentAnswersNothingFromItsCache) {
   EXPECT_FALSE(await(start(*limited, Get{secret}), 1s).ok());
 }
 
+TEST_P(NarrowedRights, ACommitHoldsOnlyUnderThoseThatItReadWith) {
+  give("write ^R");
+  Commit commit{.updates = {Set{key, "after"}}, .rights = {kNoLimit}};
+  EXPECT_EQ(call(*limited, commit).status, Status::conflict);
+  commit.rights = {mark_of(Rights::parse("write ^R"))};
+  EXPECT_EQ(call(*honest, commit).status, Status::conflict);
+  EXPECT_TRUE(call(*limited, commit).ok());
+}
+
 TEST_P(NarrowedRights, AKeeperTakesNoDepositBeyondThem) {
   give("read ^R");
   run(4s);
