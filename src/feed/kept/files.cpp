@@ -105,7 +105,7 @@ Files::Files(storage::Path folder) : folder_(std::move(folder)) {
     if (file.path().extension() != kExtension) continue;
     try {
       const Listed found{parse_place(file.path().stem().string()), ++last_serial_, file.file_size(),
-                         file.last_write_time()};
+                         storage::FileAge(file.last_write_time())};
       bytes_ += listed_.emplace_back(found).bytes;
     } catch (const std::runtime_error&) {
       continue;  // It is somebody else's, or has just been deleted.
@@ -135,7 +135,7 @@ void Files::begin_after(Place place) {
   begun_ = BootClock::now();
   lock.lock();
   file_ = std::move(file);
-  listed_.push_back({place, ++last_serial_, 0, fs::file_time_type::clock::now()});
+  listed_.push_back({place, ++last_serial_});
 }
 
 void Files::add(const Piece& piece) {
@@ -164,7 +164,7 @@ void Files::write() {
   lock.lock();
   bytes_ += frame.size();
   listed_.back().bytes += frame.size();
-  listed_.back().written = fs::file_time_type::clock::now();
+  listed_.back().age = {};
 }
 
 void Files::sync() {
@@ -186,10 +186,9 @@ void Files::drop_oldest_while(const std::function<bool(const Listed&, Place, uin
   }
 }
 
-void Files::trim(uint64_t most_bytes, Duration longest) {
-  const auto too_old = fs::file_time_type::clock::now() - longest;
+void Files::trim(uint64_t most_bytes, Duration longest, Instant now) {
   drop_oldest_while([&](const Listed& oldest, Place /*end*/, uint64_t bytes) {
-    return bytes > most_bytes || oldest.written < too_old;
+    return bytes > most_bytes || oldest.age.at_least(now) > longest;
   });
 }
 
@@ -225,8 +224,7 @@ uint64_t Files::bytes() const {
 
 Duration Files::age() const {
   const MutexLock lock(mutex_);
-  return listed_.empty() ? 0s
-                         : std::max<Duration>(fs::file_time_type::clock::now() - listed_.front().written, 0s);
+  return listed_.empty() ? 0s : listed_.front().age.apparent();
 }
 
 }  // namespace larch::feed

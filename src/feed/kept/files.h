@@ -7,6 +7,7 @@
 #include "base/time.h"
 #include "feed/pieces.h"
 #include "storage/files/file.h"
+#include "storage/files/file_age.h"
 
 // A folder of changes, on a server or in an archive. Each file is named for the place after which it begins,
 // and counts only up to where the next does. There may be gaps, and damage just makes one.
@@ -37,7 +38,7 @@ class Files {
 
   void sync();  // Makes durable what has been written.
   // These spare the last file.
-  void trim(uint64_t most_bytes, Duration longest);
+  void trim(uint64_t most_bytes, Duration longest, Instant now = BootClock::now());
   void drop_before(Place place);
 
   // The one that has the piece around this place, if any has.
@@ -51,7 +52,7 @@ class Files {
     Place after;
     uint64_t serial = 0;
     uint64_t bytes = 0;
-    std::filesystem::file_time_type written;
+    storage::FileAge age;
   };
 
   storage::Path path_of(Place after) const;

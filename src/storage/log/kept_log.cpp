@@ -47,7 +47,7 @@ KeptLog::KeptLog(Path folder, Spare& spare) : folder_(std::move(folder)), spare_
     const std::optional<Passed> passed = passed_in(file);
     if (!passed) continue;
     std::error_code deleted;
-    const Kept kept{*passed, file.file_size(deleted), file.last_write_time(deleted)};
+    const Kept kept{*passed, file.file_size(deleted), FileAge(file.last_write_time(deleted))};
     if (!deleted) bytes_ += kept_.emplace_back(kept).bytes;
   }
   std::ranges::sort(kept_, {}, [](const Kept& kept) { return kept.passed.segment; });
@@ -68,14 +68,13 @@ Path KeptLog::path_of(const Passed& passed) const {
 void KeptLog::add(const Passed& passed, uint64_t bytes) {
   const MutexLock lock(mutex_);
   spare_.move_away(Segment::path_of(folder_, passed.segment), path_of(passed));
-  kept_.push_back({passed, bytes, fs::file_time_type::clock::now()});
+  kept_.push_back({passed, bytes});
   bytes_ += bytes;
 }
 
-void KeptLog::trim(uint64_t most_bytes, size_t most_reused) {
-  const auto too_old = fs::file_time_type::clock::now() - kLongest;
+void KeptLog::trim(uint64_t most_bytes, size_t most_reused, Instant now) {
   const MutexLock lock(mutex_);
-  while (!kept_.empty() && (bytes_ > most_bytes || kept_.front().written < too_old))
+  while (!kept_.empty() && (bytes_ > most_bytes || kept_.front().age.at_least(now) > kLongest))
     drop(kept_.begin(), most_reused);
 }
 
@@ -88,8 +87,7 @@ void KeptLog::drop(const std::deque<Kept>::iterator& kept, size_t most_reused) {
 
 Duration KeptLog::age() {
   const MutexLock lock(mutex_);
-  return kept_.empty() ? 0s
-                       : std::max<Duration>(fs::file_time_type::clock::now() - kept_.front().written, 0s);
+  return kept_.empty() ? 0s : kept_.front().age.apparent();
 }
 
 std::optional<Passed> KeptLog::find(Index index) {

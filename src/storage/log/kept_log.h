@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "base/threads/mutex.h"
+#include "storage/files/file_age.h"
 #include "storage/log/log_index.h"
 #include "storage/log/segment.h"
 
@@ -24,7 +25,7 @@ class KeptLog {
   // Takes over the segment's file.
   void add(const Passed& passed, uint64_t bytes);
   // Drops the oldest, until the rest are young enough and fit. See Spare::retire for `most_reused`.
-  void trim(uint64_t most_bytes, size_t most_reused);
+  void trim(uint64_t most_bytes, size_t most_reused, Instant now = BootClock::now());
   uint64_t bytes() const { return bytes_; }
   Duration age();  // Of the oldest.
   uint64_t rotten() const { return rotten_; }
@@ -38,7 +39,7 @@ class KeptLog {
   struct Kept {
     Passed passed;
     uint64_t bytes = 0;
-    std::filesystem::file_time_type written;
+    FileAge age;
   };
   struct Opened;
 

@@ -62,6 +62,19 @@ struct Server {
   bool is_up = true;
 };
 
+TEST(KeptChanges, GrowOldByTheTimeThatPassesAndNotByTheTimeOfDay) {
+  Server server;
+  server.apply(1, 2);
+  server.apply(3, 4);
+  const storage::Path oldest = server.files.around({{1}})->path;
+  last_write_time(oldest, last_write_time(oldest) - 48h);
+  Files restarted(server.folder.path());
+  restarted.trim(UINT64_MAX, 30h, BootClock::now() + 29h);
+  EXPECT_TRUE(exists(oldest));
+  restarted.trim(UINT64_MAX, 30h, BootClock::now() + 31h);
+  EXPECT_FALSE(exists(oldest));
+}
+
 class FeedTest : public testing::Test {
  protected:
   std::vector<Change> read(Subscriber::Options options, size_t most = SIZE_MAX) {

@@ -167,9 +167,16 @@ TEST_F(LogTest, KeptSegmentsOutliveAStartUntilTheyRotOrAreTooOldOrTooMany) {
   EXPECT_GT(count_readable(), 0);
   EXPECT_EQ(log_->kept().rotten(), 1);
   log_->trim_kept(UINT64_MAX);
+  ASSERT_TRUE(log_->kept().find({1})) << "the time of day may be what is wrong";
+  log_->trim_kept(log_->kept().bytes() - 1);
   EXPECT_EQ(kept(4).front(), files[1]);
   log_->trim_kept(log_->kept().bytes() - 1);
   EXPECT_EQ(kept(3).front(), files[3]);
+  const uint64_t bytes = log_->kept().bytes();
+  log_->kept().trim(UINT64_MAX, 0, BootClock::now() + KeptLog::kLongest - 1h);
+  EXPECT_EQ(log_->kept().bytes(), bytes);
+  log_->kept().trim(UINT64_MAX, 0, BootClock::now() + KeptLog::kLongest);
+  EXPECT_EQ(log_->kept().bytes(), 0);
 }
 
 TEST_F(LogTest, DiscardedSegmentsLeaveTheDisk) {
