@@ -5,12 +5,6 @@
 #include "base/parts.h"
 
 namespace larch::replica {
-namespace {
-
-// Two leaders whose clocks both agree with the others' may still differ a little.
-constexpr state::WallTime kLeastSetback = 250ms;
-
-}  // namespace
 
 std::vector<DatedRun> runs_of(const state::Entry& contents, state::WallTime otherwise) {
   std::vector<DatedRun> runs;
@@ -35,7 +29,7 @@ std::vector<DatedRun> runs_of(const state::Entry& contents, state::WallTime othe
 void Setbacks::add(Index entry, const DatedRun& run) {
   const state::WallTime time = run.stamp.time;
   if (run.recovered || run.stamp.doubt > state::WallTime{}) return;
-  if (time < last_sure - kLeastSetback) all.push_back({entry, last_sure, time});
+  if (time < last_sure - Setback::kLeast) all.push_back({entry, last_sure, time});
   last_sure = time;
   if (all.size() <= kMost) return;
   all[1].from = std::max(all[0].from, all[1].from);

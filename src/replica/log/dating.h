@@ -20,6 +20,9 @@ std::vector<DatedRun> runs_of(const state::Entry& contents, state::WallTime othe
 
 // Most of the servers' clocks were set back, so the dates on one side of this entry are wrong.
 struct Setback {
+  // Two leaders whose clocks both agree with the others' may still differ a little.
+  static constexpr state::WallTime kLeast = 250ms;
+
   Index entry;
   state::WallTime from{};
   state::WallTime to{};

@@ -4,14 +4,13 @@
 
 #include "admin/times.h"
 #include "base/log.h"
+#include "replica/log/doubtful_times.h"
 #include "replica/log/log_archive.h"
 #include "server/applier.h"
 
 namespace larch::replica {
 namespace {
 
-// A leader makes ten entries a second, and a failover takes at most two seconds.
-constexpr state::WallTime kLongSilence = 3s;
 constexpr const char* kGoByEntries = "Find the entry with `larch history`, and use --at-entry";
 
 [[noreturn]] void fail_at_end(const Point& end) {
@@ -20,9 +19,15 @@ constexpr const char* kGoByEntries = "Find the entry with `larch history`, and u
       admin::format_time(end.time.value()), end.last.value));
 }
 
-std::string describe(const Setback& setback) {
-  return fmt::format("the servers' clocks went back from {} to {} at entry {}",
-                     admin::format_time(setback.from), admin::format_time(setback.to), setback.entry.value);
+// The clocks don't show that a backup is no later than a time.
+struct BackupInDoubt : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+void refuse_if_in_doubt(const storage::Path& folder, state::WallTime time, Index start,
+                        const char* advice = kGoByEntries) {
+  if (const std::optional<std::string> objection = DoubtfulTimes(folder).objection_to(time, start))
+    throw std::runtime_error(fmt::format("{}. {}", *objection, advice));
 }
 
 // A bad head must not keep anyone from the log before it.
@@ -118,7 +123,8 @@ std::optional<Point> search_from(const Archive& archive, const Backup& backup, I
 // before the former is then in, whatever its own stamp, so a result is always a state that the cluster had.
 class TimeSearch {
  public:
-  TimeSearch(Point start, state::WallTime time) : time_(time), point_(std::move(start)) {}
+  TimeSearch(Point start, state::WallTime time, bool start_may_be_later)
+      : time_(time), point_(std::move(start)), is_doubtful_(start_may_be_later) {}
 
   // False once the time has passed.
   bool add(const DatedEntry& dated) {
@@ -141,11 +147,12 @@ class TimeSearch {
   // None if the backup itself is later.
   std::optional<Point> result() const {
     if (first_open_) {
-      throw std::runtime_error(
-          fmt::format("the servers' clocks differed by {:.1f} s then, so it is not known which writes of "
-                      "entries {} to {} "
-                      "were made by that time. {}",
-                      seconds_in(doubt_), first_open_.value, last_open_.value, kGoByEntries));
+      const std::string why = fmt::format(
+          "the servers' clocks differed by {:.1f} s then, so it is not known which writes of entries {} to "
+          "{} were made by that time. {}",
+          seconds_in(doubt_), first_open_.value, last_open_.value, kGoByEntries);
+      if (!point_.time) throw BackupInDoubt(why);
+      throw std::runtime_error(why);
     }
     if (!point_.time || (point_.inputs && point_.last == point_.backup.listing.index)) return std::nullopt;
     return point_;
@@ -212,18 +219,15 @@ std::optional<Point> search_from(const Archive& archive, const Backup& backup, s
   if (is_later(archive, backup, time)) return std::nullopt;
   LogReader log = log_from(archive, backup);
   Point start = start_of(log, backup);
-  for (const Setback& setback : start.setbacks) {
-    if (setback.repeats(time))
-      throw std::runtime_error(
-          fmt::format("{}, so that time names no one point in the log. {}", describe(setback), kGoByEntries));
-  }
+  const storage::Path folder = archive.log_folder(backup.cluster);
+  refuse_if_in_doubt(folder, time, backup.listing.index);
   if (how == Search::skim && start.setbacks.empty()) {
     skim(archive, start, log, [&](const DatedEntry& first) {
       const state::Stamp stamp = runs_of(server::contents_of(first.entry), first.time).back().stamp;
       return stamp.doubt == state::WallTime{} && first.time + kLongSilence < time;
     });
   }
-  TimeSearch search(std::move(start), time);
+  TimeSearch search(std::move(start), time, latest_date(folder, backup.listing.index) > time);
   while (const std::optional<DatedEntry> dated = log.next()) {
     if (search.add(*dated)) continue;
     std::optional<Point> point = search.result();
@@ -285,9 +289,13 @@ void warn_of_setbacks(const Point& point) {
 Point find_point(const Archive& archive, const std::vector<Backup>& backups, const Moment& moment,
                  Search search) {
   for (auto backup = backups.rbegin(); backup != backups.rend(); ++backup) {
-    std::optional<Point> point =
-        std::visit([&](auto wanted) { return search_from(archive, *backup, wanted, search); }, moment);
-    if (point) return std::move(*point);
+    try {
+      std::optional<Point> point =
+          std::visit([&](auto wanted) { return search_from(archive, *backup, wanted, search); }, moment);
+      if (point) return std::move(*point);
+    } catch (const BackupInDoubt&) {
+      if (std::next(backup) == backups.rend()) throw;
+    }
   }
   throw std::runtime_error(fmt::format(
       "no backup that the archived log carries on from is that old; the oldest began at {}, and has entry {}",
@@ -331,12 +339,11 @@ std::vector<Point> points_up_to(const Archive& archive, const std::vector<Stretc
     if (until != nullptr && !points.empty() && is_later(archive, stretch.backup, *until)) break;
     const auto ends_in_time = [&] {
       return until == nullptr ||
-             LogReader(archive.log_folder(stretch.backup.cluster), *stretch.last).next().value().time <=
-                 *until;
+             latest_date(archive.log_folder(stretch.backup.cluster), *stretch.last) <= *until;
     };
     if (!stretch.last || !ends_in_time()) {
       points.push_back(find_point(archive, {stretch.backup}, moment, search));
-      break;
+      return points;
     }
     points.push_back(find_point(archive, {stretch.backup}, *stretch.last, search));
     log::warning("the archive has a gap after entry {}, so nothing is known of the writes from there to {}",
@@ -345,6 +352,9 @@ std::vector<Point> points_up_to(const Archive& archive, const std::vector<Stretc
                      ? "the next backup"
                      : fmt::format("entry {}", (&stretch + 1)->backup.listing.index.value));
   }
+  if (until != nullptr && !points.empty())
+    refuse_if_in_doubt(archive.log_folder(points.back().backup.cluster), *until,
+                       points.back().backup.listing.index);
   return points;
 }
 
@@ -367,11 +377,14 @@ void check_that_log_leads_to(const Archive& archive, const Backup& backup) {
 
 std::optional<Backup> newest_before(const Archive& archive, const std::vector<Backup>& backups,
                                     state::WallTime time) {
-  for (auto backup = backups.rbegin(); backup != backups.rend(); ++backup) {
-    if (!is_later(archive, *backup, time) && archived_time(archive, *backup).value_or(time) < time)
-      return *backup;
-  }
-  return std::nullopt;
+  const storage::Path folder = archive.log_folder(backups.at(0).cluster);
+  const auto newest = std::find_if(backups.rbegin(), backups.rend(), [&](const Backup& backup) {
+    return !is_later(archive, backup, time) &&
+           latest_date(folder, backup.listing.index).value_or(time) < time;
+  });
+  const bool is_found = newest != backups.rend();
+  refuse_if_in_doubt(folder, time, is_found ? newest->listing.index : Index{}, "Give an earlier time");
+  return is_found ? std::optional(*newest) : std::nullopt;
 }
 
 }  // namespace larch::replica

@@ -60,7 +60,8 @@ std::vector<Point> points_up_to(const Archive& archive, const std::vector<Stretc
 // has parted from the cluster's.
 void check_that_log_leads_to(const Archive& archive, const Backup& backup);
 
-// The newest backup that the archived log carries on from, and whose last entry is older than that time.
+// The newest backup that the archived log carries on from, and whose entries are all surely older than that
+// time. Throws std::runtime_error if a setback has put the time in doubt.
 std::optional<Backup> newest_before(const Archive& archive, const std::vector<Backup>& backups,
                                     state::WallTime time);
 

@@ -38,7 +38,7 @@ class Moments : public testing::Test {
     backups_.push_back({backups_.size() + 1, admin::format_time(10s), "c", {}, {.index = {entry}}});
   }
 
-  Point at(WallTime time) {
+  void archive() {
     LogWriter writer(archive_.log_folder("c"));
     for (Index index = writer.head().last.index + 1; index.value <= log_.size(); ++index) {
       const state::Entry& contents = log_[index.value - 1];
@@ -48,7 +48,23 @@ class Moments : public testing::Test {
       writer.append({{last.stamp.time, {index, Term{1}, consensus::Payload(codec::encode(contents))}}},
                     setbacks);
     }
+  }
+  Point at(WallTime time) {
+    archive();
     return find_point(archive_, backups_, time);
+  }
+  uint64_t backup_for_all_since(WallTime time) {
+    archive();
+    return newest_before(archive_, backups_, time).value().number;
+  }
+  void expect_doubt(WallTime time) {
+    SCOPED_TRACE(time / 1ms);
+    expect_refusal(time, "went back");
+    EXPECT_THAT([&] { backup_for_all_since(time); },
+                ThrowsMessage<std::runtime_error>(HasSubstr("went back")));
+  }
+  void write_from(WallTime first, WallTime last) {
+    for (WallTime time = first; time <= last; time += 1s) write({time});
   }
   void expect_refusal(WallTime time, const std::string& words) {
     EXPECT_THAT([&] { at(time); }, ThrowsMessage<std::runtime_error>(HasSubstr(words)));
@@ -117,6 +133,76 @@ TEST_F(Moments, ASilenceIsAnOutageUnlessTheClocksLaterWentBack) {
   EXPECT_EQ(at(100500ms).last, Index{2});
   expect_refusal(101500ms, "went back");
   EXPECT_EQ(at(102500ms).last, Index{5});
+}
+
+TEST_F(Moments, NoBackupHidesThatATimeCameTwice) {
+  write_from(11s, 20s);
+  write({12s});
+  back_up(log_.size());
+  write_from(13s, 22s);
+  expect_doubt(15s);
+  EXPECT_EQ(at(11s).last, Index{2});
+  EXPECT_EQ(at(21s).backup.number, 2);
+}
+
+TEST_F(Moments, ClocksThatWereBehindLeaveDoubtUntilTheyAreCorrected) {
+  write_from(11s, 20s);
+  write_from(12s, 22s);
+  back_up(log_.size());
+  write_from(23s, 25s);
+  write_from(33s, 35s);
+  for (const WallTime time : {15s, 21s, 24s, 30s}) expect_doubt(time);
+  EXPECT_EQ(at(11s).last, Index{2});
+  EXPECT_EQ(at(34s).time, 34s);
+}
+
+TEST_F(Moments, ACorrectionMayComeInSteps) {
+  write_from(11s, 22s);
+  for (const WallTime time : {12s, 13s, 18s, 19s, 24s, 25s}) write({time});
+  expect_doubt(23s);
+  EXPECT_EQ(at(24s).time, 24s);
+}
+
+TEST_F(Moments, ClocksThatWereAheadLeaveDoubtSinceTheyLeapt) {
+  write_from(11s, 12s);
+  write_from(20s, 32s);
+  write_from(24s, 34s);
+  expect_doubt(22s);
+  EXPECT_EQ(at(11s).last, Index{2});
+  EXPECT_EQ(at(33s).time, 33s);
+}
+
+TEST_F(Moments, ANewBackupSettlesTheTimesThatFastClocksHadSkipped) {
+  write_from(1h, 1h + 2s);
+  write({13s});
+  back_up(log_.size());
+  write_from(14s, 16s);
+  EXPECT_EQ(at(15s).time, 15s);
+  EXPECT_EQ(backup_for_all_since(15s), 2);
+}
+
+TEST_F(Moments, AnOutageIsNotTakenForTheCorrectionOfASmallSetback) {
+  for (const WallTime time : {11000ms, 10600ms, 12000ms, 13000ms, 60000ms}) write({time});
+  EXPECT_EQ(at(12s).time, 12s);
+}
+
+TEST_F(Moments, ABackupWithADoubtfulDateHidesNoEarlierWrite) {
+  write_from(11s, 14s);
+  tick({5s, 10s});
+  back_up(log_.size());
+  write_from(16s, 18s);
+  EXPECT_EQ(backup_for_all_since(12s), 1);
+  EXPECT_EQ(at(12s).last, Index{3});
+  EXPECT_EQ(backup_for_all_since(17s), 2);
+}
+
+TEST_F(Moments, NorDoesOneThatEndsWithAnOldDeposit) {
+  write_from(11s, 14s);
+  recover({{11s}});
+  back_up(log_.size());
+  write({16s});
+  EXPECT_EQ(backup_for_all_since(12s), 1);
+  EXPECT_EQ(at(12s).last, Index{3});
 }
 
 TEST_F(Moments, ABadHeadIsMentionedOnceAndBarsNoEarlierTime) {

@@ -1,0 +1,138 @@
+#include "replica/log/doubtful_times.h"
+
+#include <fmt/core.h>
+
+#include "admin/times.h"
+#include "server/applier.h"
+
+namespace larch::replica {
+namespace {
+
+using state::WallTime;
+
+// Clocks that went back by more, and stayed so until the log before that was deleted, had been ahead.
+constexpr WallTime kMostUnnoticed = 24h;
+
+WallTime size_of(const Setback& setback) { return setback.from - setback.to; }
+
+// Clocks drift between a step and its correction.
+bool makes_up_for(WallTime leapt, const Setback& setback) { return leapt >= size_of(setback) / 10 * 9; }
+
+bool matches(WallTime leapt, const Setback& setback) {
+  return makes_up_for(leapt, setback) && leapt < 2 * size_of(setback);
+}
+
+// An entry without a stamp is dated zero.
+std::vector<DatedRun> runs_in(const DatedEntry& dated) {
+  return runs_of(server::contents_of(dated.entry), {});
+}
+
+bool is_leaders(const DatedRun& run) { return !run.recovered && run.stamp.time != WallTime{}; }
+
+}  // namespace
+
+std::string describe(const Setback& setback) {
+  return fmt::format("the servers' clocks went back from {} to {} at entry {}",
+                     admin::format_time(setback.from), admin::format_time(setback.to), setback.entry.value);
+}
+
+// Only a leader's own stamp speaks for the entries before it.
+std::optional<WallTime> latest_date(const storage::Path& folder, Index entry) {
+  std::optional<WallTime> latest;
+  try {
+    for (; entry; entry = entry - 1) {
+      const std::optional<DatedEntry> dated = LogReader(folder, entry).next();
+      if (!dated) break;
+      const std::vector<DatedRun> runs = runs_in(*dated);
+      for (const DatedRun& run : runs) latest = std::max(latest.value_or(dated->time), run.stamp.latest());
+      if (std::ranges::any_of(runs, is_leaders)) break;
+    }
+  } catch (const storage::Damaged&) {
+    return latest;  // The archive goes back no further.
+  }
+  return latest;
+}
+
+DoubtfulTimes::DoubtfulTimes(const storage::Path& folder) {
+  try {
+    setbacks_ = read_log_head(folder).setbacks.all;
+  } catch (const storage::Damaged&) {
+    return;  // A search warns of that.
+  }
+  first_ = first_archived(folder);
+  if (!setbacks_.empty() && setbacks_.back().entry >= first_) find_leaps(folder);
+}
+
+// Entries that are missing or damaged make a leap too, since they may hide one.
+void DoubtfulTimes::find_leaps(const storage::Path& folder) {
+  std::optional<WallTime> before;
+  Term term;
+  Index read;
+  for (const Index first : first_entries_of_files(folder)) {
+    if (first <= read) continue;
+    try {
+      LogReader log(folder, first);
+      while (const std::optional<DatedEntry> dated = log.next()) {
+        read = dated->entry.index;
+        const DatedRun run = runs_in(*dated).back();
+        if (!is_leaders(run) || run.stamp.doubt > WallTime{}) continue;
+        if (!before) first_date_ = run.stamp.time;
+        if (before && run.stamp.time - *before > Setback::kLeast)
+          leaps_.push_back({read, *before, run.stamp.time, dated->entry.term == term});
+        before = run.stamp.time;
+        term = dated->entry.term;
+      }
+    } catch (const storage::Damaged&) {
+      continue;
+    }
+  }
+}
+
+// Whether the clocks had jumped over the time, so that the setback brought it for the first time.
+bool DoubtfulTimes::was_skipped_before(const Setback& setback, WallTime time) const {
+  if (setback.entry <= first_ || time < first_date_) return size_of(setback) > kMostUnnoticed;
+  return std::ranges::any_of(leaps_, [&](const Leap& leap) {
+    return leap.entry < setback.entry && leap.from <= time && time < leap.to &&
+           makes_up_for(leap.to - leap.from, setback);
+  });
+}
+
+// The clocks may have been ahead since a leap of about the setback's size.
+WallTime DoubtfulTimes::start_of_doubt(const Setback& setback) const {
+  WallTime start = setback.to;
+  if (size_of(setback) <= kLongSilence) return start;  // Any failover would pass for that leap.
+  for (const Leap& leap : leaps_) {
+    if (leap.entry < setback.entry && matches(leap.to - leap.from, setback))
+      start = std::min(setback.to, leap.from);
+  }
+  return start;
+}
+
+// They may have been behind until later leaps made up for it. Zero if none have.
+WallTime DoubtfulTimes::end_of_correction(const Setback& setback) const {
+  if (setback.entry < first_) return {};
+  WallTime leapt{};
+  for (const Leap& leap : leaps_) {
+    if (leap.entry <= setback.entry) continue;
+    const WallTime size = leap.to - leap.from;
+    // A small step restarts no server, so it is not looked for in outages.
+    if (std::min(size, size_of(setback)) > kLongSilence) leapt += size;
+    if (makes_up_for(leapt, setback) || (leap.is_within_term && matches(size, setback))) return leap.to;
+  }
+  return {};
+}
+
+std::optional<std::string> DoubtfulTimes::objection_to(WallTime time, Index start) const {
+  for (const Setback& setback : setbacks_) {
+    const WallTime first = start_of_doubt(setback);
+    const WallTime corrected = end_of_correction(setback);
+    const WallTime end = std::max(setback.from, corrected);
+    if (time < first || time >= end) continue;
+    if (time >= corrected && setback.entry <= start && was_skipped_before(setback, time)) continue;
+    return fmt::format("{}, so a time from {} to {} names no one point in the log", describe(setback),
+                       admin::format_time(first), admin::format_time(end));
+  }
+  return std::nullopt;
+}
+
+}  // namespace larch::replica
