@@ -23,7 +23,7 @@ Key add_page(std::string_view page, Locks& locks) {
 
 const char* name_of(LockMode mode) { return mode == LockMode::shared ? "shared" : "exclusive"; }
 
-// JSON can't hold bytes that aren't UTF-8, and a reference may.
+// JSON can't hold bytes that aren't UTF-8, and an owner's names may.
 std::string json_string(const std::string& text) {
   return json(text).dump(-1, ' ', false, json::error_handler_t::replace);
 }
@@ -82,11 +82,12 @@ std::string locks_as_json(const Locks& locks) {
   std::string text = "[";
   for (const auto& [name, mode, count, session, owner, age] : locks) {
     if (text.size() > 1) text += ',';
+    std::string reference;
+    append_reference(name.bytes, reference, Dialect::utf8_listing);
     text += fmt::format(R"({{"age_ms":{},"count":{},"machine":{},"mode":"{}","name":{},)"
                         R"("process":{},"program":{},"session":{},"user":{}}})",
-                        age / 1ms, count, json_string(owner.machine), name_of(mode),
-                        json_string(format_reference(name)), owner.process, json_string(owner.program),
-                        session.value, json_string(owner.user));
+                        age / 1ms, count, json_string(owner.machine), name_of(mode), json_string(reference),
+                        owner.process, json_string(owner.program), session.value, json_string(owner.user));
   }
   return std::move(text) + "]\n";
 }

@@ -106,7 +106,7 @@ void show_changes(const Arguments& arguments) {
          {"process", owner.process},
          {"user", owner.user},
          {"program", owner.program},
-         {"what", change.what}},
+         {"what", change.what_in_utf8}},
         {latest == time ? time : fmt::format("{}..{}", time, latest),
          fmt::format("entry {}", change.entry.value), fmt::format("{}@{}", owner.user, owner.machine),
          fmt::format("{}[{}]", owner.program, owner.process), change.what});

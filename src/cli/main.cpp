@@ -2,6 +2,7 @@
 #include <sys/prctl.h>
 
 #include <csignal>
+#include <regex>
 
 #include "cli/subcommand.h"
 
@@ -31,12 +32,28 @@ void keep_environment_for_chosen(CLI::App& command) {
   for (CLI::App* below : command.get_subcommands({})) keep_environment_for_chosen(*below);
 }
 
+std::string without_leading_zeros(const std::string& number) {
+  static const std::regex padded(R"(^(\s*[-+]?)0+(?=\d))");
+  return std::regex_replace(number, padded, "$1");
+}
+
+// CLI11 would read 010 as octal, and Larch itself pads the numbers in positions and in the names of files.
+void read_integers_as_decimal(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string described = option->get_type_name();
+    const std::string type = described.substr(0, described.find(':'));
+    if (type == "INT" || type == "UINT" || type == "PORT") option->transform(without_leading_zeros);
+  }
+  for (CLI::App* below : command.get_subcommands({})) read_integers_as_decimal(*below);
+}
+
 int run(int argc, char** argv) {
   CLI::App larch("Larch: a replicated database of M globals.", "larch");
   larch.set_version_flag("--version", LARCH_VERSION);
   larch.require_subcommand(1);
   for (const auto add : Subcommands::all()) add(larch);
   keep_environment_for_chosen(larch);
+  read_integers_as_decimal(larch);
   larch.footer("Exit codes: 0 done, 1 failed, 2 bad usage.");
   try {
     larch.parse(argc, argv);

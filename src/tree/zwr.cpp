@@ -15,12 +15,14 @@ namespace {
 
 constexpr int kMaxCodesPerCall = 256;  // GT.M takes no more arguments than this.
 
+bool is_utf8(Dialect dialect) { return dialect == Dialect::utf8_extract || dialect == Dialect::utf8_listing; }
+
 // The size of the character at the start of the text, or zero if it can't stand between quotes.
 size_t printable_size(std::string_view text, Dialect dialect) {
   if (text.empty()) return 0;
   const auto byte = static_cast<uint8_t>(text.front());
   if (byte < 128) return byte >= 32 && byte < 127 ? 1 : 0;
-  if (dialect != Dialect::utf8_extract) return byte >= 160 && byte < 255 ? 1 : 0;
+  if (!is_utf8(dialect)) return byte >= 160 && byte < 255 ? 1 : 0;
   const auto character = utf8::first_character(text);
   if (!character) return 0;
   const uint32_t code = character->code;
@@ -28,14 +30,6 @@ size_t printable_size(std::string_view text, Dialect dialect) {
   // GT.M refuses Unicode's noncharacters.
   const bool reserved = (code >= 0xfdd0 && code <= 0xfdef) || (code & 0xfffe) == 0xfffe;
   return code >= 160 && !ends_line && !reserved ? character->size : 0;
-}
-
-void append_literal(std::string_view bytes, std::string& out, Dialect dialect) {
-  if (Number::canonical(bytes)) {
-    out.append(bytes);
-  } else {
-    append_string(bytes, out, dialect);
-  }
 }
 
 void take_quoted(std::string_view& bytes, std::string& out, Dialect dialect) {
@@ -51,8 +45,14 @@ void take_quoted(std::string_view& bytes, std::string& out, Dialect dialect) {
 }
 
 void take_codes(std::string_view& bytes, std::string& out, Dialect dialect) {
-  out.append(dialect == Dialect::utf8_extract ? "$ZCH(" : "$C(");
-  for (int codes = 0; codes < kMaxCodesPerCall && !bytes.empty() && printable_size(bytes, dialect) == 0;
+  const auto needs_zchar = [&] {
+    return dialect == Dialect::utf8_extract ||
+           (is_utf8(dialect) && static_cast<uint8_t>(bytes.front()) >= 128);
+  };
+  const bool is_zchar = needs_zchar();
+  out.append(is_zchar ? "$ZCH(" : "$C(");
+  for (int codes = 0; codes < kMaxCodesPerCall && !bytes.empty() && printable_size(bytes, dialect) == 0 &&
+                      needs_zchar() == is_zchar;
        ++codes, bytes.remove_prefix(1)) {
     out.append(std::to_string(static_cast<uint8_t>(bytes.front()))).push_back(',');
   }
@@ -99,6 +99,14 @@ void append_reference(std::string_view key, std::string& out, Dialect dialect) {
     append_literal(subscript::decode(subscript::take(key)), out, dialect);
   }
   out.push_back(')');
+}
+
+void append_literal(std::string_view bytes, std::string& out, Dialect dialect) {
+  if (Number::canonical(bytes)) {
+    out.append(bytes);
+  } else {
+    append_string(bytes, out, dialect);
+  }
 }
 
 void append_string(std::string_view bytes, std::string& out, Dialect dialect) {

@@ -20,11 +20,13 @@ enum class Dialect {
   source,         // As in an M program, where a bare 007 is the number 7.
   extract,        // As `mupip load` reads it, where a bare 007 is the text "007".
   utf8_extract,   // And $C(200) is the UTF-8 form of that code point. $ZCH is always bytes.
+  utf8_listing,   // Only printed: as that, but with $C for ASCII, which means the same in every mode.
   either_extract  // One of those two, so a $C that they read differently is an error.
 };
 
 // The same, for callers that reuse a buffer. `key` is Key::bytes, and append_string() quotes numbers too.
 void append_reference(std::string_view key, std::string& out, Dialect dialect = Dialect::extract);
+void append_literal(std::string_view bytes, std::string& out, Dialect dialect);
 void append_string(std::string_view bytes, std::string& out, Dialect dialect = Dialect::extract);
 
 // Reads references and literals out of a longer text. Its errors give a column, and none of the text.

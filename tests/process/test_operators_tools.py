@@ -1,6 +1,7 @@
 """Backups, `verify` and the operators' record, on a bad day."""
 
 import fcntl
+import json
 import os
 import re
 import resource
@@ -241,3 +242,31 @@ def test_root_leaves_another_users_backups_to_that_user(cluster, folder):
     refusal = larch("backup", "--follow", backups, "--dir", cluster.folder, check=False, timeout=20)
     assert "follow as that user" in refusal.stderr
     assert {path.stat().st_uid for path in backups.rglob("*")} == {NOBODY}
+
+
+def test_a_padded_number_is_decimal(cluster, folder):
+    with archiving(cluster, folder / "backups") as archiver:
+        def write():
+            cluster.client("incr", "^A")
+            archiver.catch_up()
+            return archiver.history("^A")[-1]["entry"]
+        wait_for(lambda: write() > 10)
+        entry = write()
+    assert f"through entry {entry}," in archiver.recover("^A", "--at-entry", f"{entry:013}").stderr
+    for number in 10, 19:
+        refusal = larch("restore", archiver.backups, "--check", "--backup", f"{number:06}", check=False)
+        assert f"no backup {number}" in refusal.stderr
+
+
+def test_json_listings_keep_every_byte_of_a_reference_or_value(cluster, folder):
+    name = '^PAT("Łukasz","M"_$ZCH(252)_$C(9)_"ller")'
+    with archiving(cluster, folder / "backups") as archiver:
+        cluster.client("shell", input=f'set {name}="É"_$ZCH(181) merge ^COPY={name}')
+        archiver.catch_up()
+    assert [line["what"] for root in ("^PAT", "^COPY") for line in archiver.history(root)] == [
+        f'set {name}="É"_$ZCH(181)', f'set ^COPY="É"_$ZCH(181) ; by merge of {name}']
+    with subprocess.Popen([LARCH, "shell"], env=cluster.environment(), stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, encoding="utf-8") as shell:
+        print(f'lock +{name} write "held",!', file=shell.stdin, flush=True)
+        assert shell.stdout.readline() == "held\n"
+        assert [lock["name"] for lock in json.loads(cluster.admin("locks", "--json").stdout)] == [name]

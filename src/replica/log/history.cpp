@@ -13,12 +13,14 @@
 namespace larch::replica {
 namespace {
 
-std::string describe(const feed::NodeChange& change, const Key& source) {
-  std::string words = fmt::format("{} {}", change.verb(), format_reference({std::string(change.key)}));
-  if (!change.removes()) words += "=" + format_literal(change.value);
+std::string describe(const feed::NodeChange& change, const Key& source, Dialect dialect) {
+  std::string words(change.verb());
+  append_reference(change.key, words.append(" "), dialect);
+  if (!change.removes()) append_literal(change.value, words.append("="), dialect);
   if (change.cause == feed::Cause::edit) words += " ; by $piece or $extract";
   if (change.cause == feed::Cause::increment) words += " ; by $increment";
-  if (change.cause == feed::Cause::merge) words += " ; by merge of " + format_reference(source);
+  if (change.cause == feed::Cause::merge)
+    append_reference(source.bytes, words.append(" ; by merge of "), dialect);
   return words;
 }
 
@@ -62,7 +64,8 @@ void for_each_change(const feed::Piece& piece, const Key& root,
            piece.through.place.entry,
            piece.session,
            std::move(owner),
-           describe(change, source)});
+           describe(change, source, Dialect::extract),
+           describe(change, source, Dialect::utf8_listing)});
   });
 }
 

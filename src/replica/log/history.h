@@ -17,7 +17,8 @@ struct Change {
   Index entry;
   SessionId session;
   wire::Owner owner;
-  std::string what;  // In M's words, such as `kill ^PAT(7)`.
+  std::string what;          // In M's words, such as `kill ^PAT(7)`.
+  std::string what_in_utf8;  // The same, with $ZCH for the bytes that are not.
 };
 
 void for_each_change(const feed::Piece& piece, const Key& root,
