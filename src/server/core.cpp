@@ -328,6 +328,8 @@ void Core::feed_applier(Instant now) {
     for (const consensus::Entry& entry : entries) applying_bytes_ += weight_of(entry);
     if (!entries.empty()) {
       last_given_to_applier_ = entries.back().index;
+      if (last_given_to_applier_ == raft_.commit_index() && entries.back().term == raft_.term())
+        clocks_.on_committed(entries.back());
       host_.apply(std::move(entries));
     }
   }

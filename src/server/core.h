@@ -84,7 +84,7 @@ class Core final : public wire::Endpoint {
   std::map<wire::ConnectionId, wire::Role> guests_;  // Every open connection but those with servers.
   Peers peers_;
   Gatekeeper gatekeeper_;
-  Scribe scribe_{raft_, peers_, host_, gatekeeper_, options_};
+  Scribe scribe_{raft_, peers_, host_, gatekeeper_, clocks_};
   AppliedSessions sessions_;
   Relay relay_;
   SiteWatch site_watch_;

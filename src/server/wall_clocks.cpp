@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/log.h"
+#include "state/entry.h"
 
 namespace larch::server {
 namespace {
@@ -15,6 +16,7 @@ constexpr auto kRemeasureAfter = 5s;
 // A server that has failed still has its say for this long, which covers the failover and most restarts.
 constexpr auto kForgetAfter = 5min;
 constexpr auto kComplaintPeriod = 1min;
+constexpr auto kLookAtLogPeriod = 500ms;
 
 template <class T>
 using OneForEachVoter = absl::InlinedVector<T, 5>;
@@ -57,6 +59,23 @@ std::optional<state::Stamp> WallClocks::stamp_as_follower(ServerId leader) {
 
 bool WallClocks::can_stamp_as_follower(ServerId leader) const {
   return options_.wall_clock == nullptr || recent_offset(leader, steady()) != nullptr;
+}
+
+state::WallTime WallClocks::date(const consensus::Membership& membership) {
+  const state::Stamp span = stamp_as_leader(membership).value_or(state::Stamp{});
+  const bool is_early = logged_offset_ && steady() + *logged_offset_ < span.time + span.doubt / 2;
+  return is_early ? span.time : span.latest();
+}
+
+void WallClocks::on_committed(const consensus::Entry& entry) {
+  if (options_.wall_clock == nullptr || entry.payload.empty()) return;
+  const Time now = steady();
+  if (now < next_look_at_log_) return;
+  next_look_at_log_ = now + kLookAtLogPeriod;
+  const auto contents = codec::decode<state::Entry>(entry.payload.view());
+  if (contents.inputs.empty()) return;
+  const auto* stamp = std::get_if<state::Stamp>(std::get_if<state::Note>(&contents.inputs.back().what));
+  if (stamp != nullptr && stamp->doubt == Time{}) logged_offset_ = stamp->time - now;
 }
 
 const WallClocks::Offset* WallClocks::recent_offset(ServerId peer, Time now) const {

@@ -30,6 +30,11 @@ class WallClocks {
   // False if that stamp would rest on this server's clock alone, as when it has given up on its leader.
   bool can_stamp_as_follower(ServerId leader) const;
 
+  // The best one time, in any role. Of clocks that disagree, it believes the one that the log bears out.
+  state::WallTime date(const consensus::Membership& membership);
+  // The entry has only just committed.
+  void on_committed(const consensus::Entry& entry);
+
  private:
   using Time = std::chrono::microseconds;
 
@@ -53,6 +58,8 @@ class WallClocks {
   const Options& options_;
   std::map<ServerId, Peer> peers_;
   Time next_complaint_{};
+  std::optional<Time> logged_offset_;  // The log's last sure stamp, less our steady clock then.
+  Time next_look_at_log_{};
 };
 
 }  // namespace larch::server

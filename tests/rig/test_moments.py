@@ -230,3 +230,18 @@ def test_times_that_all_clocks_skipped_or_repeated_are_refused(scene):
     scene.write()
     scene.catch_up()
     scene.check(3)
+
+
+@pytest.mark.parametrize("seconds_ahead", [HOUR, -HOUR])
+def test_one_wrong_clock_misdates_no_operators_action(scene, seconds_ahead):
+    bed = scene.bed
+    wrong = scene.elect_one_with_a_wrong_clock(seconds_ahead)
+    scene.write()
+    bed.admin("member", "transfer")
+    scene.write()
+    bed.admin("backup", bed.folder / "other", "--server", wrong.id)
+    scene.write()
+    for action in "pass the lead", f"copy the store of server {wrong.id}":
+        wait_for(lambda: action in bed.admin("history", "--admin", "--since", scene.moments[0],
+                                             "--until", scene.moments[2]).stdout, what=action)
+    assert re.search("wall clock.* Set", wrong.log.read_text())

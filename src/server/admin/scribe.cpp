@@ -52,7 +52,7 @@ void Scribe::end_minute(Instant now, LeaderTerm* leader) {
 }
 
 void Scribe::add(Instant now, state::Act act, LeaderTerm* leader) {
-  act.time = options_.wall_clock ? options_.wall_clock() : state::WallTime{};
+  act.time = clocks_.date(raft_.membership());
   act.what.resize(std::min(act.what.size(), kMaxActBytes));
   const bool is_order = act.kind == state::Act::Kind::order;
   log::info("{} {} {}", act.certificate, act.kind == state::Act::Kind::refusal ? "is" : "asks to", act.what);

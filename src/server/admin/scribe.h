@@ -6,7 +6,7 @@
 
 #include "server/admin/gatekeeper.h"
 #include "server/host.h"
-#include "server/options.h"
+#include "server/wall_clocks.h"
 
 namespace larch::server {
 
@@ -18,12 +18,12 @@ class LeaderTerm;
 class Scribe {
  public:
   Scribe(const consensus::Raft& raft, Peers& peers, Host& host, const Gatekeeper& gatekeeper,
-         const Options& options)
+         WallClocks& clocks)
       : raft_(raft),
         peers_(peers),
         host_(host),
         gatekeeper_(gatekeeper),
-        options_(options),
+        clocks_(clocks),
         unlogged_(host.kept_acts()) {}
 
   // A tool repeats its call until it is done, so a repeat on the same connection is not another action.
@@ -47,7 +47,7 @@ class Scribe {
   Peers& peers_;
   Host& host_;
   const Gatekeeper& gatekeeper_;
-  const Options& options_;
+  WallClocks& clocks_;
   std::map<wire::ConnectionId, std::string> last_asked_;
   std::vector<state::Act> unlogged_;
   Instant next_try_;
