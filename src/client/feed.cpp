@@ -10,15 +10,28 @@ namespace {
 constexpr std::chrono::milliseconds kWaitSlice = 50ms;
 
 // A view is opened through the log, so its position is after every write that has been acknowledged.
+class EndOfLog {
+ public:
+  EndOfLog(const std::vector<std::string>& agents, Duration give_up_after)
+      : session_(Client({.agents = agents}).start_session({.give_up_after = give_up_after})),
+        view_(session_.start(OpenView{})) {}
+
+  std::optional<feed::Position> take(Duration patience) {
+    std::optional<Result> result = view_.take(patience);
+    if (!result) return std::nullopt;
+    const std::optional<std::string> position = or_throw(*std::move(result)).value;
+    if (!position) throw Error(Status::invalid, "the feed of changes needs state format 6");
+    return feed::parse_position(*position);
+  }
+
+ private:
+  Session session_;
+  Ticket view_;
+};
+
 feed::Position position_now(const FeedOptions& options) {
-  Session session =
-      Client({.agents = options.agents}).start_session({.give_up_after = options.give_up_after});
-  for (Ticket view = session.start(OpenView{});; options.on_wait()) {
-    if (std::optional<Result> result = view.take(kWaitSlice)) {
-      const std::optional<std::string> position = or_throw(*std::move(result)).value;
-      if (!position) throw Error(Status::invalid, "the feed of changes needs state format 6");
-      return feed::parse_position(*position);
-    }
+  for (EndOfLog end(options.agents, options.give_up_after);; options.on_wait()) {
+    if (const std::optional<feed::Position> position = end.take(kWaitSlice)) return *position;
   }
 }
 
@@ -54,7 +67,9 @@ class Feed::Link final : private wire::Endpoint {
       origin.check();
       stop_at_ = std::min(deadline, BootClock::now() + kWaitSlice);
       loop_.run();
-      if (failure_) std::rethrow_exception(std::exchange(failure_, {}));
+      const std::exception_ptr failure = std::exchange(failure_, {});
+      check_start();
+      if (failure) std::rethrow_exception(failure);
     }
     current_ = subscriber.take();
     return current_ ? &*current_ : nullptr;
@@ -64,6 +79,24 @@ class Feed::Link final : private wire::Endpoint {
   feed::Subscriber subscriber;
 
  private:
+  // A follower needs no leader, so it asks for the end of the log only when in doubt, and doesn't wait.
+  void check_start() {
+    if (is_start_checked_) return;
+    if (!subscriber.may_start_beyond_the_log()) return end_of_log_.reset();
+    if (!end_of_log_) end_of_log_.emplace(agents_, FeedOptions{}.give_up_after);
+    std::optional<feed::Position> end;
+    try {
+      end = end_of_log_->take(1ms);
+      if (!end) return;
+    } catch (const Error& error) {
+      is_start_checked_ = error.status() == Status::denied || error.status() == Status::invalid;
+      return end_of_log_.reset();
+    }
+    end_of_log_.reset();
+    subscriber.check_start_against(*end);
+    is_start_checked_ = true;
+  }
+
   // The network must finish its turn.
   void keep_failure(const std::function<void()>& step) {
     try {
@@ -117,6 +150,8 @@ class Feed::Link final : private wire::Endpoint {
   std::optional<wire::WantChanges> unsent_;
   Instant stop_at_ = kNever;
   std::exception_ptr failure_;
+  std::optional<EndOfLog> end_of_log_;
+  bool is_start_checked_ = false;  // Or it can't be.
   std::optional<Change> current_;
 };
 

@@ -27,8 +27,16 @@ Subscriber::Subscriber(Options options)
       taken_(read_),
       timeout_(kLeastTimeout),
       page_bytes_(kSmallestPage) {
-  if (read_ && options_.until &&
-      (read_->place > options_.until->place || read_->epoch > options_.until->epoch)) {
+  if (options_.until) check_start_against(*options_.until);
+}
+
+bool Subscriber::may_start_beyond_the_log() const {
+  return options_.after && !options_.until && !is_confirmed_ && count(Status::unavailable) > 0 &&
+         !trouble().empty();
+}
+
+void Subscriber::check_start_against(const Position& end) const {
+  if (options_.after && (options_.after->place > end.place || options_.after->epoch > end.epoch)) {
     throw Error(
         Status::view_lost,
         "the position is beyond the end of the log, so it is of another cluster, or of a history that "
@@ -148,11 +156,12 @@ void Subscriber::turn_to_next(Instant now, Status status, std::string why) {
   check_hope(now);
 }
 
+size_t Subscriber::count(Status status) const {
+  return static_cast<size_t>(
+      std::ranges::count(failures_, status, [](const auto& failure) { return failure.second.first; }));
+}
+
 void Subscriber::check_hope(Instant now) {
-  const auto count = [this](Status status) {
-    return static_cast<size_t>(
-        std::ranges::count(failures_, status, [](const auto& failure) { return failure.second.first; }));
-  };
   if (count(Status::view_lost) == failures_.size()) {
     if (options_.after || is_confirmed_) {
       throw Error(Status::view_lost,

@@ -41,6 +41,12 @@ class Subscriber {
   // Why no server gives anything, once all have been tried. Else empty.
   std::string trouble() const;
 
+  // No server has found the start, and some have yet to reach it. Only the end of the log can tell whether
+  // they ever will.
+  bool may_start_beyond_the_log() const;
+  // Throws Error if it does. `end` was learnt after this reader was made.
+  void check_start_against(const Position& end) const;
+
   // What to send now, if anything. This and on_page() throw Error, and may be called again afterwards.
   std::optional<wire::WantChanges> poll(Instant now);
   Instant next_poll() const { return due_; }
@@ -54,6 +60,7 @@ class Subscriber {
   void on_pieces(Instant now, const wire::ChangesPage& page);
   void add(const Piece& piece);
   void turn_to_next(Instant now, Status status, std::string why);
+  size_t count(Status status) const;  // Of the failures.
   void check_hope(Instant now);
 
   const Options options_;

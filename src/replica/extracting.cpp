@@ -47,12 +47,14 @@ Text print(Reader& tree, const Span& part, Dialect dialect) {
   return text;
 }
 
-// False if the archive lacks some of them, or they are too many.
-bool add_archived_changes(const Archive& archive, const Point& point, const std::vector<Key>& roots,
-                          state::Overlay& tree) {
+// Returns the point's epoch, given the backup's. None if the archive lacks some changes, or they are too
+// many.
+std::optional<uint64_t> add_archived_changes(const Archive& archive, const Point& point,
+                                             const std::vector<Key>& roots, uint64_t first_epoch,
+                                             state::Overlay& tree) {
   struct TooMany {};
   const feed::Place start{point.backup.listing.index};
-  if (point.end() == start) return true;
+  if (point.end() == start) return first_epoch;
   const auto apply = [&](const feed::NodeChange& change) {
     if (!change.touches(roots)) return;
     Key key{std::string(change.key)};
@@ -66,11 +68,12 @@ bool add_archived_changes(const Archive& archive, const Point& point, const std:
   };
   try {
     const feed::Files files(changes_in(archive.log_folder(point.backup.cluster)));
-    return search_changes(files, start, point.end(), roots, [&](const feed::Piece& piece) {
-             feed::for_each<feed::NodeChange>(piece.changes, apply);
-           }) == point.end();
+    const feed::Place reached = search_changes(
+        files, start, point.end(), roots,
+        [&](const feed::Piece& piece) { feed::for_each<feed::NodeChange>(piece.changes, apply); });
+    return reached == point.end() ? epoch_at(files, reached) : std::nullopt;
   } catch (const TooMany&) {
-    return false;
+    return std::nullopt;
   }
 }
 
@@ -103,9 +106,11 @@ uint64_t write_extract(const Archive& archive, const Point& point, const Extract
   uint64_t written = 0;
   replay.machine().read_tree([&](Reader& stored) {
     state::Overlay tree(stored);
-    if (!add_archived_changes(archive, point, extract.roots, tree)) {
+    std::optional<uint64_t> epoch = add_archived_changes(archive, point, extract.roots, replay.epoch(), tree);
+    if (!epoch) {
       tree.take();
       replay.run_to(archive, point);
+      epoch = replay.epoch();
     }
     // The count must come first, since `mupip load` takes no trailer and a pipe can't be rewound.
     Parts all;
@@ -116,9 +121,8 @@ uint64_t write_extract(const Archive& archive, const Point& point, const Extract
           std::ranges::move(some.spans, std::back_inserter(all.spans));
           all.nodes += some.nodes;
         });
-    extract::write(
-        out, extract::zwr_header(extract.dialect, all.nodes, position_of(archive, point, replay.epoch()),
-                                 extract::Past{point.backup.cluster, extract.is_recovered}));
+    extract::write(out, extract::zwr_header(extract.dialect, all.nodes, position_of(archive, point, *epoch),
+                                            extract::Past{point.backup.cluster, extract.is_recovered}));
     in_order(
         all.spans.size(), threads, window,
         [&](size_t at, const std::stop_token& /*stop*/) {

@@ -148,7 +148,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
   parts_->marks.drop_old(tables.now);
   std::vector<VerifyToken> marks;
   Recorder& recorder = tables.tree.recorder();
-  recorder.begin_entry(entry, bookmark.index);
+  recorder.begin_entry(entry, bookmark.index, tables.ledger.format());
   for (Input& input : entry.inputs) {
     recorder.begin_input(entry, static_cast<size_t>(&input - entry.inputs.data()));
     const wire::Request* asked = request_in(input);

@@ -220,6 +220,29 @@ def test_a_position_that_is_too_old_or_that_a_restore_has_lost_is_refused(cluste
         assert "has lost" in refusal(new, "--after", lost["position"])
 
 
+def test_a_follower_whose_position_is_beyond_the_log_is_told_that_it_is_lost(cluster):
+    epoch, entry, rest = position_of(cluster.client("extract")).split("-", 2)
+    for foreign in f"{epoch}-{int(entry) + 10 ** 9:013}-{rest}", f"0007-{entry}-{rest}":
+        assert "beyond the end of the log" in refusal(cluster, "--follow", "--after", foreign)
+
+
+def test_an_extract_from_the_archive_names_the_epoch_of_its_moment(make_cluster, folder):
+    cluster = make_cluster(options=["--standby"])
+    with archiving(cluster, folder / "backups") as archiver:
+        archiver.stop()
+        cluster.admin("verify")  # So the standby has all that the archive has.
+        for server in cluster.servers.values():
+            if server.site == "main":
+                server.kill()
+        cluster.admin("promote", "--yes")
+        archiver.start()
+        cluster.client("set", "^A", "new")
+        moment = archiver.catch_up()
+        position = position_of(larch("extract", "--from", archiver.backups, "--at", moment).stdout)
+    assert position > changes(cluster)[-1]["position"]
+    assert changes(cluster, "--after", position) == []
+
+
 def test_after_a_promotion_only_a_position_that_the_standby_had_goes_on(make_cluster):
     cluster = make_cluster(options=["--standby"])
     main, standby = ([each for each in cluster.servers.values() if each.site == site]

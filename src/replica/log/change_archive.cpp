@@ -123,4 +123,16 @@ feed::Place search_changes(const feed::Files& files, feed::Place after, feed::Pl
   return reached;
 }
 
+std::optional<uint64_t> epoch_at(const feed::Files& files, feed::Place place) {
+  std::optional<uint64_t> epoch;
+  if (const std::optional<feed::Segment> segment = files.around(place)) {
+    uint64_t offset = 0;
+    segment->read(place, offset, [&](const feed::Piece& piece) {
+      if (piece.through.place.entry == place.entry) epoch = piece.through.epoch;
+      return false;
+    });
+  }
+  return epoch;
+}
+
 }  // namespace larch::replica

@@ -35,5 +35,7 @@ class ChangeArchiver {
 // where it stopped, which is before `through` if some are missing.
 feed::Place search_changes(const feed::Files& files, feed::Place after, feed::Place through,
                            const std::vector<Key>& roots, const feed::OnPiece& visit);
+// None if the piece at that place is missing.
+std::optional<uint64_t> epoch_at(const feed::Files& files, feed::Place place);
 
 }  // namespace larch::replica

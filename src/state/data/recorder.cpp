@@ -9,8 +9,14 @@ namespace {
 
 constexpr size_t kBytesOfPin = 64 << 10;
 constexpr size_t kMostBytesReserved = 256 << 10;
+constexpr uint32_t kFormatThatMarksByPayload = 7;
 
 const Stamp* stamp_in(const Input& input) { return std::get_if<Stamp>(std::get_if<Note>(&input.what)); }
+
+// This and what follows it come of the entry's membership, which a fingerprint knows nothing of.
+bool ends_payload(const Input& input) {
+  return std::get_if<Members>(std::get_if<Note>(&input.what)) != nullptr;
+}
 
 struct PinnedSource {
   PinnedSource(Store& store, const Overlay& pending, const Span& span)
@@ -24,13 +30,15 @@ struct PinnedSource {
 
 }  // namespace
 
-void Recorder::begin_entry(const Entry& entry, Index index) {
+void Recorder::begin_entry(const Entry& entry, Index index, uint32_t format) {
   piece_ = {{entry.epoch, {index}}};
   dated_inputs_ = 0;
   if (!batch_.first) batch_.first = index;
   batch_.last = index;
   if (entry.is_rafts) return;
-  const Stamp* last = entry.inputs.empty() ? nullptr : stamp_in(entry.inputs.back());
+  const auto end = format < kFormatThatMarksByPayload ? entry.inputs.end()
+                                                      : std::ranges::find_if(entry.inputs, ends_payload);
+  const Stamp* last = end == entry.inputs.begin() ? nullptr : stamp_in(*std::prev(end));
   piece_.through.mark = feed::mark_of_entry(last == nullptr ? WallTime{} : last->time, entry.elapsed);
 }
 

@@ -13,7 +13,7 @@ class Recorder {
   explicit Recorder(Store& store) : store_(store) {}
   void turn_on() { is_on_ = true; }
 
-  void begin_entry(const Entry& entry, Index index);
+  void begin_entry(const Entry& entry, Index index, uint32_t format);
   void begin_input(const Entry& entry, size_t position);
   void end_input();
   void end_entry();

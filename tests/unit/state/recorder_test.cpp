@@ -68,5 +68,18 @@ TEST(Recorder, ACopyByTheChangesEqualsTheTreeAfterEveryEntryOfEveryFormat) {
   EXPECT_GT(large_merges[feed::Cause::set], 100U);
 }
 
+TEST(Recorder, AMembershipDoesNotChangeAnEntrysMarkSinceFormatSeven) {
+  for (const uint32_t format : {6, 7}) {
+    Driver driver;
+    uint32_t mark = 0;
+    driver.machine().record_changes([&](feed::Batch&& batch) {
+      batch.for_each_piece([&](const feed::Piece& piece) { mark = piece.through.mark; });
+    });
+    driver.apply({{{}, RaiseFormat{format}}});
+    driver.apply({{{}, Note{Stamp{5s}}}, {{}, Note{Members{}}}, {{}, RaiseFormat{format}}}, 1ms);
+    EXPECT_EQ(mark, feed::mark_of_entry(format == 6 ? 0s : 5s, 1ms));
+  }
+}
+
 }  // namespace
 }  // namespace larch::state
