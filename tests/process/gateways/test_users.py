@@ -11,7 +11,6 @@ from pathlib import Path
 import pytest
 
 from cluster import LARCH, Process, wait_for
-from known_issues import known_issue, promised
 from omi_client import Agent
 
 pytestmark = pytest.mark.skipif(os.getuid() != 0, reason="only root can run programs as other users")
@@ -140,7 +139,7 @@ def unprivileged_agent(cluster, folder, omi_port):
 
 def test_another_users_frozen_program_loses_its_locks_and_its_neighbours_do_not(unprivileged_agent,
                                                                                 start_program):
-    """The agent knows it by its client id, or as its user has no other process."""
+    """The agent knows it by its client id, or as it has made no request since the stop."""
     named, nameless, quiet, silent = (start_program() for _ in range(4))
     alone, timer, rival = start_program(user=61004), start_program(user=2), start_program(user=2)
     for program, name, client in [(named, "^N", "os.getpid()"), (alone, "^A", 0), (nameless, "^U", 0),
@@ -149,35 +148,42 @@ def test_another_users_frozen_program_loses_its_locks_and_its_neighbours_do_not(
     for frozen in named, alone, nameless:
         frozen.process.send_signal(signal.SIGSTOP)
     # Two leases in a row, by the cluster's own clock.
-    for name in "^N", "^A":
-        wait_for(lambda: rival(f'omi.lock(["{name}"], 0)') == "True", timeout=300)
+    for name in "^N", "^A", "^U":
+        wait_for(lambda: silent('omi.define(["^A"])') and rival(f'omi.lock(["{name}"], 0)') == "True",
+                 timeout=300)
     timer.process.kill()
     wait_for(lambda: rival('omi.lock(["^T"], 0)') == "True", timeout=300)
     assert [rival(f'omi.lock(["{name}"], 0)') for name in ["^Q", "^S"]] == ["False", "False"]
-    for frozen in named, alone:
+    for frozen in named, alone, nameless:
         frozen.process.send_signal(signal.SIGCONT)
         assert "error 6, modifier 9" in frozen('omi.set(["^A"], "late")')
     assert quiet('omi.define(["^A"])') == silent('omi.define(["^A"])') == "0"
 
 
-@known_issue("A stopped OMI program whose client id is not its process id can keep its locks")
-def test_a_frozen_program_that_names_no_process_loses_its_locks(unprivileged_agent, start_program):
-    frozen, rival = start_program(), start_program()
-    assert frozen('omi.lock(["^F"], 0)') == "True"
-    frozen.process.send_signal(signal.SIGSTOP)
-    for name in "^T", "^U":  # Two leases in a row, by the cluster's own clock.
-        timer = start_program(user=2)
-        assert timer(f'omi.lock(["{name}"], 0)') == "True"
-        timer.process.kill()
-        wait_for(lambda: rival(f'omi.lock(["{name}"], 0)') == "True", timeout=300)
-    promised(rival('omi.lock(["^F"], 0)') == "True")
+def test_a_frozen_worker_loses_its_locks_though_its_running_parent_has_the_socket(cluster, start_program):
+    parent, rival = start_program(user=0), start_program(user=0)
+    worker = int(parent(
+        f'os.fork() or omi.lock(["^W"], os.getpid()) and os.kill(os.getpid(), {signal.SIGSTOP:d})'))
+    try:
+        assert parent(f"os.waitpid({worker}, os.WUNTRACED)[0]") == str(worker)
+        wait_for(lambda: rival('omi.lock(["^W"], 0)') == "True")
+    finally:
+        os.kill(worker, signal.SIGKILL)
 
 
-def test_a_stopped_child_that_inherited_the_socket_costs_its_parent_no_lock(cluster, start_program):
+# As system("viewer &") does.
+START_ORPHAN = ("int(__import__('subprocess').check_output('sleep 600 >/dev/null & echo $!', shell=True, "
+                "pass_fds=[omi.socket.fileno()], start_new_session=True))")
+
+
+@pytest.mark.parametrize("start", [f"os.fork() or os.kill(os.getpid(), {signal.SIGSTOP:d})", START_ORPHAN],
+                         ids=["forked", "orphan"])
+def test_a_stopped_child_that_inherited_the_socket_costs_its_parent_no_lock(cluster, start_program, start):
     parent, timer, rival = (start_program(user=0) for _ in range(3))
     assert parent('omi.lock(["^P"], 0)') == timer('omi.lock(["^T"], 0)') == "True"
-    child = int(parent(f"os.fork() or os.kill(os.getpid(), {signal.SIGSTOP:d})"))
+    child = int(parent(start))
     try:
+        os.kill(child, signal.SIGSTOP)
         assert parent("__import__('time').sleep(3)") == "None"  # So that the timer's lease is the later.
         timer.process.kill()
         wait_for(lambda: rival('omi.lock(["^T"], 0)') == "True", timeout=300)

@@ -50,21 +50,24 @@ TEST_F(FrozenProcesses, CountAsStoppedUnlessTheProgramIsAnotherThatHasTheSocket)
   const tcp::acceptor listener(context, {asio::ip::address_v4::loopback(), 0});
   tcp::socket own(context);
   own.connect(listener.local_endpoint());
-  const FarEnd end{.port = own.local_endpoint().port(), .listener_port = listener.local_endpoint().port()};
+  const FarEnd end{.port = own.local_endpoint().port(),
+                   .listener_port = listener.local_endpoint().port(),
+                   .last_request = {BootClock::now(), newest_process()}};
+  const pid_t child = ::fork();
+  if (child == 0) ::_exit(::pause());
+  ASSERT_GT(child, 0);
   write(fs::path("proc") / std::to_string(::getpid()) / "cgroup", "0::/paused\n");
   write("sys/fs/cgroup/paused/cgroup.events", "frozen 1\n");
   StoppedProcesses stopped(root.path());
-  for (int look = 0; look < 600 && !stopped.include(end); ++look) std::this_thread::sleep_for(100ms);
-  EXPECT_TRUE(stopped.include(end));
+  for (int look = 0; look < 600 && stopped.liveness_of(end) == Liveness::runs; ++look)
+    std::this_thread::sleep_for(100ms);
+  EXPECT_EQ(stopped.liveness_of(end), Liveness::stopped);
 
   const auto is_stopped_if_named = [&](pid_t process) {
     FarEnd named = end;
     named.claimed_process = process;
-    return stopped.include(named);
+    return stopped.liveness_of(named) == Liveness::stopped;
   };
-  const pid_t child = ::fork();
-  if (child == 0) ::_exit(::pause());
-  ASSERT_GT(child, 0);
   EXPECT_FALSE(is_stopped_if_named(child));
   EXPECT_TRUE(is_stopped_if_named(::getpid()));
   EXPECT_TRUE(is_stopped_if_named(::getppid()));

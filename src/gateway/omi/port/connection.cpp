@@ -26,6 +26,15 @@ void switch_on(tcp::socket& socket, int level, int option) {
 
 bool would_block(ssize_t outcome) { return outcome < 0 && (errno == EAGAIN || errno == EINTR); }
 
+// At the latest.
+Instant last_arrival(tcp::socket& socket) {
+  constexpr Duration kRounding = 20ms;  // The kernel counts in ticks.
+  tcp_info state{};
+  socklen_t size = sizeof state;
+  if (::getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &state, &size) != 0) return kNever;
+  return BootClock::now() - state.tcpi_last_data_recv * 1ms + kRounding;
+}
+
 // Input to a closed socket makes the kernel reset the connection, and drop the replies that it still has.
 void await_far_close(Host& host, const std::shared_ptr<tcp::socket>& socket) {
   socket->async_read_some(asio::buffer(host.discarded),
@@ -119,7 +128,8 @@ void Connection::read_input() {
   const ssize_t size = ::recv(descriptor_, host_.read_buffer.data(), host_.read_buffer.size(), MSG_DONTWAIT);
   if (would_block(size)) return;
   if (size <= 0) return cut();
-  last_active_ = far_end_.last_heard = BootClock::now();
+  last_active_ = BootClock::now();
+  far_end_.last_request = {last_active_, translator_->holds_locks() ? newest_process() : 0};
   has_new_input_ = true;
   if (is_updating()) host_.unsure_writers.insert(this);
   translator_->on_bytes({host_.read_buffer.data(), static_cast<size_t>(size)});
@@ -165,16 +175,15 @@ bool Connection::serves_database(std::string_view name) const {
   return false;
 }
 
-// A program with one client is taken to be that client, if a process of its user has the id.
+// A program with one client is taken to be that client, if a process that may be it has the id.
 void Connection::note_client(std::string_view id) {
+  if (far_end_.last_request.newest_process == 0) far_end_.last_request.newest_process = newest_process();
   if (first_client_) {
     if (*first_client_ != id) far_end_.claimed_process = 0;
     return;
   }
   first_client_ = id;
-  uint32_t process = 0;
-  std::from_chars(id.data(), id.data() + id.size(), process);
-  if (user_of(process) == far_end_.user) far_end_.claimed_process = process;
+  std::from_chars(id.data(), id.data() + id.size(), far_end_.claimed_process);
 }
 
 bool Connection::note_writer() {
@@ -230,14 +239,19 @@ void Connection::erase_needless_note() {
     host_.earlier_writers.erase_note(session_->credentials());
 }
 
-// Nobody would notice the stop of a program that is out of sight, so its locks last only while it shows that
-// it runs.
+// Nobody would notice the stop of a program that is out of sight, or can't be told from another. So its locks
+// last only while it shows that it runs.
 bool Connection::may_renew() {
-  if (draining_ || host_.stopped.include(far_end_)) return false;
+  // The agent may have been paused itself, and have read the request long after it came.
+  Instant& came = far_end_.last_request.came;
+  came = std::min(came, last_arrival(socket_));
+  const Liveness liveness = host_.stopped.liveness_of(far_end_);
+  if (draining_ || liveness == Liveness::stopped) return false;
   if (!translator_) return true;
   const Instant now = BootClock::now();
   if (translator_->answering()) last_active_ = now;
-  return !translator_->holds_locks() || now - last_active_ < kRenewUnseenFor || !is_out_of_sight();
+  return !translator_->holds_locks() || now - last_active_ < kRenewUnseenFor ||
+         (liveness == Liveness::runs && !is_out_of_sight());
 }
 
 bool Connection::is_out_of_sight() {

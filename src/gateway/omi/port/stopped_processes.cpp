@@ -1,11 +1,14 @@
 #include "gateway/omi/port/stopped_processes.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <filesystem>
 #include <fstream>
+#include <optional>
 #include <sstream>
 #include <vector>
 
@@ -16,13 +19,12 @@ namespace larch::omi {
 namespace {
 
 namespace fs = std::filesystem;
+using Connections = std::map<Ports, uint64_t>;
 
 constexpr Duration kScanPeriod = 1s;
 // While a program is stopped, so that it is renewed again soon after it carries on.
 constexpr Duration kQuickScanPeriod = 250ms;
-constexpr int kScansAfterAsking = 12;
-// What a process sent just before it stopped has been read by this much later.
-constexpr Duration kLongestReadDelay = 1s;
+constexpr Duration kQuickScansFor = 3s;
 
 // Zero if the text doesn't start with a number.
 template <class T>
@@ -81,74 +83,65 @@ void add_connections(const char* table, const std::set<uint64_t>& inodes, Connec
   }
 }
 
-void add_connections(const std::set<uint64_t>& inodes, Connections& connections) {
-  if (inodes.empty()) return;
+Connections connections_of(const std::set<uint64_t>& inodes, const Connections& previous) {
+  Connections connections;
+  if (inodes.empty()) return connections;
   for (const char* table : {"/proc/net/tcp", "/proc/net/tcp6"}) add_connections(table, inodes, connections);
+  // The kernel's table can skip lines while other sockets close, and one miss would renew a lease.
+  for (const auto& [ports, inode] : previous) {
+    if (inodes.contains(inode)) connections.emplace(ports, inode);
+  }
+  return connections;
 }
 
-struct ProcessStatus {
-  bool is_stopped = false;  // By a signal or a debugger.
-  uint32_t parent = 0;
-  int64_t started = 0;  // In ticks since the boot.
-};
+std::string text_of(uint32_t process, const char* file) {
+  std::string text;
+  std::getline(std::ifstream(fs::path("/proc") / std::to_string(process) / file), text, '\0');
+  return text;
+}
 
-ProcessStatus status_of(uint32_t process) {
-  constexpr int kColumnsBeforeStart = 17;
-  std::string stat;
-  std::getline(std::ifstream(fs::path("/proc") / std::to_string(process) / "stat"), stat, '\0');
-  const size_t name_end = stat.rfind(") ");  // The state follows the name, which may hold anything.
-  if (name_end == std::string::npos) return {};
-  std::istringstream columns(stat.substr(name_end + 2));
-  ProcessStatus status;
+// In ticks since the boot. Nothing if it has gone.
+std::optional<int64_t> start_of(uint32_t process) {
+  constexpr int kColumnsBeforeStart = 19;
+  const std::string stat = text_of(process, "stat");
+  std::istringstream columns(stat.substr(stat.rfind(')') + 1));  // Its name may hold anything.
   std::string column;
-  columns >> column >> status.parent;
-  status.is_stopped = column == "T" || column == "t";
   for (int i = 0; i < kColumnsBeforeStart; ++i) columns >> column;
-  columns >> status.started;
-  return status;
+  int64_t ticks = 0;
+  return columns >> ticks ? std::optional(ticks) : std::nullopt;
 }
 
-Instant start_of(const ProcessStatus& status) {
+Instant time_of_tick(int64_t ticks) {
   timespec uptime{};
   ::clock_gettime(CLOCK_BOOTTIME, &uptime);
-  const Duration since_boot = status.started * (Duration(1s) / ::sysconf(_SC_CLK_TCK));
+  const Duration since_boot = ticks * (Duration(1s) / ::sysconf(_SC_CLK_TCK));
   return BootClock::now() - (uptime.tv_sec * 1s + uptime.tv_nsec * 1ns) + since_boot;
 }
 
-// The last word of a line of the process's status. Empty if it has gone.
-std::string last_word_of(uint32_t process, std::string_view label) {
-  std::ifstream file(fs::path("/proc") / std::to_string(process) / "status");
-  for (std::string line; std::getline(file, line);) {
-    if (line.starts_with(label)) return line.substr(line.rfind('\t') + 1);
-  }
-  return "";
+// The last word of a line of a process's status.
+std::string_view word_of(std::string_view status, const std::string& label) {
+  const size_t start = status.find("\n" + label + ":");
+  if (start == std::string_view::npos) return {};
+  const std::string_view line = status.substr(0, status.find('\n', start + 1));
+  return line.substr(line.rfind('\t') + 1);
 }
 
-// One whose files can't be listed goes by its user and id, as it would if it were stopped.
-void carry_out(const std::vector<std::shared_ptr<Search>>& searches) {
-  std::set<uint64_t> inodes;
-  std::set<std::pair<uid_t, uint32_t>> unlisted;
-  for (const uint32_t id : all_processes()) {
-    if (add_sockets(id, inodes)) continue;
-    const auto user = user_of(id);
-    if (!user) continue;
-    unlisted.emplace(*user, id);
-    unlisted.emplace(*user, 0);
-  }
-  Connections connections;
-  add_connections(inodes, connections);
-  for (const auto& search : searches) {
-    const FarEnd& end = search->end;
-    search->failed = !connections.contains({end.port, end.listener_port}) &&
-                     !unlisted.contains({end.user, end.claimed_process});
-  }
+// The counts are those of its first thread alone.
+uint64_t switches_at_rest(std::string_view status, bool is_stopped) {
+  const bool may_run = word_of(status, "State").starts_with('R') || word_of(status, "Threads") != "1";
+  const uint64_t count = number_in<uint64_t>(word_of(status, "voluntary_ctxt_switches")) +
+                         number_in<uint64_t>(word_of(status, "nonvoluntary_ctxt_switches"));
+  return is_stopped ? std::max<uint64_t>(count, 1) : may_run ? 0 : count;
 }
 
 }  // namespace
 
-std::optional<uid_t> user_of(uint32_t process) {
-  const std::string user = last_word_of(process, "Uid:");
-  return user.empty() ? std::nullopt : std::optional(number_in<uid_t>(user));
+uint32_t newest_process() {
+  static const int kFile = ::open("/proc/loadavg", O_RDONLY | O_CLOEXEC);
+  std::array<char, 128> bytes{};
+  const std::string_view text(bytes.data(),
+                              std::max<ssize_t>(::pread(kFile, bytes.data(), bytes.size(), 0), 0));
+  return number_in<uint32_t>(text.substr(text.rfind(' ') + 1));
 }
 
 StoppedProcesses::StoppedProcesses(fs::path root_for_freezers)
@@ -163,78 +156,73 @@ StoppedProcesses::~StoppedProcesses() {
   thread_.join();
 }
 
-bool StoppedProcesses::include(const FarEnd& end) {
+std::span<const Suspect* const> StoppedProcesses::Scan::holders_of(const FarEnd& end) const {
+  const auto found = inodes.find({end.port, end.listener_port});
+  if (found == inodes.end()) return {};
+  return holders.at(found->second);
+}
+
+std::span<const Suspect* const> StoppedProcesses::Scan::hidden_of(const FarEnd& end) const {
+  const auto found = hidden.find(end.user);
+  if (found == hidden.end()) return {};
+  return found->second;
+}
+
+Liveness StoppedProcesses::liveness_of(const FarEnd& end) {
   const MutexLock lock(mutex_);
-  scans_wanted_ = kScansAfterAsking;
-  if (const auto own = latest_.connections.find({end.port, end.listener_port});
-      own != latest_.connections.end()) {
-    // The program may have been given its socket by the process that is stopped.
-    std::set<uint64_t> inodes;
-    if (end.claimed_process != 0 && !latest_.processes.contains(end.claimed_process))
-      add_sockets(end.claimed_process, inodes);
-    return !inodes.contains(own->second);
-  }
-  // Linux doesn't say which of another user's processes has a socket. So the one that is stopped must be the
-  // one that the program has named, or else that user must have none that runs.
-  const bool is_all_stopped = !latest_.running_users.contains(end.user);
-  return std::ranges::any_of(latest_.unlisted, [&](const auto& each) {
-    return (is_all_stopped || each.first == end.claimed_process) && each.second.may_hold(end);
-  });
+  users_.insert(end.user);
+  listener_ports_.insert(end.listener_port);
+  const auto holders = latest_.holders_of(end);
+  const auto hidden = latest_.hidden_of(end);
+  if (std::ranges::none_of(holders, &Suspect::is_stopped) &&
+      std::ranges::none_of(hidden, &Suspect::is_stopped))
+    return Liveness::runs;
+  const Liveness liveness = judge(holders, hidden, end.claimed_process, end.last_request);
+  if (liveness != Liveness::runs) last_doubt_ = BootClock::now();
+  return liveness;
 }
 
 std::shared_ptr<const Search> StoppedProcesses::search_for(const FarEnd& end) {
   const MutexLock lock(mutex_);
-  scans_wanted_ = kScansAfterAsking;
   searches_.emplace_back(std::make_shared<Search>())->end = end;
   return searches_.back();
 }
 
-bool StoppedProcesses::Unlisted::may_hold(const FarEnd& end) const {
-  return user == end.user && started <= end.last_heard && end.last_heard < stopped + kLongestReadDelay;
-}
-
-StoppedProcesses::Scan StoppedProcesses::scan(const Scan& previous) const {
+StoppedProcesses::Scan StoppedProcesses::scan(const Scan& previous, const std::set<uid_t>& users,
+                                              const std::set<uint16_t>& ports, bool searches) const {
   Freezers freezers(root_for_freezers_);
-  std::map<uint32_t, ProcessStatus> stopped;
-  std::vector<uint32_t> running;
-  for (const uint32_t id : all_processes()) {
-    const ProcessStatus status = status_of(id);
-    if (status.is_stopped || freezers.hold(id)) {
-      stopped[id] = status;
-    } else {
-      running.push_back(id);
-    }
-  }
   Scan found;
+  bool needs_files = searches;
   std::set<uint64_t> inodes;
-  std::set<uint64_t> inherited;  // Such a socket is its parent's, for as long as that runs.
-  for (const auto& [id, status] : stopped) {
-    found.processes.insert(id);
-    if (add_sockets(id, inodes)) {
-      if (!stopped.contains(status.parent)) add_sockets(status.parent, inherited);
-      continue;
-    }
-    const auto user = user_of(id);
-    if (!user) continue;
-    Unlisted& unlisted = found.unlisted[id] = {.user = *user,
-                                               .started = start_of(status),
-                                               .stopped = BootClock::now(),
-                                               .switches = last_word_of(id, "voluntary_ctxt_switches:")};
-    const auto before = previous.unlisted.find(id);
-    if (before != previous.unlisted.end() && before->second.switches == unlisted.switches)
-      unlisted.stopped = before->second.stopped;
+  for (const uint32_t id : all_processes()) {
+    const Instant began = BootClock::now();
+    const std::string status = text_of(id, "status");
+    const std::string_view state = word_of(status, "State").substr(0, 1);
+    const std::optional<int64_t> started = start_of(id);
+    if (!started || state.empty() || (state == "Z" && word_of(status, "Threads") == "1")) continue;
+    const bool is_stopped = state == "T" || state == "t" || freezers.hold(id);
+    const auto user = number_in<uid_t>(word_of(status, "Uid"));
+    const auto inner_id = number_in<uint32_t>(word_of(status, "NSpid"));
+    const auto known = previous.processes.find(id);
+    Suspect suspect =
+        known != previous.processes.end() && known->second.started == *started
+            ? known->second.suspect
+            : Suspect(id, inner_id != 0 ? inner_id : id, time_of_tick(*started), time_of_tick(*started + 1));
+    suspect.on_glance({began, BootClock::now(), is_stopped, switches_at_rest(status, is_stopped)});
+    found.processes.emplace(id, Process{user, *started, std::move(suspect)});
+    if (is_stopped && !add_sockets(id, inodes)) needs_files |= users.contains(user);
   }
-  if (!found.unlisted.empty()) {
-    for (const uint32_t id : running) {
-      if (const auto user = user_of(id)) found.running_users.insert(*user);
-    }
+  const auto is_ours = [&](const auto& connection) { return ports.contains(connection.first.second); };
+  if (!needs_files && std::ranges::none_of(connections_of(inodes, previous.inodes), is_ours)) return found;
+
+  inodes.clear();
+  for (const auto& [id, process] : found.processes) {
+    std::set<uint64_t> own;
+    if (!add_sockets(id, own)) found.hidden[process.user].push_back(&process.suspect);
+    for (const uint64_t inode : own) found.holders[inode].push_back(&process.suspect);
+    inodes.merge(own);
   }
-  for (const uint64_t inode : inherited) inodes.erase(inode);
-  add_connections(inodes, found.connections);
-  // The kernel's table can skip lines while other sockets close, and one miss would renew a lease.
-  for (const auto& [ports, inode] : previous.connections) {
-    if (inodes.contains(inode)) found.connections.emplace(ports, inode);
-  }
+  found.inodes = connections_of(inodes, previous.inodes);
   return found;
 }
 
@@ -244,19 +232,20 @@ void StoppedProcesses::watch() {
     mutex_.assume_held();
     return stopping_;
   };
-  while (!stop_.wait_for(lock, latest_.empty() ? kScanPeriod : kQuickScanPeriod, is_stopping)) {
-    Scan found;
-    if (scans_wanted_ > 0) {
-      --scans_wanted_;
-      auto searches = std::exchange(searches_, {});
-      const Scan* previous = &latest_;  // Only this thread changes it.
-      lock.unlock();
-      if (!searches.empty()) carry_out(searches);
-      found = scan(*previous);
-      lock.lock();
-      for (auto& search : searches) {
-        if (search->failed && search.use_count() > 1) searches_.push_back(std::move(search));
-      }
+  while (!stop_.wait_for(
+      lock, BootClock::now() < last_doubt_ + kQuickScansFor ? kQuickScanPeriod : kScanPeriod, is_stopping)) {
+    auto searches = std::exchange(searches_, {});
+    const auto users = users_;
+    const auto ports = listener_ports_;
+    const Scan* previous = &latest_;  // Only this thread changes it.
+    lock.unlock();
+    Scan found = scan(*previous, users, ports, !searches.empty());
+    lock.lock();
+    for (auto& search : searches) {
+      const FarEnd& end = search->end;
+      const auto is_sender = [&](const Suspect* each) { return each->may_have_sent(end.last_request); };
+      search->failed = found.holders_of(end).empty() && std::ranges::none_of(found.hidden_of(end), is_sender);
+      if (search->failed && search.use_count() > 1) searches_.push_back(std::move(search));
     }
     latest_ = std::move(found);
   }

@@ -8,7 +8,6 @@
 #include <filesystem>
 #include <map>
 #include <memory>
-#include <optional>
 #include <set>
 #include <string>
 #include <thread>
@@ -17,6 +16,7 @@
 
 #include "base/threads/mutex.h"
 #include "base/time.h"
+#include "gateway/omi/port/suspects.h"
 
 namespace larch::omi {
 
@@ -26,11 +26,10 @@ struct FarEnd {
   uint16_t listener_port = 0;
   uid_t user = 0;
   uint32_t claimed_process = 0;  // The program's own word on its id, or zero.
-  Instant last_heard;
+  LastRequest last_request;
 };
 
-// From a socket's own port and the other end's, to its inode.
-using Connections = std::map<std::pair<uint16_t, uint16_t>, uint64_t>;
+using Ports = std::pair<uint16_t, uint16_t>;  // A socket's own, and the other end's.
 
 // For the process at a far end, stopped or not.
 struct Search {
@@ -38,46 +37,48 @@ struct Search {
   std::atomic<bool> failed = false;  // So far. It goes on, since /proc changes while it is read.
 };
 
-std::optional<uid_t> user_of(uint32_t process);
+uint32_t newest_process();  // See LastRequest.
 
 // Watches /proc for processes stopped by a signal, a debugger or a freezer, on a thread of its own so that no
-// request waits for a scan. It scans every second, and only while somebody asks.
+// request waits for a scan. It scans every second, since who was at rest before a request matters too.
 class StoppedProcesses {
  public:
   explicit StoppedProcesses(std::filesystem::path root_for_freezers = "/");
   ~StoppedProcesses();
 
-  // Whether the last scan shows that the program there is stopped. If it can't show that, the answer is no.
-  bool include(const FarEnd& end);
+  // Of the program there, by the last scan. It runs if no process that may be it is stopped.
+  Liveness liveness_of(const FarEnd& end);
   // It is made with each scan, until it succeeds or is dropped.
   std::shared_ptr<const Search> search_for(const FarEnd& end);
 
  private:
-  // A stopped process whose files can't be listed, as is so of another user's.
-  struct Unlisted {
+  struct Process {
     uid_t user = 0;
-    Instant started;
-    Instant stopped;       // When it was first seen so.
-    std::string switches;  // Its count of waits, which changes if it runs between scans.
-
-    bool may_hold(const FarEnd& end) const;
+    int64_t started = 0;  // In ticks since the boot. It tells a process from a later one of its id.
+    Suspect suspect;
   };
+  using Suspects = std::vector<const Suspect*>;
   struct Scan {
-    std::set<uint32_t> processes;
-    Connections connections;
-    std::map<uint32_t, Unlisted> unlisted;
-    std::set<uid_t> running_users;  // Known only if some process is unlisted.
+    std::map<uint32_t, Process> processes;
+    // These are known only while some process is stopped, or searched for.
+    std::map<Ports, uint64_t> inodes;
+    std::map<uint64_t, Suspects> holders;
+    std::map<uid_t, Suspects> hidden;  // Their files can't be listed, as is so of another user's.
 
-    bool empty() const { return connections.empty() && unlisted.empty(); }
+    std::span<const Suspect* const> holders_of(const FarEnd& end) const;
+    std::span<const Suspect* const> hidden_of(const FarEnd& end) const;
   };
-  Scan scan(const Scan& previous) const;
+  Scan scan(const Scan& previous, const std::set<uid_t>& users, const std::set<uint16_t>& ports,
+            bool searches) const;
   void watch();
 
   const std::filesystem::path root_for_freezers_;
   Mutex mutex_;
   std::vector<std::shared_ptr<Search>> searches_ ABSL_GUARDED_BY(mutex_);
   Scan latest_ ABSL_GUARDED_BY(mutex_);
-  int scans_wanted_ ABSL_GUARDED_BY(mutex_) = 0;
+  std::set<uid_t> users_ ABSL_GUARDED_BY(mutex_);  // Of the far ends that have been asked about.
+  std::set<uint16_t> listener_ports_ ABSL_GUARDED_BY(mutex_);
+  Instant last_doubt_ ABSL_GUARDED_BY(mutex_);
   bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
   std::condition_variable stop_;
   std::thread thread_;

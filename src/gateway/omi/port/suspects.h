@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "base/time.h"
+
+// Linux doesn't say which process has written to a socket, nor even which of another user's processes have it
+// open. So the program at a connection's far end is told from others by what each of them could have done.
+namespace larch::omi {
+
+struct LastRequest {
+  Instant came;
+  uint32_t newest_process = 0;  // The last id that the kernel had given out by then, or zero.
+};
+
+// What one look at /proc shows of a process.
+struct Glance {
+  Instant began;
+  Instant ended;
+  bool is_stopped = false;  // By a signal, a debugger or a freezer.
+  // How often it has left the processor. Zero if any of its threads may be on one.
+  uint64_t switches = 0;
+};
+
+class Suspect {
+ public:
+  // It started between those times. `inner_id` is what it takes for its id, in its own namespace.
+  Suspect(uint32_t id, uint32_t inner_id, Instant earliest_start, Instant latest_start)
+      : id_(id), inner_id_(inner_id), earliest_start_(earliest_start), latest_start_(latest_start) {}
+
+  void on_glance(const Glance& glance);
+  bool is_stopped() const { return last_.is_stopped; }
+  bool goes_by(uint32_t id) const { return id == id_ || id == inner_id_; }
+  bool may_have_sent(const LastRequest& request) const;
+
+ private:
+  // A time in which it certainly didn't run.
+  struct Rest {
+    Instant from;
+    Instant to;
+  };
+
+  uint32_t id_;
+  uint32_t inner_id_;
+  Instant earliest_start_;
+  Instant latest_start_;
+  Glance last_;
+  Rest present_;
+  std::vector<Rest> earlier_;
+};
+
+enum class Liveness : uint8_t { runs, unknown, stopped };
+
+// `holders` are seen to have the socket, and `hidden` may have it. `named` is the program's own word on its
+// process id, or zero.
+Liveness judge(std::span<const Suspect* const> holders, std::span<const Suspect* const> hidden,
+               uint32_t named, const LastRequest& request);
+
+}  // namespace larch::omi
