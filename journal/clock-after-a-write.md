@@ -1,5 +1,7 @@
 # The clock after a write
 
+This is how 0.8.0 worked. Since 0.9.0, [such a reading waits](bugs/k7-time-precedes-write.md).
+
 **Problem.** With awaited calls, `SET ^A=1,T=$ZUT` makes `^A` visible by `T`. In a run the write applies up to 250 ms later. So a reader who takes no lock can see the old `^A` after `T`, and tell a run from awaited calls.
 
 ## It can't be closed without a wait
@@ -27,4 +29,3 @@ Whoever takes the program's lock can't tell: [the leader refuses such a run](run
 Neither deadline cuts a transaction, or a run that keeps a lock of its own: that lock would be held for trips, by every process at the turn of each second. There the bound is still 250 ms, or the transaction's length. An outage delays a commit without bound.
 
 By arithmetic, at 2 ms the sleep meets 0.6% of such runs, for 3 ms at the mean, and a job that reads `$ZUT` all the time loses at most a quarter. Neither cost nor the narrowing itself has been measured.
-`test_gtm_clock.py` has the expected failure.

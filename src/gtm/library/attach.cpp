@@ -11,6 +11,7 @@
 #include "gtm/library/globals/merges.h"
 #include "gtm/library/globals/references.h"
 #include "gtm/library/guards/api_errors.h"
+#include "gtm/library/guards/blocked_output.h"
 #include "gtm/library/guards/interrupts.h"
 #include "gtm/library/guards/replaced_directories.h"
 #include "gtm/library/guards/statistics.h"
@@ -27,15 +28,24 @@ namespace {
 Process* process = nullptr;
 Transactions* transactions = nullptr;
 
-void exit_process(int status) {
+bool has_host = false;  // It calls in to M, as its own exit handlers may.
+
+// The engine's exit handler ends by flushing its devices, which may block for good. No lock waits for that.
+void begin_exit() {
+  const SignalsPostponed postponed;
   process->on_exit();
+  if (!has_host) process->close();
+}
+
+void exit_process(int status) {
+  begin_exit();
   std::exit(status);  // NOLINT(concurrency-mt-unsafe)
 }
 
 // A last QUIT returns from main, and libc then destroys this before it runs any exit handler.
 void watch_for_last_quit() {
   struct Watch {
-    ~Watch() { process->on_exit(); }
+    ~Watch() { begin_exit(); }
   };
   thread_local const Watch kWatch;
 }
@@ -76,7 +86,9 @@ extern "C" void larch_attach(int is_mumps) try {
   check_admitted(process->settings().agent);
   ::pthread_atfork(nullptr, nullptr, [] { process->on_fork(); });
   if (std::atexit(close_session) != 0) throw std::bad_alloc();
-  if (is_mumps != 0) watch_for_last_quit();
+  has_host = is_mumps == 0;
+  if (!has_host) watch_for_last_quit();
+  guard_blocked_output(*process);
   process->engine().redirect("exit", exit_process);
   process->engine().redirect("_exit", exit_at_once);
   intercept_references(*process, *transactions);

@@ -24,6 +24,9 @@ constexpr Duration kLongestGoodbye = 5s;
 constexpr Duration kLongestDelay = 10s;
 // In an outage, a lock call that is to end waits this long for its outcome.
 constexpr Duration kLongestCancel = 1s;
+// A lease counts from before the outage began, so it is in doubt up to this long before kLongestDelay is
+// over.
+constexpr Duration kLongestDoubt = 3s;
 // There may be hundreds of processes, and what they keep is mostly an index of the agent's shared ranges.
 constexpr size_t kCacheBytes = 4 << 20;
 
@@ -45,6 +48,11 @@ Result not_granted(const LockWait& wait) {
   return wait.has_timed_out() || wait.must_yield()
              ? Result::failure(Status::lock_timeout, "the time ran out")
              : Result::failure(Status::cancelled, "the wait for the lock was interrupted");
+}
+
+Timeout time_left(const LockWait& wait) {
+  if (wait.deadline == kNever) return {};
+  return std::max(std::chrono::ceil<std::chrono::milliseconds>(wait.deadline - BootClock::now()), 1ms);
 }
 
 // A timeout would tell the program that somebody has the lock.
@@ -130,8 +138,7 @@ std::optional<Result> Process::exchange(std::vector<larch::Call> calls, const Co
   for (larch::Call& call : calls) tickets.push_back(start(std::move(call)));
   std::optional<Result> result;
   for (; !tickets.empty(); tickets.pop_front()) {
-    // A process that is being stopped must know whether to leave the private part of its transaction.
-    result = await_until(tickets.front(), gives_up, /*outlasts_stop=*/tickets.size() == 1);
+    result = await_until(tickets.front(), gives_up);
     if (!result) break;
   }
   for (Ticket& ticket : tickets) abandon(std::move(ticket));
@@ -149,11 +156,17 @@ Process::Condition Process::ends_read() const {
   };
 }
 
-// A failover is only a delay, so the lease must be in doubt too.
-Process::Condition Process::ends_lock(Condition is_over) const {
+// Failovers are only a delay, even if one follows another.
+bool Process::is_in_outage() {
+  const Instant now = BootClock::now();
+  doubted_since_ = session_->state() == SessionState::in_doubt ? std::min(doubted_since_, now) : kNever;
+  return now - kLongestDoubt >= doubted_since_;
+}
+
+Process::Condition Process::ends_lock(Condition is_over) {
   return [this, is_over = std::move(is_over), last = kNever]() mutable {
     if (last == kNever && is_over()) last = BootClock::now() + kLongestCancel;
-    return BootClock::now() >= last && session_->state() == SessionState::in_doubt;
+    return is_in_outage() && BootClock::now() >= last;
   };
 }
 
@@ -165,35 +178,45 @@ Result Process::lock(std::vector<Key> names, LockMode mode, const LockWait& wait
   before_awaited_call();
   const Condition must_end = is_over(wait);
   const Condition gives_up = ends_lock(must_end);
-  if (!settle(gives_up)) return unanswered(wait);
   for (std::optional<Instant> deadlocked_since;; run_postponed_handlers()) {
+    if (!settle(gives_up)) return unanswered(wait);
     const bool is_last = wait.has_timed_out();
     bool over = must_end();
-    Command command = Lock{names, mode, over ? Timeout(0ms) : Timeout()};
+    Command command = Lock{names, mode, over ? Timeout(0ms) : time_left(wait)};
     if (std::optional<Result> covered = session().try_execute(command)) return std::move(*covered);
     note_routine();
-    Ticket ticket = session().start(std::move(command));
-    std::optional<Result> result = await_until(ticket, [&] {
+    asking_.emplace(LockCall{session().start(std::move(command)), {names, mode}});
+    std::optional<Result> result = await_until(asking_->ticket, [&] {
+      if (!asking_) return true;
       if (!over && (over = must_end())) session_->cancel_lock();
       return gives_up();
     });
+    if (!asking_) continue;
     if (!result) {
-      // It may have been granted. If not, the client drops the unlock.
-      session_->cancel_lock(ticket.call());
-      abandoned_.push_back(std::move(ticket));
-      abandon(session_->start(Unlock{std::move(names), mode}));
+      withdraw_lock();
       return unanswered(wait);
     }
+    asking_.reset();
     const Status status = result->status;
     if (status != Status::deadlock && status != Status::cancelled && status != Status::lock_timeout)
       return std::move(*result);
     // The cluster may never have seen the call, and only it can say that the names are busy.
     if (status == Status::cancelled && !is_last && wait.has_timed_out()) continue;
     if (over || wait.has_timed_out()) return not_granted(wait);
+    if (status == Status::lock_timeout) continue;  // The engine's timer has yet to ring.
     deadlocked_since = deadlocked_since.value_or(BootClock::now());
     if (BootClock::now() - *deadlocked_since >= gnp::kDeadlockPatience) return std::move(*result);
     std::this_thread::sleep_for(gnp::kDeadlockRetry);
   }
+}
+
+// It may have been granted. If not, the client drops the unlock.
+void Process::withdraw_lock() {
+  if (!asking_) return;
+  session_->cancel_lock(asking_->ticket.call());
+  abandoned_.push_back(std::move(asking_->ticket));
+  abandon(session_->start(std::move(asking_->undo)));
+  asking_.reset();
 }
 
 // They are held only if the session still is, and any read finds that out.
@@ -247,13 +270,17 @@ Result Process::await_read(Ticket ticket) {
   return result ? std::move(*result) : interrupted();
 }
 
-std::optional<Result> Process::await_until(Ticket& ticket, const Condition& gives_up, bool outlasts_stop) {
+std::optional<Result> Process::await_until(Ticket& ticket, const Condition& gives_up) {
   for (Duration patience = kFirstWait;;) {
-    if (std::optional<Result> result = ticket.take(patience)) return result;
+    if (std::optional<Result> result = ticket.take(patience)) {
+      doubted_since_ = kNever;
+      return result;
+    }
     if (is_told_to_stop()) {
       session_->cancel_lock();
-      std::optional<Result> late = outlasts_stop ? ticket.take(kLongestGoodbye) : std::nullopt;
-      return late ? late : Result::failure(Status::outcome_unknown, "the process is being stopped");
+      // The stop must be served before the program hears of this, so no transaction may hold it back.
+      if (speculation_ != nullptr) speculation_->while_waiting();
+      return Result::failure(Status::outcome_unknown, "the process is being stopped");
     }
     // The alarm may ring just after the handlers have run, and they may set another.
     patience = time_to_next_look();
@@ -264,17 +291,11 @@ std::optional<Result> Process::await_until(Ticket& ticket, const Condition& give
   }
 }
 
-Result Process::execute_at_exit(larch::Call call) {
-  session_->cancel_lock();
-  return session_->start(std::move(call))
-      .take(kLongestGoodbye)
-      .value_or(Result::failure(Status::outcome_unknown, "the cluster is away"));
-}
-
 void Process::close() {
-  if (!session_ || forked_) return;
+  if (!session_ || forked_ || std::exchange(closed_, true)) return;
   session_->hurry_counts();
-  execute_at_exit(Command(CloseSession{}));
+  session_->cancel_lock();
+  (void)session_->start(Command(CloseSession{})).take(kLongestGoodbye);
 }
 
 void tell_user(std::string_view code, std::string_view text) {

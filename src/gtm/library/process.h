@@ -13,6 +13,12 @@ namespace larch::gtm {
 struct LockWait {
   std::function<bool()> has_timed_out;
   std::function<bool()> must_yield = [] { return false; };  // The caller will ask again.
+  // About when it times out. The cluster is told, since this process may be unable to cancel it by then.
+  Instant deadline = kNever;
+
+  static LockWait until(Instant deadline) {
+    return {.has_timed_out = [deadline] { return BootClock::now() >= deadline; }, .deadline = deadline};
+  }
 };
 
 // Whatever lets the program go on ahead of the cluster.
@@ -71,7 +77,11 @@ class Process {
   // $ZTIMEOUT end it as `cancelled`, and so does a timeout in an outage. A grant that comes after that is
   // given back.
   Result lock(std::vector<Key> names, LockMode mode, const LockWait& wait);
-  // The same, for names that it has already.
+  // For a handler that runs in that wait, and is about to block. Nobody is kept waiting for a process that
+  // can't use its grant, so the call is taken back, and made again after the handler.
+  bool is_asking_for_lock() const { return asking_.has_value(); }
+  void withdraw_lock();
+  // As lock(), for names that it has already.
   Result confirm_locks(const LockWait& wait);
   // For the grant that it is about to give back: see that the next holder is warned of a dead one.
   void pass_on_warning();
@@ -79,7 +89,7 @@ class Process {
   void give_back(const std::vector<Key>& names);
   // Lets the engine's signal handlers run while it waits, and calls `meanwhile` after them.
   Result await(Ticket ticket, const std::function<void()>& meanwhile = {});
-  std::optional<Result> await_until(Ticket& ticket, const Condition& gives_up, bool outlasts_stop = false);
+  std::optional<Result> await_until(Ticket& ticket, const Condition& gives_up);
 
   void count(wire::RunCount count) {
     if (session_ && !forked_) session_->count(std::move(count));
@@ -97,19 +107,23 @@ class Process {
   // Whether the session is live, and has no call unanswered after a short wait.
   bool is_ready();
 
-  // Gives up if the cluster takes too long to answer. No handler runs meanwhile.
-  Result execute_at_exit(larch::Call call);
-  // Frees every lock, unless the cluster takes too long to answer.
+  // Frees every lock, unless the cluster takes too long to answer. No handler runs meanwhile.
   void close();
 
  private:
+  struct LockCall {
+    Ticket ticket;
+    Unlock undo;
+  };
+
   void before_awaited_call() {
     if (speculation_ != nullptr) speculation_->before_awaited_call();
   }
   void note_routine();
   bool must_stop_waiting() const;
   Condition ends_read() const;
-  Condition ends_lock(Condition is_over) const;
+  bool is_in_outage();
+  Condition ends_lock(Condition is_over);
   Condition is_over(const LockWait& wait) const;
   void abandon(Ticket ticket);
   bool settle(const Condition& gives_up);
@@ -119,10 +133,13 @@ class Process {
   const Settings settings_;
   Speculation* speculation_ = nullptr;
   std::optional<Session> session_;
-  std::list<Ticket> abandoned_;  // Lock calls and their unlocks, for which the program didn't wait.
+  std::optional<LockCall> asking_;
+  std::list<Ticket> abandoned_;     // Lock calls and their unlocks, for which the program didn't wait.
+  Instant doubted_since_ = kNever;  // Its lease, with no answer since.
   uintptr_t noted_routine_ = 0;
   bool forked_ = false;
   bool exiting_ = false;
+  bool closed_ = false;
 };
 
 // Writes one line to standard error, in the form of GT.M's own messages.

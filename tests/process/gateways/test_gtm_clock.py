@@ -1,4 +1,4 @@
-"""What somebody outside can tell from a time that a run reads after a write."""
+"""What a run has done applies before it looks outside, at the clock or at a routine."""
 
 import time
 
@@ -6,25 +6,57 @@ import pytest
 
 from agent_faults import outage
 from gtm_runs import outcomes, with_runs
-from known_issues import known_issue, promised
 
 
-@known_issue("a time that a run reads after a write can precede that write")
-def test_a_write_is_visible_by_any_time_that_is_read_after_it(cluster, make_directory):
-    m, other = make_directory().mumps(), make_directory(agent=1).mumps()
+@pytest.mark.parametrize("line", [
+    "set ^A=1,t=$zut", "lock -^OWN set t=$zut", "lock +^A set t=$zut", "tstart  set ^A=1 tcommit  set t=$zut",
+    "set ^A=1 tstart  set (^B,t)=$zut tcommit",
+    'set ^A=1 zshow "I":v for i=1:1 if v("I",i)["$ZUT=" set t=$piece(v("I",i),"=",2) quit'])
+def test_a_call_has_applied_by_any_time_that_is_read_after_it(cluster, make_directory, line):
+    m = make_directory().mumps()
+    m.run("set ^A=0 lock +^OWN")
+    with outage(cluster):  # It stands for the time that the commit takes.
+        m.start(line)
+        assert not m.finished(within=0.5)
+        unapplied = time.time()
+    assert m.result() == ""
+    assert int(m.run("write t")) > unapplied * 1e6
+
+
+def test_a_timer_does_not_count_the_wait_for_an_earlier_write(cluster, gtm):
+    m = gtm.mumps()
     m.run("set ^A=0")
-    with outage(cluster):  # Of its agent alone. It stands for the time that the commit takes.
-        m.start("set ^A=1,t=$zut write t")
-        time.sleep(2)
-        looked, seen = other.run('write $zut," ",^A').split()
-    stamp = int(m.result())
-    assert seen == "0" and other.run("write ^A") == "1"
-    promised(stamp > int(looked))
+    with outage(cluster):
+        m.start("set ^A=1,$ztimeout=3 hang .001 set $ztimeout=-1")
+        assert not m.finished(within=3.5)
+    assert m.result() == ""
+
+
+@pytest.mark.parametrize("look, relinks",
+                         [("$$^part", False), ('$piece($text(+1^part)," ",3)', False), ("$$^part", True)])
+def test_a_write_has_applied_before_a_routine_is_read(cluster, gtm, look, relinks):
+    def install(version):
+        (gtm.folder / "part.m").write_text(f"part() quit {version}\n")
+        gtm.tool("mumps", "part.m")
+
+    if relinks:
+        gtm.environment["gtmroutines"] = ".*"
+    install(1)
+    m, installer = gtm.mumps(), gtm.mumps()
+    m.run(f"set ^A={look if relinks else 0}")
+    installer.run("")
+    with outage(cluster):
+        m.start(f"set ^ACTIVE=1 write {look}")
+        assert not m.finished(within=0.5)
+        install(2)
+        assert installer.run('zrupdate "part.o"') == ""
+    assert m.result() == "2"
 
 
 @pytest.mark.parametrize("clock", ["$horolog", "$zhorolog", "$zut"])
-def test_reading_the_clock_ends_no_run(make_directory, clock):
+def test_a_reading_after_only_its_own_transactions_writes_ends_no_run(make_directory, clock):
     gtm = with_runs(make_directory)
-    assert gtm.mumps().run(f"for i=1:1:2000 set ^A(i)={clock}") == ""
-    tries = outcomes(gtm)
-    assert 0 < tries["applied"] + tries["awaited"] < 200
+    m = gtm.mumps()
+    m.run(f"set ^A={clock}")
+    assert m.run(f"tstart  set ^A(1)={clock},^A(2)={clock} tcommit") == ""
+    assert outcomes(gtm)["applied"] == 2 and not outcomes(gtm)["uncuttable"]

@@ -62,8 +62,8 @@ def test_a_heap_that_has_been_rewritten_is_not_kept_twice_and_still_rewinds(make
 
 def test_runs_with_ever_new_names_leave_nothing_behind(make_directory):
     m = make_directory().mumps()
-    work = ('for i=1:1:400 xecute "for j=1:1:25 set k=$justify($increment(n),100) lock +^A(k) '
-            'set ^A(k)=$horolog,^TMP($job,k)=^A(k) kill ^A(k),^TMP($job,k) lock -^A(k)" hang 0')
+    work = ('for i=1:1:400 tstart () xecute "for j=1:1:25 set k=$justify($increment(n),100) lock +^A(k) '
+            'set ^A(k)=$horolog,^TMP($job,k)=^A(k) kill ^A(k),^TMP($job,k) lock -^A(k)" tcommit  hang 0')
     m.run(work)
     before = kilobytes(m)
     m.run(work)

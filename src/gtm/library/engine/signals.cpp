@@ -16,13 +16,16 @@ namespace {
 using Action = struct sigaction;
 
 constexpr int kSignals = 32;  // GT.M has no handler for a real-time signal.
+constexpr uint32_t kSuspending = (1U << SIGTSTP) | (1U << SIGTTIN) | (1U << SIGTTOU);
 
 std::array<Action, kSignals> engine_actions;
 std::array<siginfo_t, kSignals> details;
 std::vector<void (*)(int)>& followers =
     *new std::vector<void (*)(int)>;  // It must outlast the exit handlers.
-bool (*gate)(int) = nullptr;
-std::atomic<uint32_t> postponed = 0;  // A bit for each signal.
+bool (*gate)(int, Instant) = nullptr;
+Instant (*date_alarm)() = [] { return kNever; };
+std::array<std::atomic<Instant>, kSignals> arrivals;  // Zero, except until a postponed signal is handled.
+std::atomic<uint32_t> postponed = 0;                  // A bit for each signal.
 // A host may call the engine from several threads, and the engine passes signals between them by itself.
 [[gnu::tls_model("initial-exec")]] thread_local std::atomic<bool> postponing = false;
 std::atomic<bool> told_to_stop = false;
@@ -40,10 +43,35 @@ uint32_t stopping_signals() {
   return (1U << SIGTERM) | (1U << SIGQUIT) | (is_fatal ? 1U << SIGINT : 0);
 }
 
+Instant arrival_of(int signal) {
+  const Instant rang = signal == SIGALRM ? date_alarm() : kNever;
+  return rang != kNever ? rang : arrivals[signal].load();
+}
+
+int earliest_of(uint32_t signals) {
+  int earliest = std::countr_zero(signals);
+  for (; signals != 0; signals &= signals - 1) {
+    if (const int next = std::countr_zero(signals); arrival_of(next) < arrival_of(earliest)) earliest = next;
+  }
+  return earliest;
+}
+
+void forget(uint32_t signals) {
+  postponed &= ~signals;
+  for (; signals != 0; signals &= signals - 1) arrivals[std::countr_zero(signals)] = Instant();
+}
+
 void on_signal(int signal, siginfo_t* detail, void* context) {
-  if ((stopping_signals() & (1U << signal)) != 0) told_to_stop = true;
+  const bool stops = (stopping_signals() & (1U << signal)) != 0;
+  if (stops) told_to_stop = true;
+  // As the kernel does with those that are pending.
+  if (signal == SIGCONT) forget(kSuspending);
+  if ((kSuspending & (1U << signal)) != 0) forget(1U << SIGCONT);
+  if (arrivals[signal].load() == Instant()) arrivals[signal] = BootClock::now();
   if (!are_signals_postponed() && holder.load() == nullptr) {
-    if (gate != nullptr && !gate(signal)) return;
+    const Instant came = arrival_of(signal);
+    arrivals[signal] = Instant();
+    if (gate != nullptr && !stops && !gate(signal, came)) return;
     engine_actions[signal].sa_sigaction(signal, detail, context);
     for (const auto then : followers) then(signal);
     return;
@@ -80,7 +108,7 @@ bool set_postponing(bool value) {
 void raise_postponed(uint32_t wanted) {
   while (const uint32_t signals = postponed.load(std::memory_order_relaxed) & wanted) {
     if (holder.load() != nullptr) return;
-    const int signal = std::countr_zero(signals);
+    const int signal = earliest_of(signals);
     postponed &= ~(1U << signal);
     ::syscall(SYS_rt_tgsigqueueinfo, ::getpid(), ::gettid(), signal, &details[signal]);
   }
@@ -90,7 +118,9 @@ void raise_postponed(uint32_t wanted) {
 
 void intercept_signal_handlers(const Engine& engine) { engine.redirect("sigaction", install_handler); }
 
-void before_each_handler(bool (*may_run)(int signal)) { gate = may_run; }
+void before_each_handler(bool (*may_run)(int signal, Instant came)) { gate = may_run; }
+
+void date_alarms_by(Instant (*rang)()) { date_alarm = rang; }
 
 void after_each_handler(void (*then)(int signal)) { followers.push_back(then); }
 

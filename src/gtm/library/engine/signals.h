@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/time.h"
 #include "gtm/library/engine/engine.h"
 
 // GT.M does real work in its signal handlers: it flushes output, and exits. Either would come back into the
@@ -9,8 +10,11 @@ namespace larch::gtm {
 // Before the engine installs any handler.
 void intercept_signal_handlers(const Engine& engine);
 
-// Asks `may_run` before each of those handlers. If it says no, the signal is dropped.
-void before_each_handler(bool (*may_run)(int signal));
+// Asks `may_run` before each of those handlers, and says when its signal came. A no drops the signal.
+void before_each_handler(bool (*may_run)(int signal, Instant came));
+// Postponed handlers run in the order of their signals. All the engine's timers share one alarm, which counts
+// as having come at the time that this gives, unless that is kNever.
+void date_alarms_by(Instant (*rang)());
 // Calls `then` after each of those handlers, and so in a handler itself.
 void after_each_handler(void (*then)(int signal));
 

@@ -23,8 +23,9 @@ struct Link {
 };
 
 std::function<Peer()>* accept_link = nullptr;
-bool has_real_link = false;           // To some other server.
-std::array<Link*, FD_SETSIZE> links;  // By descriptor. GT.M can use no higher one.
+bool has_real_link = false;             // To some other server.
+bool postpones_until_unmasked = false;  // See change_mask.
+std::array<Link*, FD_SETSIZE> links;    // By descriptor. GT.M can use no higher one.
 
 // While the engine is only being asked where its names lead.
 struct Rehearsal {
@@ -62,6 +63,13 @@ int connect_socket(int socket, const sockaddr* address, socklen_t size) {
   return 0;
 }
 
+// WRITE /PASS sends on such a socket, and GT.CM never does.
+bool is_local(int socket) {
+  int domain = AF_UNSPEC;
+  socklen_t size = sizeof domain;
+  return ::getsockopt(socket, SOL_SOCKET, SO_DOMAIN, &domain, &size) == 0 && domain == AF_UNIX;
+}
+
 // The engine sends a frame's length and its body as two parts.
 ssize_t send_request(int socket, const msghdr* message, int flags) {
   Link* link = link_of(socket);
@@ -70,17 +78,18 @@ ssize_t send_request(int socket, const msghdr* message, int flags) {
     link = &rehearsal->link;
   }
   if (link == nullptr) {
-    has_real_link = true;
+    has_real_link |= !is_local(socket);
     return next_sendmsg(socket, message, flags);
   }
   const iovec& body = message->msg_iov[1];
-  const SignalsPostponed postponed;
+  const bool was_postponing = postpone_signals(true);
   auto* const buffer = static_cast<char*>(body.iov_base);
   const std::string_view frame(buffer, body.iov_len);
   link->reply = gnp::is_lock_list(frame)
                     ? link->peer(gnp::take_lock_list({buffer, gnp::kMaxFrame}, frame.size()))
                     : link->peer(frame);
   link->taken = 0;
+  postpones_until_unmasked = !was_postponing;
   return static_cast<ssize_t>(gnp::kLengthBytes + body.iov_len);
 }
 
@@ -104,13 +113,18 @@ int close_descriptor(int descriptor) {
 // request. Only a real connection raises them. So that call is skipped, and the mask that it returns is a
 // mark, so as to skip the call that restores it.
 // Handlers are postponed in between, since one that exits can't use a connection that is in the middle of a
-// call.
+// call. If there is a real connection, that begins only once a request proves to be for the library.
 int change_mask(int how, const sigset_t* set, sigset_t* old) noexcept {
   constexpr unsigned long kNetworkSignals = (1UL << (SIGIO - 1)) | (1UL << (SIGURG - 1));
   constexpr unsigned long kMark = 0x4c41'5243'4d41'534b;
   if (set != nullptr && how == SIG_SETMASK && set->__val[0] == kMark) {
     postpone_signals(set->__val[1] != 0);
     return 0;
+  }
+  if (set != nullptr && how == SIG_SETMASK && std::exchange(postpones_until_unmasked, false)) {
+    const int outcome = ::sigprocmask(how, set, old);
+    postpone_signals(false);
+    return outcome;
   }
   if (set == nullptr || how != SIG_BLOCK || set->__val[0] != kNetworkSignals || old == nullptr ||
       has_real_link)

@@ -46,6 +46,8 @@ void make_reference(Access access, uint8_t reply, Value* value) {
 
 std::string answer(Conversation& conversation, std::string_view frame) try {
   if (process->is_forked()) return {};
+  // A stop may be served before the error is raised, which is then no answer to the exit handler.
+  if (process->is_exiting()) prepared_error.clear();
   if (!prepared_error.empty()) {
     process->interpreter().region() = region_before_error;
     return std::exchange(prepared_error, {});

@@ -9,6 +9,7 @@
 #include <cstdlib>
 
 #include "gtm/library/engine/signals.h"
+#include "gtm/library/guards/held_events.h"
 #include "gtm/library/rewind/rewind.h"
 
 namespace larch::gtm {
@@ -28,8 +29,11 @@ constexpr std::array kReadersOfFinalEvent{Operation::merge,         Operation::z
                                           Operation::zwrite_global, Operation::zwrite_pattern,
                                           Operation::zshow,         Operation::job_exam};
 
-// The engine has room for one pending event, and a second replaces it. So a job interrupt makes way, and is
-// sent again once the other has gone.
+HeldEvents held_events;
+volatile bool is_in_alarm = false;  // Its handler may have yet to post an event.
+decltype(&::clock_gettime) next_read_clock = nullptr;
+// A job interrupt must not hold up an event that would end a wait or a MERGE. So it makes way, and is sent
+// again once the other has gone.
 volatile bool had_interrupt = false;  // As the present handler began.
 volatile bool owes_interrupt = false;
 
@@ -40,6 +44,7 @@ decltype(&::write) next_write = nullptr;
 void (*set_special)(int variable, Value* value) = nullptr;
 bool timeout_has_vector = false;
 Instant timeout_rings = kNever;
+volatile bool timeout_is_set = false;  // It has yet to be seen to ring.
 
 bool resumes(uint8_t event) {
   return event == interpreter->layout().job_interrupt || event == interpreter->layout().timer_event;
@@ -50,6 +55,8 @@ void look_at_event() {
   const SignalsPostponed postponed;
   const uint8_t event = interpreter->event();
   *final_event = has_lost_terminal ? 1 : resumes(event) ? 0 : event;
+  if (event == interpreter->layout().timer_event) timeout_is_set = false;
+  if (event == 0 && !is_in_alarm) held_events.on_no_event();
   if (!owes_interrupt || event != 0) return;
   owes_interrupt = false;
   (void)std::raise(SIGUSR1);
@@ -67,14 +74,45 @@ ssize_t write_bytes(int descriptor, const void* bytes, size_t size) {
   return count;
 }
 
-bool before_handler(int signal) {
+// The engine runs overdue timers whenever it cancels another, with no signal. So its clock stays short of a
+// held alarm until the pending event has been served.
+int read_clock(clockid_t clock, timespec* time) noexcept {
+  constexpr Duration kLatestAlarm = 100ms;
+  const int outcome = next_read_clock(clock, time);
+  const Instant came = held_events.alarm_came();
+  if (clock != CLOCK_MONOTONIC || outcome != 0 || came == kNever || interpreter->event() == 0) return outcome;
+  const Duration then = time->tv_sec * 1s + time->tv_nsec * 1ns - (BootClock::now() - came) - kLatestAlarm;
+  *time = {then / 1s, then % 1s / 1ns};
+  return 0;
+}
+
+Instant overdue_timeout() {
+  return timeout_is_set && BootClock::now() >= timeout_rings ? timeout_rings : kNever;
+}
+
+// In a transaction, any alarm may be that of $ZMAXTPTIME.
+bool may_post_event(int signal) {
+  if (signal != SIGALRM) return signal == SIGINT || signal == SIGHUP;
+  return overdue_timeout() != kNever || interpreter->transaction_level() > 0 ||
+         held_events.alarm_came() != kNever;
+}
+
+bool before_handler(int signal, Instant came) {
   had_interrupt = interpreter->has_job_interrupt();
+  if (may_post_event(signal)) {
+    const bool has_event =
+        (interpreter->event() != 0 && !had_interrupt) || (is_in_alarm && signal != SIGALRM);
+    if (!held_events.admits(signal, came, has_event)) return false;
+    if (signal == SIGALRM) is_in_alarm = true;
+    return true;
+  }
   if (signal != SIGUSR1 || had_interrupt || interpreter->event() == 0) return true;
   owes_interrupt = true;
   return false;
 }
 
-void after_handler(int /*signal*/) {
+void after_handler(int signal) {
+  if (signal == SIGALRM) is_in_alarm = false;
   if (had_interrupt && !interpreter->has_job_interrupt()) owes_interrupt = true;
   look_at_event();
 }
@@ -85,18 +123,23 @@ Duration seconds_in(const Value& value) {
   const std::string_view text = value.string();
   double seconds = text.empty() ? value.magnitude() : 0;
   std::from_chars(text.data(), text.data() + text.size(), seconds);
-  return duration_of(std::min(seconds, kLongest));
+  return duration_of(std::clamp(seconds, -1.0, kLongest));
 }
 
 // SET $ZTIMEOUT takes back an event that has yet to be served.
 void set_special_and_look(int variable, Value* value) {
+  if (variable == interpreter->layout().timeout_special) rewind::before_timer();
   const Instant began = variable == interpreter->layout().timeout_special ? BootClock::now() : kNever;
   set_special(variable, value);
   if (began != kNever) {
     Value now{};
     interpreter->original<void(int, Value*)>(Operation::get_special)(variable, &now);
     timeout_has_vector = now.string().find(':') < now.string().size() - 1;
-    timeout_rings = began + seconds_in(now);
+    // What it reads as is no guide: GT.M shows 1.049 as 1.49.
+    if (!value->string().empty() && !value->string().starts_with(':')) {
+      timeout_rings = began + seconds_in(*value);
+      timeout_is_set = timeout_rings >= began;
+    }
   }
   look_at_event();
 }
@@ -105,7 +148,7 @@ void set_special_and_look(int variable, Value* value) {
 // before the wait has begun. So it is set again, for twice as long.
 void nudge(uintptr_t /*name*/, int /*size*/, const int* milliseconds) {
   constexpr int kLongest = 1000;
-  if (!resumes(interpreter->event()) || *milliseconds > kLongest) return;
+  if (interpreter->event() == 0 || *milliseconds > kLongest) return;
   const int next = 2 * *milliseconds;
   const auto name = reinterpret_cast<uintptr_t>(&nudge);
   cancel_timer(name);
@@ -140,6 +183,8 @@ Duration longest_transaction() {
   return seconds_in(seconds);
 }
 
+bool timeout_resumes() { return timeout_has_vector; }
+
 Instant timeout_time() { return timeout_rings; }
 
 bool has_raising_event() { return interpreter->event() != 0 && !has_resuming_event(); }
@@ -159,12 +204,15 @@ void guard_interrupts(const Interpreter& this_interpreter) {
   for (const size_t function : layout.restarting)
     interpreter->engine().redirect_variable(function, layout.event, final_event);
   // Not owes_interrupt: the signal that pays it outlasts a rewind.
-  rewind::keep_values(*final_event, has_lost_terminal, timeout_has_vector, timeout_rings);
+  rewind::keep_values(*final_event, has_lost_terminal, timeout_has_vector, timeout_rings, timeout_is_set);
+  date_alarms_by(overdue_timeout);
   before_each_handler(before_handler);
   after_each_handler(after_handler);
   next_write = interpreter->engine().redirect("write", write_bytes);
+  next_read_clock = interpreter->engine().redirect("clock_gettime", read_clock);
   const Hook look = [](Call&) {
     has_lost_terminal = false;
+    is_in_alarm = false;
     look_at_event();
   };
   interpreter->engine().before(interpreter->engine().long_jump(),
@@ -176,7 +224,10 @@ void guard_interrupts(const Interpreter& this_interpreter) {
     interpreter->before(operation, [](Call&) {
       constexpr int kFirst = 1;
       look_at_event();
+      if (interpreter->event() == 0) return;
       nudge(0, 0, &kFirst);
+      const SignalsPostponed postponed;
+      held_events.before_wait();
     });
   }
 }

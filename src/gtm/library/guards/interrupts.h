@@ -5,9 +5,9 @@
 
 namespace larch::gtm {
 
-// A job interrupt or $ZTIMEOUT that comes in a wait for Larch is still pending in the commands that follow.
-// This has it served where it does no harm: never inside a MERGE or a ZWRITE, after which the engine would go
-// back and repeat what it had done, and at once in a HANG or a READ.
+// An event that comes in a wait for Larch is still pending in the commands that follow. This has it served at
+// once in a HANG or a READ, and keeps a second from replacing it. A job interrupt or $ZTIMEOUT is never
+// served inside a MERGE or a ZWRITE, after which the engine would go back and repeat what it had done.
 void guard_interrupts(const Interpreter& interpreter);
 
 // Whether an event is pending that the engine will raise as an error, such as Ctrl-C. It must be served in
@@ -17,6 +17,7 @@ bool has_raising_event();
 [[noreturn]] void serve_raising_event();
 // Whether one is pending after which the engine starts the present command again.
 bool has_resuming_event();
+bool timeout_resumes();          // Whether $ZTIMEOUT has a vector.
 Duration longest_transaction();  // $ZMAXTPTIME, or 0. Not for a signal's handler.
 Instant timeout_time();          // Just before the last $ZTIMEOUT was to ring, or kNever.
 

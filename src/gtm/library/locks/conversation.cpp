@@ -101,7 +101,8 @@ std::vector<gnp::LockName> Conversation::whole_list(const std::vector<gnp::LockN
 }
 
 bool Conversation::acquire(bool may_wait) {
-  const LockWait wait{lock_has_timed_out, [&] { return !may_wait || lock_must_yield(); }};
+  const LockWait wait{lock_has_timed_out, [&] { return !may_wait || lock_must_yield(); },
+                      end_of_lock_timeout()};
   const std::vector<Key> lacking = locks_.holds.lacking(request_.names);
   Result result = lacking.empty() ? process_.confirm_locks(wait) : transactions_.lock(lacking, wait);
   if (result.status == Status::lock_timeout || (!result.ok() && lock_error_makes_way())) {
@@ -179,7 +180,7 @@ const gnp::Holds* Conversation::old_locks() const {
 }
 
 void Conversation::unlock(const std::vector<Key>& names) {
-  if (process_.is_exiting()) return;  // Closing the session frees them all at once.
+  if (process_.is_exiting()) return process_.close();  // That frees them all at once.
   if (names.empty() && process_.state() == SessionState::expired) or_throw(gnp::expiry());
   if (runs_.unlock(names)) return;
   for (auto part = names.begin(); part != names.end();) {

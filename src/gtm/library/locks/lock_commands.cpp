@@ -319,9 +319,11 @@ bool lock_repeats_a_name_over(size_t most) { return running.names.repeats_one_ov
 
 bool is_unlock_before_lock() { return restart_point != 0; }
 
+Instant end_of_lock_timeout() { return running.timeout == nullptr ? running.api_deadline : deadline(); }
+
 Instant lock_deadline() {
   const bool has_timer = !interpreter->engine().is_yottadb() && !rewind::has_checkpoint();
-  return has_timer || running.timeout == nullptr ? running.api_deadline : deadline();
+  return has_timer ? running.api_deadline : end_of_lock_timeout();
 }
 
 bool lock_has_timed_out() {

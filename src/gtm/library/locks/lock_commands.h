@@ -20,6 +20,7 @@ bool is_unlock_before_lock();
 // Whether it has a timeout, and that has passed.
 bool lock_has_timed_out();
 Duration lock_time_left();
+Instant end_of_lock_timeout();  // Or kNever.
 // When that ends, if no timer will say so. YottaDB sets none, and none rings under a checkpoint.
 Instant lock_deadline();
 // Unless that is so, a command that is refused serves any job interrupt and tries again, as on a local file.

@@ -3,7 +3,6 @@
 #include <sys/time.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <csignal>
 #include <ctime>
 
@@ -27,8 +26,12 @@ class Applier final : public State {
   void restore() override {}
   void drop() override {
     if (!change) return;
-    const Duration left =
-        change->rings == kNever ? 0s : std::max<Duration>(change->rings - BootClock::now(), 1us);
+    Duration left = change->rings == kNever ? 0s : change->rings - BootClock::now();
+    // One that is overdue must be among the postponed signals, to take its turn.
+    if (change->rings != kNever && left <= 0s) {
+      (void)std::raise(SIGALRM);
+      left = 0s;
+    }
     if (change->timer) {
       const itimerspec setting{.it_value = {left / 1s, left % 1s / 1ns}};
       ::timer_settime(*change->timer, 0, &setting, nullptr);

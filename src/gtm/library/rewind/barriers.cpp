@@ -90,7 +90,7 @@ void raise_barriers(const Interpreter& interpreter) {
   engine->before_each_import(hook_for);
   // Auto-relink looks for a new version by a load, which may follow the answer to any LOCK unseen.
   engine->before("recv", [](Call&) {
-    if (has_segments()) before_routines();
+    if (has_segments()) before_unseen_look();
   });
   // A timer that rang in a barrier would be missed by the wait that follows it, or be taken for its end.
   const auto stop_at = [&](Operation operation) {

@@ -36,6 +36,7 @@ struct Checkpoint {
   ucontext_t registers{};
   std::vector<uint8_t> stack;
   int error_number = 0;
+  bool shuts_out_input = false;
 };
 
 // The engine runs on after static objects have been destroyed.
@@ -179,6 +180,7 @@ void go_back() {
     report_survivors();
   });
   has_gone_back = true;
+  saved.shuts_out_input = false;
 
   // The stack can't be written over while it is in use.
   static std::array<uint8_t, 16 << 10> side_stack;
@@ -195,6 +197,7 @@ void drop() {
   LARCH_CHECK(are_signals_postponed());
   if (!has_checkpoint()) return;
   saved.exists = false;
+  saved.shuts_out_input = false;
   or_exit([] {
     for (State* state : states()) state->drop();
   });
@@ -228,12 +231,27 @@ void barrier(std::string_view what) {
   owner->after_barrier();
 }
 
+void shut_out_input() {
+  if (has_checkpoint() && !std::exchange(saved.shuts_out_input, true)) or_exit(hide_routine_versions);
+}
+
+void before_timer() {
+  if (saved.shuts_out_input) barrier("clock");
+}
+
 void before_clock() {
+  if (planted(Bug::rewind_hides_clock)) return;
+  before_timer();
   const SignalsPostponed postponed;
-  if (has_checkpoint() && !planted(Bug::rewind_hides_clock)) owner->before_clock();
+  if (has_checkpoint()) owner->before_clock();
 }
 
 void before_routines() {
+  if (saved.shuts_out_input) barrier("routine");
+  before_unseen_look();
+}
+
+void before_unseen_look() {
   const SignalsPostponed postponed;
   if (has_checkpoint()) owner->before_routines();
 }

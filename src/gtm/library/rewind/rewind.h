@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string_view>
 
@@ -65,6 +66,11 @@ Duration cost_of_checkpoint();  // At about its worst, if one were taken now.
 void drop();
 // For what the library itself is about to do. It needs no postponing.
 void barrier(std::string_view what);
+// The program believes that it has done something which others can see. So until the checkpoint is dropped or
+// gone back to, a look at the clock or at routines is a barrier too, which is named by one of these words.
+void shut_out_input();
+inline constexpr std::array<std::string_view, 3> kInputs{"clock", "routine", "relink"};
+void before_timer();  // That the program sets or reads. It is a clock too.
 
 // Gives back memory that earlier runs have left behind. It does so only if there is no checkpoint, and at
 // most once a second. Not in a signal handler.

@@ -28,14 +28,29 @@ class Guard final : public State {
   void save() override {
     if (!planted(Bug::rewind_shares_stores)) allow_all_but(PROT_WRITE);
   }
-  void restore() override {}
+  void restore() override {
+    if (hides_) save();
+  }
   void drop() override { allow_all_but(PROT_NONE); }
 
- private:
-  static void allow_all_but(int denied) {
-    for (const Segment& each : segments)
-      expect(::mprotect(each.memory.data(), each.memory.size(), each.protection & ~denied) == 0, "mprotect");
+  // The code of routines is in segments of its own, and never changes.
+  void hide() {
+    hides_ = true;
+    for (const Segment& each : segments) {
+      if ((each.protection & PROT_EXEC) == 0) allow(each, PROT_NONE);
+    }
   }
+
+ private:
+  static void allow(const Segment& segment, int protection) {
+    expect(::mprotect(segment.memory.data(), segment.memory.size(), protection) == 0, "mprotect");
+  }
+  void allow_all_but(int denied) {
+    hides_ = false;
+    for (const Segment& each : segments) allow(each, each.protection & ~denied);
+  }
+
+  bool hides_ = false;
 };
 Guard guard;
 
@@ -110,6 +125,8 @@ void watch_segments(const Engine& engine) {
 void note_opening(std::string_view path) {
   if (path.ends_with(".o") || path.find("-relinkctl-") != std::string_view::npos) is_opening_database = false;
 }
+
+void hide_routine_versions() { guard.hide(); }
 
 bool has_segments() { return !segments.empty(); }
 

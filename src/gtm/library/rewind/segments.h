@@ -9,6 +9,8 @@ namespace larch::gtm::rewind {
 
 // Auto-relink's segments are read-only while there is a checkpoint, so that the first store faults.
 void watch_segments(const Engine& engine);
+// Until the checkpoint is dropped or gone back to, a look for a routine's new version faults too.
+void hide_routine_versions();
 bool has_segments();
 bool is_in_guarded_segment(const void* address);
 // Even a load from one of its segments is input, and they are too large to protect for each checkpoint.

@@ -51,6 +51,8 @@ void HeldOutput::begin_hold() {
   if (since_ == kNever) since_ = last_wait_ = BootClock::now();
 }
 
+bool HeldOutput::is_for_opened_device() const { return !bytes_.empty() && descriptor_ > STDERR_FILENO; }
+
 void HeldOutput::discard() {
   bytes_.clear();
   since_ = kNever;

@@ -15,6 +15,7 @@ class HeldOutput {
   void on_wait() { last_wait_ = BootClock::now(); }  // For the cluster.
   Instant due() const;                               // By when it must leave, or kNever.
   void begin_hold();                                 // Also of what the engine has yet to flush.
+  bool is_for_opened_device() const;                 // And not for the principal one.
   void discard();
   void flush();
 

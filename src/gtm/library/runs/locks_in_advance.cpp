@@ -29,8 +29,8 @@ bool LocksInAdvance::take(Duration time_limit) {
   LARCH_CHECK(held_.empty());
   if (wanted_.empty()) return true;
   if (time_limit > 0s) patience_ = std::min(patience_, time_limit / kPartOfTimeout);
-  const LockWait wait{[last = BootClock::now() + patience_] { return BootClock::now() >= last; },
-                      [this] { return process_.interpreter().event() != 0; }};
+  LockWait wait = LockWait::until(BootClock::now() + patience_);
+  wait.must_yield = [this] { return process_.interpreter().event() != 0; };
   if (!process_.lock({wanted_.begin(), wanted_.end()}, LockMode::exclusive, wait).ok()) return false;
   process_.pass_on_warning();
   held_ = wanted_;

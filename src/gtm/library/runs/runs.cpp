@@ -1,7 +1,6 @@
 #include "gtm/library/runs/runs.h"
 
 #include <algorithm>
-#include <thread>
 #include <utility>
 
 #include "base/check.h"
@@ -33,13 +32,15 @@ Process::Condition in_outage(Process& process) {
 
 void (*next_get_special)(int, Value*) = nullptr;
 int horolog_special = 0;
-// What the program will see of the clock. The engine reads it alike for $HOROLOG, for $ZUT and for itself.
-enum class Shown : uint8_t { nothing, seconds, all } shown = Shown::nothing;
+int timeout_special = 0;
+// The engine reads the clock alike for $HOROLOG, for $ZUT and for itself.
+bool shows_only_seconds = false;
 
 void get_special(int variable, Value* value) {
-  shown = variable == horolog_special ? Shown::seconds : Shown::all;
+  if (variable == timeout_special) rewind::before_timer();
+  shows_only_seconds = variable == horolog_special;
   next_get_special(variable, value);
-  shown = Shown::nothing;
+  shows_only_seconds = false;
 }
 
 }  // namespace
@@ -63,7 +64,8 @@ void Runs::enable(std::function<bool()> is_in_transaction, std::function<bool()>
   rewind::set_owner(*this);
   process_.set_speculation(*this);
   const Interpreter& interpreter = process_.interpreter();
-  rewind::keep_values(shown);
+  rewind::keep_values(shows_only_seconds);
+  timeout_special = interpreter.layout().timeout_special;
   horolog_special = interpreter.layout().horolog_special;
   next_get_special = interpreter.replace(Operation::get_special, get_special);
   const Hook before_lock = [this](Call&) {
@@ -162,6 +164,7 @@ void Runs::begin(Mode mode) {
   LARCH_CHECK(mode_ == Mode::idle);
   mode_ = mode;
   cut_before_ = cut_before_names_ = 0;
+  has_lost_guarded_ = false;
   tally_.begin_try();
   ledger_.before_checkpoint();
   if (rewind::checkpoint()) {
@@ -221,12 +224,19 @@ void Runs::after_call() {
 
 void Runs::after_spared_wait() {
   ledger_.on_spared_wait();
+  try_.has_acted = true;
+  order_input();
   after_call();
 }
 
+// What the program has done must apply before it looks outside. An open transaction has yet to do its writes,
+// and the leader checks that its locks were free from such a look on.
+void Runs::order_input() {
+  if (try_.has_acted && !is_in_transaction_()) rewind::shut_out_input();
+}
+
 void Runs::set_deadline() {
-  const Instant due =
-      std::min({run_.due(), drill_.after_call(), lull(), is_free() ? try_.clock.due() : kNever});
+  const Instant due = std::min({run_.due(), drill_.after_call(), lull()});
   if (due != deadline_) rewind::set_deadline(deadline_ = due);
 }
 
@@ -260,14 +270,7 @@ void Runs::before_routines() {
 }
 
 void Runs::before_clock() {
-  if (!is_open()) return;
-  const Shown what = std::exchange(shown, Shown::nothing);
-  if (try_.has_changed && what == Shown::all) try_.clock.on_exact_reading(BootClock::now(), ledger_.trip());
-  if (try_.has_changed && what == Shown::seconds)
-    std::this_thread::sleep_for(
-        try_.clock.before_reading_seconds(BootClock::now(), source_.wall_clock(), ledger_.trip()));
-  if (try_.clock.due() < deadline_ && is_free()) rewind::set_deadline(deadline_ = try_.clock.due());
-  run_.before_clock(what == Shown::seconds ? Duration(1s) : 1us);
+  if (is_open()) run_.before_clock(shows_only_seconds ? Duration(1s) : 1us);
 }
 
 void Runs::after_barrier() {
@@ -293,7 +296,8 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
     return std::nullopt;
   }
   if (is_in_transaction_()) {
-    stop_before_transaction(cause, !try_.is_alone && cause == "deadline");
+    const bool is_for_earlier_calls = cause == "deadline" || std::ranges::count(rewind::kInputs, cause) > 0;
+    stop_before_transaction(cause, !try_.is_alone && is_for_earlier_calls);
     return std::nullopt;
   }
   const std::vector<Key> spare = advance_.all_but(try_.kept);

@@ -7,7 +7,6 @@
 #include "client/runs/run.h"
 #include "gtm/library/process.h"
 #include "gtm/library/rewind/rewind.h"
-#include "gtm/library/runs/clock_deadline.h"
 #include "gtm/library/runs/drill.h"
 #include "gtm/library/runs/held_output.h"
 #include "gtm/library/runs/ledger.h"
@@ -53,10 +52,15 @@ class Runs final : rewind::Owner, Speculation {
   // A transaction that can be no part of a run is *guarded*: its calls are awaited, but it has a checkpoint
   // until its first barrier. So a conflict can still be hidden.
   // If it can't restart, a conflict after a barrier is an error. So some of its output is held back.
+  // A run holds none, since it could neither show nor drop that if its outcome were unknown.
   void before_transaction(bool can_restart);
   void after_transaction();  // Of a run.
   void end_guard();
   bool is_guarding() const { return mode_ == Mode::guarding; }
+  // Whether it holds output for another system, which the commit may record as sent. The process could die
+  // before it hears of that commit, so the guard must end first.
+  bool owes_output() const { return output_.is_for_opened_device(); }
+  bool is_first_guarded_try() const { return !has_lost_guarded_; }
   void lose_guarded(const Key& culprit);  // Undo the transaction, and then throw Leave.
 
  private:
@@ -82,12 +86,13 @@ class Runs final : rewind::Owner, Speculation {
     size_t lock_commands = 0;
     Instant transaction_began;
     Duration transaction_waited{};
-    bool is_alone = false;     // Nothing came before the last transaction.
-    std::string_view overdue;  // Why it would have been cut, but for a transaction.
-    bool has_changed = false;  // A node, or a lock from before it.
-    std::set<Key> kept;        // The names that it has locked, and not unlocked.
+    Instant timeout_at_transaction;  // When $ZTIMEOUT was then to ring.
+    bool is_alone = false;           // Nothing came before the last transaction.
+    std::string_view overdue;        // Why it would have been cut, but for a transaction.
+    bool has_changed = false;        // A node, or a lock from before it.
+    std::set<Key> kept;              // The names that it has locked, and not unlocked.
     bool has_locked = false;
-    ClockDeadline clock;
+    bool has_acted = false;  // It has written, locked or unlocked.
   };
 
   void must_settle(rewind::Cause cause, std::string_view what) override;
@@ -111,6 +116,7 @@ class Runs final : rewind::Owner, Speculation {
   void after_call();
   void after_spared_wait();
   void set_deadline();
+  void order_input();
   bool is_free() const { return try_.kept.empty() && !is_in_transaction_(); }
   Instant lull() const { return is_free() ? lulls_.due(ledger_.trip(), try_.answers) : kNever; }
 
@@ -146,6 +152,7 @@ class Runs final : rewind::Owner, Speculation {
   Owed owed_ = Owed::nothing;
   Try try_;
   bool holds_output_ = false;
+  bool has_lost_guarded_ = false;
   Duration longest_transaction_{};  // $ZMAXTPTIME
   Instant deadline_ = kNever;
   size_t cut_before_ = 0;          // The transaction, from 1, that an earlier try could not get through.

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "gtm/library/guards/interrupts.h"
 #include "gtm/library/runs/runs.h"
 
 namespace larch::gtm {
@@ -107,8 +108,10 @@ bool Runs::lock(const std::vector<Key>& names, Duration timeout) {
   Lock lacking{.names = names, .timeout = timeout > 0s ? Timeout() : Timeout(0ms)};
   std::erase_if(lacking.names, [this](const Key& name) { return advance_.has(name); });
   if (!lacking.names.empty() && !run_.lock(lacking)) {
+    // A timer that the transaction has set wouldn't ring in a wait ahead of it.
+    const bool may_wait_ahead = timeout_time() == try_.timeout_at_transaction;
     if (is_in_transaction_() && owed_ == Owed::nothing && !drill_.dooms_try())
-      stop_before_transaction("lock", advance_.want(names, timeout), names.front());
+      stop_before_transaction("lock", may_wait_ahead && advance_.want(names, timeout), names.front());
     cut("lock");
     return false;
   }

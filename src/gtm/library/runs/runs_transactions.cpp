@@ -42,6 +42,7 @@ void Runs::before_transaction(bool can_restart) {
     ++try_.transactions;
     try_.transaction_began = BootClock::now();
     try_.transaction_waited = {};
+    try_.timeout_at_transaction = timeout_time();
     return rewind::set_deadline(deadline_ = run_.due());
   }
   advance_.give_back();
@@ -54,6 +55,7 @@ void Runs::before_transaction(bool can_restart) {
 
 void Runs::after_transaction() {
   lulls_.on_call();
+  order_input();
   set_deadline();
 }
 
@@ -108,9 +110,9 @@ void Runs::intercept_output() {
 
 bool Runs::holds(int descriptor, std::string_view bytes) {
   const SignalsPostponed postponed;
-  if (mode_ == Mode::idle || !holds_output_ || !is_in_transaction_() || !output_.take(descriptor, bytes))
+  if (!is_guarding() || !holds_output_ || !is_in_transaction_() || !output_.take(descriptor, bytes))
     return false;
-  if (is_guarding()) rewind::set_deadline(output_.due());
+  rewind::set_deadline(output_.due());
   return true;
 }
 
@@ -127,6 +129,7 @@ void Runs::end_guard() {
 }
 
 void Runs::lose_guarded(const Key& culprit) {
+  has_lost_guarded_ = true;
   lose(Owed::guarded_try, Outcome::refused, "transaction", culprit);
 }
 

@@ -58,7 +58,7 @@ bool UnseenLocks::retake_for_commit() {
 }
 
 Result UnseenLocks::take(const std::vector<Key>& names, Duration patience) {
-  const LockWait wait{[last = BootClock::now() + patience] { return BootClock::now() >= last; }};
+  const LockWait wait = LockWait::until(BootClock::now() + patience);
   for (auto next = names.begin(); next != names.end();) {
     const auto end = next + std::min<ptrdiff_t>(names.end() - next, kMaxLockNames);
     Result result = process_.lock({next, end}, LockMode::exclusive, wait);

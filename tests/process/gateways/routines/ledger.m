@@ -33,7 +33,9 @@ audit   new i,seen ; A transaction that only reads sees one instant too.
         quit
 stamp   ; It reads nothing, so only the lock can order the times. The name changes before it is known to be busy.
         new i set sheet=$zut\1E5
+        tstart:seed#4 () ; Only in a transaction does a run read the clock under a lock that it has assumed.
         lock +^Stamp(sheet) set (^Stamp(sheet),stamps(sheet))=$zut lock -^Stamp(sheet)
+        tcommit:$tlevel
         for i=1:1:seed\64#2*2E6
         quit
 watch   set sheet=$order(stamps("")) quit:sheet=""

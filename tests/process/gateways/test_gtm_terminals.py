@@ -1,0 +1,228 @@
+"""At a terminal that is paused, hung up or interrupted, or at a stop, a program does as on a local file."""
+
+import os
+import select
+import signal
+import socket
+import subprocess
+import time
+
+import pytest
+
+from agent_faults import outage
+from cluster import wait_for
+from test_gtm_events import take_terminal
+from test_gtm_library import await_waiter
+
+PAUSE, GO_ON = "\x13", "\x11"
+FORCEDHALT = 241
+
+
+class Clerk:
+    """A routine at a terminal. It runs `first`, asks for a line, and runs the other lines."""
+
+    def __init__(self, gtm, name, first, lines):
+        (gtm.folder / f"{name}.m").write_text("\n ".join(
+            [f"{name} use $principal:(ctrap=$char(3):hupenable:noecho) set ^SEEN=1", first,
+             'read "Ready?",line', *lines]) + "\n")
+        keyboard, terminal = os.openpty()
+        self.process = subprocess.Popen(
+            [gtm.environment["gtm_dist"] + "/mumps", "-run", name], cwd=gtm.folder, stdin=terminal,
+            stdout=terminal, stderr=terminal, env={**gtm.environment, "TERM": "dumb"},
+            start_new_session=True, preexec_fn=take_terminal)
+        os.close(terminal)
+        self.keyboard = open(keyboard, "r+b", buffering=0)
+        self.screen = ""
+        self.expect("Ready?")
+
+    def type(self, keys):
+        self.keyboard.write(keys.encode())
+
+    def expect(self, text):
+        while text not in self.screen:
+            assert select.select([self.keyboard], [], [], 60)[0], self.screen
+            self.screen += self.keyboard.read(4096).decode()
+
+
+@pytest.fixture
+def start_clerk(either):
+    clerks = []
+
+    def start(first, *lines):
+        clerks.append(Clerk(either, f"clerk{len(clerks)}", first, lines))
+        return clerks[-1]
+
+    yield start
+    for clerk in clerks:
+        clerk.process.kill()
+        clerk.process.wait()
+        clerk.keyboard.close()
+
+
+@pytest.fixture
+def other(make_directory):
+    return make_directory(agent=1).mumps()
+
+
+def blocked_call(process):
+    with open(f"/proc/{process.pid}/syscall") as file:
+        return file.read().split()[0]
+
+
+def is_writing(process):
+    return blocked_call(process) == "1"
+
+
+def await_wait_for_larch(process):
+    wait_for(lambda: blocked_call(process) in {"202", "232", "271", "281", "441"})  # futex, epoll and ppoll
+
+
+@pytest.mark.parametrize("wait", ["lock +^PAT", "lock +^PAT:600", 'do &larch.share("^PAT","",.got)'])
+def test_a_waiter_is_passed_over_while_its_screen_is_paused(start_clerk, other, wait):
+    other.run("lock +^PAT")
+    clerk = start_clerk("", f'write "Opening" {wait} write "Opened",! read line')
+    clerk.type(PAUSE + "\r")
+    wait_for(lambda: is_writing(clerk.process))
+    assert other.run("lock  hang .1 lock +^PAT:30 write $test lock") == "1"
+    clerk.type(GO_ON)
+    clerk.expect("OpeningOpened")
+    assert other.run("lock +^PAT:0 write $test") == "0"
+
+
+@pytest.mark.parametrize("first, last", [("lock +^PAT", "halt"), ('do &larch.share("^PAT","",.got)', "quit")])
+def test_a_program_that_ends_at_a_paused_screen_frees_its_locks(start_clerk, other, first, last):
+    clerk = start_clerk(first, f'write "Goodbye" {last}')
+    clerk.type(PAUSE + "\r")
+    assert other.run("lock +^PAT:30 write $test") == "1"
+    clerk.type(GO_ON)
+    assert clerk.process.wait(60) == 0
+
+
+@pytest.mark.parametrize("wait", ["lock +^PAT:4", 'do &larch.share("^PAT",4,.got)'])
+def test_a_locks_timeout_runs_while_its_agent_is_away(cluster, gtm, other, wait):
+    other.run("lock +^PAT")
+    gtm.mumps().start(f"lock +^OWN {wait}")
+    await_waiter(cluster, "^PAT")
+    with outage(cluster):
+        wait_for(lambda: len(cluster.listing("locks", "^PAT")) == 1)
+        assert cluster.listing("locks", "^OWN"), "only the session's expiry ended the wait"
+
+
+@pytest.mark.parametrize("event", [signal.SIGINT, signal.SIGHUP])
+def test_an_event_in_a_save_ends_the_wait_that_follows(cluster, start_clerk, other, event):
+    first = ('set $etrap="zhalt 7" open "net":(listen="0:TCP"):9:"socket",'
+             '"pipe":(command="cat":independent)::"pipe"')
+    waits = ["hang 600", 'use "net" write /wait', 'use "pipe" read line']
+    clerks = [start_clerk(first, f"set ^PAT({n})=1 {wait}") for n, wait in enumerate(waits)]
+    with outage(cluster):
+        for clerk in clerks:
+            clerk.type("\r")
+            await_wait_for_larch(clerk.process)
+            clerk.process.send_signal(event)
+    assert [clerk.process.wait(30) for clerk in clerks] == [7] * 3
+    assert other.run("write ^PAT(0),^PAT(1),^PAT(2)") == "111"
+
+
+@pytest.mark.parametrize("events", ["CTRAP TERMHANGUP", "CTRAP ZTIMEOUT", "ZTIMEOUT CTRAP TERMHANGUP",
+                                    "TERMHANGUP ZTIMEOUT"])
+def test_events_in_one_wait_each_run_the_whole_trap_in_order(cluster, either, start_clerk, other, events):
+    (either.folder / "trap.m").write_text(
+        'trap set seen=seen_$piece($piece($zstatus,",",3),"-",3)_" "\n'
+        ' set $ecode="" zgoto 1:idle^trap\nidle set ^LOG=seen hang 600\n')
+    order = events.split()
+    timer = f"set $ztimeout={order.index('ZTIMEOUT') * 4 + .5}" if "ZTIMEOUT" in order else ""
+    clerk = start_clerk('set seen="",$etrap="do ^trap"', timer, 'write "Saving" set ^PAT=1 hang 600')
+    with outage(cluster):
+        clerk.type("\r")
+        await_wait_for_larch(clerk.process)
+        for event in order:
+            if event != "ZTIMEOUT":
+                clerk.process.send_signal(signal.SIGINT if event == "CTRAP" else signal.SIGHUP)
+            time.sleep(4 if event == "ZTIMEOUT" else 1.2)
+    wait_for(lambda: other.run("write $get(^LOG)").split()[-1:] == order[-1:])
+    assert other.run("write ^LOG").split() == order
+
+
+def test_a_process_that_is_suspended_and_resumed_in_a_commit_goes_on(cluster, gtm):
+    m = gtm.mumps()
+    m.run("set ^A=0")
+    with outage(cluster):
+        m.start('set ^A=1 write "saved"')
+        await_wait_for_larch(m.process)
+        for each in signal.SIGTSTP, signal.SIGCONT:
+            m.process.send_signal(each)
+            time.sleep(0.3)
+    assert m.result(within=30) == "saved"
+
+
+def test_a_timer_that_is_set_in_a_transaction_ends_its_wait_for_a_lock(cluster, gtm, other):
+    if os.path.exists(gtm.environment["gtm_dist"] + "/yottadb"):
+        pytest.skip("YottaDB doesn't serve it in a transaction on a file either")
+    m = gtm.mumps()
+    m.run("set ^A=0")
+    other.run("lock +^PAT")
+    m.start("tstart () set $ztimeout=2 lock +^PAT set ^PAT=1 tcommit")
+    await_waiter(cluster, "^PAT")
+    other.run("hang 4 lock")
+    assert "ZTIMEOUT" in m.result()
+
+
+def test_a_stop_in_a_transactions_wait_runs_no_trap(cluster, gtm, other):
+    (gtm.folder / "take.m").write_text(
+        'take new $etrap set $etrap="set ^TRAP=1,$ecode=""""" lock +^PAT quit\n')
+    other.run("lock +^PAT,+^BUSY")
+    for _ in range(3):
+        m = gtm.mumps()
+        m.run('zlink "take" set ^A=0')
+        m.start("tstart () lock +^BUSY:0 do:'$test ^take tcommit")
+        time.sleep(0.1)  # A transaction puts signals off only for its first half second.
+        m.process.terminate()
+        assert m.process.wait(60) == FORCEDHALT
+    assert other.run("write $data(^TRAP)") == "0"
+
+
+def test_a_stop_in_a_read_is_no_error_of_the_exit_handler(cluster, either):
+    m = either.mumps()
+    m.run("lock +^OWN")
+    with outage(cluster):
+        m.start("write $data(^PAT)")
+        await_wait_for_larch(m.process)
+        m.process.terminate()
+        time.sleep(0.5)
+    assert m.process.wait(60) == FORCEDHALT
+
+
+def test_a_stop_in_a_wait_is_clean_after_a_socket_was_passed(cluster, gtm, other):
+    other.run("lock +^PAT")
+    m = gtm.mumps()
+    assert m.run('open "in":(listen="meeting:LOCAL"):9:"socket","out":(connect="meeting:LOCAL"):9:"socket",'
+                 '"net":(listen="0:TCP":attach="gift"):9:"socket" use "net":detach="gift" '
+                 'use "out" write /pass(,.1,"gift") use $principal') == ""
+    m.start("lock +^PAT")
+    await_waiter(cluster, "^PAT")
+    m.process.terminate()
+    assert m.process.wait(60) == FORCEDHALT
+
+
+@pytest.mark.parametrize("end", [signal.SIGTERM])
+def test_what_a_transaction_wrote_to_a_socket_has_left_before_its_commit_does(cluster, gtm, other, end):
+    m = gtm.mumps()
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        m.run(f'set ^A=0 open "s":(connect="127.0.0.1:{listener.getsockname()[1]}:TCP"):60:"socket"')
+        with listener.accept()[0] as link:
+            with outage(cluster):
+                m.start('tstart  use "s" write "order" set ^SENT="order" tcommit')
+                await_wait_for_larch(m.process)
+                m.process.send_signal(end)
+                m.process.wait(60)
+            assert other.run("hang 1 write $get(^SENT)") in ("", link.makefile().read())
+
+
+def test_a_stop_in_a_commit_lets_out_what_was_held_for_the_principal_device(cluster, gtm):
+    m = gtm.mumps()
+    m.run("set ^A=0")
+    with outage(cluster):
+        m.start('tstart  write "order",! set ^SENT=1 tcommit')
+        await_wait_for_larch(m.process)
+        m.process.terminate()
+        assert m.result() == "order"
