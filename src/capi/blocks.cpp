@@ -9,7 +9,7 @@ static_assert(LARCH_NO_VALUE == static_cast<int>(Test::no_value) &&
               LARCH_ABSENT == static_cast<int>(Test::absent));
 static_assert(LARCH_UNDO_LEVEL == static_cast<int>(BlockStep::undo_level) &&
               LARCH_COMMIT == static_cast<int>(BlockStep::commit) &&
-              LARCH_RETRY == static_cast<int>(BlockStep::retry));
+              LARCH_GIVE_UP == static_cast<int>(BlockStep::give_up));
 
 Condition condition_of(const larch_condition& condition) {
   if (condition.test > LARCH_ABSENT) throw Error(Status::invalid, "a condition has no known test");
@@ -60,7 +60,8 @@ larch_call* larch_commit(larch_session* block) { return larch_step(block, LARCH_
 
 larch_call* larch_step(larch_session* block, larch_block_step step) {
   return start(block->origin, [&](larch_call& call) {
-    if (step > LARCH_RETRY) throw larch::Error(larch::Status::invalid, "a block's step is of no known kind");
+    if (step > LARCH_GIVE_UP)
+      throw larch::Error(larch::Status::invalid, "a block's step is of no known kind");
     call.ticket.emplace(block->session->start_step(static_cast<larch::BlockStep>(step)));
   });
 }

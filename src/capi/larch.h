@@ -159,7 +159,8 @@ larch_call* larch_lock(larch_session* session, const larch_ref* names, size_t co
                        int64_t timeout_ms);
 larch_call* larch_unlock(larch_session* session, const larch_ref* names, size_t count, larch_lock_mode mode);
 /* As larch_unlock, for names that a call is known to have been granted. So it is never taken for the unlock
- * of a later call that fails, and never ends as LARCH_ABORTED. */
+ * of a later call that fails, and never ends as LARCH_ABORTED. In a block it is for the latest grant that has
+ * not been undone. */
 larch_call* larch_give_back(larch_session* session, const larch_ref* names, size_t count,
                             larch_lock_mode mode);
 larch_call* larch_unlock_all(larch_session* session);
@@ -190,12 +191,15 @@ larch_call* larch_commit(larch_session* block);
 
 typedef enum larch_block_step {
   LARCH_BEGIN_LEVEL,
-  LARCH_KEEP_LEVEL, /* Ends the innermost level. If a write has failed in it, so does this. */
+  /* Ends the innermost level. If a write has failed in it, so does this, and so does the level around it
+   * unless you read this result before you end that one. */
+  LARCH_KEEP_LEVEL,
   LARCH_UNDO_LEVEL, /* Ends it, undoes its writes and lock calls, and forgets its failures. */
   LARCH_CHECK,      /* LARCH_CONFLICT if anything that the block has read has changed. */
   LARCH_COMMIT,
   LARCH_ROLL_BACK,
-  LARCH_RETRY /* Starts the block afresh, once it has a turn at what it needed before. */
+  LARCH_RETRY,  /* Starts the block afresh, once it has a turn at what it needed before. */
+  LARCH_GIVE_UP /* A check and a rollback in one. */
 } larch_block_step;
 larch_call* larch_step(larch_session* block, larch_block_step step);
 

@@ -1,5 +1,7 @@
 #include "capi/requests.h"
 
+#include "capi/bindings.h"
+
 #include <span>
 
 #include "tree/number.h"
@@ -122,11 +124,17 @@ larch_call* larch_unlock(larch_session* session, const larch_ref* names, size_t 
   return start_command(session, [&] { return larch::Unlock{keys_of(names, count), mode_of(mode)}; });
 }
 
+larch_call* larch::capi::give_back(larch_session* session, const larch_ref* names, size_t count,
+                                   larch_lock_mode mode, const larch_call* grant) {
+  return start(session->origin, [&](larch_call& call) {
+    call.ticket.emplace(session->session->give_back({keys_of(names, count), mode_of(mode)},
+                                                    grant != nullptr ? grant->name : 0));
+  });
+}
+
 larch_call* larch_give_back(larch_session* session, const larch_ref* names, size_t count,
                             larch_lock_mode mode) {
-  return larch::capi::start(session->origin, [&](larch_call& call) {
-    call.ticket.emplace(session->session->give_back({keys_of(names, count), mode_of(mode)}));
-  });
+  return larch::capi::give_back(session, names, count, mode, nullptr);
 }
 
 larch_call* larch_unlock_all(larch_session* session) {

@@ -85,6 +85,15 @@ class AsyncSession {
   virtual void fail_in_place(Result failure, Callback done) { done(std::move(failure)); }
   // Holds a place for a step that can be made only once the earlier calls are answered.
   virtual void await_turn(Callback done) { read(Data{Key::of("%")}, std::move(done)); }
+  // The same, for a further step. Nothing behind it is sent until its callback has run.
+  virtual void hold_place(Place /*place*/, Callback done) { await_turn(std::move(done)); }
+  // The program now waits for a step that was made ahead of it, so the timeout counts from here.
+  virtual void begin_wait() {}
+  // Whether a call that is made now may end as `aborted`.
+  virtual bool has_lock_in_doubt() { return false; }
+  virtual size_t count_of(const Key& /*name*/, LockMode /*mode*/) const { return 0; }  // Of its locks.
+  // If that still exists when the session closes, it is sent first.
+  virtual void restore_at_close(const std::weak_ptr<const RestoreWarning>& /*warning*/) {}
   // Answers at once, and may take the command, if it is a covered lock or unlock or a write that it can
   // defer. If not, the command is as it was: execute() it, and await the answer.
   virtual std::optional<Result> try_execute(Command& /*command*/, Deferral /*deferral*/) {

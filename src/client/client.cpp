@@ -203,13 +203,13 @@ Ticket Session::start(Call call) {
   return ticket;
 }
 
-Ticket Session::give_back(Unlock unlock) {
+Ticket Session::give_back(Unlock unlock, uint64_t call) {
   Ticket ticket(link_->driver(), link_->queue(), link_->shared_from_this());
   const Driver::Guard guard = link_->driver().guard();
   const uint64_t before = link_->queue().last_serial();
   Command command = std::move(unlock);
   if (block_) {
-    block_->give_back(std::get<Unlock>(std::move(command)), ticket.completion());
+    block_->give_back(std::get<Unlock>(std::move(command)), ticket.completion(), call);
   } else if (std::optional<Result> result = answer_at_once(command)) {
     ticket.completion()(std::move(*result));
   } else {

@@ -94,8 +94,8 @@ class Session {
   std::optional<std::vector<std::string>> atomic(Atomic group);
 
   // Runs `work` in a block and commits that. After a conflict it waits for its turn and runs it again, up to
-  // kMostTries in all. If `work` throws, nothing applies. On a block's handle, it runs `work` once, as a
-  // level.
+  // kMostTries in all. If `work` throws, nothing applies, and the exception comes out only if its reads are
+  // found to hold. On a block's handle, it runs `work` once, as a level.
   void transact(const std::function<void(Session& block)>& work);
   // The same, but it returns its failure. `work` returns false to roll back, which gives `cancelled`.
   Result try_transact(const std::function<bool(Session& block)>& work);
@@ -131,8 +131,9 @@ class Session {
   void unlock(std::vector<Key> names, LockMode mode = LockMode::exclusive);
   void unlock_all();
   // An unlock of what a call is known to have been granted, so that it is never taken for the unlock of a
-  // later call that fails. It is carried out even if nobody waits for it.
-  Ticket give_back(Unlock unlock);
+  // later call that fails. It is carried out even if nobody waits for it. In a block, `call` is that of
+  // the grant's ticket. Without it, this is for the latest grant that has not been undone.
+  Ticket give_back(Unlock unlock, uint64_t call = 0);
   // In transact(): as scoped_lock(), until the transaction ends. It mostly costs no round trip, and gives no
   // fencing number: the commit tests that the names are free. Only a later try waits, or is warned.
   Grant hold(std::vector<Key> names, Timeout timeout = {}, LockMode mode = LockMode::exclusive);
@@ -212,10 +213,11 @@ class ScopedLock {
 
  private:
   friend class Session;
-  ScopedLock(Session session, Unlock unlock, Grant grant);
+  ScopedLock(Session session, Unlock unlock, Grant grant, uint64_t call);
   Session session_;
   std::optional<Unlock> unlock_;
   Grant grant_;
+  uint64_t call_;
 };
 
 // One connection to an agent and one thread, for any number of sessions, and a second thread if there are

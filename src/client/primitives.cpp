@@ -59,15 +59,24 @@ Ticket Session::start_hold(Lock lock) {
 }
 
 ScopedLock Session::scoped_lock(std::vector<Key> names, Timeout timeout, LockMode mode) {
-  const Result granted = or_throw(execute(Lock{names, mode, timeout}));
-  return {*this, Unlock{std::move(names), mode}, Grant{granted.number, granted.flag}};
+  const client::CancelsHeld uncancelled;
+  Lock lock{names, mode, timeout};
+  // Only a block needs to know which grant is given back.
+  std::optional<Ticket> ticket;
+  if (block_) ticket.emplace(start(Command(lock)));
+  const Result granted = or_throw(ticket ? ticket->take({}).value() : execute(std::move(lock)));
+  return {*this, Unlock{std::move(names), mode}, Grant{granted.number, granted.flag},
+          ticket ? ticket->call() : 0};
 }
 
-ScopedLock::ScopedLock(Session session, Unlock unlock, Grant grant)
-    : session_(std::move(session)), unlock_(std::move(unlock)), grant_(grant) {}
+ScopedLock::ScopedLock(Session session, Unlock unlock, Grant grant, uint64_t call)
+    : session_(std::move(session)), unlock_(std::move(unlock)), grant_(grant), call_(call) {}
 
 ScopedLock::ScopedLock(ScopedLock&& other) noexcept
-    : session_(std::move(other.session_)), unlock_(std::exchange(other.unlock_, {})), grant_(other.grant_) {}
+    : session_(std::move(other.session_)),
+      unlock_(std::exchange(other.unlock_, {})),
+      grant_(other.grant_),
+      call_(other.call_) {}
 
 ScopedLock::~ScopedLock() {
   try {
@@ -79,7 +88,8 @@ ScopedLock::~ScopedLock() {
 
 void ScopedLock::unlock() {
   const client::CancelsHeld uncancelled;  // A destructor calls this.
-  if (auto held = std::exchange(unlock_, {})) or_throw(session_.give_back(std::move(*held)).take({}).value());
+  if (auto held = std::exchange(unlock_, {}))
+    or_throw(session_.give_back(std::move(*held), call_).take({}).value());
 }
 
 }  // namespace larch

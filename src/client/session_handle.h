@@ -14,13 +14,23 @@ class SessionCalls : public AsyncSession {
   LogPoint restamp(const Provenance& provenance) const override { return queue().restamp(provenance); }
   void execute(Command command, Callback done) override { add(std::move(command), std::move(done)); }
   void follow_up(Call step, Place place, Callback done) override {
+    Work work = std::visit([](auto& held) { return Work(std::move(held)); }, step);
     // A walk's destructor closes its view, and must not throw.
-    (done ? queue() : session_).follow_up(std::move(step), place, std::move(done), lasting_);
+    (done ? queue() : session_).follow_up(std::move(work), place, std::move(done), lasting_);
   }
   void fail_in_place(Result failure, Callback done) override {
     queue().keep_place(Turn{}, std::move(failure), std::move(done), lasting_);
   }
   void await_turn(Callback done) override { add(Session::Turn{}, std::move(done)); }
+  void hold_place(Place place, Callback done) override {
+    queue().follow_up(Turn{}, place, std::move(done), lasting_);
+  }
+  void begin_wait() override { queue().begin_wait(); }
+  bool has_lock_in_doubt() override { return queue().has_lock_in_doubt(); }
+  size_t count_of(const Key& name, LockMode mode) const override { return queue().count_of(name, mode); }
+  void restore_at_close(const std::weak_ptr<const RestoreWarning>& warning) override {
+    queue().restore_at_close(warning);
+  }
   std::optional<Result> try_execute(Command& command, Deferral deferral) override {
     return queue().try_execute(command, deferral);
   }

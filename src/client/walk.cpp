@@ -24,6 +24,7 @@ class AsyncWalk::FromView final : public Source, public std::enable_shared_from_
 
   void take(Callback done) override {
     taker_ = std::move(done);
+    if (busy_ && ready_.empty()) session_.begin_wait();
     progress();
   }
 
@@ -63,7 +64,9 @@ class AsyncWalk::FromView final : public Source, public std::enable_shared_from_
   }
 
   void on_page(Result page) {
-    if (finished_) return;
+    // Nobody was waiting, so nobody's time has run out.
+    is_stalled_ = page.status == Status::unavailable && !taker_;
+    if (finished_ || is_stalled_) return;
     if (page.ok() && page.flag) {
       renew_view();
       next_.after = page.key;
@@ -100,7 +103,7 @@ class AsyncWalk::FromView final : public Source, public std::enable_shared_from_
     } else if (taker_ && finished_) {
       page = failure_;
     }
-    if (!finished_ && !busy_ && ready_.size() < kPagesAhead)
+    if (!finished_ && !busy_ && ready_.size() < kPagesAhead && (!is_stalled_ || (taker_ && !page)))
       session_.follow_up(Read(next_), Place::last, resume(&FromView::on_page));
     if (page) std::exchange(taker_, nullptr)(std::move(*page));
   }
@@ -112,6 +115,7 @@ class AsyncWalk::FromView final : public Source, public std::enable_shared_from_
   Callback taker_;
   Instant renewed_ = BootClock::now();
   bool busy_ = false;
+  bool is_stalled_ = false;
   bool finished_ = false;
 };
 

@@ -62,7 +62,8 @@ class BaseCalls:
 
     def _apply_together(self, updates: Iterable[Update], *conditions: Condition) -> Call[Any]:
         with self._writing():
-            return self._route.here().atomic(conditions, tuple(updates))
+            all_updates = tuple(updates)
+            return self._route.here().atomic(conditions, all_updates)
 
     def _merge(self, dst: Ref, src: Ref) -> Call[None]:
         with self._writing():

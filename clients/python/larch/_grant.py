@@ -28,12 +28,13 @@ class LockRequest:
     def start(self, timeout: float | None) -> None:
         self.seat = self.route.seat
         level = self.route.current()
-        self._block = None if level is None else level.for_locking()
-        lock = (self._block or self.seat.outside_blocks()).lock
+        self._block = None if level is None else level.block
+        lock = (self.seat.outside_blocks() if level is None else level.for_locking()).lock
         self.calls.extend(map(lock, [self._names], [self._shared], [milliseconds(timeout)]))
 
     def give_back(self, calls: list[Call[None]]) -> None:
-        calls.extend(map(self.seat.for_giving_back(self._block).give_back, [self._names], [self._shared]))
+        give_back = self.seat.for_giving_back(self._block).give_back
+        calls.extend(map(give_back, [self._names], [self._shared], self.calls))
 
     def undo(self) -> None:
         """Give back a lock that was granted before its cancellation reached it."""

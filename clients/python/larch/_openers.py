@@ -6,12 +6,13 @@ from typing import Any, TypeVar
 
 from . import _native
 from ._seat import ABANDONED, Level, Scope, Seat
-from ._types import CHECK, COMMIT, KEEP_LEVEL, RETRY, Call, Number
-from .errors import Conflict, Error, Invalid
+from ._types import COMMIT, KEEP_LEVEL, RETRY, Call, Number
+from .errors import Conflict, Error, Expired, Invalid, OutcomeUnknown, Unavailable
 
 T = TypeVar("T")
 
 MOST_TRIES = 100
+_OUTAGES = Unavailable, OutcomeUnknown, Expired  # These are true whatever was read.
 
 
 def run_whole(work: Callable[..., T], /, *args: Any, **options: Any) -> T:
@@ -25,19 +26,22 @@ def run_whole(work: Callable[..., T], /, *args: Any, **options: Any) -> T:
 
 
 class BlockOpener:
-    def __init__(self, seat: Seat, handle: _native.Session | None = None) -> None:
+    def __init__(self, seat: Seat, handle: _native.Session | None = None, *, is_try: bool = False) -> None:
         """With a handle, it is a further try of that block."""
         self._seat = seat
         self._handle = handle
+        self._is_try = is_try  # Of `transact`.
         self._level: Level | None = None
         self._came_to_commit = False
 
     def _prepare(self) -> Level:
         if self._level is not None:
             raise Invalid("each `with` needs its own call of atomic()")
-        here = self._seat.here()
-        self._handle = here if self._seat.level else self._handle or here.atomic_block()
-        return Level(self._seat, self._handle)
+        seat = self._seat
+        seat.tell_of_untested()
+        parent = seat.current()  # Only one look, since other threads' blocks come and go.
+        self._handle = parent.block if parent else self._handle or seat.outside_blocks().atomic_block()
+        return Level(seat, parent, self._handle)
 
     def _open(self, level: Level) -> None:
         """The caller must call nothing after this, or an interrupt there would leave the block open."""
@@ -54,6 +58,9 @@ class BlockOpener:
         if isinstance(error, GeneratorExit):
             level.abandon()
         level.is_leaving = True
+        level.shut()
+        is_in_doubt = error is None or (isinstance(error, Exception) and type(error) not in _OUTAGES)
+        level.wants_check = self._is_try and level.parent is None and is_in_doubt
         level.leave_context()
         if error is not None:
             level.refuse_orphans()
@@ -68,7 +75,8 @@ class BlockOpener:
                 kind = type(refusal) if isinstance(refusal, Invalid) else Invalid
                 raise kind(f"a call of the atomic block was refused: {refusal}") from refusal
             assert self._handle is not None
-            self._came_to_commit = level.was_kept = True
+            level.was_kept = True
+            self._came_to_commit = level.parent is None
             call = self._handle.step(KEEP_LEVEL if level.parent else COMMIT)
         except BaseException:
             level.was_kept = False
@@ -77,18 +85,22 @@ class BlockOpener:
         level.end()
         return call
 
-    def _may_retry(self, error: Exception, tries: int) -> bool:
-        """If it didn't come to its commit, then only if `_check` fails."""
-        if self._level is None or self._level.parent is not None or tries == MOST_TRIES:
-            return False
-        if self._came_to_commit:
-            return isinstance(error, Conflict)
-        return isinstance(error, Invalid) or not isinstance(error, Error)
-
-    def _check(self) -> Call[list[Number]]:
+    @property
+    def _check(self) -> Call[list[Number]] | None:
         """Work that raises may have met a state that never was."""
-        assert self._handle is not None
-        return self._handle.step(CHECK)
+        return None if self._level is None else self._level.check
+
+    def _has_lost(self, error: Exception, tries: int) -> bool:
+        """Whether to try again. It waits for the check, and raises that one's failure in place of `error`."""
+        if self._check is None:
+            return self._came_to_commit and isinstance(error, Conflict) and tries < MOST_TRIES
+        try:
+            self._check.result()
+        except Error as failure:
+            if isinstance(failure, Conflict) and tries < MOST_TRIES:
+                return True
+            raise failure from error
+        return False
 
     def _retry(self) -> Call[list[Number]]:
         assert self._handle is not None

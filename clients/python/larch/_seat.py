@@ -11,7 +11,7 @@ from contextvars import ContextVar, Token
 from typing import Any
 
 from . import _native
-from ._types import BEGIN_LEVEL, ROLL_BACK, UNDO_LEVEL, Call, Number
+from ._types import BEGIN_LEVEL, GIVE_UP, ROLL_BACK, UNDO_LEVEL, Call, Number
 from .errors import Invalid, LockTimeout
 
 TAKEN = ("another thread or task has an atomic block open on this session: use a session of your own, "
@@ -45,28 +45,47 @@ class Owner:
 
 
 class Level:
-    """One `with db.atomic():`, which may be inside another. The block's handle makes its calls here."""
+    """One `with db.atomic():`, which may be inside another. The block's handle makes its calls here.
 
-    def __init__(self, seat: "Seat", handle: _native.Session) -> None:
-        self.parent = seat.level
+    They go to a native handle of this level's own, which is shut unless the level is innermost. So a thread
+    that is slow to make its call can't put it in another level or try.
+    """
+
+    def __init__(self, seat: "Seat", parent: "Level | None", block: _native.Session) -> None:
+        self.parent = parent
         self.owner: Owner = self.parent.owner if self.parent else Owner()
         self.refusal: Exception | None = None  # Of a write that never reached the library.
         self.sums: list[Number] = []
         self.has_calls = False
         self.is_leaving = False  # Its body is over, but it still has the session.
         self.was_kept = False
+        self.wants_check = False  # Of its reads, as it is undone.
+        self.check: Call[list[Number]] | None = None
         # Once it has ended these are None, so that a leftover handle doesn't keep the session open.
-        self._held: tuple[Seat, _native.Session] | None = seat, handle
+        self._held: tuple[Seat, _native.Session, _native.Session] | None = seat, block, block.atomic_block()
         self._opener: weakref.ref[object] | None = None
         self._token: Token[tuple[Level, ...]] | None = None
         self._seat_at_end: weakref.ref[Seat] | None = None  # Once only what it started still has it.
         self.failed_on: weakref.ref[Seat] | None = None
 
+    def _unless_ended(self) -> "tuple[Seat, _native.Session, _native.Session]":
+        held = self._held
+        if held is None:
+            raise Invalid(ENDED)
+        return held
+
     @property
     def seat(self) -> "Seat":
-        if self._held is None:
-            raise Invalid(ENDED)
-        return self._held[0]
+        return self._unless_ended()[0]
+
+    @property
+    def block(self) -> _native.Session:
+        """The handle that all the levels and tries share."""
+        return self._unless_ended()[1]
+
+    def shut(self, is_shut: bool = True) -> None:
+        if held := self._held:
+            held[2].shut(is_shut)
 
     def current(self) -> "Level":
         """The innermost level, since that is where the library puts a call."""
@@ -78,11 +97,9 @@ class Level:
         return innermost
 
     def for_locking(self) -> _native.Session:
-        held = self._held
-        if held is None:
-            raise Invalid(ENDED)
-        self.current().has_calls = True
-        return held[1]
+        innermost = self.current()
+        innermost.has_calls = True
+        return innermost._unless_ended()[2]
 
     def here(self) -> _native.Session:
         if self.seat.untested:
@@ -111,6 +128,7 @@ class Level:
         handle = None if self.parent is None else self.parent.here()
         self.seat.admit(self)
         if handle is not None:
+            handle.shut(True)
             handle.step(BEGIN_LEVEL)
         around = [level for level in _started_in.get() if level._held or level.failed_on]
         self._token = _started_in.set((*around, self))
@@ -127,6 +145,7 @@ class Level:
 
     def refuse_orphans(self) -> None:
         """It has failed, so what it started must not go on to apply its part."""
+        self.was_kept = False
         if self._seat_at_end is not None and (seat := self._seat_at_end()):
             self.failed_on = self._seat_at_end
             seat.has_failed = True
@@ -140,14 +159,21 @@ class Level:
                 inner = inner.parent
             while inner is self and (innermost := seat.level) is not self and innermost is not None:
                 innermost.abandon()
+            held[2].shut(True)
             if inner is self:
+                if self.parent is not None:
+                    self.parent.shut(self.parent.is_leaving)
                 seat.level = self.parent
         self._held = self._opener = self._token = None
 
     def undo(self) -> None:
         """An interrupt may make it miss or repeat a level's end, and then the library refuses to commit."""
         if held := self._held:
-            held[1].step(UNDO_LEVEL if self.parent else ROLL_BACK)
+            held[2].shut(True)
+            if self.wants_check:
+                self.check = held[1].step(GIVE_UP)
+            else:
+                held[1].step(UNDO_LEVEL if self.parent else ROLL_BACK)
         self.end()
 
     def abandon(self) -> None:
@@ -246,8 +272,10 @@ class Seat:
 
     def fail(self, error: Exception) -> None:
         """Even another thread's write, since that may have been meant for the block."""
-        if level := self.level:
+        level = self.level
+        while level is not None:
             level.fail(error)
+            level = None if level.owner.is_caller() else level.parent
 
     def admit(self, level: Level) -> None:
         with self._admitting:

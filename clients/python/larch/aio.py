@@ -12,13 +12,13 @@ from typing import Any, Self, TypeVar
 from . import _native
 from ._aio_calls import AsyncCalls, LockCall
 from ._base import DEFAULT_TIMEOUT, BaseAtomic, BaseNode, BaseSession, Socket, as_ref, as_text, walk_flags
-from ._inbox import answer
+from ._inbox import answer, until_told
 from ._openers import BlockOpener, DeferredOpener
 from ._seat import Level
 from ._trees import batches, flatten, nest
 from ._types import KILL, Call, Number, Ref, Subscript, Tree, Value
 from ._walks import AsyncWalk
-from .errors import Conflict, Error, Expired
+from .errors import Expired
 
 __all__ = ["Atomic", "Node", "Session", "connect"]
 
@@ -139,15 +139,6 @@ class AtomicContext(
         finally:
             level.undo()
 
-    async def _has_conflict(self) -> bool:
-        if self._came_to_commit:
-            return True
-        try:
-            await answer(self._check())
-        except Error as error:
-            return isinstance(error, Conflict)
-        return False
-
     def _recreate_cm(self) -> "AtomicContext":
         """For contextlib, when this decorates a function."""
         return AtomicContext(self._seat)
@@ -173,17 +164,19 @@ class Session(_Root, BaseSession, _native.AsyncEnding):
         return AtomicContext(self._seat)
 
     async def transact(self, work: Callable[[Atomic], Awaitable[T]]) -> T:
-        context = self.atomic()
+        context = AtomicContext(self._seat, is_try=True)
         for tries in itertools.count(1):
             try:
                 async with context as block:
                     result = await work(block)
                 break
             except Exception as error:
-                if not (context._may_retry(error, tries) and await context._has_conflict()):
+                if context._check is not None and not context._check.ended(0):
+                    await until_told(context._check)
+                if not context._has_lost(error, tries):
                     raise
             await answer(context._retry())
-            context = AtomicContext(self._seat, context._handle)
+            context = AtomicContext(self._seat, context._handle, is_try=True)
         return result
 
     def deferred(self) -> DeferredContext:

@@ -12,7 +12,7 @@ from ._calls import Calls
 from ._openers import BlockOpener, DeferredOpener, run_whole
 from ._seat import Level
 from ._types import Call, Ref, Tree, Value
-from .errors import Conflict, Error, Expired
+from .errors import Expired
 from .node import Node
 
 T = TypeVar("T")
@@ -78,15 +78,6 @@ class AtomicContext(BlockOpener, _native.Ending, AbstractContextManager[Atomic])
         if error is None:
             level.sums = self._commit(level).result()
 
-    def _has_conflict(self) -> bool:
-        if self._came_to_commit:
-            return True
-        try:
-            self._check().result()
-        except Error as error:
-            return isinstance(error, Conflict)
-        return False
-
     def __call__(self, function: Callable[P, T]) -> Callable[P, T]:
         return _inside(functools.partial(AtomicContext, self._seat), function)
 
@@ -115,17 +106,17 @@ class Session(_Root, BaseSession, _native.Ending):
 
     def transact(self, work: Callable[[Atomic], T]) -> T:
         """Run `work` in a block, and after a conflict again, once it has its turn. Returns its result."""
-        context = self.atomic()
+        context = AtomicContext(self._seat, is_try=True)
         for tries in itertools.count(1):
             try:
                 with context as block:
                     result = run_whole(work, block)
                 break
             except Exception as error:
-                if not (context._may_retry(error, tries) and context._has_conflict()):
+                if not context._has_lost(error, tries):
                     raise
             context._retry().result()
-            context = AtomicContext(self._seat, context._handle)
+            context = AtomicContext(self._seat, context._handle, is_try=True)
         return result
 
     def deferred(self) -> DeferredContext:

@@ -1,5 +1,6 @@
 // larch._native: the C API as Python objects. larch/_native.pyi gives the signatures.
 
+#include "capi/bindings.h"
 #include "native/call.h"
 #include "native/feed.h"
 #include "native/held.h"
@@ -15,10 +16,28 @@ struct Free {
   }
 };
 using Client = std::unique_ptr<larch_client, Free<larch_client, larch_client_free>>;
-using Session = std::unique_ptr<larch_session, Free<larch_session, larch_session_free>>;
+struct Session {
+  explicit Session(larch_session* own) : handle(own) {}
+
+  std::unique_ptr<larch_session, Free<larch_session, larch_session_free>> handle;
+  bool is_shut = false;
+};
 using Walk = std::unique_ptr<larch_walk, Free<larch_walk, larch_walk_free>>;
 
-larch_session* session_of(PyObject* self) { return Boxed<Session>::of(self).get(); }
+larch_session* session_of(PyObject* self) { return Boxed<Session>::of(self).handle.get(); }
+
+// Another thread may run while arguments are converted, but none between this test and the call.
+template <class Function, class... Values>
+auto* unless_shut(Function function, PyObject* self, Values... values) {
+  if (Boxed<Session>::of(self).is_shut)
+    call_hook("fail", "(iy)", LARCH_INVALID, "the atomic block has ended, or another is open inside it");
+  return function(session_of(self), values...);
+}
+
+Object shut(PyObject* self, Args args) {
+  Boxed<Session>::of(self).is_shut = truth_of(args[0]);
+  return none();
+}
 
 larch_lock_mode mode_of(PyObject* shared) { return truth_of(shared) ? LARCH_SHARED : LARCH_EXCLUSIVE; }
 
@@ -63,24 +82,24 @@ Object signal(PyObject* self, Args /*none*/) {
 template <larch_call* (*kStart)(larch_session*, larch_ref), Answer kAnswer>
 Object read(PyObject* self, Args args) {
   Arguments arguments;
-  return make_call(kStart(session_of(self), arguments.ref(args[0])), kAnswer);
+  return make_call(unless_shut(kStart, self, arguments.ref(args[0])), kAnswer);
 }
 
 template <larch_call* (*kStart)(larch_session*, larch_ref, bool), Answer kAnswer>
 Object step(PyObject* self, Args args) {
   Arguments arguments;
-  return make_call(kStart(session_of(self), arguments.ref(args[0]), truth_of(args[1])), kAnswer);
+  return make_call(unless_shut(kStart, self, arguments.ref(args[0]), truth_of(args[1])), kAnswer);
 }
 
 Object apply(PyObject* self, Args args) {
   Arguments arguments;
   const larch_update update = arguments.update(args[0]);
-  return make_call(larch_apply(session_of(self), &update), answer_sum);
+  return make_call(unless_shut(larch_apply, self, &update), answer_sum);
 }
 
 Object merge(PyObject* self, Args args) {
   Arguments arguments;
-  return make_call(larch_merge(session_of(self), arguments.ref(args[0]), arguments.ref(args[1])),
+  return make_call(unless_shut(larch_merge, self, arguments.ref(args[0]), arguments.ref(args[1])),
                    answer_nothing);
 }
 
@@ -89,13 +108,13 @@ Object atomic(PyObject* self, Args args) {
   const auto conditions = arguments.each(args[0], &Arguments::condition);
   const auto updates = arguments.each(args[1], &Arguments::update);
   return make_call(
-      larch_atomic(session_of(self), conditions.data(), conditions.size(), updates.data(), updates.size()),
+      unless_shut(larch_atomic, self, conditions.data(), conditions.size(), updates.data(), updates.size()),
       answer_sums);
 }
 
 Object add(PyObject* self, Args args) {
   Arguments arguments;
-  return make_call(larch_add(session_of(self), arguments.ref(args[0]), arguments.bytes(args[1])),
+  return make_call(unless_shut(larch_add, self, arguments.ref(args[0]), arguments.bytes(args[1])),
                    answer_nothing);
 }
 
@@ -108,7 +127,7 @@ Object lock(PyObject* self, Args args) {
   Arguments arguments;
   const auto names = arguments.each(args[0], &Arguments::ref);
   return make_call(
-      larch_lock(session_of(self), names.data(), names.size(), mode_of(args[1]), integer_of(args[2])),
+      unless_shut(larch_lock, self, names.data(), names.size(), mode_of(args[1]), integer_of(args[2])),
       answer_grant);
 }
 
@@ -117,18 +136,26 @@ Object cancel(PyObject* self, Args args) {
   return none();
 }
 
-template <auto kStart>
+Object give_back(PyObject* self, Args args) {
+  Arguments arguments;
+  const auto names = arguments.each(args[0], &Arguments::ref);
+  return make_call(
+      capi::give_back(session_of(self), names.data(), names.size(), mode_of(args[1]), call_of(args[2])),
+      answer_nothing);
+}
+
 Object unlock(PyObject* self, Args args) {
   Arguments arguments;
   const auto names = arguments.each(args[0], &Arguments::ref);
-  return make_call(kStart(session_of(self), names.data(), names.size(), mode_of(args[1])), answer_nothing);
+  return make_call(unless_shut(larch_unlock, self, names.data(), names.size(), mode_of(args[1])),
+                   answer_nothing);
 }
 
 Object open_walk(PyObject* self, Args args) {
   Arguments arguments;
   const auto flags = static_cast<unsigned>(integer_of(args[2]));
   return Boxed<Walk>::make(
-      Walk(larch_walk_open(session_of(self), arguments.ref(args[0]), arguments.ref(args[1]), flags)));
+      Walk(unless_shut(larch_walk_open, self, arguments.ref(args[0]), arguments.ref(args[1]), flags)));
 }
 
 Object next_page(PyObject* self, Args /*none*/) {
@@ -175,8 +202,9 @@ Object make_module() {
                              function<0, deferring>("deferring"),
                              function<0, plain_request<larch_barrier>>("barrier"),
                              function<3, lock>("lock"),
-                             function<2, unlock<larch_unlock>>("unlock"),
-                             function<2, unlock<larch_give_back>>("give_back"),
+                             function<2, unlock>("unlock"),
+                             function<3, give_back>("give_back"),
+                             function<1, shut>("shut"),
                              function<3, open_walk>("walk"),
                              function<0, plain_request<larch_unlock_all>>("unlock_all"),
                              function<0, plain_request<larch_ping>>("ping"),

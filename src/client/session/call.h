@@ -73,7 +73,10 @@ struct QueuedCall {
   bool is_command() const { return std::holds_alternative<Command>(work); }
   bool is_unlock() const { return is<Unlock, UnlockAll>(); }
   bool is_write() const { return is<Update, Merge, Atomic, Commit, CommitPart>(); }
-  bool holds_place_of_commit() const { return lasting && std::holds_alternative<Turn>(work); }
+  bool holds_place_of_commit() const {
+    return lasting && !stands_alone && std::holds_alternative<Turn>(work);
+  }
+  size_t parts() const { return is<Commit>() ? command<Commit>()->parts : 0; }
 
   // A Lock, or a Commit that leaves something locked.
   bool is_lock_call() const { return is<Lock>() || (is<Commit>() && !locks_taken().empty()); }

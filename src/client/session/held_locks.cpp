@@ -35,11 +35,14 @@ std::vector<Key> HeldLocks::take_warned(uint64_t call) {
   return names;
 }
 
+size_t HeldLocks::count_of(const Key& name, LockMode mode) const {
+  const auto found = holds(mode).find(name.bytes);
+  return found == holds(mode).end() ? 0 : found->second.in_cluster + found->second.covered;
+}
+
 bool HeldLocks::would_pass_count_limit(const Lock& lock) const {
   return std::ranges::any_of(lock.names, [&](const Key& name) {
-    const auto found = holds(lock.mode).find(name.bytes);
-    const size_t count =
-        found == holds(lock.mode).end() ? 0 : found->second.in_cluster + found->second.covered;
+    const size_t count = count_of(name, lock.mode);
     return count + lock.names.size() > kMaxLockCount &&
            count + static_cast<size_t>(std::ranges::count(lock.names, name)) > kMaxLockCount;
   });

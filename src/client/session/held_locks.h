@@ -22,6 +22,7 @@ class HeldLocks {
 
   bool empty() const { return exclusive_.empty() && shared_.empty(); }
   bool has(const Key& name, LockMode mode) const { return holds(mode).contains(name.bytes); }
+  size_t count_of(const Key& name, LockMode mode) const;
   bool is_covered(const Unlock& unlock) const;  // Then release() leaves nothing for the cluster.
   // Each returns what the cluster has to do, which includes counting the locks that lose their cover.
   Batch release(const Unlock& unlock);

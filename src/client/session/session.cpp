@@ -84,9 +84,11 @@ void Session::add(Work work, Callback done, Terms terms) {
   std::optional<Result> refusal = refusal_of(work);
   const bool is_lock = command != nullptr && std::holds_alternative<Lock>(*command);
   if (is_lock && calls_.size() >= kMaxQueuedCalls) refusal = no_room();
+  if (is_lock) ++undecided_locks_;
+  begin_wait();
 
   Call& call = calls_.emplace_back(Call{std::move(work), std::move(done), std::move(refusal)});
-  call.serial = ++last_serial_;
+  last_awaited_ = call.serial = ++last_serial_;
   call.stands_alone = terms.stands_alone;
   call.lasting = terms.lasting;
   call.ticket = std::move(terms.ticket);
@@ -96,29 +98,34 @@ void Session::add(Work work, Callback done, Terms terms) {
   core_.schedule(*this);
 }
 
-void Session::follow_up(larch::Call step, Place place, Callback done, bool lasting) {
-  Work work = std::visit([](auto& held) { return Work(std::move(held)); }, step);
-  if (place == Place::last || !open_place_)
-    return add(std::move(work), std::move(done), {.stands_alone = true, .lasting = lasting});
+void Session::follow_up(Work work, Place place, Callback done, bool lasting) {
+  if (place == Place::last || !open_place_) {
+    const uint64_t awaited = last_awaited_;
+    add(std::move(work), std::move(done), {.stands_alone = true, .lasting = lasting});
+    last_awaited_ = awaited;
+    return;
+  }
   std::optional<Result> refusal = refusal_of(work);
   keep_place(std::move(work), std::move(refusal), std::move(done), lasting);
 }
 
 void Session::keep_place(Work work, std::optional<Result> refusal, Callback done, bool lasting) {
-  LARCH_CHECK(open_place_ && last_number_ == confirmed_ && reads_in_flight_ == 0);
+  LARCH_CHECK(open_place_.has_value());
+  Call call{std::move(work), std::move(done), std::move(refusal), open_place_->serial, open_place_->ticket};
+  call.stands_alone = true;
+  call.lasting = lasting;
+  if (open_place_->is_given_up) return give_up_in_place(std::move(call));
+  LARCH_CHECK(last_number_ == confirmed_ && reads_in_flight_ == 0);
   const auto position = calls_.begin() + open_place_->steps++;
-  if (std::holds_alternative<Command>(work)) {
+  if (call.is_command()) {
     // The reads that were answered along with the last one must not be of an earlier instant than this.
     for (auto later = position; later != calls_.end() && later->is_read() && later->result; ++later) {
       if (later->result->ok()) later->result.reset();
     }
   }
-  Call& call =
-      *calls_.insert(position, {std::move(work), std::move(done), std::move(refusal), open_place_->serial});
-  call.lasting = lasting;
-  call.ticket = open_place_->ticket;
   call.awaited_in = open_place_->scope;
   if (call.awaited_in) call.scope = InScope::awaited;
+  calls_.insert(position, std::move(call));
   core_.schedule(*this);
 }
 
@@ -262,7 +269,7 @@ void Session::run() {
   }
   runnable_ = false;
   if (overdue || (abandoning_ && !calls_.empty()) || state_at(now) != reported_) core_.schedule(*this);
-  if (!abandoning_) transmit(now);
+  if (!abandoning_ && untold_.empty()) transmit(now);  // Those may yet put steps in their places.
   publish_idleness();
   set_timer(now);
   check_invariants();
@@ -287,7 +294,9 @@ bool Session::tell_untold() {
     Answer answer = std::move(untold_.front());
     untold_.pop_front();
     if (answer.failed_lock) failed_locks_.on_called_back(*answer.failed_lock);
+    if (answer.place) open_place_ = {.serial = *answer.place, .is_given_up = true};
     if (answer.done && !silent_) answer.done(std::move(answer.result));
+    open_place_.reset();
     if (core_.turn_is_over()) return true;
   }
   return false;
@@ -312,16 +321,17 @@ bool Session::deliver() {
   for (size_t count = 0; count < kMaxAnswersInTurn; ++count) {
     if (answer_barriers()) return true;
     if (calls_.empty() || abandoning_) return false;
-    const bool goes_again = calls_.front().needs_room && calls_.front().result && !ended();
-    if (goes_again && !resend_refused_writes()) return false;
+    if (goes_again(calls_.front()) && !resend_refused_writes()) return false;
     if (!calls_.front().result) answer_locally(calls_.front());
     if (!calls_.front().result) return false;
 
     Call call = take_front();
+    note_parts(call);
     if (call.is_orphan) undo_orphan(call);
     just_warned_ = false;
     if (call.number && call.is<Lock>() && call.result->ok() && call.result->flag) note_warning(call);
     if (call.is_orphan) continue;
+    if (call.is<Lock>()) --undecided_locks_;
     if (!call.result->ok() && call.is_lock_call()) {
       if (!call.failure_noted && !ended()) {
         note_failure(call);

@@ -22,13 +22,14 @@ struct Receipt {
   uint64_t serial = 0;
   bool is_own = false;  // If not, it is no single call of the queue, and came after that one.
   DeferredScope scope;
+  std::function<void()> on_failure_heard;
 };
 
 // One session's calls, from being made to being answered, and its lease.
 //
 // The queue is in the order of the calls, and they are answered from its front. The numbered ones come first,
 // and so do the orphans and the accepted writes. In flight is either one batch of reads or a run of requests,
-// with nothing behind a lock call, and nothing but orphans while there are any.
+// with nothing behind a lock call or a commit in parts, and nothing but orphans while there are any.
 class Session {
  public:
   using Turn = client::Turn;
@@ -49,7 +50,7 @@ class Session {
   void check_process() const;  // Throws in a forked child.
   AsyncSession& lasting_calls() { return *lasting_calls_; }
   void add(Work work, Callback done, Terms terms);
-  void follow_up(larch::Call step, Place place, Callback done, bool lasting);
+  void follow_up(Work work, Place place, Callback done, bool lasting);
   // Only from the callback of a read or a turn.
   void keep_place(Work work, std::optional<Result> refusal, Callback done, bool lasting);
   std::optional<Result> try_read(const Read& read);
@@ -66,6 +67,10 @@ class Session {
   uint64_t last_serial() const { return last_serial_; }
   void hear(const Receipt& receipt, Status status);
   void hear_warning(uint64_t serial) { unheard_warnings_.erase(serial); }
+  void begin_wait();
+  bool has_lock_in_doubt() { return undecided_locks_ > 0 || failed_locks_.remain(); }
+  size_t count_of(const Key& name, LockMode mode) const { return locks_.count_of(name, mode); }
+  void restore_at_close(const std::weak_ptr<const RestoreWarning>& warning);
   void cancel_lock();
   void cancel_lock(uint64_t serial);  // If that was never sent, its callback runs inside this call.
   void abandon();
@@ -80,6 +85,7 @@ class Session {
 
   // From the core. Only run() sends. It reads the clock itself, as its callbacks may take any time.
   void on_opened(Instant now, const wire::Opened& opened);
+  void start_afresh(uint64_t nonce, uint64_t secret);  // Only while it is opening.
   void on_reply(Instant now, wire::Reply&& reply);
   void on_answers(Instant now, wire::Answers&& answers);
   void on_renewed(Instant ping_sent);
@@ -109,6 +115,7 @@ class Session {
     TicketLife ticket;
     DeferredScope scope;
     ptrdiff_t steps = 0;  // That have been put there.
+    bool is_given_up = false;
   };
   struct Barrier {
     uint64_t after = 0;  // The serial of the last call that it covers.
@@ -119,6 +126,7 @@ class Session {
     Callback done;
     Result result;
     std::optional<uint64_t> failed_lock;
+    std::optional<uint64_t> place;  // The serial of a read or a turn that was given up.
   };
   enum class Phase { opening, open, expired, closed };
 
@@ -162,7 +170,7 @@ class Session {
   void keep_warnings_before_close();
 
   // In session_deferral.cpp.
-  bool has_only_batches() const { return !has_orphans() && batches_ == calls_.size(); }
+  bool has_only_batches() const { return !has_orphans() && untold_.empty() && batches_ == calls_.size(); }
   Batch batch_for(Command&& command);
   void accept(Instant now, Batch&& batch);
   void send_batch_now();
@@ -177,6 +185,9 @@ class Session {
   Instant give_up_time(Instant now);
   void give_up();
   Result given_up(bool may_apply) const;
+  void give_up_in_place(Call step);
+  void note_parts(Call& call);
+  bool goes_again(const Call& call) const;
   void undo_orphan(const Call& call);
   bool must_let_go() const;
   bool resend_refused_writes();
@@ -194,7 +205,7 @@ class Session {
   Core& core_;
   const std::unique_ptr<AsyncSession> lasting_calls_;
   SessionOptions options_;
-  const uint64_t nonce_;
+  uint64_t nonce_;
   wire::Credentials credentials_;
   std::string cluster_;
   Phase phase_ = Phase::opening;
@@ -207,7 +218,10 @@ class Session {
   std::deque<Answer> untold_;  // Of calls that were given up or dropped. They come before all in the queue.
   std::deque<Call> calls_;
   Instant waiting_since_ = kNever;  // When the first call after the orphans became so.
+  uint64_t last_awaited_ = 0;       // The last call of the program's own, if that has not been given up.
   std::optional<OpenPlace> open_place_;
+  // Those that are answered, until their commit is. The cluster may drop them meanwhile.
+  std::vector<Call> parts_;
   RequestNumber last_number_;
   RequestNumber confirmed_;
 
@@ -216,7 +230,9 @@ class Session {
   FailedLocks failed_locks_;
   std::set<uint64_t>
       unheard_warnings_;  // The grants whose tickets have yet to tell the program of an expiry.
-  size_t batches_ = 0;    // Accepted calls.
+  std::vector<std::weak_ptr<const RestoreWarning>> unrepaired_;  // Of the grants in open transactions.
+  size_t undecided_locks_ = 0;
+  size_t batches_ = 0;  // Accepted calls.
   Load unacknowledged_;
   Instant hold_until_;  // Of the last batch, if nothing is behind it.
   uint64_t last_serial_ = 0;

@@ -53,6 +53,7 @@ void Session::hear(const Receipt& receipt, Status status) {
     if (receipt.scope) receipt.scope->on_heard(receipt.serial);
   }
   if (status == Status::aborted) failed_locks_.on_abort_taken(receipt.serial);
+  if (receipt.on_failure_heard) receipt.on_failure_heard();
   publish_idleness();
 }
 
@@ -88,6 +89,7 @@ void Session::cancel_lock(uint64_t serial) {
   // It may be behind a wait that has no end, so it is answered out of turn.
   Call call = std::move(*lock);
   const auto behind = calls_.erase(lock);
+  --undecided_locks_;
   if (!call.failure_noted) {
     note_failure(call);
     abort_from(behind);
@@ -127,9 +129,18 @@ void Session::keep_warning(uint64_t serial, const std::deque<Call>::iterator& be
   core_.schedule(*this);
 }
 
+void Session::restore_at_close(const std::weak_ptr<const RestoreWarning>& warning) {
+  std::erase_if(unrepaired_, [](const auto& earlier) { return earlier.expired(); });
+  unrepaired_.push_back(warning);
+}
+
 void Session::keep_warnings_before_close() {
   if (calls_.empty() || calls_.front().number || !calls_.front().is<CloseSession>()) return;
   while (!unheard_warnings_.empty()) keep_warning(*unheard_warnings_.begin(), calls_.begin(), has_orphans());
+  for (const auto& each : std::exchange(unrepaired_, {})) {
+    if (const auto warning = each.lock())
+      calls_.push_front({.work = Command(*warning), .is_orphan = has_orphans()});
+  }
 }
 
 }  // namespace larch::client

@@ -138,6 +138,7 @@ void Session::on_scoped_call_ended(const Call& call, const Result& result) {
 }
 
 void Session::barrier(DeferredScope scope, Callback done) {
+  begin_wait();
   barriers_.push_back({planted(Bug::skip_barrier) ? 0 : last_in_scope_, std::move(scope), std::move(done)});
   send_batch_now();
 }

@@ -10,13 +10,19 @@ namespace larch::client {
 namespace {
 
 constexpr Duration kWaitForRoom = 200ms;
+constexpr ptrdiff_t kMostWaitsForRoom = 10;  // A commit waits once more for each part that goes again.
 constexpr std::chrono::hours kLongestTimedWait{24 * 365};  // Keeps sums of times far from overflow.
 
 Result ended_because(std::string_view cause) {
   return Result::failure(
       Status::expired,
-      fmt::format("the session ended: a write of unknown outcome was refused for want of disk space, and {}",
-                  cause));
+      fmt::format(
+          "the session ended: a write of unknown outcome was refused for want of disk space or time, and {}",
+          cause));
+}
+
+bool has_failed_for_good(const QueuedCall& call) {
+  return !call.result->ok() && call.result->status != Status::unavailable;
 }
 
 // Orphans are sent one at a time, so each retry during an outage would cost a round trip after it.
@@ -37,6 +43,14 @@ void Session::undo_orphan(const Call& call) {
   };
   for (Lock& lock : call.locks_taken()) undo(Unlock{std::move(lock.names), lock.mode});
   if (call.is<OpenView>()) undo(CloseView{ViewId{call.result->number}});
+}
+
+// What the library has sent for itself must not use up the time of a call that comes later.
+void Session::begin_wait() {
+  const bool is_awaited = last_awaited_ != 0 && !calls_.empty() && calls_.front().serial <= last_awaited_;
+  if (is_awaited || !barriers_.empty()) return;
+  waiting_since_ = kNever;
+  if (!calls_.empty()) core_.schedule(*this);
 }
 
 Instant Session::give_up_time(Instant now) {
@@ -71,7 +85,8 @@ void Session::give_up() {
       const bool granted = fails_as_lock || call.is<OpenView>();  // And so about to be undone.
       untold_.push_back({std::exchange(call.done, {}),
                          call.result && !granted ? *call.result : given_up(keep),
-                         fails_as_lock ? std::optional(call.serial) : std::nullopt});
+                         fails_as_lock ? std::optional(call.serial) : std::nullopt,
+                         call.is_command() ? std::nullopt : std::optional(call.serial)});
     }
     if (keep && call.is<Lock>()) {
       call.cancelling = true;
@@ -86,7 +101,25 @@ void Session::give_up() {
   }
   calls_ = std::move(kept);
   reads_in_flight_ = 0;
+  undecided_locks_ = 0;
+  last_awaited_ = 0;
   waiting_since_ = kNever;
+}
+
+// A step whose place was given up fares as if it had been there.
+void Session::give_up_in_place(Call step) {
+  const bool keep = !step.result && gives_back(step);
+  untold_.insert(untold_.begin() + open_place_.value().steps++,
+                 {.done = std::exchange(step.done, {}),
+                  .result = step.result.value_or(given_up(keep)),
+                  .place = step.is_command() ? std::nullopt : std::optional(step.serial)});
+  if (!keep) return;
+  const auto later = std::find_if(after_numbered(), calls_.end(), [&](const Call& call) {
+    return !call.is_orphan || call.serial > step.serial || call.is<CloseSession>();
+  });
+  step.is_orphan = true;
+  calls_.insert(later, std::move(step));
+  core_.schedule(*this);
 }
 
 Result Session::given_up(bool may_apply) const {
@@ -97,6 +130,7 @@ Result Session::given_up(bool may_apply) const {
 }
 
 void Session::drop_calls() {
+  undecided_locks_ = 0;
   for (Call& call : std::exchange(calls_, {})) {
     if (call.number && !call.result) {
       if (call.is<Lock>()) core_.send(wire::Cancel{credentials_, call.number});
@@ -115,15 +149,35 @@ bool Session::must_let_go() const {
   });
 }
 
-// An orphan has found the disks full. Its caller was told that it may yet apply, and later calls count on
-// that. The refusals used up their numbers, so the writes go again under new ones. Returns false until every
-// call that was sent has its reply.
+// For each call that has been answered.
+void Session::note_parts(Call& call) {
+  const auto* part = call.command<CommitPart>();
+  // The commit knows only that a part is missing.
+  if (call.parts() > 0 && call.result->status == Status::unavailable) {
+    if (const auto failed = std::ranges::find_if(parts_, has_failed_for_good); failed != parts_.end())
+      call.result = failed->result;
+  }
+  if (part == nullptr || part->position == 0) parts_.clear();
+  if (part != nullptr && call.number)
+    parts_.push_back({.work = std::move(call.work), .result = call.result, .serial = call.serial});
+}
+
+bool Session::goes_again(const Call& call) const {
+  if (!call.needs_room || !call.result || ended()) return false;
+  return call.parts() == 0 ||
+         (call.parts() == parts_.size() && std::ranges::none_of(parts_, has_failed_for_good));
+}
+
+// An orphan has found the disks full, or its parts gone. Its caller was told that it may yet apply, and later
+// calls count on that. The refusals used up their numbers, so the writes go again under new ones. Returns
+// false until every call that was sent has its reply.
 bool Session::resend_refused_writes() {
   const auto after_sent = after_numbered();
   if (!std::all_of(calls_.begin(), after_sent, [](const Call& call) { return call.result.has_value(); }))
     return false;
   const auto was_refused = [](const Call& call) {
-    return call.result->status == Status::unavailable || (call.is<Lock>() && !call.result->ok());
+    return call.result->status == Status::unavailable || call.is<CommitPart>() ||
+           (call.is<Lock>() && !call.result->ok());
   };
   if (!std::all_of(calls_.begin(), after_sent, was_refused)) {
     end(Phase::expired, ended_because("a call that was pipelined behind it was not"));
@@ -137,9 +191,13 @@ bool Session::resend_refused_writes() {
   confirmed_ = last_number_;
   std::for_each(calls_.begin(), after_sent, [](Call& call) {
     call.number = {};
-    if (call.needs_room) call.result.reset();
+    if (call.needs_room || call.is<CommitPart>()) call.result.reset();
   });
-  resume_at_ = core_.now() + kWaitForRoom;
+  if (calls_.front().parts() == 0) parts_.clear();
+  resume_at_ = core_.now() + kWaitForRoom * std::min(1 + std::ssize(parts_), kMostWaitsForRoom);
+  for (; !parts_.empty(); parts_.pop_back())
+    calls_.push_front(
+        {.work = std::move(parts_.back().work), .serial = parts_.back().serial, .is_orphan = true});
   return true;
 }
 

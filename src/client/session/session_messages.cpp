@@ -75,7 +75,7 @@ void Session::send_requests(Instant now) {
       core_.send(wire::Cancel{credentials_, call.number});
       cancel_at_ = now + kCancelPeriod;
     }
-    if (is_close || call.is<Lock>() || !call.lock_steps.empty()) return;
+    if (is_close || call.is<Lock>() || !call.lock_steps.empty() || call.parts() > 0) return;
   }
 }
 
@@ -111,6 +111,16 @@ void Session::on_opened(Instant now, const wire::Opened& opened) {
   core_.schedule(*this);
 }
 
+void Session::start_afresh(uint64_t nonce, uint64_t secret) {
+  nonce_ = nonce;
+  credentials_.secret = secret;
+  lease_ = {};
+  // The core knew both by the old nonce.
+  timer_ = kNever;
+  congested_ = false;
+  core_.schedule(*this);
+}
+
 void Session::on_reply(Instant now, wire::Reply&& reply) {
   if (reply.number <= confirmed_ || reply.number > last_number_ || abandoning_) return;
   Call& call = calls_[reply.number - confirmed_ - 1];
@@ -129,7 +139,7 @@ void Session::on_reply(Instant now, wire::Reply&& reply) {
   backoff_.reset();
   meter_.on_reply(now, std::get<Command>(call.work), reply.result);
   call.result = std::move(reply.result);
-  call.needs_room = status == Status::unavailable && call.is_orphan;
+  call.needs_room = status == Status::unavailable && call.is_orphan && !call.is<CommitPart>();
   if (status == Status::expired || status == Status::unknown_session) end(Phase::expired, expired());
   if (call.is<CloseSession>()) doomed_ = false;
   if (status != Status::ok && (call.scope == InScope::accepted || call.is<Batch>())) {

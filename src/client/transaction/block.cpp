@@ -65,10 +65,13 @@ void Block::note(Kind kind, const Result& result) {
     failure_ = result;
 }
 
+// Behind a lock call that may have failed, only the session's queue can tell whether a call is aborted.
+bool Block::has_turn_at_once() const { return unanswered_ == 0 && !session_.has_lock_in_doubt(); }
+
 void Block::run(Kind kind, Work work, Callback done, std::optional<Read> likely_read) {
   done = unless_silenced(std::move(done));
   if (!is_open_) return done(has_ended());
-  if (unanswered_ == 0) {
+  if (has_turn_at_once()) {
     if (std::optional<Result> result = attempt(kind, work)) return done(std::move(*result));
     likely_read = std::move(missed_);
   }
@@ -108,7 +111,7 @@ Callback Block::unless_silenced(Callback done) {
 
 std::optional<Result> Block::try_read(const Read& read) {
   if (!is_open_) return has_ended();
-  if (unanswered_ > 0) return std::nullopt;
+  if (!has_turn_at_once()) return std::nullopt;
   return attempt(Kind::read, [&](Database database) { return transaction_.read(read, database); });
 }
 
@@ -124,7 +127,7 @@ void Block::read(Read read, Callback done) {
 std::optional<Result> Block::try_execute(Command& command) {
   if (!is_open_) return has_ended();
   auto* update = std::get_if<Update>(&command);
-  if (unanswered_ > 0 || update == nullptr) return std::nullopt;
+  if (!has_turn_at_once() || update == nullptr) return std::nullopt;
   const bool may_wait = increment_in(command) != nullptr;
   return attempt(Kind::write, [&](Database database) {
     return write(may_wait ? Update(*update) : std::move(*update), database);
@@ -133,7 +136,7 @@ std::optional<Result> Block::try_execute(Command& command) {
 
 void Block::execute(Command command, Callback done) {
   execute(std::move(command), std::move(done), [this](Entry entry, Callback then, bool /*is_commit*/) {
-    enqueue_plainly(std::move(entry), std::move(then));
+    return enqueue_plainly(std::move(entry), std::move(then));
   });
 }
 
@@ -148,11 +151,12 @@ void Block::execute(Command command, Callback done, Enqueue enqueue) {
   run(Kind::write, work_of(std::move(command)), std::move(done), std::move(likely));
 }
 
-void Block::enqueue_plainly(Entry entry, Callback done) {
-  if (auto* command = std::get_if<Command>(&entry))
-    return session_.execute(std::move(*command), std::move(done));
-  if (auto* failure = std::get_if<Result>(&entry)) return done(std::move(*failure));
-  session_.await_turn(std::move(done));
+uint64_t Block::enqueue_plainly(Entry entry, Callback done) {
+  std::visit(Overloaded{[&](Command& command) { session_.execute(std::move(command), std::move(done)); },
+                        [&](std::monostate /*turn*/) { session_.await_turn(std::move(done)); },
+                        [&](Result& failure) { done(std::move(failure)); }},
+             entry);
+  return 0;
 }
 
 Block::Work Block::work_of(Command command) {
@@ -240,33 +244,32 @@ Result Block::refuse(const Error& error) {
 }
 
 void Block::lock(Lock lock, Callback done, Enqueue enqueue) {
-  Callback note_grant = [this, self = shared_from_this(), lock, done = std::move(done)](Result grant) {
+  const auto call = std::make_shared<uint64_t>();
+  Callback note_grant = [this, self = shared_from_this(), lock, call, done = std::move(done)](Result grant) {
     --unanswered_;
-    if (grant.ok() && locks_.may_take(lock)) {
-      locks_.on_granted(lock);
+    if (grant.ok()) {
+      locks_.on_granted(lock, grant, *call, session_);
       transaction_.on_lock(lock);
       if (!transaction_.reads().has_claimed(lock)) claim_after_lock();
-    } else if (grant.ok()) {
-      session_.follow_up(Command(Unlock{lock.names, lock.mode}), Place::last, nullptr);
-      grant =
-          Result::failure(Status::invalid, "a block can't lock again what it has unlocked but did not lock");
     }
     done(std::move(grant));
   };
-  enqueue(std::move(lock), std::move(note_grant), false);
+  *call = enqueue(std::move(lock), std::move(note_grant), false);
   ++unanswered_;
 }
 
-// A claim won't wait for a lasting holder, and can't pass on a warning. So then it is locked after all.
+// A claim won't wait for a lasting holder, can't pass on a warning, and has only the last try's first names.
+// So then it is locked after all.
 void Block::hold(Lock lock, Callback done, Enqueue enqueue) {
-  if (!transaction_.reads().found_taken(lock)) {
+  const client::ReadSet& reads = transaction_.reads();
+  if (!reads.found_taken(lock) && (!has_met_holder_ || reads.has_claimed(lock))) {
     return run(
         Kind::write, [this, lock](Database /*unasked*/) { return transaction_.lock_at_commit(lock); },
         std::move(done));
   }
   Callback keep_to_end = [this, unlock = Unlock{lock.names, lock.mode},
                           done = unless_silenced(std::move(done))](Result grant) {
-    grant.ok() ? locks_.give_back(unlock) : note(Kind::write, grant);
+    grant.ok() ? locks_.keep_to_end(unlock) : note(Kind::write, grant);
     done(std::move(grant));
   };
   this->lock(std::move(lock), std::move(keep_to_end), enqueue);

@@ -12,13 +12,15 @@ namespace larch {
 
 // A transaction on a session. Its calls take effect in the order made, and any number may be unanswered.
 // A write that fails also fails the commit, so that the others never apply without it.
+// A try ends once, in the place of the step that ends it. Its reads are judged, its warnings and locks are
+// settled, and its claim goes. No result and no later call of the session passes that.
 // Make it with std::make_shared, and end it with a commit or a rollback. It is used on the client's loop, and
 // only while the session exists. A callback may run inside the call that it answers.
 class Block : public std::enable_shared_from_this<Block> {
  public:
   // What takes a place in the session's queue for a lock or a commit: a command, a turn, or a failure.
   using Entry = std::variant<Command, std::monostate, Result>;
-  using Enqueue = absl::FunctionRef<void(Entry, Callback, bool is_commit)>;
+  using Enqueue = absl::FunctionRef<uint64_t(Entry, Callback, bool is_commit)>;  // Returns its name, or zero.
   using WalkId = uint64_t;
 
   explicit Block(AsyncSession& session) : session_(session.lasting()) {}
@@ -36,13 +38,18 @@ class Block : public std::enable_shared_from_this<Block> {
   void execute(Command command, Callback done);
   void execute(Command command, Callback done, Enqueue enqueue);
   void add(Increment increment, Callback done);  // As Transaction::add.
-  void give_back(Unlock unlock, Callback done);  // As BlockLocks::give_back. It may come after the end.
-  Result refuse(const Error& error);             // For a write that could not even be made into a Command.
+  // As BlockLocks::give_back. It may come after the end.
+  void give_back(Unlock unlock, Callback done, uint64_t call = 0);
+  Result refuse(const Error& error);  // For a write that could not even be made into a Command.
 
   // Like any call, a commit goes on with no callback if the session is destroyed meanwhile.
   void take(BlockStep step, Callback done);
   void take(BlockStep step, Callback done, Enqueue enqueue);
-  void drop();  // A rollback that never throws, for when no call will follow.
+  // With that one, the program calls this when it takes the failure of the next step.
+  std::function<void()> hearing_of_next_step();
+  void drop() { take(BlockStep::roll_back, nullptr); }  // It needs no room in the queue.
+  // Whether a failure is the session's, and so true whatever was read.
+  static bool is_outage(Status status);
 
   // A walk sees the writes that were made before it, and ends if any of those is undone.
   WalkId open_walk();
@@ -54,12 +61,14 @@ class Block : public std::enable_shared_from_this<Block> {
   using Work = std::function<Result(Transaction::Database)>;
   using Send = absl::FunctionRef<void(Entry, Callback)>;
   enum class Kind { read, write, control };  // The last runs even if its turn was aborted.
+  using Outcome = client::BlockLocks::Outcome;
   struct Task;
   struct Ending;
   struct Level {
     client::BlockLocks::Mark locks;
     size_t sums = 0;
     WalkId first_walk = 0;
+    uint64_t first_step = 0;
     std::optional<Result> failure;
   };
 
@@ -77,25 +86,30 @@ class Block : public std::enable_shared_from_this<Block> {
   Work work_of(Command command);
   void lock(Lock lock, Callback done, Enqueue enqueue);
   void hold(Lock lock, Callback done, Enqueue enqueue);
-  void enqueue_plainly(Entry entry, Callback done);
+  bool has_turn_at_once() const;
+  uint64_t enqueue_plainly(Entry entry, Callback done);
 
   // In block_steps.cpp.
-  void carry_out(BlockStep step, WalkId next_walk, const std::shared_ptr<Ending>& ending, Send send);
+  void in_turn(Callback done, std::function<void(const std::shared_ptr<Ending>&)> act);
+  void carry_out(BlockStep step, const std::shared_ptr<Ending>& ending, Send send);
   void end_level(bool keep, const std::shared_ptr<Ending>& ending);
+  void note_failed_levels(uint64_t from_step);
+  void check_reads(Transaction::Turn turn, const std::shared_ptr<Ending>& ending, Send send);
+  void check_last_reads(const std::shared_ptr<Ending>& ending);
   void commit(const std::shared_ptr<Ending>& ending, Send send);
   void on_verdict(Result verdict, const std::shared_ptr<Ending>& ending);
-  void roll_back(const std::shared_ptr<Ending>& ending);
+  void finish(const std::shared_ptr<Ending>& ending);
   void retry(const std::shared_ptr<Ending>& ending);
-  void await_claim(Claim claim, Place place, const std::shared_ptr<Ending>& ending);
+  void await_claim(Claim claim, const std::shared_ptr<Ending>& ending);
   void claim_after_lock();
-  void request(std::vector<Command> requests, Callback done, Send send);
-  void release(std::vector<Unlock> unlocks, const std::shared_ptr<Ending>& ending);
+  void release(std::vector<Command> commands, const std::shared_ptr<Ending>& ending);
   std::shared_ptr<Ending> ending_with(Callback done);
 
   AsyncSession& session_;
   // As of the calls that have been made.
   bool is_open_ = true;
   WalkId next_walk_ = 0;
+  uint64_t steps_ = 0;
   size_t unanswered_ = 0;
 
   // As of those that have had their turn.
@@ -104,13 +118,15 @@ class Block : public std::enable_shared_from_this<Block> {
   std::vector<Level> levels_;
   std::map<WalkId, Transaction::Snapshot> walks_;
   std::optional<Result> failure_;
-  std::optional<Read> missed_;  // What the last attempt has to wait for.
+  std::map<uint64_t, Result> failed_levels_;  // By their last steps, until the program has heard.
+  std::optional<Read> missed_;                // What the last attempt has to wait for.
   Nodes sums_;
   size_t conditions_ = 0;
   std::vector<size_t> positions_;  // Among those, of each that the commit carries.
   Instant began_ = BootClock::now();
   bool is_running_ = true;
   bool has_claim_ = false;
+  bool has_met_holder_ = false;  // A commit has found a name taken that it was to hold.
   bool may_have_applied_ = false;
 };
 

@@ -53,20 +53,20 @@ Result run_as_level(Session& block, const std::function<bool(Session&)>& work) {
 
 // Work that gives up may have met a state that never was, so that counts only if its reads still hold.
 Result try_once(Session& block, const std::function<bool(Session&)>& work) {
-  const auto give_up = [&] {
-    Result checked = block.step(BlockStep::check);
-    block.step(BlockStep::roll_back);
-    return checked;
-  };
   try {
     if (work(block)) return block.step(BlockStep::commit);
   } catch (const abi::__forced_unwind&) {
     throw;
+  } catch (const Error& error) {
+    const bool is_certain = Block::is_outage(error.status());
+    if (Result checked = block.step(is_certain ? BlockStep::roll_back : BlockStep::give_up); !checked.ok())
+      return checked;
+    throw;
   } catch (...) {
-    if (Result checked = give_up(); checked.status == Status::conflict) return checked;
+    if (Result checked = block.step(BlockStep::give_up); !checked.ok()) return checked;
     throw;
   }
-  const Result checked = give_up();
+  const Result checked = block.step(BlockStep::give_up);
   return checked.ok() ? rolled_back() : checked;
 }
 
@@ -88,6 +88,7 @@ client::Receipt Session::begin_in_block(const Start& start, std::optional<std::w
       queue.add(client::Turn{}, std::move(done), std::move(terms));
     }
     receipt = link_->receipt(before, scope);
+    return queue.last_serial();
   });
   return receipt.value_or(link_->receipt());
 }
@@ -169,8 +170,11 @@ Ticket Session::start_step(BlockStep step) {
   Ticket ticket(link_->driver(), link_->queue(), link_->shared_from_this());
   const Driver::Guard guard = link_->driver().guard();
   if (!block_) throw Error(Status::invalid, "the handle is not that of an atomic block");
-  ticket.set_receipt(
-      begin_in_block([&](Block::Enqueue enqueue) { block_->take(step, ticket.completion(), enqueue); }));
+  std::function<void()> hear = step == BlockStep::keep_level ? block_->hearing_of_next_step() : nullptr;
+  client::Receipt receipt =
+      begin_in_block([&](Block::Enqueue enqueue) { block_->take(step, ticket.completion(), enqueue); });
+  receipt.on_failure_heard = std::move(hear);
+  ticket.set_receipt(std::move(receipt));
   return ticket;
 }
 

@@ -9,6 +9,12 @@ namespace larch {
 struct Block::Ending {
   Result result;
   Callback done;
+  // As of when it was made.
+  WalkId next_walk = 0;
+  uint64_t step = 0;
+  Place place = Place::last;  // Its own, for what it sends.
+  Outcome outcome = Outcome::undone;
+  bool has_sent_unlocks = false;
   size_t awaited = 1;
 
   void count_down() {
@@ -29,20 +35,58 @@ std::shared_ptr<Block::Ending> Block::ending_with(Callback done) {
     --self->unanswered_;
     done(std::move(result));
   };
-  return std::make_shared<Ending>(Ending{.done = std::move(last)});
+  return std::make_shared<Ending>(Ending{.done = std::move(last), .next_walk = next_walk_, .step = steps_});
+}
+
+bool Block::is_outage(Status status) {
+  return status == Status::unavailable || status == Status::outcome_unknown || status == Status::expired ||
+         status == Status::unknown_session;
+}
+
+// For what happens whatever became of the earlier calls.
+void Block::in_turn(Callback done, std::function<void(const std::shared_ptr<Ending>&)> act) {
+  const bool has_turn = unanswered_ == 0;
+  const std::shared_ptr<Ending> ending = ending_with(std::move(done));
+  Callback then = [ending, act = std::move(act)](const Result& /*turn*/) {
+    act(ending);
+    ending->count_down();
+  };
+  if (has_turn) return then({});
+  ending->place = Place::kept;
+  session_.hold_place(Place::last, std::move(then));
+}
+
+std::function<void()> Block::hearing_of_next_step() {
+  return [weak = weak_from_this(), step = steps_ + 1] {
+    if (const auto self = weak.lock(); self && self->is_open_)
+      self->in_turn(nullptr, [self, step](const auto& /*ending*/) { self->failed_levels_.erase(step); });
+  };
 }
 
 void Block::take(BlockStep step, Callback done) {
+  if (step == BlockStep::keep_level && done) {
+    done = [hear = hearing_of_next_step(), tell = std::move(done)](Result result) {
+      if (!result.ok()) hear();
+      tell(std::move(result));
+    };
+  }
   take(step, std::move(done), [this](Entry entry, Callback then, bool /*is_commit*/) {
-    enqueue_plainly(std::move(entry), std::move(then));
+    return enqueue_plainly(std::move(entry), std::move(then));
   });
 }
 
 void Block::take(BlockStep step, Callback done, Enqueue enqueue) {
-  const bool needs_it_open = step != BlockStep::check && step != BlockStep::retry;
-  if (needs_it_open && !is_open_)
-    return unless_silenced(std::move(done))(step == BlockStep::roll_back ? Result() : has_ended());
-  if (step == BlockStep::commit || step == BlockStep::roll_back) is_open_ = false;
+  ++steps_;
+  if (step == BlockStep::roll_back || step == BlockStep::give_up) {
+    if (!std::exchange(is_open_, false)) return unless_silenced(std::move(done))({});
+    return in_turn(std::move(done), [this, step](const std::shared_ptr<Ending>& ending) {
+      if (step == BlockStep::give_up) check_last_reads(ending);
+      finish(ending);
+    });
+  }
+  if (!is_open_ && step != BlockStep::check && step != BlockStep::retry)
+    return unless_silenced(std::move(done))(has_ended());
+  if (step == BlockStep::commit) is_open_ = false;
   if (step == BlockStep::retry) is_open_ = true;
 
   const auto send = [&](Entry entry, Callback then) {
@@ -52,12 +96,13 @@ void Block::take(BlockStep step, Callback done, Enqueue enqueue) {
   const bool has_turn = unanswered_ == 0;
   const std::shared_ptr<Ending> ending = ending_with(std::move(done));
   if (has_turn) {
-    carry_out(step, next_walk_, ending, send);
+    carry_out(step, ending, send);
     return ending->count_down();
   }
-  send(std::monostate(), [this, step, ending, next_walk = next_walk_](const Result& turn) {
+  ending->place = Place::kept;
+  send(std::monostate(), [this, step, ending](const Result& turn) {
     if (step == BlockStep::commit) note(Kind::write, turn);
-    carry_out(step, next_walk, ending, [this, &turn](Entry entry, Callback then) {
+    carry_out(step, ending, [this, &turn](Entry entry, Callback then) {
       auto* command = std::get_if<Command>(&entry);
       if (std::holds_alternative<std::monostate>(entry)) return then(turn);
       // A turn that failed has told the barrier by itself, and may have no place any more.
@@ -70,34 +115,14 @@ void Block::take(BlockStep step, Callback done, Enqueue enqueue) {
   });
 }
 
-void Block::drop() {
-  if (!is_open_) return;
-  // Unlike a turn, this needs no room in the queue.
-  take(BlockStep::roll_back, nullptr, [this](const Entry& /*turn*/, Callback then, bool /*is_commit*/) {
-    session_.follow_up(Read(Data{Key::of("%")}), Place::last, std::move(then));
-  });
-}
-
-void Block::carry_out(BlockStep step, WalkId next_walk, const std::shared_ptr<Ending>& ending, Send send) {
-  switch (step) {
-    case BlockStep::begin_level:
-      transaction_.begin_level();
-      levels_.push_back({locks_.mark(), sums_.packed.size(), next_walk, std::exchange(failure_, {})});
-      return;
-    case BlockStep::keep_level:
-    case BlockStep::undo_level:
-      return end_level(step == BlockStep::keep_level, ending);
-    case BlockStep::check:
-      return request(
-          transaction_.check_requests([this](const Provenance& of) { return session_.restamp(of); }),
-          Ending::awaiting(ending, [ending](Result verdict) { ending->result = std::move(verdict); }), send);
-    case BlockStep::commit:
-      return commit(ending, send);
-    case BlockStep::roll_back:
-      return roll_back(ending);
-    case BlockStep::retry:
-      return retry(ending);
-  }
+void Block::carry_out(BlockStep step, const std::shared_ptr<Ending>& ending, Send send) {
+  if (step == BlockStep::commit) return commit(ending, send);
+  if (step == BlockStep::retry) return retry(ending);
+  if (step == BlockStep::check) return check_reads(Transaction::Turn::kept, ending, send);
+  if (step != BlockStep::begin_level) return end_level(step == BlockStep::keep_level, ending);
+  transaction_.begin_level();
+  levels_.push_back(
+      {locks_.mark(), sums_.packed.size(), ending->next_walk, ending->step, std::exchange(failure_, {})});
 }
 
 void Block::end_level(bool keep, const std::shared_ptr<Ending>& ending) {
@@ -107,12 +132,10 @@ void Block::end_level(bool keep, const std::shared_ptr<Ending>& ending) {
   }
   Level level = std::move(levels_.back());
   levels_.pop_back();
+  note_failed_levels(level.first_step);
   std::optional<Result> failure = std::exchange(failure_, std::move(level.failure));
   if (keep && !failure) return transaction_.commit_level();
-  if (keep) {
-    ending->result = std::move(*failure);
-    note(Kind::write, ending->result);
-  }
+  if (keep) ending->result = failed_levels_[ending->step] = std::move(*failure);
   transaction_.roll_back(levels_.size());
   positions_.resize(transaction_.expectations());
   sums_.packed.resize(level.sums);
@@ -120,61 +143,104 @@ void Block::end_level(bool keep, const std::shared_ptr<Ending>& ending) {
   release(locks_.undo(level.locks), ending);
 }
 
+// The program went on as if those levels had been kept.
+void Block::note_failed_levels(uint64_t from_step) {
+  const auto first = failed_levels_.lower_bound(from_step);
+  if (first != failed_levels_.end()) note(Kind::write, first->second);
+  failed_levels_.erase(first, failed_levels_.end());
+}
+
+void Block::check_reads(Transaction::Turn turn, const std::shared_ptr<Ending>& ending, Send send) {
+  const auto restamp = [this](const Provenance& of) { return session_.restamp(of); };
+  for (Command& check : transaction_.check_requests(restamp, turn)) {
+    if (turn == Transaction::Turn::ended) has_claim_ = false;
+    send(std::move(check), Ending::awaiting(ending, [ending](Result verdict) {
+           if (verdict.status == Status::outcome_unknown) {
+             verdict =
+                 Result::failure(Status::unavailable,
+                                 "the transaction's reads could not be checked in time; it did not apply");
+           }
+           if (!verdict.ok()) ending->result = std::move(verdict);
+         }));
+  }
+}
+
+// A try that fails may have met a state that never was, which is only a conflict. No failed lock aborts this,
+// since that lock's name may have come from such a read.
+void Block::check_last_reads(const std::shared_ptr<Ending>& ending) {
+  if (may_have_applied_) return;
+  check_reads(Transaction::Turn::ended, ending, [&](Entry check, Callback then) {
+    session_.follow_up(std::get<Command>(std::move(check)), ending->place, std::move(then));
+  });
+}
+
 void Block::commit(const std::shared_ptr<Ending>& ending, Send send) {
   if (!levels_.empty())
     note(Kind::write, Result::failure(Status::invalid, "a level of the atomic block has not ended"));
-  const auto restamp = [this](const Provenance& of) { return session_.restamp(of); };
-  Callback judge =
-      Ending::awaiting(ending, [this, ending](Result verdict) { on_verdict(std::move(verdict), ending); });
+  note_failed_levels(0);
   std::vector<Command> requests;
   try {
-    // A condition that failed here may have met a state that never was, which is only a conflict.
-    if (failure_ && failure_->status == Status::condition_failed)
-      requests = transaction_.check_requests(restamp);
-    if (!failure_) requests = transaction_.commit_requests(restamp);
+    if (!failure_)
+      requests = transaction_.commit_requests([this](const Provenance& of) { return session_.restamp(of); });
   } catch (const Error& too_large) {
     failure_ = Result::failure(too_large.status(), too_large.what());
   }
-  std::vector<Unlock> certain = locks_.take_certain();
-  if (requests.empty() && failure_) {
-    send(*failure_, std::move(judge));
-  } else if (requests.empty()) {  // It still takes its place, so that a failed lock aborts it.
-    send(std::monostate(), std::move(judge));
-  } else {
-    request(std::move(requests), std::move(judge), send);
+  if (failure_) {
+    const Result failure = ending->result = *failure_;
+    if (!is_outage(failure.status)) check_last_reads(ending);
+    send(failure, Ending::awaiting(ending));  // For the barrier.
+    return finish(ending);
   }
-  release(std::move(certain), ending);
+
+  // Mostly the verdict changes nothing that is to be sent. Then the unlocks share its trip.
+  const bool may_leave_claim = has_claim_ && (requests.empty() || session_.has_lock_in_doubt());
+  std::optional<std::vector<Command>> unlocks = may_leave_claim ? std::nullopt : locks_.foresee_end();
+  ending->has_sent_unlocks = unlocks.has_value();
+  has_claim_ = may_leave_claim;
+  // With nothing to send it still takes its place, so that a failed lock aborts it.
+  Entry last = std::monostate();
+  if (!requests.empty()) {
+    last = std::move(requests.back());
+    requests.pop_back();
+  }
+  for (Command& part : requests) send(std::move(part), nullptr);
+  send(std::move(last), Ending::awaiting(ending, [this, ending](Result verdict) {
+         on_verdict(std::move(verdict), ending);
+         if (ending->has_sent_unlocks) finish(ending);
+       }));
+  if (unlocks) return release(std::move(*unlocks), ending);
+  session_.hold_place(std::exchange(ending->place, Place::kept),
+                      Ending::awaiting(ending, [this, ending](const Result& /*turn*/) { finish(ending); }));
 }
 
 void Block::on_verdict(Result verdict, const std::shared_ptr<Ending>& ending) {
-  if (failure_ && verdict.status != Status::conflict) {
-    verdict = *failure_;
-  } else if (verdict.status == Status::condition_failed && verdict.number < positions_.size()) {
+  if (verdict.status == Status::condition_failed && verdict.number < positions_.size())
     verdict = failed_condition(positions_[verdict.number]);
-  }
-  may_have_applied_ |= verdict.ok() || verdict.status == Status::outcome_unknown;
+  has_met_holder_ |= verdict.status == Status::conflict && verdict.number == kLockIsTaken;
+  if (verdict.status == Status::outcome_unknown) ending->outcome = Outcome::unknown;
   if (verdict.ok()) {
+    ending->outcome = Outcome::committed;
     verdict = {.nodes = {std::exchange(sums_, {}).packed + verdict.nodes.packed}};
     transaction_ = {};
-    release(locks_.take_committed(), ending);
   }
+  may_have_applied_ |= ending->outcome != Outcome::undone;
   ending->result = std::move(verdict);
-  roll_back(ending);
 }
 
-// What may have applied keeps its locks.
-void Block::roll_back(const std::shared_ptr<Ending>& ending) {
+// Every try ends here, behind whatever judges its reads.
+void Block::finish(const std::shared_ptr<Ending>& ending) {
   is_running_ = false;
   walks_.clear();
   levels_.clear();
-  release(locks_.take_certain(), ending);
-  if (!may_have_applied_) release(locks_.undo({}), ending);
-  if (std::exchange(has_claim_, false)) session_.follow_up(Read(Claim{}), Place::last, nullptr);
+  failed_levels_.clear();
+  std::vector<Command> due = locks_.end_try(ending->outcome);
+  if (!ending->has_sent_unlocks) release(std::move(due), ending);
+  if (std::exchange(has_claim_, false)) session_.follow_up(Read(Claim{}), ending->place, nullptr);
 }
 
 void Block::retry(const std::shared_ptr<Ending>& ending) {
   has_claim_ = false;  // The new one takes its place.
-  roll_back(ending);
+  finish(ending);
   is_running_ = true;
   failure_.reset();
   if (may_have_applied_) {
@@ -186,12 +252,13 @@ void Block::retry(const std::shared_ptr<Ending>& ending) {
   conditions_ = 0;
   positions_.clear();
   has_claim_ = true;
-  await_claim(transaction_.restart(BootClock::now() - began_), Place::kept, ending);
+  await_claim(transaction_.restart(BootClock::now() - began_), ending);
 }
 
 // It only improves the chances, so its failure is none of the block's.
-void Block::await_claim(Claim claim, Place place, const std::shared_ptr<Ending>& ending) {
-  session_.follow_up(Read(std::move(claim)), place, Ending::awaiting(ending, [this](const Result& answer) {
+void Block::await_claim(Claim claim, const std::shared_ptr<Ending>& ending) {
+  session_.follow_up(Read(std::move(claim)), ending->place,
+                     Ending::awaiting(ending, [this](const Result& answer) {
                        transaction_.on_claimed(answer);
                        began_ = BootClock::now();
                      }));
@@ -202,33 +269,22 @@ void Block::claim_after_lock() {
   if (!has_claim_ || unanswered_ > 0) return;
   if (std::optional<Claim> claim = transaction_.claim_again()) {
     const std::shared_ptr<Ending> ending = ending_with(nullptr);
-    await_claim(std::move(*claim), Place::last, ending);
+    await_claim(std::move(*claim), ending);
     ending->count_down();
   }
 }
 
-void Block::request(std::vector<Command> requests, Callback done, Send send) {
-  if (requests.empty()) return done({});
-  has_claim_ = false;
-  for (Command& part : std::span(requests).first(requests.size() - 1)) send(std::move(part), nullptr);
-  send(std::move(requests.back()), std::move(done));
+void Block::release(std::vector<Command> commands, const std::shared_ptr<Ending>& ending) {
+  for (Command& command : commands)
+    session_.follow_up(std::move(command), ending->place, Ending::awaiting(ending));
 }
 
-void Block::release(std::vector<Unlock> unlocks, const std::shared_ptr<Ending>& ending) {
-  for (Unlock& unlock : unlocks)
-    session_.follow_up(Command(std::move(unlock)), Place::last, Ending::awaiting(ending));
-}
-
-void Block::give_back(Unlock unlock, Callback done) {
+void Block::give_back(Unlock unlock, Callback done, uint64_t call) {
   check(Command(unlock));
-  const bool has_turn = unanswered_ == 0;
-  const auto act = [this, unlock = std::move(unlock),
-                    ending = ending_with(std::move(done))](const Result& /*turn*/) {
-    locks_.give_back(unlock);
-    if (!is_running_) release(locks_.take_certain(), ending);
-    ending->count_down();
-  };
-  has_turn ? act({}) : session_.await_turn(act);
+  in_turn(std::move(done), [this, unlock = std::move(unlock), call](const std::shared_ptr<Ending>& ending) {
+    locks_.give_back(unlock, call);
+    if (!is_running_) finish(ending);
+  });
 }
 
 }  // namespace larch
