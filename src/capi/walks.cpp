@@ -1,3 +1,4 @@
+#include "capi/bindings.h"
 #include "capi/requests.h"
 
 using larch::capi::key_of;
@@ -25,6 +26,13 @@ larch_call* larch_walk_next(larch_walk* walk) {
       call.result = std::get<larch::Result>(walk->walk);
     }
   });
+}
+
+bool larch::capi::leave_unseen(larch_walk& walk, size_t count) try {
+  if (auto* open = std::get_if<larch::Walk>(&walk.walk)) open->leave_unseen(count);
+  return true;
+} catch (const larch::Error&) {
+  return false;
 }
 
 void larch_walk_free(larch_walk* walk) { delete walk; }

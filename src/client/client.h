@@ -47,6 +47,7 @@ class Walk {
   std::optional<Nodes> next_page();
   // Instead of next(): as AsyncWalk::next.
   Ticket start_next_page();
+  void leave_unseen(size_t count);  // With that: as AsyncWalk::leave_unseen, but it throws.
 
   class Iterator {
    public:

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "client/transaction/block.h"
+#include "tree/transaction/reach.h"
 
 namespace larch {
 
@@ -11,6 +12,7 @@ class AsyncWalk::Source {
  public:
   virtual ~Source() = default;
   virtual void take(Callback done) = 0;
+  virtual bool leave_unseen(size_t /*count*/) { return true; }
   virtual void stop() = 0;
 };
 
@@ -129,12 +131,23 @@ class AsyncWalk::FromBlock final : public Source, public std::enable_shared_from
   }
 
   void take(Callback done) override {
+    leave_unseen(0);
+    keys_.clear();
     if (end_) return done(*end_);
     block_->read_page(walk_, next_, [self = shared_from_this(), done = std::move(done)](Result page) {
       if (self->stopped_) return;
       self->advance(page);
       done(std::move(page));
     });
+  }
+
+  bool leave_unseen(size_t count) override {
+    if (count >= unseen_ || count > keys_.size()) return true;
+    std::optional<Span> seen;
+    if (count > 0) seen = seen_by(asked_, {.key = keys_[keys_.size() - count]}).keys;
+    if (!block_->cut_page(walk_, std::move(seen))) return false;
+    unseen_ = count;
+    return true;
   }
 
   void stop() override {
@@ -147,6 +160,9 @@ class AsyncWalk::FromBlock final : public Source, public std::enable_shared_from
 
   void advance(const Result& page) {
     if (!page.ok() || !page.flag) end_ = page.ok() ? Result{} : page;
+    for (const NodeView& node : page.nodes) keys_.push_back({std::string(node.key)});
+    unseen_ = keys_.size() + 1;
+    asked_ = next_;
     next_.after = page.key;
     next_.limit = std::min(longest_, next_.limit * 4);
   }
@@ -155,6 +171,11 @@ class AsyncWalk::FromBlock final : public Source, public std::enable_shared_from
   const Block::WalkId walk_;
   const uint32_t longest_;
   Page next_;
+  // Of the last page.
+  Page asked_;
+  std::vector<Key> keys_;
+  size_t unseen_ = 0;
+
   std::optional<Result> end_;  // The failure, or an empty last page.
   bool stopped_ = false;
 };

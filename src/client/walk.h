@@ -25,6 +25,10 @@ class AsyncWalk {
   // One call at a time. The result has the next `nodes`, and `flag` if more may follow; a failure, such as
   // `view_lost`, is final. If the page has been read ahead, `done` runs inside this call.
   void next(Callback done);
+  // For a caller that hands the last page out node by node: so many are left. Its end counts as one more. A
+  // block's commit then doesn't depend on those. False if the block has ended, so that it can vouch for no
+  // more.
+  bool leave_unseen(size_t count);
 
  private:
   class Source;

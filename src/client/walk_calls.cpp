@@ -10,7 +10,7 @@ using client::leak;
 
 struct Walk::State {
   State(std::shared_ptr<SessionLink> session, const std::shared_ptr<Block>& block, Page pages)
-      : link(std::move(session)) {
+      : link(std::move(session)), is_in_block(block != nullptr) {
     const Driver::Guard guard = link->driver().guard();
     walk = block ? std::make_unique<AsyncWalk>(block->shared_from_this(), std::move(pages))
                  : std::make_unique<AsyncWalk>(link->handle(), std::move(pages));
@@ -28,11 +28,13 @@ struct Walk::State {
   State& operator=(const State&) = delete;
 
   std::shared_ptr<SessionLink> link;
+  bool is_in_block;
   std::unique_ptr<AsyncWalk> walk;
   client::Receipt opened;
   bool more = true;
   Nodes page;
   std::optional<Nodes::Iterator> place;
+  size_t unseen = 0;
 };
 
 Walk Session::walk(Page pages) {
@@ -55,12 +57,22 @@ const NodeView* Walk::next() {
   std::optional<Nodes::Iterator>& place = state_->place;
   if (!place || ++*place == Nodes::end()) {
     place.reset();
+    leave_unseen(0);
     std::optional<Nodes> page = next_page();
     if (!page) return nullptr;
     state_->page = std::move(*page);
     place = state_->page.begin();
+    state_->unseen = 0;
+    for ([[maybe_unused]] const NodeView& node : state_->page) ++state_->unseen;
   }
+  leave_unseen(state_->unseen--);
   return &**place;
+}
+
+void Walk::leave_unseen(size_t count) {
+  if (!state_->is_in_block) return;
+  const Driver::Guard guard = state_->link->driver().guard();
+  if (!state_->walk->leave_unseen(count)) throw Error(Status::invalid, "the atomic block has ended");
 }
 
 Ticket Walk::start_next_page() {

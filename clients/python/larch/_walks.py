@@ -25,6 +25,7 @@ class _Pages:
         self.level = route.current()
         self.seat = route.seat
         self.more = True
+        self.is_closed = False
         self.failure: Exception | None = None
 
     def check(self) -> None:
@@ -41,7 +42,15 @@ class _Pages:
             raise self.failure
         self.failure = ViewLost("the walk was interrupted")  # Until the page is safe.
 
+    def hand_out(self, nodes: deque[Pair]) -> Pair | None:
+        """The next of the last page's nodes, if any. A block depends only on what its loop has seen."""
+        node = nodes.popleft() if nodes else None
+        if self.level is not None and not self.is_closed:
+            self.walk.leave_unseen(0 if node is None else len(nodes) + 1)
+        return node
+
     def close(self) -> None:
+        self.is_closed = True
         if self.more:
             self.more = False
             del self.walk  # That frees its view.
@@ -89,11 +98,14 @@ class Walk(Iterator[Pair]):
             pages.check()
         self._has_begun = True
         nodes = self._nodes
-        while not nodes:
-            if not pages.more and not nodes:
+        if nodes and pages.level is None:
+            return nodes.popleft()
+        with self._loading:
+            while pages.more and not nodes:
+                self._load()
+            if (node := pages.hand_out(nodes)) is None:
                 raise StopIteration
-            self._load()
-        return nodes.popleft()
+            return node
 
     def close(self) -> None:
         """End it early, as a generator's does."""
@@ -148,6 +160,6 @@ class AsyncWalk(AsyncIterator[T]):
                 raise
             self._nodes += nodes
             pages.more, pages.failure = more, None
-        if self._nodes:
-            return self._shape(self._nodes.popleft())
-        raise StopAsyncIteration
+        if (node := pages.hand_out(self._nodes)) is None:
+            raise StopAsyncIteration
+        return self._shape(node)

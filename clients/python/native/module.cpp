@@ -162,6 +162,12 @@ Object next_page(PyObject* self, Args /*none*/) {
   return make_call(larch_walk_next(Boxed<Walk>::of(self).get()), answer_page);
 }
 
+Object leave_unseen(PyObject* self, Args args) {
+  if (!capi::leave_unseen(*Boxed<Walk>::of(self), static_cast<size_t>(integer_of(args[0]))))
+    call_hook("fail", "(iy)", LARCH_INVALID, "the atomic block has ended");
+  return none();
+}
+
 Object state(PyObject* self, Args /*none*/) {
   return own(PyLong_FromLong(larch_session_state(session_of(self))));
 }
@@ -186,7 +192,8 @@ Object make_module() {
   add_feed_type(module.get());
   add_held_types(module.get());
   Boxed<Client>::add_to(module.get(), "larch._native.Client", {function<1, open_session>("open_session")});
-  Boxed<Walk>::add_to(module.get(), "larch._native.Walk", {function<0, next_page>("next_page")});
+  Boxed<Walk>::add_to(module.get(), "larch._native.Walk",
+                      {function<0, next_page>("next_page"), function<1, leave_unseen>("leave_unseen")});
   Boxed<Session>::add_to(module.get(), "larch._native.Session",
                          {
                              function<1, read<larch_get, answer_value>>("get"),

@@ -1,5 +1,7 @@
 #include "client/reads/read_set.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <unordered_set>
 
@@ -44,9 +46,38 @@ void ReadSet::add(const Read& read, const Result& answer) {
   const InputNumber as_of = provenance.as_of.term == try_.claimed.term
                                 ? std::max(provenance.as_of.input, try_.claimed.input)
                                 : provenance.as_of.input;
-  Seen seen = seen_by(read, answer);
-  try_.keys.add(std::move(seen.keys), as_of, copy);
-  try_.occupied.add(std::move(seen.occupied), as_of, copy);
+  const auto* page = std::get_if<Page>(&read);
+  if (page == nullptr || !walk_) return add(Dated{seen_by(read, answer), as_of, copy});
+  for (Seen& piece : seen_in_page(*page, answer))
+    try_.pages[*walk_].pieces.push_back({std::move(piece), as_of, copy});
+}
+
+void ReadSet::add(Dated piece) {
+  try_.keys.add(std::move(piece.seen.keys), piece.as_of, piece.copy);
+  try_.occupied.add(std::move(piece.seen.occupied), piece.as_of, piece.copy);
+}
+
+void ReadSet::add(const OpenPage& page) {
+  const auto cut = [&](const Span& span) {
+    return page.seen ? Span{std::max(span.begin, page.seen->begin), std::min(span.end, page.seen->end)}
+                     : span;
+  };
+  for (const Dated& piece : page.pieces)
+    add(Dated{{cut(piece.seen.keys), cut(piece.seen.occupied)}, piece.as_of, piece.copy});
+}
+
+Result ReadSet::for_walk(uint64_t walk, absl::FunctionRef<Result()> read) {
+  walk_ = walk;
+  const absl::Cleanup end = [this] { walk_.reset(); };
+  return read();
+}
+
+void ReadSet::cut_page(uint64_t walk, std::optional<Span> seen) {
+  if (const auto page = try_.pages.find(walk); page != try_.pages.end()) page->second.seen = std::move(seen);
+}
+
+void ReadSet::end_page(uint64_t walk) {
+  if (const auto page = try_.pages.extract(walk)) add(page.mapped());
 }
 
 void ReadSet::add_guess(const Read& read, const Result& answer) {
@@ -108,6 +139,7 @@ bool ReadSet::holds_here(Restamp restamp) const {
 }
 
 void ReadSet::describe(Commit& commit, Restamp restamp) {
+  for (const auto& [walk, page] : try_.pages) add(page);
   std::vector<InputNumber> now_as_of(1);
   for (const CopyId& copy : try_.copies) now_as_of.push_back(restamp({.copy = copy}).input);
   try_.keys.refresh(now_as_of);
@@ -123,6 +155,7 @@ void ReadSet::describe(Commit& commit, Restamp restamp) {
 }
 
 Claim ReadSet::next_try(std::span<const Update> updates, Duration took, std::optional<Restamp> restamp) {
+  for (const auto& [walk, page] : try_.pages) add(page);
   std::vector<Span> writes;
   for (const Update& update : updates) writes.push_back(span_of(update));
   widen(claim_.writes, std::move(writes));

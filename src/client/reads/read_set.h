@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <array>
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -36,6 +37,11 @@ class ReadSet {
     return empty() || (try_.guesses.empty() && try_.brought.empty() && can_be_checked());
   }
 
+  // A page that `read` adds counts only as far as the program gets in it. That is all of it, until it is cut.
+  Result for_walk(uint64_t walk, absl::FunctionRef<Result()> read);
+  void cut_page(uint64_t walk, std::optional<Span> seen);  // In place of any earlier cut.
+  void end_page(uint64_t walk);
+
   // A lock call of this try. The next claim keeps its names free.
   void on_lock(const Lock& lock);
   const std::vector<ClaimedLock>& locks() const { return try_.locks; }  // The first kMaxLockNames, each once.
@@ -58,6 +64,15 @@ class ReadSet {
   void start_over();  // Forgets this try's reads, and keeps its claim's answers.
 
  private:
+  struct Dated {
+    Seen seen;
+    InputNumber as_of;
+    uint32_t copy = 0;
+  };
+  struct OpenPage {
+    std::vector<Dated> pieces;
+    std::optional<Span> seen;
+  };
   struct Try {
     size_t count = 0;
     size_t from_copies = 0;
@@ -66,7 +81,8 @@ class ReadSet {
     bool spans_terms = false;
     DatedReads keys;
     DatedReads occupied;
-    std::vector<CopyId> copies;  // Each is numbered by its position, from 1.
+    std::map<uint64_t, OpenPage> pages;  // Not yet in those two.
+    std::vector<CopyId> copies;          // Each is numbered by its position, from 1.
     std::array<uint16_t, 256> number_by_slot{};
     std::vector<Condition> guesses;
     std::vector<Seen> seen_by_guesses;
@@ -83,10 +99,13 @@ class ReadSet {
   };
 
   uint32_t number_of(const CopyId& copy);
+  void add(Dated piece);
+  void add(const OpenPage& page);
   void add_guess(const Read& read, const Result& answer);
   std::string questions_for(const std::vector<Span>& writes, const std::vector<bool>& is_cached) const;
 
   Try try_;
+  std::optional<uint64_t> walk_;
   size_t lost_tries_ = 0;
   Claim claim_;
   mutable std::string question_;  // Spares brought() an allocation.

@@ -13,6 +13,9 @@ namespace {
 
 using Database = Transaction::Database;
 
+// One of the largest values. With its reads and updates, a commit must fit in one request.
+constexpr size_t kMostConditionBytes = 1280 << 10;
+
 const Increment* increment_in(const Command& command) {
   const auto* update = std::get_if<Update>(&command);
   return update != nullptr ? std::get_if<Increment>(update) : nullptr;
@@ -128,7 +131,7 @@ std::optional<Result> Block::try_execute(Command& command) {
   if (!is_open_) return has_ended();
   auto* update = std::get_if<Update>(&command);
   if (!has_turn_at_once() || update == nullptr) return std::nullopt;
-  const bool may_wait = increment_in(command) != nullptr;
+  const bool may_wait = needs_old_value(*update);
   return attempt(Kind::write, [&](Database database) {
     return write(may_wait ? Update(*update) : std::move(*update), database);
   });
@@ -201,6 +204,7 @@ Block::Work Block::work_of(Command command) {
 }
 
 Result Block::write(Update update, Database database) {
+  if (client::BlindSplices::is_splice(update)) return splices_.write(update, transaction_, database);
   std::optional<Key> counter;
   if (const auto* increment = std::get_if<Increment>(&update)) counter = increment->key;
   Result result = transaction_.write(std::move(update), database);
@@ -208,15 +212,21 @@ Result Block::write(Update update, Database database) {
   return result;
 }
 
-// The cluster tests conditions before any update, so one that earlier writes bear on is made into a read.
+// The cluster tests conditions before any update, so one that earlier writes bear on is made into a read. So
+// is one that the commit has no room for.
 Result Block::require(const Condition& condition, bool sees_writes, Database database) {
   check(condition);
-  if (!sees_writes || !transaction_.bears_on(condition)) {
+  const bool is_of_stored = !sees_writes || !transaction_.bears_on(condition);
+  const size_t bytes = condition_bytes_ + codec::size_of(condition);
+  if (is_of_stored && bytes <= kMostConditionBytes) {
+    condition_bytes_ = bytes;
     Result result = transaction_.expect(condition);
     if (result.ok()) positions_.push_back(conditions_++);
     return result;
   }
-  Result answer = transaction_.read(question_of(condition), database);
+  Transaction::Snapshot no_writes;
+  Result answer = is_of_stored ? transaction_.read_as_of(no_writes, question_of(condition), database)
+                               : transaction_.read(question_of(condition), database);
   if (!answer.ok()) return answer;
   if (!is_met(condition, answer)) note(Kind::write, failed_condition(conditions_));
   ++conditions_;
@@ -286,11 +296,28 @@ Block::WalkId Block::open_walk() {
 }
 
 void Block::read_page(WalkId walk, Page page, Callback done) {
-  const auto work = [this, walk, page](Database database) {
+  const auto work = [this, walk, page, is_first = true](Database database) mutable {
     const auto open = walks_.find(walk);
-    return open != walks_.end() ? transaction_.read_as_of(open->second, page, database) : has_ended();
+    if (open == walks_.end()) return has_ended();
+    client::ReadSet& reads = transaction_.reads();
+    if (std::exchange(is_first, false)) {
+      reads.cut_page(walk, {});
+      reads.end_page(walk);
+    }
+    return reads.for_walk(walk, [&] { return transaction_.read_as_of(open->second, page, database); });
   };
   run(Kind::read, work, std::move(done), std::move(page));
+}
+
+bool Block::cut_page(WalkId walk, std::optional<Span> seen) {
+  if (!is_open_ || !walks_.contains(walk)) return false;
+  transaction_.reads().cut_page(walk, std::move(seen));
+  return true;
+}
+
+void Block::close_walk(WalkId walk) {
+  walks_.erase(walk);
+  transaction_.reads().end_page(walk);
 }
 
 }  // namespace larch

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/async_client.h"
+#include "client/transaction/blind_splices.h"
 #include "client/transaction/block_locks.h"
 #include "client/transaction/block_step.h"
 #include "client/transaction/transaction.h"
@@ -54,7 +55,9 @@ class Block : public std::enable_shared_from_this<Block> {
   // A walk sees the writes that were made before it, and ends if any of those is undone.
   WalkId open_walk();
   void read_page(WalkId walk, Page page, Callback done);
-  void close_walk(WalkId walk) { walks_.erase(walk); }
+  // Of its last page, the program has seen only what lies in that span. False if the walk has ended.
+  bool cut_page(WalkId walk, std::optional<Span> seen);
+  void close_walk(WalkId walk);
 
  private:
   // Runs again with each answer that it waited for, so it keeps its own progress.
@@ -114,6 +117,7 @@ class Block : public std::enable_shared_from_this<Block> {
 
   // As of those that have had their turn.
   Transaction transaction_;
+  client::BlindSplices splices_;
   client::BlockLocks locks_;
   std::vector<Level> levels_;
   std::map<WalkId, Transaction::Snapshot> walks_;
@@ -123,6 +127,7 @@ class Block : public std::enable_shared_from_this<Block> {
   Nodes sums_;
   size_t conditions_ = 0;
   std::vector<size_t> positions_;  // Among those, of each that the commit carries.
+  size_t condition_bytes_ = 0;     // That it carries.
   Instant began_ = BootClock::now();
   bool is_running_ = true;
   bool has_claim_ = false;

@@ -249,7 +249,8 @@ void Block::retry(const std::shared_ptr<Ending>& ending) {
     return note(Kind::write, ending->result);
   }
   sums_ = {};
-  conditions_ = 0;
+  splices_ = {};
+  conditions_ = condition_bytes_ = 0;
   positions_.clear();
   has_claim_ = true;
   await_claim(transaction_.restart(BootClock::now() - began_), ending);

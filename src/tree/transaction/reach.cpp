@@ -1,5 +1,7 @@
 #include "tree/transaction/reach.h"
 
+#include <utility>
+
 #include "tree/reader.h"
 #include "tree/transaction/guesses.h"
 
@@ -25,6 +27,22 @@ Seen seen_by(const Read& read, const Result& answer) {
         (page != nullptr && page->scope == Scope::children ? Span::subtree : Span::node)(answer.key).end;
   }
   return seen;
+}
+
+std::vector<Seen> seen_in_page(const Page& page, const Result& answer) {
+  Span rest = seen_by(page, answer).keys;
+  std::vector<Seen> pieces;
+  if (page.scope == Scope::children) {
+    for (const NodeView& node : answer.nodes) {
+      const Key child{std::string(node.key)};
+      const Span below{Span::node(child).end, Span::subtree(child).end};
+      pieces.push_back({page.reverse ? Span{below.end, std::exchange(rest.end, below.begin)}
+                                     : Span{std::exchange(rest.begin, below.end), below.begin},
+                        node.has_value ? Span() : below});
+    }
+  }
+  pieces.push_back({std::move(rest)});
+  return pieces;
 }
 
 Span span_within_reach(const Read& read) {
