@@ -191,6 +191,8 @@ AsyncWalk::AsyncWalk(std::shared_ptr<Block> block, Page pages)
 
 AsyncWalk::~AsyncWalk() { source_->stop(); }
 
+bool AsyncWalk::leave_unseen(size_t count) { return source_->leave_unseen(count); }
+
 void AsyncWalk::next(Callback done) {
   const std::shared_ptr<Source> source = source_;  // The callback may destroy this walk.
   source->take(std::move(done));

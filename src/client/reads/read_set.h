@@ -25,6 +25,7 @@ class ReadSet {
   // A checked read of live data, and the ok answer that the session or brought() gave, unchanged.
   void add(const Read& read, const Result& answer);
   bool empty() const { return try_.count == 0; }
+  size_t count() const { return try_.count; }
   // The answer that came with this try's claim, or that it has guessed. Ask here before the session.
   const Result* brought(const Read& read) const;
   // Then the reads must be checked before the program is shown any outcome, even a rollback.

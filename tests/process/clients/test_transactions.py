@@ -1,6 +1,7 @@
 """What a transaction can do, through Python and so through C and C++."""
 
 import asyncio
+import itertools
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -207,3 +208,64 @@ def test_a_deferred_scope_ends_well_if_its_transaction_wins_a_later_try(db, othe
     with db.deferred():
         db.transact(work)
     assert other.get(("N",)) == b"11"
+
+
+def test_set_pieces_fit_however_much_they_would_copy(db):
+    with db.atomic():
+        for piece in range(1, 4001):
+            db.set_piece(("LIST",), piece, "^", piece)
+    assert db["LIST"].value.split(b"^") == [b"%d" % piece for piece in range(1, 4001)]
+    db["SCAN"].update(dict.fromkeys(range(20), "x" * 1_000_000), atomic=False)
+    with db.atomic():
+        for scan in range(20):
+            db.set_extract(("SCAN", scan), "y", 1)
+    assert [value[:2] for _, value in db.walk(("SCAN",))] == [b"yx"] * 20
+
+
+@pytest.mark.parametrize("size", [10, 500_000])
+def test_set_pieces_are_put_off_only_while_they_are_quick_to_work_out(larch, db, other, size):
+    """A read works them out in one go, during which no lease of the process is renewed."""
+    db["MAP"].value = "x" * size
+    with suppress(larch.Conflict), db.atomic():
+        for piece in range(2, 302):
+            db.set_piece(("MAP",), "used", "^", piece)
+        other["MAP"].value = "theirs"
+    assert db["MAP"].value == b"theirs" + b"^used" * (300 if size == 10 else 0)
+
+
+def test_conditions_may_be_on_more_than_one_request_holds(larch, db):
+    def check(last):
+        with db.atomic() as block:
+            db.kill(("SCAN",))
+            for scan in range(6):
+                block.expect(("SCAN", scan), last if scan == 5 else value)
+
+    value = "x" * 1_000_000
+    db["SCAN"].update(dict.fromkeys(range(6), value), atomic=False)
+    with pytest.raises(larch.ConditionFailed, match="condition 5"):
+        check(value + "y")
+    check(value)
+    assert not db["SCAN"]
+
+
+@pytest.mark.parametrize("children", [False, True])
+@pytest.mark.parametrize("reverse", [False, True])
+@pytest.mark.parametrize("taken", [1, 3, 16, 20, 30, 31])
+def test_a_walk_conflicts_with_just_what_its_loop_has_seen(larch, db, other, children, reverse, taken):
+    def conflicts(write, place, *below):
+        db["PAT"] = {sign * 2 * chart: {"ward": 1} for chart in range(1, 31)}
+        try:
+            with db.atomic():
+                list(itertools.islice(db.walk(("PAT",), children=children, reverse=reverse), taken))
+                write(("PAT", sign * place, *below))
+                db.set(("SEEN",), 1)
+        except larch.Conflict:
+            return True
+        return False
+
+    sign, last = -1 if reverse else 1, 2 * min(taken, 30)
+    assert conflicts(other.add, 1) and conflicts(other.add, last - 1)
+    assert conflicts(other.kill, 2, "ward") and conflicts(other.kill, last, "ward")
+    assert conflicts(other.add, last, "ward") == (not children)
+    assert conflicts(other.add, last + 1) == (taken > 30)
+    assert not children or conflicts(other.add, last)

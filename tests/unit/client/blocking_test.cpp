@@ -135,6 +135,51 @@ TEST_F(BlockingClient, ALockThatIsRefusedAtOnceAbortsItsPipeline) {
   EXPECT_EQ(session.increment(key_), "1");
 }
 
+TEST_F(BlockingClient, TheScopeOfAnEarlierTrysLockFreesNoLaterGrant) {
+  agent_.grants = true;
+  Session block = Client(options_).open().atomic_block();
+  ScopedLock earlier = block.scoped_lock({key_});
+  block.step(BlockStep::retry);
+  ScopedLock later = block.scoped_lock({key_});
+  earlier.unlock();
+  ASSERT_TRUE(block.commit());
+  EXPECT_EQ(agent_.unlocks, 1);
+  later.unlock();
+  EXPECT_EQ(agent_.unlocks, 2);
+}
+
+TEST_F(BlockingClient, AnExceptionWhoseReadsCannotBeCheckedDoesNotComeOut) {
+  Session session = Client(options_).open();
+  const auto work = [&](Session& block) {
+    block.get(key_);
+    session.abandon();
+    throw std::out_of_range("perhaps of a state that never was");
+  };
+  EXPECT_EQ(failure_of([&] { session.transact(work); }), Status::expired);
+}
+
+TEST_F(BlockingClient, ALevelsFailureFailsTheCommitOnlyIfItIsUnread) {
+  Session session = Client(options_).open();
+  for (const bool is_read : {false, true}) {
+    Session block = session.atomic_block();
+    block.step(BlockStep::begin_level);
+    block.execute(Set{Key::of("not a name"), ""});
+    Ticket end = block.start_step(BlockStep::keep_level);
+    if (is_read) end.take({});
+    EXPECT_EQ(block.step(BlockStep::commit).ok(), is_read);
+  }
+}
+
+TEST_F(BlockingClient, AWalkGivesNoNodeThatItsCommitDidNotVouchFor) {
+  Session session = Client(options_).open();
+  for (const int child : {1, 2}) session.set(key_.child(child), "");
+  Session block = session.atomic_block();
+  Walk walk = block.walk({.root = key_});
+  ASSERT_NE(walk.next(), nullptr);
+  ASSERT_TRUE(block.commit());
+  EXPECT_EQ(failure_of([&] { walk.next(); }), Status::invalid);
+}
+
 TEST_F(BlockingClient, ABarrierDoesNotRepeatAFailureThatAPipelineReturned) {
   Session scope = Client(options_).open().deferring();
   EXPECT_EQ(scope.pipeline({Command(Lock{}), Command(Increment{key_})}).at(1).status, Status::aborted);

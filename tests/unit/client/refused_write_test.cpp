@@ -156,5 +156,56 @@ TEST_F(RefusedUnheard, AnUnlockOfNothingEndsNothing) {
   refuse_for(1, 3);
 }
 
+class CommitInParts : public RefusedUnheard {
+ protected:
+  // The first part is answered in time.
+  CommitInParts() {
+    for (const uint32_t position : {0U, 1U})
+      session_->execute(CommitPart{position, 100, {Kill{key_}}}, nullptr);
+    session_->execute(Commit{.parts = 2}, record());
+    run();
+    reply(1);
+  }
+  void expect_all_again() {
+    for (uint32_t position = 0; position <= 2; ++position) {
+      run(600ms);
+      const wire::Request request = sent<wire::Request>().at(0);
+      const auto* part = std::get_if<CommitPart>(&request.command);
+      ASSERT_EQ(part != nullptr ? part->position : std::get<Commit>(request.command).parts, position);
+      reply(request.number.value);
+    }
+    kill();
+    EXPECT_TRUE(sends_only<Kill>(7));
+  }
+};
+
+TEST_F(CommitInParts, GoesAgainFromTheFirstIfTheClusterHasDroppedThem) {
+  reply(2);
+  give_up();
+  reply(3, {Status::unavailable});
+  expect_all_again();
+}
+
+TEST_F(CommitInParts, AlsoIfALaterOneFoundNoRoom) {
+  give_up();
+  reply(2, {Status::unavailable});
+  reply(3, {Status::unavailable});
+  expect_all_again();
+}
+
+TEST_F(CommitInParts, ButNotIfOneCanNeverApply) {
+  give_up();
+  reply(2, {Status::limit});
+  reply(3, {Status::unavailable});
+  kill();
+  EXPECT_TRUE(sends_only<Kill>(4));
+}
+
+TEST_F(CommitInParts, FailsAsItsPartDid) {
+  reply(2, {Status::denied});
+  reply(3, {Status::unavailable});
+  EXPECT_THAT(statuses_, ElementsAre(Status::denied));
+}
+
 }  // namespace
 }  // namespace larch::client

@@ -212,6 +212,19 @@ TEST_F(SessionLease, CountsFromTheOldestOpenThatMayHaveBeenAnswered) {
   EXPECT_EQ(second->state(), SessionState::live);
 }
 
+TEST_F(SessionLease, OneThatRanOutBeforeItsOpeningWasHeardIsReplaced) {
+  start();
+  const auto late = core_->open({});
+  const wire::Open first = sent<wire::Open>().at(0);
+  receive(wire::Opened{.nonce = first.nonce, .status = Status::expired, .session = {8}});
+  const wire::Open second = sent<wire::Open>().at(0);
+  EXPECT_NE(second.nonce, first.nonce);
+  receive(wire::Opened{.nonce = first.nonce, .session = {8}});
+  receive(wire::Opened{.nonce = second.nonce, .session = {9}});
+  EXPECT_EQ(late->state(), SessionState::live);
+  EXPECT_EQ(late->id(), SessionId{9});
+}
+
 TEST_F(SessionLease, ARefusedRenewalExtendsNothing) {
   start();
   run(9s);
@@ -286,6 +299,17 @@ TEST_F(GivingUp, AnUntimedLockWaitsWhileTheClusterIsHeard) {
   }
   EXPECT_THAT(statuses_, IsEmpty());
   run(11s);
+  EXPECT_THAT(statuses_, ElementsAre(Status::outcome_unknown));
+}
+
+TEST_F(GivingUp, TheLibrarysOwnRequestUsesUpNoneOfALaterCallsTime) {
+  start({.give_up_after = 1s});
+  session_->follow_up(Command(CloseView{{1}}), Place::last, nullptr);
+  run(900ms);
+  set();
+  run(900ms);
+  EXPECT_THAT(statuses_, IsEmpty());
+  run(200ms);
   EXPECT_THAT(statuses_, ElementsAre(Status::outcome_unknown));
 }
 

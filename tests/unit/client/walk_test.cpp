@@ -74,5 +74,19 @@ TEST_F(Walks, AViewThatOpensAfterTheWalkEndedIsClosed) {
   EXPECT_THAT(results_, IsEmpty());
 }
 
+using WalksInAnOutage = ClientTest;
+
+TEST_F(WalksInAnOutage, APageThatTimedOutWithNobodyWaitingIsAskedForAgain) {
+  start({.give_up_after = 1s});
+  AsyncWalk walk(*session_, Page{.root = key_});
+  answer(sent<wire::Reads>().at(0), {{.flag = true, .key = key_.child(1)}});
+  reply(1, {.number = 40});
+  run(1100ms);
+  sent<wire::Reads>();
+  walk.next(record());
+  answer(sent<wire::Reads>().at(0), {{}});
+  EXPECT_THAT(statuses_, ElementsAre(Status::ok));
+}
+
 }  // namespace
 }  // namespace larch::client

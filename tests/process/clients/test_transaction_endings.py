@@ -1,0 +1,170 @@
+"""How a try ends: what comes out of it, which locks are left, and whose calls are in it."""
+
+import itertools
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+
+import pytest
+
+
+def test_a_lock_that_times_out_for_a_stale_read_costs_only_a_try(db, other):
+    def take_bed(block):
+        bed = int(db["NEXT"].value)
+        if bed == 1:
+            assert other.lock(("BED", 1))
+            other["NEXT"].value = 2
+        with db["BED", bed].lock(timeout=0):
+            return bed
+
+    db["NEXT"].value = 1
+    assert db.transact(take_bed) == 2
+
+
+def test_the_last_try_is_checked_too(larch, db, other, monkeypatch):
+    def work(block):
+        db.get(("A",))
+        other.increment(("A",))
+        raise KeyError
+
+    monkeypatch.setattr("larch._openers.MOST_TRIES", 1)
+    with pytest.raises(larch.Conflict) as raised:
+        db.transact(work)
+    assert isinstance(raised.value.__cause__, KeyError)
+
+
+def test_an_exception_whose_reads_cannot_be_checked_does_not_come_out(larch, in_asyncio):
+    async def main(db):
+        async def work(block):
+            await db.get_many([("A",), ("B",)])
+            db._handle.abandon()
+            raise KeyError
+
+        with pytest.raises(larch.Expired) as raised:
+            await db.transact(work)
+        assert isinstance(raised.value.__cause__, KeyError)
+
+    in_asyncio(main)
+
+
+def test_a_function_that_raises_is_judged_while_it_has_its_lock(db, other):
+    def rival():
+        with other["STOCK"].lock():
+            other["STOCK"].increment()
+
+    def work(block):
+        with db["STOCK"].lock():
+            db.get(("STOCK",))
+            rivals.append(thread.submit(rival))
+            raise KeyError
+
+    def let_the_rival_in(frame, event, argument):
+        if event == "return" and frame.f_code.co_name == "_finish":
+            rivals[0].result()
+
+    rivals = []
+    with ThreadPoolExecutor(1) as thread, pytest.raises(KeyError):
+        sys.setprofile(let_the_rival_in)
+        try:
+            db.transact(work)
+        finally:
+            sys.setprofile(None)
+    assert len(rivals) == 1
+
+
+def test_the_with_of_an_undone_lock_frees_no_other_grant(db, other):
+    with db.atomic(), ExitStack() as scopes:
+        assert db.lock(("A",))
+        with suppress(KeyError), db.atomic():
+            scopes.enter_context(db.lock(("A",)))
+            raise KeyError
+    assert not other.lock(("A",), timeout=0)
+    db.unlock(("A",))
+    assert other.lock(("A",), timeout=30)
+
+
+def test_an_inner_block_that_fails_at_its_end_fails_no_other(larch, db):
+    with db.atomic():
+        db["A", "outer"] = 1
+        with pytest.raises(larch.Invalid), db.atomic():
+            db["A", "inner"] = 1
+            with suppress(larch.Invalid):
+                db.set(("not a name",), 1)
+    assert db["A"].to_dict() == {"outer": b"1"}
+
+
+def test_a_block_is_a_transaction_though_another_threads_comes_and_goes_as_it_opens(larch, db):
+    def switch(frame, event, argument):
+        call = next(calls) if event == "call" else None
+        if call == opens:
+            thread.submit(theirs.enter_context, db.atomic()).exception()
+        if call == ends:
+            thread.submit(theirs.close).exception()
+
+    with ThreadPoolExecutor(1) as thread:
+        for opens, ends in itertools.combinations(range(20), 2):
+            calls, theirs = itertools.count(), ExitStack()
+            sys.setprofile(switch)
+            try:
+                with suppress(KeyError, larch.Invalid), db.atomic():
+                    db.add(("DOSES",))
+                    raise KeyError
+            finally:
+                sys.setprofile(None)
+            thread.submit(theirs.close).exception()
+    assert db.get(("DOSES",)) is None
+
+
+class SlowWrite:
+    """Another thread's write on a block's handle, which stops just before it reaches the library."""
+
+    def __init__(self, thread, block):
+        self._is_there, self._may_go = threading.Event(), threading.Event()
+        self._write = thread.submit(self._run, block)
+        assert self._is_there.wait(60)
+
+    def _run(self, block):
+        sys.setprofile(self._pause)
+        block.set(("LATE",), 1)
+
+    def _pause(self, frame, event, function):
+        if event == "c_call" and function.__name__ == "apply":
+            self._is_there.set()
+            self._may_go.wait(60)
+
+    def failure(self):
+        self._may_go.set()
+        return self._write.exception()
+
+
+def test_a_slow_threads_write_does_not_land_in_the_next_try(larch, db, other):
+    def work(block):
+        if writes:
+            return writes[0].failure()
+        db.increment(("N",))
+        other.increment(("N",))
+        writes.append(SlowWrite(thread, block))
+
+    writes = []
+    with ThreadPoolExecutor(1) as thread:
+        failure = db.transact(work)
+    assert db.get(("LATE",)) is None and isinstance(failure, larch.Invalid)
+
+
+def test_nor_is_it_lost_in_an_inner_block_that_is_undone(larch, db):
+    with ThreadPoolExecutor(1) as thread, pytest.raises(larch.Invalid), db.atomic() as block:
+        db.set(("REST",), 1)
+        write = SlowWrite(thread, block)
+        with suppress(KeyError), db.atomic():
+            write.failure()
+            raise KeyError
+    assert db.get(("REST",)) is None
+
+
+def test_another_threads_refused_write_fails_every_level(larch, db):
+    with ThreadPoolExecutor(1) as thread, pytest.raises(larch.Invalid), db.atomic():
+        db.set(("REST",), 1)
+        with suppress(larch.Invalid), db.atomic():
+            thread.submit(db.set, ("PART",), 1).exception()
+    assert db.get(("REST",)) is None
