@@ -164,14 +164,6 @@ std::string Core::trouble() const {
 void Core::on_opened(Instant now, const wire::Opened& opened) {
   Session* session = find(opened.nonce);
   if (session == nullptr) return;
-  if (opened.status == Status::expired && session->state() == SessionState::opening) {
-    // An earlier answer was lost. That session has done nothing, so another can take its place.
-    auto entry = sessions_.extract(opened.nonce);
-    entry.key() = random_();
-    session->start_afresh(entry.key(), random_());
-    sessions_.insert(std::move(entry));
-    return;
-  }
   session->on_opened(now, opened);
   if (!session->id()) return;
   // Only another cluster gives an id again. Answers name no more than the id, so its old session must fall
