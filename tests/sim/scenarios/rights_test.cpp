@@ -97,7 +97,7 @@ TEST_P(NarrowedRights, ACutOffAgentAnswersNothingFromItsCache) {
 
 TEST_P(NarrowedRights, ACommitHoldsOnlyUnderThoseThatItReadWith) {
   give("write ^R");
-  Commit commit{.updates = {Set{key, "after"}}, .rights = {kNoLimit}};
+  Commit commit{.rights = {kNoLimit}};
   EXPECT_EQ(call(*limited, commit).status, Status::conflict);
   commit.rights = {mark_of(Rights::parse("write ^R"))};
   EXPECT_EQ(call(*honest, commit).status, Status::conflict);
