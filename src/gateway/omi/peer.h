@@ -32,8 +32,8 @@ class Peer {
   virtual void note_client(std::string_view /*id*/) {}
   // Before an update, which must be refused if this returns false. The session must have opened.
   virtual bool note_writer() { return true; }
-  // Whether an update whose connection has gone may yet apply. This program may be the one that sent it.
-  virtual bool has_stray_updates() { return false; }
+  // Whether an update whose connection has gone may yet apply there. This program may be its sender.
+  virtual bool has_stray_updates(const Span& /*span*/) { return false; }
   // Whether the program has closed its end, though what it sent before may still be unread.
   virtual bool has_hung_up() { return false; }
 };
@@ -50,7 +50,7 @@ class Translator {
   virtual bool holds_locks() const = 0;
   // True for good once the program has sent a request before the reply to its last.
   virtual bool pipelines() const = 0;
-  virtual bool is_updating() const = 0;  // It has an update unanswered.
+  virtual const std::optional<Span>& updating() const = 0;  // What its unanswered update may change.
 };
 
 }  // namespace larch::omi

@@ -29,7 +29,7 @@ class Server final : public Translator {
   bool answering() const override { return busy_; }
   bool holds_locks() const override { return !locks_.empty(); }
   bool pipelines() const override { return pipelines_; }
-  bool is_updating() const override { return updating_; }
+  const std::optional<Span>& updating() const override { return updating_; }
 
  private:
   void serve() {
@@ -120,7 +120,7 @@ class Server final : public Translator {
   }
 
   void handle(Read read) {
-    if (peer_.has_stray_updates()) return handle_later(std::move(read));
+    if (peer_.has_stray_updates(reach_of(read))) return handle_later(std::move(read));
     reading_ = std::move(read);
     read_soonest(reading_, [this](const Result& result) {
       if (!result.ok()) return fail(result.status);
@@ -133,7 +133,7 @@ class Server final : public Translator {
   }
 
   void handle(Update update) {
-    if (peer_.has_stray_updates()) return handle_later(std::move(update));
+    if (peer_.has_stray_updates(span_of(update))) return handle_later(std::move(update));
     if (session_->state() == SessionState::opening) {
       return session_->await_turn([this, update = std::move(update)](const Result& /*open, or ended*/) {
         if (!peer_.closing()) handle(update);
@@ -142,10 +142,10 @@ class Server final : public Translator {
     // The program has given up on it, and may already have seen on another connection that it didn't apply.
     if (peer_.has_hung_up()) return peer_.close();
     if (!peer_.note_writer()) return fail(Status::unavailable);
-    updating_ = true;
+    updating_ = span_of(update);
     const bool is_increment = std::holds_alternative<Increment>(update);
     session_->execute(std::move(update), [this, is_increment](const Result& result) {
-      updating_ = false;
+      updating_.reset();
       if (result.ok()) return succeed(is_increment ? sum_fields(result.value.value_or("")) : "");
       if (result.status == Status::limit && !is_increment) return refuse(Refusal(Failure::value_too_long));
       fail(result.status);
@@ -203,7 +203,7 @@ class Server final : public Translator {
   // Of the request in progress.
   bool busy_ = false;
   bool locking_ = false;
-  bool updating_ = false;
+  std::optional<Span> updating_;
   Tag tag_;
   std::string environment_;
   Read reading_;

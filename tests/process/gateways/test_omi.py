@@ -255,3 +255,11 @@ def test_a_program_out_of_sight_keeps_its_locks_only_while_it_is_heard(blind_age
     assert omi.lock(["^Busy"]) and silent.lock(["^L", 1])
     wait_for(lambda: omi.lock(["^L"]))
     assert omi.define(["^A"]) == 0
+
+
+def test_a_program_out_of_sight_has_a_whole_lease_until_its_next_request_is_due(cluster, blind_agent, omi):
+    assert omi.lock(["^L"])
+    start = time.monotonic()
+    wait_for(lambda: cluster.listing("locks", "^L"))
+    wait_for(lambda: not cluster.listing("locks", "^L"))
+    assert time.monotonic() - start > 14

@@ -89,6 +89,21 @@ def test_a_read_waits_for_an_update_on_its_way_whose_close_the_agent_reads_later
     assert spare.reply(1)[0]
 
 
+def test_a_request_for_other_nodes_does_not_wait_for_it(cluster, dial):
+    old, bystander = connected(dial), connected(dial)
+    assert old.define(["^A"]) == bystander.define(["^B"]) == 0
+    for server in cluster.servers.values():
+        server.pause()
+    send_set(old, ["^A"], "old")
+    wait_for(lambda: glob.glob(cluster.agents[0].socket + ".writers/*"))
+    old.close()
+    send_set(bystander, ["^B"], "new")
+    wait_for(lambda: len(glob.glob(cluster.agents[0].socket + ".writers/*")) == 2, 20, "it to be sent on")
+    for server in cluster.servers.values():
+        server.resume()
+    bystander.reply(1)
+
+
 def stall(agent):
     """A thread runs on for a moment after the signal."""
     agent.pause()

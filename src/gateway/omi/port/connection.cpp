@@ -16,8 +16,10 @@ namespace {
 
 using asio::ip::tcp;
 
-// Long enough for one renewal after each request.
-constexpr Duration kRenewUnseenFor = 2s;
+// Until its next request is due, so that it has a whole lease whenever a fault comes.
+constexpr Duration kRenewUnseenFor = 8s;
+// Until a scan has seen whether that request settles the doubt.
+constexpr Duration kRenewInDoubtFor = 2s;
 
 void switch_on(tcp::socket& socket, int level, int option) {
   const int on = 1;
@@ -68,7 +70,7 @@ void Connection::finish() {
   closing_ = true;
   draining_ = false;
   erase_needless_note();  // If the agent is stopping in an update, the note stays.
-  if (lingering_) --host_.lingering;
+  host_.lingering.erase(this);
   host_.writers.remove(descriptor_);
   host_.unsure_writers.erase(this);
   translator_.reset();
@@ -96,7 +98,7 @@ void Connection::cut() {
   if (std::exchange(closing_, true) && !std::exchange(draining_, false)) return;
   lingering_ = is_updating();
   if (lingering_) {
-    ++host_.lingering;
+    host_.lingering.insert(this);
     std::error_code already_gone;
     socket_.shutdown(parting_ ? tcp::socket::shutdown_send : tcp::socket::shutdown_both, already_gone);
     return;
@@ -192,10 +194,16 @@ bool Connection::note_writer() {
   return has_note_ && host_.writers.add(descriptor_, this);
 }
 
+bool Connection::is_updating(const Span& span) const {
+  const std::optional<Span>& own = translator_->updating();
+  return own && own->overlaps(span);
+}
+
 // The kernel is asked, since the loop may come to a close only after a request that was sent later. A writer
 // that is looked at stays out of both lists until it sends more, so the work follows the input.
-bool Connection::has_stray_updates() {
-  if (host_.lingering > 0 || host_.earlier_writers.any()) return true;
+bool Connection::has_stray_updates(const Span& span) {
+  const auto is_in_way = [&](const Connection* writer) { return writer->is_updating(span); };
+  if (std::ranges::any_of(host_.lingering, is_in_way) || host_.earlier_writers.any()) return true;
   const auto ready = host_.writers.ready();
   if (!ready) return true;
   for (const epoll_event& event : *ready) {
@@ -204,13 +212,15 @@ bool Connection::has_stray_updates() {
       host_.writers.remove(writer.descriptor_);
       continue;
     }
-    if (writer.closing_ || event.events != EPOLLIN) return true;
-    writer.read_input();  // It awaits a reply, so this starts no request.
-    if (writer.closing_) return true;
+    // It awaits a reply, so this starts no request.
+    if (!writer.closing_ && event.events == EPOLLIN) writer.read_input();
+    if ((writer.closing_ || event.events != EPOLLIN) && is_in_way(&writer)) return true;
+    if (writer.lingering_) host_.writers.remove(writer.descriptor_);
   }
   std::erase_if(host_.unsure_writers,
                 [](const Connection* writer) { return !writer->may_hide_close() || !writer->is_updating(); });
-  return std::ranges::any_of(host_.unsure_writers, &Connection::reveals_close);
+  return std::ranges::any_of(
+      host_.unsure_writers, [&](Connection* writer) { return is_in_way(writer) && writer->reveals_close(); });
 }
 
 bool Connection::has_hung_up() {
@@ -250,8 +260,9 @@ bool Connection::may_renew() {
   if (!translator_) return true;
   const Instant now = BootClock::now();
   if (translator_->answering()) last_active_ = now;
-  return !translator_->holds_locks() || now - last_active_ < kRenewUnseenFor ||
-         (liveness == Liveness::runs && !is_out_of_sight());
+  const Duration silence = now - last_active_;
+  if (!translator_->holds_locks() || silence < kRenewInDoubtFor) return true;
+  return is_out_of_sight() ? silence < kRenewUnseenFor : liveness == Liveness::runs;
 }
 
 bool Connection::is_out_of_sight() {
@@ -259,7 +270,7 @@ bool Connection::is_out_of_sight() {
   if (!search_->failed) return false;
   if (!std::exchange(has_warned_of_sight_, true)) {
     log::warning(
-        "a program on port {} is not in this agent's /proc, so it loses its locks if it is silent for 10 s",
+        "a program on port {} is not in this agent's /proc, so it loses its locks if it is silent for long",
         far_end_.listener_port);
   }
   return true;

@@ -22,9 +22,9 @@ struct Host {
   std::string machine;
   std::vector<std::string> databases;
   EarlierWriters earlier_writers;
-  size_t lingering = 0;  // Connections that have closed, and await the end of an update.
-  size_t parting = 0;    // Sockets whose connections are over, and whose programs have yet to close.
-  Watchlist writers{};   // Those that may have an update on its way.
+  std::set<const Connection*> lingering{};  // Those that have closed, and await the end of an update.
+  size_t parting = 0;   // Sockets whose connections are over, and whose programs have yet to close.
+  Watchlist writers{};  // Those that may have an update on its way.
   std::set<Connection*> unsure_writers{};  // Those of them that may hide a close.
   StoppedProcesses stopped{};
   std::array<char, 64 << 10> read_buffer{};
@@ -49,12 +49,13 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   bool serves_database(std::string_view name) const override;
   void note_client(std::string_view id) override;
   bool note_writer() override;
-  bool has_stray_updates() override;
+  bool has_stray_updates(const Span& span) override;
   bool has_hung_up() override;
   void erase_needless_note();
 
  private:
-  bool is_updating() const { return translator_->is_updating(); }
+  bool is_updating() const { return translator_->updating().has_value(); }
+  bool is_updating(const Span& span) const;
   bool may_hide_close() const;
   bool reveals_close();
   void cut();
