@@ -463,7 +463,21 @@ std::vector<Claims::Turn> Claims::grant(Instant now) {
     }
     if (has_its_locks(now, ticket, entry)) turns.push_back(begin_turn(now, ticket, entry, overlapped));
   }
+  for (size_t each = turns.size(); each-- > 0;) {
+    for (auto& [other, name] : probes_.as_hopeless_as(turns[each].reads.session.id))
+      turn_away(other, std::move(name), turns);
+  }
   return turns;
+}
+
+// A run would spend its turn only on learning that it must await that lock, whose timeout has yet to begin.
+// So it is told at once, and holds nobody back.
+void Claims::turn_away(SessionId session, Key taken, std::vector<Turn>& answers) {
+  const Ticket ticket = claims_.at(session);
+  Entry& entry = entries_.at(ticket);
+  if (entry.stage != Stage::waiting || !claim_in(entry.turn.reads).is_of_run) return;
+  answers.push_back({entry.turn.attachment, std::move(entry.turn.reads), {std::move(taken)}});
+  remove(ticket);
 }
 
 Claims::Turn Claims::begin_turn(Instant now, Ticket ticket, Entry& entry,

@@ -131,6 +131,7 @@ class Claims {
                              const std::vector<Span>& spans) const;
   Ticket last_call_before(Ticket ticket, const std::vector<Span>& spans) const;
   bool has_its_locks(Instant now, Ticket ticket, Entry& entry);
+  void turn_away(SessionId session, Key taken, std::vector<Turn>& answers);
   void await_holder(Entry& entry, SessionId holder);
   void adopt_held_writes(Ticket ticket, Entry& entry);
   void call_the_roll(Instant now);

@@ -1,5 +1,7 @@
 #include "server/transactions/lock_probes.h"
 
+#include <algorithm>
+
 namespace larch::server {
 namespace {
 
@@ -61,6 +63,26 @@ LockProbes::Finding LockProbes::look(Instant now, SessionId session) {
   if (is_current) awaited.holder = holder;
   if (!is_current && applied_ > watch.names.as_of.front()) probe(session, watch);
   return awaited;
+}
+
+std::vector<std::pair<SessionId, Key>> LockProbes::as_hopeless_as(SessionId session) const {
+  const auto found = watches_.find(session);
+  if (found == watches_.end()) return {};
+  const auto taken = std::ranges::find_if(found->second.taken, [](const state::TakenLock& each) {
+    return each.holder && each.held_for >= kLongestPatience;
+  });
+  if (taken == found->second.taken.end()) return {};
+  const ClaimedLock& lock = found->second.locks.at(taken->position);
+  const auto is_alike = [&](const ClaimedLock& other) {
+    return other.name == lock.name && other.is_shared == lock.is_shared;
+  };
+  std::vector<std::pair<SessionId, Key>> others;
+  for (const auto& [other, watch] : watches_) {
+    if (other != session && other != taken->holder && std::ranges::any_of(watch.locks, is_alike))
+      others.emplace_back(other, lock.name);
+  }
+  std::ranges::sort(others);  // A hash table's order would differ between runs of one seed.
+  return others;
 }
 
 }  // namespace larch::server

@@ -29,6 +29,8 @@ class LockProbes {
   void on_probed(LockProbe&& probe);
   // For a claim that nothing else holds up. Ask again after either of the two above.
   Finding look(Instant now, SessionId session);
+  // The other claims that name a lock which this one has found to be held for longer than any would wait.
+  std::vector<std::pair<SessionId, Key>> as_hopeless_as(SessionId session) const;
 
  private:
   struct Watch {

@@ -42,7 +42,9 @@ class ClaimsTest : public testing::Test {
   const wire::ConnectionId connection = transport.accept();
   const AttachmentId agent = attachments.attach({connection}, wire::Epoch{1});
   LockHistory history{16};
-  LockProbes probes{history, [](const Preview& /*unanswered*/) {}};
+  std::vector<LockProbe> asked;
+  LockProbes probes{history,
+                    [this](Preview&& preview) { asked.push_back(std::move(preview.probe).value()); }};
   Overlaps overlaps;
   Claims claims{attachments, probes, overlaps, nullptr, options, counters};
 };
@@ -57,6 +59,34 @@ TEST_F(ClaimsTest, ACrowdIsServedInOrderAndHoldsUpNoOtherFile) {
     ask_to_add({kCrowd + session}, header);  // Just as the line has room.
     ASSERT_EQ(granted(), std::vector{SessionId{session + 1}});
   }
+}
+
+TEST_F(ClaimsTest, ACrowdOfRunsHearsAtOnceOfALongHeldLockAndItsHolderIsNext) {
+  const Key name = Key::of("FILE", 0);
+  const SessionId holder{kCrowd};
+  for (uint64_t session = 1; session <= kCrowd; ++session) {
+    Claim claim{.reads = {header}, .writes = {header}, .hold = kHold};
+    claim.locks = {{name}};
+    claim.is_of_run = true;
+    wire::Reads reads;
+    reads.session.id = {session};
+    reads.reads.emplace_back(std::move(claim));
+    claims.submit(agent, std::move(reads));
+  }
+  for (LockProbe& probe : asked) {
+    probe.taken = {{.holder = holder, .held_for = probe.session.value == 1 ? 200ms : 1s}};
+    probes.on_probed(std::move(probe));
+  }
+  ASSERT_EQ(granted(), std::vector{SessionId{1}});
+  claims.end({1});
+  const std::vector<Claims::Turn> told = claims.grant(now);
+  ASSERT_EQ(told.size(), kCrowd - 2);
+  for (const Claims::Turn& each : told) {
+    EXPECT_EQ(each.taken, std::vector{name});
+    EXPECT_EQ(claims.is_holder(each.reads.session.id), each.reads.session.id == SessionId{2});
+  }
+  claims.end({2});
+  EXPECT_EQ(granted(), std::vector{holder});
 }
 
 TEST_F(ClaimsTest, ACrowdKeepsItsOrderThroughARollCallAndOnlyTheLineAnswersTheNext) {
