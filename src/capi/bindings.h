@@ -9,6 +9,8 @@ namespace larch::capi {
 
 // As Ticket::notify_on_loop.
 void notify_on_loop(larch_call& call, std::function<void()> task);
+// As Client::is_closing_sessions.
+bool is_closing_sessions(const larch_client& client);
 // As Walk::leave_unseen. False if that fails.
 bool leave_unseen(larch_walk& walk, size_t count);
 // As larch_give_back, for the grant of that call.

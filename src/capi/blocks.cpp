@@ -42,7 +42,7 @@ larch_call* larch_atomic(larch_session* session, const larch_condition* conditio
 }
 
 larch_call* larch_add(larch_session* session, larch_ref ref, larch_bytes by) {
-  return start(session->origin, [&](larch_call& call) {
+  return larch::capi::start_write(session, [&](larch_call& call) {
     call.ticket.emplace(session->session->start_add({larch::capi::key_of(ref), larch::capi::string_of(by)}));
   });
 }

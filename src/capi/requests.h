@@ -37,16 +37,23 @@ larch_call* start_read(larch_session* handle, const Make& make) {
   });
 }
 
-template <class Make>
-larch_call* start_command(larch_session* handle, const Make& make) {
+// As start(). A failure also reaches the handle's block or barrier, since the program may never read it.
+template <class Begin>
+larch_call* start_write(larch_session* handle, const Begin& begin) {
   return start(handle->origin, [&](larch_call& call) {
-    Command command;
     try {
-      command = make();
+      begin(call);
     } catch (const Error& error) {
       call.result = handle->session->refuse_write(error);
-      return;
     }
+    if (!call.result.ok()) call.unread.emplace(handle->session->start_failed(call.result));
+  });
+}
+
+template <class Make>
+larch_call* start_command(larch_session* handle, const Make& make) {
+  return start_write(handle, [&](larch_call& call) {
+    Command command = make();
     if (auto at_once = handle->session->try_execute(command)) {
       call.result = std::move(*at_once);
     } else {

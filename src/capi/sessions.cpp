@@ -1,6 +1,7 @@
 #include <array>
 #include <string_view>
 
+#include "capi/bindings.h"
 #include "capi/handles.h"
 
 namespace {
@@ -64,4 +65,8 @@ size_t larch_session_cluster(const larch_session* session, char* buffer, size_t 
   const std::string id = session->origin.inherited() ? "" : session->session->cluster();
   if (size > 0) buffer[id.copy(buffer, size - 1)] = '\0';
   return id.size();
+}
+
+bool larch::capi::is_closing_sessions(const larch_client& client) {
+  return !client.origin.inherited() && client.client.is_closing_sessions();
 }

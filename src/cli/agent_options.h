@@ -35,7 +35,8 @@ struct AgentOptions {
   }
 
   Session open() const {
-    return Client({.agents = agents()}).open({.give_up_after = duration_of(timeout_seconds)});
+    return Client({.agents = agents()})
+        .open({.give_up_after = duration_of(timeout_seconds), .shows_warnings = false});
   }
 };
 

@@ -63,6 +63,9 @@ struct SessionOptions {
   // Opens none, but follows one that an ended process had, and never renews or closes it. Make only reads,
   // which fail once it has ended.
   std::optional<wire::Credentials> watch;
+  // False if the program is never told of a grant's `after_expiry`. The warning then stays for the next
+  // holder.
+  bool shows_warnings = true;
 };
 
 // An ordered, exactly-once session. Calls may be made at once, and any number may be unanswered.
@@ -76,6 +79,8 @@ class AsyncSession {
   virtual std::optional<Result> try_read(const Read& read) = 0;
   // The latest point as of which an answer from this process's cache is known to hold still, or none.
   virtual LogPoint restamp(const Provenance& /*provenance*/) const { return {}; }
+  // The subtree at whose edge the agent's rights end a query. Empty if they don't.
+  virtual Key edge_of(const Query& /*query*/) const { return {}; }
   virtual void execute(Command command, Callback done) = 0;
   virtual void follow_up(Call step, Place /*place*/, Callback done) {
     if (auto* asked = std::get_if<Read>(&step)) return read(std::move(*asked), std::move(done));

@@ -41,6 +41,11 @@ Session Client::open(SessionOptions options) {
   return session;
 }
 
+bool Client::is_closing_sessions() const {
+  const Driver::Guard guard = connection_->driver().guard();
+  return connection_->driver().core().is_closing_sessions();
+}
+
 Result Session::read(Read read) {
   if (std::optional<Result> cached = try_read(read)) return std::move(*cached);
   Driver::Guard guard = link_->driver().guard();
@@ -81,6 +86,12 @@ bool Session::is_limited() const { return link_->driver().core().is_limited(); }
 bool Session::foresees_refusal(const Command& command) const {
   const Driver::Guard guard = link_->driver().guard();
   return link_->driver().core().foresees_refusal(command);
+}
+
+Key Session::edge_of(const Query& query) const {
+  if (!is_limited()) return {};
+  const Driver::Guard guard = link_->driver().guard();
+  return link_->handle().edge_of(query);
 }
 
 Result Session::execute(Command command) {

@@ -155,6 +155,8 @@ class Session {
   std::optional<Result> try_execute(Command& command);
   // For a binding whose caller's write makes no Command. As any refused write, it fails an atomic block.
   Result refuse_write(const Error& error);
+  // For a binding whose caller may not look at a write that has failed at once. The barrier then reports it.
+  Ticket start_failed(Result failure);
   // Sends the calls together and returns their results in order.
   std::vector<Result> pipeline(std::vector<Call> calls);
   // Returns at once. The callback runs on the client's thread for callbacks, in the order of the session's
@@ -175,6 +177,7 @@ class Session {
   // they forbid this, as far as this process has heard.
   bool is_limited() const;
   bool foresees_refusal(const Command& command) const;
+  Key edge_of(const Query& query) const;  // As AsyncSession::edge_of.
 
   // Waits for the earlier calls and frees every lock. Later calls fail as `expired`.
   // Throws as barrier() does if deferred writes were lost.
@@ -233,6 +236,8 @@ class Client {
   Session open(SessionOptions options = {});
   // Returns at once; the session's calls wait for it to open.
   Session start_session(SessionOptions options = {});
+  // Whether a session that was let go has yet to close. For a process that will end without destructors.
+  bool is_closing_sessions() const;
 
  private:
   std::shared_ptr<Connection> connection_;

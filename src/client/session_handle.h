@@ -12,6 +12,7 @@ class SessionCalls : public AsyncSession {
   void read(Read read, Callback done) override { add(std::move(read), std::move(done)); }
   std::optional<Result> try_read(const Read& read) override { return queue().try_read(read); }
   LogPoint restamp(const Provenance& provenance) const override { return queue().restamp(provenance); }
+  Key edge_of(const Query& query) const override { return queue().edge_of(query); }
   void execute(Command command, Callback done) override { add(std::move(command), std::move(done)); }
   void follow_up(Call step, Place place, Callback done) override {
     Work work = std::visit([](auto& held) { return Work(std::move(held)); }, step);

@@ -57,6 +57,7 @@ struct Diary {
     bool unknown = false;   // The caller gave up on it.
     size_t refusals = 0;    // For want of disk space.
     RequestNumber no_room;  // Of the request in which it was last refused for want of disk space.
+    bool lacks_part_for_good = false;  // At that refusal.
     // Set when another session gets the lock that it was made under: Diary::confirmed at that time.
     std::optional<RequestNumber> outrun_after;
     Attempt attempt;
@@ -88,6 +89,7 @@ struct Diary {
   bool lost_locks = false;     // Otherwise than by a close that succeeded.
   RequestNumber
       last_not_refused;  // The last number that was used otherwise than for want of room or by a failed lock.
+  bool lacks_part_for_good = false;  // The transaction that it is sending in parts.
   bool ordered_to_end = false;
   bool expired_in_use = false;  // Its caller still had it.
 };

@@ -175,12 +175,15 @@ void History::on_sent(const wire::Request& request, const std::string& agent) {
 
 // A write whose caller never heard of its refusal must still come before all that is sent afterwards.
 void History::expect_refused_writes_again(Diary& diary) {
+  bool is_first = true;
   for (size_t i = 0; i < diary.writes.size(); ++i) {
     Diary::Write& write = diary.writes[i];
+    if (is_first && write.lacks_part_for_good) write.no_room = {};  // It was denied, as its part was.
     if (!write.unknown || !write.no_room) continue;
     if (write.no_room < diary.last_not_refused)
       return timeline_.fail("session #{} went on without {}", diary.number, describe(write.command));
     timeline_.tally("writes that were refused unheard, and sent again");
+    is_first = false;
     write.refused = false;
     write.no_room = {};
     diary.next_write = std::min(diary.next_write, i);
@@ -239,7 +242,7 @@ void History::note_inputs(const state::Entry& entry) {
     }
     rights_.on_committed(input);
     if (const auto* open = std::get_if<wire::Open>(&input.what)) {
-      by_nonce_[open->nonce] = &diaries_.at(std::stoul(open->owner.user));
+      note_open(*open);
     } else if (const wire::Request* request = request_in(input)) {
       Diary* diary = find(request->session.id);
       if (diary == nullptr) continue;
@@ -252,6 +255,23 @@ void History::note_inputs(const state::Entry& entry) {
       asked_now_.push_back(diary);
     }
   }
+}
+
+// The library may open another session for a caller only in place of one that has ended and did nothing.
+void History::note_open(const wire::Open& open) {
+  if (by_nonce_.contains(open.nonce)) return;
+  Diary& diary = diaries_.at(std::stoul(open.owner.user));
+  const auto is_its = [&](const auto& entry) { return entry.second == &diary; };
+  if (const auto earlier = std::ranges::find_if(by_id_, is_its); earlier != by_id_.end()) {
+    if (!diary.lost_locks || diary.last_sent)
+      timeline_.fail("session #{} was replaced, though it was alive or had been used", diary.number);
+    std::ranges::find_if(by_nonce_, is_its)->second = earlier->second = &replaced_.emplace_back(diary);
+    replaced_.back().session = nullptr;
+    diary.expired = Time::max();
+    diary.lost_locks = diary.ordered_to_end = false;
+    grants_.on_replaced(diary);
+  }
+  by_nonce_[open.nonce] = &diary;
 }
 
 void History::note_renewals(const state::Entry& entry, Time proposed) {
@@ -287,6 +307,9 @@ void History::on_reply(const wire::Reply& reply) {
   if (diary == nullptr || !state::uses_number(reply)) return;
   if (diary->expired != Time::max())
     timeline_.fail("{} applied after its session expired", describe(diary->logged.at(reply.number)));
+  if (const auto sent = diary->sent.find(reply.number);
+      sent != diary->sent.end() && std::holds_alternative<CommitPart>(sent->second))
+    return on_part(*diary, reply, sent->second);
   if (reply.result.status == Status::denied) return on_denied(*diary, reply);
   if (reply.result.status == Status::unavailable) return on_no_room(*diary, reply);
   const Command& command = diary->logged.at(reply.number);
@@ -307,6 +330,22 @@ void History::on_reply(const wire::Reply& reply) {
 }
 
 // If its caller is told anything else, end_write() finds that it never applied.
+// A part changes nothing, and may come any number of times. Its commit is the write, with all the updates.
+void History::on_part(Diary& diary, const wire::Reply& reply, const Command& part) {
+  const Status status = reply.result.status;
+  if (status == Status::ok) {
+    rights_.check_applied(diary, reply.number, part);
+  } else if (status == Status::denied) {
+    rights_.check_denied(diary, part);
+  } else if (status != Status::unavailable) {
+    timeline_.fail("{} of session #{} got {}", describe(part), diary.number, describe(reply.result));
+  }
+  if (std::get<CommitPart>(part).position == 0) diary.lacks_part_for_good = false;
+  diary.lacks_part_for_good |= status == Status::denied;
+  diary.logged[reply.number] = part;
+  grants_.on_outcome(diary, reply.number, reply.result, versions_.size() - 1);
+}
+
 void History::on_no_room(Diary& diary, const wire::Reply& reply) {
   diary.logged[reply.number] = Atomic{};
   grants_.on_outcome(diary, reply.number, reply.result, versions_.size() - 1);
@@ -315,6 +354,8 @@ void History::on_no_room(Diary& diary, const wire::Reply& reply) {
   Diary::Write& write = diary.writes[diary.next_write++];
   write.refused = true;
   write.no_room = reply.number;
+  const auto* commit = std::get_if<Commit>(&write.command);
+  write.lacks_part_for_good = commit != nullptr && commit->parts > 0 && diary.lacks_part_for_good;
   ++write.refusals;
 }
 

@@ -94,9 +94,11 @@ class History {
   void put_in_order_of_receipts(Term term, std::vector<state::Outgoing>& recovered);
   void note_inputs(const state::Entry& entry);
   void note_renewals(const state::Entry& entry, Time proposed);
+  void note_open(const wire::Open& open);
   void note_expiries(const state::Outcome& outcome);
   void on_reply(const wire::Reply& reply);
   void expect_refused_writes_again(Diary& diary);
+  void on_part(Diary& diary, const wire::Reply& reply, const Command& part);
   void on_no_room(Diary& diary, const wire::Reply& reply);
   void on_denied(Diary& diary, const wire::Reply& reply);
   void on_conflict(Diary& diary, const wire::Reply& reply);
@@ -128,6 +130,7 @@ class History {
   std::map<std::pair<Escrowed, ServerId>, size_t> deposits_;  // Each one's place among the receipts.
   size_t last_place_ = 0;
   std::deque<Diary> diaries_;
+  std::deque<Diary> replaced_;  // Sessions that expired before their callers heard of them.
   std::map<uint64_t, Diary*> by_nonce_;
   std::map<SessionId, Diary*> by_id_;
   std::map<ViewId, Version> views_;

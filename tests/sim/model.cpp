@@ -52,8 +52,7 @@ bool must_fail(const Update& update) {
 
 bool writes_tree(const Command& command) {
   return std::holds_alternative<Update>(command) || std::holds_alternative<Merge>(command) ||
-         std::holds_alternative<Atomic>(command) || std::holds_alternative<Commit>(command) ||
-         std::holds_alternative<CommitPart>(command);
+         std::holds_alternative<Atomic>(command) || std::holds_alternative<Commit>(command);
 }
 
 Result apply(Model& tree, const Command& command) {
@@ -64,7 +63,6 @@ Result apply(Model& tree, const Command& command) {
     }
     return {};
   }
-  if (std::holds_alternative<CommitPart>(command)) return {};
   const auto& group = std::get<Atomic>(command);
   if (!std::ranges::all_of(group.conditions, [&](const Condition& each) { return holds(tree, each); })) {
     return {Status::condition_failed};

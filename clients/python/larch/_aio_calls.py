@@ -3,23 +3,24 @@
 import asyncio
 from collections.abc import AsyncIterator, Coroutine, Generator, Iterable
 from contextlib import suppress
-from typing import Any, Literal
+from typing import Any
 
 from . import _native
 from ._base import BaseCalls, walk_flags
-from ._grant import Grant, LockRequest, names_of, timed_out
+from ._grant import Grant, LockRequest, NoGrant, names_of, timed_out
 from ._inbox import answer, until_told
+from ._seat import Asker
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
 from ._types import Call, Names, Number, Ref, Subscript, Value
 from ._walks import AsyncWalk
 from .errors import Error, LockTimeout
 
 
-class LockCall(_native.AsyncEnding, Coroutine[Any, Any, Grant | Literal[False]]):
+class LockCall(_native.AsyncEnding, Coroutine[Any, Any, Grant | NoGrant]):
     """An asyncio lock call. Await it, or hold the lock for a body with `async with`."""
 
-    def __init__(self, request: LockRequest, timeout: float | None) -> None:
-        self._call = _wait_for_lock(request, timeout)
+    def __init__(self, request: LockRequest, timeout: float | None, *, raises: bool = False) -> None:
+        self._call = _wait_for_lock(request, timeout, None if raises else Asker.current())
         self._request = request
         self._unlocks: list[Call[None]] = []
         self._timeout = timeout
@@ -41,7 +42,7 @@ class LockCall(_native.AsyncEnding, Coroutine[Any, Any, Grant | Literal[False]])
     def __bool__(self) -> bool:
         raise TypeError("an asyncio lock call has no truth value: await it, or use `async with`")
 
-    def __await__(self) -> Generator[Any, None, Grant | Literal[False]]:
+    def __await__(self) -> Generator[Any, None, Grant | NoGrant]:
         return self._call.__await__()
 
     def send(self, value: Any, /) -> Any:
@@ -54,13 +55,15 @@ class LockCall(_native.AsyncEnding, Coroutine[Any, Any, Grant | Literal[False]])
         self._call.close()
 
 
-async def _wait_for_lock(request: LockRequest, timeout: float | None) -> Grant | Literal[False]:
+async def _wait_for_lock(request: LockRequest, timeout: float | None, asker: Asker | None) -> Grant | NoGrant:
     try:
         request.start(timeout)
         await until_told(request.calls[0])
         return Grant(*request.calls[0].result())
     except LockTimeout:
-        return False
+        if asker is None:
+            raise timed_out(timeout) from None
+        return NoGrant(request.seat, timeout, asker.mark(request.seat.untested))
     except GeneratorExit:
         raise
     except BaseException as error:

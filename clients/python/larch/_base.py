@@ -1,13 +1,12 @@
 """What the blocking and the asyncio sessions share: everything but the waiting."""
 
-import functools
 import os
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from typing import Any, Generic, Literal, Self, TypeVar
 
 from . import _native
-from ._exits import close_at_exit
+from ._exits import close_at_exit, kept_clients
 from ._seat import ABANDONED, Level, Route, Seat
 from ._types import ABSENT, EQUALS, EXISTS, NO_VALUE, WALK_CHILDREN, WALK_NO_VALUES, WALK_REVERSE
 from ._types import Call, Condition, Number, Ref, Subscript, Update, Value, milliseconds
@@ -20,13 +19,13 @@ DEFAULT_TIMEOUT = 30.0
 _STATES: tuple[State, ...] = ("opening", "live", "in_doubt", "expired", "closed")
 
 
-@functools.lru_cache(maxsize=16)
 def _client(agents: bytes, folder: bytes) -> _native.Client:
     """Sessions on one socket share a connection, a thread and a cache. A relative path starts at `folder`."""
-    return _native.open_client(agents)
-
-
-os.register_at_fork(after_in_child=_client.cache_clear)
+    client = dict(kept_clients).get((agents, folder))
+    if client is None:
+        client = _native.open_client(agents)
+        kept_clients.append(((agents, folder), client))
+    return client
 
 
 def _client_for(agents: bytes) -> _native.Client:
@@ -51,23 +50,23 @@ class BaseCalls:
 
     def _apply(self, update: Update) -> Call[Any]:
         try:
-            return self._route.here().apply(update)
+            return self._route.here(writes=True).apply(update)
         except Exception as error:
             self._route.fail(error)
             raise
 
     def _add(self, ref: Ref, by: Value) -> Call[None]:
         with self._writing():
-            return self._route.here().add(ref, by)
+            return self._route.here(writes=True).add(ref, by)
 
     def _apply_together(self, updates: Iterable[Update], *conditions: Condition) -> Call[Any]:
         with self._writing():
             all_updates = tuple(updates)
-            return self._route.here().atomic(conditions, all_updates)
+            return self._route.here(writes=True).atomic(conditions, all_updates)
 
     def _merge(self, dst: Ref, src: Ref) -> Call[None]:
         with self._writing():
-            return self._route.here().merge(dst, src)
+            return self._route.here(writes=True).merge(dst, src)
 
     def _check_source(self, source: "BaseCalls") -> None:
         """Only the source's name is sent."""

@@ -7,13 +7,17 @@ import sys
 import threading
 import time
 import weakref
+from collections import deque
 
+from . import _native
 from ._seat import ABANDONED, Seat
 from ._types import milliseconds
 
 _EXIT_WAIT = 1.0
 
 _seats: "weakref.WeakSet[Seat]" = weakref.WeakSet()
+# Those that outlive their sessions. Any other waits for its own, as it is destroyed.
+kept_clients: deque[tuple[object, _native.Client]] = deque(maxlen=16)
 
 
 def close_at_exit(seat: Seat) -> None:
@@ -28,11 +32,14 @@ def _close_sessions() -> None:
     seats = list(_seats)
     for call in [seat.close() for seat in seats]:
         call.ended(milliseconds(deadline - time.monotonic()))
+    while time.monotonic() < deadline and any(each.is_closing_sessions() for _, each in list(kept_clients)):
+        time.sleep(0.001)
     if any(seat.must_tell or seat.has_unfinished_block() for seat in seats):
         print(f"larch: {ABANDONED}", file=sys.stderr)
 
 
 os.register_at_fork(after_in_child=_seats.clear)
+os.register_at_fork(after_in_child=kept_clients.clear)
 
 
 @functools.cache

@@ -86,22 +86,22 @@ class Grant(_native.Held):
 class NoGrant:
     """What a lock call returns if its time runs out. It is false, and `with` raises LockTimeout.
 
-    `is False` would take it for a grant, so until it is tested the thread's next read or write raises.
+    `is False` would take it for a grant, so until it is tested its caller's next read or write raises.
     """
 
     _is_of_main_thread = False
 
-    def __init__(self, seat: Seat, timeout: float | None) -> None:
+    def __init__(self, seat: Seat, timeout: float | None, mark: object = None) -> None:
         self._timeout = timeout
         self._was_tested = False
         self._untested = seat.untested
-        self._thread = threading.get_ident()
-        self._untested.add(self._thread)
+        self._mark = mark or threading.get_ident()
+        self._untested.add(self._mark)
 
     def __bool__(self) -> Literal[False]:
         if not self._was_tested:
             self._was_tested = True
-            self._untested.discard(self._thread)
+            self._untested.discard(self._mark)
         return False
 
     def __eq__(self, other: object) -> bool:

@@ -5,7 +5,9 @@ import weakref
 from typing import Any, TypeVar
 
 from . import _native
+from ._seat import Asker
 from ._types import Call
+from .errors import Aborted
 
 T = TypeVar("T")
 
@@ -58,4 +60,8 @@ async def until_told(call: Call[Any]) -> None:
 async def answer(call: Call[T]) -> T:
     if not call.ended(0):
         await until_told(call)
-    return call.result()
+    try:
+        return call.result()
+    except Aborted:
+        Asker.on_aborted()
+        raise

@@ -44,6 +44,38 @@ class Owner:
         return self._task is None or (self._task() or self) is _current_task()
 
 
+class Asker:
+    """A task that makes lock calls. Tasks that it starts, as by `gather`, find it in their context."""
+
+    def __init__(self) -> None:
+        self._owner = Owner()
+        self._untested: set[object] = set()  # That of the session in which it last had a timeout.
+
+    @staticmethod
+    def current() -> "Asker":
+        asker = _asker.get()
+        if asker is None or not asker._owner.is_caller():
+            _asker.set(asker := Asker())
+        return asker
+
+    def mark(self, untested: set[object]) -> object:
+        """For a timeout. If another task awaits the call, this one may be reading while it waits."""
+        self._untested = untested
+        return self, "calls" if self._owner.is_caller() else "writes"
+
+    @staticmethod
+    def on_aborted() -> None:
+        """A call that was gathered with the lock has told of its failure."""
+        if asker := _asker.get():
+            asker._untested.discard((asker, "writes"))
+
+    def must_be_told(self, untested: set[object], writes: bool) -> bool:
+        marks = untested & {(self, "calls"), (self, "writes" if writes else "calls")}
+        if self._owner.is_caller():
+            untested -= marks
+        return bool(marks)
+
+
 class Level:
     """One `with db.atomic():`, which may be inside another. The block's handle makes its calls here.
 
@@ -101,14 +133,15 @@ class Level:
         innermost.has_calls = True
         return innermost._unless_ended()[2]
 
-    def here(self) -> _native.Session:
+    def here(self, writes: bool = False) -> _native.Session:
         if self.seat.untested:
-            self.seat.tell_of_untested()
+            self.seat.tell_of_untested(writes)
         return self.for_locking()
 
     def fail(self, error: Exception) -> None:
         """So that its other writes never apply without this one."""
-        self.refusal = self.refusal or error
+        if self._held is not None:
+            self.refusal = self.refusal or error
 
     def uses(self, handle: _native.Session | None) -> bool:
         held = self._held
@@ -164,7 +197,7 @@ class Level:
                 if self.parent is not None:
                     self.parent.shut(self.parent.is_leaving)
                 seat.level = self.parent
-        self._held = self._opener = self._token = None
+        self._held = self._opener = self._token = self.refusal = None
 
     def undo(self) -> None:
         """An interrupt may make it miss or repeat a level's end, and then the library refuses to commit."""
@@ -211,6 +244,7 @@ class Scope:
 
 _scopes: ContextVar[tuple[Scope, ...]] = ContextVar("larch_scopes", default=())  # Innermost first.
 _started_in: ContextVar[tuple[Level, ...]] = ContextVar("larch_started_in", default=())
+_asker: ContextVar[Asker | None] = ContextVar("larch_asker", default=None)
 
 
 class Seat:
@@ -223,7 +257,7 @@ class Seat:
         self.has_abandoned = False
         self.must_tell = False  # The next call, of that.
         self.has_failed = False  # Whether any of its blocks has.
-        self.untested: set[int] = set()  # The threads that have not looked at a lock's timeout.
+        self.untested: set[object] = set()  # Threads and tasks that have not looked at a lock's timeout.
         self._admitting = threading.RLock()
 
     @property
@@ -246,11 +280,11 @@ class Seat:
             level.undo()  # An interrupt has cut its end short.
         return None
 
-    def here(self) -> _native.Session:
+    def here(self, writes: bool = False) -> _native.Session:
         if self.level is None and not (self.scopes or self.must_tell or self.untested or self.has_failed):
             return self.handle
         if self.untested:
-            self.tell_of_untested()
+            self.tell_of_untested(writes)
         return self.for_locking()
 
     def for_locking(self) -> _native.Session:
@@ -258,8 +292,9 @@ class Seat:
         level = self.current()
         return self.outside_blocks() if level is None else level.for_locking()
 
-    def tell_of_untested(self) -> None:
-        if threading.get_ident() in self.untested:
+    def tell_of_untested(self, writes: bool = False) -> None:
+        asker = _asker.get()
+        if threading.get_ident() in self.untested or (asker and asker.must_be_told(self.untested, writes)):
             self.untested.discard(threading.get_ident())
             raise LockTimeout("an earlier lock() ran out of time, and its result was never tested: "
                               "write `if not db.lock(...)`, and not `is False`")

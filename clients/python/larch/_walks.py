@@ -5,6 +5,7 @@ import weakref
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import suppress
+from copy import copy
 from typing import Any, Self, TypeVar
 
 from ._inbox import answer
@@ -26,6 +27,7 @@ class _Pages:
         self.seat = route.seat
         self.more = True
         self.is_closed = False
+        # Never one that was raised. Its traceback would make a cycle, which keeps a dropped session open.
         self.failure: Exception | None = None
 
     def check(self) -> None:
@@ -39,7 +41,7 @@ class _Pages:
 
     def begin_page(self) -> None:
         if self.failure is not None:
-            raise self.failure
+            raise copy(self.failure)
         self.failure = ViewLost("the walk was interrupted")  # Until the page is safe.
 
     def hand_out(self, nodes: deque[Pair]) -> Pair | None:
@@ -87,7 +89,7 @@ class Walk(Iterator[Pair]):
                 try:
                     nodes, more = pages.walk.next_page().result()
                 except Error as error:
-                    pages.failure = error
+                    pages.failure = copy(error)
                     raise
                 self._nodes += nodes
                 pages.more, pages.failure = more, None
@@ -156,7 +158,7 @@ class AsyncWalk(AsyncIterator[T]):
             try:
                 nodes, more = await answer(pages.walk.next_page())
             except Error as error:
-                pages.failure = error
+                pages.failure = copy(error)
                 raise
             self._nodes += nodes
             pages.more, pages.failure = more, None

@@ -12,6 +12,7 @@ from typing import Any, Self, TypeVar
 from . import _native
 from ._aio_calls import AsyncCalls, LockCall
 from ._base import DEFAULT_TIMEOUT, BaseAtomic, BaseNode, BaseSession, Socket, as_ref, as_text, walk_flags
+from ._grant import LockRequest
 from ._inbox import answer, until_told
 from ._openers import BlockOpener, DeferredOpener
 from ._seat import Level
@@ -72,7 +73,7 @@ class Node(BaseNode[AsyncCalls]):
         await self._session.merge(self._ref, source._ref)
 
     def lock(self, timeout: float | None = None, *, shared: bool = False) -> LockCall:
-        return self._session.lock(self._ref, timeout, shared=shared)
+        return LockCall(LockRequest(self._session._route, self._ref, shared), timeout, raises=True)
 
     def children(self, reverse: bool = False) -> AsyncIterator["Node"]:
         place = self._ref, (), walk_flags(children=True, reverse=reverse, values=False)

@@ -52,8 +52,22 @@ larch_bytes Arguments::bytes(PyObject* object) {
   return copy({PyBytes_AsString(encoded.get()), static_cast<size_t>(Py_SIZE(encoded.get()))});
 }
 
+// The tree would take a longer number for a string, and sort it after all the others.
+larch_bytes Arguments::subscript(PyObject* object) {
+  constexpr size_t kSurelyFits = 18;
+  const larch_bytes text = bytes(object);
+  if (text.size <= kSurelyFits || PyUnicode_Check(object) || PyBytes_Check(object)) return text;
+  if (PyNumber_Check(object) != 0 && !larch_is_number(text)) {
+    call_hook(
+        "fail", "(iy)", LARCH_LIMIT,
+        "a number in a subscript has at most 18 significant digits, and a size from 1E-43 to below 1E47: "
+        "round it, or give it as a str");
+  }
+  return text;
+}
+
 larch_ref Arguments::ref(PyObject* tuple) {
-  const auto parts = each(tuple, &Arguments::bytes);
+  const auto parts = each(tuple, &Arguments::subscript);
   if (!parts.empty() && parts[0].size > 0 && parts[0].data[0] == '^') {
     parts[0] = {parts[0].data + 1, parts[0].size - 1};
   }

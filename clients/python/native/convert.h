@@ -74,6 +74,7 @@ class Arguments {
   }
 
  private:
+  larch_bytes subscript(PyObject* object);
   larch_bytes copy(std::string_view text);
 
   std::array<std::byte, 512> space_;  // NOLINT(*-member-init): the arena's to fill.

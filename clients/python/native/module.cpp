@@ -54,6 +54,10 @@ Object open_session(PyObject* self, Args args) {
       Session(larch_session_open(Boxed<Client>::of(self).get(), integer_of(args[0]))));
 }
 
+Object is_closing_sessions(PyObject* self, Args /*none*/) {
+  return own(PyBool_FromLong(capi::is_closing_sessions(*Boxed<Client>::of(self)) ? 1 : 0));
+}
+
 Object atomic_block(PyObject* self, Args /*none*/) {
   return Boxed<Session>::make(Session(larch_atomic_block(session_of(self))));
 }
@@ -191,7 +195,9 @@ Object make_module() {
   add_call_types(module.get());
   add_feed_type(module.get());
   add_held_types(module.get());
-  Boxed<Client>::add_to(module.get(), "larch._native.Client", {function<1, open_session>("open_session")});
+  Boxed<Client>::add_to(
+      module.get(), "larch._native.Client",
+      {function<1, open_session>("open_session"), function<0, is_closing_sessions>("is_closing_sessions")});
   Boxed<Walk>::add_to(module.get(), "larch._native.Walk",
                       {function<0, next_page>("next_page"), function<1, leave_unseen>("leave_unseen")});
   Boxed<Session>::add_to(module.get(), "larch._native.Session",

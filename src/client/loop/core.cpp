@@ -48,6 +48,12 @@ std::unique_ptr<SessionHandle> Core::open(SessionOptions options) {
   return std::make_unique<SessionHandle>(session);
 }
 
+bool Core::is_closing_sessions() const {
+  return std::ranges::any_of(sessions_, [](const auto& each) {
+    return each.second->is_let_go() && each.second->state() < SessionState::expired;
+  });
+}
+
 void Core::on_open(Instant now, wire::ConnectionId connection, wire::Role /*peer*/) {
   connected_ = true;
   close_reason_.clear();
@@ -164,6 +170,14 @@ std::string Core::trouble() const {
 void Core::on_opened(Instant now, const wire::Opened& opened) {
   Session* session = find(opened.nonce);
   if (session == nullptr) return;
+  if (opened.status == Status::expired && session->state() == SessionState::opening) {
+    // An earlier answer was lost. That session has done nothing, so another can take its place.
+    auto entry = sessions_.extract(opened.nonce);
+    entry.key() = random_();
+    session->start_afresh(entry.key(), random_());
+    sessions_.insert(std::move(entry));
+    return;
+  }
   session->on_opened(now, opened);
   if (!session->id()) return;
   // Only another cluster gives an id again. Answers name no more than the id, so its old session must fall

@@ -55,6 +55,7 @@ class Core final : public wire::Endpoint {
   void count(wire::RunCount count) { run_counts_.add(std::move(count)); }
   void hurry_counts() { counts_are_due_ = true; }
 
+  bool is_closing_sessions() const;  // That their programs have let go.
   bool is_limited() const { return is_limited_.load(std::memory_order_relaxed); }  // Any thread may ask.
   bool foresees_refusal(const Command& command) const { return rights_ && rights_->refusal_of(command); }
 

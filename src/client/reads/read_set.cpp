@@ -40,6 +40,7 @@ void ReadSet::add(const Read& read, const Result& answer) {
     if (try_.answer_bytes <= kMaxProvenBytes) try_.hash = Proof::hash_after(try_.hash, answer);
   }
   if (provenance.is_guess) return add_guess(read, answer);
+  try_.rights = mark_of_both(try_.rights, provenance.rights);
   if (!try_.term) try_.term = provenance.as_of.term;
   try_.spans_terms |= provenance.as_of.term != try_.term;
   if (copy != 0) ++try_.from_copies;
@@ -148,6 +149,7 @@ void ReadSet::describe(Commit& commit, Restamp restamp) {
       ReadSpans::pack(try_.spans_terms ? Term{} : try_.term.value_or(Term{}),
                       {try_.keys.within(kMostReadSpans), try_.occupied.innermost_within(kMostReadSpans)});
   commit.guesses = try_.guesses;
+  commit.rights = {try_.rights};
   const ReadList& reads = try_.first_reads;
   const bool is_provable = !commit.reads.empty() && reads.size() == try_.count &&
                            reads.packed().size() <= kMaxProofBytes && try_.answer_bytes <= kMaxProvenBytes;
@@ -239,6 +241,7 @@ wire::Claimed ReadSet::on_claimed(const Result& answer) {
     Result& result = claimed.answers[position];
     result.provenance = {.as_of = answer.provenance.as_of,
                          .is_guess = std::ranges::count(claimed.uncommitted, position) > 0};
+    result.provenance.rights = answer.provenance.rights;
     if (result.ok()) try_.brought.emplace(codec::encode(questions[position]), std::move(result));
   }
   try_.taken = claimed.taken;

@@ -79,6 +79,7 @@ class ReadSet {
     size_t from_copies = 0;
     LogPoint claimed;  // It had applied before any read of this try was made.
     std::optional<Term> term;
+    RightsMark rights = 0;
     bool spans_terms = false;
     DatedReads keys;
     DatedReads occupied;

@@ -169,6 +169,11 @@ LogPoint Session::restamp(const Provenance& provenance) const {
   return state_at(now) == SessionState::live ? core_.copies_.restamp(now, provenance) : LogPoint{};
 }
 
+Key Session::edge_of(const Query& query) const {
+  const Key* edge = core_.rights_ ? core_.rights_->fence_of(query) : nullptr;
+  return edge != nullptr ? *edge : Key();
+}
+
 void Session::abandon() {
   abandoning_ = true;
   end(Phase::closed, closed());

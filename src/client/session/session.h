@@ -55,11 +55,13 @@ class Session {
   void keep_place(Work work, std::optional<Result> refusal, Callback done, bool lasting);
   std::optional<Result> try_read(const Read& read);
   LogPoint restamp(const Provenance& provenance) const;
+  Key edge_of(const Query& query) const;
   // The one call that needs no guard. It reads the real clock.
   std::optional<Result> read_unguarded(const Read& read) const;
   LogPoint restamp_unguarded(const Provenance& provenance) const;
   static bool may_answer_at_once(const Command& command, Deferral deferral);
   std::optional<Result> try_execute(Command& command, Deferral deferral, const DeferredScope& scope = {});
+  void on_refused_at_once(const DeferredScope& scope, const Result& failure);  // It gets a serial.
   void barrier(DeferredScope scope, Callback done);  // With no scope, it reports for them all.
   DeferredState deferred_state() const;
   void check_room(size_t calls) const;

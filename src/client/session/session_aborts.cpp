@@ -112,7 +112,7 @@ void Session::cancel(Call& lock) {
 
 // The cluster ends a warning when its holder unlocks or closes. That must not count if nobody has heard it.
 void Session::note_warning(const Call& granted) {
-  if (granted.is_orphan || granted.cancelling || silent_)
+  if (granted.is_orphan || granted.cancelling || silent_ || !options_.shows_warnings)
     return keep_warning(granted.serial, calls_.begin(), granted.is_orphan);
   just_warned_ = calls_.empty() && granted.serial == last_serial_;
   if (!granted.ticket) return;

@@ -82,12 +82,18 @@ void Session::send_batch_now() {
 }
 
 void Session::join_scope(Call& call, DeferredScope scope) {
-  if (call.result || !(call.is_write() || call.is_unlock() || std::holds_alternative<Turn>(call.work)))
-    return;
+  if (!(call.is_write() || call.is_unlock() || std::holds_alternative<Turn>(call.work))) return;
   if (!call.is_unlock()) on_new_write(scope);
   call.scope = InScope::awaited;
   call.awaited_in = std::move(scope);
   last_in_scope_ = call.serial;
+}
+
+void Session::on_refused_at_once(const DeferredScope& scope, const Result& failure) {
+  on_new_write(scope);
+  last_in_scope_ = ++last_serial_;
+  scope->on_failed(last_serial_, failure);
+  missed_.on_failed(last_serial_, failure);
 }
 
 void Session::on_new_write(const DeferredScope& scope) {

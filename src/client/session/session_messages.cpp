@@ -169,6 +169,7 @@ void Session::on_answers(Instant now, wire::Answers&& answers) {
       meter_.on_answer(now, std::get<Read>(calls_[i].work));
       calls_[i].result = std::move(answers.results[i]);
       calls_[i].result->provenance = {.as_of = answers.as_of, .is_guess = answers.guessed};
+      calls_[i].result->provenance.rights = mark_of(core_.rights_);
     }
   } else if (answers.status == Status::expired || answers.status == Status::unknown_session) {
     end(Phase::expired, expired());

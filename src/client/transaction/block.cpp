@@ -115,15 +115,14 @@ Callback Block::unless_silenced(Callback done) {
 std::optional<Result> Block::try_read(const Read& read) {
   if (!is_open_) return has_ended();
   if (!has_turn_at_once()) return std::nullopt;
-  return attempt(Kind::read, [&](Database database) { return transaction_.read(read, database); });
+  return attempt(Kind::read, [&](Database database) { return answer(read, database); });
 }
 
 void Block::read(Read read, Callback done) {
   std::optional<Read> likely;
   if (is_plain(read)) likely = read;
   run(
-      Kind::read,
-      [this, read = std::move(read)](Database database) { return transaction_.read(read, database); },
+      Kind::read, [this, read = std::move(read)](Database database) { return answer(read, database); },
       std::move(done), std::move(likely));
 }
 
@@ -201,6 +200,10 @@ Block::Work Block::work_of(Command command) {
             };
           }},
       command);
+}
+
+Result Block::answer(const Read& read, Database database) {
+  return transaction_.read(read, database, [this](const Query& query) { return session_.edge_of(query); });
 }
 
 Result Block::write(Update update, Database database) {

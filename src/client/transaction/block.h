@@ -84,6 +84,7 @@ class Block : public std::enable_shared_from_this<Block> {
   std::optional<Result> attempt(Kind kind, const Attempt& work, const Task* task = nullptr);
   void note(Kind kind, const Result& result);
   Callback unless_silenced(Callback done);
+  Result answer(const Read& read, Transaction::Database database);
   Result write(Update update, Transaction::Database database);
   Result require(const Condition& condition, bool sees_writes, Transaction::Database database);
   Work work_of(Command command);

@@ -121,6 +121,7 @@ client::Receipt Session::begin(Call call, Callback done, std::optional<std::weak
     };
     return begin_in_block(start, std::move(ticket));
   } else if (std::optional<Result> result = answer_at_once(std::get<Command>(call))) {
+    if (scope_ && !result->ok()) queue.on_refused_at_once(scope_, *result);
     done(std::move(*result));
   } else {
     queue.add(std::get<Command>(std::move(call)), std::move(done), {scope_, std::move(ticket)});
@@ -131,6 +132,17 @@ client::Receipt Session::begin(Call call, Callback done, std::optional<std::weak
 Result Session::refuse_write(const Error& error) {
   const Driver::Guard guard = link_->driver().guard();
   return block_ ? block_->refuse(error) : Result::failure(error.status(), error.what());
+}
+
+Ticket Session::start_failed(Result failure) {
+  Ticket ticket(link_->driver(), link_->queue(), link_->shared_from_this());
+  const Driver::Guard guard = link_->driver().guard();
+  const uint64_t before = link_->queue().last_serial();
+  if (scope_ && !block_)
+    link_->queue().on_refused_at_once(scope_, failure);  // A block's commit will tell it.
+  ticket.completion()(std::move(failure));
+  ticket.set_receipt(link_->receipt(before, scope_));
+  return ticket;
 }
 
 void Session::refuse_barrier_in_block() const {

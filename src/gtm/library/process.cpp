@@ -71,7 +71,9 @@ std::optional<Result> Process::refusal_in_transaction() const {
 
 Session& Process::session() {
   settle({});
-  if (!session_) session_ = Client({.agents = {settings_.agent}, .cache_bytes = kCacheBytes}).start_session();
+  if (!session_)
+    session_ = Client({.agents = {settings_.agent}, .cache_bytes = kCacheBytes})
+                   .start_session({.shows_warnings = false});
   return *session_;
 }
 

@@ -167,6 +167,15 @@ static void a_poll_does_not_read_a_failure(larch_session* db) {
   assert(larch_poll(write, LARCH_FOREVER));
   const larch_status reported = larch_finish(larch_barrier(scope));
   assert(reported != LARCH_OK && larch_finish(write) == reported);
+  const larch_ref malformed[] = {LARCH_REF(TEXT("not a name")), LARCH_REF(TEXT("A"), TEXT(""))};
+  for (int i = 0; i < 2; ++i) {
+    larch_call_free(larch_set(scope, malformed[i], TEXT("")));
+    assert(larch_finish(larch_barrier(scope)) == LARCH_INVALID);
+    larch_call_free(larch_add(scope, malformed[i], TEXT("1")));
+    assert(larch_finish(larch_barrier(scope)) == LARCH_INVALID);
+    assert(larch_finish(larch_set(scope, malformed[i], TEXT(""))) == LARCH_INVALID);
+    assert(larch_finish(larch_barrier(scope)) == LARCH_OK);
+  }
   assert(larch_finish(larch_kill(db, node)) == LARCH_OK);
   larch_session_free(scope);
 }

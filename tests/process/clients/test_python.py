@@ -34,7 +34,7 @@ def test_each_primitive(db):
 
 
 def test_subscripts_keep_their_meaning_both_ways(db):
-    for subscript in [-0.5, 0.0, 1e20, Decimal("1.50"), "01", "é", b"\xff\0", 2**63 - 1, True]:
+    for subscript in [-0.5, 0.0, 1e20, Decimal("1.50"), "01", "é", b"\xff\0", str(2**63 - 1), True]:
         db["S", subscript].value = ""
     found = [child.subscript for child in db["S"]]
     assert found == [Decimal("-.5"), 0, 1, Decimal("1.5"), 10**20, "01", str(2**63 - 1), "é", "\udcff\0"]
@@ -328,3 +328,10 @@ def test_a_program_exits_cleanly_while_daemon_threads_wait(shared, db):
         time.sleep(0.2)
     """
     subprocess.run([sys.executable, "-c", script], env=shared.environment(), check=True, timeout=60)
+
+
+@pytest.mark.parametrize("number", [2**63 - 1, 10**47, Decimal(1) / 3, 1e-50])
+def test_a_number_that_would_sort_as_a_string_is_no_subscript(larch, db, number):
+    with pytest.raises(larch.LimitExceeded, match="18 significant digits"):
+        db["LOG", number].value = ""
+    db["LOG"].value = number

@@ -102,7 +102,7 @@ def test_one_process_holds_thousands_of_sessions(connect):
         # Earlier tests' clients redial their dead agents, and each try has a socket for a moment.
         wait_for(lambda: threads_and_descriptors() <= resources)
         assert await first.get(("N",)) == b"3000"
-        assert await first.lock(("PAT",), timeout=0) is False
+        assert not await first.lock(("PAT",), timeout=0)
         await asyncio.gather(*(db.close() for db in sessions))
         assert await first.lock(("PAT",), timeout=0)
         await first.close()
@@ -133,3 +133,22 @@ def test_a_block_reads_its_own_set(connect):
             assert await db.get(("Own",)) == b"a"
 
     asyncio.run(main())
+
+
+def test_no_write_passes_a_lock_that_timed_out_unseen(larch, in_asyncio, other):
+    async def work(db):
+        with pytest.raises(larch.LockTimeout):
+            await db["A"].lock(timeout=0)
+        for around in lambda call: call, asyncio.gather, lambda call: asyncio.wait_for(call, 60):
+            await around(db.lock(("A",), timeout=0))
+            with pytest.raises(larch.LockTimeout, match="never tested"):
+                await asyncio.gather(db.set(("A",), 1))
+            with pytest.raises(larch.LockTimeout, match="never tested"):
+                await db.set(("A",), 1)
+        wait = asyncio.create_task(db.lock(("A",), timeout=0))
+        await asyncio.wait([wait])
+        assert await db.get(("A",)) is None
+        assert not await wait and await db.increment(("A",)) == 1
+
+    assert other.lock(("A",))
+    in_asyncio(work)

@@ -439,3 +439,32 @@ def test_the_blocks_of_two_sessions_may_fail_in_any_order(db, other):
     for block in first, second:
         block.__exit__(KeyError, KeyError(), None)
     assert [db.increment(("N",)), other.increment(("N",))] == [1, 2]
+
+
+def test_a_forked_worker_waits_for_the_session_that_its_return_drops(shared, db):
+    script = """if True:
+        import larch, multiprocessing
+        def work(number):
+            larch.connect().lock(("WORKER", number))
+        for number in range(30):
+            worker = multiprocessing.get_context("fork").Process(target=work, args=[number])
+            worker.start()
+            worker.join()
+    """
+    subprocess.run([sys.executable, "-c", script], env=shared.environment(), check=True, timeout=120)
+    assert not db.lock(("WORKER",), timeout=30).after_expiry
+
+
+@pytest.mark.parametrize("failure", ['list(db.walk(("not a name",)))', "db.transact(lambda _: db.set(1, 1))"])
+def test_a_failure_keeps_no_dropped_session_open(shared, failure):
+    script = f"""if True:
+        import contextlib, gc, larch
+        def visit(db):
+            db.lock(("VISITED",))
+            with contextlib.suppress(larch.Invalid, TypeError):
+                {failure}
+        gc.disable()
+        visit(larch.connect())
+        assert larch.connect().lock(("VISITED",), timeout=20)
+    """
+    subprocess.run([sys.executable, "-c", script], env=shared.environment(), check=True, timeout=60)

@@ -33,6 +33,7 @@ class GrantWatch {
   void on_fenced(uint64_t fence) { chosen_early_.insert(fence); }
   void on_outcome(const Diary& diary, RequestNumber number, const Result& result, Version version);
   void on_expired(const Diary& diary);
+  void on_replaced(const Diary& diary) { sessions_[diary.number].ended = false; }
 
   bool is_held_by_another(const Diary& diary, const Hold& hold) const;
   // For a run that commits now: a lock that it took for granted, and then read the clock under.

@@ -212,6 +212,19 @@ TEST_F(SessionLease, CountsFromTheOldestOpenThatMayHaveBeenAnswered) {
   EXPECT_EQ(second->state(), SessionState::live);
 }
 
+TEST_F(SessionLease, OneThatRanOutBeforeItsOpeningWasHeardIsReplaced) {
+  start();
+  const auto late = core_->open({});
+  const wire::Open first = sent<wire::Open>().at(0);
+  receive(wire::Opened{.nonce = first.nonce, .status = Status::expired, .session = {8}});
+  const wire::Open second = sent<wire::Open>().at(0);
+  EXPECT_NE(second.nonce, first.nonce);
+  receive(wire::Opened{.nonce = first.nonce, .session = {8}});
+  receive(wire::Opened{.nonce = second.nonce, .session = {9}});
+  EXPECT_EQ(late->state(), SessionState::live);
+  EXPECT_EQ(late->id(), SessionId{9});
+}
+
 TEST_F(SessionLease, ARefusedRenewalExtendsNothing) {
   start();
   run(9s);
