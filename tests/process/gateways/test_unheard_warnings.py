@@ -14,7 +14,7 @@ M_VISITS = [
 ]
 
 
-def test_m_the_shell_and_a_load_use_up_no_warning(cluster, gtm, folder):
+def test_m_omi_the_shell_and_a_load_use_up_no_warning(cluster, gtm, omi, folder):
     def run(*command, **options):
         env = {**cluster.environment(), "PYTHONPATH": str(Path(LARCH).with_name("python"))}
         subprocess.run(command, env=env, check=True, timeout=120, **options)
@@ -25,6 +25,8 @@ def test_m_the_shell_and_a_load_use_up_no_warning(cluster, gtm, folder):
     for chart, visit in enumerate(M_VISITS, 1):
         m.run(f"for i=1:1:20 {visit}")
         assert m.run(f"write ^PAT({chart})") == "20"
+    assert omi.lock(["^PAT", 5])
+    omi.unlock(["^PAT", 5])
     run(LARCH, "shell", input=b"lock +^PAT(6)\n")
     extract = folder / "lost.zwr"
     extract.write_text('label\n01-JAN-2027  00:00:00 ZWR\n^PAT(8)="a"\n^PAT(9)="b"\n')

@@ -278,6 +278,7 @@ bool Connection::is_out_of_sight() {
 
 std::unique_ptr<AsyncSession> Connection::open_session(std::string program) {
   SessionOptions options{.owner = wire::Owner{.machine = host_.machine, .program = std::move(program)}};
+  options.shows_warnings = false;
   options.is_alive = [weak = weak_from_this()] {
     const auto self = weak.lock();
     return !self || self->may_renew();
