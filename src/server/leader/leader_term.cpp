@@ -140,6 +140,7 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
   if (proposer_.first_entry_applied()) proposer_.set_after_short_terms(applied.after_short_terms);
   merges_.on_applied(now, outcome);
   large_writes_.on_applied(outcome);
+  claims_.on_merging(now, outcome.merging);
   if (applied.index >= parts_.raft.term_start() && applied.inherited_clear_caches) gate_.open_early(now);
   // Before the replies, among which the same call's may be.
   for (const auto& [session, lock] : outcome.queued) claims_.on_lock_queued(now, session, lock);

@@ -145,7 +145,7 @@ void RequestIntake::end_turn(InputNumber input, const Submission& submission, bo
   const bool writes = !submission.writes.empty();
   if (parts_.claims.empty()) return writes ? parts_.uncommitted.pass_over(input) : void();
   if (writes) parts_.uncommitted.on_logged(input, submission);
-  if (writes || ends_try) parts_.claims.end(submission.session);
+  if (writes || ends_try) parts_.claims.on_logged(*state::request_in(submission.input), submission.writes);
 }
 
 void RequestIntake::refuse(AttachmentId attachment, const wire::Message& refusal) {

@@ -23,6 +23,7 @@ constexpr size_t kMostCallsInLine = 256;  // Each looks at the others that often
 constexpr Duration kBetweenRollsOfLobbies = 400ms;
 constexpr size_t kMostPassed = 4;
 constexpr Duration kLongestPlace = 2 * kLongestClaim;
+constexpr Duration kLongestWaitForMerges = 10s;  // New ones may keep coming.
 constexpr std::chrono::milliseconds kAsGoodAsEver = 1h;
 constexpr SpanBudget kMostOfOneWrite{kMaxClaimedSpans, 32 << 10};
 
@@ -30,6 +31,16 @@ const Claim& claim_in(const wire::Reads& reads) { return std::get<Claim>(reads.r
 
 // It sorts before every node.
 Span span_of_lock(const Key& name) { return Span::subtree({'\1' + name.bytes}); }
+
+// A commit in parts is merged into the common ancestors of its sets.
+std::vector<Span> footprint_of(const Commit& commit, std::vector<Span> writes) {
+  if (commit.parts == 0) return writes;
+  const auto global_at = [](const std::string& bound) {
+    return Span::subtree({bound.substr(0, bound.find('\0')) + '\0'});
+  };
+  for (Span& span : writes) span = {global_at(span.begin).begin, global_at(span.end).end};
+  return united(std::move(writes));
+}
 
 }  // namespace
 
@@ -49,7 +60,8 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
   Turn turn{attachment, std::move(reads)};
   const auto last = claims_.find(session);
   // A holder claims again once it has its locks. At the back of the line it would keep those from the others.
-  const bool keeps_place = last != claims_.end() && entries_.at(last->second).stage != Stage::waiting;
+  const bool keeps_place = last != claims_.end() && entries_.at(last->second).stage != Stage::waiting &&
+                           !committing_.contains(last->second);
   const Instant latest_end = keeps_place ? entries_.at(last->second).latest_end : kNever;
   const bool is_in_turn = keeps_place && entries_.at(last->second).stage != Stage::absent;
   const Ticket ticket = keeps_place ? last->second : ++last_ticket_;
@@ -57,6 +69,7 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
 
   const Claim& claim = claim_in(turn.reads);
   if (claim.reads.empty() && claim.locks.empty() && claim.forecasts.empty()) return answer(turn, Status::ok);
+  if (behind_merges_.contains(session)) return answer(turn, Status::retry);
   if (claims_.size() >= options_.max_claims || bytes_ >= options_.max_held_bytes) {
     ++counters_.refusals;
     return answer(turn, Status::retry);
@@ -66,6 +79,7 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
   Entry entry{session, Stage::waiting, claim.reads, claim.writes, weight_of(turn.reads)};
   entry.firm = claim.writes;
   entry.starts_early = claim.starts_early;
+  entry.must_not_lose = claim.hold == kLongestClaim && !claim.is_of_run;
   for (const Forecast& forecast : claim.forecasts) {
     const Span& node = entry.forecast.emplace_back(Span::node(forecast.key));
     entry.reads.push_back(node);
@@ -170,6 +184,7 @@ void Claims::remove(Ticket ticket) {
   set_deadline(ticket, entry, kNever);
   unsettled_.erase(ticket);
   awaiting_locks_.erase(ticket);
+  committing_.erase(ticket);
   await_holder(entry, {});
   wake_behind(entry);
   if (entry.stage == Stage::paused) --paused_;
@@ -205,6 +220,47 @@ void Claims::end(SessionId session) {
   remove(found->second);
 }
 
+void Claims::on_logged(const wire::Request& request, const std::vector<Span>& writes) {
+  const SessionId session = request.session.id;
+  if (!is_holder(session)) return end(session);
+  Entry& entry = entries_.at(claims_.at(session));
+  if (entry.commit) return;
+  const auto* commit = std::get_if<Commit>(&request.command);
+  if (commit == nullptr || writes.empty()) return end(session);
+  if (commit->parts == 0 && !entry.must_not_lose && merges_in(writes).empty()) return end(session);
+  entry.commit = request.number;
+  entry.footprint = footprint_of(*commit, writes);
+  committing_.insert(claims_.at(session));
+}
+
+void Claims::on_merging(Instant now, const std::vector<Span>& merging) {
+  merging_ = merging;
+  std::erase_if(behind_merges_, [&](const auto& each) {
+    return now >= each.second.until || merges_in(each.second.merging).empty();
+  });
+}
+
+std::vector<Span> Claims::merges_in(const std::vector<Span>& spans) const {
+  std::vector<Span> found;
+  std::ranges::copy_if(merging_, std::back_inserter(found),
+                       [&](const Span& span) { return overlaps_any(spans, span); });
+  return united(std::move(found));
+}
+
+// No new merge may get in the way of a commit that waits for its verdict.
+Claims::Ticket Claims::obstacle_of_merge(SessionId session, const Command& command,
+                                         const std::vector<Span>& spans) const {
+  const auto* commit = std::get_if<Commit>(&command);
+  if (!std::holds_alternative<Merge>(command) && (commit == nullptr || commit->parts == 0)) return {};
+  for (const Ticket other : committing_) {
+    if (is_holder(session) && other >= claims_.at(session)) break;
+    const std::vector<Span>& footprint = entries_.at(other).footprint;
+    if (std::ranges::any_of(spans, [&](const Span& span) { return overlaps_any(footprint, span); }))
+      return other;
+  }
+  return {};
+}
+
 void Claims::on_lock_queued(Instant now, SessionId session, RequestNumber lock) {
   if (!is_holder(session) || claims_.at(session) <= last_without_pause_) return end(session);
   const Ticket ticket = claims_.at(session);
@@ -225,6 +281,7 @@ void Claims::on_reply(const wire::Reply& reply) {
   const auto found = claims_.find(reply.session);
   if (found == claims_.end() || reply.result.status == Status::retry) return;
   Entry& entry = entries_.at(found->second);
+  if (entry.commit && reply.number >= entry.commit) return remove(found->second);
   if (entry.stage != Stage::paused || entry.lock != reply.number) return;
   --paused_;
   hold(found->second, entry);
@@ -287,8 +344,8 @@ bool Claims::holds_back(Instant now, SessionId session, const Command& command,
   if (!is_new) stage = entries_.at(ticket).stage;
   const std::vector<SessionId>& ahead = overlaps_.still_ahead_of(session);
   const bool is_early = !ahead.empty() && std::holds_alternative<Commit>(command);
-  const Ticket obstacle =
-      is_early ? claims_.at(ahead.back()) : obstacle_of_request(ticket, session, stage, spans);
+  Ticket obstacle = is_early ? claims_.at(ahead.back()) : obstacle_of_request(ticket, session, stage, spans);
+  if (!obstacle) obstacle = obstacle_of_merge(session, command, writes);
   if (!obstacle) return false;
   entries_.at(obstacle).behind.push_back(ticket);
   if (is_new) {
@@ -519,6 +576,8 @@ void Claims::expire(Instant now) {
       ++counters_.claims_expired;
       has_lost_holder = true;
     }
+    if (std::vector<Span> merging = merges_in(entry.footprint); entry.must_not_lose && !merging.empty())
+      behind_merges_[entry.session] = {std::move(merging), now + kLongestWaitForMerges};
     remove(ticket);
   }
   if (has_lost_holder) call_the_roll(now);

@@ -50,6 +50,10 @@ class Claims {
   void submit(AttachmentId attachment, wire::Reads&& reads);
   // Its claim has been used, or is of no more use.
   void end(SessionId session);
+  // A write, or a commit that ends a try. That ends the claim too, unless the state machine may well say
+  // `retry`. Then the verdict does.
+  void on_logged(const wire::Request& request, const std::vector<Span>& writes);
+  void on_merging(Instant now, const std::vector<Span>& merging);  // As in state::Outcome.
   // For a name that it has not claimed. The lock's holder may need to write, so until the call is answered
   // the claim holds back only other claims.
   void on_lock_queued(Instant now, SessionId session, RequestNumber lock);
@@ -110,6 +114,13 @@ class Claims {
     bool starts_early = false;
     Duration hold{};
     Instant longest_turn_ends;
+    bool must_not_lose = false;
+    RequestNumber commit;         // Whose verdict it waits for.
+    std::vector<Span> footprint;  // Where a merge may be in that one's way.
+  };
+  struct WaitForMerges {
+    std::vector<Span> merging;
+    Instant until;
   };
 
   void add(Ticket ticket, Entry&& entry, std::optional<Door> door = {});
@@ -129,6 +140,8 @@ class Claims {
   Turn begin_turn(Instant now, Ticket ticket, Entry& entry, const std::set<Ticket>& overlapped);
   Ticket obstacle_of_request(Ticket ticket, SessionId session, Stage stage,
                              const std::vector<Span>& spans) const;
+  Ticket obstacle_of_merge(SessionId session, const Command& command, const std::vector<Span>& spans) const;
+  std::vector<Span> merges_in(const std::vector<Span>& spans) const;
   Ticket last_call_before(Ticket ticket, const std::vector<Span>& spans) const;
   bool has_its_locks(Instant now, Ticket ticket, Entry& entry);
   void turn_away(SessionId session, Key taken, std::vector<Turn>& answers);
@@ -158,6 +171,10 @@ class Claims {
   std::set<std::pair<Instant, Ticket>> deadlines_;
   std::set<Ticket> unsettled_;  // Claims that may be grantable.
   std::set<Ticket> awaiting_locks_;
+  std::set<Ticket> committing_;
+  std::vector<Span> merging_;
+  // Sessions whose last turn a merge has outlasted. Another would only hold up the others.
+  std::map<SessionId, WaitForMerges> behind_merges_;
   std::vector<SessionId> woken_;
   std::map<Door, std::set<Ticket>> lobbies_;
   bool lobbies_are_due_ = false;

@@ -49,6 +49,49 @@ class ClaimsTest : public testing::Test {
   Claims claims{attachments, probes, overlaps, nullptr, options, counters};
 };
 
+class LargeCommits : public ClaimsTest {
+ protected:
+  LargeCommits() {
+    claim_for_fourth_try();
+    claims.grant(now);
+    claims.on_logged({.session = {first}, .number = {5}, .command = Commit{.parts = 2}},
+                     {Span::node(Key::of("RES", 1))});
+  }
+  void claim_for_fourth_try() {
+    wire::Reads reads{.session = {first}};
+    reads.reads.emplace_back(Claim{.reads = {header}, .writes = {header}, .hold = kLongestClaim});
+    claims.submit(agent, std::move(reads));
+  }
+  void reply(Status status) { claims.on_reply({.session = first, .number = {5}, .result = {status}}); }
+
+  const SessionId first{1};
+};
+
+TEST_F(LargeCommits, KeepTheirTurnUntilTheVerdict) {
+  reply(Status::retry);
+  EXPECT_TRUE(claims.holds_back(now, {2}, Update(Increment{{header.begin}}), {header}));
+  reply(Status::ok);
+  EXPECT_FALSE(claims.is_holder(first));
+  EXPECT_EQ(claims.take_woken(), std::vector<SessionId>{{2}});
+}
+
+TEST_F(LargeCommits, HoldBackNewMergesInTheirGlobalsMeanwhile) {
+  const Key beside = Key::of("RES", 2);
+  EXPECT_TRUE(claims.holds_back(now, {2}, Commit{.parts = 2}, {Span::node(beside)}));
+  EXPECT_FALSE(claims.holds_back(now, {3}, Commit{.parts = 2}, {Span::node(Key::of("REST", 2))}));
+  EXPECT_FALSE(claims.holds_back(now, {4}, Update(Set{beside, ""}), {Span::node(beside)}));
+}
+
+TEST_F(LargeCommits, GetNoFurtherTurnWhileTheMergeThatOutlastedOneRuns) {
+  claims.on_merging(now, {Span::subtree(Key::of("RES"))});
+  claims.expire(now += kLongestClaim);
+  claim_for_fourth_try();
+  EXPECT_TRUE(granted().empty());
+  claims.on_merging(now, {});
+  claim_for_fourth_try();
+  EXPECT_EQ(granted(), std::vector{first});
+}
+
 TEST_F(ClaimsTest, ACrowdIsServedInOrderAndHoldsUpNoOtherFile) {
   form_crowd();
   const SessionId bystander{9 * kCrowd};
