@@ -15,3 +15,5 @@ A held alarm stops all the engine's timers. So it is let through after about 2 s
 **Cost.** A second event, and any timer behind a held alarm, can be up to a second later than the first's service.
 
 **What I guessed wrongly.** That holding the alarm holds the timer. The engine also runs overdue timers whenever it cancels another, such as the screen's flush. So its monotonic clock now stays short of a held alarm while an event is pending. And a postponed Ctrl-C could run inside the alarm's own handler, before that had posted its event.
+
+**Left.** If the terminal has hung up with output still unflushed, the engine raises `TERMWRITE` in place of the first event. The trap still runs for each.

@@ -258,10 +258,9 @@ Run::Next Run::State::lose(Result cause) {
   if (++tries.lost == kMostTries || (is_for_lock && !blame_lock(cause)))
     return close(Step::await_calls, std::move(cause));
   guessing.on_lost(cause.key, stage == Stage::committing && !is_for_lock);
-  // The next try will end before its first lock, with nothing to commit.
-  if (const auto& locks = transaction.reads().locks(); is_for_lock && !transaction.has_writes() &&
-                                                       !locks.empty() &&
-                                                       busy_locks.is_awaited(locks.front().name)) {
+  // The next try will end before that lock. A wait for a turn would only put off the start of its timeout.
+  const auto is_awaited = [this](const ClaimedLock& lock) { return busy_locks.is_awaited(lock.name); };
+  if (is_for_lock && std::ranges::any_of(transaction.reads().locks(), is_awaited)) {
     transaction = {};
     begin_try();
     return {Step::try_again, {}, std::move(cause)};

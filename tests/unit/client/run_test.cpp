@@ -25,6 +25,8 @@ class RunLengths : public testing::Test, RunSource {
     return length;
   }
 
+  larch::Run& run() { return run_; }
+
  private:
   std::optional<Result> try_read(const Read& /*read*/) override { return std::nullopt; }
   Result read(const Read& /*read*/) override {
@@ -46,6 +48,21 @@ TEST_F(RunLengths, AColdActionIsNotTakenForABatchJobUntilItsThirdRefusal) {
 TEST_F(RunLengths, AJobThatKeepsLosingGetsShortTurnsThoughItsCallerEndsEachRun) {
   for (int run = 0; run < 3; ++run) EXPECT_EQ(length_after_refusal(40ms), 40ms);
   EXPECT_EQ(length_after_refusal(40ms), 10ms);
+}
+
+using RefusedRuns = RunLengths;
+
+TEST_F(RefusedRuns, OneThatMustAwaitItsLockQueuesForNoTurnFirst) {
+  const Lock lock{.names = {Key::of("LOG")}};
+  run().begin();
+  ASSERT_TRUE(run().lock(lock));
+  run().write(Set{Key::of("LOG"), "1"});
+  run().end();
+  const larch::Run::Next next =
+      run().on_answer({.status = Status::conflict, .number = kLockIsTaken, .key = lock.names.front()});
+  EXPECT_EQ(next.step, larch::Run::Next::Step::try_again);
+  ASSERT_TRUE(next.calls.empty());
+  EXPECT_FALSE(run().lock(lock));
 }
 
 }  // namespace
