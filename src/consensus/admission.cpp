@@ -68,7 +68,35 @@ bool RaftImpl::has_trusted_quorum(const Tally& tally) const {
 
 bool RaftImpl::may_admit_anew(const Tally& tally) const {
   if (is_fenced()) return is_heir() && tally.includes_all_of(writes_.forcing());
-  return tally.unanimous(log_.membership()) || tally.satisfies(log_.membership(), writes_.forcing());
+  // The electors of an old log may all agree, long after the cluster has gone on without them.
+  return (tally.unanimous(log_.membership()) && !server_with_newer_log()) ||
+         tally.satisfies(log_.membership(), writes_.forcing());
+}
+
+ServerId RaftImpl::server_with_newer_log() const {
+  for (const auto& [server, holds] : others_hold_) {
+    if (freshness(holds) > freshness(log_.last())) return server;
+  }
+  return {};
+}
+
+// By this log, the cluster has never had a leader.
+bool RaftImpl::is_newborn() const {
+  const Epoch epoch = log_.membership().epochs.current();
+  return log_.last().index <= Index{1} ||
+         (epoch.cause == Epoch::Cause::restore && log_.last().index == epoch.follows);
+}
+
+void RaftImpl::note_log_of(ServerId server, EntryId holds) {
+  others_hold_[server] = holds;
+  if (freshness(holds) > freshness(log_.last())) note_missed_founding();
+}
+
+// A first election needs every founder's vote. So this folder was formed in place of one that was lost.
+void RaftImpl::note_missed_founding() {
+  if (!std::exchange(is_as_formed_, false) || trust_ != Trust::unverified) return;
+  trust_ = Trust::known_bad;
+  writes_.set_state({term(), writes_.state().vote, true});
 }
 
 }  // namespace larch::consensus

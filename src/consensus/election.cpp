@@ -49,11 +49,30 @@ void RaftImpl::run_election_timer() {
 
 void RaftImpl::start_poll() {
   poll_.emplace().add(own_vote());
+  polls_since_ = std::min(polls_since_, now_);
   request_votes(Ballot::poll, term() + 1);
+}
+
+// A member without a vote may know better than all who have one, and be further away.
+bool RaftImpl::has_heard_everyone_out() const {
+  return polls_since_ <= now_ - options_.vote_window ||
+         std::ranges::all_of(log_.membership().members, [this](const Member& member) {
+           return member.is_elector() || others_hold_.contains(member.id);
+         });
+}
+
+// There is a leader.
+void RaftImpl::end_polling() {
+  poll_.reset();
+  polls_since_ = kNever;
+  others_hold_.clear();
+  failed_elections_ = 0;
+  missed_no_promotion_ = true;
 }
 
 void RaftImpl::start_election(Ballot ballot, bool admits_anew) {
   Tally polled = poll_.value_or(Tally{});
+  is_as_formed_ = false;
   enter_term(std::max(term() + 1, admits_anew ? writes_.forcing().term : Term{}), self_);
   // The rolls may all be lost, and with them the word on some process that still runs.
   if (admits_anew) raise_roll({.everyone = {term()}});
@@ -67,10 +86,9 @@ void RaftImpl::start_election(Ballot ballot, bool admits_anew) {
 
 void RaftImpl::request_votes(Ballot ballot, Term term) {
   own_address_ = own_seat()->address;
-  const bool asks_standby = ballot == Ballot::poll && !standby_to_ask().empty();
   for (const Member& member : log_.membership().everyone()) {
     const bool is_asked = is_fenced() ? std::ranges::count(writes_.forcing().present, member.id) > 0
-                                      : member.is_elector() || asks_standby;
+                                      : member.is_elector() || ballot == Ballot::poll;
     if (is_asked && member.id != self_) send(member.id, VoteRequest{ballot, term, log_.last()});
   }
 }
@@ -97,11 +115,13 @@ void RaftImpl::on(const Message& message, const VoteRequest& request) {
   const bool bound = request.ballot != Ballot::transfer && (leading() != nullptr || now_ < promised_until_);
   if (!bound && request.ballot != Ballot::poll && request.term > term()) enter_term(request.term);
   heed_roll_of(message);
+  note_log_of(message.from, request.last);
 
   const bool behind = freshness(request.last) < freshness(log_.last());
   const bool willing = !bound && !behind && (verified() || now_ >= forgotten_votes_end_);
   VoteReply reply{request.ballot, request.term, message.nonce};
   reply.missed_no_promotion = missed_no_promotion_ && own_seat() != nullptr;
+  reply.holds = own_seat() != nullptr ? log_.last() : log_.id_at(commit_);
 
   if (request.ballot == Ballot::poll) {
     reply.granted = willing && request.term > term() && writes_.state_synced();
@@ -116,6 +136,7 @@ void RaftImpl::on(const Message& message, const VoteRequest& request) {
              follower != nullptr && willing && request.term == term() && !writes_.state().vote) {
     // Never granted twice, even to the same server: it may have forgotten that it led this term.
     reply.granted = true;
+    is_as_formed_ = false;
     writes_.set_state({term(), message.from, trust_ == Trust::known_bad});
     note_heir(message.from, message.forced);
     reply.since_leases = shortened_for_drift(std::max(now_ - leases_end_, Duration{}));
@@ -131,13 +152,15 @@ void RaftImpl::on(const Message& message, const VoteRequest& request) {
 void RaftImpl::on(const Message& message, const VoteReply& reply) {
   if (reply.candidate != nonce_ || log_.membership().find_any(message.from) == nullptr) return;
   note_no_promotion(message, reply);
+  note_log_of(message.from, reply.holds);
   if (!reply.granted) return;
   const Tally::Vote vote{message.from, message.nonce, message.trust, message.admission, message.forced};
   if (reply.ballot == Ballot::poll) {
     if (!poll_ || reply.term != term() + 1) return;
     poll_->add(vote);
     const bool trusted = has_trusted_quorum(*poll_);
-    if ((trusted || may_admit_anew(*poll_)) && may_stand() && standby_to_ask().empty())
+    const bool anew = may_admit_anew(*poll_) && (writes_.forcing().term || has_heard_everyone_out());
+    if ((trusted || anew) && may_stand() && standby_to_ask().empty())
       start_election(Ballot::election, !trusted);
   } else if (auto* candidate = std::get_if<Candidate>(&role_); candidate != nullptr && reply.term == term()) {
     // A slow disk makes any vote late. Only a start that is younger than the election may have forgotten it.

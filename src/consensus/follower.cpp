@@ -35,11 +35,9 @@ Follower* RaftImpl::follow(const Message& message, Duration sent) {
   promised_until_ = now_ + options_.election_timeout;
   leases_end_ = now_ + lengthened_for_drift(options_.lease);
   postpone_standing();
-  poll_.reset();
+  end_polling();
   note_heir(message.from, message.forced);
   note_recovery_from_try();
-  failed_elections_ = 0;
-  missed_no_promotion_ = true;
   return &follower;
 }
 
@@ -52,8 +50,10 @@ void RaftImpl::on(const Message& message, const Append& append) {
   if (following == nullptr) return;
   Follower& follower = *following;
   if (append.role) is_arbiter_ = append.role == Role::arbiter;
+  if (append.role != Role::replica) note_missed_founding();
+  is_as_formed_ = false;
 
-  if (!has_parted_with_lost(append)) {
+  if (!has_parted_with_lost(message, append)) {
     follower.reply_due = now_;
     return;
   }
@@ -158,7 +158,7 @@ void RaftImpl::answer_leader(Follower& follower) {
                                     .poller = std::exchange(follower.poller, {}),
                                     .disk_hangs = writes_.busy_since() <= now_ - kHungDisk,
                                     .store = store_health(),
-                                    .is_fenced = is_fenced() && !has_parted_,
+                                    .is_fenced = may_hold_lost_writes(),
                                     .is_overfull = is_overfull()});
   follower.reported_synced = on_disk;
   follower.reply_due = kNever;

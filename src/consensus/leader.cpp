@@ -21,10 +21,8 @@ constexpr Duration kBetweenTriesOfTheSilent = 60s;
 void RaftImpl::become_leader(Candidate winner) {
   const Tally& tally = winner.tally;
   Payload recovered = recover_deposits(winner);
-  poll_.reset();
+  end_polling();
   note_heir(self_, winner.admits_anew ? writes_.forcing().term : Term{});
-  failed_elections_ = 0;
-  missed_no_promotion_ = true;
   Leader& leader = role_.emplace<Leader>(Leader{.term_start = log_.last().index + 1,
                                                 .elected = now_,
                                                 .earlier_leases_ended = winner.leases_ended,

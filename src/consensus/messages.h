@@ -39,7 +39,10 @@ struct VoteReply {
   Duration since_leases{};           // Every lease that rested on this voter ended at least this long ago.
   Deposits deposits;                 // Those that the candidate's log may lack.
   bool missed_no_promotion = false;  // It has run since it last followed a leader.
-  LARCH_OPEN_FIELDS(ballot, term, candidate, granted, since_leases, deposits, missed_no_promotion)
+  // No log that ends before this may win. A replica names its last commit, since its later entries may have
+  // reached no voter's disk, and it can't stand with them.
+  EntryId holds;
+  LARCH_OPEN_FIELDS(ballot, term, candidate, granted, since_leases, deposits, missed_no_promotion, holds)
 };
 
 // The leader's word that the start with this nonce is verified once it holds the log up to `through`.
@@ -96,7 +99,7 @@ struct AppendReply {
   ServerId poller;        // A verified one that has polled this follower since its last reply.
   bool disk_hangs = false;
   StoreHealth store = StoreHealth::sound;
-  bool is_fenced = false;
+  bool is_fenced = false;    // Or behind a forced election. Either way it wants the epochs.
   bool is_overfull = false;  // An arbiter, with log that no second site has.
   LARCH_OPEN_FIELDS(accepted, synced, sent, mismatch, short_of_space, applied, checksum, poller, disk_hangs,
                     store, is_fenced, is_overfull)

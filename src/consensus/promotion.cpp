@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "base/planted.h"
+#include "consensus/members/old_forcing.h"
 #include "consensus/members/standby.h"
 #include "consensus/raft_impl.h"
 
@@ -13,7 +14,7 @@ void RaftImpl::heed_promotion(Term promotion) {
   step_down();
   writes_.set_promotion(promotion);
   writes_.set_forcing({});
-  has_parted_ = false;
+  parted_in_ = {};
   for (auto& [id, contact] : contacts_) contact.heard_before_promotion = contact.heard;
 }
 
@@ -44,13 +45,11 @@ bool RaftImpl::is_heir() const { return is_fenced() && writes_.forcing().term ==
 // Whoever a promotion did not fence was off then. So a server that has run since it last knew of no promotion
 // needs to ask nobody, and nor does one whose cluster has never had a leader.
 std::string RaftImpl::standby_to_ask() const {
-  const Epoch epoch = log_.membership().epochs.current();
-  const bool is_newborn = log_.last().index <= Index{1} ||
-                          (epoch.cause == Epoch::Cause::restore && log_.last().index == epoch.follows);
-  if (missed_no_promotion_ || is_newborn || is_fenced() || planted(Bug::restart_without_asking)) return "";
+  if (missed_no_promotion_ || is_newborn() || is_fenced() || planted(Bug::restart_without_asking)) return "";
   std::set<ServerId> unaware = unaware_;
   if (trust_ != Trust::known_bad) unaware.insert(self_);
-  return doubtful_standby(log_.membership(), unaware);
+  const std::set<std::string> sites = doubtful_sites(log_.membership(), unaware);
+  return sites.empty() ? "" : *sites.begin();
 }
 
 void RaftImpl::note_no_promotion(const Message& message, const VoteReply& reply) {
@@ -58,28 +57,51 @@ void RaftImpl::note_no_promotion(const Message& message, const VoteReply& reply)
   if (message.trust != Trust::known_bad || planted(Bug::ask_an_empty_standby)) unaware_.insert(message.from);
 }
 
-// False until this server holds nothing that the leader's history has lost.
-bool RaftImpl::has_parted_with_lost(const Append& append) {
-  if (!is_fenced() || has_parted_) return true;
-  if (!append.epochs) return false;
-  const Epochs& own = log_.membership().epochs;
-  const Epoch theirs = append.epochs->first_beyond(own).value_or(Epoch{});
+// A forced election shows as a leap in the terms.
+bool RaftImpl::may_hold_lost_writes() const {
+  return parted_in_ != term() &&
+         (is_fenced() || (log_.last().index && was_forced_between(log_.last().term, term())));
+}
+
+std::optional<Parting> RaftImpl::parting_from(const Message& message, const Append& append) const {
+  const Membership& own = log_.membership();
+  const Epochs& epochs = append.epochs.value();
+  const Epoch theirs = epochs.first_beyond(own.epochs).value_or(Epoch{});
+  // The leader of a later term had all that was acknowledged in ours.
+  if (log_.last().term < theirs.follows_term) return std::nullopt;
   // Entries of one term are of one log. Otherwise only what was committed then is sure to be shared.
   const EntryId nearest = log_.last_within({theirs.follows, theirs.follows_term});
   Parting parting{.promotion = promotion(),
-                  .epoch = append.epochs->current().number,
+                  .epoch = epochs.current().number,
                   .kept = std::min(nearest.index, theirs.follows),
-                  .is_exact = nearest.term == theirs.follows_term};
-  if (!parting.is_exact)
+                  .forced = is_fenced() ? Term{} : theirs.term,
+                  .follows = theirs.follows,
+                  .leader = message.from,
+                  .leaders_address = address_of(message.from)};
+  // If a forced election has lost what this server saw committed, it stops instead, with its disk as it is.
+  if (!is_fenced() && (!theirs.follows_term || std::max(commit_, writes_.committed()) > parting.kept))
+    return std::nullopt;
+  if (nearest.term != theirs.follows_term)
     parting.kept = std::min(
-        {parting.kept, theirs.committed, own.first_beyond(*append.epochs).value_or(theirs).committed});
+        {parting.kept, theirs.committed, own.epochs.first_beyond(epochs).value_or(theirs).committed});
+  const bool had_keepers = parting.forced || own.spans_sites() || own.is_voter(message.from);
+  parting.is_exact = theirs.follows && parting.kept == theirs.follows && !had_keepers;
   if (planted(Bug::part_by_index)) parting.kept = std::min(log_.last().index - 1, theirs.follows);
-  // An heir's deposits went with its vote, and a shorter log's may be in the entries that it lacks.
-  parting.loses_deposits = append.role != Role::voter && log_.last().index >= theirs.follows &&
-                           !writes_.deposits().kept.empty() && !planted(Bug::part_without_deposits);
-  has_parted_ = parting.kept >= log_.last().index && !parting.loses_deposits;
-  if (!has_parted_) effects_.parting = parting;
-  return has_parted_;
+  const bool has_voted = is_fenced() ? append.role == Role::voter : writes_.forcing().term == theirs.term;
+  parting.loses_deposits = !has_voted && !writes_.deposits().kept.empty() &&
+                           writes_.deposits().last.escrow.term >= theirs.follows_term &&
+                           !planted(Bug::part_without_deposits);
+  if (parting.kept >= log_.last().index && !parting.loses_deposits) return std::nullopt;
+  return parting;
+}
+
+// False until this server holds nothing that the leader's history has lost.
+bool RaftImpl::has_parted_with_lost(const Message& message, const Append& append) {
+  if (!may_hold_lost_writes()) return true;
+  if (!append.epochs) return false;
+  effects_.parting = parting_from(message, append);
+  if (!effects_.parting) parted_in_ = term();
+  return !effects_.parting;
 }
 
 }  // namespace larch::consensus

@@ -51,6 +51,7 @@ RaftImpl::RaftImpl(ServerId self, const Options& options, const Recovered& disk,
   adopt_store(store);
   if (const EntryId noted = disk.hard_state.committed; noted.index > commit_ && log_.contains(noted))
     commit_ = noted.index;
+  is_as_formed_ = is_newborn() && term() == log_.last().term && !disk.hard_state.vote;
 }
 
 bool RaftImpl::keeps_promises(const Promises& made, Index store) const {
@@ -73,7 +74,7 @@ void RaftImpl::adopt_store(const SnapshotPosition& position) {
   delivered_ = position.index;
   replay_ = {};
   heed_promotion(log_.membership().promotion);
-  has_parted_ = false;  // The copy may be of the old site.
+  parted_in_ = {};  // The copy may be of the old site.
 }
 
 void RaftImpl::on_message(Instant now, Message&& message) {
@@ -82,7 +83,11 @@ void RaftImpl::on_message(Instant now, Message&& message) {
   learn_address(message);
   if (!shares_promotion(message)) return;
   // A request for a vote may have to be ignored, term and all.
-  if (message.term > term() && !std::holds_alternative<VoteRequest>(message.body)) enter_term(message.term);
+  // An empty server's term would hide from our next start that this folder has never voted.
+  if (message.term > term() && !std::holds_alternative<VoteRequest>(message.body) &&
+      !(is_as_formed_ && message.trust == Trust::known_bad &&
+        std::holds_alternative<VoteReply>(message.body)))
+    enter_term(message.term);
   heed_roll_of(message);
   if (message.trust == Trust::verified && !admits(message.from, message.admission))
     message.trust = Trust::unverified;
@@ -94,8 +99,10 @@ void RaftImpl::on_message(Instant now, Message&& message) {
 
 RaftImpl::Contact& RaftImpl::contact_of(ServerId id) {
   if (contacts_.size() >= kMaxContacts && !contacts_.contains(id)) {
-    contacts_.erase(
-        std::ranges::min_element(contacts_, {}, [](const auto& pair) { return pair.second.heard; }));
+    const auto oldest =
+        std::ranges::min_element(contacts_, {}, [](const auto& pair) { return pair.second.heard; });
+    others_hold_.erase(oldest->first);
+    contacts_.erase(oldest);
   }
   return contacts_[id];
 }

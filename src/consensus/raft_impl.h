@@ -232,13 +232,19 @@ class RaftImpl {
   void note_heir(ServerId server, Term forced);
   bool has_trusted_quorum(const Tally& tally) const;
   bool may_admit_anew(const Tally& tally) const;
+  ServerId server_with_newer_log() const;
+  bool is_newborn() const;
+  void note_log_of(ServerId server, EntryId holds);
+  void note_missed_founding();
 
   // promotion.cpp
   bool shares_promotion(const Message& message);
   bool is_heir() const;
   std::string standby_to_ask() const;
   void note_no_promotion(const Message& message, const VoteReply& reply);
-  bool has_parted_with_lost(const Append& append);
+  bool may_hold_lost_writes() const;
+  std::optional<Parting> parting_from(const Message& message, const Append& append) const;
+  bool has_parted_with_lost(const Message& message, const Append& append);
 
   // election.cpp
   void on(const Message& message, const VoteRequest& request);
@@ -249,6 +255,8 @@ class RaftImpl {
   const Member* own_seat() const;
   bool may_stand() const;
   void start_poll();
+  void end_polling();
+  bool has_heard_everyone_out() const;
   Tally::Vote own_vote() const {
     return {self_, nonce_, trust_, writes_.admission(), writes_.forcing().term};
   }
@@ -358,11 +366,14 @@ class RaftImpl {
   std::string own_address_;
 
   Trust trust_ = Trust::unverified;
-  Instant forgotten_votes_end_;  // An election that an earlier start voted in may run until then.
+  Instant forgotten_votes_end_;              // An election that an earlier start voted in may run until then.
+  bool is_as_formed_ = false;                // It has neither voted nor followed since its folder was formed.
+  std::map<ServerId, EntryId> others_hold_;  // By their polls and answers, since there was last a leader.
+  Instant polls_since_ = kNever;
 
   bool missed_no_promotion_ = false;
   std::set<ServerId> unaware_;  // Members that have answered this start, and knew of no later promotion.
-  bool has_parted_ = false;     // It is fenced, but holds nothing that the promotion lost.
+  Term parted_in_;              // It holds nothing that the history of this term's leader has lost.
   Instant promote_at_;
 
   Instant promised_until_;  // No vote before this, except in a transfer. Leases rest on it.

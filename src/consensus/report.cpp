@@ -152,6 +152,13 @@ std::string RaftImpl::advice(Instant now) const {
         "elected. Bring back their disks, or restore a backup. {}",
         listed(bad), kForcing);
   }
+  if (const Member* ahead = membership.find(server_with_newer_log());
+      ahead != nullptr && !ahead->is_elector()) {
+    return fmt::format(
+        "Server {} has a newer log than this one. Start the servers that voted with it, or if their data is "
+        "lost, run `larch promote --site {}`.",
+        ahead->id.value, ahead->site);
+  }
   if (silent.empty()) return "";
   const auto answers = [&](const Member& member) { return std::ranges::count(silent, member.id) == 0; };
   if (answering < membership.quorum() && are_enough(Enough::to_agree, membership.reinstated(), answers)) {

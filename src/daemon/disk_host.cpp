@@ -419,7 +419,8 @@ void DiskHost::stop(const std::string& why) {
 // copy.
 void DiskHost::give_up(const consensus::Parting& parting) {
   folder_.note_parting(parting);
-  start_again(fmt::format("a promotion has lost this server's entries after {}", parting.kept.value));
+  start_again(
+      fmt::format("a {} has lost this server's entries after {}", parting.cause(), parting.kept.value));
 }
 
 std::string DiskHost::reminder() {

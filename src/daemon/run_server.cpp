@@ -1,5 +1,7 @@
 #include "daemon/run_server.h"
 
+#include <unistd.h>
+
 #include <csignal>
 
 #include "admin/times.h"
@@ -26,6 +28,9 @@ constexpr Duration kStopPatience = 2s;
 constexpr Duration kSpinAfterRequest = 10ms;  // Covers its commit.
 constexpr Duration kStopCheck = 10ms;
 constexpr Duration kAdvicePeriod = 5s;
+constexpr Duration kLeaderCheck = 100ms;
+constexpr Duration kLeastWaitForNewCopy = 1s;  // It doubles, so that a bad link can't undo every try.
+constexpr unsigned kMostDoublings = 5;
 
 void collect(const Health& health, storage::DataFolder& folder, const storage::Scrubber& scrubber,
              metrics::Page& page) {
@@ -79,12 +84,25 @@ auto or_stop_for_the_disk(const auto& work) {
   }
 }
 
+std::optional<storage::Path> make_folder_in_memory() {
+  const storage::Path folder = fmt::format("/dev/shm/larch-witness-{}", ::geteuid());
+  try {
+    config::prepare_witness_folder(folder);
+    if (storage::is_in_memory(folder)) return folder;
+  } catch (const std::runtime_error& error) {
+    log::warning("{}", error.what());
+  }
+  return std::nullopt;
+}
+
 storage::DataFolder open_data_folder(const config::Config& config, ServerId id) {
-  return {
-      config.server(id).data,
-      {config.cluster_id(), id},
-      {.witness_folder = config.witness,
-       .store = {.memory_bytes = memory_of(config, id), .page_cache = config.page_cache, .serves = true}}};
+  const bool witness_is_on_disk = !storage::is_in_memory(config.witness);
+  return {config.server(id).data,
+          {config.cluster_id(), id},
+          {.witness_folder = config.witness,
+           .store = {.memory_bytes = memory_of(config, id), .page_cache = config.page_cache, .serves = true},
+           .witness_is_on_disk = witness_is_on_disk,
+           .folder_in_memory = witness_is_on_disk ? make_folder_in_memory() : std::nullopt}};
 }
 
 // Whoever has just started a server looks in its log first.
@@ -92,6 +110,23 @@ void log_why_there_is_no_leader(net::Loop& loop, const consensus::Raft& raft) {
   loop.every(kAdvicePeriod, [&raft, logged = std::make_shared<std::string>()] {
     const std::string advice = raft.leader() ? "" : raft.report(BootClock::now()).advice;
     if (std::exchange(*logged, advice) != advice && !advice.empty()) log::warning("{}", advice);
+  });
+}
+
+// The promoted site may be lost before this server has a copy in place of the one that it set aside. Then the
+// old one is the best that is left, and the operator must be able to promote it.
+void fall_back_on_old_copy(net::Loop& loop, const storage::DataFolder& folder, const consensus::Raft& raft) {
+  const std::optional<consensus::Parting> parting = folder.parting_of_old_copy();
+  if (!parting) return;
+  const Duration patience =
+      kLeastWaitForNewCopy * (1U << std::min(folder.tries_of(*parting) - 1, kMostDoublings));
+  loop.every(kLeaderCheck, [&, parting, patience, heard = std::make_shared<Instant>(BootClock::now())] {
+    const Instant now = BootClock::now();
+    if (raft.leader() || raft.last_index() >= parting->kept || raft.promotion() != parting->promotion)
+      *heard = now;
+    if (now < *heard + patience || !folder.parting_of_old_copy()) return;
+    folder.take_back_old_copy();
+    start_again("no leader is heard, so this server takes back the copy that it set aside");
   });
 }
 
@@ -109,7 +144,7 @@ void run_server(const config::Config& config, ServerId id) {
   net::raise_descriptor_limit();
   keep_trimming_heap();
   storage::DataFolder folder = or_stop_for_the_disk([&] { return open_data_folder(config, id); });
-  or_stop_for_the_disk([&] { replica::give_up_lost_writes(folder); });
+  or_stop_for_the_disk([&] { replica::give_up_lost_writes(folder, tls); });
 
   Options options{.wall_clock = admin::wall_time,
                   .packet_budget = config.packet_budget,
@@ -170,6 +205,7 @@ void run_server(const config::Config& config, ServerId id) {
     });
   });
   log_why_there_is_no_leader(loop, raft);
+  fall_back_on_old_copy(loop, folder, raft);
   log::info("server {} is listening on {}", id.value, self.listen);
   loop.run();
 }

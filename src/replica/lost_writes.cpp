@@ -5,6 +5,8 @@
 
 #include "admin/times.h"
 #include "base/log.h"
+#include "base/overloaded.h"
+#include "base/parts.h"
 #include "replica/log/change_archive.h"
 #include "replica/log/history.h"
 #include "server/applier.h"
@@ -16,17 +18,60 @@ namespace {
 
 constexpr size_t kPieceBytes = 1 << 20;
 
+std::string words_for(const Update& update) {
+  const auto name = [](const auto& any) { return format_reference(any.key); };
+  return std::visit(
+      Overloaded{
+          [&](const Set& set) { return fmt::format("set {}={}", name(set), format_literal(set.value)); },
+          [&](const SetPiece& set) {
+            return fmt::format("set $piece({},{},{},{})={}", name(set), format_literal(set.delimiter),
+                               set.first, set.last, format_literal(set.value));
+          },
+          [&](const SetExtract& set) {
+            return fmt::format("set $extract({},{},{})={}", name(set), set.first, set.last,
+                               format_literal(set.value));
+          },
+          [&](const Increment& sum) {
+            return fmt::format("if $increment({},{})", name(sum), format_literal(sum.by));
+          },
+          [&](const Kill& kill) { return "kill " + name(kill); },
+          [&](const Zkill& kill) { return "zkill " + name(kill); }},
+      update);
+}
+
+void for_each_entry(storage::DataFolder& folder, Index after, Index through, const auto& visit) {
+  while (after < through) {
+    const std::vector<consensus::Entry> entries =
+        folder.log().read_with_kept(after + 1, through, kPieceBytes);
+    std::ranges::for_each(entries, visit);
+    if (entries.empty() && after >= folder.recovered().start.index) return;
+    after = entries.empty() ? folder.recovered().start.index : entries.back().index;
+  }
+}
+
 class List {
  public:
-  explicit List(const storage::Path& path) : path_(path), file_(path, O_WRONLY | O_CREAT | O_TRUNC) {}
+  List(const storage::Path& path, const std::set<Call>& survivors)
+      : path_(path), file_(path, O_WRONLY | O_CREAT | O_TRUNC), survivors_(survivors) {}
   // Unless it has been renamed, it is of no use, and may have filled the disk.
   ~List() {
     std::error_code ignored;
     fs::remove(path_, ignored);
   }
 
+  // Before that entry's pieces are added.
+  void pass_over_survivors_in(const consensus::Entry& entry) {
+    feed::Place place{entry.index, 0};
+    for (const state::Input& input : server::contents_of(entry).inputs) {
+      ++place.input;
+      const wire::Request* request = request_in(input);
+      if (request != nullptr && survivors_.contains({request->session.id, request->number}))
+        survived_.insert(place);
+    }
+  }
   // A transaction has one heading.
   void add(const feed::Piece& piece) {
+    if (survived_.contains(piece.through.place.end_of_transaction())) return;
     for_each_change(piece, Key(), [&](const Change& change) {
       if (const feed::Place end = piece.through.place.end_of_transaction();
           std::exchange(transaction_, end) != end) {
@@ -47,6 +92,26 @@ class List {
                     after.value + 1, through.value));
     has_gap_ = true;
   }
+  // Without a store to apply them to, there is no telling which took effect.
+  void add_requests_in(const consensus::Entry& entry) {
+    for (const state::Input& input : server::contents_of(entry).inputs) {
+      const wire::Request* request = request_in(input);
+      if (request == nullptr || !is_valid(request->command) ||
+          survivors_.contains({request->session.id, request->number}))
+        continue;
+      const auto add = [&](const std::string& words) {
+        if (!std::exchange(has_requests_, true))
+          put("\n; These were asked for, and may have been refused. A call that is repeated counts once.");
+        put(fmt::format("; entry {}, session {}, call {}: {}", entry.index.value, request->session.id.value,
+                        request->number.value, words));
+        has_gap_ = true;
+      };
+      for_each_part<Update>(request->command, [&](const Update& update) { add(words_for(update)); });
+      if (const auto* merge = std::get_if<Merge>(&request->command))
+        add(fmt::format("merge {}={}", format_reference(merge->destination),
+                        format_reference(merge->source)));
+    }
+  }
   void put(const std::string& line) {
     unwritten_.append(line).push_back('\n');
     if (unwritten_.size() >= kPieceBytes) write();
@@ -63,14 +128,17 @@ class List {
 
   const storage::Path path_;
   storage::File file_;
+  const std::set<Call>& survivors_;
+  std::set<feed::Place> survived_;
   std::string unwritten_;
   feed::Place transaction_;
   uint64_t writes_ = 0;
   bool has_gap_ = false;
+  bool has_requests_ = false;
 };
 
 // A store can't be taken back, but its server has kept what each entry changed.
-void list_stored(const storage::DataFolder& folder, Index after, Index through, List& list) {
+void list_stored(storage::DataFolder& folder, Index after, Index through, List& list) {
   const feed::Files files(folder.changes_folder());
   for (feed::Place reached{after}; reached < feed::Place{through};) {
     reached = search_changes(files, reached, {through}, {Key()},
@@ -78,13 +146,31 @@ void list_stored(const storage::DataFolder& folder, Index after, Index through, 
     if (reached == feed::Place{through}) return;
     const std::optional<feed::Segment> resumed = files.first_from({reached.entry + 1, 0, 0});
     const Index last = resumed ? std::min(resumed->after.entry, through) : through;
-    list.add_gap(reached == feed::Place{reached.entry} ? reached.entry : reached.entry - 1, last);
+    const Index before = reached == feed::Place{reached.entry} ? reached.entry : reached.entry - 1;
+    Index told = before;
+    for_each_entry(folder, before, last, [&](const consensus::Entry& entry) {
+      if (entry.index > told + 1) list.add_gap(told, entry.index - 1);
+      list.add_requests_in(entry);
+      told = entry.index;
+    });
+    if (told < last) list.add_gap(told, last);
     reached = {last};
   }
 }
 
+// As the old site's next leader would have logged them.
+std::optional<consensus::Entry> entry_of_deposits(const consensus::Recovered& disk,
+                                                  const consensus::Parting& parting) {
+  if (!parting.loses_deposits || disk.deposits.kept.empty()) return std::nullopt;
+  return consensus::Entry{std::max(disk.last(), disk.store.index) + 1,
+                          std::max(disk.hard_state.term, disk.store.term) + 1,
+                          server::recovery_of_deposits({}).join(disk.deposits.kept)};
+}
+
 // On a checkpoint, since the store itself may yet be spared a copy.
-void list_unstored(storage::DataFolder& folder, const consensus::Parting& parting, Index last, List& list) {
+void list_unstored(storage::DataFolder& folder, Index after, const std::optional<consensus::Entry>& deposits,
+                   List& list) {
+  const Index last = folder.recovered().last();
   const storage::Path scratch = folder.checkpoints_folder() / "lost";
   storage::make_folder(folder.checkpoints_folder());
   folder.store()->checkpoint(scratch);
@@ -94,45 +180,59 @@ void list_unstored(storage::DataFolder& folder, const consensus::Parting& partin
   const server::Options options;
   server::Applier applier(store, machine, options);
   machine.record_changes([&](feed::Batch&& batch) {
-    if (batch.last <= parting.kept) return;
+    if (batch.last <= after) return;
     batch.for_each_piece([&](const feed::Piece& piece) {
-      if (piece.through.place.entry > parting.kept) list.add(piece);
+      if (piece.through.place.entry > after) list.add(piece);
     });
   });
   while (applier.position().index < last)
     applier.apply(folder.log().read(applier.position().index + 1, last, kPieceBytes));
-  const std::vector<consensus::Deposit>& deposits = folder.recovered().deposits.kept;
-  if (!parting.loses_deposits || deposits.empty()) return;
-  // As the old site's next leader would have.
-  applier.apply({{applier.position().index + 1, applier.position().term + 1,
-                  server::recovery_of_deposits({}).join(deposits)}});
+  if (deposits) applier.apply({*deposits});
 }
 
-void write_list(storage::DataFolder& folder, const consensus::Parting& parting, const storage::Path& path) {
+void write_list(storage::DataFolder& folder, const consensus::Parting& parting, const Survivors& survivors,
+                const storage::Path& path) {
   const storage::Path unfinished = storage::Path(path).replace_extension("unfinished");
-  List list(unfinished);
-  list.put(fmt::format("; What server {} had, and the promotion that began epoch {} lost. Oldest first.",
-                       folder.server().value, parting.epoch));
+  List list(unfinished, survivors.calls);
+  list.put(fmt::format("; What server {} had, and the {} that began epoch {} lost. Oldest first.",
+                       folder.server().value, parting.cause(), parting.epoch));
   list.put("; The last few may never have been acknowledged.");
-  if (!parting.is_exact) list.put("; The first few may have survived, so look before you enter them again.");
+  if (!survivors.are_all) list.put("; The first few may have survived, so look before you enter them again.");
   const consensus::Recovered& disk = folder.recovered();
-  const Index last = disk.start.index + disk.entries.size();
-  list_stored(folder, parting.kept, folder.has_lost_store() ? last : disk.store.index, list);
-  if (!folder.has_lost_store()) list_unstored(folder, parting, last, list);
+  const Index last = std::max(disk.last(), disk.store.index);
+  const Index after = std::min(parting.kept, last);
+  const std::optional<consensus::Entry> deposits = entry_of_deposits(disk, parting);
+  if (!survivors.calls.empty())
+    for_each_entry(folder, after, last,
+                   [&](const consensus::Entry& entry) { list.pass_over_survivors_in(entry); });
+  if (deposits) list.pass_over_survivors_in(*deposits);
+  list_stored(folder, after, folder.has_lost_store() ? last : disk.store.index, list);
+  if (!folder.has_lost_store()) {
+    list_unstored(folder, after, deposits, list);
+  } else if (deposits) {
+    list.add_requests_in(*deposits);
+  }
   list.finish();
   if (list.is_empty()) return;
   storage::rename_durably(unfinished, path);
-  log::warning("{} lists the writes that the promotion lost", path.string());
+  log::warning("{} lists the writes that the {} lost", path.string(), parting.cause());
 }
 
 }  // namespace
 
-void give_up_lost_writes(storage::DataFolder& folder) {
-  const std::optional<consensus::Parting> parting = folder.parting();
+void give_up_lost_writes(storage::DataFolder& folder, std::shared_ptr<net::Tls> tls) {
+  std::optional<consensus::Parting> parting = folder.parting();
   if (!parting) return;
-  const storage::Path path = folder.lost_writes_file(parting->promotion);
-  folder.log().trim_kept(0);  // It goes in any case, and the list may need its room.
-  if (!folder.is_arbiters() && !fs::exists(path)) write_list(folder, *parting, path);
+  const std::optional<Survivors> survivors = find_survivors(folder, *parting, std::move(tls));
+  if (!survivors) return folder.put_off(*parting);
+  parting->kept = survivors->kept;
+  const storage::Path path = folder.lost_writes_file(parting->term());
+  try {
+    if (folder.tries_of(*parting) == 0 && !fs::exists(path)) write_list(folder, *parting, *survivors, path);
+  } catch (const std::system_error&) {
+    folder.log().trim_kept(0);  // The next try may need its room.
+    throw;
+  }
   if (fs::exists(folder.changes_folder())) feed::Files(folder.changes_folder()).begin_after({parting->kept});
   folder.give_up(*parting);
 }

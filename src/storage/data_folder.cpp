@@ -4,6 +4,7 @@
 #include <fmt/chrono.h>
 
 #include <algorithm>
+#include <array>
 #include <set>
 #include <sstream>
 
@@ -25,6 +26,9 @@ constexpr uint32_t kDiskFormatLag = 2;
 constexpr const char* kIdentity = "identity";  // Written last and removed first: it vouches for the rest.
 constexpr const char* kLog = "log";
 constexpr const char* kParting = "parting";
+constexpr const char* kParted = "parted";
+constexpr const char* kOldCopy = "old-copy";  // A folder, with all that a parting sets aside.
+constexpr const char* kTakenBack = "taken-back";
 constexpr const char* kRevocations = "revoked";
 constexpr const char* kRights = "rights";
 constexpr const char* kChanges = "changes";
@@ -120,7 +124,7 @@ File claim_for_forming(const Path& folder) {
   if (!server_data_in(folder).empty()) {
     throw std::runtime_error(fmt::format("{} holds a server's data already", folder.string()));
   }
-  for (const char* name : {kParting, kRevocations, kRights, kRoster})
+  for (const char* name : {kParting, kParted, kRevocations, kRights, kRoster})
     fs::remove(folder / name);  // Another cluster's.
   fs::remove_all(folder / kChanges);
   return lock;
@@ -139,13 +143,34 @@ void set_aside(const Path& folder, const std::vector<Path>& parts) {
   for (const Path& part : parts) rename_durably(part, place_of(part));
 }
 
-std::optional<consensus::Roster> read_roster(const Path& folder) {
-  if (!fs::exists(folder / kRoster)) return std::nullopt;
+// For a file that can be made again.
+template <class Record>
+std::optional<Record> read_if_whole(const Path& file) {
+  if (!fs::exists(file)) return std::nullopt;
   try {
-    return codec::decode<consensus::Roster>(read_sealed(folder / kRoster));
+    return codec::decode<Record>(read_sealed(file));
   } catch (const Damaged&) {
-    return std::nullopt;  // The store gives it again.
+    return std::nullopt;
   }
+}
+
+// The last parting that cost this server its store.
+struct Parted {
+  consensus::Parting parting;
+  uint32_t tries = 0;
+  bool can_be_undone = false;
+  LARCH_OPEN_FIELDS(parting, tries, can_be_undone)
+};
+
+std::optional<Path> old_copy_in(const Path& folder) {
+  const Path aside = folder / kSetAside;
+  if (!fs::exists(aside) || fs::exists(aside / kReplaced)) return std::nullopt;
+  const std::set<Path> copies = named_in(aside, kOldCopy);
+  if (copies.empty()) return std::nullopt;
+  const Path& newest = *copies.rbegin();
+  const bool is_whole =
+      fs::exists(newest / kIdentity) && fs::exists(newest / kLog) && !stores_in(newest).empty();
+  return is_whole ? std::optional(newest) : std::nullopt;
 }
 
 // Checkpoints or an unfinished compaction may have filled the disk, and the log and the store write as they
@@ -187,13 +212,14 @@ DataFolder::DataFolder(Path folder, const Identity& identity, FolderOptions opti
       identity_(identity),
       options_(std::move(options)),
       lock_(make_and_lock(folder_)) {
+  finish_taking_back();
   if (fs::space(folder_).available < kRoomToRun) KeptLog::delete_all_in(folder_ / kLog);
-  // After a parting, they may be the only record of the lost writes.
-  if (fs::space(folder_).available < kRoomToRun && !parting()) fs::remove_all(changes_folder());
-  // The store can't open on a disk that an unfinished rebuild has filled.
+  // The store can't open on a disk that an unfinished rebuild has filled. The changes stay, since they may be
+  // the only record of writes that a promotion has lost meanwhile.
   if (fs::space(folder_).available < kRoomToRun) fs::remove_all(incoming_folder());
   witness_ =
       std::make_unique<WitnessFile>(witness_path(options_.witness_folder, identity.cluster, identity.server));
+  if (options_.witness_is_on_disk) witness_->check_against(options_.folder_in_memory);
   if (server_data_in(folder_).empty()) {
     log::warning("{} is empty: this server will get its data from the others", folder_.string());
     fs::remove(revocations_file());
@@ -271,7 +297,7 @@ void DataFolder::write_roster(const consensus::SnapshotPosition& position, uint6
 void DataFolder::open_parts() {
   make_room_to_open(folder_, checkpoints_folder());
   log_ = std::make_unique<Log>(folder_ / kLog, options_.log, witness_.get(), recovered_);
-  roster_ = read_roster(folder_);
+  roster_ = read_if_whole<consensus::Roster>(folder_ / kRoster);
   try {
     open_store();
   } catch (const Damaged& damage) {
@@ -333,43 +359,92 @@ void DataFolder::note_parting(const consensus::Parting& parting) const {
 }
 
 std::optional<consensus::Parting> DataFolder::parting() const {
-  if (!fs::exists(folder_ / kParting)) return std::nullopt;
-  try {
-    return codec::decode<consensus::Parting>(read_sealed(folder_ / kParting));
-  } catch (const Damaged&) {
-    return std::nullopt;  // The leader brings it again.
-  }
+  return read_if_whole<consensus::Parting>(folder_ / kParting);
 }
 
-void DataFolder::give_up(const consensus::Parting& parting) {
-  mutex_.assume_held();  // It is still opening.
-  const Path next_log = folder_ / "log.next";
-  const Path last_log = folder_ / "log.last";
-  for (const Path& leftover : {next_log, last_log, incoming_folder()}) fs::remove_all(leftover);
-  if (has_lost_store_ || recovered_.store.index > parting.kept) {
-    start_empty(parting.promotion);
-  } else {
-    Log::create(next_log,
-                {.hard_state = consensus::HardState{.known_bad = true, .promotion = parting.promotion},
-                 .restart_after = consensus::EntryId{recovered_.store.index, recovered_.store.term}});
-    log_.reset();
-    store_.reset();
-    fs::remove(folder_ / kRoster);
-    fs::rename(folder_ / kLog, last_log);  // A crash just here costs a copy of the store.
-    rename_durably(next_log, folder_ / kLog);
-    fs::remove_all(last_log);
-    recovered_ = {};
-    open_parts();
-  }
-  log_has_been_whole_ = false;
+void DataFolder::forget_parting() const {
   fs::remove(folder_ / kParting);
   sync_folder(folder_);
 }
 
+// The start that noted a parting may have ended before it wrote this.
+void DataFolder::fence(Term promotion) {
+  recovered_.hard_state.promotion = std::max(recovered_.hard_state.promotion, promotion);
+  log_->write(std::array{consensus::WriteBatch{.hard_state = recovered_.hard_state}});
+}
+
+void DataFolder::put_off(const consensus::Parting& parting) {
+  fence(parting.promotion);
+  forget_parting();
+}
+
+unsigned DataFolder::tries_of(const consensus::Parting& parting) const {
+  const auto parted = read_if_whole<Parted>(folder_ / kParted);
+  return parted && parted->parting.term() == parting.term() ? parted->tries : 0;
+}
+
+void DataFolder::give_up(const consensus::Parting& parting) {
+  mutex_.assume_held();  // It is still opening.
+  const unsigned tries = tries_of(parting);
+  if (tries == 0) fs::remove_all(incoming_folder());  // A later one is of the new history.
+  if (has_lost_store_ || recovered_.store.index > parting.kept) {
+    recovered_.hard_state.known_bad = true;  // In case it is taken back.
+    fence(parting.promotion);
+    write_sealed(folder_ / kParted,
+                 codec::encode(Parted{parting, tries + 1, !has_lost_store_ && !parting.forced}));
+    log_.reset();
+    store_.reset();
+    KeptLog::delete_all_in(folder_ / kLog);
+    const Path old = folder_ / kOldCopy;
+    if (!fs::exists(old)) {  // Else a crash came just here, and the rest has been set aside as damaged.
+      make_folder(old);
+      for (const Path& part : server_data_in(folder_)) rename_durably(part, old / part.filename());
+    }
+    set_aside(folder_, {old});
+    start_empty(parting.promotion);
+  } else {
+    const std::array cut{cut_for(parting, recovered_, log_->read(parting.kept, parting.kept))};
+    const uint64_t origin = this->origin();
+    fs::remove(folder_ / kRoster);
+    log_->write(cut);
+    log_.reset();
+    store_.reset();
+    recovered_ = {.witness = recovered_.witness};
+    open_parts();
+    if (recovered_.store.index) write_roster(recovered_.store, origin);
+  }
+  log_has_been_whole_ = false;
+  forget_parting();
+}
+
+std::optional<consensus::Parting> DataFolder::parting_of_old_copy() const {
+  const auto parted = read_if_whole<Parted>(folder_ / kParted);
+  if (!parted || !parted->can_be_undone || !old_copy_in(folder_)) return std::nullopt;
+  return parted->parting;
+}
+
+void DataFolder::take_back_old_copy() const {
+  or_stop(folder_ / kTakenBack, [&] {
+    if (const std::optional<Path> old = old_copy_in(folder_)) rename_durably(*old, folder_ / kTakenBack);
+  });
+}
+
+// A crash may come anywhere. The identity moves first, and only once the new parts are gone.
+void DataFolder::finish_taking_back() const {
+  const Path old = folder_ / kTakenBack;
+  if (!fs::exists(old)) return;
+  if (fs::exists(old / kIdentity)) {
+    for (const Path& part : server_data_in(folder_)) fs::remove_all(part);
+    fs::remove(folder_ / kRoster);
+    sync_folder(folder_);
+  }
+  for (const Path& part : server_data_in(old)) rename_durably(part, folder_ / part.filename());
+  fs::remove_all(old);
+}
+
 // Two histories may have epochs of one number, but no two promotions have the same second.
-Path DataFolder::lost_writes_file(Term promotion) const {
-  const std::tm time =
-      fmt::gmtime(std::chrono::system_clock::to_time_t(consensus::time_of_forced(promotion)));
+Path DataFolder::lost_writes_file(Term forced) const {
+  const std::tm time = fmt::gmtime(std::chrono::system_clock::to_time_t(consensus::time_of_forced(forced)));
   return folder_ / fmt::format("{}{:%Y%m%dT%H%M%SZ}.txt", kLostWritesPrefix, time);
 }
 

@@ -22,6 +22,8 @@ struct FolderOptions {
   Path witness_folder;  // It must exist, outside the data folder. Any servers may share it.
   StoreOptions store;
   LogOptions log;
+  bool witness_is_on_disk = false;
+  std::optional<Path> folder_in_memory;  // For WitnessFile::check_against.
 };
 
 // All that one server keeps on disk. Calls throw std::runtime_error with a message for the operator.
@@ -50,13 +52,22 @@ class DataFolder {
   void write_log(std::span<const consensus::WriteBatch> batches);
   WitnessFile& witness() { return *witness_; }
 
-  // A promotion has lost the end of this log. That is noted first, and dealt with at the next start.
+  // A promotion or a forced election has lost the end of this log. That is noted first, and dealt with at the
+  // next start.
   void note_parting(const consensus::Parting& parting) const;
   std::optional<consensus::Parting> parting() const;
+  // How often this server has begun to give up its store for that parting. Its list is made before the first.
+  unsigned tries_of(const consensus::Parting& parting) const;
   const consensus::Recovered& recovered() const { return recovered_; }
-  // Before take_recovered. Drops the log. If the store has gone past the parting, both are set aside instead.
+  // Before take_recovered. Cuts the log. If the store has gone past the parting, both are set aside instead.
   void give_up(const consensus::Parting& parting);
-  Path lost_writes_file(Term promotion) const;
+  // In place of that. The next leader brings it again.
+  void put_off(const consensus::Parting& parting);
+  // The parting for which a copy was set aside, until the server has caught up without them.
+  std::optional<consensus::Parting> parting_of_old_copy() const;
+  // The next start goes on from those again.
+  void take_back_old_copy() const;
+  Path lost_writes_file(Term forced) const;
   std::vector<Path> lost_writes_files() const;
 
   // The applying thread's calls. The roster must be kept before the log hears that an entry has applied.
@@ -91,7 +102,10 @@ class DataFolder {
   static constexpr const char* kIncoming = "incoming";
 
   void write_roster(const consensus::SnapshotPosition& position, uint64_t origin);
+  void forget_parting() const;
+  void fence(Term promotion);
   void open_parts();
+  void finish_taking_back() const;
   void open_store();
   void give_up_store(const Damaged& damage);
   void note_state(const consensus::HardState& durable);

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from cluster import LARCH, Process, wait_for
 from test_disks import restart_on_faulty_disk
+from witnesses import copy_witness
 
 REFUSED_SAVE = """
 import larch, pytest
@@ -83,7 +84,7 @@ def test_a_server_stops_if_the_leader_lacks_what_it_saw_committed(cluster, folde
     reverted.stop()
     witness = next(cluster.folder.glob(f"witness/*-{reverted.id}.witness"))
     shutil.copytree(reverted.data, folder / "old")
-    old_witness = witness.read_bytes()
+    old_witness = copy_witness(witness, folder)
     reverted.start()
     for order in range(3):
         cluster.client("set", f"^ORD({order})", "acknowledged")
@@ -91,7 +92,7 @@ def test_a_server_stops_if_the_leader_lacks_what_it_saw_committed(cluster, folde
     reverted.kill()
     shutil.rmtree(reverted.data)
     shutil.copytree(folder / "old", reverted.data)
-    witness.write_bytes(old_witness)
+    copy_witness(old_witness, witness.parent)
     reverted.start()
     behind.start()
     cluster.client("set", "^OTHER", "history")

@@ -14,6 +14,7 @@ from pathlib import Path
 from cluster import CRASH_REPORT, LARCH, Process, free_ports, larch, wait_for
 from guests import Guest
 from proxies import Proxies
+from witnesses import copy_witness
 
 BUILD = Path(LARCH).parent
 PORTS = 32
@@ -284,6 +285,8 @@ class Testbed:
         folder = self.folder / "clone"
         shutil.rmtree(folder, ignore_errors=True)
         subprocess.run(["cp", "-a", "--sparse=always", server.data.parent, folder], check=True)
+        for witness in server.witness.glob("*.witness"):
+            copy_witness(witness, folder / "witness")
         text = (self.folder / f"{server}.toml").read_text().replace(f"{server.data.parent}/", f"{folder}/")
         config = self.folder / "clone.toml"
         config.write_text(re.sub(r'listen = ".*"', f'listen = "127.0.0.1:{free_ports(1)}"', text))

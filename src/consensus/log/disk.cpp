@@ -14,6 +14,16 @@ WriteBatch formation(const Membership& founders) {
           .witness = Witness{.term = first.term, .last = first.id()}};
 }
 
+WriteBatch cut_for(const Parting& parting, const Recovered& disk, std::vector<Entry> last_kept) {
+  WriteBatch cut{.hard_state = disk.hard_state, .deposits = Deposits{disk.deposits.last}};
+  cut.hard_state->promotion = std::max(disk.hard_state.promotion, parting.promotion);
+  if (disk.last() <= parting.kept) return cut;
+  cut.hard_state->known_bad = true;
+  if (last_kept.empty()) cut.restart_after = disk.start;
+  cut.entries = std::move(last_kept);  // Writing an entry voids those after it.
+  return cut;
+}
+
 Recovered::Summary Recovered::Summary::of(const Entry& entry) {
   const std::string_view payload = entry.payload.view();
   return {entry.term, static_cast<uint32_t>(payload.size()),

@@ -120,14 +120,23 @@ struct Forcing {
   bool operator==(const Forcing&) const = default;
 };
 
-// How a server's log differs from the history that a promotion went on with.
+// How a server's log differs from the history that a promotion, or a forced election, went on with.
 struct Parting {
-  Term promotion;
+  Term promotion;  // The latest that the server has heard of.
   uint64_t epoch = 0;
-  Index kept;                   // Both have the entries up to here.
-  bool is_exact = false;        // Else they may share some more.
-  bool loses_deposits = false;  // The cluster did not recover those of this server.
-  LARCH_OPEN_FIELDS(promotion, epoch, kept, is_exact, loses_deposits)
+  Index kept;  // Both have the entries up to here.
+  // Else some later requests may be in that history too, in its entries up to the one after `follows`.
+  bool is_exact = false;
+  bool loses_deposits = false;  // Those of this server did not go with a vote.
+  Term forced;                  // Of that election, if it was no promotion.
+  Index follows;                // As in the first epoch that the server lacks.
+  ServerId leader;
+  std::string leaders_address;
+  LARCH_OPEN_FIELDS(promotion, epoch, kept, is_exact, loses_deposits, forced, follows, leader,
+                    leaders_address)
+
+  Term term() const { return forced ? forced : promotion; }
+  std::string_view cause() const { return forced ? "forced election" : "promotion"; }
 };
 
 // What a disk held when its server last answered for it.
@@ -218,6 +227,11 @@ struct Recovered {
 
   // Call with each entry of the log, in order.
   void add(const Entry& entry);
+  Index last() const { return start.index + entries.size(); }
 };
+
+// The write that leaves a disk's log only what it shares with the other history. `last_kept` is its entry at
+// `parting.kept`, if it has that.
+WriteBatch cut_for(const Parting& parting, const Recovered& disk, std::vector<Entry> last_kept);
 
 }  // namespace larch::consensus

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <functional>
+
 #include "base/planted.h"
 #include "consensus/members/quorums.h"
 
@@ -53,7 +55,8 @@ std::string flaw_in_promotion(const Membership& membership, const std::string& s
     if (!among(off)(member)) answering.insert(member.id);
   }
   if (are_enough(Enough::to_commit, membership.reinstated(), among(off)) ||
-      !doubtful_standby(membership, answering).empty()) {
+      std::ranges::any_of(doubtful_sites(membership, answering),
+                          [&](const std::string& other) { return is_standby(membership, other); })) {
     return fmt::format(
         "the servers that don't answer could restart, and go on without asking site {}. Start more of them, "
         "on an empty folder if the disk is lost",
@@ -62,14 +65,24 @@ std::string flaw_in_promotion(const Membership& membership, const std::string& s
   return "";
 }
 
-std::string doubtful_standby(const Membership& membership, const std::set<ServerId>& unaware) {
+std::set<std::string> doubtful_sites(const Membership& membership, const std::set<ServerId>& unaware) {
   const auto may_know = [&](const Member& member) { return !unaware.contains(member.id); };
+  const Membership seated = membership.reinstated();
+  // A site of voters is promoted only by fencing one of any servers that could commit. But fewer can elect a
+  // leader, and then take that site's votes away.
+  const bool may_have_missed_a_fence =
+      membership.spans_sites() && !are_enough(Enough::to_commit, seated, std::not_fn(may_know));
+  std::set<std::string> sites;
   for (const Member& member : membership.members) {
-    if (is_standby(membership, member.site) &&
+    const auto is_elsewhere = [&](const Member& other) { return other.site != member.site; };
+    const bool can_be_spared =
+        is_standby(membership, member.site) ||
+        (may_have_missed_a_fence && are_enough(Enough::to_agree, seated, is_elsewhere));
+    if (can_be_spared &&
         stores_at(membership, member.site, may_know) >= heirs_needed(membership, member.site))
-      return member.site;
+      sites.insert(member.site);
   }
-  return "";
+  return sites;
 }
 
 Membership promoted(const Membership& before, const std::vector<ServerId>& heirs) {

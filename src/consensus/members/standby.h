@@ -17,8 +17,9 @@ bool is_standby(const Membership& membership, const std::string& site);
 std::string flaw_in_promotion(const Membership& membership, const std::string& site,
                               const std::vector<ServerId>& heirs, const std::vector<ServerId>& off);
 
-// A standby that may have been promoted, although these servers know of no such thing. Empty if none.
-std::string doubtful_standby(const Membership& membership, const std::set<ServerId>& unaware);
+// The sites that may have been promoted, although these servers know of no such thing, and that the others
+// could go on without.
+std::set<std::string> doubtful_sites(const Membership& membership, const std::set<ServerId>& unaware);
 
 // The heirs are its only voters. Until they have caught up, arbiters have no vote and the old main site is no
 // standby.

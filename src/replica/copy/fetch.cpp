@@ -62,6 +62,8 @@ Fetch::Fetch(storage::DataFolder& folder, const wire::ServerAddress& leader, std
 
 void Fetch::look_around() {
   cluster_ = admin::summarize(client_.survey());
+  // A server can't stand during a fetch, and it may have to. The next fetch goes on where this one was.
+  if (!cluster_.leader) throw std::runtime_error("no leader answers");
   if (!is_in_a_hurry()) return;
   // One whose disk hangs still answers, and is then as good as dead.
   for (admin::ServerStatus& server : cluster_.servers) {

@@ -2,8 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -41,6 +44,11 @@ struct TwoSlots {
       if (slot.checksum == slot.checksum_with(seed) && slot.sequence > found.sequence) found = slot;
     }
     return found;
+  }
+
+  uint64_t checksum_of(uint64_t sequence) const { return slots[sequence % slots.size()].checksum; }
+  bool has(uint64_t checksum) const {
+    return std::ranges::count(slots, checksum, &Slot<Record>::checksum) > 0;
   }
 
   void write(uint64_t sequence, const Record& record, uint64_t seed) {
@@ -81,7 +89,23 @@ std::vector<ServerId> unpacked(const Servers& servers) {
   return {servers.begin(), std::ranges::find(servers, ServerId{})};
 }
 
+template <class Record>
+Record* map(const Path& path) {
+  // Not by a descriptor that has a lock, which the mapping could keep beyond a killed process.
+  const File file(path, O_RDWR | O_CREAT | O_NOFOLLOW);
+  if (const uint64_t size = file.size(); size < sizeof(Record))
+    file.write(size, std::string(sizeof(Record) - size, '\0'));
+  void* mapped = ::mmap(nullptr, sizeof(Record), PROT_READ | PROT_WRITE, MAP_SHARED, file.descriptor(), 0);
+  file.check(mapped != MAP_FAILED, "map");
+  return static_cast<Record*>(mapped);
+}
+
 }  // namespace
+
+bool is_in_memory(const Path& folder) {
+  struct statfs info {};
+  return ::statfs(folder.c_str(), &info) == 0 && (info.f_type == TMPFS_MAGIC || info.f_type == RAMFS_MAGIC);
+}
 
 Path witness_path(const Path& folder, std::string_view cluster, ServerId server) {
   return folder / fmt::format("{}-{}.witness", cluster, server.value);
@@ -102,20 +126,10 @@ WitnessFile::WitnessFile(const Path& path, const std::string& boot_id, const Out
     throw std::runtime_error(
         fmt::format("this server is already running on this machine: another process has {}", path.string()));
   }
-  if (const uint64_t size = lock_.size(); size < sizeof(Layout))
-    lock_.write(size, std::string(sizeof(Layout) - size, '\0'));
-  const File file(path, O_RDWR | O_NOFOLLOW);  // A mapping of `lock_` could outlast a killed process.
-  void* mapped = ::mmap(nullptr, sizeof(Layout), PROT_READ | PROT_WRITE, MAP_SHARED, file.descriptor(), 0);
-  lock_.check(mapped != MAP_FAILED, "map");
-  file_ = static_cast<Layout*>(mapped);
+  file_ = map<Layout>(path);
   if (!still_counts(now)) {
     log::warning("this machine has stood still, so its disk must be vouched for again");
-    file_->log = {};
-    file_->deposited = {};
-    file_->committed = {};
-    file_->clocks = {};
-    file_->admissions = {};
-    file_->forced = {};
+    *file_ = {};
     still_counts(now);
   }
   const Slot<Forced> forced = file_->forced.newest(seed_);
@@ -140,7 +154,35 @@ bool WitnessFile::still_counts(const OutsideClocks& now) {
   return true;
 }
 
-WitnessFile::~WitnessFile() { ::munmap(file_, sizeof(Layout)); }
+WitnessFile::~WitnessFile() {
+  ::munmap(file_, sizeof(Layout));
+  if (mirror_ != nullptr) ::munmap(mirror_, sizeof(Mirror));
+}
+
+// A checksum covers its record's number.
+WitnessFile::Mirror WitnessFile::mirror_image() const {
+  return {file_->log.checksum_of(sequence_), file_->forced.checksum_of(forcing_sequence_)};
+}
+
+void WitnessFile::check_against(const std::optional<Path>& folder_in_memory) {
+  if (folder_in_memory) {
+    struct stat info {};
+    lock_.check(::fstat(lock_.descriptor(), &info) == 0, "examine");
+    mirror_ =
+        map<Mirror>(*folder_in_memory / fmt::format("{}.{}", lock_.path().filename().string(), info.st_ino));
+  }
+  // The last start may have died between a record and its mirror.
+  if (mirror_ == nullptr || !file_->log.has(mirror_->witness) || !file_->forced.has(mirror_->forcing)) {
+    if (found_)
+      log::warning("{} is on a disk and may be old, so this server must be vouched for again",
+                   lock_.path().string());
+    *file_ = {.clocks = file_->clocks};
+    sequence_ = forcing_sequence_ = 0;
+    found_.reset();
+    found_forcing_ = {};
+  }
+  if (mirror_ != nullptr) *mirror_ = mirror_image();
+}
 
 std::string WitnessFile::this_boot() { return File("/proc/sys/kernel/random/boot_id", O_RDONLY).read(0, 64); }
 
@@ -152,11 +194,13 @@ void WitnessFile::write(const consensus::Witness& witness) {
   file_->deposited.write(sequence_, witness.deposited, seed_);
   file_->log.write(sequence_, {witness.term, witness.vote, witness.last}, seed_);
   file_->committed.write(sequence_, witness.committed, seed_);
+  if (mirror_ != nullptr) *mirror_ = mirror_image();
 }
 
 void WitnessFile::write_forcing(const consensus::HeldForcing& held) {
   file_->forced.write(++forcing_sequence_, {held.forcing.term, packed(held.forcing.present), held.disk},
                       seed_);
+  if (mirror_ != nullptr) *mirror_ = mirror_image();
 }
 
 }  // namespace larch::storage

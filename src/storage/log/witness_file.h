@@ -9,6 +9,7 @@
 
 namespace larch::storage {
 
+bool is_in_memory(const Path& folder);
 Path witness_path(const Path& folder, std::string_view cluster, ServerId server);
 
 // Raft's witness, in a mapped file that is never synced. It outlasts the process, but counts only for one
@@ -24,6 +25,10 @@ class WitnessFile {
 
   static std::string this_boot();
 
+  // For a file on a disk, which could be put back with the data. It then counts only if a second file, in
+  // that folder, shows that its records are the last that were written. Call it before any write.
+  void check_against(const std::optional<Path>& folder_in_memory);
+
   // What the file held when it was opened, if that still counts.
   const std::optional<consensus::Witness>& found() const { return found_; }
   const consensus::HeldForcing& found_forcing() const { return found_forcing_; }
@@ -36,10 +41,17 @@ class WitnessFile {
 
  private:
   struct Layout;
+  struct Mirror {
+    uint64_t witness;
+    uint64_t forcing;
+  };
+
+  Mirror mirror_image() const;
 
   const uint64_t seed_;  // Of the checksums, from the boot id.
   const File lock_;
   Layout* file_ = nullptr;
+  Mirror* mirror_ = nullptr;
   uint64_t sequence_ = 0;
   uint64_t forcing_sequence_ = 0;
   std::optional<consensus::Witness> found_;

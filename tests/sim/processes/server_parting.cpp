@@ -20,20 +20,19 @@ void ServerProcess::finish_parting() {
     std::ranges::copy(log.read_with_kept(index, index), std::back_inserter(given_up_));
   if (parting.loses_deposits)
     given_up_.push_back({.payload = server::recovery_of_deposits({}).join(log.deposits.kept)});
-  if (!folder_.is_arbiters) folder_.listed_for = parting.promotion;
+  if (!folder_.is_arbiters) folder_.listed_for = parting.term();
   if (!parting.is_exact) timeline().tally("partings that may list too much");
 
-  consensus::SnapshotPosition position;
-  if (const state::Bookmark bookmark = folder_.store.bookmark(); bookmark.index > parting.kept) {
+  const Index stored = folder_.store.bookmark().index;
+  if (stored > parting.kept || stored < log.start.index || folder_.is_arbiters) {
     folder_.store = {};
-    timeline().tally("stores given up");
-  } else if (bookmark.index) {
-    position = codec::decode<consensus::SnapshotPosition>(bookmark.consensus);
+    log = {.hard_state = {.known_bad = true, .promotion = parting.promotion}};
+    if (stored) timeline().tally("stores given up");
+  } else {
+    log.write(cut_for(parting, log.recover(), log.read({{}, parting.kept, parting.kept})));
     timeline().tally("stores kept through a parting");
   }
   folder_.roster.reset();
-  log = {.hard_state = {.known_bad = true, .promotion = parting.promotion},
-         .start = {position.index, position.term}};
 }
 
 }  // namespace larch::sim

@@ -12,7 +12,9 @@ ServerProcess::ServerProcess(Timeline& timeline, Network& network, ServerId id, 
       watch_(watch) {}
 
 void ServerProcess::form(const consensus::Membership& founders) {
-  const consensus::WriteBatch batch = consensus::formation(founders);
+  consensus::WriteBatch batch = consensus::formation(founders);
+  // This vote and the witness stand for the first election, in which every real founder takes part.
+  batch.hard_state.value().vote = id_;
   write_to_disk(batch, MemoryLog::steps_in(batch));
   witness_ = batch.witness;
   in_service_ = true;

@@ -507,5 +507,23 @@ TEST(Witness, CountsForOneBootAndSurvivesATornUpdate) {
   EXPECT_EQ(WitnessFile(path, "boot").found(), Witness{.term = Term{1}});
 }
 
+TEST_F(DataFolderTest, AWitnessOnADiskCountsOnlyIfItIsTheLastThatWasWritten) {
+  const Path file = scratch_ / "witness";
+  const auto finds_one = [&](const std::optional<Path>& memory) {
+    WitnessFile witness(file);
+    witness.check_against(memory);
+    const bool is_found = witness.found().has_value();
+    for (const uint64_t term : {1, 2}) witness.write({.term = {term}});
+    return is_found;
+  };
+  EXPECT_FALSE(finds_one(scratch_.path()));
+  fs::copy_file(file, scratch_ / "snapshot");
+  EXPECT_TRUE(finds_one(scratch_.path()));
+  fs::copy_file(scratch_ / "snapshot", file, fs::copy_options::overwrite_existing);
+  EXPECT_FALSE(finds_one(scratch_.path()));
+  EXPECT_TRUE(finds_one(scratch_.path()));
+  EXPECT_FALSE(finds_one(std::nullopt));
+}
+
 }  // namespace
 }  // namespace larch::storage
