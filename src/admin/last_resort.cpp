@@ -77,8 +77,8 @@ std::string replicas_ahead_of(const ServerStatus& best, const ClusterStatus& clu
   for (const ServerStatus& server : cluster.servers) {
     if (takes_part(server, cluster) || !is_ahead(&server, &best)) continue;
     text += fmt::format(
-        "Replica {0} has a newer log, through entry {1}, which would be LOST. To keep it, take `larch backup "
-        "--allow-stale`, and restore that instead.\n",
+        "Replica {0} has a newer log, through entry {1}. To keep it, promote its site, or take `larch backup "
+        "--allow-stale` and restore that. To lose it instead, first stop that server.\n",
         server.id.value, server.last_index.value);
   }
   return text;
@@ -136,7 +136,7 @@ LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire
     return plan;
   }
   if (best.awaits_standby) {
-    plan.account += "The standby may have been promoted. Reconnect it, or see `larch site resume`.\n";
+    plan.account += "A silent site may have been promoted. Reconnect it, or see `larch site resume`.\n";
     return plan;
   }
   if (ids_of(members, [&](const auto& server) {
@@ -152,6 +152,10 @@ LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire
         "that. Start one that has, or restore a backup. Or start the arbiter on an empty folder and run this "
         "again: whatever the voters here lack is then LOST.\n",
         best.id.value, best.first_index.value);
+    return plan;
+  }
+  if (const std::string ahead = replicas_ahead_of(best, cluster); !ahead.empty()) {
+    plan.account += ahead;
     return plan;
   }
   // If the disks that knew of a removal are gone, only the operator's file still shows it.
@@ -198,7 +202,6 @@ LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire
   plan.account +=
       fmt::format("The cluster would go on from the log of server {}. {}Every open session would end.\n",
                   best.id.value, risk(best, gone, were_enough));
-  plan.account += replicas_ahead_of(best, cluster);
   return plan;
 }
 

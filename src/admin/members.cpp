@@ -152,12 +152,23 @@ void remove_member(Client& client, ServerId server, Duration patience) {
   client.call_leader("member_remove", naming(server), patience);
 }
 
-std::optional<consensus::Place> check_replaceable(Client& client, ServerId old, ServerId successor) {
+std::optional<consensus::Place> check_replaceable(Client& client, ServerId old, ServerId successor,
+                                                  const std::string& role) {
   const ClusterStatus status = status_with_leader(client);
   const ServerStatus& leader = *status.find(status.leader);
   const ServerStatus* heir = status.find(successor);
-  if (const ServerStatus* member = status.find(old); member != nullptr && member->voter.has_value())
-    return std::ranges::count(leader.known_members, successor) > 0 ? std::nullopt : member->place;
+  if (const ServerStatus* member = status.find(old); member != nullptr && member->voter.has_value()) {
+    const consensus::Member* known = leader.membership.find(successor);
+    if (known == nullptr) return member->place;
+    // Adding a member again leaves its role as it is.
+    const consensus::Role wanted =
+        role.empty() ? leader.membership.find(old)->role : consensus::role_named(role);
+    if (known->role == wanted) return std::nullopt;
+    throw std::runtime_error(
+        fmt::format("server {0} is a member already, in another role, so nothing was changed; first run "
+                    "`larch member set {0} --role {1}`, or use `larch member remove {2}`",
+                    successor.value, name_of(wanted), old.value));
+  }
   if (std::ranges::count(leader.known_voters, successor) > 0 || (heir != nullptr && heir->role == "replica"))
     return std::nullopt;
   throw std::runtime_error(

@@ -19,7 +19,8 @@ std::string outlook_after_change(Client& client);
 void remove_member(Client& client, ServerId server, Duration patience);
 // Throws if `old` may be a slip. It is missing rightly only if an earlier run has made `successor` a voter.
 // Returns the place of `old`, unless an earlier run has given `successor` one.
-std::optional<consensus::Place> check_replaceable(Client& client, ServerId old, ServerId successor);
+std::optional<consensus::Place> check_replaceable(Client& client, ServerId old, ServerId successor,
+                                                  const std::string& role);
 
 // Without a target, to the voter that lags least. Returns the new leader.
 ServerId transfer_leadership(Client& client, ServerId target, Duration patience);

@@ -61,31 +61,21 @@ bool could_elect(const ClusterStatus& cluster) {
   });
 }
 
+bool has_begun(const ServerStatus& best, const ClusterStatus& cluster) {
+  return best.is_fenced() || best.promotion < cluster.latest_promotion();
+}
+
 std::string account_of(const Promotion& plan, const ClusterStatus& cluster) {
   const ServerStatus& best = *cluster.find(plan.best);
   std::string text = fmt::format(
       "Site {} would serve, with the voters {}, from the log of server {}. Every session would end.\n"
       "Any write acknowledged after entry {} is LOST. The old servers list those when they return.\n",
       plan.site, fmt::join(numbers_of(plan.heirs), ", "), best.id.value, best.last_index.value);
-  for (const ServerId id : plan.fenced) {
-    if (const ServerStatus& server = *cluster.find(id); log_of(server) > log_of(best))
-      text +=
-          fmt::format("Server {} has a newer log, through entry {}.\n", id.value, server.last_index.value);
-  }
-  const auto is_of_another_standby = [&](ServerId id) {
-    const consensus::Member* member = best.membership.find(id);
-    return member != nullptr && member->site != plan.site && is_standby(best.membership, member->site);
-  };
-  const bool has_begun = best.is_fenced() || best.promotion < cluster.latest_promotion();
-  if (has_begun || std::ranges::any_of(plan.off, is_of_another_standby)) {
-    text += has_begun ? "An earlier promotion has begun. If it made another site serve"
-                      : "Another standby is silent. If it was promoted";
+  if (has_begun(best, cluster)) {
     text +=
-        ", all writes since are LOST too.\n"
+        "An earlier promotion has begun. If it made another site serve, all writes since are LOST too.\n"
         "Some that it lost may be back, so pass over its lists as far as this log goes.\n";
   }
-  if (cluster.leader)
-    text += fmt::format("Server {} still leads, but that site can't follow it.\n", cluster.leader.value);
   if (!plan.fenced.empty())
     text += fmt::format("These servers would be fenced: {}.\n", fmt::join(numbers_of(plan.fenced), ", "));
   if (!plan.off.empty()) {
@@ -100,7 +90,7 @@ std::string way_to_forget_promotion(const ServerStatus& best, const ClusterStatu
   std::vector<std::string> steps;
   for (const ServerStatus& server : cluster.servers) {
     if (server.finished_promotion <= best.last_term) continue;
-    const bool knows_by_list = !server.is_arbiter() && server.last_term < server.finished_promotion;
+    const bool knows_by_list = server.last_term < server.finished_promotion;
     steps.push_back(knows_by_list ? fmt::format("move server {}'s list of lost writes away", server.id.value)
                                   : fmt::format("start server {} on an empty folder", server.id.value));
   }
@@ -126,23 +116,60 @@ void check_missed_no_promotion(const ServerStatus& best, const ClusterStatus& cl
       has_it ? "" : way_to_forget_promotion(best, cluster)));
 }
 
-// Throws if only a few of its servers stand in the way, since no write should be lost for that.
-bool can_move_to(const std::string& site, const ClusterStatus& cluster) {
-  size_t sound = 0;
+// If one was promoted, its servers may be the only ones that know.
+void check_passes_no_silent_site(const Promotion& plan, const ClusterStatus& cluster,
+                                 const std::vector<std::string>& not_promoted) {
+  const ServerStatus& best = *cluster.find(plan.best);
+  // A voter knows, if it has run all along.
+  const consensus::Member* seat = best.membership.find(best.id);
+  if (seat != nullptr && seat->is_elector() && !best.awaits_standby && !has_begun(best, cluster)) return;
+  std::set<ServerId> unaware;
+  for (const ServerStatus& server : cluster.servers) {
+    if (server.reachable && !server.lost_data) unaware.insert(server.id);
+  }
+  for (const std::string& site : doubtful_sites(best.membership, unaware)) {
+    const bool is_silent = std::ranges::any_of(plan.off, [&](ServerId id) {
+      const consensus::Member* member = best.membership.find(id);
+      return member != nullptr && member->site == site;
+    });
+    if (site == plan.site || !is_silent || std::ranges::count(not_promoted, site) > 0) continue;
+    throw std::runtime_error(fmt::format(
+        "site {0} is silent, and may have been promoted. Then all writes since would be lost, and some that "
+        "were listed as lost be back. Start its servers. Or if you know that it has not served since site "
+        "{1} last followed a leader, add --not-promoted {0}",
+        site, plan.site));
+  }
+}
+
+// A write that needed both sites may have reached only one voter of this one.
+void check_passes_no_voter(const Promotion& plan, const ClusterStatus& cluster) {
+  const consensus::Membership membership = cluster.find(plan.best)->membership.reinstated();
+  const auto is_gone = [&](const consensus::Member& member) {
+    const ServerStatus* server = cluster.find(member.id);
+    return server == nullptr || !server->reachable || server->lost_data;
+  };
+  if (!membership.spans_sites() || !are_enough(consensus::Enough::to_commit, membership, is_gone)) return;
+  for (const ServerId id : plan.off) {
+    if (!membership.is_voter(id) || membership.find(id)->site != plan.site) continue;
+    throw std::runtime_error(fmt::format(
+        "server {} may be the only one of site {} that has the last writes. Start it, on an empty "
+        "folder if its disk is lost",
+        id.value, plan.site));
+  }
+}
+
+// While there is a leader, no write need be lost.
+void check_can_move_to(const std::string& site, const ClusterStatus& cluster) {
   std::vector<ServerId> unsound;
   for (const ServerStatus& server : cluster.servers) {
-    if (!server.place || server.place->site != site) continue;
-    if (server.sound) {
-      ++sound;
-    } else {
-      unsound.push_back(server.id);
-    }
+    if (server.place && server.place->site == site && !server.sound) unsound.push_back(server.id);
   }
-  if (unsound.empty() || sound <= unsound.size()) return unsound.empty();
-  throw std::runtime_error(
-      fmt::format("most of site {} follows the leader, so it can take over without loss once these are back "
-                  "or removed: {}",
-                  site, fmt::join(numbers_of(unsound), ", ")));
+  if (unsound.empty()) return;
+  throw std::runtime_error(fmt::format(
+      "server {} still leads, so site {} can take over without loss once these have caught up, or are back "
+      "or removed: {}. `larch status --wait 600 --all` waits for that. To lose what the site lacks instead, "
+      "first stop the servers at the leader's site",
+      cluster.leader.value, site, fmt::join(numbers_of(unsound), ", ")));
 }
 
 }  // namespace
@@ -167,7 +194,25 @@ std::vector<Promotion::Order> Promotion::orders(const ClusterStatus& surveyed, T
   return all;
 }
 
-Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const std::string& home) {
+void Promotion::check_passes_no_log(const ClusterStatus& cluster) const {
+  const auto is_heir = [&](const ServerStatus& server) { return std::ranges::count(heirs, server.id) > 0; };
+  const ServerStatus& newest =
+      *std::ranges::max_element(cluster.servers, {}, [&](const ServerStatus& server) {
+        return std::tuple(log_of(server), is_heir(server), could_inherit(server));
+      });
+  if (is_heir(newest)) return;
+  const bool is_elsewhere = could_inherit(newest) && newest.place->site != site;
+  throw std::runtime_error(fmt::format(
+      "server {} has a newer log than site {}, through entry {}. To keep those writes, start the servers "
+      "that "
+      "don't answer, on empty folders if their disks are lost, and if no leader follows, run `larch {}`. To "
+      "lose them instead, first stop every server that has them",
+      newest.id.value, site, newest.last_index.value,
+      is_elsewhere ? "promote --site " + newest.place->site : "member force-verified"));
+}
+
+Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const std::string& home,
+                         const std::vector<std::string>& not_promoted) {
   const ServerStatus* leader = cluster.find(cluster.leader);
   const bool is_led = leader != nullptr && leader->place && leader->promotion == cluster.latest_promotion();
   if (is_led && (site.empty() ? leader->place->site != home : leader->place->site == site))
@@ -191,7 +236,8 @@ Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const s
   }
   if (const std::string flaw = flaw_in_promotion(best->membership, site, plan.heirs, plan.off); !flaw.empty())
     throw std::runtime_error(flaw);
-  if (is_led && can_move_to(site, cluster)) {
+  if (is_led) {
+    check_can_move_to(site, cluster);
     return {
         .way = Promotion::Way::move,
         .site = site,
@@ -199,6 +245,9 @@ Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const s
             "Site {} follows the leader, so it would take over, and no write or session be lost.\n", site)};
   }
   check_missed_no_promotion(*best, cluster);
+  plan.check_passes_no_log(cluster);
+  check_passes_no_voter(plan, cluster);
+  check_passes_no_silent_site(plan, cluster, not_promoted);
   plan.account = account_of(plan, cluster);
   return plan;
 }

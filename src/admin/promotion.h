@@ -28,10 +28,15 @@ struct Promotion {
   // Each must be done before the next is given. They may stop anywhere, and a new promotion begin.
   // The operator's word must have been true at some time since that survey.
   std::vector<Order> orders(const ClusterStatus& surveyed, Term term) const;
+  // Throws std::runtime_error if a server that answers has writes that the heirs lack. The old site may take
+  // more until it is fenced, so this must pass again between the last `fence` and the first `promote`.
+  void check_passes_no_log(const ClusterStatus& cluster) const;
+  bool operator==(const Promotion&) const = default;
 };
 
 // Without a `site` it takes the standby, unless a site other than `home` leads. Throws std::runtime_error
-// with the reason if that site can't be promoted.
-Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const std::string& home);
+// with the reason if that site can't be promoted. `not_promoted` are silent sites, by the operator's word.
+Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const std::string& home,
+                         const std::vector<std::string>& not_promoted = {});
 
 }  // namespace larch::admin

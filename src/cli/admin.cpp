@@ -168,7 +168,8 @@ void replace_member(Invocation& run) {
         "the ids are the same; to replace only a disk, start the server on an empty folder");
   }
   const Arguments& given = run.arguments;
-  const auto old = admin::check_replaceable(run.client, ServerId{given.id}, ServerId{given.new_id});
+  const auto old =
+      admin::check_replaceable(run.client, ServerId{given.id}, ServerId{given.new_id}, given.role);
   // The file doesn't follow a move between sites, or `member set`.
   const consensus::Place& filed = run.config.server(ServerId{given.new_id}).place;
   if (old &&

@@ -25,6 +25,7 @@ constexpr uint64_t kEntriesToDate = 16;
 
 struct Arguments {
   std::string site;
+  std::vector<std::string> not_promoted;
   bool yes = false;
 };
 
@@ -56,7 +57,7 @@ std::string home_site(const config::Config& config) {
 admin::Promotion plan(const admin::ClusterStatus& cluster, const config::Config& config,
                       const Arguments& given) {
   try {
-    return admin::plan_promotion(cluster, given.site, home_site(config));
+    return admin::plan_promotion(cluster, given.site, home_site(config), given.not_promoted);
   } catch (const std::runtime_error& refusal) {
     throw std::runtime_error(fmt::format("nothing was changed: {}", refusal.what()));
   }
@@ -87,15 +88,21 @@ void take_word(const Arguments& given, std::string_view demand) {
 ServerId carry_out(admin::Client& client, const admin::Promotion& promotion,
                    const admin::ClusterStatus& surveyed) {
   const Term term = admin::term_beyond_reach(surveyed, std::chrono::system_clock::now());
-  try {
-    for (const auto& [server, verb, arguments] : promotion.orders(surveyed, term))
-      client.call(server, verb, arguments);
-  } catch (const std::exception& error) {
-    throw std::runtime_error(
-        fmt::format("the promotion stopped at {}. If `larch status` shows no leader, or any fenced server, "
-                    "run this again",
-                    error.what()));
-  }
+  const auto give = [&](std::string_view wanted) {
+    try {
+      for (const auto& [server, verb, arguments] : promotion.orders(surveyed, term)) {
+        if (verb == wanted) client.call(server, verb, arguments);
+      }
+    } catch (const std::exception& error) {
+      throw std::runtime_error(
+          fmt::format("the promotion stopped at {}. If `larch status` shows no leader, or any fenced server, "
+                      "run this again",
+                      error.what()));
+    }
+  };
+  give("fence");
+  if (!promotion.fenced.empty()) promotion.check_passes_no_log(admin::summarize(client.survey()));
+  give("promote");
   std::cout << "Waiting for the old site's leases to end. The servers will finish this by themselves.\n"
             << std::flush;
   const auto serves = [&](const admin::ClusterStatus& cluster) {
@@ -106,6 +113,32 @@ ServerId carry_out(admin::Client& client, const admin::Promotion& promotion,
   const admin::ClusterStatus cluster = survey_until(client, kPatience, serves);
   if (!serves(cluster)) throw std::runtime_error("that site does not serve yet\n" + cluster.to_text());
   return cluster.leader;
+}
+
+// After a power cut the new voters would wait for it. One at a site of its own may only be away.
+void part_with_silent_arbiters(admin::Client& client, const admin::ClusterStatus& surveyed) {
+  for (const admin::ServerStatus& arbiter : surveyed.servers) {
+    if (arbiter.reachable || !arbiter.is_arbiter()) continue;
+    size_t neighbours = 0;
+    bool any_answers = false;
+    for (const admin::ServerStatus& other : surveyed.servers) {
+      if (!other.place || other.is_arbiter() || other.place->site != arbiter.place->site) continue;
+      ++neighbours;
+      any_answers = any_answers || other.reachable;
+    }
+    if (neighbours == 0 || any_answers) {
+      fmt::print(
+          "Arbiter {0} is silent. If it is lost, run `larch member remove {0}`, or the voters will wait for "
+          "it after a power cut.\n",
+          arbiter.id.value);
+      continue;
+    }
+    fmt::print(
+        "Removing arbiter {}, which was lost with its site. If it returns, add it again on an empty "
+        "folder.\n",
+        arbiter.id.value);
+    admin::remove_member(client, arbiter.id, kPatience);
+  }
 }
 
 void promote(const config::Config& config, const Arguments& given) {
@@ -119,11 +152,12 @@ void promote(const config::Config& config, const Arguments& given) {
   std::cout << promotion.account << (promotion.best ? date_of_log(client, *cluster.find(promotion.best)) : "")
             << std::flush;
   take_word(given, promotion.off.empty() ? "" : "Make sure that those servers are off. ");
-  if (!given.yes && plan(settled_survey(client), config, given).off != promotion.off)
+  if (!given.yes && plan(settled_survey(client), config, given) != promotion)
     throw std::runtime_error("the servers have changed meanwhile, so nothing was done; run this again");
   const ServerId leader = promotion.way == Way::move ? admin::prefer_site(client, promotion.site, kPatience)
                                                      : carry_out(client, promotion, cluster);
   fmt::print("server {} leads, at site {}\n", leader.value, promotion.site);
+  if (promotion.way == Way::forced) part_with_silent_arbiters(client, cluster);
 }
 
 void resume(const config::Config& config, const Arguments& given) {
@@ -135,7 +169,7 @@ void resume(const config::Config& config, const Arguments& given) {
   if (cluster.leader || std::ranges::none_of(cluster.servers, waits))
     throw std::runtime_error(
         "nothing was changed: no server waits for a standby's answer; see `larch status`");
-  take_word(given, "Make sure that the standby was not promoted, or two sites will serve. ");
+  take_word(given, "Make sure that the silent site was not promoted, or two sites will serve. ");
   for (const admin::ServerStatus& server : cluster.servers) {
     if (waits(server)) client.call(server.id, "resume");
   }
@@ -156,6 +190,9 @@ std::pair<CLI::App*, Arguments*> add_command(CLI::App& parent, const std::string
 const Subcommands kPromote([](CLI::App& larch) {
   const auto [command, given] = add_command(larch, "promote", "Make the standby the cluster", promote);
   command->add_option("--site", given->site, "The site to promote, if not the standby")->type_name("NAME");
+  command
+      ->add_option("--not-promoted", given->not_promoted, "Your word that this silent site was not promoted")
+      ->type_name("NAME");
   command->footer(
       "It says what may be lost, and asks for your word that the servers that don't answer are off.");
   add_command(group(larch, "site", "Move a cluster between its sites"), "resume",

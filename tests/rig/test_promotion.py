@@ -8,7 +8,6 @@ import time
 import pytest
 
 from cluster import LARCH, larch, wait_for
-from known_issues import known_issue, promised
 from nemesis import both_ways
 from testbed import BUILD
 from ward import busy_ward, client, cut_power, lists_of, orders_in, start
@@ -62,15 +61,18 @@ def test_a_promotion_that_is_killed_or_loses_an_heir_is_run_again(ward):
     bed = ward.bed
     with bed.proxies.cut(both_ways(ward.main, ward.standby)):
         wait_for(lambda: not any(server["sound"] for server in bed.status()["servers"][3:]), what="the split")
+        assert "still leads" in refusal(bed, "promote", "--yes")
+        cut_power(ward.main)
         with subprocess.Popen([LARCH, "promote", "--yes", "--config", bed.config]) as tool:
             wait_for(lambda: ward.roles()[3] != "replica", what="the first fence")
             tool.kill()
-        cut_power(ward.main + ward.standby[:1])
-        start(ward.main + ward.standby[:1])
-        wait_for(lambda: "unreachable" not in ward.roles(), what="every server")
-        bed.admin("promote", "--yes", "--site", "standby")  # The power cut may have taken every fence.
+        cut_power(ward.standby[:1])
+        start(ward.standby[:1])
+        wait_for(lambda: "unreachable" not in ward.roles()[3:], what="the standby")
+        bed.admin("promote", "--yes")
         ward.await_orders()
-        assert ward.roles()[:3] == ["fenced"] * 3
+        start(ward.main)
+        wait_for(lambda: ward.roles()[:3] == ["fenced"] * 3, what="the agents to fence the old site")
     ward.check_old_site_is_the_standby()
 
 
@@ -102,7 +104,7 @@ def test_a_second_standby_that_missed_a_promotion_is_promoted_and_both_losses_ar
         cut_power(ward.main)
         start(ward.standby)
         wait_for(lambda: "unreachable" not in ward.roles()[3:5], what="the standby")
-        bed.admin("promote", "--yes")
+        bed.admin("promote", "--yes", "--not-promoted", "third")
         start(ward.main)
         ward.await_orders()
         wait_for(lambda: ward.roles()[:3] == ["replica"] * 3, what="the old site to stand by")
@@ -114,7 +116,7 @@ def test_a_second_standby_that_missed_a_promotion_is_promoted_and_both_losses_ar
         first_lists = "".join(ward.lists())
         assert "Promote site main" in refusal(bed, "promote", "--yes", "--site", "third")
         cut_power(ward.main)
-        said = bed.admin("promote", "--yes", "--site", "third").stdout
+        said = bed.admin("promote", "--yes", "--site", "third", "--not-promoted", "standby").stdout
         assert "may be back" in said
         start(ward.main)
         # The third site may have had a few entries more than the standby.
@@ -126,7 +128,6 @@ def test_a_second_standby_that_missed_a_promotion_is_promoted_and_both_losses_ar
         ward.check_old_site_is_the_standby(orders_in("".join(regained)))
 
 
-@known_issue("no server that answers knows of the promotion that this standby missed")
 def test_no_promotion_brings_back_a_write_that_was_listed_as_lost(tmp_path_factory):
     with busy_ward(tmp_path_factory.mktemp("rig"), "vvv|rr|rr") as ward:
         bed, third = ward.bed, ward.bed.servers_at("third")
@@ -139,14 +140,15 @@ def test_no_promotion_brings_back_a_write_that_was_listed_as_lost(tmp_path_facto
         cut_power(ward.main)
         start(ward.standby)
         wait_for(lambda: "unreachable" not in ward.roles()[3:5], what="the standby")
-        bed.admin("promote", "--yes")
+        bed.admin("promote", "--yes", "--not-promoted", "third")
         start(ward.main)
         wait_for(lambda: "set ^DOSE" in "".join(ward.lists()), what="a list")
         cut_power(ward.main + ward.standby)
         start(third)
         wait_for(lambda: "unreachable" not in ward.roles()[5:], what="the third site")
-        if bed.admin("promote", "--yes", check=False).returncode == 0:
-            promised(larch("data", "^DOSE", "--agent", bed.agents[1].socket).stdout == "0\n")
+        assert "--not-promoted standby" in refusal(bed, "promote", "--yes")
+        start(ward.standby)
+        assert larch("data", "^DOSE", "--agent", bed.agents[1].socket).stdout == "0\n"
 
 
 def test_the_old_site_can_serve_again_if_the_promoted_one_burns_just_after_a_list(ward):
@@ -177,8 +179,8 @@ def test_the_old_site_can_serve_again_if_the_promoted_one_burns_just_after_a_lis
     assert not ward.lost() & old_sites_orders
 
 
-@known_issue("a returning server gives up its log before it has a new copy")
-def test_only_listed_writes_are_lost_if_the_promoted_site_burns_as_the_whole_old_one_returns(ward):
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_only_listed_writes_are_lost_if_the_promoted_site_burns_as_the_old_one_returns(ward, is_stored):
     bed = ward.bed
     for server in ward.main:
         server.restart()  # So that it has a store, and the later orders only in its log.
@@ -186,7 +188,11 @@ def test_only_listed_writes_are_lost_if_the_promoted_site_burns_as_the_whole_old
     ward.await_orders()
     cut_power(ward.standby)
     ward.await_orders()
-    cut_power(ward.main)
+    if is_stored:  # Then each must set its store aside.
+        for server in ward.main:
+            server.stop()
+    else:
+        cut_power(ward.main)
     start(ward.standby)
     wait_for(lambda: "unreachable" not in ward.roles()[3:], what="the standby")
     old_sites_orders = set(ward.acknowledged)
@@ -203,13 +209,14 @@ def test_only_listed_writes_are_lost_if_the_promoted_site_burns_as_the_whole_old
     disk.unlink()
     start(ward.standby)
     wait_for(lambda: "unreachable" not in ward.roles(), what="every server")
+    wait_for(lambda: all(server["last_index"] for server in bed.status()["servers"][:3]), what="their data")
 
     listed = orders_in("".join(ward.lists()))
     for server in ward.main:
         lists_of(server)[0].unlink()
     bed.admin("promote", "--yes", "--site", "main")
     unlisted = (ward.lost() & old_sites_orders) - listed
-    promised(not unlisted, f"{len(unlisted)} orders are lost, and not listed")
+    assert not unlisted, f"{len(unlisted)} orders are lost, and not listed"
 
 
 def test_a_list_that_fills_the_disk_waits_for_room_and_one_with_a_gap_says_so(ward):
@@ -239,3 +246,49 @@ def test_a_list_that_fills_the_disk_waits_for_room_and_one_with_a_gap_says_so(wa
     whole, partial = ward.lists()
     assert whole.count("\nset ^SCAN(") == 60 and whole.count("INCOMPLETE") == 0
     assert "INCOMPLETE" in partial.splitlines()[-1]
+
+
+def test_a_list_is_whole_after_a_start_on_a_disk_that_is_nearly_full(ward):
+    bed, cramped = ward.bed, ward.main[0]
+    cut_power(ward.standby)
+    larch("set", "^DOSE", 1, "--agent", bed.agents[0].socket)
+    bed.admin("verify", check=False)
+    for server in ward.main:
+        server.stop()
+    disk = bed.folder / "disk"
+    used = sum(path.lstat().st_size for path in cramped.data.rglob("*")) >> 20
+    disk.symlink_to(f"size:{used + 40}:{cramped.data}")
+    cramped.env.update(LARCH_DISK_FAULT=str(disk), LD_PRELOAD=str(BUILD / "libdisk_faults.so"))
+    cramped.start()
+    with cramped.with_bad_disk():
+        wait_for(lambda: cramped.check_alive() or cramped.disk_stops or ward.roles()[0] != "unreachable")
+        disk.unlink()
+    cramped.kill()
+    start(ward.standby)
+    wait_for(lambda: "unreachable" not in ward.roles()[3:], what="the standby")
+    bed.admin("promote", "--yes")
+    cramped.start()
+    (text,) = wait_for(ward.lists, what="a list")
+    assert "\nset ^DOSE=1" in text and "INCOMPLETE" not in text
+
+
+def test_writes_that_are_recovered_from_escrow_are_not_listed(tmp_path_factory):
+    with busy_ward(tmp_path_factory.mktemp("rig"), "vvv|vv") as ward:
+        bed = ward.bed
+        wait_for(lambda: any(server["counters"]["deposits_total"] for server in bed.status()["servers"][3:]))
+        with bed.proxies.cut(both_ways(ward.main, ward.standby)):
+            wait_for(lambda: not any(server["sound"] for server in bed.status()["servers"][3:]))
+            cut_power(ward.main)
+            bed.admin("promote", "--yes", "--site", "standby")
+        start(ward.main)
+        ward.check_old_site_is_the_standby()
+        assert not ward.lost()
+
+
+def test_a_promoted_site_outlasts_a_power_cut_without_the_old_sites_arbiter(tmp_path_factory):
+    with busy_ward(tmp_path_factory.mktemp("rig"), "vva|rr") as ward:
+        cut_power(ward.main)
+        assert "Removing arbiter 3" in ward.bed.admin("promote", "--yes").stdout
+        cut_power(ward.standby)
+        start(ward.standby)
+        ward.await_orders()

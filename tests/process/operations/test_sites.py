@@ -126,6 +126,7 @@ def test_one_site_grows_into_three_and_back(cluster):
         cluster.start_newcomer(number)
     added = cluster.admin("member", "add", 4, "--role", "replica", "--site", "b")
     assert "is a replica at site b" in added.stdout
+    assert "member set 4 --role voter" in refusal(cluster, "member", "replace", 3, 4)
     assert "nor two replicas" in refusal(cluster, "site", "prefer", "b")
     cluster.admin("member", "add", 5, "--role", "replica", "--site", "b")
     assert "If site b is lost, writes wait" in cluster.admin("member", "set", 4, 5, "--role", "voter").stdout

@@ -129,9 +129,10 @@ PromotionStory::Orders PromotionStory::plan(const std::string& site) {
   const admin::ClusterStatus cluster = admin::summarize(survey);
   try {
     const Term term = admin::term_beyond_reach(cluster, consensus::kForcedTermsBegin + 24h + now());
-    return admin::plan_promotion(cluster, site, "main").orders(cluster, term);
+    return admin::plan_promotion(cluster, site, "main", not_promoted_).orders(cluster, term);
   } catch (const std::runtime_error& refusal) {
-    timeline().trace("no promotion: {}", refusal.what());
+    refusal_ = refusal.what();
+    timeline().trace("no promotion: {}", refusal_);
     return {};
   }
 }

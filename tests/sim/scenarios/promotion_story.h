@@ -49,6 +49,9 @@ class PromotionStory : public Scenario {
   // Of the lost writes that were acknowledged between those times, how long before the second the first was.
   Duration span_lost(Time since, Time time);
 
+  std::vector<std::string> not_promoted_;  // By the operator's word.
+  std::string refusal_;                    // The last.
+
  private:
   void watch();
   void execute(Writer& writer, const Command& command, const Task& on_success);

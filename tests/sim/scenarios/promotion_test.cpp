@@ -1,5 +1,7 @@
 #include "server/admin/promotion.h"
 
+#include <regex>
+
 #include "sim/scenarios/promotion_story.h"
 
 namespace larch::sim {
@@ -225,6 +227,7 @@ class MissedPromotion : public PromotionStory {
     run(1s);
     lose("main");
     lose("third");
+    not_promoted_ = {"third"};
     ASSERT_TRUE(promote("standby"));
     world().network().mend_all();
     server(1).start();
@@ -238,11 +241,17 @@ class MissedPromotion : public PromotionStory {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, MissedPromotion, some_seeds());
 
+TEST_P(MissedPromotion, IsNotRuledOutBySilence) {
+  server(1).cut_power();
+  expect_refusal();
+}
+
 TEST_P(MissedPromotion, IsShownByAServerThatFollowedIt) {
   ASSERT_TRUE(
       run_until([this] { return server(1).running() && server(1).raft().membership().promotion; }, 10s));
   run(1s);
   server(1).folder().listed_for = {};
+  not_promoted_ = {"standby"};  // Falsely.
   expect_refusal();
 }
 
@@ -250,6 +259,7 @@ TEST_P(MissedPromotion, IsShownByAListOfLostWrites) {
   ASSERT_TRUE(run_until([this] { return !server(1).given_up().empty(); }, 10s));
   cut_off("standby", server(1));
   ASSERT_FALSE(server(1).raft().membership().promotion);
+  not_promoted_ = {"standby"};  // Falsely.
   expect_refusal();
 }
 
@@ -411,12 +421,18 @@ class RandomPromotion : public PromotionStory {
     }
   }
 
-  // As the runbook says: with every server back, run it again if no site serves.
+  // As the runbook says: with every server back, run it again if no site serves, for the site that it names.
   void finish() {
     world().heal();
     run(15s);
     if (!run_until([this] { return !serving_site().empty(); }, 10s)) {
-      EXPECT_TRUE(promote("standby")) << world().survey();
+      const auto promote_as_told = [this] {
+        std::smatch named;
+        const std::string said = refusal_;
+        return std::regex_search(said, named, std::regex("newer log.*--site (\\w+)")) && promote(named[1]);
+      };
+      refusal_.clear();
+      EXPECT_TRUE(promote("standby") || promote_as_told()) << refusal_ << world().survey();
     }
   }
 };

@@ -60,7 +60,9 @@ TEST(LastResort, ItNamesAReplicaThatHasWhatWouldBeLost) {
   cluster.servers[3].place = {consensus::Role::replica};
   for (ServerStatus& server : cluster.servers) std::erase(server.known_voters, ServerId{4});
   EXPECT_THAT(plan_for(cluster).account, HasSubstr("Replica 4 has a newer log, through entry 90"));
+  EXPECT_THAT(plan_for(cluster).forced, ElementsAre());
   cluster.servers[3].last_index = {50};
+  EXPECT_THAT(plan_for(cluster).forced, ElementsAre(ServerId{1}, ServerId{2}));
   EXPECT_THAT(plan_for(cluster).account, testing::Not(HasSubstr("Replica")));
 }
 

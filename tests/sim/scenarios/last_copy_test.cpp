@@ -1,0 +1,158 @@
+#include <gmock/gmock.h>
+
+#include "sim/scenarios/promotion_story.h"
+
+// No copy is passed over or given up until another server holds it, or it is listed.
+namespace larch::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class LastCopy : public PromotionStory {
+ protected:
+  Writer& write_until_escrow_is_open() {
+    Writer& writer = add_writer(0);
+    for (int i = 0; i < 100; ++i, run(10ms)) {
+      write(writer);
+      EXPECT_TRUE(succeeds(writer));
+    }
+    return writer;
+  }
+  bool elects_at_main_site() {
+    const auto leads = [this](uint64_t id) { return server(id).running() && server(id).raft().is_leader(); };
+    return run_until([&] { return leads(1) || leads(2) || leads(3); }, 10s);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LastCopy, some_seeds());
+
+TEST_P(LastCopy, ALeaderThatAnswersIsNotFenced) {
+  begin(laid_out("vvv|rr"));
+  split_servers();
+  ASSERT_TRUE(writes(0));
+  EXPECT_FALSE(promote());
+  EXPECT_THAT(refusal_, HasSubstr("still leads"));
+}
+
+TEST_P(LastCopy, AnArbitersNewerLogIsNotPassedOver) {
+  begin(laid_out("vv|vv|a"));
+  lose("standby");
+  ASSERT_TRUE(writes(0));
+  lose("main");
+  revive("standby");
+  EXPECT_FALSE(promote("standby"));
+  EXPECT_THAT(refusal_, HasSubstr("server 5 has a newer log"));
+  for (const uint64_t id : {1, 2}) server(id).swap_folder({});
+  revive("main");
+  EXPECT_EQ(span_lost({}, now()), 0s);
+}
+
+TEST_P(LastCopy, AnotherStandbysNewerLogIsNotPassedOver) {
+  begin(laid_out("vvv|rr|rr"));
+  lose("standby");
+  ASSERT_TRUE(writes(0));
+  run(1s);
+  lose("main");
+  revive("standby");
+  EXPECT_FALSE(promote("standby"));
+  EXPECT_THAT(refusal_, HasSubstr("--site third"));
+  ASSERT_TRUE(promote("third"));
+  EXPECT_EQ(span_lost({}, now()), 0s);
+}
+
+TEST_P(LastCopy, TheOneVoterOfASiteThatHasAWriteIsNotPassedOver) {
+  begin(laid_out("vv|vvv"));
+  for (const uint64_t id : {3, 4}) server(id).cut_power();
+  ASSERT_TRUE(writes(0));
+  for (const uint64_t id : {1, 2, 5}) server(id).cut_power();
+  for (const uint64_t id : {1, 2}) server(id).swap_folder({});
+  for (const uint64_t id : {1, 3, 4}) server(id).start();
+  EXPECT_FALSE(promote("standby"));
+  EXPECT_THAT(refusal_, HasSubstr("server 5 may be the only one"));
+  server(5).start();
+  ASSERT_TRUE(promote("standby"));
+  EXPECT_EQ(span_lost({}, now()), 0s);
+}
+
+TEST_P(LastCopy, AMajorityThatRestartsNeitherElectsNorIsPromotedPastASilentSite) {
+  begin(laid_out("vvv|vv"));
+  split();
+  std::ranges::for_each(world().servers_at("main"),
+                        GetParam() % 2 == 0 ? &Process::kill : &Process::cut_power);
+  ASSERT_TRUE(promote("standby"));
+  lose("standby");
+  for (const size_t number : {0, 1}) agent(number).kill();
+  world().network().mend_all();
+  revive("main");
+  EXPECT_FALSE(elects_at_main_site());
+  EXPECT_FALSE(promote("main"));
+  EXPECT_THAT(refusal_, HasSubstr("--not-promoted standby"));
+}
+
+TEST_P(LastCopy, ReplicasOnDisksFromWhenTheyVotedElectNobody) {
+  begin(laid_out("vvv|rr"));
+  const std::vector<Folder> old{server(1).folder(), server(2).folder(), server(3).folder()};
+  world().admin().give({.verb = "site_prefer", .subject = 1});
+  ASSERT_TRUE(run_until([this] { return world().admin().idle(); }, 20s));
+  ASSERT_TRUE(writes(0));
+  lose("main");
+  lose("standby");
+  for (const uint64_t id : {1, 2, 3}) server(id).swap_folder(old[id - 1]);
+  revive("main");
+  server(4).start();
+  EXPECT_FALSE(elects_at_main_site());
+}
+
+TEST_P(LastCopy, VotersThatWereFormedAgainElectNobodyPastAReplica) {
+  begin(laid_out("vvv|rr"));
+  const consensus::Membership founders =
+      server(1).folder().log.read_with_kept({1}, {1}).at(0).membership.value();
+  ASSERT_TRUE(writes(0));
+  run(1s);
+  lose("main");
+  Folder formed;
+  formed.log.write(consensus::formation(founders));
+  for (const uint64_t id : {1, 2, 3}) server(id).swap_folder(formed);
+  revive("main");
+  EXPECT_FALSE(elects_at_main_site());
+  ASSERT_TRUE(promote());
+  EXPECT_EQ(span_lost({}, now()), 0s);
+}
+
+TEST_P(LastCopy, AServerThatMissedTheLastTermListsNothing) {
+  begin(laid_out("vvv|vv"));
+  write_until_escrow_is_open();
+  run(1s);
+  ServerProcess& first = leader();
+  first.cut_power();
+  ASSERT_TRUE(writes(0));
+  run(1s);
+  lose("main");
+  lose("standby");
+  revive("standby");
+  ASSERT_TRUE(promote("standby"));
+  first.start();
+  ASSERT_TRUE(run_until([&] { return first.running() && first.raft().verified(); }, 20s));
+  EXPECT_TRUE(first.given_up().empty());
+}
+
+TEST_P(LastCopy, AKeeperWhoseLogIsShorterThanTheStandbysListsItsDeposits) {
+  begin(laid_out("vvv|rr"));
+  Writer& writer = write_until_escrow_is_open();
+  ServerProcess& old = leader();
+  for (Process* other : world().servers_at("main")) {
+    if (other != &old) cut_both_ways(old, *other);
+  }
+  old.raft().propose(consensus::Payload(codec::encode(state::Entry{})));
+  old.request_poll();
+  run(25ms);
+  split_servers();
+  write(writer);
+  ASSERT_TRUE(succeeds(writer, 40ms));
+  lose("main");
+  old.swap_folder({});
+  run(1s);
+  EXPECT_TRUE(promote());
+}
+
+}  // namespace
+}  // namespace larch::sim
