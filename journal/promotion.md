@@ -79,8 +79,8 @@ Its log may hold writes that the earlier promotion lost, and that a person has e
 | Refuse whenever any server has heard of a promotion that the standby lacks | A promotion that was killed halfway could never be run again |
 | **Refuse if any server that answers has that promotion in its log, or has its list of lost writes** | Chosen. The list covers a server that has dropped its log, and will be copying a store for hours. |
 
-When all such servers are silent, the standby's disks and messages are the same as if nothing had been promoted. Refusing then would make a second standby useless in the one disaster that it is for.
-So the tool warns whenever another standby is silent, and `test_no_promotion_brings_back_a_write_that_was_listed_as_lost` is an expected failure.
+When all such servers are silent, the standby's disks and messages are the same as if nothing had been promoted. At first the tool only warned then. It now needs
+[the operator's separate word](bugs/k2-second-standby-brings-back-lost-writes.md).
 
 ## The arbiter's log
 
