@@ -68,7 +68,7 @@ TEST_P(LastCopy, TheOneVoterOfASiteThatHasAWriteIsNotPassedOver) {
   for (const uint64_t id : {1, 3, 4}) server(id).start();
   EXPECT_FALSE(promote("standby"));
   EXPECT_THAT(refusal_, HasSubstr("server 5 may be the only one"));
-  server(5).start();
+  for (const uint64_t id : {2, 5}) server(id).start();
   ASSERT_TRUE(promote("standby"));
   EXPECT_EQ(span_lost({}, now()), 0s);
 }
