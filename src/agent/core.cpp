@@ -7,7 +7,6 @@
 #include "base/overloaded.h"
 #include "base/pause_watch.h"
 #include "base/planted.h"
-#include "cache/glance.h"
 
 namespace larch::agent {
 namespace {
@@ -407,8 +406,7 @@ void Core::on_reads(Instant now, Client& client, wire::Message& message) {
   reads.route = client.route;
   const bool is_reading = transport_.backlog(connection_of(client.route)) <= kMaxUnreadBytes;
   const std::optional<Guess> guess = Guesser::unwrap(reads);
-  const bool is_glance = guess && cache::is_glance_by_guess(*guess);
-  if (is_reading && answer_from_cache(now, client, reads, is_glance)) return fetch_ahead(now, reads.session);
+  if (is_reading && answer_from_cache(now, client, reads)) return fetch_ahead(now, reads.session);
   if (is_reading && guess && answer_by_guess(now, client, reads, *guess)) return;
   if (!is_reading || !admits_reads(client, reads)) {
     send_to(client.route,
@@ -427,9 +425,9 @@ void Core::on_reads(Instant now, Client& client, wire::Message& message) {
   forward(client, message);
 }
 
-bool Core::answer_from_cache(Instant now, const Client& client, const wire::Reads& reads, bool is_glance) {
+bool Core::answer_from_cache(Instant now, const Client& client, const wire::Reads& reads) {
   if (!cache_) return false;
-  Cache::Served served = cache_->serve(now, reads, client.largest_copy, is_glance);
+  Cache::Served served = cache_->serve(now, reads, client.largest_copy);
   if (served.results.empty()) return false;
   for (wire::Copy& copy : served.copies) {
     if (!client.reads_room) cache::bring_nodes(copy, table_);
@@ -448,9 +446,8 @@ bool Core::answer_by_guess(Instant now, Client& client, const wire::Reads& reads
   Guesser& guesser = cache_->guesser();
   std::optional<Result> answer = guesser.answer(now, guess);
   // Else a node that has changed once would be guessed for ever.
-  if (cache::is_glance_by_guess(guess) ||
-      (answer ? !guesser.watches().on_guess(subject_of(reads.reads.front())) && guess.wants_lease
-              : guess.can_be_put_off)) {
+  if (answer ? !guesser.watches().on_guess(subject_of(reads.reads.front())) && guess.wants_lease
+             : guess.can_be_put_off) {
     wire::Reads own{.session = reads.session, .tag = ++last_fetch_for_guess_, .reads = {reads.reads.front()}};
     cache_->before_forwarding(now, own);
     if (own.fill && !answer) answer = Result{.flag = true};

@@ -92,7 +92,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void on_ping_while_detached(Instant now, Client& client, wire::Ping&& ping);
   void on_request(Instant now, Client& client, wire::Message& message);
   void on_reads(Instant now, Client& client, wire::Message& message);
-  bool answer_from_cache(Instant now, const Client& client, const wire::Reads& reads, bool is_glance);
+  bool answer_from_cache(Instant now, const Client& client, const wire::Reads& reads);
   bool answer_by_guess(Instant now, Client& client, const wire::Reads& reads, const Guess& guess);
   bool admits(Client& client);
   bool admits_reads(Client& client, const wire::Reads& reads);

@@ -12,7 +12,6 @@
 #include <algorithm>
 
 #include "base/planted.h"
-#include "cache/glance.h"
 
 namespace larch::agent {
 namespace {
@@ -46,15 +45,14 @@ Cache::Cache(size_t max_bytes, uint32_t piece_bytes, cache::LeaseTable table, Co
       fetcher_(holdings_, policy_, counters, piece_bytes),
       guesser_(max_bytes) {}
 
-Cache::Served Cache::serve(Instant now, const wire::Reads& reads, size_t largest_copy, bool are_glances) {
+Cache::Served Cache::serve(Instant now, const wire::Reads& reads, size_t largest_copy) {
   Served served;
   missed_.reset();
   size_t bytes = 0;
   for (const Read& read : reads.reads) {
     if (!reads.allow_cached || bytes > kMaxServedBytes || !cache::is_cacheable(read)) break;
     const size_t copied = served.copies.size();
-    std::optional<Result> result = answer(now, reads.session.id, read, are_glances || cache::is_glance(read),
-                                          largest_copy, served.copies);
+    std::optional<Result> result = answer(now, reads.session.id, read, largest_copy, served.copies);
     if (!result) break;
     bytes += result->nodes.packed.size() + (result->value ? result->value->size() : 0);
     served.results.push_back(std::move(*result));
@@ -65,8 +63,8 @@ Cache::Served Cache::serve(Instant now, const wire::Reads& reads, size_t largest
   return served;
 }
 
-std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& read, bool is_glance,
-                                    size_t largest_copy, std::vector<wire::Copy>& copies) {
+std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& read, size_t largest_copy,
+                                    std::vector<wire::Copy>& copies) {
   absl::InlinedVector<Holdings::Entry*, 2> used;
   const auto find = [&](cache::Position position) -> const cache::Range* {
     const auto at = holdings_.ranges().find(position);
@@ -83,18 +81,16 @@ std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& 
 
   const Key& key = subject_of(read);
   const auto place = policy_.place_of(key.bytes);
-  // A glance will be made again, so it earns a copy as a streak does.
-  const uint32_t streak = is_glance ? 2 : policy_.on_read(session, place, key);
+  const uint32_t streak = policy_.on_read(session, place, key);
   auto* miss = std::get_if<cache::Miss>(&outcome);
   const bool walks = !std::holds_alternative<Get>(read) && !std::holds_alternative<Data>(read);
-  Scout* const scout =
-      !is_glance && (is_miss || !used.empty()) ? scout_for(now, session, is_miss || walks) : nullptr;
+  Scout* const scout = is_miss || !used.empty() ? scout_for(now, session, is_miss || walks) : nullptr;
   if (scout != nullptr) {
     const auto reached = is_miss ? miss->position() : cache::Position{used.back()->range->span().begin};
     scout->on_read(now, holdings_, {key, place, walks, is_miss, reached});
   }
   if (is_miss) {
-    missed_ = {std::move(*miss), place, streak, scout != nullptr && scout->is_on_trail(), is_glance};
+    missed_ = {std::move(*miss), place, streak, scout != nullptr && scout->is_on_trail()};
     return std::nullopt;
   }
   if (now >= holdings_.lease_end() || is_being_written(touched)) return std::nullopt;

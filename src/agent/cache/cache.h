@@ -27,8 +27,7 @@ class Cache {
   Cache(size_t max_bytes, uint32_t piece_bytes, cache::LeaseTable table, Counters& counters);
 
   // With no results the reads must be forwarded. Only ranges up to `largest_copy` bytes are copied.
-  // `are_glances` says to treat them as such, whatever their kind.
-  Served serve(Instant now, const wire::Reads& reads, size_t largest_copy, bool are_glances = false);
+  Served serve(Instant now, const wire::Reads& reads, size_t largest_copy);
   // For reads that serve() could not answer, as they are forwarded. May add a FillRequest.
   void before_forwarding(Instant now, wire::Reads& reads);
   // Fetches of the records that the session is expected to read next, after a serve().
@@ -75,8 +74,8 @@ class Cache {
     std::vector<Span> spans;
   };
 
-  std::optional<Result> answer(Instant now, SessionId session, const Read& read, bool is_glance,
-                               size_t largest_copy, std::vector<wire::Copy>& copies);
+  std::optional<Result> answer(Instant now, SessionId session, const Read& read, size_t largest_copy,
+                               std::vector<wire::Copy>& copies);
   void on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t largest_copy,
               std::vector<wire::Copy>& copies);
   bool copy(Instant now, Holdings::Entry& entry, size_t largest_copy, std::vector<wire::Copy>& copies);

@@ -22,7 +22,6 @@ constexpr Duration kShortestLeaseBesideRuns = 60s;
 constexpr int kRefillsPerShortLease = kMostUnreadRefills / 2;
 constexpr size_t kMostRevalidatedBytes = 128 << 10;
 constexpr size_t kRoomToGrow = 4 << 10;
-constexpr uint32_t kGlanceBudget = kMaxValueBytes + (16 << 10);
 
 Span subtree_at(const Key& key, size_t depth) {
   return Span::subtree({std::string(ancestor_or_self(key.bytes, depth))});
@@ -84,12 +83,6 @@ bool Fetcher::choose_bounds(Instant now, const wire::Reads& reads, const Missed&
   const cache::Position position = fetch.miss.position();
   const Key& key = subject_of(reads.reads.front());
   if (key.empty()) return false;
-  if (missed.is_glance && position.within(Span::subtree(key))) {
-    follow({.budget = kGlanceBudget}, fetch);
-    fetch.bounds = Span::subtree(key);
-    narrow(fetch);
-    return true;
-  }
   const Span record = record_of(key, fetch.place);
   // A loop that counts through a file steps from record to record too, and so off the end of a wide fill.
   const auto before = holdings_.ranges().find({record.begin, true});

@@ -23,7 +23,6 @@ class Fetcher {
     FillPolicy::Place place;
     uint32_t streak = 0;
     bool is_on_trail = false;
-    bool is_glance = false;
   };
 
   Fetcher(Holdings& holdings, FillPolicy& policy, Counters& counters, uint32_t piece_bytes)

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "cache/glance.h"
 #include "cache/lookup.h"
 #include "tree/transaction/guesses.h"
 
@@ -56,9 +55,6 @@ Result Guessing::answer_miss(const Read& read, int lost_tries) {
   if (lost_tries + 1 >= Run::kMostTries || guesses >= kMostGuesses + probes_ ||
       guessed_bytes_ >= kMostGuessedBytes || !cache::is_cacheable(read))
     return source_.read(read);
-  if (const auto* data = std::get_if<Data>(&read);
-      data != nullptr && data->key == std::exchange(expected_empty_, {}))
-    return source_.read(cache::glance_by_guess(*data));
   const std::optional<NewRecords::Candidate> candidate = new_records_.candidate_in(scope_of(read));
   if (candidate && candidate->is_likely) {
     if (std::optional<Result> known = answer_if_new(read, *candidate)) return *std::move(known);

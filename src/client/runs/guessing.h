@@ -20,7 +20,6 @@ class Guessing {
   Result answer(const Read& read, int lost_tries);
   void allow_putting_off(bool allowed) { can_be_put_off_ = allowed; }
   std::optional<Result> answer_outside_run(const Read& read);
-  void expect_empty(Key root) { expected_empty_ = std::move(root); }
   // After each call of the transaction, which can't be changed inside one.
   void hide_empty_subtrees();
   const Key& doubted() const { return doubted_; }  // The first node whose guess is probably wrong, if any.
@@ -51,7 +50,6 @@ class Guessing {
   // take a short cut past them.
   std::map<Key, std::set<Key>> read_later_;
   Key culprit_;
-  Key expected_empty_;
   Key last_record_;  // Of the file that this try will probe.
   std::vector<Condition> lost_guesses_;
   std::vector<Key> last_assumed_empty_;

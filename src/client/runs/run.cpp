@@ -290,8 +290,6 @@ void Run::on_sum(const Key& counter, std::string_view sum) {
   state_->guessing.new_records().on_sum(counter, sum);
 }
 
-void Run::expect_empty(Key root) { state_->guessing.expect_empty(std::move(root)); }
-
 void Run::begin() {
   LARCH_CHECK(!is_open());
   state_->tries = {};

@@ -58,7 +58,6 @@ class Run {
   std::optional<Result> read_unless_guessed(const Read& read);
   // Of an increment that was awaited. The record with that number is probably new.
   void on_sum(const Key& counter, std::string_view sum);
-  void expect_empty(Key root);  // The next read, a Data of it, may be guessed to give 0.
 
   void begin();  // At the checkpoint. The session must have no write or lock call unanswered.
   bool is_open() const;
