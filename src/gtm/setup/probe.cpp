@@ -19,6 +19,8 @@ names: void larch_probe_names(I:gtm_long_t)
 held: void larch_probe_held(I:gtm_long_t)
 restarted: void larch_probe_restarted(I:gtm_long_t)
 used: void larch_probe_used(I:gtm_long_t)
+changed: void larch_probe_changed(I:gtm_long_t)
+trapped: void larch_probe_trapped(I:gtm_long_t)
 ordered: void larch_probe_ordered(I:gtm_long_t,I:gtm_long_t)
 region: void larch_probe_region(I:gtm_char_t*)
 next: void larch_probe_next(I:gtm_char_t*)
@@ -32,6 +34,9 @@ report: void larch_probe_report(I:gtm_char_t*)
 // The second remote region is opened only once the first has shown how.
 constexpr std::string_view kDirectory =
     R"(change -segment DEFAULT -allocation=10 -access_method=MM -file=probe.dat
+add -segment OTHER -allocation=10 -access_method=MM -file=other.dat
+add -region OTHER -dynamic=OTHER
+add -name B -region=OTHER
 add -segment REMOTE -file=0:/remote.dat
 add -region REMOTE -dynamic=REMOTE -nostats
 add -name R -region=REMOTE
@@ -76,6 +81,9 @@ constexpr std::string_view kProgram = R"M(probe
  . do &probe.restarted($increment(n)),&probe.used(0) lock +^A:0 do &probe.used(0)
  . if ^A(1) do &probe.used(1) kill ^R do &probe.used(1)
  . trestart:n<4  tcommit  do &probe.restarted(0),&probe.used(0) lock
+ set ^B=1 for i="set ^A(1)=2","set ^B=2","kill ^A(1)","kill ^B" do
+ . tstart  if ^A(1),^B,^A(1) do &probe.changed(0) xecute i if ^A(3) do &probe.changed(1)
+ . trollback
  do &probe.restart merge b=^A
  do &probe.restart zwrite a
  do &probe.restart zwrite ^A
@@ -109,7 +117,6 @@ constexpr std::string_view kProgram = R"M(probe
  do &probe.next("set_special call_out") set $ztimeout=-1 do &probe.next("")
  do &probe.next("!zgoto_level call_out") zgoto 1 do &probe.next("")
  do &probe.next("!zgoto_label call_out") zgoto 1:probe do &probe.next("")
- do &probe.next("- get call_out") set i=^A(1) do &probe.next("")
  do &probe.next("concatenate call_out") set i=i_i do &probe.next("")
  do &probe.next("!begin_transaction call_out") tstart  do &probe.next("")
  do &probe.next("!commit call_out") tcommit  do &probe.next("")
@@ -117,6 +124,7 @@ constexpr std::string_view kProgram = R"M(probe
  do &probe.next("!restart call_out") trestart  do &probe.next("")
  do &probe.next("!indirect call_out") kill @i do &probe.next("")
  set i=$$deeper
+ for i=1:1:2 do &probe.trapped(0),trap,&probe.trapped(0) set $ecode=""
  do &probe.api
  do &probe.guard set n=0
  do &probe.interrupt merge b($increment(n))=^A zwrite a($increment(n),*),^A($increment(n)#2,*)
@@ -131,6 +139,7 @@ constexpr std::string_view kProgram = R"M(probe
  if ^S+$get(^S)+$data(^S)+$increment(^S)_$order(^S(1))_$order(^S(1),-1)_$query(^S)'=0 zhalt 1
  do &probe.report("layout")
  quit
+trap new $etrap set $etrap="do &probe.trapped(1) zgoto "_($zlevel-1),n=0,n=1/n
 names(count) do &probe.names(count) quit 1
 deeper() do &probe.next("view call_out") view "NOUNDEF" do &probe.next("") quit 1
 level do &probe.level($tlevel) quit
@@ -150,6 +159,7 @@ Layout probe_layout(const Installation& gtm, const std::filesystem::path& librar
                                 {"GTCM_0", std::string(kInProcessAddress)}};
   gtm.run({"mumps", "-run", "GDE"}, environment, std::string(kDirectory), here / "probe.gld");
   gtm.run({"mupip", "create", "-region=DEFAULT"}, environment, "", here / "probe.dat");
+  gtm.run({"mupip", "create", "-region=OTHER"}, environment, "", here / "other.dat");
   gtm.run({"mumps", "-run", "probe"}, environment, "one\ntwo\n", here / "layout");
   return Layout::parse(read_file(here / "layout"));
 }

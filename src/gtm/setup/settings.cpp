@@ -28,9 +28,9 @@ std::vector<std::string> split(const std::string& list) {
 }
 
 auto lists_of(auto& layout) {
-  return std::array{&layout.restarting,         &layout.reference_calls, &layout.opening_calls,
-                    &layout.api_lock_calls,     &layout.api_begin_calls, &layout.api_commit_calls,
-                    &layout.api_roll_back_calls};
+  return std::array{&layout.restarting,          &layout.reference_calls, &layout.opening_calls,
+                    &layout.api_lock_calls,      &layout.api_begin_calls, &layout.api_commit_calls,
+                    &layout.api_roll_back_calls, &layout.commit_calls,    &layout.roll_back_calls};
 }
 
 void for_each_number(auto& layout, const auto& visit) {
@@ -41,10 +41,11 @@ void for_each_number(auto& layout, const auto& visit) {
   visit(layout.timeout_special);
   visit(layout.horolog_special);
   visit(layout.max_time_special);
-  for (auto* offset : {&layout.transaction_level, &layout.out_of_time, &layout.event, &layout.job,
-                       &layout.lock_timer, &layout.local_names, &layout.local_locks, &layout.serve_event,
-                       &layout.frame, &layout.restarts, &layout.tries, &layout.used_files, &layout.key,
-                       &layout.found_key, &layout.region, &layout.api_handler, &layout.error_code})
+  for (auto* offset :
+       {&layout.transaction_level, &layout.out_of_time, &layout.event, &layout.job, &layout.lock_timer,
+        &layout.local_names, &layout.local_locks, &layout.serve_event, &layout.frame, &layout.restarts,
+        &layout.tries, &layout.used_files, &layout.key, &layout.found_key, &layout.region,
+        &layout.api_handler, &layout.error_code, &layout.error_frame, &layout.file_changes})
     visit(*offset);
 }
 

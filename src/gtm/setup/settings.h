@@ -59,7 +59,6 @@ enum class Operation : uint8_t {
   zgoto_label,
   restart_point,
   get_special,
-  get,  // But for $GET.
   concatenate,
   begin_transaction,
   commit,
@@ -68,13 +67,14 @@ enum class Operation : uint8_t {
   indirect,  // An indirect argument, of any command.
 };
 inline constexpr auto kOperationNames = std::to_array<std::string_view>(
-    {"begin_locks",   "name_lock",      "lock",        "add_lock", "unlock",      "unlock_all",
-     "zallocate",     "zdeallocate",    "hang",        "read",     "read_length", "read_character",
-     "open",          "close",          "job",         "control",  "view",        "view_function",
-     "call_out",      "merge",          "encode",      "decode",   "data",        "zwrite_local",
-     "zwrite_global", "zwrite_pattern", "zshow",       "job_exam", "set_special", "zgoto_level",
-     "zgoto_label",   "restart_point",  "get_special", "get",      "concatenate", "begin_transaction",
-     "commit",        "roll_back",      "restart",     "indirect"});
+    {"begin_locks",    "name_lock",      "lock",          "add_lock",     "unlock",
+     "unlock_all",     "zallocate",      "zdeallocate",   "hang",         "read",
+     "read_length",    "read_character", "open",          "close",        "job",
+     "control",        "view",           "view_function", "call_out",     "merge",
+     "encode",         "decode",         "data",          "zwrite_local", "zwrite_global",
+     "zwrite_pattern", "zshow",          "job_exam",      "set_special",  "zgoto_level",
+     "zgoto_label",    "restart_point",  "get_special",   "concatenate",  "begin_transaction",
+     "commit",         "roll_back",      "restart",       "indirect"});
 // Those that may start a timer, and then wait for the world. `control` is WRITE /WAIT and its like.
 inline constexpr std::array kWaits{
     Operation::hang, Operation::read,  Operation::read_length, Operation::read_character,
@@ -95,23 +95,27 @@ struct Layout {
   size_t local_locks = 0;          // The head of the list of locks in local regions.
   uint32_t no_timeout = 0;         // The digits of the timeout of a LOCK that has none.
   std::array<size_t, kOperationNames.size()> operations{};  // Each one's entry in the table.
-  std::vector<size_t> restarting;       // The functions in which MERGE and the two ZWRITEs look for an event.
-  size_t serve_event = 0;               // The function that serves one.
-  size_t frame = 0;                     // Points to the present frame of M's own stack.
-  int level_special = 0;                // Names $ZLEVEL to Operation::get_special.
-  int timeout_special = 0;              // And $ZTIMEOUT.
-  int horolog_special = 0;              // And $HOROLOG.
-  int max_time_special = 0;             // And $ZMAXTPTIME.
-  size_t api_handler = 0;               // The function that catches errors in YottaDB's C API.
-  size_t error_code = 0;                // Of the error that is being raised. Also only in YottaDB.
-  size_t restarts = 0;                  // Of the present transaction. $TRESTART shows it, up to 4.
-  size_t tries = 0;                     // Its failed tries, up to 3.
-  size_t used_files = 0;                // Null unless it has read or changed a local file.
-  size_t key = 0;                       // Points to the key of the present reference.
-  size_t found_key = 0;                 // And to the one that $ORDER or $QUERY has found.
-  size_t region = 0;                    // And to its region.
+  std::vector<size_t> restarting;  // The functions in which MERGE and the two ZWRITEs look for an event.
+  size_t serve_event = 0;          // The function that serves one.
+  size_t frame = 0;                // Points to the present frame of M's own stack.
+  int level_special = 0;           // Names $ZLEVEL to Operation::get_special.
+  int timeout_special = 0;         // And $ZTIMEOUT.
+  int horolog_special = 0;         // And $HOROLOG.
+  int max_time_special = 0;        // And $ZMAXTPTIME.
+  size_t api_handler = 0;          // The function that catches errors in YottaDB's C API.
+  size_t error_code = 0;           // Of the error that is being raised.
+  size_t error_frame = 0;          // Null unless an $ETRAP is at work, in which the engine refuses a restart.
+  size_t restarts = 0;             // Of the present transaction. $TRESTART shows it, up to 4.
+  size_t tries = 0;                // Its failed tries, up to 3.
+  size_t used_files = 0;           // The list of local files that it has read or changed.
+  size_t file_changes = 0;  // In each of those, a word that is 0 until it is changed. Or 0 if none was found.
+  size_t key = 0;           // Points to the key of the present reference.
+  size_t found_key = 0;     // And to the one that $ORDER or $QUERY has found.
+  size_t region = 0;        // And to its region.
   std::vector<size_t> reference_calls;  // Of the function that reads or writes a remote region.
   std::vector<size_t> opening_calls;    // And of the one that opens it.
+  // Of the functions that end a transaction, which the engine also calls unasked, as at ZGOTO.
+  std::vector<size_t> commit_calls, roll_back_calls;
   // In YottaDB's C API: the calls that take locks, and those that begin and end transactions.
   std::vector<size_t> api_lock_calls, api_begin_calls, api_commit_calls, api_roll_back_calls;
 

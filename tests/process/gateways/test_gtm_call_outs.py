@@ -126,6 +126,25 @@ def test_a_misspelt_step_fails_its_group(gtm):
     assert m.run(f"{debit},&larch.error(.text) {commit},^STOCK") == "1-10"
 
 
+@pytest.mark.parametrize("credit", [
+    'do &larch.increment("^WARD",10*^RATE)', 'do &larch.equals("^OPEN",1/zero)',
+    'set $ecode=",U1," do &larch.increment("^WARD",10)',
+    'tstart () do &larch.increment("^WARD",10) trestart:\'$trestart  tcommit'])
+def test_an_error_or_a_restart_among_its_steps_fails_a_group(gtm, credit):
+    m = gtm.mumps()
+    m.run(f'set zero=0 do &larch.begin(),&larch.increment("^STOCK",-10) {credit}')
+    assert "between the group's begin and its commit" in failure(m, COMMIT)
+    assert m.run("write $data(^STOCK),$data(^WARD)") == "00"
+
+
+@pytest.mark.parametrize("event", ['set $zinterrupt="set n=1",x=$zsigproc($job,10)',
+                                   'set $ztimeout=".01:set n=1"', 'set n=$text(+1^missing)=""'])
+def test_what_is_no_error_fails_no_group(gtm, event):
+    m = gtm.mumps()
+    assert m.run(f'set n=0 do &larch.begin(),&larch.set("^A",7) {event} for  quit:n  hang .01') == ""
+    assert m.run(f"{COMMIT},^A") == "17"
+
+
 def test_a_step_whose_region_cannot_be_opened_fails_its_group(gtm):
     gtm.tool("mumps", "-run", "GDE", commands=(
         "add -name OLD -region=OLD\nadd -region OLD -dynamic=OLD\nadd -segment OLD -file=absent.dat\nexit\n"))

@@ -284,11 +284,11 @@ def test_a_kill_of_a_jobs_first_node_sets_nothing(cluster, either):
 
 def test_a_query_ends_in_a_restarted_transaction_whose_neighbour_has_gone(either):
     m, neighbour = either.mumps(), either.mumps()
-    neighbour.run('set ^TMP("B",$job,1)=1,^N=0')
+    neighbour.run("set ^N=0")
     assert m.run('set ^TMP("A",$job,1)=1 tstart () set n=^N write:$trestart=1 "again",! read:$trestart=1 x '
                  'set q=$query(^TMP("A",$job,1)),^OUT=q write:\'$trestart "first",! read:\'$trestart x '
                  'tcommit  write "done",q') == "first"
-    neighbour.run("set ^N=1")
+    neighbour.run('set ^TMP("B",$job,1)=1,^N=1')
     assert m.run("") == "again"
     neighbour.run('kill ^TMP("B",$job)')
     assert m.run("") == "done"

@@ -204,7 +204,7 @@ def test_a_stop_in_a_wait_is_clean_after_a_socket_was_passed(cluster, gtm, other
     assert m.process.wait(60) == FORCEDHALT
 
 
-@pytest.mark.parametrize("end", [signal.SIGTERM])
+@pytest.mark.parametrize("end", [signal.SIGTERM, signal.SIGKILL])
 def test_what_a_transaction_wrote_to_a_socket_has_left_before_its_commit_does(cluster, gtm, other, end):
     m = gtm.mumps()
     with socket.create_server(("127.0.0.1", 0)) as listener:

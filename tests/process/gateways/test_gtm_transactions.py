@@ -4,7 +4,6 @@ import pytest
 
 from agent_faults import outage
 from cluster import wait_for
-from known_issues import known_issue, promised
 
 
 @pytest.fixture(params=[[], ["--no-runs"]], ids=["runs", "awaited"])
@@ -51,15 +50,22 @@ def test_a_conflict_with_no_list_of_variables_is_an_error_that_leaves_no_update(
     assert other.run("lock +^L:0 write $test") == "1"
 
 
-@pytest.mark.parametrize("reads", [1, pytest.param(3000, marks=known_issue(
-    "A TSTART with no list of variables can fail after input, though nobody wrote what it read"))])
+@pytest.mark.parametrize("reads", [1, 3000])
 def test_a_new_leader_fails_no_transaction_that_has_read_input(cluster, gtm, reads):
     m = gtm.mumps()
     pause(m, f'tstart  xecute "for i=1:1:{reads} set ^TMP($job,i)=$get(^A(i))" PAUSE tcommit')
     cluster.admin("member", "transfer")
-    said = m.run("")
-    promised("TRESTNOT" not in said)
-    assert said == ""
+    assert m.run("") == ""
+
+
+@pytest.mark.parametrize("change", ["set ^A(1)=1", "kill ^A(2)", "set ^A(2)=2;kill ^A(2)"])
+@pytest.mark.parametrize("then", ["", "set x=x+$get(^C) "])
+def test_a_write_that_changes_no_answer_fails_no_transaction_that_cannot_restart(pair, change, then):
+    m, other = pair
+    pause(m, f"set ^A(1)=1 tstart  set x=^A(1)+$order(^A(1)) PAUSE {then}set ^B=x tcommit  write ^B")
+    for part in change.split(";"):
+        other.run(part)
+    assert m.run("") == "1"
 
 
 def test_restart_all_lets_it_restart_with_all_its_variables(make_directory):
@@ -190,17 +196,26 @@ def test_a_transaction_that_is_too_large_changes_nothing(gtm):
     assert "TRANS2BIG" in said and said.endswith(":1100")
 
 
-def test_a_transaction_over_a_local_file_may_only_read_larch(mixed):
+def test_a_transaction_over_both_a_local_file_and_larch_may_only_read(mixed):
     m, other = mixed.mumps(), mixed.mumps()
     assert m.run("set ^A=1,^TMP=0 tstart  set ^TMP=^A write ^TMP trollback  write ^TMP") == "10"
-    assert "local file" in m.run("tstart  set ^A=^TMP tcommit")
-    assert m.run("write $tlevel,^A") == "01"
+    for update in "set ^A=^TMP", "set ^TMP=^A", "kill:^A ^TMP", "if $increment(^TMP),^A":
+        assert "local file" in m.run(f"tstart  {update} tcommit")
+        assert m.run("write $tlevel,^A,^TMP") == "010"
     for change in "set ^A=2", "set ^TMP=5":  # The engine finds the second by itself.
-        pause(m, "tstart () set ^TMP=^TMP+^A lock +^L($trestart) PAUSE tcommit  write ^TMP lock")
+        pause(m, "tstart () set x=^TMP+^A lock +^L($trestart) PAUSE tcommit  write x lock")
         other.run(change)
         assert m.run("") == ""
         assert other.run("lock +^L(0):0 write $test lock") == "1"
         assert m.run("") == ("2" if "^A" in change else "7")
+
+
+def test_an_unlock_after_a_change_of_a_local_file_waits_for_the_commit(mixed):
+    m, other = mixed.mumps(), mixed.mumps()
+    pause(m, "set ^TMP=0 tstart () lock +^L set ^TMP=^TMP+1 lock -^L PAUSE tcommit  for  set busy=1")
+    assert other.run("lock +^L:0 write $test") == "0"
+    m.start("")
+    assert other.run("lock +^L:30 write $test,^TMP") == "11"
 
 
 BANK = """\
@@ -277,13 +292,14 @@ def test_an_unlock_after_a_write_waits_for_the_commit(pair, tmp_path, unlock):
     assert m.result() == ""
 
 
-# The wait for input gives the name back. The commit waits for it again, and restarts if that takes too long.
+# The wait for a lock gives the name back. The commit waits for it again, and restarts if that takes too long.
 @pytest.mark.parametrize("held_for", [0.2, 3])
 def test_a_counter_that_a_transaction_changed_under_a_lock_is_not_given_out_twice(pair, held_for):
     m, other = pair
     m.run("set ^N=0")
-    m.run("tstart () lock +^N set (mine,^N)=^N+1 lock -^N write:'$trestart ! read:'$trestart go "
-          "tcommit  write mine")
+    other.run("lock +^BUSY")
+    m.run("tstart () lock +^N set (mine,^N)=^N+1 lock -^N,+^BUSY:.1,+^BUSY:.1 write:'$trestart ! "
+          "read:'$trestart go tcommit  write mine")
     assert other.run("lock +^N set mine=^N+1 write mine") == "1"
     m.start("")
     assert not m.finished(within=held_for)
@@ -311,3 +327,14 @@ def test_a_transaction_may_unlock_more_names_than_a_session_may_hold(gtm):
     assert "ancestors to be free" in m.run(save)
     assert other.run("lock  write $data(^A)") + m.run("trollback:$tlevel") == "0"
     assert m.run(save) + other.run("lock +^A:0 write $test,^A(100)") == "11"
+
+
+@pytest.mark.parametrize("wait", ["hang .01", 'open "/dev/null" close "/dev/null"', "if $&larch.pid(1)!1",
+                                  "lock +^BUSY:0"])
+def test_nobody_gets_between_an_unlock_and_its_commit(pair, wait):
+    m, other = pair
+    other.run("lock +^BUSY")
+    pause(m, f"tstart  lock +^PAT(7) set ^PAT(7)=5 lock -^PAT(7) {wait} PAUSE tcommit")
+    assert other.run("lock +^PAT(7):0 write $test") == "0"
+    assert m.run("") == ""
+    assert other.run("lock +^PAT(7) write ^PAT(7)") == "5"

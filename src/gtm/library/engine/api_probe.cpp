@@ -51,25 +51,26 @@ void find_locks(const Engine& engine, Layout& layout) {
   layout.api_lock_calls = {engine.function_starting_at(adding.back()), engine.function_starting_at(inner[1])};
 }
 
-// An entry of the table only saves M's place, and calls the function that does the work.
-std::vector<size_t> calls_behind(const Engine& engine, void* entry, size_t caller) {
-  constexpr size_t kLongestEntry = 256;
-  for (size_t end = 1 + sizeof(int32_t); end < kLongestEntry; ++end) {
-    const std::optional<size_t> callee = engine.function_called_before(static_cast<char*>(entry) + end);
-    std::vector<size_t> calls = callee ? engine.calls_of(*callee) : std::vector<size_t>();
-    std::erase_if(
-        calls, [&](size_t call) { return engine.function_around(engine.function_at<void>(call)) != caller; });
-    if (!calls.empty()) return calls;
-  }
-  throw std::runtime_error("the C API runs transactions in an unknown way");
-}
-
 int note_caller(void* caller) {
   *static_cast<void**>(caller) = __builtin_return_address(0);
   return 0;
 }
 
 }  // namespace
+
+// An entry of the table only saves M's place, and calls the function that does the work.
+std::vector<size_t> calls_behind(const Engine& engine, void* entry, std::optional<size_t> caller) {
+  constexpr size_t kLongestEntry = 256;
+  for (size_t end = 1 + sizeof(int32_t); end < kLongestEntry; ++end) {
+    const std::optional<size_t> callee = engine.function_called_before(static_cast<char*>(entry) + end);
+    std::vector<size_t> calls = callee ? engine.calls_of(*callee) : std::vector<size_t>();
+    std::erase_if(calls, [&](size_t call) {
+      return caller && engine.function_around(engine.function_at<void>(call)) != caller;
+    });
+    if (!calls.empty()) return calls;
+  }
+  throw std::runtime_error("the engine runs transactions in an unknown way");
+}
 
 void find_api_calls(const Engine& engine, const std::array<void*, 3>& transaction_entries, Layout& layout) {
   find_locks(engine, layout);

@@ -9,12 +9,17 @@
 
 namespace larch::gtm {
 
-// One of the engine's own errors, which it would raise on a local file. Programs rely on these numbers, so
-// every release has the same.
+// Programs rely on these numbers, so every release has the same.
+inline constexpr int kRestartCode = 150'376'098;
+inline constexpr int kInterruptCode = 150'379'866;
+inline constexpr int kRepeatedInterruptCode = 150'380'274;
+inline constexpr int kTimeoutCode = 150'384'408;
+
+// One of the engine's own errors, which it would raise on a local file.
 class EngineError : public Error {
  public:
   // The engine takes this one for an order to restart the transaction.
-  static EngineError restart() { return {150'376'098, ""}; }
+  static EngineError restart() { return {kRestartCode, ""}; }
   static EngineError old_lock(const Engine& engine) {
     return {150'376'074, text(engine, "TPLOCK, Cannot release LOCK(s) held prior to current TSTART")};
   }

@@ -20,6 +20,8 @@ class Interpreter {
   uint32_t restarts() const { return variable<uint32_t>(layout_.restarts); }
   uint32_t& tries() const { return variable<uint32_t>(layout_.tries); }
   bool has_used_file() const { return variable<void*>(layout_.used_files) != nullptr; }
+  bool has_changed_file() const;  // In the present transaction.
+  bool is_in_trap() const { return variable<void*>(layout_.error_frame) != nullptr; }
   const KeyBuffer& key() const { return *variable<KeyBuffer*>(layout_.key); }
   KeyBuffer& found_key() const { return *variable<KeyBuffer*>(layout_.found_key); }
   void*& region() const { return variable<void*>(layout_.region); }

@@ -1,5 +1,6 @@
 // The call-outs of the program in setup/probe.cpp.
 #include <execinfo.h>
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <unistd.h>
 
@@ -17,6 +18,7 @@
 
 #include "base/file.h"
 #include "gtm/library/engine/api_probe.h"
+#include "gtm/library/engine/errors.h"
 #include "gtm/library/engine/remote_probe.h"
 #include "gtm/library/guards/api_errors.h"
 #include "gtm/library/guards/interrupts.h"
@@ -33,10 +35,10 @@ struct Probe {
     event = timeout = local_names = level;
     for (size_t offset = 0; offset + sizeof(void*) <= variables.size(); offset += sizeof(void*))
       local_locks.push_back(offset);
-    frame = used_files = local_locks;
+    frame = used_files = error_frame = local_locks;
     for (size_t offset = 0; offset + sizeof(uint32_t) <= variables.size(); offset += sizeof(uint32_t))
       tries.push_back(offset);
-    restart_count = tries;
+    restart_count = error_code = tries;
     const std::string process = std::to_string(::getpid());
     for (size_t offset = 0; offset + sizeof(Value) <= variables.size(); offset += alignof(Value)) {
       const Value& value = value_at(offset);
@@ -72,6 +74,10 @@ struct Probe {
   Offsets restart_count;
   Offsets tries;
   Offsets used_files;
+  std::optional<std::vector<std::pair<size_t, size_t>>>
+      file_changes;  // Each list, with a place in its records.
+  Offsets error_frame;
+  Offsets error_code;
   const uintptr_t* timers_name = nullptr;  // In the record that the engine will use for its next timer.
   std::set<size_t> lock_timer;
   Layout found;  // What needs no narrowing down.
@@ -172,6 +178,21 @@ void find_restarting(Probe& probe) {
   add_copies(probe.engine, probe.found);
 }
 
+// As Interpreter::has_changed_file, for what may be no list at all.
+std::optional<bool> is_set_in_list(uintptr_t record, size_t place) {
+  static const int memory = ::open("/proc/self/mem", O_RDONLY | O_CLOEXEC);
+  const auto read = [](uintptr_t address, auto& word) {
+    return ::pread(memory, &word, sizeof word, static_cast<off_t>(address)) == sizeof word;
+  };
+  bool is_set = false;
+  for (int files = 0; files < 2; ++files) {
+    uint32_t word = 0;
+    if (!read(record + place, word) || !read(record, record)) return std::nullopt;
+    is_set |= word != 0;
+  }
+  return record == 0 ? std::optional(is_set) : std::nullopt;
+}
+
 Layout layout_of(const Probe& probe) {
   Layout layout = probe.found;
   layout.build = probe.engine.build();
@@ -189,6 +210,13 @@ Layout layout_of(const Probe& probe) {
   // It keeps a transaction's files in several lists, any of which will do.
   if (probe.used_files.empty()) throw std::runtime_error("no place holds a transaction's files");
   layout.used_files = probe.used_files.front();
+  if (probe.file_changes && !probe.file_changes->empty())
+    std::tie(layout.used_files, layout.file_changes) = probe.file_changes->front();
+  if (probe.error_frame.empty()) throw std::runtime_error("no place holds the frame of an error");
+  layout.error_frame = probe.error_frame.front();
+  if (!probe.engine.is_yottadb()) layout.error_code = only(probe.error_code, "an error's code");
+  layout.commit_calls = calls_behind(probe.engine, probe.transaction_entries[1]);
+  layout.roll_back_calls = calls_behind(probe.engine, probe.transaction_entries[2]);
   probe.remote.describe(layout);
   return layout;
 }
@@ -273,6 +301,33 @@ extern "C" void larch_probe_used(int /*count*/, long any) {
   take([&](Probe& probe) { probe.keep_set(probe.used_files, any != 0); });
 }
 
+extern "C" void larch_probe_changed(int /*count*/, long any) {
+  take([&](Probe& probe) {
+    constexpr size_t kSearchedBytes = 128;
+    if (!probe.file_changes) {
+      probe.file_changes.emplace();
+      for (size_t place = sizeof(void*); place < kSearchedBytes; place += sizeof(uint32_t)) {
+        for (const size_t list : probe.used_files) probe.file_changes->emplace_back(list, place);
+      }
+    }
+    std::erase_if(*probe.file_changes, [&](const auto& each) {
+      return is_set_in_list(probe.word_at(each.first), each.second) != (any != 0);
+    });
+  });
+}
+
+// The trap's own frame lies just below that of the error.
+extern "C" void larch_probe_trapped(int /*count*/, long is_in_trap) {
+  take([&](Probe& probe) {
+    constexpr uintptr_t kLargestFrame = 4096;
+    if (is_in_trap == 0) return probe.keep_set(probe.error_frame, false);
+    constexpr int kDivisionByZero = 150'373'210;
+    probe.keep_count(probe.error_code, kDivisionByZero);
+    const uintptr_t frame = probe.word_at(only(probe.frame, "the present frame"));
+    std::erase_if(probe.error_frame, [&](size_t at) { return probe.word_at(at) - frame > kLargestFrame; });
+  });
+}
+
 extern "C" void larch_probe_ordered(int /*count*/, long from, long found) {
   take([&](Probe& probe) { probe.remote.after_order(Key::of("A", from).bytes, Key::of("A", found).bytes); });
 }
@@ -289,6 +344,7 @@ extern "C" void larch_probe_restart(int /*count*/) {
           probe.engine.long_jump(), +[](void* place, int value) {
             take([](Probe& jumping) {
               if (!std::exchange(jumping.awaits_restart, false)) return;
+              jumping.keep_count(jumping.error_code, kInterruptCode);
               std::vector<void*>& stack = jumping.restarts.emplace_back(64);
               stack.resize(::backtrace(stack.data(), static_cast<int>(stack.size())));
             });

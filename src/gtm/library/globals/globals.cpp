@@ -83,8 +83,6 @@ const Read* Globals::read_for(const Reference& reference, std::string_view node)
 Answer Globals::read(const Reference& reference) {
   const Access access = reference.access;
   const std::string_view node = node_of(reference);
-  // ZWRITE gets a value once $DATA has said that there is one.
-  const bool was_just_there = last_.number % 10 == 1 && std::get<Data>(reads_[1]).key.bytes == node;
   const Read* const read = read_for(reference, node);
   if (read == nullptr) return {};
   std::string_view root = markers_.root_of(node);
@@ -100,7 +98,6 @@ Answer Globals::read(const Reference& reference) {
     access == Access::data&& running_merge() == nullptr ? markers_.check_above(node) : markers_.check(root);
   }
   ask(*read);
-  if (access == Access::get && !last_.value) transactions_.on_missing_value(was_just_there);
   if (is_query(access)) enter_root(root, is_reverse(access));
   return answer_of(last_);
 }

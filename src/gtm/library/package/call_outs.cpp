@@ -6,19 +6,16 @@
 #include <algorithm>
 #include <cctype>
 #include <charconv>
-#include <cstdlib>
-#include <fstream>
-#include <map>
-#include <set>
 #include <utility>
 
 #include "gateway/gnp/protocol.h"
+#include "gtm/library/engine/errors.h"
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/guards/interrupts.h"
 #include "gtm/library/guards/views.h"
 #include "gtm/library/jobs/jobs.h"
 #include "gtm/library/package/package.h"
-#include "gtm/setup/call_out_table.h"
+#include "gtm/library/rewind/rewind.h"
 
 namespace larch::gtm {
 namespace {
@@ -34,10 +31,10 @@ struct Text {
 
 Package* package = nullptr;
 std::string* last_error = nullptr;
-// The engine jumps out of a step if it can't open a region, or rejects its name or an argument.
-// That must fail the group.
-bool is_in_step = false;
-uintptr_t* return_address = nullptr;  // From the engine's code for the present call, to M's.
+// Since the last call. It may have kept a step from being reached, and so must fail the group.
+bool has_raised_error = false;
+bool has_called_in_transaction = false;  // Since the group began.
+uintptr_t* return_address = nullptr;     // From the engine's code for the present call, to M's.
 
 void expect_arguments(int given, int wanted) {
   if (given != wanted) throw Error(Status::invalid, fmt::format("this call takes {} arguments", wanted));
@@ -64,7 +61,6 @@ int call(int given, int wanted, const std::function<void()>& work) {
 
 // A step's failure is kept for the commit, so that no trap can let the group go on without it.
 int step(int given, int wanted, const std::function<void(Atomic&)>& add) {
-  is_in_step = false;
   return call(0, 0, [&] {
     package->add_step([&](Atomic& group) {
       expect_arguments(given, wanted);
@@ -106,37 +102,13 @@ enum Argument : uint8_t { kResult = 1, kPackage, kFunction, kCount = 5, kFirst }
 
 bool is_ours(Call& call) { return call.argument<Value*>(kPackage)->string() == "larch"; }
 
-// Each entry of a table begins with its name and a colon.
-std::set<std::string, std::less<>> routines_in(std::string_view package_name) {
-  std::set<std::string, std::less<>> routines;
-  for (const char* prefix : {"GTMXC", "ydb_xc"}) {
-    const std::string variable = fmt::format("{}{}{}", prefix, package_name.empty() ? "" : "_", package_name);
-    const char* file = std::getenv(variable.c_str());  // NOLINT(concurrency-mt-unsafe)
-    std::ifstream table(file != nullptr ? file : "");
-    for (std::string line; std::getline(table >> std::ws, line);) {
-      if (const size_t colon = line.find(':'); colon != std::string::npos)
-        routines.insert(line.substr(0, colon));
-    }
-  }
-  return routines;
-}
-
-// Like the engine, this reads a table at the first call that finds it.
-bool has_routine(std::string_view package_name, std::string_view routine) {
-  const SignalsPostponed postponed;
-  static auto& tables = *new std::map<std::string, std::set<std::string, std::less<>>>;
-  auto& routines = tables[std::string(package_name)];
-  if (routines.empty()) routines = routines_in(package_name);
-  return routines.contains(routine);
-}
-
-// A routine that doesn't exist, in any package, may be a misspelt step.
-bool may_be_step(Call& call) {
-  constexpr std::array kSteps{"equals", "has", "set", "increment", "kill", "zkill"};
-  const std::string_view function = call.argument<Value*>(kFunction)->string();
-  if (!is_ours(call)) return !has_routine(call.argument<Value*>(kPackage)->string(), function);
-  return std::ranges::count(kSteps, function) != 0 ||
-         kCallOutTable.find(fmt::format("\n{}:", function)) == std::string_view::npos;
+// M code goes on by a jump with 1 after each error, and after each interrupt.
+void on_jump(const Interpreter& interpreter, Call& call) {
+  const int code = interpreter.error_code();
+  if (call.argument<int>(1) != 1 || code == kInterruptCode || code == kRepeatedInterruptCode) return;
+  if (code == kTimeoutCode && timeout_resumes()) return;
+  // A restart would add its steps twice.
+  if (code != kRestartCode || has_called_in_transaction) has_raised_error = true;
 }
 
 // GT.M looks at the status only if something is to get the result, which is not so after DO.
@@ -148,13 +120,17 @@ void heed_status(Call& call) {
 // What only the engine can do for a call, before it leaves the engine.
 void prepare_call(const Process& process, Call& call) {
   heed_status(call);
-  if (std::exchange(is_in_step, may_be_step(call))) {
-    const SignalsPostponed postponed;
-    package->add_step([](Atomic&) { throw Error(Status::invalid, "a step of the group raised an error"); });
-  }
   if (!is_ours(call)) return;
+  if (std::exchange(has_raised_error, false)) {
+    const SignalsPostponed postponed;
+    package->add_step([](Atomic&) {
+      throw Error(Status::invalid, "an error or a restart came between the group's begin and its commit");
+    });
+  }
   return_address = &call.return_address;
   const std::string_view function = call.argument<Value*>(kFunction)->string();
+  has_called_in_transaction =
+      function != "begin" && (has_called_in_transaction || process.interpreter().transaction_level() > 0);
   const int references = function == "merge" ? 2 : function == "error" ? 0 : 1;
   std::array<bool, 2> is_elsewhere{};
   // The engine moves its strings about, so each name is looked up afresh.
@@ -175,6 +151,9 @@ void prepare_call(const Process& process, Call& call) {
 
 void enable_call_outs(Process& process) {
   process.interpreter().before(Operation::call_out, [&process](Call& call) { prepare_call(process, call); });
+  process.engine().before(process.engine().long_jump(),
+                          [&process](Call& call) { on_jump(process.interpreter(), call); });
+  rewind::keep_values(has_raised_error);
   package = new Package(process);
   last_error = new std::string;
 }

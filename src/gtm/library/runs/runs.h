@@ -54,6 +54,7 @@ class Runs final : rewind::Owner, Speculation {
   // If it can't restart, a conflict after a barrier is an error. So some of its output is held back.
   // A run holds none, since it could neither show nor drop that if its outcome were unknown.
   void before_transaction(bool can_restart);
+  void note_time_limit();    // As its TSTART is about to read it.
   void after_transaction();  // Of a run.
   void end_guard();
   bool is_guarding() const { return mode_ == Mode::guarding; }

@@ -48,9 +48,12 @@ void Runs::before_transaction(bool can_restart) {
   advance_.give_back();
   advance_.forget_wants();
   if (!can_checkpoint()) return;
-  longest_transaction_ = longest_transaction();
   owed_ = Owed::guard;
   throw Leave();
+}
+
+void Runs::note_time_limit() {
+  if (is_guarding()) longest_transaction_ = longest_transaction();
 }
 
 void Runs::after_transaction() {

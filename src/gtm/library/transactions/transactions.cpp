@@ -7,6 +7,8 @@
 #include "gtm/library/globals/regions.h"
 #include "gtm/library/guards/views.h"
 #include "gtm/library/locks/lock_commands.h"
+#include "gtm/library/transactions/time_limit.h"
+#include "tree/spans.h"
 
 namespace larch::gtm {
 namespace {
@@ -15,15 +17,29 @@ namespace {
 constexpr uint32_t kLastTry = 3;
 constexpr int kNoList = -1;            // As TSTART's count of variables.
 constexpr Duration kLongWait = 300ms;  // For a lock. It has ended any turn.
+constexpr int kMostRenewals = 4;
 
-int (*next_get)(Value*) = nullptr;
-bool needs_value = false;  // The engine raises GVUNDEF if the present get finds none.
+using Ending = int(int level);  // A commit takes no level, and a rollback gives no status.
+Ending* next_commit = nullptr;
+Ending* next_roll_back = nullptr;
+std::function<void()>* after_ending = nullptr;
 
-int get_needed_value(Value* value) {
-  needs_value = true;
-  const int found = next_get(value);
-  needs_value = false;
-  return found;
+template <Ending*& Next>
+int end_and_follow(int level) {
+  const int status = Next(level);
+  (*after_ending)();
+  return status;
+}
+
+// As a file's last try shuts others out of whole regions.
+void widen_to_globals(Claim& claim) {
+  std::vector<Span> spans = std::move(claim.writes);
+  for (const Span& span : claim.reads) {
+    spans.push_back(span);
+    if (const size_t end = span.begin.find('\0'); end != std::string::npos)
+      spans.push_back(Span::subtree({span.begin.substr(0, end + 1)}));
+  }
+  claim.reads = claim.writes = coarsened(united(std::move(spans)), {kMaxClaimedSpans, 32 << 10});
 }
 
 }  // namespace
@@ -59,23 +75,29 @@ void Transactions::restart() {
     runs_.run().roll_back(0);
     return runs_.run().begin_level();
   }
-  unseen_locks_.end_try();
-  reads_ = 0;
-  owes_check_ = false;
-  claim_ = shared_.restart(BootClock::now() - began_);
+  end_try();
+  last_try_ = BootClock::now() - began_;
+  claim_ = shared_.restart(last_try_);
+  claim_->takes_uncommitted = false;  // The program could act on a write that is then lost.
+  if (lost_.is_last_try() && was_cut_short_) widen_to_globals(*claim_);
+  was_cut_short_ = false;
   began_ = BootClock::now();
 }
 
 void Transactions::on_conflict(const Key& culprit) {
+  lost_.on_loss(BootClock::now());
+  if (lost_.is_hopeless(BootClock::now()))
+    throw Error(Status::limit, "this transaction has met a conflict in every try for five minutes");
   if (!runs_.is_guarding()) return allow_restart();
   runs_.lose_guarded(culprit);
   restart();
   throw Runs::Leave();
 }
 
-void Transactions::begin(uintptr_t depth, bool can_restart) {
+void Transactions::begin(uintptr_t depth, uintptr_t place, bool can_restart) {
   follow_engine();
   if (process_.interpreter().transaction_level() != levels_.size()) return;
+  restore_time_limit();
   if (!is_open()) runs_.before_transaction(can_restart);
   if (runs_.is_open()) {
     runs_.run().begin_level();
@@ -85,6 +107,10 @@ void Transactions::begin(uintptr_t depth, bool can_restart) {
   if (!is_open()) {
     restarts_ = tries_ = 0;
     first_depth_ = depth;
+    log_.reset();
+    if (!can_restart) log_.emplace();
+    spend_time_limit(place);
+    runs_.note_time_limit();
     began_ = BootClock::now();
   }
   levels_.push_back(locks_.holds);
@@ -118,13 +144,20 @@ bool Transactions::commit(uintptr_t depth) {
   if (has_used_file && shared_.has_writes()) {
     throw Error(Status::invalid, "a transaction that changes Larch's nodes can't use a local file too");
   }
-  // A lone read would pass unchecked. But M may rely on it until now, with a lock or a local file.
-  if (reads_ == 1 && !shared_.has_writes()) read(first_read_);
-  if (shared_.has_writes() && !unseen_locks_.retake_for_commit()) {
+  // Nothing could keep those nodes as they are until the file's commit.
+  if (!shared_.reads().empty() && process_.interpreter().has_changed_file())
+    throw Error(Status::invalid, "a transaction that changes a local file can't read Larch's nodes too");
+  if (has_updates() && !unseen_locks_.retake_for_commit()) {
     on_conflict({});
     return false;
   }
-  if (!succeeds(shared_.commit_requests(process_.restamp()))) return false;
+  if (runs_.owes_output() && shared_.has_writes()) {
+    // No conflict can be hidden once that has left, so it goes back for a turn first.
+    if (runs_.is_first_guarded_try() && !shared_.reads().empty()) on_conflict({});
+    if (!succeeds(Step::last_check)) return false;
+    runs_.end_guard();
+  }
+  if (!succeeds(Step::commit)) return false;
   awaits_local_commit_ = has_used_file;
   if (!has_used_file) end();
   return true;
@@ -137,41 +170,67 @@ void Transactions::take_turn() {
   has_turn_ = true;
   shared_.on_claimed(or_throw(process_.read(*claim)));
   began_ = BootClock::now();
+  if (!log_) return;
+  for (const Read& question : ReadList::unpack(claim->questions, kMaxClaimedReads)) {
+    if (const Result* answer = shared_.reads().brought(question)) log_->add(question, *answer);
+  }
 }
 
-// The lock's last holder has probably changed what this try read. To go on would only hold up the others.
-void Transactions::end_try_if_lost() {
-  if (!runs_.is_guarding()) return;
-  std::vector<Command> check = shared_.check_requests(process_.restamp());
-  if (check.empty()) return;
-  const Result verdict = process_.execute_all(std::move(check));
-  if (verdict.status == Status::conflict && runs_.is_guarding()) on_conflict(verdict.key);
+// So no way out of a try needs a check, be it a rollback, an error or a loop that never ends. But the engine
+// would abandon an error trap rather than restart in it.
+void Transactions::check_reads() {
+  const size_t reads = shared_.reads().count();
+  if (!instant_.needs_check(reads) && !(owes_check_ && runs_.is_guarding())) return;
+  if (process_.interpreter().is_in_trap() && !runs_.is_guarding()) return;
+  owes_check_ = false;
+  if (succeeds(Step::check)) return instant_.on_checked(shared_.reads().count());
+  if (!process_.interpreter().is_in_trap()) throw EngineError::restart();
 }
 
-bool Transactions::reads_hold() { return succeeds(shared_.check_requests(process_.restamp())); }
-
-bool Transactions::succeeds(std::vector<Command> requests) {
-  if (requests.empty()) return true;
-  has_turn_ = false;
-  Result verdict = process_.execute_all(std::move(requests));
-  if (verdict.status != Status::conflict) return checked(std::move(verdict)).ok();
-  on_conflict(verdict.key);
-  return false;
+bool Transactions::succeeds(Step step) {
+  for (int renewals = 0;; ++renewals) {
+    std::vector<Command> requests = step == Step::commit
+                                        ? shared_.commit_requests(process_.restamp())
+                                        : shared_.check_requests(process_.restamp(), Transaction::Turn::kept);
+    if (requests.empty()) return true;
+    if (step == Step::commit) has_turn_ = false;
+    Result verdict = process_.execute_all(std::move(requests));
+    if (verdict.status != Status::conflict) return checked(std::move(verdict)).ok();
+    if (!runs_.is_guarding() && renewals < kMostRenewals && renew_reads()) continue;
+    was_cut_short_ = step == Step::check;
+    on_conflict(verdict.key);
+    return false;
+  }
 }
 
-// A turn may bring a value whose write can yet be lost. The program must not give up for such a reason.
-bool Transactions::roll_back_by_command(long level, uintptr_t depth) {
+// A conflict would be an error, though it may have changed no answer. If each read gives the same now, in a
+// turn, the try may as well have made them now.
+bool Transactions::renew_reads() {
+  if (!log_ || !log_->is_whole()) return false;
+  client::ReadSet reads = shared_.reads();
+  Claim claim = reads.next_try(shared_.writes().updates(), kLongestClaim);
+  claim.questions.clear();
+  claim.locks.clear();
+  has_turn_ = true;
+  reads.on_claimed(or_throw(process_.read(claim)));
+  const bool agree = log_->all_agree([&](const Read& read) {
+    Result answer = or_throw(process_.read(read));
+    reads.add(read, answer);
+    return answer;
+  });
+  if (agree) {
+    shared_.reads() = std::move(reads);
+    instant_.doubt_all();
+  }
+  return agree;
+}
+
+void Transactions::roll_back_by_command(long level, uintptr_t depth) {
   follow_engine();
   if (level < 0) level += std::ssize(levels_);
-  if (level < 0 || level >= std::ssize(levels_)) return true;  // The engine raises an error.
-  if (level == 0 && is_called_in(depth)) return true;          // If it agrees, catch_up() will see that.
-  try {
-    if (level == 0 && shared_.saw_uncommitted() && !reads_hold()) return false;
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch)
-    // A rollback must never fail. The next reference will.
-  }
+  if (level < 0 || level >= std::ssize(levels_)) return;  // The engine raises an error.
+  if (level == 0 && is_called_in(depth)) return;          // If it agrees, catch_up() will see that.
   roll_back(level);
-  return true;
 }
 
 void Transactions::roll_back(size_t level) {
@@ -189,13 +248,20 @@ void Transactions::undo(size_t level) {
   if (!process_.is_exiting()) runs_.give_back(dropped);
 }
 
+void Transactions::end_try() {
+  instant_.end_try();
+  owes_check_ = false;
+  if (log_) log_.emplace();
+  unseen_locks_.end_try();
+}
+
 void Transactions::end() {
   levels_.clear();
   shared_ = {};
-  reads_ = 0;
-  owes_check_ = false;
   claim_.reset();
-  unseen_locks_.end_try();
+  lost_ = {};
+  log_.reset();
+  end_try();
   if (std::exchange(has_turn_, false) && !process_.is_exiting()) process_.send(Read(Claim{}));
   runs_.end_guard();
 }
@@ -218,16 +284,23 @@ Result Transactions::checked(Result result) const {
 }
 
 Result Transactions::ask(const Read& read) {
-  if (reads_++ == 0) first_read_ = read;
-  return process_.read(read);
+  Result answer = process_.read(read);
+  if (!answer.ok()) return answer;
+  instant_.on_answer(answer.provenance);
+  if (log_) log_->add(read, answer);
+  return answer;
 }
 
 Result Transactions::read(const Read& read, bool may_begin_run) {
   if (claim_) take_turn();
-  if (std::exchange(owes_check_, false)) end_try_if_lost();
   Result result = is_awaited() ? shared_.read(read, std::bind_front(&Transactions::ask, this))
                                : runs_.read(read, may_begin_run);
   if (!result.ok()) or_throw(Result(result));
+  if (is_awaited()) {
+    check_reads();
+  } else if (is_open()) {
+    instant_.knows(result.provenance.copy);  // It may be tried again, with awaited calls.
+  }
   return result;
 }
 
@@ -245,7 +318,10 @@ Result Transactions::update(Update update) {
   check_right_to_write(key_of(update));
   if (!is_awaited()) return or_throw(runs_.update(std::move(update)));
   take_turn();
-  return checked(shared_.write(std::move(update), std::bind_front(&Transactions::ask, this)));
+  const bool reads = std::holds_alternative<Increment>(update);
+  Result result = shared_.write(std::move(update), std::bind_front(&Transactions::ask, this));
+  if (reads) check_reads();
+  return checked(std::move(result));
 }
 
 Result Transactions::lock(const std::vector<Key>& names, const LockWait& wait) {
@@ -253,15 +329,17 @@ Result Transactions::lock(const std::vector<Key>& names, const LockWait& wait) {
   if (!process_.foresees_refusal(Lock{names}) && runs_.lock(names, timeout)) return {};
   if (!is_open()) return process_.lock(names, LockMode::exclusive, wait);
   const Instant asked = BootClock::now();
+  const bool is_timed = timeout > 0s && timeout != Duration::max();
+  if (is_timed && lost_.has_waited_for(names)) {
+    process_.cancel_lock_timer();
+    process_.interpreter().out_of_time() = 1;
+  }
   Result result = unseen_locks_.lock(names, wait);
-  if (reads_ > 0 && BootClock::now() - asked >= kLongWait) owes_check_ = true;
+  if (is_timed && !result.ok() && wait.has_timed_out()) lost_.on_lock_timeout(names);
+  // The last holder has probably changed what this try read. To go on would only hold up the others.
+  if (!shared_.reads().empty() && BootClock::now() - asked >= kLongWait) owes_check_ = true;
   if (result.ok()) shared_.on_lock({.names = names, .timeout = timeout > 0s ? Timeout() : Timeout(0ms)});
   return result;
-}
-
-// The node may have gone since this try found it, and then the error would be no fault of the program's.
-void Transactions::on_missing_value(bool was_just_there) {
-  if (is_awaited() && (needs_value || was_just_there) && !reads_hold()) throw EngineError::restart();
 }
 
 void Transactions::check_may_update() const {
@@ -274,7 +352,17 @@ void Transactions::intercept_commands() {
   const Interpreter& interpreter = process_.interpreter();
   const Layout& layout = interpreter.layout();
   rewind::keep(*this);
-  rewind::keep_values(needs_value);
+  guard_time_limit(interpreter);
+  // Its locks must go as soon as the engine has ended a try, whatever the program does next.
+  after_ending = new std::function<void()>([this] {
+    if (!is_open() || process_.is_forked()) return;
+    const SignalsPostponed postponed;
+    catch_up();
+  });
+  const Engine& engine = process_.engine();
+  next_commit = engine.redirect_calls(layout.commit_calls, end_and_follow<next_commit>);
+  next_roll_back = engine.redirect_calls(layout.roll_back_calls, end_and_follow<next_roll_back>);
+  engine.before(engine.long_jump(), [](Call&) { (*after_ending)(); });  // That is how a restart ends.
   // M code and YottaDB's C API reach each command by their own calls. If `step` fails, the engine restarts.
   const auto intercept = [&](Operation operation, const std::vector<size_t>& api_calls, const auto& step) {
     interpreter.before(operation, [&interpreter, step](Call& call) {
@@ -285,14 +373,14 @@ void Transactions::intercept_commands() {
       call.target = interpreter.original<void>(Operation::restart);
       call.argument<int>(0) = 1;
     });
-    process_.engine().before_calls(api_calls, [step](Call& call) {
+    engine.before_calls(api_calls, [step](Call& call) {
       or_raise([&] {
         if (!step(call, 0)) throw EngineError::restart();
       });
     });
   };
   intercept(Operation::begin_transaction, layout.api_begin_calls, [this](Call& call, uintptr_t depth) {
-    begin(depth, call.argument<int>(2) != kNoList);
+    begin(depth, call.return_address, call.argument<int>(2) != kNoList);
     return true;
   });
   // That would be a barrier inside the transaction, after which a conflict can't be hidden.
@@ -302,7 +390,8 @@ void Transactions::intercept_commands() {
   intercept(Operation::commit, layout.api_commit_calls,
             [this](Call&, uintptr_t depth) { return commit(depth); });
   intercept(Operation::roll_back, layout.api_roll_back_calls, [this](Call& call, uintptr_t depth) {
-    return roll_back_by_command(call.argument<int>(0), depth);
+    roll_back_by_command(call.argument<int>(0), depth);
+    return true;
   });
   if (process_.settings().restart_all) {
     interpreter.before(Operation::begin_transaction, [](Call& call) {
@@ -316,25 +405,6 @@ void Transactions::intercept_commands() {
     // If it can't be restarted, neither counter would move in the last try.
     if (is_open() && restarts_ == 0) allow_restart();
   });
-  next_get = interpreter.replace(Operation::get, get_needed_value);
-  // A restart ends with a jump, but ZGOTO rolls back unseen. The locks must go before the program waits.
-  const Hook follow = [this](Call&) {
-    needs_value = false;
-    if (!is_open() || process_.is_forked()) return;
-    const SignalsPostponed postponed;
-    catch_up();
-  };
-  process_.engine().before(process_.engine().long_jump(), follow);
-  // The program may be waiting for somebody who needs a name that it has not asked for.
-  const Hook before_wait = [this, follow](Call& call) {
-    follow(call);
-    if (!is_open() || process_.is_forked()) return;
-    const SignalsPostponed postponed;
-    unseen_locks_.give_back();
-  };
-  process_.engine().before("fork", before_wait);
-  interpreter.before(Operation::call_out, before_wait);
-  for (const Operation operation : kWaits) interpreter.before(operation, before_wait);
 }
 
 }  // namespace larch::gtm

@@ -7,6 +7,9 @@
 #include "gateway/gnp/holds.h"
 #include "gtm/library/process.h"
 #include "gtm/library/runs/runs.h"
+#include "gtm/library/transactions/lost_tries.h"
+#include "gtm/library/transactions/one_instant.h"
+#include "gtm/library/transactions/read_log.h"
 #include "gtm/library/transactions/unseen_locks.h"
 
 namespace larch::gtm {
@@ -40,7 +43,6 @@ class Transactions final : rewind::State {
   // Outside a transaction, these go straight to the run or the session.
   Result read(const Read& read, bool may_begin_run = false);
   Result update(Update update);
-  void on_missing_value(bool was_just_there);  // The last get found none.
   // Throws in a transaction that the engine began by itself, for a trigger on a local file.
   void check_may_update() const;
 
@@ -50,7 +52,7 @@ class Transactions final : rewind::State {
   Result lock(const std::vector<Key>& names, const LockWait& wait);
   // The program has let go of these. Returns those that the cluster is to free now.
   std::vector<Key> on_unlock(std::vector<Key> names) {
-    return shared_.has_writes() ? unseen_locks_.keep_until_commit(std::move(names)) : names;
+    return has_updates() ? unseen_locks_.keep_until_commit(std::move(names)) : names;
   }
   // Those that were held at the last TSTART, or null.
   const gnp::Holds* old_locks() const { return is_open() ? &levels_.back() : nullptr; }
@@ -58,30 +60,35 @@ class Transactions final : rewind::State {
   void before_exit();
 
  private:
+  enum class Step : uint8_t { check, last_check, commit };
+
   // No checkpoint is taken in a transaction.
   void save() override;
   void restore() override;
 
   bool is_awaited() const { return is_open() && !runs_.is_open(); }
+  bool has_updates() const {
+    return shared_.has_writes() || (is_open() && process_.interpreter().has_changed_file());
+  }
   void catch_up();
   void restart();
   void on_conflict(const Key& culprit);
   // `depth` is that of M code in the C stack, or 0 for YottaDB's C API.
-  void begin(uintptr_t depth, bool can_restart);
-  bool commit(uintptr_t depth);                            // False if the engine must restart.
-  bool roll_back_by_command(long level, uintptr_t depth);  // The same.
+  void begin(uintptr_t depth, uintptr_t place, bool can_restart);
+  bool commit(uintptr_t depth);  // False if the engine must restart.
+  void roll_back_by_command(long level, uintptr_t depth);
   bool is_called_in(uintptr_t depth) const;
   void roll_back(size_t level);
   void undo(size_t level);
+  void end_try();
   void end();
   void check_right_to_write(const Key& key);
   void allow_restart();
   void take_turn();
-  void end_try_if_lost();
   Result ask(const Read& read);  // For the transaction.
-  // Each is false if it met a conflict.
-  bool reads_hold();
-  bool succeeds(std::vector<Command> requests);
+  void check_reads();            // Restarts the try, unless all that it has read was true at one instant.
+  bool succeeds(Step step);      // False if it met a conflict.
+  bool renew_reads();
   Result checked(Result result) const;
 
   Process& process_;
@@ -95,9 +102,12 @@ class Transactions final : rewind::State {
   Instant began_;                   // The present try.
   std::optional<Claim> claim_;      // For it, until it first needs Larch.
   bool has_turn_ = false;
-  bool owes_check_ = false;  // It has waited long for a lock, and not read since.
-  size_t reads_ = 0;         // That Larch has answered for it.
-  Read first_read_;
+  Duration last_try_{};
+  OneInstant instant_;
+  bool owes_check_ = false;     // It has waited long for a lock, and not read since.
+  bool was_cut_short_ = false;  // By a check, and so it may not have reached all that it needs.
+  LostTries lost_;
+  std::optional<ReadLog> log_;  // If it can't be restarted.
   // The engine's counters, as they were last seen.
   uint32_t restarts_ = 0;
   uint32_t tries_ = 0;

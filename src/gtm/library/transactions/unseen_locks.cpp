@@ -14,7 +14,8 @@ constexpr size_t kMostNames = 16384;  // That leaves the program some of the loc
 Result UnseenLocks::lock(const std::vector<Key>& names, const LockWait& wait) {
   const bool may_wait = !held_.empty() && !wait.has_timed_out();
   Result result = process_.lock(names, LockMode::exclusive, may_wait ? LockWait{[] { return true; }} : wait);
-  if (!result.ok()) give_back();  // A program may also wait by asking again and again.
+  // A program may also wait by asking again and again.
+  if (!result.ok() && !held_.empty() && (may_wait || !refused_.insert(names.front()).second)) give_back();
   if (may_wait && !result.ok()) result = process_.lock(names, LockMode::exclusive, wait);
   return result;
 }
@@ -78,6 +79,7 @@ void UnseenLocks::give_back() {
 void UnseenLocks::end_try() {
   give_back();
   unlocked_.clear();
+  refused_.clear();
   depth_ = kMaxSubscripts;
 }
 

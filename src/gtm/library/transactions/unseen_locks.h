@@ -8,8 +8,8 @@
 namespace larch::gtm {
 
 // Names that a transaction holds, though its program has unlocked them after a write. The next holder must
-// see that write, so they last to the commit. A wait with them could close a cycle that the program would
-// never have made, so they are given back first.
+// see that write, so they last to the commit. A wait for a lock could then close a cycle that the program
+// would never have made, so they are given back first.
 class UnseenLocks {
  public:
   explicit UnseenLocks(Process& process) : process_(process) {}
@@ -32,6 +32,7 @@ class UnseenLocks {
   std::set<Key> unlocked_;
   size_t depth_ = kMaxSubscripts;  // If there are too many, the commit takes their ancestors at this depth.
   std::set<Key> held_;
+  std::set<Key> refused_;  // The first name of each command that was.
 };
 
 }  // namespace larch::gtm

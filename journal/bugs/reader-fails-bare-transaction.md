@@ -1,0 +1,15 @@
+# Somebody who only locked a name failed a transaction that had unlocked it
+
+**Found by** the tester of M at terminals.
+
+**How it showed.** A clerk unlocked a chart inside a transaction, and was asked to sign. A nurse got the lock before the commit, which then raised `TRESTNOT` or hung.
+
+**Cause.** Such names were given back before every wait, and the commit had to take them again within 2 s.
+
+**Fix.** They are kept until the commit, as the manual says. Only a wait for another lock gives them back, or a second refusal of one, since that could close a cycle.
+
+**Tests.** `test_nobody_gets_between_an_unlock_and_its_commit`. The test of a counter under such a lock now makes it give the name back by a lock's wait, and not by input.
+
+**Cost.** A transaction that waits for a child, as with `ZSYSTEM`, now keeps that child from locking those names.
+
+**Left.** After a wait for a lock, the commit still takes it for a conflict if such a name stays busy for 2 s.

@@ -1,0 +1,81 @@
+"""Each try of an M transaction sees one instant, and ends once, however it is left. And some try is last."""
+
+import pytest
+
+from cluster import wait_for
+from test_gtm_transactions import pair
+
+__all__ = ["pair"]
+
+TRAP = 'set $etrap="trollback:$tlevel  "_$etrap '
+COMPUTE = 'set end={}E6+$zut xecute "for  quit:$zut>end"'
+
+
+@pytest.mark.parametrize("way_out", ['trollback  write "alarm" quit', "write 1/zero", 'set $ecode=",U1,"',
+                                     "zgoto $zlevel-2", "halt", "for  set busy=1"])
+@pytest.mark.parametrize("read", ["^STORE", "$increment(^STORE,0)"])
+def test_no_way_out_of_a_try_acts_on_half_of_a_transfer(pair, read, way_out):
+    m, other = pair
+    m.run(f'set (^WARD,^STORE)=50,zero=0,out="{way_out.replace(chr(34), chr(34) * 2)}"')
+    assert m.run("tstart () set x=^WARD write:'$trestart ! read:'$trestart go "
+                 f"xecute:x+{read}'=100 out tcommit  write x") == ""
+    other.run("tstart () set ^WARD=0,^STORE=100 tcommit")
+    assert m.run("") == "0"
+
+
+def test_an_answer_that_came_with_a_turn_is_not_mixed_with_a_later_one(pair):
+    m, other = pair
+    m.run("set (^WARD,^STORE)=50")
+    assert m.run("tstart () set x=$get(^A) write:$trestart=1 ! read:$trestart=1 go "
+                 "set x=$select($trestart:^STORE,1:50)+^WARD trestart:'$trestart  trollback  write x") == ""
+    other.run("tstart () set ^WARD=0,^STORE=100 tcommit")
+    assert m.run("") == "100"
+
+
+def start_writer(m, other):
+    other.start("for  set x=$increment(^N) hang .002")
+    wait_for(lambda: m.run("write $data(^N)") == "1")
+
+
+def test_a_trap_reads_and_rolls_back_though_its_try_is_lost(make_directory):
+    m, *writers = (make_directory("--no-runs").mumps() for _ in range(5))
+    for writer in writers:
+        writer.start("for  tstart () set ^N=$get(^N)+1 hang .005 tcommit")
+    m.run('set trap="set x=$get(^LOG(i)) trollback  set $ecode="""" write 1"')
+    for i in range(3):
+        assert m.run(f'new $etrap set i={i},$etrap=trap tstart () set ^N=$get(^N)-1 '
+                     'trestart:\'$trestart  hang .5 set $ecode=",U1,"') == "1"
+
+
+def test_zgoto_frees_a_transactions_locks_at_once(pair):
+    m, other = pair
+    assert m.run('do try("tstart  lock +^L write ! read go zgoto "_$zlevel) for  set busy=1') == ""
+    m.start("")
+    assert other.run("lock +^L:30 write $test") == "1"
+
+
+def test_a_trapped_error_leaves_a_try_its_turn(pair):
+    m, other = pair
+    start_writer(m, other)
+    said = m.run('set n=0 tstart () set ^COPY=^N do try("if ^MISSING") hang .05 '
+                 'tcommit:$increment(n)<20  trollback:$tlevel  write " ",$data(^COPY)')
+    assert said.endswith(" 1")
+
+
+@pytest.mark.parametrize("work", ["lock +^BUSY:1"])
+def test_a_slow_transaction_commits_beside_a_steady_writer(pair, work):
+    m, other = pair
+    other.run("lock +^BUSY")
+    start_writer(m, other)
+    m.start(f"tstart () set n=$increment(^N) {work} set ^BILL=n tcommit  write ^BILL>0")
+    assert m.result(within=120) == "1"
+
+
+@pytest.mark.parametrize("start", ["tstart ()", "tstart "])
+def test_zmaxtptime_counts_the_tries_that_were_rewound(gtm, start):
+    """The first try is lost, and the limit leaves too little for a second."""
+    m, other = gtm.mumps(), gtm.mumps()
+    start_writer(m, other)
+    said = m.run(f"{TRAP}set $zmaxtptime=4 {start} set n=$increment(^N) {COMPUTE.format(3)} tcommit")
+    assert "TPTIMEOUT" in said
+    assert m.run("write $zmaxtptime,$tlevel") == "40"
