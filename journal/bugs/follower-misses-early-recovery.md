@@ -8,8 +8,7 @@
 opened.
 
 **Fix.** The first run opens every older generation that has been written since `--since`, and refuses at a mark. If the
-one before is missing, it refuses a first journal whose file was made after `--since`, unless the database still records
-a backup.
+one before is missing, it refuses a first journal whose file was made after `--since`.
 
 **Tests.** `test_a_recovery_to_before_the_loaded_backup_is_refused` and `test_a_recovery_before_the_backup_is_no_bar`.
 

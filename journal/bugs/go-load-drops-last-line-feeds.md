@@ -12,5 +12,5 @@ value is judged by the header. In their files, a line like `***` is no end marke
 **Tests.** `NorIsOneThatBlankLinesFollow`. `PiecesAreRightAmongBlankLongAndOddLines` had blank lines right after GO
 values, and now has them after end markers.
 
-**Cost.** A GO file with stray blank lines must be mended first. From an unknown exporter, two empty lines after a
-global, or up to two at the end, still count as no part of a value.
+**Cost.** A GO file with stray blank lines must be mended first. From an unknown exporter, two empty lines at the end
+still count as no part of a value.

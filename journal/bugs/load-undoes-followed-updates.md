@@ -12,5 +12,5 @@ a follower needs until its first batch is stored, so following can't begin durin
 
 **Tests.** `test_a_load_is_refused_from_the_first_batch_to_the_end` and `test_following_does_not_begin_during_a_load`.
 
-**Cost.** Three more calls for each load. An agent with no rights to that node loads unchecked. So does any load beside
-a position that 0.8.0 wrote, since that move may have ended long ago.
+**Cost.** Three more calls for each load. A load is let through beside a position that 0.8.0 wrote, since that move may
+have ended long ago.

@@ -6,8 +6,8 @@
 
 **Cause.** Nothing in the file said that it was the cluster's own past.
 
-**Fix.** `recover` and `extract --from` say so before the header's date. A recovered file, or one from the same
-cluster's backups, loads as with `--missing-only`, and exits 1 at a conflict. `--overwrite` gives the old behaviour.
+**Fix.** `recover` and `extract --from` say so before the header's date. Such a file loads as with `--missing-only`, and
+exits 1 at a conflict. `--overwrite` gives the old behaviour.
 
 **Tests.** `test_a_file_from_the_backups_replaces_no_value_unasked`.
 

@@ -8,9 +8,9 @@ without that region's new nodes.
 **Cause.** A journal's kill is of that file's nodes, and only regions that lost something record it. The follower killed
 the whole subtree, and nothing orders two regions' updates.
 
-**Fix.** A kill is followed, in its transaction, by the sets that other regions have made in that subtree since a second
-before it, and still have. Each region's last 5 to 10 s of sets are in memory. After a restart, or for a kill that comes
-later, they are read again from the journals.
+**Fix.** A kill is followed, in its batch, by the sets that other regions have made in that subtree since at least a
+second before it, and still have. Each region's last 5 to 10 s of sets are in memory. After a restart, or for a kill
+that comes later, they are read again from the journals.
 
 **Tests.** `test_a_kill_spares_what_another_region_set_after_it`, and the test after it.
 

@@ -23,6 +23,8 @@ constexpr std::string_view kGuards =
     R"(if $ztrnlnm("larch_gtm_library")'="" write "larch: nothing was changed, as this M process uses Larch. )"
     R"(Run these lines in the old environment, without larch gtm-env",! zhalt 1)"
     "\n"
+    R"(new $etrap set $etrap="use $principal write ""larch: nothing was changed, as the triggers can't be )"
+    R"(listed. Every region needs its file: "",$zstatus,! zhalt 1" )"
     R"(set value("io")=$io open "/dev/null" use "/dev/null":length=0 )"
     R"(set $y=0,value=$ztrigger("select"),value=$y close "/dev/null" use value("io") )"
     R"(if value write "larch: nothing was changed, as this database has triggers. Save them with )"

@@ -139,11 +139,9 @@ std::string load_missing(Session& session, extract::Parser parser, const Argumen
               outcome + ", as the file is from a backup and they may be newer. --overwrite replaces them");
 }
 
-// A cluster that was restored has another id, but a recovered file is still of its past.
-bool is_of_own_past(extract::Parser& parser, const Session& session) {
+bool is_from_backup(extract::Parser& parser) {
   try {
-    const std::optional<extract::Past>& past = parser.past();
-    return past && (past->is_recovered || past->cluster == session.cluster());
+    return parser.is_from_backup();
   } catch (const std::runtime_error& error) {
     throw console::bad_line(parser, error, /*loaded=*/0);
   }
@@ -157,7 +155,7 @@ std::string load_file(Session& session, const std::string& path, const Arguments
   extract::Parser parser(extract::source_of(file.get()), arguments.hints);
   console::Progress progress(path);
   try {
-    if (arguments.missing_only || (!arguments.overwrite && is_of_own_past(parser, session)))
+    if (arguments.missing_only || (!arguments.overwrite && is_from_backup(parser)))
       return load_missing(session, std::move(parser), arguments);
     return fmt::format("loaded {} nodes", console::load(session, std::move(parser), pace,
                                                         [&](uint64_t nodes) { progress.show(nodes); }));
@@ -169,9 +167,10 @@ std::string load_file(Session& session, const std::string& path, const Arguments
 void load(const Arguments& arguments) {
   if (arguments.load_to(arguments.list, arguments.hints)) return;
   Session session = arguments.open();
-  const std::optional<ScopedLock> admitted = journals::admit_load(session, arguments.patience());
-  for (const std::string& path : arguments.list)
-    print(fmt::format("{}: {}", path, load_file(session, path, arguments)));
+  journals::admit_load(session, arguments.patience(), [&] {
+    for (const std::string& path : arguments.list)
+      print(fmt::format("{}: {}", path, load_file(session, path, arguments)));
+  });
 }
 
 void extract(const Arguments& arguments) {
@@ -247,9 +246,7 @@ void add_data_subcommands(CLI::App& larch) {
   command = add("load", "Load ZWR or GO extracts", load);
   command->add_flag("--missing-only", arguments->missing_only,
                     "Under a lock, store only the nodes that have no value, and list the conflicts");
-  command
-      ->add_flag("--overwrite", arguments->overwrite,
-                 "Replace values even if the file is from this cluster's backups")
+  command->add_flag("--overwrite", arguments->overwrite, "Replace values even if the file is from a backup")
       ->excludes("--missing-only");
   command->add_flag("--gentle", arguments->gentle, "Go slower, to delay other sessions' writes less");
   add_charset(*command, arguments->hints, "The exporter's character set, if the header doesn't name it");

@@ -125,9 +125,8 @@ void recover(const Arguments& arguments) {
   const Key root = arguments.root();
   const replica::Point point = arguments.skimmed_point();
   const Dialect dialect = arguments.charset == "M" ? Dialect::extract : Dialect::utf8_extract;
-  const uint64_t nodes =
-      replica::write_extract(replica::Archive(arguments.folder), point,
-                             {{root}, dialect, arguments.scratch_folder(), /*is_recovered=*/true}, std::cout);
+  const uint64_t nodes = replica::write_extract(replica::Archive(arguments.folder), point,
+                                                {{root}, dialect, arguments.scratch_folder()}, std::cout);
   std::cerr << fmt::format("recovered {} nodes from {}\n", nodes, describe(point));
 }
 

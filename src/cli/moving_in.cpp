@@ -86,7 +86,7 @@ void compare(const Arguments& arguments) {
       line.show(nodes, "reading both");
     for (const auto& [name, digest] : digests.get()) both[name][side] = digest;
   }
-  both.erase(std::string(journals::kPositionNode.name()));
+  both.erase(std::string(kPositionNode.name()));
   for (const std::string& name : arguments.follow.left_out) both.erase(name);
   journals::Digests may_repeat;
   for (const auto& [name, sides] : both) {
@@ -144,7 +144,8 @@ void add_moving_in_subcommands(CLI::App& larch) {
   })->required();
   command->add_flag("--to-end", arguments->follow.to_end,
                     "End the move once the site has stopped, and all is applied");
-  command->add_flag("--reopen", arguments->follow.reopens, "Go on with a move that has ended");
+  command->add_flag("--reopen", arguments->follow.reopens,
+                    "Go on with a move that has ended, until the cluster is written to");
   command->add_flag("--trust-load", arguments->follow.trusts_load,
                     "Begin though the site's files can't show that the load fits its journals");
   command->add_flag("--to-backup", arguments->to_backup, "Exit at the end of files that a backup has closed")

@@ -108,13 +108,6 @@ Exporter exporter_of(std::string_view stamp) {
   return names_engine && has_date(stamp) ? Exporter::percent_go : Exporter::other;
 }
 
-std::optional<Past> past_in(const std::string& line) {
-  static const std::regex kMark(R"(^(Recovered|Extracted) from the backups of (\S+) on )");
-  std::smatch match;
-  if (line.size() > kLongestDateLine || !std::regex_search(line, match, kMark)) return std::nullopt;
-  return Past{match[2], match[1] == "Recovered"};
-}
-
 uint64_t nodes_in_label(const std::string& line) {
   static const std::regex kLabel(R"(^Larch extract of (\d{1,19}) nodes\b)");
   std::smatch match;
@@ -181,10 +174,6 @@ std::string label_of_extract(uint64_t nodes) {
   return "Larch extract of " + std::to_string(nodes) + " nodes";
 }
 
-std::string mark_of(const Past& past) {
-  return (past.is_recovered ? "Recovered" : "Extracted") + (" from the backups of " + past.cluster) + " on ";
-}
-
 bool is_end_marker(std::string_view line) { return line.starts_with('*') && line.ends_with('*'); }
 
 void check_kind(const Lines& first) {
@@ -216,7 +205,7 @@ Header find_header(const Lines& first) {
   for (size_t at = 0; at < header.lines; ++at) {
     header.names_utf8 |= trim_end(first[at]).ends_with("UTF-8");
     if (at > 0 && header.exporter == Exporter::other) header.exporter = exporter_of(first[at]);
-    if (!header.past) header.past = past_in(first[at]);
+    header.is_from_backup |= first[at].starts_with(kMarkOfBackup);
     dated |= has_date(first[at]);
     header.nodes += nodes_in_label(first[at]);
   }

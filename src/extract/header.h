@@ -2,7 +2,6 @@
 
 #include <cstdint>
 #include <deque>
-#include <optional>
 #include <string>
 #include <string_view>
 
@@ -16,18 +15,12 @@ using Lines = std::deque<std::string>;
 enum class Exporter : uint8_t { other, percent_go, mupip };
 constexpr Exporter last_value(Exporter /*any*/) { return Exporter::mupip; }
 
-// What a file says of itself if it was made from a folder of backups.
-struct Past {
-  std::string cluster;
-  bool is_recovered = false;  // By `larch recover`, so as to be put back.
-};
-
 struct Header {
   size_t lines = 0;
   bool names_zwr = false;
   bool names_utf8 = false;
   Exporter exporter = Exporter::other;
-  std::optional<Past> past;
+  bool is_from_backup = false;
   uint64_t nodes = 0;       // How many follow, if `larch extract` wrote it.
   bool is_certain = false;  // An exporter wrote it, so the file is an extract even if no node follows.
 };
@@ -39,7 +32,7 @@ void check_kind(const Lines& first);
 Header find_header(const Lines& first);
 
 std::string label_of_extract(uint64_t nodes);
-std::string mark_of(const Past& past);  // It goes before the date.
+inline constexpr std::string_view kMarkOfBackup = "From a Larch backup, ";  // It goes before the date.
 
 bool is_reference_alone(std::string_view line);  // As every other line of a GO file is.
 bool is_end_marker(std::string_view line);       // Such as ***DONE***.

@@ -33,6 +33,14 @@ bool starts_with_zwr_node(std::string_view line) try {
   return false;
 }
 
+// Any other starred line may as well be a note's.
+bool is_usual_end_marker(std::string_view line) {
+  if (!is_end_marker(line)) return false;
+  std::string word(line);
+  std::erase_if(word, [](char letter) { return letter == '*' || letter == ' '; });
+  return line.size() <= 2 || word == "DONE" || word == "END" || word == "EOF";
+}
+
 [[noreturn]] void refuse_wrapped(size_t width) {
   throw Error(Status::invalid, fmt::format("the exporter seems to have wrapped this line at {} characters; "
                                            "export the globals with `mupip extract` instead",
@@ -41,9 +49,9 @@ bool starts_with_zwr_node(std::string_view line) try {
 
 }  // namespace
 
-const std::optional<Past>& Parser::past() {
+bool Parser::is_from_backup() {
   skip_header();
-  return past_;
+  return is_from_backup_;
 }
 
 void Parser::skip_header() {
@@ -72,7 +80,7 @@ void Parser::skip_header() {
   at_.is_extract = header.is_certain;
   at_.nodes_promised = header.nodes;
   at_.exporter = header.exporter;
-  past_ = header.past;
+  is_from_backup_ = header.is_from_backup;
   const Dialect unnamed = header.is_certain ? Dialect::extract : Dialect::either_extract;
   at_.dialect = hints_.dialect.value_or(header.names_utf8 ? Dialect::utf8_extract : unnamed);
   for (at_.line = 0; at_.line < header.lines;) next_line();
@@ -172,37 +180,33 @@ Set Parser::parse_node(std::string_view line) {
     if (!value) throw Error(Status::invalid, "the file ends before this reference's value");
     if (crlf && value->ends_with('\r')) value->remove_suffix(1);
     node.value = *value;
-    check_go_value_is_whole(node);
+    check_go_value_is_whole(node.value);
   }
   check_value(node.value);
   return node;
 }
 
-// Exporters other than MUPIP end a file with two empty lines, and one that we don't know may so end each
-// global. Any other blank line is part of a value.
-bool Parser::may_go_on_in_blanks(std::string_view global) {
-  const size_t most = at_.exporter == Exporter::mupip ? 0 : 2;
-  for (size_t at = 0; peek_line(at) != nullptr; ++at) {
-    const std::string& line = lookahead_[at];
-    if (const std::string_view text = trim_end(line); !text.empty()) {
-      if (at == 0 || is_end_marker(text)) return false;
-      return at < most || at_.exporter != Exporter::other ||
-             text.substr(0, text.find('(')).substr(1) == global;
-    }
-    if (line == kEndOfDosFile) return peek_line(at + 1) != nullptr;
-    if (at == most || !(line.empty() || line == "\r")) return true;
+// Exporters other than MUPIP may end a file with two empty lines. Any other blank line is part of a value.
+bool Parser::may_go_on_in_blanks() {
+  const size_t at_end = at_.exporter == Exporter::mupip ? 0 : 2;
+  size_t blanks = 0;
+  for (; peek_line(blanks) != nullptr; ++blanks) {
+    const std::string& line = lookahead_[blanks];
+    if (!trim_end(line).empty()) return blanks > 0 && !is_end_marker(trim_end(line));
+    if (line == kEndOfDosFile && peek_line(blanks + 1) == nullptr) break;
+    if (blanks == at_end || !(line.empty() || line == "\r")) return true;
   }
-  return false;
+  return blanks != 0 && blanks != at_end;
 }
 
 // Nothing marks a GO value's end but the reference after it.
-void Parser::check_go_value_is_whole(const Set& node) {
-  const std::string_view value = node.value;
+void Parser::check_go_value_is_whole(std::string_view value) {
   if (at_.exporter == Exporter::percent_go && has_width(value, kWidthOfPercentGo))
     refuse_wrapped(kWidthOfPercentGo);
   const std::string_view next = peek_text();
-  if (next.empty() || (is_end_marker(next) && at_.exporter == Exporter::other) || is_reference_alone(next)) {
-    if (!may_go_on_in_blanks(node.key.name())) return;
+  if (next.empty() || (is_usual_end_marker(next) && at_.exporter == Exporter::other) ||
+      is_reference_alone(next)) {
+    if (!may_go_on_in_blanks()) return;
     throw Error(Status::invalid,
                 "a blank line follows this value, so it may end in a line feed, which GO can't hold; "
                 "export the globals as ZWR, or remove that line if it is no part of the value");
@@ -220,12 +224,11 @@ void Parser::check_go_value_is_whole(const Set& node) {
 }
 
 // `mupip load` refuses a file whose label names another character set than its own.
-std::string zwr_header(Dialect dialect, uint64_t nodes, std::string_view position,
-                       const std::optional<Past>& past) {
+std::string zwr_header(Dialect dialect, uint64_t nodes, std::string_view position, bool is_from_backup) {
   const std::string now = fmt::format("{:%d-%b-%Y  %H:%M:%S}", fmt::localtime(std::time(nullptr)));
   return fmt::format("{}{}{}{}\n{}{} ZWR\n", label_of_extract(nodes), position.empty() ? "" : " at ",
-                     position, dialect == Dialect::utf8_extract ? " UTF-8" : "", past ? mark_of(*past) : "",
-                     upper_case(now));
+                     position, dialect == Dialect::utf8_extract ? " UTF-8" : "",
+                     is_from_backup ? kMarkOfBackup : "", upper_case(now));
 }
 
 void append_zwr_line(const NodeView& node, std::string& out, Dialect dialect) {

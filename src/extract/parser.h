@@ -45,7 +45,7 @@ class Parser {
   // end of an extract that is cut short.
   std::optional<Set> next();
   // Reads the header if it must, and throws as next() does.
-  const std::optional<Past>& past();
+  bool is_from_backup();
   // The last line read, which after an error is the bad one.
   uint64_t line_number() const { return at_.line; }
   uint64_t offset() const { return at_.offset; }
@@ -57,8 +57,8 @@ class Parser {
   const std::string* peek_line(size_t ahead);
   std::string_view peek_text();
   Set parse_node(std::string_view line);
-  void check_go_value_is_whole(const Set& node);
-  bool may_go_on_in_blanks(std::string_view global);
+  void check_go_value_is_whole(std::string_view value);
+  bool may_go_on_in_blanks();
 
   LineReader lines_;
   Hints hints_;
@@ -67,13 +67,13 @@ class Parser {
   std::string current_;  // The line last taken from lookahead_.
   Place at_;
   bool has_read_header_ = at_.line > 0;
-  std::optional<Past> past_;
+  bool is_from_backup_ = false;
 };
 constexpr Parser::Format last_value(Parser::Format /*any*/) { return Parser::Format::go; }
 
 // The two lines with which an extract made now begins.
 std::string zwr_header(Dialect dialect, uint64_t nodes, std::string_view position = {},
-                       const std::optional<Past>& past = {});
+                       bool is_from_backup = false);
 // Appends a node's line as `mupip extract -format=zwr` writes it. Warns if `mupip load` would stop there.
 void append_zwr_line(const NodeView& node, std::string& out, Dialect dialect = Dialect::extract);
 // Flushes too. Throws std::system_error.

@@ -74,13 +74,14 @@ bool was_recovered_since(const std::string& newest, Time since) {
   return false;
 }
 
-bool may_hide_recovery(const std::string& newest, Time since) {
+std::optional<bool> may_hide_recovery(const std::string& newest, Time since) {
   const Generation first = first_since(newest, since);
   const std::string previous = path_of_previous(first.header(), newest);
-  if (previous.empty() || std::filesystem::exists(previous)) return false;
+  if (previous.empty() || (std::filesystem::exists(previous) && !first.is_at(previous))) return false;
   struct statx file {};
-  return statx(AT_FDCWD, first.path().c_str(), 0, STATX_BTIME, &file) != 0 ||
-         (file.stx_mask & STATX_BTIME) == 0 || Time(file.stx_btime.tv_sec) >= since;
+  if (statx(AT_FDCWD, first.path().c_str(), 0, STATX_BTIME, &file) != 0 || (file.stx_mask & STATX_BTIME) == 0)
+    return std::nullopt;
+  return Time(file.stx_btime.tv_sec) >= since;
 }
 
 }  // namespace larch::journals

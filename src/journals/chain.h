@@ -18,6 +18,7 @@ Generation first_since(const std::string& newest, Time since);
 // Whether a recovery since that time went back to before it.
 bool was_recovered_since(const std::string& newest, Time since);
 // Whether the first generation's file is newer than it says, and the one that could say why is missing.
-bool may_hide_recovery(const std::string& newest, Time since);
+// None if its file system doesn't say.
+std::optional<bool> may_hide_recovery(const std::string& newest, Time since);
 
 }  // namespace larch::journals

@@ -27,11 +27,15 @@ Cursor end_of_piece(Cursor begin, Cursor end) {
   return begin;
 }
 
-[[noreturn]] void refuse_after_end(std::string_view sign) {
-  throw std::runtime_error(fmt::format(
-      "this move has ended{}, so the site's updates could undo the cluster's own. If the switch was called "
-      "off, give --reopen, and compare again",
-      sign));
+[[noreturn]] void refuse_after_end() {
+  throw std::runtime_error("this move has ended. If the switch was called off, give --reopen");
+}
+
+[[noreturn]] void refuse_to_undo(std::string_view sign) {
+  throw std::runtime_error(
+      fmt::format("this move has ended, and the cluster {}, so the site's updates could undo its own. "
+                  "To move in again, start from a new backup",
+                  sign));
 }
 
 // Else its global has a collation of its own, and the load has that node under another key.
@@ -51,20 +55,19 @@ Follower::Follower(Session session, FollowOptions options)
 
 Position Follower::first_position() {
   Position position = stored_ ? Position::parse(*stored_) : Position{options_.since};
-  if (position.stage != Stage::following) against_loads_.emplace(keep_loads_out(session_));
-  if (!stored_) position.began_empty = !session_.order(Key());
-  if (position.stage != Stage::ended || options_.reopens) {
-    position.stage = Stage::following;
-  } else if (options_.to_end) {
-    check_unwritten_since(position.end);
-  } else {
-    refuse_after_end("");
-  }
   if (position.since != options_.since) {
     throw std::runtime_error(
         fmt::format("this cluster has followed a site since {}. Give that time to go on, or kill "
                     "^%larchFollow to start again",
                     admin::format_time(position.since)));
+  }
+  if (position.stage == Stage::unknown) against_loads_.emplace(keep_loads_out(session_));
+  if (!stored_) position.began_empty = !session_.order(Key());
+  if (position.stage == Stage::ended) {
+    if (!options_.to_end && !options_.reopens) refuse_after_end();
+    check_unwritten_since(position.end);
+  } else if (std::exchange(position.stage, Stage::following) == Stage::unknown && stored_) {
+    check_unwritten_since("");
   }
   for (const std::string& name : std::exchange(position.left_out, options_.left_out)) {
     if (options_.left_out.contains(name)) continue;
@@ -92,19 +95,35 @@ Site::Regions Follower::open_regions() const {
 }
 
 // Returns the position up to which that is so. The way back's updates always come after such a write.
+// With no `end`, it looks from the last batch on.
 std::string Follower::check_unwritten_since(const std::string& end) const {
   FeedOptions options = options_.feed;
   options.after = end;
+  std::set<SessionId> followers{session_.id()};
   try {
+    if (end.empty()) {
+      for (const Change& batch : Feed(feed_of_position(""))) {
+        options.after = text_of(batch.position);
+        followers.insert(batch.session);
+      }
+      if (options.after.empty()) refuse_to_undo("may have been written to since");
+    }
     Feed feed(std::move(options));
     for (const Change& change : feed) {
-      if (change.session != session_.id() && change.key != kPositionNode)
-        refuse_after_end(", and the cluster has been written to since");
+      if (change.key == kPositionNode) followers.insert(change.session);
+      if (change.is_last && !followers.contains(change.session)) refuse_to_undo("has been written to since");
     }
     return feed.position();
   } catch (const Error& error) {
-    refuse_after_end(fmt::format(", and the cluster may have been written to since ({})", error.what()));
+    refuse_to_undo(fmt::format("may have been written to since ({})", error.what()));
   }
+}
+
+FeedOptions Follower::feed_of_position(std::string after) const {
+  FeedOptions options = options_.feed;
+  options.roots = {kPositionNode};
+  options.after = std::move(after);
+  return options;
 }
 
 std::optional<std::string> Follower::unreadable_database() const {
@@ -154,6 +173,10 @@ std::vector<Update> Follower::read_batch() {
       if (is_wanted(update, transaction->time)) batch.push_back(std::move(update));
     }
   }
+  for (auto& [key, value] : site_.take_survivors()) {
+    Update set = Set{key, std::move(value)};
+    if (is_wanted(set, latest_.value())) batch.push_back(std::move(set));
+  }
   return batch;
 }
 
@@ -162,11 +185,12 @@ bool Follower::advance() {
   for (const auto& [database, region] : site_.regions()) position_.places[database] = region.place();
   if (storing_.valid()) {
     storing_.get();
-    if (position_.stage == Stage::following) against_loads_.reset();
+    against_loads_.reset();
   }
   if (position_.text() == stored_) {
-    if (!options_.to_end && Position::stage_of(session_.get(kPositionNode).value_or("")) == Stage::ended)
-      refuse_after_end("");
+    if (position_.stage != Stage::ended &&
+        Position::stage_of(session_.get(kPositionNode).value_or("")) == Stage::ended)
+      refuse_after_end();
     return false;
   }
   if (position_.stage == Stage::ended) position_.end = check_unwritten_since(position_.end);
@@ -179,10 +203,7 @@ void Follower::end_move() {
   if (std::exchange(position_.stage, Stage::ended) == Stage::ended) {
     position_.end = check_unwritten_since(position_.end);
   } else {
-    FeedOptions options = options_.feed;
-    options.roots = {kPositionNode};
-    options.after = "now";
-    Feed feed(std::move(options));
+    Feed feed(feed_of_position("now"));
     while (feed.next() != nullptr) continue;
     position_.end = feed.position();
   }

@@ -42,6 +42,7 @@ class Follower {
   Position first_position();
   Site::Regions open_regions() const;
   std::string check_unwritten_since(const std::string& end) const;
+  FeedOptions feed_of_position(std::string after) const;
   void start_storing(std::vector<Update> batch);
   bool is_wanted(const Update& update, Time time) const;
   std::vector<Update> read_batch();

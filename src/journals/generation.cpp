@@ -114,6 +114,7 @@ std::string_view Generation::next_in_buffer() {
     const uint64_t end = offset_ + record.size();
     // A process that is killed as it closes the file leaves an end in the middle.
     if (!is_filler(record) && !(ends_file(record) && is_sound(end))) return is_sound(offset_) ? record : "";
+    if (is_mistyped_update(record, offset_, header_.salt)) return {};
     offset_ = end;
   }
 }

@@ -6,8 +6,7 @@
 // batch, or after its end. Both calls throw std::runtime_error.
 namespace larch::journals {
 
-// To be held throughout a load. None if the agent's rights don't reach the move's position.
-std::optional<ScopedLock> admit_load(Session& session, Timeout patience);
+void admit_load(Session& session, Timeout patience, const std::function<void()>& load);
 // To be held until the position says that the move is under way.
 ScopedLock keep_loads_out(Session& session);
 

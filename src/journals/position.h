@@ -4,14 +4,13 @@
 #include <set>
 
 #include "journals/region.h"
+#include "tree/move_position.h"
 
 namespace larch::journals {
 
-// Each batch of updates also sets this node, so that following resumes exactly.
-inline const Key kPositionNode = Key::of("%larchFollow");
-
 using Globals = std::set<std::string, std::less<>>;  // Names, without carets.
 
+// Each batch of updates also stores this, so that following resumes exactly.
 struct Position {
   enum class Stage : uint8_t { unknown, following, ended };  // Before 0.9.0, nothing was kept but places.
 

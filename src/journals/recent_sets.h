@@ -17,7 +17,7 @@ class RecentSets {
   void add(const Update& update, Time time);
   void forget_older(Time now);
   bool reaches(Time time) const { return from_ <= time; }
-  void copy(const Key& root, Time since, Values& into) const;
+  void copy(const Key& root, Values& into) const;
 
  private:
   struct Stored {
@@ -26,6 +26,7 @@ class RecentSets {
   };
 
   Time from_;
+  size_t added_bytes_ = 0;  // Since it last forgot any.
   std::map<Key, Stored> nodes_;
 };
 

@@ -102,6 +102,20 @@ bool has_right_checksum(std::string_view record, uint32_t offset, uint32_t salt)
   return sum.value == number_at<uint32_t>(record, 12);
 }
 
+bool is_mistyped_update(std::string_view record, uint32_t offset, uint32_t salt) {
+  const size_t key_end = kKeyOffset + 4 + (number_at<uint32_t>(record, kKeyOffset) & 0xff'ffff);
+  const auto ends_at = [&](size_t end) { return (end + sizeof kEndMark + 7) / 8 * 8 == record.size(); };
+  if (!ends_at(key_end) && !ends_at(key_end + 4 + number_at<uint32_t>(record, key_end))) return false;
+  std::string retyped(record);
+  for (const Forms& forms : {kSets, kKills, kZkills}) {
+    for (const uint8_t type : forms) {
+      retyped[0] = static_cast<char>(type);
+      if (has_right_checksum(retyped, offset, salt)) return true;
+    }
+  }
+  return false;
+}
+
 std::optional<Record> decode(std::string_view record) {
   const std::optional<Record::Kind> kind = kind_of_update(record);
   if (!kind && type_of(record) != kCommit) return std::nullopt;

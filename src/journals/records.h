@@ -39,6 +39,8 @@ bool ends_file(std::string_view record);
 bool is_filler(std::string_view record);
 // `salt` is the file's.
 bool has_right_checksum(std::string_view record, uint32_t offset, uint32_t salt);
+// Whether it would be a sound update if it had another type.
+bool is_mistyped_update(std::string_view record, uint32_t offset, uint32_t salt);
 // None unless it is an update or a commit.
 std::optional<Record> decode(std::string_view record);
 

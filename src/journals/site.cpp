@@ -53,20 +53,14 @@ std::optional<Transaction> Site::take_whole(const Head& first) {
   Transaction whole{lead.time};
   std::vector<Head> parties;
   std::ranges::copy_if(heads_, std::back_inserter(parties), belongs);
-  std::vector<Share> shares;
-  for (const auto& [region, share] : parties) {
-    if (regions_.size() > 1) remember(*region, *share);
-    shares.push_back(region->take());
-  }
-  Values survivors;
   std::vector<std::pair<uint32_t, Update>> ranked;
-  for (size_t at = 0; at < parties.size(); ++at) {
-    find_survivors(*parties[at].first, shares[at], survivors);
-    std::ranges::move(shares[at].ranked_updates, std::back_inserter(ranked));
+  for (const Head& party : parties) {
+    if (regions_.size() > 1) remember(*party.first, *party.second);
+    Share share = party.first->take();
+    std::ranges::move(share.ranked_updates, std::back_inserter(ranked));
   }
   if (parties.size() > 1) std::ranges::stable_sort(ranked, {}, [](const auto& pair) { return pair.first; });
   for (auto& [rank, update] : ranked) whole.updates.push_back(std::move(update));
-  for (auto& [key, value] : survivors) whole.updates.emplace_back(Set{key, std::move(value)});
   return whole;
 }
 
@@ -76,23 +70,27 @@ RecentSets& Site::recent_of(const Region& region) {
 
 void Site::remember(const Region& region, const Share& share) {
   RecentSets& recent = recent_of(region);
-  recent.forget_older(share.time);
-  for (const auto& [rank, update] : share.ranked_updates) recent.add(update, share.time);
+  for (const auto& [rank, update] : share.ranked_updates) {
+    recent.add(update, share.time);
+    if (std::holds_alternative<Kill>(update)) kills_.try_emplace({&region, key_of(update)}, share.time);
+  }
 }
 
 // A journal's kill is of that region's nodes alone, and ours is of the whole subtree. Nothing orders two
 // regions' updates, so another's sets in that subtree may have come too early, and must be made again.
-void Site::find_survivors(const Region& killer, const Share& share, Values& survivors) {
-  const Time since = share.time - kSlackOfDates;
-  for (const auto& [rank, update] : share.ranked_updates) {
-    if (!std::holds_alternative<Kill>(update)) continue;
-    for (const auto& [database, other] : regions_) {
-      if (&other == &killer) continue;
-      RecentSets& recent = recent_of(other);
-      if (!recent.reaches(since)) recent = other.sets_since(since);
-      recent.copy(key_of(update), since, survivors);
+Values Site::take_survivors() {
+  Values survivors;
+  for (const auto& [database, region] : regions_) {
+    RecentSets& recent = recent_of(region);
+    for (const auto& [kill, time] : kills_) {
+      if (kill.first == &region) continue;
+      if (!recent.reaches(time - kSlackOfDates)) recent = region.sets_since(time - kSlackOfDates);
+      recent.copy(kill.second, survivors);
     }
+    recent.forget_older(region.latest());
   }
+  kills_.clear();
+  return survivors;
 }
 
 void Site::note_wait_for(const Share& share) {

@@ -19,6 +19,8 @@ class Site {
 
   // None if there is none for now. Throws std::runtime_error if the rest of one doesn't come.
   std::optional<Transaction> next();
+  // Sets that must be stored with the transactions since the last call, after them.
+  Values take_survivors();
   // The first region of which `test` gives that answer, or null.
   const Region* find(bool (Region::*test)() const, bool answer) const;
   const Regions& regions() const { return regions_; }
@@ -27,12 +29,12 @@ class Site {
   using Head = std::pair<Region*, const Share*>;
   std::optional<Transaction> take_whole(const Head& first);
   void remember(const Region& region, const Share& share);
-  void find_survivors(const Region& killer, const Share& share, Values& survivors);
   RecentSets& recent_of(const Region& region);
   void note_wait_for(const Share& share);
 
   Regions regions_;
   std::map<const Region*, RecentSets> recent_;
+  std::map<std::pair<const Region*, Key>, Time> kills_;  // The first of each since survivors were taken.
   std::vector<Head> heads_;
   std::vector<Region*> idle_;  // Looked at only now and then while others are busy.
   size_t until_next_look_ = 0;

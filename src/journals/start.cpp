@@ -41,7 +41,7 @@ std::string doubt_of(const std::string& path, Time since, bool site_was_backed_u
   if (was_recovered_since(path, since)) return "the site was recovered after --since";
   if (!find(path, [&](const Header& header) { return header.created <= since; }))
     return "its journals begin after --since, so its database may have been made anew";
-  if (!database->was_backed_up() && may_hide_recovery(path, since))
+  if (may_hide_recovery(path, since).value_or(!database->was_backed_up()))
     return "an older journal is missing, which would show whether the site was recovered after --since";
   if (!site_was_backed_up) return "";
   const std::optional<Time> unsaved = first_update_from(path, database->backup_number);
@@ -73,10 +73,10 @@ void check_start(const std::vector<std::string>& journals, const Position& posit
     }
   }
   if (doubts.empty() || trusts_load) return;
-  throw std::runtime_error(doubts +
-                           "So the load may not fit these journals. Start again from a new backup, or, if "
-                           "the load was copied from the site after all that and after --since, give "
-                           "--trust-load");
+  throw std::runtime_error(
+      doubts +
+      "So the load may not fit these journals. Start again from a new backup. Or give --trust-load, if the "
+      "load was copied from the site after all that and after --since, or if the region is new");
 }
 
 }  // namespace larch::journals

@@ -22,6 +22,7 @@
 #include "state/restore.h"
 #include "storage/data_folder.h"
 #include "storage/files/as_owner.h"
+#include "storage/files/sealed.h"
 
 namespace larch::replica {
 namespace {
@@ -201,20 +202,31 @@ uint64_t copy_first_sound(admin::Client& client, std::vector<Source> sources, co
 // `holdings` date from before the backup began, so it has all of them that the cluster has.
 std::optional<std::string> holder_of_lost_writes(admin::Client& client, const Archive& archive,
                                                  const Backup& backup, std::vector<Holding> holdings,
-                                                 const consensus::Epochs& epochs) {
+                                                 const admin::ClusterStatus& cluster) {
   if (has_parted(archive.log_folder(backup.cluster))) return "the archived log";
-  holdings.push_back(holding_of(backup));
-  bool answers = true;
-  return find_parted(holdings, epochs, [&](Index index) -> std::optional<Fingerprint> {
-    try {
-      if (answers && index <= backup.listing.index)
-        return fingerprint_on(client, backup.source, index,
-                              {.patience = 0s, .allow_stale = backup.may_be_stale});
-    } catch (const std::runtime_error&) {
-      answers = false;  // The epochs then decide.
+  const storage::Path mark = archive.folder() / ("parted-" + backup.cluster);  // The signs don't last.
+  if (exists(mark)) return storage::read_sealed(mark);
+  std::vector<ServerId> witnesses{backup.source};
+  for (const admin::ServerStatus& server : cluster.servers) {
+    if (server.sound && server.id != backup.source) witnesses.push_back(server.id);
+  }
+  const auto in_cluster = [&](Index index) {
+    std::optional<Fingerprint> found;
+    for (auto server = witnesses.begin();
+         !found && server != witnesses.end() && index <= backup.listing.index;) {
+      try {
+        found = fingerprint_on(client, *server, index, {.patience = 0s, .allow_stale = backup.may_be_stale});
+        ++server;
+      } catch (const std::runtime_error&) {
+        server = witnesses.erase(server);
+      }
     }
-    return std::nullopt;
-  });
+    return found;
+  };
+  holdings.push_back(holding_of(backup));
+  std::optional<std::string> holder = find_parted(holdings, cluster.epochs, in_cluster);
+  if (holder) storage::write_sealed(mark, *holder);
+  return holder;
 }
 
 // The new authority's date is a time on which all founders agree.
@@ -252,8 +264,7 @@ BackupReport take_backup(const config::Config& config, const Archive& archive, c
   archive.add(backup);
   std::optional<std::string> parted;
   if (options.keep) {
-    parted =
-        holder_of_lost_writes(client, archive, backup, std::move(holdings), admin::summarize(answers).epochs);
+    parted = holder_of_lost_writes(client, archive, backup, std::move(holdings), admin::summarize(answers));
     if (!parted) archive.keep_newest(backup.cluster, *options.keep);
   }
   try {

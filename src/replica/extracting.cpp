@@ -122,7 +122,7 @@ uint64_t write_extract(const Archive& archive, const Point& point, const Extract
           all.nodes += some.nodes;
         });
     extract::write(out, extract::zwr_header(extract.dialect, all.nodes, position_of(archive, point, *epoch),
-                                            extract::Past{point.backup.cluster, extract.is_recovered}));
+                                            /*is_from_backup=*/true));
     in_order(
         all.spans.size(), threads, window,
         [&](size_t at, const std::stop_token& /*stop*/) {

@@ -11,8 +11,7 @@ namespace larch::replica {
 struct Extract {
   std::vector<Key> roots;  // Sorted, and apart. The empty key is every global.
   Dialect dialect = Dialect::extract;
-  storage::Path scratch;      // A folder with room for what the replayed entries wrote.
-  bool is_recovered = false;  // As extract::Past.
+  storage::Path scratch;  // A folder with room for what the replayed entries wrote.
   std::function<void(uint64_t nodes)> on_progress = [](uint64_t /*nodes*/) {};
 };
 

@@ -9,6 +9,7 @@
 #include "base/overloaded.h"
 #include "base/parts.h"
 #include "tree/job_locks.h"
+#include "tree/move_position.h"
 #include "tree/transaction/guesses.h"
 #include "tree/zwr.h"
 
@@ -165,11 +166,13 @@ std::optional<Refusal> Rights::refusal_of(const Read& read) const {
   };
   const Overloaded plain{[&](const Order& order) { return needs(order.key.parent(), order.key); },
                          [&](const auto& other) { return needs(other.key, other.key); }};
-  return std::visit(Overloaded{[&](const Page& page) { return needs(page.root, page.root); },
-                               [](const Claim& /*each question is judged by itself*/) { return Found(); },
-                               [&](const Guess& guess) { return std::visit(plain, guess.read); },
-                               [&](const auto& other) { return plain(other); }},
-                    read);
+  return std::visit(
+      Overloaded{[&](const Page& page) { return needs(page.root, page.root); },
+                 [](const Claim& /*each question is judged by itself*/) { return Found(); },
+                 [&](const Get& get) { return get.key == kPositionNode ? Found() : plain(get); },
+                 [&](const Guess& guess) { return std::visit(plain, guess.read); },
+                 [&](const auto& other) { return plain(other); }},
+      read);
 }
 
 std::optional<Refusal> Rights::refusal_of(const Command& command) const {

@@ -86,6 +86,9 @@ def test_keep_deletes_nothing_from_a_folder_that_has_lost_writes(cluster, folder
     done = cluster.admin("backup", archiver.backups, "--keep", 1, check=False)
     assert done.returncode == 1 and "backup 3" in done.stdout and "deleted nothing" in done.stderr
     assert '^A="lost"' in archiver.recover("^A", "--at", "latest", "--backup", 1).stdout
+    if sign != "mark":
+        no_signs = shutil.copytree(archiver.backups, folder / "copy", ignore=shutil.ignore_patterns("log-*"))
+        assert "deleted nothing" in cluster.admin("backup", no_signs, "--keep", 1, check=False).stderr
 
 
 def test_a_check_says_when_the_log_ends_before_the_backup(cluster, folder):

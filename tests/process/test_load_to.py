@@ -48,6 +48,14 @@ def test_a_load_leaves_the_current_folder_alone(folder):
     assert (folder / ".parity").read_text() == "mine"
 
 
+def test_an_extract_of_another_clusters_backup_replaces_no_value_unasked(cluster, folder):
+    larch("load", "--to", folder / "backups", "-", input="^A=1\n")
+    cluster.client("set", "^A", 2)
+    past = larch("extract", "--from", folder / "backups").stdout
+    assert larch("load", "-", input=past, env=cluster.environment(), check=False).returncode == 1
+    assert cluster.client("get", "^A") == "2"
+
+
 def test_the_latest_moment_of_a_load_is_the_load(folder):
     larch("load", "--to", folder / "backups", "-", input="^A=1\n")
     with restored(folder / "backups", folder / "restored", "--at", "latest") as new:

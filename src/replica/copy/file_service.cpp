@@ -39,7 +39,8 @@ storage::Checkpoint describe_and_mend(const Path& folder, storage::RocksStore& s
       return storage::describe_checkpoint(folder, storage::OnDiskError::fail);
     } catch (const std::runtime_error& error) {
       const std::optional<std::string> name = storage::table_named_in(error.what());
-      if (!checked.insert(name).second) throw;
+      // The store is sound, so a compaction has replaced that table since.
+      if (!checked.insert(name).second) throw Error(Status::retry, error.what());
       if (!name && dynamic_cast<const storage::Damaged*>(&error) != nullptr) store.check_tables({});
       for (const storage::CheckpointFile& table : store.tables()) {
         if (table.name == name) store.check_table(table, [](uint64_t /*bytes*/) {});

@@ -136,3 +136,11 @@ def test_a_server_without_a_store_denies_no_reader_of_the_feed(cluster):
     wait_for(lambda: cluster.status()["servers"][0]["reachable"])
     done = larch("changes", "^PAT", "--timeout", 5, env=cluster.environment(), check=False)
     assert done.returncode == 1 and "no right" not in done.stderr
+
+
+def test_a_load_with_limited_rights_is_refused_during_a_move(cluster):
+    cluster.client("set", "^%larchFollow", "following ")
+    limit(cluster, "--write", "^PAT")
+    done = larch("load", "-", input="^PAT=1\n", env=cluster.environment(), check=False)
+    assert "nothing was loaded" in done.stderr
+    assert is_refused(cluster, "get", "^%larchFollow(1)") and is_refused(cluster, "kill", "^%larchFollow")

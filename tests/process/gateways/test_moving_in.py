@@ -13,6 +13,7 @@ import pytest
 
 from cluster import LARCH, larch, wait_for
 from gtm import DRIVER, Mumps
+from known_issues import known_issue, promised
 
 REGIONS = """\
 change -region DEFAULT -key_size=1019 -record_size=1048576 -null_subscripts=always -stdnullcoll
@@ -374,7 +375,7 @@ def test_mistakes_are_named_and_change_nothing(cluster, site):
     assert follow(cluster, site, "--except", "TMP").returncode == 0
     assert "far.dat" in follow(cluster, site, "--except", "TMP", journals=site.journals[:1]).stderr
     cluster.client("set", "^A(2)", "after the switch")
-    assert follow(cluster, site, "--except", "TMP", "--reopen").returncode == 0
+    assert follow(cluster, site, "--except", "TMP").returncode == 1
     site.since = "2020-01-01T00:00Z"
     assert "has followed a site since" in follow(cluster, site).stderr
     assert cluster.client("get", "^A(2)") == "after the switch"
@@ -412,18 +413,22 @@ def test_no_follower_undoes_a_write_made_after_the_end(cluster, site, start_foll
     site.run("set ^A=2")
     for until in ("--to-end", "--to-backup"):
         assert "this move has ended" in follow(cluster, site, until=until).stderr
-    for follower in (stray, start_following()):
+    for follower in (stray, start_following(), start_following("--reopen")):
         assert follower.wait(60) == 1
     assert cluster.client("get", "^A") == "newer"
-    check_moves_in_whole(cluster, site, "--reopen")
 
 
-def test_the_end_can_be_moved_on_until_the_cluster_is_written_to(cluster, site, start_following):
+@pytest.mark.parametrize("word", ["--to-end", "--reopen"])
+def test_the_end_can_be_moved_on_until_the_cluster_is_written_to(cluster, site, start_following, word):
     assert follow(cluster, site).returncode == 0
     straggler = site.mumps()
     assert straggler.run("set ^A=1") == ""
-    follower = start_following("--to-end")
+    killed = start_following(word)
     wait_for(lambda: cluster.client("data", "^A") == "1")
+    killed.kill()
+    follower = start_following(word)
+    assert straggler.run("set ^B=1") == ""
+    wait_for(lambda: cluster.client("data", "^B") == "1")
     cluster.client("set", "^A", "newer")
     assert straggler.run("set ^A=2") == ""
     straggler.halt()
@@ -431,13 +436,18 @@ def test_the_end_can_be_moved_on_until_the_cluster_is_written_to(cluster, site, 
     assert cluster.client("get", "^A") == "newer"
 
 
-def test_a_position_of_the_last_release_bars_no_load_and_is_followed_on(cluster, site):
+@pytest.mark.parametrize("has_switched", [False, True])
+def test_a_position_of_the_last_release_is_followed_on_unless_others_wrote(cluster, site, has_switched):
     site.run("set ^A=1")
     assert follow(cluster, site, until="--to-backup").returncode == 0
     cluster.client("set", "^%larchFollow", cluster.client("get", "^%larchFollow").split('"" "" ')[1])
-    cluster.client("load", "-", input="^A=1\n")
-    site.run("set ^B=1")
-    check_moves_in_whole(cluster, site)
+    site.run("set ^A=2")
+    if has_switched:
+        for _ in range(2):
+            cluster.client("load", "-", input="^A=3\n")
+            assert "has been written to since" in follow(cluster, site).stderr
+    else:
+        check_moves_in_whole(cluster, site)
 
 
 def test_a_load_is_refused_from_the_first_batch_to_the_end(cluster, site):
@@ -530,6 +540,7 @@ def test_a_recovery_to_before_the_loaded_backup_is_refused(cluster, site, is_arc
     site.tool("mupip", "journal", "-recover", "-backward", f"-since={moment}", f"-before={moment}", "*")
     if is_archived:
         site.archive_old_journals()
+        site.extract_backup("nightly")
     assert "the load may not fit these journals" in follow(cluster, site).stderr
 
 
@@ -548,7 +559,8 @@ def test_a_region_that_was_made_anew_after_the_backup_is_refused(cluster, site):
     (site.folder / "far.dat").unlink()
     site.tool("mupip", "create", "-region=FAR")
     site.tool("mupip", "set", "-journal=enable,on,before", "-region", "FAR")
-    assert "far.mjl: its journals begin after --since" in follow(cluster, site).stderr
+    refusal = follow(cluster, site).stderr
+    assert "far.mjl: its journals begin after --since" in refusal and "if the region is new" in refusal
 
 
 def test_a_database_that_was_put_back_to_an_older_copy_is_not_taken_for_the_end(cluster, site):
@@ -556,3 +568,41 @@ def test_a_database_that_was_put_back_to_an_older_copy_is_not_taken_for_the_end(
     site.run("set ^FAR(1)=1")
     (site.folder / "far.dat").write_bytes(older)
     assert "far.mjl: the site no longer writes to it" in follow(cluster, site).stderr
+
+
+def test_the_way_back_names_a_region_whose_triggers_it_cannot_list(cluster, site):
+    cluster.client("set", "^A", 1)
+    (site.folder / "far.dat").unlink()
+    with pytest.raises(subprocess.CalledProcessError) as refusal:
+        site.tool("mumps", "-run", "%XCMD", RUN_INPUT, input=cluster.client("changes", "--as-m") + "\n")
+    assert refusal.value.returncode == 1 and "far.dat" in refusal.value.stdout
+
+
+@pytest.mark.parametrize("is_loaded", [
+    False, pytest.param(True, marks=known_issue("nothing says in which file a loaded node was"))])
+def test_a_kill_spares_the_nodes_of_another_global_directory(cluster, site, is_loaded):
+    site.environment["gtmgbldir"] = "other.gld"
+    site.tool("mumps", "-run", "GDE", input="change -segment DEFAULT -file=far.dat\nexit\n")
+    site.run('set ^A("west")=1 hang 2.1')
+    if is_loaded:
+        site.since = now()
+        cluster.client("load", site.extract("west.zwr"))
+    site.environment["gtmgbldir"] = "site.gld"
+    site.run('set ^A("east")=1 kill ^A')
+    assert follow(cluster, site).returncode == 0
+    promised(cluster.client("data", '^A("west")') == "1")
+
+
+def test_an_update_whose_type_has_decayed_to_that_of_padding_is_damage(cluster, site):
+    site.run("tstart () set ^A=1,^DOSE=5 tcommit  kill ^A")
+    sound = site.journals[0].read_bytes()
+    for key in (b"\5\0\0\0DOSE\0", b"\2\0\0\0A\0"):
+        journal = bytearray(sound)
+        journal[journal.rindex(key, 0, struct.unpack_from("I", sound, 240)[0]) - 48] = 18
+        site.journals[0].write_bytes(journal)
+        assert "it is damaged" in follow(cluster, site).stderr
+
+
+def test_many_kills_do_not_multiply_the_sets_that_survive_them(cluster, site):
+    site.run('xecute "for n=1:1:100 set ^SPAN(1)=n kill ^SPAN" for n=1:1:1000 set ^SPAN(11,n)=n')
+    assert int(follow(cluster, site).stdout.splitlines()[-1].split()[1]) <= 2200

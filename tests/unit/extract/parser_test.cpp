@@ -223,9 +223,9 @@ TEST(Parser, NorIsOneThatBlankLinesFollow) {
   const std::string percent_go = "label\nGT.M 05-JAN-2027 10:52:00\n";
   for (const std::string& file :
        {"^A\nx\n\n^B\ny\n"s, "^A\nx\r\n\n^B\ny\n"s, "^A\n\n\n^B\ny\n"s, "^A\nx\n \t\n^B\ny\n"s, "^A\nx\n \n"s,
-        "^A\nx\n\n\n^A(1)\ny\n"s, percent_go + "^A\nx\n\n\n^B\ny\n",
-        "^A\nx" + std::string(30, '\n') + "^B\ny\n", mupip + "^A\nx\n\n", mupip + "^A\nx\n***\n^B\ny\n",
-        percent_go + "^A\nx\n\n\n\n"}) {
+        "^A\nx\n\n\n^B\ny\n"s, "^A\nx\n\n"s, "^A\nx\n*** STOPPED ***\n^B\ny\n"s,
+        percent_go + "^A\nx\n\n\n^B\ny\n", "^A\nx" + std::string(30, '\n') + "^B\ny\n", mupip + "^A\nx\n\n",
+        mupip + "^A\nx\n***\n^B\ny\n", percent_go + "^A\nx\n\n\n\n"}) {
     EXPECT_THAT(parsed(file), AllOf(StartsWith("line "), HasSubstr("follows this value"))) << file;
   }
   for (const std::string& file : {mupip + "^A\nx\n", mupip + "^A\nx\n\x1a", percent_go + "^A\nx\n\n\n"})

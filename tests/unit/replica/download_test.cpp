@@ -310,6 +310,19 @@ TEST(RottenSource, GivesNoCopyAndKnowsOfItsFlawUntilItsTablesPassACheck) {
   EXPECT_FALSE(store->is_flawed());
 }
 
+TEST_F(DownloadTest, DamageThatOnlyTheCheckpointHasLeadsToAnother) {
+  bool is_spoilt = false;
+  const storage::SyncHook spoil([&](const Path& synced) {
+    const Path checkpoint = synced.parent_path();
+    if (checkpoint.filename() != "1.tmp" || std::exchange(is_spoilt, true)) return;
+    const Path table = storage::files_ending(checkpoint, ".sst").at(0);
+    replace_file(table, std::string(fs::file_size(table), 'x'));  // As if the store had dropped its own link.
+  });
+  Download(source_.ask(), {}, {}).copy_all(copy());
+  EXPECT_TRUE(is_spoilt);
+  EXPECT_FALSE(source_.folder.store()->is_flawed());
+}
+
 TEST_F(DownloadTest, ASourceWithATableThatWillNotOpenGoesOnWithAFlaw) {
   const std::shared_ptr<storage::RocksStore> store = source_.folder.store();
   store->checkpoint(scratch_ / "flushed");
