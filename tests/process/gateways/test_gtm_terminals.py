@@ -143,6 +143,23 @@ def test_events_in_one_wait_each_run_the_whole_trap_in_order(cluster, either, st
     assert other.run("write ^LOG").split() == order
 
 
+@pytest.mark.parametrize("hangs_up_in_wait", [True, False])
+def test_a_held_event_that_comes_to_be_ignored_holds_up_no_later_one(cluster, start_clerk, hangs_up_in_wait):
+    clerk = start_clerk('set $etrap="zhalt 7" use $principal:ctrap=""',
+                        'set $ztimeout=".1:set rang=1",^PAT=1 hang .001',
+                        "use $principal:nocenable hang 600")
+    with outage(cluster):
+        clerk.type("\r")
+        await_wait_for_larch(clerk.process)
+        for event in [signal.SIGINT] + [signal.SIGHUP] * hangs_up_in_wait:
+            time.sleep(1)
+            clerk.process.send_signal(event)
+    if not hangs_up_in_wait:
+        time.sleep(2)
+        clerk.process.send_signal(signal.SIGHUP)
+    assert clerk.process.wait(30) == 7
+
+
 def test_a_process_that_is_suspended_and_resumed_in_a_commit_goes_on(cluster, gtm):
     m = gtm.mumps()
     m.run("set ^A=0")
@@ -168,17 +185,22 @@ def test_a_timer_that_is_set_in_a_transaction_ends_its_wait_for_a_lock(cluster, 
 
 
 def test_a_stop_in_a_transactions_wait_runs_no_trap(cluster, gtm, other):
-    (gtm.folder / "take.m").write_text(
-        'take new $etrap set $etrap="set ^TRAP=1,$ecode=""""" lock +^PAT quit\n')
-    other.run("lock +^PAT,+^BUSY")
-    for _ in range(3):
+    (gtm.folder / "look.m").write_text(
+        'look(n) new $etrap set $etrap="set $ecode="""" quit ""trapped""" quit $data(^PAT(n))\n')
+    other.run("lock +^BUSY")
+    for n in range(3):
         m = gtm.mumps()
-        m.run('zlink "take" set ^A=0')
-        m.start("tstart () lock +^BUSY:0 do:'$test ^take tcommit")
-        time.sleep(0.1)  # A transaction puts signals off only for its first half second.
-        m.process.terminate()
+        m.run('zlink "look" set ^A=0')
+        # A transaction puts signals off only for its first half second.
+        m.start(f"set t=$zut+2E5 tstart () lock +^BUSY:0 xecute:'$test \"for  quit:$zut>t\" "
+                f"set:'$test ^SAW({n})=$$^look({n}) tcommit")
+        time.sleep(0.12)
+        with outage(cluster):
+            time.sleep(0.12)
+            m.process.terminate()
+            time.sleep(0.18)
         assert m.process.wait(60) == FORCEDHALT
-    assert other.run("write $data(^TRAP)") == "0"
+        assert other.run(f"set ^PAT({n + 1})=1 write $get(^SAW({n}))") != "trapped"
 
 
 def test_a_stop_in_a_read_is_no_error_of_the_exit_handler(cluster, either):
@@ -195,10 +217,10 @@ def test_a_stop_in_a_read_is_no_error_of_the_exit_handler(cluster, either):
 def test_a_stop_in_a_wait_is_clean_after_a_socket_was_passed(cluster, gtm, other):
     other.run("lock +^PAT")
     m = gtm.mumps()
-    assert m.run('open "in":(listen="meeting:LOCAL"):9:"socket","out":(connect="meeting:LOCAL"):9:"socket",'
-                 '"net":(listen="0:TCP":attach="gift"):9:"socket" use "net":detach="gift" '
-                 'use "out" write /pass(,.1,"gift") use $principal') == ""
-    m.start("lock +^PAT")
+    assert m.run('open "in":(listen="meeting:LOCAL"):9:"socket","out":(connect="meeting:LOCAL"):9:"socket" '
+                 'use "in" write /wait(9) open "more":(connect="meeting:LOCAL":attach="gift"):9:"socket" '
+                 'use "more":detach="gift","out" write /pass(,0,"gift") use $principal') == ""
+    m.start("lock +^OWN hang 0 lock +^PAT")
     await_waiter(cluster, "^PAT")
     m.process.terminate()
     assert m.process.wait(60) == FORCEDHALT
@@ -214,7 +236,7 @@ def test_what_a_transaction_wrote_to_a_socket_has_left_before_its_commit_does(cl
                 m.start('tstart  use "s" write "order" set ^SENT="order" tcommit')
                 await_wait_for_larch(m.process)
                 m.process.send_signal(end)
-                m.process.wait(60)
+                time.sleep(6)  # Longer than an ending process waits for the cluster.
             assert other.run("hang 1 write $get(^SENT)") in ("", link.makefile().read())
 
 

@@ -141,6 +141,8 @@ bool are_signals_postponed() { return postponing.load(std::memory_order_relaxed)
 
 int first_postponed_signal() { return std::countr_zero(postponed.load()) % kSignals; }
 
+bool is_postponed(int signal) { return (postponed.load() & (1U << signal)) != 0; }
+
 bool has_postponed_other_than(int signal) { return (postponed.load() & ~(1U << signal)) != 0; }
 
 void hold_signals(void (*on_held)(void* context)) { holder = on_held; }

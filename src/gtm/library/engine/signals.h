@@ -36,6 +36,7 @@ class SignalsPostponed {
 bool postpone_signals(bool on);
 bool are_signals_postponed();
 int first_postponed_signal();  // Or 0.
+bool is_postponed(int signal);
 bool has_postponed_other_than(int signal);
 
 // Until it is called with null, no handler runs at all. Each signal is postponed, and then `on_signal` gets

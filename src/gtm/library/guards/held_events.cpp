@@ -5,10 +5,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "gtm/library/engine/signals.h"
+
 namespace larch::gtm {
 namespace {
 
 constexpr Duration kLongestGap = 1s;
+constexpr Duration kLatestSignal = 100ms;
 constexpr Duration kFirstNudge = 1ms;
 constexpr Duration kLongestNudge = 1s;
 
@@ -26,6 +29,10 @@ HeldEvents::Slot& HeldEvents::first() { return *std::ranges::min_element(slots_,
 
 bool HeldEvents::admits(int signal, Instant came, bool has_event) {
   Slot& own = slot(signal);
+  // The program may have come to ignore the one ahead, as in ZSYSTEM, and then that never arrives.
+  if (Slot& ahead = first();
+      &ahead != &own && BootClock::now() - kLatestSignal >= due_ && !is_postponed(ahead.signal))
+    pass(ahead);
   const bool was_held = own.came != kNever;
   own.came = std::min(own.came, came);
   if (&own == &first()) {
@@ -40,9 +47,10 @@ bool HeldEvents::admits(int signal, Instant came, bool has_event) {
   }
   if (!has_event) {
     on_no_event();
+    follow(own);
     return false;
   }
-  is_sending_ = false;
+  due_ = kNever;
   if (signal != SIGALRM || nudge_after_ == 0s) return false;
   // This wait heeds no event, and may need the alarm for its timeout.
   if (nudge_after_ > kLongestNudge) return pass(own);
@@ -54,7 +62,7 @@ bool HeldEvents::pass(Slot& held) {
   held.send_after(0s);
   last_signal_ = held.signal;
   last_came_ = std::exchange(held.came, kNever);
-  is_sending_ = false;
+  due_ = kNever;
   return true;
 }
 
@@ -62,8 +70,17 @@ void HeldEvents::on_no_event() {
   last_signal_ = 0;
   nudge_after_ = {};
   Slot& next = first();
-  if (next.came == kNever || std::exchange(is_sending_, true)) return;
-  next.send_after(std::clamp<Duration>(next.came - last_came_, 1us, kLongestGap));
+  if (next.came == kNever || due_ != kNever) return;
+  const Duration gap = std::clamp<Duration>(next.came - last_came_, 1us, kLongestGap);
+  due_ = BootClock::now() + gap;
+  next.send_after(gap);
+  for (Slot& later : slots_) {
+    if (&later != &next && later.came != kNever) follow(later);
+  }
+}
+
+void HeldEvents::follow(Slot& later) const {
+  later.send_after(std::max<Duration>(due_ - BootClock::now(), 0s) + 2 * kLatestSignal);
 }
 
 // While its alarm is held, none of the engine's timers rings.

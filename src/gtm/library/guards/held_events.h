@@ -34,12 +34,13 @@ class HeldEvents {
   Slot& slot(int signal);
   Slot& first();
   bool pass(Slot& held);
+  void follow(Slot& later) const;  // Has it come after the first, in case that doesn't.
 
   std::array<Slot, 3> slots_{{{SIGINT}, {SIGHUP}, {SIGALRM}}};
   int last_signal_ = 0;  // That was admitted.
   Instant last_came_;
-  bool is_sending_ = false;  // The first one's timer is set.
-  Duration nudge_after_{};   // Zero outside a wait.
+  Instant due_ = kNever;    // When the first is sent again.
+  Duration nudge_after_{};  // Zero outside a wait.
 };
 
 }  // namespace larch::gtm

@@ -97,9 +97,26 @@ bool may_post_event(int signal) {
          held_events.alarm_came() != kNever;
 }
 
+// For a handler, which another signal's may otherwise enter.
+class SignalsBlocked {
+ public:
+  SignalsBlocked() {
+    sigset_t all;
+    sigfillset(&all);
+    ::pthread_sigmask(SIG_BLOCK, &all, &before_);
+  }
+  ~SignalsBlocked() { ::pthread_sigmask(SIG_SETMASK, &before_, nullptr); }
+  SignalsBlocked(const SignalsBlocked&) = delete;
+  SignalsBlocked& operator=(const SignalsBlocked&) = delete;
+
+ private:
+  sigset_t before_{};
+};
+
 bool before_handler(int signal, Instant came) {
   had_interrupt = interpreter->has_job_interrupt();
   if (may_post_event(signal)) {
+    const SignalsBlocked blocked;
     const bool has_event =
         (interpreter->event() != 0 && !had_interrupt) || (is_in_alarm && signal != SIGALRM);
     if (!held_events.admits(signal, came, has_event)) return false;
