@@ -6,7 +6,7 @@
 
 **Cause.** Where the agent couldn't tell whose socket it was, it took the program to be running. And a running parent excused any child.
 
-**Fix.** One rule, `judge` in `suspects.cpp`. The program is the process that it has named, if that has the socket. Otherwise it is whichever could have sent its last request: one that had started, and was neither stopped nor asleep throughout, by the counts of context switches in `/proc`.
+**Fix.** One rule, `judge` in `suspects.cpp`. The program is the process that it has named, if that has the socket. Otherwise it is whichever could have sent its last request: one that had started, and was neither stopped nor asleep throughout, by its processor time.
 If both a stopped and a running process could have, the locks last only while requests come, and the first one settles it. An id from another namespace is matched by `NSpid`.
 
 **Tests.** `Suspects`, `test_a_frozen_worker_loses_its_locks_though_its_running_parent_has_the_socket`, and `test_another_users_frozen_program_loses_its_locks_and_its_neighbours_do_not`.

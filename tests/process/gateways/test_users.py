@@ -160,6 +160,20 @@ def test_another_users_frozen_program_loses_its_locks_and_its_neighbours_do_not(
     assert quiet('omi.define(["^A"])') == silent('omi.define(["^A"])') == "0"
 
 
+def test_a_frozen_program_loses_its_locks_though_it_has_dropped_root_or_its_first_thread(
+        unprivileged_agent, start_program):
+    daemon, headless, rival = start_program(user=0), start_program(user=61005), start_program(user=2)
+    assert daemon('omi.lock(["^D"], os.getpid()), os.setuid(61006)') == "(True, None)"
+    assert headless('omi.lock(["^H"], os.getpid())') == "True"
+    headless("__import__('_thread').start_new_thread(os.read, (0, 1)), print(flush=True), "
+             "__import__('ctypes').CDLL(None).pthread_exit(None)")
+    wait_for(lambda: "State:\tZ" in Path(f"/proc/{headless.process.pid}/status").read_text())
+    for frozen in daemon, headless:
+        frozen.process.send_signal(signal.SIGSTOP)
+    for name in "^D", "^H":
+        wait_for(lambda: rival(f'omi.lock(["{name}"], 0)') == "True")
+
+
 def test_a_frozen_worker_loses_its_locks_though_its_running_parent_has_the_socket(cluster, start_program):
     parent, rival = start_program(user=0), start_program(user=0)
     worker = int(parent(

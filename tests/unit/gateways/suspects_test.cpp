@@ -13,14 +13,17 @@ using Suspects = std::vector<const Suspect*>;
 constexpr Instant kStart = Instant() + 1000s;
 constexpr LastRequest kRequest{.came = kStart + 2505ms, .newest_process = 1050};
 
-// A letter for each second's glance: it has `w`orked since the last, has only `s`lept, or is s`t`opped.
+// A letter for each second's glance: it has `w`orked since the last, `o`pened a file or only `s`lept, or is
+// s`t`opped.
 Suspect watched(uint32_t id, std::string_view life, Instant started = kStart, uint32_t inner_id = 0) {
   Suspect suspect(id, inner_id != 0 ? inner_id : id, started, started + 10ms);
-  uint64_t switches = 1;
+  Duration work = 1ms;
+  size_t files = 3;
   Instant now = started + 10ms;
   for (const char state : life) {
-    switches += state == 'w' || (state == 't' && !suspect.is_stopped()) ? 1 : 0;
-    suspect.on_glance({now, now, state == 't', switches});
+    work += state == 's' || suspect.is_stopped() ? 0ms : 1ms;
+    files += state == 'o' ? 1 : 0;
+    suspect.on_glance({now, now, state == 't', work, files});
     now += 1s;
   }
   return suspect;
@@ -54,6 +57,26 @@ TEST(Suspects, OnlyTheClientIdTellsApartTwoThatWereBothAtWork) {
   EXPECT_EQ(among(running, frozen, 1010), runs);
   EXPECT_EQ(among(running, frozen, 1011), stopped);
   EXPECT_EQ(among(running, frozen, 700), stopped);
+}
+
+TEST(Suspects, ATieGoesToTheOneThatOpenedAFileAsTheConnectionWasMade) {
+  LastRequest request = kRequest;
+  request.connected = kStart + 1500ms;
+  const auto verdict = [&](const Suspect& one, const Suspect& other) {
+    return judge({}, Suspects{&one, &other}, 0, request);
+  };
+  const Suspect program = watched(1010, "wwwwowss", kStart - 2s);
+  EXPECT_EQ(verdict(program, watched(1011, "wwwwwwwt", kStart - 2s)), runs);
+  EXPECT_EQ(verdict(watched(1010, "wwwwowst", kStart - 2s), watched(1011, "wwwwwwww", kStart - 2s)), stopped);
+
+  const auto stopped_child_of = [](const Suspect& parent) {
+    Suspect child(1020, 1020, kStart + 2100ms, kStart + 2110ms);
+    child.descend_from(parent);
+    child.on_glance({kStart + 3s, kStart + 3s, true, 1ms, 4});
+    return child;
+  };
+  EXPECT_EQ(verdict(program, stopped_child_of(watched(1011, "wwwssw", kStart - 2s))), runs);
+  EXPECT_EQ(verdict(program, stopped_child_of(program)), unknown);
 }
 
 TEST(Suspects, AClientIdMayBeANeighboursByChance) {

@@ -20,6 +20,7 @@ using asio::ip::tcp;
 constexpr Duration kRenewUnseenFor = 8s;
 // Until a scan has seen whether that request settles the doubt.
 constexpr Duration kRenewInDoubtFor = 2s;
+constexpr Duration kLongestReconnection = 3s;  // That no scan would see.
 
 void switch_on(tcp::socket& socket, int level, int option) {
   const int on = 1;
@@ -61,6 +62,7 @@ Connection::Connection(Host& host, tcp::socket socket, uid_t user)
   switch_on(socket_, SOL_SOCKET, SO_OOBINLINE);  // Or a read that passed an urgent byte would drop it.
   std::error_code already_gone;                  // The first read finds that out too.
   far_end_.user = user;
+  far_end_.last_request.connected = BootClock::now();
   far_end_.port = socket_.remote_endpoint(already_gone).port();
   far_end_.listener_port = socket_.local_endpoint(already_gone).port();
 }
@@ -96,6 +98,7 @@ void Connection::close() {
 
 void Connection::cut() {
   if (std::exchange(closing_, true) && !std::exchange(draining_, false)) return;
+  host_.last_closes[far_end_.user] = BootClock::now();
   lingering_ = is_updating();
   if (lingering_) {
     host_.lingering.insert(this);
@@ -131,7 +134,8 @@ void Connection::read_input() {
   if (would_block(size)) return;
   if (size <= 0) return cut();
   last_active_ = BootClock::now();
-  far_end_.last_request = {last_active_, translator_->holds_locks() ? newest_process() : 0};
+  far_end_.last_request.came = last_active_;
+  far_end_.last_request.newest_process = translator_->holds_locks() ? newest_process() : 0;
   has_new_input_ = true;
   if (is_updating()) host_.unsure_writers.insert(this);
   translator_->on_bytes({host_.read_buffer.data(), static_cast<size_t>(size)});
@@ -255,6 +259,10 @@ bool Connection::may_renew() {
   // The agent may have been paused itself, and have read the request long after it came.
   Instant& came = far_end_.last_request.came;
   came = std::min(came, last_arrival(socket_));
+  // A program that replaces its connection has no more open files than before.
+  std::optional<Instant>& connected = far_end_.last_request.connected;
+  if (connected && std::chrono::abs(*connected - host_.last_closes[far_end_.user]) < kLongestReconnection)
+    connected.reset();
   const Liveness liveness = host_.stopped.liveness_of(far_end_);
   if (draining_ || liveness == Liveness::stopped) return false;
   if (!translator_) return true;

@@ -27,6 +27,7 @@ struct Host {
   Watchlist writers{};  // Those that may have an update on its way.
   std::set<Connection*> unsure_writers{};  // Those of them that may hide a close.
   StoppedProcesses stopped{};
+  std::map<uid_t, Instant> last_closes{};
   std::array<char, 64 << 10> read_buffer{};
   std::array<char, 16 << 10> discarded{};
   std::set<std::shared_ptr<Connection>> connections;

@@ -1,6 +1,7 @@
 #include "gateway/omi/port/stopped_processes.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -100,15 +101,31 @@ std::string text_of(uint32_t process, const char* file) {
   return text;
 }
 
-// In ticks since the boot. Nothing if it has gone.
-std::optional<int64_t> start_of(uint32_t process) {
-  constexpr int kColumnsBeforeStart = 19;
+struct Origin {
+  uint32_t parent = 0;
+  uint32_t session = 0;
+  int64_t started = 0;  // In ticks since the boot.
+};
+
+// Nothing if it has gone.
+std::optional<Origin> origin_of(uint32_t process) {
+  constexpr int kColumnsBeforeStart = 15;
   const std::string stat = text_of(process, "stat");
   std::istringstream columns(stat.substr(stat.rfind(')') + 1));  // Its name may hold anything.
   std::string column;
+  Origin origin;
+  columns >> column >> origin.parent >> column >> origin.session;
   for (int i = 0; i < kColumnsBeforeStart; ++i) columns >> column;
-  int64_t ticks = 0;
-  return columns >> ticks ? std::optional(ticks) : std::nullopt;
+  return columns >> origin.started ? std::optional(origin) : std::nullopt;
+}
+
+// Zero if there is none.
+uint32_t later_thread_of(uint32_t process) {
+  std::error_code gone;
+  for (const fs::path& task : list(fs::path("/proc") / std::to_string(process) / "task", gone)) {
+    if (const auto id = number_in<uint32_t>(task.filename().native()); id != process) return id;
+  }
+  return 0;
 }
 
 Instant time_of_tick(int64_t ticks) {
@@ -126,12 +143,18 @@ std::string_view word_of(std::string_view status, const std::string& label) {
   return line.substr(line.rfind('\t') + 1);
 }
 
-// The counts are those of its first thread alone.
-uint64_t switches_at_rest(std::string_view status, bool is_stopped) {
-  const bool may_run = word_of(status, "State").starts_with('R') || word_of(status, "Threads") != "1";
-  const uint64_t count = number_in<uint64_t>(word_of(status, "voluntary_ctxt_switches")) +
-                         number_in<uint64_t>(word_of(status, "nonvoluntary_ctxt_switches"));
-  return is_stopped ? std::max<uint64_t>(count, 1) : may_run ? 0 : count;
+Duration work_of(uint32_t process) {
+  clockid_t clock = 0;
+  timespec time{};
+  if (::clock_getcpuclockid(static_cast<pid_t>(process), &clock) == 0) ::clock_gettime(clock, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
+// Since Linux 6.2, anybody may know this.
+size_t open_files_of(uint32_t process) {
+  struct stat folder {};
+  ::stat((fs::path("/proc") / std::to_string(process) / "fd").c_str(), &folder);
+  return static_cast<size_t>(folder.st_size);
 }
 
 }  // namespace
@@ -162,15 +185,18 @@ std::span<const Suspect* const> StoppedProcesses::Scan::holders_of(const FarEnd&
   return holders.at(found->second);
 }
 
-std::span<const Suspect* const> StoppedProcesses::Scan::hidden_of(const FarEnd& end) const {
+// The one that is named may have changed its user since it connected.
+StoppedProcesses::Suspects StoppedProcesses::Scan::hidden_of(const FarEnd& end) const {
   const auto found = hidden.find(end.user);
-  if (found == hidden.end()) return {};
-  return found->second;
+  Suspects suspects = found != hidden.end() ? found->second : Suspects();
+  if (const auto named = processes.find(end.claimed_process);
+      named != processes.end() && named->second.suspect.is_stopped())
+    suspects.push_back(&named->second.suspect);
+  return suspects;
 }
 
 Liveness StoppedProcesses::liveness_of(const FarEnd& end) {
   const MutexLock lock(mutex_);
-  users_.insert(end.user);
   listener_ports_.insert(end.listener_port);
   const auto holders = latest_.holders_of(end);
   const auto hidden = latest_.hidden_of(end);
@@ -188,8 +214,8 @@ std::shared_ptr<const Search> StoppedProcesses::search_for(const FarEnd& end) {
   return searches_.back();
 }
 
-StoppedProcesses::Scan StoppedProcesses::scan(const Scan& previous, const std::set<uid_t>& users,
-                                              const std::set<uint16_t>& ports, bool searches) const {
+StoppedProcesses::Scan StoppedProcesses::scan(const Scan& previous, const std::set<uint16_t>& ports,
+                                              bool searches) const {
   Freezers freezers(root_for_freezers_);
   Scan found;
   bool needs_files = searches;
@@ -197,20 +223,29 @@ StoppedProcesses::Scan StoppedProcesses::scan(const Scan& previous, const std::s
   for (const uint32_t id : all_processes()) {
     const Instant began = BootClock::now();
     const std::string status = text_of(id, "status");
-    const std::string_view state = word_of(status, "State").substr(0, 1);
-    const std::optional<int64_t> started = start_of(id);
-    if (!started || state.empty() || (state == "Z" && word_of(status, "Threads") == "1")) continue;
-    const bool is_stopped = state == "T" || state == "t" || freezers.hold(id);
+    const uint32_t thread = word_of(status, "State").starts_with('Z') ? later_thread_of(id) : id;
+    const std::string state(word_of(thread == id ? status : text_of(thread, "status"), "State").substr(0, 1));
+    const std::optional<Origin> origin = origin_of(id);
+    if (!origin || state.empty()) continue;
+    const bool is_stopped = state == "T" || state == "t" || freezers.hold(thread);
     const auto user = number_in<uid_t>(word_of(status, "Uid"));
     const auto inner_id = number_in<uint32_t>(word_of(status, "NSpid"));
     const auto known = previous.processes.find(id);
-    Suspect suspect =
-        known != previous.processes.end() && known->second.started == *started
-            ? known->second.suspect
-            : Suspect(id, inner_id != 0 ? inner_id : id, time_of_tick(*started), time_of_tick(*started + 1));
-    suspect.on_glance({began, BootClock::now(), is_stopped, switches_at_rest(status, is_stopped)});
-    found.processes.emplace(id, Process{user, *started, std::move(suspect)});
-    if (is_stopped && !add_sockets(id, inodes)) needs_files |= users.contains(user);
+    const bool is_known = known != previous.processes.end() && known->second.started == origin->started;
+    Suspect suspect = is_known ? known->second.suspect
+                               : Suspect(id, inner_id != 0 ? inner_id : id, time_of_tick(origin->started),
+                                         time_of_tick(origin->started + 1));
+    // Whoever adopts an orphan is of another session.
+    if (const auto parent = found.processes.find(origin->parent); !is_known && origin->parent != 1 &&
+                                                                  parent != found.processes.end() &&
+                                                                  parent->second.session == origin->session)
+      suspect.descend_from(parent->second.suspect);
+    Glance glance{
+        .began = began, .is_stopped = is_stopped, .work = work_of(id), .open_files = open_files_of(thread)};
+    glance.ended = BootClock::now();
+    suspect.on_glance(glance);
+    found.processes.emplace(id, Process{user, thread, origin->session, origin->started, std::move(suspect)});
+    needs_files |= is_stopped && !add_sockets(thread, inodes);
   }
   const auto is_ours = [&](const auto& connection) { return ports.contains(connection.first.second); };
   if (!needs_files && std::ranges::none_of(connections_of(inodes, previous.inodes), is_ours)) return found;
@@ -218,7 +253,7 @@ StoppedProcesses::Scan StoppedProcesses::scan(const Scan& previous, const std::s
   inodes.clear();
   for (const auto& [id, process] : found.processes) {
     std::set<uint64_t> own;
-    if (!add_sockets(id, own)) found.hidden[process.user].push_back(&process.suspect);
+    if (!add_sockets(process.thread, own)) found.hidden[process.user].push_back(&process.suspect);
     for (const uint64_t inode : own) found.holders[inode].push_back(&process.suspect);
     inodes.merge(own);
   }
@@ -235,11 +270,10 @@ void StoppedProcesses::watch() {
   while (!stop_.wait_for(
       lock, BootClock::now() < last_doubt_ + kQuickScansFor ? kQuickScanPeriod : kScanPeriod, is_stopping)) {
     auto searches = std::exchange(searches_, {});
-    const auto users = users_;
     const auto ports = listener_ports_;
     const Scan* previous = &latest_;  // Only this thread changes it.
     lock.unlock();
-    Scan found = scan(*previous, users, ports, !searches.empty());
+    Scan found = scan(*previous, ports, !searches.empty());
     lock.lock();
     for (auto& search : searches) {
       const FarEnd& end = search->end;

@@ -54,6 +54,8 @@ class StoppedProcesses {
  private:
   struct Process {
     uid_t user = 0;
+    uint32_t thread = 0;  // One that lives, which its first may not.
+    uint32_t session = 0;
     int64_t started = 0;  // In ticks since the boot. It tells a process from a later one of its id.
     Suspect suspect;
   };
@@ -66,18 +68,16 @@ class StoppedProcesses {
     std::map<uid_t, Suspects> hidden;  // Their files can't be listed, as is so of another user's.
 
     std::span<const Suspect* const> holders_of(const FarEnd& end) const;
-    std::span<const Suspect* const> hidden_of(const FarEnd& end) const;
+    Suspects hidden_of(const FarEnd& end) const;
   };
-  Scan scan(const Scan& previous, const std::set<uid_t>& users, const std::set<uint16_t>& ports,
-            bool searches) const;
+  Scan scan(const Scan& previous, const std::set<uint16_t>& ports, bool searches) const;
   void watch();
 
   const std::filesystem::path root_for_freezers_;
   Mutex mutex_;
   std::vector<std::shared_ptr<Search>> searches_ ABSL_GUARDED_BY(mutex_);
   Scan latest_ ABSL_GUARDED_BY(mutex_);
-  std::set<uid_t> users_ ABSL_GUARDED_BY(mutex_);  // Of the far ends that have been asked about.
-  std::set<uint16_t> listener_ports_ ABSL_GUARDED_BY(mutex_);
+  std::set<uint16_t> listener_ports_ ABSL_GUARDED_BY(mutex_);  // That have been asked about.
   Instant last_doubt_ ABSL_GUARDED_BY(mutex_);
   bool stopping_ ABSL_GUARDED_BY(mutex_) = false;
   std::condition_variable stop_;

@@ -8,7 +8,9 @@ namespace {
 
 // What a process sent just before it came to rest has arrived by this much later.
 constexpr Duration kLongestDelivery = 500ms;
-constexpr size_t kMostRests = 16;
+constexpr Duration kLongestUncounted = 20ms;  // Of a thread that is on a processor.
+constexpr Duration kLongestStart = 2s;        // In which files come and go too quickly to count.
+constexpr size_t kMostTimes = 16;
 constexpr uint32_t kMostStartsInTick = 4096;  // Ids wrap round.
 constexpr uint32_t kFirstCommonId = 300;      // Linux gives out lower ones only as it starts.
 
@@ -25,15 +27,27 @@ std::optional<Liveness> state_of(std::span<const Suspect* const> suspects, const
 
 }  // namespace
 
+void Suspect::descend_from(const Suspect& parent) {
+  openings_ = parent.openings_;
+  last_.began = std::min(earliest_start_, parent.last_.began);
+}
+
 void Suspect::on_glance(const Glance& glance) {
-  if (glance.switches != 0 && glance.switches == last_.switches) {
-    present_.to = glance.began;
+  const bool was_starting = last_.began < latest_start_ + kLongestStart;
+  if (was_starting || glance.open_files == 0 || glance.open_files > last_.open_files)
+    openings_.push_back({last_.began, glance.ended});
+  if (openings_.size() > kMostTimes) {
+    openings_[1].from = openings_[0].from;
+    openings_.erase(openings_.begin());
+  }
+  if (glance.work == last_.work && (glance.work > 0s || (glance.is_stopped && last_.is_stopped))) {
+    rest_.to = glance.began - kLongestUncounted;
   } else {
-    if (present_.to > present_.from + kLongestDelivery) earlier_.push_back(present_);
-    if (earlier_.size() > kMostRests)
-      earlier_.erase(
-          std::ranges::min_element(earlier_, {}, [](const Rest& rest) { return rest.to - rest.from; }));
-    present_ = {glance.ended, glance.ended};
+    if (rest_.to > rest_.from + kLongestDelivery) earlier_rests_.push_back(rest_);
+    if (earlier_rests_.size() > kMostTimes)
+      earlier_rests_.erase(
+          std::ranges::min_element(earlier_rests_, {}, [](const Time& rest) { return rest.to - rest.from; }));
+    rest_ = {glance.ended, glance.ended};
   }
   last_ = glance;
 }
@@ -41,11 +55,17 @@ void Suspect::on_glance(const Glance& glance) {
 bool Suspect::may_have_sent(const LastRequest& request) const {
   const bool is_newer = request.newest_process != 0 && id_ - request.newest_process - 1 < kMostStartsInTick;
   if (request.came < (is_newer ? latest_start_ : earliest_start_)) return false;
-  const auto covers = [&](const Rest& rest) {
+  const auto covers = [&](const Time& rest) {
     return rest.from + kLongestDelivery <= request.came && request.came <= rest.to;
   };
-  return !covers({present_.from, is_stopped() ? kNever : present_.to}) &&
-         std::ranges::none_of(earlier_, covers);
+  return !covers({rest_.from, is_stopped() ? kNever : rest_.to}) &&
+         std::ranges::none_of(earlier_rests_, covers);
+}
+
+bool Suspect::may_have_connected(Instant when) const {
+  return when > last_.began || std::ranges::any_of(openings_, [&](const Time& time) {
+           return time.from <= when && when <= time.to;
+         });
 }
 
 // A client id such as 1 may be some process's by chance.
@@ -53,11 +73,18 @@ Liveness judge(std::span<const Suspect* const> holders, std::span<const Suspect*
                uint32_t named, const LastRequest& request) {
   const auto is_sender = [&](const Suspect& each) { return each.may_have_sent(request); };
   const auto is_named = [&](const Suspect& each) {
-    return each.goes_by(named) && (!holders.empty() || (named >= kFirstCommonId && is_sender(each)));
+    return each.goes_by(named) &&
+           (!holders.empty() || ((named >= kFirstCommonId || each.is_stopped()) && is_sender(each)));
   };
   const auto suspects = holders.empty() ? hidden : holders;
   if (const auto state = state_of(suspects, is_named)) return *state;
-  return state_of(suspects, is_sender).value_or(Liveness::unknown);
+  const auto state = state_of(suspects, is_sender).value_or(Liveness::unknown);
+  if (state != Liveness::unknown || !holders.empty()) return state;
+  // This only breaks a tie, since a process may be passed a socket, or close a file as it opens one.
+  const auto has_socket = [&](const Suspect& each) {
+    return is_sender(each) && request.connected && each.may_have_connected(*request.connected);
+  };
+  return state_of(suspects, has_socket).value_or(Liveness::unknown);
 }
 
 }  // namespace larch::omi

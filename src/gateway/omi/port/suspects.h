@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -13,6 +14,8 @@ namespace larch::omi {
 struct LastRequest {
   Instant came;
   uint32_t newest_process = 0;  // The last id that the kernel had given out by then, or zero.
+  // When its connection was made, if that must have added to some process's open files.
+  std::optional<Instant> connected;
 };
 
 // What one look at /proc shows of a process.
@@ -20,8 +23,8 @@ struct Glance {
   Instant began;
   Instant ended;
   bool is_stopped = false;  // By a signal, a debugger or a freezer.
-  // How often it has left the processor. Zero if any of its threads may be on one.
-  uint64_t switches = 0;
+  Duration work{};          // The processor time of all its threads. These two are zero if Linux won't say.
+  size_t open_files = 0;
 };
 
 class Suspect {
@@ -29,15 +32,17 @@ class Suspect {
   // It started between those times. `inner_id` is what it takes for its id, in its own namespace.
   Suspect(uint32_t id, uint32_t inner_id, Instant earliest_start, Instant latest_start)
       : id_(id), inner_id_(inner_id), earliest_start_(earliest_start), latest_start_(latest_start) {}
+  // Before the first glance. It has inherited no socket but those that this one had.
+  void descend_from(const Suspect& parent);
 
   void on_glance(const Glance& glance);
   bool is_stopped() const { return last_.is_stopped; }
   bool goes_by(uint32_t id) const { return id == id_ || id == inner_id_; }
   bool may_have_sent(const LastRequest& request) const;
+  bool may_have_connected(Instant when) const;  // Or an ancestor.
 
  private:
-  // A time in which it certainly didn't run.
-  struct Rest {
+  struct Time {
     Instant from;
     Instant to;
   };
@@ -47,8 +52,9 @@ class Suspect {
   Instant earliest_start_;
   Instant latest_start_;
   Glance last_;
-  Rest present_;
-  std::vector<Rest> earlier_;
+  Time rest_;  // The latest in which it certainly didn't run.
+  std::vector<Time> earlier_rests_;
+  std::vector<Time> openings_;  // In which it may have come to have more open files.
 };
 
 enum class Liveness : uint8_t { runs, unknown, stopped };
