@@ -6,8 +6,8 @@
 
 **Cause.** A row of rights replaces those of every certificate with its name, and a restore kept the rows as they were.
 
-**Fix.** A restore puts `at most` before each row, and drops those that set no limit. Such a row gives a certificate what both permit. The restore lists them.
+**Fix.** A restore marks each row as "at most", and drops those that set no limit. Such a row gives a certificate what both permit. The restore lists them.
 
 **Tests.** `test_rights_from_before_a_restore_only_narrow_a_new_certificate` and `Rights.ThatAreCommonPermitWhatBothDo`.
 
-**Cost.** Rights that had been widened must be given again. 0.8.0 reads such a row as no right at all, until `larch rights` replaces it.
+**Cost.** Rights that had been widened must be given again. The first mark [broke the way back](going-back-denies-restored-rights.md).

@@ -14,4 +14,4 @@
 
 **What was weighed.** Returning the waits at the change's own place in the log would have sent a healthy agent's permitted waits to the back too. Half a second later, it has sent them again. Judging waits in the state machine would have made the text of rights part of the format, and waits don't know their certificates.
 
-**What remains.** A wait that an earlier leader may already have granted is not returned, or two sessions could hold the lock. It counts as a lock that its session had before the change, until its agent is heard again.
+**What failed.** At first the command passed over [waits that an earlier leader may have granted](doubted-waiter-gets-lock-without-right.md).

@@ -69,7 +69,7 @@ void check_named(const config::Config& config, const std::string& name, bool unl
 
 std::vector<ServerId> revoke(Client& client, const config::Config& config, const std::string& name) {
   const bool is_filed = name_filed_as(config, name) == name;
-  client.call_leader("revoke", nlohmann::json{{"name", name}}.dump());
+  client.call_leader("revoke", nlohmann::json{{"name", name}}.dump(), kPatienceForRights);
   try {
     // Beside the authority's key, the mark keeps `larch init` from giving the name out again.
     if (is_filed || exists(authority_key_file(config))) replace_file(revocation_mark(config, name), "");

@@ -23,6 +23,9 @@ std::optional<std::string> name_filed_as(const config::Config& config, const std
 // operator's word that the folder need not have it.
 void check_named(const config::Config& config, const std::string& name, bool unlisted);
 
+// Just after a failover, a change of rights may have to wait for a silent agent's sessions to expire.
+inline constexpr Duration kPatienceForRights = 30s;
+
 // Has the cluster refuse every certificate with that name, and close its connections. Returns the members
 // that have yet to learn of it.
 std::vector<ServerId> revoke(Client& client, const config::Config& config, const std::string& name);

@@ -90,7 +90,9 @@ struct RestoreArguments : ArchiveOptions {
 };
 
 void print(const replica::KeptRights& kept) {
-  for (const auto& [name, rights] : kept) fmt::print("{} may do {}, as larch rights had set\n", name, rights);
+  for (const auto& [name, rights] : kept)
+    fmt::print("{} may do at most {}, as larch rights had set\n", name,
+               rights.substr(rights.find_first_not_of(' ')));
 }
 
 // A folder with a configuration but no data would start as a cluster of empty servers, so a failure leaves

@@ -53,7 +53,8 @@ void rights(const Arguments& arguments, const config::Config& config) {
   const std::string& name = arguments.certificate;
   if (name.empty()) throw CLI::RequiredError("NAME");
   admin::check_named(config, name, arguments.unlisted);
-  client.call_leader("rights_set", nlohmann::json{{"name", name}, {"rights", text}}.dump());
+  client.call_leader("rights_set", nlohmann::json{{"name", name}, {"rights", text}}.dump(),
+                     admin::kPatienceForRights);
   const std::vector<ServerId> behind = admin::members_yet_to_learn(client);
   fmt::print("{} now has the rights: {}\n", name, text.empty() ? "everything" : text);
   for (const ServerId id : behind)

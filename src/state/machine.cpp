@@ -77,10 +77,12 @@ void add_deadlines(const Tables& tables, const LockCounts& locks, Outcome& outco
 }
 
 Counts counts_of(const Tables& tables, const LockCounts& locks) {
+  LockTable* table = tables.locks->table();
   return {.sessions = tables.sessions.live_count(),
           .locks = locks.holds,
           .freed_locks = locks.ended_holds,
           .waits = locks.waits,
+          .doubted_waits = table != nullptr ? table->waits().doubted().size() : 0,
           .views = tables.views.size(),
           .expiries = tables.sessions.expiries(),
           .oldest_lock = tables.now - locks.oldest_hold.value_or(tables.now),

@@ -36,6 +36,7 @@ struct Counts {
   uint64_t locks = 0;
   uint64_t freed_locks = 0;  // Still to be removed.
   uint64_t waits = 0;
+  uint64_t doubted_waits = 0;  // An earlier leader may have told them that they have their locks.
   uint64_t views = 0;
   uint64_t expiries = 0;  // Ever.
   Duration oldest_lock{};

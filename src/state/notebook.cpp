@@ -95,6 +95,8 @@ void Notebook::apply(const BackedUp& backup, Standing& standing) {
 }
 
 void Notebook::apply(const Revoke& revoke, Standing& standing) {
+  // So that no deposit from before it is replayed.
+  if (ledger_.format() >= kFormat7) ledger_.put(Table::rights_changes, OnlyRow{}, ++standing.rights_changes);
   if (standing.revoked.insert(revoke.certificate).second)
     ledger_.insert(Table::revoked, revoke.certificate, true);
 }

@@ -88,8 +88,8 @@ struct SetRights {
   LARCH_OPEN_FIELDS(certificate, rights)
 };
 // A restore puts this before the rights that it keeps. They then only narrow what a certificate was made
-// with, since that is newer.
-inline constexpr std::string_view kAtMost = "at most ";
+// with, since that is newer. It is a space so that 0.8.0, to which the cluster may go back, passes over it.
+inline constexpr std::string_view kAtMost = " ";
 using RightsByName = std::map<std::string, std::string>;
 
 // A backup has been finished. It holds the database as it was at that time.

@@ -32,9 +32,8 @@ void begin_anew(Store& store, const Bookmark& bookmark, const Beginning& beginni
   for (const auto& [name, text] : *tables.notebook.standing()->rights) {
     if (text.empty()) {
       tables.ledger.erase(Table::rights, name);
-    } else {
-      const std::string kept = text.starts_with(kAtMost) ? text : std::string(kAtMost) + text;
-      tables.ledger.put(Table::rights, name, kept);
+    } else if (!text.starts_with(kAtMost) && text != "watch") {  // No operator has less than that.
+      tables.ledger.put(Table::rights, name, std::string(kAtMost) + text);
     }
   }
   tables.sessions.begin_anew();

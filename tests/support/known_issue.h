@@ -1,8 +1,12 @@
 #pragma once
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
-// An expected failure, for a bug under "Known issues" in the README. It fails once the promise is kept.
-#define EXPECT_KNOWN_ISSUE(is_kept, reason)                                                          \
-  EXPECT_FALSE(is_kept) << "This known issue is gone, so expect the promise and update the README: " \
-                        << (reason)
+namespace larch {
+
+// For a bug under "Known issues" in the README. The test fails once the promise is kept.
+inline void expect_broken(bool is_kept) {
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept) << "a known issue", "a known issue");
+}
+
+}  // namespace larch

@@ -324,6 +324,7 @@ Instant AdminService::await_expelled(Instant now, Awaited& awaited, LeaderTerm& 
   if (!awaited.expels || leader.term() != awaited.term || !leader.has_applied(awaited.input)) return kNever;
   if (awaited.leases_end == kNever) awaited.leases_end = leader.end_of_detached_leases();
   if (now < awaited.leases_end) return awaited.leases_end;
+  if (leader.has_doubted_waits()) return kNever;
   // Only now, so that an agent that comes straight back keeps its places in the queues.
   awaited.input = leader.return_detached_waits(now);
   awaited.expels = false;

@@ -130,7 +130,8 @@ state::RightsByName Gatekeeper::list_rights(const std::string& after, size_t mos
   for (auto each = all.upper_bound(after); each != all.end() && page.size() < most; ++each) {
     const auto& [name, text] = *each;
     const size_t start = text.starts_with(state::kAtMost) ? state::kAtMost.size() : 0;
-    if (!is_revoked(name)) page[name] = text.substr(0, start) + printable(Rights::of(text.substr(start)));
+    if (!is_revoked(name))
+      page[name] = (start > 0 ? "at most " : "") + printable(Rights::of(text.substr(start)));
   }
   return page;
 }

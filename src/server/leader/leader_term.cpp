@@ -67,7 +67,8 @@ void LeaderTerm::dispatch(Instant now, AttachmentId attachment, wire::Message&& 
 
 InputNumber LeaderTerm::order(Instant now, const state::Input& input) {
   const InputNumber number = proposer_.add(now, input);
-  if (std::get_if<state::SetRights>(std::get_if<state::Note>(&input.what)) != nullptr)
+  const auto* note = std::get_if<state::Note>(&input.what);
+  if (std::get_if<state::SetRights>(note) != nullptr || std::get_if<state::Revoke>(note) != nullptr)
     escrow_.on_change_of_rights(number);
   return number;
 }
@@ -132,6 +133,7 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
   state::Outcome& outcome = applied.outcome;
   applied_ = applied.index;
   format_ = outcome.format;
+  has_doubted_waits_ = outcome.counts.doubted_waits > 0;
   // First, since all the rest ask it what has applied.
   proposer_.on_applied(now, applied.index, outcome.next_entry(), outcome.next_lapse);
   if (proposer_.first_entry_applied()) {

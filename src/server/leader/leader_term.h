@@ -62,7 +62,10 @@ class LeaderTerm {
   bool has_applied(InputNumber input) const { return proposer_.has_applied(input); }
   // After this, only agents that are attached now can have anything cached.
   Instant end_of_detached_leases() const { return end_of_detached_leases_; }
-  // Once the result has applied, nothing that came by an ended attachment can take effect any more.
+  // Each ends with its agent's return, its grant or its session.
+  bool has_doubted_waits() const { return has_doubted_waits_; }
+  // With none of those, once the result has applied, nothing that came by an ended attachment can take effect
+  // any more.
   InputNumber return_detached_waits(Instant now);
 
   // It can't be undone: if the target doesn't take over, another server will.
@@ -144,6 +147,7 @@ class LeaderTerm {
                    std::bind_front(&LargeWrites::submit, &large_writes_)};
 
   Index applied_;
+  bool has_doubted_waits_ = false;
   std::optional<LeadershipTransfer> transfer_;
 };
 

@@ -40,6 +40,20 @@ TEST_P(Revocation, ANewLeaderLogsNothingForIt) {
   expect_no_write();
 }
 
+TEST_P(Revocation, ADepositFromBeforeItIsNotReplayed) {
+  ASSERT_TRUE(leader().raft().escrow().id);
+  ServerProcess& old = leader();
+  cut_both_ways(old, agent(1));
+  start(*outcast, set("deposited"));
+  run(20ms);
+  agent(1).pause();
+  world().admin().give({"revoke", 1});
+  ASSERT_TRUE(run_until([&] { return !old.machine().standing()->revoked.empty(); }, 1s));
+  old.cut_power();
+  run(5s);
+  EXPECT_EQ(call(*honest, Get{key}).value, "before");
+}
+
 TEST_P(Revocation, AKeeperTakesNoDepositFromIt) {
   ASSERT_TRUE(leader().raft().escrow().id);
   ServerProcess& old = leader();

@@ -73,6 +73,25 @@ TEST_P(NarrowedRights, AWaitOfAnAgentThatIsAwayIsJudgedAgain) {
   call(*honest, UnlockAll{});
 }
 
+TEST_P(NarrowedRights, AreNotInForceWhileAnEarlierLeaderMayHaveGrantedAWait) {
+  run(3s);
+  ASSERT_TRUE(call(*honest, lock_now(key)).ok());
+  const Pending wait = start(*limited, Lock{{key}});
+  run(100ms);
+  agent(1).pause();
+  leader().cut_power();
+  ASSERT_TRUE(call(*honest, set("before")).ok());
+  bool is_in_force = false;
+  world().admin().give(
+      {.verb = "rights_set", .subject = 1, .on_done = [&] { is_in_force = true; }, .rights = "read ^R"});
+  run(2s);
+  EXPECT_FALSE(is_in_force);
+  agent(1).resume();
+  EXPECT_EQ(await(wait).status, Status::denied);
+  EXPECT_TRUE(run_until([&] { return is_in_force; }, 5s));
+  call(*honest, UnlockAll{});
+}
+
 TEST_P(NarrowedRights, AWaitThatIsStillPermittedGetsItsLock) {
   ASSERT_TRUE(call(*honest, lock_now(key)).ok());
   const Pending wait = start(*limited, Lock{{key}});

@@ -1,5 +1,6 @@
 #include "driver.h"
 #include "state/merges/merged_reader.h"
+#include "support/known_issue.h"
 
 namespace larch::state {
 namespace {
@@ -114,6 +115,18 @@ TEST(CommitInParts, IsDeniedIfAPartWritesWhatHasBeenForbiddenSince) {
         status);
     EXPECT_EQ(replica.tree().empty(), status == Status::denied);
   }
+}
+
+TEST(CommitInParts, WaitsForNoMergeThatLiesBetweenItsSets) {
+  Replica replica(shrunken());
+  ASSERT_EQ(replica.status(Atomic{.updates = many_sets(100)}), Status::ok);
+  ASSERT_EQ(replica.status(Merge{Key::of("B", 5), Key::of("A")}), Status::ok);
+  Status status = Status::ok;
+  for (const Command& request : one_by_one({Set{Key::of("B", 0), "v"}, Set{Key::of("B", 9), "v"}})) {
+    ASSERT_EQ(status, Status::ok);
+    status = replica.driver.status(replica.client, request);
+  }
+  expect_broken(status != Status::retry);
 }
 
 TEST(CommitInParts, PastALimitIsRefusedBeforeAnyIsSent) {

@@ -24,5 +24,16 @@ TEST(Restore, SessionIdsPassThoseGivenOutSinceThePointAndByEarlierRestores) {
   EXPECT_GT(first_id_after_restoring(point, at_first + 4 * kFencesSkippedEachTerm), first + 1'000'000);
 }
 
+TEST(Restore, KeepsOnlyLimitsAndWritesThemSoThatTheLastReleaseReadsThem) {
+  Driver driver;
+  for (const auto& [name, text] :
+       RightsByName{{"admin-a", "watch"}, {"agent-a", ""}, {"agent-b", "read all"}})
+    driver.apply({{{}, Note{SetRights{name, text}}}});
+  MemoryStore store = driver.memory();
+  for (int time = 0; time < 2; ++time) begin_anew(store, {Index{100}}, {.origin = 1});
+  EXPECT_EQ(*Machine(store).standing()->rights,
+            (RightsByName{{"admin-a", "watch"}, {"agent-b", " read all"}}));
+}
+
 }  // namespace
 }  // namespace larch::state
