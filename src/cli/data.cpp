@@ -124,8 +124,9 @@ void merge(const Arguments& arguments) {
 }
 
 std::string load_missing(Session& session, extract::Parser parser, const Arguments& arguments) {
+  const Timeout for_lock = arguments.missing_only ? Timeout(arguments.patience()) : std::nullopt;
   const console::Refilled counts = console::load_missing(
-      session, std::move(parser), arguments.patience(), [](const Set& node, const std::string& kept) {
+      session, std::move(parser), for_lock, [](const Set& node, const std::string& kept) {
         print(fmt::format("conflict: {} keeps {}, and the file has {}", format_reference(node.key),
                           format_literal(kept), format_literal(node.value)));
       });

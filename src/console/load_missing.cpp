@@ -55,12 +55,12 @@ void refill(Session& session, const std::vector<Set>& batch, const OnConflict& o
   }
 }
 
-void store(Session& session, Part part, std::chrono::milliseconds lock_timeout, const OnConflict& on_conflict,
+void store(Session& session, Part part, Timeout lock_timeout, const OnConflict& on_conflict,
            Refilled& counts) {
   std::vector<Key> roots;
   for (const auto& [name, root] : part.roots) roots.push_back(root);
   if (roots.empty()) return;
-  if (!session.lock(roots, lock_timeout)) {
+  if (lock_timeout && !session.lock(roots, lock_timeout)) {
     throw Error(
         Status::lock_timeout,
         fmt::format("can't lock {}{}; `larch locks` shows who holds it. Stored {} nodes before that",
@@ -75,12 +75,12 @@ void store(Session& session, Part part, std::chrono::milliseconds lock_timeout, 
     bytes = 0;
   }
   if (!batch.empty()) refill(session, batch, on_conflict, counts);
-  session.unlock(roots);
+  if (lock_timeout) session.unlock(roots);
 }
 
 }  // namespace
 
-Refilled load_missing(Session& session, extract::Parser parser, std::chrono::milliseconds lock_timeout,
+Refilled load_missing(Session& session, extract::Parser parser, Timeout lock_timeout,
                       const OnConflict& on_conflict) {
   Refilled counts;
   Part part;

@@ -129,7 +129,8 @@ def test_a_file_from_the_backups_replaces_no_value_unasked(cluster, archiver, co
     cluster.client("shell", input='set ^A(1)="old",^A(2)="old"\n')
     past = larch(command, "^A", "--from", archiver.backups, "--at", archiver.catch_up()).stdout
     cluster.client("shell", input='kill ^A set ^A(1)="new"\n')
-    done = larch("load", "-", input=past, env=cluster.environment(), check=False)
+    with lock_holder(cluster, "^A(3)"):
+        done = larch("load", "-", input=past, env=cluster.environment(), check=False)
     assert done.returncode == 1 and done.stdout.startswith("conflict: ^A(1) keeps")
     assert nodes_of(cluster.client("extract")) == ['^A(1)="new"', '^A(2)="old"']
     for options in (["--overwrite"], []):
