@@ -70,13 +70,16 @@ void RaftImpl::on_store_durable(Index index, Index wanted) {
   index = std::min({index, delivered_, writes_.synced()});
   Index through = log_.keeping(short_of_space_ ? options_.append_bytes : options_.retained_bytes, index);
   if (wanted && !short_of_space_)
-    through = std::min(through, std::max(wanted - 1, log_.keeping(options_.archive_bytes, index)));
+    through = std::min(
+        through,
+        std::max(wanted - 1, log_.keeping(std::min(options_.archive_bytes, room_for_held_log_), index)));
   // An arbiter lets commits leave every other store behind, and those could not copy this one.
   if (store_flawed_ && !short_of_space_)
     through = std::min(through, (leading() != nullptr ? held_by_stores(*leading()) : stored_).by_two);
   if (const Leader* leader = leading()) {
-    const Index held_from =
-        log_.keeping(short_of_space_ ? options_.in_flight_bytes : options_.held_bytes, index);
+    const Index held_from = log_.keeping(
+        short_of_space_ ? options_.in_flight_bytes : std::min(options_.held_bytes, room_for_held_log_),
+        index);
     for (const auto& [id, progress] : leader->followers) {
       if (std::max(progress.last_reply, leader->elected) < now_ - options_.hold_grace) continue;
       const Index needs_after = progress.probing ? progress.next - 1 : progress.window_start;

@@ -26,6 +26,8 @@ void Raft::on_snapshot_failed(Instant now) { impl_->on_snapshot_failed(now); }
 
 void Raft::on_store_durable(Index index, Index wanted) { impl_->on_store_durable(index, wanted); }
 
+void Raft::set_room_for_held_log(size_t bytes) { impl_->set_room_for_held_log(bytes); }
+
 void Raft::set_short_of_space(bool is_short) { impl_->set_short_of_space(is_short); }
 
 bool Raft::has_room_to_grow() const { return impl_->has_room_to_grow(); }

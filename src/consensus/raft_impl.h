@@ -126,6 +126,7 @@ class RaftImpl {
   const std::string& address_of(ServerId id) const;
   void set_applied(Index index) { applied_ = index; }
   void set_short_of_space(bool is_short) { short_of_space_ = is_short; }
+  void set_room_for_held_log(size_t bytes) { room_for_held_log_ = std::max(bytes, options_.in_flight_bytes); }
 
   // admission.cpp
   void force(Forcing forcing);
@@ -396,6 +397,7 @@ class RaftImpl {
   bool is_arbiter_ = false;  // By the last leader's word, or at first by the log.
   bool store_lost_ = false;
   bool store_flawed_ = false;
+  size_t room_for_held_log_ = SIZE_MAX;
   bool short_of_space_ = false;
   Index applied_;
   Index required_of_keepers_;

@@ -65,6 +65,9 @@ void MachineWatch::check_space() {
   // Seldom enough that the disk has freed what was dropped the last time.
   if (space.is_tight() || BootClock::now() >= next_trim_) {
     next_trim_ = BootClock::now() + kTrimPeriod;
+    const uint64_t room =
+        space.room_for_held_log(folder_.log().bytes_on_disk() + folder_.log().kept().bytes());
+    loop_.post([&raft = raft_, room] { raft.set_room_for_held_log(room); });
     folder_.log().trim_kept(folder_.is_arbiters() ? 0
                                                   : space.room_for_kept_log(folder_.log().kept().bytes()));
   }

@@ -42,6 +42,10 @@ uint64_t DiskSpace::room_for_kept_log(uint64_t kept) const {
   return std::min((free + kept - std::min(free + kept, 2 * reserve())) / 2, kMostKeptLog);
 }
 
+uint64_t DiskSpace::room_for_held_log(uint64_t log) const {
+  return (free + log - std::min(free + log, reserve())) / 2;
+}
+
 bool DiskSpace::has_oversized_table() const {
   return kOldTablesInRoom * largest_old_table > kTablesThatOneDrags * table_bytes;
 }

@@ -57,6 +57,16 @@ TEST(Replication, AStalledFollowerHarmsNobodyAndIsSentBoundedBytes) {
   EXPECT_EQ(story.server(3).snapshots, 0);
 }
 
+TEST(Replication, NoMoreLogIsHeldForOthersThanTheDiskHasRoomFor) {
+  Story story(3, small_log());
+  story.raft(1).set_room_for_held_log(6000);
+  story.server(3).disk_stalled = true;
+  write_many(story, 200, std::string(100, 'a'));
+  EXPECT_LT(story.server(1).folder.log.entries.size(), 70);
+  story.server(3).disk_stalled = false;
+  EXPECT_TRUE(story.run_until([&] { return story.has(3, std::string(100, 'a') + "199"); }));
+}
+
 TEST(Replication, ALaggingFollowerIsServedFromTheDisk) {
   Story story(3, small_log());
   story.kill(3);
