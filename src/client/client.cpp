@@ -88,6 +88,11 @@ bool Session::foresees_refusal(const Command& command) const {
   return link_->driver().core().foresees_refusal(command);
 }
 
+bool Session::foresees_refusal(const Read& read) const {
+  const Driver::Guard guard = link_->driver().guard();
+  return link_->driver().core().foresees_refusal(read);
+}
+
 Key Session::edge_of(const Query& query) const {
   if (!is_limited()) return {};
   const Driver::Guard guard = link_->driver().guard();

@@ -177,6 +177,7 @@ class Session {
   // they forbid this, as far as this process has heard.
   bool is_limited() const;
   bool foresees_refusal(const Command& command) const;
+  bool foresees_refusal(const Read& read) const;
   Key edge_of(const Query& query) const;  // As AsyncSession::edge_of.
 
   // Waits for the earlier calls and frees every lock. Later calls fail as `expired`.

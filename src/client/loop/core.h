@@ -57,7 +57,7 @@ class Core final : public wire::Endpoint {
 
   bool is_closing_sessions() const;  // That their programs have let go.
   bool is_limited() const { return is_limited_.load(std::memory_order_relaxed); }  // Any thread may ask.
-  bool foresees_refusal(const Command& command) const { return rights_ && rights_->refusal_of(command); }
+  bool foresees_refusal(const auto& call) const { return rights_ && rights_->refusal_of(call); }
 
   // A turn moves few bytes, so slow turns would keep a ping or its answer behind large messages for a lease.
   // After one, the link has a turn if either is held up. Callbacks wait for its end, except for doubts.

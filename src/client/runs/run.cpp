@@ -303,8 +303,10 @@ int Run::lost_tries() const { return state_->tries.lost; }
 
 Result Run::read(const Read& read) {
   state_->guessing.allow_putting_off(state_->opens_record(read));
-  Result answer =
-      state_->call([&](Transaction::Database database) { return state_->transaction.read(read, database); });
+  Result answer = state_->call([&](Transaction::Database database) {
+    return state_->transaction.read(read, database,
+                                    [this](const Query& query) { return state_->source.edge_of(query); });
+  });
   if (answer.ok()) state_->guessing.new_records().on_answer(read, answer);
   state_->guessing.allow_putting_off(false);
   state_->now.was_put_off |= answer.status == Status::retry;

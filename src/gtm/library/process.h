@@ -99,6 +99,7 @@ class Process {
   bool foresees_refusal(const auto& command) const {
     return is_limited() && session_->foresees_refusal(command);
   }
+  Key edge_of(const Query& query) const { return is_limited() ? session_->edge_of(query) : Key{}; }
   void note_routine_if_due() {
     if (session_ && session_->wants_routine()) note_routine();
   }

@@ -7,6 +7,7 @@ import pytest
 
 from cluster import wait_for
 from gtm_runs import outcomes, with_file, with_runs
+from known_issues import known_issue, promised
 from test_yottadb_errors import needs_yottadb
 
 
@@ -327,3 +328,30 @@ def test_an_old_marker_hides_no_value_that_is_there(marked):
     assert marked.run("write @root,@root@(5),$data(@root)") == "rootmoved11"
     assert marked.run("zkill @root write $query(^W)") == '^W("A",12345678,1)'
     assert marked.run('kill @root@("%LarchPrivate") write $order(@root@(""))') == "5"
+
+
+def test_a_walk_and_a_group_stop_at_an_old_marker_that_they_meet_late(cluster, marked):
+    assert marked.run('set x=$&larch.walk("^W",.w),x=$&larch.next(w,.node,.value) write value') == "root"
+    assert "ZCSTATUSRET" in marked.run('for  set x=$&larch.next(w,.node,.value) quit:node=""')
+    marked.run('set n=$name(^TMP(j,1)) do &larch.begin(),&larch.has(n,"nodata"),&larch.set(n,0)')
+    cluster.client("set", '^TMP(12345678,"%LarchPrivate")', "^TMP(12345678,1)")
+    assert marked.run("set x=$&larch.commit(.applied) write applied") == "0"
+
+
+def test_a_query_finds_the_first_node_of_an_old_job_that_is_halting(make_directory):
+    m, old = (make_directory("--no-runs", agent=agent).mumps() for agent in (0, 1))
+    first = old.run('set first=$name(^TMP($job,1)),marker=$name(^TMP($job,"%LarchPrivate")),@first=1 '
+                    "write first")
+    old.start("for  for node=marker,first tstart () kill ^TMP($job) set @node=first tcommit")
+    assert {m.run("write $query(^TMP)") for _ in range(300)} == {first}
+
+
+def test_after_a_job_command_old_jobs_are_told_that_its_nodes_are_in_larch(cluster, either):
+    (either.folder / "idle.m").write_text(" quit\n")
+    job = either.mumps().run("job ^idle write $job")
+    assert f"%LarchShares({job})" in cluster.admin("locks").stdout
+
+
+@known_issue("A MERGE from above can copy a marker of 0.8.0 to where M no longer looks for one")
+def test_a_copy_of_an_old_marker_is_an_error_too(marked):
+    promised("0.8.0" in marked.run('set ^W(0)=0 merge ^SAVE(1,2)=^W write $data(^SAVE(1,2,"A",j,1))'))

@@ -54,6 +54,16 @@ def test_zgoto_frees_a_transactions_locks_at_once(pair):
     assert other.run("lock +^L:30 write $test") == "1"
 
 
+def test_the_fourth_try_commits_though_each_earlier_one_is_cut_short(pair):
+    m, other = pair
+    other.start('for n=1:1 xecute "for i=1:1:20 set @(""^G""_i)=n" hang .001')
+    wait_for(lambda: m.run("write $data(^G20)") == "1")
+    said = m.run('set began=$zut tstart () '
+                 'set tries=$trestart+1 xecute "for i=1:1:20 set x=@(""^G""_i) hang .01" set ^SUM=x tcommit  '
+                 'write tries<5!($zut-began>1.5E6)')  # A turn may have run out.
+    assert said == "1"
+
+
 def test_a_trapped_error_leaves_a_try_its_turn(pair):
     m, other = pair
     start_writer(m, other)

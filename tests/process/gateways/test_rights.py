@@ -192,6 +192,7 @@ def test_scratch_nodes_need_the_right_to_write(cluster, either):
 def test_m_needs_no_right_to_an_old_markers_place(cluster, either):
     limit(cluster, "--read", "^ORD(20270108,1)", "--write", "^ORD(20270108,1)")
     assert either.mumps().run("kill ^ORD(20270108,1,2) write $data(^ORD(20270108,1,2))") == "0"
+    assert not any("refused" in what for _, what in record(cluster))
 
 
 def test_a_report_that_may_write_only_scratch_is_seen_by_others(cluster, either):

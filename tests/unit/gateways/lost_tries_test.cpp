@@ -29,5 +29,18 @@ TEST(LostTries, SpareTheFourthOnlyTheWaitsThatTheThirdMade) {
   EXPECT_FALSE(lost.has_waited_for(chart));
 }
 
+TEST(LostTries, WidenAClaimToEverythingOnlyOnce) {
+  const Span read = Span::node(Key::of("PAT", 7));
+  const Span global = Span::subtree(Key::of("PAT"));
+  LostTries lost;
+  for (const Span& expected : {read, global, Span::subtree({}), global}) {
+    lost.on_loss(kStart);
+    Claim claim{.reads = {read}};
+    lost.widen(claim);
+    EXPECT_EQ(claim.reads, std::vector{expected});
+    EXPECT_EQ(claim.writes, claim.reads);
+  }
+}
+
 }  // namespace
 }  // namespace larch::gtm

@@ -98,6 +98,9 @@ Answer Globals::read(const Reference& reference) {
     access == Access::data&& running_merge() == nullptr ? markers_.check_above(node) : markers_.check(root);
   }
   ask(*read);
+  // It may have come since the look.
+  if (!root.empty() && last_.key.bytes.starts_with(root) && markers_.is_marker(last_.key.bytes))
+    throw Markers::out_of_reach(root);
   if (is_query(access)) enter_root(root, is_reverse(access));
   return answer_of(last_);
 }
@@ -112,11 +115,14 @@ void Globals::ask(const Read& read) {
 void Globals::enter_root(std::string_view from, bool is_reverse) {
   const std::string root(markers_.root_of(last_.key.bytes));
   if (root.empty() || root == from || root == last_.key.bytes || running_merge() != nullptr) return;
-  if (is_reverse) return markers_.check(root);
-  std::optional<Key> first = markers_.first_hidden(root);
-  if (!first) return;
-  if (last_.key == Markers::marker_of(root)) last_ = transactions_.read(Query{last_.key});
-  if (last_.key.empty() || *first < last_.key) last_ = {.value = "", .key = std::move(*first)};
+  // If it found the marker itself, that counts though it may have gone since.
+  const bool is_marker = markers_.is_marker(last_.key.bytes);
+  const std::optional<std::string> value = is_marker ? last_.value.value_or("") : markers_.read(root);
+  if (!value) return;
+  if (is_reverse) throw Markers::out_of_reach(root);
+  Key first = Markers::first_hidden(root, *value);
+  if (is_marker) last_ = transactions_.read(Query{last_.key});
+  if (last_.key.empty() || first < last_.key) last_ = {.value = "", .key = std::move(first)};
 }
 
 Result Globals::get_unguessed(const Get& get) {

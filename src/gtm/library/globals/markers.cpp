@@ -17,15 +17,15 @@ bool looks_like_job(std::string_view subscript) {
   return subscript.starts_with(kEightDigits) && subscript.size() <= 5;
 }
 
-Error out_of_reach(std::string_view root) {
+}  // namespace
+
+Error Markers::out_of_reach(std::string_view root) {
   const Key key{std::string(root)};
   return {Status::invalid,
           fmt::format("job {} of Larch 0.8.0 kept this part of ^{} in its own memory. If that job has ended, "
                       "KILL the whole part",
                       key.last_subscript(), key.name())};
 }
-
-}  // namespace
 
 Key Markers::marker_of(std::string_view root) { return Key{std::string(root)}.child("%LarchPrivate"); }
 
@@ -45,11 +45,13 @@ std::string_view Markers::root_of(std::string_view key) {
 
 std::optional<std::string> Markers::read(std::string_view root) try {
   if (root.empty()) return std::nullopt;
-  Key marker = marker_of(root);
-  return marker.bytes.size() < kMaxKeyBytes ? get_(Get{std::move(marker)}).value : std::nullopt;
+  const Get get{marker_of(root)};
+  // The agent's rights may begin below the root.
+  if (get.key.bytes.size() >= kMaxKeyBytes || process_.foresees_refusal(Read(get))) return std::nullopt;
+  return get_(get).value;
 } catch (const Error& error) {
   if (error.status() != Status::denied) throw;
-  return std::nullopt;  // The agent's rights may begin below the root.
+  return std::nullopt;  // They have just changed.
 }
 
 void Markers::check(std::string_view root) {
@@ -61,12 +63,15 @@ void Markers::check_above(std::string_view node) {
   if (!root.empty() && root != node && marker_of(root).bytes != node) check(root);
 }
 
-std::optional<Key> Markers::first_hidden(std::string_view root) {
-  const std::optional<std::string> name = read(root);
-  if (!name) return std::nullopt;
+bool Markers::is_marker(std::string_view key) {
+  const std::string_view root = root_of(key);
+  return !root.empty() && root != key && marker_of(root).bytes == key;
+}
+
+Key Markers::first_hidden(std::string_view root, std::string_view value) {
   Key first;
   try {
-    first = parse_reference(*name);
+    first = parse_reference(value);
     check_node(first.bytes);
   } catch (const Error&) {
     throw out_of_reach(root);

@@ -20,14 +20,15 @@ class Markers {
   void check(std::string_view root);
   // The same for the root that this node is below. The marker itself passes, so that it can be killed.
   void check_above(std::string_view node);
-  // The first node that the root's marker stands for, if it has one.
-  std::optional<Key> first_hidden(std::string_view root);
+  bool is_marker(std::string_view key);
+  // The first node that a marker with that value stands for. Throws if it names none.
+  static Key first_hidden(std::string_view root, std::string_view value);
+  std::optional<std::string> read(std::string_view root);  // Its marker's value.
 
+  static Error out_of_reach(std::string_view root);
   static Key marker_of(std::string_view root);
 
  private:
-  std::optional<std::string> read(std::string_view root);
-
   const Process& process_;
   const std::function<Result(const Get&)> get_;
   std::string own_job_;  // As a subscript.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 namespace larch::gtm {
@@ -58,11 +59,33 @@ void Package::add_step(const std::function<void(Atomic&)>& add) try {
   group_ = error;
 }
 
+// One may have come since its step was added. A full group goes without.
+void Package::add_tests_for_markers(Atomic& group) {
+  std::set<Key> markers;
+  const auto note = [&](const Key& key) {
+    const std::string_view root = markers_.root_of(key.bytes);
+    if (root.empty() || root == key.bytes || markers_.is_marker(key.bytes)) return;
+    Key marker = Markers::marker_of(root);
+    if (!process_.foresees_refusal(Read(Get{marker}))) markers.insert(std::move(marker));
+  };
+  for (const Condition& condition : group.conditions) note(condition.key);
+  for (const Update& update : group.updates) note(key_of(update));
+  if (markers.empty()) return;
+  const size_t own = group.conditions.size();
+  for (const Key& marker : markers) group.conditions.push_back({marker, Test::no_value});
+  try {
+    check(group);
+  } catch (const Error&) {
+    group.conditions.resize(own);
+  }
+}
+
 bool Package::commit() {
   auto group = std::exchange(group_, no_group());
   sums_.clear();
   if (const auto* error = std::get_if<Error>(&group)) throw Error(*error);
   check_outside_transaction();
+  add_tests_for_markers(std::get<Atomic>(group));
   Result result = process_.execute(std::get<Atomic>(std::move(group)));
   if (result.status == Status::condition_failed) return false;
   const Nodes sums = or_throw(std::move(result)).nodes;
@@ -120,6 +143,10 @@ const Package::Found& Package::next(long walk) {
   OpenWalk& open = found->second;
   found_ = {};
   if (advance(walk, open)) {
+    if (markers_.is_marker((*open.place).key)) {
+      const auto closed = walks_.extract(found);
+      throw Markers::out_of_reach(markers_.root_of((*open.place).key));
+    }
     append_reference((*open.place).key, found_.reference, dialect_);
     found_.value = (*open.place).value;
     ++open.place;

@@ -47,6 +47,7 @@ class Package {
 
   Key parse(std::string_view text, Key (Scanner::*part)()) const;
   Key subtree(std::string_view reference);  // Which is to be read.
+  void add_tests_for_markers(Atomic& group);
   void check_outside_transaction() const;
   bool advance(long walk, OpenWalk& open);
 

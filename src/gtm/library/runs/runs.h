@@ -74,6 +74,7 @@ class Runs final : rewind::Owner, Speculation {
     std::optional<Result> try_read(const Read& read) override { return process.try_read(read); }
     Result read(const Read& read) override;
     LogPoint restamp(const Provenance& provenance) override { return process.restamp()(provenance); }
+    Key edge_of(const Query& query) override { return process.edge_of(query); }
     Instant now() override { return BootClock::now(); }
 
     Runs& runs;

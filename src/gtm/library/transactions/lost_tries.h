@@ -6,7 +6,8 @@
 #include <vector>
 
 #include "base/time.h"
-#include "tree/key.h"
+#include "tree/operations.h"
+#include "tree/spans.h"
 
 namespace larch::gtm {
 
@@ -22,6 +23,19 @@ class LostTries {
   bool is_last_try() const { return count_ >= kBeforeLastTry; }
   // Tries alone prove nothing in a crowd, and nor does time alone in an outage.
   bool is_hopeless(Instant now) const { return count_ >= kLeastTries && now - first_loss_ >= kPatience; }
+
+  // If every try was cut short, nobody knows all that the next needs. So it claims to write what they read,
+  // the third the whole of those globals, and the fourth everything, as on a file.
+  void widen(Claim& claim) const {
+    std::vector<Span> spans = std::move(claim.writes);
+    if (count_ == kBeforeLastTry) spans.push_back(Span::subtree({}));
+    for (const Span& span : claim.reads) {
+      spans.push_back(span);
+      if (const size_t end = span.begin.find('\0'); count_ > 1 && end != std::string::npos)
+        spans.push_back(Span::subtree({span.begin.substr(0, end + 1)}));
+    }
+    claim.reads = claim.writes = coarsened(united(std::move(spans)), {kMaxClaimedSpans, 32 << 10});
+  }
 
   // A wait for a lock ends a turn. So from the last try on, a LOCK that has timed out before doesn't wait.
   void on_lock_timeout(const std::vector<Key>& names) {

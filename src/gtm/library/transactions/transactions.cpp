@@ -31,17 +31,6 @@ int end_and_follow(int level) {
   return status;
 }
 
-// As a file's last try shuts others out of whole regions.
-void widen_to_globals(Claim& claim) {
-  std::vector<Span> spans = std::move(claim.writes);
-  for (const Span& span : claim.reads) {
-    spans.push_back(span);
-    if (const size_t end = span.begin.find('\0'); end != std::string::npos)
-      spans.push_back(Span::subtree({span.begin.substr(0, end + 1)}));
-  }
-  claim.reads = claim.writes = coarsened(united(std::move(spans)), {kMaxClaimedSpans, 32 << 10});
-}
-
 }  // namespace
 
 void Transactions::save() { locks_at_checkpoint_ = locks_; }
@@ -79,8 +68,11 @@ void Transactions::restart() {
   last_try_ = BootClock::now() - began_;
   claim_ = shared_.restart(last_try_);
   claim_->takes_uncommitted = false;  // The program could act on a write that is then lost.
-  if (lost_.is_last_try() && was_cut_short_) widen_to_globals(*claim_);
-  was_cut_short_ = false;
+  // One that outlasts its turns would only hold up the others.
+  if (lost_.are_any() && !has_reached_commit_ && last_try_ < kLongestClaim) {
+    lost_.widen(*claim_);
+    guessed_claim_ = claim_->writes;
+  }
   began_ = BootClock::now();
 }
 
@@ -147,6 +139,8 @@ bool Transactions::commit(uintptr_t depth) {
   // Nothing could keep those nodes as they are until the file's commit.
   if (!shared_.reads().empty() && process_.interpreter().has_changed_file())
     throw Error(Status::invalid, "a transaction that changes a local file can't read Larch's nodes too");
+  has_reached_commit_ = true;
+  leave_turn_if_outgrown();
   if (has_updates() && !unseen_locks_.retake_for_commit()) {
     on_conflict({});
     return false;
@@ -154,7 +148,7 @@ bool Transactions::commit(uintptr_t depth) {
   if (runs_.owes_output() && shared_.has_writes()) {
     // No conflict can be hidden once that has left, so it goes back for a turn first.
     if (runs_.is_first_guarded_try() && !shared_.reads().empty()) on_conflict({});
-    if (!succeeds(Step::last_check)) return false;
+    if (!succeeds(Step::check)) return false;
     runs_.end_guard();
   }
   if (!succeeds(Step::commit)) return false;
@@ -174,6 +168,16 @@ void Transactions::take_turn() {
   for (const Read& question : ReadList::unpack(claim->questions, kMaxClaimedReads)) {
     if (const Result* answer = shared_.reads().brought(question)) log_->add(question, *answer);
   }
+}
+
+// A holder's commit passes later turns, so one beyond its claim would spoil those.
+void Transactions::leave_turn_if_outgrown() {
+  const auto is_claimed = [this](const Update& each) { return is_within_one(guessed_claim_, span_of(each)); };
+  if (!guessed_claim_.empty() && !std::ranges::all_of(shared_.writes().updates(), is_claimed)) leave_turn();
+}
+
+void Transactions::leave_turn() {
+  if (std::exchange(has_turn_, false) && !process_.is_exiting()) process_.send(Read(Claim{}));
 }
 
 // So no way out of a try needs a check, be it a rollback, an error or a loop that never ends. But the engine
@@ -197,7 +201,6 @@ bool Transactions::succeeds(Step step) {
     Result verdict = process_.execute_all(std::move(requests));
     if (verdict.status != Status::conflict) return checked(std::move(verdict)).ok();
     if (!runs_.is_guarding() && renewals < kMostRenewals && renew_reads()) continue;
-    was_cut_short_ = step == Step::check;
     on_conflict(verdict.key);
     return false;
   }
@@ -250,6 +253,7 @@ void Transactions::undo(size_t level) {
 
 void Transactions::end_try() {
   instant_.end_try();
+  guessed_claim_.clear();
   owes_check_ = false;
   if (log_) log_.emplace();
   unseen_locks_.end_try();
@@ -260,9 +264,10 @@ void Transactions::end() {
   shared_ = {};
   claim_.reset();
   lost_ = {};
+  has_reached_commit_ = false;
   log_.reset();
   end_try();
-  if (std::exchange(has_turn_, false) && !process_.is_exiting()) process_.send(Read(Claim{}));
+  leave_turn();
   runs_.end_guard();
 }
 
@@ -293,7 +298,8 @@ Result Transactions::ask(const Read& read) {
 
 Result Transactions::read(const Read& read, bool may_begin_run) {
   if (claim_) take_turn();
-  Result result = is_awaited() ? shared_.read(read, std::bind_front(&Transactions::ask, this))
+  Result result = is_awaited() ? shared_.read(read, std::bind_front(&Transactions::ask, this),
+                                              std::bind_front(&Process::edge_of, &process_))
                                : runs_.read(read, may_begin_run);
   if (!result.ok()) or_throw(Result(result));
   if (is_awaited()) {

@@ -60,7 +60,7 @@ class Transactions final : rewind::State {
   void before_exit();
 
  private:
-  enum class Step : uint8_t { check, last_check, commit };
+  enum class Step : uint8_t { check, commit };
 
   // No checkpoint is taken in a transaction.
   void save() override;
@@ -89,6 +89,8 @@ class Transactions final : rewind::State {
   void check_reads();            // Restarts the try, unless all that it has read was true at one instant.
   bool succeeds(Step step);      // False if it met a conflict.
   bool renew_reads();
+  void leave_turn_if_outgrown();
+  void leave_turn();
   Result checked(Result result) const;
 
   Process& process_;
@@ -104,8 +106,9 @@ class Transactions final : rewind::State {
   bool has_turn_ = false;
   Duration last_try_{};
   OneInstant instant_;
-  bool owes_check_ = false;     // It has waited long for a lock, and not read since.
-  bool was_cut_short_ = false;  // By a check, and so it may not have reached all that it needs.
+  bool owes_check_ = false;          // It has waited long for a lock, and not read since.
+  bool has_reached_commit_ = false;  // In any try, and so its claims cover what it needs.
+  std::vector<Span> guessed_claim_;  // Until then.
   LostTries lost_;
   std::optional<ReadLog> log_;  // If it can't be restarted.
   // The engine's counters, as they were last seen.
