@@ -13,7 +13,7 @@ Two fixes were built and taken out again. "Let a promoted site restart without t
 The simulator showed the loss with three heirs: one disk empty, one put back, and one server off since before the arbiters joined. They elected a leader that lacked acknowledged writes in 3 of 3 seeds, against none before.
 "Excuse an old arbiter only while it is silent" still lost them when the arbiters were off, in 2 of 2. So the old rule stands, and the manual has the operator remove a lost arbiter.
 
-**Left.** Old servers ignore a leader that their lost entries removed, and stay fenced until another leads. Taking its word would let any removed server make the others give up their logs.
+**Left.** Old servers ignore a leader that their lost entries removed, and stay fenced until another leads. Taking its word would let any removed server make the others give up their logs. [A member now vouches for it](k22-old-site-ignores-the-leader.md).
 A standby that missed a promotion may hold entries that it lost. Promoting that standby brings them back, after they were listed. At first the tool only warned. It now [refuses where it can know](../promotion.md#a-standby-that-missed-a-promotion).
 
 **Tests.** `tests/rig/test_promotion.py`, and `Promotion.*OldArbiter*`.

@@ -50,6 +50,17 @@ std::string the_standby(const ClusterStatus& cluster) {
       std::ranges::max(sites, {}, [&](const std::string& site) { return log_of(*newest.at(site)); })));
 }
 
+// An unfinished promotion may fence the old site long afterwards. Empty unless all are fenced.
+std::string site_that_alone_loses_nothing(const ClusterStatus& cluster) {
+  if (!std::ranges::all_of(cluster.servers, &ServerStatus::is_fenced)) return "";
+  const auto newest = newest_store_by_site(cluster);
+  for (const auto& one : newest) {
+    const auto is_as_new = [&](const auto& other) { return log_of(*other.second) >= log_of(*one.second); };
+    if (std::ranges::count_if(newest, is_as_new) == 1) return one.first;
+  }
+  return "";
+}
+
 bool could_elect(const ClusterStatus& cluster) {
   return std::ranges::any_of(cluster.servers, [&](const ServerStatus& by) {
     return !by.is_fenced() && by.membership.is_voter(by.id) &&
@@ -223,6 +234,7 @@ Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const s
         "it "
         "with --site");
   }
+  if (site.empty()) site = site_that_alone_loses_nothing(cluster);
   if (site.empty()) site = the_standby(cluster);
   const ServerStatus* best = newest_store_by_site(cluster)[site];
   if (best == nullptr || !best->last_index)

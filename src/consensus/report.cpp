@@ -169,8 +169,12 @@ std::string RaftImpl::advice(Instant now) const {
         listed(silent), kForcing);
   }
   if (answering < membership.quorum()) {
-    return fmt::format("Too few servers answer to elect a leader. Start or reconnect these: {}.",
-                       listed(silent));
+    const bool is_in_a_move = std::ranges::any_of(membership.members, [&](const Member& member) {
+      return member.role == Role::replica && member.is_seated() && member.site != membership.preferred_site;
+    });
+    return fmt::format(
+        "Too few servers answer to elect a leader. Start or reconnect these: {}.{}", listed(silent),
+        is_in_a_move ? " Or finish the move: switch the old site off, and run `larch promote`." : "");
   }
   return fmt::format(
       "Too few servers can prove that their disks are current, so an election needs all of them. Start or "

@@ -188,7 +188,9 @@ void Core::on_raft_frame(Instant now, wire::ConnectionId connection, const wire:
   const ServerId from = message.from;
   if (message.to != raft_.self()) return turn_away(now, connection, "that server is not at this address");
   if (from != gatekeeper_.server_of(connection)) return turn_away(now, connection, kImpostor);
-  if (!gatekeeper_.hears_raft_from(now, from) || !gatekeeper_.shares_origin(now, from, frame.origin)) return;
+  const bool is_heard =
+      (!raft_.leader() && peers_.is_followed_by_a_member(from)) || gatekeeper_.hears_raft_from(now, from);
+  if (!is_heard || !gatekeeper_.shares_origin(now, from, frame.origin)) return;
   if (!peers_.leads_to(connection, from)) return raft_.on_unproven(message);
   peers_.heard_from(from);
   if (!upgrades_.admits(now, frame, message)) return;

@@ -64,12 +64,13 @@ void Peers::tell_passwords(ServerId id, Peer& peer) {
 void Peers::greet(const Peer& peer, wire::ConnectionId connection) {
   if (connection)
     transport_.send(connection,
-                    wire::PeerHello{raft_.self(), peer.own_call, revoked_, peer.passwords, rights_});
+                    wire::PeerHello{raft_.self(), peer.own_call, revoked_, peer.passwords, rights_, leader_});
 }
 
 void Peers::on_hello(Instant now, wire::ConnectionId connection, const wire::PeerHello& hello) {
   if (hello.from == raft_.self()) return;
   Peer& peer = peers_[hello.from];
+  peer.leader = hello.leader;
   if (connection == peer.dialled) {
     if (std::exchange(peer.their_call, hello.call) != hello.call && peer.accepted)
       transport_.close(std::exchange(peer.accepted, {}));
@@ -98,6 +99,12 @@ bool Peers::leads_to(wire::ConnectionId connection, ServerId id) const {
   const auto found = peers_.find(id);
   return found != peers_.end() && found->second.address == raft_.address_of(id) &&
          (connection == found->second.dialled || connection == found->second.accepted);
+}
+
+bool Peers::is_followed_by_a_member(ServerId id) const {
+  return std::ranges::any_of(peers_, [&](const auto& peer) {
+    return peer.second.leader == id && raft_.membership().find(peer.first) != nullptr;
+  });
 }
 
 void Peers::on_close(Instant now, wire::ConnectionId connection) {
@@ -199,6 +206,9 @@ Instant Peers::poll(Instant now) {
   const consensus::Membership& membership = raft_.membership();
   for (const consensus::Member& member : membership.members) {
     if (member.id != raft_.self()) peers_.try_emplace(member.id);
+  }
+  if (membership.promotion && raft_.leader() && std::exchange(leader_, raft_.leader()) != raft_.leader()) {
+    for (const auto& [id, peer] : peers_) greet_everywhere(peer);
   }
   Instant wake = kNever;
   for (auto& [id, peer] : peers_) {

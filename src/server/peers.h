@@ -38,6 +38,8 @@ class Peers {
             std::optional<wire::ClockReading> clock);
   bool send(ServerId to, const wire::Message& message);
   Instant poll(Instant now);
+  // After a promotion, this server's log may know neither the leader nor any password that the leader has.
+  bool is_followed_by_a_member(ServerId id) const;
 
  private:
   // An accepted connection that is not yet known to be the peer's.
@@ -49,6 +51,7 @@ class Peers {
 
   struct Peer {
     std::string address;
+    ServerId leader;                  // By its last hello.
     std::vector<uint64_t> passwords;  // That it is told.
     wire::ConnectionId dialled;
     bool dialled_open = false;
@@ -77,6 +80,7 @@ class Peers {
   std::map<ServerId, Peer> peers_;
   std::vector<std::string> revoked_;
   wire::RightsInForce rights_;
+  ServerId leader_;  // As told in the hellos.
   uint32_t folder_format_ = 0;
   uint64_t last_call_ = raft_.nonce().value;
   Instant next_doubt_;

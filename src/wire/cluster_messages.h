@@ -165,7 +165,8 @@ struct PeerHello {
   std::vector<std::string> revoked;  // Every revoked certificate that the sender knows of.
   std::vector<uint64_t> passwords;   // Those in the sender's log, if that has the receiver as a member.
   RightsInForce rights;              // The latest that it has heard.
-  LARCH_OPEN_FIELDS(from, call, revoked, passwords, rights)
+  ServerId leader;                   // The last that it has followed, if its log has a promotion.
+  LARCH_OPEN_FIELDS(from, call, revoked, passwords, rights, leader)
 };
 // From a server to each agent and tool, if there are any: when it connects, and whenever there is one more.
 struct RevokedServers {

@@ -3,6 +3,7 @@
 #include <regex>
 
 #include "sim/scenarios/promotion_story.h"
+#include "support/known_issue.h"
 
 namespace larch::sim {
 namespace {
@@ -374,6 +375,61 @@ TEST_P(Promotion, ReplicasThatLaggedPastTheLogJoinIt) {
   run(1s);
   EXPECT_TRUE(promote());
   run(3s);
+}
+
+TEST_P(Promotion, TheOldSiteFollowsALeaderThatItsLostEntriesRemoved) {
+  begin(laid_out("vvv|rr"));
+  lose("standby");
+  world().admin().give({"member_remove", 4});
+  ASSERT_TRUE(run_until([this] { return world().admin().idle(); }, 20s));
+  run(1s);
+  // It runs on, and so remembers which password is committed.
+  split();
+  for (const uint64_t id : {1, 2, 3}) isolate(server(id));
+  revive("standby");
+  ASSERT_TRUE(promote());
+  run(2s);
+  ASSERT_TRUE(run_until(
+      [this] {
+        if (server(5).raft().is_leader()) server(5).raft().transfer_leadership(server(5).now(), {4});
+        return server(4).leads();
+      },
+      10s));
+  world().network().mend_all();
+  EXPECT_TRUE(
+      run_until([this] { return server(1).running() && server(1).raft().membership().promotion; }, 20s));
+}
+
+TEST_P(Promotion, ThatNeverFinishedStopsNothingLater) {
+  begin(laid_out("vvv|rr"));
+  for (const size_t number : {0, 1}) cut_off("standby", agent(number));
+  lose("main");
+  run(1s);
+  ASSERT_TRUE(give(plan()));
+  lose("standby");
+  revive("main");
+  for (const uint64_t id : {1, 2, 3}) server(id).raft().rule_out_promotion();
+  ASSERT_TRUE(writes(0, 10s));
+  world().network().mend_all();
+  revive("standby");
+  run(20s);
+  EXPECT_KNOWN_ISSUE(serving_site() == "main", "a fence outlasts the promotion that it was for");
+  ASSERT_TRUE(promote());
+  EXPECT_EQ(span_lost({}, now()), 0s);
+}
+
+TEST_P(Promotion, IsNotNeededWhenTheLinkBreaksDuringASwapOfRoles) {
+  begin(laid_out("vvv|rr"));
+  world().admin().give({.verb = "site_prefer", .subject = 1, .give_up_at = now() + 3s});
+  const auto has_two_votes_at_each_site = [this] {
+    const consensus::Membership& members = server(4).raft().membership();
+    return members.voters() == 4 && members.is_voter({4}) && members.is_voter({5});
+  };
+  ASSERT_TRUE(run_until(has_two_votes_at_each_site, 3s));
+  split_servers();
+  run(20s);
+  EXPECT_KNOWN_ISSUE(!serving_site().empty(), "for one round trip of a swap, a quorum needs both sites");
+  EXPECT_NE(world().survey().find("finish the move"), std::string::npos);
 }
 
 class RandomPromotion : public PromotionStory {
