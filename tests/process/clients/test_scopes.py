@@ -443,16 +443,17 @@ def test_the_blocks_of_two_sessions_may_fail_in_any_order(db, other):
 
 def test_a_forked_worker_waits_for_the_session_that_its_return_drops(shared, db):
     script = """if True:
-        import larch, multiprocessing
-        def work(number):
-            larch.connect().lock(("WORKER", number))
-        for number in range(30):
-            worker = multiprocessing.get_context("fork").Process(target=work, args=[number])
-            worker.start()
-            worker.join()
+        import contextlib, larch, multiprocessing
+        def work():
+            db = larch.connect()
+            db.lock(("WORKER",))
+            with contextlib.suppress(KeyboardInterrupt), db.deferred():
+                db.set(("LAST",), 1)
+                raise KeyboardInterrupt  # So the write is not awaited, and the close has to wait for it.
+        multiprocessing.get_context("fork").Process(target=work).start()
     """
     subprocess.run([sys.executable, "-c", script], env=shared.environment(), check=True, timeout=120)
-    assert not db.lock(("WORKER",), timeout=30).after_expiry
+    assert not db.lock(("WORKER",), timeout=30).after_expiry and db["LAST"]
 
 
 @pytest.mark.parametrize("failure", ['list(db.walk(("not a name",)))', "db.transact(lambda _: db.set(1, 1))"])
