@@ -19,8 +19,8 @@ from .errors import Error, LockTimeout
 class LockCall(_native.AsyncEnding, Coroutine[Any, Any, Grant | NoGrant]):
     """An asyncio lock call. Await it, or hold the lock for a body with `async with`."""
 
-    def __init__(self, request: LockRequest, timeout: float | None, *, raises: bool = False) -> None:
-        self._call = _wait_for_lock(request, timeout, None if raises else Asker.current())
+    def __init__(self, request: LockRequest, timeout: float | None) -> None:
+        self._call = _wait_for_lock(request, timeout, Asker.current())
         self._request = request
         self._unlocks: list[Call[None]] = []
         self._timeout = timeout
@@ -55,14 +55,12 @@ class LockCall(_native.AsyncEnding, Coroutine[Any, Any, Grant | NoGrant]):
         self._call.close()
 
 
-async def _wait_for_lock(request: LockRequest, timeout: float | None, asker: Asker | None) -> Grant | NoGrant:
+async def _wait_for_lock(request: LockRequest, timeout: float | None, asker: Asker) -> Grant | NoGrant:
     try:
         request.start(timeout)
         await until_told(request.calls[0])
         return Grant(*request.calls[0].result())
     except LockTimeout:
-        if asker is None:
-            raise timed_out(timeout) from None
         return NoGrant(request.seat, timeout, asker.mark(request.seat.untested))
     except GeneratorExit:
         raise

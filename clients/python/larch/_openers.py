@@ -1,6 +1,8 @@
 """What follows `with db.atomic():` and `with db.deferred():`, but for the waiting."""
 
 import inspect
+import signal
+import traceback
 from collections.abc import Callable
 from typing import Any, TypeVar
 
@@ -25,6 +27,23 @@ def run_whole(work: Callable[..., T], /, *args: Any, **options: Any) -> T:
     raise TypeError("a block of a blocking session can't hold a generator or an `async def`")
 
 
+def _is_from_signal(error: BaseException) -> bool:
+    """A handler is known by its code, or by the interrupted frame among its arguments."""
+    handlers = [getattr(signal.getsignal(number), "__code__", None) for number in signal.valid_signals()]
+    for frame, _ in traceback.walk_tb(error.__traceback__):
+        names, rest, _keywords, values = inspect.getargvalues(frame)
+        arguments = [*map(values.get, names), *values.get(rest or "", ())]
+        if frame.f_code in handlers or any(map(inspect.isframe, arguments)):
+            return True
+    return False
+
+
+def _may_come_from_reads(error: BaseException | None) -> bool:
+    if isinstance(error, SystemExit):
+        return not _is_from_signal(error)
+    return error is None or (isinstance(error, Exception) and type(error) not in _OUTAGES)
+
+
 class BlockOpener:
     def __init__(self, seat: Seat, handle: _native.Session | None = None, *, is_try: bool = False) -> None:
         """With a handle, it is a further try of that block."""
@@ -38,7 +57,7 @@ class BlockOpener:
         if self._level is not None:
             raise Invalid("each `with` needs its own call of atomic()")
         seat = self._seat
-        seat.tell_of_untested()
+        seat.tell_of_untested(writes=True)  # In a try, a conflict could swallow that.
         parent = seat.current()  # Only one look, since other threads' blocks come and go.
         self._handle = parent.block if parent else self._handle or seat.outside_blocks().atomic_block()
         return Level(seat, parent, self._handle)
@@ -59,8 +78,7 @@ class BlockOpener:
             level.abandon()
         level.is_leaving = True
         level.shut()
-        is_in_doubt = error is None or (isinstance(error, Exception) and type(error) not in _OUTAGES)
-        level.wants_check = self._is_try and level.parent is None and is_in_doubt
+        level.wants_check = self._is_try and level.parent is None and _may_come_from_reads(error)
         level.leave_context()
         if error is not None:
             level.refuse_orphans()
@@ -90,7 +108,7 @@ class BlockOpener:
         """Work that raises may have met a state that never was."""
         return None if self._level is None else self._level.check
 
-    def _has_lost(self, error: Exception, tries: int) -> bool:
+    def _has_lost(self, error: BaseException, tries: int) -> bool:
         """Whether to try again. It waits for the check, and raises that one's failure in place of `error`."""
         if self._check is None:
             return self._came_to_commit and isinstance(error, Conflict) and tries < MOST_TRIES

@@ -38,6 +38,9 @@ class Owner:
         task = _current_task()
         self._task = None if task is None else weakref.ref(task)  # Or a dropped task would keep the session.
 
+    def has_ended(self) -> bool:
+        return self._task is not None and ((task := self._task()) is None or task.done())
+
     def is_caller(self) -> bool:
         if threading.current_thread() is not self._thread:
             return False
@@ -69,11 +72,17 @@ class Asker:
         if asker := _asker.get():
             asker._untested.discard((asker, "writes"))
 
-    def must_be_told(self, untested: set[object], writes: bool) -> bool:
-        marks = untested & {(self, "calls"), (self, "writes" if writes else "calls")}
-        if self._owner.is_caller():
-            untested -= marks
-        return bool(marks)
+    @staticmethod
+    def must_be_told(untested: set[object], writes: bool) -> bool:
+        """A task that has ended may have handed its result to any other."""
+        must = False
+        for asker, kind in [mark for mark in list(untested) if isinstance(mark, tuple)]:
+            has_ended = asker._owner.has_ended()
+            if (asker is _asker.get() and (writes or kind == "calls")) or (has_ended and writes):
+                must = True
+                if has_ended or asker._owner.is_caller():
+                    untested.discard((asker, kind))
+        return must
 
 
 class Level:
@@ -293,8 +302,7 @@ class Seat:
         return self.outside_blocks() if level is None else level.for_locking()
 
     def tell_of_untested(self, writes: bool = False) -> None:
-        asker = _asker.get()
-        if threading.get_ident() in self.untested or (asker and asker.must_be_told(self.untested, writes)):
+        if threading.get_ident() in self.untested or Asker.must_be_told(self.untested, writes):
             self.untested.discard(threading.get_ident())
             raise LockTimeout("an earlier lock() ran out of time, and its result was never tested: "
                               "write `if not db.lock(...)`, and not `is False`")

@@ -12,7 +12,6 @@ from typing import Any, Self, TypeVar
 from . import _native
 from ._aio_calls import AsyncCalls, LockCall
 from ._base import DEFAULT_TIMEOUT, BaseAtomic, BaseNode, BaseSession, Socket, as_ref, as_text, walk_flags
-from ._grant import LockRequest
 from ._inbox import answer, until_told
 from ._openers import BlockOpener, DeferredOpener
 from ._seat import Level
@@ -73,7 +72,7 @@ class Node(BaseNode[AsyncCalls]):
         await self._session.merge(self._ref, source._ref)
 
     def lock(self, timeout: float | None = None, *, shared: bool = False) -> LockCall:
-        return LockCall(LockRequest(self._session._route, self._ref, shared), timeout, raises=True)
+        return self._session.lock(self._ref, timeout, shared=shared)
 
     def children(self, reverse: bool = False) -> AsyncIterator["Node"]:
         place = self._ref, (), walk_flags(children=True, reverse=reverse, values=False)
@@ -171,7 +170,7 @@ class Session(_Root, BaseSession, _native.AsyncEnding):
                 async with context as block:
                     result = await work(block)
                 break
-            except Exception as error:
+            except (Exception, SystemExit) as error:
                 if context._check is not None and not context._check.ended(0):
                     await until_told(context._check)
                 if not context._has_lost(error, tries):

@@ -112,7 +112,7 @@ class Session(_Root, BaseSession, _native.Ending):
                 with context as block:
                     result = run_whole(work, block)
                 break
-            except Exception as error:
+            except (Exception, SystemExit) as error:
                 if not context._has_lost(error, tries):
                     raise
             context._retry().result()

@@ -48,23 +48,53 @@ void ReadSet::add(const Read& read, const Result& answer) {
                                 ? std::max(provenance.as_of.input, try_.claimed.input)
                                 : provenance.as_of.input;
   const auto* page = std::get_if<Page>(&read);
-  if (page == nullptr || !walk_) return add(Dated{seen_by(read, answer), as_of, copy});
-  for (Seen& piece : seen_in_page(*page, answer))
-    try_.pages[*walk_].pieces.push_back({std::move(piece), as_of, copy});
+  Seen seen = seen_by(read, answer);
+  if (page == nullptr || !walk_) {
+    try_.keys.add(std::move(seen.keys), as_of, copy);
+    try_.occupied.add(std::move(seen.occupied), as_of, copy);
+    return;
+  }
+  WalkedPage& walked = try_.pages[*walk_];
+  walked.whole.push_back({std::move(seen), as_of, copy});
+  for (Seen& piece : seen_in_page(*page, answer)) walked.pieces.push_back({std::move(piece), as_of, copy});
 }
 
-void ReadSet::add(Dated piece) {
-  try_.keys.add(std::move(piece.seen.keys), piece.as_of, piece.copy);
-  try_.occupied.add(std::move(piece.seen.occupied), piece.as_of, piece.copy);
-}
-
-void ReadSet::add(const OpenPage& page) {
+void ReadSet::add(const WalkedPage& page, bool in_pieces, DatedReads& keys, DatedReads& occupied) {
   const auto cut = [&](const Span& span) {
     return page.seen ? Span{std::max(span.begin, page.seen->begin), std::min(span.end, page.seen->end)}
                      : span;
   };
-  for (const Dated& piece : page.pieces)
-    add(Dated{{cut(piece.seen.keys), cut(piece.seen.occupied)}, piece.as_of, piece.copy});
+  for (const Dated& each : in_pieces ? page.pieces : page.whole) {
+    keys.add(cut(each.seen.keys), each.as_of, each.copy);
+    occupied.add(cut(each.seen.occupied), each.as_of, each.copy);
+  }
+}
+
+void ReadSet::add_pages(bool in_pieces, DatedReads& keys, DatedReads& occupied) const {
+  for (const WalkedPage& page : try_.ended_pages) add(page, in_pieces, keys, occupied);
+  for (const auto& [walk, page] : try_.pages) add(page, in_pieces, keys, occupied);
+}
+
+// If there are too many, the pieces of pages are joined before any other gap counts as read.
+ReadSpans::Unpacked ReadSet::spans(const std::vector<InputNumber>& now_as_of) const {
+  const auto within = [](SpanBudget most, const DatedReads& keys, const DatedReads& occupied) {
+    return ReadSpans::Unpacked{keys.within(most), occupied.innermost_within(most)};
+  };
+  if (try_.pages.empty() && try_.ended_pages.empty()) return within(kMostReadSpans, try_.keys, try_.occupied);
+  const auto with_pages = [&](bool in_pieces, SpanBudget most) {
+    DatedReads keys = try_.keys;
+    DatedReads occupied = try_.occupied;
+    add_pages(in_pieces, keys, occupied);
+    keys.refresh(now_as_of);
+    occupied.refresh(now_as_of);
+    return within(most, keys, occupied);
+  };
+  const auto count = [](const ReadSpans::Unpacked& all) {
+    return all.keys.spans.size() + all.occupied.spans.size();
+  };
+  ReadSpans::Unpacked fine = with_pages(true, kMostReadSpans);
+  if (count(fine) == count(with_pages(true, {SIZE_MAX, SIZE_MAX}))) return fine;
+  return with_pages(false, kMostReadSpans);
 }
 
 Result ReadSet::for_walk(uint64_t walk, absl::FunctionRef<Result()> read) {
@@ -78,7 +108,17 @@ void ReadSet::cut_page(uint64_t walk, std::optional<Span> seen) {
 }
 
 void ReadSet::end_page(uint64_t walk) {
-  if (const auto page = try_.pages.extract(walk)) add(page.mapped());
+  const auto entry = try_.pages.extract(walk);
+  if (!entry) return;
+  WalkedPage& page = entry.mapped();
+  const bool is_whole = page.pieces.size() == page.whole.size();
+  if (const std::optional<Span>& seen = page.seen)
+    std::erase_if(page.pieces, [&](const Dated& piece) {
+      return !piece.seen.keys.overlaps(*seen) && !piece.seen.occupied.overlaps(*seen);
+    });
+  if (is_whole || try_.ended_pieces > kMostReadSpans.count) return add(page, false, try_.keys, try_.occupied);
+  try_.ended_pieces += page.pieces.size();
+  try_.ended_pages.push_back(std::move(page));
 }
 
 void ReadSet::add_guess(const Read& read, const Result& answer) {
@@ -140,14 +180,11 @@ bool ReadSet::holds_here(Restamp restamp) const {
 }
 
 void ReadSet::describe(Commit& commit, Restamp restamp) {
-  for (const auto& [walk, page] : try_.pages) add(page);
   std::vector<InputNumber> now_as_of(1);
   for (const CopyId& copy : try_.copies) now_as_of.push_back(restamp({.copy = copy}).input);
   try_.keys.refresh(now_as_of);
   try_.occupied.refresh(now_as_of);
-  commit.reads =
-      ReadSpans::pack(try_.spans_terms ? Term{} : try_.term.value_or(Term{}),
-                      {try_.keys.within(kMostReadSpans), try_.occupied.innermost_within(kMostReadSpans)});
+  commit.reads = ReadSpans::pack(try_.spans_terms ? Term{} : try_.term.value_or(Term{}), spans(now_as_of));
   commit.guesses = try_.guesses;
   commit.rights = {try_.rights};
   const ReadList& reads = try_.first_reads;
@@ -157,7 +194,7 @@ void ReadSet::describe(Commit& commit, Restamp restamp) {
 }
 
 Claim ReadSet::next_try(std::span<const Update> updates, Duration took, std::optional<Restamp> restamp) {
-  for (const auto& [walk, page] : try_.pages) add(page);
+  add_pages(false, try_.keys, try_.occupied);
   std::vector<Span> writes;
   for (const Update& update : updates) writes.push_back(span_of(update));
   widen(claim_.writes, std::move(writes));

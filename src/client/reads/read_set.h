@@ -70,8 +70,9 @@ class ReadSet {
     InputNumber as_of;
     uint32_t copy = 0;
   };
-  struct OpenPage {
-    std::vector<Dated> pieces;
+  struct WalkedPage {
+    std::vector<Dated> whole;
+    std::vector<Dated> pieces;  // The same, less what lies below each child.
     std::optional<Span> seen;
   };
   struct Try {
@@ -83,8 +84,11 @@ class ReadSet {
     bool spans_terms = false;
     DatedReads keys;
     DatedReads occupied;
-    std::map<uint64_t, OpenPage> pages;  // Not yet in those two.
-    std::vector<CopyId> copies;          // Each is numbered by its position, from 1.
+    // Not in those two.
+    std::map<uint64_t, WalkedPage> pages;
+    std::vector<WalkedPage> ended_pages;
+    size_t ended_pieces = 0;
+    std::vector<CopyId> copies;  // Each is numbered by its position, from 1.
     std::array<uint16_t, 256> number_by_slot{};
     std::vector<Condition> guesses;
     std::vector<Seen> seen_by_guesses;
@@ -101,8 +105,9 @@ class ReadSet {
   };
 
   uint32_t number_of(const CopyId& copy);
-  void add(Dated piece);
-  void add(const OpenPage& page);
+  static void add(const WalkedPage& page, bool in_pieces, DatedReads& keys, DatedReads& occupied);
+  void add_pages(bool in_pieces, DatedReads& keys, DatedReads& occupied) const;
+  ReadSpans::Unpacked spans(const std::vector<InputNumber>& now_as_of) const;
   void add_guess(const Read& read, const Result& answer);
   std::string questions_for(const std::vector<Span>& writes, const std::vector<bool>& is_cached) const;
 

@@ -257,9 +257,13 @@ Result Block::refuse(const Error& error) {
 }
 
 void Block::lock(Lock lock, Callback done, Enqueue enqueue) {
+  const bool is_checked = lost_tries_ > 0 && lock.timeout > 0ms;
+  if (is_checked) check_before_wait();
   const auto call = std::make_shared<uint64_t>();
-  Callback note_grant = [this, self = shared_from_this(), lock, call, done = std::move(done)](Result grant) {
+  Callback note_grant = [this, self = shared_from_this(), lock, call, is_checked,
+                         done = std::move(done)](Result grant) {
     --unanswered_;
+    if (is_checked && checked_reads_ && grant.status == Status::lock_timeout) true_timeout_ = grant;
     if (grant.ok()) {
       locks_.on_granted(lock, grant, *call, session_);
       transaction_.on_lock(lock);

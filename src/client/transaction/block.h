@@ -100,6 +100,8 @@ class Block : public std::enable_shared_from_this<Block> {
   void note_failed_levels(uint64_t from_step);
   void check_reads(Transaction::Turn turn, const std::shared_ptr<Ending>& ending, Send send);
   void check_last_reads(const std::shared_ptr<Ending>& ending);
+  void check_in_place(Transaction::Turn turn, const std::shared_ptr<Ending>& ending);
+  void check_before_wait();
   void commit(const std::shared_ptr<Ending>& ending, Send send);
   void on_verdict(Result verdict, const std::shared_ptr<Ending>& ending);
   void finish(const std::shared_ptr<Ending>& ending);
@@ -132,7 +134,10 @@ class Block : public std::enable_shared_from_this<Block> {
   Instant began_ = BootClock::now();
   bool is_running_ = true;
   bool has_claim_ = false;
-  bool has_met_holder_ = false;  // A commit has found a name taken that it was to hold.
+  size_t lost_tries_ = 0;
+  std::optional<size_t> checked_reads_;  // So many held just before the last wait for a lock.
+  std::optional<Result> true_timeout_;   // Of that wait.
+  bool has_met_holder_ = false;          // A commit has found a name taken that it was to hold.
   bool may_have_applied_ = false;
 };
 

@@ -4,6 +4,15 @@
 #include "client/transaction/block.h"
 
 namespace larch {
+namespace {
+
+constexpr size_t kTriesBeforeTimeout = 3;
+
+bool has_met_holder(const Result& verdict) {
+  return verdict.status == Status::conflict && verdict.number == kLockIsTaken;
+}
+
+}  // namespace
 
 // A step's result, which is told once all that the step has sent is answered.
 struct Block::Ending {
@@ -154,7 +163,12 @@ void Block::check_reads(Transaction::Turn turn, const std::shared_ptr<Ending>& e
   const auto restamp = [this](const Provenance& of) { return session_.restamp(of); };
   for (Command& check : transaction_.check_requests(restamp, turn)) {
     if (turn == Transaction::Turn::ended) has_claim_ = false;
-    send(std::move(check), Ending::awaiting(ending, [ending](Result verdict) {
+    send(std::move(check), Ending::awaiting(ending, [this, ending, turn](Result verdict) {
+           has_met_holder_ |= has_met_holder(verdict);
+           // Each further try would wait as long, and lose in the same way.
+           if (verdict.status == Status::conflict && turn == Transaction::Turn::ended && true_timeout_ &&
+               lost_tries_ >= kTriesBeforeTimeout)
+             verdict = *true_timeout_;
            if (verdict.status == Status::outcome_unknown) {
              verdict =
                  Result::failure(Status::unavailable,
@@ -168,9 +182,26 @@ void Block::check_reads(Transaction::Turn turn, const std::shared_ptr<Ending>& e
 // A try that fails may have met a state that never was, which is only a conflict. No failed lock aborts this,
 // since that lock's name may have come from such a read.
 void Block::check_last_reads(const std::shared_ptr<Ending>& ending) {
-  if (may_have_applied_) return;
-  check_reads(Transaction::Turn::ended, ending, [&](Entry check, Callback then) {
+  if (may_have_applied_ || (true_timeout_ && checked_reads_ == transaction_.reads().count())) return;
+  check_in_place(Transaction::Turn::ended, ending);
+}
+
+void Block::check_in_place(Transaction::Turn turn, const std::shared_ptr<Ending>& ending) {
+  check_reads(turn, ending, [&](Entry check, Callback then) {
     session_.follow_up(std::get<Command>(std::move(check)), ending->place, std::move(then));
+  });
+}
+
+// A claim holds nobody back during a wait for a lock. So if the reads were judged only after its timeout,
+// a busy node would make every try wait again.
+void Block::check_before_wait() {
+  const auto note_verdict = [this](const Result& verdict) {
+    if (!verdict.ok()) checked_reads_.reset();
+  };
+  in_turn(note_verdict, [this](const std::shared_ptr<Ending>& ending) {
+    true_timeout_.reset();
+    checked_reads_ = transaction_.reads().count();
+    check_in_place(Transaction::Turn::kept, ending);
   });
 }
 
@@ -216,7 +247,7 @@ void Block::commit(const std::shared_ptr<Ending>& ending, Send send) {
 void Block::on_verdict(Result verdict, const std::shared_ptr<Ending>& ending) {
   if (verdict.status == Status::condition_failed && verdict.number < positions_.size())
     verdict = failed_condition(positions_[verdict.number]);
-  has_met_holder_ |= verdict.status == Status::conflict && verdict.number == kLockIsTaken;
+  has_met_holder_ |= has_met_holder(verdict);
   if (verdict.status == Status::outcome_unknown) ending->outcome = Outcome::unknown;
   if (verdict.ok()) {
     ending->outcome = Outcome::committed;
@@ -243,6 +274,8 @@ void Block::retry(const std::shared_ptr<Ending>& ending) {
   finish(ending);
   is_running_ = true;
   failure_.reset();
+  true_timeout_.reset();
+  ++lost_tries_;
   if (may_have_applied_) {
     ending->result =
         Result::failure(Status::invalid, "the atomic block may have applied, so it can't be retried");

@@ -137,8 +137,12 @@ def test_a_block_reads_its_own_set(connect):
 
 def test_no_write_passes_a_lock_that_timed_out_unseen(larch, in_asyncio, other):
     async def work(db):
-        with pytest.raises(larch.LockTimeout):
-            await db["A"].lock(timeout=0)
+        async def helper():
+            return await db["A"].lock(timeout=0)
+
+        await asyncio.wait_for(helper(), 60)
+        with pytest.raises(larch.LockTimeout, match="never tested"):
+            await db.transact(lambda block: block.get(("A",)))
         for around in lambda call: call, asyncio.gather, lambda call: asyncio.wait_for(call, 60):
             await around(db.lock(("A",), timeout=0))
             with pytest.raises(larch.LockTimeout, match="never tested"):

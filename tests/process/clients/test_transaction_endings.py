@@ -1,6 +1,7 @@
 """How a try ends: what comes out of it, which locks are left, and whose calls are in it."""
 
 import itertools
+import subprocess
 import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -46,6 +47,39 @@ def test_an_exception_whose_reads_cannot_be_checked_does_not_come_out(larch, in_
         assert isinstance(raised.value.__cause__, KeyError)
 
     in_asyncio(main)
+
+
+@pytest.mark.parametrize("reads_on, expected", [(False, 2), (True, 4)])
+def test_a_timeout_comes_out_though_the_reads_change_in_every_wait(larch, db, other, reads_on, expected):
+    def work(block):
+        tries.append(db["ORD"].increment())
+        try:
+            db["PAT"].lock(timeout=0.01)
+        finally:
+            other["ORD"].increment()
+            if reads_on:
+                db.get(("PAT",))
+
+    tries = []
+    assert other.lock(("PAT",))
+    with pytest.raises(larch.LockTimeout):
+        db.transact(work)
+    assert len(tries) == expected
+
+
+@pytest.mark.parametrize("by_signal", [False, True])
+def test_an_exit_is_checked_unless_a_signal_asked_for_it(shared, by_signal):
+    script = f"""if True:
+        import larch, signal, sys
+        def work(block):
+            if block.get(("A",)) is None:
+                larch.connect().set(("A",), 1)
+                signal.raise_signal(signal.SIGTERM) if {by_signal} else sys.exit(3)
+        signal.signal(signal.SIGTERM, lambda *_: sys.exit(4))
+        larch.connect().transact(work)
+    """
+    done = subprocess.run([sys.executable, "-c", script], env=shared.environment(), timeout=60)
+    assert done.returncode == (4 if by_signal else 0)
 
 
 def test_a_function_that_raises_is_judged_while_it_has_its_lock(db, other):

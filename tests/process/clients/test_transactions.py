@@ -269,3 +269,12 @@ def test_a_walk_conflicts_with_just_what_its_loop_has_seen(larch, db, other, chi
     assert conflicts(other.add, last, "ward") == (not children)
     assert conflicts(other.add, last + 1) == (taken > 30)
     assert not children or conflicts(other.add, last)
+
+
+def test_a_long_walk_of_children_widens_no_other_read(db, other):
+    db["DRUG"].update(dict.fromkeys(range(5000), ""), atomic=False)
+    with db.atomic():
+        db["COUNT"].value = len(list(db["DRUG"]))
+        db.get_many([("PAT", 7, "allergy"), ("PAT", 7, "weight")])
+        other.set(("PAT", 7, "pulse"), 60)
+    assert other["COUNT"].value == b"5000"

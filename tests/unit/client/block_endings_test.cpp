@@ -194,14 +194,18 @@ TEST_F(BlockEndings, ACheckInMidTryLeavesTheClaimToTheEnding) {
 
 TEST_F(BlockEndings, AHoldThatNoClaimCoversIsLockedOnceItsCommitHasMetAHolder) {
   const Commit hold{.locks = {BriefLock{{{key_}}}}};
-  block_->execute(hold, nullptr);
-  block_->execute(Increment{key_}, nullptr);
   verdict_ = {.status = Status::conflict, .number = kLockIsTaken};
-  take(BlockStep::commit);
-  take(BlockStep::retry);
-  serve();
-  block_->execute(hold, nullptr);
-  EXPECT_THAT(serve(), testing::Contains("lock"));
+  for (const BlockStep step : {BlockStep::commit, BlockStep::give_up}) {
+    block_ = std::make_shared<Block>(*session_);
+    block_->execute(hold, nullptr);
+    block_->execute(Increment{key_}, nullptr);
+    take(step);
+    take(BlockStep::retry);
+    serve();
+    block_->execute(hold, nullptr);
+    take(BlockStep::roll_back);
+    EXPECT_THAT(serve(), testing::Contains("lock"));
+  }
 }
 
 }  // namespace
