@@ -6,8 +6,8 @@
 
 **Cause.** The session was closed after the engine's exit handler, which was blocked in its last flush.
 
-**Fix.** `mumps` closes its session as it begins to exit, which also frees shared locks, of which the engine knows nothing. A program that calls in to M may have exit handlers that do so too, so it closes when the engine asks to free its locks.
+**Fix.** `mumps` frees its locks as it begins to exit, also the shared ones, of which the engine knows nothing. A program that calls in to M may have exit handlers that do so too, so it frees them when the engine asks.
 
 **Tests.** `test_a_program_that_ends_at_a_paused_screen_frees_its_locks`.
 
-**Cost.** None in time. `ISPROCALIVE` can take a job for ended while it still flushes its devices.
+**Cost.** [A round trip at each halt.](halting-process-seems-dead.md)

@@ -34,7 +34,7 @@ bool has_host = false;  // It calls in to M, as its own exit handlers may.
 void begin_exit() {
   const SignalsPostponed postponed;
   process->on_exit();
-  if (!has_host) process->close();
+  if (!has_host) process->free_locks_at_exit();
 }
 
 void exit_process(int status) {

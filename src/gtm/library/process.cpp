@@ -293,6 +293,16 @@ std::optional<Result> Process::await_until(Ticket& ticket, const Condition& give
   }
 }
 
+void Process::free_locks_at_exit() {
+  if (!session_ || forked_ || closed_ || std::exchange(has_freed_locks_, true)) return;
+  // Only a close is sure to follow a lock call that may be unanswered.
+  if (kept_until_close_.empty() || is_told_to_stop() || !abandoned_.empty()) return close();
+  Ticket ticket = start(Command(Commit{.locks = {UnlockAll{}, Lock{{kept_until_close_}}}}));
+  const std::optional<Result> result = ticket.take(kLongestCancel);
+  if (!result) return abandon(std::move(ticket));
+  if (!result->ok()) close();
+}
+
 void Process::close() {
   if (!session_ || forked_ || std::exchange(closed_, true)) return;
   session_->hurry_counts();

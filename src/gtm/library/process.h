@@ -108,6 +108,8 @@ class Process {
   // Whether the session is live, and has no call unanswered after a short wait.
   bool is_ready();
 
+  void keep_until_close(Key name) { kept_until_close_ = std::move(name); }  // A lock that it has.
+  void free_locks_at_exit();  // All but that one. If it can't, it closes.
   // Frees every lock, unless the cluster takes too long to answer. No handler runs meanwhile.
   void close();
 
@@ -140,7 +142,9 @@ class Process {
   uintptr_t noted_routine_ = 0;
   bool forked_ = false;
   bool exiting_ = false;
+  bool has_freed_locks_ = false;
   bool closed_ = false;
+  Key kept_until_close_;
 };
 
 // Writes one line to standard error, in the form of GT.M's own messages.

@@ -91,11 +91,24 @@ def test_a_waiter_is_passed_over_while_its_screen_is_paused(start_clerk, other, 
 
 @pytest.mark.parametrize("first, last", [("lock +^PAT", "halt"), ('do &larch.share("^PAT","",.got)', "quit")])
 def test_a_program_that_ends_at_a_paused_screen_frees_its_locks(start_clerk, other, first, last):
-    clerk = start_clerk(first, f'write "Goodbye" {last}')
+    clerk = start_clerk(f"set ^JOB=$job {first}", f'write "Goodbye" {last}')
     clerk.type(PAUSE + "\r")
     assert other.run("lock +^PAT:30 write $test") == "1"
+    assert other.run('write $zgetjpi(^JOB,"isprocalive")') == "1"
     clerk.type(GO_ON)
     assert clerk.process.wait(60) == 0
+
+
+def test_a_waiter_is_passed_over_if_its_held_output_would_block(cluster, start_clerk, other):
+    other.run("lock +^PAT,+^BUSY")
+    clerk = start_clerk("", 'tstart  write "Saving",! lock +^BUSY:0,+^PAT set ^PAT=1 tcommit  lock  hang 600')
+    clerk.type("\r")
+    await_waiter(cluster, "^PAT")
+    time.sleep(1)  # A file would have flushed by then.
+    clerk.type(PAUSE)
+    assert other.run("hang 3 lock  hang .5 lock +^PAT:30 write $test lock") == "1"
+    clerk.type(GO_ON)
+    wait_for(lambda: other.run("write $data(^PAT)") == "1")
 
 
 @pytest.mark.parametrize("wait", ["lock +^PAT:4", 'do &larch.share("^PAT",4,.got)'])

@@ -43,6 +43,7 @@ pid_t JobNumbers::claim() {
     const struct flock byte = byte_of(number, F_RDLCK);
     if (::fcntl(file_.get(), F_SETLK, &byte) != 0)
       throw std::system_error(errno, std::generic_category(), "can't lock the file of jobs");
+    process_.keep_until_close(lock_name(number));
     return own_ = number;
   }
 }

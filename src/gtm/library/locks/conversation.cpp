@@ -180,7 +180,7 @@ const gnp::Holds* Conversation::old_locks() const {
 }
 
 void Conversation::unlock(const std::vector<Key>& names) {
-  if (process_.is_exiting()) return process_.close();  // That frees them all at once.
+  if (process_.is_exiting()) return process_.free_locks_at_exit();
   if (names.empty() && process_.state() == SessionState::expired) or_throw(gnp::expiry());
   if (runs_.unlock(names)) return;
   for (auto part = names.begin(); part != names.end();) {

@@ -53,6 +53,11 @@ void HeldOutput::begin_hold() {
 
 bool HeldOutput::is_for_opened_device() const { return !bytes_.empty() && descriptor_ > STDERR_FILENO; }
 
+bool HeldOutput::would_block() const {
+  pollfd wish{.fd = bytes_.empty() ? STDOUT_FILENO : descriptor_, .events = POLLOUT};
+  return since_ != kNever && (!bytes_.empty() || ::isatty(wish.fd) == 1) && ::poll(&wish, 1, 0) == 0;
+}
+
 void HeldOutput::discard() {
   bytes_.clear();
   since_ = kNever;

@@ -16,6 +16,7 @@ class HeldOutput {
   Instant due() const;                               // By when it must leave, or kNever.
   void begin_hold();                                 // Also of what the engine has yet to flush.
   bool is_for_opened_device() const;                 // And not for the principal one.
+  bool would_block() const;                          // If it were let out now.
   void discard();
   void flush();
 

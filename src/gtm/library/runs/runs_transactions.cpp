@@ -124,6 +124,11 @@ void Runs::while_waiting() {
   if (!is_guarding() || owed_ != Owed::nothing) return;
   output_.on_wait();
   lock_has_timed_out();  // That takes back its alarm.
+  // It would block at the commit, with this lock held. So it does that now, without.
+  if (process_.is_asking_for_lock() && output_.would_block()) {
+    process_.withdraw_lock();
+    return become_idle();
+  }
   if ((rewind::has_waiting_signal() && !holds_alarm()) || BootClock::now() >= output_.due()) become_idle();
 }
 
