@@ -53,10 +53,10 @@ struct Diary {
     Moment began = 0;
     std::optional<Result> effect;  // What the model answered, once it has applied.
     Version version = 0;
-    bool refused = false;   // The caller was told that it did not apply.
-    bool unknown = false;   // The caller gave up on it.
-    size_t refusals = 0;    // For want of disk space.
-    RequestNumber no_room;  // Of the request in which it was last refused for want of disk space.
+    bool refused = false;              // The caller was told that it did not apply.
+    bool unknown = false;              // The caller gave up on it.
+    size_t refusals = 0;               // For want of disk space.
+    RequestNumber no_room;             // Of the request in which it was last refused for want of disk space.
     bool lacks_part_for_good = false;  // At that refusal.
     // Set when another session gets the lock that it was made under: Diary::confirmed at that time.
     std::optional<RequestNumber> outrun_after;

@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 
+#include <latch>
 #include <random>
 
 #include "feed/kept/keeper.h"
@@ -8,6 +9,7 @@
 #include "feed/subscriber.h"
 #include "replica/log/change_archive.h"
 #include "storage/rocks/rocks_store.h"
+#include "support/known_issue.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::feed {
@@ -61,6 +63,31 @@ struct Server {
   Pages pages{files};
   bool is_up = true;
 };
+
+TEST(KeptChanges, HaveNoGapThoughTheyComeFasterThanTheyAreWritten) {
+  constexpr uint64_t kEntries = 50;  // Of 6 MiB.
+  const storage::Scratch folder;
+  std::latch has_stalled(1);
+  std::latch may_go_on(1);
+  Keeper keeper(folder.path(), [&](uint64_t /*taken*/) {
+    if (!has_stalled.try_wait()) has_stalled.count_down();
+    may_go_on.wait();
+    return UINT64_MAX;
+  });
+  keeper.add(batch_of(1));
+  has_stalled.wait();
+  for (uint64_t entry = 2; entry < kEntries; ++entry) keeper.add(batch_of(entry, 0, 1 << 20));
+  may_go_on.count_down();
+  while (!keeper.settle()) std::this_thread::yield();
+  keeper.add(batch_of(kEntries));
+  while (!keeper.settle()) std::this_thread::yield();
+  Pages pages(keeper.files());
+  const auto status_after = [&](uint64_t entry) {
+    return pages.answer({.roots = {Key{}}, .after = text_of(end_of(entry))}, Pages::Authors::hidden).status;
+  };
+  ASSERT_EQ(status_after(1), Status::ok);
+  expect_broken(status_after(kEntries - 2) == Status::ok);
+}
 
 TEST(KeptChanges, GrowOldByTheTimeThatPassesAndNotByTheTimeOfDay) {
   Server server;

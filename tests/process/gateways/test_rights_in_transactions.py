@@ -1,0 +1,37 @@
+"""Rights shape what a transaction reads."""
+
+import pytest
+
+from test_rights import limit, python
+
+
+@pytest.mark.parametrize("rights", [["--read", "^BIG", "--write", "^PAT(7)"], ["--everything"]])
+def test_a_transaction_fails_if_its_rights_change_after_it_has_read(cluster, rights):
+    limit(cluster, "--write", "^BIG", "--write", "^PAT(7)", "--read", "^LOG")
+    python(cluster, f"""
+        db.set(("BIG",), "x" * 300_000)
+        with pytest.raises(larch.Conflict), db.atomic():
+            assert db.get(("BIG",)) and db.get(("LOG", 1))
+            db.set(("PAT", 7, "dose"), "given")
+            subprocess.run([LARCH, "rights", "agent-ward", *{rights}, "--dir", "."], check=True)
+        db.transact(lambda _: db.set(("PAT", 7, "dose"), len(db.get(("BIG",)))))
+    """)
+
+
+def test_a_query_ends_at_the_edge_whatever_its_transaction_has_written(cluster, make_directory):
+    limit(cluster, "--write", "^PAT(7)", "--write", "^PAT(8)")
+    python(cluster, """
+        with pytest.raises(KeyError), db.atomic():
+            db.set(("PAT", 8, "ward"), "C")
+            db.kill(("PAT", 7, "ward"))
+            assert db.query(("PAT", 7, "name")) is None
+            db.set(("PAT", 7, "age"), 36)
+            db.kill(("PAT", 8, "name"))
+            assert db.query(("PAT", 8, "ward"), reverse=True) is None
+            raise KeyError
+    """)
+    mumps = make_directory().mumps()
+    line = 'set ^PAT(8,"ward")=1 kill ^PAT(7,"ward") set next=$query(^PAT(7,"name"))'
+    for whole in [line, f"tstart () {line} tcommit "]:
+        assert mumps.run('set ^PAT(7,"ward")=1') == ""
+        assert mumps.run(f"{whole} write next") == ""
