@@ -413,7 +413,8 @@ TEST_P(Promotion, ThatNeverFinishedStopsNothingLater) {
   world().network().mend_all();
   revive("standby");
   run(20s);
-  EXPECT_KNOWN_ISSUE(serving_site() == "main", "a fence outlasts the promotion that it was for");
+  // A fence outlasts the promotion that it was for.
+  expect_broken(serving_site() == "main");
   ASSERT_TRUE(promote());
   EXPECT_EQ(span_lost({}, now()), 0s);
 }
@@ -428,7 +429,8 @@ TEST_P(Promotion, IsNotNeededWhenTheLinkBreaksDuringASwapOfRoles) {
   ASSERT_TRUE(run_until(has_two_votes_at_each_site, 3s));
   split_servers();
   run(20s);
-  EXPECT_KNOWN_ISSUE(!serving_site().empty(), "for one round trip of a swap, a quorum needs both sites");
+  // For one round trip of a swap, a quorum needs both sites.
+  expect_broken(!serving_site().empty());
   EXPECT_NE(world().survey().find("finish the move"), std::string::npos);
 }
 
