@@ -89,3 +89,42 @@ def test_zmaxtptime_counts_the_tries_that_were_rewound(gtm, start):
     said = m.run(f"{TRAP}set $zmaxtptime=4 {start} set n=$increment(^N) {COMPUTE.format(3)} tcommit")
     assert "TPTIMEOUT" in said
     assert m.run("write $zmaxtptime,$tlevel") == "40"
+
+
+def test_zmaxtptime_does_not_count_a_wait_before_the_transaction(gtm):
+    m, other = gtm.mumps(), gtm.mumps()
+    other.run("lock +^L")
+    m.run("set $zmaxtptime=6,x=$data(^A)")
+    m.start("lock +^L tstart () set ^A=1 hang 1.2 tcommit")
+    assert not m.finished(within=6)
+    assert other.run("lock") + m.result() == ""
+
+
+@pytest.mark.parametrize("handler", ['$etrap="set $ecode="""" "_look', '$ztrap="set $ztrap="""" "_look'])
+def test_a_handler_that_logs_is_not_abandoned_for_a_restart(pair, handler):
+    m, other = pair
+    m.run('set look="set n=$increment(^LOG) trollback  write n,! halt"')
+    assert m.run(f"set {handler} tstart () set ^B=$get(^A) if '$trestart write ! read go write 1/go") == ""
+    other.run("set ^A=1,^LOG=1")
+    assert m.run("0") == "2"
+
+
+def test_a_lost_try_that_cannot_restart_may_read_what_has_not_changed(pair):
+    m, other = pair
+    other.run('set ^TEXT="cancelled"')
+    assert m.run("tstart  set x=$get(^A) write ! read go write ^TEXT,! read go write $data(^NEW)") == ""
+    other.run("set ^A=1,^NEW(1)=1")
+    assert m.run("") == "cancelled"
+    assert "TRESTNOT" in m.run("")
+
+
+@pytest.mark.parametrize("wait", ['zsystem "until [ -e go ]; do sleep .1; done"',
+                                  'xecute "for  quit:$length($zsearch(""go""))  hang .1"'])
+def test_a_transaction_that_waits_for_a_user_of_its_unlocked_name_gives_it_back(gtm, wait):
+    m, other = gtm.mumps(), gtm.mumps()
+    assert m.run(f"tstart () lock +^L set ^A=1 lock -^L write ! {wait} tcommit") == ""
+    try:
+        assert other.run("lock +^L:30 write $test lock") == "1"
+    finally:
+        (gtm.folder / "go").touch()
+    assert m.result() == ""

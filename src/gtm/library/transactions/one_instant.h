@@ -2,51 +2,46 @@
 
 #include <absl/container/btree_set.h>
 
-#include "tree/provenance.h"
+#include "wire/commands.h"
 
 namespace larch::gtm {
 
-// Says when a try's reads must be checked, so that all that the program has seen was true at one instant.
-// The answers that came with its turn agree with each other. And a cached copy that answered before that
-// instant, and still does, was true then too.
+// Keeps track of an instant at which all that a try has read was true. The answers that came with its turn
+// agree with each other. A cached copy that answered before that instant, and still does, was true then too.
+// Any other answer is *news*. Either nobody has written it since, or all the reads must hold now.
 class OneInstant {
  public:
-  void on_answer(const Provenance& provenance) {  // Each that didn't come with the turn.
-    if (knows(provenance.copy)) {
-      ++known_;
-    } else {
-      has_news_ = true;
-    }
-  }
-  // `reads` counts all the try's answers.
-  bool needs_check(size_t reads) {
-    if (reads == 1) on_checked(reads);
-    return has_news_ && reads - known_ > checked_;
-  }
-  void on_checked(size_t reads) { checked_ = reads - known_; }
-  void doubt_all() {
-    end_try();
-    has_news_ = true;
-  }
-  void end_try() {
-    known_ = checked_ = 0;
-    has_news_ = false;
-  }
+  void on_turn(LogPoint began) { try_.point = began; }
+  void on_answer(const Read& read, const Result& answer);  // Each that didn't come with the turn.
+  void note(const CopyId& copy);                           // That has answered outside an awaited try.
 
-  bool knows(const CopyId& copy) {  // From now on, it does.
-    if (!copy || copy == last_) return !!copy;
-    if (copies_.size() == kMostCopies) copies_.clear();
-    return !copies_.insert(last_ = copy).second;
-  }
+  // `reads` counts all the try's answers.
+  bool needs_check(size_t reads) const { return !try_.news.empty() || !doubts_only_news(reads); }
+  bool doubts_only_news(size_t reads) const;
+  bool prefers_check_of_news(size_t reads) const;
+  bool has_news_in_global_of(const Key& key) const;
+  std::vector<Command> check_of_news() const;
+
+  void on_news_passed(bool are_others_stale);
+  void on_all_held(size_t reads);
+  void on_read_again(size_t reads);
+  void end_try();
 
  private:
-  static constexpr size_t kMostCopies = 8192;
+  struct Try {
+    std::optional<LogPoint> point;  // No later than the instant.
+    LogPoint newest;
+    std::vector<Span> news;
+    std::vector<CopyId> new_copies;  // First used since the instant.
+    size_t asked = 0;
+    std::optional<size_t> brought;  // As of the last check of all, which moved the instant.
+    size_t checks_of_news = 0;      // Since then.
+    bool is_stale = false;
+    bool is_unchecked = false;
+  };
 
   absl::btree_set<CopyId> copies_;
-  CopyId last_;
-  size_t known_ = 0;    // Answers from those copies.
-  size_t checked_ = 0;  // Of the others.
-  bool has_news_ = false;
+  Try try_;
 };
 
 }  // namespace larch::gtm

@@ -14,7 +14,8 @@ using Special = void(int variable, Value* value);
 struct Start {
   uint64_t number = 0;
   uintptr_t place = 0;
-  Instant time;
+  Instant try_began = kNever;
+  Duration spent{};  // By the earlier tries.
 };
 
 const Interpreter* interpreter = nullptr;
@@ -48,8 +49,14 @@ void spend_time_limit(uintptr_t place) {
     furthest = {starts, place, BootClock::now()};
     return;
   }
+  furthest.try_began = BootClock::now();
   true_limit = std::chrono::round<std::chrono::seconds>(longest_transaction());
-  if (true_limit > 0s) set_limit(std::max<Duration>(furthest.time + true_limit - BootClock::now(), 1s));
+  if (true_limit > 0s) set_limit(std::max<Duration>(true_limit - furthest.spent, 1s));
+}
+
+void pause_time_limit() {
+  if (furthest.try_began != kNever)
+    furthest.spent += BootClock::now() - std::exchange(furthest.try_began, kNever);
 }
 
 void guard_time_limit(const Interpreter& this_interpreter) {

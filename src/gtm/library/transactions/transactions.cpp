@@ -36,6 +36,7 @@ int end_and_follow(int level) {
 void Transactions::save() { locks_at_checkpoint_ = locks_; }
 
 void Transactions::restore() {
+  pause_time_limit();
   levels_.clear();
   locks_ = locks_at_checkpoint_;
 }
@@ -99,6 +100,7 @@ void Transactions::begin(uintptr_t depth, uintptr_t place, bool can_restart) {
   if (!is_open()) {
     restarts_ = tries_ = 0;
     first_depth_ = depth;
+    has_trapped_ = false;
     log_.reset();
     if (!can_restart) log_.emplace();
     spend_time_limit(place);
@@ -121,7 +123,10 @@ bool Transactions::commit(uintptr_t depth) {
   if (runs_.is_open()) {
     levels_.pop_back();
     runs_.run().commit_level();
-    if (!is_open()) runs_.after_transaction();
+    if (!is_open()) {
+      pause_time_limit();
+      runs_.after_transaction();
+    }
     return true;
   }
   if (levels_.size() > 1) {
@@ -162,7 +167,9 @@ void Transactions::take_turn() {
   std::optional<Claim> claim = std::exchange(claim_, std::nullopt);
   if (!claim || (claim->reads.empty() && claim->writes.empty())) return;
   has_turn_ = true;
-  shared_.on_claimed(or_throw(process_.read(*claim)));
+  const Result turn = or_throw(process_.read(*claim));
+  shared_.on_claimed(turn);
+  instant_.on_turn(turn.provenance.as_of);
   began_ = BootClock::now();
   if (!log_) return;
   for (const Read& question : ReadList::unpack(claim->questions, kMaxClaimedReads)) {
@@ -184,11 +191,29 @@ void Transactions::leave_turn() {
 // would abandon an error trap rather than restart in it.
 void Transactions::check_reads() {
   const size_t reads = shared_.reads().count();
-  if (!instant_.needs_check(reads) && !(owes_check_ && runs_.is_guarding())) return;
-  if (process_.interpreter().is_in_trap() && !runs_.is_guarding()) return;
-  owes_check_ = false;
-  if (succeeds(Step::check)) return instant_.on_checked(shared_.reads().count());
+  const bool would_show = !runs_.is_guarding();
+  const bool is_owed = std::exchange(owes_check_, false) && !would_show;
+  if (!is_owed && !instant_.needs_check(reads)) return;
+  if (would_show && process_.interpreter().is_in_trap()) return;
+  const auto news_is_old = [this] { return verdict_on(instant_.check_of_news()).ok(); };
+  if (!is_owed && instant_.prefers_check_of_news(reads) && news_is_old())
+    return instant_.on_news_passed(false);
+  // A restart would be an error, or abandon a handler. A file abandons one only for what it reads again.
+  if (would_show && (log_ || has_trapped_)) {
+    const Result verdict = verdict_on(shared_.check_requests(process_.restamp(), Transaction::Turn::kept));
+    if (verdict.ok()) return instant_.on_all_held(reads);
+    if ((has_trapped_ && !instant_.has_news_in_global_of(verdict.key)) ||
+        (instant_.doubts_only_news(reads) && news_is_old()))
+      return instant_.on_news_passed(true);
+  }
+  if (succeeds(Step::check)) return instant_.on_all_held(shared_.reads().count());
   if (!process_.interpreter().is_in_trap()) throw EngineError::restart();
+}
+
+Result Transactions::verdict_on(std::vector<Command> requests) {
+  if (requests.empty()) return {};
+  Result verdict = process_.execute_all(std::move(requests));
+  return verdict.status == Status::conflict ? verdict : checked(std::move(verdict));
 }
 
 bool Transactions::succeeds(Step step) {
@@ -196,10 +221,9 @@ bool Transactions::succeeds(Step step) {
     std::vector<Command> requests = step == Step::commit
                                         ? shared_.commit_requests(process_.restamp())
                                         : shared_.check_requests(process_.restamp(), Transaction::Turn::kept);
-    if (requests.empty()) return true;
-    if (step == Step::commit) has_turn_ = false;
-    Result verdict = process_.execute_all(std::move(requests));
-    if (verdict.status != Status::conflict) return checked(std::move(verdict)).ok();
+    if (step == Step::commit && !requests.empty()) has_turn_ = false;
+    const Result verdict = verdict_on(std::move(requests));
+    if (verdict.ok()) return true;
     if (!runs_.is_guarding() && renewals < kMostRenewals && renew_reads()) continue;
     on_conflict(verdict.key);
     return false;
@@ -223,7 +247,7 @@ bool Transactions::renew_reads() {
   });
   if (agree) {
     shared_.reads() = std::move(reads);
-    instant_.doubt_all();
+    instant_.on_read_again(shared_.reads().count());
   }
   return agree;
 }
@@ -239,6 +263,7 @@ void Transactions::roll_back_by_command(long level, uintptr_t depth) {
 void Transactions::roll_back(size_t level) {
   undo(level);
   levels_.resize(level);
+  if (level == 0) pause_time_limit();
   if (runs_.is_open()) return runs_.run().roll_back(level);
   if (level == 0) return end();
   shared_.roll_back(level - 1);
@@ -253,6 +278,7 @@ void Transactions::undo(size_t level) {
 
 void Transactions::end_try() {
   instant_.end_try();
+  has_trapped_ = false;
   guessed_claim_.clear();
   owes_check_ = false;
   if (log_) log_.emplace();
@@ -291,7 +317,7 @@ Result Transactions::checked(Result result) const {
 Result Transactions::ask(const Read& read) {
   Result answer = process_.read(read);
   if (!answer.ok()) return answer;
-  instant_.on_answer(answer.provenance);
+  instant_.on_answer(read, answer);
   if (log_) log_->add(read, answer);
   return answer;
 }
@@ -305,7 +331,7 @@ Result Transactions::read(const Read& read, bool may_begin_run) {
   if (is_awaited()) {
     check_reads();
   } else if (is_open()) {
-    instant_.knows(result.provenance.copy);  // It may be tried again, with awaited calls.
+    instant_.note(result.provenance.copy);  // It may be tried again, with awaited calls.
   }
   return result;
 }
@@ -369,6 +395,18 @@ void Transactions::intercept_commands() {
   next_commit = engine.redirect_calls(layout.commit_calls, end_and_follow<next_commit>);
   next_roll_back = engine.redirect_calls(layout.roll_back_calls, end_and_follow<next_roll_back>);
   engine.before(engine.long_jump(), [](Call&) { (*after_ending)(); });  // That is how a restart ends.
+  engine.before(engine.long_jump(),
+                [this, &interpreter](Call&) { has_trapped_ |= interpreter.error_code() != kRestartCode; });
+  // The program may be waiting for somebody who needs a name that it has unlocked.
+  const auto before_wait = [this](bool is_for_child) {
+    if (!is_open() || process_.is_forked()) return;
+    const SignalsPostponed postponed;
+    is_for_child ? unseen_locks_.give_back() : unseen_locks_.before_wait();
+  };
+  engine.before("fork", [=, this](Call&) { before_wait(!std::exchange(is_starting_job_, false)); });
+  interpreter.before(Operation::job, [this](Call&) { is_starting_job_ = true; });
+  interpreter.before(Operation::call_out, [=](Call&) { before_wait(false); });
+  for (const Operation operation : kWaits) interpreter.before(operation, [=](Call&) { before_wait(false); });
   // M code and YottaDB's C API reach each command by their own calls. If `step` fails, the engine restarts.
   const auto intercept = [&](Operation operation, const std::vector<size_t>& api_calls, const auto& step) {
     interpreter.before(operation, [&interpreter, step](Call& call) {

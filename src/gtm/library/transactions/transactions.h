@@ -88,6 +88,7 @@ class Transactions final : rewind::State {
   Result ask(const Read& read);  // For the transaction.
   void check_reads();            // Restarts the try, unless all that it has read was true at one instant.
   bool succeeds(Step step);      // False if it met a conflict.
+  Result verdict_on(std::vector<Command> requests);  // Either ok or a conflict.
   bool renew_reads();
   void leave_turn_if_outgrown();
   void leave_turn();
@@ -106,6 +107,8 @@ class Transactions final : rewind::State {
   bool has_turn_ = false;
   Duration last_try_{};
   OneInstant instant_;
+  bool has_trapped_ = false;  // An error or an interrupt, in this try.
+  bool is_starting_job_ = false;
   bool owes_check_ = false;          // It has waited long for a lock, and not read since.
   bool has_reached_commit_ = false;  // In any try, and so its claims cover what it needs.
   std::vector<Span> guessed_claim_;  // Until then.

@@ -7,6 +7,7 @@ namespace larch::gtm {
 namespace {
 
 constexpr Duration kPatience = 2s;
+constexpr Duration kLongestPolling = 5s;
 constexpr size_t kMostNames = 16384;  // That leaves the program some of the locks that a session may have.
 
 }  // namespace
@@ -70,7 +71,14 @@ Result UnseenLocks::take(const std::vector<Key>& names, Duration patience) {
   return {};
 }
 
+void UnseenLocks::before_wait() {
+  if (held_.empty()) return;
+  first_wait_ = std::min(first_wait_, BootClock::now());
+  if (BootClock::now() - first_wait_ >= kLongestPolling) give_back();
+}
+
 void UnseenLocks::give_back() {
+  first_wait_ = kNever;
   if (held_.empty() || process_.is_exiting()) return;
   const std::set<Key> names = std::exchange(held_, {});
   process_.give_back({names.begin(), names.end()});

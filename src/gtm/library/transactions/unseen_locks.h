@@ -21,6 +21,7 @@ class UnseenLocks {
   bool retake_for_commit();  // False if one that was given back stays busy.
 
   void give_back();
+  void before_wait();  // For anything but a lock. It gives them back once the program has been at it long.
   void end_try();
 
  private:
@@ -32,7 +33,8 @@ class UnseenLocks {
   std::set<Key> unlocked_;
   size_t depth_ = kMaxSubscripts;  // If there are too many, the commit takes their ancestors at this depth.
   std::set<Key> held_;
-  std::set<Key> refused_;  // The first name of each command that was.
+  Instant first_wait_ = kNever;  // With those.
+  std::set<Key> refused_;        // The first name of each command that was.
 };
 
 }  // namespace larch::gtm
