@@ -57,7 +57,8 @@ std::optional<std::string> fault_in(const wire::Message& message) {
       return fmt::format("a ping names at most {} sessions", wire::kMaxSessionsInPing);
     }
   } else if (!std::holds_alternative<wire::Request>(message) &&
-             !std::holds_alternative<wire::Open>(message) && !std::holds_alternative<wire::Cancel>(message)) {
+             !std::holds_alternative<wire::Open>(message) && !std::holds_alternative<wire::Cancel>(message) &&
+             !std::holds_alternative<wire::KeepTurn>(message)) {
     return fmt::format("a client may not send a message of type {}", message.index());
   }
   return std::nullopt;

@@ -74,6 +74,12 @@ void Session::hurry_counts() {
   link_->driver().core().hurry_counts();
 }
 
+void Session::keep_turn_until(Instant end) {
+  const Driver::Guard guard = link_->driver().guard();
+  link_->queue().keep_turn_until(end);
+  link_->driver().hurry();
+}
+
 bool Session::wants_routine() const { return link_->meter().wants_routine(); }
 
 void Session::set_routine(std::string_view name) {

@@ -169,6 +169,8 @@ class Session {
   // with the next call.
   void count(wire::RunCount count);
   void hurry_counts();
+  // For a binding's own Claim: its turn lasts until then, for as long as this process runs.
+  void keep_turn_until(Instant end);
   // For a binding that can tell `larch top` where its program is. It is wanted once a second, and quick to
   // ask.
   bool wants_routine() const;

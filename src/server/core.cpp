@@ -20,7 +20,7 @@ bool is_one_of(const wire::Message& message) {
 bool agents_may_send(const wire::Message& message) {
   return is_one_of<wire::Request, wire::Reads, wire::Ping, wire::Open, wire::Cancel, wire::Attach,
                    wire::Detached, wire::Heartbeat, wire::Recalled, wire::Release, wire::TurnReport,
-                   wire::Watch, wire::Escrowed>(message);
+                   wire::Watch, wire::KeepTurn, wire::Escrowed>(message);
 }
 
 }  // namespace

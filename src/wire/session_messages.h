@@ -96,6 +96,15 @@ struct Reply {
   LogPoint logged;  // See Fill::logged.
   LARCH_OPEN_FIELDS(route, session, number, repeat, result, logged)
 };
+// Its session is alive, and still at work in its turn, which is to last for that much longer. No answer.
+struct KeepTurn {
+  static constexpr Duration kEvery = 250ms;
+  static constexpr Duration kLongestTurn = 60s;
+
+  Credentials session;
+  Duration hold{};  // No more than kLongestClaim counts.
+  LARCH_OPEN_FIELDS(session, hold)
+};
 // Ends the wait of that Lock, if it is waiting. It has no answer but the Lock's own Reply.
 struct Cancel {
   Credentials session;

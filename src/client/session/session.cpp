@@ -398,9 +398,10 @@ bool Session::passes_count_limit(const Call& call) const {
 
 void Session::set_timer(Instant now) {
   Instant when = give_up_time(now);
-  for (const Instant due : {resume_at_, cancel_at_, confirm_at_, batches_ > 0 ? hold_until_ : kNever,
-                            phase_ == Phase::open ? lease_.sure_until() : kNever,
-                            phase_ == Phase::opening ? lease_.open_due() : kNever}) {
+  for (const Instant due :
+       {resume_at_, cancel_at_, confirm_at_, keep_turn_at_, batches_ > 0 ? hold_until_ : kNever,
+        phase_ == Phase::open ? lease_.sure_until() : kNever,
+        phase_ == Phase::opening ? lease_.open_due() : kNever}) {
     if (due > now) when = std::min(when, due);
   }
   if (when >= timer_) return;

@@ -75,6 +75,7 @@ class Session {
   void restore_at_close(const std::weak_ptr<const RestoreWarning>& warning);
   void cancel_lock();
   void cancel_lock(uint64_t serial);  // If that was never sent, its callback runs inside this call.
+  void keep_turn_until(Instant end);
   void abandon();
   void silence() { silent_ = true; }  // No callback of the program's follows.
   bool is_silenced() const { return silent_; }
@@ -202,6 +203,7 @@ class Session {
   void send_request(Instant now, Call& call);
   void send_open(Instant now);
   void send_confirmation(Instant now);
+  void keep_turn(Instant now);
   void set_timer(Instant now);
 
   Core& core_;
@@ -251,6 +253,8 @@ class Session {
   Instant resume_at_;            // After a `retry`.
   Instant cancel_at_ = kNever;   // When to send a Cancel for the lock in flight.
   Instant confirm_at_ = kNever;  // When to confirm a large reply, if no request has by then.
+  Instant keep_turn_at_ = kNever;
+  Instant end_of_turn_;
   Instant timer_ = kNever;
 
   bool just_warned_ = false;  // The last call was a lock, and its grant followed an expiry.

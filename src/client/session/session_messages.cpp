@@ -23,6 +23,21 @@ void Session::transmit(Instant now) {
     send_requests(now);
   }
   send_confirmation(now);
+  keep_turn(now);
+}
+
+void Session::keep_turn_until(Instant end) {
+  end_of_turn_ = end;
+  if (keep_turn_at_ != kNever) return;
+  keep_turn_at_ = core_.now();
+  core_.schedule(*this);
+}
+
+void Session::keep_turn(Instant now) {
+  if (now < keep_turn_at_) return;
+  const bool goes_on = now < end_of_turn_ && phase_ == Phase::open;
+  keep_turn_at_ = goes_on ? now + wire::KeepTurn::kEvery : kNever;
+  if (goes_on && core_.can_send(*this)) core_.send(wire::KeepTurn{credentials_, end_of_turn_ - now});
 }
 
 void Session::send_open(Instant now) {

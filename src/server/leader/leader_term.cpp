@@ -49,6 +49,10 @@ void LeaderTerm::dispatch(Instant now, AttachmentId attachment, wire::Message&& 
                  [&](wire::Ping& ping) { intake_.on_ping(now, attachment, std::move(ping)); },
                  [&](wire::Cancel& cancel) { intake_.on_cancel(now, attachment, cancel); },
                  [&](wire::Reads& reads) { on_reads(now, attachment, std::move(reads)); },
+                 [&](wire::KeepTurn& keep) {
+                   if (parts_.sessions.admits(keep.session))
+                     claims_.keep_turn(now, keep.session.id, keep.hold);
+                 },
                  [&](wire::Watch& watch) { tipster_.on_watch(attachment, watch); },
                  [&](wire::TurnReport& report) { lock_prefetch_.on_report(report); },
                  [&](wire::Heartbeat& heartbeat) { lease_grants_.on_heartbeat(now, attachment, heartbeat); },

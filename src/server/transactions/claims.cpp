@@ -301,6 +301,16 @@ void Claims::on_read(Instant now, SessionId session) {
   set_deadline(ticket, entry, entry.end_of_turn);
 }
 
+void Claims::keep_turn(Instant now, SessionId session, Duration hold) {
+  if (!is_holder(session)) return;
+  const Ticket ticket = claims_.at(session);
+  Entry& entry = entries_.at(ticket);
+  const Instant wanted = now + std::clamp<Duration>(hold, 0s, kLongestClaim);
+  entry.end_of_turn =
+      std::max(entry.end_of_turn, std::min(wanted, entry.turn_began + wire::KeepTurn::kLongestTurn));
+  set_deadline(ticket, entry, entry.end_of_turn);
+}
+
 void Claims::hold(Ticket ticket, Entry& entry) {
   entry.stage = Stage::holding;
   for (const Span& span : entry.reads) held_.insert(span, ticket);
@@ -540,6 +550,7 @@ void Claims::turn_away(SessionId session, Key taken, std::vector<Turn>& answers)
 Claims::Turn Claims::begin_turn(Instant now, Ticket ticket, Entry& entry,
                                 const std::set<Ticket>& overlapped) {
   ++counters_.claims;
+  entry.turn_began = now;
   entry.latest_end = std::min(entry.latest_end, now + kLongestPlace);
   entry.hold = claim_in(entry.turn.reads).hold;
   entry.longest_turn_ends = std::min(entry.latest_end, now + kLongestClaim);

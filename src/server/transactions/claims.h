@@ -60,6 +60,7 @@ class Claims {
   void on_reply(const wire::Reply& reply);
   void on_foreseen(SessionId session, std::vector<Update> updates);  // As Overlaps::on_foreseen.
   void on_read(Instant now, SessionId session);  // A holder whose cache is cold needs longer.
+  void keep_turn(Instant now, SessionId session, Duration hold);  // As wire::KeepTurn.
   void on_news_of_locks() { unsettled_.merge(awaiting_locks_); }
   void on_detached(AttachmentId attachment);
   bool empty() const { return claims_.empty(); }
@@ -114,6 +115,7 @@ class Claims {
     bool starts_early = false;
     Duration hold{};
     Instant longest_turn_ends;
+    Instant turn_began;
     bool must_not_lose = false;
     RequestNumber commit;         // Whose verdict it waits for.
     std::vector<Span> footprint;  // Where a merge may be in that one's way.

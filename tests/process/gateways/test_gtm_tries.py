@@ -1,5 +1,7 @@
 """Each try of an M transaction sees one instant, and ends once, however it is left. And some try is last."""
 
+import signal
+
 import pytest
 
 from cluster import wait_for
@@ -59,8 +61,9 @@ def test_the_fourth_try_commits_though_each_earlier_one_is_cut_short(pair):
     other.start('for n=1:1 xecute "for i=1:1:20 set @(""^G""_i)=n" hang .001')
     wait_for(lambda: m.run("write $data(^G20)") == "1")
     said = m.run('set began=$zut tstart () '
-                 'set tries=$trestart+1 xecute "for i=1:1:20 set x=@(""^G""_i) hang .01" set ^SUM=x tcommit  '
-                 'write tries<5!($zut-began>1.5E6)')  # A turn may have run out.
+                 'set tries=$trestart+1,at(tries)=$zut '
+                 'xecute "for i=1:1:20 set x=@(""^G""_i) hang .01" set ^SUM=x tcommit  '
+                 'write tries<5!($zut-began>1.5E6)!($get(at(4))-$get(at(3))>25E4)')  # Unless it is slow.
     assert said == "1"
 
 
@@ -72,13 +75,24 @@ def test_a_trapped_error_leaves_a_try_its_turn(pair):
     assert said.endswith(" 1")
 
 
-@pytest.mark.parametrize("work", ["lock +^BUSY:1"])
+@pytest.mark.parametrize("work", [COMPUTE.format(2), "hang 2", "lock +^BUSY:1"])
 def test_a_slow_transaction_commits_beside_a_steady_writer(pair, work):
     m, other = pair
     other.run("lock +^BUSY")
     start_writer(m, other)
     m.start(f"tstart () set n=$increment(^N) {work} set ^BILL=n tcommit  write ^BILL>0")
     assert m.result(within=120) == "1"
+
+
+@pytest.mark.parametrize("fate", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_long_turn_ends_before_the_session_of_its_dead_holder(make_directory, fate):
+    m, other = (make_directory("--no-runs").mumps() for _ in range(2))
+    assert m.run("lock +^ALIVE tstart () set ^B=$get(^N) write ! read:'$trestart go hang 7 tcommit") == ""
+    other.run("set ^N=1")
+    assert m.run("") == ""
+    m.process.send_signal(fate)
+    assert other.run("set ^N=2") + other.run("lock +^ALIVE:0 write $test") == "0"
+    m.process.kill()
 
 
 @pytest.mark.parametrize("start", ["tstart ()", "tstart "])

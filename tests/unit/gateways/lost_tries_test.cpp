@@ -36,7 +36,10 @@ TEST(LostTries, WidenAClaimToEverythingOnlyOnce) {
   for (const Span& expected : {read, global, Span::subtree({}), global}) {
     lost.on_loss(kStart);
     Claim claim{.reads = {read}};
-    lost.widen(claim);
+    Claim slow = claim;
+    lost.widen(slow, 1s);
+    EXPECT_NE(slow.reads, std::vector{Span::subtree({})});
+    lost.widen(claim, 10ms);
     EXPECT_EQ(claim.reads, std::vector{expected});
     EXPECT_EQ(claim.writes, claim.reads);
   }

@@ -132,6 +132,24 @@ TEST_F(ClaimsTest, ACrowdOfRunsHearsAtOnceOfALongHeldLockAndItsHolderIsNext) {
   EXPECT_EQ(granted(), std::vector{holder});
 }
 
+TEST_F(ClaimsTest, ATurnThatIsKeptEndsSoonAfterItsHolderFallsSilentOrAtItsLimit) {
+  for (uint64_t session = 1; session <= 3; ++session) ask_to_add({session}, header);
+  ASSERT_EQ(granted(), std::vector{SessionId{1}});
+  claims.keep_turn(now, {1}, 1h);
+  claims.expire(now += kLongestClaim - 1ms);
+  EXPECT_TRUE(claims.is_holder({1}));
+  claims.expire(now += 1ms);
+  EXPECT_FALSE(claims.is_holder({1}));
+
+  ask_to_add({2}, header);
+  ASSERT_EQ(granted(), std::vector{SessionId{2}});
+  for (const Instant limit = now + wire::KeepTurn::kLongestTurn; now < limit; claims.expire(now += 1s)) {
+    ASSERT_TRUE(claims.is_holder({2}));
+    claims.keep_turn(now, {2}, kLongestClaim);
+  }
+  EXPECT_FALSE(claims.is_holder({2}));
+}
+
 TEST_F(ClaimsTest, ACrowdKeepsItsOrderThroughARollCallAndOnlyTheLineAnswersTheNext) {
   form_crowd();
   granted();

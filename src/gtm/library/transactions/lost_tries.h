@@ -25,10 +25,10 @@ class LostTries {
   bool is_hopeless(Instant now) const { return count_ >= kLeastTries && now - first_loss_ >= kPatience; }
 
   // If every try was cut short, nobody knows all that the next needs. So it claims to write what they read,
-  // the third the whole of those globals, and the fourth everything, as on a file.
-  void widen(Claim& claim) const {
+  // the third the whole of those globals, and the fourth of a quick one everything, as on a file.
+  void widen(Claim& claim, Duration last_try) const {
     std::vector<Span> spans = std::move(claim.writes);
-    if (count_ == kBeforeLastTry) spans.push_back(Span::subtree({}));
+    if (count_ == kBeforeLastTry && last_try < kQuickTry) spans.push_back(Span::subtree({}));
     for (const Span& span : claim.reads) {
       spans.push_back(span);
       if (const size_t end = span.begin.find('\0'); count_ > 1 && end != std::string::npos)
@@ -47,6 +47,7 @@ class LostTries {
 
  private:
   static constexpr size_t kBeforeLastTry = 3;
+  static constexpr Duration kQuickTry = 250ms;
   static constexpr size_t kLeastTries = 8;
   static constexpr Duration kPatience = 5min;
   static constexpr size_t kMostTimeouts = 4096;

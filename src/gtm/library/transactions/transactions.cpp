@@ -71,7 +71,7 @@ void Transactions::restart() {
   claim_->takes_uncommitted = false;  // The program could act on a write that is then lost.
   // One that outlasts its turns would only hold up the others.
   if (lost_.are_any() && !has_reached_commit_ && last_try_ < kLongestClaim) {
-    lost_.widen(*claim_);
+    lost_.widen(*claim_, last_try_);
     guessed_claim_ = claim_->writes;
   }
   began_ = BootClock::now();
@@ -171,6 +171,8 @@ void Transactions::take_turn() {
   shared_.on_claimed(turn);
   instant_.on_turn(turn.provenance.as_of);
   began_ = BootClock::now();
+  if (lost_.are_any() && guessed_claim_.empty() && 2 * last_try_ > kLongestClaim)
+    keep_turn_until(began_ + 2 * last_try_);
   if (!log_) return;
   for (const Read& question : ReadList::unpack(claim->questions, kMaxClaimedReads)) {
     if (const Result* answer = shared_.reads().brought(question)) log_->add(question, *answer);
@@ -185,6 +187,10 @@ void Transactions::leave_turn_if_outgrown() {
 
 void Transactions::leave_turn() {
   if (std::exchange(has_turn_, false) && !process_.is_exiting()) process_.send(Read(Claim{}));
+}
+
+void Transactions::keep_turn_until(Instant end) {
+  if (std::exchange(keeps_turn_, end != Instant{}) || keeps_turn_) process_.session().keep_turn_until(end);
 }
 
 // So no way out of a try needs a check, be it a rollback, an error or a loop that never ends. But the engine
@@ -282,6 +288,7 @@ void Transactions::end_try() {
   guessed_claim_.clear();
   owes_check_ = false;
   if (log_) log_.emplace();
+  keep_turn_until({});
   unseen_locks_.end_try();
 }
 
@@ -449,6 +456,14 @@ void Transactions::intercept_commands() {
     // If it can't be restarted, neither counter would move in the last try.
     if (is_open() && restarts_ == 0) allow_restart();
   });
+  // Others must not wait for a user to type.
+  for (const Operation operation : {Operation::read, Operation::read_length, Operation::read_character}) {
+    interpreter.before(operation, [this](Call&) {
+      if (!keeps_turn_ || process_.is_forked()) return;
+      const SignalsPostponed postponed;
+      keep_turn_until(std::min(began_ + 2 * last_try_, BootClock::now() + kLongestClaim));
+    });
+  }
 }
 
 }  // namespace larch::gtm

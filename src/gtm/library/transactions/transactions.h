@@ -85,6 +85,7 @@ class Transactions final : rewind::State {
   void check_right_to_write(const Key& key);
   void allow_restart();
   void take_turn();
+  void keep_turn_until(Instant end);
   Result ask(const Read& read);  // For the transaction.
   void check_reads();            // Restarts the try, unless all that it has read was true at one instant.
   bool succeeds(Step step);      // False if it met a conflict.
@@ -106,6 +107,7 @@ class Transactions final : rewind::State {
   std::optional<Claim> claim_;      // For it, until it first needs Larch.
   bool has_turn_ = false;
   Duration last_try_{};
+  bool keeps_turn_ = false;
   OneInstant instant_;
   bool has_trapped_ = false;  // An error or an interrupt, in this try.
   bool is_starting_job_ = false;
