@@ -10,6 +10,6 @@
 
 **Tests.** `test_nobody_gets_between_an_unlock_and_its_commit`. The test of a counter under such a lock now makes it give the name back by a lock's wait, and not by input.
 
-**Cost.** A transaction that waits for a child, as with `ZSYSTEM`, now keeps that child from locking those names.
+**Cost.** At first this [deadlocked with a child](unlocked-chart-deadlocks-with-child.md), so two more kinds of wait give them back.
 
 **Left.** After a wait for a lock, the commit still takes it for a conflict if such a name stays busy for 2 s.

@@ -11,7 +11,7 @@
 **Tests.** `test_no_way_out_of_a_try_acts_on_half_of_a_transfer` and `test_an_answer_that_came_with_a_turn_is_not_mixed_with_a_later_one`.
 
 **Cost.** None in a run. Otherwise, once a try has made a read that its process hasn't cached, each such read, and each first use of a range, takes one more trip, which is logged. Each turn at a busy node waits for the last one's commit, which [once gave](../m-transactions.md#turns) 140 commits a second in place of 385.
-A try that a check cuts short hasn't shown all that it needs. So until one has reached its commit, the third claims the whole of each global that they read, and the fourth everything, for at most 1.5 s. A commit beyond such a claim gives up its turn first, or it would spoil later ones. `test_the_fourth_try_commits_though_each_earlier_one_is_cut_short` shows that.
+A try that a check cuts short hasn't shown all that it needs. So until one has reached its commit, the third claims the whole of each global that they read, and the fourth of a quick one everything, for at most 1.5 s. A commit beyond such a claim gives up its turn first, or it would spoil later ones. `test_the_fourth_try_commits_though_each_earlier_one_is_cut_short` shows that.
 
 **Weighed.** Checking only at each way out would be cheaper. But a loop that never ends has none. And by the time the engine's handler sees an error, `$ECODE` may be set and a compilation half done, and a restart undoes neither.
 

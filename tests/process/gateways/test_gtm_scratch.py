@@ -352,6 +352,13 @@ def test_after_a_job_command_old_jobs_are_told_that_its_nodes_are_in_larch(clust
     assert f"%LarchShares({job})" in cluster.admin("locks").stdout
 
 
+def test_an_old_marker_that_another_client_has_copied_is_an_error_until_it_is_killed(cluster, marked):
+    cluster.client("merge", '^W("B")', '^W("A")')
+    assert "0.8.0" in marked.run('write $get(^W("B",j,1))')
+    assert "0.8.0" in marked.run('zkill ^W("B",j) write $query(^W("B"))')
+    assert marked.run('kill ^W("B",j) write $data(^W("B"))') == "0"
+
+
 @known_issue("A MERGE from above can copy a marker of 0.8.0 to where M no longer looks for one")
 def test_a_copy_of_an_old_marker_is_an_error_too(marked):
     promised("0.8.0" in marked.run('set ^W(0)=0 merge ^SAVE(1,2)=^W write $data(^SAVE(1,2,"A",j,1))'))
