@@ -12,6 +12,7 @@ import pytest
 
 import omi_client as op
 from cluster import wait_for
+from known_issues import known_issue, promised
 from omi_client import OmiError, ls, message, ref, ss
 
 EXPIRED = 9
@@ -263,3 +264,13 @@ def test_a_program_out_of_sight_has_a_whole_lease_until_its_next_request_is_due(
     wait_for(lambda: cluster.listing("locks", "^L"))
     wait_for(lambda: not cluster.listing("locks", "^L"))
     assert time.monotonic() - start > 14
+
+
+@known_issue("A silent OMI program that the agent can't see keeps its locks for 18 s")
+def test_a_program_out_of_sight_loses_its_locks_after_one_lease_of_silence(cluster, blind_agent, omi):
+    start = time.monotonic()
+    assert omi.lock(["^L"])
+    wait_for(lambda: cluster.listing("locks", "^L"))
+    wait_for(lambda: not cluster.listing("locks", "^L"))
+    held = time.monotonic() - start
+    promised(held < 12, f"held for {held:.1f} s")  # The lease of 10 s, and some slack.

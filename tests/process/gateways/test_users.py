@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from cluster import LARCH, Process, wait_for
+from known_issues import known_issue, promised
 from omi_client import Agent
 
 pytestmark = pytest.mark.skipif(os.getuid() != 0, reason="only root can run programs as other users")
@@ -158,6 +159,25 @@ def test_another_users_frozen_program_loses_its_locks_and_its_neighbours_do_not(
         frozen.process.send_signal(signal.SIGCONT)
         assert "error 6, modifier 9" in frozen('omi.set(["^A"], "late")')
     assert quiet('omi.define(["^A"])') == silent('omi.define(["^A"])') == "0"
+
+
+@known_issue("An idle OMI program whose client id is not its process id can be taken for a stopped one")
+def test_an_idle_program_that_names_no_process_keeps_its_lock_when_its_neighbours_are_frozen(
+        unprivileged_agent, start_program):
+    """It has a twin on each side, so that no scan of /proc can fall between it and both."""
+    before, silent, after = (start_program() for _ in range(3))
+    timer, rival = start_program(user=2), start_program(user=2)
+    for program, name in [(before, "^B"), (silent, "^S"), (after, "^A"), (timer, "^T")]:
+        assert program(f'omi.lock(["{name}"], 0)') == "True"
+    for frozen in before, after:
+        frozen.process.send_signal(signal.SIGSTOP)
+    # Two leases in a row, by the cluster's own clock.
+    wait_for(lambda: rival('omi.lock(["^A"], 0) or omi.lock(["^B"], 0)') == "True", timeout=300)
+    timer.process.kill()
+    wait_for(lambda: rival('omi.lock(["^S"], 0) or omi.lock(["^T"], 0)') == "True", timeout=300)
+    is_taken = rival('omi.lock(["^S"], 0)')
+    assert is_taken in ("True", "False") and silent.process.poll() is None
+    promised(is_taken == "False", "the running program lost its lock")
 
 
 def test_a_frozen_program_loses_its_locks_though_it_has_dropped_root_or_its_first_thread(

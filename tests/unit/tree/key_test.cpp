@@ -1,3 +1,4 @@
+#include "support/known_issue.h"
 #include "tree/operations.h"
 #include "tree/subscript.h"
 #include "unit/tree/generators.h"
@@ -51,6 +52,13 @@ TEST(Key, AnIntegerIsTheSameSubscriptAsItsText) {
     RC_ASSERT(Key::of("A", integer).bytes == Key::of("A", std::to_string(integer)).bytes);
   });
   EXPECT_EQ(Key::of("A", INT64_MIN), Key::of("A", "-9223372036854775808"));
+}
+
+TEST(Key, AnIntegerOfNineteenDigitsSortsAsANumberOrIsRefused) {
+  constexpr int64_t kRound = 1'800'000'000'000'000'010;  // With 18 significant digits, it is a number.
+  bool is_in_order = false;
+  const Status status = status_of([&] { is_in_order = Key::of("A", kRound - 1) < Key::of("A", kRound); });
+  expect_broken(status == Status::limit || is_in_order);
 }
 
 TEST(Key, NoNodeHasTwoKeys) {
