@@ -37,11 +37,22 @@ TEST(LostTries, WidenAClaimToEverythingOnlyOnce) {
     lost.on_loss(kStart);
     Claim claim{.reads = {read}};
     Claim slow = claim;
-    lost.widen(slow, 1s);
+    lost.widen(slow, 1s, kStart);
     EXPECT_NE(slow.reads, std::vector{Span::subtree({})});
-    lost.widen(claim, 10ms);
+    lost.widen(claim, 10ms, kStart);
     EXPECT_EQ(claim.reads, std::vector{expected});
     EXPECT_EQ(claim.writes, claim.reads);
+  }
+}
+
+TEST(LostTries, AProcessClaimsEverythingAtMostOnceAMinute) {
+  LostTries lost;
+  for (const Instant now : {kStart, kStart + 59s, kStart + 60s}) {
+    for (int tries = 0; tries < 3; ++tries) lost.on_loss(now);
+    Claim claim;
+    lost.widen(claim, 10ms, now);
+    EXPECT_EQ(claim.reads.empty(), now == kStart + 59s);
+    lost.end_transaction();
   }
 }
 

@@ -18,6 +18,11 @@ class LostTries {
     if (count_++ == 0) first_loss_ = now;
     timed_out_before_ = std::exchange(timed_out_, {});
   }
+  void end_transaction() {
+    count_ = 0;
+    timed_out_.clear();
+    timed_out_before_.clear();
+  }
   bool are_any() const { return count_ > 0; }
   // A file would now shut out every other writer.
   bool is_last_try() const { return count_ >= kBeforeLastTry; }
@@ -26,9 +31,12 @@ class LostTries {
 
   // If every try was cut short, nobody knows all that the next needs. So it claims to write what they read,
   // the third the whole of those globals, and the fourth of a quick one everything, as on a file.
-  void widen(Claim& claim, Duration last_try) const {
+  void widen(Claim& claim, Duration last_try, Instant now) {
     std::vector<Span> spans = std::move(claim.writes);
-    if (count_ == kBeforeLastTry && last_try < kQuickTry) spans.push_back(Span::subtree({}));
+    if (count_ == kBeforeLastTry && last_try < kQuickTry && now >= next_claim_of_all_) {
+      spans.push_back(Span::subtree({}));
+      next_claim_of_all_ = now + kBetweenClaimsOfAll;
+    }
     for (const Span& span : claim.reads) {
       spans.push_back(span);
       if (const size_t end = span.begin.find('\0'); count_ > 1 && end != std::string::npos)
@@ -48,12 +56,14 @@ class LostTries {
  private:
   static constexpr size_t kBeforeLastTry = 3;
   static constexpr Duration kQuickTry = 250ms;
+  static constexpr Duration kBetweenClaimsOfAll = 1min;
   static constexpr size_t kLeastTries = 8;
   static constexpr Duration kPatience = 5min;
   static constexpr size_t kMostTimeouts = 4096;
 
   size_t count_ = 0;
   Instant first_loss_;
+  Instant next_claim_of_all_;  // By any transaction of this process.
   std::multiset<Key> timed_out_;
   std::multiset<Key> timed_out_before_;
 };

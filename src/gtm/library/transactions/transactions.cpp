@@ -71,7 +71,7 @@ void Transactions::restart() {
   claim_->takes_uncommitted = false;  // The program could act on a write that is then lost.
   // One that outlasts its turns would only hold up the others.
   if (lost_.are_any() && !has_reached_commit_ && last_try_ < kLongestClaim) {
-    lost_.widen(*claim_, last_try_);
+    lost_.widen(*claim_, last_try_, BootClock::now());
     guessed_claim_ = claim_->writes;
   }
   began_ = BootClock::now();
@@ -296,7 +296,7 @@ void Transactions::end() {
   levels_.clear();
   shared_ = {};
   claim_.reset();
-  lost_ = {};
+  lost_.end_transaction();
   has_reached_commit_ = false;
   log_.reset();
   end_try();
