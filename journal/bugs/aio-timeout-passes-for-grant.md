@@ -6,7 +6,7 @@
 
 **Cause.** [The new guard](aio-lock-timeout-passes.md) belonged to the helper's task, which had ended. And it could first be raised inside a try.
 
-**Fix.** An ended task's untested timeout stops the session's next write, whoever makes it. A transaction counts as a write when it opens.
+**Fix.** An ended task's untested timeout stops [its starter's](aio-timeout-hits-other-task.md) next write. A transaction counts as a write when it opens.
 
 **Tests.** `test_no_write_passes_a_lock_that_timed_out_unseen`.
 

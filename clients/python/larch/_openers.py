@@ -4,6 +4,7 @@ import inspect
 import signal
 import traceback
 from collections.abc import Callable
+from types import FrameType
 from typing import Any, TypeVar
 
 from . import _native
@@ -32,8 +33,10 @@ def _is_from_signal(error: BaseException) -> bool:
     handlers = [getattr(signal.getsignal(number), "__code__", None) for number in signal.valid_signals()]
     for frame, _ in traceback.walk_tb(error.__traceback__):
         names, rest, _keywords, values = inspect.getargvalues(frame)
-        arguments = [*map(values.get, names), *values.get(rest or "", ())]
-        if frame.f_code in handlers or any(map(inspect.isframe, arguments)):
+        more = values.get(rest or "")  # The function may have bound anything to that name.
+        arguments = [*map(values.get, names), *(more if type(more) is tuple else ())]
+        # Not isinstance, which would run the code of a lazy proxy.
+        if frame.f_code in handlers or any(type(argument) is FrameType for argument in arguments):
             return True
     return False
 

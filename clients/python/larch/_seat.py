@@ -48,11 +48,20 @@ class Owner:
 
 
 class Asker:
-    """A task that makes lock calls. Tasks that it starts, as by `gather`, find it in their context."""
+    """A task that connects or locks. Tasks that it starts, as by `gather`, find it in their context."""
 
     def __init__(self) -> None:
         self._owner = Owner()
         self._untested: set[object] = set()  # That of the session in which it last had a timeout.
+        starter = _asker.get()
+        self._starter: Asker | None = starter._heir() if starter else None
+
+    def _heir(self) -> "Asker | None":
+        """A task that has ended hands its result to the one that started it."""
+        asker: Asker | None = self
+        while asker is not None and asker._owner.has_ended():
+            asker = asker._starter
+        return asker
 
     @staticmethod
     def current() -> "Asker":
@@ -74,13 +83,13 @@ class Asker:
 
     @staticmethod
     def must_be_told(untested: set[object], writes: bool) -> bool:
-        """A task that has ended may have handed its result to any other."""
         must = False
         for asker, kind in [mark for mark in list(untested) if isinstance(mark, tuple)]:
-            has_ended = asker._owner.has_ended()
-            if (asker is _asker.get() and (writes or kind == "calls")) or (has_ended and writes):
+            heir = asker._heir()
+            is_heir = heir is not None and heir._owner.is_caller()
+            if (asker is _asker.get() and (writes or kind == "calls")) or (is_heir and writes):
                 must = True
-                if has_ended or asker._owner.is_caller():
+                if is_heir:
                     untested.discard((asker, kind))
         return must
 
@@ -268,6 +277,8 @@ class Seat:
         self.has_failed = False  # Whether any of its blocks has.
         self.untested: set[object] = set()  # Threads and tasks that have not looked at a lock's timeout.
         self._admitting = threading.RLock()
+        if _current_task() is not None:
+            Asker.current()  # So that the tasks which it starts can find it.
 
     @property
     def seat(self) -> "Seat":

@@ -264,6 +264,8 @@ void Block::lock(Lock lock, Callback done, Enqueue enqueue) {
                          done = std::move(done)](Result grant) {
     --unanswered_;
     if (is_checked && checked_reads_ && grant.status == Status::lock_timeout) true_timeout_ = grant;
+    // Reads must hold under a later lock too, and an open walk can see more without a further read.
+    if (grant.ok() || !walks_.empty()) checked_reads_.reset();
     if (grant.ok()) {
       locks_.on_granted(lock, grant, *call, session_);
       transaction_.on_lock(lock);
@@ -281,7 +283,11 @@ void Block::hold(Lock lock, Callback done, Enqueue enqueue) {
   const client::ReadSet& reads = transaction_.reads();
   if (!reads.found_taken(lock) && (!has_met_holder_ || reads.has_claimed(lock))) {
     return run(
-        Kind::write, [this, lock](Database /*unasked*/) { return transaction_.lock_at_commit(lock); },
+        Kind::write,
+        [this, lock](Database /*unasked*/) {
+          checked_reads_.reset();
+          return transaction_.lock_at_commit(lock);
+        },
         std::move(done));
   }
   Callback keep_to_end = [this, unlock = Unlock{lock.names, lock.mode},

@@ -182,7 +182,7 @@ void Block::check_reads(Transaction::Turn turn, const std::shared_ptr<Ending>& e
 // A try that fails may have met a state that never was, which is only a conflict. No failed lock aborts this,
 // since that lock's name may have come from such a read.
 void Block::check_last_reads(const std::shared_ptr<Ending>& ending) {
-  if (may_have_applied_ || (true_timeout_ && checked_reads_ == transaction_.reads().count())) return;
+  if (may_have_applied_ || was_checked_before_timeout()) return;
   check_in_place(Transaction::Turn::ended, ending);
 }
 
@@ -205,13 +205,20 @@ void Block::check_before_wait() {
   });
 }
 
+bool Block::was_checked_before_timeout() const {
+  return true_timeout_ && checked_reads_ == transaction_.reads().count();
+}
+
 void Block::commit(const std::shared_ptr<Ending>& ending, Send send) {
   if (!levels_.empty())
     note(Kind::write, Result::failure(Status::invalid, "a level of the atomic block has not ended"));
   note_failed_levels(0);
   std::vector<Command> requests;
+  // A try that has only read takes effect at that check.
+  const bool is_judged =
+      was_checked_before_timeout() && !transaction_.has_writes() && transaction_.expectations() == 0;
   try {
-    if (!failure_)
+    if (!failure_ && !is_judged)
       requests = transaction_.commit_requests([this](const Provenance& of) { return session_.restamp(of); });
   } catch (const Error& too_large) {
     failure_ = Result::failure(too_large.status(), too_large.what());

@@ -4,6 +4,7 @@ import os
 import pytest
 
 from cluster import wait_for
+from known_issues import known_issue, promised
 
 
 @pytest.fixture
@@ -153,6 +154,45 @@ def test_no_write_passes_a_lock_that_timed_out_unseen(larch, in_asyncio, other):
         await asyncio.wait([wait])
         assert await db.get(("A",)) is None
         assert not await wait and await db.increment(("A",)) == 1
+
+    assert other.lock(("A",))
+    in_asyncio(work)
+
+
+def test_a_helpers_timeout_stops_its_starter_and_no_other_task(larch, in_asyncio, other):
+    async def work(db):
+        async def helper():
+            return await db.lock(("A",), timeout=0)
+
+        async def bystander():
+            await has_ended.wait()
+            return await db.increment(("B",))
+
+        has_ended = asyncio.Event()
+        write = asyncio.create_task(bystander())
+        await asyncio.gather(helper())
+        has_ended.set()
+        assert await write == 1
+        with pytest.raises(larch.LockTimeout, match="never tested"):
+            await db.set(("A",), 1)
+
+    assert other.lock(("A",))
+    in_asyncio(work)
+
+
+@known_issue("A helper's untested timeout misses a starter that has neither connected nor locked")
+def test_a_helpers_timeout_stops_a_starter_that_never_locked(larch, in_asyncio, other):
+    async def work(db):
+        async def helper():
+            return await db.lock(("A",), timeout=0)
+
+        async def starter():
+            await asyncio.gather(helper())
+            await db.set(("A",), 1)
+
+        [outcome] = await asyncio.gather(starter(), return_exceptions=True)
+        assert outcome is None or isinstance(outcome, larch.LockTimeout)
+        promised(outcome is not None)
 
     assert other.lock(("A",))
     in_asyncio(work)

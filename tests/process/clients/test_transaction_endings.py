@@ -9,6 +9,8 @@ from contextlib import ExitStack, suppress
 
 import pytest
 
+from known_issues import known_issue, promised
+
 
 def test_a_lock_that_times_out_for_a_stale_read_costs_only_a_try(db, other):
     def take_bed(block):
@@ -65,6 +67,48 @@ def test_a_timeout_comes_out_though_the_reads_change_in_every_wait(larch, db, ot
     with pytest.raises(larch.LockTimeout):
         db.transact(work)
     assert len(tries) == expected
+
+
+def tries_with_handled_timeout(db, other, then):
+    """A rival changes what was read during each of the first five."""
+    def work(block):
+        tries.append(db.get_many([("ORD",), ("PAT",)]))
+        assert not db.lock(("PAT",), timeout=0.01)
+        if len(tries) <= 5:
+            other["ORD"].increment()
+        then()
+
+    tries = []
+    db.transact(work)
+    return len(tries)
+
+
+def test_a_try_that_only_read_before_its_timeout_commits_as_of_then(db, other):
+    assert other.lock(("PAT",))
+    assert tries_with_handled_timeout(db, other, lambda: None) == 2
+    for more in db.get, db.lock, db.kill:
+        assert tries_with_handled_timeout(db, other, lambda: more(("B",))) == 6
+
+
+@known_issue("A transaction that goes on after a lock's timeout waits that out at every try")
+def test_a_try_that_writes_after_its_timeout_waits_at_most_four_times(larch, db, other):
+    assert other.lock(("PAT",))
+    with suppress(larch.LockTimeout):
+        promised(tries_with_handled_timeout(db, other, lambda: db.set(("B",), 1)) <= 4)
+
+
+def test_an_exit_comes_out_whatever_the_arguments_have_become(db, other):
+    class Proxy:
+        __class__ = property(lambda self: 1 / 0)
+
+    def work(proxy, *rest):
+        rest = len(rest)
+        assert db.lock(("A",))
+        sys.exit(rest)
+
+    with pytest.raises(SystemExit):
+        db.transact(lambda block: work(Proxy()))
+    assert other.lock(("A",), timeout=60)
 
 
 @pytest.mark.parametrize("by_signal", [False, True])
