@@ -16,11 +16,9 @@ constexpr WallTime kMostUnnoticed = 24h;
 WallTime size_of(const Setback& setback) { return setback.from - setback.to; }
 
 // Clocks drift between a step and its correction.
-bool makes_up_for(WallTime leapt, const Setback& setback) { return leapt >= size_of(setback) / 10 * 9; }
+bool makes_up_for(WallTime leapt, WallTime lost) { return leapt >= lost / 10 * 9; }
 
-bool matches(WallTime leapt, const Setback& setback) {
-  return makes_up_for(leapt, setback) && leapt < 2 * size_of(setback);
-}
+bool matches(WallTime leapt, WallTime lost) { return makes_up_for(leapt, lost) && leapt < 2 * lost; }
 
 // An entry without a stamp is dated zero.
 std::vector<DatedRun> runs_in(const DatedEntry& dated) {
@@ -93,17 +91,38 @@ bool DoubtfulTimes::was_skipped_before(const Setback& setback, WallTime time) co
   if (setback.entry <= first_ || time < first_date_) return size_of(setback) > kMostUnnoticed;
   return std::ranges::any_of(leaps_, [&](const Leap& leap) {
     return leap.entry < setback.entry && leap.from <= time && time < leap.to &&
-           makes_up_for(leap.to - leap.from, setback);
+           makes_up_for(leap.to - leap.from, size_of(setback));
   });
 }
 
-// The clocks may have been ahead since a leap of about the setback's size.
+// How far the clocks went back in all, from the leap up to and with that setback.
+WallTime DoubtfulTimes::lost_between(const Leap& leap, const Setback& last) const {
+  WallTime lost{};
+  for (const Setback& setback : setbacks_) {
+    if (leap.entry < setback.entry && setback.entry <= last.entry) lost += size_of(setback);
+  }
+  return lost;
+}
+
+// The clocks may have been ahead since a leap of about the setback's size. Either may have come in steps, so
+// each reading finds its nearest leap, and the earliest of those counts.
 WallTime DoubtfulTimes::start_of_doubt(const Setback& setback) const {
   WallTime start = setback.to;
-  if (size_of(setback) <= kLongSilence) return start;  // Any failover would pass for that leap.
-  for (const Leap& leap : leaps_) {
-    if (leap.entry < setback.entry && matches(leap.to - leap.from, setback))
-      start = std::min(setback.to, leap.from);
+  for (const bool adds_leaps : {false, true}) {
+    for (const bool adds_setbacks : {false, true}) {
+      WallTime later_leaps{};
+      for (auto leap = leaps_.rbegin(); leap != leaps_.rend(); ++leap) {
+        if (leap->entry >= setback.entry) continue;
+        const WallTime size = leap->to - leap->from;
+        const WallTime lost = adds_setbacks ? lost_between(*leap, setback) : size_of(setback);
+        // Any failover would pass for a short leap.
+        if (lost > kLongSilence && matches(size + later_leaps, lost)) {
+          start = std::min(start, leap->from);
+          break;
+        }
+        if (adds_leaps && size > kLongSilence) later_leaps += size;
+      }
+    }
   }
   return start;
 }
@@ -117,7 +136,8 @@ WallTime DoubtfulTimes::end_of_correction(const Setback& setback) const {
     const WallTime size = leap.to - leap.from;
     // A small step restarts no server, so it is not looked for in outages.
     if (std::min(size, size_of(setback)) > kLongSilence) leapt += size;
-    if (makes_up_for(leapt, setback) || (leap.is_within_term && matches(size, setback))) return leap.to;
+    if (makes_up_for(leapt, size_of(setback)) || (leap.is_within_term && matches(size, size_of(setback))))
+      return leap.to;
   }
   return {};
 }

@@ -39,6 +39,7 @@ class DoubtfulTimes {
 
   void find_leaps(const storage::Path& folder);
   bool was_skipped_before(const Setback& setback, state::WallTime time) const;
+  state::WallTime lost_between(const Leap& leap, const Setback& last) const;
   state::WallTime start_of_doubt(const Setback& setback) const;
   state::WallTime end_of_correction(const Setback& setback) const;
 

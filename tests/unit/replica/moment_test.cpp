@@ -172,6 +172,25 @@ TEST_F(Moments, ClocksThatWereAheadLeaveDoubtSinceTheyLeapt) {
   EXPECT_EQ(at(33s).time, 33s);
 }
 
+TEST_F(Moments, ClocksThatWereAheadMayBePutRightInSteps) {
+  write_from(11s, 12s);
+  write_from(24s, 50s);
+  for (const WallTime time : {46s, 47s, 43s, 44s}) write({time});
+  write_from(40s, 52s);
+  expect_doubt(30s);
+  EXPECT_EQ(at(11s).last, Index{2});
+  EXPECT_EQ(at(51s).time, 51s);
+}
+
+TEST_F(Moments, ClocksMayHaveGotAheadInSteps) {
+  for (const WallTime time : {11s, 12s, 18s, 19s}) write({time});
+  write_from(25s, 50s);
+  write_from(38s, 52s);
+  expect_doubt(30s);
+  EXPECT_EQ(at(11s).last, Index{2});
+  EXPECT_EQ(at(51s).time, 51s);
+}
+
 TEST_F(Moments, ANewBackupSettlesTheTimesThatFastClocksHadSkipped) {
   write_from(1h, 1h + 2s);
   write({13s});
