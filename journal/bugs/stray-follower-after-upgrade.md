@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_position_of_the_last_release_is_followed_on_unless_others_wrote`.
 
-**Cost.** A move whose last batch by 0.8.0 is older than the feed must be finished with 0.8.0's `gtm-follow`.
+**Cost.** A move whose last batch by 0.8.0 is older than the feed [needs `--reopen`](upgrade-ends-move-for-good.md).

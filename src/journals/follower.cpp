@@ -31,7 +31,13 @@ Cursor end_of_piece(Cursor begin, Cursor end) {
   throw std::runtime_error("this move has ended. If the switch was called off, give --reopen");
 }
 
-[[noreturn]] void refuse_to_undo(std::string_view sign) {
+[[noreturn]] void refuse_to_undo(bool is_end_known, std::string_view sign) {
+  if (!is_end_known) {
+    throw std::runtime_error(
+        fmt::format("an earlier release stored the last batch, and the cluster {}. If the programs have been "
+                    "switched, the site's updates could undo theirs. If they have not, give --reopen",
+                    sign));
+  }
   throw std::runtime_error(
       fmt::format("this move has ended, and the cluster {}, so the site's updates could undo its own. "
                   "To move in again, start from a new backup",
@@ -67,7 +73,8 @@ Position Follower::first_position() {
     if (!options_.to_end && !options_.reopens) refuse_after_end();
     check_unwritten_since(position.end);
   } else if (std::exchange(position.stage, Stage::following) == Stage::unknown && stored_) {
-    check_unwritten_since("");
+    // That word counts only once, since the next batch records the stage.
+    if (!options_.reopens) check_unwritten_since("");
   }
   for (const std::string& name : std::exchange(position.left_out, options_.left_out)) {
     if (options_.left_out.contains(name)) continue;
@@ -100,22 +107,24 @@ std::string Follower::check_unwritten_since(const std::string& end) const {
   FeedOptions options = options_.feed;
   options.after = end;
   std::set<SessionId> followers{session_.id()};
+  const bool is_end_known = !end.empty();
   try {
-    if (end.empty()) {
+    if (!is_end_known) {
       for (const Change& batch : Feed(feed_of_position(""))) {
         options.after = text_of(batch.position);
         followers.insert(batch.session);
       }
-      if (options.after.empty()) refuse_to_undo("may have been written to since");
+      if (options.after.empty()) refuse_to_undo(is_end_known, "may have been written to since");
     }
     Feed feed(std::move(options));
     for (const Change& change : feed) {
       if (change.key == kPositionNode) followers.insert(change.session);
-      if (change.is_last && !followers.contains(change.session)) refuse_to_undo("has been written to since");
+      if (change.is_last && !followers.contains(change.session))
+        refuse_to_undo(is_end_known, "has been written to since");
     }
     return feed.position();
   } catch (const Error& error) {
-    refuse_to_undo(fmt::format("may have been written to since ({})", error.what()));
+    refuse_to_undo(is_end_known, fmt::format("may have been written to since ({})", error.what()));
   }
 }
 

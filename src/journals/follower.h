@@ -14,7 +14,7 @@ struct FollowOptions {
   Globals left_out;
   bool to_end = false;
   bool trusts_load = false;
-  bool reopens = false;  // A move that has ended.
+  bool reopens = false;  // A move that has ended, or may have.
   FeedOptions feed;      // How to reach the cluster's.
 };
 

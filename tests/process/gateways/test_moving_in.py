@@ -450,6 +450,22 @@ def test_a_position_of_the_last_release_is_followed_on_unless_others_wrote(clust
         check_moves_in_whole(cluster, site)
 
 
+def test_the_operator_can_vouch_once_that_a_move_of_the_last_release_is_under_way(cluster, site):
+    site.run("set ^A=1")
+    assert follow(cluster, site, until="--to-backup").returncode == 0
+    cluster.client("set", "^%larchFollow", cluster.client("get", "^%larchFollow").split('"" "" ')[1])
+    cluster.client("set", "^PROBE", 1)
+    site.run("set ^A=2")
+    refusal = follow(cluster, site).stderr
+    assert "give --reopen" in refusal and "has ended" not in refusal
+    assert follow(cluster, site, "--reopen").returncode == 0
+    assert cluster.client("get", "^A") == "2"
+    cluster.client("set", "^A", "newer")
+    site.run("set ^A=3")
+    assert "this move has ended" in follow(cluster, site, "--reopen").stderr
+    assert cluster.client("get", "^A") == "newer"
+
+
 def test_a_load_is_refused_from_the_first_batch_to_the_end(cluster, site):
     site.run("set ^A=1,^B=1")
     load_a_backup(cluster, site)
