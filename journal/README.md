@@ -2,7 +2,7 @@
 
 One entry for each key decision: the problem, the options with their numbers, what was chosen, and what failed.
 An entry is of its time, so some describe code that a later one replaced. [The manual](../README.md#documentation) has today's product.
-[bugs/](bugs) has a short note on each bug that was fixed.
+[bugs/](bugs) has a short note on each bug, which says so if it is still open.
 
 ## The job and the shape
 

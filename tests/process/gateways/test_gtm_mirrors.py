@@ -12,6 +12,7 @@ OUTLAST_A_REWIND = {
     "aside", "side_stack", "has_gone_back",  # The rewind's own.
     "barks_at", "has_news", "retry_in_library",  # The watchdog's.
     "text", "value",  # A LOCK's remaining time, which is written before each use.
+    "furthest",  # What rewound tries have spent of $ZMAXTPTIME.
 }
 
 

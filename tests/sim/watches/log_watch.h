@@ -55,6 +55,7 @@ class LogWatch {
   void after_early_grants(std::function<void(ServerId)> task) { on_early_grant_ = std::move(task); }
 
   Index committed() const { return {committed_.size()}; }
+  const std::vector<consensus::Entry>& entries() const { return committed_; }
   const consensus::Membership& membership() const { return membership_; }
   size_t terms_led() const { return reigns_.size(); }
 
