@@ -28,7 +28,6 @@ def restore(cluster, folder):
     restored.stop()
 
 
-@pytest.mark.sanitized
 def test_a_waiting_lock_call_is_denied_once_its_right_has_gone(cluster):
     limit(cluster, "--everything")
     python(cluster, GIVE + f"""
