@@ -23,8 +23,8 @@ from soak_trends import summarize  # noqa: E402
 from testbed import BUILD  # noqa: E402
 
 PROGRAMS = ["larch", "lib*.so*", "python/larch/*.*", "CMakeCache.txt"]
-SCRIPTS = ["tests/rig/*.py", "tests/process/cluster.py", "bench/*.py", "bench/hospital/*.py",
-           "bench/hospital/routines/*"]
+SCRIPTS = ["tests/rig/*.py", "tests/process/cluster.py", "tests/process/witnesses.py", "bench/*.py",
+           "bench/hospital/*.py", "bench/hospital/routines/*"]
 QUICK = {"direct": True, "minutes": 0.75, "rate": 40000, "sessions": 32, "think": 0.01, "gap": 2, "seed": 1,
          "memory": "32MiB", "cache": "1MiB", "room_mib": 128}
 
