@@ -13,5 +13,5 @@ loss](init-id-hides-lost-disk.md): the replicas' answers block the election, and
 
 **Cost.** A new cluster waits a second for replicas that have not started.
 
-**Left.** If every voter is formed again while every replica is silent, nothing tells that from a new cluster. The
-replicas keep their data, and exit with 65 when they return.
+**Left.** A silent standby [is waited for](reinstalled-voters-pass-a-slow-standby.md), but lone replicas are not. They
+keep their data, and exit with 65 when they return.

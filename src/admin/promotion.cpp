@@ -127,28 +127,48 @@ void check_missed_no_promotion(const ServerStatus& best, const ClusterStatus& cl
       has_it ? "" : way_to_forget_promotion(best, cluster)));
 }
 
-// If one was promoted, its servers may be the only ones that know.
+// Those that may have been promoted, for all that the servers that answer can tell. A site with most of the
+// votes is left out, since it may always have gone on alone, and the account says what that loses.
+std::set<std::string> sites_in_doubt(const consensus::Membership& known, const ClusterStatus& cluster) {
+  using consensus::Enough, consensus::Member;
+  std::set<ServerId> unaware;
+  std::map<std::string, size_t> may_know;
+  std::set<std::string> have_grown;
+  for (const ServerStatus& server : cluster.servers) {
+    if (server.reachable && !server.lost_data) {
+      unaware.insert(server.id);
+    } else if (server.place && !server.is_arbiter()) {
+      ++may_know[server.place->site];
+      if (known.find(server.id) == nullptr) have_grown.insert(server.place->site);
+    }
+  }
+  const consensus::Membership seated = known.reinstated();
+  const bool could_commit = are_enough(Enough::to_commit, seated,
+                                       [&](const Member& member) { return unaware.contains(member.id); });
+  std::set<std::string> sites = doubtful_sites(known, unaware);
+  for (const auto& site : may_know) {
+    const auto is_there = [&](const Member& member) { return member.site == site.first; };
+    if (site.second >= 2 && !are_enough(Enough::to_agree, seated, is_there) &&
+        (have_grown.contains(site.first) || (known.spans_sites() && !could_commit)))
+      sites.insert(site.first);
+  }
+  return sites;
+}
+
+// If another site was promoted, any silent store may have its writes, and be the only one that knows.
 void check_passes_no_silent_site(const Promotion& plan, const ClusterStatus& cluster,
                                  const std::vector<std::string>& not_promoted) {
   const ServerStatus& best = *cluster.find(plan.best);
-  // A voter knows, if it has run all along.
-  const consensus::Member* seat = best.membership.find(best.id);
-  if (seat != nullptr && seat->is_elector() && !best.awaits_standby && !has_begun(best, cluster)) return;
-  std::set<ServerId> unaware;
-  for (const ServerStatus& server : cluster.servers) {
-    if (server.reachable && !server.lost_data) unaware.insert(server.id);
-  }
-  for (const std::string& site : doubtful_sites(best.membership, unaware)) {
-    const bool is_silent = std::ranges::any_of(plan.off, [&](ServerId id) {
-      const consensus::Member* member = best.membership.find(id);
-      return member != nullptr && member->site == site;
-    });
-    if (site == plan.site || !is_silent || std::ranges::count(not_promoted, site) > 0) continue;
-    throw std::runtime_error(fmt::format(
-        "site {0} is silent, and may have been promoted. Then all writes since would be lost, and some that "
-        "were listed as lost be back. Start its servers. Or if you know that it has not served since site "
-        "{1} last followed a leader, add --not-promoted {0}",
-        site, plan.site));
+  if (best.missed_no_promotion && !has_begun(best, cluster)) return;
+  if (std::ranges::all_of(plan.off, [&](ServerId id) { return cluster.find(id)->is_arbiter(); })) return;
+  for (const std::string& site : sites_in_doubt(best.membership, cluster)) {
+    if (site == plan.site || std::ranges::count(not_promoted, site) > 0) continue;
+    throw std::runtime_error(
+        fmt::format("site {0} may have been promoted. Then all writes since would be lost, and some that "
+                    "were listed as lost be back. Start the silent servers. Or if you know that it has not "
+                    "served since site "
+                    "{1} last followed a leader, add --not-promoted {0}",
+                    site, plan.site));
   }
 }
 
@@ -213,13 +233,20 @@ void Promotion::check_passes_no_log(const ClusterStatus& cluster) const {
       });
   if (is_heir(newest)) return;
   const bool is_elsewhere = could_inherit(newest) && newest.place->site != site;
-  throw std::runtime_error(fmt::format(
-      "server {} has a newer log than site {}, through entry {}. To keep those writes, start the servers "
-      "that "
-      "don't answer, on empty folders if their disks are lost, and if no leader follows, run `larch {}`. To "
-      "lose them instead, first stop every server that has them",
-      newest.id.value, site, newest.last_index.value,
-      is_elsewhere ? "promote --site " + newest.place->site : "member force-verified"));
+  const auto is_beside_it = [&](const ServerStatus& server) {
+    return server.place && !server.is_arbiter() && server.place->site == newest.place->site;
+  };
+  std::string way = "`larch member force-verified`";
+  if (is_elsewhere && std::ranges::count_if(cluster.servers, is_beside_it) >= 2) {
+    way = fmt::format("`larch promote --site {}`", newest.place->site);
+  } else if (newest.has_role(consensus::Role::replica)) {
+    way = "`larch backup --allow-stale` and restore that";
+  }
+  throw std::runtime_error(
+      fmt::format("server {} has a newer log than site {}, through entry {}. To keep those writes, start the "
+                  "servers that don't answer, on empty folders if their disks are lost, and if no leader "
+                  "follows, run {}. To lose them instead, first stop every server that has them",
+                  newest.id.value, site, newest.last_index.value, way));
 }
 
 Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const std::string& home,

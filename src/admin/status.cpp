@@ -55,6 +55,7 @@ ServerStatus read_status(const Answer& answer) {
   server.promotion = Term{status.value<uint64_t>("promotion", 0)};
   server.finished_promotion = Term{status.value<uint64_t>("finished_promotion", 0)};
   server.awaits_standby = status.value("awaits_standby", false);
+  server.missed_no_promotion = status.value("missed_no_promotion", false);
   server.start = status.value<uint64_t>("start", 0);
   server.clock = status.value<int64_t>("clock_us", 0) * 1us;
   for (const json& member : status.value("unreached", json::array()))
@@ -144,6 +145,8 @@ ClusterStatus summarize(const std::vector<Answer>& answers) {
     }
     if (!server.voter.has_value()) {
       server.advice = "not a member";
+      if (server.last_index && server.last_term < leader.promotion)
+        server.advice += ". Add it again as it is, so that it lists any lost writes that it holds.";
     } else if (server.reachable) {
       if (!server.is_arbiter())
         server.lag = leader.commit_index - std::min(leader.commit_index, server.applied_index);

@@ -54,8 +54,12 @@ std::string home_site(const config::Config& config) {
   return std::string(consensus::kMainSite);
 }
 
-admin::Promotion plan(const admin::ClusterStatus& cluster, const config::Config& config,
-                      const Arguments& given) {
+admin::Promotion plan(admin::ClusterStatus cluster, const config::Config& config, const Arguments& given) {
+  // A silent server may have joined after every log here ends.
+  for (admin::ServerStatus& server : cluster.servers) {
+    const auto filed = std::ranges::find(config.servers, server.id, &config::Server::id);
+    if (!server.reachable && !server.place && filed != config.servers.end()) server.place = filed->place;
+  }
   try {
     return admin::plan_promotion(cluster, given.site, home_site(config), given.not_promoted);
   } catch (const std::runtime_error& refusal) {
@@ -116,9 +120,16 @@ ServerId carry_out(admin::Client& client, const admin::Promotion& promotion,
 }
 
 // After a power cut the new voters would wait for it. One at a site of its own may only be away.
-void part_with_silent_arbiters(admin::Client& client, const admin::ClusterStatus& surveyed) {
+void part_with_silent_arbiters(admin::Client& client) {
+  const admin::ClusterStatus surveyed =
+      survey_until(client, kPatience,
+                   [](const admin::ClusterStatus& cluster) { return static_cast<bool>(cluster.leader); });
+  const admin::ServerStatus* leader = surveyed.find(surveyed.leader);
+  if (leader == nullptr) throw std::runtime_error("the leader is gone again, so run this once more");
   for (const admin::ServerStatus& arbiter : surveyed.servers) {
-    if (arbiter.reachable || !arbiter.is_arbiter()) continue;
+    const consensus::Member* member = leader->membership.find(arbiter.id);
+    const bool is_still_away = leader->promotion && member != nullptr && member->is_new && !arbiter.reachable;
+    if (!arbiter.is_arbiter() || !is_still_away) continue;
     size_t neighbours = 0;
     bool any_answers = false;
     for (const admin::ServerStatus& other : surveyed.servers) {
@@ -134,8 +145,8 @@ void part_with_silent_arbiters(admin::Client& client, const admin::ClusterStatus
       continue;
     }
     fmt::print(
-        "Removing arbiter {}, which was lost with its site. If it returns, add it again on an empty "
-        "folder.\n",
+        "Removing arbiter {}, which was lost with its site. If it returns, add it again on its own folder, "
+        "so that it lists the lost writes that it holds.\n",
         arbiter.id.value);
     admin::remove_member(client, arbiter.id, kPatience);
   }
@@ -146,8 +157,8 @@ void promote(const config::Config& config, const Arguments& given) {
   const admin::ClusterStatus cluster = settled_survey(client);
   const admin::Promotion promotion = plan(cluster, config, given);
   if (promotion.way == Way::none) {
-    return fmt::print("site {} serves already, so nothing was changed. --site names any other\n",
-                      promotion.site);
+    fmt::print("site {} serves already. --site names any other\n", promotion.site);
+    return part_with_silent_arbiters(client);
   }
   std::cout << promotion.account << (promotion.best ? date_of_log(client, *cluster.find(promotion.best)) : "")
             << std::flush;
@@ -157,7 +168,7 @@ void promote(const config::Config& config, const Arguments& given) {
   const ServerId leader = promotion.way == Way::move ? admin::prefer_site(client, promotion.site, kPatience)
                                                      : carry_out(client, promotion, cluster);
   fmt::print("server {} leads, at site {}\n", leader.value, promotion.site);
-  if (promotion.way == Way::forced) part_with_silent_arbiters(client, cluster);
+  if (promotion.way == Way::forced) part_with_silent_arbiters(client);
 }
 
 void resume(const config::Config& config, const Arguments& given) {

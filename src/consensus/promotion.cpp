@@ -43,11 +43,17 @@ void RaftImpl::promote(Instant now, std::vector<ServerId> heirs) {
 bool RaftImpl::is_heir() const { return is_fenced() && writes_.forcing().term == promotion(); }
 
 // Whoever a promotion did not fence was off then. So a server that has run since it last knew of no promotion
-// needs to ask nobody, and nor does one whose cluster has never had a leader.
+// needs to ask nobody. Founders ask too, since they may have been formed again beside a standby that has the
+// data. A restored cluster has new certificates, and may have lost its standby with the rest.
 std::string RaftImpl::standby_to_ask() const {
-  if (missed_no_promotion_ || is_newborn() || is_fenced() || planted(Bug::restart_without_asking)) return "";
+  const bool is_just_restored = is_newborn() && log_.last().index > Index{1};
+  if (missed_no_promotion_ || is_just_restored || is_fenced() || planted(Bug::restart_without_asking))
+    return "";
   std::set<ServerId> unaware = unaware_;
   if (trust_ != Trust::known_bad) unaware.insert(self_);
+  if (is_newborn()) {
+    for (const auto& [server, holds] : others_hold_) unaware.insert(server);  // Even on an empty folder.
+  }
   const std::set<std::string> sites = doubtful_sites(log_.membership(), unaware);
   return sites.empty() ? "" : *sites.begin();
 }

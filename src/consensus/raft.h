@@ -66,7 +66,8 @@ struct Report {
   Term promotion;
   Nonce start;
   Instant made;
-  bool awaits_standby = false;  // To learn whether that was promoted.
+  bool awaits_standby = false;       // To learn whether that was promoted.
+  bool missed_no_promotion = false;  // As in a VoteReply.
 };
 
 // While it is open, a request is safe once it is synced in the leader's log and deposited with every keeper.

@@ -36,7 +36,8 @@ Report RaftImpl::report(Instant now) const {
                 .promotion = promotion(),
                 .start = nonce_,
                 .made = now,
-                .awaits_standby = own_seat() != nullptr && !standby_to_ask().empty()};
+                .awaits_standby = own_seat() != nullptr && !standby_to_ask().empty(),
+                .missed_no_promotion = own_seat() != nullptr && missed_no_promotion_};
   for (const Member& member : log_.membership().members) {
     Report::Peer peer{member};
     if (const Leader* leader = leading()) {

@@ -28,7 +28,7 @@ constexpr Duration kStopPatience = 2s;
 constexpr Duration kSpinAfterRequest = 10ms;  // Covers its commit.
 constexpr Duration kStopCheck = 10ms;
 constexpr Duration kAdvicePeriod = 5s;
-constexpr Duration kLeaderCheck = 100ms;
+constexpr Duration kLeaderCheck = 10ms;        // Less than it takes to join another history.
 constexpr Duration kLeastWaitForNewCopy = 1s;  // It doubles, so that a bad link can't undo every try.
 constexpr unsigned kMostDoublings = 5;
 
@@ -120,14 +120,19 @@ void fall_back_on_old_copy(net::Loop& loop, const storage::DataFolder& folder, c
   if (!parting) return;
   const Duration patience =
       kLeastWaitForNewCopy * (1U << std::min(folder.tries_of(*parting) - 1, kMostDoublings));
-  loop.every(kLeaderCheck, [&, parting, patience, heard = std::make_shared<Instant>(BootClock::now())] {
-    const Instant now = BootClock::now();
-    if (raft.leader() || raft.last_index() >= parting->kept || raft.promotion() != parting->promotion)
-      *heard = now;
-    if (now < *heard + patience || !folder.parting_of_old_copy()) return;
-    folder.take_back_old_copy();
-    start_again("no leader is heard, so this server takes back the copy that it set aside");
-  });
+  loop.every(
+      kLeaderCheck, [&, parting, patience, due = std::make_shared<Instant>(BootClock::now() + patience)] {
+        const Instant now = BootClock::now();
+        if (raft.last_index() >= parting->kept) *due = kNever;
+        if (*due == kNever) return;
+        if (raft.leader()) *due = now + patience;
+        // A later promotion may have lost more of the old copy, which must then be listed.
+        if (now < *due && raft.promotion() == parting->promotion) return;
+        *due = kNever;
+        if (!folder.parting_of_old_copy()) return;
+        folder.take_back_old_copy();
+        start_again("the promoted site is not heard, so this server takes back the copy that it set aside");
+      });
 }
 
 uint32_t forced_wards_percent() {

@@ -285,10 +285,54 @@ def test_writes_that_are_recovered_from_escrow_are_not_listed(tmp_path_factory):
         assert not ward.lost()
 
 
-def test_a_promoted_site_outlasts_a_power_cut_without_the_old_sites_arbiter(tmp_path_factory):
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_a_promoted_site_outlasts_a_power_cut_without_the_old_sites_arbiter(tmp_path_factory, is_interrupted):
     with busy_ward(tmp_path_factory.mktemp("rig"), "vva|rr") as ward:
-        cut_power(ward.main)
-        assert "Removing arbiter 3" in ward.bed.admin("promote", "--yes").stdout
+        bed = ward.bed
+        cut_power(ward.standby + ward.main[:1])
+        larch("set", "^DOSE", 1, "--agent", bed.agents[0].socket)
+        cut_power(ward.main[1:])
+        start(ward.standby)
+        wait_for(lambda: "unreachable" not in ward.roles()[3:], what="the standby")
+        if is_interrupted:
+            with subprocess.Popen([LARCH, "promote", "--yes", "--config", bed.config], text=True,
+                                  stdout=subprocess.PIPE) as tool:
+                assert any("finish this by themselves" in line for line in tool.stdout)
+                tool.kill()
+            ward.await_orders()
+        assert "Removing arbiter 3" in bed.admin("promote", "--yes").stdout
         cut_power(ward.standby)
         start(ward.standby)
         ward.await_orders()
+
+        ward.main[2].start()
+        wait_for(lambda: "Add it again as it is" in bed.admin("status", check=False).stdout)
+        bed.admin("member", "add", 3, "--role", "arbiter")
+        assert "set ^DOSE=1" in "".join(ward.lists())
+
+
+def test_a_copy_that_was_set_aside_is_listed_against_a_second_promotion(tmp_path_factory):
+    with busy_ward(tmp_path_factory.mktemp("rig"), "vvv|rr|rr") as ward:
+        bed, third, old = ward.bed, ward.bed.servers_at("third"), ward.main[0]
+        cut_power(third)
+        larch("set", "^DOSE", 1, "--agent", bed.agents[0].socket)
+        bed.admin("verify", check=False)
+        cut_power(ward.standby)
+        ward.await_orders()
+        bed.admin("verify", check=False)
+        for server in ward.main:
+            server.stop()
+        start(ward.standby)
+        wait_for(lambda: "unreachable" not in ward.roles()[3:5], what="the standby")
+        bed.admin("promote", "--yes", "--not-promoted", "third")
+        disk = bed.folder / "fault"
+        disk.symlink_to("stall:lost-writes")
+        old.env.update(LARCH_DISK_FAULT=str(disk), LD_PRELOAD=str(BUILD / "libdisk_faults.so"))
+        old.start()
+        wait_for(lambda: list(old.data.glob("lost-writes-*")), what="the start of a list")
+        cut_power(ward.standby)
+        start(third)
+        wait_for(lambda: "unreachable" not in ward.roles()[5:], what="the third site")
+        bed.admin("promote", "--yes", "--site", "third", "--not-promoted", "standby")
+        disk.unlink()
+        wait_for(lambda: "set ^DOSE=1" in "".join(ward.lists()), what="the second list")

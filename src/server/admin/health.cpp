@@ -127,6 +127,7 @@ std::string Health::to_json() const {
                            {"start", raft.start.value},
                            {"clock_us", raft.made.time_since_epoch() / 1us},
                            {"awaits_standby", raft.awaits_standby},
+                           {"missed_no_promotion", raft.missed_no_promotion},
                            {"preferred_site", raft.preferred_site},
                            {"outlook", raft.outlook},
                            {"newest_format", state::kNewestFormat},

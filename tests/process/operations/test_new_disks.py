@@ -74,3 +74,14 @@ def test_an_arbiter_lists_the_requests_that_only_it_still_has(make_cluster):
     arbiter.start()
     cluster.await_sound()
     assert ": set ^LOST=1\n" in "".join(path.read_text() for path in arbiter.data.glob("lost-writes-*.txt"))
+
+
+def test_a_silent_site_that_only_the_operators_file_knows_may_have_been_promoted(make_cluster):
+    cluster = make_cluster(options=["--standby"])
+    cluster.admin("verify")
+    cut_power(cluster, *(cluster.servers[number] for number in (1, 2, 3)))
+    with cluster.config.open("a") as config:
+        for number in 7, 8:
+            config.write(f'\n[[server]]\nid = {number}\naddress = "127.0.0.1:{cluster.port + number - 1}"\n'
+                         f'data = "server-{number}"\nrole = "replica"\nsite = "far"\n')
+    assert "--not-promoted far" in cluster.admin("promote", "--yes", check=False).stderr

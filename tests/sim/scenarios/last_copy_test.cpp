@@ -59,6 +59,17 @@ TEST_P(LastCopy, AnotherStandbysNewerLogIsNotPassedOver) {
   EXPECT_EQ(span_lost({}, now()), 0s);
 }
 
+TEST_P(LastCopy, ALoneReplicasNewerLogIsKeptByABackup) {
+  begin(laid_out("vvv|rr|r"));
+  lose("standby");
+  ASSERT_TRUE(writes(0));
+  run(1s);
+  lose("main");
+  revive("standby");
+  EXPECT_FALSE(promote("standby"));
+  EXPECT_THAT(refusal_, HasSubstr("backup --allow-stale"));
+}
+
 TEST_P(LastCopy, TheOneVoterOfASiteThatHasAWriteIsNotPassedOver) {
   begin(laid_out("vv|vvv"));
   for (const uint64_t id : {3, 4}) server(id).cut_power();
@@ -88,6 +99,29 @@ TEST_P(LastCopy, AMajorityThatRestartsNeitherElectsNorIsPromotedPastASilentSite)
   EXPECT_THAT(refusal_, HasSubstr("--not-promoted standby"));
 }
 
+TEST_P(LastCopy, HalfOfTheVotersAreNotPromotedPastTheOtherHalfAfterARestart) {
+  begin(laid_out("vv|vv|a"));
+  world().admin().give({"member_remove", 5});
+  ASSERT_TRUE(run_until([this] { return world().admin().idle(); }, 20s));
+  lose("standby");
+  ASSERT_TRUE(promote("main"));
+  lose("main");
+  revive("standby");
+  EXPECT_FALSE(promote("standby"));
+  EXPECT_THAT(refusal_, HasSubstr("--not-promoted main"));
+}
+
+TEST_P(LastCopy, EmptyFoldersDoNotShowThatTheirSiteWasNeverPromoted) {
+  begin(laid_out("vvv|rr|rr"));
+  lose("main");
+  lose("standby");
+  for (const uint64_t id : {4, 5}) server(id).swap_folder({});
+  revive("standby");
+  EXPECT_FALSE(promote("third"));
+  not_promoted_ = {"standby"};
+  EXPECT_TRUE(promote("third"));
+}
+
 TEST_P(LastCopy, ReplicasOnDisksFromWhenTheyVotedElectNobody) {
   begin(laid_out("vvv|rr"));
   const std::vector<Folder> old{server(1).folder(), server(2).folder(), server(3).folder()};
@@ -112,7 +146,10 @@ TEST_P(LastCopy, VotersThatWereFormedAgainElectNobodyPastAReplica) {
   Folder formed;
   formed.log.write(consensus::formation(founders));
   for (const uint64_t id : {1, 2, 3}) server(id).swap_folder(formed);
+  split_servers();
   revive("main");
+  EXPECT_FALSE(elects_at_main_site());
+  world().network().mend_all();
   EXPECT_FALSE(elects_at_main_site());
   ASSERT_TRUE(promote());
   EXPECT_EQ(span_lost({}, now()), 0s);
