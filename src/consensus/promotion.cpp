@@ -92,7 +92,7 @@ std::optional<Parting> RaftImpl::parting_from(const Message& message, const Appe
         {parting.kept, theirs.committed, own.epochs.first_beyond(epochs).value_or(theirs).committed});
   const bool had_keepers = parting.forced || own.spans_sites() || own.is_voter(message.from);
   parting.is_exact = theirs.follows && parting.kept == theirs.follows && !had_keepers;
-  if (planted(Bug::part_by_index)) parting.kept = std::min(log_.last().index - 1, theirs.follows);
+  if (planted(Bug::part_by_index)) parting.kept = std::min(log_.last().index, theirs.follows);
   const bool has_voted = is_fenced() ? append.role == Role::voter : writes_.forcing().term == theirs.term;
   parting.loses_deposits = !has_voted && !writes_.deposits().kept.empty() &&
                            writes_.deposits().last.escrow.term >= theirs.follows_term &&

@@ -39,16 +39,6 @@ std::string words_for(const Update& update) {
       update);
 }
 
-void for_each_entry(storage::DataFolder& folder, Index after, Index through, const auto& visit) {
-  while (after < through) {
-    const std::vector<consensus::Entry> entries =
-        folder.log().read_with_kept(after + 1, through, kPieceBytes);
-    std::ranges::for_each(entries, visit);
-    if (entries.empty() && after >= folder.recovered().start.index) return;
-    after = entries.empty() ? folder.recovered().start.index : entries.back().index;
-  }
-}
-
 class List {
  public:
   List(const storage::Path& path, const std::set<Call>& survivors)

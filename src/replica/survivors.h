@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <set>
@@ -19,7 +20,11 @@ struct Survivors {
   bool are_all = true;   // False if no server has those entries any more.
 };
 
-// Reads them from the cluster's logs, unless the parting is exact. None if no leader answers.
+// As far as the folder still has them.
+void for_each_entry(storage::DataFolder& folder, Index after, Index through,
+                    const std::function<void(const consensus::Entry&)>& visit);
+
+// Reads the survivors from the cluster's logs, unless the parting is exact. None if no leader answers.
 std::optional<Survivors> find_survivors(storage::DataFolder& folder, const consensus::Parting& parting,
                                         std::shared_ptr<net::Tls> tls);
 

@@ -81,6 +81,20 @@ TEST_P(Promotion, APowerCutAtThePromotedSiteNeedsNoOldArbiterThatWasRemoved) {
   EXPECT_TRUE(writes(0, 10s));
 }
 
+TEST_P(Promotion, AnOldServerListsItsLostWritesThoughItHasBeenRemoved) {
+  begin(laid_out("vva|rr"));
+  split_servers();
+  ASSERT_TRUE(writes(0));
+  run(1s);
+  lose("main");
+  ASSERT_TRUE(promote());
+  world().admin().give({"member_remove", 3});
+  ASSERT_TRUE(run_until([this] { return world().admin().idle(); }, 20s));
+  world().network().mend_all();
+  server(3).start();
+  expect_broken(run_until([this] { return !server(3).given_up().empty(); }, 20s));
+}
+
 TEST_P(Promotion, AnOldArbiterThatReturnsAfterAPowerCutHoldsNothingUp) {
   begin(laid_out("vva|rr"));
   split();
@@ -212,6 +226,7 @@ TEST_P(Promotion, TheOldSiteIsNotPromotedBehindTheNewOnesBack) {
   for (const size_t number : {0, 1}) cut_off("standby", agent(number));
   revive("main");
   run(1s);
+  not_promoted_ = {"standby"};  // Falsely.
   EXPECT_FALSE(promote("main"));
   revive("standby");
   run(5s);
@@ -413,8 +428,7 @@ TEST_P(Promotion, ThatNeverFinishedStopsNothingLater) {
   world().network().mend_all();
   revive("standby");
   run(20s);
-  // A fence outlasts the promotion that it was for.
-  expect_broken(serving_site() == "main");
+  expect_broken(serving_site() == "main");  // A fence outlasts the promotion that it was for.
   ASSERT_TRUE(promote());
   EXPECT_EQ(span_lost({}, now()), 0s);
 }
@@ -429,8 +443,7 @@ TEST_P(Promotion, IsNotNeededWhenTheLinkBreaksDuringASwapOfRoles) {
   ASSERT_TRUE(run_until(has_two_votes_at_each_site, 3s));
   split_servers();
   run(20s);
-  // For one round trip of a swap, a quorum needs both sites.
-  expect_broken(!serving_site().empty());
+  expect_broken(!serving_site().empty());  // For one round trip of a swap, a quorum needs both sites.
   EXPECT_NE(world().survey().find("finish the move"), std::string::npos);
 }
 
