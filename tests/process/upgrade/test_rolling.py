@@ -298,9 +298,9 @@ def test_the_old_release_refuses_whatever_is_confirmed_and_spoils_none_of_it(mak
     assert "format 8" in restore("refused", old, "--at", "latest").stderr
     assert restore("by-old", old, "--at", before).returncode == 0
     assert restore("by-new", new, "--at", before).returncode == 0
-    assert "format 4" in (folder / "by-new" / "server-1" / "identity").read_text()
+    assert "format 5" in (folder / "by-new" / "server-1" / "identity").read_text()
     assert restore("latest", new, "--at", "latest").returncode == 0
-    assert "format 5" in (folder / "latest" / "server-1" / "identity").read_text()
+    assert "format 6" in (folder / "latest" / "server-1" / "identity").read_text()
     assert MARK + "!" in archiver.recover("^SHOUT", "--at", "latest", program=new.program).stdout
 
     late = cluster.start_newcomer(5)
