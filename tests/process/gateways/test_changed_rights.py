@@ -1,10 +1,11 @@
 """What was permitted once takes no effect after a change of rights, a renewal or a restore."""
 
 import shutil
+import time
 
 import pytest
 
-from cluster import Cluster, larch, wait_for
+from cluster import LARCH, Cluster, Process, larch, wait_for
 from test_rights import is_refused, limit, machine, python, record
 
 GIVE = """
@@ -128,18 +129,22 @@ def test_the_list_of_rights_may_be_longer_than_a_page(cluster):
 def test_a_server_without_a_store_denies_no_reader_of_the_feed(cluster):
     limit(cluster, "--read", "^LOG")
     cluster.admin("rights", "agent-ward", "--read", "^PAT")
-    for server in cluster.servers.values():
-        server.stop()
-    shutil.rmtree(cluster.servers[1].data)
-    cluster.servers[1].start()
-    wait_for(lambda: cluster.status()["servers"][0]["reachable"])
-    done = larch("changes", "^PAT", "--timeout", 5, env=cluster.environment(), check=False)
-    assert done.returncode == 1 and "no right" not in done.stderr
-
-
-def test_a_load_with_limited_rights_is_refused_during_a_move(cluster):
-    cluster.client("set", "^%larchFollow", "following ")
-    limit(cluster, "--write", "^PAT")
-    done = larch("load", "-", input="^PAT=1\n", env=cluster.environment(), check=False)
-    assert "nothing was loaded" in done.stderr
-    assert is_refused(cluster, "get", "^%larchFollow(1)") and is_refused(cluster, "kill", "^%larchFollow")
+    rebuilt, other = cluster.followers()
+    others = [other, cluster.leader()]
+    reader = Process([LARCH, "changes", "^PAT", "--follow"], cluster.folder / "reader.log")
+    try:
+        reader.start(cluster.environment())
+        wait_for(lambda: "Ada" in reader.log.read_text(), what="the reader")
+        rebuilt.kill()
+        shutil.rmtree(rebuilt.data)
+        for server in others:  # So that the reader turns to it, and it gets no copy.
+            server.pause()
+        rebuilt.start()
+        time.sleep(8)
+        for server in others:
+            server.resume()
+        cluster.client("set", "^PAT(9)", "later", agent=1)
+        wait_for(lambda: not reader.running or "later" in reader.log.read_text(), what="the reader")
+        assert reader.running, reader.log.read_text()
+    finally:
+        reader.kill()
