@@ -15,6 +15,8 @@ They found no fault test whose limit, timing or seed had changed to hide a failu
 
 The simulator's checker has two new, narrow allowances, which the reader accepted: a commit after a denied part, and a second session after one that expired unused. `ledger.m` now stamps inside a transaction for three seeds in four, so that runs still read the clock under an assumed lock.
 
-## A script that a fix outdated
+## Scripts that the fixes outdated
 
 The finder's script for K2 can't set its scene any more. Its first promotion passes an answering standby with a newer log, which is now rightly refused. The tester of the fixes to sites agreed, and showed with a variant that K2's own case is fixed.
+
+The script for [wider rights](bugs/wider-rights-lose-told-commit.md) doesn't catch the conflict with which its transaction now rightly fails. Another tester agreed. A copy that tries again lost nothing in six runs, three of them with the commit told from escrow.

@@ -3,6 +3,7 @@
 import shutil
 
 from cluster import larch, wait_for
+from known_issues import known_issue, promised
 
 
 def cut_power(cluster, *servers):
@@ -85,3 +86,19 @@ def test_a_silent_site_that_only_the_operators_file_knows_may_have_been_promoted
             config.write(f'\n[[server]]\nid = {number}\naddress = "127.0.0.1:{cluster.port + number - 1}"\n'
                          f'data = "server-{number}"\nrole = "replica"\nsite = "far"\n')
     assert "--not-promoted far" in cluster.admin("promote", "--yes", check=False).stderr
+
+
+@known_issue("Founders wait only for a standby that could have been promoted, and not for a lone replica")
+def test_voters_that_are_formed_again_wait_for_a_lone_replica(cluster):
+    voters, replica = list(cluster.servers.values()), cluster.start_newcomer(4)
+    cluster.admin("member", "add", 4, "--role", "replica")
+    with cluster.config.open("a") as config:
+        config.write('role = "replica"\n')
+    cluster.client("set", "^ORD", 500)
+    cluster.admin("verify")
+    cut_power(cluster, replica, *voters)
+    for server in voters:
+        shutil.rmtree(server.data)
+        larch("init", "--config", cluster.config, "--id", server.id)
+        server.start()
+    promised(cluster.client("incr", "^ORD", "--timeout", 30, check=False) != "1")

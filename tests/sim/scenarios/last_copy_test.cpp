@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "sim/scenarios/promotion_story.h"
+#include "support/known_issue.h"
 
 // No copy is passed over or given up until another server holds it, or it is listed.
 namespace larch::sim {
@@ -109,6 +110,19 @@ TEST_P(LastCopy, HalfOfTheVotersAreNotPromotedPastTheOtherHalfAfterARestart) {
   revive("standby");
   EXPECT_FALSE(promote("standby"));
   EXPECT_THAT(refusal_, HasSubstr("--not-promoted main"));
+}
+
+TEST_P(LastCopy, AMinorityIsNotPromotedPastASilentMajorityThatWas) {
+  begin(laid_out("vvv|vv"));
+  lose("standby");
+  lose("main");
+  revive("main");
+  not_promoted_ = {"standby"};
+  ASSERT_TRUE(promote("main"));
+  not_promoted_ = {};
+  lose("main");
+  revive("standby");
+  expect_broken(!promote("standby"));
 }
 
 TEST_P(LastCopy, EmptyFoldersDoNotShowThatTheirSiteWasNeverPromoted) {
