@@ -12,6 +12,7 @@
 #include "config/memory.h"
 #include "daemon/disk_host.h"
 #include "daemon/machine_watch.h"
+#include "launch/setup.h"
 #include "metrics/exporter.h"
 #include "net/network.h"
 #include "net/spin_gate.h"
@@ -167,6 +168,7 @@ void run_server(const config::Config& config, ServerId id) {
       loop, {.tls = tls, .cores = std::max<size_t>(usable_cores(), 1), .is_restless = is_restless});
   DiskHost host(loop, network, folder, options, tls);
   consensus::Raft raft(id, raft_options, folder.take_recovered(), random_number(), folder.locked_at());
+  if (!raft.membership().members.empty()) launch::mark_as_run(config, id);
   Core core(raft, network, host, options, host.resumed());
   host.serve(core);
   const MachineWatch machine_watch(loop, folder, raft);

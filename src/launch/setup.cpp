@@ -1,11 +1,30 @@
 #include "launch/setup.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <unistd.h>
 
+#include <algorithm>
+
+#include "base/log.h"
 #include "consensus/members/layout.h"
 #include "storage/data_folder.h"
 
 namespace larch::launch {
+namespace {
+
+// A server may have no right to write beside its certificate, and the disk of its data may be replaced.
+std::vector<storage::Path> marks_of(const config::Config& config, ServerId id) {
+  const std::string name = fmt::format(".ran-{}-{}", config.cluster_id(), id.value);
+  return {config.certificates / name, (config.server(id).data / ".." / name).lexically_normal()};
+}
+
+bool is_there(const storage::Path& mark) {
+  std::error_code unreadable;
+  return exists(mark, unreadable);
+}
+
+}  // namespace
 
 consensus::Membership founders_of(const config::Config& config) {
   consensus::Membership founders{.preferred_site = config.preferred_site, .format = kNewestFormat};
@@ -22,9 +41,22 @@ consensus::Membership founders_of(const config::Config& config) {
   return founders;
 }
 
+void mark_as_run(const config::Config& config, ServerId id) {
+  for (const storage::Path& mark : marks_of(config, id)) {
+    if (is_there(mark) || ::access(mark.parent_path().c_str(), W_OK) != 0) continue;
+    try {
+      storage::File(mark, O_WRONLY | O_CREAT).sync();
+      storage::sync_folder(mark.parent_path());
+    } catch (const std::system_error& error) {
+      log::warning("{}", error.what());  // No reason not to serve.
+    }
+  }
+}
+
 void check_never_ran(const config::Config& config, ServerId id) {
   const storage::Path witness = storage::witness_path(config.witness, config.cluster_id(), id);
-  if (!exists(witness) || !storage::WitnessFile(witness).found()) return;
+  const bool is_witnessed = exists(witness) && storage::WitnessFile(witness).found();
+  if (!is_witnessed && std::ranges::none_of(marks_of(config, id), is_there)) return;
   throw std::runtime_error(fmt::format(
       "server {} has already run with these certificates, so a cluster formed with them would be taken for "
       "the old one, and could not start. For a new cluster, make new certificates in an empty folder with "

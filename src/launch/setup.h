@@ -9,6 +9,9 @@ namespace larch::launch {
 // All the servers of the configuration. Throws if their roles and sites make no sense.
 consensus::Membership founders_of(const config::Config& config);
 
+// So that this machine remembers the server after a reboot too, and without its data folder.
+void mark_as_run(const config::Config& config, ServerId id);
+
 // Throws if this machine remembers the server from a working cluster. Its new folder would then count as
 // having lost data.
 void check_never_ran(const config::Config& config, ServerId id);

@@ -1,13 +1,12 @@
 """Where rights and certificates don't yet do just what they say."""
 
 import importlib
-import shutil
 import time
 from pathlib import Path
 
 import pytest
 
-from cluster import LARCH, Cluster, larch
+from cluster import LARCH
 from known_issues import known_issue, promised
 from test_rights import is_refused, limit, record
 
@@ -43,16 +42,3 @@ def test_a_walk_from_a_start_is_recorded(cluster, package):
         assert len(list(db.walk(("BIG",), after=("BIG", 0)))) == 2999
     time.sleep(1)
     promised(any("^BIG" in what for _, what in record(cluster)))
-
-
-@known_issue("After a reboot, a second restore takes used certificates")
-def test_a_restore_refuses_certificates_that_ran_before_a_reboot(cluster, folder):
-    cluster.admin("backup", folder / "backups")
-    restored = Cluster(folder / "restored")
-    larch("restore", folder / "backups", "--dir", restored.folder, "--port", restored.port)
-    restored.start().stop()
-    shutil.rmtree(restored.servers[1].data)
-    again = ["restore", folder / "backups", "--backup", 1, "--id", 1, "--config", restored.config]
-    assert "already run" in larch(*again, check=False).stderr
-    shutil.rmtree(restored.folder / "witness")
-    promised(larch(*again, check=False).returncode != 0)

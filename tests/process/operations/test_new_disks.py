@@ -12,6 +12,14 @@ def cut_power(cluster, *servers):
         next((cluster.folder / "witness").glob(f"*-{server.id}.witness")).unlink()
 
 
+def install_again(cluster, server):
+    """The machine keeps nothing by which it could know that the server has run."""
+    shutil.rmtree(server.data)
+    for mark in cluster.folder.rglob(f".ran-*-{server.id}"):
+        mark.unlink()
+    larch("init", "--config", cluster.config, "--id", server.id)
+
+
 def advice_or_leader(cluster, words):
     status = cluster.status()
     return status["leader"] or any(words in server["advice"] for server in status["servers"])
@@ -24,8 +32,7 @@ def test_a_folder_that_is_formed_again_counts_as_a_lost_disk(cluster, folder):
     cluster.client("set", "^DOSE", "acknowledged")
     cut_power(cluster, away, formed)
     away.data.rename(folder / "disk")
-    shutil.rmtree(formed.data)
-    larch("init", "--config", cluster.config, "--id", formed.id)
+    install_again(cluster, formed)
     for server in away, behind, formed:
         server.start()
     wait_for(lambda: advice_or_leader(cluster, "have lost data"), what="the advice")
@@ -98,7 +105,6 @@ def test_voters_that_are_formed_again_wait_for_a_lone_replica(cluster):
     cluster.admin("verify")
     cut_power(cluster, replica, *voters)
     for server in voters:
-        shutil.rmtree(server.data)
-        larch("init", "--config", cluster.config, "--id", server.id)
+        install_again(cluster, server)
         server.start()
     promised(cluster.client("incr", "^ORD", "--timeout", 30, check=False) != "1")

@@ -19,7 +19,8 @@ def entry_of(cluster, server):
 def another_group(cluster, founders):
     """Servers with this cluster's keys, at its addresses, that were formed afresh."""
     folder = cluster.folder.parent / "others"
-    shutil.copytree(cluster.folder / "certs", folder / "certs", ignore=shutil.ignore_patterns("*.revoked*"))
+    shutil.copytree(cluster.folder / "certs", folder / "certs",
+                    ignore=shutil.ignore_patterns("*.revoked*", ".*"))
     config = folder / "larch.toml"
     config.write_text('certificates = "certs"\nwitness = "witness"\nmemory = "128MiB"\n'
                       + "".join(entry_of(cluster, n) for n in founders))

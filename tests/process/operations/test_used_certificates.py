@@ -1,0 +1,23 @@
+"""Two clusters never share certificates, and so never fencing numbers or session ids."""
+
+import shutil
+
+import pytest
+
+from cluster import Cluster, larch
+
+
+@pytest.mark.parametrize("has_lost_its_disk", [True, False])
+def test_certificates_that_ran_are_refused_after_a_reboot(cluster, folder, has_lost_its_disk):
+    cluster.admin("backup", folder / "backups")
+    restored = Cluster(folder / "restored")
+    larch("restore", folder / "backups", "--dir", restored.folder, "--port", restored.port)
+    restored.start().stop()
+    shutil.rmtree(restored.servers[1].data)
+    shutil.rmtree(restored.folder / "witness")
+    forgetful = restored.servers[1].data.parent if has_lost_its_disk else restored.folder / "certs"
+    for mark in forgetful.glob(".ran-*"):
+        mark.unlink()
+    for command in ["restore", folder / "backups", "--backup", 1], ["init"]:
+        assert "already run" in larch(*command, "--id", 1, "--config", restored.config, check=False).stderr
+    assert not restored.servers[1].data.exists()
