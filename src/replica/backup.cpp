@@ -37,6 +37,27 @@ struct Source {
   Index at_least;
 };
 
+// A server that can't tell whether an operator's rights still hold gives its data only for its own key.
+class Callers {
+ public:
+  Callers(admin::Client& operators, const config::Config& config) : operators_(operators), config_(config) {}
+
+  admin::Client& of(ServerId server) {
+    const auto found = with_own_key_.find(server);
+    return found == with_own_key_.end() ? operators_ : found->second;
+  }
+  // False if that key isn't here, or is in use already.
+  bool take_key_of(ServerId server) {
+    const net::TlsFiles files = config_.server_tls(server);
+    return exists(files.identity) && with_own_key_.try_emplace(server, operators_.servers(), files).second;
+  }
+
+ private:
+  admin::Client& operators_;
+  const config::Config& config_;
+  std::map<ServerId, admin::Client> with_own_key_;
+};
+
 Index least_entry_of_a_backup(const std::vector<admin::Answer>& answers) {
   if (const std::optional<Index> end = end_of_acknowledged_writes(answers)) return *end;
   throw std::runtime_error(
@@ -154,13 +175,28 @@ std::unique_ptr<Download> open_on(admin::Client& client, Source source, const Fe
   return download;
 }
 
+std::unique_ptr<Download> open_on(Callers& callers, Source source, const FetchOptions& options,
+                                  Backup& backup) {
+  const auto has_another_key = [&](Status status) {
+    return status == Status::denied && options.allow_stale && callers.take_key_of(source.id);
+  };
+  try {
+    return open_on(callers.of(source.id), source, options, backup);
+  } catch (const SourceFailed& failure) {
+    if (!has_another_key(failure.status())) throw;
+  } catch (const Error& refusal) {
+    if (!has_another_key(refusal.status())) throw;
+  }
+  return open_on(callers.of(source.id), source, options, backup);
+}
+
 // A server may look sound, and yet be cut off from the others, or be copying the leader's store. And only the
 // last source's files may fit.
-std::unique_ptr<Download> open_first(admin::Client& client, std::span<const Source> sources,
+std::unique_ptr<Download> open_first(Callers& callers, std::span<const Source> sources,
                                      const FetchOptions& options, const Archive& archive, Backup& backup) {
   const auto open_next = [&] {
     backup.fingerprint.reset();
-    std::unique_ptr<Download> download = open_on(client, sources.front(), options, backup);
+    std::unique_ptr<Download> download = open_on(callers, sources.front(), options, backup);
     drop_leftovers(archive, backup.listing);
     check_room(archive, backup.listing.files);
     return download;
@@ -177,10 +213,10 @@ std::unique_ptr<Download> open_first(admin::Client& client, std::span<const Sour
 }
 
 // Returns the bytes received from the source that served. A bad block shows only once it has been copied.
-uint64_t copy_first_sound(admin::Client& client, std::vector<Source> sources, const FetchOptions& options,
+uint64_t copy_first_sound(Callers& callers, std::vector<Source> sources, const FetchOptions& options,
                           const Archive& archive, Backup& backup) {
   for (;;) {
-    const std::unique_ptr<Download> download = open_first(client, sources, options, archive, backup);
+    const std::unique_ptr<Download> download = open_first(callers, sources, options, archive, backup);
     archive.note_source(backup);
     const auto try_next = [&]<class Failure>(const Failure& failure) {
       sources.erase(sources.begin(), std::next(std::ranges::find(sources, backup.source, &Source::id)));
@@ -259,8 +295,9 @@ BackupReport take_backup(const config::Config& config, const Archive& archive, c
                            .patience = options.patience,
                            .allow_stale = options.allow_stale,
                            .stop = options.stop};
+  Callers callers(client, config);
   const uint64_t received = copy_first_sound(
-      client, sources_among(answers, last_source(archive, backup.cluster), options), fetch, archive, backup);
+      callers, sources_among(answers, last_source(archive, backup.cluster), options), fetch, archive, backup);
   archive.add(backup);
   std::optional<std::string> parted;
   if (options.keep) {

@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import os
+import shutil
 import socket
 import ssl
 
@@ -121,6 +122,23 @@ def test_a_server_that_is_cut_off_soon_serves_only_a_rescue(bed):
         assert not gets_the_feed(reader)
         assert b"can't tell what rights" in ask_as_desk(bed, lone, "locks")
         bed.admin("backup", bed.folder / "backups", "--allow-stale", "--server", lone.id)
+
+
+def test_a_server_that_is_cut_off_gives_its_data_only_for_its_own_key(bed):
+    *others, lone = bed.servers
+    desk = bed.folder / "desk"
+    (desk / "certs").mkdir(parents=True)
+    shutil.copy(bed.config, desk)
+    shutil.copy(bed.folder / "certs" / "ca.pem", desk / "certs")
+    shutil.copy(bed.folder / "certs" / "admin-desk.pem", desk / "certs" / "admin.pem")
+    copy = ["backup", desk / "copy", "--allow-stale", "--server", lone.id, "--config", desk / bed.config.name]
+    with bed.proxies.cut(both_ways(others, [lone])):
+        bed.admin("rights", "admin-desk", "--watch")
+        wait_for(lambda: b"can't tell what rights" in ask_as_desk(bed, lone, "locks"))
+        assert f"put its server-{lone.id}.pem" in larch(*copy, check=False).stderr
+        assert not list(desk.glob("copy/files/*"))
+        shutil.copy(bed.folder / "certs" / f"server-{lone.id}.pem", desk / "certs")
+        larch(*copy)
 
 
 @known_issue("a server that is cut off can't tell that from a cluster that needs a rescue")

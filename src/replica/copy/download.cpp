@@ -212,7 +212,8 @@ std::optional<std::string> Download::body_of(admin::Answer answer, Instant deadl
   const Status status = answer.reached ? answer.status : Status::retry;
   if (status == Status::ok) return std::move(answer.body);
   if (status == Status::retry && BootClock::now() < deadline) return std::nullopt;
-  throw SourceFailed(fmt::format("cannot copy from server {}: {}", answer.server.id.value, answer.body));
+  throw SourceFailed(status,
+                     fmt::format("cannot copy from server {}: {}", answer.server.id.value, answer.body));
 }
 
 // Checking the files that are here already can take longer than the server waits.

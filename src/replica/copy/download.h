@@ -34,7 +34,11 @@ Ask ask_of(admin::Client& client, ServerId server);
 
 class SourceFailed : public std::runtime_error {
  public:
-  using std::runtime_error::runtime_error;
+  SourceFailed(Status status, const std::string& what) : std::runtime_error(what), status_(status) {}
+  Status status() const { return status_; }
+
+ private:
+  Status status_;
 };
 
 class NoRoomForCopy : public std::runtime_error {

@@ -47,9 +47,13 @@ bool needs_leader(const std::string& verb) {
          verb == "site_prefer" || verb == "format_raise";
 }
 
+bool goes_on_copying(const wire::AdminCall& call) {
+  return call.verb.starts_with("files_") && call.verb != "files_open";
+}
+
 // `--allow-stale` takes what a server has, though that may be old, or of a history that the cluster has left.
 bool takes_what_there_is(const wire::AdminCall& call) {
-  if (call.verb != "files_open" && call.verb != "log_read") return call.verb.starts_with("files_");
+  if (call.verb != "files_open" && call.verb != "log_read") return goes_on_copying(call);
   return nlohmann::json::parse(call.arguments).value("stale", false);
 }
 
@@ -134,7 +138,8 @@ std::optional<std::string> AdminService::serve(Instant now, wire::ConnectionId c
   }
   // A leader's history is the cluster's, and those who must vouch for it may first need its data.
   const bool is_needed = raft_.is_leader() && gatekeeper_.server_of(connection);
-  if (!raft_.verified() && !is_needed && (gatekeeper_.server_of(connection) || !takes_what_there_is(call)))
+  const bool is_peer = gatekeeper_.server_of(connection) && gatekeeper_.server_of(connection) != raft_.self();
+  if (!raft_.verified() && !is_needed && (is_peer || !takes_what_there_is(call)))
     throw Error(Status::retry, "this server has not yet caught up");
   if (!needs_leader(verb)) {
     pass_to_host(now, connection, call, leader);
@@ -276,14 +281,20 @@ void AdminService::pass_to_host(Instant now, wire::ConnectionId connection, wire
     throw Error(call.verb == "log_read" ? Status::view_lost : Status::invalid,
                 fmt::format("server {} is an arbiter, and has no data", raft_.self().value));
   }
-  if (gatekeeper_.server_of(connection) && !raft_.leader())
+  const ServerId server = gatekeeper_.server_of(connection);
+  if (server && server != raft_.self() && !raft_.leader())
     throw Error(Status::retry, "without a leader, this server can't tell who is a member");
-  if (!gatekeeper_.server_of(connection) && !gatekeeper_.knows_operators_rights(now) &&
-      !takes_what_there_is(call)) {
+  if (!server && !gatekeeper_.knows_operators_rights(now) && !goes_on_copying(call)) {
     const bool is_lost = raft_.store_health() == consensus::StoreHealth::absent;
-    throw Error(Status::retry,
-                fmt::format("this server can't tell what rights you have, since {}",
-                            is_lost ? "its store is lost" : "it hears no leader that is ready"));
+    const std::string doubt = fmt::format("this server can't tell what rights you have, since {}",
+                                          is_lost ? "its store is lost" : "it hears no leader that is ready");
+    if (!takes_what_there_is(call)) throw Error(Status::retry, doubt);
+    // Whoever has this server's key can read its disk anyway.
+    scribe_.record(now, {connection}, state::Act::Kind::refusal, "refused: a copy without the server's key",
+                   leader);
+    throw Error(Status::denied,
+                fmt::format("{}. To copy it all the same, put its server-{}.pem beside your certificate",
+                            doubt, raft_.self().value));
   }
   if (call.verb == "files_open") {
     scribe_.record(now, connection, fmt::format("copy the store of server {}", raft_.self().value), leader);
