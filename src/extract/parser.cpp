@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 constexpr std::string_view kEndOfDosFile = "\x1a";
+constexpr size_t kMostLinesAtEnd = 100;  // End markers, and blank lines among them.
 constexpr size_t kLongestLineOfMupip = 1 << 20;
 // Where GT.M starts a new line unasked: in ^%GO's file, and in one that is opened with no width.
 constexpr size_t kWidthOfPercentGo = 2044;
@@ -180,7 +181,7 @@ Set Parser::parse_node(std::string_view line) {
     if (!value) throw Error(Status::invalid, "the file ends before this reference's value");
     if (crlf && value->ends_with('\r')) value->remove_suffix(1);
     node.value = *value;
-    check_go_value_is_whole(node.value);
+    check_go_value_is_whole(node);
   }
   check_value(node.value);
   return node;
@@ -196,16 +197,38 @@ bool Parser::may_go_on_in_blanks() {
     if (line == kEndOfDosFile && peek_line(blanks + 1) == nullptr) break;
     if (blanks == at_end || !(line.empty() || line == "\r")) return true;
   }
-  return blanks != 0 && blanks != at_end;
+  return blanks == 1 && at_.exporter == Exporter::other;  // Of ^%GO's two, an editor may have left one.
+}
+
+// Of an end marker that comes next. Exporters put two between globals, in place of a node, and none within
+// one.
+bool Parser::may_global_end_here(std::string_view name) {
+  size_t markers = 0;
+  for (size_t at = 0; at < kMostLinesAtEnd; ++at) {
+    if (peek_line(at) == nullptr) return true;
+    const std::string_view text = trim_end(lookahead_[at]);
+    if (is_usual_end_marker(text)) {
+      ++markers;
+    } else if (!text.empty()) {
+      const size_t start = text.find('^') + 1;
+      return markers >= 2 && is_reference_alone(text) && text.substr(start, text.find('(') - start) != name;
+    }
+  }
+  return false;
 }
 
 // Nothing marks a GO value's end but the reference after it.
-void Parser::check_go_value_is_whole(std::string_view value) {
+void Parser::check_go_value_is_whole(const Set& node) {
+  const std::string& value = node.value;
   if (at_.exporter == Exporter::percent_go && has_width(value, kWidthOfPercentGo))
     refuse_wrapped(kWidthOfPercentGo);
   const std::string_view next = peek_text();
-  if (next.empty() || (is_usual_end_marker(next) && at_.exporter == Exporter::other) ||
-      is_reference_alone(next)) {
+  if (is_end_marker(next) && (at_.exporter != Exporter::other || !may_global_end_here(node.key.name()))) {
+    throw Error(Status::invalid,
+                "a starred line follows this value, so that may be its last line, which GO can't hold; "
+                "export the globals as ZWR, or remove that line if it is no part of the value");
+  }
+  if (next.empty() || is_end_marker(next) || is_reference_alone(next)) {
     if (!may_go_on_in_blanks()) return;
     throw Error(Status::invalid,
                 "a blank line follows this value, so it may end in a line feed, which GO can't hold; "

@@ -57,7 +57,8 @@ class Parser {
   const std::string* peek_line(size_t ahead);
   std::string_view peek_text();
   Set parse_node(std::string_view line);
-  void check_go_value_is_whole(std::string_view value);
+  void check_go_value_is_whole(const Set& node);
+  bool may_global_end_here(std::string_view name);
   bool may_go_on_in_blanks();
 
   LineReader lines_;

@@ -110,8 +110,8 @@ TEST_F(BulkLoad, PiecesAreRightEvenWhereEveryValueLooksLikeAReference) {
 TEST_F(BulkLoad, PiecesAreRightAmongBlankLongAndOddLines) {
   const auto pair = [&](int n) {
     const std::string value(n % 500 == 0 ? 20000 : random_() % 3, '*');
-    return fmt::format("^A({})\r\n{}\r\n{}", n, value,
-                       random_() % 4 == 0 ? "" : "*\r\n" + std::string(random_() % 4, '\n'));
+    return fmt::format("^A{}\r\n{}\r\n{}", n, value,
+                       random_() % 4 == 0 ? "" : "*\r\n*\r\n" + std::string(random_() % 4, '\n'));
   };
   EXPECT_EQ(expect_as_one_parser("\xef\xbb\xbf" + lines(1, 4000, pair) + "***DONE***").size(), 4000U);
 }

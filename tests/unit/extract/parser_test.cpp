@@ -133,7 +133,15 @@ TEST(Parser, ALineAfterTheDateThatMayBeALabelOrANodeIsNotGuessedAt) {
 }
 
 TEST(Parser, EndMarkersArePassedOver) {
-  EXPECT_EQ(parsed("x\ny\n^A(1)\none\n***DONE***\n^A(2,\"b\")\n22\n\n*** END ***\n"), kNodes);
+  EXPECT_EQ(parsed("x\ny\n^A(1)\none\n^A(2,\"b\")\n22\n\n*** END ***\n"), kNodes);
+  EXPECT_EQ(parsed("x\ny\n^A(1)\nx\n*\n*\n^AB\ny\n*\n*\n**\n**\n"), "^A(1)=\"x\"\n^AB=\"y\"\n");
+}
+
+TEST(Parser, AStarredLineWhereNoGlobalEndsIsNotDropped) {
+  for (const std::string rest : {"*** END ***\n^A(2)\nx\n", "*\n*\n^A(2)\nx\n", "*\n*\n\n^A\nx\n",
+                                 "*\n^B\nx\n", "*\n*** STOPPED ***\n", "*\n*\nmore\n"}) {
+    EXPECT_THAT(parsed("x\ny\n^A(1)\nreport\n" + rest), StartsWith("line 4: a starred line follows")) << rest;
+  }
 }
 
 TEST(Parser, TextWithNoNodeAndNoExportersHeaderIsNotAnExtract) {
@@ -228,7 +236,8 @@ TEST(Parser, NorIsOneThatBlankLinesFollow) {
         mupip + "^A\nx\n***\n^B\ny\n", percent_go + "^A\nx\n\n\n\n"}) {
     EXPECT_THAT(parsed(file), AllOf(StartsWith("line "), HasSubstr("follows this value"))) << file;
   }
-  for (const std::string& file : {mupip + "^A\nx\n", mupip + "^A\nx\n\x1a", percent_go + "^A\nx\n\n\n"})
+  for (const std::string& file :
+       {mupip + "^A\nx\n", mupip + "^A\nx\n\x1a", percent_go + "^A\nx\n\n\n", percent_go + "^A\nx\n\n"})
     EXPECT_EQ(parsed(file), "^A=\"x\"\n") << file;
 }
 
