@@ -37,6 +37,9 @@ void follow(const Arguments& arguments) {
   journals::FollowOptions options = arguments.follow;
   options.feed = {.agents = arguments.agents(), .give_up_after = duration_of(arguments.timeout_seconds)};
   journals::Follower follower(arguments.open(), std::move(options));
+  if (const std::string names = follower.globals_to_check(); !names.empty())
+    fmt::print(stderr, "larch: the end of the move reads all of the globals that are in two files: {}\n",
+               names);
   Instant last_open = BootClock::now();
   const bool exits = arguments.follow.to_end || arguments.to_backup;
   for (Instant next_report = last_open;;) {
@@ -148,6 +151,8 @@ void add_moving_in_subcommands(CLI::App& larch) {
                     "Go on with a move that has ended, until the cluster is written to");
   command->add_flag("--trust-load", arguments->follow.trusts_load,
                     "Begin though the site's files can't show that the load fits its journals");
+  command->add_flag("--trust-shared", arguments->follow.trusts_shared,
+                    "End the move without checking the globals that are in two files");
   command->add_flag("--to-backup", arguments->to_backup, "Exit at the end of files that a backup has closed")
       ->excludes("--to-end");
 

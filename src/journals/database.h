@@ -7,6 +7,8 @@
 
 namespace larch::journals {
 
+inline constexpr std::string_view kGlobalOfTriggers = "#t";
+
 // What the header of a site's database file says, and its journals don't.
 struct Database {
   std::chrono::seconds created{};
@@ -15,6 +17,8 @@ struct Database {
   bool is_in_use = false;      // Also after its last process has died, until a rundown.
   bool is_journaled = false;
   std::string journal;  // Its path at the site.
+  uint32_t block_bytes = 0;
+  uint64_t start_of_blocks = 0;
 
   // False too if it was empty then, or if a recovery has gone back to before then.
   bool was_backed_up() const { return backup_number > 1; }

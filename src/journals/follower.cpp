@@ -158,7 +158,7 @@ std::optional<std::string> Follower::database_in_use() const {
 
 bool Follower::is_wanted(const Update& update, Time time) const {
   const std::string_view name = key_of(update).name();
-  if (name == "#t" || options_.left_out.contains(name)) return false;  // ^#t defines triggers.
+  if (name == kGlobalOfTriggers || options_.left_out.contains(name)) return false;
   try {
     check(update);
     return true;
@@ -208,7 +208,40 @@ bool Follower::advance() {
   return true;
 }
 
+SharedGlobals Follower::shared_globals() const {
+  std::vector<std::string> databases;
+  for (const auto& [database, region] : site_.regions()) {
+    if (!options_.trusts_shared) databases.push_back(database);
+  }
+  return {databases, options_.left_out};
+}
+
+std::string Follower::globals_to_check() const try {
+  return shared_globals().names();
+} catch (const std::runtime_error&) {
+  return "";  // The site may be writing them.
+}
+
+// A node that the cluster lacks may as well be a leftover that the site no longer reads, so it isn't set.
+void Follower::check_shared_globals() {
+  std::string losses;
+  try {
+    losses = shared_globals().losses_in(session_);
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(
+        fmt::format("can't check the globals that are in two files: {}. Try again, or give --trust-shared",
+                    error.what()));
+  }
+  if (losses.empty()) return;
+  throw std::runtime_error(
+      losses +
+      "Another file has the same global, and an update there may have undone this. End the "
+      "move with --trust-shared, and then load an extract of that global from this file, "
+      "unless it is only a leftover there");
+}
+
 void Follower::end_move() {
+  check_shared_globals();
   if (std::exchange(position_.stage, Stage::ended) == Stage::ended) {
     position_.end = check_unwritten_since(position_.end);
   } else {

@@ -4,6 +4,7 @@
 
 #include "client/feed.h"
 #include "journals/position.h"
+#include "journals/shared_globals.h"
 #include "journals/site.h"
 
 namespace larch::journals {
@@ -14,8 +15,9 @@ struct FollowOptions {
   Globals left_out;
   bool to_end = false;
   bool trusts_load = false;
-  bool reopens = false;  // A move that has ended, or may have.
-  FeedOptions feed;      // How to reach the cluster's.
+  bool trusts_shared = false;  // See SharedGlobals.
+  bool reopens = false;        // A move that has ended, or may have.
+  FeedOptions feed;            // How to reach the cluster's.
 };
 
 // Applies a site's transactions to the cluster. Its calls throw std::runtime_error, and then it is spent.
@@ -25,7 +27,9 @@ class Follower {
 
   // Reads a batch and starts to store it. False if there was none, and then all before it is stored.
   bool advance();
-  // Once all is stored: records that the move is over, which stops every other follower.
+  // What end_move() must read, as far as the site's files show it now.
+  std::string globals_to_check() const;
+  // Once all is stored: checks those, and records that the move is over, which stops every other follower.
   void end_move();
   // Some such region, or null.
   const Region* unfinished() const { return site_.find(&Region::has_ended, false); }
@@ -41,6 +45,8 @@ class Follower {
  private:
   Position first_position();
   Site::Regions open_regions() const;
+  SharedGlobals shared_globals() const;
+  void check_shared_globals();
   std::string check_unwritten_since(const std::string& end) const;
   FeedOptions feed_of_position(std::string after) const;
   void start_storing(std::vector<Update> batch);

@@ -13,7 +13,6 @@ import pytest
 
 from cluster import LARCH, larch, wait_for
 from gtm import DRIVER, Mumps
-from known_issues import known_issue, promised
 
 REGIONS = """\
 change -region DEFAULT -key_size=1019 -record_size=1048576 -null_subscripts=always -stdnullcoll
@@ -24,6 +23,7 @@ add -name FAR -region=FAR
 add -name SPAN(10:20) -region=FAR
 exit
 """
+FAR_ALONE = "setgd -file=far.gld\nchange -segment DEFAULT -file=far.dat\nexit\n"
 RUN_INPUT = "for  read line quit:$zeof  xecute line"
 
 
@@ -594,19 +594,39 @@ def test_the_way_back_names_a_region_whose_triggers_it_cannot_list(cluster, site
     assert refusal.value.returncode == 1 and "far.dat" in refusal.value.stdout
 
 
-@pytest.mark.parametrize("is_loaded", [
-    False, pytest.param(True, marks=known_issue("nothing says in which file a loaded node was"))])
-def test_a_kill_spares_the_nodes_of_another_global_directory(cluster, site, is_loaded):
-    site.environment["gtmgbldir"] = "other.gld"
-    site.tool("mumps", "-run", "GDE", input="change -segment DEFAULT -file=far.dat\nexit\n")
-    site.run('set ^A("west")=1 hang 2.1')
-    if is_loaded:
-        site.since = now()
-        cluster.client("load", site.extract("west.zwr"))
-    site.environment["gtmgbldir"] = "site.gld"
-    site.run('set ^A("east")=1 kill ^A')
+def test_a_kill_spares_the_recent_nodes_of_another_global_directory(cluster, site):
+    site.tool("mumps", "-run", "GDE", input=FAR_ALONE)
+    site.run('set ^|"far.gld"|A("west")=1 hang 2.1 set ^A("east")=1 kill ^A')
     assert follow(cluster, site).returncode == 0
-    promised(cluster.client("data", '^A("west")') == "1")
+    assert cluster.client("data", '^A("west")') == "1"
+
+
+@pytest.mark.parametrize("update", ['set ^A("east")=1 kill ^A', 'set ^A("west")=2'])
+def test_the_move_does_not_end_once_one_file_has_undone_a_node_of_another(cluster, site, update):
+    site.tool("mumps", "-run", "GDE", input=FAR_ALONE)
+    site.environment["gtmgbldir"] = "far.gld"
+    site.run('set ^A("west")=1 hang 2.1')
+    site.since = now()
+    west = site.extract("west.zwr")
+    cluster.client("load", west)
+    site.environment["gtmgbldir"] = "site.gld"
+    site.run(update)
+    refused = follow(cluster, site)
+    assert refused.returncode == 1 and 'far.dat has ^A("west"), which the cluster lacks' in refused.stderr
+    assert follow(cluster, site, "--trust-shared").returncode == 0
+    cluster.client("load", west)
+    assert cluster.client("get", '^A("west")') == "1"
+
+
+def test_the_end_reads_every_kind_of_node_of_a_spanning_global(cluster, site):
+    site.run('for n=1:1:900 set ^SPAN(n#30,$justify("",n),1)=$justify(n,n*9),'
+             '^(-1.5)=$char(0),^($char(0,1,2))=""')
+    check_moves_in_whole(cluster, site)
+    cluster.client("kill", f'^SPAN(19,"{" " * 889}",1)')
+    cluster.client("kill", "^%larchFollow")
+    time.sleep(1.1)
+    site.since = now()
+    assert "far.dat has ^SPAN(19," in follow(cluster, site, "--trust-load").stderr
 
 
 def test_an_update_whose_type_has_decayed_to_that_of_padding_is_damage(cluster, site):
