@@ -13,5 +13,5 @@ exited 0 without an acknowledged write.
 
 **Cost.** More outages pass for jumps, so more times before a setback need `--at-entry`.
 
-**Limits.** From reading: if the servers are stopped to set their clocks, the downtime hides as much of the setback. If
-it hides half or more, the jump passes for an outage. Jumps of 3 s or less aren't added up.
+**Limits.** Jumps of 3 s or less aren't added up. See also
+[a correction that an outage hides](stopped-servers-hide-a-correction.md).

@@ -58,7 +58,9 @@ DoubtfulTimes::DoubtfulTimes(const storage::Path& folder) {
     return;  // A search warns of that.
   }
   first_ = first_archived(folder);
-  if (!setbacks_.empty() && setbacks_.back().entry >= first_) find_leaps(folder);
+  const Index last_step =
+      std::max(last_jump_in(folder), setbacks_.empty() ? Index{} : setbacks_.back().entry);
+  if (last_step && last_step >= first_) find_leaps(folder);
 }
 
 // Entries that are missing or damaged make a leap too, since they may hide one.
@@ -66,17 +68,20 @@ void DoubtfulTimes::find_leaps(const storage::Path& folder) {
   std::optional<WallTime> before;
   Term term;
   Index read;
+  std::optional<WallTime> counted;  // Since `before`.
   for (const Index first : first_entries_of_files(folder)) {
     if (first <= read) continue;
     try {
       LogReader log(folder, first);
       while (const std::optional<DatedEntry> dated = log.next()) {
         read = dated->entry.index;
+        const std::optional<WallTime> step = time_counted_in(dated->entry);
+        counted = counted && step ? std::optional(*counted + *step) : std::nullopt;
         const DatedRun run = runs_in(*dated).back();
         if (!is_leaders(run) || run.stamp.doubt > WallTime{}) continue;
         if (!before) first_date_ = run.stamp.time;
-        if (before && run.stamp.time - *before > Setback::kLeast)
-          leaps_.push_back({read, *before, run.stamp.time, dated->entry.term == term});
+        if (before) note_step({read, *before, run.stamp.time, dated->entry.term == term}, counted);
+        counted = WallTime{};
         before = run.stamp.time;
         term = dated->entry.term;
       }
@@ -84,6 +89,13 @@ void DoubtfulTimes::find_leaps(const storage::Path& folder) {
       continue;
     }
   }
+}
+
+void DoubtfulTimes::note_step(Leap step, std::optional<WallTime> counted) {
+  const WallTime size = step.to - step.from;
+  step.is_jump = step.is_within_term && counted && !makes_up_for(*counted, size - kLongSilence);
+  if (size > Setback::kLeast) leaps_.push_back(step);
+  if (!step.is_within_term) new_terms_.push_back(step);
 }
 
 // Whether the clocks had jumped over the time, so that the setback brought it for the first time.
@@ -95,11 +107,11 @@ bool DoubtfulTimes::was_skipped_before(const Setback& setback, WallTime time) co
   });
 }
 
-// How far the clocks went back in all, from the leap up to and with that setback.
-WallTime DoubtfulTimes::lost_between(const Leap& leap, const Setback& last) const {
+// How far the clocks went back in all, from the leap up to and with that entry.
+WallTime DoubtfulTimes::lost_between(const Leap& leap, Index last) const {
   WallTime lost{};
   for (const Setback& setback : setbacks_) {
-    if (leap.entry < setback.entry && setback.entry <= last.entry) lost += size_of(setback);
+    if (leap.entry < setback.entry && setback.entry <= last) lost += size_of(setback);
   }
   return lost;
 }
@@ -114,7 +126,7 @@ WallTime DoubtfulTimes::start_of_doubt(const Setback& setback) const {
       for (auto leap = leaps_.rbegin(); leap != leaps_.rend(); ++leap) {
         if (leap->entry >= setback.entry) continue;
         const WallTime size = leap->to - leap->from;
-        const WallTime lost = adds_setbacks ? lost_between(*leap, setback) : size_of(setback);
+        const WallTime lost = adds_setbacks ? lost_between(*leap, setback.entry) : size_of(setback);
         // Any failover would pass for a short leap.
         if (lost > kLongSilence && matches(size + later_leaps, lost)) {
           start = std::min(start, leap->from);
@@ -142,6 +154,22 @@ WallTime DoubtfulTimes::end_of_correction(const Setback& setback) const {
   return {};
 }
 
+// The last change of leader at which the clocks may still have been ahead by that jump. After a day, only one
+// that shows some setback counts.
+std::optional<DoubtfulTimes::Leap> DoubtfulTimes::hidden_correction_of(const Leap& jump) const {
+  std::optional<Leap> last;
+  const auto is_corrected_by_it = [&](const Setback& setback) {
+    return end_of_correction(setback) == jump.to && jump.to - jump.from < 2 * size_of(setback);
+  };
+  if (!jump.is_jump || std::ranges::any_of(setbacks_, is_corrected_by_it)) return last;
+  for (const Leap& change : new_terms_) {
+    if (change.entry < jump.entry) continue;
+    if (makes_up_for(lost_between(jump, change.entry - 1), jump.to - jump.from)) break;
+    if (change.to < change.from || change.from - jump.to < kMostUnnoticed) last = change;
+  }
+  return last;
+}
+
 std::optional<std::string> DoubtfulTimes::objection_to(WallTime time, Index start) const {
   for (const Setback& setback : setbacks_) {
     const WallTime first = start_of_doubt(setback);
@@ -151,6 +179,15 @@ std::optional<std::string> DoubtfulTimes::objection_to(WallTime time, Index star
     if (time >= corrected && setback.entry <= start && was_skipped_before(setback, time)) continue;
     return fmt::format("{}, so a time from {} to {} names no one point in the log", describe(setback),
                        admin::format_time(first), admin::format_time(end));
+  }
+  for (const Leap& leap : leaps_) {
+    const std::optional<Leap> change = hidden_correction_of(leap);
+    if (!change || time < leap.from || time >= std::min(change->from, change->to)) continue;
+    return fmt::format(
+        "the servers' clocks jumped from {} to {} at entry {}, and perhaps went back in the outage before "
+        "entry {}, "
+        "so a time from the one to the other names no one point in the log",
+        admin::format_time(leap.from), admin::format_time(leap.to), leap.entry.value, change->entry.value);
   }
   return std::nullopt;
 }

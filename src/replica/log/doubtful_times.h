@@ -8,9 +8,6 @@
 // What the dates in an archived log leave open. `folder` is that log's.
 namespace larch::replica {
 
-// A leader makes ten entries a second, and a failover takes at most two seconds.
-inline constexpr state::WallTime kLongSilence = 3s;
-
 std::string describe(const Setback& setback);
 
 // The latest that this entry, or any before it, may have been made, unless the clocks were set back. None if
@@ -18,10 +15,11 @@ std::string describe(const Setback& setback);
 std::optional<state::WallTime> latest_date(const storage::Path& folder, Index entry);
 
 // The dates on one side of a setback are wrong. That puts in doubt the times that came twice, and all up to
-// the leap ahead, before or after it, that made up for it.
+// the leap ahead, before or after it, that made up for it. Servers that are stopped to have their clocks put
+// back hide as much of the setback as they are down, so a change of leader after a jump ahead counts too.
 class DoubtfulTimes {
  public:
-  // Reads the whole log, if there is a setback in it.
+  // Reads the whole log, if there is a setback or a jump in it.
   explicit DoubtfulTimes(const storage::Path& folder);
 
   // Why the time names no one point in the log, if so. `start` is the entry of a backup that every clock
@@ -35,18 +33,22 @@ class DoubtfulTimes {
     state::WallTime from{};
     state::WallTime to{};
     bool is_within_term = false;
+    bool is_jump = false;  // The leader knew that less time had passed.
   };
 
   void find_leaps(const storage::Path& folder);
+  void note_step(Leap step, std::optional<state::WallTime> counted);
   bool was_skipped_before(const Setback& setback, state::WallTime time) const;
-  state::WallTime lost_between(const Leap& leap, const Setback& last) const;
+  state::WallTime lost_between(const Leap& leap, Index last) const;
   state::WallTime start_of_doubt(const Setback& setback) const;
   state::WallTime end_of_correction(const Setback& setback) const;
+  std::optional<Leap> hidden_correction_of(const Leap& jump) const;
 
   std::vector<Setback> setbacks_;
   Index first_;  // Of the entries that are still there.
   state::WallTime first_date_ = state::WallTime::max();
   std::vector<Leap> leaps_;
+  std::vector<Leap> new_terms_;  // Of any size, and either way.
 };
 
 }  // namespace larch::replica

@@ -25,6 +25,7 @@ using storage::Path;
 
 constexpr const char* kHead = "head";
 constexpr const char* kParted = "parted";
+constexpr const char* kJumped = "jumped";
 constexpr uint32_t kFormatWithoutFingerprint = 1;
 constexpr size_t kSizeDigits = 8;
 constexpr size_t kHeaderBytes = kSizeDigits + Checksum::kDigits;
@@ -142,6 +143,19 @@ std::optional<Fingerprint> archived_fingerprint(const Path& folder, Index index)
 
 bool has_parted(const Path& folder) { return fs::exists(folder / kParted); }
 
+std::optional<state::WallTime> time_counted_in(const consensus::Entry& entry) {
+  if (entry.payload.empty()) return state::WallTime{};
+  const auto elapsed = codec::decode<state::Entry>(entry.payload.view()).elapsed;
+  return elapsed < state::kMaxTick ? std::optional(elapsed) : std::nullopt;
+}
+
+Index last_jump_in(const Path& folder) try {
+  return fs::exists(folder / kJumped) ? codec::decode<Index>(storage::read_sealed(folder / kJumped))
+                                      : Index{};
+} catch (const Damaged&) {
+  return {UINT64_MAX};
+}
+
 void drop_log_before(const Path& folder, Index index) {
   const std::map<Index, Path> segments = segments_in(folder);
   if (segments.size() < 2) return;
@@ -187,6 +201,17 @@ void LogWriter::drop_torn_writes() const {
 
 void LogWriter::note_parting() const { storage::write_sealed(folder_ / kParted, {}); }
 
+void LogWriter::note_jumps(const std::vector<DatedEntry>& entries) const {
+  Term term = head_.last.term;
+  state::WallTime before = head_.time;
+  for (const auto& [time, entry] : entries) {
+    if (entry.term == term && time - before > kLongSilence && time_counted_in(entry))
+      storage::write_sealed(folder_ / kJumped, codec::encode(entry.index));
+    term = entry.term;
+    before = time;
+  }
+}
+
 void LogWriter::append(const std::vector<DatedEntry>& entries, Setbacks setbacks, Fingerprint fingerprint) {
   const Index first = entries.at(0).entry.index;
   LARCH_CHECK(first > head_.last.index);
@@ -198,6 +223,7 @@ void LogWriter::append(const std::vector<DatedEntry>& entries, Setbacks setbacks
     head.segment = first;
     head.bytes = 0;
   }
+  note_jumps(entries);
   const std::string body = compressed(codec::encode(entries));
   const File file(segment_path(folder_, head.segment), O_WRONLY | O_CREAT);
   file.write(head.bytes, header_of(body) + body);

@@ -14,6 +14,8 @@
 namespace larch::replica {
 
 inline constexpr uint64_t kSegmentBytes = 64 << 20;
+// A leader makes ten entries a second, and a failover takes at most two seconds.
+inline constexpr state::WallTime kLongSilence = 3s;
 
 struct DatedEntry {
   state::WallTime time{};
@@ -64,6 +66,12 @@ std::optional<Fingerprint> archived_fingerprint(const storage::Path& folder, Ind
 // Whether the cluster was found to have another history, and nothing has been appended since.
 bool has_parted(const storage::Path& folder);
 
+// How long after the entry before its leader made it, by the time that passes. None if that may have been
+// long.
+std::optional<state::WallTime> time_counted_in(const consensus::Entry& entry);
+// The last entry that is dated a long silence later than that, or none.
+Index last_jump_in(const storage::Path& folder);
+
 // Deletes the files that hold only entries before this one. It may run beside a writer.
 void drop_log_before(const storage::Path& folder, Index index);
 
@@ -82,6 +90,7 @@ class LogWriter {
 
  private:
   void drop_torn_writes() const;
+  void note_jumps(const std::vector<DatedEntry>& entries) const;
 
   const storage::Path folder_;
   const uint64_t segment_bytes_;

@@ -45,9 +45,13 @@ class Moments : public testing::Test {
       Setbacks setbacks = writer.head().setbacks;
       const DatedRun last = runs_of(contents, {}).back();
       setbacks.add(index, last);
-      writer.append({{last.stamp.time, {index, Term{1}, consensus::Payload(codec::encode(contents))}}},
+      writer.append({{last.stamp.time, {index, term_, consensus::Payload(codec::encode(contents))}}},
                     setbacks);
     }
+  }
+  void change_leader() {
+    archive();
+    term_ = term_ + 1;
   }
   Point at(WallTime time) {
     archive();
@@ -75,6 +79,7 @@ class Moments : public testing::Test {
   const Archive archive_{scratch_ / "backups"};
   std::vector<state::Entry> log_;
   std::vector<Backup> backups_;
+  Term term_{1};
 };
 
 TEST_F(Moments, RecoveredRequestsCountUpToTheFirstThatIsLater) {
@@ -180,6 +185,37 @@ TEST_F(Moments, ClocksThatWereAheadMayBePutRightInSteps) {
   expect_doubt(30s);
   EXPECT_EQ(at(11s).last, Index{2});
   EXPECT_EQ(at(51s).time, 51s);
+}
+
+TEST_F(Moments, ServersThatAreStoppedMayHideMostOfACorrection) {
+  write_from(11s, 12s);
+  write_from(33s, 60s);
+  change_leader();
+  write_from(55s, 62s);
+  expect_doubt(38s);
+  EXPECT_EQ(at(11s).last, Index{2});
+  EXPECT_EQ(at(61s).time, 61s);
+}
+
+TEST_F(Moments, OrAllOfIt) {
+  write_from(11s, 12s);
+  write_from(33s, 60s);
+  EXPECT_EQ(at(38s).time, 38s);
+  change_leader();
+  write_from(70s, 72s);
+  expect_doubt(38s);
+  EXPECT_EQ(at(11s).last, Index{2});
+  EXPECT_EQ(at(71s).time, 71s);
+}
+
+TEST_F(Moments, AStallBeforeAFailoverIsNoJumpOfTheClocks) {
+  write_from(11s, 12s);
+  write({33s});
+  log_.back().elapsed = std::chrono::floor<WallTime>(state::kMaxTick);
+  write_from(34s, 60s);
+  change_leader();
+  write_from(70s, 72s);
+  EXPECT_EQ(at(38s).time, 38s);
 }
 
 TEST_F(Moments, ClocksMayHaveGotAheadInSteps) {
