@@ -18,6 +18,10 @@ became `ASourceWhoseManifestHasLostItsTailOffersNoOldStateAndFailsItsChecks`.
 
 **Cost.** One more read of the MANIFEST for each checkpoint and `verify`.
 
-**Left as it was.** With 400 KB of a recent table ruined, the server still stopped. A debugger showed that a compaction,
-which the backup's flush had set off, met the damage first. That stops a server whatever caused the flush, and the
-backup came from another.
+**Damage beyond parity.** With 400 KB of a recent table ruined, the server still stopped, because a compaction that the
+backup's flush had set off met the damage first. A server's compaction now fails instead, and notes a flaw. RocksDB may
+drop the read's error, so the sync of its folder is failed too, and nothing is installed. Compactions then halt until
+the store is replaced or `verify` finds it sound. If 64 tables pile up first, the server stops as before. The tests are
+`ServersCompaction.FailsAtDamageButLosesNothingAndStopsNobody` and `test_a_compaction_that_meets_damage_stops_no_server`.
+The fixture of `test_damaged_tables.py` had kept its damage away from compactions, and now puts it in their way. Its
+first form could not come back: the compaction at a restored server's start deleted the table while a test damaged it.

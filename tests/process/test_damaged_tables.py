@@ -14,23 +14,19 @@ NOTES = [os.urandom(5000).hex() for _ in range(300)]
 
 @pytest.fixture
 def charts(cluster, folder):
-    """It was restored from a backup, so no server's log can make its store again."""
+    """It was restored from a backup, so no server's log can make its store again. The charts come after
+    the compaction at its start, so they are in a recent table, which the next one reads."""
     (folder / "charts.zwr").write_text("".join(f'^PAT({n})="{note}"\n' for n, note in enumerate(NOTES)))
-    cluster.client("load", folder / "charts.zwr")
-    source = cluster.leader()
-
-    def is_compacted():
-        """Else a compaction could read a bad block first. Each backup flushes a table with a bookmark."""
-        cluster.admin("backup", folder / "backups", "--server", source.id)
-        return all(b"bookmark" not in table.read_bytes() for table in (folder / "backups/files").iterdir()
-                   if table.stat().st_size > 1e6) or shutil.rmtree(folder / "backups")
-
-    wait_for(is_compacted, what="the charts to have a table of their own")
+    cluster.client("set", "^DRUG", "aspirin")
+    cluster.admin("backup", folder / "backups")
     cluster.stop()
     with restored(folder / "backups", folder / "restored") as copy:
         for server in copy.servers.values():
             (server.data / "pause-scrub").touch()  # So that each test chooses what finds the damage.
         copy.await_sound()
+        copy.client("load", folder / "charts.zwr")
+        for server in copy.servers:
+            copy.admin("backup", folder / "flushed", "--server", server)
         yield copy
         for server in copy.servers.values():
             print(server.log.read_text()[-3000:])  # Shown if the test fails.
@@ -93,6 +89,22 @@ def test_a_cluster_whose_every_store_is_damaged_serves_on_and_says_so(charts):
     assert charts.admin("verify", check=False).stdout.count("DAMAGED") == 3
     wait_for(lambda: charts.admin("status", check=False).stdout.count("store is damaged") == 3, what="advice")
     assert charts.client("incr", "^DOSE") == "1"
+
+
+def test_a_compaction_that_meets_damage_stops_no_server(charts, folder):
+    damaged = charts.followers()[0]
+    charts.admin("backup", folder / "later", "--server", damaged.id)  # So no later one reads that table.
+    ruin(damaged, 5)
+
+    def has_found_it():
+        """Each backup flushes a table that overlaps the charts."""
+        charts.client("incr", "^ZDOSE")
+        charts.admin("backup", folder / "later", "--server", damaged.id, "--patience", 1, check=False)
+        return "stored data is damaged" in damaged.log.read_text()
+
+    wait_for(has_found_it)
+    check_mended(charts)
+    assert damaged.running
 
 
 def test_a_backup_turns_from_a_damaged_source_to_a_sound_one(charts, folder):

@@ -9,6 +9,23 @@ constexpr uint64_t kNoLimit = uint64_t{1} << 62;
 
 }  // namespace
 
+void CompactionLimit::run_singly(bool singly) {
+  const MutexLock lock(mutex_);
+  runs_singly_ = singly;
+  limit_threads();
+}
+
+void CompactionLimit::halt(bool halts) {
+  const MutexLock lock(mutex_);
+  is_halted_ = halts;
+  limit_threads();
+}
+
+void CompactionLimit::limit_threads() const {
+  const int usual = runs_singly_ ? 1 : -1;
+  threads_->SetMaxOutstandingTask(is_halted_ ? 0 : usual);
+}
+
 void CompactionLimit::on_begun(int job, const std::vector<std::string>& inputs) {
   uint64_t bytes = 0;
   for (const std::string& table : inputs) {

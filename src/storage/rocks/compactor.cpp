@@ -81,10 +81,12 @@ void Compactor::wake() {
 }
 
 void Compactor::work() {
-  for (bool rests = false; !rests && !stopping_;) {
+  for (bool rests = false; !rests && !stopping_ && !engine_.are_compactions_halted();) {
     tell_news();
+    engine_.begin_compacting();
     const CompactionPolicy::Action action = policy_.next(BootClock::now());
     std::visit([this](const auto& what) { carry_out(what); }, action);
+    engine_.end_compacting();
     rests = std::holds_alternative<CompactionPolicy::Rest>(action);
   }
 }
@@ -135,7 +137,7 @@ void Compactor::carry_out(const CompactionPolicy::Tidied& /*tidied*/) {
   if (news_.deleted.empty() && std::exchange(is_untidy_, false)) engine_.set_note(kUntidyKey, std::nullopt);
 }
 
-// False if there is no room.
+// False if there is no room, or damage is in the way.
 bool Compactor::compact(const Span& span, std::atomic<bool>* canceled) {
   const rocksdb::Range range(span.begin, span.end);
   rocksdb::CompactRangeOptions options;
@@ -143,6 +145,7 @@ bool Compactor::compact(const Span& span, std::atomic<bool>* canceled) {
   options.bottommost_level_compaction = rocksdb::BottommostLevelCompaction::kForceOptimized;
   options.canceled = canceled;
   const rocksdb::Status status = engine_.db().CompactRange(options, &range.start, &range.limit);
+  if (DamageWatch::damage_in_compaction() || engine_.are_compactions_halted()) return false;
   if (!stopping_ && !status.IsCompactionTooLarge() && !status.IsManualCompactionPaused())
     engine_.check(status);
   return status.ok();

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "base/file.h"
 #include "base/log.h"
 #include "base/threads/mutex.h"
 #include "storage/files/stop.h"
@@ -13,6 +14,8 @@
 
 namespace larch::storage {
 namespace {
+
+constexpr const char* kFlawMark = "FLAWED";
 
 struct Watches {
   Mutex mutex;
@@ -30,9 +33,19 @@ bool& is_reading_again() {
   return again;
 }
 
+struct Compaction {
+  bool is_running = false;
+  std::optional<std::string> damage;
+};
+
+Compaction& compaction_of_thread() {
+  thread_local Compaction compaction;
+  return compaction;
+}
+
 }  // namespace
 
-DamageWatch::DamageWatch(Path folder) : folder_(std::move(folder)) {
+DamageWatch::DamageWatch(Path folder) : folder_(std::move(folder)), is_flawed_(exists(folder_ / kFlawMark)) {
   const MutexLock lock(watches().mutex);
   watches().newest_first.insert(watches().newest_first.begin(), this);
 }
@@ -46,6 +59,23 @@ void DamageWatch::arm() {
   const MutexLock lock(watches().mutex);
   if (noted_) throw Damaged(*noted_);
   armed_ = true;
+}
+
+void DamageWatch::note_flaw(std::string_view flaw) {
+  if (is_flawed_.exchange(true)) return;
+  log::error("stored data is damaged: {}. This server goes on, and will copy a sound server's store", flaw);
+  or_stop(folder_, [&] { replace_file(folder_ / kFlawMark, flaw); });
+}
+
+void DamageWatch::forget_flaw() {
+  std::filesystem::remove(folder_ / kFlawMark);
+  is_flawed_ = false;
+}
+
+void DamageWatch::set_compacting(bool is_compacting) { compaction_of_thread() = {is_compacting}; }
+
+const std::optional<std::string>& DamageWatch::damage_in_compaction() {
+  return compaction_of_thread().damage;
 }
 
 std::optional<Path> DamageWatch::folder_named_in(const std::string& text) {
@@ -79,6 +109,10 @@ void DamageWatch::report(const std::string& damage) {
     return !mentions(".sst") || mentions(each->folder_ / "");
   });
   if (watch == watches().newest_first.end()) return;
+  if ((*watch)->armed_ && compaction_of_thread().is_running) {
+    compaction_of_thread().damage = damage;
+    return;
+  }
   if ((*watch)->armed_) stop_on_damage((*watch)->folder_, damage);
   (*watch)->noted_ = damage;
 }

@@ -16,6 +16,7 @@ namespace larch::storage {
 namespace {
 
 constexpr uint64_t kUrgentMemtables = 3;
+constexpr uint64_t kMostTablesLeftUncompacted = 2 * WritePace::kLevel0FilesAtLeastRate;
 constexpr int kCompactionNiceness = 6;
 constexpr std::string_view kGapsKey{"\0\0gaps", 6};
 
@@ -54,10 +55,15 @@ class Engine::Listener final : public rocksdb::EventListener {
     engine_.durable_index_ = engine_.bookmark(rocksdb::kPersistedTier).index.value;
     engine_.flushed_bytes_ += flush.table_properties.data_size;
     engine_.measure_backlog();
+    if (engine_.are_compactions_halted() && engine_.level0_files_ >= kMostTablesLeftUncompacted)
+      stop_on_damage(engine_.folder_,
+                     "a compaction can't read a table, and the store can't do without it any longer");
     engine_.pins_.revoke_oldest_while(
         [&] { return engine_.pinned_memtable_bytes() > engine_.memory_bytes_ / 2; }, Pins::Spare::some);
   }
   void OnCompactionCompleted(rocksdb::DB* /*db*/, const rocksdb::CompactionJobInfo& compaction) override {
+    if (const auto& damage = DamageWatch::damage_in_compaction(); damage && compaction.status.ok())
+      stop_on_damage(engine_.folder_, *damage);
     engine_.compacted_bytes_ += compaction.stats.total_output_bytes;
     engine_.tables_written_ += compaction.output_files.size();
     engine_.limit_.on_ended(compaction.job_id);
@@ -69,6 +75,7 @@ class Engine::Listener final : public rocksdb::EventListener {
   // It runs on the compacting thread, which should yield to requests but never starve.
   void OnCompactionBegin(rocksdb::DB* /*db*/, const rocksdb::CompactionJobInfo& compaction) override {
     ::setpriority(PRIO_PROCESS, ::gettid(), kCompactionNiceness);
+    engine_.begin_compacting();
     engine_.limit_.on_begun(compaction.job_id, compaction.input_files);
     engine_.limit_compactions();
     if (compaction.compaction_reason == rocksdb::CompactionReason::kManualCompaction &&
@@ -79,7 +86,8 @@ class Engine::Listener final : public rocksdb::EventListener {
   void OnTableFileDeleted(const rocksdb::TableFileDeletionInfo& /*table*/) override {
     engine_.limit_.on_table_deleted();
   }
-  void OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/, rocksdb::Status* status) override {
+  void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* status) override {
+    if (reason == rocksdb::BackgroundErrorReason::kCompaction && !engine_.end_compacting()) *status = {};
     engine_.check(*status);
   }
 
@@ -93,6 +101,7 @@ Engine::Engine(Path folder, const StoreOptions& options)
       memory_bytes_(options.memory_bytes),
       table_bytes_(memtable_bytes(options.memory_bytes)),
       most_free_bytes_(options.most_free_bytes),
+      serves_(options.serves),
       may_warn_of_memory_(options.serves),
       pace_(memtable_bytes(options.memory_bytes)),
       gap_cache_(options.most_gaps),
@@ -257,6 +266,15 @@ void Engine::limit_compactions() {
   const MutexLock lock(measuring_);
   limit_.set(*db_, space());
   refusals_ = property(rocksdb::DB::Properties::kBackgroundErrors);  // Any other error stops the process.
+}
+
+bool Engine::end_compacting() {
+  const std::optional<std::string> damage = DamageWatch::damage_in_compaction();
+  DamageWatch::set_compacting(false);
+  if (!damage) return true;
+  limit_.halt(true);
+  damage_watch_.note_flaw(*damage);
+  return false;
 }
 
 std::atomic<bool>& Engine::watch_for_compaction_from(size_t level) {

@@ -41,6 +41,7 @@ class Engine {
   GapCache& gap_cache() { return gap_cache_; }
   Trails& trails() { return trails_; }
   WritePace& pace() { return pace_; }
+  DamageWatch& damage_watch() { return damage_watch_; }
   Pins& pins() { return pins_; }
   CheckpointLinks& checkpoint_links() { return checkpoint_links_; }
   uint64_t most_skips() const { return most_skips_; }
@@ -76,6 +77,13 @@ class Engine {
   void revoke_views_that_eat_the_reserve();
   bool checkpoints_eat_the_reserve();
 
+  // A compacting thread's calls. If a server's has met damage in between, the second is false, and
+  // compactions are halted. The server stops only if it can't do without them until its store has been
+  // replaced.
+  void begin_compacting() const { DamageWatch::set_compacting(serves_); }
+  bool end_compacting();
+  bool are_compactions_halted() const { return limit_.is_halted(); }
+  void resume_compactions() { limit_.halt(false); }
   void compact_one_at_a_time(bool singly) { limit_.run_singly(singly); }
   uint64_t tables_written() const { return tables_written_; }  // By compactions.
   uint64_t refusals() const { return refusals_; }              // Of RocksDB's own, for want of room.
@@ -101,6 +109,7 @@ class Engine {
   const uint64_t memory_bytes_;
   const uint64_t table_bytes_;
   const uint64_t most_free_bytes_;
+  const bool serves_;
   std::atomic<bool> closing_ = false;
   std::atomic<bool> doomed_ = false;
   std::atomic<uint64_t> durable_index_ = 0;

@@ -6,11 +6,8 @@
 #include <thread>
 
 #include "base/codec.h"
-#include "base/file.h"
-#include "base/log.h"
 #include "storage/checkpoint/mending.h"
 #include "storage/files/scan_pace.h"
-#include "storage/files/stop.h"
 #include "storage/rocks/clearing.h"
 #include "storage/rocks/compactor.h"
 #include "storage/rocks/engine.h"
@@ -23,7 +20,6 @@ namespace {
 
 constexpr Duration kStall = 100ms;
 constexpr size_t kCheckingThreads = 4;
-constexpr const char* kFlawMark = "FLAWED";
 
 std::vector<Span> kills_in(const state::Changes& changes) {
   std::vector<Span> kills;
@@ -43,8 +39,7 @@ RocksStore::RocksStore(const Path& folder, const StoreOptions& options)
     : options_(options),
       engine_(std::make_shared<Engine>(folder, options)),
       clearing_(std::make_unique<Clearing>(*engine_, options.most_point_deletes)),
-      compactor_(std::make_unique<Compactor>(*engine_, options.bytes_worth_reclaiming)),
-      is_flawed_(exists(folder / kFlawMark)) {
+      compactor_(std::make_unique<Compactor>(*engine_, options.bytes_worth_reclaiming)) {
   engine_->start_surveys(gap_around);
 }
 
@@ -167,7 +162,7 @@ void RocksStore::check_manifest() {
 }
 
 void RocksStore::check_tables(const std::stop_token& stop) {
-  const bool was_flawed = is_flawed_;
+  const bool was_flawed = is_flawed();
   check_manifest();
   const std::vector<CheckpointFile> all = tables();
   std::atomic<size_t> next = 0;
@@ -183,15 +178,13 @@ void RocksStore::check_tables(const std::stop_token& stop) {
   for (std::future<void>& check : checks) check = std::async(std::launch::async, check_some);
   for (std::future<void>& check : checks) check.get();
   if (!was_flawed) return;
-  std::filesystem::remove(folder() / kFlawMark);
-  is_flawed_ = false;
+  engine_->resume_compactions();
+  engine_->damage_watch().forget_flaw();
 }
 
-void RocksStore::note_flaw(std::string_view flaw) {
-  if (is_flawed_.exchange(true)) return;
-  log::error("stored data is damaged: {}. This server goes on, and will copy a sound server's store", flaw);
-  or_stop(folder(), [&] { replace_file(folder() / kFlawMark, flaw); });
-}
+void RocksStore::note_flaw(std::string_view flaw) { engine_->damage_watch().note_flaw(flaw); }
+
+bool RocksStore::is_flawed() const { return engine_->damage_watch().is_flawed(); }
 
 std::map<std::string, uint64_t> RocksStore::counters() {
   std::map<std::string, uint64_t> counters = engine_->counters();

@@ -58,7 +58,7 @@ class RocksStore final : public state::Store {
   void check_tables(const std::stop_token& stop);
   // For damage that was found beside RocksDB, and has shaped no answer. The note outlasts a restart.
   void note_flaw(std::string_view flaw);
-  bool is_flawed() const { return is_flawed_; }
+  bool is_flawed() const;
   // Sizes and backlogs by name, for metrics.
   std::map<std::string, uint64_t> counters();
   // Waits for the surveys of gaps and the reclaiming of space that have been asked for so far.
@@ -87,7 +87,6 @@ class RocksStore final : public state::Store {
   std::atomic<Duration> longest_write_{};
   std::atomic<uint64_t> stalls_ = 0;
   std::atomic<bool> short_of_space_ = false;
-  std::atomic<bool> is_flawed_;
   uint64_t deletes_since_survey_ = 0;  // The writer's alone.
 };
 

@@ -99,6 +99,8 @@ struct Directory final : rocksdb::FSDirectoryWrapper {
   }
   IOStatus FsyncWithDirOptions(const IOOptions& io, Debug* debug,
                                const rocksdb::DirFsyncOptions& options) override {
+    // A compaction's last step before its tables count. It may have dropped the error of the read.
+    if (const auto& damage = DamageWatch::damage_in_compaction()) return IOStatus::Corruption(*damage);
     return checked(FSDirectoryWrapper::FsyncWithDirOptions(io, debug, options));
   }
 };

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 #include <sys/syscall.h>
@@ -127,6 +128,37 @@ TEST(CompactionDeathTest, ATableThatWasCutShortIsDamage) {
   EXPECT_EXIT(compact_damage(), testing::ExitedWithCode(kDiskFailureExitCode), "stored data is damaged");
   EXPECT_THROW(RocksStore(scratch / "store", {}), Damaged);
 }
+
+using ServersCompaction = testing::TestWithParam<Harm>;
+
+TEST_P(ServersCompaction, FailsAtDamageButLosesNothingAndStopsNobody) {
+  const Scratch scratch;
+  const Path table = fill(scratch / "store");
+  const uint64_t data_bytes = data_bytes_in(table);
+  const std::string whole = read_file(table);
+  RocksStore store(scratch / "store", {.memory_bytes = 8 << 20, .serves = true});
+  EXPECT_EQ(read_all(store, Use::pinned_forward), kKeys);  // So that its tables are open.
+  std::filesystem::remove(parity_path(table));
+  harm(table, data_bytes, GetParam());
+  Index index;
+  const auto flush_a_wide_table = [&] {
+    index = index + 1;
+    store.write({.nodes = {{"A", ""}, {"Z", ""}}, .bookmark = {index}});
+    for (store.start_flush(); store.durable_index() < index;) std::this_thread::sleep_for(1ms);
+  };
+  for (int tables = 0; tables < 4; ++tables) flush_a_wide_table();
+  while (!store.is_flawed()) std::this_thread::sleep_for(1ms);
+  flush_a_wide_table();
+
+  File(table, O_WRONLY).write(0, whole);
+  store.check_tables({});
+  EXPECT_FALSE(store.is_flawed());
+  while (store.counters().at("level0_files") >= 4) std::this_thread::sleep_for(1ms);
+  EXPECT_EQ(read_all(store, Use::forward), kKeys);
+}
+
+INSTANTIATE_TEST_SUITE_P(AnyBlock, ServersCompaction,
+                         testing::Values(Harm::first_block, Harm::middle_block, Harm::last_block));
 
 class Mending : public testing::TestWithParam<bool> {
  protected:
