@@ -7,6 +7,7 @@ namespace {
 constexpr size_t kMostWaiting = 1024;
 constexpr size_t kMostBacklog = 8 << 20;
 constexpr size_t kReaderThreads = 4;
+constexpr size_t kMostUnlistedMerges = 16;
 
 }  // namespace
 
@@ -14,10 +15,27 @@ ChangeService::ChangeService(net::Loop& loop, wire::Transport& transport, storag
     : loop_(loop),
       transport_(transport),
       folder_(folder),
-      keeper_(folder.changes_folder(),
-              [&folder](uint64_t kept) { return folder.store()->space().room_for_kept_log(kept) / 2; }),
+      keeper_(folder.changes_folder(), [this](uint64_t kept) { return room_for(kept); }),
       readers_(
           {.name = "change-reader", .threads = kReaderThreads, .niceness = 5, .most_waiting = kMostWaiting}) {
+}
+
+ChangeService::~ChangeService() {
+  keeper_.close();
+  let_go_of_store();
+}
+
+FeedLag ChangeService::lag() const {
+  if (keeper_.is_pressed()) return FeedLag::holds_bulk_work;
+  return keeper_.unlisted_merges() < kMostUnlistedMerges ? FeedLag::none : FeedLag::holds_merges;
+}
+
+// On a disk that is all but full, they keep their size.
+uint64_t ChangeService::room_for(uint64_t kept) {
+  const storage::DiskSpace space = folder_.store()->space();
+  kept_when_desperate_ =
+      space.is_desperate() ? std::optional(kept_when_desperate_.value_or(kept)) : std::nullopt;
+  return std::min(space.room_for_changes(kept), kept_when_desperate_.value_or(UINT64_MAX));
 }
 
 void ChangeService::record(state::Machine& machine) {

@@ -3,6 +3,7 @@
 #include "feed/kept/keeper.h"
 #include "feed/kept/pages.h"
 #include "net/loop.h"
+#include "server/feed_lag.h"
 #include "state/machine.h"
 #include "storage/data_folder.h"
 #include "wire/transport.h"
@@ -13,7 +14,7 @@ namespace larch::server {
 class ChangeService {
  public:
   ChangeService(net::Loop& loop, wire::Transport& transport, storage::DataFolder& folder);
-  ~ChangeService() { let_go_of_store(); }
+  ~ChangeService();
   ChangeService(const ChangeService&) = delete;
   ChangeService& operator=(const ChangeService&) = delete;
 
@@ -26,9 +27,11 @@ class ChangeService {
   void serve(wire::ConnectionId archive, const wire::AdminCall& call);
 
   const feed::Files& files() const { return keeper_.files(); }
+  FeedLag lag() const;
 
  private:
   void let_go_of_store();
+  uint64_t room_for(uint64_t kept);
   void answer(wire::ConnectionId connection, std::function<wire::Message()> make);
 
   net::Loop& loop_;
@@ -36,6 +39,7 @@ class ChangeService {
   storage::DataFolder& folder_;
   std::weak_ptr<storage::RocksStore> store_;
   consensus::Epochs epochs_;
+  std::optional<uint64_t> kept_when_desperate_;  // The keeper's thread's.
   feed::Keeper keeper_;
   feed::Pages pages_{keeper_.files()};
   Chores readers_;

@@ -45,6 +45,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void read_changes(wire::ConnectionId connection, const wire::WantChanges& wish) override {
     changes_.serve(connection, wish);
   }
+  FeedLag feed_lag() const override { return changes_.lag(); }
   void abandon_admin(wire::ConnectionId connection) override;
   void keep_acts(const std::vector<state::Act>& unlogged) override;
   std::vector<state::Act> kept_acts() const override;

@@ -87,8 +87,7 @@ struct Batch {
   std::vector<LargeMerge> merges;
 
   size_t memory() const;
-  // Any thread's call. It passes over large merges that lie outside the roots. Throws Error if the store has
-  // taken a view back.
+  // Any thread's call. It passes over large merges that lie outside the roots.
   void for_each_piece(const OnPiece& visit, const std::vector<Key>& roots = {Key()}) const;
 };
 

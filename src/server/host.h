@@ -6,6 +6,7 @@
 
 #include "consensus/raft.h"
 #include "server/escrow/preview.h"
+#include "server/feed_lag.h"
 #include "server/leader/scouting.h"
 #include "server/reads/read_job.h"
 #include "state/notes.h"
@@ -39,6 +40,7 @@ class Host {
   virtual void run_admin(wire::ConnectionId connection, wire::AdminCall call) = 0;
   // The host sends the ChangesPage itself.
   virtual void read_changes(wire::ConnectionId /*connection*/, const wire::WantChanges& /*wish*/) {}
+  virtual FeedLag feed_lag() const { return FeedLag::none; }
   // Nobody waits for those replies any more.
   virtual void abandon_admin(wire::ConnectionId /*connection*/) {}
   // In order, and durable before a later run_admin gives anything away. Nothing follows.

@@ -35,8 +35,8 @@ struct Changes {
 };
 
 // A store that is short of memory revokes what is pinned, but spares a scan of everything, which may take
-// hours.
-enum class Grip { walk, whole_scan };
+// hours. It never revokes the feed's.
+enum class Grip { walk, whole_scan, feed };
 // So many cursors of a whole scan, made one after another, can move at once.
 inline constexpr size_t kLanesOfScan = 16;
 

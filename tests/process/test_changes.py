@@ -6,12 +6,13 @@ import select
 import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from archiving import archiving, restored
-from cluster import LARCH, larch, wait_for
+from cluster import LARCH, Server, larch, wait_for
 from load import clinic_load
 
 
@@ -116,6 +117,30 @@ assert next(feed).ref == ("C",)
 
 def test_large_transactions_and_merges_come_whole_and_in_their_place(cluster):
     python(cluster, LARGE)
+
+
+MERGES = """
+db = larch.connect(timeout=None)
+with db.deferred():
+    for n in range(20_000):
+        db["INDEX", 0, n] = ""
+for n in range(1, 50):
+    db.merge(("INDEX", n), ("INDEX", 0))
+for n in range(30):
+    db.merge(("WORK", n), ("INDEX",))
+    db["ORD", n] = "aspirin"
+    db.kill(("WORK", n))
+"""
+
+
+def test_servers_that_stop_while_large_merges_are_listed_leave_no_gap(cluster):
+    start = position_of(cluster.client("extract"))
+    python(cluster, MERGES)
+    with ThreadPoolExecutor() as threads:
+        list(threads.map(Server.restart, cluster.servers.values()))
+    cluster.client("set", "^ORD(30)", "saline")
+    orders = changes(cluster, "--timeout", 100, "--after", start, "^ORD")
+    assert [order["ref"] for order in orders] == [f"^ORD({n})" for n in range(31)]
 
 
 WRITER = """

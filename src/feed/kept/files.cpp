@@ -139,7 +139,9 @@ void Files::begin_after(Place place) {
 }
 
 void Files::add(const Piece& piece) {
-  LARCH_CHECK(piece.through.place > through_);
+  if (piece.through.place <= through_)
+    throw OutOfOrder("the change " + text_of(piece.through.place) + " comes after " + text_of(through_));
+  if (unwritten_.size() >= kFullFrameBytes) write();
   if (unwritten_.empty() && offset_ > 0 &&
       (offset_ >= kFileBytes || expanded_ >= kMostExpandedBytes ||
        BootClock::now() - begun_ > kLongestFile)) {
@@ -148,19 +150,18 @@ void Files::add(const Piece& piece) {
   }
   codec::Encoder(unwritten_).put(piece);
   through_ = piece.through.place;
-  if (unwritten_.size() >= kFullFrameBytes) write();
 }
 
 void Files::write() {
   if (unwritten_.empty()) return;
   const std::string frame = frame_of(unwritten_, through_, after_, offset_);
-  expanded_ += unwritten_.size();
-  unwritten_.clear();
   MutexLock lock(mutex_);
   const std::shared_ptr<const storage::File> file = file_;
   lock.unlock();
   file->write(offset_, frame);
   offset_ += frame.size();
+  expanded_ += unwritten_.size();
+  unwritten_.clear();
   lock.lock();
   bytes_ += frame.size();
   listed_.back().bytes += frame.size();
@@ -171,7 +172,12 @@ void Files::sync() {
   MutexLock lock(mutex_);
   const std::shared_ptr<const storage::File> file = file_;
   lock.unlock();
-  if (file) file->sync();
+  try {
+    if (file) file->sync();
+  } catch (const std::system_error& error) {
+    // Whatever the cause, a second try could succeed though the bytes are gone.
+    throw std::system_error(std::make_error_code(std::errc::io_error), error.what());
+  }
 }
 
 void Files::drop_oldest_while(const std::function<bool(const Listed&, Place, uint64_t)>& is_due) {

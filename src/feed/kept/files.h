@@ -24,17 +24,22 @@ struct Segment {
   Place read(Place from, uint64_t& offset, const std::function<bool(const Piece&)>& visit) const;
 };
 
-// One thread writes, and any may do the rest. Failures are std::system_error.
+struct OutOfOrder : std::runtime_error {
+  using runtime_error::runtime_error;
+};
+
+// One thread writes, and any may do the rest. Failures are std::system_error, and after any but EIO the call
+// may be made again.
 class Files {
  public:
   static constexpr uint64_t kFileBytes = 4 << 20;
 
   explicit Files(storage::Path folder);
 
-  // What follows replaces all that is after this place. It comes before the first add, and after a failure.
+  // What follows replaces all that is after this place. It comes before the first add.
   void begin_after(Place place);
-  void add(const Piece& piece);
-  void write();  // Lets readers see what has been added.
+  void add(const Piece& piece);  // Throws OutOfOrder.
+  void write();                  // Lets readers see what has been added.
 
   void sync();  // Makes durable what has been written.
   // These spare the last file.

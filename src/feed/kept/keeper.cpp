@@ -1,16 +1,20 @@
 #include "feed/kept/keeper.h"
 
 #include "base/log.h"
+#include "storage/files/stop.h"
 
 namespace larch::feed {
 namespace {
 
 constexpr uint64_t kLeastRoom = 2 * Files::kFileBytes;  // Even on a full disk, for readers that keep up.
-constexpr uint64_t kMostWaitingBytes = 256 << 20;
+constexpr uint64_t kMostUnreportedBytes = 4 << 20;
 constexpr Duration kPause = 4ms;  // Saves the applier most wake-ups, and lets frames compress.
 constexpr Duration kTrimPeriod = 100ms;
-constexpr Duration kPauseAfterFailure = 1s;
-constexpr Duration kLongestSettling = 3s;
+
+bool may_pass(const std::system_error& error) {
+  const int code = error.code().value();
+  return code == ENOSPC || code == EDQUOT || code == EMFILE || code == ENFILE;
+}
 
 }  // namespace
 
@@ -19,75 +23,90 @@ Keeper::Keeper(storage::Path folder, std::function<uint64_t(uint64_t)> room)
       room_(std::move(room)),
       writer_({.name = "change-keeper"}, [this](auto& batches) { keep(batches); }) {}
 
-Keeper::~Keeper() {
+void Keeper::close() {
+  if (!is_closing_.exchange(true) && unlisted_merges_ > 0)
+    log::info("waiting until the feed has the nodes of {} large merges", unlisted_merges_.load());
   settle();
-  is_closing_ = true;
+}
+
+uint64_t Keeper::waiting_bytes() const {
+  const uint64_t kept = kept_bytes_;  // First, so that it is never the larger.
+  return added_bytes_ - kept;
 }
 
 void Keeper::add(Batch&& batch) {
-  // One long gap is better than many.
-  const bool is_full = added_bytes_ - kept_bytes_ > (is_dropping_ ? 0 : kMostWaitingBytes);
-  if (is_full && !is_dropping_)
-    log::warning("changes come faster than they can be kept, so this server's feed has a gap at entry {}",
-                 batch.first.value);
-  is_dropping_ = is_full;
-  if (is_full) return;
+  while (waiting_bytes() > kMostWaitingBytes) std::this_thread::sleep_for(kPause);
   added_bytes_ += batch.memory();
+  unlisted_merges_ += batch.merges.size();
   writer_.submit(std::move(batch));
 }
 
-bool Keeper::settle(const std::function<bool()>& is_urgent) {
-  const uint64_t added = added_bytes_;
-  const Instant deadline = BootClock::now() + kLongestSettling;
-  while (kept_bytes_ < added && BootClock::now() < deadline) {
+void Keeper::settle(const std::function<bool()>& is_urgent) {
+  for (const uint64_t added = added_bytes_; kept_bytes_ < added;) {
     std::this_thread::sleep_for(2 * kPause);
-    if (is_urgent()) break;
+    if (kept_bytes_ < added && is_urgent()) delays_urgent_flush_ = true;
   }
-  const bool is_written = kept_bytes_ >= added;
+  delays_urgent_flush_ = false;
   try {
     files_.sync();
-    return is_written;
   } catch (const std::system_error& error) {
-    log::warning("a power cut may leave a gap in this server's feed: {}", error.what());
-    return false;
+    storage::stop_on_disk_error(error.what());
   }
 }
 
 void Keeper::keep(std::vector<Batch>& batches) {
   uint64_t bytes = 0;
-  for (Batch& batch : batches) {
-    bytes += batch.memory();
-    or_leave_gap([&] {
-      if (batch.first != next_) {
-        files_.write();
-        if (next_) files_.sync();
-        files_.begin_after({batch.first - 1});
-      }
-      batch.for_each_piece([this](const Piece& piece) {
-        if (is_closing_) throw std::runtime_error("the server is stopping");
-        files_.add(piece);
-        if (piece.changes.size() >= Piece::kFullBytes) trim();  // One merge may be larger than the room.
-      });
-      next_ = batch.last + 1;
+  const auto report = [&] {
+    persist([this] {
+      files_.write();
+      trim();
     });
+    kept_bytes_ += std::exchange(bytes, 0);
+  };
+  for (Batch& batch : batches) {
+    if (!batch.merges.empty() || bytes > kMostUnreportedBytes) report();
+    keep(batch);
+    bytes += batch.memory();
+    unlisted_merges_ -= batch.merges.size();
     batch = {};
   }
-  or_leave_gap([this] {
-    files_.write();
-    trim();
-  });
-  kept_bytes_ += bytes;
+  report();
   std::this_thread::sleep_for(kPause);
 }
 
-void Keeper::or_leave_gap(const std::function<void()>& work) {
-  if (!next_ && BootClock::now() < next_try_) return;
+void Keeper::keep(const Batch& batch) {
+  if (batch.first != next_) {
+    persist([&] {
+      files_.write();
+      files_.sync();
+      files_.begin_after({batch.first - 1});
+    });
+  }
+  next_ = batch.last + 1;
   try {
-    work();
-  } catch (const std::runtime_error& error) {
-    log::warning("this server's feed of changes has a gap: {}", error.what());
+    batch.for_each_piece([this](const Piece& piece) {
+      persist([&] {
+        if (piece.changes.size() >= Piece::kFullBytes) trim();  // One merge may be larger than the room.
+        files_.add(piece);
+      });
+    });
+  } catch (const OutOfOrder& error) {
+    // Every server would meet it, and again at every start, so it must not stop them.
+    log::error("this server's feed of changes has a gap: {}", error.what());
     next_ = {};
-    next_try_ = BootClock::now() + kPauseAfterFailure;
+  }
+}
+
+void Keeper::persist(const std::function<void()>& work) {
+  for (bool has_failed = false;; has_failed = true) {
+    try {
+      if (has_failed) trim();
+      return work();
+    } catch (const std::system_error& error) {
+      if (!may_pass(error) || is_closing_ || is_pressed()) storage::stop_on_disk_error(error.what());
+      if (!has_failed) log::warning("this server's feed of changes has to wait: {}", error.what());
+    }
+    std::this_thread::sleep_for(kTrimPeriod);
   }
 }
 

@@ -142,6 +142,7 @@ void LargeWrites::advance(Instant now, SessionId session) {
     if (!parts_.attachments.attached(first.attachment)) continue;
     if (must_await_term(command)) return awaiting_term_.push_back(session);
     if (!first.is_scouted && needs_scout(now, command)) return send_scout(session, kHeavy);
+    if (first.is_large_merge && holds_merges_) return awaiting_feed_.push_back(session);
     if (!takes_turns(first)) continue;
     if (first.weight > kHeavy && is_shut(now) && std::holds_alternative<wire::Escrowed>(first.message))
       deposits_heavy_until_ = now + kWariness;
@@ -193,6 +194,11 @@ void LargeWrites::poll(Instant now, bool followers_lag) {
   unapplied_.forget_applied();
   while (!awaiting_term_.empty() && parts_.proposer.first_entry_applied())
     advance(now, take_first(awaiting_term_));
+  while (!awaiting_feed_.empty() && !holds_merges_) {
+    const SessionId session = take_first(awaiting_feed_);
+    held_.at(session).front().is_scouted = false;  // What its scout read may have gone cold.
+    advance(now, session);
+  }
   while (!awaiting_long_scout_.empty() && long_scouts_ < kMostLongScouts) {
     const SessionId session = take_first(awaiting_long_scout_);
     if (parts_.attachments.attached(held_.at(session).front().attachment)) {

@@ -35,8 +35,10 @@ class LargeWrites {
   void submit(Instant now, AttachmentId attachment, wire::Message&& message);
   void on_applied(const state::Outcome& outcome) { merging_ = outcome.merging; }
   void on_scouted(Instant now, const Scouting::OfRequest& scouted, Duration took);
-  // While followers lag, large writes only trickle.
+  // While followers or the feed lag, large writes only trickle.
   void poll(Instant now, bool followers_lag);
+  // While that is so, no large merge begins.
+  void hold_merges(bool holds) { holds_merges_ = holds; }
   // Keepers have taken heavy requests that are kept waiting here. A new leader would apply them all at once.
   bool holds_heavy_deposits(Instant now) const { return now < deposits_heavy_until_; }
 
@@ -80,12 +82,14 @@ class LargeWrites {
   // Each of those sessions is in one of these, unless its scout is out.
   std::deque<SessionId> awaiting_term_;
   std::deque<SessionId> awaiting_long_scout_;
+  std::deque<SessionId> awaiting_feed_;
   std::deque<SessionId> turns_;
   std::deque<SessionId> turns_of_conditions_;
   size_t long_scouts_ = 0;
   size_t owed_to_writes_ = 0;  // The work that `turns_` may pass before the other line's next turn.
 
   bool followers_lag_ = false;
+  bool holds_merges_ = false;
   Instant next_trickle_;
   Instant wary_until_ = Instant::min();  // No read goes unweighed until then.
   Instant deposits_heavy_until_ = Instant::min();

@@ -20,7 +20,7 @@ bool ends_payload(const Input& input) {
 
 struct PinnedSource {
   PinnedSource(Store& store, const Overlay& pending, const Span& span)
-      : pinned(store.pin(Grip::walk)), tree(*pinned) {
+      : pinned(store.pin(Grip::feed)), tree(*pinned) {
     pending.copy_into(tree, span);
   }
 

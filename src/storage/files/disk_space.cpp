@@ -14,6 +14,7 @@ constexpr uint64_t kTablesInCompaction = 48;
 constexpr uint64_t kShareOfSpareRoom = 4;
 constexpr uint64_t kOldTablesInRoom = 6;
 constexpr uint64_t kMostKeptLog = uint64_t{512} << 30;
+constexpr uint64_t kLeastShareOfChanges = 50;
 
 uint64_t for_log_and_flushes(const DiskSpace& disk) {
   return std::min(kForLog, disk.capacity / kLogShareOfSmallDisk) + disk.unflushed;
@@ -40,6 +41,10 @@ uint64_t DiskSpace::room_for_compactions(uint64_t running) const {
 
 uint64_t DiskSpace::room_for_kept_log(uint64_t kept) const {
   return std::min((free + kept - std::min(free + kept, 2 * reserve())) / 2, kMostKeptLog);
+}
+
+uint64_t DiskSpace::room_for_changes(uint64_t kept) const {
+  return std::max(room_for_kept_log(kept) / 2, capacity / kLeastShareOfChanges);
 }
 
 uint64_t DiskSpace::room_for_held_log(uint64_t log) const {

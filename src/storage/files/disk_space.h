@@ -35,6 +35,8 @@ struct DiskSpace {
   bool is_tight() const { return free < 2 * reserve(); }
   // For the log that is kept for other servers, which has `kept` now. It is gone before the disk is tight.
   uint64_t room_for_kept_log(uint64_t kept) const;
+  // For the feed, likewise. But nothing can replace that, so a small share of the disk always stays its own.
+  uint64_t room_for_changes(uint64_t kept) const;
   // For the log that others still lack, if all of the log now takes that much.
   uint64_t room_for_held_log(uint64_t log) const;
   // Whether readers must let go of replaced tables, before those fill the disk and stop the server.

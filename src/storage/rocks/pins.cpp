@@ -5,6 +5,7 @@
 namespace larch::storage {
 
 void Pins::add(Pin& pin, state::Grip grip) {
+  if (grip == state::Grip::feed) return;  // Flushes wait for it, so it holds on to little.
   const MutexLock lock(mutex_);
   pins_.push_back(&pin);
   if (grip == state::Grip::whole_scan) whole_scans_.push_back(&pin);

@@ -24,7 +24,7 @@ class PinnedReader final : public Reader,
   PinnedReader(std::shared_ptr<Engine> engine, state::Grip grip)
       : engine_(std::move(engine)),
         grip_(grip),
-        lanes_(grip == state::Grip::walk ? kLanes : state::kLanesOfScan) {
+        lanes_(grip == state::Grip::whole_scan ? state::kLanesOfScan : kLanes) {
     std::vector<View> views = engine_->views_of_one_instant(lanes_.size());
     for (size_t lane = 0; lane < lanes_.size(); ++lane) lanes_.at(lane).view = std::move(views[lane]);
     engine_->pins().add(*this, grip);

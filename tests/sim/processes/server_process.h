@@ -59,6 +59,7 @@ class ServerProcess final : public Process, private server::Host {
   void replace(ServerProcess& forerunner);
   void stall_log(Duration span) { log_stalled_until_ = timeline().now() + span; }
   void stall_store(Duration span) { store_stalled_until_ = timeline().now() + span; }
+  void set_feed_lag(server::FeedLag lag) { feed_lag_ = lag; }
   // As if their ranges held millions of deleted keys.
   void stall_scouts(Duration span) { scouts_stalled_until_ = timeline().now() + span; }
   // As if those that name a revocation were stuck behind other bytes on their connections.
@@ -96,6 +97,7 @@ class ServerProcess final : public Process, private server::Host {
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
   void raise_folder_format(uint32_t format) override;
   uint32_t folder_format() const override { return folder_.format; }
+  server::FeedLag feed_lag() const override { return feed_lag_; }
   uint64_t draw_secret() override { return random().next(); }
   void stop(const std::string& why) override { timeline().fail("{} stops: {}", name(), why); }
   void give_up(const consensus::Parting& parting) override;
@@ -135,6 +137,7 @@ class ServerProcess final : public Process, private server::Host {
   Time log_stalled_until_{};
   Time store_stalled_until_{};
   Time scouts_stalled_until_{};
+  server::FeedLag feed_lag_ = server::FeedLag::none;
   Duration disk_delay_{};
   Duration sync_delay_{};
   bool withholds_revocations_ = false;

@@ -27,6 +27,23 @@ TEST_P(LaggingStore, LargeWritesTrickleWhileEveryFollowerHasOne) {
   EXPECT_LT(time_of_load(), 500ms);
 }
 
+TEST_P(LaggingStore, OnlyLargeMergesWaitForAFeedThatLags) {
+  sim::Setup setup = quiet();
+  setup.state.small_merge.nodes = 2;
+  begin(setup);
+  Caller& clinician = open(0);
+  for (int64_t node = 0; node < 5; ++node)
+    ASSERT_TRUE(call(clinician, Update(Set{Key::of("INDEX", node), ""})).ok());
+  leader().set_feed_lag(server::FeedLag::holds_bulk_work);
+  run(100ms);
+  const Pending large = start(open(1), Merge{.destination = Key::of("WORK"), .source = Key::of("INDEX")});
+  EXPECT_LT(keep_writing(clinician, 1500ms), 50ms);
+  EXPECT_TRUE(call(clinician, Merge{.destination = Key::of("COPY"), .source = Key::of("INDEX", 1)}).ok());
+  EXPECT_FALSE(large->has_value());
+  leader().set_feed_lag(server::FeedLag::none);
+  EXPECT_TRUE(await(large).ok());
+}
+
 TEST_P(LaggingStore, ANewLeaderThatHasOneGivesWay) {
   begin(quiet());
   ServerProcess& lagging = follower(0);

@@ -9,7 +9,6 @@
 #include "feed/subscriber.h"
 #include "replica/log/change_archive.h"
 #include "storage/rocks/rocks_store.h"
-#include "support/known_issue.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::feed {
@@ -64,6 +63,10 @@ struct Server {
   bool is_up = true;
 };
 
+Place reach_after(const Keeper& keeper, uint64_t entry) {
+  return replica::search_changes(keeper.files(), {{entry}}, {{1000}}, {}, {});
+}
+
 TEST(KeptChanges, HaveNoGapThoughTheyComeFasterThanTheyAreWritten) {
   constexpr uint64_t kEntries = 50;  // Of 6 MiB.
   const storage::Scratch folder;
@@ -76,17 +79,43 @@ TEST(KeptChanges, HaveNoGapThoughTheyComeFasterThanTheyAreWritten) {
   });
   keeper.add(batch_of(1));
   has_stalled.wait();
-  for (uint64_t entry = 2; entry < kEntries; ++entry) keeper.add(batch_of(entry, 0, 1 << 20));
+  std::atomic<uint64_t> entry = 2;
+  std::jthread applier([&] {
+    for (; entry <= kEntries; ++entry) keeper.add(batch_of(entry, 0, 1 << 20));
+  });
+  for (uint64_t before = 0; !keeper.is_pressed() || std::exchange(before, entry) != entry;)
+    std::this_thread::sleep_for(200ms);
+  EXPECT_LT(entry, kEntries);
   may_go_on.count_down();
-  while (!keeper.settle()) std::this_thread::yield();
-  keeper.add(batch_of(kEntries));
-  while (!keeper.settle()) std::this_thread::yield();
-  Pages pages(keeper.files());
-  const auto status_after = [&](uint64_t entry) {
-    return pages.answer({.roots = {Key{}}, .after = text_of(end_of(entry))}, Pages::Authors::hidden).status;
-  };
-  ASSERT_EQ(status_after(1), Status::ok);
-  expect_broken(status_after(kEntries - 2) == Status::ok);
+  applier.join();
+  keeper.settle();
+  EXPECT_EQ(reach_after(keeper, 0), Place{{kEntries}});
+}
+
+TEST(KeptChanges, HaveNoGapAfterADiskWasFull) {
+  const storage::Scratch folder;
+  std::atomic<bool> has_failed = false;
+  Keeper keeper(folder.path(), [&](uint64_t /*taken*/) {
+    if (!has_failed.exchange(true)) throw std::system_error(ENOSPC, std::generic_category());
+    return UINT64_MAX;
+  });
+  for (uint64_t entry = 1; entry <= 3; ++entry) keeper.add(batch_of(entry, 0, Piece::kFullBytes));
+  keeper.settle();
+  EXPECT_TRUE(has_failed);
+  EXPECT_EQ(reach_after(keeper, 0), Place{{3}});
+}
+
+TEST(KeptChanges, APieceOutOfOrderLeavesAGapAndStopsNoServer) {
+  const storage::Scratch folder;
+  Keeper keeper(folder.path(), [](uint64_t /*taken*/) { return UINT64_MAX; });
+  for (uint64_t entry = 1; entry <= 4; ++entry) {
+    Batch batch = batch_of(entry);
+    if (entry == 2) batch.pieces.insert(0, batch_of(1).pieces);
+    keeper.add(std::move(batch));
+  }
+  keeper.settle();
+  EXPECT_EQ(reach_after(keeper, 0), Place{{1}});
+  EXPECT_EQ(reach_after(keeper, 2), Place{{4}});
 }
 
 TEST(KeptChanges, GrowOldByTheTimeThatPassesAndNotByTheTimeOfDay) {
@@ -239,7 +268,6 @@ TEST(Keeper, WhatItKeepsIsBoundedAndEndsWithTheNewest) {
     Keeper keeper(folder.path(), [](uint64_t /*kept*/) { return 0; });
     for (uint64_t entry = first; entry <= std::max<uint64_t>(first, 40); ++entry)
       keeper.add({{entry}, {entry}, codec::encode(Piece{.through = end_of(entry), .changes = changes})});
-    while (!keeper.settle()) continue;
   }
   const Files files(folder.path());
   EXPECT_LE(files.bytes(), 2 * Files::kFileBytes);

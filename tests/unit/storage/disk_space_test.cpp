@@ -10,6 +10,12 @@
 namespace larch::storage {
 namespace {
 
+TEST(DiskSpace, TheFeedKeepsAShareOfAFullDisk) {
+  const DiskSpace full{.capacity = 1'000'000'000'000};
+  EXPECT_EQ(full.room_for_kept_log(1 << 20), 0U);
+  EXPECT_EQ(full.room_for_changes(1 << 20), 20'000'000'000U);
+}
+
 // A store of 1 MiB tables, whose compactions have fallen behind a load of many ranges at once.
 class CompactionSpace : public testing::Test {
  protected:
