@@ -6,10 +6,12 @@
 
 **Cause.** A doubtful disk may have forgotten a promotion, so the voters wait for `larch site resume`. The simulated operator never gives it.
 
-**Fix.** None. The seed passes now only because a later change shifted its run, so another seed can meet it. Either the simulated operator should resume, which needs a second reader, or the one sound replica's word should do.
+**Fix.** The servers are right, and the test was wrong. Those two replicas could have been promoted without the third,
+and serving would then drop their writes unannounced: that is the planted bug `ask_an_empty_standby`. So the simulated
+operator now resumes, but only after healing, and only while most of a standby's disks are known to be bad. Any other
+wait still fails the run.
 
-**Tests.** None.
+**Tests.** `Sites.RestartedVotersNeedAnOperatorsWordIfTheStandbyMayHaveForgottenItsPromotion` demands the wait, and then
+the recovery.
 
 **Cost.** None.
-
-Seed 4024 also stalled, both with and without the fixes to sites: an arbiter led, and no store reached its log. Nobody has looked into that.

@@ -4,8 +4,8 @@
 #include "consensus/members/layout.h"
 #include "consensus/raft_impl.h"
 
-// An arbiter is a server whose store is lost, and which never asks for another. Its log is the second copy of
-// whatever only one store has.
+// An arbiter is a server whose store is lost, and which never asks for another. Its log is a copy of
+// whatever too few stores have.
 namespace larch::consensus {
 
 Stored RaftImpl::held_by_stores(const Leader& leader) const {
@@ -15,8 +15,8 @@ Stored RaftImpl::held_by_stores(const Leader& leader) const {
     const Progress& progress = leader.followers.at(member.id);
     return progress.store == StoreHealth::absent ? Index{} : progress.counted;
   };
-  const Index by_two = reached_by(Enough::to_store, log_.membership(), Index{}, held_by);
-  Stored stored{by_two, by_two};
+  const Index by_enough = reached_by(Enough::to_outlast, log_.membership(), Index{}, held_by);
+  Stored stored{by_enough, by_enough};
   for (const Member& member : log_.membership().members) {
     if (member.is_seated() && member.has_store()) stored.by_all = std::min(stored.by_all, held_by(member));
   }
@@ -26,7 +26,7 @@ Stored RaftImpl::held_by_stores(const Leader& leader) const {
 void RaftImpl::shed_log() {
   const Index settled = std::min(commit_, writes_.synced());
   if (settled < delivered_ || fetch_ != Fetch::none) return;
-  Index through = std::min(stored_.by_two, settled);
+  Index through = std::min(stored_.by_enough, settled);
   if (!short_of_space_) {
     through = std::min(log_.keeping(options_.retained_bytes, through),
                        std::max(stored_.by_all, log_.keeping(options_.arbiter_bytes, through)));
@@ -43,7 +43,7 @@ void RaftImpl::shed_log() {
 
 bool RaftImpl::is_overfull() const {
   return is_arbiter_ &&
-         (short_of_space_ || log_.bytes_between(stored_.by_two, commit_) > options_.overfull_bytes);
+         (short_of_space_ || log_.bytes_between(stored_.by_enough, commit_) > options_.overfull_bytes);
 }
 
 // An arbiter can't be a silent site's copy for ever. If two stores are left, the silent voters become
@@ -51,7 +51,7 @@ bool RaftImpl::is_overfull() const {
 // spared.
 void RaftImpl::relieve_arbiters(const Leader& leader) {
   if (std::ranges::none_of(leader.followers, [](const auto& each) { return each.second.is_overfull; }) ||
-      are_sound(Enough::to_store, leader, log_.membership()))
+      are_sound(Enough::to_outlast, leader, log_.membership()))
     return;
   Membership wanted = log_.membership();
   for (Member& member : wanted.members) {

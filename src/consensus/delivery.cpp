@@ -75,7 +75,7 @@ void RaftImpl::on_store_durable(Index index, Index wanted) {
         std::max(wanted - 1, log_.keeping(std::min(options_.archive_bytes, room_for_held_log_), index)));
   // An arbiter lets commits leave every other store behind, and those could not copy this one.
   if (store_flawed_ && !short_of_space_)
-    through = std::min(through, (leading() != nullptr ? held_by_stores(*leading()) : stored_).by_two);
+    through = std::min(through, (leading() != nullptr ? held_by_stores(*leading()) : stored_).by_enough);
   if (const Leader* leader = leading()) {
     const Index held_from = log_.keeping(
         short_of_space_ ? options_.in_flight_bytes : std::min(options_.held_bytes, room_for_held_log_),

@@ -54,9 +54,9 @@ struct Voucher {
 
 // How far the voters that have stores hold the log.
 struct Stored {
-  Index by_two;  // At two sites, if the voters span them.
+  Index by_enough;  // Enough::to_outlast.
   Index by_all;
-  LARCH_OPEN_FIELDS(by_two, by_all)
+  LARCH_OPEN_FIELDS(by_enough, by_all)
 };
 
 // Without entries it is a heartbeat.
@@ -122,7 +122,10 @@ struct Message {
   Roll roll;
   Term forced;     // Of the forcing that the sender holds, if any.
   Term promotion;  // The latest that the sender has heard of.
-  LARCH_OPEN_FIELDS(from, to, term, nonce, trust, address, body, admission, roll, forced, promotion)
+  bool promotion_is_unfinished = false;
+  Term called_off;  // As in Raft.
+  LARCH_OPEN_FIELDS(from, to, term, nonce, trust, address, body, admission, roll, forced, promotion,
+                    promotion_is_unfinished, called_off)
 };
 
 }  // namespace larch::consensus

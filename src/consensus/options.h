@@ -43,7 +43,7 @@ struct Options {
   size_t retained_bytes = size_t{256} << 20;  // Log kept behind the store, for followers that come back.
   size_t held_bytes = size_t{16} << 30;       // The same, while a live follower still needs it.
   size_t archive_bytes = size_t{4} << 30;     // The same, while an archive lacks it.
-  size_t arbiter_bytes = size_t{1} << 30;  // The same on an arbiter, while a voter lacks it and two have it.
+  size_t arbiter_bytes = size_t{1} << 30;     // The same on an arbiter, while a voter lacks it.
   // An arbiter that holds this much for a silent site has that site's voters made replicas.
   size_t overfull_bytes = size_t{4} << 30;
   size_t deposit_bytes = size_t{256} << 10;  // Kept by one follower.

@@ -236,6 +236,25 @@ TEST_P(Sites, AnArbitersLogStaysBoundedWhileASiteIsAway) {
   EXPECT_LT(server(5).folder().log.entries.size(), 20);
 }
 
+TEST_P(Sites, FiveVotesWithAnArbiterOutlastTheLossOfTwoDisks) {
+  begin(with_short_log(laid_out("vv|vv|a")));
+  Caller& writer = open_writer();
+  for (const uint64_t id : {2, 4}) server(id).kill();
+  keep_writing(writer, 3s);
+  for (const uint64_t id : {1, 3}) reboot(server(id), Folder{});
+  for (const uint64_t id : {2, 4}) server(id).start();
+  EXPECT_LT(keep_writing(writer, 3s), 5s);
+}
+
+TEST_P(Sites, RestartedVotersNeedAnOperatorsWordIfTheStandbyMayHaveForgottenItsPromotion) {
+  begin(laid_out("vvv|rrr"));
+  open_writer();
+  lose("main");
+  for (const uint64_t id : {4, 5}) reboot(server(id), Folder{});
+  revive("main");
+  EXPECT_FALSE(run_until([this] { return world().leader() != nullptr; }, 5s));
+}
+
 TEST_P(Sites, AFullArbiterKeepsTheOnlySecondCopy) {
   sim::Setup setup = with_short_log(laid_out("v|v|a"));
   setup.raft.overfull_bytes = 0;
