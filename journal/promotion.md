@@ -82,6 +82,23 @@ Its log may hold writes that the earlier promotion lost, and that a person has e
 When all such servers are silent, the standby's disks and messages are the same as if nothing had been promoted. At first the tool only warned then. It now needs
 [the operator's separate word](bugs/k2-second-standby-brings-back-lost-writes.md).
 
+## Passing silence
+
+Three rounds of testers got past rules that worked out which silent site could have been promoted. All went by the heirs' list of members, which is as old as their log.
+So the burden is now the other way round: every store that is silent or has lost data needs the operator's word, unless one of these proofs clears it.
+
+| It is cleared if | Because |
+|---|---|
+| No server is silent | Whatever is left has been seen. |
+| The best heir has a vote, and has run since it followed a leader | Any promotion would have fenced it, or found it off. |
+| It is a voter, and the sound servers that answer could commit | No member has changed without one of them, and a site of voters is promoted only by fencing one. |
+| It is at the site with most of the votes | That site is promoted only by fencing every store of the others. |
+| It is the only one that is at the heirs' own site or unknown to their log | A promotion needs two. |
+
+The second to fourth fail once a server has another site's fence. A promotion's term ends in its best heir's id, so that running one's own again needs no word.
+
+The fourth holds only while the heirs are members, at their site. Heirs that were removed while away have the same disks as any standby after a power cut. Nor can the tool doubt a site that neither their log nor the operator's file names.
+
 ## The arbiter's log
 
 While a site was away, the arbiter kept all that it lacked, until the disk was full and the database could not grow.

@@ -1,4 +1,4 @@
-# An unfinished promotion stops the cluster later (the loss is fixed, the stop is not)
+# An unfinished promotion stopped the cluster later
 
 **Found by** the tester of sites.
 
@@ -7,13 +7,15 @@ everybody, and the advised `promote` then discarded 50 writes.
 
 **Cause.** A fence outlasts its promotion, and `promote` chose a site by its role.
 
-**Fix.** When all are fenced, `promote` picks the site with the newest log, and it [refuses any
-other](promote-drops-arbiters-log.md).
+**Fix.** Messages and agents' news now say whether the sender knows of any vote in a promotion's election. `site resume`
+gives the voters a term, by the operator's clock, and every message passes it on. A fence before that term, with no vote
+known, fences nobody, and whoever holds it drops it. That is safe since the election needs every heir, and one that has
+dropped its fence never votes. A promotion that has finished fences as before, whatever the operator said. When all are
+fenced, `promote` picks the site with the newest log.
 
-**Tests.** `Promotion.ThatNeverFinishedStopsNothingLater` expects the stop as a known issue, and no loss.
+**Tests.** `Promotion.ThatNeverFinishedStopsNothingLater` and `Promotion.ThatHasFinishedIsNotCalledOff`.
 
-**Cost.** Until the operator acts nothing serves, and then every session ends.
+**Cost.** Two fields in each message between servers.
 
-**Not built.** `site resume` must not overrule a fence, since that promotion may have finished. An heir that restarts
-before it has voted could drop its own fence. But other heirs and agents may have passed it on, and recalling that needs
-a new record in every message.
+**Left.** The term is kept in memory. So the old fence still stops the cluster, with no loss, if all the voters restart
+together and then meet it, or if a server or agent of 0.8.0 brings it.

@@ -6,8 +6,8 @@
 
 **Cause.** Only silent servers get their site from `larch.toml`, so the site seems to have one server.
 
-**Fix.** None yet. One rule would probably end this and its two neighbours: ask for `--not-promoted` whenever a silent store is missing from the best log, or is new there.
+**Fix.** [Every silent or emptied store is in doubt](../promotion.md#passing-silence), unless a proof clears it.
 
-**Tests.** None yet.
+**Tests.** `PassingSilence.NeedsAWordForAnAddedSiteWithAnEmptyFolder`.
 
-**Cost.** None.
+**Cost.** `--not-promoted`, in that case too.

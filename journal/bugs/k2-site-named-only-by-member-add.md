@@ -6,8 +6,8 @@
 
 **Cause.** The check trusts `larch.toml`, whose default site is `main`.
 
-**Fix.** None yet. One rule would probably end this and its two neighbours: ask for `--not-promoted` whenever a silent store is missing from the best log, or is new there.
+**Fix.** [Every silent or emptied store is in doubt](../promotion.md#passing-silence), unless a proof clears it.
 
-**Tests.** None yet.
+**Tests.** `PassingSilence.NeedsAWordForAddedServersWhereverTheFilePutsThem`.
 
-**Cost.** None.
+**Cost.** `--not-promoted`, in that case too.

@@ -6,8 +6,10 @@
 
 **Cause.** Founders ask who could have been promoted, and not who could hold data.
 
-**Fix.** None yet.
+**Fix.** A first election waits for an answer from every replica. The advice, and the question of `site resume`, now ask
+whether a silent one holds data.
 
-**Tests.** `test_voters_that_are_formed_again_wait_for_a_lone_replica`, an expected failure.
+**Tests.** `test_voters_that_are_formed_again_wait_for_a_lone_replica`, and
+`LastCopy.VotersThatWereFormedAgainElectNobodyPastAReplica`, with one replica emptied.
 
-**Cost.** None.
+**Cost.** A new cluster whose replicas have not all started needs `larch site resume`.

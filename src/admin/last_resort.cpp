@@ -212,7 +212,8 @@ Term term_beyond_reach(const ClusterStatus& cluster, std::chrono::system_clock::
       std::clamp<int64_t>((now - consensus::kForcedTermsBegin) / 1us, 0, int64_t{1} << 52))};
   Term least;
   for (const ServerStatus& server : cluster.servers)
-    least = std::max(least, std::max(server.term, server.promotion) + consensus::kForcedLeap);
+    least = std::max(least,
+                     std::max({server.term, server.promotion, server.called_off}) + consensus::kForcedLeap);
   // A clock that is behind can't put forcings in order, but still keeps them apart.
   return by_clock >= least
              ? by_clock

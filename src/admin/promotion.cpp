@@ -5,11 +5,14 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "admin/last_resort.h"
 #include "consensus/members/quorums.h"
 #include "consensus/members/standby.h"
 
 namespace larch::admin {
 namespace {
+
+constexpr uint64_t kServersInATerm = 1 << 16;
 
 std::vector<uint64_t> numbers_of(const std::vector<ServerId>& ids) {
   std::vector<uint64_t> numbers(ids.size());
@@ -127,49 +130,56 @@ void check_missed_no_promotion(const ServerStatus& best, const ClusterStatus& cl
       has_it ? "" : way_to_forget_promotion(best, cluster)));
 }
 
-// Those that may have been promoted, for all that the servers that answer can tell. A site with most of the
-// votes is left out, since it may always have gone on alone, and the account says what that loses.
-std::set<std::string> sites_in_doubt(const consensus::Membership& known, const ClusterStatus& cluster) {
-  using consensus::Enough, consensus::Member;
-  std::set<ServerId> unaware;
-  std::map<std::string, size_t> may_know;
-  std::set<std::string> have_grown;
-  for (const ServerStatus& server : cluster.servers) {
-    if (server.reachable && !server.lost_data) {
-      unaware.insert(server.id);
-    } else if (server.place && !server.is_arbiter()) {
-      ++may_know[server.place->site];
-      if (known.find(server.id) == nullptr) have_grown.insert(server.place->site);
-    }
-  }
-  const consensus::Membership seated = known.reinstated();
-  const bool could_commit = are_enough(Enough::to_commit, seated,
-                                       [&](const Member& member) { return unaware.contains(member.id); });
-  std::set<std::string> sites = doubtful_sites(known, unaware);
-  for (const auto& site : may_know) {
-    const auto is_there = [&](const Member& member) { return member.site == site.first; };
-    if (site.second >= 2 && !are_enough(Enough::to_agree, seated, is_there) &&
-        (have_grown.contains(site.first) || (known.spans_sites() && !could_commit)))
-      sites.insert(site.first);
-  }
-  return sites;
+bool was_begun_for(const Promotion& plan, Term promotion) {
+  return std::ranges::any_of(
+      plan.heirs, [&](ServerId heir) { return (promotion.value - heir.value) % kServersInATerm == 0; });
 }
 
-// If another site was promoted, any silent store may have its writes, and be the only one that knows.
+bool can_vouch(const ServerStatus* server) {
+  return server != nullptr && server->reachable && !server->lost_data;
+}
+
+// Every site with a store that is silent or has lost data, unless its promotion would have fenced a server
+// that can vouch. Servers that the best log lacks may be anywhere, and go by their ids if need be.
+std::set<std::string> names_in_doubt(const Promotion& plan, const ClusterStatus& cluster,
+                                     bool is_any_fenced) {
+  const consensus::Membership known = cluster.find(plan.best)->membership.reinstated();
+  const bool has_kept_its_members = are_enough(consensus::Enough::to_commit, known, [&](const auto& member) {
+    return can_vouch(cluster.find(member.id));
+  });
+  std::set<std::string> names;
+  std::vector<std::string> strays;
+  for (const ServerStatus& server : cluster.servers) {
+    const consensus::Member* member = known.find(server.id);
+    if (can_vouch(&server) || (member != nullptr && !member->has_store())) continue;
+    if (member == nullptr) {
+      const bool is_at_new_site = server.place && std::ranges::count(known.members, server.place->site,
+                                                                     &consensus::Member::site) == 0;
+      strays.push_back(is_at_new_site ? server.place->site : std::to_string(server.id.value));
+    } else if (member->site == plan.site) {
+      strays.push_back(plan.site);
+    } else if (is_any_fenced || is_standby(known, member->site) ||
+               !(has_kept_its_members || is_main_site(known, member->site))) {
+      names.insert(member->site);
+    }
+  }
+  if (strays.size() >= 2) names.insert(strays.begin(), strays.end());  // A promotion needs two.
+  return names;
+}
+
+// If another site was promoted, any silent server may have its writes, and be the only one that knows.
 void check_passes_no_silent_site(const Promotion& plan, const ClusterStatus& cluster,
                                  const std::vector<std::string>& not_promoted) {
   const ServerStatus& best = *cluster.find(plan.best);
-  if (best.missed_no_promotion && !has_begun(best, cluster)) return;
-  if (std::ranges::all_of(plan.off, [&](ServerId id) { return cluster.find(id)->is_arbiter(); })) return;
-  for (const std::string& site : sites_in_doubt(best.membership, cluster)) {
-    if (site == plan.site || std::ranges::count(not_promoted, site) > 0) continue;
-    throw std::runtime_error(
-        fmt::format("site {0} may have been promoted. Then all writes since would be lost, and some that "
-                    "were listed as lost be back. Start the silent servers. Or if you know that it has not "
-                    "served since site "
-                    "{1} last followed a leader, add --not-promoted {0}",
-                    site, plan.site));
-  }
+  const bool has_rival = has_begun(best, cluster) && !was_begun_for(plan, cluster.latest_promotion());
+  if (plan.off.empty() || (best.missed_no_promotion && !has_rival)) return;
+  const std::set<std::string> names = names_in_doubt(plan, cluster, has_rival);
+  if (std::ranges::includes(std::set(not_promoted.begin(), not_promoted.end()), names)) return;
+  throw std::runtime_error(fmt::format(
+      "these sites or servers may have been promoted: {}. Then all writes since would be lost, and some that "
+      "were listed as lost be back. Start the silent servers. Or if you know that none of those has taken "
+      "over, by a promotion or a move, since site {} last followed a leader, add --not-promoted {}",
+      fmt::join(names, ", "), plan.site, fmt::join(names, " --not-promoted ")));
 }
 
 // A write that needed both sites may have reached only one voter of this one.
@@ -204,6 +214,11 @@ void check_can_move_to(const std::string& site, const ClusterStatus& cluster) {
 }
 
 }  // namespace
+
+Term Promotion::term_at(const ClusterStatus& surveyed, std::chrono::system_clock::time_point now) const {
+  const Term least = term_beyond_reach(surveyed, now);
+  return least + (best.value - least.value) % kServersInATerm;
+}
 
 // The heirs come first, since they may refuse.
 std::vector<Promotion::Order> Promotion::orders(const ClusterStatus& surveyed, Term term) const {

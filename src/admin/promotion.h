@@ -25,6 +25,8 @@ struct Promotion {
   std::vector<ServerId> off;     // By the operator's word.
   std::string account;           // For the operator to read first.
 
+  // Its last bits name the best heir, so that a fence shows which site it was for.
+  Term term_at(const ClusterStatus& surveyed, std::chrono::system_clock::time_point now) const;
   // Each must be done before the next is given. They may stop anywhere, and a new promotion begin.
   // The operator's word must have been true at some time since that survey.
   std::vector<Order> orders(const ClusterStatus& surveyed, Term term) const;
@@ -35,7 +37,8 @@ struct Promotion {
 };
 
 // Without a `site` it takes the standby, unless a site other than `home` leads. Throws std::runtime_error
-// with the reason if that site can't be promoted. `not_promoted` are silent sites, by the operator's word.
+// with the reason if that site can't be promoted. `not_promoted` are silent sites or servers, by the
+// operator's word.
 Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const std::string& home,
                          const std::vector<std::string>& not_promoted = {});
 

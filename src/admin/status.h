@@ -33,6 +33,7 @@ struct ServerStatus {
   consensus::Membership membership;  // Likewise, with only the members' seats and places.
   Term promotion;                    // The latest that it has heard of.
   Term finished_promotion;           // The latest that it knows to have elected a leader.
+  Term called_off;                   // Unfinished promotions before this are void.
   bool awaits_standby = false;       // To learn whether that was promoted.
   bool missed_no_promotion = false;  // It has a vote, and has run since it last followed a leader.
   uint64_t start = 0;

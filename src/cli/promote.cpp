@@ -55,10 +55,10 @@ std::string home_site(const config::Config& config) {
 }
 
 admin::Promotion plan(admin::ClusterStatus cluster, const config::Config& config, const Arguments& given) {
-  // A silent server may have joined after every log here ends.
+  // A server may have joined after every log here ends.
   for (admin::ServerStatus& server : cluster.servers) {
     const auto filed = std::ranges::find(config.servers, server.id, &config::Server::id);
-    if (!server.reachable && !server.place && filed != config.servers.end()) server.place = filed->place;
+    if (!server.last_index && !server.place && filed != config.servers.end()) server.place = filed->place;
   }
   try {
     return admin::plan_promotion(cluster, given.site, home_site(config), given.not_promoted);
@@ -91,7 +91,7 @@ void take_word(const Arguments& given, std::string_view demand) {
 
 ServerId carry_out(admin::Client& client, const admin::Promotion& promotion,
                    const admin::ClusterStatus& surveyed) {
-  const Term term = admin::term_beyond_reach(surveyed, std::chrono::system_clock::now());
+  const Term term = promotion.term_at(surveyed, std::chrono::system_clock::now());
   const auto give = [&](std::string_view wanted) {
     try {
       for (const auto& [server, verb, arguments] : promotion.orders(surveyed, term)) {
@@ -180,10 +180,15 @@ void resume(const config::Config& config, const Arguments& given) {
   if (cluster.leader || std::ranges::none_of(cluster.servers, waits))
     throw std::runtime_error(
         "nothing was changed: no server waits for a standby's answer; see `larch status`");
-  take_word(given, "Make sure that the silent site was not promoted, or two sites will serve. ");
+  const bool is_new = std::ranges::all_of(
+      cluster.servers, [](const admin::ServerStatus& server) { return server.last_index <= Index{1}; });
+  take_word(given, is_new ? "This begins an EMPTY database. Make sure that no silent replica holds any data. "
+                          : "Make sure that the silent site was not promoted, or two sites will serve. ");
+  const Term term = admin::term_beyond_reach(cluster, std::chrono::system_clock::now());
   for (const admin::ServerStatus& server : cluster.servers) {
-    if (waits(server)) client.call(server.id, "resume");
+    if (waits(server)) client.call(server.id, "resume", nlohmann::json{{"term", term.value}}.dump());
   }
+  std::cout << "The voters no longer wait for that site's word.\n" << std::flush;
   fmt::print("server {} leads\n", client.find_leader(30s).value);
 }
 
@@ -202,7 +207,8 @@ const Subcommands kPromote([](CLI::App& larch) {
   const auto [command, given] = add_command(larch, "promote", "Make the standby the cluster", promote);
   command->add_option("--site", given->site, "The site to promote, if not the standby")->type_name("NAME");
   command
-      ->add_option("--not-promoted", given->not_promoted, "Your word that this silent site was not promoted")
+      ->add_option("--not-promoted", given->not_promoted,
+                   "Your word that this silent site or server was not promoted")
       ->type_name("NAME");
   command->footer(
       "It says what may be lost, and asks for your word that the servers that don't answer are off.");

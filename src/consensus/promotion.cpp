@@ -9,8 +9,27 @@
 // latest that it has heard of, and every message carries that. A server whose log lacks it is fenced.
 namespace larch::consensus {
 
-void RaftImpl::heed_promotion(Term promotion) {
-  if (promotion <= this->promotion()) return;
+void RaftImpl::heed_promotion(Term promotion, bool is_unfinished) {
+  if (promotion == this->promotion() && !is_unfinished) promotion_is_unfinished_ = false;
+  if (promotion <= this->promotion() || (is_unfinished && promotion < called_off_)) return;
+  promotion_is_unfinished_ = is_unfinished;
+  set_promotion(promotion);
+}
+
+void RaftImpl::rule_out_promotion(Term before) {
+  missed_no_promotion_ = true;
+  called_off_ = std::max(called_off_, before);
+}
+
+// An heir that drops its fence never votes, and the promotion needs them all.
+void RaftImpl::heed_calling_off(const Message& message) {
+  called_off_ = std::max(called_off_, message.called_off);
+  if (has_unfinished_promotion() && promotion() < message.called_off && !message.promotion_is_unfinished &&
+      message.promotion == log_.membership().promotion)
+    set_promotion(message.promotion);
+}
+
+void RaftImpl::set_promotion(Term promotion) {
   step_down();
   writes_.set_promotion(promotion);
   writes_.set_forcing({});
@@ -21,7 +40,8 @@ void RaftImpl::heed_promotion(Term promotion) {
 // False if the sender has yet to hear of our promotion. Its term may be of another history, and means
 // nothing.
 bool RaftImpl::shares_promotion(const Message& message) {
-  heed_promotion(message.promotion);
+  heed_calling_off(message);
+  heed_promotion(message.promotion, message.promotion_is_unfinished);
   if (message.promotion == promotion() || planted(Bug::hear_the_unfenced)) return true;
   send(message.from, VoteReply{});
   return false;
@@ -43,7 +63,7 @@ void RaftImpl::promote(Instant now, std::vector<ServerId> heirs) {
 bool RaftImpl::is_heir() const { return is_fenced() && writes_.forcing().term == promotion(); }
 
 // Whoever a promotion did not fence was off then. So a server that has run since it last knew of no promotion
-// needs to ask nobody. Founders ask too, since they may have been formed again beside a standby that has the
+// needs to ask nobody. Founders ask too, since they may have been formed again beside a replica that has the
 // data. A restored cluster has new certificates, and may have lost its standby with the rest.
 std::string RaftImpl::standby_to_ask() const {
   const bool is_just_restored = is_newborn() && log_.last().index > Index{1};
@@ -52,7 +72,10 @@ std::string RaftImpl::standby_to_ask() const {
   std::set<ServerId> unaware = unaware_;
   if (trust_ != Trust::known_bad) unaware.insert(self_);
   if (is_newborn()) {
-    for (const auto& [server, holds] : others_hold_) unaware.insert(server);  // Even on an empty folder.
+    for (const Member& member : log_.membership().members) {
+      if (!member.is_elector() && !others_hold_.contains(member.id)) return member.site;
+    }
+    return "";
   }
   const std::set<std::string> sites = doubtful_sites(log_.membership(), unaware);
   return sites.empty() ? "" : *sites.begin();

@@ -124,8 +124,8 @@ std::optional<uint64_t> Raft::password() const {
 
 void Raft::force(Forcing forcing) { impl_->force(std::move(forcing)); }
 
-bool Raft::heed_promotion(Term promotion) {
-  impl_->heed_promotion(promotion);
+bool Raft::heed_promotion(Term promotion, bool is_unfinished) {
+  impl_->heed_promotion(promotion, is_unfinished);
   return impl_->writes().state_synced();
 }
 
@@ -135,7 +135,11 @@ Instant Raft::last_heard(ServerId id, Term before) const { return impl_->last_he
 
 void Raft::promote(Instant now, std::vector<ServerId> heirs) { impl_->promote(now, std::move(heirs)); }
 
-void Raft::rule_out_promotion() { impl_->rule_out_promotion(); }
+bool Raft::has_unfinished_promotion() const { return impl_->has_unfinished_promotion(); }
+
+void Raft::rule_out_promotion(Term before) { impl_->rule_out_promotion(before); }
+
+Term Raft::called_off() const { return impl_->called_off(); }
 
 ServerId Raft::self() const { return impl_->self(); }
 

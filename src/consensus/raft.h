@@ -64,6 +64,7 @@ struct Report {
   std::vector<std::string> outlook;
   Epochs epochs;
   Term promotion;
+  Term called_off;
   Nonce start;
   Instant made;
   bool awaits_standby = false;       // To learn whether that was promoted.
@@ -196,14 +197,17 @@ class Raft {
 
   // Unless its log has that promotion, this server is fenced: it serves nothing, and follows only a leader
   // that has it. True once that is on disk.
-  bool heed_promotion(Term promotion);
-  Term promotion() const;  // The latest that it has heard of.
+  bool heed_promotion(Term promotion, bool is_unfinished);
+  Term promotion() const;                 // The latest that it has heard of.
+  bool has_unfinished_promotion() const;  // It is fenced, and knows of no vote in that election.
   // Since this start, and before it heard of that promotion.
   Instant last_heard(ServerId id, Term before) const;
   // Once all the heirs have been told, and have waited, they elect one of them and are the only voters.
   void promote(Instant now, std::vector<ServerId> heirs);
-  // An operator's word that no standby was promoted while this server was off.
-  void rule_out_promotion();
+  // An operator's word that no standby was promoted while this server was off. It calls off any unfinished
+  // promotion `before` that term, for every server that hears this one.
+  void rule_out_promotion(Term before = {});
+  Term called_off() const;
 
   ServerId self() const;
   Nonce nonce() const;

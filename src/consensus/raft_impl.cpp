@@ -28,6 +28,7 @@ RaftImpl::RaftImpl(ServerId self, const Options& options, const Recovered& disk,
   LARCH_CHECK(options.lease <= shortened_for_drift(options.election_timeout));
   postpone_standing();
   if (planted(Bug::forget_fence)) writes_.set_promotion({});
+  promotion_is_unfinished_ = term() && term() < promotion();
 
   SnapshotPosition store = disk.store;
   if (store_lost_ && store.index < log_.start().index)
@@ -144,6 +145,7 @@ Effects RaftImpl::poll(Instant now) {
 }
 
 void RaftImpl::enter_term(Term term, ServerId vote) {
+  if (term >= promotion()) promotion_is_unfinished_ = false;
   step_down();
   writes_.set_state({term, vote, trust_ == Trust::known_bad});
 }
@@ -181,7 +183,8 @@ Message RaftImpl::envelope(ServerId to, decltype(Message::body) body) const {
           trust_,          request ? own_address_ : std::string(),
           std::move(body), writes_.admission(),
           writes_.roll(),  writes_.forcing().term,
-          promotion()};
+          promotion(),     has_unfinished_promotion(),
+          called_off_};
 }
 
 void RaftImpl::send(ServerId to, decltype(Message::body) body) {

@@ -132,10 +132,12 @@ class RaftImpl {
   void force(Forcing forcing);
 
   // promotion.cpp
-  void heed_promotion(Term promotion);
+  void heed_promotion(Term promotion, bool is_unfinished = false);
   Instant last_heard(ServerId id, Term before) const;
   void promote(Instant now, std::vector<ServerId> heirs);
-  void rule_out_promotion() { missed_no_promotion_ = true; }
+  void rule_out_promotion(Term before);
+  Term called_off() const { return called_off_; }
+  bool has_unfinished_promotion() const { return is_fenced() && promotion_is_unfinished_; }
   Term promotion() const { return writes_.state().promotion; }
   bool is_fenced() const { return promotion() > log_.membership().promotion; }
 
@@ -239,6 +241,8 @@ class RaftImpl {
   void note_missed_founding();
 
   // promotion.cpp
+  void set_promotion(Term promotion);
+  void heed_calling_off(const Message& message);
   bool shares_promotion(const Message& message);
   bool is_heir() const;
   std::string standby_to_ask() const;
@@ -373,6 +377,8 @@ class RaftImpl {
   Instant polls_since_ = kNever;
 
   bool missed_no_promotion_ = false;
+  bool promotion_is_unfinished_ = false;  // It knows of no vote in that election.
+  Term called_off_;
   std::set<ServerId> unaware_;  // Members that have answered this start, and knew of no later promotion.
   Term parted_in_;              // It holds nothing that the history of this term's leader has lost.
   Instant promote_at_;

@@ -34,6 +34,7 @@ Report RaftImpl::report(Instant now) const {
                 .outlook = outlook_of(log_.membership()),
                 .epochs = log_.membership().epochs,
                 .promotion = promotion(),
+                .called_off = called_off_,
                 .start = nonce_,
                 .made = now,
                 .awaits_standby = own_seat() != nullptr && !standby_to_ask().empty(),
@@ -140,6 +141,13 @@ std::string RaftImpl::advice(Instant now) const {
     if (trust == Trust::verified) ++trusted;
   }
   if (const std::string site = standby_to_ask(); !site.empty() && answering >= membership.quorum()) {
+    if (is_newborn()) {
+      return fmt::format(
+          "The voters are new, and can't ask site {} whether it holds this cluster's data. Start or "
+          "reconnect "
+          "its replicas, or if you know that they hold none, run `larch site resume`.",
+          site);
+    }
     return fmt::format(
         "The voters have all restarted, and can't ask site {} whether it was promoted meanwhile. Reconnect "
         "it, "

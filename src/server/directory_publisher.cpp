@@ -17,7 +17,8 @@ void DirectoryPublisher::add(wire::ConnectionId agent) {
 
 bool DirectoryPublisher::update(Instant now) {
   if (directory_.term == raft_.term() && directory_.leader == raft_.serving_leader() &&
-      directory_.promoted.term == raft_.promotion() && members_ == raft_.membership())
+      directory_.promoted.term == raft_.promotion() && directory_.promoted.called_off == raft_.called_off() &&
+      directory_.promoted.is_unfinished == raft_.has_unfinished_promotion() && members_ == raft_.membership())
     return false;
   const bool is_urgent = directory_.leader == raft_.self() || directory_.promoted.term != raft_.promotion();
   members_ = raft_.membership();

@@ -8,7 +8,9 @@ namespace larch::wire {
 struct Promoted {
   Term term;
   uint64_t proof = 0;  // Only a member can make it, so no agent can fence a cluster on its own word.
-  LARCH_OPEN_FIELDS(term, proof)
+  bool is_unfinished = false;
+  Term called_off;  // An operator has made unfinished promotions before this void.
+  LARCH_OPEN_FIELDS(term, proof, is_unfinished, called_off)
   bool operator==(const Promoted&) const = default;
 };
 

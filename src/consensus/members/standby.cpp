@@ -40,6 +40,13 @@ bool is_standby(const Membership& membership, const std::string& site) {
          (stores_at(membership, site, votes) == 0 || !(is_alone || membership.spans_sites()));
 }
 
+bool is_main_site(const Membership& membership, const std::string& site) {
+  const Membership seated = membership.reinstated();
+  if (!seated.spans_sites())
+    return !is_standby(seated, site) && stores_at(seated, site, std::mem_fn(&Member::voter)) > 0;
+  return are_enough(Enough::to_agree, seated, [&](const Member& member) { return member.site == site; });
+}
+
 std::string flaw_in_promotion(const Membership& membership, const std::string& site,
                               const std::vector<ServerId>& heirs, const std::vector<ServerId>& off) {
   const size_t needed = planted(Bug::promote_too_few) ? 2 : heirs_needed(membership, site);
@@ -61,6 +68,17 @@ std::string flaw_in_promotion(const Membership& membership, const std::string& s
         "the servers that don't answer could restart, and go on without asking site {}. Start more of them, "
         "on an empty folder if the disk is lost",
         site);
+  }
+  // So whoever promotes another site need not wonder whether this one was.
+  for (const Member& member : membership.members) {
+    if (!is_main_site(membership, site) || member.site == site || member.is_new || !member.has_store() ||
+        !among(off)(member))
+      continue;
+    return fmt::format(
+        "site {} has most of the votes, so server {} must hear of its promotion. Start that, on an empty "
+        "folder "
+        "if the disk is lost. Or go on without a promotion, as `larch status` advises",
+        site, member.id.value);
   }
   return "";
 }

@@ -13,6 +13,9 @@ namespace larch::consensus {
 // The others could commit without that site, and it does not take over by itself.
 bool is_standby(const Membership& membership, const std::string& site);
 
+// It has most of the votes, or the only voters.
+bool is_main_site(const Membership& membership, const std::string& site);
+
 // Why those servers of that site can't be promoted while the `off` stay unfenced. Empty if they can.
 std::string flaw_in_promotion(const Membership& membership, const std::string& site,
                               const std::vector<ServerId>& heirs, const std::vector<ServerId>& off);

@@ -163,7 +163,7 @@ void AdminService::serve_without_leader(Instant now, wire::ConnectionId connecti
     record(fmt::format("promote server {}", raft_.self().value));
   } else if (call.verb == "resume") {
     record(fmt::format("let server {} go on without asking the standby", raft_.self().value));
-    raft_.rule_out_promotion();
+    raft_.rule_out_promotion(arguments.contains("term") ? forced_term_in(arguments) : Term{});
   } else {
     consensus::Forcing forcing = forcing_in(arguments);
     if (raft_.leader()) throw Error(Status::retry, "this server still follows a leader");

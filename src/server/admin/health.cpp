@@ -124,6 +124,7 @@ std::string Health::to_json() const {
                            {"advice", raft.advice.empty() ? reminder : raft.advice},
                            {"promotion", raft.promotion.value},
                            {"finished_promotion", finished_promotion.value},
+                           {"called_off", raft.called_off.value},
                            {"start", raft.start.value},
                            {"clock_us", raft.made.time_since_epoch() / 1us},
                            {"awaits_standby", raft.awaits_standby},

@@ -22,6 +22,7 @@ uint64_t proof_of(Term promotion, const consensus::Raft& raft) {
 
 void check_is_latest(const consensus::Raft& raft, Term promotion) {
   if (promotion < raft.promotion()) throw Error(Status::invalid, "a later promotion has begun");
+  if (promotion < raft.called_off()) throw Error(Status::invalid, "`larch site resume` has called it off");
 }
 
 // One that has started again may have been told here that there is no promotion.
@@ -41,7 +42,7 @@ void fence(consensus::Raft& raft, const nlohmann::json& arguments) {
   const Term promotion = forced_term_in(arguments);
   check_is_latest(raft, promotion);
   if (!planted(Bug::promote_past_a_return)) check_still_off(raft, arguments);
-  if (!raft.heed_promotion(promotion)) throw Error(Status::retry, "the fence is not yet on its disk");
+  if (!raft.heed_promotion(promotion, true)) throw Error(Status::retry, "the fence is not yet on its disk");
 }
 
 void promote(Instant now, consensus::Raft& raft, const nlohmann::json& arguments) {
@@ -55,12 +56,13 @@ void promote(Instant now, consensus::Raft& raft, const nlohmann::json& arguments
 }
 
 wire::Promoted news_of_promotion(const consensus::Raft& raft) {
-  return {raft.promotion(), raft.promotion() ? proof_of(raft.promotion(), raft) : 0};
+  return {raft.promotion(), raft.promotion() ? proof_of(raft.promotion(), raft) : 0,
+          raft.has_unfinished_promotion(), raft.called_off()};
 }
 
 void heed(consensus::Raft& raft, const wire::Promoted& news) {
   if ((news.proof != 0 && news.proof == proof_of(news.term, raft)) || planted(Bug::fence_without_proof))
-    raft.heed_promotion(news.term);
+    raft.heed_promotion(news.term, news.is_unfinished);
 }
 
 }  // namespace larch::server

@@ -77,10 +77,10 @@ TEST_P(LastCopy, TheOneVoterOfASiteThatHasAWriteIsNotPassedOver) {
   ASSERT_TRUE(writes(0));
   for (const uint64_t id : {1, 2, 5}) server(id).cut_power();
   for (const uint64_t id : {1, 2}) server(id).swap_folder({});
-  for (const uint64_t id : {1, 3, 4}) server(id).start();
+  for (const uint64_t id : {1, 2, 3, 4}) server(id).start();
   EXPECT_FALSE(promote("standby"));
   EXPECT_THAT(refusal_, HasSubstr("server 5 may be the only one"));
-  for (const uint64_t id : {2, 5}) server(id).start();
+  server(5).start();
   ASSERT_TRUE(promote("standby"));
   EXPECT_EQ(span_lost({}, now()), 0s);
 }
@@ -97,7 +97,7 @@ TEST_P(LastCopy, AMajorityThatRestartsNeitherElectsNorIsPromotedPastASilentSite)
   revive("main");
   EXPECT_FALSE(elects_at_main_site());
   EXPECT_FALSE(promote("main"));
-  EXPECT_THAT(refusal_, HasSubstr("--not-promoted standby"));
+  EXPECT_THAT(refusal_, HasSubstr("server 4 must hear of its promotion"));
 }
 
 TEST_P(LastCopy, HalfOfTheVotersAreNotPromotedPastTheOtherHalfAfterARestart) {
@@ -113,16 +113,23 @@ TEST_P(LastCopy, HalfOfTheVotersAreNotPromotedPastTheOtherHalfAfterARestart) {
 }
 
 TEST_P(LastCopy, AMinorityIsNotPromotedPastASilentMajorityThatWas) {
-  begin(laid_out("vvv|vv"));
+  begin(laid_out(GetParam() % 2 == 0 ? "vvv|vv" : "vvv|rr"));
+  split_servers();
   lose("standby");
   lose("main");
   revive("main");
+  server(4).start();
   not_promoted_ = {"standby"};
+  ASSERT_FALSE(promote("main"));
+  EXPECT_THAT(refusal_, HasSubstr("server 5 must hear of its promotion"));
+  server(5).start();
   ASSERT_TRUE(promote("main"));
   not_promoted_ = {};
   lose("main");
+  lose("standby");
   revive("standby");
-  expect_broken(!promote("standby"));
+  EXPECT_FALSE(promote("standby"));
+  EXPECT_THAT(refusal_, HasSubstr("--not-promoted main"));
 }
 
 TEST_P(LastCopy, EmptyFoldersDoNotShowThatTheirSiteWasNeverPromoted) {
@@ -161,6 +168,13 @@ TEST_P(LastCopy, VotersThatWereFormedAgainElectNobodyPastAReplica) {
   formed.log.write(consensus::formation(founders));
   for (const uint64_t id : {1, 2, 3}) server(id).swap_folder(formed);
   split_servers();
+  if (GetParam() % 2 == 0) {  // One replica answers, but has nothing.
+    world().network().mend_all();
+    cut_off("main", server(4));
+    server(5).cut_power();
+    server(5).swap_folder({});
+    server(5).start();
+  }
   revive("main");
   EXPECT_FALSE(elects_at_main_site());
   world().network().mend_all();

@@ -128,8 +128,8 @@ PromotionStory::Orders PromotionStory::plan(const std::string& site) {
   }
   const admin::ClusterStatus cluster = admin::summarize(survey);
   try {
-    const Term term = admin::term_beyond_reach(cluster, consensus::kForcedTermsBegin + 24h + now());
-    return admin::plan_promotion(cluster, site, "main", not_promoted_).orders(cluster, term);
+    const admin::Promotion planned = admin::plan_promotion(cluster, site, "main", not_promoted_);
+    return planned.orders(cluster, planned.term_at(cluster, consensus::kForcedTermsBegin + 24h + now()));
   } catch (const std::runtime_error& refusal) {
     refusal_ = refusal.what();
     timeline().trace("no promotion: {}", refusal_);
@@ -162,6 +162,13 @@ bool PromotionStory::give(const Orders& orders) {
 bool PromotionStory::promote(const std::string& site) {
   run(700ms);  // The tool waits until the standby has noticed its leader's loss.
   return give(plan(site)) && run_until([this, before = served_] { return served_ > before; }, 20s);
+}
+
+void PromotionStory::resume() {
+  for (ServerProcess& each : world().servers()) {
+    if (each.running() && each.raft().report(each.now()).awaits_standby)
+      each.raft().rule_out_promotion({static_cast<uint64_t>((24h + now()) / 1us)});
+  }
 }
 
 std::set<Key> PromotionStory::kept() {

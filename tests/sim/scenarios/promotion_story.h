@@ -45,6 +45,7 @@ class PromotionStory : public Scenario {
   Orders plan(const std::string& site = "");
   bool give(const Orders& orders);
   bool promote(const std::string& site = "");  // And waits until it serves.
+  void resume();
   std::string serving_site();
   // Of the lost writes that were acknowledged between those times, how long before the second the first was.
   Duration span_lost(Time since, Time time);

@@ -417,20 +417,39 @@ TEST_P(Promotion, TheOldSiteFollowsALeaderThatItsLostEntriesRemoved) {
 
 TEST_P(Promotion, ThatNeverFinishedStopsNothingLater) {
   begin(laid_out("vvv|rr"));
-  for (const size_t number : {0, 1}) cut_off("standby", agent(number));
+  split();  // So agent 1 brings the fence later too.
   lose("main");
   run(1s);
   ASSERT_TRUE(give(plan()));
-  lose("standby");
+  run(1s);
+  GetParam() % 2 == 0 ? lose("standby") : server(5).cut_power();
   revive("main");
-  for (const uint64_t id : {1, 2, 3}) server(id).raft().rule_out_promotion();
+  resume();
   ASSERT_TRUE(writes(0, 10s));
+  ServerProcess& restarted = server(&leader() == &server(1) ? 2 : 1);
+  restarted.kill();
   world().network().mend_all();
   revive("standby");
+  restarted.start();
   run(20s);
-  expect_broken(serving_site() == "main");  // A fence outlasts the promotion that it was for.
-  ASSERT_TRUE(promote());
+  EXPECT_EQ(serving_site(), "main");
+  EXPECT_TRUE(writes(1));
   EXPECT_EQ(span_lost({}, now()), 0s);
+}
+
+TEST_P(Promotion, ThatHasFinishedIsNotCalledOff) {
+  begin(laid_out("vvv|rr"));
+  split();
+  lose("main");
+  ASSERT_TRUE(promote());
+  run(1s);
+  for (const uint64_t id : {1, 2}) server(id).start();  // Too few to elect, after a power cut.
+  resume();                                             // Falsely.
+  world().network().mend_all();
+  if (GetParam() % 2 == 0) split_servers();  // Only an agent tells them.
+  run(10s);
+  for (const uint64_t id : {1, 2}) EXPECT_EQ(server(id).raft().promotion(), server(4).raft().promotion());
+  EXPECT_EQ(serving_site(), "standby");
 }
 
 TEST_P(Promotion, IsNotNeededWhenTheLinkBreaksDuringASwapOfRoles) {
