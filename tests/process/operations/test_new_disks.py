@@ -3,7 +3,6 @@
 import shutil
 
 from cluster import larch, wait_for
-from known_issues import known_issue, promised
 
 
 def cut_power(cluster, *servers):
@@ -95,7 +94,6 @@ def test_a_silent_site_that_only_the_operators_file_knows_may_have_been_promoted
     assert "--not-promoted far" in cluster.admin("promote", "--yes", check=False).stderr
 
 
-@known_issue("Founders wait only for a standby that could have been promoted, and not for a lone replica")
 def test_voters_that_are_formed_again_wait_for_a_lone_replica(cluster):
     voters, replica = list(cluster.servers.values()), cluster.start_newcomer(4)
     cluster.admin("member", "add", 4, "--role", "replica")
@@ -107,4 +105,6 @@ def test_voters_that_are_formed_again_wait_for_a_lone_replica(cluster):
     for server in voters:
         install_again(cluster, server)
         server.start()
-    promised(cluster.client("incr", "^ORD", "--timeout", 30, check=False) != "1")
+    wait_for(lambda: advice_or_leader(cluster, "holds this cluster's data"), what="the advice")
+    assert cluster.client("incr", "^ORD", "--timeout", 3, check=False) != "1"
+    assert "EMPTY database" in cluster.admin("site", "resume", input="no\n", check=False).stdout
