@@ -85,7 +85,9 @@ def test_a_promotion_is_rehearsed_on_one_machine(make_cluster):
         assert "nothing was changed" in refusal(cluster, "promote", "--yes")
         cluster.servers[number].start()
         wait_for(lambda: cluster.status()["servers"][number - 1]["reachable"])
-    assert "server 4 leads, at site standby" in cluster.admin("promote", "--yes").stdout
+    assert "--not-promoted standby" in refusal(cluster, "promote", "--yes")  # 5 and 6 may have been.
+    said = cluster.admin("promote", "--yes", "--not-promoted", "standby").stdout
+    assert "server 4 leads, at site standby" in said
     assert cluster.client("get", "^N") == "1"
     cluster.stop()
     cluster.start().await_sound()
