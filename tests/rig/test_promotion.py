@@ -12,6 +12,8 @@ from nemesis import both_ways
 from testbed import BUILD
 from ward import busy_ward, client, cut_power, lists_of, orders_in, start
 
+NEITHER_WAS_PROMOTED = ["--not-promoted", "main", "--not-promoted", "standby"]
+
 
 @pytest.fixture
 def ward(tmp_path_factory):
@@ -116,7 +118,7 @@ def test_a_second_standby_that_missed_a_promotion_is_promoted_and_both_losses_ar
         first_lists = "".join(ward.lists())
         assert "Promote site main" in refusal(bed, "promote", "--yes", "--site", "third")
         cut_power(ward.main)
-        said = bed.admin("promote", "--yes", "--site", "third", "--not-promoted", "standby").stdout
+        said = bed.admin("promote", "--yes", "--site", "third", *NEITHER_WAS_PROMOTED).stdout
         assert "may be back" in said
         start(ward.main)
         # The third site may have had a few entries more than the standby.
@@ -333,6 +335,6 @@ def test_a_copy_that_was_set_aside_is_listed_against_a_second_promotion(tmp_path
         cut_power(ward.standby)
         start(third)
         wait_for(lambda: "unreachable" not in ward.roles()[5:], what="the third site")
-        bed.admin("promote", "--yes", "--site", "third", "--not-promoted", "standby")
+        bed.admin("promote", "--yes", "--site", "third", *NEITHER_WAS_PROMOTED)
         disk.unlink()
         wait_for(lambda: "set ^DOSE=1" in "".join(ward.lists()), what="the second list")
