@@ -68,7 +68,8 @@ class Process {
   // The same for any calls. If it gives up, they go on, and later ones wait for them.
   std::optional<Result> exchange(std::vector<larch::Call> calls, const Condition& gives_up = {});
   Ticket start(larch::Call call) { return session_->start(std::move(call)); }
-  void send(larch::Call call) { abandon(start(std::move(call))); }  // Nobody wants its result.
+  void send(larch::Call call) { abandon(start(std::move(call))); }       // Nobody wants its result.
+  void keep_turn_until(Instant end) { session_->keep_turn_until(end); }  // It never waits.
   // For a transaction's requests.
   auto restamp() {
     return [this](const Provenance& provenance) { return session_->restamp(provenance); };

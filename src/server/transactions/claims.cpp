@@ -59,6 +59,8 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
   const SessionId session = reads.session.id;
   Turn turn{attachment, std::move(reads)};
   const auto last = claims_.find(session);
+  if (const Claim& more = claim_in(turn.reads); more.hold == 0s && !more.reads.empty() && is_holder(session))
+    return grow(last->second, std::move(turn));
   // A holder claims again once it has its locks. At the back of the line it would keep those from the others.
   const bool keeps_place = last != claims_.end() && entries_.at(last->second).stage != Stage::waiting &&
                            !committing_.contains(last->second);
@@ -98,6 +100,33 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
   std::optional<Door> door;
   if (!is_in_turn && !awaited_holders_.contains(session)) door = door_for(ticket, entry);
   add(ticket, std::move(entry), std::move(door));
+}
+
+void Claims::grow(Ticket ticket, Turn turn) {
+  Entry& entry = entries_.at(ticket);
+  const Claim& more = claim_in(turn.reads);
+  const auto look = [&](const Span& /*span*/, Ticket other) {
+    const Stage its = entries_.at(other).stage;
+    turn.is_early |= other != ticket && (its == Stage::holding || its == Stage::paused);
+  };
+  for (const Span& span : more.reads) writes_.for_overlapping(span, look);
+  for (const Span& span : more.writes) reads_.for_overlapping(span, look);
+  const size_t spans = entry.reads.size() + entry.writes.size() + more.reads.size() + more.writes.size();
+  turn.is_early |= spans > 4 * kMaxClaimedSpans || bytes_ >= options_.max_held_bytes;
+  if (!turn.is_early) {
+    step_out(ticket, entry);
+    const auto add_to = [](std::vector<Span>& own, const std::vector<Span>& added) {
+      own.insert(own.end(), added.begin(), added.end());
+      own = united(std::move(own));
+    };
+    add_to(entry.reads, more.reads);
+    add_to(entry.writes, more.writes);
+    entry.bytes += weight_of(turn.reads);
+    bytes_ += weight_of(turn.reads);
+    join_line(ticket, entry);
+    hold(ticket, entry);
+  }
+  answers_.push_back(std::move(turn));
 }
 
 void Claims::add(Ticket ticket, Entry&& entry, std::optional<Door> door) {
@@ -309,6 +338,25 @@ void Claims::keep_turn(Instant now, SessionId session, Duration hold) {
   entry.end_of_turn =
       std::max(entry.end_of_turn, std::min(wanted, entry.turn_began + wire::KeepTurn::kLongestTurn));
   set_deadline(ticket, entry, entry.end_of_turn);
+  if (now + wire::KeepTurn::kEvery >= entry.longest_turn_ends) on_long_turn(entry);
+}
+
+// Each lock call behind it looks at its timeout again. A run must await its locks for theirs to begin.
+void Claims::on_long_turn(Entry& entry) {
+  entry.is_long = true;
+  wake_behind(entry);
+  std::set<Ticket> runs;
+  const auto look = [&](const Span& /*span*/, Ticket other) {
+    const Entry& its = entries_.at(other);
+    if (its.stage == Stage::waiting && !claim_in(its.turn.reads).locks.empty()) runs.insert(other);
+  };
+  for (const Span& span : entry.reads) writes_.for_overlapping(span, look);
+  for (const Span& span : entry.writes) reads_.for_overlapping(span, look);
+  for (const Ticket run : runs) {
+    std::vector<Key> names;
+    for (const ClaimedLock& lock : claim_in(entries_.at(run).turn.reads).locks) names.push_back(lock.name);
+    turn_away(entries_.at(run).session, std::move(names), answers_);
+  }
 }
 
 void Claims::hold(Ticket ticket, Entry& entry) {
@@ -323,6 +371,7 @@ void Claims::on_detached(AttachmentId attachment) {
     if (entry.turn.attachment == attachment) gone.push_back(ticket);
   }
   for (const Ticket ticket : gone) remove(ticket);
+  std::erase_if(answers_, [&](const Turn& turn) { return turn.attachment == attachment; });
 }
 
 bool Claims::is_holder(SessionId session) const {
@@ -354,7 +403,10 @@ bool Claims::holds_back(Instant now, SessionId session, const Command& command,
   if (!is_new) stage = entries_.at(ticket).stage;
   const std::vector<SessionId>& ahead = overlaps_.still_ahead_of(session);
   const bool is_early = !ahead.empty() && std::holds_alternative<Commit>(command);
-  Ticket obstacle = is_early ? claims_.at(ahead.back()) : obstacle_of_request(ticket, session, stage, spans);
+  const bool has_timed_out =
+      lock != nullptr && (is_new ? timeout == 0ms : now >= entries_.at(ticket).end_of_turn);
+  Ticket obstacle =
+      is_early ? claims_.at(ahead.back()) : obstacle_of_request(ticket, session, stage, spans, has_timed_out);
   if (!obstacle) obstacle = obstacle_of_merge(session, command, writes);
   if (!obstacle) return false;
   entries_.at(obstacle).behind.push_back(ticket);
@@ -374,13 +426,14 @@ bool Claims::holds_back(Instant now, SessionId session, const Command& command,
 
 // A holder passes those that came after it, so that no two wait for each other.
 Claims::Ticket Claims::obstacle_of_request(Ticket ticket, SessionId session, Stage stage,
-                                           const std::vector<Span>& spans) const {
+                                           const std::vector<Span>& spans, bool has_timed_out) const {
   const Ticket own = is_holder(session) ? claims_.at(session) : last_ticket_ + 1;
   Ticket latest;
   bool is_in_use = false;
   for (const Span& span : spans) {
     (stage == Stage::call ? reads_ : held_).for_overlapping(span, [&](const Span& /*span*/, Ticket other) {
       if (other >= own || (other <= latest && is_in_use)) return;
+      if (has_timed_out && entries_.at(other).is_long) return;
       const Stage its = entries_.at(other).stage;
       if (its == Stage::paused || !is_in_way_of(other, ticket, session, spans)) return;
       latest = std::max(latest, other);
@@ -517,7 +570,7 @@ void Claims::adopt_held_writes(Ticket ticket, Entry& entry) {
 
 std::vector<Claims::Turn> Claims::grant(Instant now) {
   if (lobbies_are_due_) admit_from_lobbies();
-  std::vector<Turn> turns;
+  std::vector<Turn> turns = std::exchange(answers_, {});
   for (const Ticket ticket : std::exchange(unsettled_, {})) {
     Entry& entry = entries_.at(ticket);
     if (entry.stage != Stage::waiting || entry.door) continue;
@@ -532,18 +585,18 @@ std::vector<Claims::Turn> Claims::grant(Instant now) {
   }
   for (size_t each = turns.size(); each-- > 0;) {
     for (auto& [other, name] : probes_.as_hopeless_as(turns[each].reads.session.id))
-      turn_away(other, std::move(name), turns);
+      turn_away(other, {std::move(name)}, turns);
   }
   return turns;
 }
 
 // A run would spend its turn only on learning that it must await that lock, whose timeout has yet to begin.
 // So it is told at once, and holds nobody back.
-void Claims::turn_away(SessionId session, Key taken, std::vector<Turn>& answers) {
+void Claims::turn_away(SessionId session, std::vector<Key> taken, std::vector<Turn>& answers) {
   const Ticket ticket = claims_.at(session);
   Entry& entry = entries_.at(ticket);
   if (entry.stage != Stage::waiting || !claim_in(entry.turn.reads).is_of_run) return;
-  answers.push_back({entry.turn.attachment, std::move(entry.turn.reads), {std::move(taken)}});
+  answers.push_back({entry.turn.attachment, std::move(entry.turn.reads), std::move(taken)});
   remove(ticket);
 }
 
@@ -609,7 +662,7 @@ void Claims::call_the_roll(Instant now) {
 }
 
 Instant Claims::next_due(Instant now) const {
-  if (!woken_.empty() || !unsettled_.empty() || lobbies_are_due_) return now;
+  if (!woken_.empty() || !answers_.empty() || !unsettled_.empty() || lobbies_are_due_) return now;
   return deadlines_.empty() ? kNever : deadlines_.begin()->first;
 }
 

@@ -46,7 +46,9 @@ class Claims {
         counters_(counters) {}
 
   static bool is_for(const wire::Reads& reads);  // Whether the first of them is a valid Claim.
-  // In place of the session's last. Any further reads are left for the client to send again.
+  // From a holder and with no `hold`, it adds to the present turn, unless the answer `is_early` because
+  // another turn has some of that.
+  // Otherwise it replaces the session's last. Any further reads are left for the client to send again.
   void submit(AttachmentId attachment, wire::Reads&& reads);
   // Its claim has been used, or is of no more use.
   void end(SessionId session);
@@ -116,6 +118,7 @@ class Claims {
     Duration hold{};
     Instant longest_turn_ends;
     Instant turn_began;
+    bool is_long = false;  // It has been kept beyond an ordinary turn, and so delays no lock's timeout.
     bool must_not_lose = false;
     RequestNumber commit;         // Whose verdict it waits for.
     std::vector<Span> footprint;  // Where a merge may be in that one's way.
@@ -132,6 +135,8 @@ class Claims {
   std::optional<Span> full_line_in(const SpanIndex<Ticket>& index, const Span& span, Ticket ticket) const;
   std::optional<Door> door_for(Ticket ticket, const Entry& entry) const;
   void admit_from_lobbies();
+  void grow(Ticket ticket, Turn turn);
+  void on_long_turn(Entry& entry);
   void hold(Ticket ticket, Entry& entry);
   void remove(Ticket ticket);
   void set_deadline(Ticket ticket, Entry& entry, Instant deadline);
@@ -140,13 +145,13 @@ class Claims {
   Ticket obstacle_of(Ticket ticket, const Entry& entry, std::set<Ticket>& overlapped) const;
   bool is_far_from_turn(const Entry& entry) const;
   Turn begin_turn(Instant now, Ticket ticket, Entry& entry, const std::set<Ticket>& overlapped);
-  Ticket obstacle_of_request(Ticket ticket, SessionId session, Stage stage,
-                             const std::vector<Span>& spans) const;
+  Ticket obstacle_of_request(Ticket ticket, SessionId session, Stage stage, const std::vector<Span>& spans,
+                             bool has_timed_out) const;
   Ticket obstacle_of_merge(SessionId session, const Command& command, const std::vector<Span>& spans) const;
   std::vector<Span> merges_in(const std::vector<Span>& spans) const;
   Ticket last_call_before(Ticket ticket, const std::vector<Span>& spans) const;
   bool has_its_locks(Instant now, Ticket ticket, Entry& entry);
-  void turn_away(SessionId session, Key taken, std::vector<Turn>& answers);
+  void turn_away(SessionId session, std::vector<Key> taken, std::vector<Turn>& answers);
   void await_holder(Entry& entry, SessionId holder);
   void adopt_held_writes(Ticket ticket, Entry& entry);
   void call_the_roll(Instant now);
@@ -178,6 +183,7 @@ class Claims {
   // Sessions whose last turn a merge has outlasted. Another would only hold up the others.
   std::map<SessionId, WaitForMerges> behind_merges_;
   std::vector<SessionId> woken_;
+  std::vector<Turn> answers_;  // For the next grant(), though they begin no turn.
   std::map<Door, std::set<Ticket>> lobbies_;
   bool lobbies_are_due_ = false;
   Instant next_roll_of_lobbies_;

@@ -11,7 +11,6 @@ import pytest
 
 from agent_faults import outage
 from cluster import wait_for
-from known_issues import known_issue, promised
 from test_gtm_events import take_terminal
 from test_gtm_library import await_waiter
 
@@ -112,19 +111,21 @@ def test_a_waiter_is_passed_over_if_its_held_output_would_block(cluster, start_c
     wait_for(lambda: other.run("write $data(^PAT)") == "1")
 
 
-@known_issue("An M transaction's held output can block at a paused screen while it holds locks")
-@pytest.mark.parametrize("either", [[]], ids=["runs"], indirect=True)
-def test_held_output_keeps_no_lock_at_a_screen_that_was_paused_after_the_write(cluster, start_clerk, other):
+@pytest.mark.parametrize("line_end", [",!", "", ',!,"more"'])
+def test_held_output_keeps_no_lock_at_a_screen_that_was_paused_after_the_write(cluster, start_clerk, other,
+                                                                               line_end):
     other.run("lock +^PAT,+^BUSY")
-    clerk = start_clerk("lock +^OWN",
-                        'tstart  write "Saving",! lock +^BUSY:0,+^PAT set ^PAT=1 tcommit  lock  hang 600')
+    clerk = start_clerk("lock +^OWN", f'tstart  write "Saving"{line_end} lock +^BUSY:0,+^PAT set ^PAT=1',
+                        'tcommit  lock  write "Saved",! hang 600')
     clerk.type("\r")
     await_waiter(cluster, "^PAT")
     time.sleep(1)  # A file would have flushed by then.
     clerk.type(PAUSE)
     other.run("hang 3 lock")
-    wait_for(lambda: is_writing(clerk.process) or not cluster.listing("locks", "^OWN"))
-    promised(other.run("lock +^OWN:2 write $test") == "1", "it is blocked in a write, with the lock")
+    assert other.run("lock +^OWN:20 write $test") == "1"
+    clerk.type(GO_ON)
+    clerk.expect("Saved")
+    assert "".join(clerk.screen.split()).endswith("?Saving" + "more" * ("more" in line_end) + "Saved")
 
 
 @pytest.mark.parametrize("wait", ["lock +^PAT:4", 'do &larch.share("^PAT",4,.got)'])
@@ -279,7 +280,6 @@ def test_a_stop_in_a_commit_lets_out_what_was_held_for_the_principal_device(clus
         assert m.result() == "order"
 
 
-@known_issue("Output that is held for the principal device is lost to a kill during the commit")
 def test_a_kill_in_a_commit_loses_nothing_that_was_held_for_the_principal_device(cluster, gtm, other):
     m = gtm.mumps()
     m.run("set ^A=0")
@@ -292,4 +292,4 @@ def test_a_kill_in_a_commit_loses_nothing_that_was_held_for_the_principal_device
         os.waitpid(m.process.pid, os.WUNTRACED)
     wait_for(lambda: other.run("write $data(^SENT)") == "1")
     m.process.kill()
-    promised(m.process.stdout.read() == b"order\n", "the commit applied without its output")
+    assert m.process.stdout.read() == b"order\n"

@@ -1,6 +1,7 @@
 """Each try of an M transaction sees one instant, and ends once, however it is left. And some try is last."""
 
 import signal
+import time
 
 import pytest
 
@@ -60,10 +61,9 @@ def test_the_fourth_try_commits_though_each_earlier_one_is_cut_short(pair):
     m, other = pair
     other.start('for n=1:1 xecute "for i=1:1:20 set @(""^G""_i)=n" hang .001')
     wait_for(lambda: m.run("write $data(^G20)") == "1")
-    said = m.run('set began=$zut tstart () '
-                 'set tries=$trestart+1,at(tries)=$zut '
+    said = m.run('set began=$zut tstart () set tries=$trestart+1 '
                  'xecute "for i=1:1:20 set x=@(""^G""_i) hang .01" set ^SUM=x tcommit  '
-                 'write tries<5!($zut-began>1.5E6)!($get(at(4))-$get(at(3))>25E4)')  # Unless it is slow.
+                 'write tries<5!($zut-began>1.5E6)')  # Unless it is slow.
     assert said == "1"
 
 
@@ -114,13 +114,72 @@ def test_zmaxtptime_does_not_count_a_wait_before_the_transaction(gtm):
     assert other.run("lock") + m.result() == ""
 
 
-@pytest.mark.parametrize("handler", ['$etrap="set $ecode="""" "_look', '$ztrap="set $ztrap="""" "_look'])
+@pytest.mark.parametrize("end", ['write "" hang .01 tcommit', "tcommit  lock +^PRINTER:0"])
+def test_zmaxtptime_counts_no_try_that_was_rewound_with_no_conflict(gtm, end):
+    m, other = gtm.mumps(), gtm.mumps()
+    other.run("lock +^PRINTER")
+    m.run("set ^A=0,$zmaxtptime=9")
+    assert m.run(f"{TRAP}tstart () set ^A=1 {COMPUTE.format(5)} {end}") + m.run("write ^A") == "1"
+
+
+ERROR_HANDLERS = ['$etrap="set $ecode="""" "_look', '$ztrap="set $ztrap="""" "_look']
+WAIT = "write:'$trestart ! read:'$trestart go"
+
+
+@pytest.mark.parametrize("handler", [*ERROR_HANDLERS, "$etrap=look"])
 def test_a_handler_that_logs_is_not_abandoned_for_a_restart(pair, handler):
     m, other = pair
-    m.run('set look="set n=$increment(^LOG) trollback  write n,! halt"')
+    m.run('set ^LOG=1,look="set n=$increment(^LOG) trollback  write n,! halt"')
     assert m.run(f"set {handler} tstart () set ^B=$get(^A) if '$trestart write ! read go write 1/go") == ""
-    other.run("set ^A=1,^LOG=1")
+    other.run("set ^A=1")
     assert m.run("0") == "2"
+
+
+@pytest.mark.parametrize("handled", ['set x=$$fail^handle', "if $zsigproc($job,10)!1 do idle^handle",
+                                     'set $ztimeout=".01:set x=1" do idle^handle'])
+def test_a_try_that_has_left_its_handler_restarts_as_any_other(either, handled):
+    (either.folder / "handle.m").write_text(
+        'fail() new $etrap set $etrap="set $ecode="""" quit 0" quit 1/0\nidle for i=1:1:9 hang .02\n quit\n')
+    m, other = either.mumps(), either.mumps()
+    m.run('set (^WARD,^STORE)=50,$zinterrupt="set x=1"')
+    assert m.run(f"tstart () set ward=^WARD {handled} {WAIT} set sum=ward+^STORE trollback  write sum") == ""
+    other.run("tstart () set ^WARD=0,^STORE=100 tcommit")
+    assert m.run("") == "100"
+
+
+@pytest.mark.parametrize("event", ['set $ecode=",U1,"', "if $zsigproc($job,10)",
+                                   'set $ztimeout=".01:do look"'])
+def test_a_handler_that_no_restart_may_abandon_gets_an_error_for_half_of_a_transfer(either, event):
+    trap = "do look" if "ecode" in event else "goto tell"
+    (either.folder / "handle.m").write_text(f"""\
+handle new $etrap set $etrap="goto tell" do work quit
+work new $etrap set $etrap="{trap}",$zinterrupt="do look"
+ tstart () set ward=^WARD,^ORDER=1 {WAIT} if '$trestart {event}
+ for i=1:1:300 hang .1
+ tcommit  write "filed",! halt
+look write ward+^STORE,! halt
+tell trollback:$tlevel  write $zstatus,! halt
+""")
+    m, other = either.mumps(), either.mumps()
+    assert m.run("set (^WARD,^STORE)=50 do ^handle") == ""
+    other.run("tstart () set ^WARD=0,^STORE=100 tcommit")
+    assert "TROLLBACK first" in m.run("")
+    assert other.run("write $data(^ORDER)") == "0"
+
+
+@pytest.mark.parametrize("signals", [[signal.SIGUSR1], [signal.SIGSTOP, signal.SIGCONT]])
+def test_an_interrupt_or_a_freeze_in_a_wait_shows_no_conflict_to_a_bare_tstart(gtm, signals):
+    m, *writers = (gtm.mumps() for _ in range(3))
+    writers[0].run("lock +^BUSY")
+    start_writer(m, writers[1])
+    m.run('set served=0,$zinterrupt="set served=1"')
+    m.start('for i=1:1:30 tstart  set n=^N lock +^BUSY:0 set ^COPY=n_$get(^OTHER(i)) lock +^BUSY:.03 '
+            'tcommit  write:i=30 served')
+    while not m.finished(within=0.02):
+        for each in signals:
+            m.process.send_signal(each)
+            time.sleep(0.002)
+    assert m.result() == str(int(signal.SIGUSR1 in signals))
 
 
 def test_a_lost_try_that_cannot_restart_may_read_what_has_not_changed(pair):

@@ -29,30 +29,16 @@ TEST(LostTries, SpareTheFourthOnlyTheWaitsThatTheThirdMade) {
   EXPECT_FALSE(lost.has_waited_for(chart));
 }
 
-TEST(LostTries, WidenAClaimToEverythingOnlyOnce) {
+TEST(LostTries, WidenAClaimNoFurtherThanTheGlobalsThatWereRead) {
   const Span read = Span::node(Key::of("PAT", 7));
   const Span global = Span::subtree(Key::of("PAT"));
   LostTries lost;
-  for (const Span& expected : {read, global, Span::subtree({}), global}) {
+  for (const Span& expected : {read, global, global, global}) {
     lost.on_loss(kStart);
     Claim claim{.reads = {read}};
-    Claim slow = claim;
-    lost.widen(slow, 1s, kStart);
-    EXPECT_NE(slow.reads, std::vector{Span::subtree({})});
-    lost.widen(claim, 10ms, kStart);
+    lost.widen(claim);
     EXPECT_EQ(claim.reads, std::vector{expected});
     EXPECT_EQ(claim.writes, claim.reads);
-  }
-}
-
-TEST(LostTries, AProcessClaimsEverythingAtMostOnceAMinute) {
-  LostTries lost;
-  for (const Instant now : {kStart, kStart + 59s, kStart + 60s}) {
-    for (int tries = 0; tries < 3; ++tries) lost.on_loss(now);
-    Claim claim;
-    lost.widen(claim, 10ms, now);
-    EXPECT_EQ(claim.reads.empty(), now == kStart + 59s);
-    lost.end_transaction();
   }
 }
 

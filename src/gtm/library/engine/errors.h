@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <array>
 #include <cstdint>
 
 #include "gtm/library/engine/engine.h"
@@ -14,6 +15,10 @@ inline constexpr int kRestartCode = 150'376'098;
 inline constexpr int kInterruptCode = 150'379'866;
 inline constexpr int kRepeatedInterruptCode = 150'380'274;
 inline constexpr int kTimeoutCode = 150'384'408;
+// CTRAP, CTRLC, CTRLY, TERMWRITE, TPTIMEOUT and TERMHANGUP.
+inline constexpr std::array kEventCodes{150'372'498, 150'372'506, 150'372'514,
+                                        150'375'922, 150'377'322, 150'384'594};
+constexpr int without_severity(int code) { return code & ~7; }
 
 // One of the engine's own errors, which it would raise on a local file.
 class EngineError : public Error {

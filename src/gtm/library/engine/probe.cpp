@@ -127,7 +127,8 @@ void on_operation(Probe& probe, size_t entry, Call& call) {
   }
   if (name == "horolog") probe.found.horolog_special = call.argument<int>(0);
   if (name == "max_time") probe.found.max_time_special = call.argument<int>(0);
-  if (name == "-" || name == "horolog" || name == "max_time") return;
+  if (name == "in_interrupt") probe.found.in_interrupt_special = call.argument<int>(0);
+  if (name == "-" || name == "horolog" || name == "max_time" || name == "in_interrupt") return;
   if (name == "add_lock") probe.found.no_timeout = call.argument<Value*>(0)->high_digits();
   if (name == "set_special") probe.found.timeout_special = call.argument<int>(0);
   if (name == "get_special") probe.found.level_special = call.argument<int>(0);

@@ -143,15 +143,19 @@ int first_postponed_signal() { return std::countr_zero(postponed.load()) % kSign
 
 bool is_postponed(int signal) { return (postponed.load() & (1U << signal)) != 0; }
 
-bool has_postponed_other_than(int signal) { return (postponed.load() & ~(1U << signal)) != 0; }
+bool has_postponed_other_than(std::initializer_list<int> signals) {
+  uint32_t others = postponed.load();
+  for (const int signal : signals) others &= ~(1U << signal);
+  return others != 0;
+}
 
 void hold_signals(void (*on_held)(void* context)) { holder = on_held; }
 
 bool is_told_to_stop() { return told_to_stop; }
 
-void run_postponed_handlers() {
+void run_postponed_handlers(int except) {
   const bool before = set_postponing(false);
-  raise_postponed(~stopping_signals());
+  raise_postponed(~stopping_signals() & ~(1U << except));
   set_postponing(before);
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <initializer_list>
+
 #include "base/time.h"
 #include "gtm/library/engine/engine.h"
 
@@ -37,7 +39,7 @@ bool postpone_signals(bool on);
 bool are_signals_postponed();
 int first_postponed_signal();  // Or 0.
 bool is_postponed(int signal);
-bool has_postponed_other_than(int signal);
+bool has_postponed_other_than(std::initializer_list<int> signals);
 
 // Until it is called with null, no handler runs at all. Each signal is postponed, and then `on_signal` gets
 // the context that it interrupted. Call it with signals postponed.
@@ -45,7 +47,7 @@ void hold_signals(void (*on_signal)(void* context));
 
 // Runs the postponed handlers now, from a place where the library may be entered again. That leaves out those
 // that end the process, which can't do so cleanly in the middle of a request.
-void run_postponed_handlers();
+void run_postponed_handlers(int except = 0);
 bool is_told_to_stop();  // Whether one of those has ever come.
 
 }  // namespace larch::gtm

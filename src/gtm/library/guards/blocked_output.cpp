@@ -4,8 +4,10 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 
 #include "gtm/library/engine/signals.h"
+#include "gtm/library/runs/courier.h"
 
 namespace larch::gtm {
 namespace {
@@ -23,6 +25,10 @@ ssize_t write_bytes(int descriptor, const void* bytes, size_t size) {
     if (::poll(&wish, 1, 0) != 1) process->withdraw_lock();
     size = std::min(size, kSureRoom);
   }
+  if (descriptor <= STDERR_FILENO && !courier::await_all()) {
+    errno = EINTR;
+    return -1;
+  }
   return next_write(descriptor, bytes, size);
 }
 
@@ -31,6 +37,9 @@ ssize_t write_bytes(int descriptor, const void* bytes, size_t size) {
 void guard_blocked_output(Process& this_process) {
   process = &this_process;
   next_write = process->engine().redirect("write", write_bytes);
+  process->engine().before("fork", [](Call&) {
+    while (!courier::await_all() && !is_told_to_stop()) continue;
+  });
 }
 
 }  // namespace larch::gtm

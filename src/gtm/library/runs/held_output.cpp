@@ -7,8 +7,10 @@
 
 #include <cerrno>
 #include <climits>
+#include <utility>
 
 #include "gtm/library/engine/signals.h"
+#include "gtm/library/runs/courier.h"
 
 namespace larch::gtm {
 namespace {
@@ -16,6 +18,7 @@ namespace {
 // A transaction may queue for long in an overload, which is just when it meets conflicts.
 constexpr Duration kLongestHold = 60s;
 constexpr Duration kLongestWithoutWait = 2s;
+constexpr Duration kLatestFlush = 1s;
 
 bool has_room(int descriptor, int milliseconds) {
   pollfd wish{.fd = descriptor, .events = POLLOUT};
@@ -37,9 +40,9 @@ bool can_wait(int descriptor) {
 }  // namespace
 
 bool HeldOutput::take(int descriptor, std::string_view bytes) {
-  if (bytes_.size() + bytes.size() > PIPE_BUF) return false;
+  if (bytes_.size() + bytes.size() > PIPE_BUF || has_courier_) return false;
   if (bytes_.empty()) {
-    if (!can_wait(descriptor)) return false;
+    if (!can_wait(descriptor) || courier::are_any_at_work()) return false;
     descriptor_ = descriptor;
     begin_hold();
   }
@@ -48,7 +51,9 @@ bool HeldOutput::take(int descriptor, std::string_view bytes) {
 }
 
 void HeldOutput::begin_hold() {
-  if (since_ == kNever) since_ = last_wait_ = BootClock::now();
+  if (since_ != kNever) return;
+  since_ = last_wait_ = BootClock::now();
+  had_room_ = !would_block();
 }
 
 bool HeldOutput::is_for_opened_device() const { return !bytes_.empty() && descriptor_ > STDERR_FILENO; }
@@ -58,7 +63,20 @@ bool HeldOutput::would_block() const {
   return since_ != kNever && (!bytes_.empty() || ::isatty(wish.fd) == 1) && ::poll(&wish, 1, 0) == 0;
 }
 
+void HeldOutput::before_commit() {
+  if (!has_courier_ && !bytes_.empty() && !is_for_opened_device())
+    has_courier_ = courier::hire(descriptor_, bytes_);
+}
+
+bool HeldOutput::take_late(int descriptor, std::string_view bytes) {
+  if (late_until_ == Instant{} || descriptor > STDERR_FILENO) return false;
+  if (BootClock::now() >= std::exchange(late_until_, {}) || !courier::hire(descriptor, bytes)) return false;
+  courier::release();
+  return true;
+}
+
 void HeldOutput::discard() {
+  if (std::exchange(has_courier_, false)) courier::dismiss();
   bytes_.clear();
   since_ = kNever;
 }
@@ -70,6 +88,14 @@ Instant HeldOutput::due() const {
 // If the reader has gone, the engine's next write fails too.
 void HeldOutput::flush() {
   constexpr int kMilliseconds = 100;
+  if (would_block()) {
+    before_commit();
+    if (had_room_) late_until_ = BootClock::now() + kLatestFlush;
+  }
+  if (std::exchange(has_courier_, false)) {
+    courier::release();
+    bytes_.clear();
+  }
   for (std::string_view rest = bytes_; !rest.empty();) {
     if (const ssize_t count = ::write(descriptor_, rest.data(), rest.size()); count > 0) {
       rest.remove_prefix(count);

@@ -120,13 +120,13 @@ bool Runs::pays() {
   return false;
 }
 
-bool Runs::can_checkpoint() {
+bool Runs::can_checkpoint(int held_signal) {
   if (const std::string_view obstacle = rewind::why_impossible(); !obstacle.empty()) {
     tally_.on_obstacle(obstacle);
     return false;
   }
   // Or the signal that ended the last run would end each later one too.
-  run_postponed_handlers();
+  run_postponed_handlers(held_signal);
   return !is_told_to_stop() && process_.has_lasting_session();
 }
 
@@ -165,6 +165,7 @@ void Runs::begin(Mode mode) {
   mode_ = mode;
   cut_before_ = cut_before_names_ = 0;
   has_lost_guarded_ = false;
+  interrupted_in_lock_ = kNever;
   tally_.begin_try();
   ledger_.before_checkpoint();
   if (rewind::checkpoint()) {
@@ -202,6 +203,7 @@ void Runs::resume(Owed owed) {
 void Runs::begin_try() {
   try_ = {.transaction_began = BootClock::now()};
   deadline_ = kNever;
+  has_met_write_ = false;
   tally_.on_rewound();
   if (!is_open()) return;
   lulls_.on_call();
@@ -341,6 +343,8 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
   }
   lulls_.on_refused(is_at_lull ? try_.answers : 0);
   counters_.on_lost(next.result.key);
+  has_met_write_ = next.result.status == Status::conflict && next.result.number != kLockIsTaken &&
+                   next.result.number != kLockWasFreed;
   if (next.step == Step::try_again) {
     lose(Owed::next_try, Outcome::refused, cause, next.result.key);
   } else if (next.step == Step::await_calls) {

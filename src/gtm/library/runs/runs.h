@@ -61,6 +61,8 @@ class Runs final : rewind::Owner, Speculation {
   // Whether it holds output for another system, which the commit may record as sent. The process could die
   // before it hears of that commit, so the guard must end first.
   bool owes_output() const { return output_.is_for_opened_device(); }
+  void before_guarded_commit() { output_.before_commit(); }
+  bool has_met_write() const { return has_met_write_; }  // Whether that is why the last try was lost.
   bool is_first_guarded_try() const { return !has_lost_guarded_; }
   void lose_guarded(const Key& culprit);  // Undo the transaction, and then throw Leave.
 
@@ -107,7 +109,7 @@ class Runs final : rewind::Owner, Speculation {
   bool is_enabled() const { return process_.settings().runs; }
   bool should_begin();
   bool pays();
-  bool can_checkpoint();
+  bool can_checkpoint(int held_signal = 0);
   void want_even_if_unpaid();
   void count_call();
   void pay();
@@ -129,7 +131,7 @@ class Runs final : rewind::Owner, Speculation {
   std::optional<Result> exchange(std::vector<larch::Call> calls);
   void lose(Owed then, Tally::Outcome outcome, std::string_view cause, const Key& culprit = {});
   bool holds(int descriptor, std::string_view bytes);
-  bool holds_alarm();
+  bool holds_signals();
   bool can_put_off(rewind::Cause cause);
   bool must_end_before_names(rewind::Cause cause) const;
   void stop_before_transaction(std::string_view cause, bool may_run_alone, const Key& culprit = {});
@@ -155,7 +157,9 @@ class Runs final : rewind::Owner, Speculation {
   Try try_;
   bool holds_output_ = false;
   bool has_lost_guarded_ = false;
-  Duration longest_transaction_{};  // $ZMAXTPTIME
+  bool has_met_write_ = false;
+  Instant interrupted_in_lock_ = kNever;  // Since the checkpoint.
+  Duration longest_transaction_{};        // $ZMAXTPTIME
   Instant deadline_ = kNever;
   size_t cut_before_ = 0;          // The transaction, from 1, that an earlier try could not get through.
   bool may_run_alone_ = false;     // If not, it is awaited.

@@ -20,6 +20,7 @@ constexpr Duration kLongestTransaction = 500ms;
 constexpr Duration kLongestColdTransaction = 5s;
 constexpr Duration kTimerSlack = 10ms;
 constexpr Duration kLatestTimeout = 5s;  // One that was due before that has been served.
+constexpr Duration kLongestDeafLock = 5s;
 constexpr size_t kFallbacksOfTransaction = 3;
 
 }  // namespace
@@ -36,7 +37,10 @@ void Runs::before_transaction(bool can_restart) {
   }
   // An awaited transaction would meet the same conflicts.
   if (fallbacks_ < kFallbacksOfTransaction) awaited_ = 0;
-  if (may_run) want_even_if_unpaid();
+  // A handler that ran now would leave its interrupt to be served inside the transaction.
+  const int held_signal = holds_output_ && !is_open() && is_postponed(SIGUSR1) ? SIGUSR1 : 0;
+  if (held_signal != 0) check_failure();
+  if (may_run && held_signal == 0) want_even_if_unpaid();
   if (is_open()) {
     try_.is_alone = is_first_call();
     ++try_.transactions;
@@ -47,7 +51,7 @@ void Runs::before_transaction(bool can_restart) {
   }
   advance_.give_back();
   advance_.forget_wants();
-  if (!can_checkpoint()) return;
+  if (!can_checkpoint(held_signal)) return;
   owed_ = Owed::guard;
   throw Leave();
 }
@@ -69,9 +73,14 @@ void Runs::stop_before_transaction(std::string_view cause, bool may_run_alone, c
 }
 
 // The engine flushes a terminal by a timer, 300 ms after a write. That can wait for as long as held output
-// can.
-bool Runs::holds_alarm() {
-  if (!is_guarding() || !holds_output_ || has_postponed_other_than(SIGALRM)) return false;
+// can. So can a job interrupt and the end of a freeze, after which the program goes on as before.
+bool Runs::holds_signals() {
+  if (!is_guarding() || !holds_output_ || has_postponed_other_than({SIGALRM, SIGUSR1, SIGCONT})) return false;
+  // An operator may be asking why it waits.
+  if (is_postponed(SIGUSR1) && process_.is_asking_for_lock()) {
+    interrupted_in_lock_ = std::min(interrupted_in_lock_, BootClock::now());
+    if (BootClock::now() - interrupted_in_lock_ >= kLongestDeafLock) return false;
+  }
   // All the engine's timers share that alarm, and the program's own must ring in time.
   const Instant soon = BootClock::now() + kTimerSlack;
   const Instant began = try_.transaction_began;
@@ -85,8 +94,9 @@ bool Runs::holds_alarm() {
 // loop.
 bool Runs::can_put_off(Cause cause) {
   const Instant now = BootClock::now();
+  if (is_postponed(SIGCONT)) output_.on_wait();
   if ((cause != Cause::signal && cause != Cause::deadline) || now >= output_.due()) return false;
-  if (cause == Cause::deadline ? is_guarding() : holds_alarm()) return true;
+  if (cause == Cause::deadline ? is_guarding() : holds_signals()) return true;
   const Duration age = now - try_.transaction_began;
   if (cause == Cause::signal || !try_.is_alone) return age < kLongestTransaction;
   return (!run_.has_assumed() && advance_.all_but({}).empty()) ||
@@ -113,6 +123,7 @@ void Runs::intercept_output() {
 
 bool Runs::holds(int descriptor, std::string_view bytes) {
   const SignalsPostponed postponed;
+  if (mode_ == Mode::idle) return output_.take_late(descriptor, bytes);
   if (!is_guarding() || !holds_output_ || !is_in_transaction_() || !output_.take(descriptor, bytes))
     return false;
   rewind::set_deadline(output_.due());
@@ -129,7 +140,7 @@ void Runs::while_waiting() {
     process_.withdraw_lock();
     return become_idle();
   }
-  if ((rewind::has_waiting_signal() && !holds_alarm()) || BootClock::now() >= output_.due()) become_idle();
+  if ((rewind::has_waiting_signal() && !holds_signals()) || BootClock::now() >= output_.due()) become_idle();
 }
 
 void Runs::end_guard() {
@@ -138,6 +149,7 @@ void Runs::end_guard() {
 
 void Runs::lose_guarded(const Key& culprit) {
   has_lost_guarded_ = true;
+  has_met_write_ = !culprit.empty();
   lose(Owed::guarded_try, Outcome::refused, "transaction", culprit);
 }
 

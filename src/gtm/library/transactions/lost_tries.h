@@ -30,19 +30,18 @@ class LostTries {
   bool is_hopeless(Instant now) const { return count_ >= kLeastTries && now - first_loss_ >= kPatience; }
 
   // If every try was cut short, nobody knows all that the next needs. So it claims to write what they read,
-  // the third the whole of those globals, and the fourth of a quick one everything, as on a file.
-  void widen(Claim& claim, Duration last_try, Instant now) {
+  // and from the third on the whole of those globals.
+  void widen(Claim& claim) const {
     std::vector<Span> spans = std::move(claim.writes);
-    if (count_ == kBeforeLastTry && last_try < kQuickTry && now >= next_claim_of_all_) {
-      spans.push_back(Span::subtree({}));
-      next_claim_of_all_ = now + kBetweenClaimsOfAll;
-    }
     for (const Span& span : claim.reads) {
       spans.push_back(span);
-      if (const size_t end = span.begin.find('\0'); count_ > 1 && end != std::string::npos)
-        spans.push_back(Span::subtree({span.begin.substr(0, end + 1)}));
+      if (const Span global = global_at(span); count_ > 1 && !global.empty()) spans.push_back(global);
     }
     claim.reads = claim.writes = coarsened(united(std::move(spans)), {kMaxClaimedSpans, 32 << 10});
+  }
+  static Span global_at(const Span& span) {  // In which it begins, if any.
+    const size_t end = span.begin.find('\0');
+    return end == std::string::npos ? Span{} : Span::subtree({span.begin.substr(0, end + 1)});
   }
 
   // A wait for a lock ends a turn. So from the last try on, a LOCK that has timed out before doesn't wait.
@@ -55,15 +54,12 @@ class LostTries {
 
  private:
   static constexpr size_t kBeforeLastTry = 3;
-  static constexpr Duration kQuickTry = 250ms;
-  static constexpr Duration kBetweenClaimsOfAll = 1min;
   static constexpr size_t kLeastTries = 8;
   static constexpr Duration kPatience = 5min;
   static constexpr size_t kMostTimeouts = 4096;
 
   size_t count_ = 0;
   Instant first_loss_;
-  Instant next_claim_of_all_;  // By any transaction of this process.
   std::multiset<Key> timed_out_;
   std::multiset<Key> timed_out_before_;
 };

@@ -15,7 +15,8 @@ struct Start {
   uint64_t number = 0;
   uintptr_t place = 0;
   Instant try_began = kNever;
-  Duration spent{};  // By the earlier tries.
+  Duration last_try{};
+  Duration spent{};  // By the earlier tries that a file would have made too.
 };
 
 const Interpreter* interpreter = nullptr;
@@ -56,7 +57,13 @@ void spend_time_limit(uintptr_t place) {
 
 void pause_time_limit() {
   if (furthest.try_began != kNever)
-    furthest.spent += BootClock::now() - std::exchange(furthest.try_began, kNever);
+    furthest.last_try = BootClock::now() - std::exchange(furthest.try_began, kNever);
+}
+
+void rewind_time_limit(bool has_met_write) {
+  pause_time_limit();
+  const Duration lost = std::exchange(furthest.last_try, {});
+  if (has_met_write) furthest.spent += lost;
 }
 
 void guard_time_limit(const Interpreter& this_interpreter) {

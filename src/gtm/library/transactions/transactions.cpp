@@ -7,7 +7,9 @@
 #include "gtm/library/globals/regions.h"
 #include "gtm/library/guards/views.h"
 #include "gtm/library/locks/lock_commands.h"
+#include "gtm/library/transactions/long_turn.h"
 #include "gtm/library/transactions/time_limit.h"
+#include "tree/reader.h"
 #include "tree/spans.h"
 
 namespace larch::gtm {
@@ -36,7 +38,7 @@ int end_and_follow(int level) {
 void Transactions::save() { locks_at_checkpoint_ = locks_; }
 
 void Transactions::restore() {
-  pause_time_limit();
+  rewind_time_limit(runs_.has_met_write());
   levels_.clear();
   locks_ = locks_at_checkpoint_;
 }
@@ -71,7 +73,7 @@ void Transactions::restart() {
   claim_->takes_uncommitted = false;  // The program could act on a write that is then lost.
   // One that outlasts its turns would only hold up the others.
   if (lost_.are_any() && !has_reached_commit_ && last_try_ < kLongestClaim) {
-    lost_.widen(*claim_, last_try_, BootClock::now());
+    lost_.widen(*claim_);
     guessed_claim_ = claim_->writes;
   }
   began_ = BootClock::now();
@@ -100,7 +102,7 @@ void Transactions::begin(uintptr_t depth, uintptr_t place, bool can_restart) {
   if (!is_open()) {
     restarts_ = tries_ = 0;
     first_depth_ = depth;
-    has_trapped_ = false;
+    handlers_.begin_try();
     log_.reset();
     if (!can_restart) log_.emplace();
     spend_time_limit(place);
@@ -156,6 +158,7 @@ bool Transactions::commit(uintptr_t depth) {
     if (!succeeds(Step::check)) return false;
     runs_.end_guard();
   }
+  if (shared_.has_writes()) runs_.before_guarded_commit();
   if (!succeeds(Step::commit)) return false;
   awaits_local_commit_ = has_used_file;
   if (!has_used_file) end();
@@ -172,11 +175,24 @@ void Transactions::take_turn() {
   instant_.on_turn(turn.provenance.as_of);
   began_ = BootClock::now();
   if (lost_.are_any() && guessed_claim_.empty() && 2 * last_try_ > kLongestClaim)
-    keep_turn_until(began_ + 2 * last_try_);
+    begin_long_turn(began_ + 2 * last_try_);
   if (!log_) return;
   for (const Read& question : ReadList::unpack(claim->questions, kMaxClaimedReads)) {
     if (const Result* answer = shared_.reads().brought(question)) log_->add(question, *answer);
   }
+}
+
+// A file's fourth try shuts out every writer. This one shuts out those of each global as it comes to it.
+void Transactions::grow_turn(const Span& next) {
+  if (!lost_.is_last_try() || !has_turn_ || BootClock::now() >= began_ + kLongestClaim) return;
+  const Span global = LostTries::global_at(next);
+  if (global.empty() || is_within_one(guessed_claim_, global) || std::ranges::count(grown_to_, global) > 0)
+    return;
+  grown_to_.push_back(global);
+  const Result answer = or_throw(process_.read(Claim{.reads = {global}, .writes = {global}}));
+  if (!answer.value || codec::decode<wire::Claimed>(*answer.value).is_early) return;
+  guessed_claim_.push_back(global);
+  guessed_claim_ = united(std::move(guessed_claim_));
 }
 
 // A holder's commit passes later turns, so one beyond its claim would spoil those.
@@ -189,31 +205,27 @@ void Transactions::leave_turn() {
   if (std::exchange(has_turn_, false) && !process_.is_exiting()) process_.send(Read(Claim{}));
 }
 
-void Transactions::keep_turn_until(Instant end) {
-  if (std::exchange(keeps_turn_, end != Instant{}) || keeps_turn_) process_.session().keep_turn_until(end);
-}
-
-// So no way out of a try needs a check, be it a rollback, an error or a loop that never ends. But the engine
-// would abandon an error trap rather than restart in it.
+// So no way out of a try needs a check, be it a rollback, an error or a loop that never ends.
 void Transactions::check_reads() {
   const size_t reads = shared_.reads().count();
   const bool would_show = !runs_.is_guarding();
+  const bool is_in_handler = handlers_.forbid_restart();
   const bool is_owed = std::exchange(owes_check_, false) && !would_show;
-  if (!is_owed && !instant_.needs_check(reads)) return;
-  if (would_show && process_.interpreter().is_in_trap()) return;
+  if ((!is_owed && !instant_.needs_check(reads)) || (is_in_handler && has_told_handler_)) return;
   const auto news_is_old = [this] { return verdict_on(instant_.check_of_news()).ok(); };
   if (!is_owed && instant_.prefers_check_of_news(reads) && news_is_old())
     return instant_.on_news_passed(false);
-  // A restart would be an error, or abandon a handler. A file abandons one only for what it reads again.
-  if (would_show && (log_ || has_trapped_)) {
-    const Result verdict = verdict_on(shared_.check_requests(process_.restamp(), Transaction::Turn::kept));
-    if (verdict.ok()) return instant_.on_all_held(reads);
-    if ((has_trapped_ && !instant_.has_news_in_global_of(verdict.key)) ||
-        (instant_.doubts_only_news(reads) && news_is_old()))
-      return instant_.on_news_passed(true);
+  // A restart would be an error, or might abandon a handler. So a lost try goes on for as long as it can.
+  if (would_show && (log_ || is_in_handler || handlers_.have_any_run())) {
+    if (verdict_on(shared_.check_requests(process_.restamp(), Transaction::Turn::kept)).ok())
+      return instant_.on_all_held(reads);
+    if (instant_.doubts_only_news(reads) && news_is_old()) return instant_.on_news_passed(true);
   }
   if (succeeds(Step::check)) return instant_.on_all_held(shared_.reads().count());
-  if (!process_.interpreter().is_in_trap()) throw EngineError::restart();
+  if (!is_in_handler) throw EngineError::restart();
+  has_told_handler_ = true;  // Only once, since the error may well enter the same handler.
+  throw Error(Status::conflict,
+              "what this transaction read has changed, and a handler can't be restarted: TROLLBACK first");
 }
 
 Result Transactions::verdict_on(std::vector<Command> requests) {
@@ -284,11 +296,13 @@ void Transactions::undo(size_t level) {
 
 void Transactions::end_try() {
   instant_.end_try();
-  has_trapped_ = false;
+  handlers_.begin_try();
+  has_told_handler_ = false;
   guessed_claim_.clear();
+  grown_to_.clear();
   owes_check_ = false;
   if (log_) log_.emplace();
-  keep_turn_until({});
+  end_long_turn();
   unseen_locks_.end_try();
 }
 
@@ -331,6 +345,7 @@ Result Transactions::ask(const Read& read) {
 
 Result Transactions::read(const Read& read, bool may_begin_run) {
   if (claim_) take_turn();
+  if (!guessed_claim_.empty()) grow_turn(reach_of(read));
   Result result = is_awaited() ? shared_.read(read, std::bind_front(&Transactions::ask, this),
                                               std::bind_front(&Process::edge_of, &process_))
                                : runs_.read(read, may_begin_run);
@@ -357,6 +372,7 @@ Result Transactions::update(Update update) {
   check_right_to_write(key_of(update));
   if (!is_awaited()) return or_throw(runs_.update(std::move(update)));
   take_turn();
+  if (!guessed_claim_.empty()) grow_turn(span_of(update));
   const bool reads = std::holds_alternative<Increment>(update);
   Result result = shared_.write(std::move(update), std::bind_front(&Transactions::ask, this));
   if (reads) check_reads();
@@ -402,8 +418,8 @@ void Transactions::intercept_commands() {
   next_commit = engine.redirect_calls(layout.commit_calls, end_and_follow<next_commit>);
   next_roll_back = engine.redirect_calls(layout.roll_back_calls, end_and_follow<next_roll_back>);
   engine.before(engine.long_jump(), [](Call&) { (*after_ending)(); });  // That is how a restart ends.
-  engine.before(engine.long_jump(),
-                [this, &interpreter](Call&) { has_trapped_ |= interpreter.error_code() != kRestartCode; });
+  handlers_.intercept();
+  guard_long_turn(process_);
   // The program may be waiting for somebody who needs a name that it has unlocked.
   const auto before_wait = [this](bool is_for_child) {
     if (!is_open() || process_.is_forked()) return;
@@ -456,14 +472,6 @@ void Transactions::intercept_commands() {
     // If it can't be restarted, neither counter would move in the last try.
     if (is_open() && restarts_ == 0) allow_restart();
   });
-  // Others must not wait for a user to type.
-  for (const Operation operation : {Operation::read, Operation::read_length, Operation::read_character}) {
-    interpreter.before(operation, [this](Call&) {
-      if (!keeps_turn_ || process_.is_forked()) return;
-      const SignalsPostponed postponed;
-      keep_turn_until(std::min(began_ + 2 * last_try_, BootClock::now() + kLongestClaim));
-    });
-  }
 }
 
 }  // namespace larch::gtm

@@ -7,6 +7,7 @@
 #include "gateway/gnp/holds.h"
 #include "gtm/library/process.h"
 #include "gtm/library/runs/runs.h"
+#include "gtm/library/transactions/handlers.h"
 #include "gtm/library/transactions/lost_tries.h"
 #include "gtm/library/transactions/one_instant.h"
 #include "gtm/library/transactions/read_log.h"
@@ -85,7 +86,7 @@ class Transactions final : rewind::State {
   void check_right_to_write(const Key& key);
   void allow_restart();
   void take_turn();
-  void keep_turn_until(Instant end);
+  void grow_turn(const Span& next);
   Result ask(const Read& read);  // For the transaction.
   void check_reads();            // Restarts the try, unless all that it has read was true at one instant.
   bool succeeds(Step step);      // False if it met a conflict.
@@ -107,13 +108,14 @@ class Transactions final : rewind::State {
   std::optional<Claim> claim_;      // For it, until it first needs Larch.
   bool has_turn_ = false;
   Duration last_try_{};
-  bool keeps_turn_ = false;
   OneInstant instant_;
-  bool has_trapped_ = false;  // An error or an interrupt, in this try.
+  Handlers handlers_{process_.interpreter()};
+  bool has_told_handler_ = false;  // That this try is lost.
   bool is_starting_job_ = false;
   bool owes_check_ = false;          // It has waited long for a lock, and not read since.
   bool has_reached_commit_ = false;  // In any try, and so its claims cover what it needs.
   std::vector<Span> guessed_claim_;  // Until then.
+  std::vector<Span> grown_to_;       // The globals that this try has asked to add, even in vain.
   LostTries lost_;
   std::optional<ReadLog> log_;  // If it can't be restarted.
   // The engine's counters, as they were last seen.

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string_view>
+
+// A courier is a short-lived child that shares this process's memory, and writes up to PIPE_BUF bytes for it.
+// So they leave though this process is killed, and this process needn't block with them.
+// The engine never sees it. All but await_all() need signals postponed, and may be called in a handler.
+namespace larch::gtm::courier {
+
+// It writes once it is released or this process has died, and after any earlier one. False if there is none
+// to be had.
+bool hire(int descriptor, std::string_view bytes);
+// These two are for the last that was hired.
+void release();  // Returns once it has written, or is stuck at a terminal that has no room.
+void dismiss();  // It writes nothing.
+
+bool are_any_at_work();
+bool await_all();  // False if a signal has broken the wait.
+
+}  // namespace larch::gtm::courier
