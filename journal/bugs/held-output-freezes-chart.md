@@ -12,4 +12,4 @@
 
 **Cost.** That transaction saves only after Ctrl-Q, and can no longer hide a conflict.
 
-**Left.** It keeps the locks that it had before. And a Ctrl-S from 100 ms before the grant until the commit still blocks with the lock held.
+[Another fix](held-output-blocks-with-earlier-lock.md) covers the locks that it had before.

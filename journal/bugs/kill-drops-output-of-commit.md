@@ -1,11 +1,17 @@
-# A kill during a commit loses the transaction's output
+# A kill during a commit lost the transaction's output
 
 **Found by** the fixer of [the same bug for a stop](stop-drops-output-of-commit.md).
 
-**How it showed.** A bare `TSTART` writes a line to the principal device and sets a node. Its process gets `kill -9` before it hears of the commit. The node is set, and the line never appears.
+**How it showed.** A bare `TSTART` wrote a line to the principal device and set a node. Its process got `kill -9` before it heard of the commit. The node was set, and the line never appeared.
 
-**Cause.** The line is held in the process until the commit's outcome is known.
+**Cause.** The line was held in the process until the commit's outcome was known.
 
-**Fix.** None: it is open. Letting the line out first would make `TRESTNOT` ordinary for every program that prints.
+**Fix.** Before such a commit, the library clones a *courier*, which shares its memory and runs no M. That writes the line when it is told to, or when the process dies. After a conflict it is killed. As on a file, a killed process may thus show output of a transaction that never applied.
 
-**Tests.** `test_a_kill_in_a_commit_loses_nothing_that_was_held_for_the_principal_device` is an expected failure.
+**Tests.** `test_a_kill_in_a_commit_loses_nothing_that_was_held_for_the_principal_device`, which was an expected failure.
+
+**Cost.** A `clone` for each commit that holds output. Not measured.
+
+**Weighed.** Letting the line out first would make `TRESTNOT` ordinary for every program that prints.
+
+**Left.** Whatever kills both loses the line: the end of their container, or of memory. So does a kill when no process can be made.

@@ -1,15 +1,13 @@
-# A paused screen holds up writers
+# A paused screen kept a transaction's turn
 
-**Found by** the second tester of the fixes to M.
+**Found by** the tester of the long turns of slow M transactions, which had caused it.
 
-**How it showed.** After Ctrl-S in a restarted transaction, another process's `SET` waited 12 s. On a file it doesn't wait.
+**How it showed.** After Ctrl-S, another's `SET` waited 11.7 s.
 
-**Cause.** By reading, the turn is renewed while output is blocked, and its length counts the last try's time at a prompt.
+**Cause.** The client's thread renewed the turn while the program was blocked in a write.
 
-**Fix.** None yet. [The long turn](long-transaction-never-commits.md) that brought it stays, since a transaction that silently never commits is worse than a wait of at most a minute.
+**Fix.** During each write or send, the turn is kept for at most 1.5 s.
 
-**Tests.** None yet.
+**Tests.** `test_no_writer_waits_for_a_try_that_waits_for_the_outside`, with a full pipe.
 
 **Cost.** None.
-
-**Leads,** from reading. `has_trapped_` lasts a whole try, so code after a handled error may read several globals at different instants. A slow transaction that first reads a line of a file may still never commit beside a steady writer.

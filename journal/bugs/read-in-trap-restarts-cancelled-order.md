@@ -11,3 +11,5 @@
 **Tests.** `test_a_handler_that_logs_is_not_abandoned_for_a_restart`.
 
 **Cost.** Its reads of other globals may then be of a later instant. The commit still checks them.
+
+[A later fix](trap-reads-later-instant.md) has replaced this one.

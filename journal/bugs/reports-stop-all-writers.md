@@ -11,3 +11,5 @@
 **Tests.** `LostTries.AProcessClaimsEverythingAtMostOnceAMinute`.
 
 **Cost.** Meanwhile such a transaction may need one more try for each busy global that it reads.
+
+[A later fix](fourth-try-holds-up-all-writers.md) has replaced this one.

@@ -15,4 +15,4 @@ A try that a check cuts short hasn't shown all that it needs. So until one has r
 
 **Weighed.** Checking only at each way out would be cheaper. But a loop that never ends has none. And by the time the engine's handler sees an error, `$ECODE` may be set and a compilation half done, and a restart undoes neither.
 
-**Left.** The engine refuses a restart in an `$ETRAP`. So what a trap reads before it rolls back or clears `$ECODE` may be of a later instant. A commit still checks it.
+Later fixes cover [handlers](trap-reads-later-instant.md), and end [the claim of everything](fourth-try-holds-up-all-writers.md).

@@ -1,13 +1,13 @@
-# A timed LOCK waits out a slow transaction's turn
+# A timed `LOCK` waited out a long turn
 
-**Found by** the second tester of the fixes to M.
+**Found by** the tester of the long turns of slow M transactions, which had caused it.
 
-**How it showed.** `LOCK +^PAT(7):0` took 7 s behind a restarted transaction of 7 s. The manual allows 1.5 s beyond the timeout.
+**How it showed.** `LOCK +^PAT(7):0` took 7 s, behind a slow transaction that had the chart.
 
-**Cause.** By reading, `Claims::holds_back` keeps the call for the whole of a renewed turn.
+**Cause.** The leader kept a lock call behind a turn even after its timeout.
 
-**Fix.** None yet. [The long turn](long-transaction-never-commits.md) that brought it stays, since a transaction that silently never commits is worse than a wait of at most a minute.
+**Fix.** Once a turn has outlasted an ordinary one, a lock call whose time has run out passes it, and the lock table answers.
 
-**Tests.** `test_a_long_turn_holds_up_others_only_briefly`, an expected failure.
+**Tests.** `test_a_timed_lock_keeps_its_timeout_behind_a_long_turn` and `ClaimsTest.ALongTurnHoldsBackNoLockCallWhoseTimeHasRunOut`.
 
-**Cost.** None.
+**Cost.** Such a call may take a name that the slow transaction has yet to lock, and so cost it a try.

@@ -1,13 +1,13 @@
-# A clerk at a prompt holds up writers
+# A clerk at a polled prompt held up writers
 
-**Found by** the second tester of the fixes to M.
+**Found by** the tester of the long turns of slow M transactions, which had caused it.
 
-**How it showed.** A restarted transaction polled the keyboard with `READ *KEY:1`, and another process's `SET` waited 10 s. On a file it doesn't wait.
+**How it showed.** A restarted transaction looped on `READ *key:1`, and another's `SET` waited 10 s.
 
-**Cause.** By reading, a turn lasts 1.5 s into a `READ`, but each `READ` begins that anew.
+**Cause.** Each `READ` gave the turn 1.5 s anew.
 
-**Fix.** None yet. [The long turn](long-transaction-never-commits.md) that brought it stays, since a transaction that silently never commits is worse than a wait of at most a minute.
+**Fix.** The first look for input from anything but a file, or a fork, leaves the turn at most 1.5 s. See `long_turn.cpp`.
 
-**Tests.** `test_a_long_turn_holds_up_others_only_briefly`, an expected failure.
+**Tests.** `test_no_writer_waits_for_a_try_that_waits_for_the_outside`.
 
-**Cost.** None.
+**Cost.** A slow transaction that runs `ZSYSTEM` or `JOB` gets no long turn after it, and beside a steady writer may end with `LIMIT`.

@@ -135,7 +135,8 @@ def test_a_handler_that_logs_is_not_abandoned_for_a_restart(pair, handler):
     assert m.run("0") == "2"
 
 
-@pytest.mark.parametrize("handled", ['set x=$$fail^handle', "if $zsigproc($job,10)!1 do idle^handle",
+@pytest.mark.parametrize("handled", ["set x=$$fail^handle", "set x=$text(^missing)",
+                                     "if $zsigproc($job,10)!1 do idle^handle",
                                      'set $ztimeout=".01:set x=1" do idle^handle'])
 def test_a_try_that_has_left_its_handler_restarts_as_any_other(either, handled):
     (either.folder / "handle.m").write_text(

@@ -150,6 +150,46 @@ TEST_F(ClaimsTest, ATurnThatIsKeptEndsSoonAfterItsHolderFallsSilentOrAtItsLimit)
   EXPECT_FALSE(claims.is_holder({2}));
 }
 
+TEST_F(ClaimsTest, ALongTurnHoldsBackNoLockCallWhoseTimeHasRunOut) {
+  const Key name = Key::of("PAT", 7);
+  ask_to_add({1}, {"\1", "\2"});  // Every lock name.
+  granted();
+  const auto holds_back = [&](uint64_t session, std::optional<std::chrono::milliseconds> timeout) {
+    return claims.holds_back(now, {session}, Lock{.names = {name}, .timeout = timeout}, {});
+  };
+  claims.keep_turn(now, {1}, kLongestClaim);
+  EXPECT_TRUE(holds_back(2, 0ms));
+  claims.keep_turn(now += kLongestClaim - 1ms, {1}, kLongestClaim);
+  EXPECT_EQ(claims.take_woken(), std::vector<SessionId>{{2}});
+  EXPECT_FALSE(holds_back(2, 0ms));
+  EXPECT_TRUE(holds_back(3, 1s));
+  EXPECT_TRUE(holds_back(4, std::nullopt));
+  now += 1s;
+  EXPECT_FALSE(holds_back(3, 1s));
+  EXPECT_TRUE(holds_back(4, std::nullopt));
+}
+
+TEST_F(ClaimsTest, ATurnGrowsWhereNoOtherIsAndGetsNoLonger) {
+  const Span free = Span::subtree(Key::of("FREE"));
+  const Span taken = Span::subtree(Key::of("TAKEN"));
+  ask_to_add({1}, header);
+  ask_to_add({2}, taken);
+  granted();
+  const auto grows = [&](const Span& span) {
+    wire::Reads reads{.session = {{1}}};
+    reads.reads.emplace_back(Claim{.reads = {span}, .writes = {span}});
+    claims.submit(agent, std::move(reads));
+    return !claims.grant(now += kHold / 4).at(0).is_early;
+  };
+  EXPECT_TRUE(grows(free));
+  EXPECT_FALSE(grows(taken));
+  EXPECT_TRUE(claims.holds_back(now, {3}, Commit{}, {free}));
+  EXPECT_TRUE(claims.holds_back(now, {4}, Commit{}, {header}));
+  EXPECT_FALSE(claims.holds_back(now, {2}, Commit{}, {taken}));
+  claims.expire(now += kHold / 2);
+  EXPECT_FALSE(claims.is_holder({1}));
+}
+
 TEST_F(ClaimsTest, ACrowdKeepsItsOrderThroughARollCallAndOnlyTheLineAnswersTheNext) {
   form_crowd();
   granted();
