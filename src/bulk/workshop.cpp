@@ -1,9 +1,12 @@
 #include "bulk/workshop.h"
 
+#include <fcntl.h>
+
 #include <set>
 
 #include "base/codec.h"
 #include "base/log.h"
+#include "storage/files/checksum.h"
 #include "storage/files/sealed.h"
 
 namespace larch::bulk {
@@ -56,6 +59,9 @@ void Workshop::resume(std::span<const Input> inputs) {
     std::error_code missing;
     if (fs::file_size(path_of(*table), missing) != table->bytes)
       throw storage::Damaged(path_of(*table).string() + " is missing or cut short");
+    // It may go into the backup unread.
+    if (storage::Checksum::of(storage::File(path_of(*table), O_RDONLY)) != table->checksum)
+      throw storage::Damaged(path_of(*table).string() + " fails its checksum");
   }
 }
 

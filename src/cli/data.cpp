@@ -161,7 +161,9 @@ std::string load_file(Session& session, const std::string& path, const Arguments
     return fmt::format("loaded {} nodes", console::load(session, std::move(parser), pace,
                                                         [&](uint64_t nodes) { progress.show(nodes); }));
   } catch (const Error& error) {
-    throw Error(error.status(), fmt::format("{}: {}", path, error.what()));
+    throw Error(error.status(),
+                fmt::format("{}: {}{}", path, error.what(),
+                            &path == &arguments.list.back() ? "" : " (The files after it were not read.)"));
   }
 }
 

@@ -61,7 +61,11 @@ std::vector<replica::Stretch> stretches_asked_for(const Arguments& arguments,
       arguments.since ? replica::newest_before(archive, backups, *arguments.since) : std::nullopt;
   if (later)
     backups.erase(backups.begin(), std::ranges::find(backups, later->number, &replica::Backup::number));
-  return followed(archive, backups);
+  std::vector<replica::Stretch> stretches = followed(archive, backups);
+  const replica::Backup& first = stretches.front().backup;
+  if (arguments.since && (!later || later->number != first.number))
+    log::warning("no write before backup {}, which began at {}, can be listed", first.number, first.began);
+  return stretches;
 }
 
 void show_acts(const Arguments& arguments, const ClusterOptions& cluster) {

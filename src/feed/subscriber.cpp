@@ -128,6 +128,7 @@ void Subscriber::add(const Piece& piece) {
     read_ = options_.until;
     return;
   }
+  if (ready_.empty()) taken_ = read_;
   for_each<NodeChange>(piece.changes, [&](const NodeChange& change) {
     ready_.push_back({.position = {piece.through.epoch, piece.place_of(change), piece.through.mark},
                       .verb = change.verb(),

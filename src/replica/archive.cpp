@@ -358,7 +358,10 @@ void Archive::drop_unneeded_files(const Listing& coming) const {
   // It may be another cluster's only backup, which somebody could yet mend.
   for (const uint64_t number : manifests.damaged) spare_what_may_be_named(manifest_path(number), unneeded);
   for (const Path& path : unneeded) {
-    if (path.filename().native().size() == storage::Checksum::kDigits) fs::remove(path);
+    const std::string name = path.filename();
+    if (name.size() == storage::Checksum::kDigits &&
+        name.find_first_not_of("0123456789abcdef") == std::string::npos)
+      fs::remove(path);
   }
 }
 

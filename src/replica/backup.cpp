@@ -239,7 +239,15 @@ uint64_t copy_first_sound(Callers& callers, std::vector<Source> sources, const F
 std::optional<std::string> holder_of_lost_writes(admin::Client& client, const Archive& archive,
                                                  const Backup& backup, std::vector<Holding> holdings,
                                                  const admin::ClusterStatus& cluster) {
-  if (has_parted(archive.log_folder(backup.cluster))) return "the archived log";
+  const storage::Path log = archive.log_folder(backup.cluster);
+  if (has_parted(log)) return "the archived log";
+  if (exists(log) && !first_entries_of_files(log).empty()) {
+    try {
+      read_log_head(log);
+    } catch (const std::runtime_error&) {
+      return "the archived log, whose head can't be read,";
+    }
+  }
   const storage::Path mark = archive.folder() / ("parted-" + backup.cluster);  // The signs don't last.
   if (exists(mark)) return storage::read_sealed(mark);
   std::vector<ServerId> witnesses{backup.source};

@@ -4,6 +4,7 @@ import os
 
 import pytest
 
+from archiving import archiving
 from cluster import LARCH, larch
 
 NOBODY = 65534
@@ -47,6 +48,31 @@ def test_a_check_names_every_old_backup_that_has_rotted(cluster, folder):
     done = larch("restore", backups, "--check", check=False)
     assert done.returncode == 1
     assert [f"backup {number} is damaged" in done.stderr for number in (1, 2, 3)] == [True, True, False]
+
+
+def test_nothing_is_deleted_beside_a_log_whose_history_is_unknown(cluster, folder):
+    with archiving(cluster, folder / "backups") as archiver:
+        archiver.catch_up()
+    next(archiver.backups.glob("log-*/head")).write_text("damage")
+    assert cluster.admin("backup", archiver.backups, "--keep", 1, check=False).returncode == 1
+    assert len(list(archiver.backups.glob("backup-*"))) == 2
+
+
+def test_a_backup_deletes_no_file_of_anothers(cluster, folder):
+    notes = folder / "backups/files" / "notes.txt".rjust(32, "_")  # As long as a checksum.
+    notes.parent.mkdir(parents=True)
+    notes.touch()
+    cluster.admin("backup", folder / "backups", "--keep", 1)
+    assert notes.exists()
+
+
+def test_a_history_says_so_if_it_begins_later_than_was_asked(cluster, folder):
+    cluster.client("set", "^A", 1)
+    with archiving(cluster, folder / "backups") as archiver:
+        since = archiver.catch_up()
+    for time, is_short in (since, False), ("2020-01-01T00:00:00Z", True):
+        said = larch("history", "^A", "--from", archiver.backups, "--since", time).stderr
+        assert ("no write before" in said) == is_short
 
 
 def test_an_unreadable_old_manifest_does_not_block_retention(cluster, folder):

@@ -166,7 +166,9 @@ std::string FileService::read_log(Index first, Index last, uint64_t bytes) {
 std::string FileService::open(uint64_t number, Index at_least) {
   if (number != 0 && number == being_made_) {  // A large store's takes longer than a try waits.
     if (BootClock::now() < made_by_.load()) return "{}";
-    throw Error(Status::retry, "its disk is taking too long to make a checkpoint");
+    throw Error(
+        Status::retry,
+        "its disk is taking too long to make a checkpoint, or its feed is still listing a large merge");
   }
   const MutexLock one_at_a_time(opening_);
   if (const auto repeated = find(number)) return repeated->summary();

@@ -166,13 +166,21 @@ TEST_F(BulkLoad, WorkThatHasLostATableIsDoneAgain) {
   EXPECT_EQ(loaded(), expected());
 }
 
-TEST_F(BulkLoad, ABadBlockInItsWorkFailsOneTryOnly) {
+TEST_F(BulkLoad, WorkWithABadBlockIsDoneAgain) {
   add_file(shuffled(5000));
   add_file("junk\n");
   ASSERT_TRUE(loaded().contains(""));
   options_.files.pop_back();
   for (const storage::Path& table : tables_in_work()) storage::flip_byte(table, 10);
-  EXPECT_THROW(loaded(), storage::Damaged);
+  EXPECT_EQ(loaded(), expected());
+}
+
+TEST_F(BulkLoad, SoIsWorkThatNoMergeWouldRead) {
+  add_file(sorted(0, 5000));
+  add_file("junk\n");
+  ASSERT_TRUE(loaded().contains(""));
+  options_.files.pop_back();
+  for (const storage::Path& table : tables_in_work()) storage::flip_byte(table, 10);
   EXPECT_EQ(loaded(), expected());
 }
 

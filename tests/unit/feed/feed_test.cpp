@@ -182,6 +182,21 @@ TEST_F(FeedTest, AReaderMayStopAfterAnyChange) {
   expect_entries(all, 2, 5);
 }
 
+TEST(Subscriber, ItsPositionNeverGoesBack) {
+  Subscriber subscriber({.roots = {Key()}, .after = end_of(1)});
+  auto give = [&, now = Instant()](const Piece& piece) mutable {
+    now += 20ms;
+    subscriber.on_page(
+        now, {.tag = subscriber.poll(now).value().tag, .body = codec::encode(piece), .servers = {{1}}});
+  };
+  give({});
+  give({end_of(8)});
+  ASSERT_EQ(subscriber.position().value().place, end_of(8).place);
+  const std::string change = codec::encode(NodeChange{1, Cause::set, Key::of("A").bytes});
+  give({.through = {0, {{9}, 1, 1}}, .changes = change});  // The rest of its transaction is yet to come.
+  EXPECT_EQ(subscriber.position().value().place, end_of(8).place);
+}
+
 TEST_F(FeedTest, OneServerFillsTheGapsAndDamageOfAnother) {
   servers_[0].apply(1, 40);
   servers_[0].apply(60, 100);
