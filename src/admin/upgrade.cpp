@@ -53,6 +53,9 @@ Releases survey_releases(Client& client) {
     const json server = answer.status == Status::ok ? json::parse(answer.body) : json::object();
     found.insert({"server", server.value("release", ""), answer.server.address, answer.server.id.value});
     releases.newest_format = std::max(releases.newest_format, server.value("newest_format", 0U));
+    if (server.value("folder_format", 0U) > releases.format) releases.closed.insert(answer.server.id.value);
+    if (answer.server.id != leader)
+      releases.old_copiers.merge(server.value("old_copiers", std::set<std::string>()));
     for (const json& guest : server.value("guests", json::array()))
       found.insert({guest.at("kind"), guest.at("release"), guest.at("machine"), guest.at("process")});
   }
@@ -68,7 +71,13 @@ Releases survey_releases(Client& client) {
   releases.processes.assign(found.begin(), found.end());
   for (const Releases::Process& process : found)
     releases.newest_release = std::max(releases.newest_release, process.release, is_older);
-  if (releases.format < releases.newest_format) leaders.at("obstacles").get_to(releases.obstacles);
+  if (releases.format < releases.newest_format) {
+    leaders.at("obstacles").get_to(releases.obstacles);
+  } else {
+    releases.old_copiers.clear();
+  }
+  for (const std::string& known : releases.obstacles) releases.old_copiers.erase(known);
+  std::ranges::copy(releases.old_copiers, std::back_inserter(releases.obstacles));
   return releases;
 }
 
@@ -87,21 +96,20 @@ std::string Releases::to_text() const {
   }
   const std::string text = fmt::format("{}The cluster is in format {}", format_table(rows), format);
   if (format >= newest_format) return text + ", so there is nothing to confirm.\n";
-  if (!obstacles.empty()) {
-    return fmt::format("{}, and anything can still go back.\nFormat {} must wait, since {}.\n", text,
-                       newest_format, fmt::join(obstacles, ", and "));
-  }
-  return fmt::format(
-      "{}, and anything can still go back.\n`larch upgrade --confirm` moves it to format {} for good.\n",
-      text, newest_format);
+  const std::string way_back =
+      closed.empty() ? "and anything can still go back"
+                     : fmt::format("but a confirmation was begun, so these servers can't go back: {}",
+                                   fmt::join(closed, ", "));
+  const std::string way_on =
+      obstacles.empty()
+          ? fmt::format("`larch upgrade --confirm` moves it to format {} for good", newest_format)
+          : fmt::format("Format {} must wait, since {}", newest_format, fmt::join(obstacles, ", and "));
+  return fmt::format("{}, {}.\n{}.\n", text, way_back, way_on);
 }
 
 std::string Releases::to_json() const {
-  json all = {{"format", format},
-              {"newest_format", newest_format},
-              {"newest_release", newest_release},
-              {"obstacles", obstacles},
-              {"processes", json::array()}};
+  json all = {{"format", format},       {"newest_format", newest_format}, {"newest_release", newest_release},
+              {"obstacles", obstacles}, {"cannot_go_back", closed},       {"processes", json::array()}};
   for (const Process& process : processes) {
     all["processes"].push_back({{"kind", process.kind},
                                 {"release", process.release},

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,8 @@ struct Releases {
   uint32_t newest_format = 0;  // That any server, or this tool, could use.
   std::string newest_release;
   std::vector<std::string> obstacles;  // To the next format.
+  std::set<std::string> old_copiers;   // Those that the leader doesn't know, as they copy from others.
+  std::set<uint64_t> closed;           // Servers that can't go back, after a confirmation that didn't finish.
   std::vector<Process> processes;
 
   std::string to_text() const;

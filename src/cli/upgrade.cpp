@@ -1,6 +1,6 @@
 #include "admin/upgrade.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "cli/cluster_options.h"
 #include "cli/subcommand.h"
@@ -9,6 +9,9 @@ namespace larch::cli {
 namespace {
 
 void confirm(admin::Client& client, const admin::Releases& releases) {
+  if (!releases.old_copiers.empty())
+    throw std::runtime_error(
+        fmt::format("nothing has changed, since {}", fmt::join(releases.obstacles, ", and ")));
   // Also if the leader's log has it already, since an earlier try may not have committed.
   admin::raise_format(client, releases.newest_format);
   if (releases.format == releases.newest_format)

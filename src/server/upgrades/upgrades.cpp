@@ -81,6 +81,12 @@ std::vector<std::string> Upgrades::obstacles(Instant now, uint32_t to) const {
       found.push_back(fmt::format("server {} is old", member.id.value));
     }
   }
+  std::ranges::copy(old_copiers(to), std::back_inserter(found));
+  return found;
+}
+
+std::vector<std::string> Upgrades::old_copiers(uint32_t to) const {
+  std::vector<std::string> found;
   for (const auto& [connection, guest] : guests_) {
     if (guest.copies && guest.introduction.newest_format < to)
       found.push_back(fmt::format("the archive or backup on {:?} is old", guest.introduction.machine));
@@ -101,6 +107,8 @@ std::string Upgrades::describe(Instant now) const {
                               {"format", raft_.membership().format},
                               {"newest_format", newest_format_},
                               {"obstacles", obstacles(now, raft_.membership().format + 1)},
+                              {"old_copiers", old_copiers(raft_.membership().format + 1)},
+                              {"folder_format", std::max(asked_of_folder_, host_.folder_format())},
                               {"guests", std::move(guests)}};
   return all.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }

@@ -51,6 +51,7 @@ class Upgrades {
   static bool cut_down(uint32_t format, wire::Message& message);
   void close_folder(uint32_t format);
   std::vector<std::string> obstacles(Instant now, uint32_t to) const;
+  std::vector<std::string> old_copiers(uint32_t to) const;  // Those of them that only this server knows.
 
   consensus::Raft& raft_;
   Host& host_;

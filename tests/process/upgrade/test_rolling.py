@@ -2,6 +2,7 @@
 
 import contextlib
 import ctypes
+import os
 import re
 import runpy
 import shutil
@@ -260,6 +261,52 @@ def test_a_loaded_cluster_of_the_last_release_goes_to_this_one_and_back(make_clu
         site.finish()
         archived = site.archiver.recover("^Count", "--at", site.archiver.catch_up()).stdout
         assert archived.splitlines()[2:] == cluster.client("extract", "^Count").splitlines()[2:]
+
+
+@pytest.mark.next_release
+def test_an_old_backup_from_a_follower_holds_up_the_confirmation(cluster, folder, old, new):
+    nodes = "".join(f'^BIG({n})="{os.urandom(50_000).hex()}"\n' for n in range(100))
+    cluster.client("load", "-", input=f"label\n05-JAN-2027 12:00:00 ZWR\n{nodes}")
+    for server in cluster.servers.values():
+        Site.restart(server, new)
+        cluster.admin("status", "--wait", 60)
+    source = cluster.followers()[0]
+    backup = Process([old.program, "backup", folder / "backups", "--server", source.id, "--rate", "16KiB",
+                      "--config", cluster.config], folder / "backup.log").start()
+    try:
+        wait_for(lambda: "copy the store" in source.log.read_text(), what="the backup to begin")
+        assert "the archive or backup" in confirm(cluster, new).stderr
+    finally:
+        backup.kill()
+    wait_for(lambda: confirm(cluster, new).returncode == 0, what="the confirmation")
+
+
+@pytest.mark.next_release
+def test_servers_that_an_unfinished_confirmation_has_closed_are_named(cluster, folder, new):
+    def restart_all(meanwhile):
+        for server in cluster.servers.values():
+            server.stop()
+        for server in cluster.servers.values():
+            meanwhile(server.data, folder / f"before-{server.id}")
+        shutil.rmtree(cluster.folder / "witness")
+        for server in cluster.servers.values():
+            server.start()
+        cluster.admin("status", "--wait", 60)
+
+    def undo_all_but_one_closing(data, before):
+        if data == cluster.servers[2].data:
+            shutil.copy(data / "identity", before)
+        shutil.rmtree(data)
+        before.rename(data)
+
+    for server in cluster.servers.values():
+        Site.restart(server, new)
+        cluster.admin("status", "--wait", 60)
+    assert "anything can still go back" in cluster.admin("upgrade", program=new.program).stdout
+    restart_all(shutil.copytree)
+    wait_for(lambda: confirm(cluster, new).returncode == 0, what="the confirmation")
+    restart_all(undo_all_but_one_closing)
+    assert re.search("can't go back: (1, )?2", cluster.admin("upgrade", program=new.program).stdout)
 
 
 @pytest.mark.next_release
