@@ -6,10 +6,12 @@
 
 **Cause.** Only the witness knew that a server had run, and a reboot empties that. The first fencing number comes from the authority's date, so both clusters counted from the same one.
 
-**Fix.** A member leaves an empty file beside its data folder and another beside its certificate, wherever it may write, as it starts. `restore --id` and `init --id` refuse where they find either.
+**Fix.** A member leaves an empty file beside its data folder and another beside its certificate, wherever it may write, once it has a leader. `restore --id` and `init --id` refuse where they find either.
 
 **Tests.** `test_used_certificates.py`, with each file alone.
 
-**Cost.** Two empty files for each server. A cluster that was started once needs new certificates to be formed again, even if it never had a leader.
+**Cost.** Two empty files for each server.
+
+**What failed.** I first made the files at the start. Then a founder that had been given the wrong backup could not be formed again, which an older test showed.
 
 **What is left.** The package's servers can't write beside their certificates, so a machine whose `/var/lib/larch` was replaced forgets, as does a new machine. Nothing that is left could then know. I weighed refusing an authority that is older than the machine's last boot. That needs no file, but refuses a first restore after any reboot, and says nothing of other machines either.

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <thread>
 
 #include "admin/times.h"
 #include "base/heap.h"
@@ -136,6 +137,11 @@ void fall_back_on_old_copy(net::Loop& loop, const storage::DataFolder& folder, c
       });
 }
 
+void once_led(net::Loop& loop, const consensus::Raft& raft, const std::function<void()>& task) {
+  if (raft.leader()) return task();
+  loop.after(20ms, [&loop, &raft, task] { once_led(loop, raft, task); });
+}
+
 uint32_t forced_wards_percent() {
   const char* percent = ::secure_getenv("LARCH_FORCED_WARDS_PERCENT");
   return percent == nullptr ? 0 : static_cast<uint32_t>(std::strtoul(percent, nullptr, 10));
@@ -168,7 +174,8 @@ void run_server(const config::Config& config, ServerId id) {
       loop, {.tls = tls, .cores = std::max<size_t>(usable_cores(), 1), .is_restless = is_restless});
   DiskHost host(loop, network, folder, options, tls);
   consensus::Raft raft(id, raft_options, folder.take_recovered(), random_number(), folder.locked_at());
-  if (!raft.membership().members.empty()) launch::mark_as_run(config, id);
+  std::jthread marking;  // The loop must not wait for the disk.
+  once_led(loop, raft, [&] { marking = std::jthread([&] { launch::mark_as_run(config, id); }); });
   Core core(raft, network, host, options, host.resumed());
   host.serve(core);
   const MachineWatch machine_watch(loop, folder, raft);

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from cluster import Cluster, larch
+from cluster import Cluster, larch, wait_for
 
 
 @pytest.mark.parametrize("has_lost_its_disk", [True, False])
@@ -12,7 +12,11 @@ def test_certificates_that_ran_are_refused_after_a_reboot(cluster, folder, has_l
     cluster.admin("backup", folder / "backups")
     restored = Cluster(folder / "restored")
     larch("restore", folder / "backups", "--dir", restored.folder, "--port", restored.port)
-    restored.start().stop()
+    restored.start()
+    try:
+        wait_for(lambda: len(list(restored.folder.rglob(".ran-*-1"))) == 2, what="the marks")
+    finally:
+        restored.stop()
     shutil.rmtree(restored.servers[1].data)
     shutil.rmtree(restored.folder / "witness")
     forgetful = restored.servers[1].data.parent if has_lost_its_disk else restored.folder / "certs"
