@@ -4,6 +4,7 @@
 
 #include <span>
 
+#include "tree/move_position.h"
 #include "tree/number.h"
 
 namespace larch::capi {
@@ -70,7 +71,7 @@ bool larch_is_number(larch_bytes text) {
 }
 
 larch_call* larch_ping(larch_session* session) {
-  return start_read(session, [] { return larch::Data{larch::Key::of("%")}; });
+  return start_read(session, [] { return larch::Get{larch::kPositionNode}; });
 }
 
 larch_call* larch_close(larch_session* session) {

@@ -7,6 +7,7 @@
 #include <variant>
 #include <vector>
 
+#include "tree/move_position.h"
 #include "wire/session_messages.h"
 
 namespace larch {
@@ -89,7 +90,7 @@ class AsyncSession {
   // Instead of a kept step that has failed before it could be sent, so that a barrier knows of that.
   virtual void fail_in_place(Result failure, Callback done) { done(std::move(failure)); }
   // Holds a place for a step that can be made only once the earlier calls are answered.
-  virtual void await_turn(Callback done) { read(Data{Key::of("%")}, std::move(done)); }
+  virtual void await_turn(Callback done) { read(Get{kPositionNode}, std::move(done)); }
   // The same, for a further step. Nothing behind it is sent until its callback has run.
   virtual void hold_place(Place /*place*/, Callback done) { await_turn(std::move(done)); }
   // The program now waits for a step that was made ahead of it, so the timeout counts from here.

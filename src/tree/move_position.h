@@ -4,7 +4,8 @@
 
 namespace larch {
 
-// Where `gtm-follow` keeps its position. Any agent may get it, so that no load undoes a move.
+// Where `gtm-follow` keeps its position. Any agent may get it, so that no load undoes a move. So
+// clients also get it to learn whether a session lives.
 inline const Key kPositionNode = Key::of("%larchFollow");
 
 }  // namespace larch

@@ -154,9 +154,12 @@ struct Reads {
   // The lock call that an agent sends them behind, for the range that it locks. The leader may keep them
   // until that lock is about to be granted.
   RequestNumber for_lock;
-  LARCH_OPEN_FIELDS(route, session, tag, allow_cached, reads, fill, for_lock)
+  Since<6, bool> means_percent;  // Else ^% may be read only to learn whether the session lives, as by 0.8.0.
+  LARCH_OPEN_FIELDS(route, session, tag, allow_cached, reads, fill, for_lock, means_percent)
 
-  std::shared_ptr<const Rights> rights;  // Not encoded: each server's Warden sets it.
+  // Not encoded: each server's Warden sets these.
+  std::shared_ptr<const Rights> rights;
+  std::pair<uint64_t, uint64_t> came_by;  // Its connection and channel.
 };
 inline bool is_for_lock(const Reads& reads) { return reads.fill && reads.for_lock; }
 

@@ -4,9 +4,16 @@
 #include "base/check.h"
 #include "client/loop/core.h"
 #include "client/session/session.h"
+#include "tree/move_position.h"
 
 namespace larch::client {
 namespace {
+
+// Servers of 0.8.0 may deny the read by which a client learns that its session lives.
+bool is_old_denial(const Read& read, const Result& result) {
+  const auto* get = std::get_if<Get>(&read);
+  return result.status == Status::denied && get != nullptr && get->key == kPositionNode;
+}
 
 // A Cancel can pass its Lock inside the server, so it is repeated until the Lock is answered.
 constexpr Duration kCancelPeriod = 100ms;
@@ -55,8 +62,10 @@ void Session::send_confirmation(Instant now) {
 
 void Session::send_reads(Instant now) {
   if (reads_in_flight_ > 0 || calls_.front().result || ended() || !core_.can_send(*this)) return;
-  wire::Reads batch{
-      .session = credentials_, .tag = ++reads_tag_, .allow_cached = state_at(now) == SessionState::live};
+  wire::Reads batch{.session = credentials_,
+                    .tag = ++reads_tag_,
+                    .allow_cached = state_at(now) == SessionState::live,
+                    .means_percent = {true}};
   for (const Call& call : calls_) {
     const auto* read = std::get_if<Read>(&call.work);
     if (read == nullptr || call.result || batch.reads.size() == wire::kMaxReadsInMessage) break;
@@ -182,6 +191,7 @@ void Session::on_answers(Instant now, wire::Answers&& answers) {
     for (size_t i = 0; i < std::min(asked, answers.results.size()); ++i) {
       LARCH_CHECK(calls_[i].is_read());
       meter_.on_answer(now, std::get<Read>(calls_[i].work));
+      if (is_old_denial(std::get<Read>(calls_[i].work), answers.results[i])) answers.results[i] = {};
       calls_[i].result = std::move(answers.results[i]);
       calls_[i].result->provenance = {.as_of = answers.as_of, .is_guess = answers.guessed};
       calls_[i].result->provenance.rights = mark_of(core_.rights_);

@@ -11,6 +11,7 @@
 #include "gtm/library/engine/routine_name.h"
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/locks/lock_commands.h"
+#include "tree/move_position.h"
 #include "tree/transaction/guesses.h"
 
 namespace larch::gtm {
@@ -227,7 +228,7 @@ Result Process::confirm_locks(const LockWait& wait) {
   before_awaited_call();
   const Condition gives_up = ends_lock(is_over(wait));
   if (!settle(gives_up)) return unanswered(wait);
-  Ticket ticket = session().start(Read(Get{Key::of("%")}));
+  Ticket ticket = session().start(Read(Get{kPositionNode}));
   std::optional<Result> result = await_until(ticket, gives_up);
   return result ? std::move(*result) : unanswered(wait);
 }

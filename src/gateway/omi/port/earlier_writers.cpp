@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "net/descriptor.h"
 #include "net/loop.h"
+#include "tree/move_position.h"
 
 namespace larch::omi {
 namespace {
@@ -33,7 +34,7 @@ EarlierWriters::EarlierWriters(net::Loop& loop, AsyncClient& client, fs::path no
 }
 
 void EarlierWriters::watch(AsyncSession& session) {
-  session.read(Get{Key::of("%")}, [this, &session](const Result& /*only its state counts*/) {
+  session.read(Get{kPositionNode}, [this, &session](const Result& /*only its state counts*/) {
     if (session.state() != SessionState::expired)
       return loop_.after(kAskEvery, [this, &session] { watch(session); });
     erase_note(session.credentials());
