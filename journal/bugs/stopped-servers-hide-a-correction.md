@@ -2,20 +2,25 @@
 
 **Found by** the tester of the later fixes, by reading.
 
-**How it showed.** In a made-up log, the clocks jump 20 s ahead, and are put back in an outage of 15 s, or of 30. A true
-time between the two was taken, and gave the state of 20 s before it.
+**How it showed.** The clocks jumped 12 s ahead, and were put back in an outage of 6, 11 or 16 s. `recover --at` a true
+time between the two exited 0 without an acknowledged write.
 
 **Cause.** Only a setback of about a jump's size put the time since that jump in doubt. An outage hides as much of the
 setback as it lasts.
 
-**Fix.** An entry also has the time that its leader counted, so a jump within one term can be told from a stall. Such a
-jump puts in doubt all times up to any change of leader within a day, or a later one that shows a setback. The archive
-notes its last jump in the file `jumped`, which earlier releases ignore, so other searches need not read the whole log.
+**Fix.** A known jump puts in doubt all times up to any change of leader within a day, or a later one that shows a
+setback. A setback in an outage also reaches back to the last silence that is at least as long. The archive notes its
+last jump in the file `jumped`, which earlier releases ignore, so other searches need not read the whole log.
 
-**Tests.** `Moments.ServersThatAreStoppedMayHideMostOfACorrection`, and the two after it.
+A short jump is known because an entry also has the time that its leader counted. The first fix had only that, and
+passed its unit tests but not the real case: a jump of over 10 s restarts the servers, and so looks like an outage.
+Each now puts it on the operators' record.
 
-**Cost.** If slow clocks are rightly stepped ahead by over 3 s, and the leader changes within a day, times between the
-two need `--at-entry`.
+**Tests.** `Moments.ServersThatAreStoppedMayHideMostOfACorrection`, the three after it, and
+`test_a_time_is_in_doubt_if_an_outage_may_hide_that_fast_clocks_were_put_right`.
 
-**Limits.** Nothing shows clocks that drifted ahead, or jumped in an outage, if their correction is hidden too. The
-same holds for a wholly hidden one after a day, or in log that 0.8.0 archived.
+**Cost.** If slow clocks are rightly stepped ahead by over 3 s, or the whole cluster's machines stand still, and the
+leader changes within a day, times between the two need `--at-entry`.
+
+**Limits.** Nothing shows clocks that drifted ahead. Nor does a correction that an outage hides whole show if it comes
+after a day, or if the jump came in a reboot or under 0.8.0.

@@ -18,6 +18,8 @@
 #include "net/network.h"
 #include "net/spin_gate.h"
 #include "replica/lost_writes.h"
+#include "state/clock_jump.h"
+#include "storage/files/sealed.h"
 #include "storage/files/stop.h"
 #include "storage/scrub/parity.h"
 #include "storage/scrub/scrubber.h"
@@ -147,6 +149,12 @@ uint32_t forced_wards_percent() {
   return percent == nullptr ? 0 : static_cast<uint32_t>(std::strtoul(percent, nullptr, 10));
 }
 
+void record_jump_of_clock(storage::DataFolder& folder, std::vector<state::Act> unlogged) {
+  unlogged.push_back({admin::wall_time(), fmt::format("server-{}", folder.server().value),
+                      std::string(state::kActOfClockJump)});
+  storage::write_sealed(folder.acts_file(), codec::encode(unlogged));
+}
+
 }  // namespace
 
 void run_server(const config::Config& config, ServerId id) {
@@ -173,6 +181,8 @@ void run_server(const config::Config& config, ServerId id) {
   net::Network network(
       loop, {.tls = tls, .cores = std::max<size_t>(usable_cores(), 1), .is_restless = is_restless});
   DiskHost host(loop, network, folder, options, tls);
+  if (folder.witness().found_leap() && !folder.is_arbiters())
+    or_stop_for_the_disk([&] { record_jump_of_clock(folder, host.kept_acts()); });
   consensus::Raft raft(id, raft_options, folder.take_recovered(), random_number(), folder.locked_at());
   std::jthread marking;  // The loop must not wait for the disk.
   once_led(loop, raft, [&] { marking = std::jthread([&] { launch::mark_as_run(config, id); }); });

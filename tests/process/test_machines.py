@@ -7,10 +7,12 @@ import re
 import shutil
 import subprocess
 import sys
+import time
 from pathlib import Path
 
+from archiving import archiving
 from cluster import LARCH, Process, wait_for
-from test_disks import restart_on_faulty_disk
+from test_disks import faulty_disk, restart_on_faulty_disk
 from witnesses import copy_witness
 
 REFUSED_SAVE = """
@@ -118,6 +120,29 @@ def test_a_server_whose_machine_stood_still_must_be_vouched_for_again(cluster, f
     assert cluster.status()["leader"] is None
     leader.start()
     cluster.await_sound()
+
+
+def test_a_time_is_in_doubt_if_an_outage_may_hide_that_fast_clocks_were_put_right(cluster, folder):
+    control = folder / "fault"
+    for server in cluster.servers.values():
+        server.stop()
+        server.start(faulty_disk(control))
+    with archiving(cluster, folder / "backups") as archiver:
+        control.symlink_to("leap:12")
+        wait_for(lambda: all("stood still" in server.log.read_text() for server in cluster.servers.values()))
+        cluster.await_sound()
+        cluster.client("set", "^ORD(1)", "aspirin")
+        time.sleep(13)  # So that the clocks have not skipped the true time.
+        cluster.client("set", "^ORD(2)", "saline")
+        moment = archiver.catch_up()
+        for server in cluster.servers.values():
+            server.stop()
+        time.sleep(12)
+        for server in cluster.servers.values():
+            server.start()
+        archiver.catch_up()
+    done = archiver.recover("^ORD", "--at", moment, check=False)
+    assert done.returncode == 1 and "clocks jumped" in done.stderr, done.stdout
 
 
 def test_equal_disks_that_fill_refuse_growth_and_go_on_serving(cluster, folder):

@@ -12,6 +12,7 @@ using state::WallTime;
 
 // Clocks that went back by more, and stayed so until the log before that was deleted, had been ahead.
 constexpr WallTime kMostUnnoticed = 24h;
+constexpr WallTime kLongestTelling = 1min;  // From a jump until a restarted server has it on the record.
 
 WallTime size_of(const Setback& setback) { return setback.from - setback.to; }
 
@@ -68,6 +69,7 @@ void DoubtfulTimes::find_leaps(const storage::Path& folder) {
   std::optional<WallTime> before;
   Term term;
   Index read;
+  std::vector<WallTime> told;
   std::optional<WallTime> counted;  // Since `before`.
   for (const Index first : first_entries_of_files(folder)) {
     if (first <= read) continue;
@@ -75,6 +77,7 @@ void DoubtfulTimes::find_leaps(const storage::Path& folder) {
       LogReader log(folder, first);
       while (const std::optional<DatedEntry> dated = log.next()) {
         read = dated->entry.index;
+        if (tells_of_jump(dated->entry)) told.push_back(dated->time);
         const std::optional<WallTime> step = time_counted_in(dated->entry);
         counted = counted && step ? std::optional(*counted + *step) : std::nullopt;
         const DatedRun run = runs_in(*dated).back();
@@ -88,6 +91,12 @@ void DoubtfulTimes::find_leaps(const storage::Path& folder) {
     } catch (const storage::Damaged&) {
       continue;
     }
+  }
+  for (Leap& leap : leaps_) {
+    const auto is_of_it = [&](WallTime time) {
+      return leap.from <= time && time < leap.to + kLongestTelling;
+    };
+    leap.is_jump |= leap.to - leap.from > kLongSilence && std::ranges::any_of(told, is_of_it);
   }
 }
 
@@ -116,10 +125,23 @@ WallTime DoubtfulTimes::lost_between(const Leap& leap, Index last) const {
   return lost;
 }
 
+bool DoubtfulTimes::is_in_outage(const Setback& setback) const {
+  return std::ranges::any_of(new_terms_, [&](const Leap& change) {
+    return change.entry >= setback.entry && change.to < change.from && change.from <= setback.from;
+  });
+}
+
 // The clocks may have been ahead since a leap of about the setback's size. Either may have come in steps, so
 // each reading finds its nearest leap, and the earliest of those counts.
 WallTime DoubtfulTimes::start_of_doubt(const Setback& setback) const {
   WallTime start = setback.to;
+  // One in an outage was longer by an unknown time, so any leap may be its match that is not too short.
+  if (is_in_outage(setback)) {
+    for (const Leap& leap : leaps_) {
+      if (leap.entry < setback.entry && leap.to - leap.from > std::max(size_of(setback), kLongSilence))
+        start = std::min(setback.to, leap.from);
+    }
+  }
   for (const bool adds_leaps : {false, true}) {
     for (const bool adds_setbacks : {false, true}) {
       WallTime later_leaps{};
@@ -163,7 +185,7 @@ std::optional<DoubtfulTimes::Leap> DoubtfulTimes::hidden_correction_of(const Lea
   };
   if (!jump.is_jump || std::ranges::any_of(setbacks_, is_corrected_by_it)) return last;
   for (const Leap& change : new_terms_) {
-    if (change.entry < jump.entry) continue;
+    if (change.entry <= jump.entry) continue;
     if (makes_up_for(lost_between(jump, change.entry - 1), jump.to - jump.from)) break;
     if (change.to < change.from || change.from - jump.to < kMostUnnoticed) last = change;
   }

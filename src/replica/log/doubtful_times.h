@@ -33,11 +33,12 @@ class DoubtfulTimes {
     state::WallTime from{};
     state::WallTime to{};
     bool is_within_term = false;
-    bool is_jump = false;  // The leader knew that less time had passed.
+    bool is_jump = false;  // A server knew that less time had passed.
   };
 
   void find_leaps(const storage::Path& folder);
   void note_step(Leap step, std::optional<state::WallTime> counted);
+  bool is_in_outage(const Setback& setback) const;
   bool was_skipped_before(const Setback& setback, state::WallTime time) const;
   state::WallTime lost_between(const Leap& leap, Index last) const;
   state::WallTime start_of_doubt(const Setback& setback) const;

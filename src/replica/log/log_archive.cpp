@@ -11,6 +11,7 @@
 #include "base/codec.h"
 #include "base/log.h"
 #include "base/random.h"
+#include "state/clock_jump.h"
 #include "storage/files/checksum.h"
 #include "storage/files/sealed.h"
 
@@ -149,6 +150,15 @@ std::optional<state::WallTime> time_counted_in(const consensus::Entry& entry) {
   return elapsed < state::kMaxTick ? std::optional(elapsed) : std::nullopt;
 }
 
+bool tells_of_jump(const consensus::Entry& entry) {
+  if (entry.payload.view().find(state::kActOfClockJump) == std::string_view::npos) return false;
+  return std::ranges::any_of(
+      codec::decode<state::Entry>(entry.payload.view()).inputs, [](const state::Input& input) {
+        const auto* act = std::get_if<state::Act>(std::get_if<state::Note>(&input.what));
+        return act != nullptr && act->what == state::kActOfClockJump;
+      });
+}
+
 Index last_jump_in(const Path& folder) try {
   return fs::exists(folder / kJumped) ? codec::decode<Index>(storage::read_sealed(folder / kJumped))
                                       : Index{};
@@ -205,7 +215,8 @@ void LogWriter::note_jumps(const std::vector<DatedEntry>& entries) const {
   Term term = head_.last.term;
   state::WallTime before = head_.time;
   for (const auto& [time, entry] : entries) {
-    if (entry.term == term && time - before > kLongSilence && time_counted_in(entry))
+    if (tells_of_jump(entry) ||
+        (entry.term == term && time - before > kLongSilence && time_counted_in(entry)))
       storage::write_sealed(folder_ / kJumped, codec::encode(entry.index));
     term = entry.term;
     before = time;

@@ -69,7 +69,8 @@ bool has_parted(const storage::Path& folder);
 // How long after the entry before its leader made it, by the time that passes. None if that may have been
 // long.
 std::optional<state::WallTime> time_counted_in(const consensus::Entry& entry);
-// The last entry that is dated a long silence later than that, or none.
+bool tells_of_jump(const consensus::Entry& entry);  // See state::kActOfClockJump.
+// The last entry that does, or that is dated a long silence later than was counted. None if there is none.
 Index last_jump_in(const storage::Path& folder);
 
 // Deletes the files that hold only entries before this one. It may run beside a writer.

@@ -127,7 +127,8 @@ WitnessFile::WitnessFile(const Path& path, const std::string& boot_id, const Out
         fmt::format("this server is already running on this machine: another process has {}", path.string()));
   }
   file_ = map<Layout>(path);
-  if (!still_counts(now)) {
+  found_leap_ = !still_counts(now);
+  if (found_leap_) {
     log::warning("this machine has stood still, so its disk must be vouched for again");
     *file_ = {};
     still_counts(now);

@@ -32,6 +32,7 @@ class WitnessFile {
   // What the file held when it was opened, if that still counts.
   const std::optional<consensus::Witness>& found() const { return found_; }
   const consensus::HeldForcing& found_forcing() const { return found_forcing_; }
+  bool found_leap() const { return found_leap_; }  // Of the clocks, since the last process.
   // These make no system call. If the process dies midway, the previous record stands.
   void write(const consensus::Witness& witness);
   void write_forcing(const consensus::HeldForcing& held);
@@ -52,6 +53,7 @@ class WitnessFile {
   const File lock_;
   Layout* file_ = nullptr;
   Mirror* mirror_ = nullptr;
+  bool found_leap_ = false;
   uint64_t sequence_ = 0;
   uint64_t forcing_sequence_ = 0;
   std::optional<consensus::Witness> found_;

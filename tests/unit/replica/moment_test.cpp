@@ -197,7 +197,17 @@ TEST_F(Moments, ServersThatAreStoppedMayHideMostOfACorrection) {
   EXPECT_EQ(at(61s).time, 61s);
 }
 
-TEST_F(Moments, OrAllOfIt) {
+TEST_F(Moments, EvenOfAJumpThatCameInAnOutage) {
+  write_from(11s, 12s);
+  change_leader();
+  write_from(33s, 60s);
+  change_leader();
+  write_from(55s, 62s);
+  expect_doubt(38s);
+  EXPECT_EQ(at(11s).last, Index{2});
+}
+
+TEST_F(Moments, ServersThatAreStoppedMayHideAllOfACorrection) {
   write_from(11s, 12s);
   write_from(33s, 60s);
   EXPECT_EQ(at(38s).time, 38s);
