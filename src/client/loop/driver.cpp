@@ -25,6 +25,7 @@ Driver::Driver(ClientOptions options) : host_(loop_, std::move(options)) {
 }
 
 void Driver::serve() {
+  ::pthread_setname_np(::pthread_self(), kThreadName);
   MutexLock lock(mutex_);
   const auto needed = [&] {
     mutex_.assume_held();

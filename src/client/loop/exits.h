@@ -8,6 +8,8 @@ namespace larch::client {
 
 class Completions;
 
+inline constexpr const char* kThreadName = "larch-client";
+
 // When a client is made.
 void watch_for_exit();
 // With signals held back. False if the exit has already begun.

@@ -7,6 +7,7 @@
 
 #include "client/async_client.h"
 #include "client/session/batching.h"
+#include "client/session/marker_search.h"
 #include "client/session/missed_writes.h"
 
 namespace larch::client {
@@ -37,6 +38,8 @@ struct QueuedCall {
   TicketLife ticket;
   bool stands_alone = false;  // As Place::last.
   bool lasting = false;       // Made on AsyncSession::lasting().
+
+  MarkerSearch markers;  // Of a read.
 
   InScope scope = InScope::no;
   Load load;                 // If accepted.

@@ -131,12 +131,15 @@ void Session::keep_place(Work work, std::optional<Result> refusal, Callback done
 
 std::optional<Result> Session::try_read(const Read& read) {
   if (!calls_.empty() || failed_locks_.remain()) return std::nullopt;
-  return read_copy(read);
+  std::optional<Result> result = read_copy(read);
+  if (result && options_.seeks_markers && MarkerSearch::is_needed(read, *result)) result.reset();
+  return result;
 }
 
 std::optional<Result> Session::read_unguarded(const Read& read) const {
   const Instant until = idle_until_.load(std::memory_order_acquire);
   std::optional<Result> result = until == Instant{} ? std::nullopt : core_.copies_.answer_until(until, read);
+  if (result && options_.seeks_markers && MarkerSearch::is_needed(read, *result)) result.reset();
   if (result) meter_.on_read(read);
   return result;
 }
@@ -328,6 +331,7 @@ bool Session::deliver() {
     if (calls_.empty() || abandoning_) return false;
     if (goes_again(calls_.front()) && !resend_refused_writes()) return false;
     if (!calls_.front().result) answer_locally(calls_.front());
+    if (options_.seeks_markers && calls_.front().is_read()) seek_markers(calls_.front());
     if (!calls_.front().result) return false;
 
     Call call = take_front();
@@ -388,6 +392,16 @@ void Session::answer_locally(Call& call) {
     call.result = read_copy(*read);
   } else if (call.scope != InScope::accepted) {
     answer_if_covered(call);
+  }
+}
+
+void Session::seek_markers(Call& call) {
+  for (Read& read = std::get<Read>(call.work); call.result;) {
+    call.markers.follow(read, call.result);
+    if (call.result) return;
+    answer_locally(call);
+    // The servers would record a refusal.
+    if (!call.result && !call.markers.is_over() && core_.foresees_refusal(read)) call.result.emplace();
   }
 }
 

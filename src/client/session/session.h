@@ -157,6 +157,7 @@ class Session {
 
   Call take_front();
   void answer_locally(Call& call);
+  void seek_markers(Call& call);
   std::optional<Result> read_copy(const Read& read);
   void publish_idleness();
   bool passes_count_limit(const Call& call) const;

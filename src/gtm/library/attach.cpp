@@ -13,6 +13,7 @@
 #include "gtm/library/guards/api_errors.h"
 #include "gtm/library/guards/blocked_output.h"
 #include "gtm/library/guards/interrupts.h"
+#include "gtm/library/guards/last_thread.h"
 #include "gtm/library/guards/replaced_directories.h"
 #include "gtm/library/guards/statistics.h"
 #include "gtm/library/guards/views.h"
@@ -87,7 +88,7 @@ extern "C" void larch_attach(int is_mumps) try {
   ::pthread_atfork(nullptr, nullptr, [] { process->on_fork(); });
   if (std::atexit(close_session) != 0) throw std::bad_alloc();
   has_host = is_mumps == 0;
-  if (!has_host) watch_for_last_quit();
+  has_host ? guard_last_thread() : watch_for_last_quit();
   guard_blocked_output(*process);
   process->engine().redirect("exit", exit_process);
   process->engine().redirect("_exit", exit_at_once);

@@ -45,6 +45,7 @@ class Process {
   const Engine& engine() const { return interpreter_.engine(); }
   const Settings& settings() const { return settings_; }
   void cancel_lock_timer() const { engine().cancel_timer(settings_.layout.lock_timer); }
+  bool is_own_root(std::string_view key) const;  // Whether its last subscript is $JOB.
   // A failure if there is a transaction, for what can be no part of one.
   std::optional<Result> refusal_in_transaction() const;
 
@@ -146,6 +147,7 @@ class Process {
   bool has_freed_locks_ = false;
   bool closed_ = false;
   Key kept_until_close_;
+  mutable std::string own_job_;  // As the end of a key.
 };
 
 // Writes one line to standard error, in the form of GT.M's own messages.

@@ -36,9 +36,10 @@ Result Views::open(SessionId session, ClusterTime now, Store& store, const Overl
   if (may_wait && own == 0 && views_.size() >= options_.max_views) {
     return Result::failure(Status::retry, "too many views are open");
   }
-  if (static_cast<size_t>(own) >= options_.max_session_views || views_.size() >= most) {
+  const size_t most_own = (ledger_.format() >= kFormat7 ? 2 : 1) * options_.max_session_views;
+  if (static_cast<size_t>(own) >= most_own || views_.size() >= most) {
     return Result::failure(Status::limit, fmt::format("at most {} views may be open, and {} in one session",
-                                                      most, options_.max_session_views));
+                                                      most, most_own));
   }
   const ViewId id = ++last_id_;
   views_[id] = {session, now};

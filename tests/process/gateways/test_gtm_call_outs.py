@@ -145,6 +145,27 @@ def test_what_is_no_error_fails_no_group(gtm, event):
     assert m.run(f"{COMMIT},^A") == "17"
 
 
+def test_a_restart_of_a_later_transaction_fails_no_group(gtm):
+    m = gtm.mumps()
+    m.run('do &larch.begin() tstart () do &larch.set("^A",7) tcommit')
+    m.run("tstart () trestart:'$trestart  tcommit")
+    assert m.run(f"{COMMIT},^A") == "17"
+
+
+def test_a_restart_skips_no_node_of_a_walk(gtm):
+    m = gtm.mumps()
+    step = "set x=$&larch.next(walk,.node,.value)"
+    m.run(f'set (^A(1),^A(2),^A(3),^A(4))=1,x=$&larch.walk("^A",.walk) {step}')
+    assert m.run(f"tstart () trestart:'$trestart  {step} tcommit  write node") == "^A(2)"
+    assert "has restarted" in failure(m, f"tstart () {step} trestart:'$trestart  tcommit")
+
+
+def test_all_64_walks_may_be_long(gtm):
+    m = gtm.mumps()
+    m.run('for i=1:1:40 set ^A(i)=$justify("",20000)')
+    assert m.run('for n=1:1:64 set x=$&larch.walk("^A",.walk) write:n=64 walk') == "64"
+
+
 def test_a_step_whose_region_cannot_be_opened_fails_its_group(gtm):
     gtm.tool("mumps", "-run", "GDE", commands=(
         "add -name OLD -region=OLD\nadd -region OLD -dynamic=OLD\nadd -segment OLD -file=absent.dat\nexit\n"))

@@ -127,16 +127,19 @@ def call_in(gtm, first=""):
     """Runs a C program that does `first`, and then calls ^save."""
     (gtm.folder / "host.c").write_text(
         'int gtm_ci(const char*, ...), gtm_exit(void), fork(void), wait(int*);\n'
+        'void pthread_exit(void*);\n'
         f'int main(void) {{ {first} return gtm_ci("save") || gtm_exit(); }}\n')
     (gtm.folder / "host.ci").write_text("save: void ^save()\n")
     dist = gtm.environment["gtm_dist"]
     subprocess.check_call(["cc", "host.c", f"-L{dist}", f"-Wl,-rpath,{dist}", "-lgtmshr"], cwd=gtm.folder)
-    subprocess.run(["./a.out"], cwd=gtm.folder, env={**gtm.environment, "GTMCI": "host.ci"}, check=True)
+    subprocess.run(["./a.out"], cwd=gtm.folder, env={**gtm.environment, "GTMCI": "host.ci"}, check=True,
+                   timeout=120)
 
 
-def test_a_program_that_calls_in_to_m_is_served_too(cluster, gtm):
+@pytest.mark.parametrize("first", ["", 'gtm_ci("save"); pthread_exit(0);'], ids=["return", "last_thread"])
+def test_a_program_that_calls_in_to_m_is_served_too(cluster, gtm, first):
     (gtm.folder / "save.m").write_text("save lock +^A set ^A=$length($job) quit\n")
-    call_in(gtm)
+    call_in(gtm, first)
     assert cluster.client("get", "^A") == "8"
     assert not cluster.listing("locks")
 

@@ -281,6 +281,11 @@ def test_a_counter_that_nobody_shares_ends_no_run(m):
     assert len(m.lines("applied .*cause=increment")) < 5
 
 
+def test_a_tally_below_its_own_job_ends_no_run(m):
+    assert m.run("for i=1:1:1000 set n=$increment(^TMP($job,i#500)) write:i=1000 n") == "2"
+    assert len(m.lines("(applied|wait|await).*")) < 500
+
+
 def test_a_shared_counter_gives_each_number_once(crowd):
     together(crowd, "for i=1:1:300 set ^A($increment(^A))=i hang:i#20=0 .001")
     assert crowd[0].run('set k="" for n=0:1 set k=$order(^A(k)) if k="" write n," ",^A quit') == "1200 1200"

@@ -1,13 +1,14 @@
 """^TMP and its like are ordinary globals, also under a process's own $JOB."""
 
+import importlib
 import signal
+from pathlib import Path
 from random import Random
 
 import pytest
 
-from cluster import wait_for
+from cluster import LARCH, wait_for
 from gtm_runs import outcomes, with_file, with_runs
-from known_issues import known_issue, promised
 from test_yottadb_errors import needs_yottadb
 
 
@@ -359,6 +360,21 @@ def test_an_old_marker_that_another_client_has_copied_is_an_error_until_it_is_ki
     assert marked.run('kill ^W("B",j) write $data(^W("B"))') == "0"
 
 
-@known_issue("A MERGE from above can copy a marker of 0.8.0 to where M no longer looks for one")
-def test_a_copy_of_an_old_marker_is_an_error_too(marked):
-    promised("0.8.0" in marked.run('set ^W(0)=0 merge ^SAVE(1,2)=^W write $data(^SAVE(1,2,"A",j,1))'))
+@pytest.mark.parametrize("copy", ["^SAVE(1,2", "^SAVE(20270109", "^TMP($job"])
+def test_a_copy_of_an_old_marker_is_an_error_too(marked, copy):
+    assert "0.8.0" in marked.run(f'set ^W(0)=0 merge {copy})=^W write $data({copy},"A",j,1))')
+
+
+def test_what_an_old_marker_stands_for_is_an_error_in_other_clients_too(cluster, marked, monkeypatch):
+    monkeypatch.syspath_prepend(Path(LARCH).parent / "python")
+    package = importlib.import_module("larch")
+    with package.connect(cluster.agents[0].socket) as db:
+        root = db["W", "A", 12345678]
+        reads = [lambda: root[1].value, lambda: root[20270109][1].value, lambda: list(root),
+                 lambda: list(root[1])]
+        for read in reads * 3:  # Some come from the cache.
+            with pytest.raises(package.Error, match="job 12345678 of Larch 0.8.0"):
+                read()
+        assert (root.value, root[5].value) == (b"root", b"moved")
+        marked.run("kill @root")
+        assert not any(read() for read in reads)

@@ -193,6 +193,8 @@ def test_a_lost_try_that_cannot_restart_may_read_what_has_not_changed(pair):
 
 
 @pytest.mark.parametrize("wait", ['zsystem "until [ -e go ]; do sleep .1; done"',
+                                  'open "p":command="sh -c \'until [ -e go ]; do sleep .1; done; echo\'"'
+                                  '::"pipe" use "p" read x use $principal',
                                   'xecute "for  quit:$length($zsearch(""go""))  hang .1"'])
 def test_a_transaction_that_waits_for_a_user_of_its_unlocked_name_gives_it_back(gtm, wait):
     m, other = gtm.mumps(), gtm.mumps()
@@ -202,3 +204,20 @@ def test_a_transaction_that_waits_for_a_user_of_its_unlocked_name_gives_it_back(
     finally:
         (gtm.folder / "go").touch()
     assert m.result() == ""
+
+
+def test_an_unlock_waits_for_the_commit_through_a_short_wait_for_a_child(either):
+    ask = "$gtm_dist/mumps -run %XCMD 'lock +^L:0 write $test'"
+    said = either.mumps().run(f'set t=$zut tstart () lock +^L set ^A=1 lock -^L zsystem "{ask} >got" '
+                              "tcommit  write $zut-t>5E6")
+    assert (either.folder / "got").read_text().strip() == "0" or said == "1"
+
+
+def test_a_bare_tstart_waits_at_its_commit_for_a_name_that_it_gave_back(pair):
+    m, other = pair
+    other.run("lock +^BUSY")
+    assert m.run("tstart  lock +^L set ^A=1 lock -^L,+^BUSY:.1,+^BUSY:.1 write ! read go tcommit") == ""
+    other.run("lock +^L")
+    m.start("")
+    assert not m.finished(within=3)
+    assert other.run("lock") + m.result() + m.run("write ^A") == "1"

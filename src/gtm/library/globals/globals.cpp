@@ -85,8 +85,7 @@ Answer Globals::read(const Reference& reference) {
   const std::string_view node = node_of(reference);
   const Read* const read = read_for(reference, node);
   if (read == nullptr) return {};
-  std::string_view root = markers_.root_of(node);
-  if (!through_empty_subscript(root).empty()) root = {};
+  const std::string_view root = markers_.root_of(node);
   if (!root.empty() && access == Access::get) {
     // A value that Larch has is good, whatever else is hidden.
     if (running_merge() == nullptr) {
@@ -99,8 +98,7 @@ Answer Globals::read(const Reference& reference) {
   }
   ask(*read);
   // It may have come since the look.
-  if (!root.empty() && last_.key.bytes.starts_with(root) && markers_.is_marker(last_.key.bytes))
-    throw Markers::out_of_reach(root);
+  if (!root.empty() && markers::root_marked_by(last_.key.bytes) == root) throw markers::out_of_reach(root);
   if (is_query(access)) enter_root(root, is_reverse(access));
   return answer_of(last_);
 }
@@ -116,7 +114,7 @@ void Globals::enter_root(std::string_view from, bool is_reverse) {
   const std::string root(markers_.root_of(last_.key.bytes));
   if (root.empty() || root == from || root == last_.key.bytes || running_merge() != nullptr) return;
   // If it found the marker itself, that counts though it may have gone since.
-  const bool is_marker = markers_.is_marker(last_.key.bytes);
+  const bool is_marker = markers::root_marked_by(last_.key.bytes) == root;
   const std::optional<std::string> value = is_marker ? last_.value.value_or("") : markers_.read(root);
   if (!value) return;
   if (is_reverse) throw Markers::out_of_reach(root);

@@ -3,11 +3,12 @@
 #include <functional>
 
 #include "gtm/library/process.h"
+#include "tree/markers.h"
 
 namespace larch::gtm {
 
-// A job of 0.8.0 kept the descendants of a *root*, such as ^TMP($JOB), in its own memory. Larch has only a
-// *marker* in their place, which stays if the job was killed. This keeps those nodes from seeming absent.
+// Keeps the nodes that a marker stands for from seeming absent. A session can do that by itself, but this way
+// each look is part of a run or a transaction.
 class Markers {
  public:
   // `get` gives a node's value, or throws Error.
@@ -15,23 +16,19 @@ class Markers {
       : process_(process), get_(std::move(get)) {}
 
   // The key's ancestor, or the key itself, that could be another job's root. Otherwise it is empty.
+  // Of several, it reads the markers of all but the last.
   std::string_view root_of(std::string_view key);
   // Throws `invalid` if that root has a marker.
   void check(std::string_view root);
   // The same for the root that this node is below. The marker itself passes, so that it can be killed.
   void check_above(std::string_view node);
-  bool is_marker(std::string_view key);
   // The first node that a marker with that value stands for. Throws if it names none.
   static Key first_hidden(std::string_view root, std::string_view value);
   std::optional<std::string> read(std::string_view root);  // Its marker's value.
 
-  static Error out_of_reach(std::string_view root);
-  static Key marker_of(std::string_view root);
-
  private:
   const Process& process_;
   const std::function<Result(const Get&)> get_;
-  std::string own_job_;  // As a subscript.
 };
 
 }  // namespace larch::gtm

@@ -200,6 +200,12 @@ Duration longest_transaction() {
   return seconds_in(seconds);
 }
 
+void break_wait_in(Duration time) {
+  const auto name = reinterpret_cast<uintptr_t>(&break_wait_in);
+  cancel_timer(name);
+  start_timer(name, static_cast<int>(time / 1ms), [](uintptr_t, int, const int*) {}, 0, nullptr);
+}
+
 bool timeout_resumes() { return timeout_has_vector; }
 
 Instant timeout_time() { return timeout_rings; }

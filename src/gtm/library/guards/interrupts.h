@@ -17,6 +17,8 @@ bool has_raising_event();
 [[noreturn]] void serve_raising_event();
 // Whether one is pending after which the engine starts the present command again.
 bool has_resuming_event();
+// Breaks whatever system call the engine is then in, which it makes again.
+void break_wait_in(Duration time);
 bool timeout_resumes();          // Whether $ZTIMEOUT has a vector.
 Duration longest_transaction();  // $ZMAXTPTIME, or 0. Not for a signal's handler.
 Instant timeout_time();          // Just before the last $ZTIMEOUT was to ring, or kNever.

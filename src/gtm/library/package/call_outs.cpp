@@ -33,7 +33,7 @@ Package* package = nullptr;
 std::string* last_error = nullptr;
 // Since the last call. It may have kept a step from being reached, and so must fail the group.
 bool has_raised_error = false;
-bool has_called_in_transaction = false;  // Since the group began.
+bool has_called_in_transaction = false;  // The present one, since the group began.
 uintptr_t* return_address = nullptr;     // From the engine's code for the present call, to M's.
 
 void expect_arguments(int given, int wanted) {
@@ -107,6 +107,7 @@ void on_jump(const Interpreter& interpreter, Call& call) {
   const int code = interpreter.error_code();
   if (call.argument<int>(1) != 1 || code == kInterruptCode || code == kRepeatedInterruptCode) return;
   if (code == kTimeoutCode && timeout_resumes()) return;
+  if (code == kRestartCode) package->on_transaction(/*is_restart=*/true);
   // A restart would add its steps twice.
   if (code != kRestartCode || has_called_in_transaction) has_raised_error = true;
 }
@@ -153,6 +154,11 @@ void enable_call_outs(Process& process) {
   process.interpreter().before(Operation::call_out, [&process](Call& call) { prepare_call(process, call); });
   process.engine().before(process.engine().long_jump(),
                           [&process](Call& call) { on_jump(process.interpreter(), call); });
+  process.interpreter().before(Operation::begin_transaction, [&process](Call&) {
+    if (process.interpreter().transaction_level() > 0) return;
+    has_called_in_transaction = false;
+    package->on_transaction(/*is_restart=*/false);
+  });
   rewind::keep_values(has_raised_error);
   package = new Package(process);
   last_error = new std::string;

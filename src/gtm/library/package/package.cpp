@@ -63,10 +63,12 @@ void Package::add_step(const std::function<void(Atomic&)>& add) try {
 void Package::add_tests_for_markers(Atomic& group) {
   std::set<Key> markers;
   const auto note = [&](const Key& key) {
-    const std::string_view root = markers_.root_of(key.bytes);
-    if (root.empty() || root == key.bytes || markers_.is_marker(key.bytes)) return;
-    Key marker = Markers::marker_of(root);
-    if (!process_.foresees_refusal(Read(Get{marker}))) markers.insert(std::move(marker));
+    if (!markers::root_marked_by(key.bytes).empty()) return;
+    for (const std::string_view root : markers::roots_of(key.bytes)) {
+      if (root == key.bytes || process_.is_own_root(root)) continue;
+      Key marker = markers::marker_of(root);
+      if (!process_.foresees_refusal(Read(Get{marker}))) markers.insert(std::move(marker));
+    }
   };
   for (const Condition& condition : group.conditions) note(condition.key);
   for (const Update& update : group.updates) note(key_of(update));
@@ -137,15 +139,25 @@ bool Package::advance(long walk, OpenWalk& open) {
   return open.place != Nodes::end();
 }
 
+void Package::on_transaction(bool is_restart) {
+  for (auto& [number, open] : walks_)
+    open.has_lost_place |= std::exchange(open.has_moved_in_transaction, false) && is_restart;
+}
+
 const Package::Found& Package::next(long walk) {
   const auto found = walks_.find(walk);
   if (found == walks_.end()) throw Error(Status::invalid, "that walk is not open");
   OpenWalk& open = found->second;
+  if (open.has_lost_place) {
+    walks_.erase(found);
+    throw Error(Status::invalid, "a transaction that took a node of that walk has restarted");
+  }
+  open.has_moved_in_transaction = true;
   found_ = {};
   if (advance(walk, open)) {
-    if (markers_.is_marker((*open.place).key)) {
+    if (const std::string_view root = markers::root_marked_by((*open.place).key); !root.empty()) {
       const auto closed = walks_.extract(found);
-      throw Markers::out_of_reach(markers_.root_of((*open.place).key));
+      throw markers::out_of_reach(root);
     }
     append_reference((*open.place).key, found_.reference, dialect_);
     found_.value = (*open.place).value;

@@ -35,6 +35,8 @@ class Package {
   void unshare(std::string_view name);
 
   long open_walk(std::string_view root);
+  // A restart can't take a walk back, so one that has moved since the TSTART fails.
+  void on_transaction(bool is_restart);
   const Found& next(long walk);  // It lasts until the next call. A walk closes at its end, or if it fails.
   void close_walk(long walk) { walks_.erase(walk); }
 
@@ -43,6 +45,8 @@ class Package {
     Walk walk;
     Result page{.flag = true};
     Nodes::Iterator place{{}};
+    bool has_moved_in_transaction = false;
+    bool has_lost_place = false;
   };
 
   Key parse(std::string_view text, Key (Scanner::*part)()) const;

@@ -27,10 +27,10 @@ void QuietCounters::on_sum(const Increment& increment, const std::string& sum) {
   counter.last_sum = sum;
 }
 
-bool QuietCounters::take_if_quiet(const Key& counter, bool is_cached) {
-  if (!is_cached && !counters_.contains(counter)) return false;
+bool QuietCounters::take_if_quiet(const Key& counter, bool seems_quiet) {
+  if (!seems_quiet && !counters_.contains(counter)) return false;
   Counter& known = about(counter);
-  if (known.streak < known.needed && (!is_cached || known.needed > Counter().needed)) return false;
+  if (known.streak < known.needed && (!seems_quiet || known.needed > Counter().needed)) return false;
   known.last_try = try_;
   return true;
 }

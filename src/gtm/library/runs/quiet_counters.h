@@ -14,8 +14,8 @@ class QuietCounters {
   void on_sum(const Increment& increment, const std::string& sum);  // That the servers worked out.
 
   void begin_try() { ++try_; }
-  // One that is cached has not been written by another machine of late, so it is quiet until it costs a try.
-  bool take_if_quiet(const Key& counter, bool is_cached);
+  // One that is cached, or below its own $JOB, seems quiet until it costs a try.
+  bool take_if_quiet(const Key& counter, bool seems_quiet);
   void on_lost(const Key& culprit);  // Empty if it isn't known.
 
  private:

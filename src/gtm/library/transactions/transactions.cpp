@@ -1,5 +1,8 @@
 #include "gtm/library/transactions/transactions.h"
 
+#include <poll.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <functional>
 
@@ -31,6 +34,12 @@ int end_and_follow(int level) {
   const int status = Next(level);
   (*after_ending)();
   return status;
+}
+
+// And not for the principal device.
+bool is_wait_for_program(std::string_view import, Call& call) {
+  if (import == "poll") return call.argument<nfds_t>(1) > 0 && call.argument<pollfd*>(0)->fd > STDERR_FILENO;
+  return import == "waitpid" || call.argument<int>(0) > STDERR_FILENO + (import == "select" ? 1 : 0);
 }
 
 }  // namespace
@@ -148,7 +157,7 @@ bool Transactions::commit(uintptr_t depth) {
     throw Error(Status::invalid, "a transaction that changes a local file can't read Larch's nodes too");
   has_reached_commit_ = true;
   leave_turn_if_outgrown();
-  if (has_updates() && !unseen_locks_.retake_for_commit()) {
+  if (has_updates() && !unseen_locks_.retake_for_commit(!log_ || runs_.is_guarding())) {
     on_conflict({});
     return false;
   }
@@ -421,15 +430,22 @@ void Transactions::intercept_commands() {
   handlers_.intercept();
   guard_long_turn(process_);
   // The program may be waiting for somebody who needs a name that it has unlocked.
-  const auto before_wait = [this](bool is_for_child) {
+  const Hook before_wait = [this](Call&) {
     if (!is_open() || process_.is_forked()) return;
     const SignalsPostponed postponed;
-    is_for_child ? unseen_locks_.give_back() : unseen_locks_.before_wait();
+    unseen_locks_.before_wait();
   };
-  engine.before("fork", [=, this](Call&) { before_wait(!std::exchange(is_starting_job_, false)); });
-  interpreter.before(Operation::job, [this](Call&) { is_starting_job_ = true; });
-  interpreter.before(Operation::call_out, [=](Call&) { before_wait(false); });
-  for (const Operation operation : kWaits) interpreter.before(operation, [=](Call&) { before_wait(false); });
+  engine.before("fork", before_wait);
+  interpreter.before(Operation::call_out, before_wait);
+  for (const Operation operation : kWaits) interpreter.before(operation, before_wait);
+  for (const char* import : {"waitpid", "read", "poll", "select"}) {
+    if (!engine.has_import(import)) continue;
+    engine.before(import, [this, name = std::string_view(import)](Call& call) {
+      if (!is_open() || process_.is_forked() || !is_wait_for_program(name, call)) return;
+      const SignalsPostponed postponed;
+      unseen_locks_.before_waiting_again();
+    });
+  }
   // M code and YottaDB's C API reach each command by their own calls. If `step` fails, the engine restarts.
   const auto intercept = [&](Operation operation, const std::vector<size_t>& api_calls, const auto& step) {
     interpreter.before(operation, [&interpreter, step](Call& call) {

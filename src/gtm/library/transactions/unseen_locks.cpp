@@ -3,11 +3,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "gtm/library/guards/interrupts.h"
+
 namespace larch::gtm {
 namespace {
 
 constexpr Duration kPatience = 2s;
-constexpr Duration kLongestPolling = 5s;
+constexpr Duration kLongestWait = 5s;
 constexpr size_t kMostNames = 16384;  // That leaves the program some of the locks that a session may have.
 
 }  // namespace
@@ -42,13 +44,14 @@ void UnseenLocks::cover_with_ancestors() {
 }
 
 // Whoever has held them meanwhile has finished. If it wrote what this try read, the commit will conflict.
-bool UnseenLocks::retake_for_commit() {
+bool UnseenLocks::retake_for_commit(bool can_restart) {
   if (std::ranges::includes(held_, unlocked_)) return true;
   std::vector<Key> lacking;
   std::ranges::set_difference(unlocked_, held_, std::back_inserter(lacking));
-  if (take(lacking, 0s).ok()) return true;
+  if (take(lacking, BootClock::now()).ok()) return true;
   give_back();
-  Result result = take({unlocked_.begin(), unlocked_.end()}, kPatience);
+  const bool gives_up = can_restart || depth_ < kMaxSubscripts;
+  Result result = take({unlocked_.begin(), unlocked_.end()}, gives_up ? BootClock::now() + kPatience : kNever);
   // Somebody may always hold a name below one of those, so a restart might not help.
   if (result.status == Status::lock_timeout && depth_ < kMaxSubscripts) {
     give_back();
@@ -59,8 +62,8 @@ bool UnseenLocks::retake_for_commit() {
   return or_throw(std::move(result)).ok();
 }
 
-Result UnseenLocks::take(const std::vector<Key>& names, Duration patience) {
-  const LockWait wait = LockWait::until(BootClock::now() + patience);
+Result UnseenLocks::take(const std::vector<Key>& names, Instant deadline) {
+  const LockWait wait = LockWait::until(deadline);
   for (auto next = names.begin(); next != names.end();) {
     const auto end = next + std::min<ptrdiff_t>(names.end() - next, kMaxLockNames);
     Result result = process_.lock({next, end}, LockMode::exclusive, wait);
@@ -72,9 +75,13 @@ Result UnseenLocks::take(const std::vector<Key>& names, Duration patience) {
 }
 
 void UnseenLocks::before_wait() {
-  if (held_.empty()) return;
-  first_wait_ = std::min(first_wait_, BootClock::now());
-  if (BootClock::now() - first_wait_ >= kLongestPolling) give_back();
+  if (held_.empty() || first_wait_ != kNever) return before_waiting_again();
+  first_wait_ = BootClock::now();
+  break_wait_in(kLongestWait + 50ms);
+}
+
+void UnseenLocks::before_waiting_again() {
+  if (BootClock::now() - kLongestWait >= first_wait_) give_back();
 }
 
 void UnseenLocks::give_back() {

@@ -18,16 +18,19 @@ class UnseenLocks {
   Result lock(const std::vector<Key>& names, const LockWait& wait);
   // Takes over the program's last holds. Returns those that it has no need of.
   std::vector<Key> keep_until_commit(std::vector<Key> names);
-  bool retake_for_commit();  // False if one that was given back stays busy.
+  // False if one that was given back stays busy. A try that can't restart waits for it instead.
+  bool retake_for_commit(bool can_restart);
 
-  void give_back();
-  void before_wait();  // For anything but a lock. It gives them back once the program has been at it long.
+  // For anything but a lock. It gives them back once the program has been at it long.
+  void before_wait();
+  void before_waiting_again();  // In the engine's system call.
   void end_try();
 
  private:
+  void give_back();
   Key cover_of(const Key& name) const;
   void cover_with_ancestors();
-  Result take(const std::vector<Key>& names, Duration patience);
+  Result take(const std::vector<Key>& names, Instant deadline);
 
   Process& process_;
   std::set<Key> unlocked_;
