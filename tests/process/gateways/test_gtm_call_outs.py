@@ -162,7 +162,7 @@ def test_a_restart_skips_no_node_of_a_walk(gtm):
 
 def test_all_64_walks_may_be_long(gtm):
     m = gtm.mumps()
-    m.run('for i=1:1:40 set ^A(i)=$justify("",20000)')
+    m.run('for i=1:1:200 set ^A(i)=$justify("",20000)')
     assert m.run('for n=1:1:64 set x=$&larch.walk("^A",.walk) write:n=64 walk') == "64"
 
 

@@ -77,7 +77,7 @@ void Runs::stop_before_transaction(std::string_view cause, bool may_run_alone, c
 bool Runs::holds_signals() {
   if (!is_guarding() || !holds_output_ || has_postponed_other_than({SIGALRM, SIGUSR1, SIGCONT})) return false;
   // An operator may be asking why it waits.
-  if (is_postponed(SIGUSR1) && process_.is_asking_for_lock()) {
+  if (is_postponed(SIGUSR1) && process_.is_asking_for_lock() && lock_time_left() > kLongestDeafLock) {
     interrupted_in_lock_ = std::min(interrupted_in_lock_, BootClock::now());
     if (BootClock::now() - interrupted_in_lock_ >= kLongestDeafLock) return false;
   }
