@@ -67,6 +67,8 @@ struct SessionOptions {
   // False if the program is never told of a grant's `after_expiry`. The warning then stays for the next
   // holder.
   bool shows_warnings = true;
+  // A read fails as `invalid` if it may have missed nodes that an M job of 0.8.0 kept in its own memory.
+  bool seeks_markers = true;
 };
 
 // An ordered, exactly-once session. Calls may be made at once, and any number may be unanswered.

@@ -95,6 +95,13 @@ std::optional<Result> Copies::answer_anywhere(const Read& read) {
   }
 }
 
+Span Copies::span_of(const CopyId& copy) {
+  for (const auto& [begin, entry] : ranges_) {
+    if (copy == CopyId{tables_, entry.slot, entry.generation}) return entry.range->span();
+  }
+  return {};
+}
+
 LogPoint Copies::restamp(Instant now, const Provenance& provenance) const {
   const CopyId& copy = provenance.copy;
   if (copy == kRestsOnNothing.copy && table_) return table_.as_of();

@@ -27,6 +27,7 @@ class Copies {
   std::optional<Result> answer(Instant now, const Read& read);
   // The latest point as of which an answer from these copies is known to be true still, or none.
   LogPoint restamp(Instant now, const Provenance& provenance) const;
+  Span span_of(const CopyId& copy);  // Empty once it has gone. It looks at every copy.
   uint64_t take_hits() { return std::exchange(hits_, 0); }
 
  private:

@@ -70,11 +70,16 @@ std::optional<Result> Process::refusal_in_transaction() const {
   return Result::failure(Status::invalid, "this call can be no part of a transaction");
 }
 
+bool Process::is_own_root(std::string_view key) const {
+  if (own_job_.empty()) own_job_ = Key{std::string(1, '\0')}.child(interpreter_.job().string()).bytes;
+  return key.ends_with(own_job_);
+}
+
 Session& Process::session() {
   settle({});
   if (!session_)
     session_ = Client({.agents = {settings_.agent}, .cache_bytes = kCacheBytes})
-                   .start_session({.shows_warnings = false});
+                   .start_session({.shows_warnings = false, .seeks_markers = false});
   return *session_;
 }
 

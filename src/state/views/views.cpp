@@ -38,8 +38,8 @@ Result Views::open(SessionId session, ClusterTime now, Store& store, const Overl
   }
   const size_t most_own = (ledger_.format() >= kFormat7 ? 2 : 1) * options_.max_session_views;
   if (static_cast<size_t>(own) >= most_own || views_.size() >= most) {
-    return Result::failure(Status::limit, fmt::format("at most {} views may be open, and {} in one session",
-                                                      most, most_own));
+    return Result::failure(
+        Status::limit, fmt::format("at most {} views may be open, and {} in one session", most, most_own));
   }
   const ViewId id = ++last_id_;
   views_[id] = {session, now};

@@ -6,6 +6,7 @@ import time
 import pytest
 
 from cluster import wait_for
+from gtm_runs import outcomes, with_runs
 from test_gtm_transactions import pair
 
 __all__ = ["pair"]
@@ -221,3 +222,20 @@ def test_a_bare_tstart_waits_at_its_commit_for_a_name_that_it_gave_back(pair):
     m.start("")
     assert not m.finished(within=3)
     assert other.run("lock") + m.result() + m.run("write ^A") == "1"
+
+
+def test_a_merge_in_a_transaction_does_not_read_its_sources_neighbour(pair):
+    m, other = pair
+    m.run("set (^A(1,1),^A(1,2),^A(2,1))=1")
+    assert m.run("tstart  merge ^B=^A(1) write ! read go tcommit  write ^B(2)") == ""
+    other.run("set ^A(2,1)=2")
+    assert m.run("") == "1"
+
+
+def test_a_scan_in_an_awaited_transaction_checks_whole_ranges(make_directory):
+    gtm = with_runs(make_directory)
+    make_directory().mumps().run('for i=1:1:30000 set ^A(i)=$justify(i,30)')
+    said = gtm.mumps().run('tstart () hang .01 set q="^A" xecute "for n=0:1 set q=$query(@q) quit:q=""""" '
+                           "tcommit  write n")
+    assert said == "30000"
+    assert outcomes(gtm)["awaited"] < 3000

@@ -117,7 +117,7 @@ void Globals::enter_root(std::string_view from, bool is_reverse) {
   const bool is_marker = markers::root_marked_by(last_.key.bytes) == root;
   const std::optional<std::string> value = is_marker ? last_.value.value_or("") : markers_.read(root);
   if (!value) return;
-  if (is_reverse) throw Markers::out_of_reach(root);
+  if (is_reverse) throw markers::out_of_reach(root);
   Key first = Markers::first_hidden(root, *value);
   if (is_marker) last_ = transactions_.read(Query{last_.key});
   if (last_.key.empty() || first < last_.key) last_ = {.value = "", .key = std::move(first)};

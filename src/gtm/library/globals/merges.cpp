@@ -73,17 +73,34 @@ Result Merging::read(const Read& read) {
   }
   std::optional<Result> first = std::exchange(first_, std::nullopt);
   Result result =
-      first && source_ && asks_for(read, *source_, first->key) ? std::move(*first) : transactions_.read(read);
+      first && source_ && asks_for(read, *source_, first->key) ? std::move(*first) : read_on(read);
   if (std::holds_alternative<Query>(read)) last_read_ = result.key;
   return result;
+}
+
+Result Merging::page_after(const Key& node) {
+  Page page{.root = *source_, .after = node, .limit = 1};
+  Result found = transactions_.read(page);
+  for (; found.nodes.empty() && found.flag; found = transactions_.read(page)) page.after = found.key;
+  return found;
+}
+
+// The engine's last $QUERY would step out of the source, and make a transaction depend on its neighbour.
+Result Merging::read_on(const Read& read) {
+  const auto* query = std::get_if<Query>(&read);
+  if (query == nullptr || !source_ || !transactions_.is_open() ||
+      !query->key.bytes.starts_with(source_->bytes))
+    return transactions_.read(read);
+  const Result found = page_after(query->key);
+  if (found.nodes.empty()) return {};
+  const NodeView node = *found.nodes.begin();
+  return {.value = std::string(node.value), .key = {std::string(node.key)}};
 }
 
 // The engine next gets the source's value or, if $DATA says that it has none, its first descendant. If that
 // had gone meanwhile, it would raise an error or copy nothing, whatever else the source had by then.
 Result Merging::read_start() {
-  Page page{.root = *source_, .limit = 1};
-  Result found = transactions_.read(page);
-  for (; found.nodes.empty() && found.flag; found = transactions_.read(page)) page.after = found.key;
+  const Result found = page_after({});
   if (found.nodes.empty()) return {};
   const NodeView node = *found.nodes.begin();
   first_ = Result{.value = std::string(node.value), .key = {std::string(node.key)}};

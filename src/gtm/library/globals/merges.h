@@ -20,6 +20,8 @@ class Merging {
   void end();
 
  private:
+  Result page_after(const Key& node);
+  Result read_on(const Read& read);
   Result read_start();
 
   Process& process_;

@@ -203,7 +203,8 @@ Duration longest_transaction() {
 void break_wait_in(Duration time) {
   const auto name = reinterpret_cast<uintptr_t>(&break_wait_in);
   cancel_timer(name);
-  start_timer(name, static_cast<int>(time / 1ms), [](uintptr_t, int, const int*) {}, 0, nullptr);
+  start_timer(
+      name, static_cast<int>(time / 1ms), [](uintptr_t, int, const int*) {}, 0, nullptr);
 }
 
 bool timeout_resumes() { return timeout_has_vector; }

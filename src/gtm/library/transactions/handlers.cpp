@@ -9,8 +9,8 @@ namespace larch::gtm {
 
 void Handlers::intercept() {
   interpreter_.engine().before(interpreter_.engine().long_jump(), [this](Call& call) {
- if (call.argument<int>(1) == 1) on_jump();  // Other jumps stay within the engine.
-});
+    if (call.argument<int>(1) == 1) on_jump();  // Other jumps stay within the engine.
+  });
   for (const Operation operation : {Operation::zgoto_level, Operation::zgoto_label})
     interpreter_.before(operation, [this](Call&) { try_.has_event |= is_in_returning_handler(); });
 }

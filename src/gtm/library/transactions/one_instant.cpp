@@ -31,7 +31,9 @@ void OneInstant::on_answer(const Read& read, const Result& answer) {
     for (const Span& span : {seen.keys, seen.occupied}) {
       if (!span.empty()) try_.news.push_back(span);
     }
-    if (from.copy && try_.new_copies.size() < kMostCopies) try_.new_copies.push_back(from.copy);
+    const bool is_unseen =
+        from.copy && try_.new_copies.size() < kMostCopies && try_.new_copies.insert(from.copy).second;
+    try_.unseen_copy = is_unseen ? from.copy : CopyId{};
   }
 }
 
@@ -44,17 +46,12 @@ bool OneInstant::prefers_check_of_news(size_t reads) const {
          (try_.is_stale || reads > kFewReads + kReadsPerTrip * try_.checks_of_news);
 }
 
-bool OneInstant::has_news_in_global_of(const Key& key) const {
-  const std::string global = key.bytes.substr(0, key.bytes.find('\0') + 1);
-  return !global.empty() &&
-         std::ranges::any_of(try_.news, [&](const Span& span) { return span.begin.starts_with(global); });
-}
-
 // It has no proof, since values can't show when they were written. And a node that it found may be new.
-std::vector<Command> OneInstant::check_of_news() const {
+std::vector<Command> OneInstant::check_of_news(Span more) const {
   const LogPoint point = try_.point.value_or(LogPoint{});
   client::DatedReads spans;
   for (Span span : try_.news) spans.add(std::move(span), point.input, 0);
+  spans.add(std::move(more), point.input, 0);
   Commit check{.keeps_turn = {true}};
   check.reads = ReadSpans::pack(point.term, {spans.within(kMostReadSpans), {}});
   return in_parts(std::move(check));

@@ -13,14 +13,16 @@ class OneInstant {
  public:
   void on_turn(LogPoint began) { try_.point = began; }
   void on_answer(const Read& read, const Result& answer);  // Each that didn't come with the turn.
-  void note(const CopyId& copy);                           // That has answered outside an awaited try.
+  void note(const CopyId& copy);                           // That was true at the instant, or before.
 
   // `reads` counts all the try's answers.
   bool needs_check(size_t reads) const { return !try_.news.empty() || !doubts_only_news(reads); }
   bool doubts_only_news(size_t reads) const;
   bool prefers_check_of_news(size_t reads) const;
-  bool has_news_in_global_of(const Key& key) const;
-  std::vector<Command> check_of_news() const;
+  CopyId take_unseen_copy() {
+    return std::exchange(try_.unseen_copy, {});
+  }  // If the news is its first answer.
+  std::vector<Command> check_of_news(Span more = {}) const;
 
   void on_news_passed(bool are_others_stale);
   void on_all_held(size_t reads);
@@ -32,7 +34,8 @@ class OneInstant {
     std::optional<LogPoint> point;  // No later than the instant.
     LogPoint newest;
     std::vector<Span> news;
-    std::vector<CopyId> new_copies;  // First used since the instant.
+    CopyId unseen_copy;
+    absl::btree_set<CopyId> new_copies;  // First used since the instant.
     size_t asked = 0;
     std::optional<size_t> brought;  // As of the last check of all, which moved the instant.
     size_t checks_of_news = 0;      // Since then.

@@ -222,7 +222,7 @@ void Transactions::check_reads() {
   const bool is_owed = std::exchange(owes_check_, false) && !would_show;
   if ((!is_owed && !instant_.needs_check(reads)) || (is_in_handler && has_told_handler_)) return;
   const auto news_is_old = [this] { return verdict_on(instant_.check_of_news()).ok(); };
-  if (!is_owed && instant_.prefers_check_of_news(reads) && news_is_old())
+  if (!is_owed && instant_.prefers_check_of_news(reads) && (copy_is_old() || news_is_old()))
     return instant_.on_news_passed(false);
   // A restart would be an error, or might abandon a handler. So a lost try goes on for as long as it can.
   if (would_show && (log_ || is_in_handler || handlers_.have_any_run())) {
@@ -235,6 +235,15 @@ void Transactions::check_reads() {
   has_told_handler_ = true;  // Only once, since the error may well enter the same handler.
   throw Error(Status::conflict,
               "what this transaction read has changed, and a handler can't be restarted: TROLLBACK first");
+}
+
+// If all of the copy that gave the news is unchanged since the instant, its other answers need no check.
+bool Transactions::copy_is_old() {
+  const CopyId copy = instant_.take_unseen_copy();
+  Span span = copy ? process_.session().span_of(copy) : Span{};
+  if (span.empty() || !process_.execute_all(instant_.check_of_news(std::move(span))).ok()) return false;
+  instant_.note(copy);
+  return true;
 }
 
 Result Transactions::verdict_on(std::vector<Command> requests) {

@@ -91,6 +91,7 @@ class Transactions final : rewind::State {
   void check_reads();            // Restarts the try, unless all that it has read was true at one instant.
   bool succeeds(Step step);      // False if it met a conflict.
   Result verdict_on(std::vector<Command> requests);  // Either ok or a conflict.
+  bool copy_is_old();
   bool renew_reads();
   void leave_turn_if_outgrown();
   void leave_turn();
@@ -110,7 +111,7 @@ class Transactions final : rewind::State {
   Duration last_try_{};
   OneInstant instant_;
   Handlers handlers_{process_.interpreter()};
-  bool has_told_handler_ = false;  // That this try is lost.
+  bool has_told_handler_ = false;    // That this try is lost.
   bool owes_check_ = false;          // It has waited long for a lock, and not read since.
   bool has_reached_commit_ = false;  // In any try, and so its claims cover what it needs.
   std::vector<Span> guessed_claim_;  // Until then.

@@ -51,7 +51,8 @@ bool UnseenLocks::retake_for_commit(bool can_restart) {
   if (take(lacking, BootClock::now()).ok()) return true;
   give_back();
   const bool gives_up = can_restart || depth_ < kMaxSubscripts;
-  Result result = take({unlocked_.begin(), unlocked_.end()}, gives_up ? BootClock::now() + kPatience : kNever);
+  Result result =
+      take({unlocked_.begin(), unlocked_.end()}, gives_up ? BootClock::now() + kPatience : kNever);
   // Somebody may always hold a name below one of those, so a restart might not help.
   if (result.status == Status::lock_timeout && depth_ < kMaxSubscripts) {
     give_back();
