@@ -1,13 +1,13 @@
-# The 33rd long walk of a call-out fails
+# The call-outs' 33rd long walk failed
 
 **Found by** the tester of the clients and connectors.
 
-**How it showed.** It failed as `limit`, where the manual said that 64 may be open.
+**How it showed.** The manual promised 64 walks. The 33rd of a 2 MB subtree raised `LIMIT`.
 
-**Cause.** A long walk needs a view, and a session has at most 32 of those.
+**Cause.** Each long walk takes a view, and a session had 32.
 
-**Fix.** None in the product: the manual now states that limit. So the earlier promise of 64 is still not kept.
+**Fix.** In format 7 a session has 64. An earlier change had only weakened the manual.
 
-**Tests.** None.
+**Tests.** `test_all_64_walks_may_be_long`.
 
-**Cost.** None.
+**Cost.** None. It begins when the upgrade is confirmed.

@@ -12,4 +12,4 @@
 
 **Cost.** One more condition for each such root in a group.
 
-**Left.** A `MERGE` from above copies a marker. If that lands deeper than M looks, the copy's missing nodes seem absent. The servers do the copying, so finding it would take a walk of every source. `test_a_copy_of_an_old_marker_is_an_error_too` is expected to fail.
+[A later fix](other-clients-take-markers-for-absence.md) finds the markers that a `MERGE` has copied.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** They are kept through one endless `READ` or call-out, even if its peer needs them.
+[A later fix](unlock-precedes-commit.md) gives every such wait the same 5 s.

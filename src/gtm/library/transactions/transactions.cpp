@@ -39,7 +39,7 @@ int end_and_follow(int level) {
 // And not for the principal device.
 bool is_wait_for_program(std::string_view import, Call& call) {
   if (import == "poll") return call.argument<nfds_t>(1) > 0 && call.argument<pollfd*>(0)->fd > STDERR_FILENO;
-  return import == "waitpid" || call.argument<int>(0) > STDERR_FILENO + (import == "select" ? 1 : 0);
+  return call.argument<int>(0) > STDERR_FILENO + (import == "select" ? 1 : 0);
 }
 
 }  // namespace
@@ -447,7 +447,12 @@ void Transactions::intercept_commands() {
   engine.before("fork", before_wait);
   interpreter.before(Operation::call_out, before_wait);
   for (const Operation operation : kWaits) interpreter.before(operation, before_wait);
-  for (const char* import : {"waitpid", "read", "poll", "select"}) {
+  engine.before("waitpid", [this](Call& call) {
+    if (!is_open() || process_.is_forked() || call.argument<int>(2) != 0) return;
+    const SignalsPostponed postponed;
+    unseen_locks_.before_waiting_for(call.argument<pid_t>(0));
+  });
+  for (const char* import : {"read", "poll", "select"}) {
     if (!engine.has_import(import)) continue;
     engine.before(import, [this, name = std::string_view(import)](Call& call) {
       if (!is_open() || process_.is_forked() || !is_wait_for_program(name, call)) return;

@@ -24,6 +24,7 @@ class UnseenLocks {
   // For anything but a lock. It gives them back once the program has been at it long.
   void before_wait();
   void before_waiting_again();  // In the engine's system call.
+  void before_waiting_for(pid_t child);
   void end_try();
 
  private:

@@ -1,0 +1,15 @@
+# A host whose last thread had ended kept its locks
+
+**Found by** the tester of the clients and connectors.
+
+**How it showed.** A C program called in to M, locked a chart, and ended by `pthread_exit`. The process stayed, with the lock.
+
+**Cause.** The client's thread lived on, and renewed the lease.
+
+**Fix.** Once the thread that loaded the engine has ended, a watcher exits the process when only Larch's threads are left.
+
+**Tests.** `test_a_program_that_calls_in_to_m_is_served_too[last_thread]`.
+
+**Cost.** None.
+
+**Left.** A C or C++ program that makes its own client must still close it.

@@ -1,0 +1,17 @@
+# Other clients took an old job's private nodes for absent
+
+**Found by** the fixer of M's scratch globals, as what that fix left.
+
+**How it showed.** Python read `None` for a node that a job of 0.8.0 had in its memory. And M missed a marker that a `MERGE` had copied deeper, or behind a date.
+
+**Cause.** Only M looked for markers, and only where 0.8.0 had put them.
+
+**Fix.** `tree/markers` takes any number of eight digits for a possible root. If a session finds nothing below one, `MarkerSearch` reads its marker, and fails as `invalid` if there is one. If not, it makes the read again, since the job may just have halted and stored its nodes.
+
+**Tests.** `test_what_an_old_marker_stands_for_is_an_error_in_other_clients_too`, and `test_a_copy_of_an_old_marker_is_an_error_too`, which was an expected failure.
+
+**Cost.** Two more reads for an absent node below such a number, which the cache usually answers. M makes one more for each further such number in a key.
+
+**Weighed.** The agent can't do this, since old M jobs read through it, and need the bare answers.
+
+**Left.** Outside M, conditions, increments, kills and merges don't look for a marker, and nor does a commit for one that came after its read. Walks from above, extracts and the feed show the marker itself.
