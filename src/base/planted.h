@@ -89,6 +89,7 @@ enum class Bug {
   stamp_answer_late,
   judge_before_recalls,
   trust_other_term,
+  trust_missed_writes,
   forget_window,
   ignore_removals,
   trust_guesses,

@@ -69,7 +69,7 @@ Refusal refused(Cause cause, const Key& key) {
 
 // A proof that is malformed reads nothing, since its commit fails as `invalid`.
 std::vector<Read> reads_in(const Proof& proof) try {
-  return ReadList::unpack(proof.reads, kMaxProofReads);
+  return ReadList::unpack(proof.list(), kMaxProofReads);
 } catch (const Error&) {
   return {};
 }

@@ -1,5 +1,6 @@
 #include "server/applier.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/check.h"
@@ -27,12 +28,19 @@ namespace {
 struct Mark {
   consensus::SnapshotPosition& position;
   ShortTerms& short_terms;
+  LogPoint place;  // From format 7 on.
   LARCH_FIELDS(position.index, position.term, position.membership)
-  LARCH_ADDED_FIELDS(short_terms)
+  LARCH_ADDED_FIELDS(short_terms, place)
 };
 static_assert(sizeof(consensus::SnapshotPosition) ==
                   sizeof(consensus::EntryId) + sizeof(consensus::Membership),
               "a position's added fields must leave their first place to the bookmark's");
+
+// The Proposer adds the other two at an entry's end.
+bool has_number(const state::Input& input) {
+  const auto* note = std::get_if<state::Note>(&input.what);
+  return std::get_if<state::Stamp>(note) == nullptr && std::get_if<state::LongTerm>(note) == nullptr;
+}
 
 }  // namespace
 
@@ -42,6 +50,7 @@ Applier::Applier(state::Store& store, state::Machine& machine, const Options& op
   if (bookmark.consensus.empty()) return;
   Mark mark{position_, short_terms_};
   codec::Decoder(bookmark.consensus).get(mark);
+  if (mark.place.term == position_.term) place_ = mark.place;
 }
 
 Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
@@ -61,7 +70,12 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
     decoded.starts_term = starts_term;
     decoded.forced_at = forced_at;
     decoded.epoch = position_.membership.epochs.current().number;
-    machine_.apply(std::move(decoded), {entry.index, codec::encode(Mark{position_, short_terms_})});
+    if (starts_term) place_ = {entry.term};
+    decoded.follows = place_;
+    if (place_ && !starts_term && !decoded.is_rafts)
+      place_.input = place_.input + static_cast<uint64_t>(std::ranges::count_if(decoded.inputs, has_number));
+    const Mark mark{position_, short_terms_, machine_.format() >= state::kFormat7 ? place_ : LogPoint{}};
+    machine_.apply(std::move(decoded), {entry.index, codec::encode(mark)});
     bytes += weight_of(entry);
   }
   state::Outcome outcome = machine_.commit();
@@ -72,8 +86,8 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
   const size_t barred = outcome.standing->revoked.size() + position_.membership.passwords.all.size();
   if (std::exchange(barred_, barred) != barred) store_.start_flush();
   pace_flushes(entries.size(), bytes);
-  return {position_.index,   durable_, bytes, inherited_clear_caches_, short_terms_.endanger_leases(),
-          std::move(outcome)};
+  return {position_.index,    durable_, bytes, inherited_clear_caches_, short_terms_.endanger_leases(),
+          std::move(outcome), place_};
 }
 
 bool Applier::flush() {

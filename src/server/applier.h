@@ -15,6 +15,7 @@ struct Resumed {
   std::vector<state::OpenSession> sessions;
   uint32_t format = 0;
   std::shared_ptr<const state::Standing> standing;
+  LogPoint place;  // As in Applied.
 };
 
 struct Applied {
@@ -25,6 +26,9 @@ struct Applied {
   bool inherited_clear_caches = false;
   bool after_short_terms = false;  // ShortTerms::endanger_leases().
   state::Outcome outcome;
+  // Of the last input, as its leader numbered it. None, if the store has not counted them since the term
+  // began.
+  LogPoint place;
 };
 
 inline size_t weight_of(const consensus::Entry& entry) { return entry.payload.size() + sizeof entry; }
@@ -38,7 +42,7 @@ class Applier {
   Applier(state::Store& store, state::Machine& machine, const Options& options);
 
   Resumed resumed() const {
-    return {position_, machine_.open_sessions(), machine_.format(), machine_.standing()};
+    return {position_, machine_.open_sessions(), machine_.format(), machine_.standing(), place_};
   }
   const consensus::SnapshotPosition& position() const { return position_; }
   Applied apply(const std::vector<consensus::Entry>& entries);
@@ -54,6 +58,7 @@ class Applier {
   state::Machine& machine_;
   const Options options_;
   consensus::SnapshotPosition position_;
+  LogPoint place_;
   bool caches_clear_ = false;
   bool inherited_clear_caches_ = false;
   ShortTerms short_terms_;

@@ -33,6 +33,7 @@ Core::Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const 
       options_(options),
       peers_(transport_, raft, options_),
       gatekeeper_(raft, transport_, host, peers_, resumed.standing),
+      writes_(options.write_window, resumed.place),
       relay_({transport_, host, sessions_, options_, counters_}),
       admin_(raft, transport_, host, sessions_, gatekeeper_, scribe_, site_watch_, upgrades_,
              [this](Instant now) { return health(now); }),
@@ -256,6 +257,7 @@ void Core::on_applied(Instant now, Applied&& applied) {
   counts_ = applied.outcome.counts;
   format_ = applied.outcome.format;
   sessions_.update(applied.outcome);
+  writes_.add(applied.outcome.writes, applied.place);
   keeper_.on_applied(applied.outcome);
   expel(now, gatekeeper_.update(applied.outcome.standing));
   raft_.on_store_durable(applied.durable, gatekeeper_.standing().laggard().through);
@@ -286,6 +288,7 @@ void Core::on_caught_up(Instant now, const Resumed& resumed) {
   applied_ = resumed.position.index;
   format_ = resumed.format;
   sessions_.reset(resumed.sessions);
+  writes_ = {options_.write_window, resumed.place};
   expel(now, gatekeeper_.update(resumed.standing));
   raft_.set_applied(applied_);
   raft_.on_snapshot_installed(resumed.position);
@@ -311,7 +314,8 @@ void Core::follow_raft(Instant now) {
     next_try_to_give_way_ = now;
     reach_watch_ = {};
     leader_ = std::make_unique<LeaderTerm>(
-        LeaderTerm::Parts{raft_, transport_, host_, sessions_, options_, counters_, clocks_}, format_, now);
+        LeaderTerm::Parts{raft_, transport_, host_, sessions_, writes_, options_, counters_, clocks_},
+        format_, now);
   }
   publish_directory(now);
 }

@@ -138,6 +138,7 @@ struct Entry {
   bool starts_term = false;
   std::optional<std::chrono::sys_seconds> forced_at;  // Of the first entry after a forced election.
   uint64_t epoch = 0;
+  LogPoint follows;       // Its place among its leader's inputs, if that is known.
   bool is_rafts = false;  // It has no payload.
 
   // The encoding of an Entry whose inputs were each encoded as they came.

@@ -152,10 +152,14 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
   Recorder& recorder = tables.tree.recorder();
   recorder.begin_entry(entry, bookmark.index, tables.ledger.format());
   for (Input& input : entry.inputs) {
-    recorder.begin_input(entry, static_cast<size_t>(&input - entry.inputs.data()));
+    const auto position = static_cast<size_t>(&input - entry.inputs.data());
+    recorder.begin_input(entry, position);
     const wire::Request* asked = request_in(input);
-    if (const Session* session = asked == nullptr ? nullptr : tables.sessions.find(asked->session.id))
+    if (const Session* session = asked == nullptr ? nullptr : tables.sessions.find(asked->session.id)) {
       recorder.set_author(session->id, session->identity.owner);
+      const InputNumber number = entry.follows.input + (entry.starts_term ? 0 : position + 1);
+      tables.tree.writes().set_author({{entry.follows.term, number}, session->id, asked->number});
+    }
     if (was_kept_under_old_rights(input, tables.notebook)) continue;
     // Only now, since the last part may be in this entry too.
     if (std::vector<Touch> touches = touches_of_staged_parts(tables.parts, input);
@@ -204,6 +208,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
 Outcome Machine::commit() {
   parts_->write_pending();
   Outcome outcome = parts_->executor.take_outcome();
+  outcome.writes = std::exchange(parts_->tables.tree.writes(), {});
   outcome.large_replies = parts_->tables.sessions.take_large_replies();
   const LockCounts locks = parts_->tables.locks->counts();
   add_deadlines(parts_->tables, locks, outcome);

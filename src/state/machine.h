@@ -11,6 +11,7 @@
 #include "feed/pieces.h"
 #include "state/data/scout.h"
 #include "state/data/touches.h"
+#include "state/data/writes.h"
 #include "state/entry.h"
 #include "state/options.h"
 #include "state/sessions/secret.h"
@@ -131,6 +132,7 @@ struct Outcome {
   uint32_t format = 0;
   Counts counts;
   std::shared_ptr<const Standing> standing;
+  Writes writes;
 };
 
 struct SessionInfo {

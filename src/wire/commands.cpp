@@ -74,7 +74,10 @@ void check_commit(const Commit& commit) {
   }
   check_limit(names, 2 * kMaxLockNames, "lock names");
   // Its reads are costly to unpack, so those who need them check them.
-  check_limit(commit.proof.reads.size(), kMaxProofBytes, "bytes of proof");
+  check_limit(commit.proof.reads.size(), kMaxShortProofBytes, "bytes of proof");
+  check_limit(commit.proof.long_reads.value.size(), kMaxProofBytes, "bytes of proof");
+  if (!std::ranges::is_sorted(commit.proof.fences.value, {}, &Key::bytes))
+    throw Error(Status::invalid, "the transaction's proof is malformed");
   check_limit(commit.cover.size(), kMaxCoverSpans, "spans in its cover");
   for (const std::vector<Span>* spans : {&commit.cover, &commit.forbidden.value}) {
     if (!std::ranges::all_of(*spans, &Span::is_sound) || !are_apart(*spans))
@@ -138,6 +141,11 @@ std::vector<Command> in_parts(Commit&& commit) {
       part->updates.push_back(std::move(update));
     }
     commit.cover = coarsened(united(std::move(spans)), {kMaxCoverSpans, kBytesInPart});
+  }
+  // These only spare it needless conflicts.
+  for (std::string* extra : {&commit.proof.long_reads.value, &commit.reads.finer.value,
+                             &commit.clock.unwritten.finer.value, &commit.clock.unfreed.finer.value}) {
+    if (!extra->empty() && codec::size_of(commit) > kMaxRequestBytes) extra->clear();
   }
   check_commit(commit);
   requests.emplace_back(std::move(commit));

@@ -1,10 +1,35 @@
 #include "wire/read_spans.h"
 
+#include <algorithm>
+
 #include "base/codec.h"
 #include "tree/status.h"
 
 namespace larch {
 namespace {
+
+constexpr uint64_t kInputsInTerm = uint64_t{1} << 56;
+// The state machine checks these, so they can never change.
+constexpr SpanBudget kMostPacked{4096, 256 << 10};
+constexpr SpanBudget kMostFiner{8192, 8 << 20};  // Rights may cut a client's spans into more.
+constexpr size_t kMostFinerBytes = 256 << 10;
+
+bool fits(const DatedSpans& dated, SpanBudget most) {
+  size_t bytes = 0;
+  for (const Span& span : dated.spans) bytes += span.begin.size() + span.end.size();
+  return dated.spans.size() <= most.count && bytes <= most.bytes;
+}
+
+DatedSpans coarsened(const DatedSpans& fine) {
+  DatedSpans coarse{coarsened(fine.spans, kMostPacked)};
+  size_t next = 0;
+  for (const Span& span : coarse.spans) {
+    InputNumber& as_of = coarse.as_of.emplace_back(fine.as_of.at(next));
+    for (; next < fine.spans.size() && fine.spans[next].begin < span.end; ++next)
+      as_of = std::min(as_of, fine.as_of[next]);
+  }
+  return coarse;
+}
 
 // Each bound is stored as its difference from the one before, and so is each input.
 void put(codec::Encoder& encoder, const DatedSpans& dated) {
@@ -23,6 +48,14 @@ void put(codec::Encoder& encoder, const DatedSpans& dated) {
   }
 }
 
+std::string pack_both(const DatedSpans& keys, const DatedSpans& occupied) {
+  std::string packed;
+  codec::Encoder encoder(packed);
+  put(encoder, keys);
+  put(encoder, occupied);
+  return packed;
+}
+
 void require(bool holds) {
   if (!holds) throw codec::Malformed("out of order or over a limit");
 }
@@ -33,9 +66,9 @@ void get_bound(codec::Decoder& decoder, std::string_view last, std::string& boun
   bound.assign(last.substr(0, shared)).append(decoder.next<std::string_view>());
 }
 
-DatedSpans get(codec::Decoder& decoder) {
+DatedSpans get(codec::Decoder& decoder, SpanBudget most) {
   const auto count = decoder.next<size_t>();
-  require(count <= kMostReadSpans.count);
+  require(count <= most.count);
   DatedSpans dated{std::vector<Span>(count), std::vector<InputNumber>(count)};
   std::string_view last;
   InputNumber input;
@@ -45,7 +78,7 @@ DatedSpans get(codec::Decoder& decoder) {
     get_bound(decoder, last, span.begin);
     get_bound(decoder, span.begin, span.end);
     bytes += span.begin.size() + span.end.size();
-    require(span.begin >= last && span.is_sound() && bytes <= kMostReadSpans.bytes);
+    require(span.begin >= last && span.is_sound() && bytes <= most.bytes);
     last = span.end;
     dated.as_of[position] = input = input + static_cast<uint64_t>(decoder.next<int64_t>());
   }
@@ -56,18 +89,30 @@ DatedSpans get(codec::Decoder& decoder) {
 
 ReadSpans ReadSpans::pack(Term term, const Unpacked& reads) {
   if (reads.keys.spans.empty() && reads.occupied.spans.empty()) return {};
-  ReadSpans spans{term};
-  codec::Encoder encoder(spans.packed);
-  put(encoder, reads.keys);
-  put(encoder, reads.occupied);
+  const auto both_fit = [&](SpanBudget most) { return fits(reads.keys, most) && fits(reads.occupied, most); };
+  std::string exact = pack_both(reads.keys, reads.occupied);
+  if (both_fit(kMostPacked)) return {term, std::move(exact)};
+  ReadSpans spans{term, pack_both(coarsened(reads.keys), coarsened(reads.occupied))};
+  if (both_fit(kMostFiner) && exact.size() <= kMostFinerBytes) spans.finer = {std::move(exact)};
   return spans;
+}
+
+InputNumber ReadSpans::date_of(size_t position_of_term, InputNumber input) {
+  return input + position_of_term * kInputsInTerm;
+}
+
+LogPoint ReadSpans::place_of(InputNumber date) const {
+  const size_t position = date.value / kInputsInTerm;
+  if (term || position >= terms.value.size()) return {term, date};
+  return {terms.value[position], {date.value % kInputsInTerm}};
 }
 
 ReadSpans::Unpacked ReadSpans::unpack() const {
   if (empty()) return {};
   try {
-    codec::Decoder decoder(packed);
-    Unpacked reads{get(decoder), get(decoder)};
+    codec::Decoder decoder(finer.value.empty() ? packed : finer.value);
+    const SpanBudget most = finer.value.empty() ? kMostPacked : kMostFiner;
+    Unpacked reads{get(decoder, most), get(decoder, most)};
     require(decoder.done());
     return reads;
   } catch (const codec::Malformed&) {

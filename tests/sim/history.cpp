@@ -115,6 +115,7 @@ void History::on_committed(const consensus::Entry& entry, Time proposed) {
     for (const Diary& diary : diaries_) grants_.on_new_term(diary);
   }
   note_inputs(decoded);
+  conflicts_.on_entry(entry.term, decoded);
   machine_.apply(state::Entry(decoded), {entry.index});
   state::Outcome outcome = machine_.commit();
   check_fences_rise(outcome);
@@ -318,7 +319,7 @@ void History::on_reply(const wire::Reply& reply) {
   if (reply.result.status == Status::conflict || (commit != nullptr && commit->refusal)) {
     on_conflict(*diary, reply);
   } else if (writes_tree(command)) {
-    take_effect(*diary, reply.number, command);
+    take_effect(*diary, reply, command);
   }
   if (unlocks(command) && reply.result.ok()) ++diary->unlocks_applied;
   grants_.on_outcome(*diary, reply.number, reply.result, versions_.size() - 1);
@@ -374,15 +375,16 @@ void History::on_denied(Diary& diary, const wire::Reply& reply) {
   diary.writes[diary.next_write++].refused = true;
 }
 
-// Any transaction may be refused, and so may conditions that are slow to test, so long as that changes
-// nothing and its caller is told so.
+// A transaction with a rival may be refused, and so may conditions that are slow to test, so long as that
+// changes nothing and its caller is told so.
 void History::on_conflict(Diary& diary, const wire::Reply& reply) {
   timeline_.tally("transactions in conflict");
   while (diary.writes.at(diary.next_write).refused) ++diary.next_write;
   Diary::Write& write = diary.writes[diary.next_write++];
   if (reply.result.status == Status::conflict ? !std::holds_alternative<Commit>(write.command)
                                               : conditions_in(write.command) == 0)
-    timeline_.fail("{} was answered {}", describe(write.command), describe(reply.result));
+    return timeline_.fail("{} was answered {}", describe(write.command), describe(reply.result));
+  if (reply.result.status == Status::conflict) conflicts_.on_conflict(diary, write, reply, latest(), floors_);
   write.refused = true;
 }
 
@@ -444,10 +446,11 @@ void History::on_batch(Diary& diary, const wire::Reply& reply, const Batch& batc
   }
   if (batch.updates.size() > 1) timeline_.tally("batches of several writes");
   if (!batch.locks.empty()) timeline_.tally("covered locks that outlived their cover");
-  for (const Update& update : batch.updates) take_effect(diary, reply.number, update);
+  for (const Update& update : batch.updates) take_effect(diary, reply, update);
 }
 
-void History::take_effect(Diary& diary, RequestNumber number, const Command& command) {
+void History::take_effect(Diary& diary, const wire::Reply& reply, const Command& command) {
+  const RequestNumber number = reply.number;
   while (diary.next_write < diary.writes.size() && diary.writes[diary.next_write].refused) ++diary.next_write;
   if (diary.next_write == diary.writes.size() ||
       identity_of(diary.writes[diary.next_write].command) != identity_of(command)) {
@@ -466,6 +469,7 @@ void History::take_effect(Diary& diary, RequestNumber number, const Command& com
   if (commit != nullptr && !commit->reads.empty()) timeline_.tally("transactions tested by their proofs");
   write.effect = commit != nullptr ? apply_transaction(diary, write, *tree) : apply(*tree, command);
   write.version = versions_.size();
+  conflicts_.on_write(reply.session, number, write);
   versions_.push_back({std::move(tree), std::max(write.began, versions_.back().began)});
   if (timeline_.tracing()) timeline_.trace("version {} is {}", write.version, describe(command));
 }
@@ -507,6 +511,7 @@ void History::end_read(Diary& diary, const Start& start, const Read& read, const
     if (!answers(views_.at(page->view), read, result)) timeline_.fail("a view changed: {}", describe(read));
     return;
   }
+  conflicts_.on_read(diary, start.moment, {read, result});
   end_reads(diary, start, {{read, result}});
 }
 

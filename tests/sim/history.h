@@ -9,6 +9,7 @@
 #include "consensus/log/disk.h"
 #include "sim/model.h"
 #include "sim/timeline.h"
+#include "sim/watches/conflict_watch.h"
 #include "sim/watches/feed_watch.h"
 #include "sim/watches/grant_watch.h"
 #include "sim/watches/rights_watch.h"
@@ -105,7 +106,7 @@ class History {
   Result apply_transaction(const Diary& diary, const Diary::Write& write, Model& tree);
   void replay_run(const Diary& diary, const Attempt& attempt, const Model& after);
   void on_batch(Diary& diary, const wire::Reply& reply, const Batch& batch);
-  void take_effect(Diary& diary, RequestNumber number, const Command& command);
+  void take_effect(Diary& diary, const wire::Reply& reply, const Command& command);
   void on_ended(Diary& diary);
   void observe(Diary& diary, Version version);
   void believe(Diary& diary, const GrantWatch::Start& start, const Lock& lock);
@@ -119,6 +120,7 @@ class History {
   state::Machine machine_;
   Term term_;
   uint64_t highest_fence_ = 0;
+  ConflictWatch conflicts_{timeline_};
   FeedWatch feed_{timeline_};
   GrantWatch grants_{timeline_};
   RightsWatch rights_{timeline_};

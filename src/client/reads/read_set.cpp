@@ -41,12 +41,13 @@ void ReadSet::add(const Read& read, const Result& answer) {
   }
   if (provenance.is_guess) return add_guess(read, answer);
   try_.rights = mark_of_both(try_.rights, provenance.rights);
-  if (!try_.term) try_.term = provenance.as_of.term;
-  try_.spans_terms |= provenance.as_of.term != try_.term;
+  const Term term = provenance.as_of.term;
+  std::vector<Term>& terms = try_.terms;
+  if (terms.empty() || (term > terms.back() && terms.size() < ReadSpans::kMostTerms)) terms.push_back(term);
+  try_.lacks_term |= !term || !std::ranges::binary_search(terms, term);
   if (copy != 0) ++try_.from_copies;
-  const InputNumber as_of = provenance.as_of.term == try_.claimed.term
-                                ? std::max(provenance.as_of.input, try_.claimed.input)
-                                : provenance.as_of.input;
+  const InputNumber as_of =
+      date_of(term == try_.claimed.term ? std::max(provenance.as_of, try_.claimed) : provenance.as_of);
   const auto* page = std::get_if<Page>(&read);
   Seen seen = seen_by(read, answer);
   if (page == nullptr || !walk_) {
@@ -57,6 +58,12 @@ void ReadSet::add(const Read& read, const Result& answer) {
   WalkedPage& walked = try_.pages[*walk_];
   walked.whole.push_back({std::move(seen), as_of, copy});
   for (Seen& piece : seen_in_page(*page, answer)) walked.pieces.push_back({std::move(piece), as_of, copy});
+}
+
+InputNumber ReadSet::date_of(LogPoint place) const {
+  const auto term = std::ranges::find(try_.terms, place.term);
+  if (term == try_.terms.end()) return {};
+  return ReadSpans::date_of(static_cast<size_t>(term - try_.terms.begin()), place.input);
 }
 
 void ReadSet::add(const WalkedPage& page, bool in_pieces, DatedReads& keys, DatedReads& occupied) {
@@ -181,16 +188,18 @@ bool ReadSet::holds_here(Restamp restamp) const {
 
 void ReadSet::describe(Commit& commit, Restamp restamp) {
   std::vector<InputNumber> now_as_of(1);
-  for (const CopyId& copy : try_.copies) now_as_of.push_back(restamp({.copy = copy}).input);
+  for (const CopyId& copy : try_.copies) now_as_of.push_back(date_of(restamp({.copy = copy})));
   try_.keys.refresh(now_as_of);
   try_.occupied.refresh(now_as_of);
-  commit.reads = ReadSpans::pack(try_.spans_terms ? Term{} : try_.term.value_or(Term{}), spans(now_as_of));
+  const size_t terms = try_.lacks_term ? 0 : try_.terms.size();
+  commit.reads = ReadSpans::pack(terms == 1 ? try_.terms.front() : Term{}, spans(now_as_of));
+  if (terms > 1) commit.reads.terms = {try_.terms};
   commit.guesses = try_.guesses;
   commit.rights = {try_.rights};
   const ReadList& reads = try_.first_reads;
   const bool is_provable = !commit.reads.empty() && reads.size() == try_.count &&
                            reads.packed().size() <= kMaxProofBytes && try_.answer_bytes <= kMaxProvenBytes;
-  commit.proof = is_provable ? Proof{reads.packed(), try_.hash} : Proof{};
+  commit.proof = is_provable ? Proof::of(reads, try_.hash) : Proof{};
 }
 
 Claim ReadSet::next_try(std::span<const Update> updates, Duration took, std::optional<Restamp> restamp) {

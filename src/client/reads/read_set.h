@@ -78,10 +78,10 @@ class ReadSet {
   struct Try {
     size_t count = 0;
     size_t from_copies = 0;
-    LogPoint claimed;  // It had applied before any read of this try was made.
-    std::optional<Term> term;
+    LogPoint claimed;         // It had applied before any read of this try was made.
+    std::vector<Term> terms;  // Of the answers, in order.
     RightsMark rights = 0;
-    bool spans_terms = false;
+    bool lacks_term = false;
     DatedReads keys;
     DatedReads occupied;
     // Not in those two.
@@ -104,6 +104,7 @@ class ReadSet {
     std::unordered_map<std::string, Result> guessed;
   };
 
+  InputNumber date_of(LogPoint place) const;  // Zero, in a term that gave no answer.
   uint32_t number_of(const CopyId& copy);
   static void add(const WalkedPage& page, bool in_pieces, DatedReads& keys, DatedReads& occupied);
   void add_pages(bool in_pieces, DatedReads& keys, DatedReads& occupied) const;

@@ -40,7 +40,9 @@ bool WriteGate::submit(Instant now, Submission&& submission) {
 }
 
 bool WriteGate::may_pass(Instant now, const Submission& submission) {
-  const std::vector<Span>& writes = submission.writes;
+  if (reads_.holds_back(submission)) return false;
+  const std::vector<Span> none;
+  const std::vector<Span>& writes = submission.reading && submission.reading->loss ? none : submission.writes;
   const auto is_unclaimed = [&] {
     const wire::Request* request = claims_.empty() ? nullptr : state::request_in(submission.input);
     return request == nullptr || !claims_.holds_back(now, submission.session, request->command, writes);
@@ -72,6 +74,7 @@ size_t WriteGate::resume(Instant now, SessionId session) {
     }
     history_.stop_expecting(first.writes);
     claims_.on_request_gone(session);
+    reads_.on_request_gone(session);
     shorten_timeout(first, now - queue.front().since);
     --held_count_;
     held_bytes_ -= queue.front().bytes;
@@ -95,6 +98,7 @@ Instant WriteGate::poll(Instant now) {
   }
   std::sort(woken.begin(), woken.end());
   woken.erase(std::unique(woken.begin(), woken.end()), woken.end());
+  std::ranges::copy(reads_.take_woken(), std::back_inserter(woken_));
   woken_.insert(woken_.end(), woken.begin(), woken.end());
   std::ranges::copy(claims_.take_woken(), std::back_inserter(woken_));  // Lock calls keep their order.
   if (woken_.empty()) return open_ ? next_recall_end : std::min(next_recall_end, opens_at_);

@@ -11,11 +11,12 @@
 #include "server/leader/submission.h"
 #include "server/stewards/stewards.h"
 #include "server/transactions/claims.h"
+#include "server/transactions/read_checks.h"
 
 namespace larch::server {
 
 // Keeps a write out of the log while any other agent's cache could hide it, or a claim holds it back.
-// A claim may hold back a lock call too.
+// A claim may hold back a lock call too, and a commit waits until its reads can be judged.
 // Only that session waits, and its later inputs stay in order behind it.
 class WriteGate {
  public:
@@ -28,12 +29,13 @@ class WriteGate {
 
   // Until `opens_at`, agents may hold leases from an earlier leader.
   WriteGate(const Attachments& attachments, RangeLeases& leases, Stewards& stewards, WriteHistory& history,
-            Claims& claims, const Options& options, Instant opens_at, OnPass on_pass)
+            Claims& claims, ReadChecks& reads, const Options& options, Instant opens_at, OnPass on_pass)
       : attachments_(attachments),
         leases_(leases),
         stewards_(stewards),
         history_(history),
         claims_(claims),
+        reads_(reads),
         options_(options),
         on_pass_(std::move(on_pass)),
         opens_at_(opens_at) {}
@@ -64,6 +66,7 @@ class WriteGate {
   Stewards& stewards_;
   WriteHistory& history_;
   Claims& claims_;
+  ReadChecks& reads_;
   const Options& options_;
   const OnPass on_pass_;
 

@@ -1,5 +1,6 @@
 #include "server/leader/leader_term.h"
 
+#include "base/check.h"
 #include "base/overloaded.h"
 #include "server/peers.h"
 
@@ -15,7 +16,8 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
       proposer_(parts.raft, parts.options, parts.counters, parts.clocks, now),
       leases_(attachments_, parts.options, parts.counters),
       lease_grants_(parts.raft, proposer_, attachments_, leases_, parts.options, parts.counters),
-      gate_(attachments_, leases_, stewards_, history_, claims_, parts.options, end_of_detached_leases_,
+      gate_(attachments_, leases_, stewards_, history_, claims_, read_checks_, parts.options,
+            end_of_detached_leases_,
             [this](Instant at, Submission&& passed) { intake_.log(at, std::move(passed)); }),
       escrow_(
           {parts.raft, parts.host, parts.sessions, parts.options, parts.counters, proposer_, attachments_},
@@ -141,6 +143,7 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
   // First, since all the rest ask it what has applied.
   proposer_.on_applied(now, applied.index, outcome.next_entry(), outcome.next_lapse);
   if (proposer_.first_entry_applied()) {
+    LARCH_CHECK(applied.place == proposer_.point_of(proposer_.last_applied()));
     for (state::Ruling& ruling : outcome.rulings) proposer_.add(now, {{}, std::move(ruling)});
   }
   if (proposer_.first_entry_applied()) proposer_.set_after_short_terms(applied.after_short_terms);

@@ -26,6 +26,7 @@ class LeaderTerm {
     wire::Outbox& outbox;
     Host& host;
     const AppliedSessions& sessions;
+    AppliedWrites& writes;
     const Options& options;
     Counters& counters;
     WallClocks& clocks;
@@ -122,10 +123,11 @@ class LeaderTerm {
       [this](const Span& span, bool is_busy) { is_busy ? history_.reserve(span) : history_.unreserve(span); },
       parts_.options,
       parts_.counters};
+  ReadChecks read_checks_{proposer_, parts_.writes, parts_.options};
   WriteGate gate_;
   EarlyRecalls early_recalls_{leases_};
   // Transactions.
-  Resolver resolver_{proposer_, lock_history_, overlaps_, parts_.options, parts_.counters};
+  Resolver resolver_{proposer_, read_checks_, lock_history_, overlaps_, parts_.counters};
   UncommittedValues uncommitted_{proposer_};
   Tipster tipster_{attachments_, history_, parts_.options};
   // Answers ahead of the commit.

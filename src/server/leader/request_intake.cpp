@@ -143,9 +143,12 @@ void RequestIntake::log(Instant now, Submission&& submission) {
 
 void RequestIntake::end_turn(InputNumber input, const Submission& submission, bool ends_try) {
   const bool writes = !submission.writes.empty();
+  // A late copy of an earlier call writes nothing, and ends no turn.
+  const wire::Request& request = *state::request_in(submission.input);
+  if (!parts_.claims.empty() && request.number <= parts_.sessions.used_by(submission.session)) return;
   if (parts_.claims.empty()) return writes ? parts_.uncommitted.pass_over(input) : void();
   if (writes) parts_.uncommitted.on_logged(input, submission);
-  if (writes || ends_try) parts_.claims.on_logged(*state::request_in(submission.input), submission.writes);
+  if (writes || ends_try) parts_.claims.on_logged(request, submission.writes);
 }
 
 void RequestIntake::refuse(AttachmentId attachment, const wire::Message& refusal) {

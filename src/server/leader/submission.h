@@ -11,10 +11,13 @@ namespace larch::server {
 
 // What a transaction read, and how far that has been checked.
 struct Reading {
-  ReadSpans::Unpacked reads;
-  InputNumber checked;
-  std::optional<Refusal> doubt;       // The window can't tell, so only its proof can.
-  bool needs_rivals_to_fail = false;  // Writes of what it read, whose own tests are yet to come.
+  ReadSpans::Unpacked reads;  // With the dates of AppliedWrites.
+  InputNumber applied;        // The date through which writes had applied, at the last look.
+  InputNumber logged;         // The last write that had been logged then.
+  InputNumber awaited;        // Through this one, those may write what it read, or not.
+  bool has_waited = false;
+  std::optional<Refusal> doubt;  // The history can't tell, so only its proof can.
+  std::optional<Refusal> loss;
 };
 
 // A session's input on its way to the log.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <set>
 
 #include "server/rights/reading.h"
 #include "tree/transaction/guesses.h"
@@ -23,14 +24,16 @@ void narrow(const Rights& rights, ReadSpans& reads) try {
       dated->as_of.resize(dated->spans.size(), wide.as_of[position]);
     }
   }
-  reads = ReadSpans::pack(reads.term, unpacked);
+  ReadSpans narrowed = ReadSpans::pack(reads.term, unpacked);
+  narrowed.terms = std::move(reads.terms);
+  reads = std::move(narrowed);
 } catch (const Error&) {
   return;  // What is malformed fails by itself.
 }
 
-// The state machine knows nothing of rights, so it must not test a $QUERY that could pass their edge.
+// The state machine knows nothing of rights, so it must be told where they end a $QUERY, or not test it.
 // Returns whether the commit is as it was.
-bool narrow(const Rights& rights, Commit& commit) {
+bool narrow(const Rights& rights, Commit& commit, uint32_t format) {
   for (const Condition& guess : commit.guesses) {
     const Key* fence = rights.fence_of(question_of(guess));
     if (fence == nullptr || guess.value.starts_with(fence->bytes)) continue;
@@ -39,13 +42,18 @@ bool narrow(const Rights& rights, Commit& commit) {
   }
   bool is_same = true;
   for (ReadSpans* spans : {&commit.reads, &commit.clock.unfreed, &commit.clock.unwritten}) {
-    const std::string before = spans->packed;
+    const std::string before = codec::encode(*spans);
     narrow(rights, *spans);
-    is_same &= spans->packed == before;
+    is_same &= codec::encode(*spans) == before;
   }
   try {
-    const auto is_fenced = [&](const Read& read) { return rights.fence_of(read) != nullptr; };
-    if (std::ranges::none_of(ReadList::unpack(commit.proof.reads, kMaxProofReads), is_fenced)) return is_same;
+    std::set<Key> fences;
+    for (const Read& read : ReadList::unpack(commit.proof.list(), kMaxProofReads)) {
+      if (const Key* fence = rights.fence_of(read)) fences.insert(*fence);
+    }
+    if (fences.empty()) return is_same;
+    commit.proof.fences.value.assign(fences.begin(), fences.end());
+    if (format >= state::kFormat7) return false;
   } catch (const Error&) {  // A malformed proof goes too.
   }
   commit.proof = {};
@@ -119,7 +127,7 @@ bool Warden::screen(Instant now, Path path, const RightsPtr& rights, wire::Reque
   }
   auto* commit = std::get_if<Commit>(&command);
   if (!rights || commit == nullptr) return true;
-  const bool is_as_it_came = narrow(*rights, *commit);
+  const bool is_as_it_came = narrow(*rights, *commit, format_);
   if (format_ >= state::kFormat7 && commit->parts > 0 && is_valid(command))
     commit->forbidden = {rights->unwritable_parts(commit->cover)};
   return is_as_it_came;
@@ -147,7 +155,8 @@ bool Warden::admits(Path path, wire::Deposit& deposit) const {
   Command& command = deposit.copy.request.command;
   if (was_read_under_others(rights, command)) return false;
   auto* commit = std::get_if<Commit>(&command);
-  return !rights || (!rights->refusal_of(command) && (commit == nullptr || narrow(*rights, *commit)));
+  return !rights ||
+         (!rights->refusal_of(command) && (commit == nullptr || narrow(*rights, *commit, format_)));
 }
 
 std::optional<Result> Warden::denial_of(Instant now, Path path, const std::vector<Key>& roots,

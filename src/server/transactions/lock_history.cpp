@@ -33,7 +33,8 @@ void LockHistory::on_logged(InputNumber input, const wire::Request& request,
 
 std::optional<Refusal> LockHistory::find_use(SessionId session, const DatedSpans& names,
                                              std::span<const InputNumber> excused) {
-  return window_.check({.keys = names}, {session}, {}, excused);
+  const auto found = window_.check({.keys = names}, {session}, {}, excused);
+  return found ? std::optional(found->refusal) : std::nullopt;
 }
 
 bool LockHistory::may_be_kept(SessionId session, const DatedSpans& names) {

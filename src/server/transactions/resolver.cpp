@@ -7,9 +7,6 @@
 namespace larch::server {
 namespace {
 
-// A few thousand reads, which hold up the applying thread for some milliseconds.
-constexpr size_t kMostUnappliedProofBytes = 32 << 10;
-
 wire::Request& request_of(Submission& submission) { return std::get<wire::Request>(submission.input.what); }
 
 Commit* commit_in(Submission& submission) {
@@ -17,27 +14,11 @@ Commit* commit_in(Submission& submission) {
   return request != nullptr ? std::get_if<Commit>(&request->command) : nullptr;
 }
 
-std::vector<Span> spans_removed(const Command& command) {
-  std::vector<Span> spans;
-  if (const auto* commit = std::get_if<Commit>(&command)) spans = commit->cover;
-  for (const Update& update : updates_of(command)) {
-    if (removes(update)) spans.push_back(span_of(update));
-  }
-  return united(std::move(spans));
-}
-
 // Whether the state machine tests anything before it writes.
 bool is_conditional(const Command& command) {
   if (std::holds_alternative<Atomic>(command)) return conditions_in(command) > 0;
   const auto* commit = std::get_if<Commit>(&command);
   return commit != nullptr && (!commit->reads.empty() || conditions_in(command) + locks_in(command) > 0);
-}
-
-// Its only tests are of values that its turn brought from logged writes.
-bool is_nearly_sure(const Command& command) {
-  const auto* commit = std::get_if<Commit>(&command);
-  return commit != nullptr && !commit->is_of_run && commit->reads.empty() && commit->conditions.empty() &&
-         locks_in(command) == 0;
 }
 
 }  // namespace
@@ -51,44 +32,19 @@ void Resolver::on_arrival(Instant now, Submission& submission) {
   commit = commit_in(submission);
   if (commit->reads.empty()) return;
   try {
-    submission.reading = std::make_unique<Reading>(Reading{commit->reads.unpack()});
+    reads_.begin(submission);
   } catch (const Error&) {
     return submission.wish.reset();  // The state machine will say what is wrong with it.
   }
-  check(submission);
-}
-
-void Resolver::check(Submission& submission) {
-  const wire::Request& request = request_of(submission);
-  const auto& commit = std::get<Commit>(request.command);
-  Reading& reading = *submission.reading;
-  if (commit.reads.term != proposer_.logged().term && !planted(Bug::trust_other_term)) {
-    reading.doubt = Refusal{Refusal::Cause::other_leader};
-  } else if (auto refusal =
-                 window_.check(reading.reads, {request.session.id, request.number}, reading.checked)) {
-    // A run has no need of this, since it is rewound unseen.
-    reading.needs_rivals_to_fail = !commit.proof.empty() && !commit.is_of_run &&
-                                   meets_only_tentative_writes(reading, {request.session.id, request.number});
-    if (reading.needs_rivals_to_fail) refusal->cause = Refusal::Cause::too_old;
-    reading.doubt = std::move(refusal);
-  }
-  reading.checked = proposer_.last_added();
-  if (reading.doubt && (reading.doubt->cause == Refusal::Cause::written || commit.proof.empty()))
-    refuse(submission, *std::move(reading.doubt));
-}
-
-bool Resolver::meets_only_tentative_writes(const Reading& reading, WriteWindow::Writer reader) {
-  std::vector<InputNumber> inputs;
-  for (const Tentative& each : tentative_) {
-    if (!each.is_nearly_sure && !proposer_.has_applied(each.input)) inputs.push_back(each.input);
-  }
-  return !inputs.empty() && !window_.check(reading.reads, reader, reading.checked, inputs);
+  if (submission.reading->loss) refuse(submission, *submission.reading->loss);
 }
 
 void Resolver::check_assumptions(Instant now, Submission& submission) {
   const Commit& commit = *commit_in(submission);
   submission.assumptions_checked = proposer_.last_added();
-  if (const Condition* wrong = values_.first_wrong(now, submission.session, commit.guesses))
+  // It may take a right guess for wrong, which no program must see.
+  if (const Condition* wrong =
+          commit.is_of_run ? values_.first_wrong(now, submission.session, commit.guesses) : nullptr)
     return refuse(submission, {Refusal::Cause::written, wrong->key});
   if (commit.clock.is_trivial()) return;
   if (auto refusal = check_clock(request_of(submission), commit.clock))
@@ -103,8 +59,7 @@ std::optional<Refusal> Resolver::check_clock(const wire::Request& request, const
       return Refusal{Refusal::Cause::other_leader};
   }
   if (!planted(Bug::clock_ignores_guesses)) {
-    if (auto write = window_.check(clock.unwritten.unpack(), {session, request.number}, {}, excused))
-      return write;
+    if (auto write = reads_.find_write(clock.unwritten, {session, request.number}, excused)) return write;
   }
   std::optional<Refusal> use = locks_.find_use(session, clock.unfreed.unpack().keys, excused);
   if (!use || planted(Bug::clock_ignores_locks)) return std::nullopt;
@@ -128,26 +83,15 @@ void Resolver::decide(Instant now, Submission& submission) {
   if (commit_in(submission) == nullptr) return;
   if (submission.assumptions_checked != proposer_.last_added()) check_assumptions(now, submission);
   submission.last_reading = std::exchange(commit_in(submission)->clock, {}).last_reading;
-  if (submission.reading && submission.reading->checked != proposer_.last_added() &&
-      !planted(Bug::judge_before_recalls))
-    check(submission);
   if (!submission.reading) return;
+  if (submission.reading->loss) return refuse(submission, *submission.reading->loss);
   Commit& commit = *commit_in(submission);
-  if (!submission.reading->doubt) {
-    commit.reads = {};
-    commit.proof = {};
-  } else if (has_room_for_proof()) {
-    proof_bytes_ += proofs_.emplace_back(proposer_.last_added() + 1, commit.proof.reads.size()).second;
-    submission.wish.reset();
-  } else {
-    refuse(submission, *submission.reading->doubt);
+  if (submission.reading->doubt) {
+    commit.reads.finer = {};  // The state machine needs only the proof.
+    return submission.wish.reset();
   }
-}
-
-bool Resolver::has_room_for_proof() {
-  for (; !proofs_.empty() && proposer_.has_applied(proofs_.front().first); proofs_.pop_front())
-    proof_bytes_ -= proofs_.front().second;
-  return proof_bytes_ < kMostUnappliedProofBytes;
+  commit.reads = {};
+  commit.proof = {};
 }
 
 void Resolver::on_logged(Instant now, InputNumber input, const Submission& submission) {
@@ -156,22 +100,18 @@ void Resolver::on_logged(Instant now, InputNumber input, const Submission& submi
   const auto* commit = std::get_if<Commit>(&request.command);
   if (commit != nullptr) overlaps_.on_logged(submission.session, input, *commit, submission.last_reading);
   while (!tentative_.empty() && proposer_.has_applied(tentative_.front().input)) tentative_.pop_front();
-  if (is_conditional(request.command))
-    tentative_.push_back({input, {request.session.id, request.number}, is_nearly_sure(request.command)});
-  if (submission.writes.empty()) return;
-  values_.on_logged(now, input, request);
-  const std::vector<Span> removed = spans_removed(request.command);
-  for (const Span& span : submission.writes)
-    window_.add(input, {request.session.id, request.number}, span, overlaps_any(removed, span));
+  if (is_conditional(request.command)) tentative_.push_back({input, {request.session.id, request.number}});
+  reads_.on_logged(input, submission);
+  if (!submission.writes.empty()) values_.on_logged(now, input, request);
 }
 
+// This only spares runs some rewinds.
 void Resolver::on_reply(const wire::Reply& reply) {
   // Either verdict is stored, so no copy of that request has written, or ever will.
   if (reply.result.status != Status::conflict && reply.result.status != Status::condition_failed) return;
   const auto failed =
       std::ranges::find(tentative_, WriteWindow::Writer{reply.session, reply.number}, &Tentative::writer);
   if (failed == tentative_.end()) return;
-  window_.take_back(failed->input);
   locks_.take_back(failed->input);
   values_.take_back(failed->input);
   tentative_.erase(tentative_.begin(), std::next(failed));  // Replies come in the log's order.

@@ -18,7 +18,6 @@ void UncommittedValues::on_logged(InputNumber input, const Submission& submissio
   const wire::Request& request = *state::request_in(submission.input);
   const std::span<const Update> updates = updates_of(request.command);
   const auto turn = failures_at_turn_.extract(submission.session);
-  if (submission.reading && submission.reading->needs_rivals_to_fail) return;  // They seldom do.
   if (size_ + std::max(updates.size(), submission.writes.size()) > kMostUpdates) return pass_over(input);
 
   Write& write = writes_.emplace_back(Write{input, submission.session, request.number});

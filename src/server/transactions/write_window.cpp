@@ -65,7 +65,7 @@ size_t WriteWindow::slot(size_t table, std::string_view key) const {
   return table * slots_ + (std::hash<std::string_view>()(key) & (slots_ - 1));
 }
 
-void WriteWindow::add(InputNumber input, Writer writer, const Span& span, bool may_remove) {
+void WriteWindow::add(InputNumber input, Writer writer, const Span& span, bool may_remove, bool is_sure) {
   if (!span.is_sound()) return;  // Its request is invalid.
   if (chunks_.empty() || chunks_.back().writes.size() == chunk_writes_) begin_chunk();
   prefetch(chunks_.back().writes.data() + std::min(chunks_.back().writes.size() + 4, chunk_writes_ - 1),
@@ -76,7 +76,8 @@ void WriteWindow::add(InputNumber input, Writer writer, const Span& span, bool m
                           .offset = static_cast<uint32_t>(chunk.bounds.size()),
                           .begin_size = static_cast<uint16_t>(span.begin.size()),
                           .end_size = static_cast<uint16_t>(span.end.size()),
-                          .may_remove = may_remove});
+                          .may_remove = may_remove,
+                          .is_sure = is_sure});
   chunk.bounds.append(span.begin).append(span.end);
   bytes_ += span.begin.size() + span.end.size();
 
@@ -167,8 +168,9 @@ void WriteWindow::add_chains(const Span& span, InputNumber since, std::vector<Ch
   add(last_[slot(kNodeTable, span.begin)], kDepths);
 }
 
-std::optional<Refusal> WriteWindow::check(const ReadSpans::Unpacked& reads, Writer reader,
-                                          InputNumber checked, std::span<const InputNumber> excused) {
+std::optional<WriteWindow::Finding> WriteWindow::check(const ReadSpans::Unpacked& reads, Writer reader,
+                                                       InputNumber checked,
+                                                       std::span<const InputNumber> excused) {
   link();
   std::vector<Chain> chains;
   for (const DatedSpans* dated : {&reads.keys, &reads.occupied}) {
@@ -182,12 +184,12 @@ std::optional<Refusal> WriteWindow::check(const ReadSpans::Unpacked& reads, Writ
   const auto are_one = [&](const Chain& one, const Chain& other) { return name(one) == name(other); };
   chains.erase(std::unique(chains.begin(), chains.end(), are_one), chains.end());
 
-  std::optional<Refusal> found;
+  std::optional<Finding> found;
   size_t steps = 0;
   for (const Chain& chain : chains) {
     for (Serial serial = chain.last; may_follow(serial, chain.since);) {
       if (serial < first_ || ++steps > kMostSteps) {
-        found = {Refusal::Cause::too_old};
+        found = Finding{{Refusal::Cause::too_old}};
         break;
       }
       const Write& write = at(serial);
@@ -195,11 +197,13 @@ std::optional<Refusal> WriteWindow::check(const ReadSpans::Unpacked& reads, Writ
       const std::string_view begin = bounds.substr(0, write.begin_size);
       const std::string_view end = bounds.substr(write.begin_size, write.end_size);
       const bool removes = write.may_remove && !planted(Bug::ignore_removals);
-      if (write.writer != reader &&
+      if (write.writer != reader && (write.is_sure || !found) &&
           (overtakes(reads.keys, begin, end, write.input) ||
            (removes && overtakes(reads.occupied, begin, end, write.input))) &&
-          !std::ranges::binary_search(excused, write.input))
-        return Refusal{Refusal::Cause::written, {std::string(begin)}};
+          !std::ranges::binary_search(excused, write.input)) {
+        found = Finding{{Refusal::Cause::written, {std::string(begin)}}, write.is_sure, write.input};
+        if (write.is_sure) return found;
+      }
       const uint32_t back = chain.link == kEveryWrite ? 1 : write.back.at(chain.link);
       serial = back == 0 ? 0 : serial - back;
     }

@@ -11,7 +11,7 @@
 
 namespace larch::server {
 
-// The latest writes of this term, against which transactions' reads are checked.
+// The latest writes, against which transactions' reads are checked.
 //
 // Each write is chained to the one before it in each subtree that holds it, down to a fixed depth, and to the
 // last one of its very key. So a check passes only the writes near its reads. A chain that nobody has added
@@ -23,16 +23,21 @@ class WriteWindow {
     RequestNumber number;
     bool operator==(const Writer&) const = default;
   };
+  struct Finding {
+    Refusal refusal;
+    bool is_sure = false;  // Else a write may have been forgotten, or may have spared what was read.
+    InputNumber input;     // If it is.
+  };
 
   explicit WriteWindow(size_t most_writes);
 
   // Inputs' numbers must not fall.
-  void add(InputNumber input, Writer writer, const Span& span, bool may_remove);
+  void add(InputNumber input, Writer writer, const Span& span, bool may_remove, bool is_sure = true);
   void take_back(InputNumber input);  // It has turned out to write nothing.
   // Writes up to `checked`, and `excused` ones, which are in order, are passed over. So are the reader's own:
   // if an earlier copy of its request has applied then this one is a repeat, and if not then that wrote
   // nothing.
-  std::optional<Refusal> check(const ReadSpans::Unpacked& reads, Writer reader, InputNumber checked,
+  std::optional<Finding> check(const ReadSpans::Unpacked& reads, Writer reader, InputNumber checked,
                                std::span<const InputNumber> excused = {});
 
  private:
@@ -52,6 +57,7 @@ class WriteWindow {
     uint16_t begin_size = 0;
     uint16_t end_size = 0;
     bool may_remove = false;
+    bool is_sure = false;
   };
   struct Chunk {
     std::vector<Write> writes;
@@ -74,9 +80,9 @@ class WriteWindow {
   bool may_follow(Serial serial, InputNumber input) const;
   void add_chains(const Span& span, InputNumber since, std::vector<Chain>& chains) const;
 
-  const size_t most_writes_;
-  const size_t chunk_writes_;
-  const size_t slots_;
+  size_t most_writes_;
+  size_t chunk_writes_;
+  size_t slots_;
   std::vector<Serial> last_;  // In each slot of each table.
   std::deque<Chunk> chunks_;
   std::vector<Slots> unlinked_;  // Of the last writes, which are all in the last chunk.

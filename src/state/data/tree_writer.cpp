@@ -40,7 +40,13 @@ Sums TreeWriter::sums() const { return ledger_.format() >= kFormat4 ? Sums::drop
 
 Result TreeWriter::apply(Update&& update) {
   extents_.note(key_of(update).bytes);
-  return {Status::ok, apply_to(pending_, std::move(update), sums(), &recorder_)};
+  const bool is_set = std::holds_alternative<Set>(update);  // Which can't fail.
+  if (is_set) writes_.add_node(Writes::Kind::set, key_of(update).bytes);
+  const Span span = is_set ? Span{} : span_of(update);
+  const auto kind = removes(update) ? Writes::Kind::removal : Writes::Kind::set;
+  Result result{Status::ok, apply_to(pending_, std::move(update), sums(), &recorder_)};
+  if (!is_set) writes_.add(kind, span);
+  return result;
 }
 
 // An update that leaves its value as long as it was meets the limit on output first.
@@ -96,6 +102,7 @@ Result TreeWriter::apply(Atomic&& atomic, Reader& tree, const Advice& advice, st
   std::move(on_failure).Cancel();
   Changes changes = staged.take();
   for (Span& span : changes.cleared) {
+    writes_.add(Writes::Kind::removal, span);
     for (const Span& kept : spared) {
       if (span.empty() || !kept.overlaps(span)) continue;
       if (span.begin < kept.begin) pending_.clear({span.begin, kept.begin});
@@ -103,7 +110,10 @@ Result TreeWriter::apply(Atomic&& atomic, Reader& tree, const Advice& advice, st
     }
     if (!span.empty()) pending_.clear(std::move(span));
   }
-  for (auto& [key, value] : changes.nodes) put(key, std::move(value));
+  for (auto& [key, value] : changes.nodes) {
+    writes_.add_node(value ? Writes::Kind::set : Writes::Kind::removal, key);
+    put(key, std::move(value));
+  }
   return result;
 }
 

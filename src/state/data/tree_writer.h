@@ -6,6 +6,7 @@
 
 #include "state/data/overlay.h"
 #include "state/data/recorder.h"
+#include "state/data/writes.h"
 #include "state/merges/key_extents.h"
 
 namespace larch::state {
@@ -26,6 +27,7 @@ class TreeWriter {
 
   Overlay& pending() { return pending_; }
   Recorder& recorder() { return recorder_; }
+  Writes& writes() { return writes_; }  // Each apply() adds to them, and put() does not.
   const KeyExtents& extents() const { return extents_; }
 
  private:
@@ -40,6 +42,7 @@ class TreeWriter {
   const Ledger& ledger_;
   Overlay pending_;
   Recorder recorder_;
+  Writes writes_;
   KeyExtents extents_;
 };
 

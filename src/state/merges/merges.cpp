@@ -188,12 +188,19 @@ std::optional<Result> Merges::start(SessionId session, const Merge& merge, Clust
   if (first.rest) {
     jobs_.push_back({merge, fits ? Stage::copying : Stage::checking, source.begin});
     jobs_changed_ = true;
-    if (fits) writer_.recorder().add_large_merge(merge, writer_.pending());
+    if (fits) record_large(merge);
   } else {
     writer_.recorder().add_merge(merge, first.nodes);
+    for (const auto& [key, value] : first.nodes)
+      writer_.writes().add_node(Writes::Kind::set, moved(key, merge.source, merge.destination));
     copy(merge, first);
   }
   return fits ? std::optional(Result{}) : std::nullopt;
+}
+
+void Merges::record_large(const Merge& merge) {
+  writer_.recorder().add_large_merge(merge, writer_.pending());
+  writer_.writes().add(Writes::Kind::some_sets, Span::subtree(merge.destination));
 }
 
 std::optional<Result> Merges::claim_verdict(Jobs::iterator job, ClusterTime now) {
@@ -212,7 +219,7 @@ std::optional<Result> Merges::claim_verdict(Jobs::iterator job, ClusterTime now)
   job->deadline = now + kVerdictLife;
   if (!make_way(merge, now)) return std::nullopt;
   *find(merge, false) = {merge, Stage::copying, merge.source.bytes};
-  writer_.recorder().add_large_merge(merge, writer_.pending());
+  record_large(merge);
   check_again(Span::subtree(merge.destination), false);
   return Result{};
 }

@@ -97,6 +97,7 @@ class Merges {
   bool must_give_way(SessionId session, const Merge& merge, ClusterTime now) const;
   std::optional<Result> try_merge(SessionId session, const Merge& merge, ClusterTime now);
   std::optional<Result> start(SessionId session, const Merge& merge, ClusterTime now);
+  void record_large(const Merge& merge);
   std::optional<Result> claim_verdict(Jobs::iterator job, ClusterTime now);
   void check_more(Job& job, ClusterTime now);
   void check_again(const Span& written, bool is_node);

@@ -83,9 +83,12 @@ std::optional<Result> apply_in_parts(Tables& tables, SessionId session, Commit&&
   for (const auto& [global, merge] : staged->merges) merges.push_back(merge);
   commit.updates = staged->others;
   advice.more_output = 2 * kMaxCommitBytes;
+  Writes covered;
+  for (const Span& span : commit.cover) covered.add(Writes::Kind::some_sets, span);
   std::optional<Result> result =
       tables.merges.apply(session, group_of(std::move(commit)), merges, tables.now, advice);
   if (result && result->ok()) {
+    tables.tree.writes().add(staged->sets ? *staged->sets : covered);
     tables.parts.hand_over(session);
     result->nodes = {};
   }

@@ -44,10 +44,11 @@ Result StagedParts::add(SessionId session, RequestNumber number, CommitPart&& pa
     // A restored cluster may use a session's id again, while a merge from before still runs.
     staged_[session] = {hidden_root(fmt::format("{:x}.{:x}.{:x}", session.value, number.value, now.count())),
                         part.bytes_in_all};
+    staged_[session].contents.sets = Writes{};
   } else if (find(session, part.position) == nullptr) {
     return lost();
   }
-  const Staged& staged = staged_.at(session);
+  Staged& staged = staged_.at(session);
   Row row{now, staged.hidden, staged.bytes_in_all, 0, part.updates.size()};
   for (const Update& update : part.updates) row.bytes += bytes_of(update);
   if (staged.bytes + row.bytes > staged.bytes_in_all || staged.updates + row.updates > kMaxCommitUpdates)
@@ -56,6 +57,8 @@ Result StagedParts::add(SessionId session, RequestNumber number, CommitPart&& pa
 
   const size_t written_before = pending_.bytes();
   for (Update& update : part.updates) {
+    if (staged.contents.sets && std::holds_alternative<Set>(update))
+      staged.contents.sets->add_node(Writes::Kind::set, key_of(update).bytes);
     stage(std::move(update), !staged.contents.merges.empty() || !row.roots.empty(), row);
     if (pending_.bytes() - written_before > options_.max_atomic_output)
       return Result::failure(Status::limit, "a part of the transaction writes too much");

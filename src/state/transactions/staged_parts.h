@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "state/data/overlay.h"
+#include "state/data/writes.h"
 #include "state/ledger.h"
 #include "wire/commands.h"
 
@@ -17,6 +18,7 @@ class StagedParts {
   struct Contents {
     std::vector<Update> others;
     std::map<std::string, Merge, std::less<>> merges;  // One for each global.
+    std::optional<Writes> sets;  // What those write. Not replicated, so a restart forgets it.
   };
 
   StagedParts(const Options& options, Ledger& ledger, const Rows& rows, Overlay& pending);

@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
+
 #include "base/overloaded.h"
 
 namespace larch {
@@ -27,6 +29,14 @@ Read next_read(codec::Decoder& decoder, Key& key) {
   if (kind == Kind::data) return Data{key};
   if (kind <= Kind::order_back) return Order{key, kind == Kind::order_back};
   return Query{key, kind == Kind::query_back};
+}
+
+bool passes_fence(const std::vector<Key>& fences, const Read& read, const Result& answer) {
+  const auto* query = std::get_if<Query>(&read);
+  if (query == nullptr) return false;
+  const auto after = std::ranges::upper_bound(fences, query->key.bytes, {}, &Key::bytes);
+  return after != fences.begin() && std::prev(after)->contains(query->key) &&
+         !std::prev(after)->contains(answer.key);
 }
 
 }  // namespace
@@ -68,6 +78,11 @@ std::vector<Read> ReadList::unpack(std::string_view packed, size_t most) {
   return reads;
 }
 
+Proof Proof::of(const ReadList& list, uint64_t hash) {
+  const std::string& packed = list.packed();
+  return packed.size() <= kMaxShortProofBytes ? Proof{packed, hash} : Proof{{}, hash, {packed}};
+}
+
 uint64_t Proof::hash_after(uint64_t hash, const Result& answer) {
   const auto mix = [&hash](std::string_view bytes, uint64_t tag) {
     hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), hash + tag);
@@ -85,8 +100,9 @@ size_t Proof::bytes_of(const Result& answer) {
 bool Proof::holds(Reader& tree) const {
   uint64_t found = 0;
   size_t bytes = 0;
-  for (const Read& read : ReadList::unpack(reads, kMaxProofReads)) {
-    const Result answer = evaluate(tree, read);
+  for (const Read& read : ReadList::unpack(list(), kMaxProofReads)) {
+    Result answer = evaluate(tree, read);
+    if (passes_fence(fences.value, read, answer)) answer = {};
     bytes += bytes_of(answer);
     if (bytes > kMaxProvenBytes) return false;
     found = hash_after(found, answer);

@@ -25,16 +25,23 @@ class ReadList {
 };
 
 inline constexpr size_t kMaxProofReads = 2048;
-inline constexpr size_t kMaxProofBytes = 24 << 10;
+inline constexpr size_t kMaxShortProofBytes = 24 << 10;
+inline constexpr size_t kMaxProofBytes = 256 << 10;
 inline constexpr size_t kMaxProvenBytes = 256 << 10;  // Of the answers.
 
 // All that a small transaction read, so that a server that lacks the history can test it by value.
 struct Proof {
   std::string reads;  // A ReadList.
   uint64_t hash = 0;  // Of the answers, in order.
-  LARCH_OPEN_FIELDS(reads, hash)
+  // In place of `reads`, beyond kMaxShortProofBytes. To an older release that is no proof, and no error.
+  Since<7, std::string> long_reads;
+  // From the leader, in order: the subtrees at whose edges the reader's rights end a Query.
+  Since<7, std::vector<Key>> fences;
+  LARCH_OPEN_FIELDS(reads, hash, long_reads, fences)
 
-  bool empty() const { return reads.empty(); }
+  static Proof of(const ReadList& list, uint64_t hash);
+  const std::string& list() const { return reads.empty() ? long_reads.value : reads; }
+  bool empty() const { return list().empty(); }
   // Replicas must agree on these two, so they can never change.
   static uint64_t hash_after(uint64_t hash, const Result& answer);
   static size_t bytes_of(const Result& answer);

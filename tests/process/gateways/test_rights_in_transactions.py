@@ -18,6 +18,25 @@ def test_a_transaction_fails_if_its_rights_change_after_it_has_read(cluster, rig
     """)
 
 
+def test_a_query_that_ended_at_the_edge_can_be_tested_by_value(cluster):
+    limit(cluster, "--write", "^PAT(7)", "--write", "^FORM")
+    python(cluster, """
+        with db.atomic():
+            for number in range(2000):
+                db.set(("FORM", number), "")
+        merge = [LARCH, "merge", "^PAT(7)", "^FORM"]
+        with db.atomic():
+            assert db.query(("PAT", 7, "ward")) is None
+            db.set(("PAT", 7, "name"), "Eve")
+            subprocess.run(merge, check=True)
+        db.set(("FORM", "year"), "")
+        with pytest.raises(larch.Conflict), db.atomic():
+            assert db.query(("PAT", 7, "ward")) is None
+            db.set(("PAT", 7, "name"), "Ada")
+            subprocess.run(merge, check=True)
+    """)
+
+
 def test_a_query_ends_at_the_edge_whatever_its_transaction_has_written(cluster, make_directory):
     limit(cluster, "--write", "^PAT(7)", "--write", "^PAT(8)")
     python(cluster, """

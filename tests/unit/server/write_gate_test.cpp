@@ -26,7 +26,9 @@ TEST(WriteGate, LetsAFloodOfGroupsPassOverSeveralPollsAndInOrder) {
   Overlaps overlaps;
   Claims claims{attachments, probes, overlaps, nullptr, options, counters};
   Stewards stewards{outbox, proposer, leases, counters};
-  WriteGate gate(attachments, leases, stewards, history, claims, options, opening,
+  AppliedWrites applied{16, {}};
+  ReadChecks reads{proposer, applied, options};
+  WriteGate gate(attachments, leases, stewards, history, claims, reads, options, opening,
                  [&](Instant /*now*/, Submission&& submission) { passed.push_back(submission.session); });
 
   constexpr size_t kGroupsPerPoll = 32;

@@ -63,9 +63,9 @@ TEST(WriteWindow, FindsJustWhatAListOfAllWritesDoesOrSaysThatItHasForgotten) {
       const bool conflicts = std::ranges::any_of(all, [&](const Written& each) {
         return overtakes(each, reads.keys) || (each.removes && overtakes(each, reads.occupied));
       });
-      const std::optional<Refusal> found = window.check(reads, {SessionId{2}}, {});
-      ++verdicts[found ? std::optional(found->cause) : std::nullopt];
-      if (forgets && found && found->cause == Refusal::Cause::too_old) continue;
+      const auto found = window.check(reads, {SessionId{2}}, {});
+      ++verdicts[found ? std::optional(found->refusal.cause) : std::nullopt];
+      if (forgets && found && found->refusal.cause == Refusal::Cause::too_old) continue;
       ASSERT_EQ(found.has_value(), conflicts) << "seed " << seed << ", input " << input.value;
     }
   }

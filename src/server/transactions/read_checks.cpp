@@ -1,0 +1,147 @@
+#include "server/transactions/read_checks.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/planted.h"
+
+namespace larch::server {
+namespace {
+
+// A few thousand reads, which hold up the applying thread for some milliseconds.
+constexpr size_t kMostUnappliedProofBytes = 32 << 10;
+
+const wire::Request& request_of(const Submission& submission) { return *state::request_in(submission.input); }
+const Commit& commit_of(const Submission& submission) {
+  return std::get<Commit>(request_of(submission).command);
+}
+
+std::vector<Span> spans_removed(const Command& command) {
+  std::vector<Span> spans;
+  if (const auto* commit = std::get_if<Commit>(&command)) spans = commit->cover;
+  for (const Update& update : updates_of(command)) {
+    if (removes(update)) spans.push_back(span_of(update));
+  }
+  return united(std::move(spans));
+}
+
+}  // namespace
+
+Reading ReadChecks::reading_of(const ReadSpans& spans) const {
+  Reading reading{spans.unpack()};
+  for (DatedSpans* dated : {&reading.reads.keys, &reading.reads.occupied}) {
+    for (InputNumber& as_of : dated->as_of) {
+      LogPoint place = spans.place_of(as_of);
+      if (planted(Bug::trust_other_term)) place.term = proposer_.logged().term;
+      if (!applied_.has_all_after(place)) reading.doubt = Refusal{Refusal::Cause::other_leader};
+      as_of = applied_.date_of(place);
+    }
+  }
+  return reading;
+}
+
+void ReadChecks::begin(Submission& submission) {
+  submission.reading = std::make_unique<Reading>(reading_of(commit_of(submission).reads));
+  look(submission);
+}
+
+void ReadChecks::look(const Submission& submission) {
+  const Commit& commit = commit_of(submission);
+  const WriteWindow::Writer reader{submission.session, request_of(submission).number};
+  Reading& reading = *submission.reading;
+  const InputNumber applied = date_of(proposer_.last_applied());
+  if (reading.loss || (reading.applied == applied && reading.logged == last_write_)) return;
+
+  auto found = applied_.window().check(reading.reads, reader, std::exchange(reading.applied, applied));
+  reading.logged = last_write_;
+  reading.awaited = {};
+  if (found) (found->is_sure ? reading.loss : reading.doubt) = found->refusal;
+  if (!reading.loss && !proposer_.has_applied(last_write_)) {
+    found = logged_.check(reading.reads, reader, applied);
+    if (found && commit.is_of_run) {  // It is rewound unseen, which is quicker.
+      reading.loss = found->refusal;
+    } else if (found && !found->is_sure && reading.has_waited) {  // The flood may never end.
+      reading.doubt = found->refusal;
+    } else if (found) {
+      reading.awaited = found->is_sure && !reading.has_waited
+                            ? proposer_.last_applied() + (found->input - applied)
+                            : last_write_;
+    }
+  }
+  if (!reading.loss && commit.proof.empty()) reading.loss = reading.doubt;
+}
+
+bool ReadChecks::holds_back(const Submission& submission) {
+  const SessionId session = submission.session;
+  Reading* const reading = submission.reading.get();
+  // Those with guards pass each other's, so that no two wait for each other.
+  const bool had_guard = guards_.erase(session) > 0;
+  if (reading != nullptr && (reading->awaited || !planted(Bug::judge_before_recalls))) look(submission);
+  if (reading != nullptr && reading->loss) return false;
+  if (const auto awaited = had_guard ? std::nullopt : guard_against(submission))
+    return wait(session, *awaited);
+  if (reading == nullptr) return false;
+  if (reading->awaited) {
+    if (std::exchange(reading->has_waited, true)) guards_[session] = {&reading->reads, reading->awaited};
+    return wait(session, reading->awaited);
+  }
+  return reading->doubt && !has_room_for_proof() && wait(session, proofs_.front().first);
+}
+
+std::optional<InputNumber> ReadChecks::guard_against(const Submission& submission) const {
+  if (guards_.empty() || submission.writes.empty()) return std::nullopt;
+  const std::vector<Span> removed = spans_removed(request_of(submission).command);
+  const auto meet = [](const std::vector<Span>& writes, const DatedSpans& reads) {
+    return std::ranges::any_of(writes, [&](const Span& span) { return overlaps_any(reads.spans, span); });
+  };
+  for (const auto& [session, guard] : guards_) {
+    if (meet(submission.writes, guard.reads->keys) || meet(removed, guard.reads->occupied))
+      return guard.awaited;
+  }
+  return std::nullopt;
+}
+
+bool ReadChecks::has_room_for_proof() {
+  for (; !proofs_.empty() && proposer_.has_applied(proofs_.front().first); proofs_.pop_front())
+    proof_bytes_ -= proofs_.front().second;
+  return proof_bytes_ < kMostUnappliedProofBytes;
+}
+
+bool ReadChecks::wait(SessionId session, InputNumber awaited) {
+  waits_.emplace(awaited, session);
+  return true;
+}
+
+bool ReadChecks::will_wake(SessionId session) const {
+  return std::ranges::any_of(waits_, [&](const auto& wait) { return wait.second == session; });
+}
+
+std::vector<SessionId> ReadChecks::take_woken() {
+  std::vector<SessionId> woken;
+  for (; !waits_.empty() && proposer_.has_applied(waits_.begin()->first); waits_.erase(waits_.begin()))
+    woken.push_back(waits_.begin()->second);
+  return woken;
+}
+
+void ReadChecks::on_logged(InputNumber input, const Submission& submission) {
+  if (submission.reading && submission.reading->doubt)
+    proof_bytes_ += proofs_.emplace_back(input, commit_of(submission).proof.list().size()).second;
+  if (submission.writes.empty()) return;
+  last_write_ = input;
+  const wire::Request& request = request_of(submission);
+  const std::vector<Span> removed = spans_removed(request.command);
+  const InputNumber date = date_of(input);
+  for (const Span& span : submission.writes)
+    logged_.add(date, {submission.session, request.number}, span, overlaps_any(removed, span));
+}
+
+std::optional<Refusal> ReadChecks::find_write(const ReadSpans& spans, WriteWindow::Writer reader,
+                                              std::vector<InputNumber> excused) {
+  const Reading reading = reading_of(spans);
+  for (InputNumber& input : excused) input = date_of(input);
+  auto found = applied_.window().check(reading.reads, reader, {}, excused);
+  if (!found) found = logged_.check(reading.reads, reader, date_of(proposer_.last_applied()), excused);
+  return found ? found->refusal : reading.doubt;
+}
+
+}  // namespace larch::server

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "server/leader/submission.h"
+#include "server/transactions/applied_writes.h"
+
+namespace larch::server {
+
+// Finds out whether what a transaction read has been written. Only a write that has applied is a rival, since
+// one that is merely logged may be a repeat, or fail. So a commit that meets such a write waits for it at the
+// gate. Where the history can't tell, the commit waits there for room to be tested by value.
+class ReadChecks {
+ public:
+  ReadChecks(const Proposer& proposer, AppliedWrites& applied, const Options& options)
+      : proposer_(proposer), applied_(applied), logged_(options.write_window / 4) {}
+
+  // Gives a commit its Reading. Throws Error if its reads are malformed.
+  void begin(Submission& submission);
+  // For any submission that is about to pass the gate. Brings its Reading up to date. If it is held back,
+  // take_woken() will name the session, which must then ask again, or call on_request_gone().
+  bool holds_back(const Submission& submission);
+  void on_request_gone(SessionId session) { guards_.erase(session); }
+  bool will_wake(SessionId session) const;
+  std::vector<SessionId> take_woken();
+  void on_logged(InputNumber input, const Submission& submission);
+
+  // Of reads in this term, and whether or not the write will apply. `excused` inputs are in order.
+  std::optional<Refusal> find_write(const ReadSpans& spans, WriteWindow::Writer reader,
+                                    std::vector<InputNumber> excused);
+
+ private:
+  // Holds back further writes of what a waiting commit has read, or a stream of failing ones would starve it.
+  struct Guard {
+    const ReadSpans::Unpacked* reads = nullptr;
+    InputNumber awaited;
+  };
+
+  InputNumber date_of(InputNumber input) const { return applied_.date_of(proposer_.point_of(input)); }
+  Reading reading_of(const ReadSpans& spans) const;
+  void look(const Submission& submission);
+  std::optional<InputNumber> guard_against(const Submission& submission) const;
+  bool has_room_for_proof();
+  bool wait(SessionId session, InputNumber awaited);
+
+  const Proposer& proposer_;
+  AppliedWrites& applied_;
+  WriteWindow logged_;  // Only those that have yet to apply matter.
+  InputNumber last_write_;
+  std::multimap<InputNumber, SessionId> waits_;
+  std::map<SessionId, Guard> guards_;
+  std::deque<std::pair<InputNumber, size_t>> proofs_;  // The sizes of those left to the state machine.
+  size_t proof_bytes_ = 0;
+};
+
+}  // namespace larch::server

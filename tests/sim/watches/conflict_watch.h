@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <vector>
+
+#include "rights/rights.h"
+#include "sim/diary.h"
+#include "sim/model.h"
+#include "state/entry.h"
+
+namespace larch::sim {
+
+// Demands a cause for each conflict that a program can see. That is a write which applied, where the
+// transaction had read, and which was not known to be done before the transaction's first read began.
+class ConflictWatch {
+ public:
+  explicit ConflictWatch(Timeline& timeline) : timeline_(timeline) {}
+
+  // From the log, in order: an entry, and then what its requests did.
+  void on_entry(Term term, const state::Entry& entry);
+  void on_write(SessionId session, RequestNumber number, const Diary::Write& write);
+  // `floors` has the version that some caller had seen, at each moment so far.
+  void on_conflict(const Diary& diary, const Diary::Write& write, const wire::Reply& reply, const Model& tree,
+                   const std::vector<Version>& floors);
+
+  void on_read(const Diary& diary, Moment began, const Observation& seen);
+
+ private:
+  struct Rival {
+    LogPoint place;
+    Version version = 0;
+    std::vector<Span> written;
+    std::vector<Span> removed;
+  };
+  using ReadName = std::tuple<uint32_t, std::string, LogPoint>;
+
+  static ReadName name_of(const Diary& diary, const Observation& seen);
+  Moment start_of(const Diary& diary, const Attempt& attempt) const;
+  bool is_past_edge(const Condition& guess) const;
+  bool has_rival(const ReadSpans& spans, Version known) const;
+
+  Timeline& timeline_;
+  LogPoint place_;
+  std::map<std::pair<SessionId, RequestNumber>, LogPoint> places_;  // Of this entry's requests.
+  std::vector<RightsPtr> rights_;                                   // All that have been given.
+  std::set<std::pair<SessionId, RequestNumber>> read_under_other_rights_;
+  std::vector<Rival> rivals_;
+  std::map<ReadName, Moment> reads_;  // When the first such read began.
+};
+
+}  // namespace larch::sim
