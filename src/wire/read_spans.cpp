@@ -14,12 +14,6 @@ constexpr SpanBudget kMostPacked{4096, 256 << 10};
 constexpr SpanBudget kMostFiner{8192, 8 << 20};  // Rights may cut a client's spans into more.
 constexpr size_t kMostFinerBytes = 256 << 10;
 
-bool fits(const DatedSpans& dated, SpanBudget most) {
-  size_t bytes = 0;
-  for (const Span& span : dated.spans) bytes += span.begin.size() + span.end.size();
-  return dated.spans.size() <= most.count && bytes <= most.bytes;
-}
-
 DatedSpans coarsened(const DatedSpans& fine) {
   DatedSpans coarse{coarsened(fine.spans, kMostPacked)};
   size_t next = 0;
@@ -87,9 +81,15 @@ DatedSpans get(codec::Decoder& decoder, SpanBudget most) {
 
 }  // namespace
 
+bool DatedSpans::fit(SpanBudget most) const {
+  size_t bytes = 0;
+  for (const Span& span : spans) bytes += span.begin.size() + span.end.size();
+  return spans.size() <= most.count && bytes <= most.bytes;
+}
+
 ReadSpans ReadSpans::pack(Term term, const Unpacked& reads) {
   if (reads.keys.spans.empty() && reads.occupied.spans.empty()) return {};
-  const auto both_fit = [&](SpanBudget most) { return fits(reads.keys, most) && fits(reads.occupied, most); };
+  const auto both_fit = [&](SpanBudget most) { return reads.keys.fit(most) && reads.occupied.fit(most); };
   std::string exact = pack_both(reads.keys, reads.occupied);
   if (both_fit(kMostPacked)) return {term, std::move(exact)};
   ReadSpans spans{term, pack_both(coarsened(reads.keys), coarsened(reads.occupied))};

@@ -15,6 +15,8 @@ inline constexpr SpanBudget kMostReadSpans{4096, 8 << 20};
 struct DatedSpans {
   std::vector<Span> spans;
   std::vector<InputNumber> as_of;
+
+  bool fit(SpanBudget most) const;
 };
 
 // What a transaction has read, as it travels. See Seen for the two kinds.

@@ -384,7 +384,7 @@ void History::on_conflict(Diary& diary, const wire::Reply& reply) {
   if (reply.result.status == Status::conflict ? !std::holds_alternative<Commit>(write.command)
                                               : conditions_in(write.command) == 0)
     return timeline_.fail("{} was answered {}", describe(write.command), describe(reply.result));
-  if (reply.result.status == Status::conflict) conflicts_.on_conflict(diary, write, reply, latest(), floors_);
+  if (reply.result.status == Status::conflict) conflicts_.on_conflict(diary, write, reply, latest());
   write.refused = true;
 }
 
@@ -570,6 +570,7 @@ void History::end_write(Diary& diary, size_t write, const Result& result) {
   call.unknown = result.status == Status::outcome_unknown;
   if (call.unknown) return timeline_.tally("outcomes unknown");
   timeline_.tally("writes checked");
+  conflicts_.on_answer(call, moment());
   call.refused = !result.ok() && result.status != Status::condition_failed;
   if (call.refused && !call.effect) return;
   const auto complaint = [&diary, &call, result] {

@@ -1,11 +1,35 @@
 #include "client/reads/dated_reads.h"
 
 #include <algorithm>
+#include <queue>
 
 namespace larch::client {
 namespace {
 
 constexpr SpanBudget kMostKept{1 << 16, 8 << 20};
+
+// Each key gets the date of its own first read. The entries are in the order of their beginnings.
+template <class Entry>
+DatedSpans cut_by_dates(const std::vector<const Entry*>& sorted) {
+  const auto is_later = [](const Entry* one, const Entry* other) { return one->as_of > other->as_of; };
+  std::priority_queue<const Entry*, std::vector<const Entry*>, decltype(is_later)> open(is_later);
+  DatedSpans dated;
+  std::string_view position;
+  for (auto next = sorted.begin(); next != sorted.end() || !open.empty();) {
+    if (open.empty()) position = (*next)->span.begin;
+    for (; next != sorted.end() && (*next)->span.begin == position; ++next) open.push(*next);
+    const Entry& first = *open.top();
+    std::string_view end = first.span.end;
+    if (next != sorted.end()) end = std::min<std::string_view>(end, (*next)->span.begin);
+    if (dated.spans.empty() || dated.spans.back().end != position || dated.as_of.back() != first.as_of) {
+      dated.spans.push_back({std::string(position)});
+      dated.as_of.push_back(first.as_of);
+    }
+    dated.spans.back().end = position = end;
+    while (!open.empty() && open.top()->span.end <= position) open.pop();
+  }
+  return dated;
+}
 
 }  // namespace
 
@@ -57,6 +81,7 @@ std::vector<const DatedReads::Entry*> DatedReads::in_order() const {
 DatedSpans DatedReads::joined(const std::vector<const Entry*>& sorted, SpanBudget most) {
   DatedSpans dated;
   InputNumber last_as_of;
+  bool mixes_dates = false;
   for (const Entry* entry : sorted) {
     const int order = dated.spans.empty() ? 1 : entry->span.begin.compare(dated.spans.back().end);
     if (order > 0 || (order == 0 && entry->as_of != last_as_of)) {
@@ -64,7 +89,11 @@ DatedSpans DatedReads::joined(const std::vector<const Entry*>& sorted, SpanBudge
     } else if (entry->span.end > dated.spans.back().end) {
       dated.spans.back().end = entry->span.end;
     }
+    mixes_dates |= order < 0 && entry->as_of != last_as_of;
     last_as_of = entry->as_of;
+  }
+  if (mixes_dates && dated.spans.size() <= most.count) {
+    if (DatedSpans exact = cut_by_dates(sorted); exact.fit(most)) return exact;
   }
   dated.spans = coarsened(std::move(dated.spans), most);
 

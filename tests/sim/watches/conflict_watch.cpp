@@ -49,7 +49,7 @@ void ConflictWatch::on_write(SessionId session, RequestNumber number, const Diar
   for (const Update& update : updates_of(command)) {
     if (removes(update)) removed.push_back(span_of(update));
   }
-  rivals_.push_back({places_.at({session, number}), write.version, spans_written(command), united(removed)});
+  rivals_.push_back({places_.at({session, number}), &write, spans_written(command), united(removed)});
 }
 
 ConflictWatch::ReadName ConflictWatch::name_of(const Diary& diary, const Observation& seen) {
@@ -71,9 +71,11 @@ Moment ConflictWatch::start_of(const Diary& diary, const Attempt& attempt) const
   return start;
 }
 
-bool ConflictWatch::has_rival(const ReadSpans& spans, Version known) const {
+bool ConflictWatch::has_rival(const ReadSpans& spans, Moment began) const {
   const ReadSpans::Unpacked reads = spans.unpack();
-  for (auto rival = rivals_.rbegin(); rival != rivals_.rend() && rival->version > known; ++rival) {
+  for (auto rival = rivals_.rbegin(); rival != rivals_.rend(); ++rival) {
+    if (const auto ended = answered_.find(rival->write); ended != answered_.end() && ended->second < began)
+      continue;
     if (overtakes(rival->written, rival->place, spans, reads.keys) ||
         overtakes(rival->removed, rival->place, spans, reads.occupied))
       return true;
@@ -90,12 +92,12 @@ bool ConflictWatch::is_past_edge(const Condition& guess) const {
 }
 
 void ConflictWatch::on_conflict(const Diary& diary, const Diary::Write& write, const wire::Reply& reply,
-                                const Model& tree, const std::vector<Version>& floors) {
+                                const Model& tree) {
   const auto& commit = std::get<Commit>(write.command);
   // A run is rewound unseen, and GrantWatch sees to locks.
   if (commit.is_of_run || (reply.result.number == kLockIsTaken && locks_in(write.command) > 0)) return;
-  const Version known = floors.at(std::min(start_of(diary, write.attempt), floors.size() - 1));
-  if (has_rival(commit.reads, known)) return timeline_.tally("conflicts with a rival that applied");
+  if (has_rival(commit.reads, start_of(diary, write.attempt)))
+    return timeline_.tally("conflicts with a rival that applied");
   MapReader reader(tree);
   if (!std::ranges::all_of(commit.guesses,
                            [&](const Condition& guess) { return state::holds(guess, reader); }))

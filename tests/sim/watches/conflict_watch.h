@@ -12,7 +12,7 @@
 namespace larch::sim {
 
 // Demands a cause for each conflict that a program can see. That is a write which applied, where the
-// transaction had read, and which was not known to be done before the transaction's first read began.
+// transaction had read, and whose caller had no answer yet when the transaction's first read began.
 class ConflictWatch {
  public:
   explicit ConflictWatch(Timeline& timeline) : timeline_(timeline) {}
@@ -20,16 +20,17 @@ class ConflictWatch {
   // From the log, in order: an entry, and then what its requests did.
   void on_entry(Term term, const state::Entry& entry);
   void on_write(SessionId session, RequestNumber number, const Diary::Write& write);
-  // `floors` has the version that some caller had seen, at each moment so far.
-  void on_conflict(const Diary& diary, const Diary::Write& write, const wire::Reply& reply, const Model& tree,
-                   const std::vector<Version>& floors);
+  void on_conflict(const Diary& diary, const Diary::Write& write, const wire::Reply& reply,
+                   const Model& tree);
 
+  // From callers.
+  void on_answer(const Diary::Write& write, Moment ended) { answered_.emplace(&write, ended); }
   void on_read(const Diary& diary, Moment began, const Observation& seen);
 
  private:
   struct Rival {
     LogPoint place;
-    Version version = 0;
+    const Diary::Write* write = nullptr;
     std::vector<Span> written;
     std::vector<Span> removed;
   };
@@ -38,7 +39,7 @@ class ConflictWatch {
   static ReadName name_of(const Diary& diary, const Observation& seen);
   Moment start_of(const Diary& diary, const Attempt& attempt) const;
   bool is_past_edge(const Condition& guess) const;
-  bool has_rival(const ReadSpans& spans, Version known) const;
+  bool has_rival(const ReadSpans& spans, Moment began) const;
 
   Timeline& timeline_;
   LogPoint place_;
@@ -46,6 +47,7 @@ class ConflictWatch {
   std::vector<RightsPtr> rights_;                                   // All that have been given.
   std::set<std::pair<SessionId, RequestNumber>> read_under_other_rights_;
   std::vector<Rival> rivals_;
+  std::map<const Diary::Write*, Moment> answered_;
   std::map<ReadName, Moment> reads_;  // When the first such read began.
 };
 

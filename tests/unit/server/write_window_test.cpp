@@ -93,6 +93,23 @@ TEST(WriteWindow, AnEarlierCopyOfTheSameRequestIsNoConflict) {
   EXPECT_TRUE(window.check(reads, {SessionId{1}, RequestNumber{8}}, {}));
 }
 
+TEST(DatedReads, WhereTheyOverlapEachKeyHasTheDateOfItsOwnFirstRead) {
+  for (uint64_t seed = 0; seed < 300; ++seed) {
+    Draws draws(seed);
+    client::DatedReads reads;
+    DatedSpans all;
+    for (uint64_t count = draws.below(40); count > 0; --count) {
+      reads.add(Span(all.spans.emplace_back(draws.span())),
+                all.as_of.emplace_back(InputNumber{draws.below(4)}), 0);
+    }
+    const DatedSpans sent = ReadSpans::pack({}, {reads.within(kMostReadSpans)}).unpack().keys;
+    for (uint64_t count = 0; count < 200; ++count) {
+      const Written write{InputNumber{draws.below(5)}, draws.span()};
+      ASSERT_EQ(overtakes(write, sent), overtakes(write, all)) << "seed " << seed;
+    }
+  }
+}
+
 TEST(DatedReads, AnyNumberStayCoveredAndNoneIsDatedLater) {
   Draws draws(1);
   client::DatedReads reads;

@@ -1,0 +1,15 @@
+# A transaction conflicted with a write that it had seen
+
+**Found by** the simulator, once it demanded a rival for each conflict.
+
+**How it showed.** In 2 of 1,500 seeds, a transaction read one node, and later walked or queried across it. It failed for a write elsewhere in that stretch, which had applied before the walk.
+
+**Cause.** `DatedReads` joined overlapping reads into one span, with the earliest date.
+
+**Fix.** It cuts them where their dates differ, unless that makes more than 4,096.
+
+**Tests.** `DatedReads.WhereTheyOverlapEachKeyHasTheDateOfItsOwnFirstRead`.
+
+**Cost.** Such a commit names up to twice as many spans.
+
+**Left as it is.** A read is dated before it runs. So it can see a write whose caller has had no answer yet, and still conflict with it. The simulator met that in 1 of 1,500 seeds.
