@@ -235,9 +235,9 @@ void Follower::check_shared_globals() {
   if (losses.empty()) return;
   throw std::runtime_error(
       losses +
-      "Another file has the same global, and an update there may have undone this. End the "
-      "move with --trust-shared, and then load an extract of that global from this file, "
-      "unless it is only a leftover there");
+      "Another file has the same global, and an update there may have undone this. End the move with "
+      "--trust-shared, and then load an extract of each global from each file that is named here, unless it "
+      "is only a leftover there");
 }
 
 void Follower::end_move() {

@@ -53,10 +53,12 @@ std::string SharedGlobals::loss_in(Session& session, const std::string& name,
       return theirs.key() == node.key && theirs.value().value_or(node.value) == node.value && !theirs.next();
     });
   }
-  if (unmatched.empty()) return "";
-  const auto& [file, theirs] = unmatched.front();
-  return fmt::format("{} has {}, which the cluster lacks, or has with another value. ", file->path(),
-                     text_of_node(theirs.key()));
+  std::string losses;
+  for (const auto& [file, theirs] : unmatched) {
+    losses += fmt::format("{} has {}, which the cluster lacks, or has with another value. ", file->path(),
+                          text_of_node(theirs.key()));
+  }
+  return losses;
 }
 
 }  // namespace larch::journals

@@ -16,7 +16,7 @@ class SharedGlobals {
   SharedGlobals(const std::vector<std::string>& databases, const Globals& left_out);
 
   std::string names() const;  // Empty if there are none.
-  // Once the site has stopped: a sentence for each whose nodes the cluster doesn't all have.
+  // Once the site has stopped: a sentence for each global and file whose nodes the cluster doesn't all have.
   std::string losses_in(Session& session) const;
 
  private:

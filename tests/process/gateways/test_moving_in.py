@@ -623,10 +623,12 @@ def test_the_end_reads_every_kind_of_node_of_a_spanning_global(cluster, site):
              '^(-1.5)=$char(0),^($char(0,1,2))=""')
     check_moves_in_whole(cluster, site)
     cluster.client("kill", f'^SPAN(19,"{" " * 889}",1)')
+    cluster.client("kill", "^SPAN(3)")
     cluster.client("kill", "^%larchFollow")
     time.sleep(1.1)
     site.since = now()
-    assert "far.dat has ^SPAN(19," in follow(cluster, site, "--trust-load").stderr
+    said = follow(cluster, site, "--trust-load").stderr
+    assert "far.dat has ^SPAN(19," in said and "near.dat has ^SPAN(3," in said
 
 
 def test_an_update_whose_type_has_decayed_to_that_of_padding_is_damage(cluster, site):
