@@ -320,7 +320,7 @@ bool Merges::make_way(const Merge& merge, ClusterTime now) {
   Budget budget = allowance(now);
   bool clear = true;
   for (Job& job : jobs_) {
-    if (job.stage != Stage::copying) continue;
+    if (job.stage != Stage::copying || passes_by(merge, job.merge)) continue;
     for (const Span& span : in_way_of(merge, job.merge))
       clear = settle_or_want(job, span, budget, now) && clear;
   }

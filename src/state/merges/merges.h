@@ -28,8 +28,8 @@ class Merges {
   std::optional<Result> apply(SessionId session, Atomic&& atomic, ClusterTime now, const Advice& advice);
   // The group and then the merges, or nothing. Their sources are hidden, and are deleted once they are
   // copied. Each is into a global of its own.
-  std::optional<Result> apply(SessionId session, Atomic&& atomic, const std::vector<Merge>& staged,
-                              ClusterTime now, Advice advice);
+  std::optional<Result> apply(SessionId session, Atomic&& atomic, std::vector<Merge> staged, ClusterTime now,
+                              Advice advice);
   // What the kills among them must leave in the store. Unless that is none, an Atomic of those updates that
   // comes next is not refused: by apply() if it is empty, and by apply_sparing() in any case.
   std::optional<std::vector<Span>> make_way(SessionId session, std::span<const Update> updates,
@@ -114,6 +114,8 @@ class Merges {
   void drop_copied();
 
   // staged_merges.cpp
+  bool passes_by(const Merge& merge, const Merge& running);
+  bool has_places_for(size_t staged) const;
   void adopt(const Merge& merge, ClusterTime now);
 
   // frozen_merges.cpp: the rules before format 4, by which old entries replay.

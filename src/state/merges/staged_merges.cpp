@@ -3,10 +3,16 @@
 // Merges out of hidden nodes, by which a large transaction takes effect at once and is copied afterwards.
 namespace larch::state {
 
-std::optional<Result> Merges::apply(SessionId session, Atomic&& atomic, const std::vector<Merge>& staged,
+std::optional<Result> Merges::apply(SessionId session, Atomic&& atomic, std::vector<Merge> staged,
                                     ClusterTime now, Advice advice) {
+  if (staged.size() > 1 && !has_places_for(staged.size())) {
+    staged.resize(1);
+    auto& [destination, source] = staged.front();
+    source.bytes.resize(source.bytes.size() - destination.bytes.size());
+    destination = {};  // The whole tree.
+  }
   for (const Merge& merge : staged) {
-    if (!kills_.any_in(merge.destination) && make_way(merge, now)) continue;
+    if (has_places_for(1) && !kills_.any_in(merge.destination) && make_way(merge, now)) continue;
     queue_.add(session, merge, now);
     return std::nullopt;
   }
@@ -17,7 +23,20 @@ std::optional<Result> Merges::apply(SessionId session, Atomic&& atomic, const st
   return result;
 }
 
-// It can't be refused any more, so without a place among the jobs it is copied whole.
+bool Merges::has_places_for(size_t staged) const {
+  return ledger_.format() < kFormat7 || jobs_.size() + staged <= options_.max_large_merges;
+}
+
+// A job that only lies between a transaction's sets is not in their way.
+bool Merges::passes_by(const Merge& merge, const Merge& running) {
+  if (!is_hidden(merge.source) || ledger_.format() < kFormat7) return false;
+  return std::ranges::none_of(std::array{&running.source, &running.destination}, [&](const Key* root) {
+    const Span sets = source_of(merge, Span::subtree(*root));
+    return !sets.empty() && writer_.pending().cursor(sets)->seek(sets.begin);
+  });
+}
+
+// Before format 7 it may have no place among the jobs, and is then copied whole.
 void Merges::adopt(const Merge& merge, ClusterTime now) {
   const Span source = Span::subtree(merge.source);
   const bool has_place = jobs_.size() < options_.max_large_merges;

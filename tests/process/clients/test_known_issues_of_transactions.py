@@ -8,12 +8,11 @@ import pytest
 from known_issues import known_issue, promised
 
 
-@known_issue("The largest transactions stop all other writes for seconds")
-@pytest.mark.parametrize("kind", ["kills", "globals"])
-def test_the_largest_transaction_freezes_nobody(larch, cluster, kind):
+@known_issue("The largest transactions of kills stop all other writes for seconds")
+def test_the_largest_transaction_freezes_nobody(larch, cluster):
     with larch.connect(cluster.agents[0].socket, timeout=None) as db:
         with db.atomic():
-            for number in range(262_000 if kind == "kills" else 0):
+            for number in range(262_000):
                 db.set(("OLD", number, 0), "x")
         waits, done = [], threading.Event()
 
@@ -26,7 +25,7 @@ def test_the_largest_transaction_freezes_nobody(larch, cluster, kind):
         saver = threading.Thread(target=save)
         with db.atomic():
             for number in range(262_000):
-                db.kill(("OLD", number)) if kind == "kills" else db.set((f"G{number}", number), "x")
+                db.kill(("OLD", number))
             saver.start()
         done.set()
         saver.join()

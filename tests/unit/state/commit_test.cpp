@@ -1,6 +1,5 @@
 #include "driver.h"
 #include "state/merges/merged_reader.h"
-#include "support/known_issue.h"
 
 namespace larch::state {
 namespace {
@@ -126,7 +125,24 @@ TEST(CommitInParts, WaitsForNoMergeThatLiesBetweenItsSets) {
     ASSERT_EQ(status, Status::ok);
     status = replica.driver.status(replica.client, request);
   }
-  expect_broken(status != Status::retry);
+  EXPECT_EQ(status, Status::ok);
+  EXPECT_EQ(replica.tree().size(), 202U);
+}
+
+TEST(CommitInParts, InMoreGlobalsThanThereArePlacesCopiesNoneAtItsInstantEither) {
+  Replica replica;
+  Commit commit;
+  for (int global = 0; global < 5000; ++global)
+    commit.updates.emplace_back(Set{Key::of("G" + std::to_string(global), 1), "v"});
+  for (const Command& request : in_parts(std::move(commit))) ASSERT_EQ(replica.status(request), Status::ok);
+  EXPECT_TRUE(nodes_in(replica.driver.memory(), Span::subtree({})).empty());
+  EXPECT_EQ(replica.driver.status(replica.client, Update(Kill{Key::of("G7")})), Status::ok);
+  EXPECT_EQ(replica.driver.status(replica.client, Merge{Key::of("H"), Key::of("G8")}), Status::ok);
+  const Nodes all = replica.tree();
+  EXPECT_EQ(all.size(), 5000U);
+  for (int step = 0; step < 20; ++step) replica.driver.apply({{kAttachment, MergeStep{}}}, 10ms);
+  EXPECT_EQ(nodes_in(replica.driver.memory(), Span::subtree({})), all);
+  EXPECT_EQ(replica.hidden(), 0U);
 }
 
 TEST(CommitInParts, PastALimitIsRefusedBeforeAnyIsSent) {
