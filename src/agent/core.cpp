@@ -7,6 +7,7 @@
 #include "base/overloaded.h"
 #include "base/pause_watch.h"
 #include "base/planted.h"
+#include "wire/urgency.h"
 
 namespace larch::agent {
 namespace {
@@ -380,7 +381,8 @@ void Core::on_ping_while_detached(Instant now, Client& client, wire::Ping&& ping
 void Core::on_request(Instant now, Client& client, wire::Message& message) {
   auto& request = std::get<wire::Request>(message);
   request.route = client.route;
-  const bool urgent = frees_locks(request.command) && uplink_.backlog() < kOverflowBytes;
+  const size_t backlog = uplink_.backlog();
+  const bool urgent = backlog >= kCongestedBytes && backlog < kOverflowBytes && wire::is_urgent(request);
   // Two with one number would make it unclear which of them a Reply is about.
   if ((!urgent && !admits(client)) || (cache_ && cache_->is_in_flight(request))) {
     send_to(client.route,

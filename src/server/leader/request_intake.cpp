@@ -1,6 +1,7 @@
 #include "server/leader/request_intake.h"
 
 #include "server/leader/growth.h"
+#include "wire/urgency.h"
 
 namespace larch::server {
 namespace {
@@ -59,7 +60,9 @@ Submission RequestIntake::submission_of(AttachmentId attachment, wire::Request&&
 }
 
 bool RequestIntake::has_room_for(Instant now, const wire::Request& request) {
-  if (!parts_.proposer.has_room(frees_locks(request.command) ? kUrgentShare : 1)) return false;
+  const size_t share = frees_locks(request.command) ? kUrgentShare : kUrgentShare / 2;
+  if (!parts_.proposer.has_room() && !(parts_.proposer.has_room(share) && wire::is_urgent(request)))
+    return false;
   const AppliedSessions& sessions = parts_.sessions;
   const SessionId id = request.session.id;
   if (sessions.replies().has_room_for(request, sessions.client_of(id), parts_.options) ||

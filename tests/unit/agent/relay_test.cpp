@@ -128,6 +128,24 @@ TEST_F(Relay, UnderOverloadEachClientKeepsItsShareAndCanUnlock) {
   EXPECT_THAT(sent<wire::Ping>(uplink_), SizeIs(1));
 }
 
+TEST_F(Relay, SoCanASessionWhoseUnlockComesWithItsOneSmallWrite) {
+  transport_.clogged[uplink_] = 0;
+  for (int i = 0; i < 100; ++i) request(client_, Set{key_, std::string(50'000, 'x')});
+  sent<wire::Request>(uplink_);
+  uint64_t session = 100;
+  const auto passes = [&](const Command& command, uint64_t number = 1) {
+    receive(client_,
+            wire::Request{.session = {SessionId{++session}}, .number = {number}, .command = command});
+    return !sent<wire::Request>(uplink_).empty();
+  };
+  const Set modest{key_, "modest"};
+  EXPECT_TRUE(passes(Batch{.updates = {modest}, .unlocks = {{{key_}}}}));
+  EXPECT_TRUE(passes(Commit{.updates = {modest}, .locks = {UnlockAll{}}}));
+  EXPECT_FALSE(passes(Commit{.updates = {modest}}));
+  EXPECT_FALSE(passes(Batch{.updates = {modest}, .unlock_all = true}, 2));
+  EXPECT_FALSE(passes(Batch{.updates = {Set{key_, std::string(100'000, 'x')}}, .unlock_all = true}));
+}
+
 TEST_F(Relay, AClientThatStopsReadingGetsNoMoreReads) {
   transport_.clogged[client_] = 5 << 20;
   receive(client_, wire::Reads{.session = kSession, .reads = {Get{key_}}});
