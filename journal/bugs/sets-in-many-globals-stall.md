@@ -10,4 +10,4 @@
 
 **Tests.** `CommitInParts.InMoreGlobalsThanThereArePlacesCopiesNoneAtItsInstantEither`.
 
-**Cost.** Until that job ends, no group or transaction is answered from escrow, and a group of over 1,024 updates may wait for it.
+**Cost.** That save still waited 0.7 s on a crowded machine. Until the job ends, no group or transaction is answered from escrow, and a group of over 1,024 updates may wait for it.
