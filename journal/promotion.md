@@ -59,13 +59,22 @@ So a server that finds its entries lost starts again as after a crash, drops onl
 
 Any change of votes between sites has a moment when a quorum needs both. A promotion gets out of each such state: `RandomPromotion.GetsOutOfAMoveWhoseLinkHasBroken` cuts the link at a random step.
 
-No rule can do without the operator. Suppose that one site always served, whichever message was the last to cross the link. If none crosses, that is the old site, and if all do, the new.
-So some one message makes the difference. Its sender can't tell whether it arrived, and so serves in both cases or in neither. Then one of the two cases has two sites serving, or none.
+No rule for two sites can do without the operator. Assume that they hear of each other only by the link, which may drop every message from any moment on, and that a move in which nothing is dropped
+ends after finitely many messages, with the new site able to serve alone. Suppose that after any break exactly one site goes on to serve.
+
+1. Number that move's messages 1 to n, as they arrive. Let run k be the one in which only the first k arrive.
+2. Runs k and k - 1 differ only in whether message k arrives. Its sender gets no later one in either, so it can't tell them apart, and serves in both or in neither.
+3. Exactly one site serves in each, so it is the same one. By induction, it is the same in runs n and 0.
+4. But in run n that is the new site. In run 0 the new site has heard of no move, and is a standby that is cut off, which must not serve.
+
+So some break leaves two sites serving or none, and we choose none. The window can't be less than one message's flight. Ours is two: the entry that takes the old site's majority, and then the one that gives the new site its own.
+Only a third party that reaches both sites can close it. The operator is one: `larch promote` then fences both and takes the newest log, and `RandomPromotion.LosesNoWriteOfABrokenMoveIfItReachesBothSites` checks that.
 
 | Option | |
 |---|---|
 | The old site takes the votes back after a silence | The new one may have committed their removal, and serve too |
 | One joint change, in place of a vote at a time | The moment remains, and a move takes only 0.2 s already. It would be a second way to change members, beside vouching and suspensions. |
+| Agents or the tool carry the servers' messages | They are usually at one of the two sites, and an agent could then forge votes |
 | A vote at a third site decides | That is the layout with an arbiter, whose moves change no votes |
 
 ## A standby that missed a promotion

@@ -7,11 +7,14 @@
 **Cause.** [Its removal](k22-burnt-arbiter-stops-the-promoted-site.md) was my own fix, and no leader speaks to a server
 that is no member.
 
-**Fix.** The command and `larch status` say to add it again as it is. It keeps its log until then, and lists as it
-joins.
+**Fix.** When a removed server calls, a member's hello tells it so, with the epochs. It then lists what it holds, once,
+and keeps its log. `promote` also refuses an heir that has been told so.
 
-**Tests.** `test_a_promoted_site_outlasts_a_power_cut*`.
+**Tests.** `Promotion.AnOldServerListsItsLostWritesThoughItHasBeenRemoved`,
+`Promotion.IsRefusedToServersThatHaveHeardOfTheirRemoval` and `test_a_promoted_site_outlasts_a_power_cut*`.
 
-**Cost.** That step.
+**Cost.** Until its certificate is revoked, a removed server can learn the epochs, and how many calls each session had
+made when one began.
 
-**Left.** It lists nothing until it is added, so the tester's script still fails.
+**Left.** Removed servers that have met no member since they started [can't know](../promotion.md#passing-silence), and
+can still be promoted.

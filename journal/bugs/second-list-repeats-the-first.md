@@ -6,8 +6,9 @@
 
 **Cause.** [The fix for a copy that was never listed](set-aside-copy-is-never-listed.md) takes the old copy back at any later promotion, and lists it beyond the first parting.
 
-**Fix.** None yet. That fix stays, since without it writes were in no list.
+**Fix.** The folder notes how its log ended when it was listed, and from where. While it ends so, a later list stops
+there.
 
-**Tests.** None yet.
+**Tests.** `test_a_copy_that_was_set_aside_is_listed_against_a_second_promotion`.
 
-**Cost.** None.
+**Cost.** One small file, `listed`.

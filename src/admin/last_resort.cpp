@@ -195,8 +195,8 @@ LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire
   const bool were_enough = were_a_quorum && (sites_of_voters.size() < 2 || sites_gone.size() > 1);
   if (were_a_quorum && !were_enough) {
     plan.account += fmt::format(
-        "Site {} could acknowledge nothing alone, unless an operator made the other voters replicas. If one "
-        "did, all writes since are LOST.\n",
+        "Site {} could acknowledge nothing alone, unless an operator made the other voters replicas, or "
+        "the leader did for a full arbiter. If so, all writes since are LOST.\n",
         *sites_gone.begin());
   }
   plan.account +=

@@ -199,6 +199,17 @@ void check_passes_no_voter(const Promotion& plan, const ClusterStatus& cluster) 
   }
 }
 
+// The old site would restart without asking them.
+void check_are_members(const std::vector<ServerId>& heirs, const ClusterStatus& cluster) {
+  for (const ServerId id : heirs) {
+    if (!cluster.find(id)->is_removed) continue;
+    throw std::runtime_error(fmt::format(
+        "server {} was removed from the cluster. Stop it, or if no member's data is left, run `larch backup "
+        "--allow-stale` and restore that",
+        id.value));
+  }
+}
+
 // While there is a leader, no write need be lost.
 void check_can_move_to(const std::string& site, const ClusterStatus& cluster) {
   std::vector<ServerId> unsound;
@@ -268,8 +279,11 @@ Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const s
                          const std::vector<std::string>& not_promoted) {
   const ServerStatus* leader = cluster.find(cluster.leader);
   const bool is_led = leader != nullptr && leader->place && leader->promotion == cluster.latest_promotion();
-  if (is_led && (site.empty() ? leader->place->site != home : leader->place->site == site))
+  if (is_led && (site.empty() ? leader->place->site != home : leader->place->site == site)) {
+    if (leader->advice.starts_with("Writes wait"))
+      throw std::runtime_error(fmt::format("site {} leads already. {}", leader->place->site, leader->advice));
     return {.site = leader->place->site};
+  }
   if (site.empty() && !is_led && could_elect(cluster)) {
     throw std::runtime_error(
         "enough voters answer to elect a leader, so see `larch status`. To promote a site all the same, name "
@@ -298,6 +312,7 @@ Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const s
         .account = fmt::format(
             "Site {} follows the leader, so it would take over, and no write or session be lost.\n", site)};
   }
+  check_are_members(plan.heirs, cluster);
   check_missed_no_promotion(*best, cluster);
   plan.check_passes_no_log(cluster);
   check_passes_no_voter(plan, cluster);

@@ -55,6 +55,7 @@ ServerStatus read_status(const Answer& answer) {
   server.promotion = Term{status.value<uint64_t>("promotion", 0)};
   server.finished_promotion = Term{status.value<uint64_t>("finished_promotion", 0)};
   server.called_off = Term{status.value<uint64_t>("called_off", 0)};
+  server.is_removed = status.value("removed", false);
   server.awaits_standby = status.value("awaits_standby", false);
   server.missed_no_promotion = status.value("missed_no_promotion", false);
   server.start = status.value<uint64_t>("start", 0);
@@ -145,8 +146,8 @@ ClusterStatus summarize(const std::vector<Answer>& answers) {
       continue;
     }
     if (!server.voter.has_value()) {
-      server.advice = "not a member";
-      if (server.last_index && server.last_term < leader.promotion)
+      server.advice = server.is_removed ? "not a member. " + server.advice : "not a member";
+      if (!server.is_removed && server.last_index && server.last_term < leader.promotion)
         server.advice += ". Add it again as it is, so that it lists any lost writes that it holds.";
     } else if (server.reachable) {
       if (!server.is_arbiter())

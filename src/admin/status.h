@@ -34,6 +34,7 @@ struct ServerStatus {
   Term promotion;                    // The latest that it has heard of.
   Term finished_promotion;           // The latest that it knows to have elected a leader.
   Term called_off;                   // Unfinished promotions before this are void.
+  bool is_removed = false;           // A member has told it so.
   bool awaits_standby = false;       // To learn whether that was promoted.
   bool missed_no_promotion = false;  // It has a vote, and has run since it last followed a leader.
   uint64_t start = 0;

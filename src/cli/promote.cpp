@@ -105,7 +105,12 @@ ServerId carry_out(admin::Client& client, const admin::Promotion& promotion,
     }
   };
   give("fence");
-  if (!promotion.fenced.empty()) promotion.check_passes_no_log(admin::summarize(client.survey()));
+  try {
+    if (!promotion.fenced.empty()) promotion.check_passes_no_log(admin::summarize(client.survey()));
+  } catch (const std::runtime_error& refusal) {
+    throw std::runtime_error(fmt::format(
+        "the servers are now fenced, and serve nothing until a promotion is run again: {}", refusal.what()));
+  }
   give("promote");
   std::cout << "Waiting for the old site's leases to end. The servers will finish this by themselves.\n"
             << std::flush;
@@ -145,7 +150,7 @@ void part_with_silent_arbiters(admin::Client& client) {
       continue;
     }
     fmt::print(
-        "Removing arbiter {}, which was lost with its site. If it returns, add it again on its own folder, "
+        "Removing arbiter {}, which was lost with its site. If it returns, start it on its own folder, "
         "so that it lists the lost writes that it holds.\n",
         arbiter.id.value);
     admin::remove_member(client, arbiter.id, kPatience);

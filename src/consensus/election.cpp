@@ -68,6 +68,7 @@ void RaftImpl::end_polling() {
   others_hold_.clear();
   failed_elections_ = 0;
   missed_no_promotion_ = true;
+  is_removed_ = false;
 }
 
 void RaftImpl::start_election(Ballot ballot, bool admits_anew) {

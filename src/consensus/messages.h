@@ -110,6 +110,14 @@ struct TakeOver {
   LARCH_OPEN_FIELDS()
 };
 
+// For a server that calls, though a committed entry has removed it. No leader speaks to it any more.
+struct Dismissal {
+  EntryId committed;
+  Term promotion;
+  Epochs epochs;
+  LARCH_OPEN_FIELDS(committed, promotion, epochs)
+};
+
 struct Message {
   ServerId from;
   ServerId to;

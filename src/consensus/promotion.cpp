@@ -92,9 +92,9 @@ bool RaftImpl::may_hold_lost_writes() const {
          (is_fenced() || (log_.last().index && was_forced_between(log_.last().term, term())));
 }
 
-std::optional<Parting> RaftImpl::parting_from(const Message& message, const Append& append) const {
+std::optional<Parting> RaftImpl::parting_from(ServerId leader, const Epochs& epochs,
+                                              std::optional<Role> role) const {
   const Membership& own = log_.membership();
-  const Epochs& epochs = append.epochs.value();
   const Epoch theirs = epochs.first_beyond(own.epochs).value_or(Epoch{});
   // The leader of a later term had all that was acknowledged in ours.
   if (log_.last().term < theirs.follows_term) return std::nullopt;
@@ -105,18 +105,18 @@ std::optional<Parting> RaftImpl::parting_from(const Message& message, const Appe
                   .kept = std::min(nearest.index, theirs.follows),
                   .forced = is_fenced() ? Term{} : theirs.term,
                   .follows = theirs.follows,
-                  .leader = message.from,
-                  .leaders_address = address_of(message.from)};
+                  .leader = leader,
+                  .leaders_address = address_of(leader)};
   // If a forced election has lost what this server saw committed, it stops instead, with its disk as it is.
   if (!is_fenced() && (!theirs.follows_term || std::max(commit_, writes_.committed()) > parting.kept))
     return std::nullopt;
   if (nearest.term != theirs.follows_term)
     parting.kept = std::min(
         {parting.kept, theirs.committed, own.epochs.first_beyond(epochs).value_or(theirs).committed});
-  const bool had_keepers = parting.forced || own.spans_sites() || own.is_voter(message.from);
+  const bool had_keepers = parting.forced || own.spans_sites() || own.is_voter(leader);
   parting.is_exact = theirs.follows && parting.kept == theirs.follows && !had_keepers;
   if (planted(Bug::part_by_index)) parting.kept = std::min(log_.last().index, theirs.follows);
-  const bool has_voted = is_fenced() ? append.role == Role::voter : writes_.forcing().term == theirs.term;
+  const bool has_voted = is_fenced() ? role == Role::voter : writes_.forcing().term == theirs.term;
   parting.loses_deposits = !has_voted && !writes_.deposits().kept.empty() &&
                            writes_.deposits().last.escrow.term >= theirs.follows_term &&
                            !planted(Bug::part_without_deposits);
@@ -124,11 +124,30 @@ std::optional<Parting> RaftImpl::parting_from(const Message& message, const Appe
   return parting;
 }
 
+std::optional<Dismissal> RaftImpl::dismissal_of(ServerId id) const {
+  const Membership& membership = log_.membership();
+  if (membership.find_any(id) != nullptr || !leader() || !verified() || !delivers() || is_fenced() ||
+      applied_ < log_.membership_index())
+    return std::nullopt;
+  return Dismissal{log_.id_at(commit_), membership.promotion, membership.epochs};
+}
+
+std::optional<Parting> RaftImpl::on_dismissal(ServerId from, const Dismissal& dismissal) {
+  if (log_.membership().find(from) == nullptr || freshness(dismissal.committed) <= freshness(log_.last()))
+    return std::nullopt;
+  is_removed_ = true;
+  heed_promotion(dismissal.promotion);
+  if (promotion() != dismissal.promotion) return std::nullopt;
+  std::optional<Parting> parting = parting_from(from, dismissal.epochs, std::nullopt);
+  if (parting) parting->is_removed = true;
+  return parting;
+}
+
 // False until this server holds nothing that the leader's history has lost.
 bool RaftImpl::has_parted_with_lost(const Message& message, const Append& append) {
   if (!may_hold_lost_writes()) return true;
   if (!append.epochs) return false;
-  effects_.parting = parting_from(message, append);
+  effects_.parting = parting_from(message.from, *append.epochs, append.role);
   if (!effects_.parting) parted_in_ = term();
   return !effects_.parting;
 }

@@ -139,6 +139,12 @@ bool Raft::has_unfinished_promotion() const { return impl_->has_unfinished_promo
 
 void Raft::rule_out_promotion(Term before) { impl_->rule_out_promotion(before); }
 
+std::optional<Dismissal> Raft::dismissal_of(ServerId id) const { return impl_->dismissal_of(id); }
+
+std::optional<Parting> Raft::on_dismissal(ServerId from, const Dismissal& dismissal) {
+  return impl_->on_dismissal(from, dismissal);
+}
+
 Term Raft::called_off() const { return impl_->called_off(); }
 
 ServerId Raft::self() const { return impl_->self(); }

@@ -67,6 +67,7 @@ struct Report {
   Term called_off;
   Nonce start;
   Instant made;
+  bool is_removed = false;           // Though its own log may not say so.
   bool awaits_standby = false;       // To learn whether that was promoted.
   bool missed_no_promotion = false;  // As in a VoteReply.
 };
@@ -208,6 +209,10 @@ class Raft {
   // promotion `before` that term, for every server that hears this one.
   void rule_out_promotion(Term before = {});
   Term called_off() const;
+  // None for a member, or if this server can't be sure.
+  std::optional<Dismissal> dismissal_of(ServerId id) const;
+  // Says how this log differs, if it may have writes that the cluster has lost.
+  std::optional<Parting> on_dismissal(ServerId from, const Dismissal& dismissal);
 
   ServerId self() const;
   Nonce nonce() const;

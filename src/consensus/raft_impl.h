@@ -136,6 +136,8 @@ class RaftImpl {
   Instant last_heard(ServerId id, Term before) const;
   void promote(Instant now, std::vector<ServerId> heirs);
   void rule_out_promotion(Term before);
+  std::optional<Dismissal> dismissal_of(ServerId id) const;
+  std::optional<Parting> on_dismissal(ServerId from, const Dismissal& dismissal);
   Term called_off() const { return called_off_; }
   bool has_unfinished_promotion() const { return is_fenced() && promotion_is_unfinished_; }
   Term promotion() const { return writes_.state().promotion; }
@@ -248,7 +250,7 @@ class RaftImpl {
   std::string standby_to_ask() const;
   void note_no_promotion(const Message& message, const VoteReply& reply);
   bool may_hold_lost_writes() const;
-  std::optional<Parting> parting_from(const Message& message, const Append& append) const;
+  std::optional<Parting> parting_from(ServerId leader, const Epochs& epochs, std::optional<Role> role) const;
   bool has_parted_with_lost(const Message& message, const Append& append);
 
   // election.cpp
@@ -379,6 +381,7 @@ class RaftImpl {
   bool missed_no_promotion_ = false;
   bool promotion_is_unfinished_ = false;  // It knows of no vote in that election.
   Term called_off_;
+  bool is_removed_ = false;     // By a Dismissal.
   std::set<ServerId> unaware_;  // Members that have answered this start, and knew of no later promotion.
   Term parted_in_;              // It holds nothing that the history of this term's leader has lost.
   Instant promote_at_;

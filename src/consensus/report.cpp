@@ -37,6 +37,7 @@ Report RaftImpl::report(Instant now) const {
                 .called_off = called_off_,
                 .start = nonce_,
                 .made = now,
+                .is_removed = is_removed_,
                 .awaits_standby = own_seat() != nullptr && !standby_to_ask().empty(),
                 .missed_no_promotion = own_seat() != nullptr && missed_no_promotion_};
   for (const Member& member : log_.membership().members) {
@@ -91,6 +92,8 @@ std::string RaftImpl::advice(Instant now) const {
     return fmt::format("This server{}, and is copying the leader's store or log, or another server's.",
                        has_damaged_store() ? "'s store is damaged" : " is too far behind for the log");
   }
+  if (is_removed_)
+    return "This server was removed from the cluster while it was away. Stop it, or add it again.";
   if (is_fenced() && leader()) return "This server is joining the promoted site.";
   if (is_heir() && now < promote_at_ + 2 * options_.vote_window)
     return "This server is being promoted, and waits for the old site's leases to end.";
@@ -155,18 +158,19 @@ std::string RaftImpl::advice(Instant now) const {
         site);
   }
   if (trusted >= membership.vouchers() && answering >= membership.quorum()) return "";
+  if (const Member* ahead = membership.find(server_with_newer_log());
+      ahead != nullptr && !ahead->is_elector()) {
+    return fmt::format(
+        "Server {} has a newer log than this one. Start the servers that voted with it, or if their data is "
+        "lost, run `larch {}`.",
+        ahead->id.value,
+        is_standby(membership, ahead->site) ? "promote --site " + ahead->site : "backup --allow-stale");
+  }
   if (could_be_quorum(membership, bad)) {
     return fmt::format(
         "Servers {} have lost data, and may have held the only copies of some writes, so no leader can be "
         "elected. Bring back their disks, or restore a backup. {}",
         listed(bad), kForcing);
-  }
-  if (const Member* ahead = membership.find(server_with_newer_log());
-      ahead != nullptr && !ahead->is_elector()) {
-    return fmt::format(
-        "Server {} has a newer log than this one. Start the servers that voted with it, or if their data is "
-        "lost, run `larch promote --site {}`.",
-        ahead->id.value, ahead->site);
   }
   if (silent.empty()) return "";
   const auto answers = [&](const Member& member) { return std::ranges::count(silent, member.id) == 0; };
@@ -181,9 +185,11 @@ std::string RaftImpl::advice(Instant now) const {
     const bool is_in_a_move = std::ranges::any_of(membership.members, [&](const Member& member) {
       return member.role == Role::replica && member.is_seated() && member.site != membership.preferred_site;
     });
-    return fmt::format(
-        "Too few servers answer to elect a leader. Start or reconnect these: {}.{}", listed(silent),
-        is_in_a_move ? " Or finish the move: switch the old site off, and run `larch promote`." : "");
+    return fmt::format("Too few servers answer to elect a leader. Start or reconnect these: {}.{}",
+                       listed(silent),
+                       is_in_a_move ? " Or finish the move with `larch promote`, which loses no write if it "
+                                      "reaches both sites. If it can't, first switch the old site off."
+                                    : "");
   }
   return fmt::format(
       "Too few servers can prove that their disks are current, so an election needs all of them. Start or "

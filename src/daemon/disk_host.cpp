@@ -418,6 +418,7 @@ void DiskHost::stop(const std::string& why) {
 // An orderly stop would flush the store. As it is on disk, it may not have the lost writes, and so need no
 // copy.
 void DiskHost::give_up(const consensus::Parting& parting) {
+  if (parting.is_removed && folder_.has_listed_for(parting)) return;
   folder_.note_parting(parting);
   start_again(
       fmt::format("a {} has lost this server's entries after {}", parting.cause(), parting.kept.value));

@@ -41,7 +41,7 @@ std::string words_for(const Update& update) {
 
 class List {
  public:
-  List(const storage::Path& path, const std::set<Call>& survivors)
+  List(const storage::Path& path, const Survivors& survivors)
       : path_(path), file_(path, O_WRONLY | O_CREAT | O_TRUNC), survivors_(survivors) {}
   // Unless it has been renamed, it is of no use, and may have filled the disk.
   ~List() {
@@ -55,7 +55,7 @@ class List {
     for (const state::Input& input : server::contents_of(entry).inputs) {
       ++place.input;
       const wire::Request* request = request_in(input);
-      if (request != nullptr && survivors_.contains({request->session.id, request->number}))
+      if (request != nullptr && survivors_.include(request->session.id, request->number))
         survived_.insert(place);
     }
   }
@@ -87,7 +87,7 @@ class List {
     for (const state::Input& input : server::contents_of(entry).inputs) {
       const wire::Request* request = request_in(input);
       if (request == nullptr || !is_valid(request->command) ||
-          survivors_.contains({request->session.id, request->number}))
+          survivors_.include(request->session.id, request->number))
         continue;
       const auto add = [&](const std::string& words) {
         if (!std::exchange(has_requests_, true))
@@ -118,7 +118,7 @@ class List {
 
   const storage::Path path_;
   storage::File file_;
-  const std::set<Call>& survivors_;
+  const Survivors& survivors_;
   std::set<feed::Place> survived_;
   std::string unwritten_;
   feed::Place transaction_;
@@ -158,9 +158,8 @@ std::optional<consensus::Entry> entry_of_deposits(const consensus::Recovered& di
 }
 
 // On a checkpoint, since the store itself may yet be spared a copy.
-void list_unstored(storage::DataFolder& folder, Index after, const std::optional<consensus::Entry>& deposits,
-                   List& list) {
-  const Index last = folder.recovered().last();
+void list_unstored(storage::DataFolder& folder, Index after, Index last,
+                   const std::optional<consensus::Entry>& deposits, List& list) {
   const storage::Path scratch = folder.checkpoints_folder() / "lost";
   storage::make_folder(folder.checkpoints_folder());
   folder.store()->checkpoint(scratch);
@@ -180,25 +179,34 @@ void list_unstored(storage::DataFolder& folder, Index after, const std::optional
   if (deposits) applier.apply({*deposits});
 }
 
+// A log that was taken back, or whose server was no member, still has what it has listed.
+std::optional<Index> listed_after(const storage::DataFolder& folder) {
+  const std::optional<consensus::Listed> listed = folder.listed();
+  if (!listed || *listed != consensus::Listed::in(folder.recovered(), listed->epoch, listed->after))
+    return std::nullopt;
+  return listed->after;
+}
+
 void write_list(storage::DataFolder& folder, const consensus::Parting& parting, const Survivors& survivors,
                 const storage::Path& path) {
   const storage::Path unfinished = storage::Path(path).replace_extension("unfinished");
-  List list(unfinished, survivors.calls);
+  List list(unfinished, survivors);
   list.put(fmt::format("; What server {} had, and the {} that began epoch {} lost. Oldest first.",
                        folder.server().value, parting.cause(), parting.epoch));
   list.put("; The last few may never have been acknowledged.");
   if (!survivors.are_all) list.put("; The first few may have survived, so look before you enter them again.");
   const consensus::Recovered& disk = folder.recovered();
-  const Index last = std::max(disk.last(), disk.store.index);
+  const std::optional<Index> listed = listed_after(folder);
+  const Index last = std::min(std::max(disk.last(), disk.store.index), listed.value_or(Index{UINT64_MAX}));
   const Index after = std::min(parting.kept, last);
-  const std::optional<consensus::Entry> deposits = entry_of_deposits(disk, parting);
-  if (!survivors.calls.empty())
+  const std::optional<consensus::Entry> deposits = listed ? std::nullopt : entry_of_deposits(disk, parting);
+  if (!parting.is_exact)
     for_each_entry(folder, after, last,
                    [&](const consensus::Entry& entry) { list.pass_over_survivors_in(entry); });
   if (deposits) list.pass_over_survivors_in(*deposits);
-  list_stored(folder, after, folder.has_lost_store() ? last : disk.store.index, list);
+  list_stored(folder, after, folder.has_lost_store() ? last : std::min(last, disk.store.index), list);
   if (!folder.has_lost_store()) {
-    list_unstored(folder, after, deposits, list);
+    list_unstored(folder, after, last, deposits, list);
   } else if (deposits) {
     list.add_requests_in(*deposits);
   }
@@ -211,18 +219,31 @@ void write_list(storage::DataFolder& folder, const consensus::Parting& parting, 
 }  // namespace
 
 void give_up_lost_writes(storage::DataFolder& folder, std::shared_ptr<net::Tls> tls) {
+  if (const std::optional<consensus::Parting> parting = folder.parting())
+    give_up_lost_writes(folder, *ask_the_cluster(*parting, std::move(tls), folder.server()));
+}
+
+void give_up_lost_writes(storage::DataFolder& folder, NewHistory& theirs) {
   std::optional<consensus::Parting> parting = folder.parting();
   if (!parting) return;
-  const std::optional<Survivors> survivors = find_survivors(folder, *parting, std::move(tls));
-  if (!survivors) return folder.put_off(*parting);
-  parting->kept = survivors->kept;
+  Survivors survivors;
+  try {
+    survivors = find_survivors(folder, *parting, theirs);
+  } catch (const OutOfReach&) {
+    return folder.put_off(*parting);
+  }
+  parting->kept = survivors.kept;
   const storage::Path path = folder.lost_writes_file(parting->term());
   try {
-    if (folder.tries_of(*parting) == 0 && !fs::exists(path)) write_list(folder, *parting, *survivors, path);
+    if (folder.tries_of(*parting) == 0 && !fs::exists(path)) write_list(folder, *parting, survivors, path);
   } catch (const std::system_error&) {
     folder.log().trim_kept(0);  // The next try may need its room.
     throw;
   }
+  folder.note_listed(
+      consensus::Listed::in(folder.recovered(), parting->epoch,
+                            std::min(parting->kept, listed_after(folder).value_or(parting->kept))));
+  if (parting->is_removed) return folder.put_off(*parting);  // Nobody would give it another copy.
   if (fs::exists(folder.changes_folder())) feed::Files(folder.changes_folder()).begin_after({parting->kept});
   folder.give_up(*parting);
 }

@@ -8,5 +8,6 @@ namespace larch::replica {
 // log, this lists those writes in a file in the folder, for a person to enter again, and then has the folder
 // give them up.
 void give_up_lost_writes(storage::DataFolder& folder, std::shared_ptr<net::Tls> tls);
+void give_up_lost_writes(storage::DataFolder& folder, NewHistory& theirs);
 
 }  // namespace larch::replica

@@ -17,39 +17,62 @@ constexpr uint64_t kFirstPieceBytes = 64 << 10;
 constexpr uint64_t kMostPieceBytes = 1 << 20;
 constexpr Duration kPatience = 30s;
 
-class ClustersLog {
+class ClustersHistory : public NewHistory {
  public:
-  ClustersLog(const consensus::Parting& parting, std::shared_ptr<net::Tls> tls, ServerId self)
-      : client_({{parting.leader, parting.leaders_address}}, std::move(tls)), self_(self) {}
+  ClustersHistory(const consensus::Parting& parting, std::shared_ptr<net::Tls> tls, ServerId self)
+      : client_({{parting.leader, parting.leaders_address}}, std::move(tls)),
+        self_(self),
+        is_removed_(parting.is_removed),
+        source_(parting.is_removed ? parting.leader : ServerId{}) {}
 
-  // Empty if no server gives the first. None if no leader answers.
-  std::optional<std::vector<consensus::Entry>> read_from(Index first) {
-    const std::string wanted = nlohmann::json{{"first", first.value}, {"bytes", bytes_}}.dump();
+  std::vector<consensus::Entry> read_from(Index first) override {
+    if (is_removed_) return {};  // The log is for members.
+    const auto body = ask("log_read", {{"first", first.value}, {"bytes", bytes_}});
     bytes_ = std::min(2 * bytes_, kMostPieceBytes);
-    // A survey waits for every silent member.
-    if (source_) {
-      const admin::Answer answer = client_.ask(source_, "log_read", wanted, kPatience);
-      if (answer.status == Status::ok) return codec::decode<LogPiece>(answer.body).entries;
-    }
-    for (const Instant deadline = BootClock::now() + kPatience;;
-         std::this_thread::sleep_for(admin::kRetryPause)) {
-      const admin::ClusterStatus cluster = admin::summarize(client_.survey());
-      if (!cluster.leader) return std::nullopt;
-      bool may_come = false;
-      for (const ServerId source : sources_of_log(cluster, self_)) {
-        if (source != cluster.leader && !cluster.find(source)->sound) continue;
-        source_ = source;
-        const admin::Answer answer = client_.ask(source, "log_read", wanted, kPatience);
-        if (answer.status == Status::ok) return codec::decode<LogPiece>(answer.body).entries;
-        may_come = may_come || answer.status != Status::view_lost;
-      }
-      if (!may_come || BootClock::now() >= deadline) return std::vector<consensus::Entry>();
-    }
+    return body ? codec::decode<LogPiece>(*body).entries : std::vector<consensus::Entry>();
+  }
+
+  std::optional<state::LastCalls> last_calls(Index entry) override {
+    const auto body = ask("last_calls", {{"entry", entry.value}});
+    return body ? std::optional(codec::decode<state::LastCalls>(*body)) : std::nullopt;
   }
 
  private:
+  // None if no server has that, or knows the verb.
+  std::optional<std::string> ask(const std::string& verb, const nlohmann::json& arguments) {
+    const auto may_come = [](const admin::Answer& answer) {
+      return answer.status != Status::view_lost && answer.status != Status::invalid;
+    };
+    // A survey waits for every silent member.
+    if (source_) {
+      admin::Answer answer = client_.ask(source_, verb, arguments.dump(), kPatience);
+      if (answer.status == Status::ok) return std::move(answer.body);
+      if (is_removed_ && may_come(answer)) {
+        std::this_thread::sleep_for(1s);  // The next hello brings another try.
+        throw OutOfReach();
+      }
+      if (is_removed_) return std::nullopt;
+    }
+    for (const Instant deadline = BootClock::now() + kPatience; BootClock::now() < deadline;
+         std::this_thread::sleep_for(admin::kRetryPause)) {
+      const admin::ClusterStatus cluster = admin::summarize(client_.survey());
+      if (!cluster.leader) break;
+      bool is_worth_waiting = false;
+      for (const ServerId source : sources_of_log(cluster, self_)) {
+        if (source != cluster.leader && !cluster.find(source)->sound) continue;
+        source_ = source;
+        admin::Answer answer = client_.ask(source, verb, arguments.dump(), kPatience);
+        if (answer.status == Status::ok) return std::move(answer.body);
+        is_worth_waiting = is_worth_waiting || may_come(answer);
+      }
+      if (!is_worth_waiting) return std::nullopt;
+    }
+    throw OutOfReach();
+  }
+
   admin::Client client_;
   const ServerId self_;
+  const bool is_removed_;
   ServerId source_;
   uint64_t bytes_ = kFirstPieceBytes;
 };
@@ -83,30 +106,37 @@ void for_each_entry(storage::DataFolder& folder, Index after, Index through,
   }
 }
 
-std::optional<Survivors> find_survivors(storage::DataFolder& folder, const consensus::Parting& parting,
-                                        std::shared_ptr<net::Tls> tls) {
+std::unique_ptr<NewHistory> ask_the_cluster(const consensus::Parting& parting, std::shared_ptr<net::Tls> tls,
+                                            ServerId self) {
+  return std::make_unique<ClustersHistory>(parting, std::move(tls), self);
+}
+
+Survivors find_survivors(storage::DataFolder& folder, const consensus::Parting& parting, NewHistory& theirs) {
   Survivors found{.kept = parting.kept, .are_all = parting.is_exact};
   if (parting.is_exact || !parting.follows) return found;
-  log::info("reading the cluster's log after entry {}, to see which writes have survived",
-            parting.kept.value);
-  ClustersLog theirs(parting, std::move(tls), folder.server());
-  std::set<Call> sought = calls_to_give_up(folder, parting.kept);
+  log::info("asking the cluster which writes after entry {} have survived", parting.kept.value);
   const Index last = parting.follows + 1;
+  found.last_calls = theirs.last_calls(last);
+  found.are_all = found.last_calls.has_value();
+  std::set<Call> sought = found.are_all ? std::set<Call>() : calls_to_give_up(folder, parting.kept);
+  const auto find_in = [&](const consensus::Entry& entry) {
+    for_each_call(entry, [&](const Call& call) {
+      if (sought.erase(call) > 0) found.calls.insert(call);
+    });
+  };
+  // Most deposits were logged long before the parting.
+  if (!sought.empty()) for_each_entry(folder, folder.recovered().start.index, parting.kept, find_in);
   for (Index next = parting.kept + 1; next <= last && (!sought.empty() || next == found.kept + 1);) {
-    const auto entries = theirs.read_from(next);
-    if (!entries) return std::nullopt;
-    if (entries->empty()) return found;
-    for (const consensus::Entry& entry : *entries) {
+    const std::vector<consensus::Entry> entries = theirs.read_from(next);
+    if (entries.empty()) return found;
+    for (const consensus::Entry& entry : entries) {
       if (entry.index > last) break;
       next = entry.index + 1;
       if (entry.index == found.kept + 1) {
         const std::vector<consensus::Entry> own = folder.log().read_with_kept(entry.index, entry.index, 1);
         if (!own.empty() && own.front().id() == entry.id()) found.kept = entry.index;
       }
-      if (entry.index <= found.kept) continue;
-      for_each_call(entry, [&](const Call& call) {
-        if (sought.erase(call) > 0) found.calls.insert(call);
-      });
+      find_in(entry);
     }
   }
   found.are_all = true;

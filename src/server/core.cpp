@@ -141,6 +141,8 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
   } else if (peer == wire::Role::agent && is_one_of<wire::Alive>(message)) {
     transport_.send(connection, message);
   } else if (peer == wire::Role::server && !is_one_of<wire::RaftFrame, wire::PeerHello>(message) &&
+             (call == nullptr ||
+              call->verb != "last_calls") &&  // A removed server lists its lost writes too.
              !gatekeeper_.is_member(gatekeeper_.server_of(connection))) {
     turn_away(now, connection, gatekeeper_.certificate_of(connection) + " is not a member");
   } else if (peer == wire::Role::server &&
@@ -179,6 +181,10 @@ void Core::from_server(Instant now, wire::ConnectionId connection, wire::Message
     peers_.on_hello(now, connection, hello);
     gatekeeper_.on_hello(hello);
     expel(now, gatekeeper_.heed(hello.from));
+    if (hello.dismissal.empty()) return;
+    const auto parting = raft_.on_dismissal(hello.from, codec::decode<consensus::Dismissal>(hello.dismissal));
+    if (parting) host_.give_up(*parting);
+    follow_raft(now);
   } else {
     turn_away(now, connection, kImpostor);
   }

@@ -61,6 +61,7 @@ class Host {
   // Ends the process, and leaves its disk as it is.
   virtual void stop(const std::string& why) = 0;
   // Ends the process as a crash would, and starts it again, fenced, without what that promotion has lost.
+  // A server that was removed only lists that, and does nothing if it has done so.
   virtual void give_up(const consensus::Parting& parting) = 0;
   // Whether the folder has a list of the writes that this promotion lost.
   virtual bool has_listed(Term promotion) const = 0;

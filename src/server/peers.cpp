@@ -61,10 +61,17 @@ void Peers::tell_passwords(ServerId id, Peer& peer) {
   if (!told.empty()) greet_everywhere(peer);
 }
 
+void Peers::tell_if_dismissed(ServerId id, Peer& peer) {
+  const std::optional<consensus::Dismissal> dismissal = raft_.dismissal_of(id);
+  if (dismissal.has_value() != peer.dismissal.empty()) return;
+  peer.dismissal = dismissal ? codec::encode(*dismissal) : "";
+  if (dismissal) greet_everywhere(peer);
+}
+
 void Peers::greet(const Peer& peer, wire::ConnectionId connection) {
   if (connection)
-    transport_.send(connection,
-                    wire::PeerHello{raft_.self(), peer.own_call, revoked_, peer.passwords, rights_, leader_});
+    transport_.send(connection, wire::PeerHello{raft_.self(), peer.own_call, revoked_, peer.passwords,
+                                                rights_, leader_, peer.dismissal});
 }
 
 void Peers::on_hello(Instant now, wire::ConnectionId connection, const wire::PeerHello& hello) {
@@ -212,6 +219,7 @@ Instant Peers::poll(Instant now) {
   }
   Instant wake = kNever;
   for (auto& [id, peer] : peers_) {
+    tell_if_dismissed(id, peer);
     if (membership.find(id) == nullptr && !peer.caller.connection) continue;
     look_up_again(now, id, peer);
     dial(now, id, peer);

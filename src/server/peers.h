@@ -53,6 +53,7 @@ class Peers {
     std::string address;
     ServerId leader;                  // By its last hello.
     std::vector<uint64_t> passwords;  // That it is told.
+    std::string dismissal;            // Likewise.
     wire::ConnectionId dialled;
     bool dialled_open = false;
     uint64_t own_call = 0;
@@ -71,6 +72,7 @@ class Peers {
   void look_up_again(Instant now, ServerId id, Peer& peer);
   void greet(const Peer& peer, wire::ConnectionId connection);
   void greet_everywhere(const Peer& peer);
+  void tell_if_dismissed(ServerId id, Peer& peer);
   void tell_passwords(ServerId id, Peer& peer);
   void on_call(Instant now, wire::ConnectionId connection, Peer& peer, uint64_t call);
 

@@ -27,6 +27,7 @@ enum class Table : char {
   progress = 'p',
   staged_parts = 'P',
   replies = 'r',
+  last_calls = 'C',
   session_counters = 'S',
   views = 'v',
   view_counter = 'V',

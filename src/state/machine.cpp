@@ -192,6 +192,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
   }
   // After the inputs, which are acknowledged writes that the keepers had.
   if (entry.forced_at) {
+    if (format() >= kFormat7) tables.sessions.note_last_calls(bookmark.index);
     skip_lost_numbers(tables, fence_beyond(*entry.forced_at));
     executor.handle(RaiseFormat{kFormat5});  // The forced store may be older, but no older program forced so.
     executor.doom_all();
@@ -237,6 +238,10 @@ std::vector<TakenLock> Machine::find_taken(SessionId session, const std::vector<
 }
 
 uint32_t Machine::format() const { return parts_->tables.ledger.format(); }
+
+std::shared_ptr<const LastCalls> Machine::last_calls(Index entry) const {
+  return parts_->tables.sessions.last_calls(entry);
+}
 
 std::vector<OpenSession> Machine::open_sessions() const {
   std::vector<OpenSession> all;

@@ -27,6 +27,7 @@ constexpr const char* kIdentity = "identity";  // Written last and removed first
 constexpr const char* kLog = "log";
 constexpr const char* kParting = "parting";
 constexpr const char* kParted = "parted";
+constexpr const char* kListed = "listed";
 constexpr const char* kOldCopy = "old-copy";  // A folder, with all that a parting sets aside.
 constexpr const char* kTakenBack = "taken-back";
 constexpr const char* kRevocations = "revoked";
@@ -124,7 +125,7 @@ File claim_for_forming(const Path& folder) {
   if (!server_data_in(folder).empty()) {
     throw std::runtime_error(fmt::format("{} holds a server's data already", folder.string()));
   }
-  for (const char* name : {kParting, kParted, kRevocations, kRights, kRoster})
+  for (const char* name : {kParting, kParted, kListed, kRevocations, kRights, kRoster})
     fs::remove(folder / name);  // Another cluster's.
   fs::remove_all(folder / kChanges);
   return lock;
@@ -360,6 +361,14 @@ void DataFolder::note_parting(const consensus::Parting& parting) const {
 
 std::optional<consensus::Parting> DataFolder::parting() const {
   return read_if_whole<consensus::Parting>(folder_ / kParting);
+}
+
+void DataFolder::note_listed(const consensus::Listed& listed) const {
+  write_sealed(folder_ / kListed, codec::encode(listed));
+}
+
+std::optional<consensus::Listed> DataFolder::listed() const {
+  return read_if_whole<consensus::Listed>(folder_ / kListed);
 }
 
 void DataFolder::forget_parting() const {

@@ -56,6 +56,11 @@ class DataFolder {
   // next start.
   void note_parting(const consensus::Parting& parting) const;
   std::optional<consensus::Parting> parting() const;
+  void note_listed(const consensus::Listed& listed) const;
+  std::optional<consensus::Listed> listed() const;
+  bool has_listed_for(const consensus::Parting& parting) const {
+    return listed().value_or(consensus::Listed{}).epoch == parting.epoch;
+  }
   // How often this server has begun to give up its store for that parting. Its list is made before the first.
   unsigned tries_of(const consensus::Parting& parting) const;
   const consensus::Recovered& recovered() const { return recovered_; }

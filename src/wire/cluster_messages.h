@@ -166,7 +166,8 @@ struct PeerHello {
   std::vector<uint64_t> passwords;   // Those in the sender's log, if that has the receiver as a member.
   RightsInForce rights;              // The latest that it has heard.
   ServerId leader;                   // The last that it has followed, if its log has a promotion.
-  LARCH_OPEN_FIELDS(from, call, revoked, passwords, rights, leader)
+  std::string dismissal;             // Raft's, encoded, if the receiver is no member.
+  LARCH_OPEN_FIELDS(from, call, revoked, passwords, rights, leader, dismissal)
 };
 // From a server to each agent and tool, if there are any: when it connects, and whenever there is one more.
 struct RevokedServers {

@@ -308,9 +308,11 @@ def test_a_promoted_site_outlasts_a_power_cut_without_the_old_sites_arbiter(tmp_
         ward.await_orders()
 
         ward.main[2].start()
-        wait_for(lambda: "Add it again as it is" in bed.admin("status", check=False).stdout)
-        bed.admin("member", "add", 3, "--role", "arbiter")
+        wait_for(lambda: "Enter the writes" in bed.admin("status", check=False).stdout, what="the advice")
         assert "set ^DOSE=1" in "".join(ward.lists())
+        lists_of(ward.main[2])[0].unlink()
+        bed.admin("member", "add", 3, "--role", "arbiter")
+        assert not ward.lists()
 
 
 def test_a_copy_that_was_set_aside_is_listed_against_a_second_promotion(tmp_path_factory):
@@ -338,3 +340,5 @@ def test_a_copy_that_was_set_aside_is_listed_against_a_second_promotion(tmp_path
         bed.admin("promote", "--yes", "--site", "third", *NEITHER_WAS_PROMOTED)
         disk.unlink()
         wait_for(lambda: "set ^DOSE=1" in "".join(ward.lists()), what="the second list")
+        first, second = ward.lists()
+        assert "INCOMPLETE" not in first + second and not orders_in(first) & orders_in(second)

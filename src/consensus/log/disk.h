@@ -132,8 +132,9 @@ struct Parting {
   Index follows;                // As in the first epoch that the server lacks.
   ServerId leader;
   std::string leaders_address;
+  bool is_removed = false;  // The server is no member, and `leader` is whoever told it so.
   LARCH_OPEN_FIELDS(promotion, epoch, kept, is_exact, loses_deposits, forced, follows, leader,
-                    leaders_address)
+                    leaders_address, is_removed)
 
   Term term() const { return forced ? forced : promotion; }
   std::string_view cause() const { return forced ? "forced election" : "promotion"; }
@@ -228,6 +229,23 @@ struct Recovered {
   // Call with each entry of the log, in order.
   void add(const Entry& entry);
   Index last() const { return start.index + entries.size(); }
+};
+
+// A disk that ends so has listed its deposits, and its entries after `after`, as far as they were lost.
+struct Listed {
+  uint64_t epoch = 0;
+  Index after;
+  EntryId last;
+  DepositMark deposited;
+  LARCH_OPEN_FIELDS(epoch, after, last, deposited)
+  bool operator==(const Listed&) const = default;
+
+  static Listed in(const Recovered& disk, uint64_t epoch, Index after) {
+    return {epoch,
+            after,
+            {disk.last(), disk.entries.empty() ? disk.start.term : disk.entries.back().term},
+            disk.deposits.last};
+  }
 };
 
 // The write that leaves a disk's log only what it shares with the other history. `last_kept` is its entry at

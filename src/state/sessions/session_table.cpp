@@ -41,6 +41,9 @@ OpenSession Session::summary() const {
 
 SessionTable::SessionTable(const Options& options, Ledger& ledger, const Rows& rows)
     : options_(options), ledger_(ledger), counters_(rows.only<Counters>(Table::session_counters)) {
+  rows.for_each<Index, LastCalls>(Table::last_calls, [this](Index entry, LastCalls calls) {
+    last_calls_[entry] = std::make_shared<LastCalls>(std::move(calls));
+  });
   for (const Table table : {Table::plain_identities, Table::identities}) {
     rows.for_each<SessionId, Session::Identity>(
         table, [&](SessionId id, Session::Identity identity) { add(id, std::move(identity), table); });
@@ -92,6 +95,24 @@ Session* SessionTable::find(const wire::Open& open) {
 void SessionTable::begin_anew() {
   counters_.expiries = 0;
   ledger_.put(Table::session_counters, OnlyRow{}, counters_);
+}
+
+void SessionTable::note_last_calls(Index entry) {
+  constexpr size_t kMostEpochs = 16;
+  const auto calls = std::make_shared<LastCalls>(LastCalls{counters_.last_id});
+  for (const auto& [id, session] : sessions_) {
+    if (session->progress.phase != Phase::closed) calls->lines.push_back({id, session->progress.used});
+  }
+  std::ranges::sort(calls->lines, {}, &LastCalls::Line::session);
+  ledger_.put(Table::last_calls, entry, *calls);
+  last_calls_[entry] = calls;
+  if (last_calls_.size() > kMostEpochs)
+    ledger_.erase(Table::last_calls, last_calls_.extract(last_calls_.begin()).key());
+}
+
+std::shared_ptr<const LastCalls> SessionTable::last_calls(Index entry) const {
+  const auto found = last_calls_.find(entry);
+  return found == last_calls_.end() ? nullptr : found->second;
 }
 
 void SessionTable::use_ids_through(SessionId id) {

@@ -85,6 +85,9 @@ class SessionTable {
   // For a new cluster, which has seen no expiry.
   void begin_anew();
   void use_ids_through(SessionId id);
+  // At an entry that begins an epoch. Only the latest few are kept.
+  void note_last_calls(Index entry);
+  std::shared_ptr<const LastCalls> last_calls(Index entry) const;
   Session& open(const wire::Open& open, ClusterTime now);
   void renew(Session& session, ClusterTime now);
   void refuse_renewals(Session& session);
@@ -129,6 +132,7 @@ class SessionTable {
   absl::btree_map<SessionId, const Session*> live_;
   EndedQueue expired_;
   EndedQueue closed_;
+  std::map<Index, std::shared_ptr<const LastCalls>> last_calls_;
   std::vector<Session*> changed_;
   absl::btree_set<SessionId> large_replies_changed_;
 };

@@ -56,7 +56,12 @@ void ServerProcess::open_store() {
   state::Options options = setup_.state;
   options.newest_format = installed_format_;
   machine_ = std::make_unique<state::Machine>(folder_.store, options);
-  machine_->record_changes([this](feed::Batch&& batch) { watch_.on_recorded(id_, batch); });
+  machine_->record_changes([this](feed::Batch&& batch) {
+    watch_.on_recorded(id_, batch);
+    if (!setup_.may_lose_writes) return;
+    folder_.changes.erase(folder_.changes.lower_bound(batch.first), folder_.changes.end());
+    folder_.changes[batch.first] = batch;
+  });
   applier_ = std::make_unique<server::Applier>(folder_.store, *machine_, setup_.server);
   keep_roster();
 }

@@ -28,6 +28,8 @@ struct Folder {
   uint32_t format = kBaseFormat;              // It is closed to earlier releases.
   std::optional<consensus::Parting> parting;  // For the next start.
   Term listed_for;                            // The latest promotion whose list of lost writes it has.
+  std::optional<consensus::Listed> listed;
+  std::map<Index, feed::Batch> changes;  // By their first entries, and only if writes may be lost.
 
   bool has_lost_store() { return roster && !store.bookmark().index && (log.start.index || is_arbiters); }
 };
@@ -72,7 +74,8 @@ class ServerProcess final : public Process, private server::Host {
     if (running()) post([this, is_short] { raft_->set_short_of_space(is_short); });
   }
   uint64_t snapshots() const { return snapshots_; }
-  const std::vector<consensus::Entry>& given_up() const { return given_up_; }  // To promotions.
+  // That deals with the folder as a start does, and says whether it has listed any writes.
+  void part_by(std::function<bool(const consensus::Parting&)> part) { part_ = std::move(part); }
 
   bool leads() const { return running() && raft_->is_leader(); }
   // While it is running.
@@ -142,7 +145,7 @@ class ServerProcess final : public Process, private server::Host {
   Duration sync_delay_{};
   bool withholds_revocations_ = false;
   uint64_t snapshots_ = 0;
-  std::vector<consensus::Entry> given_up_;
+  std::function<bool(const consensus::Parting&)> part_;
   uint64_t early_grants_ = 0;
 
   std::unique_ptr<state::Machine> machine_;

@@ -34,6 +34,15 @@ TEST_P(LastCopy, ALeaderThatAnswersIsNotFenced) {
   EXPECT_THAT(refusal_, HasSubstr("still leads"));
 }
 
+TEST_P(LastCopy, ALeaderThatCannotCommitIsNotSaidToServe) {
+  begin(laid_out("vvv|vv"));
+  ASSERT_TRUE(writes(0));
+  lose("standby");
+  ASSERT_FALSE(writes(0));
+  EXPECT_FALSE(promote("main"));
+  EXPECT_THAT(refusal_, HasSubstr("Writes wait"));
+}
+
 TEST_P(LastCopy, AnArbitersNewerLogIsNotPassedOver) {
   begin(laid_out("vv|vv|a"));
   lose("standby");
@@ -179,6 +188,7 @@ TEST_P(LastCopy, VotersThatWereFormedAgainElectNobodyPastAReplica) {
   EXPECT_FALSE(elects_at_main_site());
   world().network().mend_all();
   EXPECT_FALSE(elects_at_main_site());
+  EXPECT_THAT(world().survey(), HasSubstr("larch promote --site standby"));
   ASSERT_TRUE(promote());
   EXPECT_EQ(span_lost({}, now()), 0s);
 }
@@ -197,7 +207,7 @@ TEST_P(LastCopy, AServerThatMissedTheLastTermListsNothing) {
   ASSERT_TRUE(promote("standby"));
   first.start();
   ASSERT_TRUE(run_until([&] { return first.running() && first.raft().verified(); }, 20s));
-  EXPECT_TRUE(first.given_up().empty());
+  EXPECT_FALSE(first.folder().listed);
 }
 
 TEST_P(LastCopy, AKeeperWhoseLogIsShorterThanTheStandbysListsItsDeposits) {

@@ -1,10 +1,10 @@
 #include "sim/scenarios/promotion_story.h"
 
 #include <nlohmann/json.hpp>
+#include <regex>
 
-#include "admin/last_resort.h"
-#include "base/parts.h"
 #include "server/admin/promotion.h"
+#include "sim/scenarios/real_parting.h"
 #include "tree/zwr.h"
 
 namespace larch::sim {
@@ -28,7 +28,17 @@ sim::Setup PromotionStory::laid_out(std::string_view layout) {
 
 void PromotionStory::begin(const sim::Setup& setup) {
   Scenario::begin(setup);
+  for (ServerProcess& each : world().servers())
+    each.part_by(std::bind_front(&PromotionStory::part, this, std::ref(each)));
   watch();
+}
+
+bool PromotionStory::part(ServerProcess& server, const consensus::Parting& parting) {
+  const std::string list = part_on_a_real_disk(world(), server, parting);
+  const std::regex write(R"(set \^W\((\d+)\))");
+  for (std::sregex_iterator found(list.begin(), list.end(), write), end; found != end; ++found)
+    listed_.emplace(Key::of("W", std::stol((*found)[1])), parting.promotion);
+  return !list.empty();
 }
 
 void PromotionStory::watch() {
@@ -214,15 +224,13 @@ void PromotionStory::TearDown() {
   run(2s);
   const std::map<Key, Time> acknowledged = acknowledged_;
   const std::set<Key> keys = kept();
-  std::set<Key> listed;
-  for (const ServerProcess& each : world().servers()) {
-    for (const consensus::Entry& entry : each.given_up()) {
-      const state::Entry contents = server::contents_of(entry);
-      for_each_part<Set>(contents, [&](const Set& set) { listed.insert(set.key); });
-    }
+  // A later promotion may bring back what an earlier one lost, and warns of that.
+  for (const auto& [key, promotion] : listed_) {
+    if (promotion == served_ && keys.contains(key))
+      timeline().fail("{} is both kept and listed", format_reference(key));
   }
   for (const auto& [key, when] : acknowledged) {
-    if (!keys.contains(key) && !listed.contains(key))
+    if (!keys.contains(key) && !listed_.contains(key))
       timeline().fail("{} is neither kept nor listed", format_reference(key));
     if (!keys.contains(key)) timeline().tally("writes lost");
   }
@@ -237,8 +245,7 @@ void PromotionStory::TearDown() {
       digests.insert(digest());
   }
   if (digests.size() != 1) timeline().fail("the stores differ");
-  for (const char* what :
-       {"writes lost", "stores given up", "stores kept through a parting", "partings that may list too much"})
+  for (const char* what : {"writes lost", "stores given up", "stores kept through a parting"})
     RecordProperty(what, static_cast<int>(tally(what)));
   EXPECT_EQ(timeline().failure(), "");
 }

@@ -9,7 +9,7 @@ namespace larch::sim {
 
 // A promotion loses writes, which the History would never allow. So these stories have checks of their own:
 // no site serves after a later one has, no lock has two holders, no session outlives its epoch, and each
-// acknowledged write is either kept or given up by some server.
+// acknowledged write is either kept or listed by some server, and never both.
 class PromotionStory : public Scenario {
  protected:
   using Orders = std::vector<admin::Promotion::Order>;
@@ -55,6 +55,7 @@ class PromotionStory : public Scenario {
 
  private:
   void watch();
+  bool part(ServerProcess& server, const consensus::Parting& parting);
   void execute(Writer& writer, const Command& command, const Task& on_success);
   bool answers(ServerProcess& each);
   std::set<Key> kept();
@@ -62,6 +63,7 @@ class PromotionStory : public Scenario {
 
   std::list<Writer> writers_;
   std::map<Key, Time> acknowledged_;
+  std::multimap<Key, Term> listed_;  // And for which promotion.
   int64_t last_key_ = 0;
   Term served_;  // The latest promotion whose site has.
   bool is_ending_ = false;

@@ -92,7 +92,9 @@ TEST_P(Promotion, AnOldServerListsItsLostWritesThoughItHasBeenRemoved) {
   ASSERT_TRUE(run_until([this] { return world().admin().idle(); }, 20s));
   world().network().mend_all();
   server(3).start();
-  expect_broken(run_until([this] { return !server(3).given_up().empty(); }, 20s));
+  EXPECT_TRUE(run_until([this] { return server(3).folder().listed_for != Term{}; }, 20s));
+  run(2s);
+  EXPECT_EQ(tally("stores kept through a parting"), 1);
 }
 
 TEST_P(Promotion, AnOldArbiterThatReturnsAfterAPowerCutHoldsNothingUp) {
@@ -272,7 +274,7 @@ TEST_P(MissedPromotion, IsShownByAServerThatFollowedIt) {
 }
 
 TEST_P(MissedPromotion, IsShownByAListOfLostWrites) {
-  ASSERT_TRUE(run_until([this] { return !server(1).given_up().empty(); }, 10s));
+  ASSERT_TRUE(run_until([this] { return server(1).folder().listed_for != Term{}; }, 10s));
   cut_off("standby", server(1));
   ASSERT_FALSE(server(1).raft().membership().promotion);
   not_promoted_ = {"standby"};  // Falsely.
@@ -415,6 +417,21 @@ TEST_P(Promotion, TheOldSiteFollowsALeaderThatItsLostEntriesRemoved) {
       run_until([this] { return server(1).running() && server(1).raft().membership().promotion; }, 20s));
 }
 
+TEST_P(Promotion, IsRefusedToServersThatHaveHeardOfTheirRemoval) {
+  begin(laid_out("vvv|rr"));
+  lose("standby");
+  for (const uint64_t id : {4, 5}) {
+    world().admin().give({"member_remove", id});
+    ASSERT_TRUE(run_until([this] { return world().admin().idle(); }, 20s));
+  }
+  run(1s);
+  revive("standby");
+  run(1s);
+  lose("main");
+  EXPECT_FALSE(promote());
+  EXPECT_NE(refusal_.find("was removed"), std::string::npos) << refusal_;
+}
+
 TEST_P(Promotion, ThatNeverFinishedStopsNothingLater) {
   begin(laid_out("vvv|rr"));
   split();  // So agent 1 brings the fence later too.
@@ -511,18 +528,20 @@ class RandomPromotion : public PromotionStory {
     }
   }
 
+  bool promote_as_told(const std::string& site) {
+    refusal_.clear();
+    if (promote(site)) return true;
+    std::smatch named;
+    const std::string said = refusal_;
+    return std::regex_search(said, named, std::regex("newer log.*--site (\\w+)")) && promote(named[1]);
+  }
+
   // As the runbook says: with every server back, run it again if no site serves, for the site that it names.
   void finish() {
     world().heal();
     run(15s);
     if (!run_until([this] { return !serving_site().empty(); }, 10s)) {
-      const auto promote_as_told = [this] {
-        std::smatch named;
-        const std::string said = refusal_;
-        return std::regex_search(said, named, std::regex("newer log.*--site (\\w+)")) && promote(named[1]);
-      };
-      refusal_.clear();
-      EXPECT_TRUE(promote("standby") || promote_as_told()) << refusal_ << world().survey();
+      EXPECT_TRUE(promote_as_told("standby")) << refusal_ << world().survey();
     }
   }
 };
@@ -554,6 +573,21 @@ TEST_P(RandomPromotion, IsKilledRunAgainAndRacesWithTheOldSite) {
   }
   run(12s);
   finish();
+}
+
+TEST_P(RandomPromotion, LosesNoWriteOfABrokenMoveIfItReachesBothSites) {
+  begin_busy(random().one_of({"vvv|rrr", "vvv|rr"}));
+  world().admin().give({.verb = "site_prefer", .subject = 1, .give_up_at = now() + 3s});
+  run_until([this] { return server(1).raft().membership().preferred_site == "standby"; }, 3s);
+  run(random().between(0ms, 200ms));
+  split_servers();
+  run(4s);
+  if (serving_site().empty()) {
+    RecordProperty("stopped", 1);
+    EXPECT_NE(world().survey().find("loses no write"), std::string::npos) << world().survey();
+    EXPECT_TRUE(promote_as_told("")) << refusal_ << world().survey();
+  }
+  EXPECT_EQ(span_lost({}, now()), 0s);
 }
 
 TEST_P(RandomPromotion, GetsOutOfAMoveWhoseLinkHasBroken) {

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "sim/world.h"
+
+namespace larch::sim {
+
+// Copies the server's folder to a real disk, has the shipped code give up its lost writes there, and takes
+// back what is left. Returns the list, if it made one.
+std::string part_on_a_real_disk(World& world, ServerProcess& server, const consensus::Parting& parting);
+
+}  // namespace larch::sim
