@@ -102,7 +102,7 @@ So the burden is now the other way round: every store that is silent or has lost
 | The best heir has a vote, and has run since it followed a leader | Any promotion would have fenced it, or found it off. |
 | It is a voter, and the sound servers that answer could commit | No member has changed without one of them, and a site of voters is promoted only by fencing one. |
 | It is at the site with most of the votes | That site is promoted only by fencing every store of the others. |
-| It is the only one that is at the heirs' own site or unknown to their log | A promotion needs two. |
+| It is the only one that is at the heirs' own site or unknown to their log, and the operator's file puts it at no new site | A promotion needs two. |
 
 The second to fourth fail once a server has another site's fence. A promotion's term ends in its best heir's id, so that running one's own again needs no word.
 

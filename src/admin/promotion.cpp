@@ -67,6 +67,7 @@ std::string site_that_alone_loses_nothing(const ClusterStatus& cluster) {
 bool could_elect(const ClusterStatus& cluster) {
   return std::ranges::any_of(cluster.servers, [&](const ServerStatus& by) {
     return !by.is_fenced() && by.membership.is_voter(by.id) &&
+           by.advice.find("finish the move") == std::string::npos &&
            are_enough(consensus::Enough::to_agree, by.membership, [&](const consensus::Member& member) {
              const ServerStatus* voter = cluster.find(member.id);
              return voter != nullptr && voter->reachable && !voter->lost_data &&
@@ -152,10 +153,14 @@ std::set<std::string> names_in_doubt(const Promotion& plan, const ClusterStatus&
   for (const ServerStatus& server : cluster.servers) {
     const consensus::Member* member = known.find(server.id);
     if (can_vouch(&server) || (member != nullptr && !member->has_store())) continue;
-    if (member == nullptr) {
-      const bool is_at_new_site = server.place && std::ranges::count(known.members, server.place->site,
-                                                                     &consensus::Member::site) == 0;
-      strays.push_back(is_at_new_site ? server.place->site : std::to_string(server.id.value));
+    const bool has_moved =
+        server.place && (member != nullptr ? server.place->site != member->site
+                                           : std::ranges::count(known.members, server.place->site,
+                                                                &consensus::Member::site) == 0);
+    if (has_moved) {
+      names.insert(server.place->site);
+    } else if (member == nullptr) {
+      strays.push_back(std::to_string(server.id.value));
     } else if (member->site == plan.site) {
       strays.push_back(plan.site);
     } else if (is_any_fenced || is_standby(known, member->site) ||

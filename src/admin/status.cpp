@@ -55,6 +55,7 @@ ServerStatus read_status(const Answer& answer) {
   server.promotion = Term{status.value<uint64_t>("promotion", 0)};
   server.finished_promotion = Term{status.value<uint64_t>("finished_promotion", 0)};
   server.called_off = Term{status.value<uint64_t>("called_off", 0)};
+  server.has_unfinished_promotion = status.value("unfinished_promotion", false);
   server.is_removed = status.value("removed", false);
   server.awaits_standby = status.value("awaits_standby", false);
   server.missed_no_promotion = status.value("missed_no_promotion", false);

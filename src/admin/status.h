@@ -30,13 +30,14 @@ struct ServerStatus {
   Index last_index;
   std::vector<ServerId> known_members;  // By its own log.
   std::vector<ServerId> known_voters;
-  consensus::Membership membership;  // Likewise, with only the members' seats and places.
-  Term promotion;                    // The latest that it has heard of.
-  Term finished_promotion;           // The latest that it knows to have elected a leader.
-  Term called_off;                   // Unfinished promotions before this are void.
-  bool is_removed = false;           // A member has told it so.
-  bool awaits_standby = false;       // To learn whether that was promoted.
-  bool missed_no_promotion = false;  // It has a vote, and has run since it last followed a leader.
+  consensus::Membership membership;       // Likewise, with only the members' seats and places.
+  Term promotion;                         // The latest that it has heard of.
+  Term finished_promotion;                // The latest that it knows to have elected a leader.
+  Term called_off;                        // Unfinished promotions before this are void.
+  bool has_unfinished_promotion = false;  // It is fenced, and knows of no vote in that election.
+  bool is_removed = false;                // A member has told it so.
+  bool awaits_standby = false;            // To learn whether that was promoted.
+  bool missed_no_promotion = false;       // It has a vote, and has run since it last followed a leader.
   uint64_t start = 0;
   Duration clock{};                            // Its own, as it answered.
   std::vector<wire::ServerAddress> unreached;  // Members that it dials in vain, and where.

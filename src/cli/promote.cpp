@@ -8,11 +8,9 @@
 #include "admin/members.h"
 #include "admin/promotion.h"
 #include "admin/times.h"
+#include "base/codec.h"
 #include "cli/cluster_options.h"
 #include "cli/subcommand.h"
-#include "replica/log/dating.h"
-#include "replica/log/log_piece.h"
-#include "server/applier.h"
 
 namespace larch::cli {
 namespace {
@@ -55,10 +53,13 @@ std::string home_site(const config::Config& config) {
 }
 
 admin::Promotion plan(admin::ClusterStatus cluster, const config::Config& config, const Arguments& given) {
-  // A server may have joined after every log here ends.
+  // A server may have joined or moved after every log here ends.
   for (admin::ServerStatus& server : cluster.servers) {
     const auto filed = std::ranges::find(config.servers, server.id, &config::Server::id);
-    if (!server.last_index && !server.place && filed != config.servers.end()) server.place = filed->place;
+    if (server.last_index || filed == config.servers.end()) continue;
+    if (!server.place) server.place = filed->place;
+    if (!server.reachable && filed->place.site != consensus::kMainSite)
+      server.place->site = filed->place.site;
   }
   try {
     return admin::plan_promotion(cluster, given.site, home_site(config), given.not_promoted);
@@ -71,12 +72,10 @@ admin::Promotion plan(admin::ClusterStatus cluster, const config::Config& config
 std::string date_of_log(admin::Client& client, const admin::ServerStatus& server) {
   const uint64_t first =
       std::max(server.first_index.value + kEntriesToDate, server.commit_index.value) - kEntriesToDate;
-  const admin::Answer answer =
-      client.ask(server.id, "log_read", nlohmann::json{{"first", first}, {"stale", true}}.dump());
+  const admin::Answer answer = client.ask(
+      server.id, "log_date", nlohmann::json{{"first", first}, {"last", server.commit_index.value}}.dump());
   if (answer.status != Status::ok) return "";
-  state::WallTime last{};
-  for (const consensus::Entry& entry : codec::decode<replica::LogPiece>(answer.body).entries)
-    last = replica::runs_of(server::contents_of(entry), last).back().stamp.time;
+  const auto last = codec::decode<state::WallTime>(answer.body);
   if (last == state::WallTime{}) return "";
   return fmt::format("That log is whole up to {}, which was {} s ago.\n", admin::format_time(last),
                      (admin::wall_time() - last) / 1s);
@@ -119,7 +118,13 @@ ServerId carry_out(admin::Client& client, const admin::Promotion& promotion,
     return leader != nullptr && leader->promotion >= term &&
            leader->applied_index > cluster.epochs.current().follows;
   };
-  const admin::ClusterStatus cluster = survey_until(client, kPatience, serves);
+  admin::ClusterStatus cluster = survey_until(client, kPatience / 3, serves);
+  // The order lapses if the heirs are held up. One that has restarted may have missed another promotion.
+  const auto has_run_on = [&](ServerId id) { return cluster.find(id)->start == surveyed.find(id)->start; };
+  for (int tries = 1; tries < 3 && !serves(cluster); ++tries) {
+    if (std::ranges::all_of(promotion.heirs, has_run_on)) give("promote");
+    cluster = survey_until(client, kPatience / 3, serves);
+  }
   if (!serves(cluster)) throw std::runtime_error("that site does not serve yet\n" + cluster.to_text());
   return cluster.leader;
 }
@@ -176,25 +181,60 @@ void promote(const config::Config& config, const Arguments& given) {
   if (promotion.way == Way::forced) part_with_silent_arbiters(client);
 }
 
-void resume(const config::Config& config, const Arguments& given) {
-  admin::Client client(config);
-  const admin::ClusterStatus cluster = admin::summarize(client.survey());
-  const auto waits = [&](const admin::ServerStatus& server) {
-    return server.awaits_standby && server.promotion == cluster.latest_promotion();
+// True if those that wait are founders.
+bool check_can_resume(const admin::ClusterStatus& cluster) {
+  using admin::ServerStatus;
+  const auto waits = [&](const ServerStatus& server) {
+    const auto knows_better = [&](const ServerStatus& other) {
+      return (other.has_unfinished_promotion ? other.finished_promotion : other.promotion) > server.last_term;
+    };
+    return (server.awaits_standby ||
+            (server.has_unfinished_promotion && server.membership.is_voter(server.id))) &&
+           std::ranges::none_of(cluster.servers, knows_better);
   };
   if (cluster.leader || std::ranges::none_of(cluster.servers, waits))
     throw std::runtime_error(
         "nothing was changed: no server waits for a standby's answer; see `larch status`");
-  const bool is_new = std::ranges::all_of(
-      cluster.servers, [](const admin::ServerStatus& server) { return server.last_index <= Index{1}; });
-  take_word(given, is_new ? "This begins an EMPTY database. Make sure that no silent replica holds any data. "
-                          : "Make sure that the silent site was not promoted, or two sites will serve. ");
+  const auto has_data = [](const ServerStatus& server) { return server.last_index > Index{1}; };
+  if (std::ranges::any_of(cluster.servers,
+                          [&](const ServerStatus& server) { return waits(server) && has_data(server); }))
+    return false;
+  if (const auto holder = std::ranges::find_if(cluster.servers, has_data); holder != cluster.servers.end())
+    throw std::runtime_error(
+        fmt::format("nothing was changed: the voters are empty, and server {} has data. Let them reach it",
+                    holder->id.value));
+  return true;
+}
+
+void resume(const config::Config& config, const Arguments& given) {
+  admin::Client client(config);
+  const admin::ClusterStatus cluster = admin::summarize(client.survey());
+  take_word(given, check_can_resume(cluster)
+                       ? "This begins an EMPTY database. Make sure that no silent replica holds any data. "
+                       : "Make sure that the silent site was not promoted, and is off if its promotion was "
+                         "begun, or two sites will serve. ");
   const Term term = admin::term_beyond_reach(cluster, std::chrono::system_clock::now());
-  for (const admin::ServerStatus& server : cluster.servers) {
-    if (waits(server)) client.call(server.id, "resume", nlohmann::json{{"term", term.value}}.dump());
+  // Heirs first, since they refuse once they have voted.
+  for (const bool has_vote : {false, true}) {
+    for (const admin::ServerStatus& server : cluster.servers) {
+      if ((server.awaits_standby || server.has_unfinished_promotion) &&
+          server.membership.is_voter(server.id) == has_vote)
+        client.call(server.id, "resume", nlohmann::json{{"term", term.value}}.dump());
+    }
   }
-  std::cout << "The voters no longer wait for that site's word.\n" << std::flush;
-  fmt::print("server {} leads\n", client.find_leader(30s).value);
+  const auto needs_forcing = [](const admin::ClusterStatus& now) {
+    return std::ranges::any_of(now.servers, [](const admin::ServerStatus& server) {
+      return server.advice.find("force-verified") != std::string::npos;
+    });
+  };
+  const admin::ClusterStatus after =
+      survey_until(client, 30s, [&, earliest = BootClock::now() + 3s](const admin::ClusterStatus& now) {
+        return now.leader || (BootClock::now() > earliest && needs_forcing(now));
+      });
+  if (after.leader) return fmt::print("server {} leads\n", after.leader.value);
+  if (!needs_forcing(after))
+    throw std::runtime_error("the voters have your word, but no leader yet\n" + after.to_text());
+  fmt::print("The voters have your word, but need another step:\n{}", after.to_text());
 }
 
 std::pair<CLI::App*, Arguments*> add_command(CLI::App& parent, const std::string& name,

@@ -8,28 +8,34 @@
 // A promotion is a forced election among one site's servers, and is named by its term. Each server keeps the
 // latest that it has heard of, and every message carries that. A server whose log lacks it is fenced.
 namespace larch::consensus {
+namespace {
+
+constexpr Duration kTimeToElectAnHeir = 3s;
+
+}  // namespace
 
 void RaftImpl::heed_promotion(Term promotion, bool is_unfinished) {
   if (promotion == this->promotion() && !is_unfinished) promotion_is_unfinished_ = false;
   if (promotion <= this->promotion() || (is_unfinished && promotion < called_off_)) return;
-  promotion_is_unfinished_ = is_unfinished;
-  set_promotion(promotion);
+  set_promotion(promotion, is_unfinished);
 }
 
 void RaftImpl::rule_out_promotion(Term before) {
   missed_no_promotion_ = true;
   called_off_ = std::max(called_off_, before);
+  if (has_unfinished_promotion() && promotion() < before) set_promotion(log_.membership().promotion, false);
 }
 
 // An heir that drops its fence never votes, and the promotion needs them all.
 void RaftImpl::heed_calling_off(const Message& message) {
   called_off_ = std::max(called_off_, message.called_off);
   if (has_unfinished_promotion() && promotion() < message.called_off && !message.promotion_is_unfinished &&
-      message.promotion == log_.membership().promotion)
-    set_promotion(message.promotion);
+      message.promotion >= log_.membership().promotion)
+    set_promotion(message.promotion, false);
 }
 
-void RaftImpl::set_promotion(Term promotion) {
+void RaftImpl::set_promotion(Term promotion, bool is_unfinished) {
+  promotion_is_unfinished_ = is_unfinished;
   step_down();
   writes_.set_promotion(promotion);
   writes_.set_forcing({});
@@ -43,7 +49,7 @@ bool RaftImpl::shares_promotion(const Message& message) {
   heed_calling_off(message);
   heed_promotion(message.promotion, message.promotion_is_unfinished);
   if (message.promotion == promotion() || planted(Bug::hear_the_unfenced)) return true;
-  send(message.from, VoteReply{});
+  if (!std::holds_alternative<VoteReply>(message.body)) send(message.from, VoteReply{});
   return false;
 }
 
@@ -58,6 +64,12 @@ void RaftImpl::promote(Instant now, std::vector<ServerId> heirs) {
   now_ = now;
   writes_.set_forcing({std::move(heirs), promotion()});
   promote_at_ = planted(Bug::promote_at_once) ? now_ : now_ + options_.promotion_wait;
+}
+
+// Heirs that were cut off or paused must not take over long afterwards, when the old site may serve again.
+void RaftImpl::let_promotion_lapse() {
+  if (promotion_is_unfinished_ && is_heir() && now_ > promote_at_ + kTimeToElectAnHeir)
+    writes_.set_forcing({});
 }
 
 bool RaftImpl::is_heir() const { return is_fenced() && writes_.forcing().term == promotion(); }

@@ -67,6 +67,7 @@ struct Report {
   Term called_off;
   Nonce start;
   Instant made;
+  bool has_unfinished_promotion = false;
   bool is_removed = false;           // Though its own log may not say so.
   bool awaits_standby = false;       // To learn whether that was promoted.
   bool missed_no_promotion = false;  // As in a VoteReply.
@@ -204,6 +205,7 @@ class Raft {
   // Since this start, and before it heard of that promotion.
   Instant last_heard(ServerId id, Term before) const;
   // Once all the heirs have been told, and have waited, they elect one of them and are the only voters.
+  // Unless they do so at once, the order lapses.
   void promote(Instant now, std::vector<ServerId> heirs);
   // An operator's word that no standby was promoted while this server was off. It calls off any unfinished
   // promotion `before` that term, for every server that hears this one.

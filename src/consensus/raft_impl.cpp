@@ -28,7 +28,7 @@ RaftImpl::RaftImpl(ServerId self, const Options& options, const Recovered& disk,
   LARCH_CHECK(options.lease <= shortened_for_drift(options.election_timeout));
   postpone_standing();
   if (planted(Bug::forget_fence)) writes_.set_promotion({});
-  promotion_is_unfinished_ = term() && term() < promotion();
+  promotion_is_unfinished_ = term() < promotion();
 
   SnapshotPosition store = disk.store;
   if (store_lost_ && store.index < log_.start().index)
@@ -82,6 +82,7 @@ void RaftImpl::on_message(Instant now, Message&& message) {
   now_ = now;
   if (message.to != self_ || message.from == self_ || !message.from) return;
   learn_address(message);
+  let_promotion_lapse();
   if (!shares_promotion(message)) return;
   // A request for a vote may have to be ignored, term and all.
   // An empty server's term would hide from our next start that this folder has never voted.
@@ -134,6 +135,7 @@ void RaftImpl::on_written(Instant now, uint64_t sequence) {
 
 Effects RaftImpl::poll(Instant now) {
   now_ = now;
+  let_promotion_lapse();
   if (auto* leader = std::get_if<Leader>(&role_)) lead(*leader);
   if (auto* follower = std::get_if<Follower>(&role_)) answer_leader(*follower);
   if (leading() == nullptr) run_election_timer();

@@ -243,7 +243,8 @@ class RaftImpl {
   void note_missed_founding();
 
   // promotion.cpp
-  void set_promotion(Term promotion);
+  void set_promotion(Term promotion, bool is_unfinished);
+  void let_promotion_lapse();
   void heed_calling_off(const Message& message);
   bool shares_promotion(const Message& message);
   bool is_heir() const;

@@ -37,6 +37,7 @@ Report RaftImpl::report(Instant now) const {
                 .called_off = called_off_,
                 .start = nonce_,
                 .made = now,
+                .has_unfinished_promotion = has_unfinished_promotion(),
                 .is_removed = is_removed_,
                 .awaits_standby = own_seat() != nullptr && !standby_to_ask().empty(),
                 .missed_no_promotion = own_seat() != nullptr && missed_no_promotion_};
@@ -98,9 +99,10 @@ std::string RaftImpl::advice(Instant now) const {
   if (is_heir() && now < promote_at_ + 2 * options_.vote_window)
     return "This server is being promoted, and waits for the old site's leases to end.";
   if (is_fenced()) {
-    return "A promotion has fenced this server, and it serves nothing until it hears the promoted site. If "
-           "no "
-           "site leads, run `larch promote` again.";
+    return fmt::format(
+        "A promotion has fenced this server, and it serves nothing until it hears the promoted site. If no "
+        "site leads, run `larch promote` again{}.",
+        has_unfinished_promotion() ? ", or call it off with `larch site resume`" : "");
   }
   if (has_damaged_store() && leader()) {
     return fmt::format(

@@ -9,7 +9,9 @@
 
 #include "base/codec.h"
 #include "replica/copy/listing.h"
+#include "replica/log/dating.h"
 #include "replica/log/log_piece.h"
+#include "server/applier.h"
 #include "storage/files/direct.h"
 #include "storage/files/scan_pace.h"
 #include "storage/scrub/parity.h"
@@ -122,6 +124,12 @@ std::string FileService::answer(const wire::AdminCall& call) {
   if (call.verb == "log_read") {
     return read_log({arguments.at("first")}, {arguments.at("last")},
                     std::clamp<uint64_t>(arguments.value("bytes", kMaxChunkBytes), 1, kMaxLogPieceBytes));
+  }
+  if (call.verb == "log_date") {
+    state::WallTime last{};
+    for (const consensus::Entry& entry : folder_.log().read({arguments.at("first")}, {arguments.at("last")}))
+      last = runs_of(server::contents_of(entry), last).back().stamp.time;
+    return codec::encode(last);
   }
   const uint64_t number = arguments.at("checkpoint");
   if (call.verb == "files_open") return open(number, Index{arguments.at("at_least")});

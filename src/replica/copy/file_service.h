@@ -31,7 +31,9 @@ class FileService {
   // the disk.
   explicit FileService(storage::DataFolder& folder, Duration idle_limit = 60s);
 
-  static bool serves(std::string_view verb) { return verb.starts_with("files_") || verb == "log_read"; }
+  static bool serves(std::string_view verb) {
+    return verb.starts_with("files_") || verb == "log_read" || verb == "log_date";
+  }
   // Waits for the disk, so it belongs on a worker thread. Thread-safe, and never throws.
   wire::AdminReply handle(const wire::AdminCall& call);
 

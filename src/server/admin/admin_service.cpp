@@ -136,6 +136,10 @@ std::optional<std::string> AdminService::serve(Instant now, wire::ConnectionId c
     serve_without_leader(now, connection, call, leader);
     return kDone;
   }
+  if (verb == "log_date") {  // It gives away no data, and a promotion has no leader to ask about rights.
+    host_.run_admin(connection, std::move(call));
+    return std::nullopt;
+  }
   // A leader's history is the cluster's, and those who must vouch for it may first need its data.
   const bool is_needed = raft_.is_leader() && gatekeeper_.server_of(connection);
   const bool is_peer = gatekeeper_.server_of(connection) && gatekeeper_.server_of(connection) != raft_.self();
@@ -162,6 +166,8 @@ void AdminService::serve_without_leader(Instant now, wire::ConnectionId connecti
     promote(now, raft_, arguments);
     record(fmt::format("promote server {}", raft_.self().value));
   } else if (call.verb == "resume") {
+    if (raft_.promotion() > raft_.membership().promotion && !raft_.has_unfinished_promotion())
+      throw Error(Status::invalid, "a promotion's election has begun");
     record(fmt::format("let server {} go on without asking the standby", raft_.self().value));
     raft_.rule_out_promotion(arguments.contains("term") ? forced_term_in(arguments) : Term{});
   } else {

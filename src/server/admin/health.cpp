@@ -127,6 +127,7 @@ std::string Health::to_json() const {
       {"finished_promotion", finished_promotion.value},
       {"called_off", raft.called_off.value},
       {"removed", raft.is_removed},
+      {"unfinished_promotion", raft.has_unfinished_promotion},
       {"start", raft.start.value},
       {"clock_us", raft.made.time_since_epoch() / 1us},
       {"awaits_standby", raft.awaits_standby},

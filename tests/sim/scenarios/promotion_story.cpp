@@ -176,7 +176,7 @@ bool PromotionStory::promote(const std::string& site) {
 
 void PromotionStory::resume() {
   for (ServerProcess& each : world().servers()) {
-    if (each.running() && each.raft().report(each.now()).awaits_standby)
+    if (each.running() && world().setup().place_of(each.id()).site == "main")
       each.raft().rule_out_promotion({static_cast<uint64_t>((24h + now()) / 1us)});
   }
 }

@@ -454,6 +454,61 @@ TEST_P(Promotion, ThatNeverFinishedStopsNothingLater) {
   EXPECT_EQ(span_lost({}, now()), 0s);
 }
 
+TEST_P(Promotion, ThatAnAgentHasSpreadCanBeCalledOff) {
+  begin(laid_out("vvv|rr"));
+  lose("main");
+  run(1s);
+  ASSERT_TRUE(give(plan()));
+  run(1s);
+  lose("standby");
+  revive("main");
+  ASSERT_TRUE(run_until([this] { return server(1).raft().has_unfinished_promotion(); }, 10s));
+  resume();
+  EXPECT_TRUE(writes(0, 10s));
+}
+
+TEST_P(Promotion, LapsesIfTheHeirsAreHeldUp) {
+  begin(laid_out("vvv|rr"));
+  split();
+  lose("main");
+  run(1s);
+  ASSERT_TRUE(give(plan()));
+  for (const uint64_t id : {4, 5}) server(id).pause();
+  revive("main");
+  resume();
+  ASSERT_TRUE(writes(0, 10s));
+  run(15s);
+  for (const uint64_t id : {4, 5}) server(id).resume();
+  run(5s);
+  world().network().mend_all();
+  EXPECT_EQ(span_lost({}, now()), 0s);
+}
+
+TEST_P(Promotion, IsCalledOffForAnEmptyHeirThatLacksAnEarlierOne) {
+  begin(laid_out("vvv|rr"));
+  for (const std::string lost : {"main", "standby"}) {
+    lose(lost);
+    ASSERT_TRUE(promote());
+    revive(lost);
+    run(5s);
+  }
+  split();
+  lose("main");
+  server(5).cut_power();
+  server(5).swap_folder({});
+  server(5).start();
+  run(1s);
+  ASSERT_TRUE(give(plan()));
+  GetParam() % 2 == 0 ? lose("standby") : server(4).cut_power();
+  revive("main");
+  resume();
+  ASSERT_TRUE(writes(0, 10s));
+  world().network().mend_all();
+  server(5).start();
+  EXPECT_TRUE(run_until([this] { return server(5).raft().verified(); }, 20s));
+  EXPECT_EQ(serving_site(), "main");
+}
+
 TEST_P(Promotion, ThatHasFinishedIsNotCalledOff) {
   begin(laid_out("vvv|rr"));
   split();

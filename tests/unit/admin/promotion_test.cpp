@@ -75,6 +75,12 @@ TEST_F(PassingSilence, NeedsAWordForAddedServersWhereverTheFilePutsThem) {
   EXPECT_EQ(refusal({"6", "7"}), "");
 }
 
+TEST_F(PassingSilence, NeedsAWordForAServerThatTheFilePutsAtAnotherSite) {
+  cluster_.servers[2].place = {Role::replica, "near"};
+  add_to_file({Role::replica, "far"});
+  EXPECT_THAT(refusal(), EndsWith("add --not-promoted far --not-promoted near"));
+}
+
 TEST_F(PassingSilence, NeedsAWordIfThisSiteMayHaveForgottenItsOwnPromotion) {
   add_member({Role::replica, "standby"});
   EXPECT_EQ(refusal(), "");
