@@ -67,7 +67,8 @@ ends after finitely many messages, with the new site able to serve alone. Suppos
 3. Exactly one site serves in each, so it is the same one. By induction, it is the same in runs n and 0.
 4. But in run n that is the new site. In run 0 the new site has heard of no move, and is a standby that is cut off, which must not serve.
 
-So some break leaves two sites serving or none, and we choose none. The window can't be less than one message's flight. Ours is two: the entry that takes the old site's majority, and then the one that gives the new site its own.
+So some break leaves two sites serving or none, and we choose none. This doesn't show that our window, of about one round trip, is the least.
+Nor does it cover a break that leaves an agent or the tool in reach of both sites, as the tester's script does. Not using them as carriers is a choice, for the reason below.
 Only a third party that reaches both sites can close it. The operator is one: `larch promote` then fences both and takes the newest log, and `RandomPromotion.LosesNoWriteOfABrokenMoveIfItReachesBothSites` checks that.
 
 | Option | |
@@ -106,7 +107,7 @@ So the burden is now the other way round: every store that is silent or has lost
 
 The second to fourth fail once a server has another site's fence. A promotion's term ends in its best heir's id, so that running one's own again needs no word.
 
-The fourth holds only while the heirs are members, at their site. Heirs that were removed while away have the same disks as any standby after a power cut. Nor can the tool doubt a site that neither their log nor the operator's file names.
+The fourth holds only while the heirs are members, at their site, and nobody promotes with 0.8.0's tool. It says nothing of a main site that went on without a promotion: that loss is announced and listed, not prevented. Heirs that were removed while away have the same disks as any standby after a power cut. Nor can the tool doubt a site that neither their log nor the operator's file names.
 
 ## The arbiter's log
 

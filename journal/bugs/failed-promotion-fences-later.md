@@ -13,9 +13,14 @@ known, fences nobody, and whoever holds it drops it. That is safe since the elec
 dropped its fence never votes. A promotion that has finished fences as before, whatever the operator said. When all are
 fenced, `promote` picks the site with the newest log.
 
+**Why it is safe.** Two sites serve only if the heirs elect. An heir that answers `site resume` either drops its fence
+first or refuses, which stops the command. The operator's word says that the silent ones have not elected, and are off,
+and an heir forgets its order as it starts. So only a false word gives two sites, as in 0.8.0. What is new after a false
+word is that the old site waits for news of a vote, and not of a mere fence, before it stops.
+
 **Tests.** `Promotion.ThatNeverFinishedStopsNothingLater` and `Promotion.ThatHasFinishedIsNotCalledOff`.
 
 **Cost.** Two fields in each message between servers.
 
 **Left.** The term is kept in memory. So the old fence still stops the cluster, with no loss, if all the voters restart
-together and then meet it, or if a server or agent of 0.8.0 brings it.
+together and then meet it, or if a server or agent of 0.8.0 brings it, or 0.8.0's tool resumed.

@@ -11,6 +11,7 @@
 #include "base/codec.h"
 #include "cli/cluster_options.h"
 #include "cli/subcommand.h"
+#include "state/notes.h"
 
 namespace larch::cli {
 namespace {

@@ -154,10 +154,11 @@ void World::resume_if_only_an_operator_can() {
   for (ServerProcess& each : servers_) {
     if (!each.running() || !each.raft().report(each.now()).awaits_standby) continue;
     const consensus::Membership& membership = each.raft().membership();
+    const std::string advice = each.raft().report(each.now()).advice;
     std::map<std::string, int> lost_less_kept;
     for (const consensus::Member& member : membership.members) {
       ServerProcess& asked = server(member.id);
-      if (member.voter) continue;
+      if (member.voter || advice.find("ask site " + member.site) == std::string::npos) continue;
       lost_less_kept[member.site] += asked.running() && asked.raft().report(asked.now()).known_bad ? 1 : -1;
     }
     if (std::ranges::none_of(lost_less_kept, [](const auto& site) { return site.second > 0; })) continue;

@@ -31,7 +31,8 @@ T reached_by(Enough enough, const Membership& membership, T none, ValueOf value_
   size_t wanted = enough == Enough::to_vouch ? membership.vouchers() : membership.quorum();
   if (enough == Enough::to_store) wanted = 2;
   if (enough == Enough::to_outlast)
-    wanted = least_quorum(std::ranges::count_if(membership.members, &Member::is_seated));
+    wanted = std::clamp<size_t>(count, 2,
+                                least_quorum(std::ranges::count_if(membership.members, &Member::is_seated)));
   bool wants_site = (enough == Enough::to_commit || counts_stores) && membership.spans_sites();
   for (auto next = ranked.begin(); next != end; ++next) {
     std::iter_swap(next, std::max_element(next, end, [](auto& a, auto& b) { return a.first < b.first; }));

@@ -467,6 +467,20 @@ TEST_P(Promotion, ThatAnAgentHasSpreadCanBeCalledOff) {
   EXPECT_TRUE(writes(0, 10s));
 }
 
+TEST_P(Promotion, OfAClusterThatIsAllFencedLosesNothing) {
+  begin(laid_out("vvv|rr"));
+  split();
+  ASSERT_TRUE(writes(0));
+  lose("main");
+  run(1s);
+  ASSERT_TRUE(give(plan()));
+  lose("standby");
+  world().heal();
+  run(5s);
+  ASSERT_TRUE(promote());
+  EXPECT_EQ(span_lost({}, now()), 0s);
+}
+
 TEST_P(Promotion, LapsesIfTheHeirsAreHeldUp) {
   begin(laid_out("vvv|rr"));
   split();
@@ -637,8 +651,7 @@ TEST_P(RandomPromotion, LosesNoWriteOfABrokenMoveIfItReachesBothSites) {
   run(random().between(0ms, 200ms));
   split_servers();
   run(4s);
-  if (serving_site().empty()) {
-    RecordProperty("stopped", 1);
+  if (!run_until([this] { return !serving_site().empty(); }, 3s)) {
     EXPECT_NE(world().survey().find("loses no write"), std::string::npos) << world().survey();
     EXPECT_TRUE(promote_as_told("")) << refusal_ << world().survey();
   }
