@@ -236,7 +236,7 @@ uint64_t copy_first_sound(Callers& callers, std::vector<Source> sources, const F
 }
 
 // `holdings` date from before the backup began, so it has all of them that the cluster has.
-std::optional<std::string> holder_of_lost_writes(admin::Client& client, const Archive& archive,
+std::optional<std::string> holder_of_lost_writes(Callers& callers, const Archive& archive,
                                                  const Backup& backup, std::vector<Holding> holdings,
                                                  const admin::ClusterStatus& cluster) {
   const storage::Path log = archive.log_folder(backup.cluster);
@@ -259,7 +259,8 @@ std::optional<std::string> holder_of_lost_writes(admin::Client& client, const Ar
     for (auto server = witnesses.begin();
          !found && server != witnesses.end() && index <= backup.listing.index;) {
       try {
-        found = fingerprint_on(client, *server, index, {.patience = 0s, .allow_stale = backup.may_be_stale});
+        found = fingerprint_on(callers.of(*server), *server, index,
+                               {.patience = 0s, .allow_stale = backup.may_be_stale});
         ++server;
       } catch (const std::runtime_error&) {
         server = witnesses.erase(server);
@@ -309,7 +310,7 @@ BackupReport take_backup(const config::Config& config, const Archive& archive, c
   archive.add(backup);
   std::optional<std::string> parted;
   if (options.keep) {
-    parted = holder_of_lost_writes(client, archive, backup, std::move(holdings), admin::summarize(answers));
+    parted = holder_of_lost_writes(callers, archive, backup, std::move(holdings), admin::summarize(answers));
     if (!parted) archive.keep_newest(backup.cluster, *options.keep);
   }
   try {
