@@ -175,7 +175,7 @@ std::optional<Refusal> Rights::refusal_of(const Read& read) const {
       read);
 }
 
-std::optional<Refusal> Rights::refusal_of(const Command& command) const {
+std::optional<Refusal> Rights::refusal_of(const Command& command, std::span<const Key> kept) const {
   static_assert(std::variant_size_v<Command> == 16, "a new command needs no rights unless this looks at it");
   std::optional<Refusal> first;
   const auto require = [&](bool holds, Cause cause, const Key& key) {
@@ -194,8 +194,9 @@ std::optional<Refusal> Rights::refusal_of(const Command& command) const {
   size_t job_locks = 0;
   for_each_part<Lock>(command, [&](const Lock& lock) {
     for (const Key& name : lock.names)
-      require(may_write(name) || (is_job_lock(name) && ++job_locks <= kMostJobLocks), Cause::may_not_lock,
-              name);
+      require(may_write(name) || std::ranges::binary_search(kept, name) ||
+                  (is_job_lock(name) && ++job_locks <= kMostJobLocks),
+              Cause::may_not_lock, name);
   });
   for_each_part<Condition>(command, [&](const Condition& test) { require_read(question_of(test)); });
   if (const auto* commit = std::get_if<Commit>(&command)) {

@@ -44,7 +44,8 @@ class Rights {
 
   // None of these depends on the data, so a refusal tells nothing about it.
   std::optional<Refusal> refusal_of(const Read& read) const;
-  std::optional<Refusal> refusal_of(const Command& command) const;
+  // `kept` are locks, in order, that need no right.
+  std::optional<Refusal> refusal_of(const Command& command, std::span<const Key> kept = {}) const;
   // The subtree at whose edge a permitted $QUERY must stop. Null for any other read, or if it may go on.
   const Key* fence_of(const Read& read) const;
 

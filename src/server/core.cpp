@@ -131,6 +131,7 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
                              refusal_of(wish, Status::retry, "it has no leader, or has not yet caught up"));
     if (const std::optional<Result> denied = warden_.denial_of(now, {connection}, wish.roots, leader_.get()))
       return transport_.send(connection, refusal_of(wish, Status::denied, denied->value.value_or("")));
+    if (!wish.after.empty()) bulk_reads_.on_feed({connection}, wish.roots);
     serve_changes(connection, wish);
   } else if (peer == wire::Role::agent && is_one_of<wire::Usage>(message)) {
     admin_.board().post(now, connection, gatekeeper_.certificate_of(connection),
@@ -280,6 +281,7 @@ void Core::on_scouted(Instant now, Scouting&& scouting) {
 }
 
 void Core::on_read(ReadJobPtr job) {
+  bulk_reads_.on_read(*job);
   if (job->of_steward != 0) return relay_.on_read(std::move(job));
   if (leader_) leader_->on_read(std::move(job));
 }
@@ -448,6 +450,7 @@ Instant Core::poll(Instant now) {
     raft_.require_of_keepers(applied_);
   follow_raft(now);
   feed_applier(now);
+  bulk_reads_.poll(now, leader_.get());
   Instant wake = scribe_.poll(now, leader_.get());
   if (leader_) wake = std::min(wake, leader_->poll(now));
   if (raft_.wants_password()) raft_.add_password(host_.draw_secret());

@@ -13,6 +13,7 @@
 #include "server/peers.h"
 #include "server/relay/reach_watch.h"
 #include "server/relay/relay.h"
+#include "server/rights/bulk_reads.h"
 #include "server/rights/warden.h"
 
 namespace larch::server {
@@ -103,6 +104,7 @@ class Core final : public wire::Endpoint {
   Index stalled_within_;  // If the applier is stuck, it is at this entry or before it.
   state::Counts counts_;
   uint32_t format_ = 0;
+  BulkReads bulk_reads_{scribe_};
   Warden warden_{gatekeeper_, scribe_, counters_, sessions_, format_};
   uint64_t rights_changes_ = 0;
   size_t applying_bytes_ = 0;

@@ -282,6 +282,12 @@ std::optional<Result> Executor::execute_checked(Session& session, Command&& comm
 }
 
 Result Executor::apply(const Session& session, Batch&& batch, const Advice& advice) {
+  // The leader has asked for no right to these.
+  for (const Lock& lock : batch.locks) {
+    if (tables_.ledger.format() < kFormat7) break;
+    if (const Key* name = tables_.locks->table()->first_uncovered(session.id, lock.names))
+      return denial({Refusal::Cause::may_not_lock, *name});
+  }
   std::optional<std::vector<Span>> spared =
       tables_.merges.make_way(session.id, batch.updates, tables_.now, advice);
   if (!spared) return behind_merge();

@@ -30,6 +30,14 @@ struct Lock {
   LARCH_FIELDS(names, mode, timeout)
   LARCH_ADDED_FIELDS()
 };
+// Whether the test holds for a lock's name, or for one of its ancestors.
+bool any_on_path_to(const Key& name, const auto& test) {
+  const std::string_view path = name.bytes;
+  for (size_t end = path.find('\0'); end != std::string_view::npos; end = path.find('\0', end + 1)) {
+    if (test(path.substr(0, end + 1))) return true;
+  }
+  return false;
+}
 // Takes one from the count of every name. A name that isn't held is passed over.
 struct Unlock {
   std::vector<Key> names;
@@ -163,8 +171,10 @@ struct Commit {
   Since<7, std::vector<Span>> forbidden;
   // Those under which it read. It fails under any others. The servers take this out too.
   Since<6, RightsMark> rights;
+  // From the leader: names that its agent may not lock, so the session's exclusive locks must cover them.
+  Since<7, std::vector<Key>> covered_locks;
   LARCH_OPEN_FIELDS(conditions, updates, locks, reads, proof, guesses, parts, cover, refusal, clock,
-                    is_of_run, keeps_turn, forbidden, rights)
+                    is_of_run, keeps_turn, forbidden, rights, covered_locks)
 };
 // Changes nothing by itself. The updates are kept for a Commit that comes right after the last part.
 struct CommitPart {

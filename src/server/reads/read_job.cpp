@@ -116,8 +116,8 @@ Result answer_claim(const state::Machine& machine, ReadJob& job, const Claim& cl
     size_t bytes = 0;
     for (const Read& question : ReadList::unpack(claim.questions, kMaxClaimedReads)) {
       const bool is_guess = std::ranges::binary_search(claimed.uncommitted, claimed.answers.size());
-      Result answer = answer_within(job.reads.rights, question,
-                                    [&] { return evaluate(is_guess ? tree : stored, question); });
+      Result answer =
+          answer_within(job.reads, question, [&] { return evaluate(is_guess ? tree : stored, question); });
       bytes += Proof::bytes_of(answer);
       if (bytes > kMostClaimedBytes) break;
       claimed.answers.push_back(std::move(answer));
@@ -180,7 +180,7 @@ void run(const state::Machine& machine, ReadJob& job) {
     if (claim != nullptr && !job.answers.results.empty()) break;  // It has yet to wait for its turn.
     const Result& result = job.answers.results.emplace_back(
         claim != nullptr ? answer_claim(machine, job, *claim)
-                         : answer_within(reads.rights, read, [&] { return answer(machine, reads, read); }));
+                         : answer_within(reads, read, [&] { return answer(machine, reads, read); }));
     bytes += result.nodes.packed.size() + (result.value ? result.value->size() : 0);
   }
   job.answer_bytes = bytes;

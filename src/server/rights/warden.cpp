@@ -1,14 +1,12 @@
 #include "server/rights/warden.h"
 
-#include <fmt/core.h>
-
 #include <algorithm>
 #include <iterator>
 #include <set>
 
+#include "base/parts.h"
 #include "server/rights/reading.h"
 #include "tree/transaction/guesses.h"
-#include "tree/zwr.h"
 
 namespace larch::server {
 namespace {
@@ -74,6 +72,27 @@ void narrow(const Rights& rights, Claim& claim) {
   std::erase_if(claim.forecasts, [&](const Forecast& forecast) { return !rights.may_write(forecast.key); });
 }
 
+// A client grants a lock below one that it holds by itself, and sends it with the outer one's unlock. To keep
+// a lock needs no right. In order.
+std::vector<Key> forbidden_locks_that_stay(const Rights& rights, const Command& command) {
+  std::set<std::string_view> freed;
+  for_each_part<Unlock>(command, [&](const Unlock& unlock) {
+    if (unlock.mode != LockMode::exclusive) return;
+    for (const Key& name : unlock.names) freed.insert(name.bytes);
+  });
+  std::vector<Key> kept;
+  for_each_part<Lock>(command, [&](const Lock& lock) {
+    for (const Key& name : lock.names) {
+      const auto is_its_cover = [&](std::string_view outer) {
+        return freed.contains(outer) && (outer != name.bytes || lock.mode == LockMode::shared);
+      };
+      if (!rights.may_lock(name) && any_on_path_to(name, is_its_cover)) kept.push_back(name);
+    }
+  });
+  std::ranges::sort(kept);
+  return kept;
+}
+
 // Rights shape answers, and what is checked of them. So reads hold only under the rights that they were made
 // with. This takes the mark out.
 bool was_read_under_others(const RightsPtr& rights, Command& command) {
@@ -86,16 +105,15 @@ bool was_read_under_others(const RightsPtr& rights, Command& command) {
 
 void Warden::screen(Instant now, Path path, wire::Message& message, LeaderTerm* leader) {
   const RightsPtr& rights = gatekeeper_.rights_of(path);
-  if (const auto* reads = std::get_if<wire::Reads>(&message); reads != nullptr && !path.channel)
-    record_extracts(now, path, *reads, leader);
   auto* escrowed = std::get_if<wire::Escrowed>(&message);
   if (auto* request = escrowed != nullptr ? &escrowed->request : std::get_if<wire::Request>(&message)) {
     if (leader != nullptr && !screen(now, path, rights, *request, *leader) && escrowed != nullptr)
       message = wire::Request(std::move(*request));
   } else if (auto* attach = std::get_if<wire::Attach>(&message)) {
     attach->rights = rights;
-  } else if (auto* reads = std::get_if<wire::Reads>(&message); reads != nullptr && rights) {
-    screen(now, path, rights, *reads, leader);
+  } else if (auto* reads = std::get_if<wire::Reads>(&message)) {
+    reads->came_by = {path.connection.value, path.channel.value};
+    if (rights) screen(now, path, rights, *reads, leader);
   }
 }
 
@@ -106,7 +124,7 @@ void Warden::screen(Instant now, Path path, const RightsPtr& rights, wire::Reads
   for (Read& read : reads.reads) {
     if (auto* claim = std::get_if<Claim>(&read)) narrow(*rights, *claim);
     if (const auto refusal =
-            is_recorded && !is_test_of_session(read) ? rights->refusal_of(read) : std::nullopt)
+            is_recorded && !is_test_of_session(reads, read) ? rights->refusal_of(read) : std::nullopt)
       record(now, path, *refusal, leader);
   }
 }
@@ -114,7 +132,10 @@ void Warden::screen(Instant now, Path path, const RightsPtr& rights, wire::Reads
 bool Warden::screen(Instant now, Path path, const RightsPtr& rights, wire::Request& request,
                     LeaderTerm& leader) {
   Command& command = request.command;
-  if (std::optional<Refusal> refusal = rights ? rights->refusal_of(command) : std::nullopt) {
+  // Only the state machine can tell that the session holds their cover, and only from format 7 on.
+  std::vector<Key> kept;
+  if (rights && format_ >= state::kFormat7) kept = forbidden_locks_that_stay(*rights, command);
+  if (std::optional<Refusal> refusal = rights ? rights->refusal_of(command, kept) : std::nullopt) {
     // A repeat gets the reply that it had before.
     if (request.number > sessions_.used_by(request.session.id)) record(now, path, *refusal, &leader);
     refusal->was_deferred = std::holds_alternative<Batch>(command);
@@ -127,26 +148,11 @@ bool Warden::screen(Instant now, Path path, const RightsPtr& rights, wire::Reque
   }
   auto* commit = std::get_if<Commit>(&command);
   if (!rights || commit == nullptr) return true;
-  const bool is_as_it_came = narrow(*rights, *commit, format_);
+  const bool is_as_it_came = narrow(*rights, *commit, format_) && kept.empty();
+  if (!kept.empty()) commit->covered_locks = {std::move(kept)};
   if (format_ >= state::kFormat7 && commit->parts > 0 && is_valid(command))
     commit->forbidden = {rights->unwritable_parts(commit->cover)};
   return is_as_it_came;
-}
-
-// An extract is a walk, on a view, of a whole global or of them all. Later pages add no line.
-void Warden::record_extracts(Instant now, Path path, const wire::Reads& reads, LeaderTerm* leader) {
-  for (const Read& read : reads.reads) {
-    const auto* page = std::get_if<Page>(&read);
-    if (page == nullptr || !page->view || !page->after.empty()) continue;
-    if (const RightsPtr& rights = gatekeeper_.rights_of(path); rights && !rights->may_read(page->root))
-      continue;
-    const std::string_view name = Scanner(page->root.bytes).word().substr(0, kMaxNameLength);
-    const std::string what = name.empty()
-                                 ? "the whole tree"
-                                 : fmt::format("{}^{}", page->root.depth() > 0 ? "part of " : "", name);
-    scribe_.record(now, path, state::Act::Kind::extract,
-                   fmt::format("extract {}, in session {}", what, reads.session.id.value), leader);
-  }
 }
 
 // It is tested by its proof after a change of leader, so it must be as the leader's copy is.

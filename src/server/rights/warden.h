@@ -27,7 +27,6 @@ class Warden {
   void screen(Instant now, Path path, const RightsPtr& rights, wire::Reads& reads, LeaderTerm* leader);
   // False if it is changed, and so no longer as its keepers have it.
   bool screen(Instant now, Path path, const RightsPtr& rights, wire::Request& request, LeaderTerm& leader);
-  void record_extracts(Instant now, Path path, const wire::Reads& reads, LeaderTerm* leader);
   void record(Instant now, Path path, const Refusal& refusal, LeaderTerm* leader);
 
   const Gatekeeper& gatekeeper_;

@@ -255,6 +255,16 @@ bool LockTable::is_sure(SessionId session, const Lock& request) const {
          !exceeded_limit(session, sorted(request), Limits::usual) && !warns(request);
 }
 
+const Key* LockTable::first_uncovered(SessionId session, const std::vector<Key>& names) const {
+  const auto is_held = [&](std::string_view name) {
+    return holds_.find(session, LockMode::exclusive, std::string(name)) != nullptr;
+  };
+  for (const Key& name : names) {
+    if (!any_on_path_to(name, is_held)) return &name;
+  }
+  return nullptr;
+}
+
 bool LockTable::can_grant(SessionId session, const Lock& request, bool after_unlock) const {
   const Asker asker{.mode = request.mode, .holder = holds_.of(session), .counts_on_own_locks = !after_unlock};
   return !waits_.first_held_up(asker, request.names) &&

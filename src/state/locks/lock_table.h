@@ -48,6 +48,8 @@ class LockTable final : public Locks {
   // Whether it will be granted at once and with no warning, whatever comes first, so long as that asks for no
   // conflicting lock, and for none in this session. See kBytesAheadOfSureLock.
   bool is_sure(SessionId session, const Lock& request) const;
+  // Of these names, the first that none of the session's exclusive locks covers.
+  const Key* first_uncovered(SessionId session, const std::vector<Key>& names) const;
   // True if that wait must now fail as a deadlock.
   bool follow(const Ruling& ruling);
 

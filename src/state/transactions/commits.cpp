@@ -115,6 +115,8 @@ std::optional<Result> apply(Tables& tables, SessionId session, Commit&& commit, 
   commit.reads.unpack();  // A leader leaves malformed ones in.
   if (!commit.reads.empty() && !is_proven(tables, commit.proof)) return conflict(kChanged);
   if (!commit.clock.is_trivial()) return conflict(kFreed, {}, kLockWasFreed);
+  if (const Key* name = tables.locks->table()->first_uncovered(session, commit.covered_locks.value))
+    return denial({Refusal::Cause::may_not_lock, *name});
   const Lock* blocked = first_blocked(commit.locks, [&](const Lock& lock, bool after_unlock) {
     return tables.locks->table()->can_grant(session, lock, after_unlock);
   });

@@ -56,9 +56,17 @@ TEST(CoveredLocks, OneOutlivesItsCoverThoughTheTableIsFull) {
   EXPECT_TRUE(driver.call(holder, Batch{.locks = {child}, .unlocks = {{{Key::of("A", 0)}}}}).ok());
 }
 
+TEST_F(Batches, ALockWithoutItsCoverIsDenied) {
+  const Lock stranger = exclusive(Key::of("PAT", 8, 1));
+  const Unlock outer{{Key::of("PAT", 8)}};
+  EXPECT_EQ(driver_.status(holder_, Commit{.locks = {stranger, outer}, .covered_locks = {stranger.names}}),
+            Status::denied);
+  EXPECT_EQ(driver_.status(holder_, Batch{.locks = {stranger}, .unlocks = {outer}}), Status::denied);
+}
+
 TEST_F(Batches, OneNeverWaitsForALock) {
   Client other = driver_.open();
-  EXPECT_EQ(driver_.status(other, Batch{.locks = {exclusive(chart_)}}), Status::lock_timeout);
+  EXPECT_EQ(driver_.status(other, Batch{.locks = {exclusive(chart_)}}), Status::denied);
   EXPECT_EQ(driver_.status(holder_, Batch{{Increment{chart_}}}), Status::invalid);
   EXPECT_EQ(driver_.outcome().counts.sessions, 1);
 }
