@@ -99,7 +99,8 @@ void print(const replica::KeptRights& kept) {
 // none.
 replica::KeptRights restore_local_cluster(const replica::Archive& archive, const replica::Point& point,
                                           const launch::LocalCluster& local) {
-  if (exists(local.folder) && !is_empty(local.folder)) {
+  if (exists(local.folder) &&
+      !std::ranges::all_of(std::filesystem::directory_iterator(local.folder), launch::is_mark_of_a_run)) {
     throw std::runtime_error(local.folder.string() + " is not empty; a restore forms a new cluster");
   }
   storage::delete_at_a_stop(local.folder);

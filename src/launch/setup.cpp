@@ -13,9 +13,11 @@
 namespace larch::launch {
 namespace {
 
+constexpr std::string_view kMark = ".ran-";
+
 // A server may have no right to write beside its certificate, and the disk of its data may be replaced.
 std::vector<storage::Path> marks_of(const config::Config& config, ServerId id) {
-  const std::string name = fmt::format(".ran-{}-{}", config.cluster_id(), id.value);
+  const std::string name = fmt::format("{}{}-{}", kMark, config.cluster_id(), id.value);
   return {config.certificates / name, (config.server(id).data / ".." / name).lexically_normal()};
 }
 
@@ -52,6 +54,8 @@ void mark_as_run(const config::Config& config, ServerId id) {
     }
   }
 }
+
+bool is_mark_of_a_run(const storage::Path& file) { return file.filename().string().starts_with(kMark); }
 
 void check_never_ran(const config::Config& config, ServerId id) {
   const storage::Path witness = storage::witness_path(config.witness, config.cluster_id(), id);

@@ -11,6 +11,7 @@ consensus::Membership founders_of(const config::Config& config);
 
 // So that this machine remembers the server after a reboot too, and without its data folder.
 void mark_as_run(const config::Config& config, ServerId id);
+bool is_mark_of_a_run(const std::filesystem::path& file);
 
 // Throws if this machine remembers the server from a working cluster. Its new folder would then count as
 // having lost data.

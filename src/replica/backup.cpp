@@ -263,6 +263,7 @@ std::optional<std::string> holder_of_lost_writes(Callers& callers, const Archive
                                {.patience = 0s, .allow_stale = backup.may_be_stale});
         ++server;
       } catch (const std::runtime_error&) {
+        if (backup.may_be_stale && callers.take_key_of(*server)) continue;
         server = witnesses.erase(server);
       }
     }

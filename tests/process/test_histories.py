@@ -91,6 +91,21 @@ def test_keep_deletes_nothing_from_a_folder_that_has_lost_writes(cluster, folder
         assert "deleted nothing" in cluster.admin("backup", no_signs, "--keep", 1, check=False).stderr
 
 
+def test_keep_deletes_no_lost_writes_after_a_stale_backup_either(cluster, folder):
+    backups = lose_archived_writes(cluster, folder).backups
+    grow_log_past(cluster, archived_through(backups))
+    lone = cluster.leader()
+    for server in cluster.followers():
+        server.kill()
+
+    def is_by_the_servers_key():
+        done = cluster.admin("backup", backups, "--keep", 1, "--allow-stale", check=False)
+        assert "deleted nothing" in done.stderr
+        return "without the server's key" in lone.log.read_text()
+
+    wait_for(is_by_the_servers_key, what="the server to doubt its rights")
+
+
 def test_a_check_says_when_the_log_ends_before_the_backup(cluster, folder):
     with archiving(cluster, folder / "backups") as archiver:
         archiver.catch_up()

@@ -25,3 +25,11 @@ def test_certificates_that_ran_are_refused_after_a_reboot(cluster, folder, has_l
     for command in ["restore", folder / "backups", "--backup", 1], ["init"]:
         assert "already run" in larch(*command, "--id", 1, "--config", restored.config, check=False).stderr
     assert not restored.servers[1].data.exists()
+
+
+def test_a_trials_folder_that_looks_empty_takes_another_restore(cluster, folder):
+    cluster.admin("backup", folder / "backups")
+    trial = Cluster(folder / "trial")
+    trial.folder.mkdir()
+    shutil.copy(wait_for(lambda: list(cluster.folder.glob(".ran-*")))[0], trial.folder)
+    assert "restored" in larch("restore", folder / "backups", "--dir", trial.folder).stdout
