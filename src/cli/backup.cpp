@@ -11,6 +11,7 @@
 #include "cli/size_option.h"
 #include "cli/subcommand.h"
 #include "launch/local_cluster.h"
+#include "launch/setup.h"
 #include "replica/log/follow.h"
 #include "replica/log/log_archive.h"
 #include "replica/verify.h"

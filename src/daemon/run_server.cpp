@@ -185,7 +185,8 @@ void run_server(const config::Config& config, ServerId id) {
     or_stop_for_the_disk([&] { record_jump_of_clock(folder, host.kept_acts()); });
   consensus::Raft raft(id, raft_options, folder.take_recovered(), random_number(), folder.locked_at());
   std::jthread marking;  // The loop must not wait for the disk.
-  once_led(loop, raft, [&] { marking = std::jthread([&] { launch::mark_as_run(config, id); }); });
+  once_led(loop, raft,
+           [&, marks = launch::marks_of(config, id)] { marking = std::jthread(launch::mark_as_run, marks); });
   Core core(raft, network, host, options, host.resumed());
   host.serve(core);
   const MachineWatch machine_watch(loop, folder, raft);

@@ -15,12 +15,6 @@ namespace {
 
 constexpr std::string_view kMark = ".ran-";
 
-// A server may have no right to write beside its certificate, and the disk of its data may be replaced.
-std::vector<storage::Path> marks_of(const config::Config& config, ServerId id) {
-  const std::string name = fmt::format("{}{}-{}", kMark, config.cluster_id(), id.value);
-  return {config.certificates / name, (config.server(id).data / ".." / name).lexically_normal()};
-}
-
 bool is_there(const storage::Path& mark) {
   std::error_code unreadable;
   return exists(mark, unreadable);
@@ -43,8 +37,14 @@ consensus::Membership founders_of(const config::Config& config) {
   return founders;
 }
 
-void mark_as_run(const config::Config& config, ServerId id) {
-  for (const storage::Path& mark : marks_of(config, id)) {
+// A server may have no right to write beside its certificate, and the disk of its data may be replaced.
+std::vector<storage::Path> marks_of(const config::Config& config, ServerId id) {
+  const std::string name = fmt::format("{}{}-{}", kMark, config.cluster_id(), id.value);
+  return {config.certificates / name, (config.server(id).data / ".." / name).lexically_normal()};
+}
+
+void mark_as_run(const std::vector<storage::Path>& marks) {
+  for (const storage::Path& mark : marks) {
     if (is_there(mark) || ::access(mark.parent_path().c_str(), W_OK) != 0) continue;
     try {
       storage::File(mark, O_WRONLY | O_CREAT).sync();

@@ -10,7 +10,8 @@ namespace larch::launch {
 consensus::Membership founders_of(const config::Config& config);
 
 // So that this machine remembers the server after a reboot too, and without its data folder.
-void mark_as_run(const config::Config& config, ServerId id);
+std::vector<std::filesystem::path> marks_of(const config::Config& config, ServerId id);
+void mark_as_run(const std::vector<std::filesystem::path>& marks);
 bool is_mark_of_a_run(const std::filesystem::path& file);
 
 // Throws if this machine remembers the server from a working cluster. Its new folder would then count as

@@ -1,10 +1,11 @@
 """Two clusters never share certificates, and so never fencing numbers or session ids."""
 
+import re
 import shutil
 
 import pytest
 
-from cluster import Cluster, larch, wait_for
+from cluster import LARCH, Cluster, Process, larch, wait_for
 
 
 @pytest.mark.parametrize("has_lost_its_disk", [True, False])
@@ -33,3 +34,23 @@ def test_a_trials_folder_that_looks_empty_takes_another_restore(cluster, folder)
     trial.folder.mkdir()
     shutil.copy(wait_for(lambda: list(cluster.folder.glob(".ran-*")))[0], trial.folder)
     assert "restored" in larch("restore", folder / "backups", "--dir", trial.folder).stdout
+
+
+def test_a_server_that_is_running_needs_no_authority_to_leave_its_mark(cluster):
+    for server in cluster.servers.values():
+        server.stop()
+    first = cluster.servers[1].start()
+    wait_for(lambda: cluster.status()["servers"][0]["reachable"])
+    copy = shutil.copytree(cluster.folder / "certs", cluster.folder / "copy")
+    config = cluster.folder / "other.toml"
+    config.write_text(re.sub("certificates = .*", f'certificates = "{copy}"', cluster.config.read_text()))
+    (cluster.folder / "certs" / "ca.pem").unlink()
+    for mark in cluster.folder.glob(".ran-*-1"):
+        mark.unlink()
+    other = Process([LARCH, "server", "--config", config, "--id", 2], cluster.folder / "other.log").start()
+    try:
+        wait_for(lambda: list(cluster.folder.glob(".ran-*-1")) or not first.running)
+        assert first.running
+    finally:
+        other.stop()
+        shutil.copy(copy / "ca.pem", cluster.folder / "certs")
