@@ -57,6 +57,7 @@ TEST(CoveredLocks, OneOutlivesItsCoverThoughTheTableIsFull) {
 }
 
 TEST_F(Batches, ALockWithoutItsCoverIsDenied) {
+  driver_.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
   const Lock stranger = exclusive(Key::of("PAT", 8, 1));
   const Unlock outer{{Key::of("PAT", 8)}};
   EXPECT_EQ(driver_.status(holder_, Commit{.locks = {stranger, outer}, .covered_locks = {stranger.names}}),
@@ -66,7 +67,7 @@ TEST_F(Batches, ALockWithoutItsCoverIsDenied) {
 
 TEST_F(Batches, OneNeverWaitsForALock) {
   Client other = driver_.open();
-  EXPECT_EQ(driver_.status(other, Batch{.locks = {exclusive(chart_)}}), Status::denied);
+  EXPECT_EQ(driver_.status(other, Batch{.locks = {exclusive(chart_)}}), Status::lock_timeout);
   EXPECT_EQ(driver_.status(holder_, Batch{{Increment{chart_}}}), Status::invalid);
   EXPECT_EQ(driver_.outcome().counts.sessions, 1);
 }
