@@ -6,7 +6,7 @@
 
 **Cause.** Any signal in a wait for the cluster ended the checkpoint, `SIGCONT` too, so the next conflict showed. A file raises that error too, but its transactions last microseconds. An interrupt that came just before the `TSTART` was also served inside it.
 
-**Fix.** In a bare `TSTART`, those two signals wait for the commit as held output does. An interrupt waits for at most 5 s of a `LOCK`.
+**Fix.** In a bare `TSTART`, those two signals wait for the commit as held output does. An interrupt waits for at most 5 s.
 
 **Tests.** `test_an_interrupt_or_a_freeze_in_a_wait_shows_no_conflict_to_a_bare_tstart`.
 

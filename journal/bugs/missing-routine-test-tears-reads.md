@@ -6,7 +6,7 @@
 
 **Cause.** The engine jumps inside `$TEXT`, which counted as a trap. [Reads after a trap](trap-reads-later-instant.md) were checked less.
 
-**Fix.** That one's.
+**Fix.** Only a jump back to M code counts.
 
 **Tests.** A case of `test_a_try_that_has_left_its_handler_restarts_as_any_other`.
 

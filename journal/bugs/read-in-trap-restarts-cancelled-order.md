@@ -12,4 +12,4 @@
 
 **Cost.** Its reads of other globals may then be of a later instant. The commit still checks them.
 
-[A later fix](trap-reads-later-instant.md) has replaced this one.
+[A later fix](trap-reads-later-instant.md) ends that with the handler, where its end shows.

@@ -1,15 +1,17 @@
-# An unlock in a transaction could take effect before the commit
+# An unlock in a transaction can take effect before the commit
 
 **Found by** the fixer of [its deadlock with a child](unlocked-chart-deadlocks-with-child.md), as what that fix left.
 
-**How it showed.** Any `ZSYSTEM` or pipe gave such a name back at once. If somebody then held it for 2 s, a bare `TSTART` raised `TRESTNOT`. But one endless `READ` of a socket kept it for ever.
+**How it showed.** A wait for a lock or a child gives such a name back. If somebody then held it for 2 s, a bare `TSTART` raised `TRESTNOT`. But one endless `READ` of a socket kept it for ever.
 
 **Cause.** The library can't tell whether the other program needs the name.
 
-**Fix.** It is kept through 5 s of any wait for another program, and then given back, even in mid-wait. A try that can't restart waits for it at the commit.
+**Fix.** In part. A try that can't restart waits for the name at its commit. A `READ` of any device but the principal one gives it back after 5 s.
 
-**Tests.** `test_an_unlock_waits_for_the_commit_through_a_short_wait_for_a_child`, `test_a_bare_tstart_waits_at_its_commit_for_a_name_that_it_gave_back`, and a pipe in `test_a_transaction_that_waits_for_a_user_of_its_unlocked_name_gives_it_back`.
+**Tests.** `test_a_bare_tstart_waits_at_its_commit_for_a_name_that_it_gave_back`, and `test_a_transaction_that_reads_a_socket_gives_its_unlocked_name_back`.
 
-**Cost.** A child that does need the name waits 5 s.
+**Cost.** That wait may close a cycle, and then raises `DEADLOCK` after 10 s.
 
-**Left.** A wait for another lock still gives it back at once. On a file every such unlock takes effect at once, so programs may count on that, and to keep the name or raise an error would break them. Keeping it until a deadlock shows would fail whichever client closed the cycle. No update is lost: the commit takes the name again and checks its reads, so whoever had it meanwhile simply comes first.
+**Open.** The unlock still comes early, as every such unlock does on a file. No update is lost: the commit takes the name again and checks its reads, so whoever had it meanwhile simply comes first. `test_an_unlock_waits_for_the_commit_through_a_wait_for_a_lock` and `test_a_commit_that_takes_a_name_again_closes_no_cycle` are expected failures.
+
+**What failed.** I kept the name through the first 5 s of a child. A tester then showed a child whose `LOCK` of 3 s failed, and a pipe that deadlocked, both of which work on a file. That is undone: see `test_a_child_gets_a_name_that_its_parent_has_unlocked_as_on_a_file`. An error would break the same programs, so no rule can both match a file and wait for the commit.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-[A later fix](unlock-precedes-commit.md) gives every such wait the same 5 s.
+[A later fix](unlock-precedes-commit.md) covers a `READ` of another device. One call-out, `HANG` or blocked write still keeps them.

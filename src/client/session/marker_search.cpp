@@ -41,24 +41,27 @@ bool MarkerSearch::is_needed(const Read& read, const Result& answer) {
   return !roots_in_doubt(read, answer).empty();
 }
 
-void MarkerSearch::follow(Read& read, std::optional<Result>& answer) {
-  if (is_over_ || !answer) return;
+bool MarkerSearch::follow(Read& read, std::optional<Result>& answer) {
+  if (!answer) return false;
+  if (is_over_) return answer->ok() && *answer != first_answer_.front();
   if (questions_.empty()) {
     for (const std::string_view root : roots_in_doubt(read, *answer))
       questions_.emplace_back(Get{markers::marker_of(root)});
-    if (questions_.empty()) return;
+    if (questions_.empty()) return false;
+    first_answer_.push_back(*std::move(answer));
     questions_.insert(questions_.begin(), std::move(read));
   } else if (answer->ok() && answer->value) {
     const Error error = markers::out_of_reach(markers::root_marked_by(subject_of(read)));
     answer = Result::failure(error.status(), error.what());
-    return;
+    return false;
   } else if (!answer->ok() && answer->status != Status::denied) {  // Rights may begin below the root.
-    return;
+    return false;
   }
   read = std::move(questions_.back());
   questions_.pop_back();
   is_over_ = questions_.empty();
   answer.reset();
+  return false;
 }
 
 }  // namespace larch::client

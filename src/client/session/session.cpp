@@ -117,16 +117,18 @@ void Session::keep_place(Work work, std::optional<Result> refusal, Callback done
   if (open_place_->is_given_up) return give_up_in_place(std::move(call));
   LARCH_CHECK(last_number_ == confirmed_ && reads_in_flight_ == 0);
   const auto position = calls_.begin() + open_place_->steps++;
-  if (call.is_command()) {
-    // The reads that were answered along with the last one must not be of an earlier instant than this.
-    for (auto later = position; later != calls_.end() && later->is_read() && later->result; ++later) {
-      if (later->result->ok()) later->result.reset();
-    }
-  }
+  if (call.is_command()) ask_again_from(position);
   call.awaited_in = open_place_->scope;
   if (call.awaited_in) call.scope = InScope::awaited;
   calls_.insert(position, std::move(call));
   core_.schedule(*this);
+}
+
+// The reads that were answered along with the last one must not be of an earlier instant than what is ahead.
+void Session::ask_again_from(std::deque<Call>::iterator later) {
+  for (; later != calls_.end() && later->is_read() && later->result; ++later) {
+    if (later->result->ok()) later->result.reset();
+  }
 }
 
 std::optional<Result> Session::try_read(const Read& read) {
@@ -399,7 +401,7 @@ void Session::answer_locally(Call& call) {
 
 void Session::seek_markers(Call& call) {
   for (Read& read = std::get<Read>(call.work); call.result;) {
-    call.markers.follow(read, call.result);
+    if (call.markers.follow(read, call.result)) ask_again_from(calls_.begin() + 1);
     if (call.result) return;
     answer_locally(call);
     // The servers would record a refusal.

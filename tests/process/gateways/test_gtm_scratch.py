@@ -1,5 +1,6 @@
 """^TMP and its like are ordinary globals, also under a process's own $JOB."""
 
+import asyncio
 import importlib
 import signal
 from pathlib import Path
@@ -378,3 +379,21 @@ def test_what_an_old_marker_stands_for_is_an_error_in_other_clients_too(cluster,
         assert (root.value, root[5].value) == (b"root", b"moved")
         marked.run("kill @root")
         assert not any(read() for read in reads)
+
+
+def test_the_look_for_a_marker_keeps_pipelined_reads_in_order(cluster, make_directory, monkeypatch):
+    monkeypatch.syspath_prepend(Path(LARCH).parent / "python")
+    aio = importlib.import_module("larch.aio")
+    make_directory("--no-runs", agent=1).mumps().start("for n=1:1 set ^LAST=n,^DAY(20270109,n)=1")
+
+    async def watch():
+        async with await aio.connect(cluster.agents[0].socket) as db:
+            last = 0
+            for _ in range(500):
+                asked = range(last + 1, last + 9)
+                *days, got = await asyncio.gather(*(db.get(("DAY", 20270109, n)) for n in asked),
+                                                  db.get(("LAST",)))
+                last = int(got or 0)
+                assert all(n <= last for n, day in zip(asked, days) if day)
+
+    asyncio.run(watch())

@@ -1,12 +1,18 @@
 """Each try of an M transaction sees one instant, and ends once, however it is left. And some try is last."""
 
+import os
 import signal
+import socket
 import time
+from pathlib import Path
 
 import pytest
 
+from agent_faults import outage
 from cluster import wait_for
 from gtm_runs import outcomes, with_runs
+from known_issues import known_issue, promised
+from test_gtm_library import await_waiter
 from test_gtm_transactions import pair
 
 __all__ = ["pair"]
@@ -130,9 +136,9 @@ WAIT = "write:'$trestart ! read:'$trestart go"
 @pytest.mark.parametrize("handler", [*ERROR_HANDLERS, "$etrap=look"])
 def test_a_handler_that_logs_is_not_abandoned_for_a_restart(pair, handler):
     m, other = pair
-    m.run('set ^LOG=1,look="set n=$increment(^LOG) trollback  write n,! halt"')
+    m.run('set look="set n=$increment(^LOG) trollback  write n,! halt"')
     assert m.run(f"set {handler} tstart () set ^B=$get(^A) if '$trestart write ! read go write 1/go") == ""
-    other.run("set ^A=1")
+    other.run("set ^A=1,^LOG=1")
     assert m.run("0") == "2"
 
 
@@ -149,24 +155,56 @@ def test_a_try_that_has_left_its_handler_restarts_as_any_other(either, handled):
     assert m.run("") == "100"
 
 
-@pytest.mark.parametrize("event", ['set $ecode=",U1,"', "if $zsigproc($job,10)",
-                                   'set $ztimeout=".01:do look"'])
-def test_a_handler_that_no_restart_may_abandon_gets_an_error_for_half_of_a_transfer(either, event):
-    trap = "do look" if "ecode" in event else "goto tell"
-    (either.folder / "handle.m").write_text(f"""\
-handle new $etrap set $etrap="goto tell" do work quit
-work new $etrap set $etrap="{trap}",$zinterrupt="do look"
- tstart () set ward=^WARD,^ORDER=1 {WAIT} if '$trestart {event}
- for i=1:1:300 hang .1
- tcommit  write "filed",! halt
-look write ward+^STORE,! halt
-tell trollback:$tlevel  write $zstatus,! halt
+def handle_half_of_a_transfer(gtm, trap, event):
+    (gtm.folder / "handle.m").write_text(f"""\
+handle set sum="none" do work write sum quit
+work new $etrap set {trap}
+ tstart () set ward=^WARD {WAIT} if '$trestart {event}
+ for i=1:1:300 quit:sum  hang .1
+ trollback  quit
+clear set $ecode=""
+end do look trollback  set $ecode="" quit
+look set sum=ward+^STORE quit
 """)
-    m, other = either.mumps(), either.mumps()
+    m, other = gtm.mumps(), gtm.mumps()
     assert m.run("set (^WARD,^STORE)=50 do ^handle") == ""
     other.run("tstart () set ^WARD=0,^STORE=100 tcommit")
-    assert "TROLLBACK first" in m.run("")
-    assert other.run("write $data(^ORDER)") == "0"
+    return m.run("")
+
+
+@pytest.mark.parametrize("trap, event", [
+    ('$etrap="do end"', "if 1/go"), ('$etrap="do clear"', "if 1/go"), ('$etrap="goto clear"', "if 1/go"),
+    ('$ztrap="goto end"', "if 1/go"), ('$zinterrupt="do look"', "if $zsigproc($job,10)"),
+    ("x=1", 'set $ztimeout=".01:do look"')])
+def test_a_handler_reaches_its_end_though_all_that_it_reads_has_changed(either, trap, event):
+    assert handle_half_of_a_transfer(either, trap, event).isdigit()
+
+
+@known_issue("As on a file, a handler in a transaction can read a later instant than the reads before it")
+def test_a_handler_sees_no_half_of_a_transfer(gtm):
+    promised(handle_half_of_a_transfer(gtm, '$etrap="do end"', "if 1/go") != "150")
+
+
+def test_a_bare_tstart_that_retries_a_lock_serves_an_interrupt(gtm):
+    m, other = gtm.mumps(), gtm.mumps()
+    other.run("lock +^BUSY")
+    m.run('set stop=0,$zinterrupt="set stop=1",x=$data(^A)')
+    m.start('tstart  xecute "for  lock +^BUSY:1 quit:stop" trollback  write stop')
+    assert not m.finished(within=4)
+    m.process.send_signal(signal.SIGUSR1)
+    assert m.result(within=40) == "1"
+
+
+@pytest.mark.parametrize("stray", [signal.SIGUSR1, signal.SIGSTOP, signal.SIGKILL])
+def test_no_signal_to_a_courier_loses_or_holds_up_its_output(cluster, gtm, stray):
+    m = gtm.mumps()
+    m.run("set ^A=0")
+    children = Path(f"/proc/{m.process.pid}/task/{m.process.pid}/children")
+    with outage(cluster):
+        m.start('tstart  write "order",! set ^SENT=1 tcommit')
+        wait_for(children.read_text)
+        os.kill(int(children.read_text()), stray)
+    assert m.result() == "order"
 
 
 @pytest.mark.parametrize("signals", [[signal.SIGUSR1], [signal.SIGSTOP, signal.SIGCONT]])
@@ -207,11 +245,10 @@ def test_a_transaction_that_waits_for_a_user_of_its_unlocked_name_gives_it_back(
     assert m.result() == ""
 
 
-def test_an_unlock_waits_for_the_commit_through_a_short_wait_for_a_child(either):
+def test_a_child_gets_a_name_that_its_parent_has_unlocked_as_on_a_file(either):
     ask = "$gtm_dist/mumps -run %XCMD 'lock +^L:0 write $test'"
-    said = either.mumps().run(f'set t=$zut tstart () lock +^L set ^A=1 lock -^L zsystem "{ask} >got" '
-                              "tcommit  write $zut-t>5E6")
-    assert (either.folder / "got").read_text().strip() == "0" or said == "1"
+    either.mumps().run(f'tstart () lock +^L set ^A=1 lock -^L zsystem "{ask} >got" tcommit')
+    assert (either.folder / "got").read_text().strip() == "1"
 
 
 def test_a_bare_tstart_waits_at_its_commit_for_a_name_that_it_gave_back(pair):
@@ -239,3 +276,30 @@ def test_a_scan_in_an_awaited_transaction_checks_whole_ranges(make_directory):
                            "tcommit  write n")
     assert said == "30000"
     assert outcomes(gtm)["awaited"] < 3000
+
+
+def test_a_transaction_that_reads_a_socket_gives_its_unlocked_name_back(gtm):
+    m, other = gtm.mumps(), gtm.mumps()
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        m.run(f'open "s":(connect="127.0.0.1:{listener.getsockname()[1]}:TCP"):60:"socket"')
+        assert m.run('tstart () lock +^L set ^A=1 lock -^L write ! use "s" read x') == ""
+        assert other.run("lock +^L:30 write $test") == "1"
+
+
+GIVE_BACK = "tstart  lock +^L set ^A=1 lock -^L,+^BUSY:.1,+^BUSY:.1,+^NEXT write ! read go tcommit"
+
+
+@known_issue("As on a file, an unlock precedes the commit if the transaction then waits for a lock")
+def test_an_unlock_waits_for_the_commit_through_a_wait_for_a_lock(gtm):
+    m, other = gtm.mumps(), gtm.mumps()
+    assert other.run("lock +^BUSY") + m.run(GIVE_BACK) == ""
+    promised(other.run("lock +^L:1 write $test") == "0")
+
+
+@known_issue("A bare TSTART's commit can deadlock as it takes a name that it gave back")
+def test_a_commit_that_takes_a_name_again_closes_no_cycle(cluster, gtm):
+    m, other = gtm.mumps(), gtm.mumps()
+    assert other.run("lock +^BUSY") + m.run(GIVE_BACK) + other.run("lock +^L") == ""
+    other.start("lock +^NEXT lock")
+    await_waiter(cluster, "^NEXT")
+    promised(m.run("") == "")

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cerrno>
 #include <climits>
 #include <csignal>
@@ -21,11 +22,14 @@ namespace {
 
 constexpr int kGo = SIGUSR1;
 constexpr timespec kNextLook{.tv_nsec = 10'000'000};
+constexpr timespec kNextLookAtParent{.tv_nsec = 200'000'000};
 
 struct Errand {
   pid_t parent;
   pid_t child;             // Until it is reaped.
   volatile pid_t at_work;  // The kernel clears it.
+  std::atomic<bool> is_released;
+  std::atomic<size_t> done;
   const Errand* after;
   int descriptor;
   size_t size;
@@ -53,19 +57,18 @@ bool wait_a_little(const Errand& errand) {
 }
 
 int run(void* argument) {
-  const Errand& errand = *static_cast<const Errand*>(argument);
+  Errand& errand = *static_cast<Errand*>(argument);
+  kernel(SYS_prctl, PR_SET_NAME, "larch-courier");
   // Or the agent, and the readers of pipes, would see the parent's end only at this one's.
   kernel(SYS_close_range, errand.descriptor + 1, INT_MAX);
   kernel(SYS_setpgid);  // A shell kills a whole group.
   kernel(SYS_prctl, PR_SET_PDEATHSIG, long{kGo});
   const uint64_t wanted = uint64_t{1} << (kGo - 1);
-  for (siginfo_t sender; kernel(SYS_getppid) == errand.parent;) {
-    if (kernel(SYS_rt_sigtimedwait, &wanted, &sender, 0L, sizeof wanted) == kGo &&
-        sender.si_pid == errand.parent)
-      break;
-  }
+  // Anybody may send that signal, so it only wakes.
+  while (!errand.is_released && kernel(SYS_getppid) == errand.parent)
+    kernel(SYS_rt_sigtimedwait, &wanted, 0L, &kNextLookAtParent, sizeof wanted);
   while (errand.after != nullptr && errand.after->at_work != 0) wait_a_little(*errand.after);
-  for (size_t done = 0; done < errand.size;) {
+  for (auto& done = errand.done; done < errand.size;) {
     const long count = kernel(SYS_write, errand.descriptor, &errand.bytes[done], errand.size - done);
     if (count <= 0 && count != -EINTR && count != -EAGAIN) break;
     done += std::max(count, 0L);
@@ -104,6 +107,8 @@ bool hire(int descriptor, std::string_view bytes) {
   if (errand.child != 0 || bytes.size() > errand.bytes.size()) return false;
   errand.parent = ::getpid();
   errand.after = is_second ? errands.data() : nullptr;
+  errand.is_released = false;
+  errand.done = 0;
   errand.descriptor = descriptor;
   errand.size = bytes.copy(errand.bytes.data(), bytes.size());
   sigset_t all;
@@ -119,10 +124,13 @@ bool hire(int descriptor, std::string_view bytes) {
   return errand.child != 0;
 }
 
-void release() {
+std::string_view release() {
+  last->is_released = true;
   if (last->at_work != 0) ::kill(last->child, kGo);
-  while (last->at_work != 0 && !is_stuck(*last)) wait_a_little(*last);
+  for (; last->at_work != 0 && !is_stuck(*last); wait_a_little(*last)) ::kill(last->child, SIGCONT);
   are_any_at_work();
+  if (last->at_work != 0) return {};
+  return std::string_view(last->bytes.data(), last->size).substr(last->done);
 }
 
 void dismiss() {

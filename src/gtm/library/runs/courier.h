@@ -11,7 +11,8 @@ namespace larch::gtm::courier {
 // to be had.
 bool hire(int descriptor, std::string_view bytes);
 // These two are for the last that was hired.
-void release();  // Returns once it has written, or is stuck at a terminal that has no room.
+// Returns once it has ended, or is stuck at a terminal that has no room. Gives what it will never write.
+std::string_view release();
 void dismiss();  // It writes nothing.
 
 bool are_any_at_work();

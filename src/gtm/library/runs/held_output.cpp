@@ -92,10 +92,7 @@ void HeldOutput::flush() {
     before_commit();
     if (had_room_) late_until_ = BootClock::now() + kLatestFlush;
   }
-  if (std::exchange(has_courier_, false)) {
-    courier::release();
-    bytes_.clear();
-  }
+  if (std::exchange(has_courier_, false)) bytes_ = courier::release();
   for (std::string_view rest = bytes_; !rest.empty();) {
     if (const ssize_t count = ::write(descriptor_, rest.data(), rest.size()); count > 0) {
       rest.remove_prefix(count);

@@ -165,6 +165,7 @@ void Runs::begin(Mode mode) {
   mode_ = mode;
   cut_before_ = cut_before_names_ = 0;
   has_lost_guarded_ = false;
+  interrupted_ = kNever;
   tally_.begin_try();
   ledger_.before_checkpoint();
   if (rewind::checkpoint()) {
@@ -281,7 +282,6 @@ void Runs::after_barrier() {
 
 void Runs::before_awaited_call() {
   cut("call");
-  interrupted_in_lock_ = kNever;
   output_.on_wait();
   tally_.on_awaited_call();
 }

@@ -158,8 +158,8 @@ class Runs final : rewind::Owner, Speculation {
   bool holds_output_ = false;
   bool has_lost_guarded_ = false;
   bool has_met_write_ = false;
-  Instant interrupted_in_lock_ = kNever;  // The present one.
-  Duration longest_transaction_{};        // $ZMAXTPTIME
+  Instant interrupted_ = kNever;    // First since the checkpoint.
+  Duration longest_transaction_{};  // $ZMAXTPTIME
   Instant deadline_ = kNever;
   size_t cut_before_ = 0;          // The transaction, from 1, that an earlier try could not get through.
   bool may_run_alone_ = false;     // If not, it is awaited.

@@ -20,7 +20,7 @@ constexpr Duration kLongestTransaction = 500ms;
 constexpr Duration kLongestColdTransaction = 5s;
 constexpr Duration kTimerSlack = 10ms;
 constexpr Duration kLatestTimeout = 5s;  // One that was due before that has been served.
-constexpr Duration kLongestDeafLock = 5s;
+constexpr Duration kLatestInterrupt = 5s;
 constexpr size_t kFallbacksOfTransaction = 3;
 
 }  // namespace
@@ -76,11 +76,8 @@ void Runs::stop_before_transaction(std::string_view cause, bool may_run_alone, c
 // can. So can a job interrupt and the end of a freeze, after which the program goes on as before.
 bool Runs::holds_signals() {
   if (!is_guarding() || !holds_output_ || has_postponed_other_than({SIGALRM, SIGUSR1, SIGCONT})) return false;
-  // An operator may be asking why it waits.
-  if (is_postponed(SIGUSR1) && process_.is_asking_for_lock() && lock_time_left() > kLongestDeafLock) {
-    interrupted_in_lock_ = std::min(interrupted_in_lock_, BootClock::now());
-    if (BootClock::now() - interrupted_in_lock_ >= kLongestDeafLock) return false;
-  }
+  if (is_postponed(SIGUSR1)) interrupted_ = std::min(interrupted_, BootClock::now());
+  if (BootClock::now() - kLatestInterrupt >= interrupted_) return false;
   // All the engine's timers share that alarm, and the program's own must ring in time.
   const Instant soon = BootClock::now() + kTimerSlack;
   const Instant began = try_.transaction_began;

@@ -12,7 +12,12 @@ void Handlers::intercept() {
     if (call.argument<int>(1) == 1) on_jump();  // Other jumps stay within the engine.
   });
   for (const Operation operation : {Operation::zgoto_level, Operation::zgoto_label})
-    interpreter_.before(operation, [this](Call&) { try_.has_event |= is_in_returning_handler(); });
+    interpreter_.before(operation, [this](Call&) { try_.has_no_end |= may_be_running(); });
+}
+
+void Handlers::begin_transaction() {
+  begin_try();
+  first_level_ = interpreter_.level();
 }
 
 void Handlers::on_jump() {
@@ -23,25 +28,26 @@ void Handlers::on_jump() {
   try_.has_trapped = true;
   if (is(kInterruptCode) || is(kRepeatedInterruptCode)) {
     try_.has_interrupt = true;
-  } else if (is(kTimeoutCode) && timeout_resumes()) {
-    try_.timeout_frame = interpreter_.frame();
-  } else {
-    try_.has_event |= is(kTimeoutCode) || std::ranges::any_of(kEventCodes, is);
+    return;
   }
+  const bool returns = is(kTimeoutCode) && timeout_resumes();
+  const int level = interpreter_.level() + (returns ? 1 : 0);
+  if (try_.level == 0 || level < try_.level) try_.level = level;
+  // The engine doesn't survive a restart once a handler has run in the TSTART's own frame.
+  try_.has_no_end |=
+      !returns && (level <= first_level_ || is(kTimeoutCode) || std::ranges::any_of(kEventCodes, is));
 }
 
-bool Handlers::is_in_returning_handler() {
-  if (interpreter_.frame() < try_.timeout_frame) return true;
-  try_.timeout_frame = 0;
+bool Handlers::may_be_running() {
+  if (!try_.has_trapped) return false;
+  if (try_.has_no_end || interpreter_.is_in_trap()) return true;
+  if (try_.level != 0 && interpreter_.level() >= try_.level) return true;
+  try_.level = 0;
   if (!try_.has_interrupt) return false;
   Value flag{};
   interpreter_.original<void(int, Value*)>(Operation::get_special)(interpreter_.layout().in_interrupt_special,
                                                                    &flag);
   return flag.magnitude() != 0;
-}
-
-bool Handlers::forbid_restart() {
-  return is_in_returning_handler() || try_.has_event || interpreter_.is_in_trap();
 }
 
 }  // namespace larch::gtm

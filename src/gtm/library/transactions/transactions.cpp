@@ -111,7 +111,7 @@ void Transactions::begin(uintptr_t depth, uintptr_t place, bool can_restart) {
   if (!is_open()) {
     restarts_ = tries_ = 0;
     first_depth_ = depth;
-    handlers_.begin_try();
+    handlers_.begin_transaction();
     log_.reset();
     if (!can_restart) log_.emplace();
     spend_time_limit(place);
@@ -214,27 +214,28 @@ void Transactions::leave_turn() {
   if (std::exchange(has_turn_, false) && !process_.is_exiting()) process_.send(Read(Claim{}));
 }
 
-// So no way out of a try needs a check, be it a rollback, an error or a loop that never ends.
+// So no way out of a try needs a check, be it a rollback, an error or a loop that never ends. But a handler
+// must reach its end, so as on a file, it may read a later instant.
 void Transactions::check_reads() {
   const size_t reads = shared_.reads().count();
   const bool would_show = !runs_.is_guarding();
-  const bool is_in_handler = handlers_.forbid_restart();
+  const bool is_in_handler = would_show && handlers_.may_be_running();
   const bool is_owed = std::exchange(owes_check_, false) && !would_show;
-  if ((!is_owed && !instant_.needs_check(reads)) || (is_in_handler && has_told_handler_)) return;
+  if ((!is_owed && !instant_.needs_check(reads)) || (is_in_handler && process_.interpreter().is_in_trap()))
+    return;
   const auto news_is_old = [this] { return verdict_on(instant_.check_of_news()).ok(); };
   if (!is_owed && instant_.prefers_check_of_news(reads) && (copy_is_old() || news_is_old()))
     return instant_.on_news_passed(false);
   // A restart would be an error, or might abandon a handler. So a lost try goes on for as long as it can.
-  if (would_show && (log_ || is_in_handler || handlers_.have_any_run())) {
-    if (verdict_on(shared_.check_requests(process_.restamp(), Transaction::Turn::kept)).ok())
-      return instant_.on_all_held(reads);
-    if (instant_.doubts_only_news(reads) && news_is_old()) return instant_.on_news_passed(true);
+  if (would_show && (log_ || handlers_.have_any_run())) {
+    const Result verdict = verdict_on(shared_.check_requests(process_.restamp(), Transaction::Turn::kept));
+    if (verdict.ok()) return instant_.on_all_held(reads);
+    if ((is_in_handler && !instant_.has_news_in_global_of(verdict.key)) ||
+        (instant_.doubts_only_news(reads) && news_is_old()))
+      return instant_.on_news_passed(true);
   }
-  if (succeeds(Step::check)) return instant_.on_all_held(shared_.reads().count());
-  if (!is_in_handler) throw EngineError::restart();
-  has_told_handler_ = true;  // Only once, since the error may well enter the same handler.
-  throw Error(Status::conflict,
-              "what this transaction read has changed, and a handler can't be restarted: TROLLBACK first");
+  if (!succeeds(Step::check)) throw EngineError::restart();
+  instant_.on_all_held(shared_.reads().count());
 }
 
 // If all of the copy that gave the news is unchanged since the instant, its other answers need no check.
@@ -315,7 +316,6 @@ void Transactions::undo(size_t level) {
 void Transactions::end_try() {
   instant_.end_try();
   handlers_.begin_try();
-  has_told_handler_ = false;
   guessed_claim_.clear();
   grown_to_.clear();
   owes_check_ = false;
@@ -444,14 +444,14 @@ void Transactions::intercept_commands() {
     const SignalsPostponed postponed;
     unseen_locks_.before_wait();
   };
-  engine.before("fork", before_wait);
+  engine.before("fork", [this](Call&) {
+    if (std::exchange(is_starting_job_, false) || !is_open() || process_.is_forked()) return;
+    const SignalsPostponed postponed;
+    unseen_locks_.give_back();
+  });
+  interpreter.before(Operation::job, [this](Call&) { is_starting_job_ = true; });
   interpreter.before(Operation::call_out, before_wait);
   for (const Operation operation : kWaits) interpreter.before(operation, before_wait);
-  engine.before("waitpid", [this](Call& call) {
-    if (!is_open() || process_.is_forked() || call.argument<int>(2) != 0) return;
-    const SignalsPostponed postponed;
-    unseen_locks_.before_waiting_for(call.argument<pid_t>(0));
-  });
   for (const char* import : {"read", "poll", "select"}) {
     if (!engine.has_import(import)) continue;
     engine.before(import, [this, name = std::string_view(import)](Call& call) {

@@ -111,7 +111,7 @@ class Transactions final : rewind::State {
   Duration last_try_{};
   OneInstant instant_;
   Handlers handlers_{process_.interpreter()};
-  bool has_told_handler_ = false;    // That this try is lost.
+  bool is_starting_job_ = false;
   bool owes_check_ = false;          // It has waited long for a lock, and not read since.
   bool has_reached_commit_ = false;  // In any try, and so its claims cover what it needs.
   std::vector<Span> guessed_claim_;  // Until then.

@@ -1,12 +1,8 @@
 #include "gtm/library/transactions/unseen_locks.h"
 
-#include <sys/wait.h>
-
 #include <algorithm>
-#include <thread>
 #include <utility>
 
-#include "gtm/library/engine/signals.h"
 #include "gtm/library/guards/interrupts.h"
 
 namespace larch::gtm {
@@ -87,15 +83,6 @@ void UnseenLocks::before_wait() {
 
 void UnseenLocks::before_waiting_again() {
   if (BootClock::now() - kLongestWait >= first_wait_) give_back();
-}
-
-// No new timer rings in ZSYSTEM.
-void UnseenLocks::before_waiting_for(pid_t child) {
-  for (siginfo_t end{}; first_wait_ != kNever && !is_told_to_stop(); before_waiting_again()) {
-    if (::waitid(P_PID, child, &end, WEXITED | WNOHANG | WNOWAIT) != 0 || end.si_pid != 0) return;
-    std::this_thread::sleep_for(2ms);
-    run_postponed_handlers();
-  }
 }
 
 void UnseenLocks::give_back() {

@@ -24,11 +24,10 @@ class UnseenLocks {
   // For anything but a lock. It gives them back once the program has been at it long.
   void before_wait();
   void before_waiting_again();  // In the engine's system call.
-  void before_waiting_for(pid_t child);
+  void give_back();
   void end_try();
 
  private:
-  void give_back();
   Key cover_of(const Key& name) const;
   void cover_with_ancestors();
   Result take(const std::vector<Key>& names, Instant deadline);
