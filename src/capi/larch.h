@@ -23,7 +23,8 @@ typedef struct larch_session larch_session;
 typedef struct larch_call larch_call;
 typedef struct larch_walk larch_walk;
 
-/* Unless it is LARCH_OK or LARCH_OUTCOME_UNKNOWN, the request changed nothing. */
+/* Unless it is LARCH_OK or LARCH_OUTCOME_UNKNOWN, the request changed nothing. But writes before a failed
+ * barrier may have applied, and a lock is gone once its unlock is sent. */
 typedef enum larch_status {
   LARCH_OK = 0,
   LARCH_INVALID = 2,          /* A bad reference or argument. */
@@ -153,7 +154,7 @@ larch_call* larch_atomic(larch_session* session, const larch_condition* conditio
 
 typedef enum larch_lock_mode { LARCH_EXCLUSIVE, LARCH_SHARED } larch_lock_mode;
 
-/* Locks all of the names or none. larch_number: a fencing number, above any earlier holder's.
+/* Locks all of the names or none. larch_number: a fencing number, above any earlier conflicting holder's.
  * larch_flag: the last holder's session expired, so its work may be half done. */
 larch_call* larch_lock(larch_session* session, const larch_ref* names, size_t count, larch_lock_mode mode,
                        int64_t timeout_ms);

@@ -28,7 +28,7 @@ class SessionLink;
 using Timeout = std::optional<std::chrono::milliseconds>;  // None waits for ever, and zero not at all.
 
 struct Grant {
-  uint64_t fence = 0;         // Above that of any earlier holder.
+  uint64_t fence = 0;         // Above that of any earlier conflicting holder.
   bool after_expiry = false;  // The last holder's session expired, so its work may be half done.
 };
 
