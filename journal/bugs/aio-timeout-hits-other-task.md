@@ -6,10 +6,12 @@
 
 **Cause.** [An earlier fix](aio-timeout-passes-for-grant.md) gave an ended task's untested timeout to whichever task wrote next.
 
-**Fix.** It goes only to the nearest running ancestor that has connected or made a lock call.
+**Fix.** It goes only to the task that started the helper, or that one's nearest running ancestor, and to the tasks which that starts afterwards. Only a task factory learns who starts a task, so `connect` wraps the loop's. One test serves for all of a task's timeouts, as for a thread's. A timeout belongs to a thread and not to its id, which a new thread could inherit.
 
-**Still open.** asyncio doesn't say who started a task. So a starter that has done neither is not guarded, and until it tests the result, that ancestor's next write raises in its place.
+**What failed.** The first fix knew only tasks that had connected or locked. Another starter's write went through, and an ancestor's raised in its place.
 
-**Tests.** `test_a_helpers_timeout_stops_its_starter_and_no_other_task`. `test_a_helpers_timeout_stops_a_starter_that_never_locked` is expected to fail.
+**Tests.** The last five of `test_python_asyncio.py`, and `test_a_new_thread_inherits_no_timeout_of_a_dead_one`.
 
-**Cost.** That gap, which the earlier fix had covered.
+**Cost.** A small object for each task of that loop.
+
+**Left.** A result that is handed to a task other than the starter, as by a queue, doesn't guard that one. A factory that is set after the last `connect` leaves only the connecting task known.

@@ -6,10 +6,10 @@ from contextlib import suppress
 from typing import Any
 
 from . import _native
+from ._askers import Asker
 from ._base import BaseCalls, walk_flags
 from ._grant import Grant, LockRequest, NoGrant, names_of, timed_out
 from ._inbox import answer, until_told
-from ._seat import Asker
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
 from ._types import Call, Names, Number, Ref, Subscript, Value
 from ._walks import AsyncWalk
@@ -55,13 +55,13 @@ class LockCall(_native.AsyncEnding, Coroutine[Any, Any, Grant | NoGrant]):
         self._call.close()
 
 
-async def _wait_for_lock(request: LockRequest, timeout: float | None, asker: Asker) -> Grant | NoGrant:
+async def _wait_for_lock(request: LockRequest, timeout: float | None, asker: Asker | None) -> Grant | NoGrant:
     try:
         request.start(timeout)
         await until_told(request.calls[0])
         return Grant(*request.calls[0].result())
     except LockTimeout:
-        return NoGrant(request.seat, timeout, asker.mark(request.seat.untested))
+        return NoGrant(request.seat, timeout, asker or Asker.current())
     except GeneratorExit:
         raise
     except BaseException as error:

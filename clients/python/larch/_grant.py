@@ -8,6 +8,7 @@ from types import MethodType
 from typing import Any, Literal, NoReturn, TypeVar, cast
 
 from . import _native
+from ._askers import Asker
 from ._seat import Route, Seat
 from ._types import Call, Names, milliseconds
 from .errors import Error, LockTimeout
@@ -91,17 +92,16 @@ class NoGrant:
 
     _is_of_main_thread = False
 
-    def __init__(self, seat: Seat, timeout: float | None, mark: object = None) -> None:
+    def __init__(self, seat: Seat, timeout: float | None, asker: Asker | None = None) -> None:
         self._timeout = timeout
         self._was_tested = False
         self._untested = seat.untested
-        self._mark = mark or threading.get_ident()
-        self._untested.add(self._mark)
+        self._mark = seat.untested.on_timeout(asker)
 
     def __bool__(self) -> Literal[False]:
         if not self._was_tested:
             self._was_tested = True
-            self._untested.discard(self._mark)
+            self._untested.on_tested(self._mark)
         return False
 
     def __eq__(self, other: object) -> bool:

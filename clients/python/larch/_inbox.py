@@ -5,7 +5,7 @@ import weakref
 from typing import Any, TypeVar
 
 from . import _native
-from ._seat import Asker
+from ._askers import Asker
 from ._types import Call
 from .errors import Aborted
 

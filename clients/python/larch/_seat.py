@@ -3,7 +3,6 @@
 A signal's handler may raise between any two calls here, and the collector may end a block on any thread.
 """
 
-import asyncio
 import threading
 import weakref
 from contextlib import suppress
@@ -11,6 +10,7 @@ from contextvars import ContextVar, Token
 from typing import Any
 
 from . import _native
+from ._askers import Untested, current_task
 from ._types import BEGIN_LEVEL, GIVE_UP, ROLL_BACK, UNDO_LEVEL, Call, Number
 from .errors import Invalid, LockTimeout
 
@@ -23,75 +23,18 @@ ORPHANED = ("this task was started in an atomic block that failed, so its calls 
             "rest: use a session of your own, or start the task outside the block")
 
 
-def _current_task() -> asyncio.Task[Any] | None:
-    try:
-        return asyncio.current_task()
-    except RuntimeError:
-        return None
-
-
 class Owner:
     """The running task, or if there is none the thread."""
 
     def __init__(self) -> None:
         self._thread = threading.current_thread()
-        task = _current_task()
+        task = current_task()
         self._task = None if task is None else weakref.ref(task)  # Or a dropped task would keep the session.
-
-    def has_ended(self) -> bool:
-        return self._task is not None and ((task := self._task()) is None or task.done())
 
     def is_caller(self) -> bool:
         if threading.current_thread() is not self._thread:
             return False
-        return self._task is None or (self._task() or self) is _current_task()
-
-
-class Asker:
-    """A task that connects or locks. Tasks that it starts, as by `gather`, find it in their context."""
-
-    def __init__(self) -> None:
-        self._owner = Owner()
-        self._untested: set[object] = set()  # That of the session in which it last had a timeout.
-        starter = _asker.get()
-        self._starter: Asker | None = starter._heir() if starter else None
-
-    def _heir(self) -> "Asker | None":
-        """A task that has ended hands its result to the one that started it."""
-        asker: Asker | None = self
-        while asker is not None and asker._owner.has_ended():
-            asker = asker._starter
-        return asker
-
-    @staticmethod
-    def current() -> "Asker":
-        asker = _asker.get()
-        if asker is None or not asker._owner.is_caller():
-            _asker.set(asker := Asker())
-        return asker
-
-    def mark(self, untested: set[object]) -> object:
-        """For a timeout. If another task awaits the call, this one may be reading while it waits."""
-        self._untested = untested
-        return self, "calls" if self._owner.is_caller() else "writes"
-
-    @staticmethod
-    def on_aborted() -> None:
-        """A call that was gathered with the lock has told of its failure."""
-        if asker := _asker.get():
-            asker._untested.discard((asker, "writes"))
-
-    @staticmethod
-    def must_be_told(untested: set[object], writes: bool) -> bool:
-        must = False
-        for asker, kind in [mark for mark in list(untested) if isinstance(mark, tuple)]:
-            heir = asker._heir()
-            is_heir = heir is not None and heir._owner.is_caller()
-            if (asker is _asker.get() and (writes or kind == "calls")) or (is_heir and writes):
-                must = True
-                if is_heir:
-                    untested.discard((asker, kind))
-        return must
+        return self._task is None or (self._task() or self) is current_task()
 
 
 class Level:
@@ -262,7 +205,6 @@ class Scope:
 
 _scopes: ContextVar[tuple[Scope, ...]] = ContextVar("larch_scopes", default=())  # Innermost first.
 _started_in: ContextVar[tuple[Level, ...]] = ContextVar("larch_started_in", default=())
-_asker: ContextVar[Asker | None] = ContextVar("larch_asker", default=None)
 
 
 class Seat:
@@ -275,10 +217,8 @@ class Seat:
         self.has_abandoned = False
         self.must_tell = False  # The next call, of that.
         self.has_failed = False  # Whether any of its blocks has.
-        self.untested: set[object] = set()  # Threads and tasks that have not looked at a lock's timeout.
+        self.untested = Untested()
         self._admitting = threading.RLock()
-        if _current_task() is not None:
-            Asker.current()  # So that the tasks which it starts can find it.
 
     @property
     def seat(self) -> "Seat":
@@ -313,8 +253,7 @@ class Seat:
         return self.outside_blocks() if level is None else level.for_locking()
 
     def tell_of_untested(self, writes: bool = False) -> None:
-        if threading.get_ident() in self.untested or Asker.must_be_told(self.untested, writes):
-            self.untested.discard(threading.get_ident())
+        if self.untested and self.untested.must_tell_caller(writes):
             raise LockTimeout("an earlier lock() ran out of time, and its result was never tested: "
                               "write `if not db.lock(...)`, and not `is False`")
 

@@ -11,6 +11,7 @@ from typing import Any, Self, TypeVar
 
 from . import _native
 from ._aio_calls import AsyncCalls, LockCall
+from ._askers import watch_tasks
 from ._base import DEFAULT_TIMEOUT, BaseAtomic, BaseNode, BaseSession, Socket, as_ref, as_text, walk_flags
 from ._inbox import answer, until_told
 from ._openers import BlockOpener, DeferredOpener
@@ -27,6 +28,7 @@ T = TypeVar("T")
 
 async def connect(socket: Socket = None, *, timeout: float | None = DEFAULT_TIMEOUT) -> "Session":
     session = Session(socket, timeout)
+    watch_tasks()
     await answer(session._handle.ping())
     return session
 

@@ -4,7 +4,6 @@ import os
 import pytest
 
 from cluster import wait_for
-from known_issues import known_issue, promised
 
 
 @pytest.fixture
@@ -180,19 +179,66 @@ def test_a_helpers_timeout_stops_its_starter_and_no_other_task(larch, in_asyncio
     in_asyncio(work)
 
 
-@known_issue("A helper's untested timeout misses a starter that has neither connected nor locked")
-def test_a_helpers_timeout_stops_a_starter_that_never_locked(larch, in_asyncio, other):
+@pytest.mark.parametrize("start", [asyncio.gather, asyncio.create_task, asyncio.shield])
+def test_a_helpers_timeout_stops_a_starter_that_never_locked(larch, in_asyncio, other, start):
     async def work(db):
         async def helper():
             return await db.lock(("A",), timeout=0)
 
         async def starter():
-            await asyncio.gather(helper())
+            await start(helper())
+            for _ in range(2):
+                await meeting.wait()
             await db.set(("A",), 1)
 
-        [outcome] = await asyncio.gather(starter(), return_exceptions=True)
-        assert outcome is None or isinstance(outcome, larch.LockTimeout)
-        promised(outcome is not None)
+        meeting = asyncio.Barrier(2)
+        task = asyncio.create_task(starter())
+        await meeting.wait()
+        await db.set(("B",), 1)
+        await meeting.wait()
+        with pytest.raises(larch.LockTimeout, match="never tested"):
+            await task
 
     assert other.lock(("A",))
     in_asyncio(work)
+
+
+def test_one_test_serves_for_all_of_a_tasks_helpers(in_asyncio, other):
+    async def work(db):
+        async def helper(bed):
+            return await db.lock(("A", bed), timeout=0)
+
+        assert not all([await asyncio.create_task(helper(bed)) for bed in range(3)])
+        assert await db.increment(("BUSY",)) == 1
+
+    assert other.lock(("A",))
+    in_asyncio(work)
+
+
+def test_a_timeout_stops_no_task_that_was_started_before_it(in_asyncio, other):
+    async def work(db):
+        async def bystander():
+            await has_ended.wait()
+            return await db.increment(("B",))
+
+        has_ended = asyncio.Event()
+        write = asyncio.create_task(bystander())
+        grant = await db.lock(("A",), timeout=0)
+        has_ended.set()
+        assert await write == 1 and not grant
+
+    assert other.lock(("A",))
+    in_asyncio(work)
+
+
+def test_a_programs_own_task_factory_still_makes_its_tasks(connect):
+    class Task(asyncio.Task):
+        pass
+
+    async def main():
+        asyncio.get_running_loop().set_task_factory(lambda loop, work, **rest: Task(work, loop=loop, **rest))
+        async with await connect() as db:
+            task = asyncio.create_task(db.increment(("A",)), name="count")
+            assert (type(task), task.get_name(), await task) == (Task, "count", 1)
+
+    asyncio.run(main())

@@ -6,6 +6,7 @@ import gc
 import inspect
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, ExitStack, contextmanager, nullcontext, suppress
 
@@ -364,6 +365,15 @@ def test_a_timeout_that_is_taken_for_a_grant_stops_the_next_read(larch, db, othe
         assert block.lock(("A",), timeout=0) is not False
         with pytest.raises(larch.LockTimeout, match="never tested"):
             block.get(("A",))
+
+
+def test_a_new_thread_inherits_no_timeout_of_a_dead_one(db, other):
+    assert other.lock(("A",))
+    for work in [lambda: db.lock(("A",), timeout=0), lambda: db.increment(("B",))] * 10:
+        thread = threading.Thread(target=work)
+        thread.start()
+        thread.join()
+    assert db.get(("B",)) == b"10"
 
 
 def test_a_test_of_one_timeout_serves_for_all_of_its_thread(db, other):
