@@ -6,8 +6,8 @@
 
 **Cause.** Python's numbers were turned into text, with no test that the tree takes that for a number.
 
-**Fix.** Such an `int`, `Decimal` or `float` raises `LimitExceeded` as a subscript. C++'s `Key` still makes a string of it.
+**Fix.** Such an `int`, `Decimal` or `float` raises `LimitExceeded` as a subscript. C++'s `Key` throws `limit` for such an integer.
 
-**Tests.** `test_a_number_that_would_sort_as_a_string_is_no_subscript`.
+**Tests.** `test_a_number_that_would_sort_as_a_string_is_no_subscript`, and `Key.AnIntegerThatWouldSortAsAStringIsRefused`.
 
-**Cost.** A program that uses such ids must give them as `str`, which names the same nodes.
+**Cost.** A program that uses such ids must give them as text, which names the same nodes.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "tree/status.h"
 #include "tree/subscript.h"
 
 namespace larch {
@@ -21,8 +22,16 @@ Key& Key::append(std::string_view subscript) {
 
 Key& Key::append(int64_t subscript) {
   const auto bits = static_cast<uint64_t>(subscript);
-  const auto number = Number::make(subscript < 0, subscript < 0 ? 0 - bits : bits, 0);
-  if (!number) return append(std::to_string(subscript));  // 19 significant digits make a string.
+  return append_integer(subscript < 0, subscript < 0 ? 0 - bits : bits);
+}
+
+// The tree would take a longer one for a string, and sort it after all the others.
+Key& Key::append_integer(bool is_negative, uint64_t magnitude) {
+  const auto number = Number::make(is_negative, magnitude, 0);
+  if (!number) {
+    throw Error(Status::limit,
+                "a number in a subscript has at most 18 significant digits: round it, or give it as text");
+  }
   subscript::encode(*number, bytes);
   bytes.push_back('\0');
   return *this;

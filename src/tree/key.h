@@ -19,7 +19,7 @@ inline constexpr size_t kMaxValueBytes = 1 << 20;
 
 // A reference such as ^PAT(7,"name"), encoded so that byte order is collation order: the name and then each
 // subscript, each followed by a zero byte. So a node's subtree is every key that starts with its bytes.
-// Building one checks nothing; check() in tree/operations.h does.
+// Building one checks only its integers; check() in tree/operations.h does the rest.
 struct Key {
   std::string bytes;
   LARCH_FIELDS(bytes)
@@ -39,11 +39,10 @@ struct Key {
     return key;
   }
   Key& append(std::string_view subscript);
-  Key& append(int64_t subscript);
+  Key& append(int64_t subscript);  // Throws `limit` if it has over 18 significant digits.
   template <std::unsigned_integral Number>
   requires(sizeof(Number) == sizeof(int64_t)) Key& append(Number subscript) {
-    return subscript > INT64_MAX ? append(std::to_string(subscript))
-                                 : append(static_cast<int64_t>(subscript));
+    return append_integer(false, subscript);
   }
   // These would turn into an integer, and so name another node. Give them as text: ".01" or "B".
   template <class Other>
@@ -59,6 +58,9 @@ struct Key {
   bool contains(const Key& other) const { return other.bytes.starts_with(bytes); }
 
   auto operator<=>(const Key&) const = default;
+
+ private:
+  Key& append_integer(bool is_negative, uint64_t magnitude);
 };
 
 // The name and first `depth` subscripts of Key::bytes, or nothing if it has fewer.

@@ -100,7 +100,8 @@ Key NewRecords::last_named_by(std::string_view header, Key last_stored) {
   const std::string text = last_stored.last_subscript();
   std::from_chars(text.data(), text.data() + text.size(), last);
   for (uint64_t ahead = kMostUnstored; ahead > 0; --ahead) {
-    if (has_number(header, std::to_string(last + ahead))) return last_stored.parent().child(last + ahead);
+    const std::string number = std::to_string(last + ahead);
+    if (has_number(header, number)) return last_stored.parent().child(number);
   }
   return last_stored;
 }

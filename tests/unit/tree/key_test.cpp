@@ -1,4 +1,3 @@
-#include "support/known_issue.h"
 #include "tree/operations.h"
 #include "tree/subscript.h"
 #include "unit/tree/generators.h"
@@ -32,7 +31,7 @@ TEST(Key, NoSubscriptTurnsIntoAnother) {
   EXPECT_FALSE(kIsSubscript<float>);
   EXPECT_FALSE(kIsSubscript<char>);
   EXPECT_EQ(Key::of("A", uint8_t{7}, size_t{8}, -9), Key::of("A", "7", "8", "-9"));
-  EXPECT_EQ(Key::of("A", UINT64_MAX), Key::of("A", "18446744073709551615"));
+  EXPECT_EQ(Key::of("A", UINT64_MAX - 15), Key::of("A", "18446744073709551600"));
 }
 
 TEST(Key, GivesBackItsSubscripts) {
@@ -48,17 +47,16 @@ TEST(Key, GivesBackItsSubscripts) {
 }
 
 TEST(Key, AnIntegerIsTheSameSubscriptAsItsText) {
-  for_all([](int64_t integer) {
-    RC_ASSERT(Key::of("A", integer).bytes == Key::of("A", std::to_string(integer)).bytes);
+  for_all([](int64_t any) {
+    for (const int64_t integer : {any / 10, any / 10 * 10})
+      RC_ASSERT(Key::of("A", integer).bytes == Key::of("A", std::to_string(integer)).bytes);
   });
-  EXPECT_EQ(Key::of("A", INT64_MIN), Key::of("A", "-9223372036854775808"));
 }
 
-TEST(Key, AnIntegerOfNineteenDigitsSortsAsANumberOrIsRefused) {
-  constexpr int64_t kRound = 1'800'000'000'000'000'010;  // With 18 significant digits, it is a number.
-  bool is_in_order = false;
-  const Status status = status_of([&] { is_in_order = Key::of("A", kRound - 1) < Key::of("A", kRound); });
-  expect_broken(status == Status::limit || is_in_order);
+TEST(Key, AnIntegerThatWouldSortAsAStringIsRefused) {
+  EXPECT_EQ(status_of([] { Key::of("A", 1'800'000'000'000'000'009); }), Status::limit);
+  EXPECT_EQ(status_of([] { Key::of("A", INT64_MIN); }), Status::limit);
+  EXPECT_EQ(status_of([] { Key::of("A", UINT64_MAX); }), Status::limit);
 }
 
 TEST(Key, NoNodeHasTwoKeys) {
