@@ -8,8 +8,10 @@
 
 **Fix.** A try with no writes or conditions takes effect at that check, unless it has since read, held or been granted anything, or had a walk open.
 
-**Still open.** Any other try is judged at its commit, and so may wait 100 times. Ending the fourth with the timeout would raise it in a program that had handled it. A fix needs a claim that lasts through the wait.
+For any other try, what earlier tries have waited counts towards the same lock's timeout (`LockWaits`). So the next try only looks whether the lock is free, which doesn't pause its claim. If the lock differs in each try, the fourth that waits in vain and loses ends as `lock_timeout`.
 
-**Tests.** `test_a_try_that_only_read_before_its_timeout_commits_as_of_then`. `test_a_try_that_writes_after_its_timeout_waits_at_most_four_times` is expected to fail.
+**Not taken.** A claim that lasted through the wait would hold up the lock's holder, who may need to write before it unlocks.
 
-**Cost.** What such a try returns was true before its wait, and may be that much older.
+**Tests.** `test_a_try_that_only_read_before_its_timeout_commits_as_of_then`, and the three after it. They replace an expected failure whose rival wrote inside the function, and so waited out every claim. Only an error could have passed that.
+
+**Cost.** What a try that only read returns was true before its wait, and may be that much older. A later try's lock call can time out at once.

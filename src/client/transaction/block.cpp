@@ -259,10 +259,12 @@ Result Block::refuse(const Error& error) {
 void Block::lock(Lock lock, Callback done, Enqueue enqueue) {
   const bool is_checked = lost_tries_ > 0 && lock.timeout > 0ms;
   if (is_checked) check_before_wait();
+  waits_.shorten(lock);
   const auto call = std::make_shared<uint64_t>();
   Callback note_grant = [this, self = shared_from_this(), lock, call, is_checked,
                          done = std::move(done)](Result grant) {
     --unanswered_;
+    waits_.on_answer(lock, grant.status);
     if (is_checked && checked_reads_ && grant.status == Status::lock_timeout) true_timeout_ = grant;
     // Reads must hold under a later lock too, and an open walk can see more without a further read.
     if (grant.ok() || !walks_.empty()) checked_reads_.reset();

@@ -7,6 +7,7 @@
 #include "client/transaction/blind_splices.h"
 #include "client/transaction/block_locks.h"
 #include "client/transaction/block_step.h"
+#include "client/transaction/lock_waits.h"
 #include "client/transaction/transaction.h"
 
 namespace larch {
@@ -123,6 +124,7 @@ class Block : public std::enable_shared_from_this<Block> {
   Transaction transaction_;
   client::BlindSplices splices_;
   client::BlockLocks locks_;
+  client::LockWaits waits_;
   std::vector<Level> levels_;
   std::map<WalkId, Transaction::Snapshot> walks_;
   std::optional<Result> failure_;

@@ -12,6 +12,12 @@ bool has_met_holder(const Result& verdict) {
   return verdict.status == Status::conflict && verdict.number == kLockIsTaken;
 }
 
+Result has_waited_in_vain() {
+  return Result::failure(Status::lock_timeout,
+                         "the transaction did not apply: in four tries, what it had read changed while it "
+                         "waited out a lock's timeout");
+}
+
 }  // namespace
 
 // A step's result, which is told once all that the step has sent is answered.
@@ -169,6 +175,8 @@ void Block::check_reads(Transaction::Turn turn, const std::shared_ptr<Ending>& e
            if (verdict.status == Status::conflict && turn == Transaction::Turn::ended && true_timeout_ &&
                lost_tries_ >= kTriesBeforeTimeout)
              verdict = *true_timeout_;
+           if (verdict.status == Status::conflict && turn == Transaction::Turn::ended && waits_.is_hopeless())
+             verdict = has_waited_in_vain();
            if (verdict.status == Status::outcome_unknown) {
              verdict =
                  Result::failure(Status::unavailable,
@@ -255,6 +263,7 @@ void Block::on_verdict(Result verdict, const std::shared_ptr<Ending>& ending) {
   if (verdict.status == Status::condition_failed && verdict.number < positions_.size())
     verdict = failed_condition(positions_[verdict.number]);
   has_met_holder_ |= has_met_holder(verdict);
+  if (verdict.status == Status::conflict && waits_.is_hopeless()) verdict = has_waited_in_vain();
   if (verdict.status == Status::outcome_unknown) ending->outcome = Outcome::unknown;
   if (verdict.ok()) {
     ending->outcome = Outcome::committed;
@@ -282,6 +291,7 @@ void Block::retry(const std::shared_ptr<Ending>& ending) {
   is_running_ = true;
   failure_.reset();
   true_timeout_.reset();
+  waits_.next_try();
   ++lost_tries_;
   if (may_have_applied_) {
     ending->result =

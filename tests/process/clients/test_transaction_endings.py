@@ -4,12 +4,11 @@ import itertools
 import subprocess
 import sys
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 
 import pytest
-
-from known_issues import known_issue, promised
 
 
 def test_a_lock_that_times_out_for_a_stale_read_costs_only_a_try(db, other):
@@ -90,11 +89,47 @@ def test_a_try_that_only_read_before_its_timeout_commits_as_of_then(db, other):
         assert tries_with_handled_timeout(db, other, lambda: more(("B",))) == 6
 
 
-@known_issue("A transaction that goes on after a lock's timeout waits that out at every try")
-def test_a_try_that_writes_after_its_timeout_waits_at_most_four_times(larch, db, other):
+def test_a_try_that_writes_after_its_timeout_commits_beside_a_busy_writer(db, other):
+    def count():
+        while not is_over.is_set():
+            other["ORD"].increment()
+
+    def work(block):
+        tries.append(db.get_many([("ORD",), ("PAT",)]))
+        if len(tries) <= 4 and not db.lock(("PAT",), timeout=0.5):
+            db.set(("B",), tries[-1][0])
+
+    tries, is_over = [], threading.Event()
+    assert other.lock(("PAT",)) and other["ORD"].increment()
+    with ThreadPoolExecutor() as pool, ExitStack() as stack:
+        stack.callback(is_over.set)
+        pool.submit(count)
+        db.transact(work)
+    assert db.get(("B",)) == tries[-1][0]
+
+
+def test_only_what_earlier_tries_waited_for_that_lock_counts_towards_a_timeout(db, other):
+    def work(block):
+        start = time.monotonic()
+        if db["ORD"].increment() == 1:
+            assert not db.lock(("PAT", 1), timeout=0.2) and other["ORD"].increment()
+        else:
+            assert not any(db.lock(("PAT", chart), timeout=0.3) for chart in (1, 1, 2))
+        return time.monotonic() - start
+
     assert other.lock(("PAT",))
-    with suppress(larch.LockTimeout):
-        promised(tries_with_handled_timeout(db, other, lambda: db.set(("B",), 1)) <= 4)
+    assert db.transact(work) > 0.69
+
+
+def test_tries_that_wait_out_ever_new_locks_end_at_the_fourth(larch, db, other):
+    def work(block):
+        assert not db.lock(("PAT", db["ORD"].increment()), timeout=0.01)
+        other["ORD"].increment()
+
+    assert other.lock(("PAT",))
+    with pytest.raises(larch.LockTimeout, match="did not apply"):
+        db.transact(work)
+    assert db.get(("ORD",)) == b"4"
 
 
 def test_an_exit_comes_out_whatever_the_arguments_have_become(db, other):
