@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "sim/actors/block_user.h"
 #include "sim/actors/runner.h"
 #include "sim/processes/process.h"
 #include "sim/setup.h"
@@ -44,6 +45,8 @@ class Actor {
   void transact();
   void continue_try(const std::shared_ptr<Plan>& plan, size_t step);
   void commit_try(const std::shared_ptr<Plan>& plan);
+  void use_block();
+  BlockUser::Program draw_block(const std::vector<Lock>& locks);
   void run_program();
   Runner::Program draw_piece_of_program(std::vector<Lock>& locked);
   void walk();
@@ -73,6 +76,7 @@ class Actor {
   const Workload workload_;
   std::unique_ptr<Caller> caller_;
   std::unique_ptr<Runner> runner_;
+  std::unique_ptr<BlockUser> block_user_;
   uint64_t values_ = 0;
   size_t busy_ = 0;     // Calls unanswered and pauses unfinished in this action.
   uint64_t rests_ = 0;  // Only the latest ends in an action.

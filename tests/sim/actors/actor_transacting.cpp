@@ -16,6 +16,7 @@ struct Actor::Plan {
 };
 
 void Actor::transact() {
+  if (random_.one_in(3)) return use_block();
   auto plan = std::make_shared<Plan>(Plan{Transactor(*caller_)});
   for (uint64_t reads = random_.between(0, 4); reads > 0; --reads) plan->reads.push_back(draw_read());
   if (random_.one_in(2)) {

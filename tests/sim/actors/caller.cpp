@@ -53,15 +53,18 @@ void Caller::check_status(const Result& result) {
   }
 }
 
-void Caller::read(const Read& read, const Callback& done) {
+Callback Caller::checking(const Read& read, const Callback& done) {
   if (timeline_.tracing()) timeline_.trace("session #{} asks {}", diary_.number, describe(read));
-  const Callback checked = [this, start = history_.begin_read(), writes = diary_.writes.size(), read,
-                            done](Result result) {
+  return [this, start = history_.begin_read(), writes = diary_.writes.size(), read, done](Result result) {
     check_status(result);
     if (result.ok()) acknowledge(writes);
     if (!result.provenance.is_guess) history_.end_read(diary_, start, read, result);
     done(std::move(result));
   };
+}
+
+void Caller::read(const Read& read, const Callback& done) {
+  const Callback checked = checking(read, done);
   if (std::optional<Result> cached = session_->try_read(read)) {
     timeline_.tally("reads from a client's cache");
     return checked(std::move(*cached));
@@ -104,12 +107,16 @@ void Caller::send(const Command& command, Deferral deferral, const Callback& don
     lock != nullptr ? on_lock_answered(start, *lock, *result) : on_accepted(command);
     return done(std::move(*result));
   }
+  session_->execute(command, checking(command, done));
+}
 
+Callback Caller::checking(const Command& command, const Callback& done, Attempt attempt) {
+  const GrantWatch::Start start = history_.begin_lock(diary_);
   const size_t earlier_writes = diary_.writes.size();
-  if (writes_tree(command)) history_.begin_write(diary_, command);
+  if (writes_tree(command)) diary_.writes[history_.begin_write(diary_, command)].attempt = std::move(attempt);
   if (std::holds_alternative<CloseSession>(command)) writes_before_letting_go_ = earlier_writes;
   const Time began = timeline_.now();
-  session_->execute(command, [this, command, earlier_writes, start, began, done](Result result) {
+  return [this, command, earlier_writes, start, began, done](Result result) {
     check_status(result);
     if (timed_out_early(command, result, timeline_.now() - began))
       timeline_.fail("{} of session #{} timed out early", describe(command), diary_.number);
@@ -125,7 +132,7 @@ void Caller::send(const Command& command, Deferral deferral, const Callback& don
       writes_before_letting_go_ = std::max(writes_before_letting_go_, earlier_writes);
     if (const auto* asked = std::get_if<Lock>(&command)) on_lock_answered(start, *asked, result);
     done(std::move(result));
-  });
+  };
 }
 
 void Caller::on_accepted(const Command& command) {

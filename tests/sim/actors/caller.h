@@ -24,6 +24,10 @@ class Caller {
   void commit(const Commit& commit, Attempt attempt, const Callback& done);
   void end_local_transaction(const History::Start& start, const std::vector<Observation>& observed);
   void barrier(const Callback& done);
+  // For a call that is about to be made on the session itself. Each returns its callback.
+  Callback checking(const Read& read, const Callback& done);
+  Callback checking(const Command& command, const Callback& done, Attempt attempt = {});
+  void begin_unlock(const Command& command) { History::begin_unlock(diary_, command); }  // Before that.
   AsyncSession& session() { return *session_; }
   const History& history() const { return history_; }
   const Diary& diary() const { return diary_; }
