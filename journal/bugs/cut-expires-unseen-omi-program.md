@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_program_out_of_sight_has_a_whole_lease_until_its_next_request_is_due`.
 
-**Cost.** If such a program is stopped, it loses its locks 18 s after its last request, and not 12 s. Only the cluster can expire a session, so the agent can't make up for that.
+**Cost.** At first, such a program [kept its locks through 18 s of silence](unseen-omi-program-keeps-lock.md).

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** One that changes its user and names no process can still be missed.
+**Left.** One that changes its user and names no process is known only [by its reading of a reply](idle-omi-program-taken-for-stopped.md).

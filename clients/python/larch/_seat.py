@@ -7,7 +7,6 @@ import threading
 import weakref
 from contextlib import suppress
 from contextvars import ContextVar, Token
-from typing import Any
 
 from . import _native
 from ._askers import Untested, current_task

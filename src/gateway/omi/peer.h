@@ -43,6 +43,8 @@ class Translator {
  public:
   virtual ~Translator() = default;
   virtual void on_bytes(std::string_view bytes) = 0;
+  // Ends its session now, as the end of its lease would. It must hold locks, and await no reply.
+  virtual void expire() = 0;
   // True while a part of a request has arrived and the rest is awaited.
   virtual bool mid_request() const = 0;
   // True while the program awaits a reply.

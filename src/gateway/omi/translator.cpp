@@ -21,12 +21,23 @@ class Server final : public Translator {
 
   void on_bytes(std::string_view bytes) override {
     if (input_.size() + bytes.size() > kMaxBufferedBytes) return peer_.close();
-    pipelines_ |= busy_;
+    pipelines_ |= answering();
+    has_given_up_ = false;
     input_.tail().append(bytes);
     serve();
   }
+  void expire() override {
+    if (std::exchange(has_given_up_, true)) return;
+    busy_ = true;
+    // Before format 7 this fails, and the lease has to run out.
+    session_->execute(UnknownCommand{}, [this](const Result& result) {
+      has_expired_ |= result.ok();
+      busy_ = false;
+      serve();
+    });
+  }
   bool mid_request() const override { return !input_.empty() && !busy_; }
-  bool answering() const override { return busy_; }
+  bool answering() const override { return busy_ && !has_given_up_; }
   bool holds_locks() const override { return !locks_.empty(); }
   bool pipelines() const override { return pipelines_; }
   const std::optional<Span>& updating() const override { return updating_; }
@@ -88,7 +99,7 @@ class Server final : public Translator {
   }
 
   void dispatch(Request request) {
-    if (session_ && session_->state() == SessionState::expired &&
+    if (session_ && (has_expired_ || session_->state() == SessionState::expired) &&
         !std::holds_alternative<Disconnect>(request.operation))
       return fail(Status::expired);
     if (!request.environment.empty() && !peer_.serves_database(request.environment))
@@ -199,6 +210,8 @@ class Server final : public Translator {
   net::ByteQueue input_;
   bool serving_ = false;  // serve() is on the stack.
   bool pipelines_ = false;
+  bool has_given_up_ = false;  // Since its last request.
+  bool has_expired_ = false;
 
   // Of the request in progress.
   bool busy_ = false;

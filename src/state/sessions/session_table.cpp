@@ -144,6 +144,12 @@ void SessionTable::refuse_renewals(Session& session) {
   if (session.is_served()) change(session).phase = Phase::ending;
 }
 
+void SessionTable::cut_lease(Session& session, ClusterTime now) {
+  refuse_renewals(session);
+  change(session).deadline = std::min(now, leases_.front()->progress.deadline);
+  leases_.splice(leases_.begin(), leases_, session.lease);
+}
+
 void SessionTable::end(Session& session, Phase how, ClusterTime now) {
   LARCH_CHECK(!session.ended());
   leases_.erase(session.lease);

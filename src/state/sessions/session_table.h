@@ -91,6 +91,7 @@ class SessionTable {
   Session& open(const wire::Open& open, ClusterTime now);
   void renew(Session& session, ClusterTime now);
   void refuse_renewals(Session& session);
+  void cut_lease(Session& session, ClusterTime now);  // It lapses with the next entry.
   void doom(Session& session) { change(session).phase = Phase::doomed; }
   void end(Session& session, Phase how, ClusterTime now);
   std::vector<Session*> lapsed(ClusterTime now, ClusterTime elapsed) const;  // Those to end now, by id.

@@ -5,14 +5,14 @@ import signal
 import struct
 import socket
 import subprocess
+import sys
 import time
 from pathlib import Path
 
 import pytest
 
 import omi_client as op
-from cluster import wait_for
-from known_issues import known_issue, promised
+from cluster import LARCH, wait_for
 from omi_client import OmiError, ls, message, ref, ss
 
 EXPIRED = 9
@@ -259,18 +259,33 @@ def test_a_program_out_of_sight_keeps_its_locks_only_while_it_is_heard(blind_age
 
 
 def test_a_program_out_of_sight_has_a_whole_lease_until_its_next_request_is_due(cluster, blind_agent, omi):
+    """Renewals for only 2 s would have left it until 12 s. Its request waits while the agent is stopped."""
+    unshare = cluster.agents[0].pid
+    agent = int(Path(f"/proc/{unshare}/task/{unshare}/children").read_text())
     assert omi.lock(["^L"])
-    start = time.monotonic()
-    wait_for(lambda: cluster.listing("locks", "^L"))
-    wait_for(lambda: not cluster.listing("locks", "^L"))
-    assert time.monotonic() - start > 14
+    time.sleep(7)
+    os.kill(agent, signal.SIGSTOP)
+    try:
+        omi.socket.sendall(message(op.INCREMENT, b"\0" + ref(["^N"]) + ss(1), 1))
+        time.sleep(7)
+    finally:
+        os.kill(agent, signal.SIGCONT)
+    assert omi.reply(1) == ls(1) and cluster.listing("locks", "^L")
 
 
-@known_issue("A silent OMI program that the agent can't see keeps its locks for 18 s")
 def test_a_program_out_of_sight_loses_its_locks_after_one_lease_of_silence(cluster, blind_agent, omi):
+    """A session that is abandoned 4 s later measures that, by the cluster's own clock."""
     start = time.monotonic()
-    assert omi.lock(["^L"])
-    wait_for(lambda: cluster.listing("locks", "^L"))
-    wait_for(lambda: not cluster.listing("locks", "^L"))
-    held = time.monotonic() - start
-    promised(held < 12, f"held for {held:.1f} s")  # The lease of 10 s, and some slack.
+    assert omi.lock(["^L"]) and omi.lock(["^L"])
+    rival = """if True:
+        import larch
+        db, timer = larch.connect(), larch.connect()
+        assert not db.lock(("L",), timeout=4) and timer.lock(("T",))
+        timer._handle.abandon()
+        assert db.lock(("L",)).after_expiry and not db.lock(("T",), timeout=0)
+    """
+    env = {**cluster.environment(), "PYTHONPATH": str(Path(LARCH).parent / "python")}
+    subprocess.run([sys.executable, "-c", rival], env=env, check=True, timeout=120)
+    assert time.monotonic() - start > 9.9
+    with pytest.raises(OmiError, match=f"error 6, modifier {EXPIRED}"):
+        omi.set(["^A"], "late")

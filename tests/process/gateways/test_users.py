@@ -6,12 +6,12 @@ import signal
 import socket
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from cluster import LARCH, Process, wait_for
-from known_issues import known_issue, promised
 from omi_client import Agent
 
 pytestmark = pytest.mark.skipif(os.getuid() != 0, reason="only root can run programs as other users")
@@ -161,36 +161,38 @@ def test_another_users_frozen_program_loses_its_locks_and_its_neighbours_do_not(
     assert quiet('omi.define(["^A"])') == silent('omi.define(["^A"])') == "0"
 
 
-@known_issue("An idle OMI program whose client id is not its process id can be taken for a stopped one")
-def test_an_idle_program_that_names_no_process_keeps_its_lock_when_its_neighbours_are_frozen(
-        unprivileged_agent, start_program):
-    """It has a twin on each side, so that no scan of /proc can fall between it and both."""
-    before, silent, after = (start_program() for _ in range(3))
+@pytest.mark.parametrize("at_once", [False, True])
+def test_of_idle_twins_that_name_no_process_only_the_frozen_lose_their_locks(unprivileged_agent,
+                                                                             start_program, at_once):
+    twins = [start_program(user=61007) for _ in range(5)]
     timer, rival = start_program(user=2), start_program(user=2)
-    for program, name in [(before, "^B"), (silent, "^S"), (after, "^A"), (timer, "^T")]:
-        assert program(f'omi.lock(["{name}"], 0)') == "True"
-    for frozen in before, after:
+    assert [program("omi.socket.fileno() > 0") for program in [*twins, timer]] == ["True"] * 6
+    with ThreadPoolExecutor(len(twins) if at_once else 1) as pool:
+        assert set(pool.map(lambda n: twins[n](f'omi.lock(["^L", {n}], 0)'), range(5))) == {"True"}
+    assert timer('omi.lock(["^T"], 0)') == "True"
+    for frozen in twins[::2]:
         frozen.process.send_signal(signal.SIGSTOP)
     # Two leases in a row, by the cluster's own clock.
-    wait_for(lambda: rival('omi.lock(["^A"], 0) or omi.lock(["^B"], 0)') == "True", timeout=300)
+    for number in 0, 2, 4:
+        wait_for(lambda: rival(f'omi.lock(["^L", {number}], 0)') == "True", timeout=300)
     timer.process.kill()
-    wait_for(lambda: rival('omi.lock(["^S"], 0) or omi.lock(["^T"], 0)') == "True", timeout=300)
-    is_taken = rival('omi.lock(["^S"], 0)')
-    assert is_taken in ("True", "False") and silent.process.poll() is None
-    promised(is_taken == "False", "the running program lost its lock")
+    wait_for(lambda: rival('omi.lock(["^T"], 0)') == "True", timeout=300)
+    assert [rival(f'omi.lock(["^L", {number}], 0)') for number in (1, 3)] == ["False", "False"]
 
 
 def test_a_frozen_program_loses_its_locks_though_it_has_dropped_root_or_its_first_thread(
         unprivileged_agent, start_program):
     daemon, headless, rival = start_program(user=0), start_program(user=61005), start_program(user=2)
     assert daemon('omi.lock(["^D"], os.getpid()), os.setuid(61006)') == "(True, None)"
+    nameless = start_program(user=0)
+    assert nameless('os.setuid(61008), omi.lock(["^U"], 0)') == "(None, True)"
     assert headless('omi.lock(["^H"], os.getpid())') == "True"
     headless("__import__('_thread').start_new_thread(os.read, (0, 1)), print(flush=True), "
              "__import__('ctypes').CDLL(None).pthread_exit(None)")
     wait_for(lambda: "State:\tZ" in Path(f"/proc/{headless.process.pid}/status").read_text())
-    for frozen in daemon, headless:
+    for frozen in daemon, headless, nameless:
         frozen.process.send_signal(signal.SIGSTOP)
-    for name in "^D", "^H":
+    for name in "^D", "^H", "^U":
         wait_for(lambda: rival(f'omi.lock(["{name}"], 0)') == "True")
 
 
@@ -208,6 +210,17 @@ def test_a_frozen_worker_loses_its_locks_though_its_running_parent_has_the_socke
 # As system("viewer &") does.
 START_ORPHAN = ("int(__import__('subprocess').check_output('sleep 600 >/dev/null & echo $!', shell=True, "
                 "pass_fds=[omi.socket.fileno()], start_new_session=True))")
+
+
+def test_a_dead_program_loses_its_locks_though_its_child_has_the_socket(cluster, start_program):
+    parent, rival = start_program(user=0), start_program(user=0)
+    assert parent('omi.lock(["^P"], os.getpid())') == "True"
+    child = int(parent(START_ORPHAN))
+    try:
+        parent.process.kill()
+        wait_for(lambda: rival('omi.lock(["^P"], 0)') == "True")
+    finally:
+        os.kill(child, signal.SIGKILL)
 
 
 @pytest.mark.parametrize("start", [f"os.fork() or os.kill(os.getpid(), {signal.SIGSTOP:d})", START_ORPHAN],

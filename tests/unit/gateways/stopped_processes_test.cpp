@@ -52,7 +52,7 @@ TEST_F(FrozenProcesses, CountAsStoppedUnlessTheProgramIsAnotherThatHasTheSocket)
   own.connect(listener.local_endpoint());
   const FarEnd end{.port = own.local_endpoint().port(),
                    .listener_port = listener.local_endpoint().port(),
-                   .last_request = {BootClock::now(), newest_process()}};
+                   .last_request = {BootClock::now(), proc::newest_process()}};
   const pid_t child = ::fork();
   if (child == 0) ::_exit(::pause());
   ASSERT_GT(child, 0);

@@ -59,6 +59,19 @@ TEST(Suspects, OnlyTheClientIdTellsApartTwoThatWereBothAtWork) {
   EXPECT_EQ(among(running, frozen, 700), stopped);
 }
 
+TEST(Suspects, OrElseTheReadingOfAReply) {
+  const Suspect running = watched(1010, "wwwwss");
+  const Suspect frozen = watched(1011, "wwwwtt");
+  const Suspect child = watched(1040, "wwtt", kStart + 2400ms);
+  const auto verdict = [&](const Suspect& other, uint32_t reader) {
+    return judge({}, Suspects{&running, &other}, 0, kRequest, {{reader}, kStart + 2300ms, 1030});
+  };
+  EXPECT_EQ(verdict(frozen, 1010), runs);
+  EXPECT_EQ(verdict(frozen, 1011), stopped);
+  EXPECT_EQ(verdict(frozen, 1012), unknown);
+  EXPECT_EQ(verdict(child, 1010), unknown);
+}
+
 TEST(Suspects, ATieGoesToTheOneThatOpenedAFileAsTheConnectionWasMade) {
   LastRequest request = kRequest;
   request.connected = kStart + 1500ms;

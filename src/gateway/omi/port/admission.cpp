@@ -13,6 +13,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <cstring>
 #include <vector>
 
 #include "net/descriptor.h"
@@ -68,7 +69,25 @@ bool allows(const fs::path& file, uid_t user, const std::vector<gid_t>& groups, 
   return false;
 }
 
-std::optional<inet_diag_msg> far_end_of(const asio::ip::tcp::socket& socket) {
+struct FarSocket : inet_diag_msg {
+  uint64_t bytes_received = 0;
+};
+
+// The C library's tcp_info ends before this field.
+uint64_t bytes_received_in(std::string_view attributes) {
+  constexpr size_t kOffset = sizeof(nlattr) + 128;
+  uint64_t bytes = 0;
+  while (attributes.size() >= kOffset + sizeof bytes) {
+    nlattr header{};
+    std::memcpy(&header, attributes.data(), sizeof header);
+    if (header.nla_type == INET_DIAG_INFO && header.nla_len >= kOffset + sizeof bytes)
+      std::memcpy(&bytes, &attributes[kOffset], sizeof bytes);
+    attributes.remove_prefix(std::clamp<size_t>(NLA_ALIGN(header.nla_len), sizeof header, attributes.size()));
+  }
+  return bytes;
+}
+
+std::optional<FarSocket> far_end_of(const asio::ip::tcp::socket& socket) {
   std::error_code gone;
   const auto near = socket.local_endpoint(gone);
   const auto far = socket.remote_endpoint(gone);
@@ -82,10 +101,15 @@ std::optional<inet_diag_msg> far_end_of(const asio::ip::tcp::socket& socket) {
     nlmsghdr header;
     inet_diag_req_v2 body;
   } question{{.nlmsg_len = sizeof question, .nlmsg_type = SOCK_DIAG_BY_FAMILY, .nlmsg_flags = NLM_F_REQUEST},
-             {.sdiag_family = AF_INET, .sdiag_protocol = IPPROTO_TCP, .idiag_states = ~0U, .id = wanted}};
+             {.sdiag_family = AF_INET,
+              .sdiag_protocol = IPPROTO_TCP,
+              .idiag_ext = 1U << (INET_DIAG_INFO - 1U),
+              .idiag_states = ~0U,
+              .id = wanted}};
   struct {
     nlmsghdr header;
     inet_diag_msg body;
+    std::array<char, 1024> attributes;
   } answer{};
   const net::Descriptor kernel(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
   if (::send(kernel.get(), &question, sizeof question, 0) < 0 ||
@@ -96,7 +120,8 @@ std::optional<inet_diag_msg> far_end_of(const asio::ip::tcp::socket& socket) {
   // connection, the kernel reports whichever socket listens on its port.
   const bool found = answer.header.nlmsg_type == SOCK_DIAG_BY_FAMILY && answer.body.idiag_inode != 0 &&
                      answer.body.id.idiag_dport == wanted.idiag_dport;
-  return found ? std::optional(answer.body) : std::nullopt;
+  if (!found) return std::nullopt;
+  return FarSocket{answer.body, bytes_received_in({answer.attributes.data(), answer.attributes.size()})};
 }
 
 }  // namespace
@@ -110,6 +135,15 @@ Outflow outflow_of_far_end(const asio::ip::tcp::socket& socket) {
   const auto far = far_end_of(socket);
   if (!far || far->idiag_state != TCP_ESTABLISHED) return Outflow::closed;
   return far->idiag_wqueue == 0 ? Outflow::empty : Outflow::sending;
+}
+
+bool far_end_has_read(const asio::ip::tcp::socket& socket, uint64_t bytes) try {
+  auto far = far_end_of(socket);
+  if (far && far->bytes_received < bytes) return false;
+  if (far) far = far_end_of(socket);  // One answer's queue may be older than its count.
+  return !far || far->idiag_rqueue == 0;
+} catch (const std::system_error&) {
+  return false;
 }
 
 bool may_connect(uid_t user, const fs::path& socket) {

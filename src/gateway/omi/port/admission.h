@@ -20,4 +20,7 @@ Outflow outflow_of_far_end(const asio::ip::tcp::socket& socket);
 // folders, and the user's groups in the user database. That database may be slow to answer.
 bool may_connect(uid_t user, const std::filesystem::path& socket);
 
+// Whether the program has read all that was sent, which is so much, or never will.
+bool far_end_has_read(const asio::ip::tcp::socket& socket, uint64_t bytes);
+
 }  // namespace larch::omi

@@ -18,6 +18,8 @@ using asio::ip::tcp;
 
 // Until its next request is due, so that it has a whole lease whenever a fault comes.
 constexpr Duration kRenewUnseenFor = 8s;
+constexpr Duration kLongestSilenceUnseen = 10s;
+constexpr Duration kBetweenWatches = 250ms;
 // Until a scan has seen whether that request settles the doubt.
 constexpr Duration kRenewInDoubtFor = 2s;
 constexpr Duration kLongestReconnection = 3s;  // That no scan would see.
@@ -135,7 +137,7 @@ void Connection::read_input() {
   if (size <= 0) return cut();
   last_active_ = BootClock::now();
   far_end_.last_request.came = last_active_;
-  far_end_.last_request.newest_process = translator_->holds_locks() ? newest_process() : 0;
+  far_end_.last_request.newest_process = translator_->holds_locks() ? proc::newest_process() : 0;
   has_new_input_ = true;
   if (is_updating()) host_.unsure_writers.insert(this);
   translator_->on_bytes({host_.read_buffer.data(), static_cast<size_t>(size)});
@@ -152,7 +154,33 @@ void Connection::send(std::string_view bytes) {
     return cut();
   }
   backlog_.append(bytes);
-  if (idle) write_backlog();
+  bytes_sent_ += bytes.size();
+  if (translator_->holds_locks()) last_active_ = BootClock::now();
+  if (!idle) return;
+  const std::optional<ReplyWatch::Need> need = need_to_watch();
+  if (!need) return write_backlog();
+  host_.replies.send(
+      *need, far_end_.user, far_end_.readers, [this] { write_backlog(); },
+      [this] { return far_end_has_read(socket_, bytes_sent_); });
+}
+
+// A program may make no request after its first lock. If its files are hidden, Connect gives a second look.
+std::optional<ReplyWatch::Need> Connection::need_to_watch() {
+  using enum ReplyWatch::Need;
+  if (!translator_->holds_locks()) {
+    const bool is_first_reply = bytes_sent_ == backlog_.size();
+    if (is_first_reply && ::geteuid() != 0 && ::geteuid() != far_end_.user) return first;
+    return std::nullopt;
+  }
+  const Instant now = BootClock::now();
+  if (next_watch_ && now < *next_watch_) return std::nullopt;
+  const bool has_held_locks = std::exchange(next_watch_, now + kBetweenWatches).has_value();
+  const uint32_t named = far_end_.claimed_process;
+  if (named < kFirstCommonId || !proc::is_of_user(named, far_end_.user))
+    return has_held_locks ? again : first;
+  if (has_held_locks) return std::nullopt;
+  far_end_.readers = {{named}, now, proc::newest_process()};  // Only that one need be looked at.
+  return first;
 }
 
 void Connection::write_backlog() {
@@ -183,7 +211,8 @@ bool Connection::serves_database(std::string_view name) const {
 
 // A program with one client is taken to be that client, if a process that may be it has the id.
 void Connection::note_client(std::string_view id) {
-  if (far_end_.last_request.newest_process == 0) far_end_.last_request.newest_process = newest_process();
+  if (far_end_.last_request.newest_process == 0)
+    far_end_.last_request.newest_process = proc::newest_process();
   if (first_client_) {
     if (*first_client_ != id) far_end_.claimed_process = 0;
     return;
@@ -270,7 +299,17 @@ bool Connection::may_renew() {
   if (translator_->answering()) last_active_ = now;
   const Duration silence = now - last_active_;
   if (!translator_->holds_locks() || silence < kRenewInDoubtFor) return true;
-  return is_out_of_sight() ? silence < kRenewUnseenFor : liveness == Liveness::runs;
+  if (!is_out_of_sight()) return liveness == Liveness::runs;
+  if (silence < kRenewUnseenFor) return true;
+  // Its lease would outlast the silence that is allowed.
+  after(kLongestSilenceUnseen - silence, [this] { expire_if_silent(); });
+  return false;
+}
+
+void Connection::expire_if_silent() {
+  read_input();  // The agent may have been paused itself.
+  if (!closing_ && !translator_->answering() && BootClock::now() - last_active_ >= kRenewUnseenFor)
+    translator_->expire();
 }
 
 bool Connection::is_out_of_sight() {

@@ -7,6 +7,7 @@
 
 #include "gateway/omi/peer.h"
 #include "gateway/omi/port/earlier_writers.h"
+#include "gateway/omi/port/reply_watch.h"
 #include "gateway/omi/port/stopped_processes.h"
 #include "gateway/omi/port/watchlist.h"
 #include "net/loop.h"
@@ -27,6 +28,7 @@ struct Host {
   Watchlist writers{};  // Those that may have an update on its way.
   std::set<Connection*> unsure_writers{};  // Those of them that may hide a close.
   StoppedProcesses stopped{};
+  ReplyWatch replies{};
   std::map<uid_t, Instant> last_closes{};
   std::array<char, 64 << 10> read_buffer{};
   std::array<char, 16 << 10> discarded{};
@@ -64,8 +66,10 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   void await_input();
   void read_input();
   void discard_input();
+  std::optional<ReplyWatch::Need> need_to_watch();
   void write_backlog();
   bool may_renew();
+  void expire_if_silent();
   bool is_out_of_sight();
 
   Host& host_;
@@ -76,6 +80,8 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   FarEnd far_end_;
   Instant last_active_;  // When it last sent a request or awaited a reply.
   std::optional<std::string> first_client_;
+  std::optional<Instant> next_watch_;  // None until it has held a lock.
+  uint64_t bytes_sent_ = 0;
   bool has_note_ = false;
   std::shared_ptr<const Search> search_;
   bool has_warned_of_sight_ = false;

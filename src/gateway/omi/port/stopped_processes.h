@@ -16,6 +16,7 @@
 
 #include "base/threads/mutex.h"
 #include "base/time.h"
+#include "gateway/omi/port/proc.h"
 #include "gateway/omi/port/suspects.h"
 
 namespace larch::omi {
@@ -27,17 +28,14 @@ struct FarEnd {
   uid_t user = 0;
   uint32_t claimed_process = 0;  // The program's own word on its id, or zero.
   LastRequest last_request;
+  Readers readers{};
 };
-
-using Ports = std::pair<uint16_t, uint16_t>;  // A socket's own, and the other end's.
 
 // For the process at a far end, stopped or not.
 struct Search {
   FarEnd end;
   std::atomic<bool> failed = false;  // So far. It goes on, since /proc changes while it is read.
 };
-
-uint32_t newest_process();  // See LastRequest.
 
 // Watches /proc for processes stopped by a signal, a debugger or a freezer, on a thread of its own so that no
 // request waits for a scan. It scans every second, since who was at rest before a request matters too.
@@ -61,13 +59,15 @@ class StoppedProcesses {
   };
   using Suspects = std::vector<const Suspect*>;
   struct Scan {
+    Instant began;
     std::map<uint32_t, Process> processes;
     // These are known only while some process is stopped, or searched for.
-    std::map<Ports, uint64_t> inodes;
+    proc::Connections inodes;
     std::map<uint64_t, Suspects> holders;
     std::map<uid_t, Suspects> hidden;  // Their files can't be listed, as is so of another user's.
 
     std::span<const Suspect* const> holders_of(const FarEnd& end) const;
+    bool lacks_named(const FarEnd& end) const;
     Suspects hidden_of(const FarEnd& end) const;
   };
   Scan scan(const Scan& previous, const std::set<uint16_t>& ports, bool searches) const;

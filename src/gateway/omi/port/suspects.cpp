@@ -12,7 +12,6 @@ constexpr Duration kLongestUncounted = 20ms;  // Of a thread that is on a proces
 constexpr Duration kLongestStart = 2s;        // In which files come and go too quickly to count.
 constexpr size_t kMostTimes = 16;
 constexpr uint32_t kMostStartsInTick = 4096;  // Ids wrap round.
-constexpr uint32_t kFirstCommonId = 300;      // Linux gives out lower ones only as it starts.
 
 // Nothing if none of them fits.
 std::optional<Liveness> state_of(std::span<const Suspect* const> suspects, const auto& fits) {
@@ -52,9 +51,18 @@ void Suspect::on_glance(const Glance& glance) {
   last_ = glance;
 }
 
+bool Suspect::started_after(Instant when, uint32_t newest_process) const {
+  const bool is_newer = newest_process != 0 && id_ - newest_process - 1 < kMostStartsInTick;
+  return when < (is_newer ? latest_start_ : earliest_start_);
+}
+
+bool Suspect::may_be_among(const Readers& readers) const {
+  return readers.ids.empty() || std::ranges::count(readers.ids, id_) > 0 ||
+         started_after(readers.as_of, readers.newest_process);
+}
+
 bool Suspect::may_have_sent(const LastRequest& request) const {
-  const bool is_newer = request.newest_process != 0 && id_ - request.newest_process - 1 < kMostStartsInTick;
-  if (request.came < (is_newer ? latest_start_ : earliest_start_)) return false;
+  if (started_after(request.came, request.newest_process)) return false;
   const auto covers = [&](const Time& rest) {
     return rest.from + kLongestDelivery <= request.came && request.came <= rest.to;
   };
@@ -70,7 +78,7 @@ bool Suspect::may_have_connected(Instant when) const {
 
 // A client id such as 1 may be some process's by chance.
 Liveness judge(std::span<const Suspect* const> holders, std::span<const Suspect* const> hidden,
-               uint32_t named, const LastRequest& request) {
+               uint32_t named, const LastRequest& request, const Readers& readers) {
   const auto is_sender = [&](const Suspect& each) { return each.may_have_sent(request); };
   const auto is_named = [&](const Suspect& each) {
     return each.goes_by(named) &&
@@ -78,11 +86,14 @@ Liveness judge(std::span<const Suspect* const> holders, std::span<const Suspect*
   };
   const auto suspects = holders.empty() ? hidden : holders;
   if (const auto state = state_of(suspects, is_named)) return *state;
-  const auto state = state_of(suspects, is_sender).value_or(Liveness::unknown);
+  const auto is_reader = [&](const Suspect& each) { return is_sender(each) && each.may_be_among(readers); };
+  const bool was_passed_on = !state_of(suspects, is_reader);
+  const auto fits = [&](const Suspect& each) { return was_passed_on ? is_sender(each) : is_reader(each); };
+  const auto state = state_of(suspects, fits).value_or(Liveness::unknown);
   if (state != Liveness::unknown || !holders.empty()) return state;
   // This only breaks a tie, since a process may be passed a socket, or close a file as it opens one.
   const auto has_socket = [&](const Suspect& each) {
-    return is_sender(each) && request.connected && each.may_have_connected(*request.connected);
+    return fits(each) && request.connected && each.may_have_connected(*request.connected);
   };
   return state_of(suspects, has_socket).value_or(Liveness::unknown);
 }

@@ -18,6 +18,15 @@ struct LastRequest {
   std::optional<Instant> connected;
 };
 
+// The processes that ran while each of the watched replies was being read. One of them read it.
+struct Readers {
+  std::vector<uint32_t> ids;  // None if nothing is known.
+  Instant as_of;
+  uint32_t newest_process = 0;
+};
+
+inline constexpr uint32_t kFirstCommonId = 300;  // Linux gives out lower ones only as it starts.
+
 // What one look at /proc shows of a process.
 struct Glance {
   Instant began;
@@ -39,13 +48,16 @@ class Suspect {
   bool is_stopped() const { return last_.is_stopped; }
   bool goes_by(uint32_t id) const { return id == id_ || id == inner_id_; }
   bool may_have_sent(const LastRequest& request) const;
-  bool may_have_connected(Instant when) const;  // Or an ancestor.
+  bool may_be_among(const Readers& readers) const;  // Or be a later child of theirs.
+  bool may_have_connected(Instant when) const;      // Or an ancestor.
 
  private:
   struct Time {
     Instant from;
     Instant to;
   };
+
+  bool started_after(Instant when, uint32_t newest_process) const;
 
   uint32_t id_;
   uint32_t inner_id_;
@@ -62,6 +74,6 @@ enum class Liveness : uint8_t { runs, unknown, stopped };
 // `holders` are seen to have the socket, and `hidden` may have it. `named` is the program's own word on its
 // process id, or zero.
 Liveness judge(std::span<const Suspect* const> holders, std::span<const Suspect* const> hidden,
-               uint32_t named, const LastRequest& request);
+               uint32_t named, const LastRequest& request, const Readers& readers = {});
 
 }  // namespace larch::omi
