@@ -8,7 +8,7 @@
 
 **Fix.** A try with no writes or conditions takes effect at that check, unless it has since read, held or been granted anything, or had a walk open.
 
-For any other try, what earlier tries have waited counts towards the same lock's timeout (`LockWaits`). So the next try only looks whether the lock is free, which doesn't pause its claim. If the lock differs in each try, the fourth that waits in vain and loses ends as `lock_timeout`.
+For any other try, what earlier tries have waited counts towards the same lock's timeout (`LockWaits`). So the next try only looks whether the lock is free, which doesn't pause its claim. If the lock differs in each try, the fourth that waits in vain and loses ends as `lock_timeout`, once the waits add up to 2 s. That replaces [a rule](lock-timeout-repeats-100-times.md) by which any fourth try that raised could get a timeout which it had handled, in place of its own error.
 
 **Not taken.** A claim that lasted through the wait would hold up the lock's holder, who may need to write before it unlocks.
 

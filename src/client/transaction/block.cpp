@@ -265,7 +265,7 @@ void Block::lock(Lock lock, Callback done, Enqueue enqueue) {
                          done = std::move(done)](Result grant) {
     --unanswered_;
     waits_.on_answer(lock, grant.status);
-    if (is_checked && checked_reads_ && grant.status == Status::lock_timeout) true_timeout_ = grant;
+    if (is_checked && checked_reads_ && grant.status == Status::lock_timeout) has_timed_out_ = true;
     // Reads must hold under a later lock too, and an open walk can see more without a further read.
     if (grant.ok() || !walks_.empty()) checked_reads_.reset();
     if (grant.ok()) {

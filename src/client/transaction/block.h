@@ -139,7 +139,7 @@ class Block : public std::enable_shared_from_this<Block> {
   bool has_claim_ = false;
   size_t lost_tries_ = 0;
   std::optional<size_t> checked_reads_;  // So many held just before the last wait for a lock.
-  std::optional<Result> true_timeout_;   // Of that wait.
+  bool has_timed_out_ = false;           // In that wait.
   bool has_met_holder_ = false;          // A commit has found a name taken that it was to hold.
   bool may_have_applied_ = false;
 };

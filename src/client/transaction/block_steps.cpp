@@ -6,15 +6,13 @@
 namespace larch {
 namespace {
 
-constexpr size_t kTriesBeforeTimeout = 3;
-
 bool has_met_holder(const Result& verdict) {
   return verdict.status == Status::conflict && verdict.number == kLockIsTaken;
 }
 
 Result has_waited_in_vain() {
   return Result::failure(Status::lock_timeout,
-                         "the transaction did not apply: in four tries, what it had read changed while it "
+                         "the transaction did not apply: try after try, what it had read changed while it "
                          "waited out a lock's timeout");
 }
 
@@ -171,10 +169,6 @@ void Block::check_reads(Transaction::Turn turn, const std::shared_ptr<Ending>& e
     if (turn == Transaction::Turn::ended) has_claim_ = false;
     send(std::move(check), Ending::awaiting(ending, [this, ending, turn](Result verdict) {
            has_met_holder_ |= has_met_holder(verdict);
-           // Each further try would wait as long, and lose in the same way.
-           if (verdict.status == Status::conflict && turn == Transaction::Turn::ended && true_timeout_ &&
-               lost_tries_ >= kTriesBeforeTimeout)
-             verdict = *true_timeout_;
            if (verdict.status == Status::conflict && turn == Transaction::Turn::ended && waits_.is_hopeless())
              verdict = has_waited_in_vain();
            if (verdict.status == Status::outcome_unknown) {
@@ -207,14 +201,14 @@ void Block::check_before_wait() {
     if (!verdict.ok()) checked_reads_.reset();
   };
   in_turn(note_verdict, [this](const std::shared_ptr<Ending>& ending) {
-    true_timeout_.reset();
+    has_timed_out_ = false;
     checked_reads_ = transaction_.reads().count();
     check_in_place(Transaction::Turn::kept, ending);
   });
 }
 
 bool Block::was_checked_before_timeout() const {
-  return true_timeout_ && checked_reads_ == transaction_.reads().count();
+  return has_timed_out_ && checked_reads_ == transaction_.reads().count();
 }
 
 void Block::commit(const std::shared_ptr<Ending>& ending, Send send) {
@@ -290,7 +284,7 @@ void Block::retry(const std::shared_ptr<Ending>& ending) {
   finish(ending);
   is_running_ = true;
   failure_.reset();
-  true_timeout_.reset();
+  has_timed_out_ = false;
   waits_.next_try();
   ++lost_tries_;
   if (may_have_applied_) {

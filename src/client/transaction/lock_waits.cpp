@@ -6,6 +6,7 @@ namespace larch::client {
 namespace {
 
 constexpr size_t kMostTriesThatWait = 4;
+constexpr auto kHarmlessWaits = 2s;  // In all. Till then it may as well try on.
 
 }  // namespace
 
@@ -23,6 +24,7 @@ void LockWaits::on_answer(const Lock& shortened, Status status) {
   const auto timeout = shortened.timeout.value_or(0ms);
   if (status != Status::lock_timeout || timeout == 0ms) return;
   waits_[{shortened.mode, shortened.names}].total += timeout;
+  in_all_ += timeout;
   has_waited_ = true;
 }
 
@@ -31,6 +33,8 @@ void LockWaits::next_try() {
   for (auto& [lock, wait] : waits_) wait.uncounted = wait.total;
 }
 
-bool LockWaits::is_hopeless() const { return has_waited_ && tries_that_waited_ + 1 >= kMostTriesThatWait; }
+bool LockWaits::is_hopeless() const {
+  return has_waited_ && tries_that_waited_ + 1 >= kMostTriesThatWait && in_all_ >= kHarmlessWaits;
+}
 
 }  // namespace larch::client

@@ -26,6 +26,7 @@ class LockWaits {
   };
 
   std::map<std::pair<LockMode, std::vector<Key>>, Wait> waits_;
+  std::chrono::milliseconds in_all_{};
   bool has_waited_ = false;
   size_t tries_that_waited_ = 0;  // Before this one.
 };

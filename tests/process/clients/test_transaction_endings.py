@@ -50,20 +50,21 @@ def test_an_exception_whose_reads_cannot_be_checked_does_not_come_out(larch, in_
     in_asyncio(main)
 
 
-@pytest.mark.parametrize("reads_on, expected", [(False, 2), (True, 4)])
+@pytest.mark.parametrize("reads_on, expected", [(False, 2), (True, 6)])
 def test_a_timeout_comes_out_though_the_reads_change_in_every_wait(larch, db, other, reads_on, expected):
     def work(block):
         tries.append(db["ORD"].increment())
         try:
             db["PAT"].lock(timeout=0.01)
         finally:
-            other["ORD"].increment()
+            if len(tries) <= 5:
+                other["ORD"].increment()
             if reads_on:
                 db.get(("PAT",))
 
     tries = []
     assert other.lock(("PAT",))
-    with pytest.raises(larch.LockTimeout):
+    with pytest.raises(larch.LockTimeout, match="within 0.01 s"):
         db.transact(work)
     assert len(tries) == expected
 
@@ -89,7 +90,8 @@ def test_a_try_that_only_read_before_its_timeout_commits_as_of_then(db, other):
         assert tries_with_handled_timeout(db, other, lambda: more(("B",))) == 6
 
 
-def test_a_try_that_writes_after_its_timeout_commits_beside_a_busy_writer(db, other):
+@pytest.mark.parametrize("raises", [False, True])
+def test_a_try_that_goes_on_after_its_timeout_ends_by_the_fourth_beside_a_busy_writer(db, other, raises):
     def count():
         while not is_over.is_set():
             other["ORD"].increment()
@@ -97,15 +99,18 @@ def test_a_try_that_writes_after_its_timeout_commits_beside_a_busy_writer(db, ot
     def work(block):
         tries.append(db.get_many([("ORD",), ("PAT",)]))
         if len(tries) <= 4 and not db.lock(("PAT",), timeout=0.5):
-            db.set(("B",), tries[-1][0])
+            db.increment(("B",), tries[-1][0])
+            if raises:
+                raise KeyError
 
     tries, is_over = [], threading.Event()
     assert other.lock(("PAT",)) and other["ORD"].increment()
     with ThreadPoolExecutor() as pool, ExitStack() as stack:
         stack.callback(is_over.set)
         pool.submit(count)
-        db.transact(work)
-    assert db.get(("B",)) == tries[-1][0]
+        with pytest.raises(KeyError) if raises else ExitStack():
+            db.transact(work)
+    assert db.get(("B",)) == (None if raises else tries[-1][0])
 
 
 def test_only_what_earlier_tries_waited_for_that_lock_counts_towards_a_timeout(db, other):
@@ -123,7 +128,7 @@ def test_only_what_earlier_tries_waited_for_that_lock_counts_towards_a_timeout(d
 
 def test_tries_that_wait_out_ever_new_locks_end_at_the_fourth(larch, db, other):
     def work(block):
-        assert not db.lock(("PAT", db["ORD"].increment()), timeout=0.01)
+        assert not db.lock(("PAT", db["ORD"].increment()), timeout=0.5)
         other["ORD"].increment()
 
     assert other.lock(("PAT",))
