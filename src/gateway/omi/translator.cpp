@@ -81,7 +81,7 @@ class Server final : public Translator {
   // For an answer that needs nothing from the cluster. The lease may have run out unheard, and any read finds
   // out.
   void succeed_if_live(std::string fields = {}) {
-    read_soonest(Get{Key::of("%")}, [this, fields = std::move(fields)](const Result& result) {
+    read_soonest(Get{kPositionNode}, [this, fields = std::move(fields)](const Result& result) {
       result.ok() ? succeed(fields) : fail(result.status);
     });
   }
