@@ -106,6 +106,8 @@ enum class Bug {
   clock_ignores_unlock_all,
   clock_ignores_overlap,
   lock_past_claim,
+  unlock_in_failed_try,
+  keep_undone_writes,
 };
 
 #ifdef LARCH_PLANTED_BUGS

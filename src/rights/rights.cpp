@@ -176,7 +176,7 @@ std::optional<Refusal> Rights::refusal_of(const Read& read) const {
 }
 
 std::optional<Refusal> Rights::refusal_of(const Command& command, std::span<const Key> kept) const {
-  static_assert(std::variant_size_v<Command> == 16, "a new command needs no rights unless this looks at it");
+  static_assert(std::variant_size_v<Command> == 17, "a new command needs no rights unless this looks at it");
   std::optional<Refusal> first;
   const auto require = [&](bool holds, Cause cause, const Key& key) {
     if (!holds && !first) first = refused(cause, key);

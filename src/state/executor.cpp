@@ -273,6 +273,10 @@ std::optional<Result> Executor::execute_checked(Session& session, Command&& comm
             tables_.views.close(session.id, close.view);
             return Result{};
           },
+          [&](GiveUpLease& /*command*/) -> Answer {
+            tables_.sessions.cut_lease(session, tables_.now);
+            return Result{};
+          },
           [&](UnknownCommand& /*command*/) -> Answer { std::abort(); },  // None passes the check.
           [&](CloseSession& /*command*/) -> Answer {
             end_session(session, Phase::closed);

@@ -190,10 +190,16 @@ struct UnknownCommand {
   LARCH_OPEN_FIELDS()
 };
 
+// For a session that is run for a program which has fallen silent. It expires with the next entry.
+struct GiveUpLease {
+  static constexpr unsigned kSince = 7;
+  LARCH_OPEN_FIELDS()
+};
+
 // Positions are stored, so new ones go last. They must be open records.
-using Command =
-    std::variant<Update, Merge, Atomic, Lock, Unlock, UnlockAll, OpenView, CloseView, CloseSession,
-                 PassOnWarning, Batch, RestoreWarning, Commit, CommitPart, RenewView, UnknownCommand>;
+using Command = std::variant<Update, Merge, Atomic, Lock, Unlock, UnlockAll, OpenView, CloseView,
+                             CloseSession, PassOnWarning, Batch, RestoreWarning, Commit, CommitPart,
+                             RenewView, UnknownCommand, GiveUpLease>;
 
 // Throws Error, `invalid` or `limit`, if the command can't be carried out on any database.
 void check(const Command& command);

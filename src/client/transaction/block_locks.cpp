@@ -4,6 +4,8 @@
 #include <span>
 #include <utility>
 
+#include "base/planted.h"
+
 namespace larch::client {
 
 void BlockLocks::on_granted(const Lock& lock, const Result& grant, uint64_t call, AsyncSession& session) {
@@ -101,6 +103,7 @@ std::vector<Command> BlockLocks::end_try(Outcome outcome) {
 }
 
 std::optional<std::vector<Command>> BlockLocks::foresee_end() const {
+  if (planted(Bug::unlock_in_failed_try)) return BlockLocks(*this).end_try(Outcome::committed);
   if (!warnings_.empty() || standing() != unlocked()) return std::nullopt;
   return BlockLocks(*this).end_try(Outcome::unknown);
 }

@@ -1,6 +1,7 @@
 // A block's levels, and its ends.
 #include <utility>
 
+#include "base/planted.h"
 #include "client/transaction/block.h"
 
 namespace larch {
@@ -149,7 +150,7 @@ void Block::end_level(bool keep, const std::shared_ptr<Ending>& ending) {
   std::optional<Result> failure = std::exchange(failure_, std::move(level.failure));
   if (keep && !failure) return transaction_.commit_level();
   if (keep) ending->result = failed_levels_[ending->step] = std::move(*failure);
-  transaction_.roll_back(levels_.size());
+  planted(Bug::keep_undone_writes) ? transaction_.commit_level() : transaction_.roll_back(levels_.size());
   positions_.resize(transaction_.expectations());
   sums_.packed.resize(level.sums);
   walks_.erase(walks_.lower_bound(level.first_walk), walks_.end());

@@ -30,7 +30,7 @@ class Server final : public Translator {
     if (std::exchange(has_given_up_, true)) return;
     busy_ = true;
     // Before format 7 this fails, and the lease has to run out.
-    session_->execute(UnknownCommand{}, [this](const Result& result) {
+    session_->execute(GiveUpLease{}, [this](const Result& result) {
       has_expired_ |= result.ok();
       busy_ = false;
       serve();
