@@ -143,7 +143,6 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
                  "transactions committed in parts", "transactions in conflict", "tries on uncommitted values",
                  "transactions tested by their proofs", "transactions told before their commit",
                  "read-only transactions that took no trip", "conflicts with a rival that applied",
-                 "read-only transactions that took no trip",
                  "blocks committed", "blocks tried again", "lock counts checked for blocks",
                  "runs committed", "runs tried again", "runs that ended before a call",
                  "runs that fell back to awaited calls", "guesses from agents", "commits that kept locks",

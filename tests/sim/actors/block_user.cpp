@@ -1,12 +1,11 @@
 #include "sim/actors/block_user.h"
 
 #include "base/overloaded.h"
+#include "client/client.h"
 #include "sim/describe.h"
 
 namespace larch::sim {
 namespace {
-
-constexpr size_t kMostTries = 5;
 
 template <class T>
 const T* command_in(const BlockUser::Step& step) {
@@ -111,8 +110,10 @@ void BlockUser::end_try() {
   std::vector<const Step*> lasting = has_committed ? standing() : std::vector<const Step*>();
   if (program_.behind) lasting.push_back(&made_.back());
   expect(counts_with(lasting, true), "after a block");
-  if (end.result->status != Status::conflict || ++tries_ == kMostTries)
-    return std::exchange(then_, nullptr)();
+  if (end.result->status != Status::conflict) return std::exchange(then_, nullptr)();
+  if (++tries_ == Session::kMostTries)
+    return timeline_.fail("a block of session #{} starved", caller_.diary().number);
+  if (tries_ == 3) timeline_.tally("fourth tries of blocks");
   timeline_.tally("blocks tried again");
   block_->take(BlockStep::retry, [this](const Result& /*ok*/) { begin_try(); });
 }
