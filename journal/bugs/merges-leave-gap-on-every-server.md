@@ -11,20 +11,18 @@ not wait over 3 s for a listing. A failed write dropped a second of changes, and
 **Fix.** The store is never durable beyond the kept changes, and none is dropped.
 
 - A flush or a stop waits for the keeper, the applier waits at 256 MiB, and the keeper's pins are never revoked.
-- So that small writes seldom meet those waits, the leader begins no large merge while 16 are unlisted. Once a third
-  memtable or 64 MiB are waiting, it also copies none, and large writes trickle.
+- The leader [holds back merges and slows writes](listing-merges-stops-cluster.md) before it comes to those waits.
 - A write that finds the disk full is tried again. Any other failure stops the server, whose restart makes the changes
   again. So does a full disk once writes would have to wait for it.
 - The changes keep 2% of the disk however full it is.
 - A piece out of order, which was never seen, aborted the server. It now leaves a gap, which readers are told of.
 
 **Tests.** `HaveNoGapThoughTheyComeFasterThanTheyAreWritten` and the two after it,
-`OnlyLargeMergesWaitForAFeedThatLags`, `TheFeedKeepsAShareOfAFullDisk` and
+`OnlyHugeMergesWaitForAFeedThatLags`, `TheFeedKeepsAShareOfAFullDisk` and
 `test_servers_that_stop_while_large_merges_are_listed_leave_no_gap`.
 
 **Cost.** A program that merges and kills again and again now runs at the pace of the listing. Backups, rebuilds and
-stops wait for it too. A single merge whose listing outlasts 256 MiB of other changes, or eight memtables, stops all
-writes until it ends. A full disk refuses writes up to 2% sooner.
+stops wait for it too. A full disk refuses writes up to 2% sooner.
 
 **Not chosen.** Making a gap again from the log needs a second store as of before the merge, and under a steady load
 would never catch up.

@@ -7,7 +7,6 @@ namespace {
 constexpr size_t kMostWaiting = 1024;
 constexpr size_t kMostBacklog = 8 << 20;
 constexpr size_t kReaderThreads = 4;
-constexpr size_t kMostUnlistedMerges = 16;
 
 }  // namespace
 
@@ -26,8 +25,7 @@ ChangeService::~ChangeService() {
 }
 
 FeedLag ChangeService::lag() const {
-  if (keeper_.is_pressed()) return FeedLag::holds_bulk_work;
-  return keeper_.unlisted_merges() < kMostUnlistedMerges ? FeedLag::none : FeedLag::holds_merges;
+  return {keeper_.merges_added(), keeper_.merges_listed(), keeper_.room_left()};
 }
 
 // On a disk that is all but full, they keep their size.

@@ -1,13 +1,17 @@
 #pragma once
 
+#include <cstdint>
+#include <optional>
+
 namespace larch::server {
 
-// How far a server's feed of changes is behind its store. Whoever causes that waits, so that the applier, and
-// with it every small write, need not.
-enum class FeedLag {
-  none,
-  holds_merges,     // No large merge begins.
-  holds_bulk_work,  // Nor is any copied, and large writes only trickle.
+// How far a server's feed of changes is behind its store.
+struct FeedLag {
+  // Large merges, since the server started.
+  uint64_t merges_applied = 0;
+  uint64_t merges_listed = 0;
+  // The bytes that may still be written before the applier must wait for the feed. None if that is far off.
+  std::optional<uint64_t> room;
 };
 
 }  // namespace larch::server

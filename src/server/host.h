@@ -40,7 +40,7 @@ class Host {
   virtual void run_admin(wire::ConnectionId connection, wire::AdminCall call) = 0;
   // The host sends the ChangesPage itself.
   virtual void read_changes(wire::ConnectionId /*connection*/, const wire::WantChanges& /*wish*/) {}
-  virtual FeedLag feed_lag() const { return FeedLag::none; }
+  virtual FeedLag feed_lag() const { return {}; }
   // Nobody waits for those replies any more.
   virtual void abandon_admin(wire::ConnectionId /*connection*/) {}
   // In order, and durable before a later run_admin gives anything away. Nothing follows.

@@ -10,6 +10,7 @@ constexpr uint64_t kLeastRoom = 2 * Files::kFileBytes;  // Even on a full disk, 
 constexpr uint64_t kMostUnreportedBytes = 4 << 20;
 constexpr Duration kPause = 4ms;  // Saves the applier most wake-ups, and lets frames compress.
 constexpr Duration kTrimPeriod = 100ms;
+constexpr Duration kWarningPeriod = 10s;
 
 bool may_pass(const std::system_error& error) {
   const int code = error.code().value();
@@ -24,8 +25,8 @@ Keeper::Keeper(storage::Path folder, std::function<uint64_t(uint64_t)> room)
       writer_({.name = "change-keeper"}, [this](auto& batches) { keep(batches); }) {}
 
 void Keeper::close() {
-  if (!is_closing_.exchange(true) && unlisted_merges_ > 0)
-    log::info("waiting until the feed has the nodes of {} large merges", unlisted_merges_.load());
+  if (!is_closing_.exchange(true) && merges_listed_ < merges_added_)
+    log::info("waiting until the feed has the nodes of every large merge");
   settle();
 }
 
@@ -34,19 +35,31 @@ uint64_t Keeper::waiting_bytes() const {
   return added_bytes_ - kept;
 }
 
+std::optional<uint64_t> Keeper::room_left() const {
+  const uint64_t waiting = std::min(waiting_bytes(), kMostWaitingBytes);
+  const uint64_t in_store = room_in_store_;
+  if (waiting <= kMostWaitingBytes / 4 && in_store == UINT64_MAX) return std::nullopt;
+  return std::min(kMostWaitingBytes - waiting, in_store);
+}
+
 void Keeper::add(Batch&& batch) {
   while (waiting_bytes() > kMostWaitingBytes) std::this_thread::sleep_for(kPause);
   added_bytes_ += batch.memory();
-  unlisted_merges_ += batch.merges.size();
+  merges_added_ += batch.merges.size();
   writer_.submit(std::move(batch));
 }
 
-void Keeper::settle(const std::function<bool()>& is_urgent) {
+void Keeper::settle(const storage::RoomLeft& room_in_store) {
+  Instant next_warning = BootClock::now() + kWarningPeriod;
   for (const uint64_t added = added_bytes_; kept_bytes_ < added;) {
+    if (room_left() && BootClock::now() >= next_warning) {
+      log::warning("writes are slowed until the feed of changes has caught up, as with a large merge");
+      next_warning = BootClock::now() + kWarningPeriod;
+    }
     std::this_thread::sleep_for(2 * kPause);
-    if (kept_bytes_ < added && is_urgent()) delays_urgent_flush_ = true;
+    if (kept_bytes_ < added && room_in_store) room_in_store_ = room_in_store().value_or(UINT64_MAX);
   }
-  delays_urgent_flush_ = false;
+  room_in_store_ = UINT64_MAX;
   try {
     files_.sync();
   } catch (const std::system_error& error) {
@@ -67,7 +80,7 @@ void Keeper::keep(std::vector<Batch>& batches) {
     if (!batch.merges.empty() || bytes > kMostUnreportedBytes) report();
     keep(batch);
     bytes += batch.memory();
-    unlisted_merges_ -= batch.merges.size();
+    merges_listed_ += batch.merges.size();
     batch = {};
   }
   report();
@@ -103,7 +116,7 @@ void Keeper::persist(const std::function<void()>& work) {
       if (has_failed) trim();
       return work();
     } catch (const std::system_error& error) {
-      if (!may_pass(error) || is_closing_ || is_pressed()) storage::stop_on_disk_error(error.what());
+      if (!may_pass(error) || is_closing_ || room_left()) storage::stop_on_disk_error(error.what());
       if (!has_failed) log::warning("this server's feed of changes has to wait: {}", error.what());
     }
     std::this_thread::sleep_for(kTrimPeriod);

@@ -2,6 +2,7 @@
 
 #include "base/threads/workers.h"
 #include "feed/kept/files.h"
+#include "storage/rocks/store_options.h"
 
 namespace larch::feed {
 
@@ -22,13 +23,15 @@ class Keeper {
   void add(Batch&& batch);
   // Makes durable what has been added, however long that takes. A restart makes the changes again only from
   // the store's last flush, so this comes before each.
-  void settle(const std::function<bool()>& is_urgent = [] { return false; });
+  void settle(const storage::RoomLeft& room_in_store = {});
   // The same, but a full disk stops the process.
   void close();
 
-  // Whether the applier will soon have to wait, for this or for a flush.
-  bool is_pressed() const { return delays_urgent_flush_ || waiting_bytes() > kMostWaitingBytes / 4; }
-  size_t unlisted_merges() const { return unlisted_merges_; }
+  // The bytes that the applier may still write before it must wait, for this or for a flush. None if that is
+  // far off.
+  std::optional<uint64_t> room_left() const;
+  uint64_t merges_added() const { return merges_added_; }
+  uint64_t merges_listed() const { return merges_listed_; }
   const Files& files() const { return files_; }
 
  private:
@@ -41,10 +44,11 @@ class Keeper {
   Files files_;
   const std::function<uint64_t(uint64_t)> room_;
   std::atomic<bool> is_closing_ = false;
-  std::atomic<bool> delays_urgent_flush_ = false;
+  std::atomic<uint64_t> room_in_store_ = UINT64_MAX;  // While a flush waits for this.
   std::atomic<uint64_t> added_bytes_ = 0;
   std::atomic<uint64_t> kept_bytes_ = 0;
-  std::atomic<size_t> unlisted_merges_ = 0;
+  std::atomic<uint64_t> merges_added_ = 0;
+  std::atomic<uint64_t> merges_listed_ = 0;
   // The writer's.
   Index next_;
   Instant next_trim_;

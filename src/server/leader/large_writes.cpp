@@ -23,10 +23,21 @@ constexpr size_t kIncrementsPerCondition = 16;
 constexpr Duration kWariness = 1s;
 // Of other writes, between two groups with heavy conditions.
 constexpr size_t kMostWindowsOwed = 2;
+constexpr size_t kMostUnlistedMerges = 4;
+// Writes go at the pace that would use up the feed's room in this time, so the less is left, the slower.
+constexpr Duration kTimeForRoom = 20s;
+constexpr uint64_t kLeastRoom = 1 << 20;
+constexpr Duration kMostCredit = 200ms;  // Longer than any wait for a poll.
+constexpr Duration kMostDebt = 2s;
 
 wire::Request* request_in(wire::Message& message) {
   auto* escrowed = std::get_if<wire::Escrowed>(&message);
   return escrowed != nullptr ? &escrowed->request : std::get_if<wire::Request>(&message);
+}
+
+const wire::Request& request_of(const wire::Message& message) {
+  const auto* escrowed = std::get_if<wire::Escrowed>(&message);
+  return escrowed != nullptr ? escrowed->request : std::get<wire::Request>(message);
 }
 
 SessionId take_first(std::deque<SessionId>& sessions) {
@@ -48,7 +59,8 @@ void LargeWrites::submit(Instant now, AttachmentId attachment, wire::Message&& m
   const SessionId session = request->session.id;
   const size_t bytes = codec::size_of(*request);
   if (!held_.contains(session) && !must_await_term(request->command) && !needs_scout(now, request->command) &&
-      (bytes <= parts_.options.large_write || (!is_turn_awaited() && !is_shut(now))))
+      ((bytes <= parts_.options.large_write && !is_paced(request->command)) ||
+       (!is_turn_awaited() && !is_shut(now))))
     return pass(now, {attachment, std::move(message), bytes});
   if (!has_room_for(session, bytes)) {
     ++parts_.counters.refusals;
@@ -75,7 +87,7 @@ bool LargeWrites::has_room_for(SessionId session, size_t bytes) const {
 
 bool LargeWrites::is_shut(Instant now) const {
   return unapplied_.total().heavy >= parts_.options.large_write_window ||
-         (followers_lag_ && now < next_trickle_);
+         (followers_lag_ && now < next_trickle_) || (room_in_feed_ && now < paced_until_);
 }
 
 // Until earlier terms have applied, the store can't tell what it will meet.
@@ -99,6 +111,7 @@ bool LargeWrites::needs_scout(Instant now, const Command& command) const {
 
 bool LargeWrites::takes_turns(const Held& held) const {
   return held.bytes > parts_.options.large_write || held.weight > kHeavy ||
+         is_paced(request_of(held.message).command) ||
          (std::max(held.weight, held.timed_weight) > 0 &&
           unapplied_.total().light >= parts_.options.light_work_window);
 }
@@ -112,6 +125,7 @@ void LargeWrites::send_scout(SessionId session, size_t patience) {
 void LargeWrites::on_scouted(Instant now, const Scouting::OfRequest& scouted, Duration took) {
   if (scouted.errand.patience == SIZE_MAX) --long_scouts_;
   Held& first = held_.at(scouted.session).front();
+  first.had_long_scout = scouted.errand.patience == SIZE_MAX;
   const bool is_slow = scouted.report.of_conditions > 0 && took > kLongestConditions;
   if (scouted.report.gave_up || (is_slow && !std::exchange(first.was_slow, true))) {
     if (long_scouts_ + awaiting_long_scout_.size() >= kMostLongScouts &&
@@ -127,6 +141,7 @@ void LargeWrites::on_scouted(Instant now, const Scouting::OfRequest& scouted, Du
 void LargeWrites::weigh(Instant now, Held& held, const state::Report& report, Duration took) {
   held.is_scouted = true;
   held.is_large_merge = report.is_large_merge;
+  held.is_huge_merge = report.is_large_merge && report.is_huge_merge;
   held.has_heavy_conditions = report.of_conditions > kHeavy;
   held.weight = report.weight + report.of_conditions;
   if (report.of_conditions > 0) held.timed_weight = static_cast<size_t>(took / 1us) * kWeightOfMicrosecond;
@@ -142,7 +157,9 @@ void LargeWrites::advance(Instant now, SessionId session) {
     if (!parts_.attachments.attached(first.attachment)) continue;
     if (must_await_term(command)) return awaiting_term_.push_back(session);
     if (!first.is_scouted && needs_scout(now, command)) return send_scout(session, kHeavy);
-    if (first.is_large_merge && holds_merges_) return awaiting_feed_.push_back(session);
+    if (first.is_large_merge && room_in_feed_) return awaiting_room_in_feed_.push_back(session);
+    if (first.is_huge_merge && (unlisted_.size() >= kMostUnlistedMerges || !awaiting_listing_.empty()))
+      return (first.had_long_scout ? awaiting_listing_ : awaiting_long_scout_).push_back(session);
     if (!takes_turns(first)) continue;
     if (first.weight > kHeavy && is_shut(now) && std::holds_alternative<wire::Escrowed>(first.message))
       deposits_heavy_until_ = now + kWariness;
@@ -163,6 +180,12 @@ void LargeWrites::pass(Instant now, Held&& held) {
   const SessionId session = request.session.id;
   std::optional<Merge> large_merge;
   if (held.is_large_merge) large_merge = std::get<Merge>(request.command);
+  if (held.is_huge_merge) unlisted_.push_back({std::get<Merge>(request.command)});
+  if (room_in_feed_ && takes_turns(held)) {
+    const Duration cost = kTimeForRoom * static_cast<int64_t>(held.bytes) /
+                          static_cast<int64_t>(std::max(*room_in_feed_, kLeastRoom));
+    paced_until_ = std::min(std::max(paced_until_, now - kMostCredit) + cost, now + kMostDebt);
+  }
   UnappliedWork::Work work{.unweighed = held.is_scouted ? 0 : reads_in(request.command)};
   const size_t weight = std::max(held.weight, held.timed_weight);
   if (takes_turns(held)) {
@@ -189,14 +212,28 @@ SessionId LargeWrites::take_next_turn() {
   return session;
 }
 
-void LargeWrites::poll(Instant now, bool followers_lag) {
+void LargeWrites::forget_listed(const FeedLag& feed) {
+  for (HugeMerge& huge : unlisted_) {
+    const bool has_applied = std::ranges::none_of(unapplied_.large_merges(), [&](const Merge& merge) {
+      return merge.source == huge.merge.source && merge.destination == huge.merge.destination;
+    });
+    if (has_applied) huge.number = std::min(huge.number, feed.merges_applied);
+  }
+  std::erase_if(unlisted_, [&](const HugeMerge& huge) { return huge.number <= feed.merges_listed; });
+}
+
+void LargeWrites::poll(Instant now, bool followers_lag, const FeedLag& feed) {
   followers_lag_ = followers_lag;
+  room_in_feed_ = feed.room;
   unapplied_.forget_applied();
+  forget_listed(feed);
   while (!awaiting_term_.empty() && parts_.proposer.first_entry_applied())
     advance(now, take_first(awaiting_term_));
-  while (!awaiting_feed_.empty() && !holds_merges_) {
-    const SessionId session = take_first(awaiting_feed_);
-    held_.at(session).front().is_scouted = false;  // What its scout read may have gone cold.
+  while (!awaiting_room_in_feed_.empty() && !room_in_feed_) advance(now, take_first(awaiting_room_in_feed_));
+  while (!awaiting_listing_.empty() && unlisted_.size() < kMostUnlistedMerges && !room_in_feed_ &&
+         !is_shut(now)) {
+    const SessionId session = take_first(awaiting_listing_);
+    pass_first(now, held_.at(session));
     advance(now, session);
   }
   while (!awaiting_long_scout_.empty() && long_scouts_ < kMostLongScouts) {

@@ -6,6 +6,7 @@
 #include <functional>
 #include <list>
 
+#include "server/feed_lag.h"
 #include "server/leader/attachments.h"
 #include "server/leader/scouting.h"
 #include "server/leader/unapplied_work.h"
@@ -35,10 +36,9 @@ class LargeWrites {
   void submit(Instant now, AttachmentId attachment, wire::Message&& message);
   void on_applied(const state::Outcome& outcome) { merging_ = outcome.merging; }
   void on_scouted(Instant now, const Scouting::OfRequest& scouted, Duration took);
-  // While followers or the feed lag, large writes only trickle.
-  void poll(Instant now, bool followers_lag);
-  // While that is so, no large merge begins.
-  void hold_merges(bool holds) { holds_merges_ = holds; }
+  // While followers lag, large writes only trickle. Only a few huge merges may be unlisted in the feed, and
+  // once that is short of room, no large merge begins and all writes take turns, ever more slowly.
+  void poll(Instant now, bool followers_lag, const FeedLag& feed);
   // Keepers have taken heavy requests that are kept waiting here. A new leader would apply them all at once.
   bool holds_heavy_deposits(Instant now) const { return now < deposits_heavy_until_; }
 
@@ -50,12 +50,21 @@ class LargeWrites {
     // What a scout has found.
     bool is_scouted = false;
     bool is_large_merge = false;
+    bool is_huge_merge = false;
+    bool had_long_scout = false;
     bool was_slow = false;
     bool has_heavy_conditions = false;
     size_t weight = 0;        // Beyond its bytes.
     size_t timed_weight = 0;  // The same, judged by the clock. Too unsure to make it take turns.
   };
 
+  struct HugeMerge {
+    Merge merge;
+    uint64_t number = UINT64_MAX;  // Once it has applied: it is listed when FeedLag counts so many.
+  };
+
+  void forget_listed(const FeedLag& feed);
+  bool is_paced(const Command& command) const { return room_in_feed_ && !updates_of(command).empty(); }
   size_t& held_bytes_like(size_t bytes);
   bool has_room_for(SessionId session, size_t bytes) const;
   bool is_shut(Instant now) const;
@@ -82,14 +91,17 @@ class LargeWrites {
   // Each of those sessions is in one of these, unless its scout is out.
   std::deque<SessionId> awaiting_term_;
   std::deque<SessionId> awaiting_long_scout_;
-  std::deque<SessionId> awaiting_feed_;
+  std::deque<SessionId> awaiting_room_in_feed_;
+  std::deque<SessionId> awaiting_listing_;
   std::deque<SessionId> turns_;
   std::deque<SessionId> turns_of_conditions_;
   size_t long_scouts_ = 0;
   size_t owed_to_writes_ = 0;  // The work that `turns_` may pass before the other line's next turn.
 
   bool followers_lag_ = false;
-  bool holds_merges_ = false;
+  std::optional<uint64_t> room_in_feed_;
+  std::vector<HugeMerge> unlisted_;
+  Instant paced_until_ = Instant::min();
   Instant next_trickle_;
   Instant wary_until_ = Instant::min();  // No read goes unweighed until then.
   Instant deposits_heavy_until_ = Instant::min();

@@ -252,12 +252,12 @@ Instant LeaderTerm::poll(Instant now) {
   escrow_.poll(now);
   // Then all that may add inputs, or want an entry.
   const FeedLag feed_lag = parts_.host.feed_lag();
-  const bool bulk_waits = follower_lag_.poll(now, parts_.raft) || feed_lag == FeedLag::holds_bulk_work;
-  large_writes_.hold_merges(feed_lag != FeedLag::none);
-  large_writes_.poll(now, bulk_waits);
+  const bool followers_lag = follower_lag_.poll(now, parts_.raft);
+  large_writes_.poll(now, followers_lag, feed_lag);
   claims_.expire(now);
-  Instant wake = std::min({lease_grants_.poll(now), gate_.poll(now),
-                           merges_.poll(now, parts_.raft.has_room_to_grow() && !bulk_waits)});
+  Instant wake =
+      std::min({lease_grants_.poll(now), gate_.poll(now),
+                merges_.poll(now, parts_.raft.has_room_to_grow() && !followers_lag && !feed_lag.room)});
   for (LockPrefetch::Fetch& fetch : lock_prefetch_.take_due()) {
     const wire::Reads& reads = fetch.reads;
     if (fetch.is_declined) {

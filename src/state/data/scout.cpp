@@ -8,6 +8,7 @@
 namespace larch::state {
 namespace {
 
+constexpr size_t kReachesOfLongScout = 16;
 constexpr size_t kWeightOfSeek = 1024;
 constexpr size_t kMostWeighed = 4 << 20;  // Heavier updates would be treated no differently.
 
@@ -109,7 +110,10 @@ Report scout(const Terrain& terrain, const Errand& errand, const Options& option
   const size_t most_copied = options.small_merge.bytes + kMaxValueBytes;
   if (const auto* merge = std::get_if<Merge>(&command)) {
     Budget used;
-    pass_through(terrain.tree, Span::subtree(merge->source), terrain.reach, used);
+    const Span source = Span::subtree(merge->source);
+    const size_t reaches = errand.patience == SIZE_MAX ? kReachesOfLongScout : 1;
+    const Budget reach{reaches * terrain.reach.nodes, reaches * terrain.reach.bytes};
+    report.is_huge_merge = pass_through(terrain.tree, source, reach, used) != source.end;
     report.weight += std::min(used.bytes, most_copied);
     report.is_large_merge = used.nodes > options.small_merge.nodes || used.bytes > options.small_merge.bytes;
   }

@@ -26,6 +26,7 @@ struct Report {
   size_t of_conditions = 0;  // Their weight.
   size_t weight = 0;         // Of all else.
   bool is_large_merge = false;
+  bool is_huge_merge = false;  // The scout didn't reach its end. One with all patience goes further.
 };
 
 // What a scout reads.

@@ -48,8 +48,7 @@ class Engine::Listener final : public rocksdb::EventListener {
 
   void OnFlushBegin(rocksdb::DB* /*db*/, const rocksdb::FlushJobInfo& /*flush*/) override {
     const MutexLock lock(engine_.flush_mutex_);
-    if (engine_.before_flush_)
-      engine_.before_flush_([this] { return engine_.unflushed_memtables() >= kUrgentMemtables; });
+    if (engine_.before_flush_) engine_.before_flush_([this] { return engine_.room_in_memtables(); });
   }
   void OnFlushCompleted(rocksdb::DB* /*db*/, const rocksdb::FlushJobInfo& flush) override {
     engine_.durable_index_ = engine_.bookmark(rocksdb::kPersistedTier).index.value;
@@ -227,6 +226,14 @@ uint64_t Engine::property(const std::string& name) const {
   uint64_t value = 0;
   db_->GetIntProperty(name, &value);
   return value;
+}
+
+std::optional<uint64_t> Engine::room_in_memtables() const {
+  const uint64_t waiting = unflushed_memtables();
+  if (waiting < kUrgentMemtables) return std::nullopt;
+  const uint64_t all = kMostMemtables * table_bytes_;
+  return all -
+         std::min(all, waiting * table_bytes_ + property(rocksdb::DB::Properties::kCurSizeActiveMemTable));
 }
 
 void Engine::measure_backlog() {

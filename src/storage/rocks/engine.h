@@ -97,6 +97,7 @@ class Engine {
   class Listener;
 
   uint64_t property(const std::string& name) const;
+  std::optional<uint64_t> room_in_memtables() const;
   void measure_backlog();
   void count_tables();
   void open_tables() const;

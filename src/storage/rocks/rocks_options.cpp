@@ -24,7 +24,6 @@ namespace {
 
 constexpr uint64_t kMiB = 1 << 20;
 constexpr uint64_t kFewestOpenTables = 256;
-constexpr int kMostMemtables = 8;
 
 // RocksDB's own log would hold keys.
 struct SilentLogger final : rocksdb::Logger {

@@ -9,6 +9,7 @@ namespace larch::storage {
 
 // With less than this for each table, a store can neither keep them all open nor cache their indexes.
 inline constexpr uint64_t kMemoryPerTable = 128 << 10;
+inline constexpr int kMostMemtables = 8;
 
 // Memtables, indexes, filters and cached blocks together stay within `memory_bytes`.
 rocksdb::Options rocks_options(uint64_t memory_bytes);

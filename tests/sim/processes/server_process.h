@@ -140,7 +140,7 @@ class ServerProcess final : public Process, private server::Host {
   Time log_stalled_until_{};
   Time store_stalled_until_{};
   Time scouts_stalled_until_{};
-  server::FeedLag feed_lag_ = server::FeedLag::none;
+  server::FeedLag feed_lag_;
   Duration disk_delay_{};
   Duration sync_delay_{};
   bool withholds_revocations_ = false;

@@ -27,21 +27,46 @@ TEST_P(LaggingStore, LargeWritesTrickleWhileEveryFollowerHasOne) {
   EXPECT_LT(time_of_load(), 500ms);
 }
 
-TEST_P(LaggingStore, OnlyLargeMergesWaitForAFeedThatLags) {
+TEST_P(LaggingStore, OnlyHugeMergesWaitForAFeedThatLags) {
   sim::Setup setup = quiet();
   setup.state.small_merge.nodes = 2;
+  setup.state.merge_step.nodes = 1;
   begin(setup);
-  Caller& clinician = open(0);
-  for (int64_t node = 0; node < 5; ++node)
-    ASSERT_TRUE(call(clinician, Update(Set{Key::of("INDEX", node), ""})).ok());
-  leader().set_feed_lag(server::FeedLag::holds_bulk_work);
-  run(100ms);
-  const Pending large = start(open(1), Merge{.destination = Key::of("WORK"), .source = Key::of("INDEX")});
+  Caller& reporter = open(0);
+  Caller& clinician = open(1);
+  Atomic index;
+  for (int64_t node = 0; node < 400; ++node)
+    index.updates.emplace_back(Set{Key::of("INDEX", node % 8, node), ""});
+  ASSERT_TRUE(call(reporter, index).ok());
+  leader().set_feed_lag({.merges_applied = 1});
+  const Merge huge{.destination = Key::of("WORK"), .source = Key::of("INDEX")};
+  for (int round = 0; round < 4; ++round) {
+    ASSERT_TRUE(call(reporter, huge).ok());
+    ASSERT_TRUE(call(reporter, Update(Kill{huge.destination})).ok());
+  }
+  const Pending fifth = start(reporter, huge);
   EXPECT_LT(keep_writing(clinician, 1500ms), 50ms);
   EXPECT_TRUE(call(clinician, Merge{.destination = Key::of("COPY"), .source = Key::of("INDEX", 1)}).ok());
-  EXPECT_FALSE(large->has_value());
-  leader().set_feed_lag(server::FeedLag::none);
-  EXPECT_TRUE(await(large).ok());
+  EXPECT_FALSE(fifth->has_value());
+  leader().set_feed_lag({.merges_applied = 1, .merges_listed = 1});
+  EXPECT_TRUE(await(fifth).ok());
+}
+
+TEST_P(LaggingStore, WritesSlowDownWhileTheFeedIsShortOfRoom) {
+  begin(quiet());
+  Caller& writer = open(0);
+  const auto time_of_notes = [&] {
+    const Time began = now();
+    for (int64_t node = 0; node < 50; ++node)
+      EXPECT_TRUE(call(writer, Update(Set{Key::of("NOTE", node), std::string(6000, 'x')})).ok());
+    return now() - began;
+  };
+  leader().set_feed_lag({.room = 2 << 20});
+  run(100ms);
+  EXPECT_GT(time_of_notes(), 2s);
+  EXPECT_LT(keep_writing(open(1), 1500ms), 200ms);
+  leader().set_feed_lag({});
+  EXPECT_LT(time_of_notes(), 1s);
 }
 
 TEST_P(LaggingStore, ANewLeaderThatHasOneGivesWay) {

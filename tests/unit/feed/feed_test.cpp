@@ -83,7 +83,7 @@ TEST(KeptChanges, HaveNoGapThoughTheyComeFasterThanTheyAreWritten) {
   std::jthread applier([&] {
     for (; entry <= kEntries; ++entry) keeper.add(batch_of(entry, 0, 1 << 20));
   });
-  for (uint64_t before = 0; !keeper.is_pressed() || std::exchange(before, entry) != entry;)
+  for (uint64_t before = 0; !keeper.room_left() || std::exchange(before, entry) != entry;)
     std::this_thread::sleep_for(200ms);
   EXPECT_LT(entry, kEntries);
   may_go_on.count_down();
