@@ -97,6 +97,7 @@ TEST_P(DistantLock, EachSetAndUnlockOfItsHoldersInTurnGetsAReceipt) {
   }
   run(100ms);
   EXPECT_GE(leader().core().counters().receipts, 2 * kTurns - 4);
+  end_in_mid_call();
 }
 
 }  // namespace

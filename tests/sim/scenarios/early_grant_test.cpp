@@ -173,6 +173,7 @@ TEST_P(EarlyGrant, NoneComesOfAnUnlockOfAnotherNameOrMode) {
   begin_with();
   const Unlock unlock = GetParam() % 2 == 0 ? Unlock{{other}} : Unlock{{name}, LockMode::shared};
   EXPECT_FALSE(is_granted_early(queue(*heir), unlock));
+  end_in_mid_call();
 }
 
 TEST_P(EarlyGrant, NoneComesOfARepeatOfAnEarlierUnlock) {
@@ -184,6 +185,7 @@ TEST_P(EarlyGrant, NoneComesOfARepeatOfAnEarlierUnlock) {
   EXPECT_TRUE(await(again).ok());
   run(100ms);
   EXPECT_FALSE(grant->has_value());
+  end_in_mid_call();
 }
 
 TEST_P(EarlyGrant, NoneHidesAHolderThatExpired) {

@@ -16,6 +16,7 @@ void Scenario::TearDown() {
   if (!world_) return;
   world().heal();
   world().audit();
+  if (!failed() && !ends_in_mid_call_) world().audit_leftovers();
   EXPECT_EQ(timeline_.failure(), "");
 }
 

@@ -20,6 +20,7 @@ class Scenario : public testing::TestWithParam<uint64_t> {
 
   void begin(const sim::Setup& setup = quiet());
   void TearDown() override;
+  void end_in_mid_call() { ends_in_mid_call_ = true; }  // So an agent need not have forgotten every call.
 
   Timeline& timeline() { return timeline_; }
   World& world() { return *world_; }
@@ -55,6 +56,7 @@ class Scenario : public testing::TestWithParam<uint64_t> {
  private:
   Timeline timeline_{GetParam(), std::getenv("LARCH_SIM_TRACE") != nullptr};
   std::unique_ptr<World> world_;
+  bool ends_in_mid_call_ = false;
 };
 
 inline auto some_seeds() { return testing::Range<uint64_t>(1, 6); }
