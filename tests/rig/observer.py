@@ -24,7 +24,7 @@ from pathlib import Path
 sys.path[:0] = [str(Path(__file__).resolve().parents[1] / path) for path in ["process", "process/gateways"]]
 
 from cluster import larch  # noqa: E402
-from nemesis import ESCROW_FAULTS, LANES, RECONNECTION, SURVIVED_OUTAGE  # noqa: E402
+from nemesis import ESCROW_FAULTS, LANES, PATIENCE_OF_LOCK, RECONNECTION  # noqa: E402
 from omi_client import Agent  # noqa: E402
 from rig import RELAYS  # noqa: E402
 from small_run import make_faults, run_on_three_servers  # noqa: E402
@@ -263,7 +263,7 @@ def check_locks_given_up(testimony, record):
     for program, moment in testimony.gave_up.items():
         testimony.counts["locks_given_up"] += 1
         seconds = seconds_cut_off(record.read_text(), program, testimony.agents[program], moment)
-        if seconds <= SURVIVED_OUTAGE:
+        if seconds + RECONNECTION <= PATIENCE_OF_LOCK:
             yield f"BROKEN fitting-answers: program {program}'s LOCK gave up in an outage of {seconds:.1f} s"
 
 

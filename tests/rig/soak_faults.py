@@ -6,7 +6,7 @@ import subprocess
 import time
 
 from cluster import larch, wait_for
-from nemesis import RECONNECTION, SURVIVED_OUTAGE, Nemesis
+from nemesis import PATIENCE_OF_LOCK, RECONNECTION, SURVIVED_OUTAGE, Nemesis
 
 AGENT_FAULTS = ["crash_agent", "stop_agent", "freeze_agent", "cut_agent"]
 STEADY_FAULTS = AGENT_FAULTS + ["crash", "stop", "freeze", "power_loss", "slow_disk", "isolate",
@@ -56,7 +56,7 @@ class SoakNemesis(Nemesis):
         """A timed LOCK may give up only in an outage longer than any that is promised to be a mere delay."""
         times = [int(line) / 1e6 for path in self.bed.cancels.iterdir() for line in path.read_text().split()]
         for when in times:
-            assert any(start + SURVIVED_OUTAGE < when < end + RECONNECTION for start, end in self.outages), \
+            assert any(start + PATIENCE_OF_LOCK < when < end + RECONNECTION for start, end in self.outages), \
                 f"a LOCK gave up at {when:.3f}, which none of the outages {self.outages} excuses"
         return len(times)
 
