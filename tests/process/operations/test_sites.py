@@ -43,6 +43,8 @@ def test_with_an_arbiter_the_main_site_is_lost_and_returns_under_load(make_clust
         cut_power(cluster, *at(cluster, "main"))
         assert cluster.client("incr", "^N") == "1"
         assert cluster.leader().site == "standby"
+        said = cluster.admin("status", check=False).stdout
+        assert "the loss of a site may stop the cluster" in said and "the cluster goes on" not in said
         for server in at(cluster, "main"):
             server.start()
         wait_for(lambda: cluster.leader().site == "main", what="the lead to return")
