@@ -125,7 +125,8 @@ std::optional<Parting> RaftImpl::parting_from(ServerId leader, const Epochs& epo
   if (nearest.term != theirs.follows_term)
     parting.kept = std::min(
         {parting.kept, theirs.committed, own.epochs.first_beyond(epochs).value_or(theirs).committed});
-  const bool had_keepers = parting.forced || own.spans_sites() || own.is_voter(leader);
+  const Member* leading = own.find(leader);
+  const bool had_keepers = parting.forced || own.spans_sites() || leading == nullptr || leading->is_elector();
   parting.is_exact = theirs.follows && parting.kept == theirs.follows && !had_keepers;
   if (planted(Bug::part_by_index)) parting.kept = std::min(log_.last().index, theirs.follows);
   const bool has_voted = is_fenced() ? role == Role::voter : writes_.forcing().term == theirs.term;

@@ -194,15 +194,18 @@ void write_list(storage::DataFolder& folder, const consensus::Parting& parting, 
   list.put(fmt::format("; What server {} had, and the {} that began epoch {} lost. Oldest first.",
                        folder.server().value, parting.cause(), parting.epoch));
   list.put("; The last few may never have been acknowledged.");
-  if (!survivors.are_all) list.put("; The first few may have survived, so look before you enter them again.");
+  // Only this server's own log says which call made a change.
+  const bool lacks_calls = !parting.is_exact && parting.kept < folder.recovered().start.index &&
+                           folder.log().read_with_kept(parting.kept + 1, parting.kept + 1, 1).empty();
+  if (!survivors.are_all || lacks_calls)
+    list.put("; The first few may have survived, so look before you enter them again.");
   const consensus::Recovered& disk = folder.recovered();
   const std::optional<Index> listed = listed_after(folder);
   const Index last = std::min(std::max(disk.last(), disk.store.index), listed.value_or(Index{UINT64_MAX}));
   const Index after = std::min(parting.kept, last);
   const std::optional<consensus::Entry> deposits = listed ? std::nullopt : entry_of_deposits(disk, parting);
-  if (!parting.is_exact)
-    for_each_entry(folder, after, last,
-                   [&](const consensus::Entry& entry) { list.pass_over_survivors_in(entry); });
+  for_each_entry(folder, after, last,
+                 [&](const consensus::Entry& entry) { list.pass_over_survivors_in(entry); });
   if (deposits) list.pass_over_survivors_in(*deposits);
   list_stored(folder, after, folder.has_lost_store() ? last : std::min(last, disk.store.index), list);
   if (!folder.has_lost_store()) {

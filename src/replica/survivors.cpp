@@ -23,7 +23,7 @@ class ClustersHistory : public NewHistory {
       : client_({{parting.leader, parting.leaders_address}}, std::move(tls)),
         self_(self),
         is_removed_(parting.is_removed),
-        source_(parting.is_removed ? parting.leader : ServerId{}) {}
+        source_(parting.leader) {}
 
   std::vector<consensus::Entry> read_from(Index first) override {
     if (is_removed_) return {};  // The log is for members.
@@ -113,12 +113,12 @@ std::unique_ptr<NewHistory> ask_the_cluster(const consensus::Parting& parting, s
 
 Survivors find_survivors(storage::DataFolder& folder, const consensus::Parting& parting, NewHistory& theirs) {
   Survivors found{.kept = parting.kept, .are_all = parting.is_exact};
-  if (parting.is_exact || !parting.follows) return found;
+  if (!parting.follows) return found;
   log::info("asking the cluster which writes after entry {} have survived", parting.kept.value);
   const Index last = parting.follows + 1;
   found.last_calls = theirs.last_calls(last);
-  found.are_all = found.last_calls.has_value();
-  std::set<Call> sought = found.are_all ? std::set<Call>() : calls_to_give_up(folder, parting.kept);
+  found.are_all = found.are_all || found.last_calls;
+  std::set<Call> sought = found.last_calls ? std::set<Call>() : calls_to_give_up(folder, parting.kept);
   const auto find_in = [&](const consensus::Entry& entry) {
     for_each_call(entry, [&](const Call& call) {
       if (sought.erase(call) > 0) found.calls.insert(call);
@@ -126,7 +126,8 @@ Survivors find_survivors(storage::DataFolder& folder, const consensus::Parting& 
   };
   // Most deposits were logged long before the parting.
   if (!sought.empty()) for_each_entry(folder, folder.recovered().start.index, parting.kept, find_in);
-  for (Index next = parting.kept + 1; next <= last && (!sought.empty() || next == found.kept + 1);) {
+  for (Index next = parting.kept + 1;
+       next <= last && (!sought.empty() || (next == found.kept + 1 && next < last));) {
     const std::vector<consensus::Entry> entries = theirs.read_from(next);
     if (entries.empty()) return found;
     for (const consensus::Entry& entry : entries) {

@@ -45,7 +45,6 @@ class NewHistory {
 std::unique_ptr<NewHistory> ask_the_cluster(const consensus::Parting& parting, std::shared_ptr<net::Tls> tls,
                                             ServerId self);
 
-// It asks nothing if the parting is exact.
 Survivors find_survivors(storage::DataFolder& folder, const consensus::Parting& parting, NewHistory& theirs);
 
 }  // namespace larch::replica

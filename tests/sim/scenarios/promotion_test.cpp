@@ -620,6 +620,9 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RandomPromotion,
                                                                         ? std::getenv("LARCH_SIM_PROMOTIONS")
                                                                         : "40")));
 
+// In these, the heirs have writes that the old site logged later.
+INSTANTIATE_TEST_SUITE_P(MidMove, RandomPromotion, testing::Values<uint64_t>(52, 79, 142));
+
 TEST_P(RandomPromotion, IsKilledRunAgainAndRacesWithTheOldSite) {
   begin_busy(random().one_of(
       {"vvv|rrr", "vvv|rrr", "vvv|rr", "vva|rr", "vvvaa|rrr", "vvv|vv", "vv|vv|a", "vvv|rr|rr"}));

@@ -35,7 +35,12 @@ void copy_to(storage::DataFolder& real, Folder& folder) {
     all.nodes.emplace(cursor->key(), cursor->value());
   if (all.bookmark.index) real.store()->write(all);
 
-  const MemoryLog& log = folder.log;
+  // The kept log goes too, as if it had not been dropped yet.
+  MemoryLog& log = folder.log;
+  while (all.bookmark.index && log.kept.contains(log.start.index) && log.kept.contains(log.start.index - 1)) {
+    log.entries.push_front(log.kept.at(log.start.index));
+    log.start = log.kept.at(log.start.index - 1).id();
+  }
   consensus::WriteBatch batch{.hard_state = log.hard_state,
                               .deposits = log.deposits,
                               .restart_after = log.start,

@@ -23,7 +23,7 @@ consensus::Entry entry_at(Index index) {
 // Its log ends at entry 3, and it has calls 3 and 4 in escrow. The cluster went on far beyond those.
 class KeeperFarBehind : public testing::Test, private NewHistory {
  protected:
-  Survivors find() {
+  Survivors find(bool seems_exact = false) {
     const storage::Identity identity{"cluster", {1}};
     const storage::FolderOptions options{.witness_folder = scratch_.path()};
     storage::DataFolder::form(scratch_ / "data", identity, {.members = {{.id = {1}}, {.id = {2}}}});
@@ -32,7 +32,8 @@ class KeeperFarBehind : public testing::Test, private NewHistory {
         .write_log(std::array{
             consensus::WriteBatch{.deposits = deposits, .entries = {entry_at({2}), entry_at({3})}}});
     storage::DataFolder folder(scratch_ / "data", identity, options);
-    return find_survivors(folder, {.kept = {3}, .loses_deposits = true, .follows = {10'000}}, *this);
+    return find_survivors(
+        folder, {.kept = {3}, .is_exact = seems_exact, .loses_deposits = true, .follows = {10'000}}, *this);
   }
 
   std::optional<state::LastCalls> last_calls_;
@@ -53,6 +54,10 @@ TEST_F(KeeperFarBehind, ReadsTheLogOnlyUntilItHasFoundItsDeposits) {
   const Survivors found = find();
   EXPECT_TRUE(found.are_all && found.include(kSession, {3}) && found.include(kSession, {4}));
   EXPECT_EQ(reads_, 1);
+}
+
+TEST_F(KeeperFarBehind, AsksThoughItsOwnLogShowsNoKeeperAmongTheHeirs) {
+  EXPECT_TRUE(find(true).include(kSession, {4}));
 }
 
 TEST_F(KeeperFarBehind, KnowsItsSurvivorsAfterTheLogHasGone) {
