@@ -9,7 +9,6 @@ warning.
 
 **Fix.** It goes by those that wait, and refuses if another has data.
 
-**Tests.** `test_voters_that_are_formed_again_wait_for_a_lone_replica` checks the warning. Only the tester's script
-checks the refusal.
+**Tests.** `Resuming.FoundersIsRefusedBesideAServerWithData`.
 
 **Cost.** None.

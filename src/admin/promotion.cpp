@@ -326,4 +326,32 @@ Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const s
   return plan;
 }
 
+Resuming plan_resuming(const ClusterStatus& cluster) {
+  const auto has_data = [](const ServerStatus& server) { return server.last_index > Index{1}; };
+  Resuming plan{.is_founding = true};
+  bool has_voter = false;
+  for (const ServerStatus& server : cluster.servers) {
+    // Then it must stay fenced, or go on waiting.
+    const auto knows_better = [&](const ServerStatus& other) {
+      return (other.has_unfinished_promotion ? other.finished_promotion : other.promotion) > server.last_term;
+    };
+    if (!(server.awaits_standby || server.has_unfinished_promotion) ||
+        std::ranges::any_of(cluster.servers, knows_better))
+      continue;
+    const bool votes = server.awaits_standby || server.membership.is_voter(server.id);
+    plan.servers.insert(votes ? plan.servers.end() : plan.servers.begin(), server.id);
+    has_voter = has_voter || votes;
+    if (votes && has_data(server)) plan.is_founding = false;
+  }
+  if (cluster.leader || !has_voter)
+    throw std::runtime_error(
+        "nothing was changed: no server waits for a standby's answer; see `larch status`");
+  if (const auto holder = std::ranges::find_if(cluster.servers, has_data);
+      plan.is_founding && holder != cluster.servers.end())
+    throw std::runtime_error(
+        fmt::format("nothing was changed: the voters are empty, and server {} has data. Let them reach it",
+                    holder->id.value));
+  return plan;
+}
+
 }  // namespace larch::admin

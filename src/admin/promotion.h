@@ -42,4 +42,13 @@ struct Promotion {
 Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const std::string& home,
                          const std::vector<std::string>& not_promoted = {});
 
+// What `larch site resume` would do.
+struct Resuming {
+  std::vector<ServerId> servers;  // Heirs first, since they refuse once they have voted.
+  bool is_founding = false;
+};
+
+// Throws std::runtime_error with the reason if it must do nothing.
+Resuming plan_resuming(const ClusterStatus& cluster);
+
 }  // namespace larch::admin

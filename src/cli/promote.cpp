@@ -182,47 +182,17 @@ void promote(const config::Config& config, const Arguments& given) {
   if (promotion.way == Way::forced) part_with_silent_arbiters(client);
 }
 
-// True if those that wait are founders.
-bool check_can_resume(const admin::ClusterStatus& cluster) {
-  using admin::ServerStatus;
-  const auto waits = [&](const ServerStatus& server) {
-    const auto knows_better = [&](const ServerStatus& other) {
-      return (other.has_unfinished_promotion ? other.finished_promotion : other.promotion) > server.last_term;
-    };
-    return (server.awaits_standby ||
-            (server.has_unfinished_promotion && server.membership.is_voter(server.id))) &&
-           std::ranges::none_of(cluster.servers, knows_better);
-  };
-  if (cluster.leader || std::ranges::none_of(cluster.servers, waits))
-    throw std::runtime_error(
-        "nothing was changed: no server waits for a standby's answer; see `larch status`");
-  const auto has_data = [](const ServerStatus& server) { return server.last_index > Index{1}; };
-  if (std::ranges::any_of(cluster.servers,
-                          [&](const ServerStatus& server) { return waits(server) && has_data(server); }))
-    return false;
-  if (const auto holder = std::ranges::find_if(cluster.servers, has_data); holder != cluster.servers.end())
-    throw std::runtime_error(
-        fmt::format("nothing was changed: the voters are empty, and server {} has data. Let them reach it",
-                    holder->id.value));
-  return true;
-}
-
 void resume(const config::Config& config, const Arguments& given) {
   admin::Client client(config);
   const admin::ClusterStatus cluster = admin::summarize(client.survey());
-  take_word(given, check_can_resume(cluster)
+  const admin::Resuming resuming = admin::plan_resuming(cluster);
+  take_word(given, resuming.is_founding
                        ? "This begins an EMPTY database. Make sure that no silent replica holds any data. "
                        : "Make sure that the silent site was not promoted, and is off if its promotion was "
                          "begun, or two sites will serve. ");
   const Term term = admin::term_beyond_reach(cluster, std::chrono::system_clock::now());
-  // Heirs first, since they refuse once they have voted.
-  for (const bool has_vote : {false, true}) {
-    for (const admin::ServerStatus& server : cluster.servers) {
-      if ((server.awaits_standby || server.has_unfinished_promotion) &&
-          server.membership.is_voter(server.id) == has_vote)
-        client.call(server.id, "resume", nlohmann::json{{"term", term.value}}.dump());
-    }
-  }
+  for (const ServerId id : resuming.servers)
+    client.call(id, "resume", nlohmann::json{{"term", term.value}}.dump());
   const auto needs_forcing = [](const admin::ClusterStatus& now) {
     return std::ranges::any_of(now.servers, [](const admin::ServerStatus& server) {
       return server.advice.find("force-verified") != std::string::npos;

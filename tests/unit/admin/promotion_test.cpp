@@ -98,5 +98,28 @@ TEST_F(PassingSilence, NeedsAWordAfterAnotherSitesFenceButNotAfterItsOwn) {
   EXPECT_THAT(refusal(), EndsWith("add --not-promoted main"));
 }
 
+ServerStatus voter(ServerId id, Term last_term, Index last_index) {
+  return {.id = id,
+          .reachable = true,
+          .last_term = last_term,
+          .last_index = last_index,
+          .membership = {.members = {{.id = id}}}};
+}
+
+TEST(Resuming, APromotedSiteLeavesTheOldOneFenced) {
+  ServerStatus old = voter({1}, {2}, {20});
+  ServerStatus promoted = voter({4}, {500}, {30});
+  old.promotion = promoted.promotion = promoted.finished_promotion = {500};
+  old.has_unfinished_promotion = promoted.awaits_standby = true;
+  EXPECT_THAT(plan_resuming({.servers = {old, promoted}}).servers, testing::ElementsAre(promoted.id));
+}
+
+TEST(Resuming, FoundersIsRefusedBesideAServerWithData) {
+  ServerStatus founder = voter({1}, {1}, {1});
+  founder.awaits_standby = true;
+  EXPECT_TRUE(plan_resuming({.servers = {founder}}).is_founding);
+  EXPECT_THROW(plan_resuming({.servers = {founder, voter({4}, {2}, {20})}}), std::runtime_error);
+}
+
 }  // namespace
 }  // namespace larch::admin
