@@ -27,47 +27,46 @@ class ClustersHistory : public NewHistory {
 
   std::vector<consensus::Entry> read_from(Index first) override {
     if (is_removed_) return {};  // The log is for members.
-    const auto body = ask("log_read", {{"first", first.value}, {"bytes", bytes_}});
+    const std::string wanted = nlohmann::json{{"first", first.value}, {"bytes", bytes_}}.dump();
     bytes_ = std::min(2 * bytes_, kMostPieceBytes);
-    return body ? codec::decode<LogPiece>(*body).entries : std::vector<consensus::Entry>();
-  }
-
-  std::optional<state::LastCalls> last_calls(Index entry) override {
-    const auto body = ask("last_calls", {{"entry", entry.value}});
-    return body ? std::optional(codec::decode<state::LastCalls>(*body)) : std::nullopt;
-  }
-
- private:
-  // None if no server has that, or knows the verb.
-  std::optional<std::string> ask(const std::string& verb, const nlohmann::json& arguments) {
-    const auto may_come = [](const admin::Answer& answer) {
-      return answer.status != Status::view_lost && answer.status != Status::invalid;
-    };
     // A survey waits for every silent member.
-    if (source_) {
-      admin::Answer answer = client_.ask(source_, verb, arguments.dump(), kPatience);
-      if (answer.status == Status::ok) return std::move(answer.body);
-      if (is_removed_ && may_come(answer)) {
-        std::this_thread::sleep_for(1s);  // The next hello brings another try.
-        throw OutOfReach();
-      }
-      if (is_removed_) return std::nullopt;
-    }
+    admin::Answer answer = client_.ask(source_, "log_read", wanted, kPatience);
+    if (answer.status == Status::ok) return codec::decode<LogPiece>(answer.body).entries;
     for (const Instant deadline = BootClock::now() + kPatience; BootClock::now() < deadline;
          std::this_thread::sleep_for(admin::kRetryPause)) {
       const admin::ClusterStatus cluster = admin::summarize(client_.survey());
       if (!cluster.leader) break;
-      bool is_worth_waiting = false;
+      bool may_come = false;
       for (const ServerId source : sources_of_log(cluster, self_)) {
         if (source != cluster.leader && !cluster.find(source)->sound) continue;
         source_ = source;
-        admin::Answer answer = client_.ask(source, verb, arguments.dump(), kPatience);
-        if (answer.status == Status::ok) return std::move(answer.body);
-        is_worth_waiting = is_worth_waiting || may_come(answer);
+        answer = client_.ask(source, "log_read", wanted, kPatience);
+        if (answer.status == Status::ok) return codec::decode<LogPiece>(answer.body).entries;
+        may_come = may_come || answer.status != Status::view_lost;
       }
-      if (!is_worth_waiting) return std::nullopt;
+      if (!may_come) return {};
     }
     throw OutOfReach();
+  }
+
+  std::optional<state::LastCalls> last_calls(Index entry) override {
+    if (!is_removed_ && runs_an_earlier_release()) return std::nullopt;
+    const std::string wanted = nlohmann::json{{"entry", entry.value}}.dump();
+    for (const Instant deadline = BootClock::now() + 1s; BootClock::now() < deadline;
+         std::this_thread::sleep_for(admin::kRetryPause)) {
+      const admin::Answer answer = client_.ask(source_, "last_calls", wanted, kPatience);
+      if (answer.status == Status::ok) return codec::decode<state::LastCalls>(answer.body);
+      if (answer.status == Status::view_lost) return std::nullopt;
+    }
+    throw OutOfReach();
+  }
+
+ private:
+  // That would hang up on a verb that it doesn't know.
+  bool runs_an_earlier_release() {
+    const admin::Answer answer = client_.ask(source_, "status", "{}");
+    if (answer.status != Status::ok) throw OutOfReach();
+    return nlohmann::json::parse(answer.body).value("newest_format", 0U) < state::kFormat7;
   }
 
   admin::Client client_;
