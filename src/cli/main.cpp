@@ -54,7 +54,8 @@ int run(int argc, char** argv) {
   for (const auto add : Subcommands::all()) add(larch);
   keep_environment_for_chosen(larch);
   read_integers_as_decimal(larch);
-  larch.footer("Exit codes: 0 done, 1 failed, 2 bad usage.");
+  larch.footer(
+      "Exit codes: 0 done, 1 failed, 2 bad usage, 3 a write may have applied. Some commands have others.");
   try {
     larch.parse(argc, argv);
   } catch (const CLI::RuntimeError& error) {

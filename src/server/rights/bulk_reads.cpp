@@ -10,8 +10,9 @@ namespace larch::server {
 namespace {
 
 constexpr size_t kMostReadings = 1 << 16;
-// A cache also fetches what its program never reads.
-constexpr size_t kFilledForEachByteRead = 4;
+constexpr size_t kOverAPage = kPageBytes + 1;
+// Plain reads add up in any busy program, and a cache fetches what is never read.
+constexpr size_t kPlainBytesForOne = 4;
 
 std::string_view global_of(std::string_view key) { return Scanner(key).word().substr(0, kMaxNameLength); }
 
@@ -23,44 +24,45 @@ std::string words_for(const Key& root) {
 
 }  // namespace
 
-BulkReads::Reading& BulkReads::reading_of(Path path, SessionId session, std::string_view key) {
+void BulkReads::count(Reader reader, size_t bytes) {
   if (readings_.size() == kMostReadings) readings_.clear();
-  Reading& reading = readings_[{path, session, std::string(global_of(key))}];
+  auto& [key, reading] = *readings_.try_emplace(std::move(reader)).first;
   reading.is_recent = true;
-  return reading;
-}
-
-void BulkReads::note(Reading& reading, Path path, SessionId session, const Key& root) {
-  if (std::exchange(reading.is_recorded, true)) return;
-  lines_.emplace_back(path, session ? fmt::format("extract {}, in session {}", words_for(root), session.value)
-                                    : "read the changes of " + words_for(root));
+  reading.bytes += bytes;
+  if (reading.bytes < kOverAPage || std::exchange(reading.is_recorded, true)) return;
+  const auto& [path, session, what] = key;
+  lines_.emplace_back(path, session ? fmt::format("extract {}, in session {}", what, session.value)
+                                    : "read the changes of " + what);
 }
 
 void BulkReads::on_read(const ReadJob& job) {
   const wire::Reads& reads = job.reads;
   const Path path{{reads.came_by.first}, {reads.came_by.second}};
-  const auto count = [&](const Key& root, size_t bytes, bool has_view) {
-    Reading& reading = reading_of(path, reads.session.id, root.bytes);
-    reading.bytes += bytes;
-    if (has_view || reading.bytes > kPageBytes) note(reading, path, reads.session.id, root);
+  const auto count_plain = [&](const Key& key, size_t bytes) {
+    count({path, reads.session.id, fmt::format("much of ^{}", global_of(key.bytes))},
+          bytes / kPlainBytesForOne);
   };
+  // A page or a fill that holds all that it was asked for is a plain read, such as of a chart.
+  const std::optional<wire::Fill>& fill = job.answers.fill;
+  const bool fills_part = reads.fill && fill && !fill->span.empty() && fill->span != reads.fill->bounds;
   for (size_t i = 0; i < job.answers.results.size(); ++i) {
     const Result& result = job.answers.results[i];
-    const auto* page = std::get_if<Page>(&reads.reads[i]);
-    // One page that holds all of its subtree is a plain read, such as of a chart.
-    if (page != nullptr && result.ok() && (page->view || result.flag || !page->after.empty()))
-      count(page->root, result.nodes.packed.size(), page->view != ViewId{});
+    if (!result.ok()) continue;
+    if (const auto* page = std::get_if<Page>(&reads.reads[i])) {
+      if (page->view || result.flag || !page->after.empty())
+        count({path, reads.session.id, words_for(page->root)},
+              page->view ? kOverAPage : result.nodes.packed.size());
+    } else if (const auto* get = std::get_if<Get>(&reads.reads[i])) {
+      if (result.value) count_plain(get->key, result.value->size());
+    } else if (!result.key.empty()) {  // A step in order. The cache answers the next ones from its fill.
+      count_plain(result.key, i == 0 && fills_part ? reads.fill->budget : result.key.bytes.size());
+    }
   }
-  // Likewise a fill that holds all of its bounds.
-  const std::optional<wire::Fill>& fill = job.answers.fill;
-  if (reads.fill && fill && !fill->span.empty() && fill->span != reads.fill->bounds)
-    count({std::string(global_of(fill->span.begin)) + '\0'}, reads.fill->budget / kFilledForEachByteRead,
-          false);
 }
 
 void BulkReads::on_feed(Path path, const std::vector<Key>& roots) {
   for (const Key& root : roots.empty() ? std::vector<Key>(1) : roots)
-    note(reading_of(path, {}, root.bytes), path, {}, root);
+    count({path, {}, words_for(root)}, kOverAPage);
 }
 
 void BulkReads::poll(Instant now, LeaderTerm* leader) {

@@ -26,10 +26,10 @@ class BulkReads {
     bool is_recorded = false;
     size_t bytes = 0;  // In this minute.
   };
-  using Reader = std::tuple<Path, SessionId, std::string>;  // With a global's name. The feed has no session.
+  using Reader =
+      std::tuple<Path, SessionId, std::string>;  // With what is read, in words. The feed has no session.
 
-  Reading& reading_of(Path path, SessionId session, std::string_view key);
-  void note(Reading& reading, Path path, SessionId session, const Key& root);
+  void count(Reader reader, size_t bytes);
 
   Scribe& scribe_;
   std::map<Reader, Reading> readings_;

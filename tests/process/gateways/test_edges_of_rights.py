@@ -65,7 +65,31 @@ def test_walks_of_every_shape_are_recorded_and_a_chart_is_not(cluster, package):
         for name, walk in walks.items():
             assert walk(db, name) == 6000
     wait_for(lambda: any("^STEPS" in line for line in lines_of_ward(cluster)), what="the last line")
-    assert {line.split(",")[0] for line in lines_of_ward(cluster)} == {f"extract ^{name}" for name in walks}
+    assert {line.split(",")[0] for line in lines_of_ward(cluster)} == {
+        "extract ^FROM", "extract ^INSIDE", "extract much of ^STEPS"}
+
+
+@pytest.mark.parametrize("cache", ["256MiB", "0"])
+def test_neither_a_few_gets_nor_one_chart_stand_for_a_whole_global(make_cluster, package, cache):
+    cluster = make_cluster(options=["--cache", cache])
+
+    def lines():
+        return [what.split(",")[0] for _, what in record(cluster) if what.startswith("extract")]
+
+    with package.connect(cluster.agents[0].socket) as db:
+        with db.deferred():
+            for number in range(1, 6001):
+                db.set(("PAT", 5, number), "x" * 100)
+                db.set(("PAT", 10 + number), "x" * 500)
+                db.set(("LAB", number), "x" * 500)
+        for number in range(100):
+            db.get(("PAT", 11 + number * 59))
+        assert len(list(db.walk(("PAT", 5)))) < len(list(db.walk(("PAT",))))
+        reference = ("LAB",)
+        while reference := db.query(reference):
+            db.get(reference)
+    wait_for(lambda: "extract much of ^LAB" in lines(), what="the last line")
+    assert lines() == ["extract part of ^PAT", "extract ^PAT", "extract much of ^LAB"]
 
 
 def test_a_reader_of_the_feed_is_recorded(cluster):
