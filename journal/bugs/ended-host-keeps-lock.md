@@ -6,10 +6,10 @@
 
 **Cause.** The client's thread lived on, and renewed the lease.
 
-**Fix.** Once the thread that loaded the engine has ended, a watcher exits the process when only Larch's threads are left.
+**Fix.** Once the thread that loaded the engine has ended, a watcher exits the process when only Larch's threads are left. A C or C++ program that ends so is no longer renewed.
 
-**Tests.** `test_a_program_that_calls_in_to_m_is_served_too[last_thread]`.
+**Tests.** `test_a_program_that_calls_in_to_m_is_served_too[last_thread]`, and `test_a_program_whose_last_thread_has_ended_loses_its_locks`.
 
 **Cost.** None.
 
-**Left.** A C or C++ program that makes its own client must still close it.
+**Left.** A C or C++ program must still close its client to exit. If it has used callbacks, it keeps its locks too, since it may be living on in those.

@@ -3,6 +3,7 @@
 
 #include "client/client.h"
 #include "client/loop/undisturbed.h"
+#include "client/session_link.h"
 
 namespace larch {
 std::optional<std::string> Session::get(Key key) { return or_throw(read(Get{std::move(key)})).value; }
@@ -54,8 +55,17 @@ Grant Session::hold(std::vector<Key> names, Timeout timeout, LockMode mode) {
 }
 
 Ticket Session::start_hold(Lock lock) {
-  if (!block_) throw Error(Status::invalid, "only a transaction can hold a lock until its end");
-  return start(Command(Commit{.locks = {BriefLock{std::move(lock)}}}));
+  if (block_) return start(Command(Commit{.locks = {BriefLock{std::move(lock)}}}));
+  // It fails in its turn, so that the calls behind it are aborted.
+  Ticket ticket(link_->driver(), link_->queue(), link_->shared_from_this());
+  const client::Driver::Guard guard = link_->driver().guard();
+  const uint64_t before = link_->queue().last_serial();
+  link_->queue().add(
+      Command(std::move(lock)), ticket.completion(),
+      {.ticket = ticket.life(),
+       .refusal = Result::failure(Status::invalid, "only a transaction can hold a lock until its end")});
+  ticket.set_receipt(link_->receipt(before, nullptr));
+  return ticket;
 }
 
 ScopedLock Session::scoped_lock(std::vector<Key> names, Timeout timeout, LockMode mode) {

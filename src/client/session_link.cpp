@@ -1,5 +1,7 @@
 #include "client/session_link.h"
 
+#include "client/loop/exits.h"
+
 namespace larch {
 
 using client::CancelsHeld;
@@ -28,6 +30,7 @@ Connection::~Connection() {
 SessionLink::SessionLink(std::shared_ptr<Connection> connection, SessionOptions options)
     : connection_(std::move(connection)) {
   if (options.is_alive) throw Error(Status::invalid, "is_alive is only for an AsyncClient");
+  options.is_alive = [] { return !client::has_program_ended(); };
   if (options.on_state) {
     on_state_ = std::make_shared<std::function<void(SessionState)>>(std::move(options.on_state));
     // The session doesn't call it once its handle is gone.

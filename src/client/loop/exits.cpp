@@ -4,7 +4,10 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdlib>
+#include <filesystem>
+#include <fstream>
 #include <utility>
 #include <vector>
 
@@ -69,10 +72,20 @@ void finish_callbacks() {
   }
 }
 
+std::atomic<bool>& has_main_thread_ended() {
+  static std::atomic<bool> has_ended = false;
+  return has_ended;
+}
+
 // exit() destroys its own thread's thread_locals before any static, whereas an atexit handler runs after the
 // statics that are younger than itself. Only for the main thread does the end of those mean an exit.
 bool watch_main_thread() noexcept {
   struct Watch {
+    Watch() {  // pthread_exit runs only such a destructor there.
+      pthread_key_t key{};
+      if (::pthread_key_create(&key, [](void* /*mark*/) { has_main_thread_ended() = true; }) == 0)
+        ::pthread_setspecific(key, &has_main_thread_ended());
+    }
     ~Watch() { finish_callbacks(); }
   };
   if (::gettid() != ::getpid()) return false;
@@ -84,6 +97,20 @@ bool watch_main_thread() noexcept {
 [[maybe_unused]] const bool kWatchedFromStart = watch_main_thread();
 
 }  // namespace
+
+bool may_have_program_thread() try {
+  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    std::string status;
+    std::getline(std::ifstream(task.path() / "stat"), status);
+    if (status.find(kThreadName) == std::string::npos && status.find(") Z ") == std::string::npos)
+      return true;
+  }
+  return false;
+} catch (const std::exception&) {
+  return true;
+}
+
+bool has_program_ended() { return has_main_thread_ended() && !may_have_program_thread(); }
 
 void watch_for_exit() {
   watch_main_thread();

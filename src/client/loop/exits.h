@@ -10,6 +10,10 @@ class Completions;
 
 inline constexpr const char* kThreadName = "larch-client";
 
+// One of another name. It can miss one while another ends.
+bool may_have_program_thread();
+bool has_program_ended();  // By that, though the process has not. It is quick while the main thread lives.
+
 // When a client is made.
 void watch_for_exit();
 // With signals held back. False if the exit has already begun.

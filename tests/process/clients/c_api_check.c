@@ -1,6 +1,7 @@
 /* Uses each part of the C API against the cluster in $LARCH_AGENT. */
 #include <assert.h>
 #include <larch.h>
+#include <pthread.h>
 #include <sched.h>
 #include <semaphore.h>
 #include <stdlib.h>
@@ -269,7 +270,9 @@ static bool write_under_hold(larch_session* block, void* last_status) {
 static void a_hold_keeps_a_transaction_from_anothers_lock(larch_session* db, larch_session* other) {
   const larch_ref chart = LARCH_REF(TEXT("H"));
   larch_status status = LARCH_OK;
-  assert(larch_finish(larch_hold(db, &chart, 1, LARCH_EXCLUSIVE, 0)) == LARCH_INVALID);
+  larch_call* outside = larch_hold(db, &chart, 1, LARCH_EXCLUSIVE, 0);
+  larch_call* behind = larch_set(db, chart, TEXT("mine"));
+  assert(larch_finish(outside) == LARCH_INVALID && larch_finish(behind) == LARCH_ABORTED);
   assert(larch_finish(larch_lock(other, &chart, 1, LARCH_SHARED, 0)) == LARCH_OK);
   assert(larch_finish(larch_transact(db, write_under_hold, &status)) == LARCH_CANCELLED);
   assert(status == LARCH_LOCK_TIMEOUT && !answers(larch_get(other, chart), TEXT("mine")));
@@ -347,10 +350,15 @@ static void a_notify_function_may_wait_and_holds_up_no_other_call(larch_client* 
   larch_session_free(third);
 }
 
-int main(void) {
+int main(int count, char** words) {
   larch_client* client = larch_client_open(NULL);
   larch_session* db = larch_session_open(client, 60000);
   larch_session* other = larch_session_open(client, LARCH_FOREVER);
+  if (count > 1) { /* A name to lock, before its only thread ends. */
+    const larch_ref name = LARCH_REF(TEXT(words[1]));
+    assert(larch_finish(larch_lock(db, &name, 1, LARCH_EXCLUSIVE, LARCH_FOREVER)) == LARCH_OK);
+    pthread_exit(NULL);
+  }
   a_barrier_covers_writes_that_were_made_while_the_session_opened(client, other);
   a_commit_keeps_its_place_when_every_handle_is_freed(client);
   a_notified_wait_ends_with_its_session(client, other);

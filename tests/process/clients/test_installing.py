@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import LARCH, ROOT
+from cluster import LARCH, ROOT, wait_for
 
 BUILD = Path(LARCH).parent
 PROGRAM = Path(__file__).with_name("c_api_check.c")
@@ -26,6 +26,15 @@ def prefix(folder):
 @pytest.mark.sanitized
 def test_the_c_api_keeps_its_promises(shared):
     output(BUILD / "c_api_check", env=shared.environment())
+
+
+def test_a_program_whose_last_thread_has_ended_loses_its_locks(shared):
+    with subprocess.Popen([BUILD / "c_api_check", "Ended"], env=shared.environment()) as program:
+        try:
+            wait_for(lambda: shared.listing("locks", "^Ended"))
+            wait_for(lambda: not shared.listing("locks", "^Ended"))
+        finally:
+            program.kill()
 
 
 def test_the_library_exports_only_its_own_names():

@@ -156,6 +156,18 @@ TEST(Leases, AnOperatorEndsASessionOnlyByRefusingItsRenewals) {
   EXPECT_EQ(driver.outcome().counts.locks, 0U);
 }
 
+TEST(Leases, OneThatIsGivenUpEndsAtOnceAndLeavesAWarning) {
+  Driver driver;
+  Client other = driver.open();
+  Client client = driver.open();
+  driver.call(client, exclusive(counter()));
+  ASSERT_EQ(driver.status(client, GiveUpLease{}), Status::ok);
+  driver.restart();
+  driver.pass(1ms, {client});
+  EXPECT_TRUE(driver.call(other, exclusive(counter())).flag);
+  EXPECT_EQ(driver.status(client, UnlockAll{}), Status::expired);
+}
+
 TEST(Sessions, AnExpiredOneTellsWhatAppliedForAnHour) {
   Driver driver;
   const Client client = driver.open();

@@ -4,8 +4,6 @@
 #include <unistd.h>
 
 #include <cstdlib>
-#include <filesystem>
-#include <fstream>
 #include <thread>
 
 #include "base/time.h"
@@ -15,22 +13,10 @@
 namespace larch::gtm {
 namespace {
 
-bool may_have_host_thread() try {
-  for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
-    std::string status;
-    std::getline(std::ifstream(task.path() / "stat"), status);
-    if (status.find(client::kThreadName) == std::string::npos && status.find(") Z ") == std::string::npos)
-      return true;
-  }
-  return false;
-} catch (const std::exception&) {
-  return true;
-}
-
 // A listing can miss a thread while another ends, so it takes two in a row.
 void* watch(void* /*none*/) {
   ::pthread_setname_np(::pthread_self(), client::kThreadName);
-  for (int alone = 0; alone < 2; alone = may_have_host_thread() ? 0 : alone + 1)
+  for (int alone = 0; alone < 2; alone = client::may_have_program_thread() ? 0 : alone + 1)
     std::this_thread::sleep_for(250ms);
   std::exit(EXIT_SUCCESS);  // NOLINT(concurrency-mt-unsafe)
 }
