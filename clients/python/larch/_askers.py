@@ -1,11 +1,14 @@
 """Who has to be told of a lock's timeout that nobody has tested."""
 
 import asyncio
+import gc
 import itertools
+import math
 import threading
 import weakref
 from collections.abc import Callable, Iterator
 from contextvars import ContextVar
+from types import FunctionType, ModuleType
 from typing import Any
 
 _moments = itertools.count()
@@ -50,17 +53,13 @@ class Asker:
             yield asker
             asker = asker.starter
 
-    def heir(self) -> "Asker | None":
-        """A task that has ended hands its result to the one that started it."""
-        return next((each for each in self.lineage() if not each._has_ended()), None)
-
-    def _has_ended(self) -> bool:
+    def running(self) -> asyncio.Future[Any] | None:
         task = self._task()
-        return task is None or task.done()
+        return None if task is None or task.done() else task
 
     def skip_ended_starters(self) -> None:
         """Or tasks that each start the next would make an endless chain."""
-        while (starter := self.starter) is not None and starter._has_ended():
+        while (starter := self.starter) is not None and starter.running() is None:
             self.starter, self.started = starter.starter, starter.started
 
 
@@ -90,6 +89,17 @@ def watch_tasks() -> None:
     _connector.set(Asker.current())
 
 
+def _contains(result: object, wanted: object) -> bool:
+    """It looks at only the nearest thousand objects."""
+    found = [result]
+    for each in itertools.islice(found, 1000):
+        if each is wanted:
+            return True
+        if not isinstance(each, (type, ModuleType, FunctionType, Untested)):
+            found += gc.get_referents(each)[:1000]
+    return False
+
+
 class Timeout:
     """That of a task's lock call, or else of the running thread's."""
 
@@ -99,11 +109,21 @@ class Timeout:
         # If another task awaits the call, the asker may rightly read meanwhile.
         self._stops_reads = asker is Asker.current()
         self._came = next(_moments)
+        self._first_told = math.inf
+        self._bearers: list[asyncio.Future[Any]] = []  # Each may return it to the next.
+        for each in asker.lineage() if asker else ():
+            if (task := each.running()) is None:
+                break
+            self._bearers.append(task)
 
     def bearer(self) -> Asker | threading.Thread | None:
-        if self._asker is not None:
-            return self._asker.heir()
-        return self._thread if self._thread in threading.enumerate() else None
+        if self._asker is None:
+            return self._thread if self._thread in threading.enumerate() else None
+        while self._bearers and (task := self._bearers[0]).done():
+            result = getattr(task, "_result", None)  # result() would hush an exception that nobody has seen.
+            is_returned = _contains(result, self) or (result is True and Asker.of(task) is self._asker)
+            self._bearers = self._bearers[1:] if is_returned else []
+        return Asker.of(self._bearers[0]) if self._bearers else None
 
     def is_callers(self) -> bool:
         bearer = self.bearer()
@@ -112,12 +132,16 @@ class Timeout:
     def stops_caller(self, writes: bool) -> bool:
         if self._asker is None:
             return self.is_callers()
-        caller, heir = Asker.current(), self._asker.heir()
-        if caller is None or not (writes or (self._stops_reads and heir is self._asker)):
+        caller, bearer = Asker.current(), self.bearer()
+        if caller is None or not (writes or (self._stops_reads and bearer is self._asker)):
             return False
-        # A task that was started since, as by `gather`, may be making the heir's call.
-        return caller is heir or any(
-            each.starter is heir and each.started > self._came for each in caller.lineage())
+        # A task that was started since, as by `gather`, may be making the bearer's call.
+        stops = caller is bearer or any(
+            each.starter is bearer and self._came < each.started < self._first_told
+            for each in caller.lineage())
+        if stops:
+            self._first_told = min(self._first_told, next(_moments))
+        return stops
 
     def was_gathered_by(self, asker: Asker) -> bool:
         return self._asker is asker and not self._stops_reads

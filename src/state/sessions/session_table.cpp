@@ -146,7 +146,7 @@ void SessionTable::refuse_renewals(Session& session) {
 
 void SessionTable::cut_lease(Session& session, ClusterTime now) {
   refuse_renewals(session);
-  change(session).deadline = std::min(now, leases_.front()->progress.deadline);
+  change(session).deadline = std::min(now + ClusterTime(1), leases_.front()->progress.deadline);
   leases_.splice(leases_.begin(), leases_, session.lease);
 }
 

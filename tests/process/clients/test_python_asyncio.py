@@ -242,3 +242,22 @@ def test_a_programs_own_task_factory_still_makes_its_tasks(connect):
             assert (type(task), task.get_name(), await task) == (Task, "count", 1)
 
     asyncio.run(main())
+
+
+@pytest.mark.parametrize("is_returned", [False, True])
+def test_a_timeout_that_a_request_drops_fails_no_later_request(larch, in_asyncio, other, is_returned):
+    async def work(db):
+        async def helper():
+            return await db.lock(("A",), timeout=0)
+
+        async def request():
+            grants = await asyncio.gather(helper())
+            return {"grants": grants if is_returned else []}
+
+        await asyncio.create_task(request())
+        for is_stopped in is_returned, False:
+            writes = await asyncio.gather(db.set(("B",), 1), db.set(("C",), 1), return_exceptions=True)
+            assert all(isinstance(each, larch.LockTimeout) if is_stopped else each is None for each in writes)
+
+    assert other.lock(("A",))
+    in_asyncio(work)

@@ -207,6 +207,19 @@ def test_a_frozen_worker_loses_its_locks_though_its_running_parent_has_the_socke
         os.kill(worker, signal.SIGKILL)
 
 
+def test_a_program_whose_client_id_is_a_threads_keeps_its_locks(cluster, start_program):
+    threaded, timer, rival = (start_program(user=0) for _ in range(3))
+    threaded("(pool := __import__('concurrent.futures').futures.ThreadPoolExecutor(1))")
+    thread = threaded("pool.submit(__import__('_thread').get_native_id).result()")
+    # So that it is at work as the reply is read.
+    threaded("pool.submit(__import__('hashlib').pbkdf2_hmac, 'sha256', b'', b'', 10**7)")
+    assert threaded(f'omi.lock(["^P"], {thread}), __import__("time").sleep(5)') == "(True, None)"
+    assert timer('omi.lock(["^T"], 0)') == "True"
+    timer.process.kill()
+    wait_for(lambda: rival('omi.lock(["^T"], 0)') == "True", timeout=300)
+    assert rival('omi.lock(["^P"], 0)') == "False"
+
+
 # As system("viewer &") does.
 START_ORPHAN = ("int(__import__('subprocess').check_output('sleep 600 >/dev/null & echo $!', shell=True, "
                 "pass_fds=[omi.socket.fileno()], start_new_session=True))")

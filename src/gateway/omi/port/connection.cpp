@@ -176,7 +176,7 @@ std::optional<ReplyWatch::Need> Connection::need_to_watch() {
   if (next_watch_ && now < *next_watch_) return std::nullopt;
   const bool has_held_locks = std::exchange(next_watch_, now + kBetweenWatches).has_value();
   const uint32_t named = far_end_.claimed_process;
-  if (named < kFirstCommonId || !proc::is_of_user(named, far_end_.user))
+  if (named < kFirstCommonId || !proc::is_of_user(named, far_end_.user) || !proc::is_process(named))
     return has_held_locks ? again : first;
   if (has_held_locks) return std::nullopt;
   far_end_.readers = {{named}, now, proc::newest_process()};  // Only that one need be looked at.

@@ -161,6 +161,8 @@ std::optional<ProcessStatus> status_of(uint32_t process) {
                        state == "T" || state == "t"};
 }
 
+bool is_process(uint32_t id) { return number_in<uint32_t>(word_of(text_of(id, "status"), "Tgid")) == id; }
+
 bool is_of_user(uint32_t process, uid_t user) {
   struct stat folder {};
   return ::stat(folder_of(process).c_str(), &folder) == 0 && folder.st_uid == user;

@@ -35,6 +35,7 @@ uint32_t newest_process();  // The last id that the kernel has given out.
 std::optional<ProcessStatus> status_of(uint32_t process);
 std::optional<Origin> origin_of(uint32_t process);
 Instant time_of_tick(int64_t ticks);
+bool is_process(uint32_t id);  // And not a later thread of one.
 bool is_of_user(uint32_t process, uid_t user);
 // The processor time of all its threads. That of a runnable one may not have been counted yet.
 Duration work_of(uint32_t process);
