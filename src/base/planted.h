@@ -96,6 +96,7 @@ enum class Bug {
   replay_unproven,
   refuse_replay,
   keeper_ignores_reads,
+  tell_behind_unlogged,
   commit_past_holder,
   write_past_claim,
   relock_past_waiter,

@@ -135,7 +135,10 @@ struct Receipt {
   ReceiptId tag;
   std::optional<Result> result;  // From the leader, unless the Reply will be a plain success.
   LogPoint logged;               // From the leader. See Fill::logged.
-  LARCH_OPEN_FIELDS(route, session, number, tag, result, logged)
+  // Only for a write, as CallMarks. It may be told if the first has all of the second.
+  std::vector<uint32_t> calls_logged;  // From the leader.
+  std::vector<uint32_t> writes_ahead;  // From a keeper: other sessions', which a replay would put first.
+  LARCH_OPEN_FIELDS(route, session, number, tag, result, logged, calls_logged, writes_ahead)
 };
 inline Receipt receipt_for(const Escrowed& escrowed) {
   return {escrowed.request.route, escrowed.request.session.id, escrowed.request.number, escrowed.tag};

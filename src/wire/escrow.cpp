@@ -1,6 +1,9 @@
 #include "wire/escrow.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
+#include <array>
 
 #include "base/codec.h"
 #include "base/overloaded.h"
@@ -44,6 +47,11 @@ bool rewrites_value(const Update& update) {
 }
 
 }  // namespace
+
+CallMark mark_of_call(SessionId session, RequestNumber number) {
+  const std::array both{session.value, number.value};
+  return static_cast<CallMark>(XXH3_64bits(both.data(), sizeof both));
+}
 
 bool fits_escrow(const Command& command) { return checked_fits_escrow(command) && is_valid(command); }
 

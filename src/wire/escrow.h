@@ -10,6 +10,11 @@ inline constexpr size_t kMaxEscrowedCommitBytes = 64 << 10;  // With its reads a
 inline constexpr size_t kMaxEscrowedSteps = 256;             // Updates, conditions and lock names together.
 // Unanswered requests of one session. A deeper pipeline waits for throughput, and not for round trips.
 inline constexpr size_t kMaxEscrowedDepth = 32;
+inline constexpr size_t kMaxDepositsAhead = 256;  // Behind more of others' writes, one gets no Receipt.
+
+// A short name for a call, the same on every server.
+using CallMark = uint32_t;
+CallMark mark_of_call(SessionId session, RequestNumber number);
 
 // A valid, small command that writes no more than it carries. No entry is ever too full for one, so a change
 // here needs a new state format.

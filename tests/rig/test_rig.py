@@ -72,7 +72,8 @@ LEFT_TO_THE_SIMULATOR += ["promote_at_once", "promote_too_few", "promote_the_una
                           "restart_without_asking", "ask_an_empty_standby", "agent_hides_promotion",
                           "fence_without_proof", "part_by_index", "part_without_deposits"]
 # These need a flood that outruns the leader's window, a keeper's race, or a lock that a commit takes.
-LEFT_TO_THE_SIMULATOR += ["forget_window", "keeper_ignores_reads", "commit_past_holder"]
+LEFT_TO_THE_SIMULATOR += ["forget_window", "keeper_ignores_reads", "tell_behind_unlogged",
+                          "commit_past_holder"]
 # This needs a server to restart and lead within one transaction.
 LEFT_TO_THE_SIMULATOR += ["trust_missed_writes"]
 # Each needs one exact order of a run and a lock call.

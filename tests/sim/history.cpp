@@ -82,7 +82,8 @@ bool keeps_lock_steps(const Commit& asked, const Commit& logged) {
 
 bool order_matters(const Command& earlier, const Command& later) {
   const std::vector<Hold> holds = holds_named_in(earlier);
-  return any_overlap(spans_written(earlier), spans_touched(later)) ||
+  return (!updates_of(earlier).empty() && !updates_of(later).empty()) ||
+         any_overlap(spans_written(earlier), spans_touched(later)) ||
          any_overlap(spans_touched(earlier), spans_written(later)) ||
          may_empty_what_is_read(earlier, later) || may_empty_what_is_read(later, earlier) ||
          std::ranges::find_first_of(holds, holds_named_in(later), conflict) != holds.end();
@@ -204,8 +205,8 @@ std::optional<size_t> History::place_of_last_receipt(const Escrowed& request) co
   return last;
 }
 
-// They apply in one entry, so nobody sees the order that it lists them in. Replies of one session, and calls
-// that conflict, keep that order all the same, so the tree and the locks end up as the servers have them.
+// They apply in one entry, so only the feed shows the order that it lists them in. Writes keep that order,
+// and so do replies of one session and calls that conflict, so the locks end up as the servers have them.
 void History::put_in_order_of_receipts(Term term, std::vector<state::Outgoing>& recovered) {
   std::vector<std::pair<size_t, wire::Reply>> ranked;
   for (const state::Outgoing& outgoing : recovered) {

@@ -94,6 +94,7 @@ STORIES = {
     "trust_missed_writes": ("ALeaderThatHasMissedAWriteFindsItByValue", "not serial"),
     "trust_guesses": ("AValueThatWasHandedOnCountsForNothingIfItsWriteFails", "not serial"),
     "keeper_ignores_reads": ("NoneIsToldBehindAWriteOfItsReadsThatOnlyTheKeeperHas", "it never applied"),
+    "tell_behind_unlogged": ("ADepositComesAfterAWriteAfterWhichItWasReadAsAbsent", "stale or wrong read"),
     "write_past_claim": ("ASlowFourthTrySucceedsAmongPlainIncrementsAndOthersPass", "the fourth try failed"),
     "relock_past_waiter": ("ALoopOfUnlockAndRelockLetsAWaiterIn", "the waiter was passed"),
     "unlock_though_refused": ("ARefusedRunsUnlockGrantsNothing", "a refused run unlocked"),

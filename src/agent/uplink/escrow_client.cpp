@@ -2,6 +2,9 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <algorithm>
+#include <iterator>
+
 #include "base/planted.h"
 #include "wire/escrow.h"
 
@@ -51,6 +54,14 @@ bool EscrowClient::on_receipt(const wire::Receipt& receipt) {
   Awaited& awaited = found->second;
   --awaited.receipts;
   if (receipt.result) awaited.result = *receipt.result;
+  std::ranges::copy(receipt.calls_logged, std::back_inserter(awaited.calls_logged));
+  std::ranges::copy(receipt.writes_ahead, std::back_inserter(awaited.writes_ahead));
+  if (awaited.receipts == 0 && !awaited.writes_ahead.empty()) {
+    std::ranges::sort(awaited.calls_logged);
+    std::erase_if(awaited.writes_ahead, [&](wire::CallMark write) {
+      return std::ranges::binary_search(awaited.calls_logged, write);
+    });
+  }
   if (!awaited.is_answered()) return awaited.has_turn && awaited.receipts == 1;
   replies_.push_back({receipt.route, receipt.session, receipt.number, false, awaited.result});
   give_turn_after(call);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "agent/uplink/servers.h"
+#include "wire/escrow.h"
 
 namespace larch::agent {
 
@@ -45,8 +46,11 @@ class EscrowClient {
     bool writes = false;
     bool has_turn = false;  // The call before it has been answered.
     Result result;
+    // As in the receipts. With the last, those ahead that the leader has logged are taken out.
+    std::vector<wire::CallMark> calls_logged;
+    std::vector<wire::CallMark> writes_ahead;
 
-    bool is_answered() const { return has_turn && receipts == 0; }
+    bool is_answered() const { return has_turn && receipts == 0 && writes_ahead.empty(); }
   };
 
   void give_turn_after(Call call);

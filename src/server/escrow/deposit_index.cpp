@@ -25,13 +25,29 @@ bool DepositIndex::conflicts_with(SessionId session, const std::vector<Access>& 
   return found;
 }
 
+std::vector<wire::CallMark> DepositIndex::writes_of_others(SessionId session,
+                                                           const std::vector<Access>& accesses) const {
+  std::vector<wire::CallMark> writes;
+  for (const auto& each : held_) {
+    const Held& held = each.second;
+    if (!held.write || held.session == session) continue;
+    const auto overwrites = [&](const Access& access) {
+      return access.kind == Access::Kind::write && access.span.overlaps(held.accesses.front().span);
+    };
+    if (!held.may_be_overwritten || std::ranges::none_of(accesses, overwrites)) writes.push_back(*held.write);
+  }
+  return writes;
+}
+
 void DepositIndex::add(const wire::Request& request, std::vector<Access> accesses) {
-  const Held& held = held_
-                         .emplace(std::pair(request.session.id, request.number),
-                                  Held{request.session.id, std::move(accesses),
-                                       changes_one_key(request.command) && wire::is_serial(request),
-                                       conditions_in(request.command)})
-                         ->second;
+  Held& held = held_
+                   .emplace(std::pair(request.session.id, request.number),
+                            Held{request.session.id, std::move(accesses),
+                                 changes_one_key(request.command) && wire::is_serial(request),
+                                 conditions_in(request.command)})
+                   ->second;
+  if (!updates_of(request.command).empty())
+    held.write = wire::mark_of_call(request.session.id, request.number);
   conditions_ += held.conditions;
   for (const Access& access : held.accesses) spans_.insert(access.span, {&held, access.kind});
 }

@@ -6,7 +6,7 @@
 
 #include "server/escrow/access.h"
 #include "tree/span_index.h"
-#include "wire/session_messages.h"
+#include "wire/escrow.h"
 
 namespace larch::server {
 
@@ -18,6 +18,8 @@ class DepositIndex {
   bool conflicts_with(SessionId session, const std::vector<Access>& accesses) const;
   // Any condition may unpack a long value, and a new leader tests them all in one entry.
   bool has_room_for(const Command& command) const;
+  // Less those that it overwrites, which no later read can miss.
+  std::vector<wire::CallMark> writes_of_others(SessionId session, const std::vector<Access>& accesses) const;
   void add(const wire::Request& request, std::vector<Access> accesses);
   void drop(absl::FunctionRef<bool(SessionId, RequestNumber)> is_settled);
 
@@ -29,6 +31,7 @@ class DepositIndex {
     // key, nobody can tell whether this one came just before it.
     bool may_be_overwritten = false;
     size_t conditions = 0;
+    std::optional<wire::CallMark> write;  // If it is one.
   };
   using Place = std::pair<const Held*, Access::Kind>;
 

@@ -28,7 +28,7 @@ consensus::Recovery recovery_of_deposits(Duration cache_grace) {
 
 void EscrowKeeper::on_deposit(wire::ConnectionId agent, wire::Deposit&& deposit, uint64_t rights_changes) {
   const EscrowId escrow = deposit.copy.escrow;
-  const wire::Receipt receipt = wire::receipt_for(deposit.copy);
+  wire::Receipt receipt = wire::receipt_for(deposit.copy);
   wire::Request& request = deposit.copy.request;
   if (escrow <= before_start_ || !raft_.takes_deposits(escrow) || !sessions_.admits(request.session) ||
       is_settled(receipt.session, receipt.number) || !wire::suits_escrow(request))
@@ -36,7 +36,10 @@ void EscrowKeeper::on_deposit(wire::ConnectionId agent, wire::Deposit&& deposit,
   if (escrow != raft_.escrow_of_deposits()) index_ = {};
 
   std::vector<Access> accesses = accesses_of(request.command);
-  if (!add_span_accesses(request.command, accesses) || !has_turn(request) ||
+  if (!updates_of(request.command).empty() && !planted(Bug::tell_behind_unlogged))
+    receipt.writes_ahead = index_.writes_of_others(receipt.session, accesses);
+  if (receipt.writes_ahead.size() > wire::kMaxDepositsAhead ||
+      !add_span_accesses(request.command, accesses) || !has_turn(request) ||
       !index_.has_room_for(request.command) || !clocks_.can_stamp_as_follower(raft_.leader()) ||
       (index_.conflicts_with(receipt.session, accesses) && !planted(Bug::keep_conflicts))) {
     ++counters_.deposits_refused;
@@ -56,7 +59,7 @@ void EscrowKeeper::on_deposit(wire::ConnectionId agent, wire::Deposit&& deposit,
   ++counters_.deposits;
   index_.add(std::get<wire::Request>(input.what), std::move(accesses));
   if (planted(Bug::receipt_before_sync)) return transport_.send(agent, receipt);
-  unsynced_.push_back({*batch, agent, receipt});
+  unsynced_.push_back({*batch, agent, std::move(receipt)});
 }
 
 // So a session's deposits are replayed in its own order, with no gap.

@@ -2,26 +2,13 @@
 
 #include <algorithm>
 
-#include "base/parts.h"
 #include "wire/escrow.h"
+#include "wire/urgency.h"
 
 namespace larch::server {
 namespace {
 
 constexpr size_t kMaxPending = 1024;  // With more, the log is stuck or receipts are too late to help.
-
-bool unlocks_all(const Command& command) {
-  const auto* batch = std::get_if<Batch>(&command);
-  bool found = batch != nullptr && batch->unlock_all;
-  for_each_part<UnlockAll>(command, [&](const UnlockAll& /*all*/) { found = true; });
-  return found;
-}
-
-bool unlocks_any(const Command& command) {
-  bool found = unlocks_all(command) || frees_locks(command);
-  for_each_part<Unlock>(command, [&](const Unlock& /*some*/) { found = true; });
-  return found;
-}
 
 }  // namespace
 
@@ -45,12 +32,20 @@ void EscrowLeader::on_logged(InputNumber input, const Submission& submission) {
   const wire::Request* request = state::request_in(submission.input);
   if (request == nullptr || !parts_.raft.escrow().id) return unapplied_.add_barrier(input);
 
+  if (submission.wish && has_turn(*request) && !may_be_refused(request->command))
+    logged_.add(input, wire::mark_of_call(request->session.id, request->number));
   const bool wants_receipt = submission.wish && !change_of_rights_ && pending_.size() < kMaxPending;
   const UnappliedAccesses::Conflicts conflicts = unapplied_.add(input, *request, wants_receipt);
   if (!wants_receipt) return;
   Pending& pending = pending_[input] = {conflicts, submission.input.attachment, *submission.wish, *request};
   if (wire::needs_preview(request->command)) pending.stage = Pending::Stage::needs_preview;
   if (const auto* fenced = std::get_if<state::Fenced>(&submission.input.what)) pending.fence = fenced->fence;
+}
+
+bool EscrowLeader::has_turn(const wire::Request& request) const {
+  const SessionId session = request.session.id;
+  return request.number <= parts_.sessions.used_by(session) + 1 ||
+         logged_.contains(wire::mark_of_call(session, request.number - 1));
 }
 
 void EscrowLeader::poll(Instant now) {
@@ -126,15 +121,17 @@ void EscrowLeader::give_receipt(InputNumber input, Pending& pending) {
   Told& told = told_[request.session.id];
   told.latest = request.number;
   told.latest_input = input;
-  if (unlocks_any(command)) told.last_unlock = input;
+  if (wire::frees_any_lock(command)) told.last_unlock = input;
   if (locks_in(command) > 0) told.last_lock = input;
   // A keeper that refuses one call of a pipeline refuses the rest.
   told.is_contested = pending.conflicts.is_contested || (told.is_contested && !wire::is_serial(request));
   last_told_ = std::max(last_told_, input);
   ++parts_.counters.receipts;
-  parts_.attachments.send(pending.attachment,
-                          wire::Receipt{request.route, request.session.id, request.number, pending.wish.tag,
-                                        std::move(pending.result), parts_.proposer.logged()});
+  parts_.attachments.send(
+      pending.attachment,
+      wire::Receipt{request.route, request.session.id, request.number, pending.wish.tag,
+                    std::move(pending.result), parts_.proposer.logged(),
+                    updates_of(command).empty() ? std::vector<wire::CallMark>() : logged_.all()});
 }
 
 bool EscrowLeader::follows_told_writes(const wire::Request& request) const {
@@ -143,11 +140,12 @@ bool EscrowLeader::follows_told_writes(const wire::Request& request) const {
   const Told& told = found->second;
   // A lock that was told overlaps no name that anybody awaits, so it matters only to an unlock of everything.
   return parts_.proposer.has_applied(told.last_unlock) &&
-         (parts_.proposer.has_applied(told.last_lock) || !unlocks_all(request.command)) &&
+         (parts_.proposer.has_applied(told.last_lock) || !frees_every_lock(request.command)) &&
          told.latest + 1 == request.number && request.confirmed == told.latest;
 }
 
 bool EscrowLeader::on_reply(const wire::Reply& reply) {
+  if (reply.result.status == Status::retry) logged_.remove(wire::mark_of_call(reply.session, reply.number));
   const auto found = told_.find(reply.session);
   if (found == told_.end() || !state::uses_number(reply)) return false;
   const bool is_answered = reply.number <= found->second.latest && !found->second.is_contested;
@@ -158,6 +156,8 @@ bool EscrowLeader::on_reply(const wire::Reply& reply) {
 void EscrowLeader::on_applied(const state::Outcome& outcome) {
   merging_ = outcome.merging;
   unapplied_.on_applied(parts_.proposer.last_applied());
+  logged_.forget_through(unapplied_.forgotten());
+  if (!parts_.raft.escrow().id) logged_ = {};
   for (const SessionId session : outcome.ended) told_.erase(session);
 }
 

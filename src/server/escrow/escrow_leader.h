@@ -7,6 +7,7 @@
 
 #include "server/applied_sessions.h"
 #include "server/escrow/escrow_policy.h"
+#include "server/escrow/logged_calls.h"
 #include "server/escrow/unapplied_accesses.h"
 #include "server/host.h"
 #include "server/leader/attachments.h"
@@ -79,6 +80,7 @@ class EscrowLeader {
 
   // False once it has had its Receipt, or never can.
   bool advance(InputNumber input, Pending& pending, InputNumber synced);
+  bool has_turn(const wire::Request& request) const;
   bool follows_sure_call(InputNumber input, const wire::Request& request) const;
   void start_preview(InputNumber input, Pending& pending);
   bool may_be_refused(const Command& command) const;
@@ -89,6 +91,7 @@ class EscrowLeader {
   EscrowPolicy policy_;
   EscrowId announced_;
   UnappliedAccesses unapplied_;
+  LoggedCalls logged_;
   std::vector<Span> merging_;
   std::map<InputNumber, Pending> pending_;
   absl::flat_hash_map<SessionId, Told> told_;

@@ -26,7 +26,8 @@ class UnappliedAccesses {
   // For an input that all later ones must wait for, as its accesses are not known here.
   void add_barrier(InputNumber input) { barrier_ = input; }
   void on_applied(InputNumber applied);
-  uint64_t looks() const { return looks_; }  // At earlier calls, so that tests can bound the work.
+  InputNumber forgotten() const { return forgotten_; }  // Keepers have most likely applied it too.
+  uint64_t looks() const { return looks_; }             // At earlier calls, so that tests can bound the work.
 
  private:
   struct Call {
