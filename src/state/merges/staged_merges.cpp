@@ -1,20 +1,31 @@
 #include "state/merges/merges.h"
 
+#include <set>
+
 // Merges out of hidden nodes, by which a large transaction takes effect at once and is copied afterwards.
 namespace larch::state {
 
 std::optional<Result> Merges::apply(SessionId session, Atomic&& atomic, std::vector<Merge> staged,
                                     ClusterTime now, Advice advice) {
+  std::set<std::string, std::less<>> busy;  // Only to spare each of very many globals a look at every job.
+  bool are_all_busy = false;
+  for (const Job& job : jobs_) {
+    are_all_busy |= job.merge.destination.empty();
+    busy.emplace(job.merge.source.name());
+    busy.emplace(job.merge.destination.name());
+  }
+  for (const Merge& merge : staged) {
+    const bool is_busy = are_all_busy || busy.contains(merge.destination.name());
+    if (has_places_for(1) && !kills_.any_in(merge.destination) && (!is_busy || make_way(merge, now)))
+      continue;
+    queue_.add(session, merge, now);
+    return std::nullopt;
+  }
   if (staged.size() > 1 && !has_places_for(staged.size())) {
     staged.resize(1);
     auto& [destination, source] = staged.front();
     source.bytes.resize(source.bytes.size() - destination.bytes.size());
     destination = {};  // The whole tree.
-  }
-  for (const Merge& merge : staged) {
-    if (has_places_for(1) && !kills_.any_in(merge.destination) && make_way(merge, now)) continue;
-    queue_.add(session, merge, now);
-    return std::nullopt;
   }
   if (!staged.empty()) advice.is_short_of_space = false;  // It would leave running kills in their way.
   std::optional<Result> result = apply(session, std::move(atomic), now, advice);

@@ -145,6 +145,20 @@ TEST(CommitInParts, InMoreGlobalsThanThereArePlacesCopiesNoneAtItsInstantEither)
   EXPECT_EQ(replica.hidden(), 0U);
 }
 
+TEST(CommitInParts, InManyGlobalsWaitsOnlyForThePartOfAMergeThatItSets) {
+  Replica replica(shrunken());
+  ASSERT_EQ(replica.status(Atomic{.updates = many_sets(100)}), Status::ok);
+  ASSERT_EQ(replica.status(Merge{Key::of("B"), Key::of("A")}), Status::ok);
+  replica.driver.apply({}, 200ms);  // For a fresh ration of copying.
+  std::vector<Update> updates{Set{Key::of("A", 50), "new"}};
+  for (int global = 0; global < 10; ++global)
+    updates.emplace_back(Set{Key::of("G" + std::to_string(global)), "v"});
+  for (const Command& request : one_by_one(updates))
+    ASSERT_EQ(replica.driver.status(replica.client, request), Status::ok);
+  EXPECT_EQ(replica.driver.get(Key::of("A", 50)), "new");
+  EXPECT_EQ(replica.driver.get(Key::of("B", 50)), "v");
+}
+
 TEST(CommitInParts, PastALimitIsRefusedBeforeAnyIsSent) {
   for (const auto& updates : {many_sets(kMaxCommitUpdates + 1), many_sets(81, kMaxValueBytes)}) {
     try {
