@@ -45,6 +45,13 @@ void ReadChecks::begin(Submission& submission) {
   look(submission);
 }
 
+// A merge takes just one place among the logged writes, so those may reach further back than the applied.
+bool ReadChecks::is_untouched(const ReadSpans::Unpacked& reads, WriteWindow::Writer reader) {
+  const auto is_of_this_term = [start = date_of({})](InputNumber date) { return date >= start; };
+  return std::ranges::all_of(reads.keys.as_of, is_of_this_term) &&
+         std::ranges::all_of(reads.occupied.as_of, is_of_this_term) && !logged_.check(reads, reader, {});
+}
+
 void ReadChecks::look(const Submission& submission) {
   const Commit& commit = commit_of(submission);
   const WriteWindow::Writer reader{submission.session, request_of(submission).number};
@@ -55,7 +62,8 @@ void ReadChecks::look(const Submission& submission) {
   auto found = applied_.window().check(reading.reads, reader, std::exchange(reading.applied, applied));
   reading.logged = last_write_;
   reading.awaited = {};
-  if (found) (found->is_sure ? reading.loss : reading.doubt) = found->refusal;
+  if (found && found->is_sure) reading.loss = found->refusal;
+  if (found && !found->is_sure && !is_untouched(reading.reads, reader)) reading.doubt = found->refusal;
   if (!reading.loss && !proposer_.has_applied(last_write_)) {
     found = logged_.check(reading.reads, reader, applied);
     if (found && commit.is_of_run) {  // It is rewound unseen, which is quicker.

@@ -14,7 +14,7 @@ namespace larch::server {
 class ReadChecks {
  public:
   ReadChecks(const Proposer& proposer, AppliedWrites& applied, const Options& options)
-      : proposer_(proposer), applied_(applied), logged_(options.write_window / 4) {}
+      : proposer_(proposer), applied_(applied), logged_(options.write_window) {}
 
   // Gives a commit its Reading. Throws Error if its reads are malformed.
   void begin(Submission& submission);
@@ -39,6 +39,7 @@ class ReadChecks {
 
   InputNumber date_of(InputNumber input) const { return applied_.date_of(proposer_.point_of(input)); }
   Reading reading_of(const ReadSpans& spans) const;
+  bool is_untouched(const ReadSpans::Unpacked& reads, WriteWindow::Writer reader);
   void look(const Submission& submission);
   std::optional<InputNumber> guard_against(const Submission& submission) const;
   bool has_room_for_proof();
@@ -46,7 +47,7 @@ class ReadChecks {
 
   const Proposer& proposer_;
   AppliedWrites& applied_;
-  WriteWindow logged_;  // Only those that have yet to apply matter.
+  WriteWindow logged_;  // In this term, whether or not they wrote.
   InputNumber last_write_;
   std::multimap<InputNumber, SessionId> waits_;
   std::map<SessionId, Guard> guards_;

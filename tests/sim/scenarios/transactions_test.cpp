@@ -145,6 +145,16 @@ TEST_P(Transactions, OrIfItReadLittle) {
   EXPECT_TRUE(commit(*one, {set(b, "1")}).ok());
 }
 
+TEST_P(Transactions, OrIfOnlyTheNodesOfAMergeHaveFilledIt) {
+  sim::Setup setup = with_short_window();
+  setup.agent.cache_bytes = 0;
+  begin_with(setup);
+  write_elsewhere(Key::of("G"));
+  read_often(a);
+  ASSERT_TRUE(call(other->caller, Merge{Key::of("E", 2), Key::of("G")}).ok());
+  EXPECT_TRUE(commit(*one, {set(b, "1")}).ok());
+}
+
 TEST_P(Transactions, ButAForgottenWriteStillConflicts) {
   begin_with(with_short_window());
   read_often(a);
