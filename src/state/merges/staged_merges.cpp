@@ -14,8 +14,10 @@ std::optional<Result> Merges::apply(SessionId session, Atomic&& atomic, std::vec
     busy.emplace(job.merge.source.name());
     busy.emplace(job.merge.destination.name());
   }
+  std::vector<Span> near_jobs;
   for (const Merge& merge : staged) {
     const bool is_busy = are_all_busy || busy.contains(merge.destination.name());
+    if (is_busy) near_jobs.push_back(Span::subtree(merge.destination));
     if (has_places_for(1) && !kills_.any_in(merge.destination) && (!is_busy || make_way(merge, now)))
       continue;
     queue_.add(session, merge, now);
@@ -30,6 +32,7 @@ std::optional<Result> Merges::apply(SessionId session, Atomic&& atomic, std::vec
   if (!staged.empty()) advice.is_short_of_space = false;  // It would leave running kills in their way.
   std::optional<Result> result = apply(session, std::move(atomic), now, advice);
   if (!result || !result->ok()) return result;
+  for (const Span& written : near_jobs) check_again(written, false);
   for (const Merge& merge : staged) adopt(merge, now);
   return result;
 }
@@ -54,7 +57,6 @@ void Merges::adopt(const Merge& merge, ClusterTime now) {
   Part first =
       read_part(writer_.pending(), source, {}, has_place ? allowance(now) : Budget{SIZE_MAX, SIZE_MAX});
   charge(first.used, now);
-  check_again(Span::subtree(merge.destination), false);
   if (first.rest) {
     jobs_.push_back({merge, Stage::copying, source.begin});
     jobs_changed_ = true;

@@ -133,6 +133,25 @@ TEST(MergeQueue, SmallMergesIntoASourceDoNotRestartItsCheck) {
   EXPECT_EQ(driver.status(copiers.client, merge), Status::ok);
 }
 
+TEST(MergeQueue, NorDoesACommitInManyOtherGlobals) {
+  Copiers copiers(kNewestFormat);
+  Driver& driver = copiers.driver;
+  Key deep = Key::of("TPL", "deep");
+  while (deep.depth() < kMaxSubscripts) deep.append(1);
+  for (const Update& update : {Update{Set{deep, ""}}, Update{Kill{deep}}})
+    driver.call(copiers.client, update);
+  const Merge merge{Key::of("MINE", 1), copiers.source};
+  ASSERT_EQ(driver.status(copiers.client, merge), Status::retry);
+  driver.finish_merges();
+  CommitPart part{0, kMaxAtomicBytes};
+  for (int global = 0; global < 100; ++global)
+    part.updates.emplace_back(Set{Key::of("G" + std::to_string(global)), ""});
+  Client other = driver.open();
+  ASSERT_EQ(driver.status(other, part), Status::ok);
+  ASSERT_EQ(driver.status(other, Commit{.parts = 1, .cover = {Span::subtree({})}}), Status::ok);
+  EXPECT_EQ(driver.status(copiers.client, merge), Status::ok);
+}
+
 TEST(MergeQueue, ACheckMissesNoKeyOfASmallMerge) {
   Copiers copiers;
   Driver& driver = copiers.driver;
