@@ -133,6 +133,20 @@ TEST_P(EscrowKinds, NoSumIsToldBehindAnIncrementThatOnlyTheKeeperHas) {
   EXPECT_EQ(value_of(counter), "12");
 }
 
+TEST_P(EscrowKinds, NoSumIsToldIfTheKeeperHasTheIncrementsInAnotherOrder) {
+  begin_with();
+  stop_commits();
+  const Pending first = deposit_alone(increment);
+  old->stall_log(40ms);
+  const Pending second = start(*writer, increment);
+  run(10ms);
+  world().network().mend(agent(1), *old);
+  run(60ms);
+  EXPECT_FALSE(second->has_value());
+  lose_leader();
+  EXPECT_NE(await(first).value, await(second).value);
+}
+
 // Replayed ahead of the set, it would remove a sibling that readers have since seen.
 TEST_P(EscrowKinds, NoSetIsToldBehindAKillThatOnlyTheKeeperHas) {
   begin_with();

@@ -225,6 +225,26 @@ TEST_P(Transactions, NoneIsToldBehindAWriteOfItsReadsThatOnlyTheKeeperHas) {
   EXPECT_EQ(await(overtaken).status, Status::conflict);
 }
 
+TEST_P(Transactions, NorBehindOneThatTheLeaderHasLoggedAfterIt) {
+  sim::Setup setup = quiet();
+  setup.agent.cache_bytes = 0;
+  begin_with(setup);
+  read(*one, Get{a});
+  ServerProcess& old = leader();
+  stop_commits();
+  world().network().cut(agent(1), old);
+  start(other->caller, set(a, "1"));
+  run(10ms);
+  old.stall_log(40ms);
+  const Pending overtaken = start_commit(*one, {.updates = {set(b, "1")}});
+  run(10ms);
+  world().network().mend(agent(1), old);
+  EXPECT_FALSE(await(overtaken, 60ms).ok());
+  lose_leader(old);
+  run(3s);
+  EXPECT_EQ(await(overtaken).status, Status::conflict);
+}
+
 TEST_P(Transactions, OneInPartsAppliesOnceThoughItsLeaderIsLostAmongThem) {
   sim::Setup setup = quiet();
   setup.server.flush_after_entries = 1;
