@@ -24,15 +24,22 @@ bool is_one_node(const Span& span) {
          span.end.starts_with(span.begin);
 }
 
-bool overtakes(const DatedSpans& reads, std::string_view begin, std::string_view end, InputNumber input) {
+enum class Overlap { none, part, whole };
+
+// With the spans that were read before that input.
+Overlap overlap_with(const DatedSpans& reads, std::string_view begin, std::string_view end,
+                     InputNumber input) {
   const std::vector<Span>& spans = reads.spans;
   auto position = static_cast<size_t>(
       std::ranges::partition_point(spans, [&](const Span& span) { return span.end <= begin; }) -
       spans.begin());
+  Overlap found = Overlap::none;
   for (; position < spans.size() && spans[position].begin < end; ++position) {
-    if (reads.as_of[position] < input) return true;
+    if (reads.as_of[position] >= input) continue;
+    if (begin <= spans[position].begin && spans[position].end <= end) return Overlap::whole;
+    found = Overlap::part;
   }
-  return false;
+  return found;
 }
 
 }  // namespace
@@ -197,12 +204,14 @@ std::optional<WriteWindow::Finding> WriteWindow::check(const ReadSpans::Unpacked
       const std::string_view begin = bounds.substr(0, write.begin_size);
       const std::string_view end = bounds.substr(write.begin_size, write.end_size);
       const bool removes = write.may_remove && !planted(Bug::ignore_removals);
-      if (write.writer != reader && (write.is_sure || !found) &&
-          (overtakes(reads.keys, begin, end, write.input) ||
-           (removes && overtakes(reads.occupied, begin, end, write.input))) &&
+      const bool was_read = overlap_with(reads.keys, begin, end, write.input) != Overlap::none;
+      const Overlap emptied = removes ? overlap_with(reads.occupied, begin, end, write.input) : Overlap::none;
+      // A subtree that has lost only a part may well be occupied still.
+      const bool is_sure = write.is_sure && (was_read || emptied == Overlap::whole);
+      if (write.writer != reader && (was_read || emptied != Overlap::none) && (is_sure || !found) &&
           !std::ranges::binary_search(excused, write.input)) {
-        found = Finding{{Refusal::Cause::written, {std::string(begin)}}, write.is_sure, write.input};
-        if (write.is_sure) return found;
+        found = Finding{{Refusal::Cause::written, {std::string(begin)}}, is_sure, write.input};
+        if (is_sure) return found;
       }
       const uint32_t back = chain.link == kEveryWrite ? 1 : write.back.at(chain.link);
       serial = back == 0 ? 0 : serial - back;

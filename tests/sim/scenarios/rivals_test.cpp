@@ -108,6 +108,15 @@ TEST_P(Rivals, SoIsAMergeOfAnySize) {
   }
 }
 
+TEST_P(Rivals, AKillInASubtreeThatWasSeenToExistIsOneOnlyIfItLeavesNothing) {
+  fill(a.parent(), 1);
+  EXPECT_EQ(read(*one, Data{a.parent()}).number, 10U);
+  for (const Key& key : {a.parent().child(1), a}) {
+    ASSERT_TRUE(call(other->caller, Update(Kill{key})).ok());
+    EXPECT_EQ(verdict(), key == a ? Status::conflict : Status::ok);
+  }
+}
+
 TEST_P(Rivals, AWriteBetweenLongKeysIsNone) {
   for (int64_t number = 0; number < 1000; number += 2) read(*one, Get{long_key(number)});
   Atomic between;
