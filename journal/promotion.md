@@ -60,7 +60,7 @@ So a server that finds its entries lost starts again as after a crash, drops onl
 Any change of votes between sites has a moment when a quorum needs both. A promotion gets out of each such state: `RandomPromotion.GetsOutOfAMoveWhoseLinkHasBroken` cuts the link at a random step.
 
 No rule for two sites can do without the operator. Assume that they hear of each other only by the link, which may drop every message from any moment on, and that a move in which nothing is dropped
-ends after finitely many messages, with the new site able to serve alone. Suppose that after any break exactly one site goes on to serve.
+ends after finitely many messages, with the new site able to serve alone. Fix the servers' random choices, and let no message arrive before one that caused it. Suppose that after any break exactly one site goes on to serve.
 
 1. Number that move's messages 1 to n, as they arrive. Let run k be the one in which only the first k arrive.
 2. Runs k and k - 1 differ only in whether message k arrives. Its sender gets no later one in either, so it can't tell them apart, and serves in both or in neither.

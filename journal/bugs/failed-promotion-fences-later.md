@@ -13,10 +13,12 @@ known, fences nobody, and whoever holds it drops it. That is safe since the elec
 dropped its fence never votes. A promotion that has finished fences as before, whatever the operator said. When all are
 fenced, `promote` picks the site with the newest log.
 
-**Why it is safe.** Two sites serve only if the heirs elect. An heir that answers `site resume` either drops its fence
-first or refuses, which stops the command. The operator's word says that the silent ones have not elected, and are off,
-and an heir forgets its order as it starts. So only a false word gives two sites, as in 0.8.0. What is new after a false
-word is that the old site waits for news of a vote, and not of a mere fence, before it stops.
+**Why it is safe,** if the operator's word is true and no `promote` runs meanwhile. Two sites serve only if the heirs
+elect. If any server that answers knows of a vote, no server whose log lacks that promotion is resumed: [my first proof
+missed that](resume-unfences-the-old-site.md). Otherwise an heir that answers drops its fence first, or refuses, which
+stops the command. The word says that the silent ones have not elected, and are off, and an heir forgets its order as it
+starts. After a false word, the old site now needs news of a vote, and not of a mere fence, to stop it. A fenced server
+that restarts forgets such news.
 
 **Tests.** `Promotion.ThatNeverFinishedStopsNothingLater` and `Promotion.ThatHasFinishedIsNotCalledOff`.
 

@@ -213,6 +213,7 @@ TEST_P(Promotion, TwoOfFiveAreTooFew) {
     for (Process* other : std::initializer_list<Process*>{&server(7), &server(8), &agent(0), &agent(1)})
       cut_both_ways(server(id), *other);
   }
+  not_promoted_ = {"standby"};
   EXPECT_FALSE(promote());
   revive("main");
   revive("standby");
