@@ -6,7 +6,7 @@
 
 **Cause.** It [is renewed for 8 s](cut-expires-unseen-omi-program.md) after each request, and then a whole lease had to run out.
 
-**Fix.** After 10 s of silence the agent sends `GiveUpLease`, a command of format 7. The session then expires in the usual way with the next entry. The agent first looks for a request that came while it was paused itself.
+**Fix.** After 10 s of silence the agent sends `GiveUpLease`, a command of format 7. The session then expires in the usual way with the next entry. [Its own pauses](short-pause-expires-unseen-omi-program.md) don't count.
 
 **What failed.** Closing the session needs no format, but leaves no warning for the next holder. `RestoreWarning` only keeps one that was there.
 

@@ -259,18 +259,18 @@ def test_a_program_out_of_sight_keeps_its_locks_only_while_it_is_heard(blind_age
 
 
 def test_a_program_out_of_sight_has_a_whole_lease_until_its_next_request_is_due(cluster, blind_agent, omi):
-    """Renewals for only 2 s would have left it until 12 s. Its request waits while the agent is stopped."""
+    """Renewals for only 2 s would have left it until 12 s. It is paused along with the agent."""
     unshare = cluster.agents[0].pid
     agent = int(Path(f"/proc/{unshare}/task/{unshare}/children").read_text())
     assert omi.lock(["^L"])
     time.sleep(7)
     os.kill(agent, signal.SIGSTOP)
     try:
-        omi.socket.sendall(message(op.INCREMENT, b"\0" + ref(["^N"]) + ss(1), 1))
         time.sleep(7)
     finally:
         os.kill(agent, signal.SIGCONT)
-    assert omi.reply(1) == ls(1) and cluster.listing("locks", "^L")
+    time.sleep(0.5)
+    assert omi.define(["^N"]) == 0 and cluster.listing("locks", "^L")
 
 
 def test_a_program_out_of_sight_loses_its_locks_after_one_lease_of_silence(cluster, blind_agent, omi):

@@ -220,6 +220,17 @@ def test_a_program_whose_client_id_is_a_threads_keeps_its_locks(cluster, start_p
     assert rival('omi.lock(["^P"], 0)') == "False"
 
 
+def test_a_strangers_exit_ends_no_lease_though_its_id_was_given_as_client_id(cluster, start_program):
+    late, stranger, timer, rival = (start_program(user=0) for _ in range(4))
+    late("setattr(omi, 'reply', lambda *rest, read=omi.reply: __import__('time').sleep(1) or read(*rest))")
+    assert late(f'omi.lock(["^P"], {stranger("os.getpid()")})') == "True"
+    stranger.process.kill()
+    assert timer('omi.lock(["^T"], 0), __import__("time").sleep(5)') == "(True, None)"
+    timer.process.kill()
+    wait_for(lambda: rival('omi.lock(["^T"], 0)') == "True", timeout=300)
+    assert rival('omi.lock(["^P"], 0)') == "False"
+
+
 # As system("viewer &") does.
 START_ORPHAN = ("int(__import__('subprocess').check_output('sleep 600 >/dev/null & echo $!', shell=True, "
                 "pass_fds=[omi.socket.fileno()], start_new_session=True))")

@@ -19,6 +19,7 @@ using asio::ip::tcp;
 // Until its next request is due, so that it has a whole lease whenever a fault comes.
 constexpr Duration kRenewUnseenFor = 8s;
 constexpr Duration kLongestSilenceUnseen = 10s;
+constexpr Duration kLongestBetweenRenewals = 1500ms;
 constexpr Duration kBetweenWatches = 250ms;
 // Until a scan has seen whether that request settles the doubt.
 constexpr Duration kRenewInDoubtFor = 2s;
@@ -179,7 +180,7 @@ std::optional<ReplyWatch::Need> Connection::need_to_watch() {
   if (named < kFirstCommonId || !proc::is_of_user(named, far_end_.user) || !proc::is_process(named))
     return has_held_locks ? again : first;
   if (has_held_locks) return std::nullopt;
-  far_end_.readers = {{named}, now, proc::newest_process()};  // Only that one need be looked at.
+  far_end_.readers = {{named}, now, proc::newest_process(), true};  // Only that one need be looked at.
   return first;
 }
 
@@ -298,18 +299,27 @@ bool Connection::may_renew() {
   const Instant now = BootClock::now();
   if (translator_->answering()) last_active_ = now;
   const Duration silence = now - last_active_;
+  const Duration left = silence_left();
   if (!translator_->holds_locks() || silence < kRenewInDoubtFor) return true;
   if (!is_out_of_sight()) return liveness == Liveness::runs;
   if (silence < kRenewUnseenFor) return true;
   // Its lease would outlast the silence that is allowed.
-  after(kLongestSilenceUnseen - silence, [this] { expire_if_silent(); });
+  after(left, [this] { expire_if_silent(); });
   return false;
 }
 
+// Whatever paused the agent may have paused the program too, so that time doesn't count.
+Duration Connection::silence_left() {
+  const Instant now = BootClock::now();
+  if (last_look_ <= last_active_) paused_ = {};
+  const Duration unwatched = now - std::max(std::exchange(last_look_, now), last_active_);
+  if (unwatched > kLongestBetweenRenewals) paused_ += unwatched;
+  return last_active_ + kLongestSilenceUnseen + paused_ - now;
+}
+
 void Connection::expire_if_silent() {
-  read_input();  // The agent may have been paused itself.
-  if (!closing_ && !translator_->answering() && BootClock::now() - last_active_ >= kRenewUnseenFor)
-    translator_->expire();
+  read_input();
+  if (!closing_ && !translator_->answering() && silence_left() <= 0s) translator_->expire();
 }
 
 bool Connection::is_out_of_sight() {

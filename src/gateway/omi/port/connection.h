@@ -69,6 +69,7 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   std::optional<ReplyWatch::Need> need_to_watch();
   void write_backlog();
   bool may_renew();
+  Duration silence_left();
   void expire_if_silent();
   bool is_out_of_sight();
 
@@ -79,6 +80,8 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   uint64_t timers_set_ = 0;
   FarEnd far_end_;
   Instant last_active_;  // When it last sent a request or awaited a reply.
+  Instant last_look_;    // At its silence.
+  Duration paused_{};    // The agent, in that silence.
   std::optional<std::string> first_client_;
   std::optional<Instant> next_watch_;  // None until it has held a lock.
   uint64_t bytes_sent_ = 0;

@@ -55,7 +55,8 @@ StoppedProcesses::Suspects StoppedProcesses::Scan::hidden_of(const FarEnd& end) 
 
 // It has died, though a child or its parent may keep the socket open.
 bool StoppedProcesses::Scan::lacks_named(const FarEnd& end) const {
-  return began > end.readers.as_of && std::ranges::count(end.readers.ids, end.claimed_process) > 0 &&
+  return !end.readers.is_hearsay && began > end.readers.as_of &&
+         std::ranges::count(end.readers.ids, end.claimed_process) > 0 &&
          !processes.contains(end.claimed_process);
 }
 

@@ -57,7 +57,7 @@ bool Suspect::started_after(Instant when, uint32_t newest_process) const {
 }
 
 bool Suspect::may_be_among(const Readers& readers) const {
-  return readers.ids.empty() || std::ranges::count(readers.ids, id_) > 0 ||
+  return readers.ids.empty() || readers.is_hearsay || std::ranges::count(readers.ids, id_) > 0 ||
          started_after(readers.as_of, readers.newest_process);
 }
 

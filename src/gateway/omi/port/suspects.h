@@ -23,6 +23,7 @@ struct Readers {
   std::vector<uint32_t> ids;  // None if nothing is known.
   Instant as_of;
   uint32_t newest_process = 0;
+  bool is_hearsay = false;  // Only the program's word, until a reply has been watched.
 };
 
 inline constexpr uint32_t kFirstCommonId = 300;  // Linux gives out lower ones only as it starts.
