@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 
 from cluster import LARCH, Process, wait_for
+from known_issues import known_issue, promised
 from omi_client import Agent
 
 pytestmark = pytest.mark.skipif(os.getuid() != 0, reason="only root can run programs as other users")
@@ -243,6 +244,21 @@ def test_a_dead_program_loses_its_locks_though_its_child_has_the_socket(cluster,
     try:
         parent.process.kill()
         wait_for(lambda: rival('omi.lock(["^P"], 0)') == "True")
+    finally:
+        os.kill(child, signal.SIGKILL)
+
+
+@known_issue("A dead OMI program that the agent doesn't know by its id keeps its locks behind its child")
+def test_a_dead_program_that_dropped_root_loses_its_locks_too(cluster, start_program):
+    parent, timer, rival = (start_program(user=0) for _ in range(3))
+    assert parent('os.setuid(61009), omi.lock(["^P"], os.getpid())') == "(None, True)"
+    child = int(parent(START_ORPHAN))
+    try:
+        parent.process.kill()
+        assert timer('omi.lock(["^T"], 0), __import__("time").sleep(5)') == "(True, None)"
+        timer.process.kill()
+        wait_for(lambda: rival('omi.lock(["^T"], 0)') == "True", timeout=300)
+        promised(rival('omi.lock(["^P"], 0)') == "True")
     finally:
         os.kill(child, signal.SIGKILL)
 
