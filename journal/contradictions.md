@@ -6,11 +6,11 @@ The list of 0.8.0's promises had 24 such places. *Open* means that words alone c
 |---:|---|---|
 | 1 | Exceptions beyond the known issues | Scratch nodes are fixed. Open: the waits of 10 and 12 and the M commands of 3 are in the manual, but are less than was first promised. |
 | 2 | Scratch nodes on no disk | Fixed in the product: they are all in Larch. |
-| 3 | "Atomic at any size", but not in M | promises.md says that some M commands are several calls. The same for data-model.md is still to come. Open: making them atomic needs the product. |
+| 3 | "Atomic at any size", but not in M | promises.md says that some M commands are several calls. So does data-model.md. Open: making them atomic needs the product. |
 | 4 | A failed call "changed nothing" | larch.h names the barrier and the unlock. |
 | 5 | Why a deferred write is refused | performance.md names lost rights too. |
 | 6 | `expired` and locks | sessions.md says to stop acting on them and to close, which is right in both cases. |
-| 7 | A deferred write over a limit | It ends the session, and sessions.md says so. The same for data-model.md is still to come. |
+| 7 | A deferred write over a limit | It ends the session, and sessions.md says so. So does data-model.md. |
 | 8 | "An outage expires nobody" | sessions.md has the condition of promises.md, and names full disks after `outcome_unknown`. |
 | 9 | When leases stand still | sessions.md defines a steady leader as `short_terms.h` does, and gives the longest hold of a renewal, 0.5 s. |
 | 10 | A wait for a busy ancestor | Open: it needs the product. It can starve, as locks.md, the README and an expected failure say. The old changelog claimed too much. |
@@ -27,4 +27,4 @@ The list of 0.8.0's promises had 24 such places. *Open* means that words alone c
 | 21 | "No call fails" under overload | Open: it needs the product. Conditions are timed by the clock, so on a starved disk they can fail as `limit`, which isn't retryable. Read in `large_writes.cpp`, and not reproduced. |
 | 22 | M waits for ever, but `LOCK` gives up | gtm-programs.md names the exception where it states the rule. |
 | 23 | Exit codes | command-line.md has them all. Open: the last line of `larch --help` still gives only 0, 1 and 2. |
-| 24 | Which engines M needs | gtm.md is right: two are tested, and others are probed. The README's edit is still to come. |
+| 24 | Which engines M needs | gtm.md is right: two are tested, and others are probed. The README now says so. |

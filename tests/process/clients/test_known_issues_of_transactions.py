@@ -3,8 +3,6 @@
 import threading
 import time
 
-import pytest
-
 from known_issues import known_issue, promised
 
 
