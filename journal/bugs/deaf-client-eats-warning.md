@@ -10,4 +10,4 @@
 
 **Tests.** `test_m_omi_the_shell_and_a_load_use_up_no_warning`.
 
-**Cost.** A run can't take a name that has a warning. So M awaits each lock of it until a Python, C or C++ program has held it, which at a site with only M is never. Letting a run pass a warning would end that cost, and needs a new rule in the state machine.
+**Cost.** At first, [no run could take a name that had a warning](warning-stops-runs-for-ever.md).

@@ -6,7 +6,7 @@
 
 **Cause.** The leader kept a lock call behind a turn even after its timeout.
 
-**Fix.** Once a turn has outlasted an ordinary one, a lock call whose time has run out passes it, and the lock table answers.
+**Fix.** Once a turn has outlasted an ordinary one, a lock call whose time has run out passes it, and the lock table answers. A run that takes locks is refused instead of held back, and its claim is turned away, so that it awaits them.
 
 **Tests.** `test_a_timed_lock_keeps_its_timeout_behind_a_long_turn` and `ClaimsTest.ALongTurnHoldsBackNoLockCallWhoseTimeHasRunOut`.
 

@@ -173,8 +173,10 @@ struct Commit {
   Since<6, RightsMark> rights;
   // From the leader: names that its agent may not lock, so the session's exclusive locks must cover them.
   Since<7, std::vector<Key>> covered_locks;
+  // Its program can't hear of a dead holder. So a warning refuses no Lock, and stays for the next holder.
+  Since<7, bool> leaves_warnings;
   LARCH_OPEN_FIELDS(conditions, updates, locks, reads, proof, guesses, parts, cover, refusal, clock,
-                    is_of_run, keeps_turn, forbidden, rights, covered_locks)
+                    is_of_run, keeps_turn, forbidden, rights, covered_locks, leaves_warnings)
 };
 // Changes nothing by itself. The updates are kept for a Commit that comes right after the last part.
 struct CommitPart {

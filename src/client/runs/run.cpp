@@ -164,6 +164,7 @@ Run::Next Run::State::commit() {
   transaction.reads().describe(commit, restamp());
   commit.clock = now.clock.test();
   commit.is_of_run = true;
+  commit.leaves_warnings = {!commit.locks.empty() && !source.shows_warnings()};
   // A commit in parts gives no sums.
   if (now.last) commit.updates.emplace_back(*now.last);
   now.has_sent_last = now.last && !needs_parts(commit.updates);

@@ -126,6 +126,12 @@ void RequestIntake::fence_if_lock(Submission& submission) {
 }
 
 void RequestIntake::log(Instant now, Submission&& submission) {
+  if (const wire::Request* request = state::request_in(submission.input)) {
+    if (auto name = parts_.claims.lock_behind_long_turn(submission.session, request->command, submission.writes)) {
+      if (!submission.reading) submission.reading = std::make_unique<Reading>();
+      submission.reading->loss = Refusal{Refusal::Cause::lock_freed, *std::move(name)};
+    }
+  }
   parts_.resolver.decide(now, submission);
   const bool ends_try = take_end_of_try(submission);
   if (auto* request = std::get_if<wire::Request>(&submission.input.what))

@@ -214,6 +214,7 @@ void Claims::remove(Ticket ticket) {
   unsettled_.erase(ticket);
   awaiting_locks_.erase(ticket);
   committing_.erase(ticket);
+  long_turns_.erase(ticket);
   await_holder(entry, {});
   wake_behind(entry);
   if (entry.stage == Stage::paused) --paused_;
@@ -343,7 +344,7 @@ void Claims::keep_turn(Instant now, SessionId session, Duration hold) {
 
 // Each lock call behind it looks at its timeout again. A run must await its locks for theirs to begin.
 void Claims::on_long_turn(Entry& entry) {
-  entry.is_long = true;
+  long_turns_.insert(claims_.at(entry.session));
   wake_behind(entry);
   std::set<Ticket> runs;
   const auto look = [&](const Span& /*span*/, Ticket other) {
@@ -379,9 +380,25 @@ bool Claims::is_holder(SessionId session) const {
   return found != claims_.end() && entries_.at(found->second).stage == Stage::holding;
 }
 
+std::optional<Key> Claims::lock_behind_long_turn(SessionId session, const Command& command, const std::vector<Span>& writes) const {
+  const auto* commit = std::get_if<Commit>(&command);
+  if (long_turns_.empty() || commit == nullptr || !commit->is_of_run || is_holder(session)) return std::nullopt;
+  std::optional<Key> first;
+  std::vector<Span> spans = writes;
+  for_each_part<Lock>(command, [&](const Lock& lock) {
+    if (!first && !lock.names.empty()) first = lock.names.front();
+    std::ranges::transform(lock.names, std::back_inserter(spans), span_of_lock);
+  });
+  for (const Ticket turn : long_turns_) {
+    const auto is_held = [&](const Span& span) { return overlaps_any(entries_.at(turn).reads, span); };
+    if (std::ranges::any_of(spans, is_held)) return first;
+  }
+  return std::nullopt;
+}
+
 bool Claims::holds_back(Instant now, SessionId session, const Command& command,
                         const std::vector<Span>& writes) {
-  if (empty() || planted(Bug::write_past_claim)) return false;
+  if (empty() || planted(Bug::write_past_claim) || lock_behind_long_turn(session, command, writes)) return false;
   std::vector<Span> with_locks;
   for_each_part<Lock>(command, [&](const Lock& lock) {
     if (!planted(Bug::lock_past_claim))
@@ -433,7 +450,7 @@ Claims::Ticket Claims::obstacle_of_request(Ticket ticket, SessionId session, Sta
   for (const Span& span : spans) {
     (stage == Stage::call ? reads_ : held_).for_overlapping(span, [&](const Span& /*span*/, Ticket other) {
       if (other >= own || (other <= latest && is_in_use)) return;
-      if (has_timed_out && entries_.at(other).is_long) return;
+      if (has_timed_out && long_turns_.contains(other)) return;
       const Stage its = entries_.at(other).stage;
       if (its == Stage::paused || !is_in_way_of(other, ticket, session, spans)) return;
       latest = std::max(latest, other);

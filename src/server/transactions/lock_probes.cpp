@@ -15,7 +15,7 @@ void LockProbes::begin(SessionId session, const Claim& claim) {
   spans.reserve(claim.locks.size());
   for (const ClaimedLock& lock : claim.locks) spans.push_back(Span::subtree(lock.name));
   probe(session, watches_[session] = {
-                     claim.locks, {united(std::move(spans))}, std::min(claim.hold, kLongestPatience)});
+                     claim.locks, {united(std::move(spans))}, std::min(claim.hold, kLongestPatience), claim.is_of_run});
 }
 
 void LockProbes::probe(SessionId session, Watch& watch) {
@@ -30,6 +30,9 @@ void LockProbes::on_probed(LockProbe&& probe) {
   Watch& watch = found->second;
   watch.unanswered = 0;
   watch.taken = std::move(probe.taken);
+  // A warning alone is unlikely to stop a run.
+  if (watch.is_of_run)
+    std::erase_if(watch.taken, [](const state::TakenLock& each) { return each.held_for == Duration::max(); });
   watch.probed_at = kNever;
 }
 

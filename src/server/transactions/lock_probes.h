@@ -37,6 +37,7 @@ class LockProbes {
     std::vector<ClaimedLock> locks;
     DatedSpans names;  // As of the last probe.
     Duration patience{};
+    bool is_of_run = false;
     uint64_t unanswered = 0;  // That probe's serial.
     std::vector<state::TakenLock> taken;
     Instant probed_at = kNever;  // The first look at that.

@@ -118,7 +118,7 @@ std::optional<Result> apply(Tables& tables, SessionId session, Commit&& commit, 
   if (const Key* name = tables.locks->table()->first_uncovered(session, commit.covered_locks.value))
     return denial({Refusal::Cause::may_not_lock, *name});
   const Lock* blocked = first_blocked(commit.locks, [&](const Lock& lock, bool after_unlock) {
-    return tables.locks->table()->can_grant(session, lock, after_unlock);
+    return tables.locks->table()->can_grant(session, lock, after_unlock, commit.leaves_warnings.value);
   });
   if (blocked != nullptr && planted(Bug::commit_past_holder)) {
     commit.locks.clear();

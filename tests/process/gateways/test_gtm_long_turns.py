@@ -27,7 +27,7 @@ def test_no_writer_waits_for_a_try_that_waits_for_the_outside(make_directory, wa
 
 def test_a_timed_lock_keeps_its_timeout_behind_a_long_turn(make_directory):
     asks = [(make_directory(*options).mumps(), f"lock +^PAT(7):{timeout} {then} write $test")
-            for options in (["--no-runs"],) for timeout in (0, 2)
+            for options in ([], ["--no-runs"]) for timeout in (0, 2)
             for then in ("set x=1", "set:$test ^N=2 lock -^PAT(7)")]
     start_long_turn(make_directory, "hang 60")
     for other, line in asks:

@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 from cluster import LARCH
+from gtm_runs import outcomes, with_runs
 
 M_VISITS = [
     "lock +^PAT(1) set ^PAT(1)=i lock -^PAT(1)",
@@ -14,17 +15,19 @@ M_VISITS = [
 ]
 
 
-def test_m_omi_the_shell_and_a_load_use_up_no_warning(cluster, gtm, omi, folder):
+def test_m_omi_the_shell_and_a_load_use_up_no_warning(cluster, make_directory, omi, folder):
     def run(*command, **options):
         env = {**cluster.environment(), "PYTHONPATH": str(Path(LARCH).with_name("python"))}
         subprocess.run(command, env=env, check=True, timeout=120, **options)
 
     locks = "import larch, os; db = larch.connect(); grants = [db.lock(('PAT', n)) for n in range(1, 8)]; "
     run(sys.executable, "-c", locks + "os._exit(0)")
+    gtm = with_runs(make_directory)
     m = gtm.mumps()
     for chart, visit in enumerate(M_VISITS, 1):
         m.run(f"for i=1:1:20 {visit}")
         assert m.run(f"write ^PAT({chart})") == "20"
+    assert not outcomes(gtm)["refused"], "a warning has stopped a run"
     assert omi.lock(["^PAT", 5])
     omi.unlock(["^PAT", 5])
     run(LARCH, "shell", input=b"lock +^PAT(6)\n")

@@ -2,6 +2,7 @@
 
 #include <unwind.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "gtm/library/globals/regions.h"
@@ -78,8 +79,8 @@ Result Merging::read(const Read& read) {
   return result;
 }
 
-Result Merging::page_after(const Key& node) {
-  Page page{.root = *source_, .after = node, .limit = 1};
+Result Merging::page_after(const Key& node, uint32_t limit) {
+  Page page{.root = *source_, .after = node, .limit = limit};
   Result found = transactions_.read(page);
   for (; found.nodes.empty() && found.flag; found = transactions_.read(page)) page.after = found.key;
   return found;
@@ -91,16 +92,23 @@ Result Merging::read_on(const Read& read) {
   if (query == nullptr || !source_ || !transactions_.is_open() ||
       !query->key.bytes.starts_with(source_->bytes))
     return transactions_.read(read);
-  const Result found = page_after(query->key);
-  if (found.nodes.empty()) return {};
-  const NodeView node = *found.nodes.begin();
-  return {.value = std::string(node.value), .key = {std::string(node.key)}};
+  if (ahead_.empty() || query->key != last_read_) {
+    ahead_.clear();
+    const Result found = page_after(query->key, kMaxPageNodes);
+    for (const NodeView& node : found.nodes)
+      ahead_.push_back({.value = std::string(node.value), .key = {std::string(node.key)}});
+    if (!found.flag) ahead_.emplace_back();
+    std::ranges::reverse(ahead_);
+  }
+  Result next = std::move(ahead_.back());
+  ahead_.pop_back();
+  return next;
 }
 
 // The engine next gets the source's value or, if $DATA says that it has none, its first descendant. If that
 // had gone meanwhile, it would raise an error or copy nothing, whatever else the source had by then.
 Result Merging::read_start() {
-  const Result found = page_after({});
+  const Result found = page_after({}, 1);
   if (found.nodes.empty()) return {};
   const NodeView node = *found.nodes.begin();
   first_ = Result{.value = std::string(node.value), .key = {std::string(node.key)}};

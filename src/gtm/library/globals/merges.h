@@ -20,7 +20,7 @@ class Merging {
   void end();
 
  private:
-  Result page_after(const Key& node);
+  Result page_after(const Key& node, uint32_t limit);
   Result read_on(const Read& read);
   Result read_start();
 
@@ -29,6 +29,7 @@ class Merging {
   const uintptr_t frame_;
   std::optional<Key> source_;  // If all of that is in Larch.
   Key last_read_;
+  std::vector<Result> ahead_;  // The answers to a transaction's next queries, the last first.
   std::optional<Result> first_;  // The source's first node as $DATA found it, until the engine has read it.
   bool is_read_ = false;
   Groups groups_;

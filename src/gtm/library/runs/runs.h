@@ -77,6 +77,7 @@ class Runs final : rewind::Owner, Speculation {
     Result read(const Read& read) override;
     LogPoint restamp(const Provenance& provenance) override { return process.restamp()(provenance); }
     Key edge_of(const Query& query) override { return process.edge_of(query); }
+    bool shows_warnings() override { return false; }
     Instant now() override { return BootClock::now(); }
 
     Runs& runs;
