@@ -11,5 +11,3 @@
 **Tests.** `test_a_scan_in_an_awaited_transaction_checks_whole_ranges`.
 
 **Cost.** One more trip for a range that has changed.
-
-**Left.** A read that no cache holds, as beside a busy writer, still takes a logged check. To spare that, the leader's answer would have to say when its nodes were last written.

@@ -6,8 +6,8 @@
 
 **Cause.** Each uncached read sent all the earlier ones to be checked.
 
-**Fix.** Beyond 256 reads, most checks send only the new read, dated at the try's instant.
+**Fix.** Beyond 256 reads, most checks send only the new read, dated at the try's instant. While those went through the log, that case still took 21 to over 30 s. Now the leader answers them from memory, as it does claims.
 
-**Tests.** None measures time. `test_a_lost_try_that_cannot_restart_may_read_what_has_not_changed` shows that such a check is right.
+**Tests.** `test_a_long_try_checks_new_reads_without_the_log_and_still_sees_one_instant`. `test_a_lost_try_that_cannot_restart_may_read_what_has_not_changed` shows that such a check is right.
 
-**Cost.** Each uncached read still takes a logged trip. That case took 27 s, once, on a loaded machine. Checking in batches would be far quicker, but would let an error act on torn reads again.
+**Cost.** Each uncached read still takes a second round trip. Checking in batches would be far quicker, but would let an error act on torn reads again.

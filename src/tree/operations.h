@@ -113,8 +113,12 @@ struct Claim {
   bool is_of_run = false;
   bool starts_early = false;        // It may overlap earlier turns, and not only later ones.
   std::vector<Forecast> forecasts;  // Further nodes that it reads and writes.
+  // With these it is only a question, and leaves any turn alone. `flag`: the leader of that point's term is
+  // sure that nobody has written there since.
+  LogPoint since;
+  std::vector<Span> unwritten;
   LARCH_OPEN_FIELDS(reads, writes, questions, hold, takes_uncommitted, locks, is_of_run, starts_early,
-                    forecasts)
+                    forecasts, since, unwritten)
 };
 
 // A run's read. If the agent's cache can't answer it, a stale copy may, with `provenance.is_guess`.

@@ -152,4 +152,13 @@ std::optional<Refusal> ReadChecks::find_write(const ReadSpans& spans, WriteWindo
   return found ? found->refusal : reading.doubt;
 }
 
+bool ReadChecks::is_surely_unwritten(const std::vector<Span>& spans, LogPoint since) try {
+  DatedSpans dated{coarsened(united(spans), kMostReadSpans)};
+  dated.as_of.assign(dated.spans.size(), since.input);
+  return since.term == proposer_.logged().term &&
+         !find_write(ReadSpans::pack(since.term, {dated, {}}), {}, {});
+} catch (const Error&) {
+  return false;
+}
+
 }  // namespace larch::server

@@ -29,6 +29,7 @@ class ReadChecks {
   // Of reads in this term, and whether or not the write will apply. `excused` inputs are in order.
   std::optional<Refusal> find_write(const ReadSpans& spans, WriteWindow::Writer reader,
                                     std::vector<InputNumber> excused);
+  bool is_surely_unwritten(const std::vector<Span>& spans, LogPoint since);
 
  private:
   // Holds back further writes of what a waiting commit has read, or a stream of failing ones would starve it.

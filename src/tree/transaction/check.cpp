@@ -61,7 +61,7 @@ void check_page(const Page& page) {
 }
 
 void check_claim(const Claim& claim) {
-  for (const std::vector<Span>* spans : {&claim.reads, &claim.writes}) {
+  for (const std::vector<Span>* spans : {&claim.reads, &claim.writes, &claim.unwritten}) {
     check_limit("the claim", spans->size(), "spans", kMaxClaimedSpans);
     if (!std::ranges::all_of(*spans, &Span::is_sound)) throw_invalid("a claimed span is malformed");
   }

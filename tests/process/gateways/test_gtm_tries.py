@@ -303,3 +303,14 @@ def test_a_commit_that_takes_a_name_again_closes_no_cycle(cluster, gtm):
     other.start("lock +^NEXT lock")
     await_waiter(cluster, "^NEXT")
     promised(m.run("") == "")
+
+
+def test_a_long_try_checks_new_reads_without_the_log_and_still_sees_one_instant(make_directory):
+    gtm, other = with_runs(make_directory), make_directory(agent=1).mumps()
+    m = gtm.mumps()
+    other.run("set (^WARD,^STORE)=50")
+    assert m.run(f'tstart () set ward=^WARD {WAIT} xecute "for i=1:1:4000 set x=$get(^A(i))" '
+                 "set sum=ward+^STORE trollback  write sum") == ""
+    other.run('set ^WARD=0,^STORE=100 for i=1:1:4000 set ^A(i,"seen")=1')
+    assert m.run("") == "100"
+    assert outcomes(gtm)["awaited"] < 2000

@@ -8,9 +8,9 @@ namespace larch::gtm {
 namespace {
 
 constexpr size_t kMostCopies = 8192;
-// A check of all makes the new copies known, but costs about a trip for each 512 reads.
+// A check of all makes the new copies known, but costs about a quick check for each 16 reads.
 constexpr size_t kFewReads = 256;
-constexpr size_t kReadsPerTrip = 512;
+constexpr size_t kReadsPerTrip = 16;
 
 }  // namespace
 
@@ -61,6 +61,13 @@ std::vector<Command> OneInstant::check_of_news(Span more) const {
   Commit check{.keeps_turn = {true}};
   check.reads = ReadSpans::pack(point.term, {spans.within(kMostReadSpans), {}});
   return in_parts(std::move(check));
+}
+
+std::optional<Claim> OneInstant::quick_check_of_news() const {
+  const LogPoint point = try_.point.value_or(LogPoint{});
+  if (!point || point.term != try_.newest.term || try_.news.empty() || try_.news.size() > kMaxClaimedSpans)
+    return std::nullopt;
+  return Claim{.since = point, .unwritten = try_.news};
 }
 
 void OneInstant::on_news_passed(bool are_others_stale) {

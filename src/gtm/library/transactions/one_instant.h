@@ -24,6 +24,7 @@ class OneInstant {
     return std::exchange(try_.unseen_copy, {});
   }  // If the news is its first answer.
   std::vector<Command> check_of_news(Span more = {}) const;
+  std::optional<Claim> quick_check_of_news() const;  // It skips the log, and only its yes counts.
 
   void on_news_passed(bool are_others_stale);
   void on_all_held(size_t reads);

@@ -223,7 +223,6 @@ void Transactions::check_reads() {
   const bool is_owed = std::exchange(owes_check_, false) && !would_show;
   if ((!is_owed && !instant_.needs_check(reads)) || (is_in_handler && process_.interpreter().is_in_trap()))
     return;
-  const auto news_is_old = [this] { return verdict_on(instant_.check_of_news()).ok(); };
   if (!is_owed && instant_.prefers_check_of_news(reads) && (copy_is_old() || news_is_old()))
     return instant_.on_news_passed(false);
   // A restart would be an error, or might abandon a handler. So a lost try goes on for as long as it can.
@@ -236,6 +235,11 @@ void Transactions::check_reads() {
   }
   if (!succeeds(Step::check)) throw EngineError::restart();
   instant_.on_all_held(shared_.reads().count());
+}
+
+bool Transactions::news_is_old() {
+  const std::optional<Claim> quick = instant_.quick_check_of_news();
+  return (quick && or_throw(process_.read(*quick)).flag) || verdict_on(instant_.check_of_news()).ok();
 }
 
 // If all of the copy that gave the news is unchanged since the instant, its other answers need no check.

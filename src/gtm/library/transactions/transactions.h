@@ -91,6 +91,7 @@ class Transactions final : rewind::State {
   void check_reads();            // Restarts the try, unless all that it has read was true at one instant.
   bool succeeds(Step step);      // False if it met a conflict.
   Result verdict_on(std::vector<Command> requests);  // Either ok or a conflict.
+  bool news_is_old();
   bool copy_is_old();
   bool renew_reads();
   void leave_turn_if_outgrown();
