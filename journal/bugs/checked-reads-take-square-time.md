@@ -6,7 +6,7 @@
 
 **Cause.** Each uncached read sent all the earlier ones to be checked.
 
-**Fix.** Beyond 256 reads, most checks send only the new read, dated at the try's instant. While those went through the log, that case still took 21 to over 30 s. Now the leader answers them from memory, as it does claims.
+**Fix.** Beyond 256 reads, most checks send only the new read, dated at the try's instant. While those went through the log, that case still took 21 to over 30 s. Now the leader answers them from memory, as it does claims. It then took 15 s, once, at a load of 90 on 32 cores.
 
 **Tests.** `test_a_long_try_checks_new_reads_without_the_log_and_still_sees_one_instant`. `test_a_lost_try_that_cannot_restart_may_read_what_has_not_changed` shows that such a check is right.
 

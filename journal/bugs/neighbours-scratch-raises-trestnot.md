@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_merge_in_a_transaction_does_not_read_its_sources_neighbour`.
 
-**Cost.** None measured.
+**Cost.** None. With pages of one node, [an uncached `MERGE`](merge-in-transaction-crawls.md) took over 15 s. With whole pages it took 0.03 s.

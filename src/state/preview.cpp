@@ -48,7 +48,8 @@ std::vector<TakenLock> find_taken(const Tables& tables, SessionId session,
       if (hold != nullptr) taken = {position, hold->holder->key.session, tables.now - hold->since};
       return hold != nullptr;
     });
-    if (table->can_grant(session, {{name}, mode}, false, /*leaves_warnings=*/true)) taken.held_for = Duration::max();
+    if (table->can_grant(session, {{name}, mode}, false, /*leaves_warnings=*/true))
+      taken.held_for = Duration::max();
   }
   return all;
 }

@@ -19,7 +19,7 @@ class RunSource {
   virtual Result read(const Read& read) = 0;
   virtual LogPoint restamp(const Provenance& provenance) = 0;  // As AsyncSession::restamp.
   virtual Key edge_of(const Query& /*query*/) { return {}; }   // As AsyncSession::edge_of.
-  virtual bool shows_warnings() { return true; }  // As in SessionOptions.
+  virtual bool shows_warnings() { return true; }               // As in SessionOptions.
   virtual Instant now() = 0;
   virtual Duration wall_clock() { return std::chrono::system_clock::now().time_since_epoch(); }
 };

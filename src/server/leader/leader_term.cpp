@@ -103,7 +103,13 @@ void LeaderTerm::on_attach(Instant now, Path path, const wire::Attach& attach) {
 
 void LeaderTerm::on_reads(Instant now, AttachmentId attachment, wire::Reads&& reads) {
   if (Claims::is_for(reads) && parts_.sessions.admits(reads.session)) {
-    for (const Forecast& forecast : std::get<Claim>(reads.reads.front()).forecasts)
+    const Claim& claim = std::get<Claim>(reads.reads.front());
+    if (!claim.unwritten.empty()) {
+      wire::Answers answers{reads.route, reads.session.id, reads.tag};
+      answers.results.push_back({.flag = read_checks_.is_surely_unwritten(claim.unwritten, claim.since)});
+      return attachments_.send(attachment, answers);
+    }
+    for (const Forecast& forecast : claim.forecasts)
       leases_.recall_ahead(now, attachment, Span::node(forecast.key));
     return claims_.submit(attachment, std::move(reads));
   }

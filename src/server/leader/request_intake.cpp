@@ -127,7 +127,8 @@ void RequestIntake::fence_if_lock(Submission& submission) {
 
 void RequestIntake::log(Instant now, Submission&& submission) {
   if (const wire::Request* request = state::request_in(submission.input)) {
-    if (auto name = parts_.claims.lock_behind_long_turn(submission.session, request->command, submission.writes)) {
+    if (auto name =
+            parts_.claims.lock_behind_long_turn(submission.session, request->command, submission.writes)) {
       if (!submission.reading) submission.reading = std::make_unique<Reading>();
       submission.reading->loss = Refusal{Refusal::Cause::lock_freed, *std::move(name)};
     }

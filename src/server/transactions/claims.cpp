@@ -380,9 +380,11 @@ bool Claims::is_holder(SessionId session) const {
   return found != claims_.end() && entries_.at(found->second).stage == Stage::holding;
 }
 
-std::optional<Key> Claims::lock_behind_long_turn(SessionId session, const Command& command, const std::vector<Span>& writes) const {
+std::optional<Key> Claims::lock_behind_long_turn(SessionId session, const Command& command,
+                                                 const std::vector<Span>& writes) const {
   const auto* commit = std::get_if<Commit>(&command);
-  if (long_turns_.empty() || commit == nullptr || !commit->is_of_run || is_holder(session)) return std::nullopt;
+  if (long_turns_.empty() || commit == nullptr || !commit->is_of_run || is_holder(session))
+    return std::nullopt;
   std::optional<Key> first;
   std::vector<Span> spans = writes;
   for_each_part<Lock>(command, [&](const Lock& lock) {
@@ -398,7 +400,8 @@ std::optional<Key> Claims::lock_behind_long_turn(SessionId session, const Comman
 
 bool Claims::holds_back(Instant now, SessionId session, const Command& command,
                         const std::vector<Span>& writes) {
-  if (empty() || planted(Bug::write_past_claim) || lock_behind_long_turn(session, command, writes)) return false;
+  if (empty() || planted(Bug::write_past_claim) || lock_behind_long_turn(session, command, writes))
+    return false;
   std::vector<Span> with_locks;
   for_each_part<Lock>(command, [&](const Lock& lock) {
     if (!planted(Bug::lock_past_claim))

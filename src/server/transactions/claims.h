@@ -71,9 +71,10 @@ class Claims {
   // If so, take_woken() will name the session, which must then ask again, or call on_request_gone(). Until
   // then no claim that could hold it back is granted, but for those that came before a lock call.
   bool holds_back(Instant now, SessionId session, const Command& command, const std::vector<Span>& writes);
-  // A run that takes locks is not held back by a long turn, but must be refused, or their timeouts would never
-  // begin. This gives the name to blame.
-  std::optional<Key> lock_behind_long_turn(SessionId session, const Command& command, const std::vector<Span>& writes) const;
+  // A run that takes locks is not held back by a long turn, but must be refused, or their timeouts would
+  // never begin. This gives the name to blame.
+  std::optional<Key> lock_behind_long_turn(SessionId session, const Command& command,
+                                           const std::vector<Span>& writes) const;
   void on_request_gone(SessionId session);
   void hurry(SessionId session);  // Its lock call then waits only for holders.
   bool will_wake(SessionId session) const;
@@ -189,7 +190,8 @@ class Claims {
   std::map<Door, std::set<Ticket>> lobbies_;
   bool lobbies_are_due_ = false;
   Instant next_roll_of_lobbies_;
-  std::set<Ticket> long_turns_;  // They have been kept beyond an ordinary one, and so delay no lock's timeout.
+  std::set<Ticket>
+      long_turns_;  // They have been kept beyond an ordinary one, and so delay no lock's timeout.
 };
 
 }  // namespace larch::server

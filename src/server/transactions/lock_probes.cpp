@@ -14,8 +14,10 @@ void LockProbes::begin(SessionId session, const Claim& claim) {
   std::vector<Span> spans;
   spans.reserve(claim.locks.size());
   for (const ClaimedLock& lock : claim.locks) spans.push_back(Span::subtree(lock.name));
-  probe(session, watches_[session] = {
-                     claim.locks, {united(std::move(spans))}, std::min(claim.hold, kLongestPatience), claim.is_of_run});
+  probe(
+      session,
+      watches_[session] = {
+          claim.locks, {united(std::move(spans))}, std::min(claim.hold, kLongestPatience), claim.is_of_run});
 }
 
 void LockProbes::probe(SessionId session, Watch& watch) {

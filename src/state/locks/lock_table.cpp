@@ -265,7 +265,8 @@ const Key* LockTable::first_uncovered(SessionId session, const std::vector<Key>&
   return nullptr;
 }
 
-bool LockTable::can_grant(SessionId session, const Lock& request, bool after_unlock, bool leaves_warnings) const {
+bool LockTable::can_grant(SessionId session, const Lock& request, bool after_unlock,
+                          bool leaves_warnings) const {
   const Asker asker{.mode = request.mode, .holder = holds_.of(session), .counts_on_own_locks = !after_unlock};
   return !waits_.first_held_up(asker, request.names) &&
          !exceeded_limit(session, sorted(request), Limits::usual) &&

@@ -44,7 +44,8 @@ class LockTable final : public Locks {
   // For a request that locks at its instant. Ask for each of its locks before any step of it is taken, and
   // say whether one of its unlocks comes earlier. True: it can be granted now, in turn and with no warning
   // that it is to hear.
-  bool can_grant(SessionId session, const Lock& request, bool after_unlock, bool leaves_warnings = false) const;
+  bool can_grant(SessionId session, const Lock& request, bool after_unlock,
+                 bool leaves_warnings = false) const;
   Fence take(SessionId session, Lock request, ClusterTime now);
   // Whether it will be granted at once and with no warning, whatever comes first, so long as that asks for no
   // conflicting lock, and for none in this session. See kBytesAheadOfSureLock.

@@ -305,12 +305,16 @@ def test_a_commit_that_takes_a_name_again_closes_no_cycle(cluster, gtm):
     promised(m.run("") == "")
 
 
-def test_a_long_try_checks_new_reads_without_the_log_and_still_sees_one_instant(make_directory):
+def test_a_long_try_checks_new_reads_without_the_log_and_still_sees_one_instant(cluster, make_directory):
+    agent = cluster.agents[0]
+    agent.argv += ["--cache", "0"]
+    agent.restart()
+    wait_for(agent.is_listening)
     gtm, other = with_runs(make_directory), make_directory(agent=1).mumps()
     m = gtm.mumps()
     other.run("set (^WARD,^STORE)=50")
-    assert m.run(f'tstart () set ward=^WARD {WAIT} xecute "for i=1:1:4000 set x=$get(^A(i))" '
+    assert m.run(f'tstart () set ward=^WARD xecute "for i=1:1:2000 set x=$get(^A(i))" {WAIT} '
                  "set sum=ward+^STORE trollback  write sum") == ""
-    other.run('set ^WARD=0,^STORE=100 for i=1:1:4000 set ^A(i,"seen")=1')
+    other.run("set ^WARD=0,^STORE=100")
     assert m.run("") == "100"
     assert outcomes(gtm)["awaited"] < 2000

@@ -22,6 +22,7 @@ def test_m_omi_the_shell_and_a_load_use_up_no_warning(cluster, make_directory, o
 
     locks = "import larch, os; db = larch.connect(); grants = [db.lock(('PAT', n)) for n in range(1, 8)]; "
     run(sys.executable, "-c", locks + "os._exit(0)")
+    make_directory().mumps().run("lock +^PAT(1) lock")  # The holder has now expired.
     gtm = with_runs(make_directory)
     m = gtm.mumps()
     for chart, visit in enumerate(M_VISITS, 1):

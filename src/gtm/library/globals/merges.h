@@ -29,7 +29,7 @@ class Merging {
   const uintptr_t frame_;
   std::optional<Key> source_;  // If all of that is in Larch.
   Key last_read_;
-  std::vector<Result> ahead_;  // The answers to a transaction's next queries, the last first.
+  std::vector<Result> ahead_;    // The answers to a transaction's next queries, the last first.
   std::optional<Result> first_;  // The source's first node as $DATA found it, until the engine has read it.
   bool is_read_ = false;
   Groups groups_;
