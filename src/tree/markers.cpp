@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <utility>
+
 namespace larch::markers {
 namespace {
 
@@ -16,6 +19,8 @@ std::vector<std::string_view> roots_of(std::string_view key) {
   std::vector<std::string_view> roots;
   for (size_t at = 0; (at = key.find(kEightDigits, at + 1)) != std::string_view::npos;) {
     const size_t end = key.find('\0', at);
+    // Its marker would be too deep.
+    if (std::cmp_greater_equal(std::ranges::count(key.substr(0, at), '\0'), kMaxSubscripts)) break;
     if (key[at - 1] == '\0' && end - at <= kLongestJob && end + kName.size() + 3 < kMaxKeyBytes)
       roots.push_back(key.substr(0, end + 1));
   }

@@ -29,8 +29,12 @@ bool is_in_doubt(const Read& read, const Result& answer, std::string_view root) 
 }
 
 std::vector<std::string_view> roots_in_doubt(const Read& read, const Result& answer) {
-  std::vector<std::string_view> roots = markers::roots_of(subject_of(read));
-  if (roots.empty() || !answer.ok() || !markers::root_marked_by(subject_of(read)).empty()) return {};
+  // Only in 0.8.0's default scratch globals, or every id of eight digits would pay for good.
+  using namespace std::string_view_literals;
+  const std::string_view subject = subject_of(read);
+  if (!subject.starts_with("TMP\0"sv) && !subject.starts_with("UTILITY\0"sv)) return {};
+  std::vector<std::string_view> roots = markers::roots_of(subject);
+  if (roots.empty() || !answer.ok() || !markers::root_marked_by(subject).empty()) return {};
   std::erase_if(roots, [&](std::string_view root) { return !is_in_doubt(read, answer, root); });
   return roots;
 }

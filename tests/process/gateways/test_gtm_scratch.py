@@ -366,34 +366,42 @@ def test_a_copy_of_an_old_marker_is_an_error_too(marked, copy):
     assert "0.8.0" in marked.run(f'set ^W(0)=0 merge {copy})=^W write $data({copy},"A",j,1))')
 
 
-def test_what_an_old_marker_stands_for_is_an_error_in_other_clients_too(cluster, marked, monkeypatch):
+@pytest.mark.parametrize("name", ["TMP", "UTILITY"])
+def test_what_an_old_marker_stands_for_is_an_error_in_other_clients_too(cluster, marked, monkeypatch, name):
+    cluster.client("merge", f"^{name}", "^W")
     monkeypatch.syspath_prepend(Path(LARCH).parent / "python")
     package = importlib.import_module("larch")
     with package.connect(cluster.agents[0].socket) as db:
-        root = db["W", "A", 12345678]
+        root = db[name, "A", 12345678]
         reads = [lambda: root[1].value, lambda: root[20270109][1].value, lambda: list(root),
                  lambda: list(root[1])]
         for read in reads * 3:  # Some come from the cache.
             with pytest.raises(package.Error, match="job 12345678 of Larch 0.8.0"):
                 read()
         assert (root.value, root[5].value) == (b"root", b"moved")
-        marked.run("kill @root")
+        marked.run(f"kill ^{name}")
         assert not any(read() for read in reads)
 
 
 def test_the_look_for_a_marker_keeps_pipelined_reads_in_order(cluster, make_directory, monkeypatch):
     monkeypatch.syspath_prepend(Path(LARCH).parent / "python")
     aio = importlib.import_module("larch.aio")
-    make_directory("--no-runs", agent=1).mumps().start("for n=1:1 set ^LAST=n,^DAY(20270109,n)=1")
+    make_directory("--no-runs", agent=1).mumps().start("for n=1:1 set ^LAST=n,^TMP(20270109,n)=1")
 
     async def watch():
         async with await aio.connect(cluster.agents[0].socket) as db:
             last = 0
             for _ in range(500):
                 asked = range(last + 1, last + 9)
-                *days, got = await asyncio.gather(*(db.get(("DAY", 20270109, n)) for n in asked),
+                *days, got = await asyncio.gather(*(db.get(("TMP", 20270109, n)) for n in asked),
                                                   db.get(("LAST",)))
                 last = int(got or 0)
                 assert all(n <= last for n, day in zip(asked, days) if day)
 
     asyncio.run(watch())
+
+
+def test_no_marker_is_sought_below_the_deepest_subscript(cluster, gtm):
+    node = f"^TMP({'1,' * 30}12345678)"
+    assert gtm.mumps().run(f"set {node}=1,^TMP(2)=2 write $query({node})") == "^TMP(2)"
+    assert cluster.client("query", node) == "^TMP(2)"
