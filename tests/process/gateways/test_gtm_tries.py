@@ -164,7 +164,7 @@ work new $etrap set {trap}
  trollback  quit
 clear set $ecode=""
 end do look trollback  set $ecode="" quit
-look set sum=ward+^STORE quit
+look set sum=ward+^STORE,again=^WARD quit
 """)
     m, other = gtm.mumps(), gtm.mumps()
     assert m.run("set (^WARD,^STORE)=50 do ^handle") == ""

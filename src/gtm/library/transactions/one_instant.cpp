@@ -46,12 +46,6 @@ bool OneInstant::prefers_check_of_news(size_t reads) const {
          (try_.is_stale || reads > kFewReads + kReadsPerTrip * try_.checks_of_news);
 }
 
-bool OneInstant::has_news_in_global_of(const Key& key) const {
-  const std::string global = key.bytes.substr(0, key.bytes.find('\0') + 1);
-  return !global.empty() &&
-         std::ranges::any_of(try_.news, [&](const Span& span) { return span.begin.starts_with(global); });
-}
-
 // It has no proof, since values can't show when they were written. And a node that it found may be new.
 std::vector<Command> OneInstant::check_of_news(Span more) const {
   const LogPoint point = try_.point.value_or(LogPoint{});

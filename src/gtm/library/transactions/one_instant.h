@@ -19,7 +19,6 @@ class OneInstant {
   bool needs_check(size_t reads) const { return !try_.news.empty() || !doubts_only_news(reads); }
   bool doubts_only_news(size_t reads) const;
   bool prefers_check_of_news(size_t reads) const;
-  bool has_news_in_global_of(const Key& key) const;
   CopyId take_unseen_copy() {
     return std::exchange(try_.unseen_copy, {});
   }  // If the news is its first answer.

@@ -219,19 +219,15 @@ void Transactions::leave_turn() {
 void Transactions::check_reads() {
   const size_t reads = shared_.reads().count();
   const bool would_show = !runs_.is_guarding();
-  const bool is_in_handler = would_show && handlers_.may_be_running();
   const bool is_owed = std::exchange(owes_check_, false) && !would_show;
-  if ((!is_owed && !instant_.needs_check(reads)) || (is_in_handler && process_.interpreter().is_in_trap()))
-    return;
+  if ((!is_owed && !instant_.needs_check(reads)) || (would_show && handlers_.may_be_running())) return;
   if (!is_owed && instant_.prefers_check_of_news(reads) && (copy_is_old() || news_is_old()))
     return instant_.on_news_passed(false);
   // A restart would be an error, or might abandon a handler. So a lost try goes on for as long as it can.
   if (would_show && (log_ || handlers_.have_any_run())) {
     const Result verdict = verdict_on(shared_.check_requests(process_.restamp(), Transaction::Turn::kept));
     if (verdict.ok()) return instant_.on_all_held(reads);
-    if ((is_in_handler && !instant_.has_news_in_global_of(verdict.key)) ||
-        (instant_.doubts_only_news(reads) && news_is_old()))
-      return instant_.on_news_passed(true);
+    if (instant_.doubts_only_news(reads) && news_is_old()) return instant_.on_news_passed(true);
   }
   if (!succeeds(Step::check)) throw EngineError::restart();
   instant_.on_all_held(shared_.reads().count());
