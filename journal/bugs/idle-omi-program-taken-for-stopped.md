@@ -10,7 +10,7 @@
 
 **Not taken.** `CAP_SYS_PTRACE` would show whose socket it is, but would let the agent read every process's memory. A reply in pieces would give more looks, but breaks programs that read once.
 
-**Tests.** `test_of_idle_twins_that_name_no_process_only_the_frozen_lose_their_locks`, `Suspects.OrElseTheReadingOfAReply`, and the nameless program in `test_a_frozen_program_loses_its_locks_though_it_has_dropped_root_or_its_first_thread`. The first replaces an expected failure. It also demands that every frozen twin loses its lock, but lets the twins finish starting before they lock.
+**Tests.** `test_of_idle_twins_that_name_no_process_only_the_frozen_lose_their_locks`, `Suspects.OrElseTheReadingOfAReply`, and the nameless program in `test_a_frozen_program_loses_its_locks_though_it_has_dropped_root_or_its_first_thread`. The first replaces an expected failure. It also demands that every frozen twin loses its lock, but lets the twins finish starting before they lock, and make a few requests after it, since a busy machine can spoil a look.
 
 **Cost.** Each look holds up the port: for a pass over the user's processes, and up to 50 ms each for the reader and for neighbours to come to rest. Looks get 2% of its time, in bursts of up to a second.
 

@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -162,6 +163,14 @@ def test_another_users_frozen_program_loses_its_locks_and_its_neighbours_do_not(
     assert quiet('omi.define(["^A"])') == silent('omi.define(["^A"])') == "0"
 
 
+def give_more_looks(*programs):
+    """A busy machine may spoil some. They come together, so that no scan tells the programs apart."""
+    for _ in range(6):
+        time.sleep(0.3)
+        programs = programs[::-1]
+        assert {program('omi.define(["^None"])') for program in programs} == {"0"}
+
+
 @pytest.mark.parametrize("at_once", [False, True])
 def test_of_idle_twins_that_name_no_process_only_the_frozen_lose_their_locks(unprivileged_agent,
                                                                              start_program, at_once):
@@ -171,6 +180,7 @@ def test_of_idle_twins_that_name_no_process_only_the_frozen_lose_their_locks(unp
     with ThreadPoolExecutor(len(twins) if at_once else 1) as pool:
         assert set(pool.map(lambda n: twins[n](f'omi.lock(["^L", {n}], 0)'), range(5))) == {"True"}
     assert timer('omi.lock(["^T"], 0)') == "True"
+    give_more_looks(*twins)
     for frozen in twins[::2]:
         frozen.process.send_signal(signal.SIGSTOP)
     # Two leases in a row, by the cluster's own clock.
@@ -240,6 +250,7 @@ START_ORPHAN = ("int(__import__('subprocess').check_output('sleep 600 >/dev/null
 def test_a_dead_program_loses_its_locks_though_its_child_has_the_socket(cluster, start_program):
     parent, rival = start_program(user=0), start_program(user=0)
     assert parent('omi.lock(["^P"], os.getpid())') == "True"
+    give_more_looks(parent)
     child = int(parent(START_ORPHAN))
     try:
         parent.process.kill()

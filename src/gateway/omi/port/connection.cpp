@@ -20,6 +20,7 @@ using asio::ip::tcp;
 constexpr Duration kRenewUnseenFor = 8s;
 constexpr Duration kLongestSilenceUnseen = 10s;
 constexpr Duration kLongestBetweenRenewals = 1500ms;
+constexpr size_t kMostFirstWatches = 5;  // A busy machine may leave a reply unread for long.
 constexpr Duration kBetweenWatches = 250ms;
 // Until a scan has seen whether that request settles the doubt.
 constexpr Duration kRenewInDoubtFor = 2s;
@@ -176,10 +177,12 @@ std::optional<ReplyWatch::Need> Connection::need_to_watch() {
   const Instant now = BootClock::now();
   if (next_watch_ && now < *next_watch_) return std::nullopt;
   const bool has_held_locks = std::exchange(next_watch_, now + kBetweenWatches).has_value();
+  const bool is_known = far_end_.readers.ids.size() == 1 && !far_end_.readers.is_hearsay;
+  const auto need = ++watches_ <= kMostFirstWatches && !(has_held_locks && is_known) ? first : again;
   const uint32_t named = far_end_.claimed_process;
   if (named < kFirstCommonId || !proc::is_of_user(named, far_end_.user) || !proc::is_process(named))
-    return has_held_locks ? again : first;
-  if (has_held_locks) return std::nullopt;
+    return need;
+  if (has_held_locks) return far_end_.readers.is_hearsay ? std::optional(need) : std::nullopt;
   far_end_.readers = {{named}, now, proc::newest_process(), true};  // Only that one need be looked at.
   return first;
 }

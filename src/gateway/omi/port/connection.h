@@ -84,6 +84,7 @@ class Connection final : public Peer, public std::enable_shared_from_this<Connec
   Duration paused_{};    // The agent, in that silence.
   std::optional<std::string> first_client_;
   std::optional<Instant> next_watch_;  // None until it has held a lock.
+  size_t watches_ = 0;
   uint64_t bytes_sent_ = 0;
   bool has_note_ = false;
   std::shared_ptr<const Search> search_;
