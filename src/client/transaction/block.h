@@ -25,7 +25,8 @@ class Block : public std::enable_shared_from_this<Block> {
   using Enqueue = absl::FunctionRef<uint64_t(Entry, Callback, bool is_commit)>;  // Returns its name, or zero.
   using WalkId = uint64_t;
 
-  explicit Block(AsyncSession& session) : session_(session.lasting()) {}
+  explicit Block(AsyncSession& session, std::function<Instant()> now = BootClock::now)
+      : session_(session.lasting()), now_(std::move(now)) {}
 
   bool is_open() const { return is_open_; }
 
@@ -114,6 +115,7 @@ class Block : public std::enable_shared_from_this<Block> {
   std::shared_ptr<Ending> ending_with(Callback done);
 
   AsyncSession& session_;
+  const std::function<Instant()> now_;
   // As of the calls that have been made.
   bool is_open_ = true;
   WalkId next_walk_ = 0;
@@ -134,7 +136,7 @@ class Block : public std::enable_shared_from_this<Block> {
   size_t conditions_ = 0;
   std::vector<size_t> positions_;  // Among those, of each that the commit carries.
   size_t condition_bytes_ = 0;     // That it carries.
-  Instant began_ = BootClock::now();
+  Instant began_ = now_();
   bool is_running_ = true;
   bool has_claim_ = false;
   size_t lost_tries_ = 0;

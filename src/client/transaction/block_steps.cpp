@@ -298,7 +298,7 @@ void Block::retry(const std::shared_ptr<Ending>& ending) {
   conditions_ = condition_bytes_ = 0;
   positions_.clear();
   has_claim_ = true;
-  await_claim(transaction_.restart(BootClock::now() - began_), ending);
+  await_claim(transaction_.restart(now_() - began_), ending);
 }
 
 // It only improves the chances, so its failure is none of the block's.
@@ -306,7 +306,7 @@ void Block::await_claim(Claim claim, const std::shared_ptr<Ending>& ending) {
   session_.follow_up(Read(std::move(claim)), ending->place,
                      Ending::awaiting(ending, [this](const Result& answer) {
                        transaction_.on_claimed(answer);
-                       began_ = BootClock::now();
+                       began_ = now_();
                      }));
 }
 

@@ -43,7 +43,8 @@ class BlockUser {
   Caller& caller_;
   const Program program_;
   BlockSession session_;
-  const std::shared_ptr<Block> block_ = std::make_shared<Block>(session_);
+  const std::shared_ptr<Block> block_ =
+      std::make_shared<Block>(session_, [this] { return Instant() + (timeline_.now() - Time()); });
   Task then_;
   size_t tries_ = 0;
   bool has_met_outage_ = false;
