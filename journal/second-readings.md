@@ -1,6 +1,6 @@
 # Second readings of the tests that 0.9.0 changed
 
-Two testers who wrote none of the changes read the differences from 1d8d19b7, one for sites and consensus at 6b099a6d, and one for the rest at dfc201e9. Neither ran those tests. Of later changes, only [those below](#the-weakened-checks) have had a second reader.
+Two testers who wrote none of the changes read the differences from 1d8d19b7, one for sites and consensus at 6b099a6d, and one for the rest at dfc201e9. Neither ran those tests. Of later changes, only [those to sites](#later-changes-to-sites) and [the weakened checks](#the-weakened-checks) have had a second reader.
 
 They found no fault test whose limit, timing or seed had changed to hide a failure. Most changed tests had asserted a bug, or a feature that is gone.
 
@@ -10,7 +10,7 @@ They found no fault test whose limit, timing or seed had changed to hide a failu
 | The manual promises less of M's transactions: an unlock can precede the commit, a fourth try's timed `LOCK` may not wait, a conflict can raise `LIMIT`, and mixing Larch with a local file is refused. | The first is a known issue, and the rest are in the changelog. |
 | In `test_a_commit_that_outlasts_its_process_applies_whole`, one wait asserts nothing. | Not checked again. The test does fail on 0.8.0. |
 | The test of a killed promotion no longer fences live old servers. | Open. |
-| The simulator models neither taking a copy back nor `find_survivors`, and its founders begin with a made-up vote. | Open. |
+| The simulator models neither taking a copy back nor `find_survivors`, and its founders begin with a made-up vote. | It now runs the shipped `find_survivors`. The rest is open. |
 | The kept log's age begins anew at each start, so "too old after a restart" is no longer tested, or true. | It is in the changelog. |
 
 The simulator's checker has two new, narrow allowances, which the reader accepted: a commit after a denied part, and a second session after one that expired unused. `ledger.m` now stamps inside a transaction for three seeds in four, so that runs still read the clock under an assumed lock.
@@ -20,6 +20,23 @@ The simulator's checker has two new, narrow allowances, which the reader accepte
 The finder's script for K2 can't set its scene any more. Its first promotion passes an answering standby with a newer log, which is now rightly refused. The tester of the fixes to sites agreed, and showed with a variant that K2's own case is fixed.
 
 The script for [wider rights](bugs/wider-rights-lose-told-commit.md) doesn't catch the conflict with which its transaction now rightly fails. Another tester agreed. A copy that tries again lost nothing in six runs, three of them with the commit told from escrow.
+
+## Later changes to sites
+
+The third and fourth testers of the fixes to sites read these. The third read the changed tests, and did not run them. Any that this table leaves out were found as strict as before, or stricter.
+
+| Objection | What became of it |
+|---|---|
+| `ThatNeverFinishedStopsNothingLater` no longer checked that `promote` loses nothing once all are fenced, and left out three cases that failed on the real system. | That check is a story of its own, and the three are fixed, with stories. |
+| The simulated operator resumes at once, and for any emptied site. | It must now be the awaited site. That it acts at once is open. |
+| The stories' `resume` skips the command's refusals. | Open. Unit tests cover two of them. |
+| [The proof for K16](promotion.md#a-move-whose-link-breaks) holds only for a total cut, and left two assumptions out. | It says so, and states them. The fourth tester found it sound. |
+| The fifth proof of [passing silence](promotion.md#passing-silence) was unsound. | [Mended](bugs/k2-site-with-a-moved-server.md), where the operator's file names the site. |
+| [The proof for calling off](bugs/failed-promotion-fences-later.md) was unsound. | [The gap is closed](bugs/resume-unfences-the-old-site.md), and the proof amended. Nobody has read it since. |
+| [The fix for 3 + 2](bugs/k2-three-and-two.md) forbids its script's set-up, but a forced election in its place loses the same writes. | Open. That loss is announced and listed, not prevented. |
+| The script for [a site that only `member add` named](bugs/k2-site-named-only-by-member-add.md) gives no verdict. | The reader found the product right: it refuses, and names the servers, not the site. |
+
+Nobody has read the simulator's use of the shipped `give_up_lost_writes`, the rig's new steps for a removed arbiter, or the true word that `TwoOfFiveAreTooFew` now gives.
 
 ## The weakened checks
 
