@@ -205,6 +205,7 @@ std::optional<std::string> DoubtfulTimes::objection_to(WallTime time, Index star
   for (const Leap& leap : leaps_) {
     const std::optional<Leap> change = hidden_correction_of(leap);
     if (!change || time < leap.from || time >= std::min(change->from, change->to)) continue;
+    if (change->entry <= start) continue;  // The clocks have gone back since, which is judged above.
     return fmt::format(
         "the servers' clocks jumped from {} to {} at entry {}, and perhaps went back in the outage before "
         "entry {}, "
