@@ -1,6 +1,6 @@
 # Where 0.8.0's documents contradicted each other
 
-The list of 0.8.0's promises had 24 such places. *Open* means that words alone can't settle it, or that the edit is still to come.
+The list of 0.8.0's promises had 24 such places. *Open* means that words alone can't settle it.
 
 | | Subject | Outcome |
 |---:|---|---|
@@ -15,7 +15,7 @@ The list of 0.8.0's promises had 24 such places. *Open* means that words alone c
 | 9 | When leases stand still | sessions.md defines a steady leader as `short_terms.h` does, and gives the longest hold of a renewal, 0.5 s. |
 | 10 | A wait for a busy ancestor | Open: it needs the product. It can starve, as locks.md, the README and an expected failure say. The old changelog claimed too much. |
 | 11 | "A transaction can't starve" | The sentence points to the ways of losing. Removing those needs the product. |
-| 12 | 1.5 s or 2 s behind a claim | It is 2 s behind dead claimants, as `claims.cpp` and transactions.md say. The edit of locks.md is still to come. |
+| 12 | 1.5 s or 2 s behind a claim | It is 2 s behind dead claimants, as `claims.cpp` and transactions.md say. So does locks.md. |
 | 13 | The next holder "is warned" | promises.md says: if work was unfinished. With `hold`, a warning fails the first try, so it isn't lost, and c-and-cpp.md says that. |
 | 14 | Fencing numbers | Both headers say "conflicting", as locks.md does. |
 | 15 | The time of day | promises.md lists its uses. |
