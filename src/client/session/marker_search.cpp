@@ -52,7 +52,7 @@ bool MarkerSearch::follow(Read& read, std::optional<Result>& answer) {
     for (const std::string_view root : roots_in_doubt(read, *answer))
       questions_.emplace_back(Get{markers::marker_of(root)});
     if (questions_.empty()) return false;
-    first_answer_.push_back(*std::move(answer));
+    first_answer_.push_back(*answer);
     questions_.insert(questions_.begin(), std::move(read));
   } else if (answer->ok() && answer->value) {
     const Error error = markers::out_of_reach(markers::root_marked_by(subject_of(read)));

@@ -204,7 +204,7 @@ def test_no_signal_to_a_courier_loses_or_holds_up_its_output(cluster, gtm, stray
         m.start('tstart  write "order",! set ^SENT=1 tcommit')
         wait_for(children.read_text)
         os.kill(int(children.read_text()), stray)
-    assert m.result() == "order"
+    assert m.process.communicate(timeout=60)[0] == b"order\n\n"  # The driver ends each answer too.
 
 
 @pytest.mark.parametrize("signals", [[signal.SIGUSR1], [signal.SIGSTOP, signal.SIGCONT]])
