@@ -76,8 +76,9 @@ LEFT_TO_THE_SIMULATOR += ["forget_window", "keeper_ignores_reads", "tell_behind_
                           "commit_past_holder"]
 # This needs a server to restart and lead within one transaction.
 LEFT_TO_THE_SIMULATOR += ["trust_missed_writes"]
-# Each needs one exact order of a run and a lock call.
+# The simulator has a model of each block's levels and locks.
 LEFT_TO_THE_SIMULATOR += ["unlock_in_failed_try", "keep_undone_writes"]
+# Each needs one exact order of a run and a lock call.
 LEFT_TO_THE_SIMULATOR += ["relock_past_waiter", "unlock_though_refused", "swallow_warning", "lock_past_claim",
                           "clock_ignores_locks", "clock_ignores_guesses", "clock_ignores_unlock_all",
                           "clock_ignores_overlap"]
