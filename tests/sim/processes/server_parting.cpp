@@ -15,7 +15,13 @@ void ServerProcess::give_up(const consensus::Parting& parting) {
 void ServerProcess::finish_parting() {
   const consensus::Parting parting = *std::exchange(folder_.parting, std::nullopt);
   if (!part_) return timeline().fail("{} gives up writes, though none may be lost", name());
+  const Index stored = folder_.store.bookmark().index;
   if (part_(parting)) folder_.listed_for = parting.term();
+  if (folder_.log.last()) {
+    timeline().tally("stores kept through a parting");
+  } else if (stored) {
+    timeline().tally("stores given up");
+  }
 }
 
 }  // namespace larch::sim

@@ -86,12 +86,9 @@ std::string part_on_a_real_disk(World& world, ServerProcess& server, const conse
   folder.listed = real.listed();
   if (!exists(scratch / "data/roster")) folder.roster.reset();
   if (real.tries_of(parting) > 0) {
-    if (folder.store.bookmark().index) world.timeline().tally("stores given up");
     folder.store = {};
     folder.log.kept.clear();
     folder.changes.clear();
-  } else {
-    world.timeline().tally("stores kept through a parting");
   }
   const storage::Path list = real.lost_writes_file(parting.term());
   return exists(list) ? read_file(list) : "";
