@@ -70,6 +70,12 @@ TEST(Suspects, OrElseTheReadingOfAReply) {
   EXPECT_EQ(verdict(frozen, 1011), stopped);
   EXPECT_EQ(verdict(frozen, 1012), unknown);
   EXPECT_EQ(verdict(child, 1010), unknown);
+  Suspect newcomer = child;
+  newcomer.descend_from(running);
+  EXPECT_EQ(verdict(newcomer, 1010), unknown);
+  newcomer.descend_from(frozen);
+  EXPECT_EQ(verdict(newcomer, 1010), runs);
+  EXPECT_EQ(verdict(newcomer, 1040), stopped);
 }
 
 TEST(Suspects, ATieGoesToTheOneThatOpenedAFileAsTheConnectionWasMade) {

@@ -27,6 +27,8 @@ std::optional<Liveness> state_of(std::span<const Suspect* const> suspects, const
 }  // namespace
 
 void Suspect::descend_from(const Suspect& parent) {
+  parent_ =
+      std::make_shared<Suspect>(parent.id_, parent.inner_id_, parent.earliest_start_, parent.latest_start_);
   openings_ = parent.openings_;
   last_.began = std::min(earliest_start_, parent.last_.began);
 }
@@ -57,8 +59,12 @@ bool Suspect::started_after(Instant when, uint32_t newest_process) const {
 }
 
 bool Suspect::may_be_among(const Readers& readers) const {
-  return readers.ids.empty() || readers.is_hearsay || std::ranges::count(readers.ids, id_) > 0 ||
-         started_after(readers.as_of, readers.newest_process);
+  const auto is_listed = [&](const Suspect& each) { return std::ranges::count(readers.ids, each.id_) > 0; };
+  const auto is_later = [&](const Suspect& each) {
+    return each.started_after(readers.as_of, readers.newest_process);
+  };
+  if (readers.ids.empty() || readers.is_hearsay || is_listed(*this)) return true;
+  return is_later(*this) && (!parent_ || is_listed(*parent_) || is_later(*parent_));
 }
 
 bool Suspect::may_have_sent(const LastRequest& request) const {

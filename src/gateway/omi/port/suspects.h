@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <span>
 #include <vector>
@@ -64,6 +65,7 @@ class Suspect {
   uint32_t inner_id_;
   Instant earliest_start_;
   Instant latest_start_;
+  std::shared_ptr<const Suspect> parent_;  // Only its ids and start.
   Glance last_;
   Time rest_;  // The latest in which it certainly didn't run.
   std::vector<Time> earlier_rests_;
