@@ -174,7 +174,7 @@ def give_more_looks(*programs):
 @pytest.mark.parametrize("at_once", [False, True])
 def test_of_idle_twins_that_name_no_process_only_the_frozen_lose_their_locks(unprivileged_agent,
                                                                              start_program, at_once):
-    twins = [start_program(user=61007) for _ in range(5)]
+    twins = [start_program(user=100_000 + os.getpid()) for _ in range(5)]  # Shared with no other test.
     timer, rival = start_program(user=2), start_program(user=2)
     assert [program("omi.socket.fileno() > 0") for program in [*twins, timer]] == ["True"] * 6
     with ThreadPoolExecutor(len(twins) if at_once else 1) as pool:
