@@ -64,3 +64,7 @@ The second reader of the weakened checks wrote none of these changes, and read e
 | e5690b46: `furthest` may outlast a rewind | Yes. It holds what lost tries have spent of `$ZMAXTPTIME`, so it must, and tests hold it to that in both directions. They passed 4 runs of 4. The list goes by bare names, so a second `furthest` would pass unseen. |
 | a3a0a1eb: a fifth try was excused if the third took 250 ms | No. A try sleeps for up to 200 ms, so a busy machine could excuse anything. 983b2b6b took it out, and the test passed 4 runs of 4. The older excuse stays: 1.5 s for all tries together, where the manual excuses only a fourth try that long. |
 | 4f03a4e9: `install_again` also deletes the marks that a server has run | Yes. `init` now refuses the old set-up, which `test_used_certificates.py` tests. Without the marks the servers are as before, under the same assertions. Both tests passed 4 runs of 4. |
+
+## The simulated block's check of its reads
+
+Seeds 846 and 1481 failed with "stale or wrong read". The new `BlockUser` judged a read-only commit only once the lock call behind it was answered, and that grant had let the session see later writes. It now judges at the commit's own answer, which leaves a narrower window than before. The fixer of conflicts traced seed 1481 separately, and came to the same cause and the same change. No seed's run has shifted.

@@ -99,6 +99,8 @@ void BlockUser::on_answer(size_t position, Result result) {
     timeline_.fail("a write in a block of session #{} passed a failed lock", session);
   has_met_outage_ |= Block::is_outage(result.status);
   step.result = std::move(result);
+  // Now, since the call behind it may see later writes.
+  if (is(step, BlockStep::commit) && step.result->ok()) check_commit();
   --unanswered_;
   go_on();
 }
@@ -106,7 +108,6 @@ void BlockUser::on_answer(size_t position, Result result) {
 void BlockUser::end_try() {
   const Step& end = made_[program_.steps.size() - 1];
   const bool has_committed = is(end, BlockStep::commit) && end.result->ok();
-  if (has_committed) check_commit();
   std::vector<const Step*> lasting = has_committed ? standing() : std::vector<const Step*>();
   if (program_.behind) lasting.push_back(&made_.back());
   expect(counts_with(lasting, true), "after a block");
