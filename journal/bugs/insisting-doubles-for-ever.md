@@ -5,3 +5,5 @@ Each try was twice as long. In 30 s a bystander's lock waited 0.4, 0.7, 1.1, 2.1
 
 A try now lasts at most four times the age of the oldest lock in its way when it begins, and the rests between tries go on doubling. Those locks were granted during the rest, so their age shows how long they are held when nothing stops anybody.
 Long holds still double the tries. A fixed limit was the other option, but then holds longer than it would starve the wait again.
+
+That starved waits behind queues, and [another rule](k20-ancestor-starves.md) has replaced it.

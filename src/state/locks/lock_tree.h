@@ -14,6 +14,7 @@
 
 #include "state/locks/chain.h"
 #include "state/locks/lock_rows.h"
+#include "state/locks/patience.h"
 
 // The tree of names that are held or awaited, with their ancestors. Each node lists who holds it, who holds
 // something below it, and likewise who waits. So every question about a name is answered on the way from it
@@ -103,6 +104,7 @@ struct Wait : WaitRow {
   Group group;
   Link<Wait> by_arrival;
   Link<Wait> among_suspects;
+  std::optional<Patience> patience;  // The Referee's, and not replicated.
 };
 
 // Of a node that is awaited, or has a descendant that is.
@@ -111,7 +113,9 @@ struct LockQueue {
   size_t wanted_here_or_below = 0;
   std::array<Spots, kKinds.size()> standing;  // By ticket.
   absl::btree_map<std::pair<Group, Ticket>, Wait*> parked;
-  ClusterTime last_relented{};  // For the Referee.
+  // For the Referee: when a wait for this name, or for a descendant, last gave up insisting.
+  ClusterTime relented_here{};
+  ClusterTime relented_below{};
 };
 
 struct LockNode {

@@ -14,41 +14,50 @@ constexpr ClusterTime kTimeToLogRulings = 30ms;
 constexpr ClusterTime kPausePerStep = 1us;
 
 constexpr ClusterTime kRound = 50ms;
-constexpr ClusterTime kPatience = 1s;
-constexpr ClusterTime kFirstInsisting = 250ms;
-constexpr int kMarginOverHolds = 4;
-constexpr int kMostDoublings = 20;
-constexpr size_t kMostInsisting = 8;  // Every call is compared with each.
+constexpr ClusterTime kFirstLook = 1s;
+constexpr size_t kMostInsisting = 32;  // Every call is compared with each.
 
 ClusterTime pause_after(size_t steps) { return static_cast<int64_t>(steps) * kPausePerStep; }
 
-// Whether only those that have passed it are in its way. While an older lock is, insisting would stop others
-// for nothing. So it would while one is that has outlasted the last try.
-bool is_being_passed(const Waits& waits, const Wait& wait) {
-  const Asker asker = Asker::of(wait);
-  const Place place{&wait.node()};
-  const bool has_moved = wait.ticket != wait.id.arrival;
-  if (waits.is_stopped(wait)) return false;
-  if (!has_moved && Waits::has_wait_ahead(asker, place) && Waits::takes_turns(asker, place)) return false;
-  return std::ranges::none_of(wait.wanted, [&](const Spot& spot) {
-    const ClusterTime old = std::max(wait.since, spot.node->queue->last_relented);
-    return Place{spot.node}.any_against(wait.mode, [&](LockNode& at, Kind kind) {
-      const Stake* oldest = at.first_live(kind, wait.holder);
-      // Nobody gets past an exclusive lock on the whole name.
-      return oldest != nullptr && (oldest->since <= old || (kind == exclusive_here && !wait.is_list()));
-    });
-  });
-}
-
-ClusterTime age_of_oldest_obstacle(const Wait& wait, ClusterTime now) {
-  ClusterTime oldest = now;
+Patience::Sight sight_of(const Wait& wait, ClusterTime now) {
+  Patience::Sight sight{now, now};
   for (const Spot& spot : wait.wanted) {
+    sight.relented = std::max(sight.relented, spot.node->queue->relented_below);
     Place{spot.node}.any_against(wait.mode, [&](LockNode& at, Kind kind) {
-      if (const Stake* stake = at.first_live(kind, wait.holder)) oldest = std::min(oldest, stake->since);
+      sight.relented = std::max(sight.relented, at.queue->relented_here);
+      if (const Stake* stake = at.first_live(kind, wait.holder))
+        sight.oldest = std::min(sight.oldest, stake->since);
       return false;
     });
   }
-  return now - oldest;
+  return sight;
+}
+
+void note_relenting(const Wait& wait, ClusterTime now) {
+  for (const Spot& spot : wait.wanted) {
+    spot.node->queue->relented_here = now;
+    for (LockNode* at = spot.node->parent; !at->is_root(); at = at->parent) at->queue->relented_below = now;
+  }
+}
+
+// To insist is also to leave the queue's order, so a wait first lets those ahead of it go.
+bool has_had_its_turn(const Wait& wait) {
+  const Asker asker = Asker::of(wait);
+  const Place place{&wait.node()};
+  const bool has_moved = wait.ticket != wait.id.arrival;
+  if (!has_moved && Waits::has_wait_ahead(asker, place) && Waits::takes_turns(asker, place)) return false;
+  // Nobody gets past an exclusive lock on the whole name.
+  return wait.is_list() || !place.any_against(wait.mode, [&](LockNode& at, Kind kind) {
+    return kind == exclusive_here && at.first_live(kind, wait.holder) != nullptr;
+  });
+}
+
+// Those that came later don't count, or a stream of them could keep it from ever insisting.
+bool yields_to_an_elder(const Waits& waits, const Wait& wait, size_t& steps) {
+  return std::ranges::any_of(waits.insisting(), [&](const Wait* other) {
+    steps += wait.names.size();
+    return other->id.arrival < wait.id.arrival && Waits::is_stopped_anywhere_by(*other, wait);
+  });
 }
 
 }  // namespace
@@ -75,38 +84,31 @@ void Referee::look_for_rings(Waits& waits, ClusterTime now, std::vector<Ruling>&
   while (rulings.empty() && !waits.suspects().empty()) waits.suspects().erase(*waits.suspects().front());
 }
 
-// A wait insists for twice as long each time, so in the end for longer than the locks in its way are held.
-// But for little more, since their holders may need a call that it stops, and then no time is enough.
+// The oldest come first, and every try ends, so each wait finds room to insist.
 void Referee::look_for_passed_waits(const Waits& waits, ClusterTime now, std::vector<Ruling>& rulings) {
-  absl::flat_hash_map<Ticket, History> before = std::exchange(histories_, {});
   size_t insisting = waits.insisting().size() - waits.reserving_count();
+  std::vector<Ticket> arrivals;
+  if (insisting > 0) {
+    for (const Wait& wait : waits.by_arrival()) arrivals.push_back(wait.id.arrival);
+  }
   size_t steps = 0;
-  for (const Wait& wait : waits.by_arrival()) {
-    if (now - wait.since < kPatience) break;
+  for (Wait& wait : waits.by_arrival()) {
+    if (now - wait.since < kFirstLook) break;
     steps += 2 * wait.names.size();
+    Patience::Sight sight = sight_of(wait, now);
+    if (wait.insists_after && !wait.only_reserves)
+      sight.earlier_waits = std::ranges::upper_bound(arrivals, *wait.insists_after) - arrivals.begin();
+    Patience& patience = wait.patience ? *wait.patience : wait.patience.emplace(wait.since);
+    patience.see(sight);
     if (wait.only_reserves) {
-      // That has not been enough, and others need the room.
+      // A reservation has no end of its own, and stops no descendant.
       rulings.push_back({Ruling::What::relent, wait.id});
-      continue;
-    }
-    const auto known = before.find(wait.id.arrival);
-    History history = known == before.end() ? History{} : known->second;
-    if (history.insists != wait.insists_after.has_value()) {
-      history.insists = !history.insists;
-      history.since = now;
-      if (history.insists) {
-        ++history.times;
-        const ClusterTime enough = kMarginOverHolds * age_of_oldest_obstacle(wait, now);
-        history.length = std::max(kFirstInsisting, std::min(2 * history.length, enough));
-      }
-    }
-    if (history.times > 0) histories_[wait.id.arrival] = history;
-    const ClusterTime rest = kFirstInsisting * (1 << std::clamp(history.times - 1, 0, kMostDoublings));
-    if (now - history.since < (history.insists ? history.length : rest)) continue;
-    if (history.insists) {
-      for (const Spot& spot : wait.wanted) spot.node->queue->last_relented = now;
+    } else if (wait.insists_after) {
+      if (!patience.should_relent()) continue;
+      note_relenting(wait, now);
       rulings.push_back({Ruling::What::relent, wait.id});
-    } else if (insisting < kMostInsisting && is_being_passed(waits, wait)) {
+    } else if (insisting < kMostInsisting && patience.should_insist(wait.deadline) &&
+               has_had_its_turn(wait) && !yields_to_an_elder(waits, wait, steps)) {
       ++insisting;
       rulings.push_back({Ruling::What::insist, wait.id});
     }

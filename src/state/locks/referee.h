@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <optional>
 #include <vector>
 
@@ -20,20 +18,11 @@ class Referee {
   std::optional<ClusterTime> next_look(Waits& waits) const;
 
  private:
-  // Of a wait that has insisted.
-  struct History {
-    bool insists = false;
-    ClusterTime since{};  // Of that.
-    int times = 0;
-    ClusterTime length{};  // For which it insists, or last did.
-  };
-
   void look_for_rings(Waits& waits, ClusterTime now, std::vector<Ruling>& rulings);
   void look_for_passed_waits(const Waits& waits, ClusterTime now, std::vector<Ruling>& rulings);
 
   ClusterTime next_ring_search_{};
   ClusterTime next_round_{};
-  absl::flat_hash_map<Ticket, History> histories_;  // By arrival.
 };
 
 }  // namespace larch::state

@@ -4,8 +4,8 @@
 // - a conflicting wait that insists on an overlapping name, or reserves that name or a descendant, unless
 //   that waits for the caller's own locks.
 // So later calls pass a wait for an ancestor, and a list at its other names. To end that, a short list
-// reserves its names once it has lost a turn, and any wait insists after a second, for twice as long each
-// time. In a ring that only the last two rules close, nobody fails: one wait is excused from them.
+// reserves its names once it has lost a turn, and any wait insists after a second, when its Patience
+// says. In a ring that only the last two rules close, nobody fails: one wait is excused from them.
 #include "state/locks/waits.h"
 
 #include <algorithm>
@@ -256,6 +256,10 @@ bool Waits::has_wait_ahead(const Asker& asker, Place place) {
 
 bool Waits::is_stopped_by(const Wait& insisting, const Wait& wait) {
   return first_stopped_by(insisting, Asker::of(wait), {&wait.name(), 1}) == 0;
+}
+
+bool Waits::is_stopped_anywhere_by(const Wait& insisting, const Wait& wait) {
+  return first_stopped_by(insisting, Asker::of(wait), wait.names) < wait.names.size();
 }
 
 bool Waits::is_stopped(const Wait& wait) const {

@@ -50,6 +50,7 @@ class Waits {
   static bool takes_turns(const Asker& asker, Place place);
   static bool has_wait_ahead(const Asker& asker, Place place);
   static bool is_stopped_by(const Wait& insisting, const Wait& wait);
+  static bool is_stopped_anywhere_by(const Wait& insisting, const Wait& wait);  // At any of its names.
   bool is_stopped(const Wait& wait) const;
   // Of the waits that nothing holds up where they stand: the earliest for one name, or else the earliest
   // list.

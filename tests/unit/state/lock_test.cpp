@@ -256,7 +256,7 @@ TEST_F(BusyNames, ItStopsNobodyWhileAnOlderLockIsInItsWay) {
 TEST_F(BusyNames, AndOnlyOnceAndBrieflyForALaterOneThatIsNeverFreed) {
   driver.call(c, exclusive(patient(2)));
   ASSERT_TRUE(waits(b, exclusive(patient())));
-  referee(10ms);
+  referee(960ms);  // An earlier one would be too old for a try to begin at all.
   driver.call(a, exclusive(patient(1)));
   int refused = 0;
   for (int turn = 0; turn < 500; ++turn) {
