@@ -5,6 +5,7 @@
 
 #include "base/codec.h"
 #include "base/log.h"
+#include "base/threads/effort.h"
 #include "daemon/listings.h"
 #include "daemon/machine_watch.h"
 #include "storage/files/disk_reads.h"
@@ -221,8 +222,11 @@ void DiskHost::scout(Scouting scouting) {
     return warm_keys(scouting.term, std::move(*keys));
   scouts_.submit([this, scouting = std::move(scouting)]() mutable {
     const Instant began = BootClock::now();
+    const Duration earlier_effort = thread_effort();
     scouting.run(replica()->machine);
     scouting.took = BootClock::now() - began;
+    if (auto* request = std::get_if<Scouting::OfRequest>(&scouting.what))
+      request->effort = thread_effort() - earlier_effort;
     report(std::move(scouting));
   });
 }

@@ -126,7 +126,7 @@ void LargeWrites::on_scouted(Instant now, const Scouting::OfRequest& scouted, Du
   if (scouted.errand.patience == SIZE_MAX) --long_scouts_;
   Held& first = held_.at(scouted.session).front();
   first.had_long_scout = scouted.errand.patience == SIZE_MAX;
-  const bool is_slow = scouted.report.of_conditions > 0 && took > kLongestConditions;
+  const bool is_slow = scouted.report.of_conditions > 0 && scouted.effort > kLongestConditions;
   if (scouted.report.gave_up || (is_slow && !std::exchange(first.was_slow, true))) {
     if (long_scouts_ + awaiting_long_scout_.size() >= kMostLongScouts &&
         std::holds_alternative<wire::Escrowed>(first.message))

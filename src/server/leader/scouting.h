@@ -14,6 +14,7 @@ struct Scouting {
     SessionId session;
     state::Errand errand;
     state::Report report;
+    Duration effort{};  // What of the time taken was the request's own fault.
   };
   struct OfSteps {
     state::Front front;

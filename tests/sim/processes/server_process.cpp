@@ -272,6 +272,7 @@ void ServerProcess::preview(server::Preview preview) {
 void ServerProcess::scout(server::Scouting scouting) {
   auto job = std::make_shared<server::Scouting>(std::move(scouting));
   job->took = work_time(setup_.store_time, scouts_stalled_until_);
+  if (auto* request = std::get_if<server::Scouting::OfRequest>(&job->what)) request->effort = job->took;
   after(job->took, [this, job] {
     job->run(*machine_);
     after(work_time(setup_.store_time), [this, job] { core_->on_scouted(now(), std::move(*job)); });
