@@ -24,7 +24,7 @@ The list of 0.8.0's promises had 24 such places. *Open* means that words alone c
 | 18 | `databases` and `/larch.dat` | The changelog was right. configuration.md says that only the empty name is implied. |
 | 19 | Values that never held together | Fixed in the product for M, whose tries read one instant. gtm-programs.md has the exceptions, for handlers. |
 | 20 | A large merge "holds up no other session" | performance.md speaks only of unrelated calls, and says when the feed holds up even those. |
-| 21 | "No call fails" under overload | Open: it needs the product. Conditions are timed by the clock, so on a starved disk they can fail as `limit`, which isn't retryable. Read in `large_writes.cpp`, and not reproduced. |
+| 21 | "No call fails" under overload | [Fixed in the product](bugs/starved-leader-refuses-conditions.md): conditions are judged by their own cost. |
 | 22 | M waits for ever, but `LOCK` gives up | gtm-programs.md names the exception where it states the rule. |
-| 23 | Exit codes | command-line.md has them all. Open: the last line of `larch --help` still gives only 0, 1 and 2. |
+| 23 | Exit codes | command-line.md has them all, and `larch --help` gives 3 and says that some commands have others. |
 | 24 | Which engines M needs | gtm.md is right: two are tested, and others are probed. The README now says so. |
