@@ -64,8 +64,6 @@ LogPoint Session::restamp(const Provenance& provenance) {
   return link_->handle().restamp(provenance);
 }
 
-Span Session::span_of(const CopyId& copy) const { return link_->queue().span_unguarded(copy); }
-
 void Session::count(wire::RunCount count) {
   const Driver::Guard guard = link_->driver().guard();
   link_->driver().core().count(std::move(count));

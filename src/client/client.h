@@ -151,7 +151,6 @@ class Session {
   // Never waits. Answers if no call is unanswered and this process's cache holds the answer.
   std::optional<Result> try_read(const Read& read);
   LogPoint restamp(const Provenance& provenance);  // As AsyncSession::restamp.
-  Span span_of(const CopyId& copy) const;          // All that it answers for, or nothing.
   // Never waits. As AsyncSession::try_execute.
   std::optional<Result> try_execute(Command& command);
   // For a binding whose caller's write makes no Command. As any refused write, it fails an atomic block.

@@ -12,6 +12,7 @@ void Copies::reset(cache::LeaseTable table) {
   ranges_.clear();
   table_ = std::move(table);
   ++tables_;
+  vintage_of_table_ = newest_vintage_;
 }
 
 void Copies::set_rights(RightsMark rights) {
@@ -31,7 +32,9 @@ void Copies::add(Instant now, wire::Copy&& copy) {
   auto range = copy.shared ? cache::Range::view(std::move(copy.span), table_.room(), *copy.shared)
                            : cache::Range::make(std::move(copy.span), std::move(copy.nodes));
   last_ = nullptr;
-  if (range) ranges_.put(std::move(range), {copy.slot, copy.generation}, max_bytes_);
+  const Vintage vintage = vintage_of_table_ + (copy.held_before != 0 ? copy.held_before : copy.generation);
+  newest_vintage_ = std::max(newest_vintage_, vintage);
+  if (range) ranges_.put(std::move(range), {copy.slot, copy.generation, vintage}, max_bytes_);
 }
 
 std::optional<Result> Copies::answer(Instant now, const Read& read) {
@@ -57,7 +60,10 @@ bool Copies::answer_nearby(const Read& read, Result& result) try {
   if (!holds()) return false;
   last_->used = true;
   ++hits_;
-  result.provenance = {.as_of = as_of, .copy = {tables_, last_->slot, last_->generation}, .rights = rights_};
+  result.provenance = {.as_of = as_of,
+                       .copy = {tables_, last_->slot, last_->generation},
+                       .rights = rights_,
+                       .vintage = last_->vintage};
   return true;
 } catch (const std::exception&) {
   return false;
@@ -86,6 +92,8 @@ std::optional<Result> Copies::answer_anywhere(const Read& read) {
     ++hits_;
     result->provenance.as_of = as_of;
     result->provenance.rights = rights_;
+    for (const Stamp& stamp : used)
+      result->provenance.vintage = std::max(result->provenance.vintage, stamp.vintage);
     const auto is_first = [&](const Stamp& stamp) { return stamp.generation == used.front().generation; };
     if (!used.empty() && std::ranges::all_of(used, is_first))
       result->provenance.copy = {tables_, used.front().slot, used.front().generation};
@@ -93,13 +101,6 @@ std::optional<Result> Copies::answer_anywhere(const Read& read) {
   } catch (const std::exception&) {
     return std::nullopt;
   }
-}
-
-Span Copies::span_of(const CopyId& copy) {
-  for (const auto& [begin, entry] : ranges_) {
-    if (copy == CopyId{tables_, entry.slot, entry.generation}) return entry.range->span();
-  }
-  return {};
 }
 
 LogPoint Copies::restamp(Instant now, const Provenance& provenance) const {

@@ -27,13 +27,13 @@ class Copies {
   std::optional<Result> answer(Instant now, const Read& read);
   // The latest point as of which an answer from these copies is known to be true still, or none.
   LogPoint restamp(Instant now, const Provenance& provenance) const;
-  Span span_of(const CopyId& copy);  // Empty once it has gone. It looks at every copy.
   uint64_t take_hits() { return std::exchange(hits_, 0); }
 
  private:
   struct Stamp {
     uint32_t slot = 0;
     uint64_t generation = 0;
+    Vintage vintage = 0;
   };
 
   bool is_leased(Instant now) const { return now >= trusted_from_ && now < table_.lease_end(); }
@@ -42,7 +42,9 @@ class Copies {
 
   const size_t max_bytes_;
   cache::LeaseTable table_;
-  uint32_t tables_ = 0;  // How many there have been, since each agent has generations of its own.
+  uint32_t tables_ = 0;           // How many there have been, since each agent has generations of its own.
+  Vintage vintage_of_table_ = 0;  // Its generations count from here.
+  Vintage newest_vintage_ = 0;
   RightsMark rights_ = kNoLimit;
   cache::RangeMap<Stamp> ranges_;
   // Where the last read ended, since the next is usually beside it.

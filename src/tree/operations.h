@@ -114,7 +114,7 @@ struct Claim {
   bool starts_early = false;        // It may overlap earlier turns, and not only later ones.
   std::vector<Forecast> forecasts;  // Further nodes that it reads and writes.
   // With these it is only a question, and leaves any turn alone. `flag`: the leader of that point's term is
-  // sure that nobody has written there since.
+  // sure that nobody has written there since. `number`: 1, unless 0.8.0 has taken it for an empty claim.
   LogPoint since;
   std::vector<Span> unwritten;
   LARCH_OPEN_FIELDS(reads, writes, questions, hold, takes_uncommitted, locks, is_of_run, starts_early,

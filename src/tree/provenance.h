@@ -29,6 +29,10 @@ struct CopyId {
   auto operator<=>(const CopyId&) const = default;
 };
 
+// Orders a client's copies by when their agent got them. Once a process has had an answer of some vintage,
+// any later answer of that or a lower one has been true ever since. Zero is none.
+using Vintage = uint64_t;
+
 // Stands for an agent's rights. Zero if they are not known.
 using RightsMark = uint32_t;
 inline constexpr RightsMark kNoLimit = 1;
@@ -44,6 +48,7 @@ struct Provenance {
   CopyId copy;            // If one copy gave it all.
   bool is_guess = false;  // It may be false, so only its value can be checked.
   RightsMark rights = 0;  // Under others, the answer might have been another.
+  Vintage vintage = 0;    // The highest, if copies gave it.
 };
 // That of an answer which no write can change. So it holds as of the latest point that is known.
 inline constexpr Provenance kRestsOnNothing{.copy = {.generation = UINT64_MAX}};

@@ -243,7 +243,8 @@ struct Copy {
   Span span;
   Nodes nodes;
   std::optional<Extent> shared;  // Instead of `nodes`.
-  LARCH_OPEN_FIELDS(slot, generation, clock, span, nodes, shared)
+  uint64_t held_before = 0;      // If set, the agent had these nodes before it gave out that generation.
+  LARCH_OPEN_FIELDS(slot, generation, clock, span, nodes, shared, held_before)
 };
 
 // From client to agent, with its pings. For metrics only.

@@ -17,6 +17,7 @@ void Holdings::add(std::shared_ptr<const cache::Range> range, const Holding& hol
   });
   const auto at = ranges_.insert(std::move(range), holding);
   at->second.arrival = arrival;
+  at->second.held_before = last_generation_ + 1;
   if (holding.id) by_id_[holding.id] = at;
 }
 
@@ -90,10 +91,12 @@ wire::Copy Holdings::copy(Instant now, Entry& entry) {
           .clock = now.time_since_epoch(),
           .span = range.span(),
           .nodes = {std::string(range.extent() ? "" : range.packed())},
-          .shared = range.extent()};
+          .shared = range.extent(),
+          .held_before = entry.held_before};
 }
 
 void Holdings::revoke_copies(Entry& entry) {
+  entry.held_before = 0;
   if (!entry.slot) return;
   table_.set_generation(*entry.slot, 0);
   free_slots_.push_back(*entry.slot);

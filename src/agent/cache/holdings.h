@@ -30,6 +30,7 @@ struct Holding {
   bool was_read = false;
   bool viewed = false;  // A session has read on and on in it, as it is now, so the next one will too.
   std::optional<uint32_t> slot;  // In the lease table, while clients may hold copies.
+  uint64_t held_before = 0;      // As in wire::Copy.
 };
 
 // The ranges that an agent holds, within its memory limit. Whatever ends or changes one revokes its copies.

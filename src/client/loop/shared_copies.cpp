@@ -50,12 +50,6 @@ LogPoint SharedCopies::restamp_until(Instant until, const Provenance& provenance
   return now < until ? copies_.restamp(now, provenance) : LogPoint{};
 }
 
-Span SharedCopies::span_of(const CopyId& copy) {
-  const Hold hold = try_hold();
-  mutex_.assume_held();
-  return hold ? copies_.span_of(copy) : Span{};
-}
-
 void SharedCopies::set_rights(RightsMark rights) {
   next_rights_ = rights;
   behind_ = true;

@@ -19,7 +19,6 @@ class SharedCopies {
   // For any thread. Answers only before `until`, by the real clock.
   std::optional<Result> answer_until(Instant until, const Read& read);
   LogPoint restamp_until(Instant until, const Provenance& provenance);
-  Span span_of(const CopyId& copy);
 
   // For the core. As in Copies.
   void reset(cache::LeaseTable table);

@@ -150,8 +150,6 @@ LogPoint Session::restamp_unguarded(const Provenance& provenance) const {
   return core_.copies_.restamp_until(idle_until_.load(std::memory_order_acquire), provenance);
 }
 
-Span Session::span_unguarded(const CopyId& copy) const { return core_.copies_.span_of(copy); }
-
 void Session::publish_idleness() {
   const bool idle = phase_ == Phase::open && calls_.empty() && !failed_locks_.remain();
   idle_until_.store(idle ? lease_.sure_until() : Instant{}, std::memory_order_release);

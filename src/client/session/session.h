@@ -59,7 +59,6 @@ class Session {
   // The one call that needs no guard. It reads the real clock.
   std::optional<Result> read_unguarded(const Read& read) const;
   LogPoint restamp_unguarded(const Provenance& provenance) const;
-  Span span_unguarded(const CopyId& copy) const;
   static bool may_answer_at_once(const Command& command, Deferral deferral);
   std::optional<Result> try_execute(Command& command, Deferral deferral, const DeferredScope& scope = {});
   void on_refused_at_once(const DeferredScope& scope, const Result& failure);  // It gets a serial.

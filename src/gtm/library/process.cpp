@@ -77,10 +77,13 @@ bool Process::is_own_root(std::string_view key) const {
 
 Session& Process::session() {
   settle({});
-  if (!session_)
-    session_ = Client({.agents = {settings_.agent}, .cache_bytes = kCacheBytes})
-                   .start_session({.shows_warnings = false, .seeks_markers = false});
+  if (!session_) session_ = another_session();
   return *session_;
+}
+
+Session Process::another_session() {
+  if (!client_) client_ = Client({.agents = {settings_.agent}, .cache_bytes = kCacheBytes});
+  return client_->start_session({.shows_warnings = false, .seeks_markers = false});
 }
 
 void Process::note_routine() {
@@ -100,14 +103,13 @@ Result Process::read(const Read& read, const Condition& gives_up) {
   if (!settle(gives_up)) return interrupted();
   Ticket ticket = start(read);
   std::optional<Result> result = await_until(ticket, gives_up);
-  if (!result) return interrupted();
-  // A copy often comes with the answer. A run that has read only from copies is checked with no round trip.
-  if (result->ok() && !result->provenance.is_guess) {
-    const auto* guess = std::get_if<Guess>(&read);
-    if (std::optional<Result> copied = try_read(guess != nullptr ? question_of(*guess) : read))
-      return std::move(*copied);
-  }
-  return std::move(*result);
+  return result ? prefer_copy(read, std::move(*result)) : interrupted();
+}
+
+Result Process::prefer_copy(const Read& read, Result answer) {
+  if (!answer.ok() || answer.provenance.is_guess || answer.provenance.copy) return answer;
+  const auto* guess = std::get_if<Guess>(&read);
+  return try_read(guess != nullptr ? question_of(*guess) : read).value_or(std::move(answer));
 }
 
 std::optional<Result> Process::try_read(const Read& read) {

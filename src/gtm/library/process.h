@@ -57,11 +57,14 @@ class Process {
   void on_exit() { exiting_ = true; }
 
   Session& session();  // Opened at first use. It waits for the outcome of any abandoned lock call.
+  Session another_session();
   SessionState state() { return (session_ ? *session_ : session()).state(); }
   // In an outage, Ctrl-C and $ZTIMEOUT end either as `cancelled`.
   Result read(const Read& read);
   Result read(const Read& read, const Condition& gives_up);
   std::optional<Result> try_read(const Read& read);  // Never waits.
+  // A copy often comes with an answer. This gives that copy's own, which is cheaper to check.
+  Result prefer_copy(const Read& read, Result answer);
   Result read_page(Walk& walk);
   Result execute(Command command);
   // Sends them back to back, and gives the last one's result.
@@ -137,6 +140,7 @@ class Process {
   const Interpreter& interpreter_;
   const Settings settings_;
   Speculation* speculation_ = nullptr;
+  std::optional<Client> client_;
   std::optional<Session> session_;
   std::optional<LockCall> asking_;
   std::list<Ticket> abandoned_;     // Lock calls and their unlocks, for which the program didn't wait.

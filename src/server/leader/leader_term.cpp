@@ -106,7 +106,8 @@ void LeaderTerm::on_reads(Instant now, AttachmentId attachment, wire::Reads&& re
     const Claim& claim = std::get<Claim>(reads.reads.front());
     if (!claim.unwritten.empty()) {
       wire::Answers answers{reads.route, reads.session.id, reads.tag};
-      answers.results.push_back({.flag = read_checks_.is_surely_unwritten(claim.unwritten, claim.since)});
+      answers.results.push_back(
+          {.number = 1, .flag = read_checks_.is_surely_unwritten(claim.unwritten, claim.since)});
       return attachments_.send(attachment, answers);
     }
     for (const Forecast& forecast : claim.forecasts)

@@ -24,6 +24,7 @@ class LostTries {
     timed_out_before_.clear();
   }
   bool are_any() const { return count_ > 0; }
+  bool are_several() const { return count_ > 1; }
   // A file would now shut out every other writer.
   bool is_last_try() const { return count_ >= kBeforeLastTry; }
   // Tries alone prove nothing in a crowd, and nor does time alone in an outage.
@@ -35,7 +36,7 @@ class LostTries {
     std::vector<Span> spans = std::move(claim.writes);
     for (const Span& span : claim.reads) {
       spans.push_back(span);
-      if (const Span global = global_at(span); count_ > 1 && !global.empty()) spans.push_back(global);
+      if (const Span global = global_at(span); are_several() && !global.empty()) spans.push_back(global);
     }
     claim.reads = claim.writes = coarsened(united(std::move(spans)), {kMaxClaimedSpans, 32 << 10});
   }

@@ -2,39 +2,62 @@
 
 #include <algorithm>
 
-#include "client/reads/read_set.h"
+#include "gtm/library/transactions/lost_tries.h"
+#include "tree/transaction/reach.h"
 
 namespace larch::gtm {
 namespace {
 
-constexpr size_t kMostCopies = 8192;
+constexpr size_t kMostUnwritten = 64;
 // A check of all makes the new copies known, but costs about a quick check for each 16 reads.
 constexpr size_t kFewReads = 256;
 constexpr size_t kReadsPerTrip = 16;
 
 }  // namespace
 
-void OneInstant::note(const CopyId& copy) {
-  if (copies_.size() == kMostCopies) copies_.clear();
-  if (copy) copies_.insert(copy);
-}
-
 void OneInstant::on_answer(const Read& read, const Result& answer) {
   const Provenance& from = answer.provenance;
   ++try_.asked;
   try_.newest = from.as_of;
+  try_.newest_vintage = std::max(try_.newest_vintage, from.vintage);
   if (!try_.point) {
     try_.point = from.as_of;
-    note(from.copy);
-  } else if (!copies_.contains(from.copy)) {
+    note(from.vintage);
+  } else if (from.vintage == 0 || from.vintage > old_) {
     const Seen seen = seen_by(read, answer);
-    for (const Span& span : {seen.keys, seen.occupied}) {
-      if (!span.empty()) try_.news.push_back(span);
+    for (const Span* span : {&seen.keys, &seen.occupied}) {
+      if (!span->empty() && !is_known_unwritten(*span, from.vintage)) try_.news.push_back(*span);
     }
-    const bool is_unseen =
-        from.copy && try_.new_copies.size() < kMostCopies && try_.new_copies.insert(from.copy).second;
-    try_.unseen_copy = is_unseen ? from.copy : CopyId{};
+    try_.is_news_copied = from.vintage != 0;
   }
+}
+
+bool OneInstant::is_known_unwritten(const Span& span, Vintage vintage) const {
+  return vintage != 0 && std::ranges::any_of(try_.unwritten, [&](const Unwritten& each) {
+           return vintage <= each.until && each.span.begin <= span.begin && span.end <= each.span.end;
+         });
+}
+
+std::optional<Span> OneInstant::surroundings() const {
+  if (try_.news.empty() || !try_.is_news_copied) return std::nullopt;
+  Span wide = LostTries::global_at(try_.news.front());
+  if (wide.empty()) return std::nullopt;
+  if (const auto more = try_.narrowing.find(wide.begin); more != try_.narrowing.end()) {
+    wide.begin = try_.news.front().begin.substr(0, wide.begin.size() + more->second);
+    wide.end = wide.begin + '\xff';
+  }
+  for (const Span& span : try_.news) wide = {std::min(wide.begin, span.begin), std::max(wide.end, span.end)};
+  return wide;
+}
+
+// So they keep to about the widest that nobody writes.
+void OneInstant::on_surroundings(Span span, bool is_unwritten) {
+  const Span& news = try_.news.front();
+  size_t& narrowing = try_.narrowing[LostTries::global_at(news).begin];
+  narrowing = is_unwritten ? std::max<size_t>(narrowing, 1) - 1 : std::min(narrowing + 1, news.begin.size());
+  if (!is_unwritten) return;
+  if (try_.unwritten.size() == kMostUnwritten) try_.unwritten.pop_back();
+  try_.unwritten.insert(try_.unwritten.begin(), {std::move(span), try_.newest_vintage});
 }
 
 bool OneInstant::doubts_only_news(size_t reads) const {
@@ -44,24 +67,6 @@ bool OneInstant::doubts_only_news(size_t reads) const {
 bool OneInstant::prefers_check_of_news(size_t reads) const {
   return doubts_only_news(reads) &&
          (try_.is_stale || reads > kFewReads + kReadsPerTrip * try_.checks_of_news);
-}
-
-// It has no proof, since values can't show when they were written. And a node that it found may be new.
-std::vector<Command> OneInstant::check_of_news(Span more) const {
-  const LogPoint point = try_.point.value_or(LogPoint{});
-  client::DatedReads spans;
-  for (Span span : try_.news) spans.add(std::move(span), point.input, 0);
-  spans.add(std::move(more), point.input, 0);
-  Commit check{.keeps_turn = {true}};
-  check.reads = ReadSpans::pack(point.term, {spans.within(kMostReadSpans), {}});
-  return in_parts(std::move(check));
-}
-
-std::optional<Claim> OneInstant::quick_check_of_news() const {
-  const LogPoint point = try_.point.value_or(LogPoint{});
-  if (!point || point.term != try_.newest.term || try_.news.empty() || try_.news.size() > kMaxClaimedSpans)
-    return std::nullopt;
-  return Claim{.since = point, .unwritten = try_.news};
 }
 
 void OneInstant::on_news_passed(bool are_others_stale) {
@@ -82,7 +87,7 @@ void OneInstant::on_read_again(size_t reads) {
 }
 
 void OneInstant::end_try() {
-  for (const CopyId& copy : try_.new_copies) note(copy);
+  note(try_.newest_vintage);
   try_ = {};
 }
 

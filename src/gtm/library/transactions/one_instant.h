@@ -1,29 +1,33 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
+#include <map>
 
 #include "wire/commands.h"
 
 namespace larch::gtm {
 
 // Keeps track of an instant at which all that a try has read was true. The answers that came with its turn
-// agree with each other. A cached copy that answered before that instant, and still does, was true then too.
+// agree with each other. A cached copy of a vintage from before that instant was true then too.
 // Any other answer is *news*. Either nobody has written it since, or all the reads must hold now.
 class OneInstant {
  public:
   void on_turn(LogPoint began) { try_.point = began; }
   void on_answer(const Read& read, const Result& answer);  // Each that didn't come with the turn.
-  void note(const CopyId& copy);                           // That was true at the instant, or before.
+  void note(Vintage vintage) {
+    old_ = std::max(old_, vintage);
+  }  // Of an answer that came before the instant.
 
   // `reads` counts all the try's answers.
   bool needs_check(size_t reads) const { return !try_.news.empty() || !doubts_only_news(reads); }
   bool doubts_only_news(size_t reads) const;
   bool prefers_check_of_news(size_t reads) const;
-  CopyId take_unseen_copy() {
-    return std::exchange(try_.unseen_copy, {});
-  }  // If the news is its first answer.
-  std::vector<Command> check_of_news(Span more = {}) const;
-  std::optional<Claim> quick_check_of_news() const;  // It skips the log, and only its yes counts.
+  const std::vector<Span>& news() const { return try_.news; }
+  LogPoint point() const { return try_.point.value_or(LogPoint{}); }
+  Term term() const { return try_.newest.term; }
+  // If copies gave the news, a wide span around it. If all that is unwritten, the other copies that have come
+  // for it so far need no check.
+  std::optional<Span> surroundings() const;
+  void on_surroundings(Span span, bool is_unwritten);
 
   void on_news_passed(bool are_others_stale);
   void on_all_held(size_t reads);
@@ -31,12 +35,19 @@ class OneInstant {
   void end_try();
 
  private:
+  struct Unwritten {
+    Span span;
+    Vintage until = 0;
+  };
   struct Try {
     std::optional<LogPoint> point;  // No later than the instant.
     LogPoint newest;
+    Vintage newest_vintage = 0;
     std::vector<Span> news;
-    CopyId unseen_copy;
-    absl::btree_set<CopyId> new_copies;  // First used since the instant.
+    bool is_news_copied = false;
+    std::vector<Unwritten> unwritten;  // The latest first.
+    // By global, how many bytes of their subscripts the surroundings share with the news.
+    std::map<std::string, size_t> narrowing;
     size_t asked = 0;
     std::optional<size_t> brought;  // As of the last check of all, which moved the instant.
     size_t checks_of_news = 0;      // Since then.
@@ -44,7 +55,9 @@ class OneInstant {
     bool is_unchecked = false;
   };
 
-  absl::btree_set<CopyId> copies_;
+  bool is_known_unwritten(const Span& span, Vintage vintage) const;
+
+  Vintage old_ = 0;
   Try try_;
 };
 

@@ -178,6 +178,8 @@ bool Transactions::commit(uintptr_t depth) {
 void Transactions::take_turn() {
   std::optional<Claim> claim = std::exchange(claim_, std::nullopt);
   if (!claim || (claim->reads.empty() && claim->writes.empty())) return;
+  if (lost_.are_several()) checks_.look_at_peers();
+  checks_.before_turn();
   has_turn_ = true;
   const Result turn = or_throw(process_.read(*claim));
   shared_.on_claimed(turn);
@@ -194,6 +196,7 @@ void Transactions::take_turn() {
 // A file's fourth try shuts out every writer. This one shuts out those of each global as it comes to it.
 void Transactions::grow_turn(const Span& next) {
   if (!lost_.is_last_try() || !has_turn_ || BootClock::now() >= began_ + kLongestClaim) return;
+  if (checks_.has_old_peer()) return;  // It would take this for a new claim.
   const Span global = LostTries::global_at(next);
   if (global.empty() || is_within_one(guessed_claim_, global) || std::ranges::count(grown_to_, global) > 0)
     return;
@@ -221,12 +224,11 @@ void Transactions::check_reads() {
   const bool would_show = !runs_.is_guarding();
   const bool is_owed = std::exchange(owes_check_, false) && !would_show;
   if ((!is_owed && !instant_.needs_check(reads)) || (would_show && handlers_.may_be_running())) return;
-  if (!is_owed && instant_.prefers_check_of_news(reads) && (copy_is_old() || news_is_old()))
+  if (!is_owed && instant_.prefers_check_of_news(reads) && (surroundings_are_old() || news_is_old()))
     return instant_.on_news_passed(false);
   // A restart would be an error, or might abandon a handler. So a lost try goes on for as long as it can.
   if (would_show && (log_ || handlers_.have_any_run())) {
-    const Result verdict = verdict_on(shared_.check_requests(process_.restamp(), Transaction::Turn::kept));
-    if (verdict.ok()) return instant_.on_all_held(reads);
+    if (verdict_on(Step::check).ok()) return instant_.on_all_held(reads);
     if (instant_.doubts_only_news(reads) && news_is_old()) return instant_.on_news_passed(true);
   }
   if (!succeeds(Step::check)) throw EngineError::restart();
@@ -234,32 +236,34 @@ void Transactions::check_reads() {
 }
 
 bool Transactions::news_is_old() {
-  const std::optional<Claim> quick = instant_.quick_check_of_news();
-  return (quick && or_throw(process_.read(*quick)).flag) || verdict_on(instant_.check_of_news()).ok();
+  return unless_error(checks_.test_unwritten(instant_.news(), instant_.point(), instant_.term())).ok();
 }
 
-// If all of the copy that gave the news is unchanged since the instant, its other answers need no check.
-bool Transactions::copy_is_old() {
-  const CopyId copy = instant_.take_unseen_copy();
-  Span span = copy ? process_.session().span_of(copy) : Span{};
-  if (span.empty() || !process_.execute_all(instant_.check_of_news(std::move(span))).ok()) return false;
-  instant_.note(copy);
-  return true;
+bool Transactions::surroundings_are_old() {
+  std::optional<Span> span = instant_.surroundings();
+  if (!span) return false;
+  const bool are_old = checks_.are_plainly_unwritten({*span}, instant_.point(), instant_.term());
+  instant_.on_surroundings(*std::move(span), are_old);
+  return are_old;
 }
 
-Result Transactions::verdict_on(std::vector<Command> requests) {
-  if (requests.empty()) return {};
-  Result verdict = process_.execute_all(std::move(requests));
+Result Transactions::unless_error(Result verdict) const {
   return verdict.status == Status::conflict ? verdict : checked(std::move(verdict));
+}
+
+Result Transactions::verdict_on(Step step) {
+  if (step == Step::check)
+    return unless_error(
+        checks_.verdict_on(shared_.check_requests(process_.restamp(), Transaction::Turn::kept)));
+  std::vector<Command> requests = shared_.commit_requests(process_.restamp());
+  if (requests.empty()) return {};
+  has_turn_ = false;
+  return unless_error(process_.execute_all(std::move(requests)));
 }
 
 bool Transactions::succeeds(Step step) {
   for (int renewals = 0;; ++renewals) {
-    std::vector<Command> requests = step == Step::commit
-                                        ? shared_.commit_requests(process_.restamp())
-                                        : shared_.check_requests(process_.restamp(), Transaction::Turn::kept);
-    if (step == Step::commit && !requests.empty()) has_turn_ = false;
-    const Result verdict = verdict_on(std::move(requests));
+    const Result verdict = verdict_on(step);
     if (verdict.ok()) return true;
     if (!runs_.is_guarding() && renewals < kMostRenewals && renew_reads()) continue;
     on_conflict(verdict.key);
@@ -275,6 +279,8 @@ bool Transactions::renew_reads() {
   Claim claim = reads.next_try(shared_.writes().updates(), kLongestClaim);
   claim.questions.clear();
   claim.locks.clear();
+  checks_.look_at_peers();
+  checks_.before_turn();
   has_turn_ = true;
   reads.on_claimed(or_throw(process_.read(claim)));
   const bool agree = log_->all_agree([&](const Read& read) {
@@ -329,6 +335,7 @@ void Transactions::end() {
   shared_ = {};
   claim_.reset();
   lost_.end_transaction();
+  checks_.end_transaction();
   has_reached_commit_ = false;
   log_.reset();
   end_try();
@@ -354,7 +361,7 @@ Result Transactions::checked(Result result) const {
 }
 
 Result Transactions::ask(const Read& read) {
-  Result answer = process_.read(read);
+  Result answer = process_.prefer_copy(read, process_.read(read));
   if (!answer.ok()) return answer;
   instant_.on_answer(read, answer);
   if (log_) log_->add(read, answer);
@@ -371,7 +378,7 @@ Result Transactions::read(const Read& read, bool may_begin_run) {
   if (is_awaited()) {
     check_reads();
   } else if (is_open()) {
-    instant_.note(result.provenance.copy);  // It may be tried again, with awaited calls.
+    instant_.note(result.provenance.vintage);  // It may be tried again, with awaited calls.
   }
   return result;
 }

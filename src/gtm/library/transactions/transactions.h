@@ -7,6 +7,7 @@
 #include "gateway/gnp/holds.h"
 #include "gtm/library/process.h"
 #include "gtm/library/runs/runs.h"
+#include "gtm/library/transactions/checks.h"
 #include "gtm/library/transactions/handlers.h"
 #include "gtm/library/transactions/lost_tries.h"
 #include "gtm/library/transactions/one_instant.h"
@@ -90,9 +91,10 @@ class Transactions final : rewind::State {
   Result ask(const Read& read);  // For the transaction.
   void check_reads();            // Restarts the try, unless all that it has read was true at one instant.
   bool succeeds(Step step);      // False if it met a conflict.
-  Result verdict_on(std::vector<Command> requests);  // Either ok or a conflict.
+  Result verdict_on(Step step);
+  Result unless_error(Result verdict) const;  // Either ok or a conflict.
   bool news_is_old();
-  bool copy_is_old();
+  bool surroundings_are_old();
   bool renew_reads();
   void leave_turn_if_outgrown();
   void leave_turn();
@@ -111,6 +113,7 @@ class Transactions final : rewind::State {
   bool has_turn_ = false;
   Duration last_try_{};
   OneInstant instant_;
+  Checks checks_{process_};
   Handlers handlers_{process_.interpreter()};
   bool is_starting_job_ = false;
   bool owes_check_ = false;          // It has waited long for a lock, and not read since.

@@ -1,0 +1,41 @@
+"""An awaited transaction that reads far more than its process can cache."""
+
+import re
+
+import pytest
+
+from gtm_runs import outcomes, with_runs
+from test_gtm_run_rules import agents_metrics, cluster, metrics_port
+
+__all__ = ["cluster", "metrics_port"]
+
+RECORDS = 8000  # Of 1 KB, so in 2,000 pieces.
+FILL = f"for i=1:1:{RECORDS} set ^A(i)=1_$justify(0,1000)"
+
+
+def scan(first, last):
+    return f'xecute "for i={first}:1:{last} set sum=sum+^A(i),next=$order(^A(i))"'
+
+
+def test_a_scan_takes_no_trip_for_each_piece(make_directory, metrics_port):
+    gtm = with_runs(make_directory)
+    make_directory(agent=1).mumps().run(FILL)
+    assert gtm.mumps().run(f"tstart () hang .01 set sum=0 {scan(1, RECORDS)} tcommit  write sum") == "8000"
+    forwarded = int(re.search(r"^larch_reads_forwarded_total (\d+)", agents_metrics(metrics_port), re.M)[1])
+    assert forwarded + outcomes(gtm)["awaited"] < 1000
+
+
+@pytest.mark.parametrize("is_warm", [False, True])
+@pytest.mark.parametrize("agent", [0, 1])
+@pytest.mark.parametrize("ahead", [1, 9, 3000])
+def test_a_scan_never_sees_half_of_a_transfer(make_directory, ahead, agent, is_warm):
+    m, other = make_directory("--no-runs").mumps(), make_directory(agent=agent).mumps()
+    neighbour = make_directory().mumps()
+    other.run(FILL)
+    if is_warm:
+        m.run(f"tstart () set sum=0 {scan(1, RECORDS)} tcommit")
+    assert m.run(f"tstart () set sum=0 {scan(1, 4000)} write:'$trestart ! read:'$trestart go "
+                 f"{scan(4001, RECORDS)} trollback  write sum") == ""
+    other.run(f"tstart () set ^A(1)=0,^A({4000 + ahead})=2 tcommit")
+    neighbour.run(f"set sum=0 {scan(1, RECORDS)}")  # So the agent has the new value.
+    assert m.run("") == "8000"
