@@ -56,13 +56,6 @@ Timeout time_left(const LockWait& wait) {
   return std::max(std::chrono::ceil<std::chrono::milliseconds>(wait.deadline - BootClock::now()), 1ms);
 }
 
-// A timeout would tell the program that somebody has the lock.
-Result unanswered(const LockWait& wait) {
-  return wait.has_timed_out()
-             ? Result::failure(Status::cancelled, "the time ran out while the cluster was away")
-             : not_granted(wait);
-}
-
 }  // namespace
 
 std::optional<Result> Process::refusal_in_transaction() const {
@@ -180,16 +173,17 @@ Process::Condition Process::ends_lock(Condition is_over) {
   };
 }
 
-Process::Condition Process::is_over(const LockWait& wait) const {
-  return [this, &wait] { return wait.has_timed_out() || wait.must_yield() || must_stop_waiting(); };
+// Not its timeout, which would tell the program that somebody has the lock.
+Process::Condition Process::breaks_off(const LockWait& wait) {
+  return ends_lock([this, &wait] { return wait.must_yield() || must_stop_waiting(); });
 }
 
 Result Process::lock(std::vector<Key> names, LockMode mode, const LockWait& wait) {
   before_awaited_call();
-  const Condition must_end = is_over(wait);
-  const Condition gives_up = ends_lock(must_end);
+  const auto must_end = [&] { return wait.has_timed_out() || wait.must_yield() || must_stop_waiting(); };
+  const Condition gives_up = breaks_off(wait);
   for (std::optional<Instant> deadlocked_since;; run_postponed_handlers()) {
-    if (!settle(gives_up)) return unanswered(wait);
+    if (!settle(gives_up)) return interrupted();
     const bool is_last = wait.has_timed_out();
     bool over = must_end();
     Command command = Lock{names, mode, over ? Timeout(0ms) : time_left(wait)};
@@ -204,7 +198,7 @@ Result Process::lock(std::vector<Key> names, LockMode mode, const LockWait& wait
     if (!asking_) continue;
     if (!result) {
       withdraw_lock();
-      return unanswered(wait);
+      return interrupted();
     }
     asking_.reset();
     const Status status = result->status;
@@ -233,11 +227,11 @@ void Process::withdraw_lock() {
 Result Process::confirm_locks(const LockWait& wait) {
   if (state() == SessionState::live) return {};
   before_awaited_call();
-  const Condition gives_up = ends_lock(is_over(wait));
-  if (!settle(gives_up)) return unanswered(wait);
+  const Condition gives_up = breaks_off(wait);
+  if (!settle(gives_up)) return interrupted();
   Ticket ticket = session().start(Read(Get{kPositionNode}));
   std::optional<Result> result = await_until(ticket, gives_up);
-  return result ? std::move(*result) : unanswered(wait);
+  return result ? std::move(*result) : interrupted();
 }
 
 void Process::pass_on_warning() {

@@ -79,8 +79,8 @@ class Process {
     return [this](const Provenance& provenance) { return session_->restamp(provenance); };
   }
   // Waits until the lock is granted or the wait is over, and then ends as `lock_timeout`. Ctrl-C and
-  // $ZTIMEOUT end it as `cancelled`, and so does a timeout in an outage. A grant that comes after that is
-  // given back.
+  // $ZTIMEOUT end it as `cancelled`, and so does a need to yield in an outage. A grant that comes after that
+  // is given back. A timeout waits for the cluster's word.
   Result lock(std::vector<Key> names, LockMode mode, const LockWait& wait);
   // For a handler that runs in that wait, and is about to block. Nobody is kept waiting for a process that
   // can't use its grant, so the call is taken back, and made again after the handler.
@@ -132,7 +132,7 @@ class Process {
   Condition ends_read() const;
   bool is_in_outage();
   Condition ends_lock(Condition is_over);
-  Condition is_over(const LockWait& wait) const;
+  Condition breaks_off(const LockWait& wait);
   void abandon(Ticket ticket);
   bool settle(const Condition& gives_up);
   Result await_read(Ticket ticket);

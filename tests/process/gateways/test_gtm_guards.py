@@ -18,6 +18,8 @@ from cluster import wait_for
 from test_gtm_call_outs import COMMIT, failure
 from test_gtm_library import await_waiter
 
+LONG_OUTAGE = 15
+
 twins = test_gtm_basics.twins
 
 
@@ -200,45 +202,51 @@ def standstill(cluster):
             server.resume()
 
 
+def give_up(m, lock):
+    """In an outage, where $ZTIMEOUT ends the wait once the session is in doubt."""
+    assert "ZTIMEOUT" in m.run(f"set $ztimeout=3 {lock}")
+
+
 @pytest.mark.parametrize("options", [[], ["--no-runs"]])
-def test_a_timed_lock_ends_in_an_outage_and_a_late_grant_is_given_back(cluster, make_directory, options):
+def test_a_long_outage_only_delays_a_timed_lock(cluster, make_directory, options):
     gtm = make_directory(*options)
     holder = gtm.mumps()
     holder.run("lock +^BUSY")
-    lines = ["lock +^A:.2", "lock +^BUSY:0", 'do &larch.share("^S",.2,.granted)', "lock +(^B,^TMP):1"]
+    lines = ["lock +^A:.2 write $test", "lock +^BUSY:0 write $test", "lock +(^B,^TMP):1 write $test",
+             'do &larch.share("^S",.2,.got) write got', "tstart  lock +^C:1 set ^C=$test tcommit  write ^C"]
     waiters = {gtm.mumps(): line for line in lines}
     for m in waiters:
         m.run("lock +^KEPT($job)")
     with standstill(cluster):
-        for patience in 30, 5:  # At first it might be only a failover.
-            for m, line in waiters.items():
-                m.start(line)
-            for m, line in waiters.items():
-                assert ("ZCSTATUSRET" if "share" in line else "cluster was away") in m.result(patience), line
-    assert holder.run("lock +(^A,^B,^S,^TMP):30 write $test lock") == "1"
-    for m in waiters:
-        assert m.run("set ^N($job)=1 lock +^A:30 write $test,^N($job) lock -^A") == "11"
+        for m, line in waiters.items():
+            m.start(line)
+        time.sleep(LONG_OUTAGE)
+        assert not any(m.finished(within=0) for m in waiters)
+    assert [m.result() for m in waiters] == ["1", "0", "1", "1", "1"]
+    assert not any(is_free(holder, name) for name in ["^A", "^B", "^C", "^S", "^TMP"])
     assert len(cluster.listing("locks", "^KEPT")) == len(lines)
+    for m in waiters:
+        m.run('lock -(^A,^B,^C,^TMP) do &larch.unshare("^S")')
+    assert holder.run("lock +(^A,^B,^C,^S,^TMP):30 write $test") == "1"
 
 
-def test_an_outage_keeps_no_lock_from_its_timeout_or_an_interrupt(cluster, gtm):
+def test_a_lock_serves_interrupts_in_an_outage_and_goes_on_waiting(cluster, gtm):
     replacer, owner, m, rival = (gtm.mumps() for _ in range(4))
     replacer.run("lock ^OLD")
     owner.run("lock ^OWN")
-    m.run('set $zinterrupt="write ""served"",!"')
+    lines = {replacer: "lock ^NEW:.2 write $test", m: "lock +^A write 1", owner: "lock +^OWN:0 write $test"}
     with standstill(cluster):
-        replacer.start("lock ^NEW:.2")
-        assert m.run("write ! lock +^A") == ""
-        assert not m.finished(within=1)
-        m.process.send_signal(signal.SIGUSR1)
-        assert m.result(within=30) == "served"
-        assert "cluster was away" in replacer.result(within=30)
-        assert "cluster was away" in owner.run("hang 2 lock +^OWN:0")
-        assert not m.finished(within=0)
-    assert m.result() == ""
-    assert not is_free(rival, "^A") and not is_free(rival, "^OWN")
+        for each, line in lines.items():
+            assert each.run(f'set $zinterrupt="write ""served"",!" write ! {line}') == ""
+            assert not each.finished(within=2)
+            each.process.send_signal(signal.SIGUSR1)
+            assert each.result(within=30) == "served"
+        assert not any(each.finished(within=1) for each in lines)
+    assert [each.result() for each in lines] == ["1"] * 3
+    assert not any(is_free(rival, name) for name in ["^A", "^NEW", "^OWN"])
     m.run("lock -^A")
-    owner.run("lock -^OWN")
+    replacer.run("lock -^NEW")
+    owner.run("lock -^OWN,-^OWN")
     assert rival.run("lock +(^A,^OLD,^NEW,^OWN):30 write $test") == "1"
 
 
@@ -274,7 +282,7 @@ def test_output_waits_for_the_first_write_after_a_lock_that_gave_up(cluster, mak
     holder.run("lock +^BUSY")
     m.run("set ^A=0")
     with standstill(cluster):
-        assert "cluster was away" in m.run("lock +^BUSY:1")
+        give_up(m, "lock +^BUSY:1")
     assert holder.run("write $increment(^N)") == "1"
     time.sleep(4)  # For the lock call to fail, which the program must not look at.
     with outage(cluster):

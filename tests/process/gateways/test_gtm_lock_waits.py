@@ -1,19 +1,7 @@
 """How long a LOCK waits, and how long it makes others wait."""
 
-import time
-
 from gtm_runs import outcomes, with_runs
 from known_issues import known_issue, promised
-from test_gtm_guards import standstill
-
-
-def test_an_outage_of_under_ten_seconds_is_only_a_delay_for_a_timed_lock(cluster, gtm):
-    m = gtm.mumps()
-    m.run("set ^A=1")
-    began = time.monotonic()
-    with standstill(cluster):
-        assert "CANCELLED" in m.run("lock +^L:1")
-        assert time.monotonic() - began > 10
 
 
 @known_issue("a run can't assume that a LOCK fails, so such transactions are awaited, and crowd out others")

@@ -10,7 +10,7 @@ import pytest
 
 from agent_faults import outage
 from cluster import free_ports, wait_for
-from test_gtm_guards import standstill
+from test_gtm_guards import give_up, standstill
 
 
 class Runner:
@@ -235,7 +235,7 @@ def test_a_conflict_is_hidden_after_an_outage_has_ended_the_run(cluster, m, othe
 def test_a_conflict_is_hidden_if_the_session_was_in_doubt_at_the_start(cluster, m, other):
     def start(end):
         with standstill(cluster):
-            assert "CANCELLED" in m.run("lock +^FREE:1")
+            give_up(m, "lock +^FREE:1")
             m.start(f"tstart  set x=^A {end} write ^B")
             assert not m.finished(within=0.5)
 
@@ -318,9 +318,9 @@ def test_an_expired_session_gets_its_error_at_the_first_call(cluster, m, other):
     assert m.run("write x") + other.run("write $data(^A)") == "10"
 
 
-def test_a_timed_lock_ends_in_an_outage_and_is_not_held_afterwards(cluster, m, other):
+def test_a_lock_that_is_given_up_in_an_outage_is_not_held_afterwards(cluster, m, other):
     with standstill(cluster):
-        assert "CANCELLED" in m.run("lock +^L:1 write $test")
+        give_up(m, "lock +^L:1 write $test")
     assert m.run("write $data(^L)") + other.run("lock +^L:50 write $test") == "01"
 
 

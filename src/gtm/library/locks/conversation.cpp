@@ -109,6 +109,7 @@ bool Conversation::acquire(bool may_wait) {
     on_lock_refused();
     return false;
   }
+  if (result.status == Status::cancelled && wait.must_yield() && make_lock_again()) return false;
   or_throw(std::move(result));
   locks_.grants.push_back(locks_.holds.grant(request_.claim, request_.names));
   return true;

@@ -40,6 +40,7 @@ struct Running {
   bool is_untimed = false;
   bool has_interrupt = false;  // As of the last signal.
   bool is_refused = false;
+  bool is_unanswered = false;
   bool may_keep_local_name = false;
   Instant api_deadline = kNever;  // If it is no command, but a call of YottaDB's C API.
 };
@@ -168,7 +169,7 @@ void serve_owed_event() {
 
 int attempt(Value* timeout, bool is_untimed) {
   running.is_untimed = is_untimed;
-  running.is_refused = false;
+  running.is_refused = running.is_unanswered = false;
   if (!is_untimed) {
     running.began = BootClock::now();
     running.level = interpreter->level();
@@ -212,7 +213,7 @@ int finish(Value* timeout) {
   if (interrupted && interrupted->place == running.place && !is_untimed)
     timeout = time_left(std::exchange(interrupted, std::nullopt)->deadline);
   int granted = attempt(timeout, is_untimed);
-  while (running.is_refused && (is_untimed || interpreter->out_of_time() == 0)) {
+  while (running.is_unanswered || (running.is_refused && (is_untimed || interpreter->out_of_time() == 0))) {
     if (interpreter->event() != 0) interpreter->serve_event();
     running.names.give_again(*interpreter);
     granted = attempt(is_untimed ? timeout : time_left(deadline()), is_untimed);
@@ -344,6 +345,8 @@ bool lock_must_yield() { return is_in_command && interpreter->event() != 0; }
 bool lock_error_makes_way() { return owes_event = is_in_command && has_raising_event(); }
 
 void on_lock_refused() { running.is_refused = true; }
+
+bool make_lock_again() { return running.is_unanswered = is_in_command; }
 
 // The engine would drop its record of that name, and so the only way to free it.
 void on_failure_after_local_wait() {

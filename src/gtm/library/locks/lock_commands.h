@@ -25,6 +25,8 @@ Instant end_of_lock_timeout();  // Or kNever.
 Instant lock_deadline();
 // Unless that is so, a command that is refused serves any job interrupt and tries again, as on a local file.
 void on_lock_refused();
+// The same even after its timeout, for a refusal that is not the cluster's. False if it is no M command.
+bool make_lock_again();
 // Call it if a command that has waited for a local name is refused or gets an error. It then frees that name.
 void on_failure_after_local_wait();
 

@@ -16,7 +16,8 @@ constexpr size_t kMostNames = 16384;  // That leaves the program some of the loc
 
 Result UnseenLocks::lock(const std::vector<Key>& names, const LockWait& wait) {
   const bool may_wait = !held_.empty() && !wait.has_timed_out();
-  Result result = process_.lock(names, LockMode::exclusive, may_wait ? LockWait{[] { return true; }} : wait);
+  Result result = process_.lock(names, LockMode::exclusive,
+                                may_wait ? LockWait{[] { return true; }, wait.must_yield} : wait);
   // A program may also wait by asking again and again.
   if (!result.ok() && !held_.empty() && (may_wait || !refused_.insert(names.front()).second)) give_back();
   if (may_wait && !result.ok()) result = process_.lock(names, LockMode::exclusive, wait);
