@@ -8,7 +8,7 @@
 
 **Fix.** The lease must have been in doubt for 3 s, with no answer. So failovers, even several in a row, are only a delay unless the cluster is silent for over 10 s.
 
-**Tests.** `test_an_outage_of_under_ten_seconds_is_only_a_delay_for_a_timed_lock`.
+**Tests.** Those of [the later fix](k27-timed-lock-gives-up.md), by which it never gives up.
 
 **Cost.** In a real outage, the error and a Ctrl-C end the wait up to 3 s later.
 

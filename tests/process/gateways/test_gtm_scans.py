@@ -39,3 +39,11 @@ def test_a_scan_never_sees_half_of_a_transfer(make_directory, ahead, agent, is_w
     other.run(f"tstart () set ^A(1)=0,^A({4000 + ahead})=2 tcommit")
     neighbour.run(f"set sum=0 {scan(1, RECORDS)}")  # So the agent has the new value.
     assert m.run("") == "8000"
+
+
+def test_cached_reads_hide_no_transfer_that_has_yet_to_apply(make_directory):
+    m, other = make_directory("--no-runs").mumps(), make_directory(agent=1).mumps()
+    other.run("set (^WARD(1),^STORE(1))=50 for i=1:1:400 set ^A(i)=1")
+    other.start("for n=1:1 tstart () set ^WARD(1)=n,^STORE(1)=100-n tcommit  hang .001")
+    assert m.run(f"for n=1:1:1000 tstart () set sum=0 {scan(1, 400)} merge w=^WARD,s=^STORE trollback  "
+                 "write:w(1)+s(1)'=100 n,\" \"") == ""

@@ -24,6 +24,7 @@ void OneInstant::on_answer(const Read& read, const Result& answer) {
     try_.point = from.as_of;
     note(from.vintage);
   } else if (from.vintage == 0 || from.vintage > old_) {
+    try_.date_of_news = std::min(try_.news.empty() ? *try_.point : try_.date_of_news, from.as_of);
     const Seen seen = seen_by(read, answer);
     for (const Span* span : {&seen.keys, &seen.occupied}) {
       if (!span->empty() && !is_known_unwritten(*span, from.vintage)) try_.news.push_back(*span);

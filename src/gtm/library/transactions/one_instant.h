@@ -22,7 +22,8 @@ class OneInstant {
   bool doubts_only_news(size_t reads) const;
   bool prefers_check_of_news(size_t reads) const;
   const std::vector<Span>& news() const { return try_.news; }
-  LogPoint point() const { return try_.point.value_or(LogPoint{}); }
+  // A copy is as of what the leader has logged, so a later answer from its store may be as of less.
+  LogPoint date_of_news() const { return try_.date_of_news; }
   Term term() const { return try_.newest.term; }
   // If copies gave the news, a wide span around it. If all that is unwritten, the other copies that have come
   // for it so far need no check.
@@ -44,6 +45,7 @@ class OneInstant {
     LogPoint newest;
     Vintage newest_vintage = 0;
     std::vector<Span> news;
+    LogPoint date_of_news;
     bool is_news_copied = false;
     std::vector<Unwritten> unwritten;  // The latest first.
     // By global, how many bytes of their subscripts the surroundings share with the news.

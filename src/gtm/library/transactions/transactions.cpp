@@ -236,13 +236,13 @@ void Transactions::check_reads() {
 }
 
 bool Transactions::news_is_old() {
-  return unless_error(checks_.test_unwritten(instant_.news(), instant_.point(), instant_.term())).ok();
+  return unless_error(checks_.test_unwritten(instant_.news(), instant_.date_of_news(), instant_.term())).ok();
 }
 
 bool Transactions::surroundings_are_old() {
   std::optional<Span> span = instant_.surroundings();
   if (!span) return false;
-  const bool are_old = checks_.are_plainly_unwritten({*span}, instant_.point(), instant_.term());
+  const bool are_old = checks_.are_plainly_unwritten({*span}, instant_.date_of_news(), instant_.term());
   instant_.on_surroundings(*std::move(span), are_old);
   return are_old;
 }
