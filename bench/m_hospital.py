@@ -21,7 +21,7 @@ from hospital import check, trips
 from hospital.actions import Log
 from hospital.data import Size, initial_nodes
 from hospital.figures import Figures, Measures, table
-from hospital.nodes import read_zwr, write_zwr
+from hospital.nodes import read_zwr, time_of_zwr, write_zwr
 from hospital.replay import replay
 from hospital.terminal import compile_routines
 from hospital.workloads import CONTENDERS, IN_PARTS, WORKLOADS, Options, Run
@@ -53,9 +53,12 @@ async def run_workloads(given: argparse.Namespace, environments: list[Environmen
     return run.log
 
 
-def checked_figures(log: Log, extract: Path, skew_s: float = 0) -> Figures:
-    problems = check.problems(log, read_zwr(extract), skew_s)
-    if problems:
+def checked_figures(log: Log, extract: Path, skew_s: float = 0, ended: bool = True) -> Figures:
+    database = read_zwr(extract)
+    if problems := check.problems(log, database, skew_s):
+        if not ended and (signs := list(check.signs_of_load(log, database, time_of_zwr(extract), skew_s))):
+            raise BenchError(f"the extract seems to be from before the run's end: {', and '.join(signs)}. "
+                             "Extract again once every part has ended, and check that with --ended")
         raise BenchError("\n".join([f"{len(problems)} checks failed", *problems[:PROBLEMS_SHOWN]]))
     return Measures(log).figures()
 
@@ -100,7 +103,7 @@ def run_part(given: argparse.Namespace) -> None:
 
 def check_parts(given: argparse.Namespace) -> None:
     log = Log.merged(given.logs)
-    figures = checked_figures(log, given.extract, given.skew_ms / 1000 if log.parts > 1 else 0)
+    figures = checked_figures(log, given.extract, given.skew_ms / 1000 if log.parts > 1 else 0, given.ended)
     print(json.dumps(figures) if given.json else table({"Passed": figures}))
 
 
@@ -168,6 +171,8 @@ def make_parser() -> argparse.ArgumentParser:
     command.add_argument("logs", type=Path, nargs="+")
     command.add_argument("--skew-ms", type=float, default=10,
                          help="the most by which the parts' clocks differ")
+    command.add_argument("--ended", action="store_true",
+                         help="your word that every part ended before the extract began")
     return parser
 
 

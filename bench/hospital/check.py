@@ -19,6 +19,14 @@ def problems(log: Log, database: Nodes, skew_s: float = 0) -> list[str]:
     return [*check.problems(), *ScreenCheck(check, skew_s).problems()]
 
 
+def signs_of_load(log: Log, database: Nodes, extracted_at: float, skew_s: float) -> Iterator[str]:
+    """That the extract was made before the run had ended."""
+    if late := sum(action.answered > extracted_at + 1 + skew_s for action in log.actions):
+        yield f"{late} actions were answered after its time"
+    if users := len({key[1] for key in database if key[0] == "ZHJOB"}):
+        yield f"{users} users are still signed on"
+
+
 class ScreenCheck:
     """An action must see all that was answered before it was typed, and nothing typed after its end."""
     def __init__(self, database: DatabaseCheck, skew_s: float):

@@ -1,5 +1,6 @@
 """A database as a dictionary, and as ZWR text. No subscript or value here needs escapes, but for quotes."""
 
+from datetime import datetime
 from pathlib import Path
 
 Key = tuple[str, ...]  # A global's name, and its subscripts.
@@ -20,6 +21,13 @@ def write_zwr(nodes: Nodes, path: Path) -> None:
         file.write("The hospital\n01-JAN-2020  00:00:00 ZWR\n")
         file.writelines('{}="{}"\n'.format(reference_to(key), value.replace('"', '""'))
                         for key, value in nodes.items())
+
+
+def time_of_zwr(path: Path) -> float:
+    """The Unix time in its header, which has whole seconds, and is taken to be of this time zone."""
+    with open(path, encoding="latin-1") as file:
+        file.readline()
+        return datetime.strptime(" ".join(file.readline().split()[-3:-1]), "%d-%b-%Y %H:%M:%S").timestamp()
 
 
 def read_zwr(path: Path) -> Nodes:

@@ -271,7 +271,7 @@ class Soak:
                  "--rounds", 1, "--transactions", "--terminals", 20, "--rate", 10, *size,
                  "--seconds", min(60, self.seconds / 10), env=self.environments[seed % AGENTS])
         wait_for(extracted, 300, "an extract")
-        hospital("check", end, log)
+        hospital("check", "--ended", end, log)
 
     def _await_clinic(self):
         while any(part.running for part in self.parts):

@@ -31,7 +31,7 @@ ClinicData loaded_clinic(Target& target);
 Report run_clinic(Target& target, const ClinicOptions& options);
 
 // Checks the whole database against itself, and against the saves in the report, which may be empty.
-// Nothing else may be running. Failures are added to the report.
+// Failures are added to the report. If a load is running, one that says so takes their place.
 void check_clinic(Target& target, Report& report, bool allow_lost_sessions);
 
 }  // namespace larch::bench

@@ -53,6 +53,9 @@ class FinalCheck {
     compare_with_ledgers();
   }
 
+  // Of all that it read.
+  uint64_t digest() const { return digest_; }
+
  private:
   using Visitor = void (FinalCheck::*)(const Key&, const Subscripts&, std::string_view);
 
@@ -68,6 +71,8 @@ class FinalCheck {
     for (bool more = true; more;) {
       Result page = co_await terminal.read(request);
       for (const NodeView& node : page.nodes) {
+        const std::hash<std::string_view> hash;
+        digest_ = hash_of(digest_, hash(node.key), hash(node.value));
         const Key key{std::string(node.key)};
         Subscripts subscripts = key.subscripts();
         if (global == keys::kCharts && std::ssize(subscripts) >= data_.layout().depth)
@@ -227,6 +232,7 @@ class FinalCheck {
   Report& report_;
   bool saves_may_break_;
   int64_t run_ = report_.settings.contains("run") ? leading_number(report_.settings.at("run")) : -1;
+  uint64_t digest_ = 0;
   int64_t names_ = 0;
   int64_t uncounted_records_ = 0;  // The header's count, less the records seen.
   uint64_t audit_rows_ = 0;
@@ -240,8 +246,18 @@ class FinalCheck {
 
 void check_clinic(Target& target, Report& report, bool allow_lost_sessions) {
   const ClinicData data = loaded_clinic(target);
-  FinalCheck check(data, report, allow_lost_sessions);
-  with_session(target, [&](Terminal& terminal) { return check.run(terminal); });
+  const auto check_into = [&](Report& findings) {
+    FinalCheck check(data, findings, allow_lost_sessions);
+    with_session(target, [&](Terminal& terminal) { return check.run(terminal); });
+    return check.digest();
+  };
+  Report checked = report;
+  const uint64_t digest = check_into(checked);
+  // Not every target has views, so the pages are of many instants. A save between two looks like a loss.
+  if (Report again;
+      checked[Count::failed_checks] > report[Count::failed_checks] && check_into(again) != digest)
+    return report.fail("the database changed while it was checked: end every load, and check it again");
+  report = std::move(checked);
   report.final_check_done = true;
 }
 

@@ -137,6 +137,20 @@ def test_the_check_finds_damage(sound_run, folder, name, pattern, replacement, c
     assert done.returncode == 1 and complaint in done.stderr
 
 
+@pytest.mark.parametrize("pattern, replacement, sign", [
+    (r"\d\d-\w+-\d{4} ", "01-JAN-2020 ", "answered after its time"),
+    (r"\Z", '^ZHJOB(77,"ENTRY")="1"\n', "still signed on"),
+])
+def test_an_extract_from_before_the_end_shows_no_loss(sound_run, folder, pattern, replacement, sign):
+    early = re.sub(r"\^ZHORDER\(241,.*\n", "", sound_run["end.zwr"])
+    (folder / "end.zwr").write_text(re.sub(pattern, replacement, early, count=1))
+    (folder / "log").write_text(sound_run["log"])
+    done = hospital("check", folder / "end.zwr", folder / "log", check=False)
+    assert done.returncode == 1 and sign in done.stderr and "is lost" not in done.stderr
+    done = hospital("check", "--ended", folder / "end.zwr", folder / "log", check=False)
+    assert done.returncode == 1 and "ORDER 241 is lost" in done.stderr
+
+
 @pytest.mark.parametrize("options, complaint", [
     (["--parts", 2], "needs --start-at"),
     (["--part", 1], "--part must be"),

@@ -117,6 +117,18 @@ TEST_F(ClinicTest, SavesThatVanishWholeAreCaught) {
   EXPECT_THAT(failures_of_check(report), Contains(HasSubstr("are not the 0 on file")));
 }
 
+TEST_F(ClinicTest, SavesDuringTheCheckAreNotTakenForLostOrders) {
+  MapReader::Map other = target.nodes;
+  ASSERT_GT(run_clinic(target, options).parts.at(0).saves, 0);
+  std::swap(target.nodes, other);
+  target.tamper = [&](const Read& read, Result& /*result*/) {
+    const auto* page = std::get_if<Page>(&read);
+    if (page != nullptr && page->root.name() == keys::kQueue) target.nodes = other;
+  };
+  EXPECT_THAT(failures_of_check(), testing::ElementsAre(HasSubstr("changed while it was checked")));
+  EXPECT_THAT(failures_of_check(), IsEmpty());
+}
+
 TEST_F(ClinicTest, AStaleReadIsCaught) {
   target.tamper = [loaded = target.nodes, shown = target.nodes](const Read& read, Result& result) mutable {
     const auto* get = std::get_if<Get>(&read);
