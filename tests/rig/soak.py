@@ -41,7 +41,7 @@ def parse():
         ("wards", 50, "the percentage of agents that stewards answer"),
         ("memory", "512MiB", "of each server"),
         ("cache", "256MiB", "of each agent"),
-        ("room-mib", 256, "for each server's kept log; the feed gets a third as much"),
+        ("room-mib", 256, "for each server's kept log"),
         ("most-gb", 25.0, "the run fails if its folder outgrows this"),
         ("seed", random.randrange(10**6), "of the faults"),
     ]:

@@ -7,7 +7,7 @@ import statistics
 from matplotlib import colormaps
 from matplotlib.figure import Figure
 
-PAGES = {"waits": r".*_ms|requests_per_s|cores|strain|load_average",
+PAGES = {"waits": r".*_ms|requests_per_s|.*cores|strain|load_average",
          "memory": r".*(private|heap|shared|memory|memtable|cache).*_bytes",
          "descriptors": r".*(descriptors|threads|mappings|processes)",
          "disk": r".*_bytes|kept_.*",

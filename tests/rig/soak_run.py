@@ -17,7 +17,7 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 
 from cluster import LARCH, ROOT, Cluster, free_ports, larch, wait_for
 from soak_faults import BY_PROXIES, PATIENCE, STEADY_FAULTS, STORM_FAULTS, SoakNemesis
-from soak_samples import Progress, disk_bytes, metrics, usage, usage_of_children
+from soak_samples import Machine, Progress, disk_bytes, metrics, usage, usage_of_children
 from testbed import BUILD, Agent, Node, Testbed
 
 LAYOUT = "vvv|rr"
@@ -88,6 +88,7 @@ class Soak:
         self.seconds = options.minutes * 60
         self.period = min(10, max(1, self.seconds / 60))  # Between samples.
         self.bed = SoakBed(options)
+        self.machine = Machine()
         self.helper = ProcessPoolExecutor(1, multiprocessing.get_context("spawn"))  # Spares the proxies.
         self.clinic = ["bench", "clinic", "--rate", options.rate, "--think", options.think]
         self.copier = ["env", f"PYTHONPATH={BUILD / 'python'}", sys.executable,
@@ -188,7 +189,8 @@ class Soak:
         found["rig"] = {"whole_disk_bytes": whole, "backups_disk_bytes": disk_bytes(self.bed.archive),
                         "copy_disk_bytes": disk_bytes(self.copy),
                         "messages_disk_bytes": disk_bytes(*(node.log for node in self.bed.metrics_ports)),
-                        "load_average": os.getloadavg()[0], "cpu_seconds_total": time.process_time()}
+                        "load_average": os.getloadavg()[0], "cpu_seconds_total": time.process_time(),
+                        **self.machine.since_last()}
         if 0 < self._elapsed() < self.seconds - 1:
             parents = [part.pid for part in self.parts]
             found["mumps"] = self.helper.submit(usage_of_children, parents).result()

@@ -7,6 +7,7 @@ import json
 import os
 import statistics
 import subprocess
+import time
 from pathlib import Path
 
 
@@ -58,6 +59,28 @@ def disk_bytes(*paths):
     """Files may vanish meanwhile."""
     done = subprocess.run(["du", "-scB1", os.devnull, *paths], capture_output=True, text=True)
     return int(done.stdout.split()[-2])
+
+
+class Machine:
+    """What the soak's cores are worth. Waits follow that, so they show ageing only while it stays level."""
+
+    def __init__(self):
+        self._cores = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+        self._ticks = self._read_ticks()
+
+    def since_last(self):
+        before, self._ticks = self._ticks, self._read_ticks()
+        spent = [new - old for new, old in zip(self._ticks, before)]
+        *_, idle, waiting, _, _, stolen = (len(self._cores) * each / max(sum(spent), 1) for each in spent)
+        began = time.thread_time()
+        sum(number * number for number in range(20_000))
+        return {"idle_cores": idle + waiting, "stolen_cores": stolen,
+                "fixed_work_ms": 1000 * (time.thread_time() - began)}
+
+    def _read_ticks(self):
+        lines = map(str.split, Path("/proc/stat").read_text().splitlines())
+        rows = [words[1:9] for words in lines if words[0] in self._cores]
+        return [sum(int(row[column]) for row in rows) for column in range(8)]
 
 
 class Progress:

@@ -10,7 +10,8 @@ import statistics
 NOT_SIZES = re.compile(r".*(_total|_index|_timestamp_seconds)|term|epoch|(newest_)?format"
                        r"|disk_(free|size)_bytes|store_((compacted|flushed)_bytes|longest_write_us"
                        r"|writes_over_100_ms|views_revoked|keys_killed_one_by_one)")
-ONLY_PLOTTED = re.compile(r".*_max_ms|load_average")
+OF_THE_MACHINE = ["idle_cores", "stolen_cores", "fixed_work_ms", "load_average"]
+ONLY_PLOTTED = re.compile("|".join([".*_max_ms", *OF_THE_MACHINE]))
 # The clinic never deletes an order.
 WITH_THE_DATA = re.compile(r"store_(file_bytes|tables|memory_needed_bytes)|disk_reserve_bytes"
                            r"|(store|backups|copy|messages|whole)_disk_bytes")
@@ -98,6 +99,9 @@ def summarize(folder):
     for name, owner in sorted(rising, key=growing.__contains__):
         print("  GROWS        " if (name, owner) in growing else "  with the data", f"{owner:10} {name:32}",
               *(f"{median:16,.1f}" for median in judged[name, owner]))
+    for name in OF_THE_MACHINE:
+        if medians := quarters(series[name].get("rig", []), start, end):
+            print(f"  {'the machine':24} {name:32}", *(f"{median:16,.2f}" for median in medians))
     carried = judged.get(("requests_per_s", "clinic"))
     lags = carried is not None and min(carried[1:]) < steady["rate"]
     if lags:

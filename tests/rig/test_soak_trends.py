@@ -15,6 +15,7 @@ import soak_trends
     ("server-1", "store_memtable_bytes", lambda time: 1e6 * (time % 20), None),
     ("server-1", "store_file_bytes", lambda time: 1e6 * time, None),
     ("server-1", "requests_total", lambda time: 1e3 * time, None),
+    ("rig", "stolen_cores", lambda time: time / 50, None),
     ("restarted", "private_bytes", lambda time: 1e6 * time, None),
 ])
 def test_only_a_leak_or_a_lag_is_reported(tmp_path, monkeypatch, capsys, owner, name, curve, complaint):
