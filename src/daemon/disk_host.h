@@ -11,6 +11,7 @@
 #include "config/config.h"
 #include "daemon/change_service.h"
 #include "daemon/commit_size.h"
+#include "daemon/starvation_probe.h"
 #include "daemon/warmers.h"
 #include "net/loop.h"
 #include "replica/copy/fetch.h"
@@ -39,6 +40,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void preview(Preview preview) override;
   void scout(Scouting scouting) override;
   bool reads_disk(Instant now) const override;
+  Duration time_starved() const override { return probe_.time_starved(); }
   void read(std::vector<ReadJobPtr> jobs) override;
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
   void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
@@ -133,6 +135,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   std::set<std::string> revoked_ = DiskHost::kept_revocations();
 
   // Each stops before those above it, which it may hand work to.
+  StarvationProbe probe_;
   Chores chores_;
   Chores digesters_;  // Apart from the rest, as a digest can take hours.
   Chores file_senders_;

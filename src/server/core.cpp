@@ -203,6 +203,8 @@ void Core::on_raft_frame(Instant now, wire::ConnectionId connection, const wire:
   peers_.heard_from(from);
   if (!upgrades_.admits(now, frame, message)) return;
   if (frame.clock) clocks_.on_reading(from, *frame.clock);
+  starvation_watch_.on_report(from, frame.could_lead);
+  if (leader_) leader_->note_starvation(from, frame.is_starved);
   // A voter can't hear the leader. Any other follower would find out why by relaying.
   if (raft_.is_arbiter() && raft_.leader() && !raft_.is_leader()) {
     const auto* request = std::get_if<consensus::VoteRequest>(&message.body);
@@ -394,6 +396,19 @@ void Core::watch_disk(Instant now) {
   }
 }
 
+bool Core::keeps_up() const { return raft_.verified() && applied_ + kMostLagToRead >= raft_.commit_index(); }
+
+void Core::watch_processor(Instant now) {
+  starvation_watch_.measure(now, host_.time_starved());
+  const bool is_sound = keeps_up() && raft_.store_health() == consensus::StoreHealth::sound;
+  peers_.set_condition(starvation_watch_.is_starved(), starvation_watch_.is_well_fed() && is_sound);
+  const std::optional<ServerId> heir = leader_ ? starvation_watch_.choose_heir(now, raft_) : std::nullopt;
+  if (!heir) return;
+  log::warning("this server keeps waiting for a processor: handing over to server {}. Check its machine",
+               heir->value);
+  transfer_leadership(now, *heir);
+}
+
 void Core::watch_sites(Instant now) {
   commit_times_.note(now, raft_.commit_index());
   const std::optional<ServerId> heir = site_watch_.poll(now, raft_, applied_);
@@ -455,14 +470,14 @@ Instant Core::poll(Instant now) {
   if (leader_) wake = std::min(wake, leader_->poll(now));
   if (raft_.wants_password()) raft_.add_password(host_.draw_secret());
   watch_disk(now);
+  watch_processor(now);
   watch_sites(now);
   const Index committed = raft_.commit_index();
   const bool could_propose = raft_.can_propose();
   const LeaderTerm* const led_by = leader_.get();
   wake = std::min(wake, carry_out(now, raft_.poll(now)));
   follow_raft(now);
-  const bool keeps_up = raft_.verified() && applied_ + kMostLagToRead >= raft_.commit_index();
-  relay_.set_applied(keeps_up ? applied_ : Index{});
+  relay_.set_applied(keeps_up() ? applied_ : Index{});
   if (std::vector<wire::Epoch> misses = relay_.take_misses(); !misses.empty())
     peers_.send(raft_.leader(), wire::Unreachable{raft_.term(), std::move(misses)});
   if (leader_ && leader_->ready()) expel(now, gatekeeper_.proclaim_rights());

@@ -7,6 +7,7 @@
 #include "server/admin/commit_times.h"
 #include "server/admin/disk_watch.h"
 #include "server/admin/site_watch.h"
+#include "server/admin/starvation_watch.h"
 #include "server/directory_publisher.h"
 #include "server/escrow/escrow_keeper.h"
 #include "server/leader/leader_term.h"
@@ -66,6 +67,7 @@ class Core final : public wire::Endpoint {
   void turn_away(Instant now, wire::ConnectionId connection, const std::string& reason);
   void turn_away_revoked(Instant now, wire::ConnectionId connection);
   void expel(Instant now, const std::vector<Path>& revoked_paths);
+  bool keeps_up() const;
   void follow_raft(Instant now);
   void publish_directory(Instant now);
   void feed_applier(Instant now);
@@ -73,6 +75,7 @@ class Core final : public wire::Endpoint {
   void give_way_if_behind(Instant now);
   void give_way_if_damaged(Instant now);
   void watch_disk(Instant now);
+  void watch_processor(Instant now);
   void watch_sites(Instant now);
   Instant carry_out(Instant now, consensus::Effects effects);
 
@@ -95,6 +98,7 @@ class Core final : public wire::Endpoint {
   EscrowKeeper keeper_{raft_, transport_, sessions_, counters_, clocks_};
   std::unique_ptr<LeaderTerm> leader_;
   DiskWatch disk_watch_;
+  StarvationWatch starvation_watch_;
   ReachWatch reach_watch_;
   CommitTimes commit_times_;
   DirectoryPublisher directory_{raft_, transport_};

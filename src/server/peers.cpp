@@ -190,9 +190,9 @@ void Peers::send(Instant now, const consensus::Message& message, uint64_t origin
   tell_passwords(message.to, peer);
 
   const bool appends = std::holds_alternative<consensus::Append>(message.body);
-  const wire::Message frame =
-      wire::RaftFrame{codec::encode(message), appends,       origin, clock, raft_.membership().format,
-                      options_.newest_format, folder_format_};
+  const wire::Message frame = wire::RaftFrame{
+      codec::encode(message), appends,        origin,      clock,      raft_.membership().format,
+      options_.newest_format, folder_format_, is_starved_, could_lead_};
   if (!send(message.to, frame)) return;
   const bool expects_reply = appends || std::holds_alternative<consensus::VoteRequest>(message.body);
   if (expects_reply) peer.unanswered_since = std::min(peer.unanswered_since, now);

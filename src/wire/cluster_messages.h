@@ -192,8 +192,10 @@ struct RaftFrame {
   uint32_t format = 0;         // Of the sender's log.
   uint32_t newest_format = 0;  // That the sender could use.
   uint32_t folder_format = 0;  // No release before this format will open the sender's data folder.
+  bool is_starved = false;     // Of a processor, for seconds.
+  bool could_lead = false;     // It has lately not been, and its store is sound and has kept up.
   LARCH_FIELDS(message, in_log_order, origin, clock)
-  LARCH_ADDED_FIELDS(format, newest_format, folder_format)
+  LARCH_ADDED_FIELDS(format, newest_format, folder_format, is_starved, could_lead)
 };
 // One message of an attachment, on a follower's relay connection to the leader.
 struct Relayed {

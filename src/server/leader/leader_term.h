@@ -50,6 +50,7 @@ class LeaderTerm {
   void on_clearance(wire::ConnectionId connection, const wire::Clearance& clearance) {
     stewards_.on_clearance(connection, clearance);
   }
+  void note_starvation(ServerId server, bool is_starved) { router_.note_starvation(server, is_starved); }
   void on_path_closed(Instant now, Path path);
   void on_connection_closed(Instant now, wire::ConnectionId connection);
   void on_applied(Instant now, Applied&& applied);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/log.h"
+#include "server/admin/starvation_watch.h"
 
 namespace larch::server {
 namespace {
@@ -15,8 +16,6 @@ constexpr double kStrainToBeLate = 0.7;
 constexpr Duration kLongestMove = 1s;
 // Each agent that moves has to check its cache again, so only one in so many moves in a period.
 constexpr size_t kStepsToMoveAll = 10;
-
-std::string_view host_in(std::string_view address) { return address.substr(0, address.rfind(':')); }
 
 }  // namespace
 
@@ -134,10 +133,8 @@ void AgentRouter::end_period(Instant now) {
   } else if (strain_gauge_.is_busy()) {
     fewest = 0;
     // Stewards add to the sum of the work, so one on this machine would only take cores from us.
-    const std::string_view own_host = host_in(parts_.raft.address_of(parts_.raft.self()));
     std::erase_if(followers, [&](ServerId each) {
-      return standing_of(each).strain >= parts_.outbox.strain() ||
-             host_in(parts_.raft.address_of(each)) == own_host;
+      return standing_of(each).strain >= parts_.outbox.strain() || shares_host(parts_.raft, each);
     });
   } else if (!packet_gauge_.is_busy()) {
     if (!strain_gauge_.is_calm() || periods_to_dismiss_ == 0) return;
@@ -173,6 +170,9 @@ std::vector<ServerId> AgentRouter::followers_that_keep_up(Instant now) {
     if (is_fit(peer.member.id) && peer.match && peer.match >= expected) followers.push_back(peer.member.id);
   }
   for (const ServerId silent : parts_.raft.silent_followers(kFollowerSilence)) std::erase(followers, silent);
+  // It looks sound between its stalls, so its agents would be sent and called back again and again.
+  std::erase_if(followers,
+                [&](ServerId each) { return is_starved_[each] && !shares_host(parts_.raft, each); });
   return followers;
 }
 

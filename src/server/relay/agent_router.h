@@ -36,6 +36,7 @@ class AgentRouter {
   std::vector<wire::ConnectionId> take_dismissed() { return std::exchange(dismissed_, {}); }
   // It has closed, or its agent has attached on it.
   void forget(wire::ConnectionId connection) { sent_away_.erase(connection); }
+  void note_starvation(ServerId server, bool is_starved) { is_starved_[server] = is_starved; }
   // Half the agents or more are away, so the followers' links are filling too.
   bool is_short_of_packets() const;
 
@@ -71,6 +72,7 @@ class AgentRouter {
   std::map<wire::ConnectionId, ServerId> sent_away_;  // By the agent's own connection, which stays open.
   std::map<ServerId, Instant> awaited_;  // Since when agents have been sent there, while none has arrived.
   std::map<ServerId, Instant> resting_;  // Until when.
+  std::map<ServerId, bool> is_starved_;
   std::vector<wire::ConnectionId> dismissed_;
 };
 
