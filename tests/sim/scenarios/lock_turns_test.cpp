@@ -33,8 +33,10 @@ class LockTurns : public Scenario {
       }
     }
     const bool is_granted = wait->has_value();
-    for (const User& user : users) start(*user.caller, UnlockAll{});
+    for (User& user : users) user.lock = start(*user.caller, UnlockAll{});
     EXPECT_TRUE(call(asker, UnlockAll{}).ok());
+    // The audit takes every answer to have come before its own writes.
+    for (const User& user : users) EXPECT_TRUE(await(user.lock).ok());
     return is_granted;
   }
 };
