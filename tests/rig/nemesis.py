@@ -33,8 +33,7 @@ SITE_FAULTS = ["lose_site", "strand_arbiter", "move_site"]  # Likewise, and with
 SITE_LINK_FAULTS = ["split_sites"]  # Likewise, in the network's lane.
 PAUSES = ["pause_server", "pause_agent"]  # Only by name too, since every reading of a clock then costs more.
 SPACE_FAULTS = ["nearly_full"]  # A lane of its own, drawn only by name, since the loads can't bear refusals.
-SURVIVED_OUTAGE, RECONNECTION = 7, 2  # Seconds.
-PATIENCE_OF_LOCK = 10  # Seconds of silence before M's timed LOCK may give up.
+SURVIVED_OUTAGE = 7  # Seconds.
 
 
 def lanes_of(far, crowded):

@@ -24,7 +24,7 @@ from pathlib import Path
 sys.path[:0] = [str(Path(__file__).resolve().parents[1] / path) for path in ["process", "process/gateways"]]
 
 from cluster import larch  # noqa: E402
-from nemesis import ESCROW_FAULTS, LANES, PATIENCE_OF_LOCK, RECONNECTION  # noqa: E402
+from nemesis import ESCROW_FAULTS, LANES  # noqa: E402
 from omi_client import Agent  # noqa: E402
 from rig import RELAYS  # noqa: E402
 from small_run import make_faults, run_on_three_servers  # noqa: E402
@@ -32,10 +32,6 @@ from small_run import make_faults, run_on_three_servers  # noqa: E402
 FAULTS = [*LANES["servers"], *LANES["network"], *LANES["clients"], *ESCROW_FAULTS]
 # How a program may end, beside halting and being killed.
 LOST_SESSION = re.compile("%LARCH-E-EXPIRED|%LARCH-F-SETUP.*(expired|lease)")
-# A timed LOCK may give up once its lease is in doubt, which no shorter outage may bring about.
-GAVE_UP = re.compile(r"error (\d+) .*%LARCH-E-CANCELLED, the time ran out while the cluster was away")
-CLIENT_FAULTS = ["crash_client", "freeze_client", "freeze_client_long"]
-QUORUM_FAULTS = ["crash_all", "power_loss_all", "amnesia", "strand_in_blackout", "cut_links"]
 
 
 class Testimony:
@@ -48,8 +44,6 @@ class Testimony:
         self.turns = {}
         self.halted = set()
         self.complaints = []
-        self.agents = {}  # By program: its agent's socket.
-        self.gave_up = {}  # By program: when it said that a LOCK had given up.
         self._unchecked = {}
         self._mutex = threading.Lock()
 
@@ -91,7 +85,6 @@ class Program:
     def start(self):
         with self._mutex:
             self.id = str(next(self._ids))
-            self._listener.testimony.agents[self.id] = self._agent.socket
             with (self._folder / f"errors-{self.id}").open("w") as errors:
                 self._process = subprocess.Popen(
                     f"{self._command} {self.id} {self._listener.port}", shell=True, cwd=self._folder,
@@ -182,8 +175,6 @@ class Listener:
         for line in filter(None, map(bytes.decode, lines)):
             if not line.startswith("error "):
                 self.testimony.hear(way, line)
-            elif found := GAVE_UP.fullmatch(line):
-                self.testimony.gave_up[found[1]] = time.time()
             elif not LOST_SESSION.search(line):
                 self.testimony.complaints.append(f"BROKEN fitting-answers: {line}")
 
@@ -230,43 +221,6 @@ def check_at_end(testimony, agent):
     testimony.counts["turns"] = len(testimony.turns)
 
 
-def outages(record, program, agent):
-    """When a fault lay on the program or its agent, or may have left the servers without a quorum."""
-    partial = []
-    for line in record.splitlines():
-        _, start, end, struck_agent, name, *details = line.split()
-        span = float(start), float(end)
-        if name in CLIENT_FAULTS:
-            if details[0].strip("[]") == f"program-{program}":
-                yield span
-        elif struck_agent == agent or name in QUORUM_FAULTS:
-            yield span
-        elif struck_agent == "-":
-            partial.append((*span, set(re.findall(r"server-\d+", line))))
-    for (start, end, struck), (other_start, other_end, others) in itertools.combinations(partial, 2):
-        if max(start, other_start) < min(end, other_end) and not (len(struck) == 1 and struck == others):
-            yield max(start, other_start), min(end, other_end)
-
-
-def seconds_cut_off(record, program, agent, moment):
-    """The length of the outage that lasted until `moment`, less its gaps, each too short to reconnect in."""
-    seconds = reached = 0
-    for start, end in sorted(outages(record, program, agent)):
-        if start < moment:
-            seconds = 0 if start > reached + RECONNECTION else seconds
-            seconds += max(0, min(end, moment) - max(start, reached))
-            reached = max(reached, min(end, moment))
-    return seconds if moment <= reached + RECONNECTION else 0
-
-
-def check_locks_given_up(testimony, record):
-    for program, moment in testimony.gave_up.items():
-        testimony.counts["locks_given_up"] += 1
-        seconds = seconds_cut_off(record.read_text(), program, testimony.agents[program], moment)
-        if seconds + RECONNECTION <= PATIENCE_OF_LOCK:
-            yield f"BROKEN fitting-answers: program {program}'s LOCK gave up in an outage of {seconds:.1f} s"
-
-
 def make_programs(bed, folder, listener):
     for agent, number in itertools.product(bed.agents, range(2)):
         home = bed.folder / f"{agent}-gtm-{number}"
@@ -303,8 +257,7 @@ def observe(options, bed):
             done.set()
         for watcher in watchers:
             watcher.result()
-    complaints = [*testimony.complaints, *check_at_end(testimony, bed.agents[0]),
-                  *check_locks_given_up(testimony, bed.folder / "faults.record")]
+    complaints = [*testimony.complaints, *check_at_end(testimony, bed.agents[0])]
     assert not complaints, "\n".join(complaints[:20])
     tries = (folder / "runs").read_text("latin-1")
     assert "applied" in tries and not re.search("not_begun .* as (?!the process is ending)", tries), "no runs"

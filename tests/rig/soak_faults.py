@@ -4,9 +4,10 @@ import contextlib
 import itertools
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from cluster import larch, wait_for
-from nemesis import PATIENCE_OF_LOCK, RECONNECTION, SURVIVED_OUTAGE, Nemesis
+from nemesis import SURVIVED_OUTAGE, Nemesis
 
 AGENT_FAULTS = ["crash_agent", "stop_agent", "freeze_agent", "cut_agent"]
 STEADY_FAULTS = AGENT_FAULTS + ["crash", "stop", "freeze", "power_loss", "slow_disk", "isolate",
@@ -29,11 +30,7 @@ class SoakNemesis(Nemesis):
     """One fault at a time, and none that excuses the loss of one of the loads' sessions."""
 
     victims = None  # Or the only servers and agents that it may strike.
-    most_overtime = 16  # Seconds for which a long outage goes on after a LOCK has given up.
-
-    def __init__(self, *arguments):
-        super().__init__(*arguments)
-        self.outages = []  # From each one's start until every agent served again.
+    longest_outage = 28  # Seconds.
 
     def strike(self, names, gap, deadline):
         for name in itertools.cycle(self.random.sample(names, len(names))):
@@ -43,22 +40,13 @@ class SoakNemesis(Nemesis):
             self.strike_once(name)
 
     def strike_once(self, name):
-        self._name, start = name, time.time()
+        self._name = name
         getattr(self, name)()
         self.counts[name] += 1
         if name in OUTAGES:
             for agent in self.bed.agents:
                 larch("kill", "^SoakOutage", "--agent", agent.socket, *PATIENCE)
-            self.outages.append((start, time.time()))
         self.bed.await_sound()
-
-    def check_cancels(self):
-        """A timed LOCK may give up only in an outage longer than any that is promised to be a mere delay."""
-        times = [int(line) / 1e6 for path in self.bed.cancels.iterdir() for line in path.read_text().split()]
-        for when in times:
-            assert any(start + PATIENCE_OF_LOCK < when < end + RECONNECTION for start, end in self.outages), \
-                f"a LOCK gave up at {when:.3f}, which none of the outages {self.outages} excuses"
-        return len(times)
 
     def change_rights(self):
         rights = ["--everything"] if self.counts[self._name] % 2 else ["--read", "all", "--write", "all"]
@@ -66,14 +54,16 @@ class SoakNemesis(Nemesis):
             self.bed.admin("rights", "agent", *rights)
 
     def long_outage(self):
-        """Of every server. A timed LOCK must give up, and the session keep its locks."""
-        with self._holder(self.bed.agents[0]) as ask:
+        """Of every server. A timed LOCK must wait it out, and the session keep its locks."""
+        with self._holder(self.bed.agents[0]) as ask, ThreadPoolExecutor() as pool:
             with self._noted(), self._down(self.bed.servers):
-                ask("lock +^SoakWanted:1", "%LARCH-E-CANCELLED")
-                self._sleep(2, self.most_overtime)
+                granted = pool.submit(ask, "lock +^SoakWanted:1 write $test", "1ok")
+                self._sleep(13, self.longest_outage)
+                assert not granted.done(), f"with no server, a LOCK gave {granted.result()!r}"
+            granted.result()
             ask("set ^SoakHeld=1", "ok")
             assert not self._is_free("^SoakHeld"), "an outage cost a lock"
-            assert self._is_free("^SoakWanted"), "a LOCK that gave up was granted"
+            assert not self._is_free("^SoakWanted"), "a LOCK that was granted is not held"
 
     def lose_agent(self):
         """For longer than a lease, so it has only one program. That must lose its lock, and write no more."""

@@ -42,8 +42,6 @@ class SoakBed(Testbed):
         self.memory = options.memory
         self.metrics_ports = {}
         self.m_environments = {}
-        self.cancels = self.folder / "cancels"
-        self.cancels.mkdir()
         self._options = options
         self._variables = {"RIG_BYPASS": str(self._bypass)} if options.direct else {}
         if options.quick:  # What threads keep for reuse would count as allocated.
@@ -67,8 +65,7 @@ class SoakBed(Testbed):
     def _m_environment(self, agent):
         exports = larch("gtm-env", "--agent", agent.socket, self.folder / f"gtm-{agent}").stdout
         variables = output_of("sh", "-c", exports + "env -0").split("\0")[:-1]
-        return {**dict(text.split("=", 1) for text in variables), "gtm_tmp": str(self.folder / "tmp"),
-                "LARCH_BENCH_CANCELS": str(self.cancels)}
+        return {**dict(text.split("=", 1) for text in variables), "gtm_tmp": str(self.folder / "tmp")}
 
     def _define_server(self, role, site):
         server = super()._define_server(role, site)
@@ -211,7 +208,7 @@ class Soak:
                        victims=list(map(str, [*victims, bed.spare_agent])))
             nemesis.victims = victims
             if self.options.quick:
-                nemesis.most_overtime = 2
+                nemesis.longest_outage = 14
                 for fault in quick_faults:
                     time.sleep(self.options.gap)
                     nemesis.strike_once(fault)
@@ -301,7 +298,6 @@ class Soak:
 
     def _check(self):
         self._say(output_of(LARCH, "bench", "merge", *self.results, "--agent", self.socket, timeout=3600))
-        self._say(f"{self.nemesis.check_cancels()} timed locks gave up, each in a long outage")
         wait_for(lambda: not json.loads(self.bed.admin("locks", "--json").stdout), what="no locks")
         self._check_at_rest()
         larch("set", "^SoakEnd", 1, "--agent", self.socket)

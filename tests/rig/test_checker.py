@@ -113,9 +113,9 @@ def gateway_holder():
     return gateway().call(1, 1.1, "lock exclusive /1 0").call(5, 5.1, "unlock exclusive /1")
 
 
-def gave_up(outcome):
+def gave_up(outcome, then="ok 2"):
     return [gateway("gtm").call(0, 1, "get /1").call(1, 3, "lock exclusive /1 1000", outcome),
-            taker(4, outcome="lock_timeout")]
+            holder_until_5(), taker(6, outcome=then)]
 
 
 def gateway_taker(time):
@@ -257,7 +257,9 @@ PAIRS = {
                                 [holder(), Client().writes(0, 20), taker(15, outcome="lock_timeout")]),
     "lock kept after its unlock": ("locks-come-free", [holder_until_5(), taker(4, outcome="lock_timeout")],
                                    [holder_until_5(), taker(6, outcome="lock_timeout")]),
-    "lock kept after a timeout": ("locks-come-free", gave_up("cancelled"), gave_up("lock_timeout")),
+    "lock kept after a timeout": ("locks-come-free", gave_up("lock_timeout"),
+                                  gave_up("lock_timeout", then="lock_timeout")),
+    "timed LOCK cancelled": ("fitting-answers", gave_up("lock_timeout"), gave_up("cancelled")),
     "early timeout": ("timeouts-never-early",
                       [holder(), Client().call(2, 3, "lock shared /1 1000", "lock_timeout")],
                       [holder(), Client().call(2, 2.9, "lock shared /1 1000", "lock_timeout")]),

@@ -2,7 +2,6 @@ ZHTERM  ; A terminal. Each line of input is a token, which names the action, and
         ; The action's last line of output is "+" and its screen, or "-" and an error.
         new appointment,line,note,order,ordering,patient,transactions,user,visit,vital
         set $etrap="write ""-"",$zstatus,! halt"
-        if $ztrnlnm("LARCH_BENCH_CANCELS")'="" set $ztrap="do failed^ZHTERM"
         use $principal:(nowrap:width=1048576)
         for  read line quit:$zeof  do run
         quit
@@ -10,12 +9,6 @@ run     new made,screen,sum,token
         set token=$piece(line," "),(made,sum)=0,screen=""
         do @$piece(line," ",2)
         write "+",sum,screen,!
-        quit
-        ;
-failed  ; A timed LOCK gives up in a long outage. The soak has the time noted, and its line then runs again.
-        if $zstatus'["%LARCH-E-CANCELLED" write "-",$zstatus,! halt
-        new file set $ecode="",file=$ztrnlnm("LARCH_BENCH_CANCELS")_"/"_$job
-        open file:(append:stream:nowrap) use file write $zut,! close file
         quit
         ;
 see(answer)     ; Adds an answer that no other user can change to the screen's checksum.

@@ -5,15 +5,11 @@ ZBTERM  ; One terminal of the benchmark. Each line of input names an entry point
         for  read line quit:$zeof  do run
         quit
 run     new $estack,$etrap set $etrap="quit:$estack  goto failed"
-again   set screen="" do @$piece(line,tab)
+        set screen="" do @$piece(line,tab)
         write "+",screen,!
         quit
-failed  ; A timed LOCK gives up in a long outage. Given a folder in which to note each time, it asks again.
-        set $ecode=""
-        new file set file=$ztrnlnm("LARCH_BENCH_CANCELS")
-        if (file="")!($piece(line,tab)'="lock")!($zstatus'["%LARCH-E-CANCELLED") write "-",$zstatus,! quit
-        set file=file_"/"_$job open file:(append:stream:nowrap) use file write $zut,! close file
-        goto again
+failed  set $ecode="" write "-",$zstatus,!
+        quit
         ;
         ; Single calls, for loading, checking and the steps between a chart's screens.
 get     set:$data(@$piece(line,tab,2))#2 screen="="_@$piece(line,tab,2)

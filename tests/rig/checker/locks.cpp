@@ -255,9 +255,7 @@ class LockCheck {
     if (call.status == "lock_timeout" || call.status == "deadlock") refusals_.push_back(&call);
     for (const Name& name : names_of(call)) {
       // The library gives back what is granted after its caller gave up, before it makes any later call.
-      // An M program that gives up in an outage is killed before it can.
-      const bool is_left = !is_native(call) && call.status == "cancelled";
-      claims_.push_back({name, &call, 0, is_left ? session_end.to : std::min(call.end, session_end.to)});
+      claims_.push_back({name, &call, 0, std::min(call.end, session_end.to)});
       if (!call.ok() || holds[name].count++ > 0) continue;
       holds[name].claim = &claims_.emplace_back(Claim{name, &call, session_end.from, session_end.to});
       claims_of_[&call].push_back(holds[name].claim);

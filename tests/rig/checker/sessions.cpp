@@ -19,7 +19,9 @@ constexpr Time kTick = kSecond / 10;
 
 bool may_answer(const Call& call) {
   static const std::set<std::string> for_any{"ok", "expired", "unavailable", "outcome_unknown", "unanswered"};
-  static const std::set<std::string> for_locks{"lock_timeout", "cancelled", "deadlock"};
+  static const std::set<std::string> for_locks{"lock_timeout", "deadlock"};
+  // Only the native recorder cancels a wait.
+  if (call.status == "cancelled") return call.is("lock") && call.session->gateway.empty();
   return for_any.contains(call.status) || (call.is("lock") && for_locks.contains(call.status)) ||
          (call.is("atomic") && (call.status == "condition_failed" || call.status == "limit")) ||
          (call.is("walk") && call.status == "view_lost");
