@@ -107,7 +107,31 @@ So the burden is now the other way round: every store that is silent or has lost
 
 The second to fourth fail once a server has another site's fence. A promotion's term ends in its best heir's id, so that running one's own again needs no word.
 
-The fourth holds only while the heirs are members, at their site, and nobody promotes with 0.8.0's tool. It says nothing of a main site that went on without a promotion: that loss is announced and listed, not prevented. Heirs that were removed while away have the same disks as any standby after a power cut. Nor can the tool doubt a site that neither their log nor the operator's file names.
+The fourth holds only while the heirs are members, at their site, and nobody promotes with 0.8.0's tool.
+
+## What silence still hides
+
+Take the run for which a standby exists. Both sites lose power at one moment, the main site burns, and the standby starts again. Now keep the standby's disks, the operator's file and the silence
+just as they are, but let the main site live for a while longer. It can do any of these, and neither the heirs nor the tool see one byte differ.
+
+| Meanwhile the main site | Then a promotion | Test, as a known issue |
+|---|---|---|
+| Goes on alone | Loses what followed the heirs' log, as the command says. It is listed. | `APlainYesPassesNoMajorityThatWentOnAlone` |
+| Adds a site, which is promoted and goes off | Does the same, and no worse. That site's log has its own addition, and so all that the heirs saw committed: none of that can be on its lists. | `ASiteThatTheStandbyNeverKnewListsAllItsWrites` |
+| Removes the standby | Lets both serve if the old site returns, until an agent fences it | `TheOldSiteDoesNotServeBesideAStandbyThatItHadRemoved` |
+
+So a rule that asks for a separate word in any of these asks for it in the plain disaster too, where it only repeats the `yes`. It would break 0.8.0's steps and every script that follows them,
+and operators would learn to type `--not-promoted` by habit, where it now marks a real doubt. The log's age doesn't help, since a real disaster may take any time to judge.
+
+The only other place to act is the main site, by forbidding those steps while the standby is away. But it can't tell a standby that is away from one that has burnt:
+
+| Option | |
+|---|---|
+| It can't go on alone | Then the standby is no standby |
+| No site is promoted until every other standby has heard of it | The replacement for a burnt standby would be useless until somebody remembered to remove the old one |
+| Restarted voters ask removed servers too, until those have been told | Burnt ones never are, so every later power cut would need `site resume`. Ending that is what the removal is for. |
+
+A standby that has been told of its removal [now remembers it](bugs/removed-standby-forgets.md).
 
 ## The arbiter's log
 

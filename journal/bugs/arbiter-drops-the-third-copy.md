@@ -14,5 +14,5 @@ replicas, as it does for a lost site, so the layout says what is left.
 
 **Cost.** With only two stores of five votes current, an arbiter keeps up to 4 GiB of log in place of 1, and the silent
 voters then lose their votes until an operator gives them back. A tester measured the rest: on an arbiter's full disk,
-the database can't grow for the 18 s until then. With a voter at each of three sites and arbiters at two, no voter can be
-made a replica, so it can't grow until the lost one is replaced or an arbiter removed.
+the database can't grow for the 18 s until then. [One layout](arbiters-fill-after-one-loss.md) at first
+got no such relief.

@@ -1,15 +1,20 @@
-# With two arbiters, the loss of one voter can stop all growth (open)
+# With two arbiters, the loss of one voter stopped all growth
 
 **Found by** the third tester of the fixes to sites.
 
 **How it showed.** There was a voter at each of three sites, and arbiters at two. With the third site off, writes were
 refused once the arbiters' disks were nearly full. Nothing was lost.
 
-**Cause.** Since [my fix](arbiter-drops-the-third-copy.md), arbiters among five votes keep what three stores don't have.
-The silent voter can't be made a replica, since the layout that would leave is not allowed.
+**Cause.** Since [an earlier fix](arbiter-drops-the-third-copy.md), arbiters among five votes keep what three stores
+don't have. The silent voter couldn't be made a replica, since no arbiter may be at one of only two sites of voters.
 
-**Fix.** None. That fix stays, since the old bug lost writes. Bring the voter back, or replace it.
+**Fix.** That rule only says where an arbiter is of use: commits need two sites either way. So it now binds operators,
+and not the leader. Nor does it hold up an operator whose layout already breaks it, or neither of two such arbiters could
+be removed.
 
-**Tests.** None.
+**Tests.** `Sites.ArbitersBesideTheLastTwoVotersAreRelievedToo`.
 
-**Cost.** None.
+**Cost.** As in other layouts, the lost voter needs `member set` when it returns.
+
+**What stays.** A voter gets 30 s of silence first, so that a reboot costs no vote. An arbiter whose disk is nearly full
+sooner refuses growth until then. It goes on refusing if one voter would be left, or fewer voters than arbiters.

@@ -24,5 +24,5 @@ that restarts forgets such news.
 
 **Cost.** Two fields in each message between servers.
 
-**Left.** The term is kept in memory. So the old fence still stops the cluster, with no loss, if all the voters restart
-together and then meet it, or if a server or agent of 0.8.0 brings it, or 0.8.0's tool resumed.
+**Left.** The old fence still stops the cluster, with no loss, if
+[all the voters restart](called-off-promotion-stops-restarted-voters.md) before format 7, or if a server or agent of 0.8.0 brings it, or 0.8.0's tool resumed.

@@ -13,3 +13,13 @@
 **Cost.** A rescue from the machine for backups first needs that server's file.
 
 **What is left.** `promote`, `site resume` and `member force-verified` still go by the last rights heard, and keep their expected failure. Each speaks to every server of a site, so the same proof would need all their keys in one place in a disaster, and would make the operator's certificate worthless just then. They hand out no data themselves, but a site that they start goes on with the rights in its log.
+
+**Why no server can do better.** Take two runs, in which some servers hear nothing from the rest after the same moment. In the first, the rest have burnt, and an operator who has every right gives one of these commands. It must work, or the cluster can't be rescued. In the second, the rest go on, and withdraw that operator's rights. The operator gives the same command, with the same keys. The servers have the same disks and get the same bytes, so it works there too. For `promote` those servers are the standby. For the other two they are one voter, beside others that the operator starts on empty folders.
+
+| Way round | |
+|---|---|
+| `larch rights` waits for every server | No right could be withdrawn while any machine is down, and the cut-off one would still obey |
+| Rights lapse without a leader | In the first run too |
+| A rescue needs a second key, or the servers' own | Whoever is to rescue must hold it, and still does once withdrawn |
+
+So the withdrawal has to reach those servers some other way. `larch rights` names each that it has not reached, for the operator to stop or reconnect.

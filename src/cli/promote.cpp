@@ -112,7 +112,7 @@ ServerId carry_out(admin::Client& client, const admin::Promotion& promotion,
         "the servers are now fenced, and serve nothing until a promotion is run again: {}", refusal.what()));
   }
   give("promote");
-  std::cout << "Waiting for the old site's leases to end. The servers will finish this by themselves.\n"
+  std::cout << "Waiting for the old site's leases to end. If this is interrupted, run it again.\n"
             << std::flush;
   const auto serves = [&](const admin::ClusterStatus& cluster) {
     const admin::ServerStatus* leader = cluster.find(cluster.leader);

@@ -21,6 +21,8 @@ RaftImpl::RaftImpl(ServerId self, const Options& options, const Recovered& disk,
       log_(disk),
       writes_(disk.hard_state, disk.deposits),
       forgotten_votes_end_(now + lengthened_for_drift(options.vote_window)),
+      called_off_(disk.hard_state.called_off),
+      is_removed_(disk.hard_state.is_removed),
       promised_until_(now + options.election_timeout),
       leases_end_(now + lengthened_for_drift(options.lease)),
       is_arbiter_(log_.membership().is_arbiter(self)),
@@ -140,6 +142,7 @@ Effects RaftImpl::poll(Instant now) {
   if (auto* follower = std::get_if<Follower>(&role_)) answer_leader(*follower);
   if (leading() == nullptr) run_election_timer();
   if (own_seat() == nullptr && !is_arbiter_) keep_commit();
+  keep_bars_to_promotion();
   if (delivers()) load(replay_, delivered_ + 1, commit_);
   log_.evict(options_.memory_bytes, writes_.synced());
   effects_.write = writes_.take(now, log_.last());

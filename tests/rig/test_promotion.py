@@ -299,7 +299,7 @@ def test_a_promoted_site_outlasts_a_power_cut_without_the_old_sites_arbiter(tmp_
         if is_interrupted:
             with subprocess.Popen([LARCH, "promote", "--yes", "--config", bed.config], text=True,
                                   stdout=subprocess.PIPE) as tool:
-                assert any("finish this by themselves" in line for line in tool.stdout)
+                assert any("If this is interrupted, run it again" in line for line in tool.stdout)
                 tool.kill()
             ward.await_orders()
         assert "Removing arbiter 3" in bed.admin("promote", "--yes").stdout

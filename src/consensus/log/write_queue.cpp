@@ -16,7 +16,9 @@ WriteBatch& WriteQueue::open() {
 }
 
 void WriteQueue::set_state(const HardState& state) {
-  state_ = {state.term, state.vote, state.known_bad, state_.committed, state_.promotion};
+  state_.term = state.term;
+  state_.vote = state.vote;
+  state_.known_bad = state.known_bad;
   open().hard_state = state_;
   state_sequence_ = last_sequence_;
 }
@@ -24,6 +26,13 @@ void WriteQueue::set_state(const HardState& state) {
 void WriteQueue::set_promotion(Term promotion) {
   state_.promotion = promotion;
   set_state(state_);
+}
+
+void WriteQueue::keep_bars_to_promotion(Term called_off, bool is_removed) {
+  if (called_off == state_.called_off && is_removed == state_.is_removed) return;
+  state_.called_off = called_off;
+  state_.is_removed = is_removed;
+  open().hard_state = state_;
 }
 
 void WriteQueue::keep_commit(EntryId committed) {

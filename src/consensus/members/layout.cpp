@@ -29,15 +29,7 @@ bool are_enough_without(const std::string& site, Enough enough, const Membership
          are_enough(enough, goal_of(membership), is_elsewhere);
 }
 
-}  // namespace
-
-std::string flaw_in(const Membership& membership) {
-  if (membership.members.size() > kMaxMembers)
-    return fmt::format("a cluster has at most {} members", kMaxMembers);
-  const size_t voters = count_of(membership, Role::voter);
-  if (voters < 2) return "a cluster needs two voters, beside any arbiters and replicas";
-  // They are as many while an arbiter is replaced.
-  if (count_of(membership, Role::arbiter) > voters) return "a cluster can't have more arbiters than voters";
+std::string misplaced_arbiter_in(const Membership& membership) {
   const std::set<std::string> sites = sites_of(membership, Role::voter);
   for (const Member& member : membership.members) {
     if (member.role != Role::arbiter || sites.size() != 2 || !sites.contains(member.site)) continue;
@@ -48,11 +40,28 @@ std::string flaw_in(const Membership& membership) {
   return "";
 }
 
+}  // namespace
+
+std::string flaw_in(const Membership& membership) {
+  if (membership.members.size() > kMaxMembers)
+    return fmt::format("a cluster has at most {} members", kMaxMembers);
+  const size_t voters = count_of(membership, Role::voter);
+  if (voters < 2) return "a cluster needs two voters, beside any arbiters and replicas";
+  // They are as many while an arbiter is replaced.
+  if (count_of(membership, Role::arbiter) > voters) return "a cluster can't have more arbiters than voters";
+  return "";
+}
+
+std::string flaw_in_change(const Membership& from, const Membership& to) {
+  if (std::string flaw = flaw_in(to); !flaw.empty()) return flaw;
+  return misplaced_arbiter_in(from).empty() ? misplaced_arbiter_in(to) : "";
+}
+
 std::string flaw_in_founders(const Membership& founders) {
   const size_t votes = founders.voters();
   if (votes != 3 && votes != 5)
     return "a cluster is formed of 3 or 5 servers that vote, arbiters included, and any replicas";
-  if (std::string flaw = flaw_in(founders); !flaw.empty()) return flaw;
+  if (std::string flaw = flaw_in_change({}, founders); !flaw.empty()) return flaw;
   const std::set<std::string> sites = sites_of(founders, Role::voter);
   if (!sites.contains(founders.preferred_site))
     return fmt::format("the preferred site, {}, has no voter", founders.preferred_site);

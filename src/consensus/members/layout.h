@@ -10,6 +10,8 @@ namespace larch::consensus {
 
 // Empty if there is none. A running cluster may pass through layouts that no cluster should be founded with.
 std::string flaw_in(const Membership& membership);
+// Nor may an operator put an arbiter where it is of no use. A leader may have to, and the way back has steps.
+std::string flaw_in_change(const Membership& from, const Membership& to);
 std::string flaw_in_founders(const Membership& founders);
 
 // As it will be once the votes match the roles.

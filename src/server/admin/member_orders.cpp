@@ -10,8 +10,9 @@ namespace {
 
 constexpr Term kHighestForcedTerm{uint64_t{1} << 53};  // Readers of JSON may take it as a double.
 
-void check(const consensus::Membership& wanted) {
-  if (const std::string flaw = flaw_in(wanted); !flaw.empty()) throw Error(Status::invalid, flaw);
+void check(const consensus::Membership& current, const consensus::Membership& wanted) {
+  if (const std::string flaw = flaw_in_change(current, wanted); !flaw.empty())
+    throw Error(Status::invalid, flaw);
 }
 
 void await(consensus::Change change, const char* if_unsafe = "") {
@@ -21,7 +22,7 @@ void await(consensus::Change change, const char* if_unsafe = "") {
 }
 
 void rearrange(consensus::Raft& raft, const consensus::Membership& wanted) {
-  check(wanted);
+  check(raft.membership(), wanted);
   await(raft.rearrange(wanted), "the servers that would vote are not all sound; see `larch status`");
 }
 
@@ -60,7 +61,7 @@ void add_member(consensus::Raft& raft, const nlohmann::json& arguments) {
   if (address.empty()) throw Error(Status::invalid, "an address is needed");
   const consensus::Place place = place_in(arguments);
   if (raft.membership().find(id) == nullptr)
-    check(raft.membership().with({.id = id, .role = place.role, .site = place.site}));
+    check(raft.membership(), raft.membership().with({.id = id, .role = place.role, .site = place.site}));
   await(raft.add_member(id, address, place),
         "that voter has another address now, and too few of the others are sound to go on without it; give "
         "the new machine a new id, and use `larch member replace`");
@@ -69,7 +70,7 @@ void add_member(consensus::Raft& raft, const nlohmann::json& arguments) {
 void check_removable(const consensus::Membership& membership, ServerId id) {
   consensus::Membership rest = membership;
   std::erase_if(rest.members, [&](const consensus::Member& member) { return member.id == id; });
-  check(rest);
+  check(membership, rest);
   const auto counts = [](const consensus::Member& member) {
     return member.is_seated() && member.has_store();
   };

@@ -19,6 +19,10 @@ class LastCopy : public PromotionStory {
     }
     return writer;
   }
+  void remove_members(std::initializer_list<uint64_t> ids) {
+    for (const uint64_t id : ids) world().admin().give({"member_remove", id});
+    EXPECT_TRUE(run_until([this] { return world().admin().idle(); }, 20s));
+  }
   bool elects_at_main_site() {
     const auto leads = [this](uint64_t id) { return server(id).running() && server(id).raft().is_leader(); };
     return run_until([&] { return leads(1) || leads(2) || leads(3); }, 10s);
@@ -111,8 +115,7 @@ TEST_P(LastCopy, AMajorityThatRestartsNeitherElectsNorIsPromotedPastASilentSite)
 
 TEST_P(LastCopy, HalfOfTheVotersAreNotPromotedPastTheOtherHalfAfterARestart) {
   begin(laid_out("vv|vv|a"));
-  world().admin().give({"member_remove", 5});
-  ASSERT_TRUE(run_until([this] { return world().admin().idle(); }, 20s));
+  remove_members({5});
   lose("standby");
   ASSERT_TRUE(promote("main"));
   lose("main");
@@ -139,6 +142,80 @@ TEST_P(LastCopy, AMinorityIsNotPromotedPastASilentMajorityThatWas) {
   revive("standby");
   EXPECT_FALSE(promote("standby"));
   EXPECT_THAT(refusal_, HasSubstr("--not-promoted main"));
+}
+
+TEST_P(LastCopy, AStandbyRemembersThatItWasToldOfItsRemoval) {
+  begin(laid_out("vvv|rr"));
+  lose("standby");
+  remove_members({4, 5});
+  ASSERT_TRUE(writes(0));
+  revive("standby");
+  run(5s);
+  lose("standby");
+  lose("main");
+  revive("standby");
+  EXPECT_FALSE(promote());
+  EXPECT_THAT(refusal_, HasSubstr("was removed"));
+}
+
+TEST_P(LastCopy, TheOldSiteDoesNotServeBesideAStandbyThatItHadRemoved) {
+  begin(laid_out("vvv|rr"));
+  lose("standby");
+  remove_members({4, 5});
+  ASSERT_TRUE(writes(0));
+  run(1s);
+  lose("main");
+  split();
+  revive("standby");
+  ASSERT_TRUE(promote());
+  allows_two_sites_ = true;
+  revive("main");
+  expect_broken(!writes(0, 10s));  // It has no standby to ask.
+
+  // The manual's way out: a member on an empty folder speaks for the leader, so the others list their writes.
+  run(1s);
+  lose("main");
+  world().network().mend_all();
+  server(1).swap_folder({});
+  server(1).start();
+  run(5s);
+  allows_two_sites_ = false;
+}
+
+TEST_P(LastCopy, APlainYesPassesNoMajorityThatWentOnAlone) {
+  begin(laid_out("vvv|vv"));
+  lose("standby");
+  world().admin().give({.verb = "member_set", .subject = 4, .role = consensus::Role::replica});
+  world().admin().give({.verb = "member_set", .subject = 5, .role = consensus::Role::replica});
+  ASSERT_TRUE(writes(0, 20s));
+  lose("main");
+  revive("standby");
+  expect_broken(!promote("standby"));  // Its disks are as after a power cut at both sites.
+}
+
+TEST_P(LastCopy, ASiteThatTheStandbyNeverKnewListsAllItsWrites) {
+  sim::Setup setup = laid_out("vvv|rr|rr");
+  setup.servers = 5;
+  setup.spare_servers = 2;
+  begin(setup);
+  lose("standby");
+  for (const uint64_t id : {6, 7}) {
+    server(id).set_in_service(true);
+    server(id).start();
+    world().admin().give({"member_add", id});
+  }
+  ASSERT_TRUE(run_until([this] { return world().admin().idle(); }, 20s));
+  run(1s);
+  lose("main");
+  not_promoted_ = {"standby"};
+  ASSERT_TRUE(promote("third"));
+  ASSERT_TRUE(writes(0));
+  lose("third");
+  for (const size_t number : {0, 1}) agent(number).kill();
+  revive("standby");
+  not_promoted_ = {};
+  unfiled_ = {{6}, {7}};
+  expect_broken(!promote("standby"));  // Nothing within reach names that site.
 }
 
 TEST_P(LastCopy, EmptyFoldersDoNotShowThatTheirSiteWasNeverPromoted) {

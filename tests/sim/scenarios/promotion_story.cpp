@@ -45,7 +45,8 @@ void PromotionStory::watch() {
   for (ServerProcess& each : world().servers()) {
     if (!serves(each)) continue;
     const Term promotion = each.raft().membership().promotion;
-    if (promotion < std::exchange(served_, promotion)) timeline().fail("two sites serve");
+    if (promotion < std::exchange(served_, promotion) && !allows_two_sites_)
+      timeline().fail("two sites serve");
   }
   timeline().after(5ms, [this] { watch(); });
 }
@@ -133,6 +134,7 @@ bool PromotionStory::answers(ServerProcess& each) {
 PromotionStory::Orders PromotionStory::plan(const std::string& site) {
   std::vector<admin::Answer> survey;
   for (ServerProcess& each : world().servers()) {
+    if (unfiled_.contains(each.id())) continue;
     admin::Answer& answer = survey.emplace_back(admin::Answer{{each.id(), each.name()}});
     if (answers(each)) answer = {answer.server, true, Status::ok, each.core().health(each.now()).to_json()};
   }

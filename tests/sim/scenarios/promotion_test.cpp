@@ -455,6 +455,30 @@ TEST_P(Promotion, ThatNeverFinishedStopsNothingLater) {
   EXPECT_EQ(span_lost({}, now()), 0s);
 }
 
+TEST_P(Promotion, StaysCalledOffWhenAllVotersRestart) {
+  begin(laid_out("vvv|rr"));
+  split();
+  lose("main");
+  run(1s);
+  ASSERT_TRUE(give(plan()));
+  run(1s);
+  lose("standby");
+  revive("main");
+  resume();
+  ASSERT_TRUE(writes(0, 10s));
+  std::ranges::for_each(world().servers_at("main"),
+                        GetParam() % 2 == 0 ? &Process::kill : &Process::cut_power);
+  world().network().mend_all();
+  revive("standby");
+  revive("main");
+  run(20s);
+  EXPECT_EQ(serving_site(), "main");
+  EXPECT_TRUE(writes(1));
+
+  lose("main");
+  EXPECT_TRUE(promote());  // A later one is not.
+}
+
 TEST_P(Promotion, ThatAnAgentHasSpreadCanBeCalledOff) {
   begin(laid_out("vvv|rr"));
   lose("main");

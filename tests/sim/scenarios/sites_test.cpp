@@ -1,4 +1,5 @@
 #include "sim/scenarios/scenario.h"
+#include "support/known_issue.h"
 
 namespace larch::sim {
 namespace {
@@ -236,6 +237,25 @@ TEST_P(Sites, AnArbitersLogStaysBoundedWhileASiteIsAway) {
   EXPECT_LT(server(5).folder().log.entries.size(), 20);
 }
 
+TEST_P(Sites, ArbitersBesideTheLastTwoVotersAreRelievedToo) {
+  sim::Setup setup = with_short_log(laid_out("va|va|v"));
+  setup.raft.overfull_bytes = 1 << 20;
+  begin(setup);
+  Caller& writer = open_writer();
+  lose("third");
+  run(2 * setup.raft.suspension);
+  for (int i = 0; i < 40; ++i)
+    EXPECT_TRUE(call(writer, Update(Set{Key::of("Big"), std::string(30'000, 'x')})).ok());
+  EXPECT_LT(keep_writing(writer, 3s), 1s);
+  for (const uint64_t id : {2, 4}) EXPECT_LT(server(id).folder().log.entries.size(), 20);
+
+  // No operator could have chosen that layout, but there are ways out of it.
+  revive("third");
+  keep_writing(writer, 3s);
+  EXPECT_TRUE(obeys({"member_remove", 2}));
+  EXPECT_TRUE(obeys({"member_remove", 4}));
+}
+
 TEST_P(Sites, FiveVotesWithAnArbiterOutlastTheLossOfTwoDisks) {
   begin(with_short_log(laid_out("vv|vv|a")));
   Caller& writer = open_writer();
@@ -302,6 +322,22 @@ TEST_P(Sites, ANewArbiterThatRestartsBeforeItsLogNamesItAppliesNothing) {
   ASSERT_TRUE(run_until([this] { return server(4).raft().synced_index() > Index{1}; }, 10s));
   ASSERT_EQ(server(4).raft().membership().find({4}), nullptr);
   reboot(server(4));
+}
+
+TEST_P(Sites, CommitsGoOnWhileAServerThatTheyNeedIsRebuilt) {
+  sim::Setup setup = with_short_log(laid_out("vvv"));
+  setup.copy_time = 20s;
+  begin(setup);
+  Caller& writer = open_writer();
+  ServerProcess& rebuilt = follower(0);
+  ServerProcess& other = follower(1);
+  reboot(rebuilt, Folder{});
+  keep_writing(writer, 1s);
+  other.kill();
+  const Pending write = start(writer, Update(Set{Key::of("A"), "1"}));
+  expect_broken(await(write, 2s).ok());  // An empty disk catches up before it votes.
+  ASSERT_EQ(tally("snapshots installed"), 0);
+  EXPECT_TRUE(await(write, 30s).ok());
 }
 
 TEST_P(Sites, ReplicasNeverElect) {
