@@ -100,6 +100,8 @@ enum class Bug {
   commit_past_holder,
   write_past_claim,
   relock_past_waiter,
+  write_under_purge,
+  keep_outdated_sums,
   unlock_though_refused,
   swallow_warning,
   clock_ignores_locks,

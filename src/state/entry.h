@@ -50,6 +50,10 @@ struct MarkForVerify {
 struct MergeStep {
   LARCH_FIELDS()
 };
+// The same for large transactions' kills and increments, from format 7 on. It goes on with full disks.
+struct CommitStep {
+  LARCH_OPEN_FIELDS()
+};
 
 // A leader logs it ahead of all its other inputs, if the state is older than kBaseFormat. The applier makes
 // one of a membership that has a later format.
@@ -99,7 +103,7 @@ struct ReturnWaits {
 struct Input {
   AttachmentId attachment;  // Where the answer goes.
   std::variant<wire::Request, wire::Ping, wire::Open, wire::Cancel, EndSession, MarkForVerify, MergeStep,
-               RaiseFormat, Fenced, NoRoom, Note, Advised, Ruling, ReturnWaits>
+               RaiseFormat, Fenced, NoRoom, Note, Advised, Ruling, ReturnWaits, CommitStep>
       what;
   uint64_t rights_changes = 0;  // Of a deposit: how many its keeper had applied when it judged it.
   LARCH_FIELDS(attachment, what)

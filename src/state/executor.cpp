@@ -96,6 +96,8 @@ void Executor::handle(AttachmentId attachment, wire::Request&& request, std::opt
 
   const bool is_batch = is_deferred(request.command);
   const bool is_part = std::holds_alternative<CommitPart>(request.command);
+  const auto* commit = std::get_if<Commit>(&request.command);
+  const bool ends_parts = commit != nullptr && commit->parts > 0;
   // A full disk must not end a session, so deferred writes wait for room.
   if (is_batch && verdict) verdict->status = Status::retry;
   std::optional<Result> result =
@@ -104,6 +106,7 @@ void Executor::handle(AttachmentId attachment, wire::Request&& request, std::opt
     tables_.sessions.set_waiting(*session, caller);
     outcome_.queued.emplace_back(session->id, request.number);
   } else if (result->status == Status::retry) {
+    if (ends_parts) tables_.parts.put_off(session->id, tables_.now);
     refuse(std::move(*result));
   } else {
     const bool is_fatal = is_batch && !result->ok() && !planted(Bug::outlive_failed_batch);
@@ -217,7 +220,13 @@ void Executor::answer_repeat(const Caller& caller, Session& session, wire::Reque
 std::optional<Result> Executor::execute(Session& session, Command&& command, const Advice& advice) {
   try {
     tables_.ledger.format() >= kFormat6 ? check(command) : check_by_old_rules(command);
-    return execute_checked(session, std::move(command), advice);
+    if (!tables_.parts.watches_writes()) return execute_checked(session, std::move(command), advice);
+    const std::vector<Span> written = spans_written(command);
+    if (tables_.parts.holds_back(session.id, written))
+      return Result::failure(Status::retry, "a large transaction comes first");
+    std::optional<Result> result = execute_checked(session, std::move(command), advice);
+    if (result && result->ok()) tables_.parts.on_written(written);
+    return result;
   } catch (const Error& error) {
     return Result::failure(error.status(), error.what());
   }

@@ -26,6 +26,11 @@ enum class Table : char {
   copy_ration = 'N',
   progress = 'p',
   staged_parts = 'P',
+  staged_updates = 'U',
+  outdated_spans = 'o',
+  blind_output = 'y',
+  commit_turns = 't',
+  purges = 'z',
   replies = 'r',
   last_calls = 'C',
   session_counters = 'S',
@@ -81,6 +86,13 @@ class Rows {
          row != rows_.end() && row->first.starts_with(letter); ++row) {
       visit(codec::decode<RowKey>(std::string_view(row->first).substr(1)), codec::decode<Value>(row->second));
     }
+  }
+  template <class Value, class RowKey>
+  std::optional<Value> find(Table table, const RowKey& key) const {
+    const std::string bytes = static_cast<char>(table) + codec::encode(key);
+    const auto row = std::ranges::lower_bound(rows_, bytes, {}, &Row::first);
+    if (row == rows_.end() || row->first != bytes) return std::nullopt;
+    return codec::decode<Value>(row->second);
   }
   template <class Value>
   Value only(Table table) const {

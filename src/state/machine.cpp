@@ -33,13 +33,17 @@ class ScoutingReader final : public Reader {
 
 class ScoutedTree final : public Reader {
  public:
-  ScoutedTree(LiveTree& live, ScoutingReader& store) : live_(live), store_(store) {}
+  ScoutedTree(LiveTree& live, ScoutingReader& store, size_t most_kills_passed = SIZE_MAX)
+      : live_(live), store_(store), most_kills_passed_(most_kills_passed) {}
   std::optional<std::string> get(std::string_view key) override { return live_.get(key); }
-  std::unique_ptr<Cursor> cursor(Span span) override { return live_.cursor(std::move(span), store_); }
+  std::unique_ptr<Cursor> cursor(Span span) override {
+    return live_.cursor(std::move(span), store_, most_kills_passed_);
+  }
 
  private:
   LiveTree& live_;
   ScoutingReader& store_;
+  size_t most_kills_passed_;
 };
 
 bool opens_view(const Input& input) {
@@ -54,16 +58,16 @@ bool was_kept_under_old_rights(const Input& input, const Notebook& notebook) {
   return request != nullptr && request->number && input.rights_changes < notebook.standing()->rights_changes;
 }
 
-std::vector<Touch> touches_of_staged_parts(StagedParts& parts, const Input& input) {
+std::vector<Touch> hidden_touches_of(Tables& tables, const Input& input) {
+  if (std::holds_alternative<CommitStep>(input.what)) {
+    std::vector<Touch> touches = touches_of(Atomic{.updates = tables.merges.purges().next_step()});
+    std::ranges::move(tables.parts.touches_of_step(), std::back_inserter(touches));
+    return touches;
+  }
   const wire::Request* request = request_in(input);
   const auto* commit = request == nullptr ? nullptr : std::get_if<Commit>(&request->command);
-  const auto* staged =
-      commit == nullptr || commit->parts == 0 ? nullptr : parts.find(request->session.id, commit->parts);
-  std::vector<Touch> touches;
-  if (staged == nullptr) return touches;
-  for (const Update& update : staged->others)
-    std::ranges::move(touches_of(update), std::back_inserter(touches));
-  return touches;
+  if (commit == nullptr || commit->parts == 0) return {};
+  return tables.parts.touches_of_commit(request->session.id);
 }
 
 void add_deadlines(const Tables& tables, const LockCounts& locks, Outcome& outcome) {
@@ -162,8 +166,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
     }
     if (was_kept_under_old_rights(input, tables.notebook)) continue;
     // Only now, since the last part may be in this entry too.
-    if (std::vector<Touch> touches = touches_of_staged_parts(tables.parts, input);
-        on_hidden_reads_ && !touches.empty())
+    if (std::vector<Touch> touches = hidden_touches_of(tables, input); on_hidden_reads_ && !touches.empty())
       on_hidden_reads_(bookmark.index, std::move(touches));
     std::visit(Overloaded{[&](wire::Request& request) {
                             executor.handle(input.attachment, std::move(request), {},
@@ -180,6 +183,10 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
                           [&](NoRoom& refused) { executor.handle(input.attachment, std::move(refused)); },
                           [&](Note& note) { tables.notebook.apply(note); },
                           [&](MergeStep& /*step*/) { tables.merges.step(tables.now); },
+                          [&](CommitStep& /*step*/) {
+                            tables.merges.purges().step();
+                            tables.parts.step();
+                          },
                           [&](RaiseFormat& raise) { executor.handle(raise); },
                           [&](Ruling& ruling) { executor.handle(ruling); },
                           [&](ReturnWaits& order) { executor.handle(order); },
@@ -214,6 +221,8 @@ Outcome Machine::commit() {
   const LockCounts locks = parts_->tables.locks->counts();
   add_deadlines(parts_->tables, locks, outcome);
   outcome.merging = parts_->tables.merges.spans_needing_steps();
+  std::ranges::move(parts_->tables.parts.guarded_spans(), std::back_inserter(outcome.merging));
+  outcome.needs_commit_steps = !parts_->tables.merges.purges().empty() || parts_->tables.parts.needs_steps();
   outcome.fronts = parts_->tables.merges.fronts();
   outcome.merges_hurried = parts_->tables.merges.is_hurried();
   parts_->add_news_of_waits(outcome);
@@ -314,8 +323,9 @@ void Machine::read_tree(const std::function<void(Reader&)>& scan) const { scan(p
 Report Machine::scout(const Errand& errand, size_t steps) const {
   ScoutingReader store(parts_->tables.store);
   ScoutedTree tree(parts_->live, store);
-  return state::scout({store, tree, parts_->live.merges(), parts_->tables.merges.reach_of(steps)}, errand,
-                      parts_->tables.options);
+  ScoutedTree tested(parts_->live, store, parts_->tables.options.most_kills_passed);
+  return state::scout({store, tree, tested, parts_->live.merges(), parts_->tables.merges.reach_of(steps)},
+                      errand, parts_->tables.options);
 }
 
 std::string Machine::scout(const Span& span, size_t steps) const {

@@ -119,11 +119,12 @@ struct Outcome {
   std::vector<LargeReplies> large_replies;  // Those that changed; in a Machine's first Outcome, all.
   std::optional<Duration> next_timeout;  // Cluster time until an entry is needed, as for a lease or a wait.
   std::optional<Duration> next_lapse;    // The same, for leases alone.
-  // Sources and destinations of the merges that need more MergeSteps. A Kill, Atomic or Merge that overlaps
-  // them may get `retry`, but no other command.
+  // Sources and destinations of the merges that need more MergeSteps, and the counters of large commits that
+  // have been put off. A Kill, Atomic or Merge that overlaps them may get `retry`, but no other command.
   std::vector<Span> merging;
   std::vector<Front> fronts;    // Of those merges.
   bool merges_hurried = false;  // Somebody waits for those steps.
+  bool needs_commit_steps = false;
   // Each replaces its holder's last. An heir also stops being one with any Reply to it.
   std::vector<Succession> successions;
   // For a leader to log, and the cluster time until an entry is needed to look for more. Not replicated.

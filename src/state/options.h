@@ -81,6 +81,12 @@ struct Options {
   size_t max_large_merges = 64;
   size_t max_merges_of_one_source = 8;  // A write there copies its node for each.
   size_t max_running_kills = 256;
+  // A commit in parts with more kills, or more updates that read their nodes, has steps of this size.
+  Budget commit_step{1024, 1 << 20};
+  size_t max_purges = 4;
+  size_t most_kills_passed = 4096;  // Of a purge, by one test. It then gets `retry`.
+  // A write waits for a commit that has been put off, if that would have to work out more nodes again.
+  size_t most_nodes_outdated = 64;
   // Each node that a request copies uses this much cluster time. Once `copy_burst` has been used in advance,
   // requests get only a share of `small_merge`, and leave the rest to steps.
   ClusterTime copy_cost = 4us;

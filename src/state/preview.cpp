@@ -19,7 +19,7 @@ std::optional<Result> preview(Tables& tables, const wire::Request& request) {
   const auto* commit = std::get_if<Commit>(&request.command);
   if (commit != nullptr && !are_locks_sure(tables, session->id, *commit)) return std::nullopt;
   const auto* update = std::get_if<Update>(&request.command);
-  const Running merges = tables.merges.running();
+  const Running merges = tables.merges.running_for_tests({});
   MergedReader tree(tables.tree.pending(), merges);
   try {
     Result result = tables.tree.rehearse(commit != nullptr   ? group_of(Commit(*commit))

@@ -10,7 +10,8 @@ bool outlives_sessions(Table table) {
   return table == Table::clock || table == Table::key_extents || table == Table::merges ||
          table == Table::merge_detours || table == Table::running_kills || table == Table::lock_counters ||
          table == Table::view_counter || table == Table::marks || table == Table::mark_counter ||
-         table == Table::acts || table == Table::rights;
+         table == Table::acts || table == Table::rights || table == Table::purges ||
+         table == Table::staged_updates;
 }
 
 void let_sessions_expire(Store& store, const Bookmark& bookmark) {

@@ -23,7 +23,7 @@ struct Tables {
         tree(store, options, ledger, rows),
         merges(options, ledger, rows, tree),
         views(options, ledger, rows, tree.recorder().position()),
-        parts(options, ledger, rows, tree.pending()),
+        parts(options, ledger, rows, tree.pending(), merges),
         notebook(ledger, rows) {}
 
   Store& store;

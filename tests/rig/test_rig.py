@@ -78,6 +78,8 @@ LEFT_TO_THE_SIMULATOR += ["forget_window", "keeper_ignores_reads", "tell_behind_
 LEFT_TO_THE_SIMULATOR += ["trust_missed_writes"]
 # The simulator has a model of each block's levels and locks.
 LEFT_TO_THE_SIMULATOR += ["unlock_in_failed_try", "keep_undone_writes"]
+# The rig's transactions are too small.
+LEFT_TO_THE_SIMULATOR += ["write_under_purge", "keep_outdated_sums"]
 # Each needs one exact order of a run and a lock call.
 LEFT_TO_THE_SIMULATOR += ["relock_past_waiter", "unlock_though_refused", "swallow_warning", "lock_past_claim",
                           "clock_ignores_locks", "clock_ignores_guesses", "clock_ignores_unlock_all",

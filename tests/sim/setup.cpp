@@ -69,6 +69,9 @@ void vary_state(Random& random, state::Options& state) {
   state.merge_step.nodes = random.one_of({1, 2, 512});
   vary(random, state.max_large_merges, {1, 2});
   vary(random, state.max_running_kills, {1});
+  state.commit_step.nodes = state.most_nodes_outdated = state.merge_step.nodes;
+  state.most_kills_passed = state.small_merge.nodes - 1;
+  state.max_purges = std::min(state.max_purges, state.max_large_merges);
   vary(random, state.copy_cost, {20ms});
   vary(random, state.max_staged_bytes, {0});
   vary(random, state.max_views, {1, 2});

@@ -96,6 +96,8 @@ STORIES = {
     "keeper_ignores_reads": ("NorBehindOneThatTheLeaderHasLoggedAfterIt", "it never applied"),
     "tell_behind_unlogged": ("ADepositComesAfterAWriteAfterWhichItWasReadAsAbsent", "stale or wrong read"),
     "write_past_claim": ("ASlowFourthTrySucceedsAmongPlainIncrementsAndOthersPass", "the fourth try failed"),
+    "write_under_purge": ("APurgeSparesLaterWritesThoughItsLeaderDies", "feed keeps is wrong|wrong read"),
+    "keep_outdated_sums": ("IncrementsThatWereWorkedOutAheadLoseNoOthers", "feed keeps is wrong|wrong re"),
     "relock_past_waiter": ("ALoopOfUnlockAndRelockLetsAWaiterIn", "the waiter was passed"),
     "unlock_though_refused": ("ARefusedRunsUnlockGrantsNothing", "a refused run unlocked"),
     "swallow_warning": ("NoWarningIsSwallowed", "had no warning"),

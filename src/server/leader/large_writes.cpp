@@ -51,6 +51,16 @@ size_t reads_in(const Command& command) {
          conditions_in(command) * kIncrementsPerCondition;
 }
 
+// A part's updates are short, but each is staged in the store, and one that reads its node is worked out.
+size_t weight_of_part(const Command& command) {
+  constexpr size_t kOfUpdate = kWeightOfMicrosecond;
+  constexpr size_t kOfRead = 8 * kWeightOfMicrosecond;
+  const auto* part = std::get_if<CommitPart>(&command);
+  if (part == nullptr) return 0;
+  return part->updates.size() * kOfUpdate +
+         static_cast<size_t>(std::ranges::count_if(part->updates, needs_old_value)) * kOfRead;
+}
+
 }  // namespace
 
 void LargeWrites::submit(Instant now, AttachmentId attachment, wire::Message&& message) {
@@ -58,7 +68,9 @@ void LargeWrites::submit(Instant now, AttachmentId attachment, wire::Message&& m
   if (request == nullptr) return on_turn_(now, attachment, std::move(message));
   const SessionId session = request->session.id;
   const size_t bytes = codec::size_of(*request);
-  if (!held_.contains(session) && !must_await_term(request->command) && !needs_scout(now, request->command) &&
+  const size_t weight = weight_of_part(request->command);
+  if (weight == 0 && !held_.contains(session) && !must_await_term(request->command) &&
+      !needs_scout(now, request->command) &&
       ((bytes <= parts_.options.large_write && !is_paced(request->command)) ||
        (!is_turn_awaited() && !is_shut(now))))
     return pass(now, {attachment, std::move(message), bytes});
@@ -69,6 +81,7 @@ void LargeWrites::submit(Instant now, AttachmentId attachment, wire::Message&& m
   }
   std::list<Held>& queue = held_[session];
   queue.push_back({attachment, std::move(message), bytes});
+  queue.back().weight = weight;
   held_bytes_like(bytes) += bytes + sizeof(Held);
   if (queue.size() == 1) advance(now, session);
 }

@@ -27,6 +27,7 @@ void MergeDriver::on_applied(Instant now, const state::Outcome& outcome) {
     send_scout(name, way);
   }
   hurried_ = outcome.merges_hurried;
+  needs_commit_steps_ = outcome.needs_commit_steps;
   for (; !unapplied_.empty() && proposer_.has_applied(unapplied_.front()); unapplied_.pop_front())
     next_step_ = now + pause_;
 }
@@ -57,6 +58,8 @@ size_t MergeDriver::most_in_flight() const {
 }
 
 Instant MergeDriver::poll(Instant now, bool may_step) {
+  if (needs_commit_steps_ && proposer_.first_entry_applied() && proposer_.has_applied(last_commit_step_))
+    last_commit_step_ = proposer_.add(now, {{}, state::CommitStep{}});
   if (ways_.empty() || !may_step || !proposer_.first_entry_applied() || unapplied_.size() >= most_in_flight())
     return kNever;
   if (!hurried_ && now < next_step_) return next_step_;

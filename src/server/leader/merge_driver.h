@@ -10,7 +10,8 @@
 namespace larch::server {
 
 // Logs the steps that copy large merges, and keeps a scout ahead of them. Unless they are hurried, it logs
-// one at a time, with pauses for the sake of other sessions.
+// one at a time, with pauses for the sake of other sessions. It also logs those of large
+// transactions, one at a time.
 class MergeDriver {
  public:
   using Scout = std::function<void(Scouting::OfSteps)>;
@@ -48,6 +49,8 @@ class MergeDriver {
   const Scout scout_;
   std::map<std::string, Way> ways_;  // By Front::name.
   bool hurried_ = false;
+  bool needs_commit_steps_ = false;
+  InputNumber last_commit_step_;
   std::deque<InputNumber> unapplied_;
   InputNumber last_step_;
   Duration pause_{};

@@ -56,12 +56,13 @@ std::optional<std::string> LiveTree::get(std::string_view key) {
   return found->seek(key) ? std::optional<std::string>(found->value()) : std::nullopt;
 }
 
-std::unique_ptr<Cursor> LiveTree::cursor(Span span, Reader& store) {
+std::unique_ptr<Cursor> LiveTree::cursor(Span span, Reader& store, size_t most_kills_passed) {
   for (uint64_t version = version_; version % 2 == 0 || !is_watched(span); version = version_) {
     std::unique_ptr<Cursor> plain = store.cursor(span);
     if (version == version_) return plain;
   }
   const MutexLock lock(write_mutex_);
+  running_.most_kills_passed = most_kills_passed;
   return MergedReader(store, running_).cursor(std::move(span));
 }
 

@@ -20,9 +20,9 @@ class LiveTree final : public Reader {
   void write(Changes&& changes, std::optional<Running> running);
 
   std::optional<std::string> get(std::string_view key) override;
-  std::unique_ptr<Cursor> cursor(Span span) override { return cursor(std::move(span), store_); }
-  // The same, by the cursors of another reader of that store.
-  std::unique_ptr<Cursor> cursor(Span span, Reader& store);
+  std::unique_ptr<Cursor> cursor(Span span) override { return cursor(std::move(span), store_, SIZE_MAX); }
+  // The same, by the cursors of another reader of that store, and with that limit of Running's.
+  std::unique_ptr<Cursor> cursor(Span span, Reader& store, size_t most_kills_passed);
   std::vector<RunningMerge> merges();
 
  private:

@@ -103,7 +103,7 @@ Report scout(const Terrain& terrain, const Errand& errand, const Options& option
   const Command& command = errand.command;
   Report report;
   if (!is_valid(command)) return report;
-  test(terrain.tree, errand, options, report);
+  test(terrain.tested, errand, options, report);
   if (report.gave_up) return report;
 
   // A request copies no more than this itself, and steps have their own pace.

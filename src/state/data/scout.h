@@ -32,7 +32,8 @@ struct Report {
 // What a scout reads.
 struct Terrain {
   Reader& store;
-  Reader& tree;  // The store, with its running merges laid over it.
+  Reader& tree;    // The store, with its running merges laid over it.
+  Reader& tested;  // The same, but it gives up in a purge where the applying thread will.
   std::vector<RunningMerge> merges;
   Budget reach;  // How far on the steps of a merge may follow.
 };

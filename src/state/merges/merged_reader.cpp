@@ -7,6 +7,8 @@
 namespace larch::state {
 namespace {
 
+constexpr int kStepsBeforeSeek = 2;
+
 std::string in_source(const Merge& merge, std::string_view position) {
   if (position.starts_with(merge.destination.bytes)) return moved(position, merge.destination, merge.source);
   return position < merge.destination.bytes ? merge.source.bytes : Span::subtree(merge.source).end;
@@ -50,10 +52,8 @@ class MovedCursor final : public Cursor {
 // Over the nodes that no running kill hides.
 class SurvivorsCursor final : public Cursor {
  public:
-  explicit SurvivorsCursor(std::unique_ptr<Cursor> all) : all_(std::move(all)) {}
-  void hide(Reader& base, const RunningKill& kill) {
-    kills_.emplace_back(kill.left, Marks(base, kill.marks));
-  }
+  SurvivorsCursor(std::unique_ptr<Cursor> all, size_t patience) : all_(std::move(all)), patience_(patience) {}
+  void hide(Reader& base, const RunningKill& kill) { kills_.emplace_back(kill, Marks(base, kill.marks)); }
 
   bool seek(std::string_view position) override { return arrive(all_->seek(position), true); }
   bool seek_before(std::string_view position) override { return arrive(all_->seek_before(position), false); }
@@ -64,8 +64,13 @@ class SurvivorsCursor final : public Cursor {
 
  private:
   std::optional<Span> hidden_around(std::string_view key) {
-    for (auto& [left, marks] : kills_) {
-      if (left.contains(key) && marks.covering(key) == nullptr) return common(left, marks.gap_around(key));
+    for (auto& [kill, marks] : kills_) {
+      if (!kill.left.contains(key)) continue;
+      std::optional<Span> killed = kill.only ? kill.only->around(key) : kill.left;
+      if (!killed || marks.covering(key) != nullptr) continue;
+      if (!kill.only) return common(kill.left, marks.gap_around(key));
+      if (patience_-- == 0) throw Error(Status::retry, "a large transaction's kills are in the way");
+      return killed;
     }
     return std::nullopt;
   }
@@ -73,13 +78,21 @@ class SurvivorsCursor final : public Cursor {
     while (found) {
       const std::optional<Span> hidden = hidden_around(all_->key());
       if (!hidden) break;
-      found = forward ? all_->seek(hidden->end) : all_->seek_before(hidden->begin);
+      // Most of a purge's kills are small, and a step is far quicker than a seek.
+      for (int steps = 0; found && hidden->contains(all_->key()); ++steps) {
+        if (steps < kStepsBeforeSeek) {
+          found = forward ? all_->next() : all_->previous();
+        } else {
+          found = forward ? all_->seek(hidden->end) : all_->seek_before(hidden->begin);
+        }
+      }
     }
     return found;
   }
 
   const std::unique_ptr<Cursor> all_;
-  std::vector<std::pair<Span, Marks>> kills_;
+  size_t patience_;
+  std::vector<std::pair<RunningKill, Marks>> kills_;
 };
 
 }  // namespace
@@ -101,8 +114,9 @@ std::optional<std::string> MergedReader::get(std::string_view key) {
     if (source < position || Marks(base_, marks).covering(source) != nullptr) continue;
     if (auto value = base_.get(source)) return value;
   }
-  for (const auto& [left, marks] : running_.kills) {
-    if (left.contains(key) && Marks(base_, marks).covering(key) == nullptr) return std::nullopt;
+  for (const auto& [left, marks, only] : running_.kills) {
+    if (left.contains(key) && (!only || only->around(key)) && Marks(base_, marks).covering(key) == nullptr)
+      return std::nullopt;
   }
   return base_.get(key);
 }
@@ -111,7 +125,7 @@ std::unique_ptr<Cursor> MergedReader::cursor(Span span) {
   std::unique_ptr<Cursor> cursor = base_.cursor(span);
   const auto is_in_span = [&](const RunningKill& kill) { return kill.left.overlaps(span); };
   if (std::ranges::any_of(running_.kills, is_in_span)) {
-    auto survivors = std::make_unique<SurvivorsCursor>(std::move(cursor));
+    auto survivors = std::make_unique<SurvivorsCursor>(std::move(cursor), running_.most_kills_passed);
     for (const RunningKill& kill : running_.kills) {
       if (is_in_span(kill)) survivors->hide(base_, kill);
     }

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "state/merges/kill_set.h"
 #include "state/merges/merge_marks.h"
 #include "tree/reader.h"
 
@@ -48,17 +49,19 @@ struct RunningMerge {
   MarksId marks;
 };
 
-// A kill that has taken effect, though the store keeps its nodes for a merge. They are those in `left` that
-// lie under no mark.
+// A kill that has taken effect, though the store keeps its nodes, for a merge or until a step. They are those
+// in `left` that lie under no mark.
 struct RunningKill {
   Span left;
   MarksId marks;
   LARCH_FIELDS(left, marks)
+  std::shared_ptr<const KillSet> only;  // Of a purge, which spares what lies between these.
 };
 
 struct Running {
   std::vector<RunningMerge> merges;
   std::vector<RunningKill> kills;
+  size_t most_kills_passed = SIZE_MAX;  // Of purges. A cursor that passes more throws Error, `retry`.
 
   bool empty() const { return merges.empty() && kills.empty(); }
 };

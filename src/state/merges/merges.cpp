@@ -25,14 +25,6 @@ void spend(Budget& budget, Budget used) {
   budget.bytes -= std::min(budget.bytes, used.bytes);
 }
 
-std::vector<Span> killed_by(std::span<const Update> updates) {
-  std::vector<Span> killed;
-  for (const Update& update : updates) {
-    if (std::holds_alternative<Kill>(update)) killed.push_back(span_of(update));
-  }
-  return killed;
-}
-
 bool share_source(const Merge& one, const Merge& other) {
   return one.source.contains(other.source) || other.source.contains(one.source);
 }
@@ -49,6 +41,7 @@ Merges::Merges(const Options& options, Ledger& ledger, const Rows& rows, TreeWri
       writer_(writer),
       jobs_(rows.only<Jobs>(Table::merges)),
       kills_(ledger, rows, writer.pending()),
+      purges_(options, ledger, rows, writer),
       queue_(ledger, rows),
       paid_until_(rows.only<ClusterTime>(Table::copy_ration)) {
   const auto detours = rows.only<std::vector<Detours>>(Table::merge_detours);
@@ -71,7 +64,7 @@ std::optional<Result> Merges::try_merge(SessionId session, const Merge& merge, C
 
 std::optional<Result> Merges::apply(SessionId session, Update&& update, ClusterTime now,
                                     const Advice& advice) {
-  if (jobs_.empty() && kills_.all().empty()) return writer_.apply(std::move(update));
+  if (is_idle()) return writer_.apply(std::move(update));
   if (advice.is_short_of_space && std::holds_alternative<Kill>(update))
     return apply(session, Atomic{.updates = {std::move(update)}}, now, advice);
   if (!make_way(session, {&update, 1}, now, advice)) return std::nullopt;
@@ -81,8 +74,7 @@ std::optional<Result> Merges::apply(SessionId session, Update&& update, ClusterT
 
 std::optional<Result> Merges::apply(SessionId session, Atomic&& atomic, ClusterTime now,
                                     const Advice& advice) {
-  if (jobs_.empty() && kills_.all().empty())
-    return writer_.apply(std::move(atomic), writer_.pending(), advice, {});
+  if (is_idle()) return writer_.apply(std::move(atomic), writer_.pending(), advice, {});
   std::optional<std::vector<Span>> spared = make_way(session, atomic.updates, now, advice);
   if (!spared) return std::nullopt;
   return apply_sparing(*std::move(spared), std::move(atomic), advice);
@@ -90,7 +82,7 @@ std::optional<Result> Merges::apply(SessionId session, Atomic&& atomic, ClusterT
 
 Result Merges::apply_sparing(std::vector<Span> spared, Atomic&& atomic, const Advice& advice) {
   const std::vector<Span> killed = killed_by(atomic.updates);
-  const Running merges = running();
+  const Running merges = running_for_tests(advice);
   MergedReader tree(writer_.pending(), merges);
   Result result = writer_.apply(std::move(atomic), tree, advice, spared);
   if (!result.ok()) return result;
@@ -139,8 +131,20 @@ bool Merges::all_fit(const Merge& merge, const Part& part) {
 }
 
 void Merges::copy(const Merge& merge, Part& part) {
-  for (auto& [key, value] : part.nodes)
-    writer_.put(moved(key, merge.source, merge.destination), std::move(value));
+  const auto in_destination = [&](const auto& node) {
+    return moved(node.first, merge.source, merge.destination);
+  };
+  // All at once is much quicker, unless far more kills lie between them.
+  size_t most_kills = 2 * part.nodes.size();
+  const bool are_uncovered =
+      purges_.empty() || part.nodes.empty() ||
+      purges_.settle({in_destination(part.nodes.front()), in_destination(part.nodes.back()) + '\0'},
+                     most_kills);
+  for (auto& node : part.nodes) {
+    std::string copied = in_destination(node);
+    if (!are_uncovered) purges_.uncover(copied);
+    writer_.put(std::move(copied), std::move(node.second));
+  }
 }
 
 Merges::Jobs::iterator Merges::find(const Merge& merge, bool with_copying) {
@@ -312,13 +316,16 @@ std::optional<std::vector<Span>> Merges::make_way(SessionId session, std::span<c
     if (std::holds_alternative<Kill>(update)) continue;
     check_again(Span::node(key_of(update)), true);
     kills_.uncover(key_of(update));
+    purges_.uncover(key_of(update).bytes);
   }
   return united(std::move(spared));
 }
 
 bool Merges::make_way(const Merge& merge, ClusterTime now) {
   Budget budget = allowance(now);
-  bool clear = true;
+  const size_t allowed = budget.nodes;
+  bool clear = purges_.settle(Span::subtree(merge.source), budget.nodes);
+  if (budget.nodes < allowed) charge({allowed - budget.nodes}, now);
   for (Job& job : jobs_) {
     if (job.stage != Stage::copying || passes_by(merge, job.merge)) continue;
     for (const Span& span : in_way_of(merge, job.merge))
@@ -385,6 +392,14 @@ void Merges::mark_done(Job& job, const Span& span) {
   add_mark(writer_.pending(), job.detours.marks, span);
 }
 
+std::vector<Span> Merges::killed_by(std::span<const Update> updates) {
+  std::vector<Span> killed;
+  for (const Update& update : updates) {
+    if (std::holds_alternative<Kill>(update)) killed.push_back(span_of(update));
+  }
+  return killed;
+}
+
 void Merges::forget_killed(const std::vector<Span>& killed) {
   for (Job& job : jobs_) {
     for (const Span& span : killed) {
@@ -444,12 +459,20 @@ Running Merges::running() const {
   for (const Job& job : jobs_) {
     if (job.stage == Stage::copying) all.merges.push_back({job.merge, job.position, job.detours.marks});
   }
+  purges_.add_to(all);
+  return all;
+}
+
+Running Merges::running_for_tests(const Advice& advice) const {
+  Running all = running();
+  if (!advice.is_deposit) all.most_kills_passed = options_.most_kills_passed;
   return all;
 }
 
 std::optional<Running> Merges::save() {
   if (std::exchange(paid_changed_, false)) ledger_.put(Table::copy_ration, OnlyRow{}, paid_until_);
-  const bool kills_changed = kills_.save();
+  const bool purges_changed = purges_.save();
+  const bool kills_changed = kills_.save() || purges_changed;
   if (!std::exchange(jobs_changed_, false)) return kills_changed ? std::optional(running()) : std::nullopt;
   ledger_.put(Table::merges, OnlyRow{}, jobs_);
   std::vector<Detours> detours;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <span>
 #include <string>
@@ -11,9 +12,13 @@
 #include "state/machine.h"
 #include "state/merges/merge_queue.h"
 #include "state/merges/merged_reader.h"
+#include "state/merges/purges.h"
 #include "state/merges/running_kills.h"
 
 namespace larch::state {
+
+// Out of hidden nodes, which are deleted once they are copied. One for each global, by its name.
+using StagedMerges = std::map<std::string, Merge, std::less<>>;
 
 // Carries out merges, and the writes that meet them. A small merge is copied at once. A large one takes
 // effect as a job, which readers lay over the tree and steps then copy. A write to what a job has left first
@@ -26,10 +31,11 @@ class Merges {
   std::optional<Result> apply(SessionId session, const Merge& merge, ClusterTime now);
   std::optional<Result> apply(SessionId session, Update&& update, ClusterTime now, const Advice& advice);
   std::optional<Result> apply(SessionId session, Atomic&& atomic, ClusterTime now, const Advice& advice);
-  // The group and then the merges, or nothing. Their sources are hidden, and are deleted once they are
-  // copied. Each is into a global of its own.
-  std::optional<Result> apply(SessionId session, Atomic&& atomic, std::vector<Merge> staged, ClusterTime now,
-                              Advice advice);
+  // The group, any purge and then the merges, or nothing. The group writes nothing that the purge kills.
+  std::optional<Result> apply(SessionId session, Atomic&& atomic, const Purge* purge,
+                              const StagedMerges& staged, ClusterTime now, Advice advice);
+  // Those that meet a merge, but at most one more than a step's worth.
+  std::vector<Update> near_merges(const KillSet& kills) const;
   // What the kills among them must leave in the store. Unless that is none, an Atomic of those updates that
   // comes next is not refused: by apply() if it is empty, and by apply_sparing() in any case.
   std::optional<std::vector<Span>> make_way(SessionId session, std::span<const Update> updates,
@@ -44,7 +50,10 @@ class Merges {
     return std::max(100 * jobs_.size() / options_.max_large_merges,
                     100 * kills_.all().size() / options_.max_running_kills);
   }
+  Purges& purges() { return purges_; }
   Running running() const;
+  // For a request's tests. One that was recovered from escrow must not be refused.
+  Running running_for_tests(const Advice& advice) const;
   // Writes the rows that have changed. Returns running(), if that may have changed since the last call.
   std::optional<Running> save();
   std::vector<Span> spans_needing_steps() const;
@@ -86,6 +95,7 @@ class Merges {
   using Jobs = std::vector<Job>;
 
   // merges.cpp
+  bool is_idle() const { return jobs_.empty() && kills_.all().empty() && purges_.empty(); }
   static Result too_long();
   static Part read_part(Reader& tree, const Span& span, MarksId skipped, Budget budget);
   static bool all_fit(const Merge& merge, const Part& part);
@@ -110,10 +120,13 @@ class Merges {
   bool settle_or_want(Job& job, Span span, Budget& budget, ClusterTime now);
   void settle(Job& job, Span& span, Budget& budget);
   void mark_done(Job& job, const Span& span);
+  static std::vector<Span> killed_by(std::span<const Update> updates);
   void forget_killed(const std::vector<Span>& killed);
   void drop_copied();
 
   // staged_merges.cpp
+  std::vector<const Merge*> near_others(const StagedMerges& staged) const;
+  bool make_way_for_purge(SessionId session, std::span<const Update> near_merges, ClusterTime now);
   bool passes_by(const Merge& merge, const Merge& running);
   bool has_places_for(size_t staged) const;
   void adopt(const Merge& merge, ClusterTime now);
@@ -130,6 +143,7 @@ class Merges {
   TreeWriter& writer_;
   Jobs jobs_;
   RunningKills kills_;
+  Purges purges_;
   MergeQueue queue_;
   ClusterTime paid_until_;  // For what requests have copied themselves.
   bool jobs_changed_ = false;

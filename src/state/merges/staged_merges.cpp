@@ -1,40 +1,82 @@
 #include "state/merges/merges.h"
 
+#include <iterator>
 #include <set>
+
+#include "tree/spans.h"
 
 // Merges out of hidden nodes, by which a large transaction takes effect at once and is copied afterwards.
 namespace larch::state {
 
-std::optional<Result> Merges::apply(SessionId session, Atomic&& atomic, std::vector<Merge> staged,
-                                    ClusterTime now, Advice advice) {
-  std::set<std::string, std::less<>> busy;  // Only to spare each of very many globals a look at every job.
-  bool are_all_busy = false;
-  for (const Job& job : jobs_) {
-    are_all_busy |= job.merge.destination.empty();
-    busy.emplace(job.merge.source.name());
-    busy.emplace(job.merge.destination.name());
-  }
-  std::vector<Span> near_jobs;
-  for (const Merge& merge : staged) {
-    const bool is_busy = are_all_busy || busy.contains(merge.destination.name());
-    if (is_busy) near_jobs.push_back(Span::subtree(merge.destination));
-    if (has_places_for(1) && !kills_.any_in(merge.destination) && (!is_busy || make_way(merge, now)))
-      continue;
+std::optional<Result> Merges::apply(SessionId session, Atomic&& atomic, const Purge* purge,
+                                    const StagedMerges& staged, ClusterTime now, Advice advice) {
+  const auto wait_for = [&](const Merge& merge) {
     queue_.add(session, merge, now);
     return std::nullopt;
+  };
+  if (!staged.empty() && !has_places_for(1)) return wait_for(staged.begin()->second);
+  // Making way costs a seek for each global, so very many wait for the end of a merge into the whole tree.
+  if (staged.size() > options_.commit_step.nodes &&
+      std::ranges::any_of(jobs_, [](const Job& job) { return job.merge.destination.empty(); }))
+    return wait_for(staged.begin()->second);
+  const std::vector<const Merge*> near = near_others(staged);
+  for (const Merge* merge : near) {
+    if (kills_.any_in(merge->destination) || !make_way(*merge, now)) return wait_for(*merge);
   }
-  if (staged.size() > 1 && !has_places_for(staged.size())) {
-    staged.resize(1);
-    auto& [destination, source] = staged.front();
-    source.bytes.resize(source.bytes.size() - destination.bytes.size());
-    destination = {};  // The whole tree.
-  }
+  const bool joins_all = staged.size() > 1 && !has_places_for(staged.size());
+  const std::vector<Update> kills = purge != nullptr ? near_merges(*purge->kills) : std::vector<Update>();
+  if (purge != nullptr && !make_way_for_purge(session, kills, now)) return std::nullopt;
   if (!staged.empty()) advice.is_short_of_space = false;  // It would leave running kills in their way.
   std::optional<Result> result = apply(session, std::move(atomic), now, advice);
   if (!result || !result->ok()) return result;
-  for (const Span& written : near_jobs) check_again(written, false);
-  for (const Merge& merge : staged) adopt(merge, now);
+
+  if (purge != nullptr) {
+    forget_killed(killed_by(kills));
+    purges_.start(*purge);
+  }
+  for (const Merge* merge : near) check_again(Span::subtree(merge->destination), false);
+  if (joins_all) {
+    Merge all = staged.begin()->second;
+    all.source.bytes.resize(all.source.bytes.size() - all.destination.bytes.size());
+    all.destination = {};  // The whole tree.
+    adopt(all, now);
+  } else {
+    for (const auto& [global, merge] : staged) adopt(merge, now);
+  }
   return result;
+}
+
+// In order, those that share a global with a job or a running kill. There may be too many to look at each.
+std::vector<const Merge*> Merges::near_others(const StagedMerges& staged) const {
+  std::set<std::string_view> busy;
+  for (const Job& job : jobs_) busy.insert({job.merge.source.name(), job.merge.destination.name()});
+  for (const RunningKill& kill : kills_.all())
+    busy.insert(std::string_view(kill.left.begin).substr(0, kill.left.begin.find('\0')));
+  std::vector<const Merge*> near;
+  if (busy.contains("")) {
+    for (const auto& [global, merge] : staged) near.push_back(&merge);
+    return near;
+  }
+  for (const std::string_view global : busy) {
+    if (const auto found = staged.find(global); found != staged.end()) near.push_back(&found->second);
+  }
+  return near;
+}
+
+std::vector<Update> Merges::near_merges(const KillSet& kills) const {
+  std::vector<Update> near;
+  for (const Span& span : united(spans_needing_steps())) {
+    std::ranges::move(kills.within(span, options_.commit_step.nodes + 1 - near.size()),
+                      std::back_inserter(near));
+  }
+  return near;
+}
+
+bool Merges::make_way_for_purge(SessionId session, std::span<const Update> near_merges, ClusterTime now) {
+  if (near_merges.size() <= options_.commit_step.nodes)
+    return purges_.has_place() && make_way(session, near_merges, now, {});
+  queue_.add(session, near_merges, now);
+  return false;
 }
 
 bool Merges::has_places_for(size_t staged) const {

@@ -35,9 +35,9 @@ Result result_of(const Refusal& found) {
                       : "the leader changed while the transaction ran");
 }
 
-bool is_proven(Tables& tables, const Proof& proof) {
+bool is_proven(Tables& tables, const Proof& proof, const Advice& advice) {
   if (planted(Bug::replay_unproven) || planted(Bug::refuse_replay)) return planted(Bug::replay_unproven);
-  const Running merges = tables.merges.running();
+  const Running merges = tables.merges.running_for_tests(advice);
   MergedReader tree(tables.tree.pending(), merges);
   return proof.holds(tree);
 }
@@ -79,16 +79,32 @@ std::optional<Result> apply_in_parts(Tables& tables, SessionId session, Commit&&
     throw Error(Status::invalid, "a transaction in parts writes outside them, or outside its cover");
   if (const std::optional<Key> key = tables.parts.first_within(session, commit.forbidden.value))
     return denial({Refusal::Cause::may_not_write, *key});
-  std::vector<Merge> merges;
-  for (const auto& [global, merge] : staged->merges) merges.push_back(merge);
-  commit.updates = staged->others;
-  advice.more_output = 2 * kMaxCommitBytes;
+  try {
+    if (!tables.parts.work_out_rest(session)) return std::nullopt;
+  } catch (const Error&) {
+    // As in a group, a failed test comes first.
+    std::optional<Result> tested =
+        tables.merges.apply(session, group_of(std::move(commit)), tables.now, advice);
+    if (!tested || !tested->ok()) return tested;
+    throw;
+  }
+  // With full disks no merge goes on, and only a group's kills can do without.
+  const bool purges = staged->kills->size() > tables.options.commit_step.nodes &&
+                      (!advice.is_short_of_space || tables.merges.near_merges(*staged->kills).empty());
+  const Purge purge{staged->rows, staged->kills};
+  commit.updates = staged->group(purges ? 0 : SIZE_MAX);
+  advice.more_output = kMoreOutputInParts;
   Writes covered;
   for (const Span& span : commit.cover) covered.add(Writes::Kind::some_sets, span);
-  std::optional<Result> result =
-      tables.merges.apply(session, group_of(std::move(commit)), merges, tables.now, advice);
+  std::optional<Result> result = tables.merges.apply(
+      session, group_of(std::move(commit)), purges ? &purge : nullptr, staged->merges, tables.now, advice);
   if (result && result->ok()) {
     tables.tree.writes().add(staged->sets ? *staged->sets : covered);
+    if (staged->blind.are_worked_ahead()) {
+      for (const auto& [key, updates] : staged->blind.by_node())
+        tables.tree.writes().add_node(Writes::Kind::set, key);
+    }
+    if (purges) staged->rows = {};
     tables.parts.hand_over(session);
     result->nodes = {};
   }
@@ -113,7 +129,7 @@ std::optional<Result> apply(Tables& tables, SessionId session, Commit&& commit, 
   if (commit.refusal) return result_of(*commit.refusal);
   if (tables.ledger.format() < kFormat6) throw Error(Status::invalid, "transactions need state format 6");
   commit.reads.unpack();  // A leader leaves malformed ones in.
-  if (!commit.reads.empty() && !is_proven(tables, commit.proof)) return conflict(kChanged);
+  if (!commit.reads.empty() && !is_proven(tables, commit.proof, advice)) return conflict(kChanged);
   if (!commit.clock.is_trivial()) return conflict(kFreed, {}, kLockWasFreed);
   if (const Key* name = tables.locks->table()->first_uncovered(session, commit.covered_locks.value))
     return denial({Refusal::Cause::may_not_lock, *name});

@@ -4,24 +4,36 @@
 #include <vector>
 
 #include "state/data/overlay.h"
+#include "state/data/touches.h"
 #include "state/data/writes.h"
 #include "state/ledger.h"
+#include "state/merges/merges.h"
+#include "state/transactions/blind_updates.h"
 #include "wire/commands.h"
 
 namespace larch::state {
 
 // The parts of large transactions, from their arrival until their commits. Their sets go into the store,
-// under hidden keys, so that a commit need only start a merge from there, however many they are.
+// under hidden keys, so that a commit need only start a merge from there, however many they are. Its
+// kills likewise become a purge, and its blind updates hidden sets, unless they are few.
 class StagedParts {
  public:
-  // To apply `others` in order, and then the merges, is to apply all the parts' updates in order.
+  // To apply these in order is to apply all the parts' updates in order.
   struct Contents {
-    std::vector<Update> others;
-    std::map<std::string, Merge, std::less<>> merges;  // One for each global.
-    std::optional<Writes> sets;  // What those write. Not replicated, so a restart forgets it.
+    std::vector<Update> others;  // Before format 7, in place of the next two.
+    BlindUpdates blind;          // None is of a node that is killed. If worked ahead, they are in the merges.
+    std::shared_ptr<KillSet> kills = std::make_shared<KillSet>();
+    StagedMerges merges;
+    std::optional<Writes> sets;  // What the sets write. Not replicated, so a restart forgets it.
+    UpdateRows rows;
+
+    // What the commit's own entry applies.
+    std::vector<Update> group(size_t most_kills) const;
+    std::optional<Key> first_sorted_in(const Span& span) const;  // Of `kills` or `blind`.
   };
 
-  StagedParts(const Options& options, Ledger& ledger, const Rows& rows, Overlay& pending);
+  StagedParts(const Options& options, Ledger& ledger, const Rows& rows, Overlay& pending,
+              const Merges& merges);
 
   // Takes a checked part. `retry`: other transactions have the room. After any other failure, or an Error,
   // call drop().
@@ -32,6 +44,23 @@ class StagedParts {
   bool is_covered(SessionId session, const std::vector<Span>& cover) const;
   // A key that they write in those spans, which are apart.
   std::optional<Key> first_within(SessionId session, const std::vector<Span>& spans) const;
+
+  // For a commit, and within a group's limits. Returns whether none is left. Throws as BlindUpdates does.
+  bool work_out_rest(SessionId session);
+  // The session's commit got `retry`, if it has parts. Steps now work for it, for as long as it comes back.
+  void put_off(SessionId session, ClusterTime now);
+  bool needs_steps() const { return next_to_step() != nullptr; }
+  void step();
+  // The rest is for writes by anybody, and is needed only while this holds.
+  bool watches_writes() const;
+  bool holds_back(SessionId writer, const std::vector<Span>& spans) const;
+  std::vector<Span> guarded_spans() const;  // No write outside them is held back, nor one of a single node.
+  void on_written(const std::vector<Span>& spans);
+
+  // What these will read.
+  std::vector<Touch> touches_of_commit(SessionId session) const;
+  std::vector<Touch> touches_of_step() const;
+
   void hand_over(SessionId session);  // Its hidden nodes now belong to their merges.
   void drop(SessionId session);
   void drop_stalled(ClusterTime now);
@@ -56,23 +85,41 @@ class StagedParts {
     std::vector<Update> others;
     LARCH_OPEN_FIELDS(added, hidden, bytes_in_all, bytes, updates, roots, others)
   };
+  // Of a commit that has been put off.
+  struct Turn {
+    uint64_t ticket = 0;
+    ClusterTime deadline{};
+    bool is_stuck = false;  // A step has met an update that fails, as the commit then will.
+    LARCH_OPEN_FIELDS(ticket, deadline, is_stuck)
+  };
   struct Staged {
     Key hidden;
     size_t bytes_in_all = 0;
+    Contents contents;
     size_t bytes = 0;
     size_t updates = 0;
     uint32_t parts = 0;
     ClusterTime added{};
-    Contents contents;
+    std::optional<Turn> turn;
   };
 
+  static bool is_guarded(const Staged& staged) {
+    return staged.turn && staged.contents.blind.are_worked_ahead();
+  }
   bool has_room_for(size_t bytes) const;
-  void stage(Update&& update, bool follows_sets, Row& row);
+  Staged& begin(SessionId session, const Key& hidden, size_t bytes_in_all);
+  void stage(const Staged& earlier, Update&& update, Row& row);
+  void stage_by_kind(Staged& staged, Update&& update, Row& row);
+  static void sort_in(Contents& contents, Update update);
+  void work_ahead(Staged& staged, const std::vector<Update>& added, bool is_first, Row& row);
+  void work_out(Staged& staged, Budget budget, std::string_view end = "\xff");
   void remember(SessionId session, Row&& row);
+  const std::pair<const SessionId, Staged>* next_to_step() const;
 
   const Options& options_;
   Ledger& ledger_;
   Overlay& pending_;
+  const Merges& merges_;
   std::map<SessionId, Staged> staged_;
 };
 

@@ -278,3 +278,19 @@ def test_a_long_walk_of_children_widens_no_other_read(db, other):
         db.get_many([("PAT", 7, "allergy"), ("PAT", 7, "weight")])
         other.set(("PAT", 7, "pulse"), 60)
     assert other["COUNT"].value == b"5000"
+
+
+def test_large_transactions_of_kills_and_adds_that_come_at_once_all_count(larch, shared, db):
+    def purge_and_count(ward):
+        with larch.connect(shared.agents[0].socket, timeout=None) as own:
+            own["OLD", ward].update({number: {0: "x"} for number in range(3001)})
+            with own.atomic():
+                for number in range(3000):
+                    own.kill(("OLD", ward, number))
+                    own.add(("COUNT", number))
+            return list(own.walk(("OLD", ward)))
+
+    with ThreadPoolExecutor(3) as threads:
+        assert list(threads.map(purge_and_count, range(3))) == [[(("OLD", ward, 3000, 0), b"x")]
+                                                                for ward in range(3)]
+    assert [value for _, value in db.walk(("COUNT",))] == [b"3"] * 3000

@@ -1,5 +1,8 @@
 #include "driver.h"
+#include "state/ledger.h"
 #include "state/merges/merged_reader.h"
+#include "state/restore.h"
+#include "state/views/verify_marks.h"
 
 namespace larch::state {
 namespace {
@@ -16,12 +19,12 @@ Nodes nodes_in(Reader& reader, const Span& span) {
 
 class Replica {
  public:
-  explicit Replica(const Options& options = {}) : driver(options) {
+  explicit Replica(const Options& options = {}, Store* store = nullptr) : driver(options, store) {
     driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
     client = driver.open();
   }
   Status status(const Command& command) {
-    for (;; driver.apply({{kAttachment, MergeStep{}}}, 10ms)) {
+    for (;; driver.step(10ms)) {
       if (const Status status = driver.status(client, command); status != Status::retry) return status;
     }
   }
@@ -89,6 +92,210 @@ TEST(CommitInParts, DoesWhatOneGroupWouldAmongMergesAndRestartsAndLeavesNothingH
     EXPECT_EQ(in_parts.hidden(), 0U);
   }
   EXPECT_GT(committed, 1000U);
+}
+
+// A transaction that is on its way in.
+struct Sender {
+  Client client;
+  std::vector<Update> updates;
+  std::vector<Command> requests;
+  size_t sent = 0;
+
+  void plan(Dice& dice) {
+    updates.clear();
+    for (size_t count = 1 + dice.below(16); updates.size() < count;) {
+      const Key key = dice.one_in(6) ? random_name(dice, 3) : random_name(dice, 2).child(dice.below(3));
+      const std::vector<Update> kinds{Kill{key},      Kill{key},     Zkill{key},
+                                      Increment{key}, Set{key, "7"}, SetPiece{key, "p", "^", 2, 2}};
+      updates.push_back(dice.pick(kinds));
+    }
+    // As clients do, or a sum that is too large might fail a group though a later update replaces it.
+    std::ranges::stable_partition(updates, std::not_fn(needs_old_value));
+    requests = one_by_one(updates);
+    sent = 0;
+  }
+};
+
+TEST(CommitInParts, SeveralAtOnceAmongOtherWritesDoWhatGroupsWouldAndNoRestartChangesTheState) {
+  size_t calls_amid_steps = 0;
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    SCOPED_TRACE(seed);
+    Dice dice(seed);
+    Replica steady(shrunken());
+    Replica restarting(shrunken());
+    Replica whole;
+    const auto send = [&](Client& client, const Command& command) {
+      Client twin = client;
+      const Result result = steady.driver.call(client, command);
+      EXPECT_EQ(restarting.driver.call(twin, command), result);
+      return result.status;
+    };
+    std::array<Sender, 3> senders;
+    for (Sender& sender : senders) {
+      restarting.driver.open();
+      sender.client = steady.driver.open();
+      sender.plan(dice);
+    }
+    for (int round = 0; round < 1500; ++round) {
+      if (dice.one_in(10)) restarting.driver.restart();
+      if (dice.one_in(2 + seed % 12)) {
+        for (Replica* replica : {&steady, &restarting}) replica->driver.step(10ms);
+      } else if (dice.one_in(3)) {
+        const Command other = random_write(dice);
+        const Status status = send(steady.client, other);
+        ASSERT_TRUE(status == Status::retry || status == whole.status(other));
+      } else {
+        Sender& sender = senders.at(dice.below(senders.size()));
+        const Status status = send(sender.client, sender.requests[sender.sent]);
+        if (status != Status::retry && ++sender.sent == sender.requests.size()) {
+          ASSERT_EQ(status, whole.status(Atomic{.updates = sender.updates}));
+          sender.plan(dice);
+        }
+      }
+      calls_amid_steps += steady.driver.outcome().needs_commit_steps ? 1 : 0;
+      ASSERT_EQ(restarting.tree(), whole.tree());
+      const Key key = random_name(dice, 3);
+      ASSERT_EQ(restarting.driver.get(key), whole.driver.get(key));
+    }
+    ASSERT_EQ(digest_of(steady.driver.memory()), digest_of(restarting.driver.memory()));
+    steady.driver.pass(11s);
+    steady.driver.finish_merges();
+    EXPECT_EQ(nodes_in(steady.driver.memory(), Span::subtree({})), whole.tree());
+    EXPECT_EQ(steady.hidden() + nodes_in(steady.driver.memory(), all_marks()).size(), 0U);
+    const Rows rows(steady.driver.memory());
+    for (const Table table : {Table::staged_updates, Table::outdated_spans, Table::blind_output,
+                              Table::commit_turns, Table::purges}) {
+      EXPECT_EQ(std::ranges::count(rows.all(), table, [](auto& row) { return Table{row.first[0]}; }), 0);
+    }
+  }
+  EXPECT_GT(calls_amid_steps, 5000U);
+}
+
+// Notes the most keys that one entry reads, seeks, writes or clears.
+class BusyStore final : public Store {
+ public:
+  std::optional<std::string> get(std::string_view key) override {
+    ++keys_;
+    return below.get(key);
+  }
+  std::unique_ptr<Cursor> cursor(Span span) override {
+    ++keys_;
+    return below.cursor(std::move(span));
+  }
+  void write(const Changes& changes) override {
+    most_keys = std::max(most_keys, std::exchange(keys_, 0) + changes.cleared.size() + changes.nodes.size());
+    below.write(changes);
+  }
+  Bookmark bookmark() override { return below.bookmark(); }
+  Index durable_index() override { return below.durable_index(); }
+  void start_flush() override { below.start_flush(); }
+  std::shared_ptr<Reader> pin(Grip grip) override { return below.pin(grip); }
+
+  MemoryStore below;
+  size_t most_keys = 0;
+
+ private:
+  size_t keys_ = 0;
+};
+
+constexpr int64_t kMany = 20'000;
+
+std::vector<Update> many(const std::function<Update(Key)>& update_of) {
+  std::vector<Update> updates;
+  for (int64_t node = 0; node < kMany; ++node) updates.push_back(update_of(Key::of("A", node)));
+  return updates;
+}
+
+TEST(CommitInParts, NoEntryDoesMuchOfTheWorkWhateverTheUpdatesAndThoughThreeComeAtOnce) {
+  using Value = std::optional<std::string>;
+  const std::vector<std::pair<std::function<Update(Key)>, Value>> kinds{
+      {[](Key key) { return Kill{std::move(key)}; }, std::nullopt},
+      {[](Key key) { return Zkill{std::move(key)}; }, std::nullopt},
+      {[](Key key) { return Increment{std::move(key)}; }, "3"},
+      {[](Key key) {
+         return SetPiece{std::move(key), "p", "^", 2, 2};
+       },
+       "v^p"},
+      {[](Key key) {
+         return SetExtract{std::move(key), "e", 2, 2};
+       },
+       "ve"},
+      {[](const Key& key) {
+         return Set{Key::of("G" + key.last_subscript()), ""};
+       },
+       "v"}};
+  for (const auto& [update_of, value] : kinds) {
+    BusyStore store;
+    Replica replica({}, &store);
+    for (const Command& request : in_parts({.updates = many_sets(kMany)})) replica.status(request);
+    replica.driver.finish_merges();
+    std::array clients{replica.driver.open(), replica.driver.open(), replica.driver.open()};
+    for (const Command& request : in_parts({.updates = many(update_of)})) {
+      for (Client& client : clients) {
+        std::swap(replica.client, client);
+        ASSERT_EQ(replica.status(request), Status::ok);
+        std::swap(replica.client, client);
+      }
+    }
+    EXPECT_EQ(replica.driver.get(Key::of("A", kMany - 1)), value);
+    replica.driver.finish_merges();
+    EXPECT_LT(store.most_keys, 8000U);
+    const Nodes left = nodes_in(store.below, Span::subtree(Key::of("A")));
+    EXPECT_EQ(std::ssize(left), value ? kMany : 0);
+    EXPECT_EQ(std::ranges::count(left, value.value_or(""), &Nodes::value_type::second), std::ssize(left));
+  }
+}
+
+TEST(CommitInParts, OfIncrementsIsNotStarvedByKillsOfAllItsNodes) {
+  Replica replica;
+  Client killer = replica.driver.open();
+  for (const Command& request :
+       in_parts({.updates = many([](Key key) { return Increment{std::move(key)}; })})) {
+    Status status = Status::retry;
+    for (int tries = 0; tries < 30 && status == Status::retry; ++tries, replica.driver.step(10ms)) {
+      replica.driver.call(killer, Update(Kill{Key::of("A")}));
+      ASSERT_EQ(replica.driver.status(killer, Update(Set{Key::of("A", 7), "70"})), Status::ok);
+      status = replica.driver.status(replica.client, request);
+    }
+    ASSERT_EQ(status, Status::ok);
+  }
+  EXPECT_EQ(replica.driver.get(Key::of("A", 7)), "71");
+  EXPECT_EQ(replica.driver.status(killer, Update(Kill{Key::of("A")})), Status::ok);
+}
+
+TEST(CommitInParts, FailsByItsConditionsAndThenByTheSumsThatItWouldLeaveAtItsInstant) {
+  const Key counter = Key::of("A", 7);
+  const std::vector<std::tuple<std::string, larch::Test, Status>> cases{
+      {"1", larch::Test::has_value, Status::ok},
+      {"1E30", larch::Test::has_value, Status::limit},
+      {"1E30", larch::Test::no_value, Status::condition_failed}};
+  for (const auto& [at_commit, test, status] : cases) {
+    Replica replica;
+    Client other = replica.driver.open();
+    replica.driver.call(other, Update(Set{counter, at_commit == "1" ? "1E30" : "1"}));
+    const std::vector<Command> requests =
+        in_parts({{{counter, test}}, many([](Key key) { return Increment{std::move(key)}; })});
+    for (const Command& part : std::span(requests).first(requests.size() - 1)) replica.status(part);
+    replica.driver.call(other, Update(Set{counter, at_commit}));
+    EXPECT_EQ(replica.status(requests.back()), status);
+    EXPECT_EQ(std::ssize(replica.tree()), status == Status::ok ? kMany : 1);
+  }
+}
+
+TEST(CommitInParts, APurgePutsOffOnlyTestsThatCrossMuchOfItAndOutlastsARestore) {
+  Replica replica;
+  for (const auto& updates : {many_sets(kMany), many([](Key key) { return Kill{std::move(key)}; })}) {
+    replica.driver.finish_merges();
+    for (const Command& request : in_parts({.updates = updates})) replica.status(request);
+  }
+  Driver& driver = replica.driver;
+  EXPECT_EQ(driver.status(replica.client, Atomic{{{Key::of("A", 7), larch::Test::absent}}}), Status::ok);
+  EXPECT_EQ(driver.status(replica.client, Atomic{{{Key::of("A"), larch::Test::absent}}}), Status::retry);
+  begin_anew(driver.memory(), driver.memory().bookmark(), {});
+  driver.restart();
+  EXPECT_TRUE(replica.tree().empty());
+  driver.finish_merges();
+  EXPECT_TRUE(nodes_in(driver.memory(), Span::subtree({})).empty());
 }
 
 TEST(CommitInParts, OfAHundredThousandSetsCopiesNoneAtItsInstant) {

@@ -35,6 +35,9 @@ inline Options shrunken() {
   options.small_merge.nodes = 3;
   options.merge_step.nodes = 2;
   options.max_large_merges = 6;
+  options.commit_step.nodes = 2;
+  options.most_kills_passed = 2;
+  options.most_nodes_outdated = 2;
   options.copy_cost = 10ms;
   options.copy_burst = 100ms;
   options.rationed_share = 3;
@@ -118,10 +121,13 @@ class Driver {
     for (const Client& client : renewed) ping.sessions.push_back(client.credentials);
     for (; time > 0s; time -= kMaxTick) apply({{kAttachment, ping}}, std::min(time, kMaxTick));
   }
+  void step(Duration elapsed = {}) {
+    apply({{kAttachment, MergeStep{}}, {kAttachment, CommitStep{}}}, elapsed);
+  }
   void finish_merges() {
     do {
-      apply({{kAttachment, MergeStep{}}});
-    } while (!outcome_.merging.empty());
+      step();
+    } while (!outcome_.fronts.empty() || outcome_.needs_commit_steps);
   }
   std::optional<std::string> get(const Key& key) { return machine_->read({}, Get{key}).value; }
 

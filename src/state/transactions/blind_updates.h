@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <string>
+#include <vector>
+
+#include "state/data/overlay.h"
+#include "state/ledger.h"
+
+namespace larch::state {
+
+// What a transaction in parts may write beyond a group.
+inline constexpr size_t kMoreOutputInParts = 2 * kMaxCommitBytes;
+
+// A large transaction's increments, set pieces and set extracts of stored values. If there are too many for
+// its commit's entry, they are *worked out ahead*, into hidden sets. Somebody else's write makes such a set
+// *outdated*, and the commit applies only once none is.
+class BlindUpdates {
+ public:
+  using ByNode = absl::btree_map<std::string, std::vector<Update>>;
+
+  BlindUpdates(const Options& options, Ledger& ledger, Overlay& pending, Key hidden)
+      : options_(options), ledger_(ledger), pending_(pending), hidden_(std::move(hidden)) {}
+
+  // These change only the memory.
+  void add(Update update);
+  void forget(const Span& span);
+  void load_progress(const Rows& rows);
+
+  const ByNode& by_node() const { return by_node_; }
+  bool are_worked_ahead() const { return added_ > options_.commit_step.nodes; }
+  size_t count_in(const std::vector<Span>& spans, size_t most) const;  // Of the nodes.
+
+  void outdate(const Span& written);
+  bool are_current() const { return outdated_.empty(); }
+  // Those of the outdated nodes that come before `end`, as far as the budget goes. Throws Error at one that
+  // can't be, which stays outdated.
+  void work_out(Reader& tree, Budget budget, std::string_view end);
+  std::vector<Key> first_outdated(size_t most) const;
+  void erase_progress();
+
+ private:
+  struct RowKey {
+    Key hidden;
+    std::string end;
+    LARCH_FIELDS(hidden, end)
+  };
+
+  // Returns the bytes that it read and wrote.
+  size_t work_out(Reader& tree, const ByNode::value_type& node);
+
+  const Options& options_;
+  Ledger& ledger_;
+  Overlay& pending_;
+  Key hidden_;
+  ByNode by_node_;
+  size_t added_ = 0;
+  // Each span's beginning, by its end. No two overlap.
+  absl::btree_map<std::string, std::string> outdated_;
+  size_t output_ = 0;  // The bytes of the values that are worked out.
+};
+
+}  // namespace larch::state

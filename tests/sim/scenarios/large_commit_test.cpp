@@ -1,0 +1,48 @@
+#include "sim/scenarios/transaction_story.h"
+
+namespace larch::sim {
+namespace {
+
+class LargeCommit : public TransactionStory {
+ protected:
+  static constexpr int64_t kNodes = 40;
+
+  void SetUp() override {
+    sim::Setup setup = quiet();
+    setup.state.commit_step.nodes = setup.state.most_nodes_outdated = 1;
+    begin(setup);
+  }
+  static Key node(int64_t number) { return Key::of("E", number); }
+  template <class Kind>
+  static Commit of_all_nodes() {
+    Commit commit;
+    for (int64_t number = 1; number <= kNodes; ++number) commit.updates.emplace_back(Kind{node(number)});
+    return commit;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LargeCommit, testing::Values(1, 2));
+
+TEST_P(LargeCommit, APurgeSparesLaterWritesThoughItsLeaderDies) {
+  Program& purger = program_at(0);
+  ASSERT_TRUE(await(start_commit(purger, of_all_nodes<Increment>())).ok());
+  ASSERT_TRUE(await(start_commit(purger, of_all_nodes<Kill>(), true)).ok());
+  ASSERT_TRUE(call(purger.caller, set(node(kNodes).child(1), "later")).ok());
+  leader().kill();
+  run(3s);
+  EXPECT_EQ(value_of(node(kNodes)), std::nullopt);
+  EXPECT_EQ(value_of(node(kNodes).child(1)), "later");
+  EXPECT_EQ(call(purger.caller, Order{Key::of("E", "")}).key, node(kNodes));
+}
+
+TEST_P(LargeCommit, IncrementsThatWereWorkedOutAheadLoseNoOthers) {
+  const std::array programs{&program_at(0), &program_at(1), &program_at(0)};
+  std::vector<Pending> commits;
+  commits.reserve(programs.size());
+  for (Program* program : programs)
+    commits.push_back(start_commit(*program, of_all_nodes<Increment>(), true));
+  for (const Pending& each : commits) EXPECT_TRUE(await(each).ok());
+  for (int64_t number = 1; number <= kNodes; ++number) EXPECT_EQ(value_of(node(number)), "3");
+}
+
+}  // namespace
+}  // namespace larch::sim
