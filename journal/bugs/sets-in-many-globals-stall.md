@@ -8,6 +8,6 @@
 
 **Fix.** From format 7, a transaction with more globals than there are free places becomes one merge into the whole tree. With no place at all, it waits for one.
 
-**Tests.** `CommitInParts.InMoreGlobalsThanThereArePlacesCopiesNoneAtItsInstantEither`.
+**Tests.** `CommitInParts.InMoreGlobalsThanThereArePlacesCopiesNoneAtItsInstantEither`, and `NoEntryDoesMuchOfTheWork...`, which bounds what every entry reads and writes, with three such commits at once.
 
-**Cost.** That save still waited 0.7 s on a crowded machine. Until the job ends, no group or transaction is answered from escrow, and a group of over 1,024 updates may wait for it.
+**Cost.** That save still waits 0.2 s on a crowded machine. One in over 1,024 globals waits for the last such job. Until the job ends, no group or transaction is answered from escrow, and a group of over 1,024 updates may wait for it.

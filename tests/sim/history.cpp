@@ -566,8 +566,12 @@ size_t History::begin_write(Diary& diary, const Command& command) const {
   return diary.writes.size() - 1;
 }
 
-void History::end_write(Diary& diary, size_t write, const Result& result) {
+void History::end_write(Diary& diary, size_t write, const Result& answer) {
   Diary::Write& call = diary.writes[write];
+  Result result = answer;
+  // Which sums those give depends on the format and the size of a step.
+  if (const auto* commit = std::get_if<Commit>(&call.command); commit != nullptr && commit->parts > 0)
+    result.nodes = {};
   call.unknown = result.status == Status::outcome_unknown;
   if (call.unknown) return timeline_.tally("outcomes unknown");
   timeline_.tally("writes checked");

@@ -50,7 +50,7 @@ class History {
   // They must all be of one instant.
   void end_reads(Diary& diary, const Start& start, const std::vector<Observation>& observed);
   size_t begin_write(Diary& diary, const Command& command) const;
-  void end_write(Diary& diary, size_t write, const Result& result);
+  void end_write(Diary& diary, size_t write, const Result& answer);
   GrantWatch::Start begin_lock(const Diary& diary) const { return grants_.begin_lock(diary); }
   static void begin_unlock(Diary& diary, const Command& command);
   void end_unlock(Diary& diary);  // It succeeded.

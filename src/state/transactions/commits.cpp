@@ -105,8 +105,9 @@ std::optional<Result> apply_in_parts(Tables& tables, SessionId session, Commit&&
         tables.tree.writes().add_node(Writes::Kind::set, key);
     }
     if (purges) staged->rows = {};
+    // Parts of format 6 may hold more increments than a reply can.
+    if (!staged->others.empty()) result->nodes = {};
     tables.parts.hand_over(session);
-    result->nodes = {};
   }
   return result;
 }

@@ -30,6 +30,18 @@ def test_an_add_meets_no_conflict_and_an_increment_does(larch, db, other):
         other.add(("N",))
 
 
+@pytest.mark.parametrize("others", [1, 5000])
+def test_the_sums_of_adds_follow_those_of_increments_whatever_else_is_written(db, others):
+    with db.atomic() as block:
+        db.add(("A",), 5)
+        db.increment(("B",), 7)
+        db.add(("A",))
+        for number in range(others):
+            db.set(("C", number), "")
+            db.kill(("D", number))
+    assert block.sums == [7, 5, 6]
+
+
 def test_a_merge_copies_what_the_block_has_written(db, other):
     db["A"] = {1: "stored", 2: "killed"}
     with db.atomic():

@@ -1,4 +1,5 @@
 #include "sim/scenarios/transaction_story.h"
+#include "support/known_issue.h"
 
 // A transaction conflicts if a write of what it read has applied, and only then.
 namespace larch::sim {
@@ -160,6 +161,23 @@ TEST_P(Rivals, ALeaderThatHasMissedAWriteFindsItByValue) {
   ASSERT_TRUE(call(other->caller, set(a, "1")).ok());
   restart_all();
   EXPECT_EQ(verdict(), Status::conflict);
+}
+
+TEST_P(Rivals, KnownIssueARewriteThatNoServerRemembersIsOne) {
+  read(*one, Get{a});
+  rewrite();
+  restart_all();
+  const Status status = verdict();
+  EXPECT_EQ(tally("transactions tested by their proofs"), 1U);
+  expect_broken(status != Status::ok);
+}
+
+TEST_P(Rivals, KnownIssueAKillThatSparesWhatWasReadIsNoneHoweverManyTheReads) {
+  fill(a.parent(), 1);
+  EXPECT_EQ(read(*one, Data{a.parent()}).number, 10U);
+  for (size_t number = 0; number < kMaxProofReads; ++number) read(*one, Get{Key::of("G", number)});
+  ASSERT_TRUE(call(other->caller, Update(Kill{a.parent().child(1)})).ok());
+  expect_broken(verdict() != Status::conflict);
 }
 
 TEST_P(Rivals, LongProofsWaitForRoom) {

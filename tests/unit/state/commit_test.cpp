@@ -110,7 +110,7 @@ struct Sender {
       updates.push_back(dice.pick(kinds));
     }
     // As clients do, or a sum that is too large might fail a group though a later update replaces it.
-    std::ranges::stable_partition(updates, std::not_fn(needs_old_value));
+    std::stable_partition(updates.begin(), updates.end(), std::not_fn(needs_old_value));
     requests = one_by_one(updates);
     sent = 0;
   }
