@@ -12,9 +12,9 @@ The list of 0.8.0's promises had 24 such places. *Open* means that words alone c
 | 6 | `expired` and locks | sessions.md says to stop acting on them and to close, which is right in both cases. |
 | 7 | A deferred write over a limit | It ends the session, and sessions.md says so. So does data-model.md. |
 | 8 | "An outage expires nobody" | sessions.md has the condition of promises.md, and names full disks after `outcome_unknown`. |
-| 9 | When leases stand still | sessions.md defines a steady leader as `short_terms.h` does, and gives the longest hold of a renewal, 0.5 s. |
+| 9 | When leases stand still | sessions.md defines a steady leader as `short_terms.h` does, and gives the longest hold of a renewal, 0.5 s. That is [less than the brief's plain 10 s](weaker-promises.md). |
 | 10 | A wait for a busy ancestor | Open: it needs the product. It can starve, as locks.md, the README and an expected failure say. The old changelog claimed too much. |
-| 11 | "A transaction can't starve" | The sentence points to the ways of losing. Removing those needs the product. |
+| 11 | "A transaction can't starve" | The sentence points to the ways of losing. Open: removing those needs the product. |
 | 12 | 1.5 s or 2 s behind a claim | It is 2 s behind dead claimants, as `claims.cpp` and transactions.md say. So does locks.md. |
 | 13 | The next holder "is warned" | promises.md says: if work was unfinished. With `hold`, a warning fails the first try, so it isn't lost, and c-and-cpp.md says that. |
 | 14 | Fencing numbers | Both headers say "conflicting", as locks.md does. |

@@ -1,6 +1,6 @@
 # Second readings of the tests that 0.9.0 changed
 
-Two testers who wrote none of the changes read the differences from 1d8d19b7, one for sites and consensus at 6b099a6d, and one for the rest at dfc201e9. Neither ran those tests. Of later changes, only [those to sites](#later-changes-to-sites) and [the weakened checks](#the-weakened-checks) have had a second reader.
+Two testers who wrote none of the changes read the differences from 1d8d19b7, one for sites and consensus at 6b099a6d, and one for the rest at dfc201e9. Neither ran those tests. Of later changes, only [those to sites](#later-changes-to-sites), [the weakened checks](#the-weakened-checks) and [a few more](#a-third-reader) have had a second reader.
 
 They found no fault test whose limit, timing or seed had changed to hide a failure. Most changed tests had asserted a bug, or a feature that is gone.
 
@@ -32,11 +32,9 @@ The third and fourth testers of the fixes to sites read these. The third read th
 | The stories' `resume` skips the command's refusals. | Open. Unit tests cover two of them. |
 | [The proof for K16](promotion.md#a-move-whose-link-breaks) holds only for a total cut, and left two assumptions out. | It says so, and states them. The fourth tester found it sound. |
 | The fifth proof of [passing silence](promotion.md#passing-silence) was unsound. | [Mended](bugs/k2-site-with-a-moved-server.md), where the operator's file names the site. |
-| [The proof for calling off](bugs/failed-promotion-fences-later.md) was unsound. | [The gap is closed](bugs/resume-unfences-the-old-site.md), and the proof amended. Nobody has read it since. |
+| [The proof for calling off](bugs/failed-promotion-fences-later.md) was unsound. | [The gap is closed](bugs/resume-unfences-the-old-site.md), and the proof amended. [It is still unsound](#the-proof-for-calling-off). |
 | [The fix for 3 + 2](bugs/k2-three-and-two.md) forbids its script's set-up, but a forced election in its place loses the same writes. | Open. That loss is announced and listed, not prevented. |
 | The script for [a site that only `member add` named](bugs/k2-site-named-only-by-member-add.md) gives no verdict. | The reader found the product right: it refuses, and names the servers, not the site. |
-
-Nobody has read the simulator's use of the shipped `give_up_lost_writes`, the rig's new steps for a removed arbiter, or the true word that `TwoOfFiveAreTooFew` now gives.
 
 ## The weakened checks
 
@@ -68,3 +66,35 @@ The second reader of the weakened checks wrote none of these changes, and read e
 ## The simulated block's check of its reads
 
 Seeds 846 and 1481 failed with "stale or wrong read". The new `BlockUser` judged a read-only commit only once the lock call behind it was answered, and that grant had let the session see later writes. It now judges at the commit's own answer, which leaves a narrower window than before. The fixer of conflicts traced seed 1481 separately, and came to the same cause and the same change. No seed's run has shifted.
+
+## A third reader
+
+A third reader wrote none of this, and ran tests only where it says so.
+
+| Change | As strict as before? |
+|---|---|
+| b0e7f694: `ConflictWatch`, after seed 211 | **No.** A write is now a possible rival until its own caller is answered, which may be never. That excuses [a real needless conflict](bugs/walk-conflicts-with-write-that-it-saw.md), which has no expected failure. The old watch passes seeds 1 to 1,500 today, but I saw no fix for that case, so I didn't put it back. |
+| 213fe043: a block's check of its reads | Yes. The same check runs sooner. |
+| 40526448: the twins' own user | Yes. Other tests' processes were no part of its claim. But b6099d69 is weaker: the "idle" twins make six more requests after they lock. |
+| 07e9bb40: the courier | Stricter. It compares all the output, so a repeated line would show. |
+| 0b1501d6: the fixture of damaged tables | Yes, as the row for 92f85060 says, and with the same gap. |
+| 983b2b6b, 08b9ede7: long M turns | Not in seconds: others get 15 where the expected failures gave 3. The turn grew from 7 s to 30, so the bug is still caught, but they don't hold the manual's 1.5 s. The cases with runs were dropped, and 5ab6961d put them back with a fix. |
+| The simulated operator resumes at once | **No.** It acts only if most of the awaited site's disks are bad. But it never waits to see whether the voters recover alone, skips `plan_resuming`, and gives no term, so it calls nothing off. Open. |
+| e10808b4: the shipped `give_up_lost_writes` | Stricter: no write may be both kept and listed. It reads the leader's disk, so asking over the network isn't simulated. |
+| e10808b4: the rig's removed arbiter | Stricter: the list must come before `member add`, and not again. No test now looks for the advice "Add it again as it is". |
+| `TwoOfFiveAreTooFew` | Yes. The word is true, and leaves the count of heirs to refuse alone, as `promote_too_few` needs. |
+| K29's second scratch test | Probably 4371fa8b's `check_needs_no_cluster`, though I didn't find the closing note. It warms the cache and repeats until one try passes, where the tests before it had one try. They went with private nodes. |
+
+### The proof for calling off
+
+**Unsound.** "An heir that answers drops its fence first" holds only for heirs with no vote. `plan_resuming` takes voters as they come, and its survey precedes the prompt.
+
+Take 2 + 2 and an arbiter, with the second site cut off from all but the tool and its own agent. `promote` is killed after its orders, and the heirs elect while `site resume` waits for its `yes`. Servers 1 and 2 drop their fences before server 3 refuses. Nobody is silent, so the word is true. In the simulator both sites then led and acknowledged a write, in 5 seeds of 5. I didn't try real processes.
+
+### The promises
+
+In [the weaker promises](weaker-promises.md), the reasons of rows 5, 6, 12, 16 to 19 and 22 didn't show that all of the stronger promise can't be kept, so those parts are now open. Rows 3, 12, 19, 21 and 22 had errors of fact, and row 10 a gap. I didn't check the new fixes behind rows 11, 13, 14 and 17.
+
+Of 026bb49b's sentences, the one on fencing numbers missed a case: a second shared lock on one name repeats its number too. A read that is sent again runs again, which no caller can tell.
+
+Of [the contradictions](contradictions.md), rows 3 and 9 promise less than the brief: a large `MERGE` from a variable can be half applied, and a dead holder's lock can outlast 10 s. Rows 8, 11 and 13 don't, since the brief lets a cut-off session expire, and has no word on starving or warnings. They are less than 0.8.0's strongest sentences.
