@@ -11,13 +11,20 @@ void list_nodes(const LargeMerge& large, const OnPiece& visit) {
     visit(piece);
     changes.clear();
   };
-  const auto& [destination, source] = large.merge;
-  std::string key;
-  const auto cursor = large.tree->cursor(Span::subtree(source));
-  for (bool found = cursor->seek(source.bytes); found; found = cursor->next()) {
-    key.assign(destination.bytes).append(cursor->key().substr(source.bytes.size()));
-    codec::Encoder(changes).put(NodeChange{++piece.through.place.change, large.cause, key, cursor->value()});
+  const auto add = [&](Cause cause, std::string_view key, std::string_view value = {}) {
+    codec::Encoder(changes).put(NodeChange{++piece.through.place.change, cause, key, value});
     if (changes.size() >= Piece::kFullBytes) give();
+  };
+  if (large.kills) {
+    large.kills(add);
+  } else {
+    const auto& [destination, source] = large.merge;
+    std::string key;
+    const auto cursor = large.tree->cursor(Span::subtree(source));
+    for (bool found = cursor->seek(source.bytes); found; found = cursor->next()) {
+      key.assign(destination.bytes).append(cursor->key().substr(source.bytes.size()));
+      add(large.cause, key, cursor->value());
+    }
   }
   if (!changes.empty()) give();
 }

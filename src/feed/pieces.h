@@ -77,6 +77,8 @@ struct LargeMerge {
   Merge merge;
   std::shared_ptr<Reader> tree;
   size_t memory = 0;
+  // Of a transaction's purge, in place of the merge and its tree. It visits each kill.
+  std::function<void(const std::function<void(Cause, std::string_view key)>&)> kills;
 };
 
 // What some consecutive entries changed. The last piece of each is through the whole entry.

@@ -97,14 +97,28 @@ void Recorder::add_merge(const Merge& merge, const std::vector<std::pair<std::st
 
 void Recorder::add_large_merge(const Merge& merge, const Overlay& pending) {
   if (!is_on_) return;
-  if (!changes_.empty()) write_piece(last_number_, batch_.pieces);
   const auto source = std::make_shared<PinnedSource>(store_, pending, Span::subtree(merge.source));
-  batch_.merges.push_back({.offset = batch_.pieces.size(),
-                           .cause = begin_merge(merge),
-                           .merge = merge,
-                           .tree = {source, &source->tree},
-                           .memory = kBytesOfPin + source->tree.memory()});
-  write_piece(last_number_, batch_.merges.back().heading);
+  add_unlisted({.cause = begin_merge(merge),
+                .merge = merge,
+                .tree = {source, &source->tree},
+                .memory = kBytesOfPin + source->tree.memory()});
+}
+
+void Recorder::add_purge(const std::shared_ptr<const KillSet>& kills) {
+  if (!is_on_) return;
+  const auto list = [kills](const auto& visit) {
+    kills->for_each([&](const std::string& key, bool is_of_subtree) {
+      visit(is_of_subtree ? feed::Cause::kill : feed::Cause::zkill, key);
+    });
+  };
+  add_unlisted({.cause = feed::Cause::kill, .memory = kills->memory(), .kills = list});
+}
+
+void Recorder::add_unlisted(feed::LargeMerge large) {
+  if (!changes_.empty()) write_piece(last_number_, batch_.pieces);
+  large.offset = batch_.pieces.size();
+  write_piece(last_number_, large.heading);
+  batch_.merges.push_back(std::move(large));
   // Its nodes are not counted yet. Only in a transaction can any change follow them.
   last_number_ += kMaxCommitUpdates;
 }

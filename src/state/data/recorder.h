@@ -3,6 +3,7 @@
 #include "feed/pieces.h"
 #include "state/data/overlay.h"
 #include "state/entry.h"
+#include "state/merges/kill_set.h"
 
 namespace larch::state {
 
@@ -27,11 +28,13 @@ class Recorder {
   void add_merge(const Merge& merge, const std::vector<std::pair<std::string, std::string>>& source);
   // Its source must be whole in `pending`, with no running merge or kill left to change it.
   void add_large_merge(const Merge& merge, const Overlay& pending);
+  void add_purge(const std::shared_ptr<const KillSet>& kills);
 
   feed::Batch take();
 
  private:
   feed::Cause begin_merge(const Merge& merge);
+  void add_unlisted(feed::LargeMerge large);
   void write_piece(uint64_t through, std::string& out);
 
   Store& store_;

@@ -1,10 +1,12 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/codec.h"
+#include "state/merges/kill_set.h"
 #include "tree/key.h"
 #include "tree/provenance.h"
 
@@ -28,12 +30,14 @@ class Writes {
 
   // Of all that is added from now on.
   void set_author(const Author& author) {
-    if (!authors_.empty() && authors_.back().offset == packed_.size()) authors_.pop_back();
+    if (!authors_.empty() && authors_.back().offset == packed_.size() && !authors_.back().kills)
+      authors_.pop_back();
     authors_.push_back({author, packed_.size()});
   }
   void add_node(Kind kind, std::string_view key) { add(kind, key, {}); }
   void add(Kind kind, const Span& span) { add(kind, span.begin, span.end); }
   void add(const Writes& more) { packed_ += more.packed_; }
+  void add(std::shared_ptr<const KillSet> kills) { authors_.back().kills = std::move(kills); }  // Only once.
 
   // Calls visit(author, kind, span) for each.
   template <class Visit>
@@ -49,6 +53,10 @@ class Writes {
         if (span.end.empty()) span.end.assign(span.begin).push_back('\0');
         visit(authors_[at].author, kind, span);
       }
+      if (!authors_[at].kills) continue;
+      authors_[at].kills->for_each([&](const std::string& key, bool is_of_subtree) {
+        visit(authors_[at].author, Kind::removal, is_of_subtree ? Span::subtree({key}) : Span::node({key}));
+      });
     }
   }
 
@@ -56,6 +64,7 @@ class Writes {
   struct Share {
     Author author;
     size_t offset = 0;
+    std::shared_ptr<const KillSet> kills;  // Too many to copy.
   };
 
   void add(Kind kind, std::string_view begin, std::string_view end) {

@@ -25,6 +25,7 @@ void KillSet::add(const Update& removal) {
   const bool is_of_subtree = std::holds_alternative<Kill>(removal);
   while (is_of_subtree && next != kills_.end() && next->first.starts_with(key)) next = kills_.erase(next);
   kills_.try_emplace(next, key, is_of_subtree);
+  memory_ += sizeof(Kills::value_type) + key.size();
 }
 
 Span KillSet::reach() const { return {kills_.begin()->first, span_of(update_of(*kills_.rbegin())).end}; }

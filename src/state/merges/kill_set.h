@@ -16,7 +16,8 @@ class KillSet {
   void add(const Update& removal);
 
   size_t size() const { return kills_.size(); }
-  Span reach() const;  // It must have some.
+  size_t memory() const { return memory_; }  // At most.
+  Span reach() const;                        // It must have some.
   std::optional<Span> around(std::string_view key) const;
   // The first so many that overlap the span.
   std::vector<Update> within(const Span& span, size_t most) const;
@@ -32,6 +33,7 @@ class KillSet {
   Kills::const_iterator first_ending_after(std::string_view position) const;
 
   Kills kills_;
+  size_t memory_ = 0;
 };
 
 }  // namespace larch::state

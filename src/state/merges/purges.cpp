@@ -47,14 +47,8 @@ Purges::Purges(const Options& options, Ledger& ledger, const Rows& rows, TreeWri
 void Purges::start(const Purge& purge) {
   jobs_.push_back({purge.rows, {purge.kills->reach(), {}, purge.kills}});
   changed_ = true;
-  Span subtree;
-  purge.kills->for_each([&](const std::string& key, bool is_of_subtree) {
-    writer_.recorder().add(is_of_subtree ? feed::Cause::kill : feed::Cause::zkill, key);
-    if (!is_of_subtree) return writer_.writes().add_node(Writes::Kind::removal, key);
-    subtree.begin = subtree.end = key;
-    ++subtree.end.back();
-    writer_.writes().add(Writes::Kind::removal, subtree);
-  });
+  writer_.writes().add(purge.kills);
+  writer_.recorder().add_purge(purge.kills);
 }
 
 void Purges::uncover(std::string_view key) {

@@ -66,6 +66,7 @@ TEST(Recorder, ACopyByTheChangesEqualsTheTreeAfterEveryEntryOfEveryFormat) {
   }
   EXPECT_GT(large_merges[feed::Cause::merge], 100U);
   EXPECT_GT(large_merges[feed::Cause::set], 100U);
+  EXPECT_GT(large_merges[feed::Cause::kill], 10U);
 }
 
 TEST(Recorder, AMembershipDoesNotChangeAnEntrysMarkSinceFormatSeven) {
