@@ -16,8 +16,8 @@
 
 **Cost.** A large transaction of increments takes several times as long, and those on the same nodes take turns. Until the steps end, a read across the killed nodes passes each, which is about a second for the largest. The feed gives only the last sum of a node that was worked out ahead, and `history` calls it a set.
 
-**Left.** With nearly full disks no merge goes on. So if a transaction's kills then meet a running merge, they still apply in one entry.
+**Left.** With nearly full disks no merge goes on. So if a transaction's kills then meet a running merge, they still apply in one entry. `KnownIssueNorIfItsKillsMeetAMergeWhileTheDisksAreNearlyFull` expects that.
 
-**Guessed wrongly.** We took parts for short work, since each has 1,024 updates. But they are small in bytes, so 130 stood in the log at once, and three transactions of increments stalled a write for 7 s.
+**Guessed wrongly.** We took parts for short work, since each has 1,024 updates. But they are small in bytes, so 130 stood in the log at once, and three transactions of increments stalled a write for 7 s. Copying the kills for the feed and for the check of reads also seemed cheap, and took 1.5 s with 75 MB of keys. Those now share them.
 
 **Not chosen.** Readers could add the increments themselves, as they leave out the kills. But a sum can fail, which the commit must know. Working them out only after the commit has come would make every such transaction outlast its claim.

@@ -14,5 +14,5 @@ room shrinks ever more slowly, while locks and sessions go on. The server's log 
 
 **Tests.** `WritesSlowDownWhileTheFeedIsShortOfRoom`.
 
-**Cost.** The pace has a floor of 50 KB/s, so a listing of minutes beside heavy writes can still stop the appliers until
-it ends. Only the leader's feed is looked at.
+**Cost.** The pace has a floor of 50 KB/s, so a listing of minutes could still stop the appliers, until
+[flushes ceased to wait](long-listing-stops-writes.md). Only the leader's feed is looked at.

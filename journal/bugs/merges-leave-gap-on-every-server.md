@@ -10,7 +10,7 @@ not wait over 3 s for a listing. A failed write dropped a second of changes, and
 
 **Fix.** The store is never durable beyond the kept changes, and none is dropped.
 
-- A flush or a stop waits for the keeper, the applier waits at 256 MiB, and the keeper's pins are never revoked.
+- A flush ([at first](long-listing-stops-writes.md)) or a stop waits for the keeper, the applier waits at 256 MiB, and the keeper's pins are never revoked.
 - The leader [holds back merges and slows writes](listing-merges-stops-cluster.md) before it comes to those waits.
 - A write that finds the disk full is tried again. Any other failure stops the server, whose restart makes the changes
   again. So does a full disk once writes would have to wait for it.

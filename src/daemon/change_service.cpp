@@ -40,11 +40,11 @@ void ChangeService::record(state::Machine& machine) {
   machine.record_changes([this](feed::Batch&& batch) { keeper_.add(std::move(batch)); });
   let_go_of_store();
   store_ = folder_.store();
-  folder_.store()->before_each_flush([this](const auto& is_urgent) { keeper_.settle(is_urgent); });
+  folder_.store()->set_companion(&keeper_);
 }
 
 void ChangeService::let_go_of_store() {
-  if (const auto store = store_.lock()) store->before_each_flush({});
+  if (const auto store = store_.lock()) store->set_companion(nullptr);
 }
 
 void ChangeService::set_epochs(const consensus::Epochs& epochs) {

@@ -14,6 +14,7 @@
 #include "storage/checkpoint/mending.h"
 #include "storage/files/sealed.h"
 #include "storage/files/stop.h"
+#include "storage/rocks/fallbacks.h"
 
 namespace larch::storage {
 namespace fs = std::filesystem;
@@ -54,6 +55,11 @@ std::set<Path> named_in(const Path& folder, std::string_view prefix) {
 
 // Oldest first. Each installed checkpoint gets the next number, and only the newest counts.
 std::set<Path> stores_in(const Path& folder) { return named_in(folder, kStorePrefix); }
+
+Path store_after(const Path& store) {
+  return store_path(store.parent_path(),
+                    std::stoull(store.filename().string().substr(kStorePrefix.size())) + 1);
+}
 
 std::vector<Path> server_data_in(const Path& folder) {
   std::vector<Path> found;
@@ -317,7 +323,8 @@ void DataFolder::open_store() {
   std::set<Path> stores = stores_in(folder_);
   if (stores.empty()) throw Damaged("it has no store");
   make_private(stores);
-  const Path newest = stores.extract(std::prev(stores.end())).value();
+  Path newest = stores.extract(std::prev(stores.end())).value();
+  if (fall_back(newest, recovered_.start.index, store_after(newest))) newest = store_after(newest);
   cut_torn_manifest(newest, recovered_.start.index, checkpoints_folder() / "trial");
   store_ = std::make_shared<RocksStore>(newest, options_.store);
   recovered_.store = position_of(store_->bookmark());
@@ -474,8 +481,7 @@ std::shared_ptr<RocksStore> DataFolder::store() {
 consensus::SnapshotPosition DataFolder::install_incoming() {
   consensus::SnapshotPosition position = position_of(describe_checkpoint(incoming_folder()).bookmark);
   make_way_for(position.membership.format);
-  const std::string newest = stores_in(folder_).rbegin()->filename();
-  const Path path = store_path(folder_, std::stoull(newest.substr(kStorePrefix.size())) + 1);
+  const Path path = store_after(*stores_in(folder_).rbegin());
   rename_durably(incoming_folder(), path);
   std::shared_ptr<RocksStore> other = std::make_shared<RocksStore>(path, options_.store);
   {

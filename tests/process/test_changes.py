@@ -143,6 +143,37 @@ def test_servers_that_stop_while_large_merges_are_listed_leave_no_gap(cluster):
     assert [order["ref"] for order in orders] == [f"^ORD({n})" for n in range(31)]
 
 
+NOTES_BESIDE_MERGES = """
+import os, select, sys
+db = larch.connect(timeout=None)
+db["INDEX", 0].update({n: "" for n in range(20_000)}, atomic=False)
+for n in range(1, 50):
+    db.merge(("INDEX", n), ("INDEX", 0))
+for n in range(1000):
+    if select.select([sys.stdin], [], [], 0)[0]:
+        break
+    db.merge(("WORK", n), ("INDEX",))
+    for page in range(4):
+        db["NOTE", page] = os.urandom(1_000_000)
+    db.increment(("ORD",))
+    db.kill(("WORK", n))
+"""
+
+
+def test_stores_are_flushed_while_merges_are_listed_and_a_crash_then_leaves_no_gap(cluster):
+    start = position_of(cluster.client("extract"))
+    with python(cluster, NOTES_BESIDE_MERGES, subprocess.Popen, stdin=subprocess.PIPE):
+        wait_for(lambda: all(any(server.data.glob("store-*/fallback-*"))
+                             for server in cluster.servers.values()), 120, "every store to pass its feed")
+        for server in cluster.servers.values():
+            server.kill()
+        for server in cluster.servers.values():
+            server.start()
+    last = int(cluster.client("incr", "^ORD"))
+    orders = changes(cluster, "--timeout", 100, "--after", start, "^ORD")
+    assert [int(order["value"]) for order in orders] == list(range(1, last + 1))
+
+
 WRITER = """
 import random, select, sys
 db = larch.connect(timeout=None)

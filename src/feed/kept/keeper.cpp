@@ -10,7 +10,23 @@ constexpr uint64_t kLeastRoom = 2 * Files::kFileBytes;  // Even on a full disk, 
 constexpr uint64_t kMostUnreportedBytes = 4 << 20;
 constexpr Duration kPause = 4ms;  // Saves the applier most wake-ups, and lets frames compress.
 constexpr Duration kTrimPeriod = 100ms;
-constexpr Duration kWarningPeriod = 10s;
+constexpr uint64_t kMostPins = 64;
+constexpr size_t kShelvedAtOnce = 1 << 20;
+constexpr Duration kPauseWhileShelving = 100ms;  // Each parcel takes some memory.
+constexpr size_t kBytesOfHugeMerge = 256 << 20;
+
+// No transaction's is.
+bool is_huge(const LargeMerge& large) {
+  if (large.kills) return false;
+  size_t nodes = 0;
+  size_t bytes = 0;
+  const auto cursor = large.tree->cursor(Span::subtree(large.merge.source));
+  for (bool found = cursor->seek(large.merge.source.bytes); found; found = cursor->next()) {
+    bytes += cursor->key().size() + cursor->value().size();
+    if (++nodes > kMaxCommitUpdates || bytes > kBytesOfHugeMerge) return true;
+  }
+  return false;
+}
 
 bool may_pass(const std::system_error& error) {
   const int code = error.code().value();
@@ -20,9 +36,11 @@ bool may_pass(const std::system_error& error) {
 }  // namespace
 
 Keeper::Keeper(storage::Path folder, std::function<uint64_t(uint64_t)> room)
-    : files_(std::move(folder)),
+    : files_(folder),
       room_(std::move(room)),
-      writer_({.name = "change-keeper"}, [this](auto& batches) { keep(batches); }) {}
+      writer_({.name = "change-keeper"}, [this](auto& parcels) { keep(parcels); }),
+      shelf_(std::move(folder)),
+      sorter_({.name = "change-sorter"}, [this](auto& batches) { sort(batches); }) {}
 
 void Keeper::close() {
   if (!is_closing_.exchange(true) && merges_listed_ < merges_added_)
@@ -30,36 +48,22 @@ void Keeper::close() {
   settle();
 }
 
-uint64_t Keeper::waiting_bytes() const {
-  const uint64_t kept = kept_bytes_;  // First, so that it is never the larger.
-  return added_bytes_ - kept;
-}
-
 std::optional<uint64_t> Keeper::room_left() const {
-  const uint64_t waiting = std::min(waiting_bytes(), kMostWaitingBytes);
-  const uint64_t in_store = room_in_store_;
-  if (waiting <= kMostWaitingBytes / 4 && in_store == UINT64_MAX) return std::nullopt;
-  return std::min(kMostWaitingBytes - waiting, in_store);
+  const uint64_t waiting = std::min(waiting_bytes_.load(), kMostWaitingBytes);
+  if (waiting <= kMostWaitingBytes / 4 && pins_ <= kMostPins) return std::nullopt;
+  return kMostWaitingBytes - waiting;
 }
 
 void Keeper::add(Batch&& batch) {
-  while (waiting_bytes() > kMostWaitingBytes) std::this_thread::sleep_for(kPause);
-  added_bytes_ += batch.memory();
+  while (waiting_bytes_ > kMostWaitingBytes) std::this_thread::sleep_for(kPause);
+  waiting_bytes_ += batch.memory();
   merges_added_ += batch.merges.size();
-  writer_.submit(std::move(batch));
+  pins_ += batch.merges.size();
+  ++added_;
+  sorter_.submit(std::move(batch));
 }
 
-void Keeper::settle(const storage::RoomLeft& room_in_store) {
-  Instant next_warning = BootClock::now() + kWarningPeriod;
-  for (const uint64_t added = added_bytes_; kept_bytes_ < added;) {
-    if (room_left() && BootClock::now() >= next_warning) {
-      log::warning("writes are slowed until the feed of changes has caught up, as with a large merge");
-      next_warning = BootClock::now() + kWarningPeriod;
-    }
-    std::this_thread::sleep_for(2 * kPause);
-    if (kept_bytes_ < added && room_in_store) room_in_store_ = room_in_store().value_or(UINT64_MAX);
-  }
-  room_in_store_ = UINT64_MAX;
+void Keeper::sync() {
   try {
     files_.sync();
   } catch (const std::system_error& error) {
@@ -67,21 +71,92 @@ void Keeper::settle(const storage::RoomLeft& room_in_store) {
   }
 }
 
-void Keeper::keep(std::vector<Batch>& batches) {
+void Keeper::settle() {
+  for (const uint64_t added = added_; kept_ < added;) std::this_thread::sleep_for(2 * kPause);
+  sync();
+}
+
+void Keeper::sort(std::vector<Batch>& batches) {
+  for (Batch& batch : batches) {
+    const size_t memory = batch.memory();
+    const size_t merges = batch.merges.size();
+    const bool has_huge = std::ranges::any_of(batch.merges, is_huge);
+    if (has_huge || !should_shelve()) {
+      shelve_gathered();
+      if (has_huge) ++huge_parcels_;
+      writer_.submit({std::move(batch), {}, memory, has_huge, 1, merges});
+    } else {
+      gather(std::exchange(batch, {}));
+      waiting_bytes_ -= memory;
+      pins_ -= merges;
+    }
+  }
+  shelve_gathered();
+  std::this_thread::sleep_for(huge_parcels_ > 0 ? kPauseWhileShelving : kPause);
+}
+
+// Afterwards the shelf may not grow, so that a writer that is simply too slow still slows the applier.
+bool Keeper::should_shelve() {
+  if (huge_parcels_ > 0) return true;
+  const uint64_t shelved = shelved_bytes_;
+  return shelved > 0 && shelved < most_shelved_;
+}
+
+void Keeper::gather(const Batch& batch) {
+  if (gathered_ && gathered_->batch.last + 1 != batch.first) shelve_gathered();
+  if (!gathered_) gathered_ = Parcel{{batch.first}};
+  gathered_->batch.last = batch.last;
+  batch.for_each_piece([&](const Piece& piece) {
+    if (gathered_->batch.pieces.size() >= kShelvedAtOnce) {
+      shelve_gathered();
+      gathered_ = Parcel{{batch.last + 1, batch.last}};
+    }
+    codec::Encoder(gathered_->batch.pieces).put(piece);
+  });
+  ++gathered_->batches;
+  gathered_->merges += batch.merges.size();
+}
+
+void Keeper::shelve_gathered() {
+  if (!gathered_) return;
+  Parcel parcel = *std::exchange(gathered_, std::nullopt);
+  try {
+    parcel.shelved = shelf_.put(parcel.batch.pieces);
+    std::string().swap(parcel.batch.pieces);
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): it waits in memory instead.
+  }
+  parcel.memory = sizeof parcel + parcel.batch.pieces.capacity();
+  waiting_bytes_ += parcel.memory;
+  const uint64_t shelved = shelved_bytes_ += parcel.shelved.bytes;
+  if (huge_parcels_ > 0) most_shelved_ = shelved;
+  writer_.submit(std::move(parcel));
+}
+
+void Keeper::keep(std::vector<Parcel>& parcels) {
   uint64_t bytes = 0;
+  uint64_t memory = 0;
+  uint64_t batches = 0;
   const auto report = [&] {
     persist([this] {
       files_.write();
       trim();
     });
-    kept_bytes_ += std::exchange(bytes, 0);
+    bytes = 0;
+    waiting_bytes_ -= std::exchange(memory, 0);
+    kept_ += std::exchange(batches, 0);
   };
-  for (Batch& batch : batches) {
-    if (!batch.merges.empty() || bytes > kMostUnreportedBytes) report();
-    keep(batch);
-    bytes += batch.memory();
-    merges_listed_ += batch.merges.size();
-    batch = {};
+  for (Parcel& waiting : parcels) {
+    Parcel parcel = std::move(waiting);
+    if (!parcel.batch.merges.empty() || bytes > kMostUnreportedBytes) report();
+    if (parcel.shelved.file) persist([&] { parcel.batch.pieces = parcel.shelved.read(); });
+    keep(parcel.batch);
+    bytes += parcel.batch.memory();
+    memory += parcel.memory;
+    batches += parcel.batches;
+    merges_listed_ += parcel.merges;
+    shelved_bytes_ -= parcel.shelved.bytes;
+    pins_ -= parcel.batch.merges.size();
+    if (parcel.is_huge) --huge_parcels_;
   }
   report();
   std::this_thread::sleep_for(kPause);

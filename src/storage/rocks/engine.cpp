@@ -15,7 +15,6 @@
 namespace larch::storage {
 namespace {
 
-constexpr uint64_t kUrgentMemtables = 3;
 constexpr uint64_t kMostTablesLeftUncompacted = 2 * WritePace::kLevel0FilesAtLeastRate;
 constexpr int kCompactionNiceness = 6;
 constexpr std::string_view kGapsKey{"\0\0gaps", 6};
@@ -46,9 +45,11 @@ class Engine::Listener final : public rocksdb::EventListener {
  public:
   explicit Listener(Engine& engine) : engine_(engine) {}
 
-  void OnFlushBegin(rocksdb::DB* /*db*/, const rocksdb::FlushJobInfo& /*flush*/) override {
-    const MutexLock lock(engine_.flush_mutex_);
-    if (engine_.before_flush_) engine_.before_flush_([this] { return engine_.room_in_memtables(); });
+  void OnFlushBegin(rocksdb::DB* db, const rocksdb::FlushJobInfo& /*flush*/) override {
+    // The companion's pins are never revoked.
+    engine_.fallbacks_.before_flush(*db, {engine_.durable_index_.load()}, [this] {
+      return engine_.pinned_memtable_bytes() > engine_.memory_bytes_;
+    });
   }
   void OnFlushCompleted(rocksdb::DB* /*db*/, const rocksdb::FlushJobInfo& flush) override {
     engine_.durable_index_ = engine_.bookmark(rocksdb::kPersistedTier).index.value;
@@ -202,9 +203,9 @@ state::Bookmark Engine::bookmark(rocksdb::ReadTier tier) const {
   return codec::decode<state::Bookmark>(encoded);
 }
 
-void Engine::before_each_flush(BeforeFlush task) {
-  const MutexLock lock(flush_mutex_);
-  before_flush_ = std::move(task);
+Index Engine::durable_index() const {
+  const Index flushed{durable_index_.load()};  // First, since a flush's fallback comes before it.
+  return std::min(flushed, fallbacks_.oldest());
 }
 
 void Engine::start_flush() const {
@@ -226,14 +227,6 @@ uint64_t Engine::property(const std::string& name) const {
   uint64_t value = 0;
   db_->GetIntProperty(name, &value);
   return value;
-}
-
-std::optional<uint64_t> Engine::room_in_memtables() const {
-  const uint64_t waiting = unflushed_memtables();
-  if (waiting < kUrgentMemtables) return std::nullopt;
-  const uint64_t all = kMostMemtables * table_bytes_;
-  return all -
-         std::min(all, waiting * table_bytes_ + property(rocksdb::DB::Properties::kCurSizeActiveMemTable));
 }
 
 void Engine::measure_backlog() {

@@ -15,6 +15,7 @@
 #include "storage/rocks/checkpoint_links.h"
 #include "storage/rocks/compaction_limit.h"
 #include "storage/rocks/damage_watch.h"
+#include "storage/rocks/fallbacks.h"
 #include "storage/rocks/pins.h"
 #include "storage/rocks/store_options.h"
 
@@ -42,6 +43,7 @@ class Engine {
   Trails& trails() { return trails_; }
   WritePace& pace() { return pace_; }
   DamageWatch& damage_watch() { return damage_watch_; }
+  Fallbacks& fallbacks() { return fallbacks_; }
   Pins& pins() { return pins_; }
   CheckpointLinks& checkpoint_links() { return checkpoint_links_; }
   uint64_t most_skips() const { return most_skips_; }
@@ -53,9 +55,8 @@ class Engine {
   // For long scans: they leave the cache as it is.
   std::vector<View> views_of_one_instant(size_t count);
   state::Bookmark bookmark(rocksdb::ReadTier tier) const;
-  Index durable_index() const { return {durable_index_.load()}; }
+  Index durable_index() const;
   void start_flush() const;
-  void before_each_flush(BeforeFlush task);
   uint64_t unflushed_memtables() const { return property(rocksdb::DB::Properties::kNumImmutableMemTable); }
   void write(rocksdb::WriteBatch& batch) const;
   std::map<std::string, uint64_t> counters();
@@ -97,7 +98,6 @@ class Engine {
   class Listener;
 
   uint64_t property(const std::string& name) const;
-  std::optional<uint64_t> room_in_memtables() const;
   void measure_backlog();
   void count_tables();
   void open_tables() const;
@@ -126,8 +126,7 @@ class Engine {
   std::atomic<int> watched_level_ = 0;
   std::atomic<bool> watched_level_is_reached_ = false;
   Mutex measuring_;  // So that the last backlog and space to be read are the last to be set.
-  Mutex flush_mutex_;
-  BeforeFlush before_flush_ ABSL_GUARDED_BY(flush_mutex_);
+  Fallbacks fallbacks_{folder_};
   CompactionLimit limit_;
   WritePace pace_;
   GapCache gap_cache_;

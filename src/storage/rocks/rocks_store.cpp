@@ -111,7 +111,7 @@ Index RocksStore::durable_index() { return engine_->durable_index(); }
 
 void RocksStore::start_flush() { engine_->start_flush(); }
 
-void RocksStore::before_each_flush(BeforeFlush task) { engine_->before_each_flush(std::move(task)); }
+void RocksStore::set_companion(Companion* companion) { engine_->fallbacks().set_companion(companion); }
 
 void RocksStore::checkpoint(const Path& folder) {
   rocksdb::Checkpoint* made = nullptr;

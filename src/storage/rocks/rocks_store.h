@@ -18,6 +18,7 @@ namespace larch::storage {
 
 class Clearing;
 class Compactor;
+class Companion;
 class Engine;
 
 // The store on RocksDB, without its write-ahead log. Once it is open, an I/O error or a failed checksum stops
@@ -35,8 +36,8 @@ class RocksStore final : public state::Store {
   state::Bookmark bookmark() override;
   Index durable_index() override;  // Never waits.
   void start_flush() override;
-  // It runs on the flushing thread, before any write so far is durable. This waits for the last to end.
-  void before_each_flush(BeforeFlush task);
+  // See Fallbacks. It may be null.
+  void set_companion(Companion* companion);
   // While views keep flushed memtables of over half the memory, old ones are revoked (see Pins), and
   // throw `view_lost`.
   std::shared_ptr<Reader> pin(state::Grip grip) override;

@@ -2,14 +2,8 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <functional>
-#include <optional>
 
 namespace larch::storage {
-
-// The bytes that may still be written before writes must wait for a flush. None if that is far off.
-using RoomLeft = std::function<std::optional<uint64_t>()>;
-using BeforeFlush = std::function<void(const RoomLeft&)>;
 
 struct StoreOptions {
   uint64_t memory_bytes = uint64_t{1} << 30;  // For memtables, indexes, filters and cached blocks together.

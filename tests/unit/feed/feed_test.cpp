@@ -8,7 +8,7 @@
 #include "feed/kept/pages.h"
 #include "feed/subscriber.h"
 #include "replica/log/change_archive.h"
-#include "storage/rocks/rocks_store.h"
+#include "tree/map_reader.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::feed {
@@ -289,16 +289,62 @@ TEST(Keeper, WhatItKeepsIsBoundedAndEndsWithTheNewest) {
   EXPECT_EQ(replica::search_changes(files, {{38}}, {{41}}, {}, {}), Place{{41}});
 }
 
-TEST(Keeper, ItHearsOfAFlushBeforeThatIsDurable) {
+// A merge's source, which the first thread to read it finds at once, and any other only when it may.
+class SlowSource final : public Reader {
+ public:
+  explicit SlowSource(size_t count) {
+    for (size_t number = 0; number < count; ++number) nodes_.emplace(Key::of("S", number).bytes, "");
+  }
+  std::optional<std::string> get(std::string_view key) override { return reader_.get(key); }
+  std::unique_ptr<Cursor> cursor(Span span) override {
+    if (first_ == std::thread::id()) first_ = std::this_thread::get_id();
+    if (first_ != std::this_thread::get_id()) may_go_on.wait();
+    return reader_.cursor(std::move(span));
+  }
+
+  std::latch may_go_on{1};
+
+ private:
+  MapReader::Map nodes_;
+  MapReader reader_{nodes_};
+  std::thread::id first_;
+};
+
+Batch batch_of_merge(uint64_t entry, std::shared_ptr<Reader> source) {
+  Piece heading{end_of(entry)};
+  heading.through.place = {{entry}, 1, 0};
+  return {{entry},
+          {entry},
+          codec::encode(Piece{end_of(entry)}),
+          {{0, codec::encode(heading), Cause::merge, {Key::of("D"), Key::of("S")}, std::move(source)}}};
+}
+
+TEST(Keeper, ItTakesAnyAmountWhileAHugeMergeIsListedAndKeepsItAllInOrder) {
+  constexpr uint64_t kEntries = 50;  // Of 6 MiB.
   const storage::Scratch folder;
-  storage::RocksStore store(folder.path(), {.create = true});
-  std::atomic<int64_t> durable_then = -1;
-  store.before_each_flush(
-      [&](const auto& /*is_urgent*/) { durable_then = static_cast<int64_t>(store.durable_index().value); });
-  store.write({.bookmark = {{7}}});
-  for (store.start_flush(); !store.durable_index();) std::this_thread::sleep_for(1ms);
-  store.before_each_flush({});
-  EXPECT_EQ(durable_then, 0);
+  const auto huge = std::make_shared<SlowSource>(kMaxCommitUpdates + 1);
+  const auto small = std::make_shared<SlowSource>(5000);
+  Keeper keeper(folder.path(), [](uint64_t /*taken*/) { return UINT64_MAX; });
+  keeper.add(batch_of_merge(1, huge));
+  keeper.add(batch_of_merge(2, small));
+  const Instant deadline = BootClock::now() + 2min;
+  for (uint64_t entry = 3; entry <= kEntries && BootClock::now() < deadline; ++entry) {
+    keeper.add(batch_of(entry, 0, 1 << 20));
+    while (keeper.room_left() && BootClock::now() < deadline) std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_FALSE(keeper.room_left());
+  EXPECT_EQ(small.use_count(), 1);
+  EXPECT_EQ(keeper.kept(), 0U);
+  for (const auto& source : {huge, small}) source->may_go_on.count_down();
+  keeper.settle();
+  size_t changes = 0;
+  EXPECT_EQ(replica::search_changes(keeper.files(), {{0}}, {{1000}}, {Key()},
+                                    [&](const Piece& piece) {
+                                      for_each<NodeChange>(piece.changes,
+                                                           [&](const NodeChange& /*change*/) { ++changes; });
+                                    }),
+            Place{{kEntries}});
+  EXPECT_EQ(changes, kMaxCommitUpdates + 1 + 5000 + (kEntries - 2) * kChangesInEntry);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include "state/merges/merged_reader.h"
 #include "state/restore.h"
 #include "state/views/verify_marks.h"
+#include "support/known_issue.h"
 
 namespace larch::state {
 namespace {
@@ -244,6 +245,19 @@ TEST(CommitInParts, NoEntryDoesMuchOfTheWorkWhateverTheUpdatesAndThoughThreeCome
     EXPECT_EQ(std::ssize(left), value ? kMany : 0);
     EXPECT_EQ(std::ranges::count(left, value.value_or(""), &Nodes::value_type::second), std::ssize(left));
   }
+}
+
+TEST(CommitInParts, KnownIssueNorIfItsKillsMeetAMergeWhileTheDisksAreNearlyFull) {
+  BusyStore store;
+  Replica replica({}, &store);
+  for (const Command& request : in_parts({.updates = many_sets(kMany)})) replica.status(request);
+  const std::vector<Command> requests =
+      in_parts({.updates = many([](Key key) { return Kill{std::move(key)}; })});
+  for (const Command& part : std::span(requests).first(requests.size() - 1)) replica.status(part);
+  replica.driver.apply(
+      {{kAttachment, Advised{replica.client.request(requests.back()), {.is_short_of_space = true}}}});
+  ASSERT_TRUE(replica.tree().empty());
+  expect_broken(store.most_keys < 8000);
 }
 
 TEST(CommitInParts, OfIncrementsIsNotStarvedByKillsOfAllItsNodes) {

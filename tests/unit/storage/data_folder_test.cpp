@@ -12,6 +12,7 @@
 #include "storage/checkpoint/mending.h"
 #include "storage/files/sealed.h"
 #include "storage/files/stop.h"
+#include "storage/rocks/companion.h"
 #include "storage/rocks/stopping_file_system.h"
 #include "unit/storage/failed_write_back.h"
 #include "unit/storage/scratch.h"
@@ -523,6 +524,46 @@ TEST_F(DataFolderTest, AWitnessOnADiskCountsOnlyIfItIsTheLastThatWasWritten) {
   EXPECT_FALSE(finds_one(scratch_.path()));
   EXPECT_TRUE(finds_one(scratch_.path()));
   EXPECT_FALSE(finds_one(std::nullopt));
+}
+
+struct LaggingCompanion final : Companion {
+  uint64_t added() const override { return last_added; }
+  uint64_t kept() const override { return last_kept; }
+  void sync() override { last_synced = last_kept.load(); }
+
+  std::atomic<uint64_t> last_added = 0;
+  std::atomic<uint64_t> last_kept = 0;
+  std::atomic<uint64_t> last_synced = 0;
+};
+
+TEST_F(DataFolderTest, FlushesPassALaggingCompanionAndOnlyThenDoesARestartGoBack) {
+  form();
+  uint64_t index = 0;
+  for (const bool catches_up : {false, true}) {
+    LaggingCompanion companion;
+    const uint64_t kept = companion.last_kept = index + 1;
+    {
+      DataFolder folder = open();
+      RocksStore& store = *folder.store();
+      store.set_companion(&companion);
+      for (int flushes = 0; flushes < 3; ++flushes) {
+        store.write(changes_at(companion.last_added = ++index));
+        const Path copy = path().parent_path() / std::to_string(index);
+        store.checkpoint(copy);
+        EXPECT_EQ(describe_checkpoint(copy).bookmark.index, Index{index});
+        EXPECT_EQ(companion.last_synced, kept);
+      }
+      EXPECT_EQ(store.durable_index(), Index{kept});
+      if (catches_up) {
+        for (companion.last_kept = index; store.durable_index() < Index{index};)
+          std::this_thread::sleep_for(1ms);
+        EXPECT_EQ(companion.last_synced, index);
+      }
+      store.set_companion(nullptr);
+    }
+    for (int start = 0; start < 2; ++start)
+      EXPECT_EQ(open().store()->get("key"), std::to_string(catches_up ? index : kept));
+  }
 }
 
 }  // namespace
