@@ -9,8 +9,9 @@ constexpr Duration kPeriod = 1s;  // At least, so that one long pause counts onc
 constexpr double kBadShare = 0.25;
 constexpr double kGoodShare = 0.15;
 constexpr unsigned kPeriodsToJudge = 3;
-// If the starvation comes with the lead, the lead must not go round and round.
-constexpr Duration kRest = 60s;
+// The starvation may come with the lead, as under a quota, and the lead must not then go round and round.
+constexpr Duration kFirstRest = 1min;
+constexpr Duration kLongestRest = 1h;
 
 std::string_view host_in(std::string_view address) { return address.substr(0, address.rfind(':')); }
 
@@ -50,7 +51,9 @@ std::optional<ServerId> StarvationWatch::choose_heir(Instant now, const consensu
   for (const auto& [member, match, is_sound] : raft.report(now).members) {
     if (is_sound && member.voter && member.role == consensus::Role::voter && member.site == own->site &&
         could_lead_.contains(member.id) && !shares_host(raft, member.id)) {
-      next_choice_ = now + kRest;
+      const bool is_recent = std::exchange(gave_way_at_, now) > now - 2 * kLongestRest;
+      rest_ = is_recent ? std::min(2 * rest_, kLongestRest) : kFirstRest;
+      next_choice_ = now + rest_;
       return member.id;
     }
   }

@@ -31,6 +31,8 @@ class StarvationWatch {
   bool is_starved_ = false;
   std::set<ServerId> could_lead_;
   Instant next_choice_ = Instant::min();
+  Instant gave_way_at_ = Instant::min();
+  Duration rest_{};
 };
 
 }  // namespace larch::server

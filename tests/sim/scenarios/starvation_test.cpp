@@ -74,7 +74,7 @@ TEST_P(Starvation, TheLeadStaysIfAllStarveAndWorkStillEnds) {
   EXPECT_EQ(leader().raft().term(), term);
 }
 
-TEST_P(Starvation, TheLeadGoesRoundOnlyOnceIfTheStarvationComesWithIt) {
+TEST_P(Starvation, TheLeadGoesRoundEverMoreSeldomIfTheStarvationComesWithIt) {
   begin();
   Caller& caller = open(0);
   const uint64_t terms = total(&Counters::terms_led);
@@ -84,6 +84,8 @@ TEST_P(Starvation, TheLeadGoesRoundOnlyOnceIfTheStarvationComesWithIt) {
   }
   keep_writing(caller, 50s);
   EXPECT_LE(total(&Counters::terms_led), terms + 3);
+  run(120s);
+  EXPECT_LE(total(&Counters::terms_led), terms + 6);
 }
 
 TEST_P(Starvation, AgentsAreNotSentBackToStarvedStewardsUntilThoseAreFed) {
