@@ -7,11 +7,11 @@
 #include <variant>
 
 #include "base/random.h"
+#include "base/threads/starvation_probe.h"
 #include "base/threads/workers.h"
 #include "config/config.h"
 #include "daemon/change_service.h"
 #include "daemon/commit_size.h"
-#include "daemon/starvation_probe.h"
 #include "daemon/warmers.h"
 #include "net/loop.h"
 #include "replica/copy/fetch.h"
