@@ -27,13 +27,15 @@ void StarvationWatch::measure(Instant now, Duration time_starved) {
     const double share = seconds_in(time_starved - starved_before_) / seconds_in(now - period_start_);
     bad_periods_ = share >= kBadShare ? bad_periods_ + 1 : 0;
     good_periods_ = share < kGoodShare ? good_periods_ + 1 : 0;
-    is_starved_ = is_starved_ ? !is_well_fed() : bad_periods_ >= kPeriodsToJudge;
+    is_starved_ = is_starved_ ? good_periods_ < kPeriodsToJudge : bad_periods_ >= kPeriodsToJudge;
   }
   period_start_ = now;
   starved_before_ = time_starved;
 }
 
-bool StarvationWatch::is_well_fed() const { return good_periods_ >= kPeriodsToJudge; }
+bool StarvationWatch::is_well_fed() const {
+  return good_periods_ >= kPeriodsToJudge && period_start_ >= gave_way_at_ + rest_;
+}
 
 void StarvationWatch::on_report(ServerId from, bool could_lead) {
   if (could_lead) {

@@ -17,6 +17,7 @@ class StarvationWatch {
   // `time_starved` is the Host's.
   void measure(Instant now, Duration time_starved);
   bool is_starved() const { return is_starved_; }
+  // Never in the rest after a handover, as a follower may seem fed only because it wants so little.
   bool is_well_fed() const;
 
   void on_report(ServerId from, bool could_lead);

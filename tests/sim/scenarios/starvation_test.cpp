@@ -83,7 +83,7 @@ TEST_P(Starvation, TheLeadGoesRoundEverMoreSeldomIfTheStarvationComesWithIt) {
     steal_from(server, 60ms, [&] { return starved.contains(&server) && server.leads(); });
   }
   keep_writing(caller, 50s);
-  EXPECT_LE(total(&Counters::terms_led), terms + 3);
+  EXPECT_LE(total(&Counters::terms_led), terms + 2);
   run(120s);
   EXPECT_LE(total(&Counters::terms_led), terms + 6);
 }
