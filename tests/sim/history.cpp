@@ -506,6 +506,8 @@ bool History::answers(Version version, const Read& read, const Result& result) c
 
 void History::end_read(Diary& diary, const Start& start, const Read& read, const Result& result) {
   if (!result.ok()) return;
+  // That asks about the leader's memory, and not about the tree. Only a scenario does, and judges it.
+  if (const auto* claim = std::get_if<Claim>(&read); claim != nullptr && !claim->unwritten.empty()) return;
   timeline_.tally("reads checked");
   if (start.time > diary.expired) timeline_.fail("session #{} read after it had expired", diary.number);
   if (const auto* page = std::get_if<Page>(&read); page != nullptr && page->view) {

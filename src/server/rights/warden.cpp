@@ -68,6 +68,9 @@ void narrow(const Rights& rights, Claim& claim) {
     }
     spans->resize(std::min(spans->size(), kMaxClaimedSpans));
   }
+  // With no date the answer is no, and the check then goes through the log, which narrows it.
+  const auto is_readable = [&](const Span& span) { return rights.readable_parts(span) == std::vector{span}; };
+  if (!std::ranges::all_of(claim.unwritten, is_readable)) claim.since = {};
   std::erase_if(claim.locks, [&](const ClaimedLock& lock) { return !rights.may_lock(lock.name); });
   std::erase_if(claim.forecasts, [&](const Forecast& forecast) { return !rights.may_write(forecast.key); });
 }

@@ -60,6 +60,13 @@ TEST_P(NarrowedRights, ARightGuessAtWhatLiesPastTheirEdgeFailsAsAWrongOneDoes) {
   EXPECT_EQ(call(*limited, guess).status, Status::conflict);
 }
 
+TEST_P(NarrowedRights, TheLeaderDoesNotSayWhetherAHiddenNodeWasWritten) {
+  give("read ^R");
+  const LogPoint since = call(*limited, Get{key}).provenance.as_of;
+  EXPECT_TRUE(call(*limited, Claim{.since = since, .unwritten = {Span::node(key)}}).flag);
+  EXPECT_FALSE(call(*limited, Claim{.since = since, .unwritten = {Span::node(secret)}}).flag);
+}
+
 TEST_P(NarrowedRights, AWaitOfAnAgentThatIsAwayIsJudgedAgain) {
   ASSERT_TRUE(call(*honest, lock_now(key)).ok());
   const Pending wait = start(*limited, Lock{{key}});
