@@ -28,6 +28,8 @@ class ReadSet {
   size_t count() const { return try_.count; }
   // The answer that came with this try's claim, or that it has guessed. Ask here before the session.
   const Result* brought(const Read& read) const;
+  bool has_brought() const { return !try_.brought.empty(); }
+  void forget_brought() { try_.brought.clear(); }
   // Then the reads must be checked before the program is shown any outcome, even a rollback.
   bool saw_uncommitted() const { return !try_.guesses.empty(); }
   const std::vector<Condition>& guesses() const { return try_.guesses; }

@@ -56,6 +56,11 @@ bool AssumedLocks::keeps(const Key& name) const {
                              [&](const Step& step) { return step.kind == Kind::kept && step.name == name; });
 }
 
+bool AssumedLocks::keeps_near(const Key& name) const {
+  return std::ranges::any_of(
+      steps_, [&](const Step& step) { return step.kind == Kind::kept && overlap(step.name, name); });
+}
+
 bool AssumedLocks::frees_earlier(const Key& name) const {
   return std::ranges::any_of(
       steps_, [&](const Step& step) { return step.kind >= Kind::unlock && overlap(step.name, name); });

@@ -19,6 +19,7 @@ class AssumedLocks {
   bool empty() const { return steps_.empty(); }
   bool keeps_any() const;
   bool keeps(const Key& name) const;
+  bool keeps_near(const Key& name) const;     // One that overlaps it.
   bool frees_earlier(const Key& name) const;  // Whether it may free an overlapping lock from before the run.
   std::vector<LockStep> steps() const;
   bool is_one_lock_above(std::string_view key) const;  // That it keeps.

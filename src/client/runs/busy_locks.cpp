@@ -20,10 +20,13 @@ void BusyLocks::begin_run() {
 
 bool BusyLocks::is_awaited(const Key& name) const { return std::ranges::count(taken_, name) > 0; }
 
-bool BusyLocks::must_await(const Lock& lock) {
+bool BusyLocks::must_await(const Lock& lock, bool is_hopeful) {
   return std::ranges::any_of(lock.names, [&](const Key& name) {
-    return is_awaited(name) || awaited_.lessen(name.bytes) ||
-           (lock.timeout == 0ms && polled_.lessen(name.depth() > 0 ? name.parent_bytes() : name.bytes));
+    if (is_awaited(name)) return true;
+    const bool was_busy =
+        awaited_.lessen(name.bytes) ||
+        (lock.timeout == 0ms && polled_.lessen(name.depth() > 0 ? name.parent_bytes() : name.bytes));
+    return was_busy && !is_hopeful;
   });
 }
 
@@ -62,6 +65,10 @@ void BusyLocks::on_refused(const ClaimedLock& lock, const AssumedLocks& calls, b
 
 void BusyLocks::on_taken(const Key& name) {
   taken_.push_back(name);
+  on_seen_busy(name);
+}
+
+void BusyLocks::on_seen_busy(const Key& name) {
   if (!awaited_.has(name.bytes)) awaited_.raise(name.bytes, kWaitsAfterLongHold);
 }
 

@@ -9,7 +9,7 @@ namespace larch::client {
 class BusyLocks {
  public:
   void begin_run();
-  bool must_await(const Lock& lock);
+  bool must_await(const Lock& lock, bool is_hopeful);
   bool should_claim_first(const Key& name);
   bool is_busy(const Key& name) const { return busy_.has(name.bytes) || suspected_.has(name.bytes); }
   bool is_awaited(const Key& name) const;  // By the next try.
@@ -18,6 +18,8 @@ class BusyLocks {
   // `is_new`: its name has a new record's number, so the next try will ask for another.
   void on_refused(const ClaimedLock& lock, const AssumedLocks& calls, bool is_new);
   void on_taken(const Key& name);  // As a claim has found.
+  void on_seen_busy(const Key& name);
+  void on_seen_free(const Key& name) { std::erase(taken_, name); }
 
  private:
   void suspect(const Key& name);

@@ -76,6 +76,7 @@ struct Run::State {
   void note_change();
   void note_set(const Set& set);
   bool opens_record(const Read& read) const;
+  bool assume(const Lock& lock);
   bool is_probably_lost() const;
   Next commit();
   Next on_applied(Result verdict);
@@ -143,6 +144,17 @@ void Run::State::note_repeat(const Read& read) {
 bool Run::State::opens_record(const Read& read) const {
   return transaction.reads().empty() && !transaction.has_writes() && transaction.level() == 0 &&
          tries.lost == 0 && now.busy_lock.empty() && now.locks.is_one_lock_above(cache::nearby_start(read));
+}
+
+bool Run::State::assume(const Lock& lock) {
+  if (!now.locks.lock(lock)) return false;
+  const size_t known = transaction.reads().locks().size();
+  transaction.on_lock(lock);
+  const bool is_first = transaction.reads().locks().size() > known;
+  for (const Key& name : lock.names) {
+    if (tries.lost == 0 && is_first && busy_locks.should_claim_first(name)) now.busy_lock = name;
+  }
+  return true;
 }
 
 bool Run::State::is_probably_lost() const {
@@ -336,18 +348,30 @@ void Run::begin_level() { state_->transaction.begin_level(); }
 void Run::commit_level() { state_->transaction.commit_level(); }
 void Run::roll_back(size_t level) { state_->transaction.roll_back(level); }
 
-bool Run::lock(const Lock& lock) {
+bool Run::lock(const Lock& lock, bool is_hopeful) {
   State& state = *state_;
   LARCH_CHECK(state.stage == State::Stage::running);
-  if (state.busy_locks.must_await(lock) || !state.now.locks.lock(lock)) return false;
-  const size_t known = state.transaction.reads().locks().size();
-  state.transaction.on_lock(lock);
-  const bool is_first = state.transaction.reads().locks().size() > known;
-  for (const Key& name : lock.names) {
-    if (state.tries.lost == 0 && is_first && state.busy_locks.should_claim_first(name))
-      state.now.busy_lock = name;
+  return !state.busy_locks.must_await(lock, is_hopeful) && state.assume(lock);
+}
+
+std::optional<Command> Run::look_at(const Lock& lock) {
+  // The lock table would let a holder of those pass its queue.
+  const auto is_near_own = [this](const Key& name) { return state_->now.locks.keeps_near(name); };
+  Command test = Commit{.locks = {BriefLock{lock}}, .keeps_turn = {true}, .leaves_warnings = {true}};
+  if (!is_valid(test) || std::ranges::any_of(lock.names, is_near_own)) return std::nullopt;
+  // Like any input, it is of no use unless what the try has assumed was true by then.
+  before_clock(client::ClockReadings::kShowsNoTime);
+  return test;
+}
+
+Run::Look Run::on_looked(const Lock& lock, const Result& result) {
+  if (result.status == Status::conflict && result.number == kLockIsTaken && result.flag) {
+    state_->busy_locks.on_seen_busy(lock.names.front());
+    return Look::busy;
   }
-  return true;
+  if (!result.ok()) return Look::unclear;
+  for (const Key& name : lock.names) state_->busy_locks.on_seen_free(name);
+  return state_->assume(lock) ? Look::granted : Look::unclear;
 }
 
 bool Run::unlock(const Unlock& unlock) {

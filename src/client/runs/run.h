@@ -77,7 +77,13 @@ class Run {
 
   // True: it is granted, with no warning and no fencing number. False: end the run, and then await this call
   // with its whole timeout, since an earlier try found it taken, or it is invalid, or the run has no room.
-  [[nodiscard]] bool lock(const Lock& lock);
+  // `is_hopeful`: only this run's own tries count.
+  [[nodiscard]] bool lock(const Lock& lock, bool is_hopeful = false);
+  // Or, for such a call that doesn't wait, when all that the try has yet to apply is an open transaction's.
+  // Execute this, which takes nothing, and pass on its result. With `busy`, the call has failed in the run.
+  enum class Look : uint8_t { granted, busy, unclear };
+  std::optional<Command> look_at(const Lock& lock);
+  Look on_looked(const Lock& lock, const Result& result);
   // Also of locks from before the run. False: end the run, and then make the call.
   [[nodiscard]] bool unlock(const Unlock& unlock);
   [[nodiscard]] bool unlock_all();

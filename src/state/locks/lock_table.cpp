@@ -273,6 +273,11 @@ bool LockTable::can_grant(SessionId session, const Lock& request, bool after_unl
          (leaves_warnings || !warns(request) || planted(Bug::swallow_warning));
 }
 
+bool LockTable::would_wait(SessionId session, const Lock& request) const {
+  return waits_.first_held_up({request.mode, holds_.of(session)}, request.names) &&
+         !exceeded_limit(session, sorted(request), Limits::usual);
+}
+
 Fence LockTable::take(SessionId session, Lock request, ClusterTime now) {
   std::ranges::sort(request.names);
   touched_.push_back(session);

@@ -46,6 +46,7 @@ class LockTable final : public Locks {
   // that it is to hear.
   bool can_grant(SessionId session, const Lock& request, bool after_unlock,
                  bool leaves_warnings = false) const;
+  bool would_wait(SessionId session, const Lock& request) const;  // As a call of its own.
   Fence take(SessionId session, Lock request, ClusterTime now);
   // Whether it will be granted at once and with no warning, whatever comes first, so long as that asks for no
   // conflicting lock, and for none in this session. See kBytesAheadOfSureLock.

@@ -141,7 +141,10 @@ std::optional<Result> apply(Tables& tables, SessionId session, Commit&& commit, 
     commit.locks.clear();
   } else if (blocked != nullptr) {
     if (planted(Bug::unlock_though_refused)) tables.locks->unlock_all(session, Freeing::unlocked);
-    return conflict("a lock that the transaction takes is not free", blocked->names.front(), kLockIsTaken);
+    Result taken =
+        conflict("a lock that the transaction takes is not free", blocked->names.front(), kLockIsTaken);
+    taken.flag = commit.leaves_warnings.value && tables.locks->table()->would_wait(session, *blocked);
+    return taken;
   }
   if (planted(Bug::trust_guesses)) commit.guesses.clear();
 

@@ -1,10 +1,11 @@
 """How long a LOCK waits, and how long it makes others wait."""
 
+import re
+
 from gtm_runs import outcomes, with_runs
-from known_issues import known_issue, promised
+from test_gtm_library import await_waiter
 
 
-@known_issue("a run can't assume that a LOCK fails, so such transactions are awaited, and crowd out others")
 def test_a_transaction_that_only_tries_a_busy_lock_keeps_its_header_for_no_round_trips(make_directory):
     gtm = with_runs(make_directory)
     make_directory(agent=1).mumps().run("lock +^TASK")
@@ -12,4 +13,40 @@ def test_a_transaction_that_only_tries_a_busy_lock_keeps_its_header_for_no_round
     m.run("set ^APPT=0")
     assert m.run("for i=1:1:20 tstart () lock +^APPT:30 set ^APPT=^APPT+1 lock -^APPT,+^TASK:0 "
                  "tcommit  hang 0 write:i=20 $test,^APPT") == "020"
-    promised(outcomes(gtm)["awaited"] < 20, outcomes(gtm))
+    assert outcomes(gtm)["awaited"] < 20, outcomes(gtm)
+
+
+def test_a_run_that_has_found_a_name_busy_gets_it_once_it_is_free(gtm):
+    m, other = gtm.mumps(), gtm.mumps()
+    for expected in "0101":
+        other.run("lock +^TASK" if expected == "0" else "lock")
+        assert m.run('set said="" for i=1:1:5 set ^N=i tstart () lock +^TASK:0 set said=said_$test '
+                     "lock:$test -^TASK tcommit  write:i=5 said") == 5 * expected
+
+
+def test_a_name_that_is_only_taken_under_another_is_never_busy_for_that_ones_holder(make_directory):
+    m, other = make_directory().mumps(), make_directory("--no-runs", agent=1).mumps()
+    other.start("for  lock +(^APPT,^TASK) hang $random(4)/1000 lock  hang $random(4)/1000")
+    assert m.run("for i=1:1:500 tstart () lock +^APPT,+^TASK:0 set got=$test,^APPT=i tcommit  lock  "
+                 "write:'got i,\" \" hang .001") == ""
+
+
+def test_a_transaction_queues_once_for_all_the_names_of_the_one_before(cluster, make_directory):
+    gtm, other = with_runs(make_directory), make_directory(agent=1).mumps()
+    m = gtm.mumps()
+    m.run("set ^FILE=0")
+    other.run("for i=1:1:6 lock +^FILE(i)")
+    m.start('tstart () xecute "for i=1:1:6 lock +^FILE(i) set ^FILE(i)=1 lock -^FILE(i)" tcommit')
+    await_waiter(cluster, "^FILE(1)")
+    assert other.run("lock") + m.result() == ""
+    assert len(re.findall("uncuttable .* cause=lock", (gtm.folder / "runs.log").read_text())) == 1
+
+
+def test_a_transaction_takes_no_inner_name_ahead_of_its_outer_one(cluster, gtm):
+    m, other = gtm.mumps(), gtm.mumps()
+    m.run("set ^APPT=0")
+    other.run("lock +^TASK")
+    m.start("tstart () lock +^APPT,+^TASK set ^APPT=1 tcommit")
+    await_waiter(cluster, "^TASK")
+    assert cluster.listing("locks", "^APPT")  # It waits for that too, or has it.
+    assert other.run("lock") + m.result() == ""

@@ -432,6 +432,25 @@ TEST(Commit, TakesAndDropsItsLocksOnlyIfAllElseApplies) {
   EXPECT_EQ(driver.status(other, within(0ms, kept)), Status::lock_timeout);
 }
 
+TEST(Commit, SaysThatANameIsBusyOnlyIfACallWouldWaitForIt) {
+  Driver driver({.max_locks = 2});
+  driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
+  Client holder = driver.open();
+  Client asker = driver.open();
+  const auto look_at = [&](const char* name, bool is_new) {
+    return driver.call(asker,
+                       Commit{.locks = {BriefLock{exclusive(Key::of(name))}}, .leaves_warnings = {is_new}});
+  };
+  ASSERT_TRUE(driver.call(holder, exclusive(Key::of("A"))).ok());
+  EXPECT_TRUE(look_at("A", true).flag);
+  EXPECT_FALSE(look_at("A", false).flag);
+  EXPECT_TRUE(look_at("FREE", true).ok());
+  ASSERT_TRUE(driver.call(holder, exclusive(Key::of("B"))).ok());
+  const Result beyond_limit = look_at("FREE", true);
+  EXPECT_EQ(beyond_limit.status, Status::conflict);
+  EXPECT_FALSE(beyond_limit.flag);
+}
+
 TEST(Commit, ThatUnlocksAndLocksAgainDoesNotPassAWaiter) {
   Replica replica;
   Client other = replica.driver.open();

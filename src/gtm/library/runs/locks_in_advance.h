@@ -20,6 +20,7 @@ class LocksInAdvance {
   // All or none, so that it closes no cycle. The transaction's time limit may be 0, for none.
   bool take(Duration time_limit);
 
+  bool has_any() const { return !held_.empty(); }
   bool has(const Key& name) const { return held_.contains(name); }
   std::vector<Key> all_but(const std::set<Key>& kept) const;
   void on_handed_over() { held_.clear(); }  // To the program, or to a run that has freed them.

@@ -367,6 +367,21 @@ std::optional<Result> Runs::exchange(std::vector<larch::Call> calls) {
   return answer;
 }
 
+// Else the transaction would be awaited, and hold its other locks for many trips.
+Run::Look Runs::look_at(const Lock& lock) {
+  std::optional<Command> test = run_.look_at(lock);
+  if (!test) return Run::Look::unclear;
+  const Instant began = BootClock::now();
+  const std::optional<Result> result = [&] {
+    const Tally::Wait wait(tally_);
+    return process_.exchange({*std::move(test)}, in_outage(process_));
+  }();
+  try_.transaction_waited += BootClock::now() - began;
+  try_.overdue = "lock";  // The next transaction will probably have to be alone too.
+  if (!result) fall_back(1, "outage");
+  return result ? run_.on_looked(lock, *result) : Run::Look::unclear;
+}
+
 void Runs::send(std::vector<larch::Call> calls) {
   for (larch::Call& call : calls) process_.send(std::move(call));
 }

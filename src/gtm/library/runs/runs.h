@@ -40,8 +40,8 @@ class Runs final : rewind::Owner, Speculation {
 
   Result read(const Read& read, bool may_begin);  // Only then does it throw Leave outside a run.
   Result update(Update update);
-  // Each is false unless a run has taken the call. Then none is open.
-  bool lock(const std::vector<Key>& names, Duration timeout);
+  // Each is false or none unless a run has taken the call. Then none is open.
+  std::optional<Status> lock(const std::vector<Key>& names, Duration timeout);
   bool unlock(const std::vector<Key>& names);
   void give_back(const std::vector<Key>& names);  // As Process::give_back. It throws nothing.
 
@@ -96,6 +96,7 @@ class Runs final : rewind::Owner, Speculation {
     std::string_view overdue;        // Why it would have been cut, but for a transaction.
     bool has_changed = false;        // A node, or a lock from before it.
     std::set<Key> kept;              // The names that it has locked, and not unlocked.
+    std::vector<Key> outer;          // Of the last transaction's first LOCK that would have waited.
     bool has_locked = false;
     bool has_acted = false;  // It has written, locked or unlocked.
   };
@@ -127,6 +128,7 @@ class Runs final : rewind::Owner, Speculation {
 
   Result read_uncached(const Read& read, bool may_begin);
   Result read_in_run(const Read& read);
+  Run::Look look_at(const Lock& lock);
   Result increment(Increment increment);
   std::optional<Result> end(std::string_view cause, std::optional<Increment> last = {});
   std::optional<Result> exchange(std::vector<larch::Call> calls);

@@ -107,23 +107,40 @@ Result Runs::apply(Atomic group) {
   return process_.execute(std::move(group));
 }
 
-bool Runs::lock(const std::vector<Key>& names, Duration timeout) {
+std::optional<Status> Runs::lock(const std::vector<Key>& names, Duration timeout) {
   check_failure();
-  if (!is_open()) return false;
+  if (!is_open()) return std::nullopt;
   Lock lacking{.names = names, .timeout = timeout > 0s ? Timeout() : Timeout(0ms)};
   std::erase_if(lacking.names, [this](const Key& name) { return advance_.has(name); });
-  if (!lacking.names.empty() && !run_.lock(lacking)) {
+  const auto is_uncuttable = [this] {
+    return is_in_transaction_() && owed_ == Owed::nothing && !drill_.dooms_try();
+  };
+  // Whoever had its other names has probably freed them with the one that it has queued for.
+  const bool is_hopeful = timeout > 0s && advance_.has_any();
+  Run::Look look =
+      lacking.names.empty() || run_.lock(lacking, is_hopeful) ? Run::Look::granted : Run::Look::unclear;
+  if (look == Run::Look::unclear && timeout <= 0s && try_.is_alone && is_uncuttable())
+    look = look_at(lacking);
+  if (look == Run::Look::busy) return Status::lock_timeout;
+  if (look == Run::Look::unclear) {
     // A timer that the transaction has set wouldn't ring in a wait ahead of it.
     const bool may_wait_ahead = timeout_time() == try_.timeout_at_transaction;
-    if (is_in_transaction_() && owed_ == Owed::nothing && !drill_.dooms_try())
-      stop_before_transaction("lock", may_wait_ahead && advance_.want(names, timeout), names.front());
+    if (is_uncuttable()) {
+      // With only an inner name, it would be in the way of whoever has the outer one.
+      std::vector<Key> wanted = try_.outer;
+      wanted.insert(wanted.end(), names.begin(), names.end());
+      const bool may_run_alone =
+          timeout > 0s ? may_wait_ahead && advance_.want(wanted, timeout) : !try_.is_alone;
+      stop_before_transaction("lock", may_run_alone, names.front());
+    }
     cut("lock");
-    return false;
+    return std::nullopt;
   }
   try_.kept.insert(names.begin(), names.end());
   try_.has_locked = true;
+  if (timeout > 0s && try_.outer.empty() && is_in_transaction_()) try_.outer = names;
   after_spared_wait();
-  return true;
+  return Status::ok;
 }
 
 bool Runs::unlock(const std::vector<Key>& names) {

@@ -44,6 +44,7 @@ void Runs::before_transaction(bool can_restart) {
   if (is_open()) {
     try_.is_alone = is_first_call();
     ++try_.transactions;
+    try_.outer.clear();
     try_.transaction_began = BootClock::now();
     try_.transaction_waited = {};
     try_.timeout_at_transaction = timeout_time();
@@ -96,7 +97,7 @@ bool Runs::can_put_off(Cause cause) {
   if (cause == Cause::deadline ? is_guarding() : holds_signals()) return true;
   const Duration age = now - try_.transaction_began;
   if (cause == Cause::signal || !try_.is_alone) return age < kLongestTransaction;
-  return (!run_.has_assumed() && advance_.all_but({}).empty()) ||
+  return (!run_.has_assumed() && !advance_.has_any()) ||
          (age - try_.transaction_waited < kLongestTransaction && age < kLongestColdTransaction);
 }
 

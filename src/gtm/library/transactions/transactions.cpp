@@ -370,6 +370,9 @@ Result Transactions::ask(const Read& read) {
 
 Result Transactions::read(const Read& read, bool may_begin_run) {
   if (claim_) take_turn();
+  // The program may be waiting for a write.
+  if (shared_.reads().has_brought() && BootClock::now() >= began_ + kLongestClaim)
+    shared_.reads().forget_brought();
   if (!guessed_claim_.empty()) grow_turn(reach_of(read));
   Result result = is_awaited() ? shared_.read(read, std::bind_front(&Transactions::ask, this),
                                               std::bind_front(&Process::edge_of, &process_))
@@ -406,15 +409,21 @@ Result Transactions::update(Update update) {
 
 Result Transactions::lock(const std::vector<Key>& names, const LockWait& wait) {
   const Duration timeout = lock_time_left();
-  if (!process_.foresees_refusal(Lock{names}) && runs_.lock(names, timeout)) return {};
+  const auto end_timeout = [this] {
+    process_.cancel_lock_timer();
+    process_.interpreter().out_of_time() = 1;
+  };
+  if (const auto status =
+          process_.foresees_refusal(Lock{names}) ? std::nullopt : runs_.lock(names, timeout)) {
+    if (status == Status::lock_timeout) end_timeout();
+    return {*status};
+  }
   if (!is_open()) return process_.lock(names, LockMode::exclusive, wait);
   const Instant asked = BootClock::now();
   const bool is_timed = timeout > 0s && timeout != Duration::max();
-  if (is_timed && lost_.has_waited_for(names)) {
-    process_.cancel_lock_timer();
-    process_.interpreter().out_of_time() = 1;
-  }
+  if (is_timed && lost_.has_waited_for(names)) end_timeout();
   Result result = unseen_locks_.lock(names, wait);
+  shared_.reads().forget_brought();  // Those answers may be from the middle of the last holder's work.
   if (is_timed && !result.ok() && wait.has_timed_out()) lost_.on_lock_timeout(names);
   // The last holder has probably changed what this try read. To go on would only hold up the others.
   if (!shared_.reads().empty() && BootClock::now() - asked >= kLongWait) owes_check_ = true;
@@ -449,11 +458,13 @@ void Transactions::intercept_commands() {
   const Hook before_wait = [this](Call&) {
     if (!is_open() || process_.is_forked()) return;
     const SignalsPostponed postponed;
+    shared_.reads().forget_brought();
     unseen_locks_.before_wait();
   };
   engine.before("fork", [this](Call&) {
     if (std::exchange(is_starting_job_, false) || !is_open() || process_.is_forked()) return;
     const SignalsPostponed postponed;
+    shared_.reads().forget_brought();
     unseen_locks_.give_back();
   });
   interpreter.before(Operation::job, [this](Call&) { is_starting_job_ = true; });
