@@ -115,6 +115,7 @@ constexpr std::string_view kProgram = R"M(probe
  do &probe.next("horolog call_out") set i=$horolog do &probe.next("")
  do &probe.next("max_time call_out") set i=$zmaxtptime do &probe.next("")
  do &probe.next("in_interrupt call_out") set i=$zininterrupt do &probe.next("")
+ do &probe.next("ecode call_out") set i=$ecode do &probe.next("")
  do &probe.next("set_special call_out") set $ztimeout=-1 do &probe.next("")
  do &probe.next("!zgoto_level call_out") zgoto 1 do &probe.next("")
  do &probe.next("!zgoto_label call_out") zgoto 1:probe do &probe.next("")

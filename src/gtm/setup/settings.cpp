@@ -42,6 +42,7 @@ void for_each_number(auto& layout, const auto& visit) {
   visit(layout.horolog_special);
   visit(layout.max_time_special);
   visit(layout.in_interrupt_special);
+  visit(layout.ecode_special);
   for (auto* offset :
        {&layout.transaction_level, &layout.out_of_time, &layout.event, &layout.job, &layout.lock_timer,
         &layout.local_names, &layout.local_locks, &layout.serve_event, &layout.frame, &layout.restarts,

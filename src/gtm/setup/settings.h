@@ -103,6 +103,7 @@ struct Layout {
   int horolog_special = 0;         // And $HOROLOG.
   int max_time_special = 0;        // And $ZMAXTPTIME.
   int in_interrupt_special = 0;    // And $ZININTERRUPT.
+  int ecode_special = 0;           // And $ECODE.
   size_t api_handler = 0;          // The function that catches errors in YottaDB's C API.
   size_t error_code = 0;           // Of the error that is being raised.
   size_t error_frame = 0;          // Null unless an $ETRAP is at work, in which the engine refuses a restart.

@@ -42,6 +42,28 @@ def test_an_answer_that_came_with_a_turn_is_not_mixed_with_a_later_one(pair):
     assert m.run("") == "100"
 
 
+def test_a_later_try_reads_nothing_from_before_its_lock(cluster, pair):
+    m, other = pair
+    m.run("set (^WARD,^STORE)=50")
+    assert m.run("tstart () set x=$get(^A) lock +^L set sum=^WARD+^STORE lock -^L "
+                 f"{WAIT} trestart:'$trestart  trollback  write sum") == ""
+    other.run("lock +^L set ^STORE=40")
+    m.start("")
+    await_waiter(cluster, "^L")
+    other.run("set ^WARD=60 lock")
+    assert m.result() == "100"
+
+
+@pytest.mark.parametrize("pause", ["hang .01", ""])
+def test_a_later_try_that_polls_a_node_sees_it_change(pair, pause):
+    m, other = pair
+    assert m.run("tstart () set x=$get(^GO) trestart:'$trestart  write:$trestart=1 ! read:$trestart=1 go "
+                 f'xecute "for  quit:$get(^GO)  {pause}" tcommit  write 1') == ""
+    m.start("")
+    other.run("set ^GO=1")
+    assert m.result(within=30) == "1"
+
+
 def start_writer(m, other):
     other.start("for  set x=$increment(^N) hang .002")
     wait_for(lambda: m.run("write $data(^N)") == "1")
@@ -153,6 +175,21 @@ def test_a_try_that_has_left_its_handler_restarts_as_any_other(either, handled):
     assert m.run(f"tstart () set ward=^WARD {handled} {WAIT} set sum=ward+^STORE trollback  write sum") == ""
     other.run("tstart () set ^WARD=0,^STORE=100 tcommit")
     assert m.run("") == "100"
+
+
+@pytest.mark.parametrize("trap", ['$etrap="do clear"', '$etrap="do clear quit"', '$etrap="goto clear"',
+                                  '$ztrap="goto clear"', '$ztrap="zgoto "_$zlevel_":clear"'])
+def test_no_later_call_is_taken_for_a_handler_that_has_ended(either, trap):
+    (either.folder / "handle.m").write_text(f"""\
+fail new {trap[:6]} set {trap} if 1/0
+clear set $ecode="" quit
+add set ward=^WARD {WAIT} set sum=ward+^STORE quit
+""")
+    m, other = either.mumps(), either.mumps()
+    for add in "do add^handle", f"set ward=^WARD {WAIT} set sum=ward+^STORE":
+        assert m.run(f"set (^WARD,^STORE)=50 tstart () do fail^handle {add} trollback  write sum") == ""
+        other.run("tstart () set ^WARD=0,^STORE=100 tcommit")
+        assert m.run("") == "100"
 
 
 def handle_half_of_a_transfer(gtm, trap, event):

@@ -125,10 +125,12 @@ void on_operation(Probe& probe, size_t entry, Call& call) {
     name.erase(0, 1);
     call.skip();
   }
-  if (name == "horolog") probe.found.horolog_special = call.argument<int>(0);
-  if (name == "max_time") probe.found.max_time_special = call.argument<int>(0);
-  if (name == "in_interrupt") probe.found.in_interrupt_special = call.argument<int>(0);
-  if (name == "-" || name == "horolog" || name == "max_time" || name == "in_interrupt") return;
+  const std::map<std::string, int Layout::*> specials{{"horolog", &Layout::horolog_special},
+                                                      {"max_time", &Layout::max_time_special},
+                                                      {"in_interrupt", &Layout::in_interrupt_special},
+                                                      {"ecode", &Layout::ecode_special}};
+  if (specials.contains(name)) probe.found.*specials.at(name) = call.argument<int>(0);
+  if (name == "-" || specials.contains(name)) return;
   if (name == "add_lock") probe.found.no_timeout = call.argument<Value*>(0)->high_digits();
   if (name == "set_special") probe.found.timeout_special = call.argument<int>(0);
   if (name == "get_special") probe.found.level_special = call.argument<int>(0);

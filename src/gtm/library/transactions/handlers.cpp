@@ -4,6 +4,7 @@
 
 #include "gtm/library/engine/errors.h"
 #include "gtm/library/guards/interrupts.h"
+#include "gtm/library/rewind/rewind.h"
 
 namespace larch::gtm {
 
@@ -11,13 +12,20 @@ void Handlers::intercept() {
   interpreter_.engine().before(interpreter_.engine().long_jump(), [this](Call& call) {
     if (call.argument<int>(1) == 1) on_jump();  // Other jumps stay within the engine.
   });
-  for (const Operation operation : {Operation::zgoto_level, Operation::zgoto_label})
-    interpreter_.before(operation, [this](Call&) { try_.has_no_end |= may_be_running(); });
+  interpreter_.before(Operation::zgoto_level, [this](Call& call) { on_zgoto(call.argument<int>(0)); });
+  interpreter_.before(Operation::zgoto_label, [this](Call& call) { on_zgoto(call.argument<int>(3)); });
+  rewind::keep_values(try_);  // The engine's table is rewound too.
+  watch_.emplace(interpreter_, [this](Call&) { on_operation(); });
 }
 
 void Handlers::begin_transaction() {
   begin_try();
   first_level_ = interpreter_.level();
+}
+
+void Handlers::begin_try() {
+  leave();
+  try_ = {};
 }
 
 void Handlers::on_jump() {
@@ -32,22 +40,50 @@ void Handlers::on_jump() {
   }
   const bool returns = is(kTimeoutCode) && timeout_resumes();
   const int level = interpreter_.level() + (returns ? 1 : 0);
+  // An $ETRAP that has cleared its error and reached its end leaves that frame by one more jump.
+  const bool is_event = is(kTimeoutCode) || std::ranges::any_of(kEventCodes, is);
+  if (level < try_.level && !is_event && special(interpreter_.layout().ecode_special).size == 0)
+    return leave();
+  if (try_.level == 0) watch_->set(true);
   if (try_.level == 0 || level < try_.level) try_.level = level;
   // The engine doesn't survive a restart once a handler has run in the TSTART's own frame.
-  try_.has_no_end |=
-      !returns && (level <= first_level_ || is(kTimeoutCode) || std::ranges::any_of(kEventCodes, is));
+  try_.has_no_end |= !returns && (level <= first_level_ || is_event);
+}
+
+// The handler may go on at that level.
+void Handlers::on_zgoto(int level) {
+  if (!may_be_running()) return;
+  const int target = level < 0 ? interpreter_.level() + level : level;
+  try_.has_no_end |= try_.level == 0 || target <= first_level_ || is_in_interrupt();
+  if (!try_.has_no_end) try_.level = std::min(try_.level, target);
+}
+
+// By its next read, the program could be as deep again in another call.
+void Handlers::on_operation() {
+  if (try_.level == 0 || interpreter_.frame() == try_.frame) return;
+  try_.frame = interpreter_.frame();
+  if (try_.has_no_end || interpreter_.transaction_level() == 0 || interpreter_.level() < try_.level) leave();
+}
+
+void Handlers::leave() {
+  try_.frame = 0;
+  if (std::exchange(try_.level, 0) != 0) watch_->set(false);
+}
+
+Value Handlers::special(int name) const {
+  Value value{};
+  interpreter_.original<void(int, Value*)>(Operation::get_special)(name, &value);
+  return value;
+}
+
+bool Handlers::is_in_interrupt() const {
+  return try_.has_interrupt && special(interpreter_.layout().in_interrupt_special).magnitude() != 0;
 }
 
 bool Handlers::may_be_running() {
   if (!try_.has_trapped) return false;
-  if (try_.has_no_end || interpreter_.is_in_trap()) return true;
-  if (try_.level != 0 && interpreter_.level() >= try_.level) return true;
-  try_.level = 0;
-  if (!try_.has_interrupt) return false;
-  Value flag{};
-  interpreter_.original<void(int, Value*)>(Operation::get_special)(interpreter_.layout().in_interrupt_special,
-                                                                   &flag);
-  return flag.magnitude() != 0;
+  on_operation();
+  return try_.has_no_end || interpreter_.is_in_trap() || try_.level != 0 || is_in_interrupt();
 }
 
 }  // namespace larch::gtm

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "gtm/library/engine/interpreter.h"
+#include <optional>
+
+#include "gtm/library/engine/operation_watch.h"
 
 namespace larch::gtm {
 
@@ -11,7 +13,7 @@ class Handlers {
 
   void intercept();  // It must outlast the engine.
   void begin_transaction();
-  void begin_try() { try_ = {}; }
+  void begin_try();
 
   bool have_any_run() const { return try_.has_trapped; }
   bool may_be_running();
@@ -22,12 +24,19 @@ class Handlers {
     bool has_no_end = false;     // That anything would show.
     bool has_interrupt = false;  // A job interrupt.
     int level = 0;               // From this $ZLEVEL on, code may be a handler's.
+    uintptr_t frame = 0;         // The last that was seen there.
   };
 
   void on_jump();
+  void on_zgoto(int level);
+  void on_operation();
+  void leave();
+  Value special(int name) const;
+  bool is_in_interrupt() const;
 
   const Interpreter& interpreter_;
-  int first_level_ = 0;  // Of the TSTART.
+  int first_level_ = 0;                  // Of the TSTART.
+  std::optional<OperationWatch> watch_;  // On while there is such a level.
   Try try_;
 };
 
