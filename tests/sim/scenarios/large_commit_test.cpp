@@ -35,6 +35,17 @@ TEST_P(LargeCommit, APurgeSparesLaterWritesThoughItsLeaderDies) {
 }
 
 TEST_P(LargeCommit, IncrementsThatWereWorkedOutAheadLoseNoOthers) {
+  Caller& counter = open(0);
+  const std::vector<Update> updates = of_all_nodes<Increment>().updates;
+  ASSERT_TRUE(call(counter, CommitPart{0, kMaxAtomicBytes, updates}).ok());
+  ASSERT_TRUE(call(open(1), Update(Increment{node(1)})).ok());
+  const auto verdict = std::make_shared<std::optional<Result>>();
+  counter.commit({.parts = 1, .cover = {Span::subtree(Key::of("E"))}}, {.updates = updates}, into(verdict));
+  ASSERT_TRUE(await(verdict).ok());
+  EXPECT_EQ(value_of(node(1)), "2");
+}
+
+TEST_P(LargeCommit, ThreeThatIncrementTheSameNodesAllCount) {
   const std::array programs{&program_at(0), &program_at(1), &program_at(0)};
   std::vector<Pending> commits;
   commits.reserve(programs.size());
