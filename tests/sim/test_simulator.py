@@ -97,7 +97,7 @@ STORIES = {
     "tell_behind_unlogged": ("ADepositComesAfterAWriteAfterWhichItWasReadAsAbsent", "stale or wrong read"),
     "write_past_claim": ("ASlowFourthTrySucceedsAmongPlainIncrementsAndOthersPass", "the fourth try failed"),
     "write_under_purge": ("APurgeSparesLaterWritesThoughItsLeaderDies", "stale or wrong read"),
-    "keep_outdated_sums": ("IncrementsThatWereWorkedOutAheadLoseNoOthers", "stale or wrong read"),
+    "keep_outdated_sums": ("IncrementsThatWereWorkedOutAheadLoseNoOthers", "the feed keeps is wrong"),
     "relock_past_waiter": ("ALoopOfUnlockAndRelockLetsAWaiterIn", "the waiter was passed"),
     "unlock_though_refused": ("ARefusedRunsUnlockGrantsNothing", "a refused run unlocked"),
     "swallow_warning": ("NoWarningIsSwallowed", "had no warning"),

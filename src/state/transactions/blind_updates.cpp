@@ -31,7 +31,7 @@ void BlindUpdates::load_progress(const Rows& rows) {
   rows.for_each<RowKey, std::string>(Table::outdated_spans, [this](RowKey key, std::string begin) {
     if (key.hidden == hidden_) outdated_.emplace(std::move(key.end), std::move(begin));
   });
-  output_ = rows.find<size_t>(Table::blind_output, hidden_).value_or(0);
+  progress_ = rows.find<Progress>(Table::blind_output, hidden_).value_or(Progress{});
 }
 
 size_t BlindUpdates::count_in(const std::vector<Span>& spans, size_t most) const {
@@ -45,37 +45,46 @@ size_t BlindUpdates::count_in(const std::vector<Span>& spans, size_t most) const
   return count;
 }
 
-void BlindUpdates::outdate(const Span& written) {
+bool BlindUpdates::outdate(const Span& written) {
   const auto first = by_node_.lower_bound(written.begin);
-  if (!are_worked_ahead() || first == by_node_.end() || first->first >= written.end) return;
+  if (!are_worked_ahead() || first == by_node_.end() || first->first >= written.end) return false;
   Span span{first->first, written.end};
-  if (outdated_.size() >= kStepsOfSpans * options_.commit_step.nodes) span = Span::subtree({});
   for (auto met = outdated_.upper_bound(span.begin); met != outdated_.end() && met->second < span.end;) {
-    if (met->second <= span.begin && span.end <= met->first) return;
+    if (met->second <= span.begin && span.end <= met->first) return false;
     span = {std::min(span.begin, met->second), std::max(span.end, met->first)};
     ledger_.erase(Table::outdated_spans, RowKey{hidden_, met->first});
     met = outdated_.erase(met);
   }
   ledger_.insert(Table::outdated_spans, RowKey{hidden_, span.end}, span.begin);
   outdated_.emplace(std::move(span.end), std::move(span.begin));
+  return true;
 }
 
+void BlindUpdates::join_if_scattered() {
+  if (outdated_.size() >= kStepsOfSpans * options_.commit_step.nodes) outdate(Span::subtree({}));
+}
+
+// It goes round, or one busy node with very many updates could take every budget.
 void BlindUpdates::work_out(Reader& tree, Budget budget, std::string_view end) {
   Budget used;
-  for (; !outdated_.empty(); outdated_.erase(outdated_.begin())) {
-    const RowKey row{hidden_, outdated_.begin()->first};
-    auto node = by_node_.lower_bound(outdated_.begin()->second);
+  for (size_t spans = outdated_.size(); spans > 0; --spans) {
+    auto span = outdated_.upper_bound(progress_.position);
+    if (span == outdated_.end()) span = outdated_.begin();
+    const RowKey row{hidden_, span->first};
+    auto node = by_node_.lower_bound(span->second);
     const auto is_left = [&] { return node != by_node_.end() && node->first < row.end; };
     const absl::Cleanup save = [&] {
-      ledger_.put(Table::blind_output, hidden_, output_);
-      if (!is_left()) return ledger_.erase(Table::outdated_spans, row);
-      outdated_.begin()->second = node->first;
-      ledger_.put(Table::outdated_spans, row, node->first);
+      ledger_.put(Table::blind_output, hidden_, progress_);
+      if (is_left()) return ledger_.put(Table::outdated_spans, row, span->second = node->first);
+      ledger_.erase(Table::outdated_spans, row);
+      outdated_.erase(span);
     };
-    for (; is_left(); ++node, ++used.nodes) {
-      if (used.nodes >= budget.nodes || used.bytes >= budget.bytes || node->first >= end) return;
+    for (; is_left() && node->first < end; ++node, ++used.nodes) {
+      progress_.position = node->first;
+      if (used.nodes >= budget.nodes || used.bytes >= budget.bytes) return;
       used.bytes += work_out(tree, *node);
     }
+    progress_.position = row.end;
   }
 }
 
@@ -91,16 +100,20 @@ size_t BlindUpdates::work_out(Reader& tree, const ByNode::value_type& node) {
     check_output(work += kBytesOfUpdate + size_of(value));
   }
   std::string key = hidden_.bytes + node.first;
-  const size_t output = output_ - std::min(output_, size_of(pending_.get(key))) + size_of(value);
+  const size_t output =
+      progress_.output - std::min(progress_.output, size_of(pending_.get(key))) + size_of(value);
   check_output(output);
-  output_ = output;
+  progress_.output = output;
   pending_.put(std::move(key), std::move(value));
   return work;
 }
 
 std::vector<Key> BlindUpdates::first_outdated(size_t most) const {
   std::vector<Key> keys;
-  for (const auto& [end, begin] : outdated_) {
+  auto span = outdated_.upper_bound(progress_.position);
+  for (size_t spans = outdated_.size(); spans > 0; --spans, ++span) {
+    if (span == outdated_.end()) span = outdated_.begin();
+    const auto& [end, begin] = *span;
     for (auto node = by_node_.lower_bound(begin); node != by_node_.end() && node->first < end; ++node) {
       if (keys.size() == most) return keys;
       keys.push_back({node->first});

@@ -32,7 +32,8 @@ class BlindUpdates {
   bool are_worked_ahead() const { return added_ > options_.commit_step.nodes; }
   size_t count_in(const std::vector<Span>& spans, size_t most) const;  // Of the nodes.
 
-  void outdate(const Span& written);
+  bool outdate(const Span& written);  // False if it changes nothing.
+  void join_if_scattered();           // Which outdates all.
   bool are_current() const { return outdated_.empty(); }
   // Those of the outdated nodes that come before `end`, as far as the budget goes. Throws Error at one that
   // can't be, which stays outdated.
@@ -46,6 +47,11 @@ class BlindUpdates {
     std::string end;
     LARCH_FIELDS(hidden, end)
   };
+  struct Progress {
+    size_t output = 0;     // The bytes of the values that are worked out.
+    std::string position;  // Where that work goes on.
+    LARCH_OPEN_FIELDS(output, position)
+  };
 
   // Returns the bytes that it read and wrote.
   size_t work_out(Reader& tree, const ByNode::value_type& node);
@@ -58,7 +64,7 @@ class BlindUpdates {
   size_t added_ = 0;
   // Each span's beginning, by its end. No two overlap.
   absl::btree_map<std::string, std::string> outdated_;
-  size_t output_ = 0;  // The bytes of the values that are worked out.
+  Progress progress_;
 };
 
 }  // namespace larch::state

@@ -159,11 +159,17 @@ void StagedParts::work_ahead(Staged& staged, const std::vector<Update>& added, b
   }
   if (last.empty()) return;
   blind.outdate({std::string(first), std::string(last) + '\0'});
-  try {
-    // Twice a part's, to catch up. Clients send updates by key, so the last node may have more to come.
-    work_out(staged, {2 * std::min(count, options_.commit_step.nodes), 2 * options_.commit_step.bytes}, last);
-  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the node may yet change before the commit.
-  }
+  // Twice a part's, to catch up. Clients send updates by key, so the last node may have more to come.
+  const Budget step = options_.commit_step;
+  try_to_work_out(staged, {2 * std::min(count, step.nodes), 2 * step.bytes}, last);
+}
+
+// Only the commit fails, since the node may yet change.
+bool StagedParts::try_to_work_out(Staged& staged, Budget budget, std::string_view end) try {
+  work_out(staged, budget, end);
+  return true;
+} catch (const Error&) {
+  return false;
 }
 
 void StagedParts::work_out(Staged& staged, Budget budget, std::string_view end) {
@@ -173,6 +179,7 @@ void StagedParts::work_out(Staged& staged, Budget budget, std::string_view end) 
 }
 
 bool StagedParts::work_out_rest(SessionId session) {
+  if (would_hold_up_purge(session)) return false;
   Staged& staged = staged_.at(session);
   work_out(staged, {options_.commit_step.nodes, options_.max_atomic_output});
   return staged.contents.blind.are_current();
@@ -204,12 +211,9 @@ void StagedParts::step() {
   if (!needs_steps()) return;
   const SessionId session = next_to_step()->first;
   Staged& staged = staged_.at(session);
-  try {
-    work_out(staged, options_.commit_step);
-  } catch (const Error&) {
-    staged.turn.value().is_stuck = true;
-    ledger_.put(Table::commit_turns, session, *staged.turn);
-  }
+  if (try_to_work_out(staged, options_.commit_step)) return;
+  staged.turn.value().is_stuck = true;
+  ledger_.put(Table::commit_turns, session, *staged.turn);
 }
 
 bool StagedParts::watches_writes() const {
@@ -220,7 +224,7 @@ bool StagedParts::watches_writes() const {
 // Only for commits that were put off before the writer's own, so no two wait for each other.
 bool StagedParts::holds_back(SessionId writer, const std::vector<Span>& spans) const {
   const auto own = staged_.find(writer);
-  const uint64_t ticket = own != staged_.end() && own->second.turn ? own->second.turn->ticket : UINT64_MAX;
+  const uint64_t ticket = own != staged_.end() ? ticket_of(own->second) : UINT64_MAX;
   const size_t most = options_.most_nodes_outdated;
   return std::ranges::any_of(staged_, [&](const auto& each) {
     const Staged& staged = each.second;
@@ -242,8 +246,30 @@ std::vector<Span> StagedParts::guarded_spans() const {
 void StagedParts::on_written(const std::vector<Span>& spans) {
   if (planted(Bug::keep_outdated_sums)) return;
   for (auto& [session, staged] : staged_) {
-    for (const Span& span : spans) staged.contents.blind.outdate(span);
+    BlindUpdates& blind = staged.contents.blind;
+    bool has_outdated = false;
+    for (const Span& span : spans) has_outdated |= blind.outdate(span);
+    if (!has_outdated) continue;
+    // Once the commit has come, each write makes up for what it outdates, so every step brings it nearer.
+    const Budget step = options_.commit_step;
+    if (!staged.turn) {
+      blind.join_if_scattered();
+    } else if (blind.first_outdated(step.nodes / 2 + 1).size() > step.nodes / 2) {
+      try_to_work_out(staged, {blind.count_in(spans, step.nodes), step.bytes});
+    }
   }
+}
+
+bool StagedParts::would_hold_up_purge(SessionId session) const {
+  const Staged& own = staged_.at(session);
+  const StagedMerges& merges = own.contents.merges;
+  return std::ranges::any_of(staged_, [&](const auto& each) {
+    const KillSet& kills = *each.second.contents.kills;
+    if (ticket_of(each.second) >= ticket_of(own) || kills.size() <= options_.commit_step.nodes) return false;
+    return merges.size() > options_.max_large_merges || std::ranges::any_of(merges, [&](const auto& merge) {
+             return !kills.within(Span::subtree(merge.second.destination), 1).empty();
+           });
+  });
 }
 
 std::vector<Touch> StagedParts::touches_of_commit(SessionId session) const {

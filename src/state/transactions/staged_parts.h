@@ -45,7 +45,8 @@ class StagedParts {
   // A key that they write in those spans, which are apart.
   std::optional<Key> first_within(SessionId session, const std::vector<Span>& spans) const;
 
-  // For a commit, and within a group's limits. Returns whether none is left. Throws as BlindUpdates does.
+  // For a commit, and within a group's limits. False if some is left, or another commit comes first.
+  // Throws as BlindUpdates does.
   bool work_out_rest(SessionId session);
   // The session's commit got `retry`, if it has parts. Steps now work for it, for as long as it comes back.
   void put_off(SessionId session, ClusterTime now);
@@ -106,6 +107,9 @@ class StagedParts {
   static bool is_guarded(const Staged& staged) {
     return staged.turn && staged.contents.blind.are_worked_ahead();
   }
+  static uint64_t ticket_of(const Staged& staged) { return staged.turn ? staged.turn->ticket : UINT64_MAX; }
+  // Whether its merges would be in the way of the purge of a commit that was put off before it.
+  bool would_hold_up_purge(SessionId session) const;
   bool has_room_for(size_t bytes) const;
   Staged& begin(SessionId session, const Key& hidden, size_t bytes_in_all);
   void stage(const Staged& earlier, Update&& update, Row& row);
@@ -113,6 +117,7 @@ class StagedParts {
   static void sort_in(Contents& contents, Update update);
   void work_ahead(Staged& staged, const std::vector<Update>& added, bool is_first, Row& row);
   void work_out(Staged& staged, Budget budget, std::string_view end = "\xff");
+  bool try_to_work_out(Staged& staged, Budget budget, std::string_view end = "\xff");
   void remember(SessionId session, Row&& row);
   const std::pair<const SessionId, Staged>* next_to_step() const;
 

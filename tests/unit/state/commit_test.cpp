@@ -277,6 +277,46 @@ TEST(CommitInParts, OfIncrementsIsNotStarvedByKillsOfAllItsNodes) {
   EXPECT_EQ(replica.driver.status(killer, Update(Kill{Key::of("A")})), Status::ok);
 }
 
+TEST(CommitInParts, NorByManySmallWritesNorByOneBusyNodeThatHasMostOfThem) {
+  for (const bool is_skewed : {false, true}) {
+    Replica replica;
+    Client writer = replica.driver.open();
+    std::vector<Update> updates(is_skewed ? 40'000 : 0, Increment{Key::of("A", 0)});
+    for (int64_t node = 0; node < 6000; ++node) updates.emplace_back(Increment{Key::of("A", node)});
+    const std::vector<Command> requests = in_parts({.updates = updates});
+    for (const Command& part : std::span(requests).first(requests.size() - 1)) replica.status(part);
+    replica.driver.call(writer, Update(Kill{Key::of("A")}));
+    int steps = 0;
+    for (; steps < 20 && replica.driver.status(replica.client, requests.back()) == Status::retry; ++steps) {
+      replica.driver.step(10ms);
+      for (int64_t group = 0; group < (is_skewed ? 1 : 30); ++group) {
+        Atomic sets;
+        for (int64_t node = 0; node < 60; ++node)
+          sets.updates.emplace_back(Set{Key::of("A", 60 * group + node), "7"});
+        ASSERT_EQ(replica.driver.status(writer, sets), Status::ok);
+      }
+    }
+    EXPECT_LT(steps, 20) << is_skewed;
+    EXPECT_EQ(replica.driver.get(Key::of("A", 1)), "8");
+  }
+}
+
+TEST(CommitInParts, OfKillsIsNotStarvedByCommitsWhoseSetsLieAroundThem) {
+  Replica replica(shrunken());
+  Driver& driver = replica.driver;
+  Client loader = driver.open();
+  const std::vector<Command> load = one_by_one(many_sets(20));
+  const std::vector<Command> purge =
+      one_by_one({Kill{Key::of("A", 1, 1)}, Kill{Key::of("A", 2, 1)}, Kill{Key::of("A", 3, 1)}});
+  for (const Command& request : load) ASSERT_EQ(driver.status(loader, request), Status::ok);
+  for (const Command& request : purge)
+    ASSERT_EQ(driver.status(replica.client, request), &request == &purge.back() ? Status::retry : Status::ok);
+  driver.finish_merges();
+  for (const Command& request : load) driver.call(loader, request);
+  ASSERT_EQ(driver.status(replica.client, purge.back()), Status::ok);
+  EXPECT_EQ(driver.status(loader, load.back()), Status::ok);
+}
+
 TEST(CommitInParts, FailsByItsConditionsAndThenByTheSumsThatItWouldLeaveAtItsInstant) {
   const Key counter = Key::of("A", 7);
   const std::vector<std::tuple<std::string, larch::Test, Status>> cases{
