@@ -52,7 +52,7 @@ class Recording {
   explicit Recording(uint64_t seed) : dice_(seed), driver_(never_folding()) {
     while (log.size() < kEntries) add_entry();
     // Every lease ends, and so every wait.
-    driver_.apply({});
+    count_replies(driver_.apply({}));
     for (Duration passed{}; passed < kSessionLease; passed += kMaxTick)
       count_replies(driver_.apply({}, kMaxTick));
     EXPECT_TRUE(unanswered_.empty());
