@@ -46,15 +46,15 @@ class LockFairness : public testing::TestWithParam<uint64_t> {
 
   void run(ClusterTime time) {
     for (; time > 0s; time -= kStep) {
-      bed.begin_entry(kStep);
-      for (const Ruling& ruling : rulings) {
+      bed_.begin_entry(kStep);
+      for (const Ruling& ruling : rulings_) {
         EXPECT_NE(ruling.what, Ruling::What::deadlock);
-        bed.follow(ruling);
+        bed_.follow(ruling);
       }
       hand_out();
       for (User& user : users) act(user);
-      rulings = referee.look(bed->waits(), bed.now);
-      bed->take_touched();
+      rulings_ = referee_.look(bed_->waits(), bed_.now);
+      bed_->take_touched();
     }
   }
   // In seconds, so that a failure can be read.
@@ -76,36 +76,36 @@ class LockFairness : public testing::TestWithParam<uint64_t> {
  private:
   void act(User& user) {
     if (user.asked) {
-      user.longest_wait = std::max(user.longest_wait, bed.now - *user.asked);
+      user.longest_wait = std::max(user.longest_wait, bed_.now - *user.asked);
       return;
     }
     if (user.holds_until) {
-      if (bed.now < *user.holds_until) return;
+      if (bed_.now < *user.holds_until) return;
       if (user.job != nullptr && user.job->turns < user.turns) user.job->is_active = true;
       if (user.job != nullptr && user.job->is_active) return;
       user.holds_until.reset();
       user.is_active = !user.only_once;
-      bed->unlock_all(user.session, Freeing::unlocked);
+      bed_->unlock_all(user.session, Freeing::unlocked);
       hand_out();
     }
     if (!user.is_active) return;
-    user.asked = bed.now;
-    if (bed.lock(user.session, user.wants())) begin_turn(user);
+    user.asked = bed_.now;
+    if (bed_.lock(user.session, user.wants())) begin_turn(user);
     hand_out();
   }
   void hand_out() {
-    for (const Grant& grant : bed.take_grants()) begin_turn(users.at(grant.session.value - 1));
+    for (const Grant& grant : bed_.take_grants()) begin_turn(users.at(grant.session.value - 1));
   }
   void begin_turn(User& user) {
     user.asked.reset();
     ++user.turns;
     const auto spread = static_cast<size_t>((user.longest - user.shortest).count());
-    user.holds_until = bed.now + user.shortest + ClusterTime(dice.below(spread + 1));
+    user.holds_until = bed_.now + user.shortest + ClusterTime(dice.below(spread + 1));
   }
 
-  LockBed bed;
-  Referee referee;
-  std::vector<Ruling> rulings;
+  LockBed bed_;
+  Referee referee_;
+  std::vector<Ruling> rulings_;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, LockFairness, testing::Range<uint64_t>(1, 4));
 
