@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Left.** A C or C++ program must still close its client to exit. If it has used callbacks, it keeps its locks too, since it may be living on in those.
+**Left.** A C or C++ program must still close its client to exit. One that had used callbacks [was mended later](ended-program-with-callbacks-keeps-lock.md).

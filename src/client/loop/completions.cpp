@@ -1,6 +1,7 @@
 #include "client/loop/completions.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <system_error>
@@ -77,6 +78,15 @@ size_t Completions::waiting() const {
   return ready_.size();
 }
 
+std::optional<Completions::Rest> Completions::rest() const {
+  const MutexLock lock(mutex_);
+  // The report of a lease's doubt must not have it renewed.
+  const auto is_report = [](const Entry& entry) { return entry.let_go == nullptr; };
+  if (waiting_thread_ == 0 || !unanswered_.empty() || !std::ranges::all_of(ready_, is_report))
+    return std::nullopt;
+  return Rest{waiting_thread_, last_id_};
+}
+
 bool Completions::may_run(const Entry& entry) const {
   if (stage_ == Stage::running || !entry.early) return true;
   // A session that was let go may have been a local of main(), like all that its callbacks use.
@@ -84,9 +94,12 @@ bool Completions::may_run(const Entry& entry) const {
 }
 
 void Completions::serve() {
+  const pid_t self = ::gettid();
   MutexLock lock(mutex_);
   for (;;) {
+    waiting_thread_ = self;
     while (ready_.empty() && !stopping_) arrived_.wait(lock);
+    waiting_thread_ = 0;
     if (ready_.empty()) return;
     Entry entry = std::move(ready_.front());
     ready_.pop_front();

@@ -1,9 +1,12 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <map>
+#include <optional>
 #include <thread>
 
 #include "base/threads/mutex.h"
@@ -36,6 +39,14 @@ class Completions : public std::enable_shared_from_this<Completions> {
   void report(std::function<void()> task, bool urgent);
   size_t waiting() const;
 
+  struct Rest {
+    pid_t thread = 0;
+    uint64_t callbacks = 0;  // So far.
+    bool operator==(const Rest&) const = default;
+  };
+  // None while its thread runs any of the program's code, or a call is yet to be called back.
+  std::optional<Rest> rest() const;
+
   void enter(Stage stage);
   bool owes_early_callback() const;
   uint64_t finished() const;  // Early ones only, since there may be no end to the others.
@@ -56,6 +67,7 @@ class Completions : public std::enable_shared_from_this<Completions> {
   mutable Mutex mutex_;
   std::condition_variable arrived_;
   std::thread thread_ ABSL_GUARDED_BY(mutex_);
+  pid_t waiting_thread_ ABSL_GUARDED_BY(mutex_) = 0;  // That one, while it waits for work.
   std::map<uint64_t, Entry> unanswered_ ABSL_GUARDED_BY(mutex_);
   std::deque<Entry> ready_ ABSL_GUARDED_BY(mutex_);
   uint64_t last_id_ ABSL_GUARDED_BY(mutex_) = 0;

@@ -72,6 +72,20 @@ void finish_callbacks() {
   }
 }
 
+std::vector<Completions::Rest> resting_threads() {
+  const SignalsHeld uninterrupted;
+  Registry& all = *registry();
+  MutexLock lock(all.mutex);
+  const auto queues = all.queues;
+  lock.unlock();
+  std::vector<Completions::Rest> resting;
+  for (const auto& weak : queues) {
+    const auto queue = weak.lock();
+    if (const auto rest = queue ? queue->rest() : std::nullopt) resting.push_back(*rest);
+  }
+  return resting;
+}
+
 std::atomic<bool>& has_main_thread_ended() {
   static std::atomic<bool> has_ended = false;
   return has_ended;
@@ -99,13 +113,16 @@ bool watch_main_thread() noexcept {
 }  // namespace
 
 bool may_have_program_thread() try {
+  const std::vector<Completions::Rest> resting = resting_threads();
   for (const auto& task : std::filesystem::directory_iterator("/proc/self/task")) {
+    if (std::ranges::count(resting, std::stoi(task.path().filename()), &Completions::Rest::thread) > 0)
+      continue;
     std::string status;
     std::getline(std::ifstream(task.path() / "stat"), status);
     if (status.find(kThreadName) == std::string::npos && status.find(") Z ") == std::string::npos)
       return true;
   }
-  return false;
+  return resting_threads() != resting;
 } catch (const std::exception&) {
   return true;
 }

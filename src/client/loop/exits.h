@@ -8,9 +8,11 @@ namespace larch::client {
 
 class Completions;
 
-inline constexpr const char* kThreadName = "larch-client";
+// A program's threads inherit the name of its file, which has no slash.
+inline constexpr const char* kThreadName = "larch/client";
 
-// One of another name. It can miss one while another ends.
+// One of another name. That for callbacks counts only while it has or awaits one, since a program can live on
+// in those. It can miss a thread while another ends.
 bool may_have_program_thread();
 bool has_program_ended();  // By that, though the process has not. It is quick while the main thread lives.
 

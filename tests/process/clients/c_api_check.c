@@ -5,6 +5,7 @@
 #include <sched.h>
 #include <semaphore.h>
 #include <stdlib.h>
+#include <unistd.h>
 
 #define TEXT larch_text
 
@@ -350,15 +351,46 @@ static void a_notify_function_may_wait_and_holds_up_no_other_call(larch_client* 
   larch_session_free(third);
 }
 
+static void do_nothing(void* context) { (void)context; }
+
+static void ping_for_ever(void* db) {
+  sleep(1);
+  larch_call* call = larch_ping(db);
+  larch_notify(call, ping_for_ever, db);
+  larch_call_free(call);
+}
+
+static void* sleep_for_ever(void* none) {
+  while (none == NULL) pause();
+  return NULL;
+}
+
+static void start_sleeper(void* context) {
+  (void)context;
+  pthread_t sleeper = 0;
+  assert(pthread_create(&sleeper, NULL, sleep_for_ever, NULL) == 0);
+}
+
+/* The name says what else is left of the program. */
+static void lock_and_end_thread(larch_session* db, larch_session* other, const char* global) {
+  const larch_ref name = LARCH_REF(TEXT(global));
+  assert(larch_finish(larch_lock(db, &name, 1, LARCH_EXCLUSIVE, LARCH_FOREVER)) == LARCH_OK);
+  if (strcmp(global, "LivesInThread") == 0) {
+    start_sleeper(NULL);
+  } else if (strcmp(global, "Ended") != 0) {
+    void (*then)(void*) = do_nothing;
+    if (strcmp(global, "LivesInCallbacks") == 0) then = ping_for_ever;
+    if (strcmp(global, "LivesInCallbacksThread") == 0) then = start_sleeper;
+    larch_notify(larch_lock(other, &name, 1, LARCH_EXCLUSIVE, 500), then, db);
+  }
+  pthread_exit(NULL);
+}
+
 int main(int count, char** words) {
   larch_client* client = larch_client_open(NULL);
   larch_session* db = larch_session_open(client, 60000);
   larch_session* other = larch_session_open(client, LARCH_FOREVER);
-  if (count > 1) { /* A name to lock, before its only thread ends. */
-    const larch_ref name = LARCH_REF(TEXT(words[1]));
-    assert(larch_finish(larch_lock(db, &name, 1, LARCH_EXCLUSIVE, LARCH_FOREVER)) == LARCH_OK);
-    pthread_exit(NULL);
-  }
+  if (count > 1) lock_and_end_thread(db, other, words[1]);
   a_barrier_covers_writes_that_were_made_while_the_session_opened(client, other);
   a_commit_keeps_its_place_when_every_handle_is_freed(client);
   a_notified_wait_ends_with_its_session(client, other);

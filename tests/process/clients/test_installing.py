@@ -1,5 +1,6 @@
 """The C library and the Python package, as their users get them."""
 
+import contextlib
 import os
 import subprocess
 import sys
@@ -28,13 +29,33 @@ def test_the_c_api_keeps_its_promises(shared):
     output(BUILD / "c_api_check", env=shared.environment())
 
 
-def test_a_program_whose_last_thread_has_ended_loses_its_locks(shared):
-    with subprocess.Popen([BUILD / "c_api_check", "Ended"], env=shared.environment()) as program:
+@contextlib.contextmanager
+def holder_without_main_thread(cluster, name, program=BUILD / "c_api_check"):
+    with subprocess.Popen([program, name], env=cluster.environment()) as process:
         try:
-            wait_for(lambda: shared.listing("locks", "^Ended"))
-            wait_for(lambda: not shared.listing("locks", "^Ended"))
+            wait_for(lambda: cluster.listing("locks", f"^{name}"))
+            yield
         finally:
-            program.kill()
+            process.kill()
+
+
+@pytest.mark.parametrize("name", ["Ended", "EndedAfterCallback"])
+def test_a_program_whose_last_thread_has_ended_loses_its_locks(shared, name):
+    with holder_without_main_thread(shared, name):
+        wait_for(lambda: not shared.listing("locks", f"^{name}"))
+
+
+def test_one_that_lives_on_in_callbacks_or_threads_keeps_them_whatever_its_name(shared, folder):
+    names = ["LivesInThread", "LivesInCallbacks", "LivesInCallbacksThread"]
+    program = folder / "larch-client"
+    program.symlink_to(BUILD / "c_api_check")
+    with contextlib.ExitStack() as holders:
+        for name in names:
+            holders.enter_context(holder_without_main_thread(shared, name, program))
+        for _ in range(2):  # Leases, by the cluster's own clock.
+            with holder_without_main_thread(shared, "Ended"):
+                wait_for(lambda: not shared.listing("locks", "^Ended"))
+        assert [name for name in names if shared.listing("locks", f"^{name}")] == names
 
 
 def test_the_library_exports_only_its_own_names():
