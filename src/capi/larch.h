@@ -184,7 +184,8 @@ larch_call* larch_transact(larch_session* session, bool (*work)(larch_session* b
  * the block. Free it with larch_session_free(), which rolls it back unless it has ended. */
 larch_session* larch_atomic_block(larch_session* session);
 /* As larch_lock, in larch_transact(), until the transaction ends. It mostly costs no round trip, and gives no
- * fencing number: the commit tests that the names are free. Only a later try waits, or is warned. */
+ * fencing number: the commit tests that the names are free. Only a later try waits, or is warned.
+ * If it times out or deadlocks, the whole transaction fails. */
 larch_call* larch_hold(larch_session* block, const larch_ref* names, size_t count, larch_lock_mode mode,
                        int64_t timeout_ms);
 /* LARCH_CONFLICT if anything that it read has changed. larch_next_node: each increment's sum. */

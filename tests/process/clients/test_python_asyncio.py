@@ -4,6 +4,7 @@ import os
 import pytest
 
 from cluster import wait_for
+from known_issues import known_issue, promised
 
 
 @pytest.fixture
@@ -229,6 +230,26 @@ def test_a_timeout_stops_no_task_that_was_started_before_it(in_asyncio, other):
 
     assert other.lock(("A",))
     in_asyncio(work)
+
+
+@known_issue("In asyncio, an untested lock timeout guards only the task that locked, and its starter")
+def test_a_timeout_stops_a_task_that_is_sent_it(larch, in_asyncio, other):
+    outcomes = []
+
+    async def work(db):
+        async def worker():
+            await grants.get()
+            await db.set(("A",), 1)
+
+        grants = asyncio.Queue()
+        write = asyncio.create_task(worker())
+        grants.put_nowait(await db.lock(("A",), timeout=0))
+        outcomes.extend(await asyncio.gather(write, return_exceptions=True))
+
+    assert other.lock(("A",))
+    in_asyncio(work)
+    promised(outcomes != [None])
+    assert isinstance(outcomes[0], larch.LockTimeout)
 
 
 def test_a_programs_own_task_factory_still_makes_its_tasks(connect):
