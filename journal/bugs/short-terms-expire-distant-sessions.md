@@ -15,3 +15,5 @@
 **Tests.** `Leases.TermsTooShortForADistantAgentToRenewInExpireNobody`, and `OneChangeOfLeaderJustBeforeALeaseEndsDoesNotPutThatOff` for the wrong turn.
 
 **Cost.** While such a run lasts, a dead holder keeps its locks, and once its lease is nearly over lock timeouts wait too, as they do without a leader.
+
+That stop [is now a slowing](dead-lock-outlasts-failovers.md), so that it ends.

@@ -16,6 +16,10 @@ constexpr size_t kLongPipe = 16;
 constexpr Duration kTimeToPingAgain = 2s;
 // A session can't be renewed until its Open has applied, so time must not run far ahead of that.
 constexpr Duration kMostUnappliedTime = 3s;
+constexpr Duration kFirstTick = 10ms;
+// After short terms, a lease's last kMaxTick takes this many times as long. Its agent may be far and not
+// dead.
+constexpr int kSlowingBeforeLapse = 100;
 
 // This clock may be 1% fast, and cluster time must not be.
 constexpr Duration cluster_time_in(Duration measured) { return measured - measured / 100; }
@@ -68,8 +72,7 @@ void Proposer::on_renewal_dropped(Instant now) { renewals_due_ = now + kTimeToPi
 
 // No time may count against a lease while its renewals can't be logged.
 bool Proposer::time_stands_still(Instant now) const {
-  const bool lease_ends = next_lapse_ && proposed_.time + state::kMaxTick >= *next_lapse_;
-  if (now < found_by_ && after_short_terms_ && (lease_ends || !first_entry_applied())) return true;
+  if (now < found_by_ && !first_entry_applied()) return true;
   return now < renewals_due_ || proposed_.time - applied_.time >= kMostUnappliedTime;
 }
 
@@ -94,8 +97,12 @@ void Proposer::propose_gathered(Instant now) {
 
 void Proposer::propose(Instant now, const Batch& batch) {
   if (time_stands_still(now)) counted_until_ = now;
-  const auto elapsed = std::chrono::floor<std::chrono::microseconds>(
-      std::min(cluster_time_in(now - counted_until_), state::kMaxTick));
+  Duration passed = std::min(cluster_time_in(now - counted_until_), state::kMaxTick);
+  if (now < found_by_ && after_short_terms_ && next_lapse_) {
+    const Duration at_full_pace = *next_lapse_ - state::kMaxTick - proposed_.time;
+    passed = std::min(passed, std::max(at_full_pace, passed / kSlowingBeforeLapse + 1us));
+  }
+  const auto elapsed = std::chrono::floor<std::chrono::microseconds>(passed);
   counted_until_ = now;
 
   const bool is_secretly_long = now >= found_by_ && !std::exchange(has_been_found_, true) &&
@@ -121,7 +128,9 @@ Instant Proposer::poll(Instant now) {
   if (!raft_.can_propose()) return kNever;
   propose_full_batches(now);
   const auto next_tick = [&] {
-    Duration wait = options_.tick;
+    // A term's time since its last entry is lost, so terms under a tick long would end no lease.
+    const Duration age = counted_until_ - (found_by_ - kTimeToFindLeader);
+    Duration wait = std::min(options_.tick, std::max(kFirstTick, age / 2));
     if (next_timeout_ && *next_timeout_ > proposed_.time && !time_stands_still(now)) {
       wait = std::min(wait, lengthened_for_drift(*next_timeout_ - proposed_.time) + 1ms);
     }

@@ -1,0 +1,17 @@
+# A dead holder's lock lasted for as long as leaders kept crashing
+
+**Found by** the checker of the record.
+
+**How it showed.** An M process locked a chart and was killed. Each leader was then killed after 0.7 s of service. The lock was never freed.
+
+**Cause.** [After a run of short terms](short-terms-expire-distant-sessions.md), each leader stopped cluster time just short of a lease's end for 2 s, for the sake of far agents that might not have found it. No leader lasted that long.
+
+**Fix.** Time now runs at a hundredth of its pace there, so a lease's last 250 ms take 25 s of leaders' time. A young leader also logs time sooner, from 10 ms on. With no calls, terms of under one tick had logged none at all. No format changes.
+
+**What failed.** The first fix held no time back. An agent with no lasting attachment gave its pings to every server, which passed them to each new leader. That freed the lock after 10 s of service. But a tester showed that 12 of 12 live holders then expired, behind a round trip of 480 ms, when no server lived as long as a handshake. Agents of 0.8.0 would send no such pings, and a follower that woke from a pause renewed the dead. It was undone.
+
+**What stands.** The wait is bounded, but is 35 s of leaders' time and not 10, since to the servers a far agent looks just like a dead one. Each earlier lease that ends meanwhile can add 25 s, up to 1,000 s in all. An attached agent could vouch that its own client has died, which was not tried.
+
+**Tests.** `ShortTerms.*` and `VeryShortTerms.*`. `KnownStall.ADeadHoldersLockEndsThoughEachTermIsShort` allows about 20 s, and is still an expected failure.
+
+**Cost.** A live holder whose agent reaches no leader in 35 s of short terms now expires. Each term has about seven more entries.

@@ -1,0 +1,61 @@
+#include "sim/scenarios/scenario.h"
+
+namespace larch::sim {
+namespace {
+
+class ShortTerms : public Scenario {
+ protected:
+  void crash_leaders(int terms, Duration length, Duration down) {
+    for (int term = 0; term < terms; ++term) {
+      ServerProcess& victim = leader();
+      run(length);
+      victim.kill();
+      timeline().after(down, [&victim] { victim.start(); });
+    }
+  }
+  // As far as a link may be.
+  void move_away(size_t which) {
+    for (ServerProcess& server : world().servers()) {
+      world().network().shape(server, agent(which), {.delay = 250ms, .handshake = 1s});
+      world().network().shape(agent(which), server, {.delay = 250ms});
+    }
+    run(5s);
+  }
+  void kill_a_holder() {
+    begin();
+    ASSERT_TRUE(call(open(1), lock_now(chart)).ok());
+    agent(1).kill();
+  }
+
+  const Key chart = Key::of("PAT", 7);
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, ShortTerms, some_seeds());
+using VeryShortTerms = ShortTerms;
+INSTANTIATE_TEST_SUITE_P(Seeds, VeryShortTerms, one_seed());
+
+TEST_P(ShortTerms, ADeadHoldersLockEndsAfterAbout35SecondsOfThem) {
+  kill_a_holder();
+  crash_leaders(50, 700ms, 500ms);
+  crash_leaders(10, 700ms, 500ms);  // For each term's last tick, which is lost.
+  EXPECT_EQ(tally("sessions expired"), 1);
+  run(5s);
+}
+
+TEST_P(VeryShortTerms, ItEndsThoughEachIsUnderATickLongAndNobodyCalls) {
+  kill_a_holder();
+  crash_leaders(1500, 40ms, 0s);
+  EXPECT_EQ(tally("sessions expired"), 1);
+  run(15s);
+}
+
+TEST_P(ShortTerms, AFarHolderThatCanConnectToNoServerOutlastsTwoLeasesOfThem) {
+  begin();
+  ASSERT_TRUE(call(open(0), lock_now(chart)).ok());
+  move_away(0);
+  crash_leaders(200, 120ms, 500ms);
+  run(5s);
+  EXPECT_EQ(tally("sessions expired"), 0);
+}
+
+}  // namespace
+}  // namespace larch::sim
