@@ -12,6 +12,7 @@ constexpr ClusterTime kBelievedAtOnce = 15s;
 constexpr int kMostGrowthInRound = 4;
 constexpr ClusterTime kShortestRest = 250ms;
 constexpr ClusterTime kLongestRest = 32s;
+constexpr ClusterTime kLongestChain = 8s;
 
 }  // namespace
 
@@ -47,7 +48,11 @@ bool Patience::should_insist(std::optional<ClusterTime> deadline) const {
 
 // Young locks alone show no progress, since holders may pass it again and again. The earlier waits run out.
 bool Patience::should_relent() const {
-  return last_.now - std::min(last_.oldest, advanced_) >= 2 * (usual_ + kSlack);
+  const ClusterTime limit = 2 * (usual_ + kSlack);
+  // A holder may go hand over hand through a list's names, or do so for ever. So only a few tries wait
+  // longer.
+  const ClusterTime for_chains = 4 * rest_ <= kLongestChain ? 4 * rest_ : ClusterTime{};
+  return last_.now - last_.oldest >= limit || last_.now - advanced_ >= limit + for_chains;
 }
 
 }  // namespace larch::state

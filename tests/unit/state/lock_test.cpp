@@ -243,6 +243,31 @@ TEST_F(BusyNames, ItsStopsStayShortIfAHolderNeedsACallThatItStops) {
   EXPECT_LT(longest, 1s);
 }
 
+TEST_F(BusyNames, AListOutwaitsHoldersThatGoHandOverHandThroughItsNames) {
+  constexpr int kNames = 8;
+  Lock list;
+  for (int64_t number = 0; number < kNames; ++number) list.names.push_back(patient(number));
+  struct Walker {
+    Client* client;
+    int64_t row;
+    int64_t at;
+    Lock lock() const { return exclusive(patient(at, row)); }
+  };
+  std::array walkers{Walker{&a, 1, 0}, Walker{&c, 2, kNames / 2}};
+  for (const Walker& each : walkers) driver.call(*each.client, each.lock());
+  ASSERT_TRUE(waits(b, list));
+  for (int step = 0; !granted_since(b); ++step) {
+    ASSERT_LT(step, 75);
+    referee(410ms);
+    for (Walker& each : walkers) {
+      const Walker next{each.client, each.row, (each.at + 1) % kNames};
+      if (next.at == 0) driver.call(*each.client, UnlockAll{});
+      if (granted_now(*each.client, next.lock()))
+        driver.call(*each.client, undo(std::exchange(each, next).lock()));
+    }
+  }
+}
+
 TEST_F(BusyNames, ItStopsNobodyWhileAnOlderLockIsInItsWay) {
   driver.call(a, exclusive(patient(1)));
   ASSERT_TRUE(waits(b, exclusive(patient())));
