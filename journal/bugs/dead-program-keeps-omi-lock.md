@@ -6,6 +6,8 @@
 
 **Cause.** [The first fix](dead-omi-program-keeps-lock.md) knows a named process only by its outer id, and among those of the socket's user.
 
-**Fix.** None has been tried: it is open. The agent could remember the outer id of a process that goes by the name.
+**What failed.** The agent remembered the outer id of the reader that goes by the name, and let a program of root name any user's process. That freed both. But a tester showed that a live, idle program then lost its lock when a busy stranger exited, whose id was its client id by chance. That is worse, so it was undone, and this is open. A right fix must see that the named process has the socket, which Linux hides from the packaged agent.
 
-**Tests.** `test_a_dead_program_that_dropped_root_loses_its_locks_too` is an expected failure.
+A program that names no process can't be mended. One that locks, forks and exits in order to live on in its child looks just like one that dies beside an idle child, and the first must keep its lock.
+
+**Tests.** `test_a_dead_program_that_is_not_known_by_its_id_loses_its_locks_too` is an expected failure.

@@ -260,9 +260,10 @@ def test_a_dead_program_loses_its_locks_though_its_child_has_the_socket(cluster,
 
 
 @known_issue("A dead OMI program that the agent doesn't know by its id keeps its locks behind its child")
-def test_a_dead_program_that_dropped_root_loses_its_locks_too(cluster, start_program):
+@pytest.mark.parametrize("user, client", [(61009, "os.getpid()"), (0, 0)], ids=["dropped_root", "nameless"])
+def test_a_dead_program_that_is_not_known_by_its_id_loses_its_locks_too(cluster, start_program, user, client):
     parent, timer, rival = (start_program(user=0) for _ in range(3))
-    assert parent('os.setuid(61009), omi.lock(["^P"], os.getpid())') == "(None, True)"
+    assert parent(f'os.setuid({user}), omi.lock(["^P"], {client})') == "(None, True)"
     child = int(parent(START_ORPHAN))
     try:
         parent.process.kill()

@@ -4,6 +4,8 @@
 
 #include <string_view>
 
+#include "support/known_issue.h"
+
 namespace larch::omi {
 namespace {
 
@@ -76,6 +78,14 @@ TEST(Suspects, OrElseTheReadingOfAReply) {
   newcomer.descend_from(frozen);
   EXPECT_EQ(verdict(newcomer, 1010), runs);
   EXPECT_EQ(verdict(newcomer, 1040), stopped);
+}
+
+// The agent would see just the same if the program were the one that is stopped.
+TEST(Suspects, AnIdleProgramThatNamesNoProcessIsToldFromANeighbourThatAlwaysRan) {
+  const Suspect idle = watched(1010, "wwwwss");
+  const Suspect neighbour = watched(1011, "wwwwtt");
+  const Readers both{{1010, 1011}, kStart + 2300ms, 1030};
+  expect_broken(judge({}, Suspects{&idle, &neighbour}, 0, kRequest, both) == runs);
 }
 
 TEST(Suspects, ATieGoesToTheOneThatOpenedAFileAsTheConnectionWasMade) {
