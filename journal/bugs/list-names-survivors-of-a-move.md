@@ -11,7 +11,7 @@ by whether the new leader had a vote, and in a move another heir may have had on
 
 That mended only one of the three. In the others, the simulator had left the kept log behind, and only a server's own log
 says which call made a change. It now copies that. A real server lacks it only if it ran 256 MiB past the parting, or on
-a full disk, and then lost its kept log. Its list used to name survivors in silence, and now says that it may.
+a full disk, and then lost its kept log. Its list used to name survivors in silence, and [now names none](short-log-lists-survivors.md).
 
 **Tests.** `KeeperFarBehind.AsksThoughItsOwnLogShowsNoKeeperAmongTheHeirs`, and those seeds, as `MidMove`.
 

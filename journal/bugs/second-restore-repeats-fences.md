@@ -14,4 +14,6 @@
 
 **What failed.** I first made the files at the start. Then a founder that had been given the wrong backup could not be formed again, which an older test showed.
 
-**What is left.** The package's servers can't write beside their certificates, so a machine whose `/var/lib/larch` was replaced forgets, as does a new machine. Nothing that is left could then know. I weighed refusing an authority that is older than the machine's last boot. That needs no file, but refuses a first restore after any reboot, and says nothing of other machines either.
+**A machine that forgets.** The package's servers can't write beside their certificates, so a machine whose `/var/lib/larch` was replaced forgets, as does a new machine. Nothing that is left could then know. I weighed refusing an authority that is older than the machine's last boot. That needs no file, but refuses a first restore after any reboot, and says nothing of other machines either.
+
+So the numbers no longer rest on the refusal. Each server restores by itself and must make the same store, which is why the restore can't read a clock. But the log has dates. From format 7 on, a restored state leaps once more, to the date of its first dated entry, before any session opens. `test_numbers_rise_though_nothing_remembers_that_the_certificates_ran` got the same fencing number twice without that, and `Restore.NumbersLeapOnceToTheFirstDateButNeverFall` has the edges. A backup of format 6 keeps the old rule, since 0.8.0 may replay what follows it. The price is that the servers' clocks must not be far ahead at that start, or a later restore could begin below these numbers.

@@ -54,8 +54,9 @@ struct Piece {
   SessionId session;
   std::string_view author;   // Encoded, or empty.
   std::string_view changes;  // End to end.
+  RequestNumber call;        // From format 7 on.
   LARCH_FIELDS(through, time, doubt, session, author, changes)
-  LARCH_ADDED_FIELDS()
+  LARCH_ADDED_FIELDS(call)
 
   Place place_of(const NodeChange& change) const {
     return {through.place.entry, through.place.input, change.number};

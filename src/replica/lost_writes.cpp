@@ -59,9 +59,19 @@ class List {
         survived_.insert(place);
     }
   }
+  // Before format 7, only they say which call made a change.
+  void note_missing_entries() { lacks_entries_ = true; }
+  void warn_of_survivors() {
+    if (!std::exchange(has_warned_, true))
+      put("; The first few may have survived, so look before you enter them again.");
+  }
   // A transaction has one heading.
   void add(const feed::Piece& piece) {
-    if (survived_.contains(piece.through.place.end_of_transaction())) return;
+    const bool is_settled = piece.call && survivors_.last_calls;
+    if (is_settled ? survivors_.include(piece.session, piece.call)
+                   : survived_.contains(piece.through.place.end_of_transaction()))
+      return;
+    if (!is_settled && lacks_entries_ && !piece.changes.empty()) warn_of_survivors();
     for_each_change(piece, Key(), [&](const Change& change) {
       if (const feed::Place end = piece.through.place.end_of_transaction();
           std::exchange(transaction_, end) != end) {
@@ -123,6 +133,8 @@ class List {
   std::string unwritten_;
   feed::Place transaction_;
   uint64_t writes_ = 0;
+  bool lacks_entries_ = false;
+  bool has_warned_ = false;
   bool has_gap_ = false;
   bool has_requests_ = false;
 };
@@ -194,18 +206,18 @@ void write_list(storage::DataFolder& folder, const consensus::Parting& parting, 
   list.put(fmt::format("; What server {} had, and the {} that began epoch {} lost. Oldest first.",
                        folder.server().value, parting.cause(), parting.epoch));
   list.put("; The last few may never have been acknowledged.");
-  // Only this server's own log says which call made a change.
-  const bool lacks_calls = !parting.is_exact && parting.kept < folder.recovered().start.index &&
-                           folder.log().read_with_kept(parting.kept + 1, parting.kept + 1, 1).empty();
-  if (!survivors.are_all || lacks_calls)
-    list.put("; The first few may have survived, so look before you enter them again.");
+  if (!survivors.are_all) list.warn_of_survivors();
   const consensus::Recovered& disk = folder.recovered();
   const std::optional<Index> listed = listed_after(folder);
   const Index last = std::min(std::max(disk.last(), disk.store.index), listed.value_or(Index{UINT64_MAX}));
   const Index after = std::min(parting.kept, last);
   const std::optional<consensus::Entry> deposits = listed ? std::nullopt : entry_of_deposits(disk, parting);
-  for_each_entry(folder, after, last,
-                 [&](const consensus::Entry& entry) { list.pass_over_survivors_in(entry); });
+  uint64_t entries = 0;
+  for_each_entry(folder, after, last, [&](const consensus::Entry& entry) {
+    list.pass_over_survivors_in(entry);
+    ++entries;
+  });
+  if (!parting.is_exact && entries < last - after) list.note_missing_entries();
   if (deposits) list.pass_over_survivors_in(*deposits);
   list_stored(folder, after, folder.has_lost_store() ? last : std::min(last, disk.store.index), list);
   if (!folder.has_lost_store()) {

@@ -149,6 +149,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
   if (std::any_of(entry.inputs.begin(), entry.inputs.end(), opens_view)) parts_->write_pending();
 
   tables.sessions.expect(entry);
+  if (tables.sessions.is_just_restored()) skip_numbers_of_earlier_restores(tables, entry);
   if (entry.starts_term && tables.ledger.format() >= kFormatWithHandovers) tables.locks->begin_term();
   executor.begin_entry(entry.elapsed);
   parts_->marks.drop_old(tables.now);
@@ -160,7 +161,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
     recorder.begin_input(entry, position);
     const wire::Request* asked = request_in(input);
     if (const Session* session = asked == nullptr ? nullptr : tables.sessions.find(asked->session.id)) {
-      recorder.set_author(session->id, session->identity.owner);
+      recorder.set_author(session->id, asked->number, session->identity.owner);
       const InputNumber number = entry.follows.input + (entry.starts_term ? 0 : position + 1);
       tables.tree.writes().set_author({{entry.follows.term, number}, session->id, asked->number});
     }

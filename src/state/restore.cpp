@@ -37,8 +37,8 @@ void begin_anew(Store& store, const Bookmark& bookmark, const Beginning& beginni
       tables.ledger.put(Table::rights, name, std::string(kAtMost) + text);
     }
   }
-  tables.sessions.begin_anew();
   skip_lost_numbers(tables, beginning.least_fence);
+  tables.sessions.begin_anew();
   tables.ledger.put(Table::origin, OnlyRow{}, beginning.origin);
   tables.locks->save();
   Changes changes{.bookmark = bookmark};

@@ -3,8 +3,10 @@
 import contextlib
 import json
 import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from cluster import LARCH, larch, wait_for
 
@@ -46,3 +48,10 @@ def lock_holder(cluster, reference, agent=0):
             yield shell, sessions[0]
         finally:
             shell.kill()
+
+
+def grant(cluster, reference):
+    """The fencing number of a lock, and whether it warns of half-done work."""
+    program = f"import larch; g = larch.connect().lock({reference}); print(g.fence, int(g.after_expiry))"
+    env = {**cluster.environment(), "PYTHONPATH": str(Path(LARCH).parent / "python")}
+    return tuple(map(int, subprocess.check_output([sys.executable, "-c", program], env=env).split()))

@@ -4,14 +4,13 @@ import os
 import re
 import shutil
 import subprocess
-import sys
 from pathlib import Path
 
 import pytest
 
 from archiving import restored as restored_from
 from cluster import LARCH, Cluster, Process, larch, wait_for
-from load import lock_holder
+from load import grant, lock_holder
 from loads import clinic
 
 
@@ -138,13 +137,6 @@ def test_servers_formed_from_different_backups_refuse_each_other(cluster, folder
     with contextlib.ExitStack() as cleanup:
         cleanup.callback(new.stop)
         assert new.start().client("get", "^A") == "second"
-
-
-def grant(cluster, reference):
-    """The fencing number of a lock, and whether it warns of half-done work."""
-    program = f"import larch; g = larch.connect().lock({reference}); print(g.fence, int(g.after_expiry))"
-    env = {**cluster.environment(), "PYTHONPATH": str(Path(LARCH).parent / "python")}
-    return tuple(map(int, subprocess.check_output([sys.executable, "-c", program], env=env).split()))
 
 
 def test_after_a_restore_fences_rise_and_locks_that_were_held_warn(cluster, restore):

@@ -33,6 +33,7 @@ struct PinnedSource {
 void Recorder::begin_entry(const Entry& entry, Index index, uint32_t format) {
   piece_ = {{entry.epoch, {index}}};
   dated_inputs_ = 0;
+  names_calls_ = format >= kFormat7;
   if (!batch_.first) batch_.first = index;
   batch_.last = index;
   if (entry.is_rafts) return;
@@ -44,6 +45,7 @@ void Recorder::begin_entry(const Entry& entry, Index index, uint32_t format) {
 
 void Recorder::begin_input(const Entry& entry, size_t position) {
   piece_.through.place.input = position + 1;
+  piece_.call = {};
   if (!is_on_ || position < dated_inputs_) return;
   while (dated_inputs_ < entry.inputs.size()) {
     const Stamp* stamp = stamp_in(entry.inputs[dated_inputs_++]);
@@ -59,8 +61,9 @@ void Recorder::end_entry() {
   if (is_on_) codec::Encoder(batch_.pieces).put(feed::Piece{piece_.through});
 }
 
-void Recorder::set_author(SessionId session, const wire::Owner& owner) {
+void Recorder::set_author(SessionId session, RequestNumber call, const wire::Owner& owner) {
   piece_.session = session;
+  if (names_calls_) piece_.call = call;
   owner_ = &owner;
   bytes_before_ = batch_.pieces.size();
 }

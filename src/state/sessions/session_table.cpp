@@ -94,6 +94,7 @@ Session* SessionTable::find(const wire::Open& open) {
 
 void SessionTable::begin_anew() {
   counters_.expiries = 0;
+  counters_.is_just_restored = ledger_.format() >= kFormat7;
   ledger_.put(Table::session_counters, OnlyRow{}, counters_);
 }
 
@@ -117,6 +118,7 @@ std::shared_ptr<const LastCalls> SessionTable::last_calls(Index entry) const {
 
 void SessionTable::use_ids_through(SessionId id) {
   counters_.last_id = std::max(counters_.last_id, id);
+  counters_.is_just_restored = false;
   ledger_.put(Table::session_counters, OnlyRow{}, counters_);
 }
 

@@ -84,6 +84,7 @@ class SessionTable {
 
   // For a new cluster, which has seen no expiry.
   void begin_anew();
+  bool is_just_restored() const { return counters_.is_just_restored; }  // Until the next call of this:
   void use_ids_through(SessionId id);
   // At an entry that begins an epoch. Only the latest few are kept.
   void note_last_calls(Index entry);
@@ -114,7 +115,9 @@ class SessionTable {
   struct Counters {
     SessionId last_id;
     uint64_t expiries = 0;
+    bool is_just_restored = false;  // From format 7 on.
     LARCH_FIELDS(last_id, expiries)
+    LARCH_ADDED_FIELDS(is_just_restored)
   };
   using EndedQueue = absl::btree_set<std::pair<ClusterTime, SessionId>>;
 

@@ -2,10 +2,12 @@
 
 import re
 import shutil
+import time
 
 import pytest
 
 from cluster import LARCH, Cluster, Process, larch, wait_for
+from load import grant
 
 
 @pytest.mark.parametrize("has_lost_its_disk", [True, False])
@@ -26,6 +28,30 @@ def test_certificates_that_ran_are_refused_after_a_reboot(cluster, folder, has_l
     for command in ["restore", folder / "backups", "--backup", 1], ["init"]:
         assert "already run" in larch(*command, "--id", 1, "--config", restored.config, check=False).stderr
     assert not restored.servers[1].data.exists()
+
+
+def test_numbers_rise_though_nothing_remembers_that_the_certificates_ran(cluster, folder):
+    cluster.admin("backup", folder / "backups")
+    first = Cluster(folder / "restored")
+    larch("restore", folder / "backups", "--dir", first.folder, "--port", first.port)
+    first.start()
+    try:
+        fence, _ = grant(first, ("PAT", 7))
+        time.sleep(2)  # Numbers count whole seconds.
+    finally:
+        first.stop()
+    shutil.rmtree(first.folder / "witness")
+    for mark in first.folder.rglob(".ran-*"):
+        mark.unlink()
+    for server in first.servers.values():
+        shutil.rmtree(server.data)
+        larch("restore", folder / "backups", "--backup", 1, "--id", server.id, "--config", first.config)
+    second = Cluster(first.folder)
+    second.start()
+    try:
+        assert grant(second, ("PAT", 7))[0] > fence
+    finally:
+        second.stop()
 
 
 def test_a_trials_folder_that_looks_empty_takes_another_restore(cluster, folder):

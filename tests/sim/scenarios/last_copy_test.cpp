@@ -23,6 +23,27 @@ class LastCopy : public PromotionStory {
     for (const uint64_t id : ids) world().admin().give({"member_remove", id});
     EXPECT_TRUE(run_until([this] { return world().admin().idle(); }, 20s));
   }
+  void go_on_without_the_second_site() {
+    for (const uint64_t id : {4, 5})
+      world().admin().give({.verb = "member_set", .subject = id, .role = consensus::Role::replica});
+    EXPECT_TRUE(writes(0, 20s));
+  }
+  // It is then lost, with no log of that time. The other site has one of its writes as a deposit.
+  void begin_with_a_majority_that_went_on() {
+    sim::Setup setup = laid_out("vvv|vv");
+    setup.raft.retained_bytes = 0;
+    setup.raft.hold_grace = 1s;
+    setup.server.flush_after_entries = setup.server.batches_per_durable_check = 1;
+    begin(setup);
+    Writer& writer = write_until_escrow_is_open();
+    split_servers();
+    write(writer);
+    EXPECT_TRUE(succeeds(writer, 100ms));
+    go_on_without_the_second_site();
+    run(3s);
+    lose("main");
+    for (const uint64_t id : {1, 2, 3}) server(id).folder().log.kept.clear();
+  }
   bool elects_at_main_site() {
     const auto leads = [this](uint64_t id) { return server(id).running() && server(id).raft().is_leader(); };
     return run_until([&] { return leads(1) || leads(2) || leads(3); }, 10s);
@@ -185,9 +206,7 @@ TEST_P(LastCopy, TheOldSiteDoesNotServeBesideAStandbyThatItHadRemoved) {
 TEST_P(LastCopy, APlainYesPassesNoMajorityThatWentOnAlone) {
   begin(laid_out("vvv|vv"));
   lose("standby");
-  world().admin().give({.verb = "member_set", .subject = 4, .role = consensus::Role::replica});
-  world().admin().give({.verb = "member_set", .subject = 5, .role = consensus::Role::replica});
-  ASSERT_TRUE(writes(0, 20s));
+  go_on_without_the_second_site();
   lose("main");
   revive("standby");
   expect_broken(!promote("standby"));  // Its disks are as after a power cut at both sites.
@@ -285,6 +304,18 @@ TEST_P(LastCopy, AServerThatMissedTheLastTermListsNothing) {
   first.start();
   ASSERT_TRUE(run_until([&] { return first.running() && first.raft().verified(); }, 20s));
   EXPECT_FALSE(first.folder().listed);
+}
+
+TEST_P(LastCopy, AServerThatHasDroppedItsLogListsNoSurvivor) {
+  begin_with_a_majority_that_went_on();
+  ASSERT_TRUE(promote("standby"));
+}
+
+TEST_P(LastCopy, AListIsWholeHoweverFarBehindTheHeirsWere) {
+  begin_with_a_majority_that_went_on();
+  for (const uint64_t id : {1, 2, 3}) server(id).folder().changes.clear();  // As after 30 hours.
+  ASSERT_TRUE(promote("standby"));
+  expects_unlisted_ = true;
 }
 
 TEST_P(LastCopy, AKeeperWhoseLogIsShorterThanTheStandbysListsItsDeposits) {

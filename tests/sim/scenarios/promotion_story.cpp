@@ -5,6 +5,7 @@
 
 #include "server/admin/promotion.h"
 #include "sim/scenarios/real_parting.h"
+#include "support/known_issue.h"
 #include "tree/zwr.h"
 
 namespace larch::sim {
@@ -231,11 +232,15 @@ void PromotionStory::TearDown() {
     if (promotion == served_ && keys.contains(key))
       timeline().fail("{} is both kept and listed", format_reference(key));
   }
+  bool are_all_listed = true;
   for (const auto& [key, when] : acknowledged) {
-    if (!keys.contains(key) && !listed_.contains(key))
-      timeline().fail("{} is neither kept nor listed", format_reference(key));
-    if (!keys.contains(key)) timeline().tally("writes lost");
+    if (keys.contains(key)) continue;
+    timeline().tally("writes lost");
+    if (listed_.contains(key)) continue;
+    are_all_listed = false;
+    if (!expects_unlisted_) timeline().fail("{} is neither kept nor listed", format_reference(key));
   }
+  if (expects_unlisted_) expect_broken(are_all_listed);
 
   const state::VerifyToken token{1};
   world().admin().give({"verify_mark", token.value});

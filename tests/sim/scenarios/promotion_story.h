@@ -50,8 +50,9 @@ class PromotionStory : public Scenario {
   // Of the lost writes that were acknowledged between those times, how long before the second the first was.
   Duration span_lost(Time since, Time time);
 
-  std::set<ServerId> unfiled_;             // The operator's file lacks them.
-  bool allows_two_sites_ = false;          // To serve at once, in a known issue.
+  std::set<ServerId> unfiled_;     // The operator's file lacks them.
+  bool allows_two_sites_ = false;  // These two are for known issues.
+  bool expects_unlisted_ = false;
   std::vector<std::string> not_promoted_;  // By the operator's word.
   std::string refusal_;                    // The last.
 

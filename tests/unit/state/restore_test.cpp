@@ -1,6 +1,7 @@
 #include "state/restore.h"
 
 #include "driver.h"
+#include "state/lost_numbers.h"
 
 namespace larch::state {
 namespace {
@@ -22,6 +23,23 @@ TEST(Restore, SessionIdsPassThoseGivenOutSinceThePointAndByEarlierRestores) {
   const SessionId first = first_id_after_restoring(point, at_first);
   EXPECT_GT(first, last);
   EXPECT_GT(first_id_after_restoring(point, at_first + 4 * kFencesSkippedEachTerm), first + 1'000'000);
+}
+
+TEST(Restore, NumbersLeapOnceToTheFirstDateButNeverFall) {
+  const std::chrono::sys_days day = std::chrono::year(2027) / 1 / 1;
+  const auto last_fence = [&](uint32_t format, Fence least_fence) {
+    Driver old;
+    old.apply({{kAttachment, RaiseFormat{format}}});
+    MemoryStore store = old.memory();
+    begin_anew(store, {Index{100}}, {.origin = 1, .least_fence = least_fence});
+    Driver restored({}, &store);
+    restored.apply({});
+    for (const auto date : {day + 0h, day + 1h}) restored.apply({{{}, Note{Stamp{date.time_since_epoch()}}}});
+    return restored.outcome().last_fence;
+  };
+  EXPECT_EQ(last_fence(kFormat7, fence_beyond(day - 1h)), fence_beyond(day));
+  EXPECT_EQ(last_fence(kFormat7, fence_beyond(day + 1min)), fence_beyond(day + 1min));
+  EXPECT_EQ(last_fence(kFormat6, fence_beyond(day - 1h)), fence_beyond(day - 1h));
 }
 
 TEST(Restore, KeepsOnlyLimitsAndWritesThemSoThatTheLastReleaseReadsThem) {
