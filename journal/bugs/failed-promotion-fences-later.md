@@ -15,8 +15,8 @@ fenced, `promote` picks the site with the newest log.
 
 **Why it is safe,** if the operator's word is true and no `promote` runs meanwhile. Two sites serve only if the heirs
 elect. If any server that answers knows of a vote, no server whose log lacks that promotion is resumed: [my first proof
-missed that](resume-unfences-the-old-site.md). Otherwise an heir that answers drops its fence first, or refuses, which
-stops the command. The word says that the silent ones have not elected, and are off, and an heir forgets its order as it
+missed that](resume-unfences-the-old-site.md). Otherwise an heir that answers withdraws first, or refuses, which
+stops the command: [my second missed that](resume-races-the-heirs.md). The word says that the silent ones have not elected, and are off, and an heir forgets its order as it
 starts. After a false word, the old site now needs news of a vote, and not of a mere fence, to stop it. A fenced server
 that restarts forgets such news.
 

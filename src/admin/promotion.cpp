@@ -326,6 +326,21 @@ Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const s
   return plan;
 }
 
+// Any fenced server may be an heir. So none is unfenced until all have withdrawn from the election.
+std::vector<Promotion::Order> Resuming::orders(const ClusterStatus& surveyed, Term term) const {
+  std::vector<Promotion::Order> all;
+  const auto add = [&](const ServerStatus& server, bool withdraws) {
+    const nlohmann::json word = {
+        {"term", term.value}, {"promotion", server.promotion.value}, {"withdraw", withdraws}};
+    all.push_back({server.id, "resume", word.dump()});
+  };
+  for (const ServerStatus& server : surveyed.servers) {
+    if (server.has_unfinished_promotion) add(server, true);
+  }
+  for (const ServerId id : servers) add(*surveyed.find(id), false);
+  return all;
+}
+
 Resuming plan_resuming(const ClusterStatus& cluster) {
   const auto has_data = [](const ServerStatus& server) { return server.last_index > Index{1}; };
   Resuming plan{.is_founding = true};
@@ -339,7 +354,7 @@ Resuming plan_resuming(const ClusterStatus& cluster) {
         std::ranges::any_of(cluster.servers, knows_better))
       continue;
     const bool votes = server.awaits_standby || server.membership.is_voter(server.id);
-    plan.servers.insert(votes ? plan.servers.end() : plan.servers.begin(), server.id);
+    plan.servers.push_back(server.id);
     has_voter = has_voter || votes;
     if (votes && has_data(server)) plan.is_founding = false;
   }

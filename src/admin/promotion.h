@@ -44,8 +44,11 @@ Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const s
 
 // What `larch site resume` would do.
 struct Resuming {
-  std::vector<ServerId> servers;  // Heirs first, since they refuse once they have voted.
+  std::vector<ServerId> servers;
   bool is_founding = false;
+
+  // Each must be done before the next is given, however long after that survey.
+  std::vector<Promotion::Order> orders(const ClusterStatus& surveyed, Term term) const;
 };
 
 // Throws std::runtime_error with the reason if it must do nothing.

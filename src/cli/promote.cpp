@@ -191,8 +191,8 @@ void resume(const config::Config& config, const Arguments& given) {
                        : "Make sure that the silent site was not promoted, and is off if its promotion was "
                          "begun, or two sites will serve. ");
   const Term term = admin::term_beyond_reach(cluster, std::chrono::system_clock::now());
-  for (const ServerId id : resuming.servers)
-    client.call(id, "resume", nlohmann::json{{"term", term.value}}.dump());
+  for (const auto& [server, verb, arguments] : resuming.orders(cluster, term))
+    client.call(server, verb, arguments);
   const auto needs_forcing = [](const admin::ClusterStatus& now) {
     return std::ranges::any_of(now.servers, [](const admin::ServerStatus& server) {
       return server.advice.find("force-verified") != std::string::npos;

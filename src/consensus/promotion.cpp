@@ -67,10 +67,15 @@ Instant RaftImpl::last_heard(ServerId id, Term before) const {
 }
 
 void RaftImpl::promote(Instant now, std::vector<ServerId> heirs) {
-  if (!is_fenced() || is_heir()) return;
+  if (!is_fenced() || is_heir() || promotion() == withdrawn_from_) return;
   now_ = now;
   writes_.set_forcing({std::move(heirs), promotion()});
   promote_at_ = planted(Bug::promote_at_once) ? now_ : now_ + options_.promotion_wait;
+}
+
+void RaftImpl::withdraw_from_promotion() {
+  withdrawn_from_ = promotion();
+  writes_.set_forcing({});
 }
 
 // Heirs that were cut off or paused must not take over long afterwards, when the old site may serve again.

@@ -137,6 +137,8 @@ void Raft::promote(Instant now, std::vector<ServerId> heirs) { impl_->promote(no
 
 bool Raft::has_unfinished_promotion() const { return impl_->has_unfinished_promotion(); }
 
+void Raft::withdraw_from_promotion() { impl_->withdraw_from_promotion(); }
+
 void Raft::rule_out_promotion(Term before) { impl_->rule_out_promotion(before); }
 
 std::optional<Dismissal> Raft::dismissal_of(ServerId id) const { return impl_->dismissal_of(id); }

@@ -135,6 +135,7 @@ class RaftImpl {
   void heed_promotion(Term promotion, bool is_unfinished = false);
   Instant last_heard(ServerId id, Term before) const;
   void promote(Instant now, std::vector<ServerId> heirs);
+  void withdraw_from_promotion();
   void rule_out_promotion(Term before);
   std::optional<Dismissal> dismissal_of(ServerId id) const;
   std::optional<Parting> on_dismissal(ServerId from, const Dismissal& dismissal);
@@ -387,6 +388,7 @@ class RaftImpl {
   std::set<ServerId> unaware_;  // Members that have answered this start, and knew of no later promotion.
   Term parted_in_;              // It holds nothing that the history of this term's leader has lost.
   Instant promote_at_;
+  Term withdrawn_from_;
 
   Instant promised_until_;  // No vote before this, except in a transfer. Leases rest on it.
   Instant leases_end_;      // Of all those leases.

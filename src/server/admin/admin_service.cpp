@@ -166,10 +166,10 @@ void AdminService::serve_without_leader(Instant now, wire::ConnectionId connecti
     promote(now, raft_, arguments);
     record(fmt::format("promote server {}", raft_.self().value));
   } else if (call.verb == "resume") {
-    if (raft_.promotion() > raft_.membership().promotion && !raft_.has_unfinished_promotion())
-      throw Error(Status::invalid, "a promotion's election has begun");
-    record(fmt::format("let server {} go on without asking the standby", raft_.self().value));
-    raft_.rule_out_promotion(arguments.contains("term") ? forced_term_in(arguments) : Term{});
+    resume(raft_, arguments);
+    record(arguments.value("withdraw", false)
+               ? fmt::format("withdraw server {} from a promotion", raft_.self().value)
+               : fmt::format("let server {} go on without asking the standby", raft_.self().value));
   } else {
     consensus::Forcing forcing = forcing_in(arguments);
     if (raft_.leader()) throw Error(Status::retry, "this server still follows a leader");

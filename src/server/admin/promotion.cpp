@@ -55,6 +55,16 @@ void promote(Instant now, consensus::Raft& raft, const nlohmann::json& arguments
   raft.promote(now, std::move(forcing.present));
 }
 
+void resume(consensus::Raft& raft, const nlohmann::json& arguments) {
+  const bool withdraws = arguments.value("withdraw", false);
+  const bool is_fenced = raft.promotion() > raft.membership().promotion;
+  if (raft.promotion().value > arguments.value("promotion", raft.promotion().value) ||
+      ((is_fenced || withdraws) && !raft.has_unfinished_promotion()))
+    throw Error(Status::invalid, "a promotion has gone further meanwhile; see `larch status`");
+  if (withdraws) return raft.withdraw_from_promotion();
+  raft.rule_out_promotion(arguments.contains("term") ? forced_term_in(arguments) : Term{});
+}
+
 wire::Promoted news_of_promotion(const consensus::Raft& raft) {
   return {raft.promotion(), raft.promotion() ? proof_of(raft.promotion(), raft) : 0,
           raft.has_unfinished_promotion(), raft.called_off()};

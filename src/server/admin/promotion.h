@@ -13,6 +13,8 @@ namespace larch::server {
 void fence(consensus::Raft& raft, const nlohmann::json& arguments);
 // {term, present}. Only once every server is fenced or off.
 void promote(Instant now, consensus::Raft& raft, const nlohmann::json& arguments);
+// {term, promotion, withdraw}, for `larch site resume`. One that only withdraws stays fenced.
+void resume(consensus::Raft& raft, const nlohmann::json& arguments);
 
 // For agents, and from them.
 wire::Promoted news_of_promotion(const consensus::Raft& raft);

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <regex>
 
+#include "admin/last_resort.h"
 #include "server/admin/promotion.h"
 #include "sim/scenarios/real_parting.h"
 #include "support/known_issue.h"
@@ -132,14 +133,24 @@ bool PromotionStory::answers(ServerProcess& each) {
   return each.running() && world().network().reaches(world().admin(), each);
 }
 
-PromotionStory::Orders PromotionStory::plan(const std::string& site) {
+admin::ClusterStatus PromotionStory::status() {
   std::vector<admin::Answer> survey;
   for (ServerProcess& each : world().servers()) {
     if (unfiled_.contains(each.id())) continue;
     admin::Answer& answer = survey.emplace_back(admin::Answer{{each.id(), each.name()}});
     if (answers(each)) answer = {answer.server, true, Status::ok, each.core().health(each.now()).to_json()};
   }
-  const admin::ClusterStatus cluster = admin::summarize(survey);
+  return admin::summarize(survey);
+}
+
+PromotionStory::Orders PromotionStory::plan_resuming() {
+  const admin::ClusterStatus cluster = status();
+  return admin::plan_resuming(cluster).orders(
+      cluster, admin::term_beyond_reach(cluster, consensus::kForcedTermsBegin + 24h + now()));
+}
+
+PromotionStory::Orders PromotionStory::plan(const std::string& site) {
+  const admin::ClusterStatus cluster = status();
   try {
     const admin::Promotion planned = admin::plan_promotion(cluster, site, "main", not_promoted_);
     return planned.orders(cluster, planned.term_at(cluster, consensus::kForcedTermsBegin + 24h + now()));
@@ -159,8 +170,9 @@ bool PromotionStory::give(const Orders& orders) {
     const auto arguments = nlohmann::json::parse(order->arguments);
     Status status = Status::ok;
     try {
-      order->verb == "fence" ? server::fence(to.raft(), arguments)
-                             : server::promote(to.now(), to.raft(), arguments);
+      if (order->verb == "fence") server::fence(to.raft(), arguments);
+      if (order->verb == "promote") server::promote(to.now(), to.raft(), arguments);
+      if (order->verb == "resume") server::resume(to.raft(), arguments);
     } catch (const Error& error) {
       status = error.status();
     }

@@ -45,7 +45,8 @@ class PromotionStory : public Scenario {
   Orders plan(const std::string& site = "");
   bool give(const Orders& orders);
   bool promote(const std::string& site = "");  // And waits until it serves.
-  void resume();
+  Orders plan_resuming();
+  void resume();  // By an operator who reaches only the main site.
   std::string serving_site();
   // Of the lost writes that were acknowledged between those times, how long before the second the first was.
   Duration span_lost(Time since, Time time);
@@ -60,6 +61,7 @@ class PromotionStory : public Scenario {
   void watch();
   bool part(ServerProcess& server, const consensus::Parting& parting);
   void execute(Writer& writer, const Command& command, const Task& on_success);
+  admin::ClusterStatus status();
   bool answers(ServerProcess& each);
   std::set<Key> kept();
   bool is_whole();

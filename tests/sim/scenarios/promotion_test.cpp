@@ -563,6 +563,49 @@ TEST_P(Promotion, ThatHasFinishedIsNotCalledOff) {
   EXPECT_EQ(serving_site(), "standby");
 }
 
+// Only the operator reaches both sites. The heirs have their orders, and `site resume` has made its plan.
+class CallingOff : public PromotionStory {
+ protected:
+  void SetUp() override {
+    const bool do_heirs_vote = GetParam() % 2 == 1;
+    begin(laid_out(do_heirs_vote ? "vv|vv|a" : "vvv|rr"));
+    for (const uint64_t id : {1, 2, 3, 4, 5}) server(id).kill();
+    split_servers();
+    cut_off("standby", agent(0));
+    cut_off("main", agent(1));
+    cut_off("third", agent(1));
+    if (do_heirs_vote) cut_off("standby", server(5));
+    for (const uint64_t id : {1, 2, 3, 4, 5}) server(id).start();
+    run(1ms);
+    promoting_ = plan("standby");
+    ASSERT_TRUE(give(promoting_));
+    resuming_ = plan_resuming();
+  }
+
+  Orders promoting_;
+  Orders resuming_;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, CallingOff, some_seeds());
+
+TEST_P(CallingOff, UnfencesNobodyIfTheHeirsHaveElectedSinceItsSurvey) {
+  run(15s);
+  EXPECT_FALSE(give(resuming_));
+  EXPECT_TRUE(writes(1, 10s));
+  EXPECT_FALSE(writes(0, 10s));
+}
+
+TEST_P(CallingOff, BarsTheHeirsThoughItIsInterruptedAndTheirOrdersAreRepeated) {
+  std::erase_if(resuming_, [this](const admin::Promotion::Order& order) {
+    return world().setup().place_of(order.server).site == "standby" &&
+           order.arguments.find(R"("withdraw":false)") != std::string::npos;
+  });
+  ASSERT_TRUE(give(resuming_));
+  give({promoting_.end() - 2, promoting_.end()});
+  run(15s);
+  EXPECT_TRUE(writes(0, 10s));
+  EXPECT_FALSE(writes(1, 10s));
+}
+
 TEST_P(Promotion, IsNotNeededWhenTheLinkBreaksDuringASwapOfRoles) {
   begin(laid_out("vvv|rr"));
   world().admin().give({.verb = "site_prefer", .subject = 1, .give_up_at = now() + 3s});
