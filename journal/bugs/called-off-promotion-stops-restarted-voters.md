@@ -7,7 +7,7 @@ standby's old fence stopped everything until another `site resume`. Nothing was 
 
 **Cause.** Only memory held the term before which promotions are called off.
 
-**Fix.** From format 7 on, it is stored beside the server's term and vote.
+**Fix.** It is stored beside the server's term and vote.
 
 **Tests.** `Promotion.StaysCalledOffWhenAllVotersRestart`, which also promotes the standby afterwards.
 

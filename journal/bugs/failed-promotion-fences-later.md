@@ -26,5 +26,4 @@ that restarts forgets such news.
 
 **Cost.** Two fields in each message between servers.
 
-**Left.** The old fence still stops the cluster, with no loss, if
-[all the voters restart](called-off-promotion-stops-restarted-voters.md) before format 7, or if a server or agent of 0.8.0 brings it, or 0.8.0's tool resumed.
+**Left.** The old fence still stops the cluster, with no loss, if a server or agent of 0.8.0 brings it, or 0.8.0's tool resumed.

@@ -7,7 +7,11 @@ then took them on a plain `yes`, and every write since their removal was gone, u
 
 **Cause.** Only memory held that news.
 
-**Fix.** From format 7 on, it is stored beside the server's term and vote, until the server follows a leader again.
+**Fix.** It is stored beside the server's term and vote, until the server follows a leader again.
+
+**What failed.** At first it was stored only from format 7 on. A tester of the fix showed that a standby which is removed
+so that an upgrade can be confirmed stays in format 6 for good. So it is stored in any format, against the usual rule. It
+is no part of any entry, and 0.8.0 skips it.
 
 **Tests.** `LastCopy.AStandbyRemembersThatItWasToldOfItsRemoval`.
 

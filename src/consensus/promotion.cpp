@@ -11,7 +11,6 @@ namespace larch::consensus {
 namespace {
 
 constexpr Duration kTimeToElectAnHeir = 3s;
-constexpr uint32_t kFormatWithBarsToPromotion = 7;
 
 }  // namespace
 
@@ -33,12 +32,6 @@ void RaftImpl::heed_calling_off(const Message& message) {
   if (has_unfinished_promotion() && promotion() < message.called_off && !message.promotion_is_unfinished &&
       message.promotion >= log_.membership().promotion)
     set_promotion(message.promotion, false);
-}
-
-// All who could repeat them may be off at the next start.
-void RaftImpl::keep_bars_to_promotion() {
-  if (log_.membership().format >= kFormatWithBarsToPromotion)
-    writes_.keep_bars_to_promotion(called_off_, is_removed_);
 }
 
 void RaftImpl::set_promotion(Term promotion, bool is_unfinished) {

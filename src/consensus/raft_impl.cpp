@@ -142,7 +142,8 @@ Effects RaftImpl::poll(Instant now) {
   if (auto* follower = std::get_if<Follower>(&role_)) answer_leader(*follower);
   if (leading() == nullptr) run_election_timer();
   if (own_seat() == nullptr && !is_arbiter_) keep_commit();
-  keep_bars_to_promotion();
+  // In any format, since a removed server never learns of a later one, and 0.8.0 skips them.
+  writes_.keep_bars_to_promotion(called_off_, is_removed_);
   if (delivers()) load(replay_, delivered_ + 1, commit_);
   log_.evict(options_.memory_bytes, writes_.synced());
   effects_.write = writes_.take(now, log_.last());

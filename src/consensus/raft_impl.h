@@ -246,7 +246,6 @@ class RaftImpl {
   // promotion.cpp
   void set_promotion(Term promotion, bool is_unfinished);
   void let_promotion_lapse();
-  void keep_bars_to_promotion();
   void heed_calling_off(const Message& message);
   bool shares_promotion(const Message& message);
   bool is_heir() const;

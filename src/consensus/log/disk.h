@@ -62,7 +62,7 @@ struct HardState {
   bool known_bad = false;  // This disk lost data and has not caught up since.
   EntryId committed;       // Only a replica notes it.
   Term promotion;          // The latest that this server has heard of.
-  Term called_off;         // This and the next are as in Raft's Report, from format 7 on.
+  Term called_off;         // This and the next are as in Raft's Report.
   bool is_removed = false;
   LARCH_FIELDS(term, vote, known_bad)
   LARCH_ADDED_FIELDS(committed.index, committed.term, promotion, called_off, is_removed)

@@ -166,7 +166,9 @@ TEST_P(LastCopy, AMinorityIsNotPromotedPastASilentMajorityThatWas) {
 }
 
 TEST_P(LastCopy, AStandbyRemembersThatItWasToldOfItsRemoval) {
-  begin(laid_out("vvv|rr"));
+  sim::Setup setup = laid_out("vvv|rr");
+  if (GetParam() % 2 == 0) setup.format = kBaseFormat;
+  begin(setup);
   lose("standby");
   remove_members({4, 5});
   ASSERT_TRUE(writes(0));
