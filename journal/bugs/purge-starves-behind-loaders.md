@@ -6,8 +6,8 @@
 
 **Cause.** A purge waits for the merges around its kills, and a commit in parts began its merges whoever was waiting.
 
-**Fix.** Such a commit waits for one with a purge in its way that was put off before it.
+**Fix.** Such a commit waits for any that was put off before it, and whose purge or merges it would be in the way of. Commits of sets starved so in 0.8.0 too.
 
-**Tests.** `CommitInParts.OfKillsIsNotStarvedByCommitsWhoseSetsLieAroundThem`.
+**Tests.** `CommitInParts.OfKillsIsNotStarvedByCommitsWhoseSetsLieAroundThem` and `NorIsOneOfSets`.
 
-**Cost.** If that purge waits for a huge merge, so do the large commits around its kills, and those in over 64 globals.
+**Cost.** If that one waits for a huge merge, so do the large commits around its nodes, and those in over 64 globals.

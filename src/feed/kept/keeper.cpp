@@ -15,17 +15,22 @@ constexpr size_t kShelvedAtOnce = 1 << 20;
 constexpr Duration kPauseWhileShelving = 100ms;  // Each parcel takes some memory.
 constexpr size_t kBytesOfHugeMerge = 256 << 20;
 
-// No transaction's is.
-bool is_huge(const LargeMerge& large) {
-  if (large.kills) return false;
-  size_t nodes = 0;
-  size_t bytes = 0;
-  const auto cursor = large.tree->cursor(Span::subtree(large.merge.source));
-  for (bool found = cursor->seek(large.merge.source.bytes); found; found = cursor->next()) {
-    bytes += cursor->key().size() + cursor->value().size();
-    if (++nodes > kMaxCommitUpdates || bytes > kBytesOfHugeMerge) return true;
+// About what its pieces take. None if it has a huge merge, as no transaction has.
+std::optional<uint64_t> listed_bytes(const Batch& batch) {
+  constexpr size_t kBytesOfChange = 16;
+  uint64_t all = batch.memory();
+  for (const LargeMerge& large : batch.merges) {
+    if (large.kills) continue;
+    size_t nodes = 0;
+    size_t bytes = 0;
+    const auto cursor = large.tree->cursor(Span::subtree(large.merge.source));
+    for (bool found = cursor->seek(large.merge.source.bytes); found; found = cursor->next()) {
+      bytes += cursor->key().size() + cursor->value().size();
+      if (++nodes > kMaxCommitUpdates || bytes > kBytesOfHugeMerge) return std::nullopt;
+    }
+    all += bytes + nodes * (large.merge.destination.bytes.size() + kBytesOfChange);
   }
-  return false;
+  return all;
 }
 
 bool may_pass(const std::system_error& error) {
@@ -80,8 +85,9 @@ void Keeper::sort(std::vector<Batch>& batches) {
   for (Batch& batch : batches) {
     const size_t memory = batch.memory();
     const size_t merges = batch.merges.size();
-    const bool has_huge = std::ranges::any_of(batch.merges, is_huge);
-    if (has_huge || !should_shelve()) {
+    const std::optional<uint64_t> bytes = listed_bytes(batch);
+    const bool has_huge = !bytes;
+    if (!bytes || !should_shelve() || !has_room_to_shelve(*bytes)) {
       shelve_gathered();
       if (has_huge) ++huge_parcels_;
       writer_.submit({std::move(batch), {}, memory, has_huge, 1, merges});
@@ -100,6 +106,12 @@ bool Keeper::should_shelve() {
   if (huge_parcels_ > 0) return true;
   const uint64_t shelved = shelved_bytes_;
   return shelved > 0 && shelved < most_shelved_;
+}
+
+// It may take as much as the files may. What doesn't fit waits in memory, and so slows the writes.
+bool Keeper::has_room_to_shelve(uint64_t bytes) const {
+  while (last_room_ == 0) std::this_thread::sleep_for(kPause);  // The writer asks before any listing.
+  return shelved_bytes_ + kShelvedAtOnce + bytes <= last_room_;
 }
 
 void Keeper::gather(const Batch& batch) {
@@ -123,7 +135,8 @@ void Keeper::shelve_gathered() {
   try {
     parcel.shelved = shelf_.put(parcel.batch.pieces);
     std::string().swap(parcel.batch.pieces);
-  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): it waits in memory instead.
+  } catch (const std::system_error&) {
+    last_room_ = 1;  // It waits in memory, and no more is gathered for now.
   }
   parcel.memory = sizeof parcel + parcel.batch.pieces.capacity();
   waiting_bytes_ += parcel.memory;
@@ -201,7 +214,8 @@ void Keeper::persist(const std::function<void()>& work) {
 void Keeper::trim() {
   if (BootClock::now() < next_trim_) return;
   next_trim_ = BootClock::now() + kTrimPeriod;
-  files_.trim(std::max(room_(files_.bytes()), kLeastRoom), kLongest);
+  const uint64_t room = last_room_ = std::max(room_(files_.bytes()), kLeastRoom);
+  files_.trim(room, kLongest);
 }
 
 }  // namespace larch::feed

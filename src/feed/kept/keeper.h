@@ -53,6 +53,7 @@ class Keeper final : public storage::Companion {
 
   void sort(std::vector<Batch>& batches);
   bool should_shelve();
+  bool has_room_to_shelve(uint64_t bytes) const;
   void gather(const Batch& batch);
   void shelve_gathered();
   void keep(std::vector<Parcel>& parcels);
@@ -67,6 +68,7 @@ class Keeper final : public storage::Companion {
   std::atomic<uint64_t> kept_ = 0;
   std::atomic<uint64_t> merges_added_ = 0;
   std::atomic<uint64_t> merges_listed_ = 0;
+  std::atomic<uint64_t> last_room_ = 0;  // What `room_` said, once it has been asked.
   // Of what is still to be written.
   std::atomic<uint64_t> waiting_bytes_ = 0;  // In memory.
   std::atomic<uint64_t> shelved_bytes_ = 0;

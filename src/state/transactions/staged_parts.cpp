@@ -179,7 +179,7 @@ void StagedParts::work_out(Staged& staged, Budget budget, std::string_view end) 
 }
 
 bool StagedParts::work_out_rest(SessionId session) {
-  if (would_hold_up_purge(session)) return false;
+  if (would_hold_up_another(session)) return false;
   Staged& staged = staged_.at(session);
   work_out(staged, {options_.commit_step.nodes, options_.max_atomic_output});
   return staged.contents.blind.are_current();
@@ -260,14 +260,18 @@ void StagedParts::on_written(const std::vector<Span>& spans) {
   }
 }
 
-bool StagedParts::would_hold_up_purge(SessionId session) const {
+bool StagedParts::would_hold_up_another(SessionId session) const {
   const Staged& own = staged_.at(session);
   const StagedMerges& merges = own.contents.merges;
   return std::ranges::any_of(staged_, [&](const auto& each) {
-    const KillSet& kills = *each.second.contents.kills;
-    if (ticket_of(each.second) >= ticket_of(own) || kills.size() <= options_.commit_step.nodes) return false;
+    const Contents& other = each.second.contents;
+    const bool purges = other.kills->size() > options_.commit_step.nodes;
+    if (ticket_of(each.second) >= ticket_of(own)) return false;
     return merges.size() > options_.max_large_merges || std::ranges::any_of(merges, [&](const auto& merge) {
-             return !kills.within(Span::subtree(merge.second.destination), 1).empty();
+             const Span span = Span::subtree(merge.second.destination);
+             const auto rival = other.merges.find(merge.first);
+             return (rival != other.merges.end() && overlaps_subtree(span, rival->second.destination)) ||
+                    (purges && !other.kills->within(span, 1).empty());
            });
   });
 }

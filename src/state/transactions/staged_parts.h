@@ -108,8 +108,8 @@ class StagedParts {
     return staged.turn && staged.contents.blind.are_worked_ahead();
   }
   static uint64_t ticket_of(const Staged& staged) { return staged.turn ? staged.turn->ticket : UINT64_MAX; }
-  // Whether its merges would be in the way of the purge of a commit that was put off before it.
-  bool would_hold_up_purge(SessionId session) const;
+  // Whether its merges would be in the way of a commit that was put off before it.
+  bool would_hold_up_another(SessionId session) const;
   bool has_room_for(size_t bytes) const;
   Staged& begin(SessionId session, const Key& hidden, size_t bytes_in_all);
   void stage(const Staged& earlier, Update&& update, Row& row);

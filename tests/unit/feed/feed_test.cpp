@@ -319,6 +319,20 @@ Batch batch_of_merge(uint64_t entry, std::shared_ptr<Reader> source) {
           {{0, codec::encode(heading), Cause::merge, {Key::of("D"), Key::of("S")}, std::move(source)}}};
 }
 
+TEST(Keeper, ItShelvesNoMoreThanItsRoom) {
+  const storage::Scratch folder;
+  const auto huge = std::make_shared<SlowSource>(kMaxCommitUpdates + 1);
+  const auto large = std::make_shared<SlowSource>(200'000);
+  const auto last = std::make_shared<SlowSource>(1);
+  Keeper keeper(folder.path(), [](uint64_t /*taken*/) { return 16 << 20; });
+  keeper.add(batch_of_merge(1, huge));
+  for (uint64_t entry = 2; entry < 12; ++entry) keeper.add(batch_of_merge(entry, large));
+  keeper.add(batch_of_merge(12, last));
+  while (last.use_count() > 1) std::this_thread::sleep_for(1ms);
+  EXPECT_GT(large.use_count(), 1);
+  for (const auto& source : {huge, large}) source->may_go_on.count_down();
+}
+
 TEST(Keeper, ItTakesAnyAmountWhileAHugeMergeIsListedAndKeepsItAllInOrder) {
   constexpr uint64_t kEntries = 50;  // Of 6 MiB.
   const storage::Scratch folder;

@@ -317,6 +317,19 @@ TEST(CommitInParts, OfKillsIsNotStarvedByCommitsWhoseSetsLieAroundThem) {
   EXPECT_EQ(driver.status(loader, load.back()), Status::ok);
 }
 
+TEST(CommitInParts, NorIsOneOfSets) {
+  Replica replica(shrunken());
+  Driver& driver = replica.driver;
+  Client loader = driver.open();
+  const std::vector<Command> load = one_by_one(many_sets(20));
+  for (const Command& request : load) ASSERT_EQ(driver.status(loader, request), Status::ok);
+  for (const Command& request : load)
+    ASSERT_EQ(driver.status(replica.client, request), &request == &load.back() ? Status::retry : Status::ok);
+  driver.finish_merges();
+  for (const Command& request : load) driver.call(loader, request);
+  EXPECT_EQ(driver.status(replica.client, load.back()), Status::ok);
+}
+
 TEST(CommitInParts, FailsByItsConditionsAndThenByTheSumsThatItWouldLeaveAtItsInstant) {
   const Key counter = Key::of("A", 7);
   const std::vector<std::tuple<std::string, larch::Test, Status>> cases{
