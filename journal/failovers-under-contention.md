@@ -74,6 +74,6 @@ So it probably helps this forced crowd, by a quarter on average, and it is stead
 "Take out the single file" removed it. A better queue would be for the nodes in dispute, as a claim is, and yet outlive a leader.
 
 **What is left.** The crowd progresses slowly, and by luck: the median is 10 to 56 s, against 85 before. Step 2 still spreads to each newcomer, who then disturbs the one in front.
-A run that could assume that a `LOCK` with no timeout *fails* would end that, but its commit would need a new test in the state machine.
+A run that could assume that a `LOCK` with no timeout *fails* would end that, but its commit would need a new test in the state machine. [A later fix](bugs/k17-transactions-crowd-out.md) ended it.
 
 The clinic's one stall of 26 s left no log, and we did not reproduce it.

@@ -11,3 +11,5 @@
 **Tests.** `test_a_commit_that_takes_a_name_again_closes_no_cycle` is an expected failure.
 
 **Cost.** None.
+
+**The same cause in a crowd.** Transactions that each wait in vain for one name [hardly commit](k17-transactions-crowd-out.md) until it is free.
