@@ -125,7 +125,7 @@ The hospital ran at its peak, with all voters up at first. b7 collapsed before i
 | Each server restarts in turn | 0.65 s | None |
 
 Outside the faults d4's longest took about 1 s. The longest in all of g1 was 1.85 s.
-**d4's check failed, 14,065 times.** We had taken its extract while late parts were still signing off: the logs show actions after it. We didn't go through the failures. g1 waited for every part, and passed.
+**d4's check failed, 14,065 times.** We had taken its extract while late parts were still signing off: the logs show actions after it. We didn't go through the failures. g1 waited for every part, and passed. [A later experiment](bugs/checks-beside-a-load.md) gave such failures, and b2's, in a sound database.
 
 The main site then lost power under the M clinic, and `larch promote` began 2 s later.
 

@@ -2,6 +2,8 @@
 
 Runs of minutes once hid [a collapse at two hours](lease-table-over-time.md). [The soak](../docs/internals/fault-rig.md#the-soak) looks for the next.
 
+Later work found [why its waits and memory rose](bugs/soak-slows-and-grows.md), and ended [its excuse for `CANCELLED`](bugs/checks-excuse-cancelled-locks.md).
+
 ## Choices
 
 | Problem | Choice | What lost, and why |
