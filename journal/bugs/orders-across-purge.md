@@ -8,4 +8,4 @@
 
 **Not tried.** Such a read could get `retry`, as a test that crosses 4,096 kills does.
 
-**Tests.** None.
+**Tests.** The expected failure `Purge.KnownIssueNoReadPassesVeryManyOfItsKills`.

@@ -402,7 +402,6 @@ Result History::apply_transaction(const Diary& diary, const Diary::Write& write,
   }
   timeline_.tally(commit.parts > 0 ? "transactions committed in parts" : "transactions committed");
   Result result = sim::apply(tree, Atomic{commit.conditions, write.attempt.updates});
-  if (commit.parts > 0) result.nodes = {};
   if (!write.attempt.calls.empty()) replay_run(diary, write.attempt, tree);
   return result;
 }
@@ -570,19 +569,15 @@ size_t History::begin_write(Diary& diary, const Command& command) const {
 
 void History::end_write(Diary& diary, size_t write, const Result& answer) {
   Diary::Write& call = diary.writes[write];
-  Result result = answer;
-  // Which sums those give depends on the format and the size of a step.
-  if (const auto* commit = std::get_if<Commit>(&call.command); commit != nullptr && commit->parts > 0)
-    result.nodes = {};
-  call.unknown = result.status == Status::outcome_unknown;
+  call.unknown = answer.status == Status::outcome_unknown;
   if (call.unknown) return timeline_.tally("outcomes unknown");
   timeline_.tally("writes checked");
   conflicts_.on_answer(call, moment());
-  call.refused = !result.ok() && result.status != Status::condition_failed;
+  call.refused = !answer.ok() && answer.status != Status::condition_failed;
   if (call.refused && !call.effect) return;
-  const auto complaint = [&diary, &call, result] {
+  const auto complaint = [&diary, &call, answer] {
     return fmt::format("wrong reply: session #{} asked {} and got {}, but the model says {}", diary.number,
-                       describe(call.command), describe(result),
+                       describe(call.command), describe(answer),
                        call.effect ? describe(*call.effect) : "that it never applied");
   };
   if (!call.effect && !wire::fits_escrow(call.command)) return timeline_.fail("{}", complaint());
@@ -591,12 +586,22 @@ void History::end_write(Diary& diary, size_t write, const Result& answer) {
     timeline_.tally("sums and conditions told before their commit");
   if (!call.effect && std::holds_alternative<Commit>(call.command))
     timeline_.tally("transactions told before their commit");
-  Result told = result;
+  Result told = answer;
   if (std::holds_alternative<Commit>(call.command)) told.number = 0;  // The model has no fencing numbers.
   const auto settle = [=, this, &diary, &call, ended = moment()] {
     if (!call.effect) return false;
-    if (call.effect->status != told.status || (told.ok() && *call.effect != told))
-      timeline_.fail("{}", complaint());
+    Result expected = *call.effect;
+    // One in parts gives only some of its sums, and by key.
+    if (const auto* commit = std::get_if<Commit>(&call.command); commit != nullptr && commit->parts > 0) {
+      const auto sorted = [](const Nodes& nodes) {
+        std::vector<std::pair<std::string, std::string>> sums;
+        for (const NodeView& sum : nodes) sums.emplace_back(sum.key, sum.value);
+        std::ranges::sort(sums);
+        return sums;
+      };
+      if (std::ranges::includes(sorted(expected.nodes), sorted(told.nodes))) expected.nodes = told.nodes;
+    }
+    if (expected.status != told.status || (told.ok() && expected != told)) timeline_.fail("{}", complaint());
     if (call.version <= std::max(diary.seen, floors_.at(call.began)))
       timeline_.fail("{} overtook an earlier call", describe(call.command));
     if (versions_[call.version].began > ended)

@@ -1,5 +1,6 @@
 #include "driver.h"
 #include "state/data/old_conditions.h"
+#include "support/known_issue.h"
 
 namespace larch::state {
 namespace {
@@ -209,6 +210,24 @@ TEST(OldEntries, RecoverADepositThatReadsMuch) {
   driver.call(client, Set{document, std::string(kMaxValueBytes, 'd')});
   driver.apply({{{}, client.request(Atomic{{{document, larch::Test::has_value}}, {Zkill{document}}})}});
   EXPECT_TRUE(driver.receive(client).value().ok());
+}
+
+TEST(Purge, KnownIssueNoReadPassesVeryManyOfItsKills) {
+  CountingStore store;
+  Driver driver({}, &store);
+  driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
+  Client client = driver.open();
+  for (const bool kills : {false, true}) {
+    driver.finish_merges();
+    Commit commit;
+    for (int64_t node = 0; node < 20'000; ++node)
+      commit.updates.push_back(kills ? Update(Kill{Key::of("Q", node)}) : Set{Key::of("Q", node), "x"});
+    for (const Command& request : in_parts(std::move(commit)))
+      ASSERT_EQ(driver.status(client, request), Status::ok);
+  }
+  store.bytes_passed = 0;
+  EXPECT_TRUE(driver.machine().read({}, Order{Key::of("Q", "")}).key.empty());
+  expect_broken(store.bytes_passed < 10'000);
 }
 
 }  // namespace

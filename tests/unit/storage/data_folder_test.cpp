@@ -529,12 +529,30 @@ TEST_F(DataFolderTest, AWitnessOnADiskCountsOnlyIfItIsTheLastThatWasWritten) {
 struct LaggingCompanion final : Companion {
   uint64_t added() const override { return last_added; }
   uint64_t kept() const override { return last_kept; }
-  void sync() override { last_synced = last_kept.load(); }
+  void sync() override {
+    last_synced = last_kept.load();
+    if (on_sync) on_sync();
+  }
 
+  std::function<void()> on_sync;
   std::atomic<uint64_t> last_added = 0;
   std::atomic<uint64_t> last_kept = 0;
   std::atomic<uint64_t> last_synced = 0;
 };
+
+TEST_F(DataFolderTest, ACompanionIsSyncedBeforeAFlushIsDurable) {
+  form();
+  LaggingCompanion companion;
+  DataFolder folder = open();
+  RocksStore& store = *folder.store();
+  std::atomic<int64_t> durable_then = -1;
+  companion.on_sync = [&] { durable_then = static_cast<int64_t>(store.durable_index().value); };
+  store.set_companion(&companion);
+  store.write(changes_at(7));
+  for (store.start_flush(); !store.durable_index();) std::this_thread::sleep_for(1ms);
+  store.set_companion(nullptr);
+  EXPECT_EQ(durable_then, 0);
+}
 
 TEST_F(DataFolderTest, FlushesPassALaggingCompanionAndOnlyThenDoesARestartGoBack) {
   form();
