@@ -22,6 +22,7 @@ The machine was itself overloaded, and each figure is one run. Every answer was 
 | Measure | Verdict |
 |---|---|
 | Strain, or the length of the loop's turns | An overloaded leader looks the same, and to move it is the worst answer. Beside busy loops its strain even fell, to 0.1. |
+| The host's count of steal | [Once built, and cut](../cutting-mechanisms.md) with no gain shown. It was summed over all cores. This fix hasn't been measured under real steal either. |
 | The followers' times to answer | The leader's own stalls are in them. |
 | How late a thread wakes from naps of 10 ms | Chosen, as it is the same in any role. But alone it saw no busy loops, which the kernel lets a sleeper pass. |
 | The main thread's waits for a core, while the process uses under half its cores | Added for those. It rises with the lead, so at first the heir handed straight back. |
@@ -33,3 +34,4 @@ If all are starved, the leader does without new stewards. In four pairs of runs 
 
 **What stands.** If every voter is starved, work ends, but slowly. With 60% stolen from all, saves waited up to 18 s, and a load beyond what was left queued for as long as it lasted. Spells of 10 ms stayed near the threshold, and stewards were still used.
 A steward that starves only while it works can get agents again 3 s after it has lost them. Nothing rebalances stewards.
+If every other voter is resting, a starved leader stays, as before. The tester of sites saw it hand over to a voter that was nearly full, or partly cut off, though a better one was there. Writes went on.
