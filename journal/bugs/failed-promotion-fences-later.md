@@ -20,8 +20,6 @@ stops the command: [my second missed that](resume-races-the-heirs.md). The word 
 starts. After a false word, the old site now needs news of a vote, and not of a mere fence, to stop it. A fenced server
 that restarts forgets such news.
 
-**That proof is [unsound](../second-readings.md#the-proof-for-calling-off)** where the heirs are voters, since they aren't called first.
-
 **Tests.** `Promotion.ThatNeverFinishedStopsNothingLater` and `Promotion.ThatHasFinishedIsNotCalledOff`.
 
 **Cost.** Two fields in each message between servers.

@@ -20,6 +20,9 @@ This is less than a proof that Raft forbids it. The second run has lost two of t
 away, and an arbiter or a server with a damaged store takes the same risk. But two lost disks are the likeliest way for
 this wait to be long, since a D that only reboots ends it in a minute.
 
-**What was tried.** EXPERIMENT
+**What was tried.** One line lets an empty server skip to the leader's log as an arbiter does, and copy a store
+meanwhile. Commits then went on, and 150 seeds and 88 stories of sites passed. It was not kept, since that server votes,
+and counts as caught up, with none of the data. So the wait follows from those promises, and is not shown to be needed for
+safety within the assumptions. Not tried: counting R's log for commits, while it still has no vote in elections.
 
 **Tests.** `Sites.CommitsGoOnWhileAServerThatTheyNeedIsRebuilt`, as a known issue. Five voters avoid it.
