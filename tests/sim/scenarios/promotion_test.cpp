@@ -569,6 +569,13 @@ class CallingOff : public PromotionStory {
   void SetUp() override {
     const bool do_heirs_vote = GetParam() % 2 == 1;
     begin(laid_out(do_heirs_vote ? "vv|vv|a" : "vvv|rr"));
+    // With an entry on its way to the heirs, `promote` would rightly refuse.
+    const auto is_level = [this] {
+      return std::ranges::all_of(world().servers(), [this](ServerProcess& each) {
+        return each.raft().last_index() == server(4).raft().commit_index();
+      });
+    };
+    ASSERT_TRUE(run_until(is_level, 3s));
     for (const uint64_t id : {1, 2, 3, 4, 5}) server(id).kill();
     split_servers();
     cut_off("standby", agent(0));
