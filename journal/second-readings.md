@@ -98,3 +98,20 @@ In [the weaker promises](weaker-promises.md), the reasons of rows 5, 6, 12, 16 t
 Of 026bb49b's sentences, the one on fencing numbers missed a case: a second shared lock on one name repeats its number too. A read that is sent again runs again, which no caller can tell.
 
 Of [the contradictions](contradictions.md), rows 3 and 9 promise less than the brief: a large `MERGE` from a variable can be half applied, and a dead holder's lock can outlast 10 s. Rows 8, 11 and 13 don't, since the brief lets a cut-off session expire, and has no word on starving or warnings. They are less than 0.8.0's strongest sentences.
+
+## The fixes to stalls
+
+The testers of each fix read its changed tests, and did not run them. Any that this table leaves out were found as strict, or stricter.
+
+| Objection | What became of it |
+|---|---|
+| K19's timed expected failure became a count of keys in each entry. | Open: no test bounds the work in memory. |
+| The simulator blanked the sums of a commit in parts. | They must now be among the model's. A missing one passes. |
+| The test that the feed is synced before a flush was deleted. | It is back, as `ACompanionIsSyncedBeforeAFlushIsDurable`. |
+| `BusyNames.AndOnlyOnceAndBriefly...` takes its endless lock later. | Its limits are the same. With the old timing nobody is stopped at all. |
+| After K27's fix, no test sees that a late grant of a list or a shared lock is given back. | Open. A single name's is tested. |
+| [Calling off](bugs/resume-races-the-heirs.md) is now sound, if no `promote` runs meanwhile. | The proof says so. |
+| K2: the standby can't tell the runs apart, but asking for no separate word is a choice. | Open. |
+| K21's argument needs two lost disks, so it shows no necessity. | Open. |
+
+The proof for K14 was found sound, given that a rescue must work. Nobody has read the two arguments for K13, or the wait for level logs in `CallingOff`'s set-up. That was added after seed 5 stopped its servers with an entry in flight, so that `promote` rightly refused.

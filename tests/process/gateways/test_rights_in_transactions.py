@@ -2,6 +2,7 @@
 
 import pytest
 
+from known_issues import known_issue, promised
 from test_rights import limit, python
 
 
@@ -16,6 +17,23 @@ def test_a_transaction_fails_if_its_rights_change_after_it_has_read(cluster, rig
             subprocess.run([LARCH, "rights", "agent-ward", *{rights}, "--dir", "."], check=True)
         db.transact(lambda _: db.set(("PAT", 7, "dose"), len(db.get(("BIG",)))))
     """)
+
+
+@known_issue("A transaction conflicts needlessly if its agent's rights change meanwhile")
+def test_wider_rights_fail_no_transaction(cluster):
+    limit(cluster, "--write", "^PAT(7)")
+    python(cluster, """
+        db.set(("PAT", 7, "dose"), "due")
+        wider = ["--write", "^PAT(7)", "--write", "^FORM"]
+        try:
+            with db.atomic():
+                assert db.get(("PAT", 7, "dose")) == b"due"
+                db.set(("PAT", 7, "dose"), "given")
+                subprocess.run([LARCH, "rights", "agent-ward", *wider, "--dir", "."], check=True)
+        except larch.Conflict:
+            pass
+    """)
+    promised(cluster.client("get", '^PAT(7,"dose")') == "given")
 
 
 def test_a_query_that_ended_at_the_edge_can_be_tested_by_value(cluster):
