@@ -6,7 +6,7 @@
 
 **Cause.** [No read in a handler is checked](trap-reads-later-instant.md), and its end showed only if a read was made at a shallower level. Nor did it ever show after a `ZGOTO`, or after an `$ETRAP` with no `QUIT`, whose return looked like an error in the caller.
 
-**Fix.** While a handler may be running, `OperationWatch` looks at the level before each operation of M, and so sees its subroutine return. A `ZGOTO` only lowers that level, unless it reaches the `TSTART`'s. A jump outwards with `$ECODE` empty is a return.
+**Fix.** While a handler may be running, `OperationWatch` looks at the level before each operation of M, and so sees its subroutine return. A `ZGOTO` only lowers that level, unless it reaches the `TSTART`'s. A jump outwards with `$ECODE` empty is a return, even by a `ZGOTO` with no label, which I missed until a second tester showed it.
 
 **Tests.** `test_no_later_call_is_taken_for_a_handler_that_has_ended`.
 

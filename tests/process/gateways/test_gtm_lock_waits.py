@@ -50,3 +50,17 @@ def test_a_transaction_takes_no_inner_name_ahead_of_its_outer_one(cluster, gtm):
     await_waiter(cluster, "^TASK")
     assert cluster.listing("locks", "^APPT")  # It waits for that too, or has it.
     assert other.run("lock") + m.result() == ""
+
+
+def test_an_outer_lock_keeps_its_timeout_though_an_inner_one_has_none(cluster, gtm):
+    m, other = gtm.mumps(), gtm.mumps()
+    m.run("set ^APPT=0")
+    edit = "tstart () lock +^APPT:.2 set got=$test lock:got +^TASK set ^APPT=1 tcommit  lock  write got"
+    other.run("lock +^TASK")
+    m.start(edit)
+    await_waiter(cluster, "^TASK")
+    assert other.run("lock") + m.result() == "1"
+    other.run("lock +^APPT")
+    m.start(edit)
+    m.finished(within=4)
+    assert other.run("lock") + m.result() == "0"

@@ -178,7 +178,8 @@ def test_a_try_that_has_left_its_handler_restarts_as_any_other(either, handled):
 
 
 @pytest.mark.parametrize("trap", ['$etrap="do clear"', '$etrap="do clear quit"', '$etrap="goto clear"',
-                                  '$ztrap="goto clear"', '$ztrap="zgoto "_$zlevel_":clear"'])
+                                  '$ztrap="goto clear"', '$ztrap="zgoto "_$zlevel_":clear"',
+                                  '$etrap="do clear zgoto "_($zlevel-1)'])
 def test_no_later_call_is_taken_for_a_handler_that_has_ended(either, trap):
     (either.folder / "handle.m").write_text(f"""\
 fail new {trap[:6]} set {trap} if 1/0

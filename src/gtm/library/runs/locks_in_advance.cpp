@@ -16,7 +16,7 @@ constexpr Duration kLongestWait = 5s;
 
 bool LocksInAdvance::want(const std::vector<Key>& names, Duration timeout) {
   wanted_.insert(names.begin(), names.end());
-  patience_ = std::min(timeout / kPartOfTimeout, kLongestWait);
+  patience_ = std::min(timeout / kPartOfTimeout, chances_ == 0 ? kLongestWait : patience_);
   return patience_ > 0s && ++chances_ <= kMostChances && wanted_.size() <= kMaxLockNames;
 }
 

@@ -12,7 +12,13 @@ void Handlers::intercept() {
   interpreter_.engine().before(interpreter_.engine().long_jump(), [this](Call& call) {
     if (call.argument<int>(1) == 1) on_jump();  // Other jumps stay within the engine.
   });
-  interpreter_.before(Operation::zgoto_level, [this](Call& call) { on_zgoto(call.argument<int>(0)); });
+  interpreter_.before(Operation::zgoto_level, [this](Call& call) {
+    // With no label and no error left, one that goes outwards is a return, which on_jump() will see.
+    const int level = call.argument<int>(0);
+    const bool returns = (level < 0 ? interpreter_.level() + level : level) < try_.level &&
+                         !is_in_interrupt() && special(interpreter_.layout().ecode_special).size == 0;
+    if (!returns) on_zgoto(level);
+  });
   interpreter_.before(Operation::zgoto_label, [this](Call& call) { on_zgoto(call.argument<int>(3)); });
   rewind::keep_values(try_);  // The engine's table is rewound too.
   watch_.emplace(interpreter_, [this](Call&) { on_operation(); });
