@@ -184,12 +184,16 @@ void promote(const config::Config& config, const Arguments& given) {
 
 void resume(const config::Config& config, const Arguments& given) {
   admin::Client client(config);
-  const admin::ClusterStatus cluster = admin::summarize(client.survey());
-  const admin::Resuming resuming = admin::plan_resuming(cluster);
-  take_word(given, resuming.is_founding
+  const bool is_founding = admin::plan_resuming(admin::summarize(client.survey())).is_founding;
+  take_word(given, is_founding
                        ? "This begins an EMPTY database. Make sure that no silent replica holds any data. "
                        : "Make sure that the silent site was not promoted, and is off if its promotion was "
                          "begun, or two sites will serve. ");
+  // The question may have waited through a whole promotion.
+  const admin::ClusterStatus cluster = admin::summarize(client.survey());
+  const admin::Resuming resuming = admin::plan_resuming(cluster);
+  if (resuming.is_founding != is_founding)
+    throw std::runtime_error("the cluster has changed meanwhile, so nothing was done; run this again");
   const Term term = admin::term_beyond_reach(cluster, std::chrono::system_clock::now());
   for (const auto& [server, verb, arguments] : resuming.orders(cluster, term))
     client.call(server, verb, arguments);

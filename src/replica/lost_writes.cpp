@@ -65,12 +65,20 @@ class List {
     if (!std::exchange(has_warned_, true))
       put("; The first few may have survived, so look before you enter them again.");
   }
+  // The new history has a deposed leader's entries, where calls had an order of their own.
+  void note_reordering() {
+    is_reordered_ = true;
+    put("; Any calls marked CHECK are in both histories, but may have ended otherwise in the new one.");
+    put("; So may an earlier try of each session's first transaction here.");
+  }
   // A transaction has one heading.
   void add(const feed::Piece& piece) {
     const bool is_settled = piece.call && survivors_.last_calls;
     if (is_settled ? survivors_.include(piece.session, piece.call)
-                   : survived_.contains(piece.through.place.end_of_transaction()))
+                   : survived_.contains(piece.through.place.end_of_transaction())) {
+      if (is_reordered_) add_doubts(piece);
       return;
+    }
     if (!is_settled && lacks_entries_ && !piece.changes.empty()) warn_of_survivors();
     for_each_change(piece, Key(), [&](const Change& change) {
       if (const feed::Place end = piece.through.place.end_of_transaction();
@@ -117,13 +125,21 @@ class List {
     if (unwritten_.size() >= kPieceBytes) write();
   }
   void finish() {
-    put(fmt::format("\n; {} lost writes{}", writes_, has_gap_ ? ", but the list is INCOMPLETE" : ""));
+    put(fmt::format("\n; {} lost writes{}{}", writes_, has_doubts_ ? ", and some to CHECK" : "",
+                    has_gap_ ? ", but the list is INCOMPLETE" : ""));
     write();
     file_.sync();
   }
-  bool is_empty() const { return writes_ == 0 && !has_gap_; }
+  bool is_empty() const { return writes_ == 0 && !has_gap_ && !has_doubts_; }
 
  private:
+  void add_doubts(const feed::Piece& piece) {
+    for_each_change(piece, Key(), [&](const Change& change) {
+      put(fmt::format("; CHECK entry {}, session {}: {}", change.entry.value, change.session.value,
+                      change.what));
+      has_doubts_ = true;
+    });
+  }
   void write() { file_.write(file_.size(), std::exchange(unwritten_, {})); }
 
   const storage::Path path_;
@@ -136,6 +152,8 @@ class List {
   bool lacks_entries_ = false;
   bool has_warned_ = false;
   bool has_gap_ = false;
+  bool is_reordered_ = false;
+  bool has_doubts_ = false;
   bool has_requests_ = false;
 };
 
@@ -212,6 +230,7 @@ void write_list(storage::DataFolder& folder, const consensus::Parting& parting, 
   const Index last = std::min(std::max(disk.last(), disk.store.index), listed.value_or(Index{UINT64_MAX}));
   const Index after = std::min(parting.kept, last);
   const std::optional<consensus::Entry> deposits = listed ? std::nullopt : entry_of_deposits(disk, parting);
+  if (after < std::min(parting.follows, last)) list.note_reordering();
   uint64_t entries = 0;
   for_each_entry(folder, after, last, [&](const consensus::Entry& entry) {
     list.pass_over_survivors_in(entry);

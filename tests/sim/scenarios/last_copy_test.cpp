@@ -308,6 +308,27 @@ TEST_P(LastCopy, AServerThatMissedTheLastTermListsNothing) {
   EXPECT_FALSE(first.folder().listed);
 }
 
+TEST_P(LastCopy, ACallThatTwoLeadersOrderedIsMarkedForChecking) {
+  begin(laid_out("vvv|vv"));
+  Writer& writer = add_writer(0);
+  write(writer);
+  ASSERT_TRUE(succeeds(writer));
+  ServerProcess& first = leader();
+  first.post([&first] { first.core().transfer_leadership(first.now(), {4}); });
+  ASSERT_TRUE(run_until([this] { return serving_site() == "standby"; }, 5s));
+  write(writer);
+  ASSERT_TRUE(succeeds(writer));
+  split_servers();
+  write(writer);  // The deposed leader logs it, and then the next.
+  ASSERT_TRUE(elects_at_main_site());
+  go_on_without_the_second_site();
+  ASSERT_TRUE(succeeds(writer));
+  lose("main");
+  ASSERT_TRUE(promote("standby"));
+  revive("main");
+  EXPECT_TRUE(run_until([this] { return to_check_.contains(Key::of("W", 3)); }, 20s));
+}
+
 TEST_P(LastCopy, AServerThatHasDroppedItsLogListsNoSurvivor) {
   begin_with_a_majority_that_went_on();
   ASSERT_TRUE(promote("standby"));

@@ -37,9 +37,15 @@ void PromotionStory::begin(const sim::Setup& setup) {
 
 bool PromotionStory::part(ServerProcess& server, const consensus::Parting& parting) {
   const std::string list = part_on_a_real_disk(world(), server, parting);
-  const std::regex write(R"(set \^W\((\d+)\))");
-  for (std::sregex_iterator found(list.begin(), list.end(), write), end; found != end; ++found)
-    listed_.emplace(Key::of("W", std::stol((*found)[1])), parting.promotion);
+  const std::regex write(R"((; CHECK [^:]*: )?set \^W\((\d+)\))");
+  for (std::sregex_iterator found(list.begin(), list.end(), write), end; found != end; ++found) {
+    const Key key = Key::of("W", std::stol((*found)[2]));
+    if ((*found)[1].matched) {
+      to_check_.insert(key);
+    } else {
+      listed_.emplace(key, parting.promotion);
+    }
+  }
   return !list.empty();
 }
 

@@ -51,6 +51,7 @@ class PromotionStory : public Scenario {
   // Of the lost writes that were acknowledged between those times, how long before the second the first was.
   Duration span_lost(Time since, Time time);
 
+  std::set<Key> to_check_;         // By the lists' comments. They must have been kept all the same.
   std::set<ServerId> unfiled_;     // The operator's file lacks them.
   bool allows_two_sites_ = false;  // These two are for known issues.
   bool expects_unlisted_ = false;
