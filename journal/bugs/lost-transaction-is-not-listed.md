@@ -14,4 +14,4 @@
 
 **Open.** An exact list needs the changes that each call made in the new history. That has no expected failure.
 
-**What failed.** I first marked calls only after seeing two different entries. The story failed, as the new cluster may have dropped that log.
+**What failed.** I first marked calls only after seeing two different entries, but either side may have dropped that log. I blamed that for the story's failure too, whose real cause was a link that I had left cut.

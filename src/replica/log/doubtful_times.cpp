@@ -198,7 +198,15 @@ std::optional<std::string> DoubtfulTimes::objection_to(WallTime time, Index star
     const WallTime corrected = end_of_correction(setback);
     const WallTime end = std::max(setback.from, corrected);
     if (time < first || time >= end) continue;
-    if (time >= corrected && setback.entry <= start && was_skipped_before(setback, time)) continue;
+    // While clocks are set one by one, the dates can go back, ahead past this time, and back for good.
+    const bool has_wavered = std::ranges::any_of(leaps_, [&](const Leap& leap) {
+      const auto undoes_it = [&](const Setback& later) {
+        return leap.entry < later.entry && later.entry <= start;
+      };
+      return leap.to == corrected && leap.from <= time && std::ranges::any_of(setbacks_, undoes_it);
+    });
+    if ((time >= corrected || has_wavered) && setback.entry <= start && was_skipped_before(setback, time))
+      continue;
     return fmt::format("{}, so a time from {} to {} names no one point in the log", describe(setback),
                        admin::format_time(first), admin::format_time(end));
   }

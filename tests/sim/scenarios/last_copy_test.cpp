@@ -325,6 +325,7 @@ TEST_P(LastCopy, ACallThatTwoLeadersOrderedIsMarkedForChecking) {
   ASSERT_TRUE(succeeds(writer));
   lose("main");
   ASSERT_TRUE(promote("standby"));
+  world().network().mend_all();
   revive("main");
   EXPECT_TRUE(run_until([this] { return to_check_.contains(Key::of("W", 3)); }, 20s));
 }
