@@ -246,6 +246,17 @@ TEST_F(Moments, ANewBackupSettlesTheTimesThatFastClocksHadSkipped) {
   EXPECT_EQ(backup_for_all_since(15s), 2);
 }
 
+TEST_F(Moments, EvenIfTheDatesWaveredOnTheirWayBack) {
+  write_from(1h, 1h + 2s);
+  write({13s});
+  write({1h + 4s});
+  write({15s});
+  back_up(log_.size());
+  write_from(16s, 18s);
+  EXPECT_EQ(at(17s).time, 17s);
+  expect_doubt(14s);
+}
+
 TEST_F(Moments, AnOutageIsNotTakenForTheCorrectionOfASmallSetback) {
   for (const WallTime time : {11000ms, 10600ms, 12000ms, 13000ms, 60000ms}) write({time});
   EXPECT_EQ(at(12s).time, 12s);
