@@ -18,18 +18,24 @@
 | Its p99 | 18, 16, 17 | 11, 17, 24 | 20ca1161 |
 | A save's p50 | 15.5, 13.9, 14.5 | 14.6, 16.1, 18.0 | 20ca1161 |
 | Its p99 | 96, 77, 105 | 164, 184, 191 | 20ca1161 |
+| A large commit of short sets, p50 ms | 152, 176, 164 | 258, 210, 246 | 5e30170c |
+| Of long sets | 634, 585, 559 | 674, 619, 647 | 5e30170c |
+| Of kills | 520, 429, 452 | 279, 303, 277 | 5e30170c |
+| A bystander's longest wait beside those kills, ms | 430, 437, 313 | 76, 54, 38 | 5e30170c |
 | M transactions a second, on one node from 8 machines | 1,073, 1,083, 1,047 | 1,026, 1,005, 1,027 | 71ff8342 |
 | Records re-indexed a second | 5,695, 5,058, 6,263 | 5,140, 5,972, 5,604 | dfc201e9 |
 | 1,000 lines of output, each after a scratch set, ms | 7.2, 7.0, 7.9 | 473, 489, 530 | dfc201e9 |
 | 100,000 scratch sets, ms | 48, 72, 60 | 570, 648, 636 | dfc201e9 |
 
-The first five rows are `bench/compare.py`, and the sixth is `larch bench set` with 2,000 sessions beside `larch up`. The hospital is `bench/m_hospital.py` as in [the figures](../docs/figures.md), and the transactions are `bench/m_transactions.py`, both 2 ms from the servers. The last two rows are loops of `SET ^TMP($JOB,...)` beside `larch up`, with no added delay. A line now takes a trip, so at 2 ms those lines should take about 3 s.
+The first five rows are `bench/compare.py`, and the sixth is `larch bench set` with 2,000 sessions beside `larch up`. The large commits are `bench/transactions/measure.py`. The hospital is `bench/m_hospital.py` as in [the figures](../docs/figures.md), and the transactions are `bench/m_transactions.py`, both 2 ms from the servers. The last two rows are loops of `SET ^TMP($JOB,...)` beside `larch up`, with no added delay. A line now takes a trip, so at 2 ms those lines should take about 3 s.
 
 Three fixes account for this, by reading, and they were not timed apart:
 
 - [Every scratch node lives in Larch](bugs/k5-scratch-unreadable-then-lost.md). That is all of the last two rows. On 0.8.0, `--no-local` had moved the thirty from 669 ms to 676, on a busy machine.
 - [A run that has written applies before it reads the clock](bugs/k7-time-precedes-write.md). So this is probably most of the thirty's added trips, and of the save's p99.
 - [Reads are judged by the writes that applied](bugs/conflict-with-own-repeat.md), so every server indexes each write, and the leader does so twice. That is probably the cost to durable writes.
+
+Large commits of sets are probably slower because [K19's fix](bugs/k19-large-transaction-stops-writes.md) lets fewer parts into the log at once.
 
 No p50 or p99 has quite doubled in the median, so private nodes were not kept as an option.
 

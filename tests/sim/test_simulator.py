@@ -33,7 +33,6 @@ SYMPTOMS = {
     "lease_what_is_unsettled": "stale or wrong read",
     "time_out_heir": "a grant was undone|wrong word on the last holder",
     "pass_heir": "a grant was undone|conflicting locks|fencing number",
-    "trust_stale_ruling": "a deadlock that is none",
     "keep_deadlock": "an action never ended",
     "reuse_fence": "fencing number",
     "forget_deposits": "it never applied",
@@ -204,3 +203,26 @@ def test_a_planted_bug_is_caught_by_its_story(bug):
                            env={**os.environ, "LARCH_PLANT": bug}, capture_output=True, text=True,
                            check=False)
     assert symptom in story.stdout, story.stdout
+
+
+@pytest.mark.planted
+def test_a_stale_ruling_is_caught_by_its_unit_test():
+    name = "Locking.ADeadlockThatHasEndedWhenItsRulingIsLoggedFailsNobody"
+    for bug, verdict in ("none", "[       OK ]"), ("trust_stale_ruling", "[  FAILED  ]"):
+        run = subprocess.run([SIMULATOR.with_name("test_state"), f"--gtest_filter={name}"],
+                             env={**os.environ, "LARCH_PLANT": bug}, capture_output=True, text=True,
+                             check=False)
+        assert f"{verdict} {name}" in run.stdout, run.stdout
+
+
+class AwaitsAnOperator(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=AwaitsAnOperator,
+                   reason="Restarted voters wait for `site resume` beside a standby with one bad disk of two")
+def test_restarted_voters_need_no_operator_while_their_standby_answers():
+    run = simulate("--seed", 2064)
+    if "no progress" in run.stdout and "larch site resume" in run.stdout:
+        raise AwaitsAnOperator(run.stdout)
+    assert run.returncode == 0, run.stdout
