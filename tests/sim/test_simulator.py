@@ -107,6 +107,8 @@ STORIES = {
     "lock_past_claim": ("AClaimDelaysALockCallWithNoTimeoutButNeverFailsIt", "a lock call passed a claim"),
     "use_ended_lease": ("AnAgentThatIsRecalledOftenEndsItsLease", "stale or wrong read"),
 }
+# Or the test of the state machine that does.
+UNIT_TESTS = {"trust_stale_ruling": "Locking.ADeadlockThatHasEndedWhenItsRulingIsLoggedFailsNobody"}
 
 
 def simulate(*arguments, plant="none"):
@@ -165,7 +167,7 @@ def test_every_planted_bug_has_a_symptom_here():
     header = (ROOT / "src" / "base" / "planted.h").read_text()
     # test_gtm_rewind.py has the rest.
     assert set(re.findall(r"^  (?!rewind_)(\w+),$", header, re.MULTILINE)) == {
-        "none", *SYMPTOMS, *STORIES}
+        "none", *SYMPTOMS, *STORIES, *UNIT_TESTS}
 
 
 def failures(bug: str) -> Iterator[tuple[int, str]]:
@@ -206,9 +208,9 @@ def test_a_planted_bug_is_caught_by_its_story(bug):
 
 
 @pytest.mark.planted
-def test_a_stale_ruling_is_caught_by_its_unit_test():
-    name = "Locking.ADeadlockThatHasEndedWhenItsRulingIsLoggedFailsNobody"
-    for bug, verdict in ("none", "[       OK ]"), ("trust_stale_ruling", "[  FAILED  ]"):
+@pytest.mark.parametrize("planted, name", UNIT_TESTS.items())
+def test_a_planted_bug_is_caught_by_its_unit_test(planted, name):
+    for bug, verdict in ("none", "[       OK ]"), (planted, "[  FAILED  ]"):
         run = subprocess.run([SIMULATOR.with_name("test_state"), f"--gtest_filter={name}"],
                              env={**os.environ, "LARCH_PLANT": bug}, capture_output=True, text=True,
                              check=False)
