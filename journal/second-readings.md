@@ -112,6 +112,8 @@ The testers of each fix read its changed tests, and did not run them. Any that t
 | After K27's fix, no test sees that a late grant of a list or a shared lock is given back. | Open. A single name's is tested. |
 | [Calling off](bugs/resume-races-the-heirs.md) is now sound, if no `promote` runs meanwhile. | The proof says so. |
 | K2: the standby can't tell the runs apart, but asking for no separate word is a choice. | Open. |
+| `trust_stale_ruling` [moved to a unit test](bugs/voters-await-a-half-bad-standby.md), so nothing shows that the simulator sees a false deadlock. | Open: it needs a story. |
+| The stories don't bound how many survivors a list marks `CHECK`. | Open. |
 | K21's argument needs two lost disks, so it shows no necessity. | Open. |
 
-The proof for K14 was found sound, given that a rescue must work. Nobody has read the two arguments for K13, or the wait for level logs in `CallingOff`'s set-up. That was added after seed 5 stopped its servers with an entry in flight, so that `promote` rightly refused.
+The proof for K14 was found sound, given that a rescue must work. Nobody has read the two arguments for K13. The wait for level logs in `CallingOff`'s set-up was found as strict. It was added after seed 5 stopped its servers with an entry in flight, so that `promote` rightly refused.
