@@ -1,11 +1,15 @@
-# Restarted voters wait for an operator beside a standby that answers
+# Restarted voters wait for an operator beside a site that answers
 
-**Open.** **Found by** the simulator's seed 2064, in the search for the planted bug `trust_stale_ruling`.
+**The simulated operator was wrong, and not the product.** **Found by** the simulator's seed 2064, in the search for the planted bug `trust_stale_ruling`.
 
-**How it showed.** All three voters restarted. Both replicas of the standby ran, one with an empty log and both unverified. Nobody was elected, and the voters advised `site resume`.
+**How it showed.** All three voters of the main site restarted. Both servers of the other site ran. Nobody was elected, and the voters advised `site resume`.
 
-**Cause.** Not traced. They probably can't take that site's word that it was not promoted, and the simulated operator acts only if most of its disks are bad.
+**Cause.** The first guess, which named this file, was a standby of two replicas with one bad disk. The trace shows five voters, 3 + 2, and that *both* disks of the second site had lost data: its replies all say `known_bad`. Two voters of one site can be promoted while the others are off, so with both disks gone nobody could deny that. The voters must wait, as [the manual](../../docs/sites.md#a-site-is-lost) says. But the simulated operator counted only the disks of servers with no vote, so it never came.
 
-**Test.** `test_restarted_voters_need_no_operator_while_their_standby_answers`, an expected failure. It names the seed, which any change may shift, so it should become a story.
+**Fix.** It counts every store of the awaited site. It is stricter otherwise: at least two of those must be lost, it first waits 5 s for the voters to recover alone, and it goes through the shipped `plan_resuming` and `resume`, with a term. It came in one seed of the first 2,100.
+
+**Tests.** The expected failure that named the seed is now two stories. `Sites.AndIfASiteOfVotersMayHave` is the seed's case: nobody is elected, and one `site resume` ends that. `RestartedVotersNeedNoOperatorWhileHalfOfTheOtherSiteHasItsDisks` is the first guess, and passes with no operator, for voters and for replicas.
+
+**Cost.** None. The product is unchanged.
 
 **A changed test.** That search had not caught its bug in 2,063 seeds, and failed at this one. `trust_stale_ruling` must now be caught by its unit test. So nothing shows any more that the simulator's checker sees a false deadlock.

@@ -2,7 +2,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp actors/*.cpp processes/*.cpp watches/*
 list(FILTER sources EXCLUDE REGEX "/main.cpp$")
 add_library(simulation STATIC ${sources})
 target_include_directories(simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(simulation PUBLIC test_support larch_server larch_agent larch_client)
+target_link_libraries(simulation PUBLIC test_support larch_admin larch_server larch_agent larch_client)
 
 add_executable(larch_sim main.cpp)
 target_link_libraries(larch_sim PRIVATE simulation)

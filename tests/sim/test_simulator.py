@@ -215,16 +215,3 @@ def test_a_planted_bug_is_caught_by_its_unit_test(planted, name):
                              env={**os.environ, "LARCH_PLANT": bug}, capture_output=True, text=True,
                              check=False)
         assert f"{verdict} {name}" in run.stdout, run.stdout
-
-
-class AwaitsAnOperator(AssertionError):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=AwaitsAnOperator,
-                   reason="Restarted voters wait for `site resume` beside a standby with one bad disk of two")
-def test_restarted_voters_need_no_operator_while_their_standby_answers():
-    run = simulate("--seed", 2064)
-    if "no progress" in run.stdout and "larch site resume" in run.stdout:
-        raise AwaitsAnOperator(run.stdout)
-    assert run.returncode == 0, run.stdout

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sim/resumer.h"
+
 namespace larch::sim {
 namespace {
 
@@ -147,34 +149,15 @@ std::string World::survey() {
   return text;
 }
 
-// A standby that has lost most of its disks can't say that it was never promoted. Voters that wait for any
-// other reason get no help.
-void World::resume_if_only_an_operator_can() {
-  if (leader() != nullptr) return;
-  for (ServerProcess& each : servers_) {
-    if (!each.running() || !each.raft().report(each.now()).awaits_standby) continue;
-    const consensus::Membership& membership = each.raft().membership();
-    const std::string advice = each.raft().report(each.now()).advice;
-    std::map<std::string, int> lost_less_kept;
-    for (const consensus::Member& member : membership.members) {
-      ServerProcess& asked = server(member.id);
-      if (member.voter || advice.find("ask site " + member.site) == std::string::npos) continue;
-      lost_less_kept[member.site] += asked.running() && asked.raft().report(asked.now()).known_bad ? 1 : -1;
-    }
-    if (std::ranges::none_of(lost_less_kept, [](const auto& site) { return site.second > 0; })) continue;
-    timeline_.tally("voters resumed by an operator");
-    each.raft().rule_out_promotion();
-  }
-}
-
 void World::demand(const char* what, Duration limit, const std::function<bool()>& done) {
   const Time end = timeline_.now() + limit;
+  Resumer resumer(*this);
   while (timeline_.failure().empty() && !done()) {
     if (timeline_.now() >= end) {
       demand_proofs();  // A session whose write was lost is stuck, and that is the better explanation.
       timeline_.fail("no progress: {}{}", what, survey());
     }
-    resume_if_only_an_operator_can();
+    resumer.look();
     timeline_.run_for(kAuditPeriod);
   }
 }

@@ -48,7 +48,6 @@ class World {
 
  private:
   void demand(const char* what, Duration limit, const std::function<bool()>& done);
-  void resume_if_only_an_operator_can();
   void demand_proofs();
   void audit_tree();
   void audit_replicas();

@@ -59,7 +59,10 @@ class Scenario : public testing::TestWithParam<uint64_t> {
   bool ends_in_mid_call_ = false;
 };
 
-inline auto some_seeds() { return testing::Range<uint64_t>(1, 6); }
+inline auto some_seeds() {
+  const char* asked = std::getenv("LARCH_SIM_SEEDS");
+  return testing::Range<uint64_t>(1, 1 + (asked != nullptr ? std::stoull(asked) : 5));
+}
 inline auto one_seed() { return testing::Values<uint64_t>(1); }
 inline Lock lock_now(const Key& name) { return {{name}, LockMode::exclusive, 0ms}; }
 

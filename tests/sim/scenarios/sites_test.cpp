@@ -275,6 +275,28 @@ TEST_P(Sites, RestartedVotersNeedAnOperatorsWordIfTheStandbyMayHaveForgottenItsP
   EXPECT_FALSE(run_until([this] { return world().leader() != nullptr; }, 5s));
 }
 
+// Those two may have been promoted alone, just as replicas may.
+TEST_P(Sites, AndIfASiteOfVotersMayHave) {
+  begin(laid_out("vvv|vv"));
+  open_writer();
+  lose("main");
+  for (const uint64_t id : {4, 5}) reboot(server(id), Folder{});
+  revive("main");
+  EXPECT_FALSE(run_until([this] { return world().leader() != nullptr; }, 5s));
+  world().audit();
+  EXPECT_EQ(tally("sites resumed by an operator"), 1);
+}
+
+TEST_P(Sites, RestartedVotersNeedNoOperatorWhileHalfOfTheOtherSiteHasItsDisks) {
+  begin(laid_out(GetParam() % 2 == 0 ? "vvv|vv" : "vvv|rr"));
+  Caller& writer = open_writer();
+  lose("main");
+  reboot(server(4), Folder{});
+  reboot(server(5));
+  revive("main");
+  EXPECT_LT(keep_writing(writer, 3s), 4s);
+}
+
 TEST_P(Sites, AFullArbiterKeepsTheOnlySecondCopy) {
   sim::Setup setup = with_short_log(laid_out("v|v|a"));
   setup.raft.overfull_bytes = 0;

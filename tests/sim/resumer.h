@@ -1,0 +1,24 @@
+#pragma once
+
+#include "sim/world.h"
+
+namespace larch::sim {
+
+// An operator who runs `larch site resume` after the healing, but only where nothing else can help: the
+// awaited site has lost most of its disks, so it can't say that it was never promoted. Voters that wait for
+// any other reason get no help.
+class Resumer {
+ public:
+  explicit Resumer(World& world) : world_(world), stuck_since_(world.timeline().now()) {}
+
+  void look();
+
+ private:
+  bool is_needed_by(ServerProcess& server);
+  void resume();
+
+  World& world_;
+  Time stuck_since_;
+};
+
+}  // namespace larch::sim
