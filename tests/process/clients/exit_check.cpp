@@ -100,6 +100,17 @@ struct Stuck {
   std::promise<Status> ended;
 };
 
+// Older than every static of the library, and so destroyed after them, as a program's global may be.
+struct Oldest {
+  ~Oldest() {
+    if (!session) return;
+    session->set(Key::of("Last"), "1");
+    Client().open().increment(Key::of("Last"));
+  }
+  std::optional<Session> session;
+};
+[[gnu::init_priority(101)]] Oldest oldest;
+
 // The callback falls due in the exit, when the variables that it might use are gone.
 void leave_a_callback_behind() {
   static Stuck stuck;  // So that the exit takes a while.
@@ -140,6 +151,10 @@ void run(std::string_view way) {
     static Flusher flusher;
     for (int call = 0; call < 1000; ++call) flusher.session.submit(any_call(), {});
     flusher.session.submit(any_call(), [](const Result& /*result*/) { flusher.last.set_value(); });
+    return;
+  }
+  if (way == "oldest") {
+    oldest.session = Client().open();
     return;
   }
   if (way == "handler") return write_much_at_exit();

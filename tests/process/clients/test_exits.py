@@ -46,6 +46,12 @@ def test_a_statics_destructor_may_use_its_session_and_wait_for_callbacks(shared)
 
 
 @pytest.mark.sanitized
+def test_the_oldest_statics_destructor_may_still_use_the_library(shared):
+    exits_cleanly(shared, PROGRAM, "oldest")
+    assert shared.client("get", "^Last") == "2"
+
+
+@pytest.mark.sanitized
 def test_an_exit_handler_may_open_a_client_and_write(shared):
     exits_cleanly(shared, PROGRAM, "handler")
 
