@@ -15,7 +15,7 @@
 
 With 64 MiB of memory and a stream of merges of 3 million nodes, a writer that offered 5 MB/s fell to 0.6. It now gets 4.9 (one run each, on a crowded machine).
 
-**Cost.** During a listing the log isn't trimmed, and a crash replays all of it. Each large merge's first 262,144 nodes are read twice, and a change reaches the feed up to 4 ms later. 0.8.0 ignores a fallback, so going back to it straight after such a crash leaves a gap in that server's feed, as the tester of this fix showed. The fallback's tables then stay on the disk until the next upgrade.
+**Cost.** During a listing the log isn't trimmed, and a crash replays all of it. Each large merge's first 262,144 nodes are read twice, and a change reaches the feed up to 4 ms later. At first [0.8.0 ignored a fallback](going-back-leaves-gap-in-feed.md).
 
 **Left.** A flush still waits if the disk has no room for a fallback, or if unlisted merges and views pin more memtables than the server has `memory`.
 

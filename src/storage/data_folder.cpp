@@ -53,13 +53,16 @@ std::set<Path> named_in(const Path& folder, std::string_view prefix) {
   return found;
 }
 
-// Oldest first. Each installed checkpoint gets the next number, and only the newest counts.
+// Oldest first, each followed by its fallbacks. Each installed checkpoint gets the next number, and only the
+// newest counts.
 std::set<Path> stores_in(const Path& folder) { return named_in(folder, kStorePrefix); }
 
-Path store_after(const Path& store) {
-  return store_path(store.parent_path(),
-                    std::stoull(store.filename().string().substr(kStorePrefix.size())) + 1);
+// Of a store, or of one of its fallbacks.
+uint64_t generation_of(const Path& store) {
+  return std::stoull(store.filename().string().substr(kStorePrefix.size()));
 }
+
+Path store_after(const Path& store) { return store_path(store.parent_path(), generation_of(store) + 1); }
 
 std::vector<Path> server_data_in(const Path& folder) {
   std::vector<Path> found;
@@ -184,11 +187,12 @@ std::optional<Path> old_copy_in(const Path& folder) {
 // open.
 void make_room_to_open(const Path& folder, const Path& checkpoints) {
   fs::remove_all(checkpoints);
-  const std::set<Path> stores = stores_in(folder);
-  if (stores.empty() || fs::space(folder).available >= kRoomToRun) return;
-  try {
-    delete_unused_tables(*stores.rbegin());
-  } catch (const Damaged&) {  // NOLINT(bugprone-empty-catch): opening the store finds it again.
+  if (fs::space(folder).available >= kRoomToRun) return;
+  for (const Path& store : stores_in(folder)) {
+    try {
+      delete_unused_tables(store);
+    } catch (const Damaged&) {  // NOLINT(bugprone-empty-catch): opening the store finds it again.
+    }
   }
 }
 
@@ -323,7 +327,8 @@ void DataFolder::open_store() {
   std::set<Path> stores = stores_in(folder_);
   if (stores.empty()) throw Damaged("it has no store");
   make_private(stores);
-  Path newest = stores.extract(std::prev(stores.end())).value();
+  Path newest = store_path(folder_, generation_of(*stores.rbegin()));
+  stores.erase(newest);
   if (fall_back(newest, recovered_.start.index, store_after(newest))) newest = store_after(newest);
   cut_torn_manifest(newest, recovered_.start.index, checkpoints_folder() / "trial");
   store_ = std::make_shared<RocksStore>(newest, options_.store);

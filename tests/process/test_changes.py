@@ -164,7 +164,7 @@ def test_stores_are_flushed_while_merges_are_listed_and_a_crash_then_leaves_no_g
     start = position_of(cluster.client("extract"))
     with python(cluster, NOTES_BESIDE_MERGES, subprocess.Popen, stdin=subprocess.PIPE):
         # The first is made just before a flush passes the feed.
-        wait_for(lambda: all(any(server.data.glob("store-*/fallback-*[!1]"))
+        wait_for(lambda: all(any(server.data.glob("store-*-fallback-*[!9]"))
                              for server in cluster.servers.values()), 120, "every store to pass its feed")
         for server in cluster.servers.values():
             server.kill()

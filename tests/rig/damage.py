@@ -32,7 +32,7 @@ def cut_short(file, offset, _random):
 
 def damage_a_file(data, random):
     """Says what it did, or returns None if there was no such file, or the server has just deleted it."""
-    pattern = random.choice([*3 * ["store-*/*.sst", "log/*.log"], "store-*/[CMO]*", "identity"])
+    pattern = random.choice([*3 * ["store-????????/*.sst", "log/*.log"], "store-????????/[CMO]*", "identity"])
     harm = random.choice([flip_bit, flip_bit, flip_bit, zero_block, misplace_block, cut_short, None])
     try:
         path = random.choice(sorted(data.glob(pattern)))
@@ -50,7 +50,7 @@ def damage_a_file(data, random):
 def rot_tables(data, random):
     """Harms each finished table in a way that its parity can mend. Returns the bytes that each had."""
     wholes = {}
-    for path in sorted(parity.with_suffix(".sst") for parity in data.glob("store-*/*.parity")):
+    for path in sorted(parity.with_suffix(".sst") for parity in data.glob("store-????????/*.parity")):
         with contextlib.suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
             wholes[path] = file.read()
             harm = random.choice([flip_bit, zero_block, misplace_block, zero_stretch])

@@ -55,7 +55,7 @@ def keep_reading(larch, socket, seed, done):
 def damaged_tables(server, random):
     """Beyond mending, and a read must be what finds it."""
     (server.data / "pause-scrub").touch()
-    for table in server.data.glob("store-*/*.sst"):
+    for table in server.data.glob("store-????????/*.sst"):
         with contextlib.suppress(FileNotFoundError), table.open("r+b", buffering=0) as file:
             size = table.stat().st_size
             table.with_suffix(".parity").unlink(missing_ok=True)

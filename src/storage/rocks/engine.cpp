@@ -159,8 +159,10 @@ Engine::~Engine() {
   surveyor_.reset();
   rocksdb::CancelAllBackgroundWork(db_.get(), /*wait=*/true);  // Flushes first.
   db_.reset();
-  std::error_code left_for_the_next_start;
-  if (doomed_) std::filesystem::remove_all(folder_, left_for_the_next_start);
+  try {
+    if (doomed_) delete_store(folder_);
+  } catch (const std::system_error&) {  // NOLINT(bugprone-empty-catch): it is left for the next start.
+  }
 }
 
 void Engine::check(const rocksdb::Status& status) const {

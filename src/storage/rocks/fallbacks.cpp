@@ -17,7 +17,8 @@ namespace larch::storage {
 namespace fs = std::filesystem;
 namespace {
 
-constexpr std::string_view kPrefix = "fallback-";
+constexpr std::string_view kSuffix = "-fallback-";
+constexpr uint64_t kFirstNumber = 999'999'999'999;          // They count down, so that the oldest sorts last.
 constexpr const char* kUnfinished = "unfinished-fallback";  // One that is being made or deleted.
 constexpr Duration kPatience = 250ms;
 constexpr Duration kPause = 8ms;
@@ -58,8 +59,27 @@ void link_files(rocksdb::DB& db, const Path& store, const Path& into) {
   sync_folder(into);
 }
 
-void discard(const Path& fallback) {
-  const Path unfinished = fallback.parent_path() / kUnfinished;
+// Oldest first.
+std::set<Path, std::greater<>> fallbacks_of(const Path& store) {
+  const std::string prefix = store.filename().string().append(kSuffix);
+  std::set<Path, std::greater<>> found;
+  for (const Path& each : fs::directory_iterator(store.parent_path())) {
+    if (each.filename().string().starts_with(prefix)) found.insert(each);
+  }
+  return found;
+}
+
+bool reaches(const Path& fallback, Index log_start) {
+  try {
+    return describe_checkpoint(fallback).bookmark.index >= log_start;
+  } catch (const Damaged& damage) {
+    log::error("this server's feed of changes has a gap: {}", damage.what());
+    return false;
+  }
+}
+
+void discard(const Path& store, const Path& fallback) {
+  const Path unfinished = store / kUnfinished;
   fs::remove_all(unfinished);
   rename_durably(fallback, unfinished);
   fs::remove_all(unfinished);
@@ -89,7 +109,7 @@ void Fallbacks::before_flush(rocksdb::DB& db, Index durable, const std::function
 bool Fallbacks::cover(rocksdb::DB& db, Index durable, uint64_t added) {
   const Instant now = BootClock::now();
   if (fallbacks_.empty() || (fallbacks_.size() == 1 && now >= fallbacks_.front().made + kAgeForSecond)) {
-    const Path folder = store_ / fmt::format("{}{:012}", kPrefix, ++made_);
+    const Path folder = fmt::format("{}{}{:012}", store_.string(), kSuffix, kFirstNumber - made_++);
     try {
       fs::remove_all(store_ / kUnfinished);
       link_files(db, store_, store_ / kUnfinished);
@@ -114,7 +134,7 @@ void Fallbacks::drop_needless() {
   while (companion_ != nullptr && !fallbacks_.empty() &&
          companion_->kept() >= fallbacks_.front().needed_until) {
     companion_->sync();
-    or_stop(store_, [folder = fallbacks_.front().folder] { discard(folder); });
+    or_stop(store_, [this, folder = fallbacks_.front().folder] { discard(store_, folder); });
     fallbacks_.pop_front();
     oldest_ = fallbacks_.empty() ? UINT64_MAX : fallbacks_.front().index.value;
   }
@@ -129,27 +149,23 @@ void Fallbacks::keep_dropping(const std::stop_token& stop) {
 
 bool fall_back(const Path& store, Index log_start, const Path& into) {
   fs::remove_all(store / kUnfinished);
-  std::set<Path> fallbacks;
-  for (const Path& each : fs::directory_iterator(store)) {
-    if (each.filename().string().starts_with(kPrefix)) fallbacks.insert(each);
-  }
-  if (fallbacks.empty()) return false;
-  check_not_marked_damaged(store);
-  for (const Path& fallback : fallbacks) {
-    try {
-      // An earlier release, which knows of none, may have trimmed the log since.
-      if (const Index index = describe_checkpoint(fallback).bookmark.index; index >= log_start) {
-        log::info("the feed of changes was behind, so the store is made again from entry {}", index.value);
-        rename_durably(fallback, into);
-        fs::remove_all(store);
-        return true;
-      }
-    } catch (const Damaged& damage) {
-      log::error("this server's feed of changes has a gap: {}", damage.what());
+  for (const Path& fallback : fallbacks_of(store)) {
+    check_not_marked_damaged(store);
+    // With no store, 0.8.0 has gone back, and has used this one since.
+    if (!fs::exists(store) || reaches(fallback, log_start)) {
+      log::info("the feed of changes was behind, so the store goes on from {}", fallback.string());
+      rename_durably(fallback, into);
+      delete_store(store);
+      return true;
     }
-    discard(fallback);
+    discard(store, fallback);
   }
   return false;
+}
+
+void delete_store(const Path& store) {
+  for (const Path& fallback : fallbacks_of(store)) fs::remove_all(fallback);
+  fs::remove_all(store);
 }
 
 }  // namespace larch::storage

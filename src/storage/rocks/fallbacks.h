@@ -18,6 +18,9 @@ namespace larch::storage {
 
 // Sees that no restart finds a store ahead of its companion. A flush waits for that only briefly. Then it
 // first makes a *fallback*: links to the store's files as they are, to which a restart goes back.
+//
+// Fallbacks lie beside the store, and their names sort between its own and the next store's. So 0.8.0, which
+// opens the last by name and deletes the rest, goes back just as far.
 class Fallbacks {
  public:
   explicit Fallbacks(Path store) : store_(std::move(store)) {}
@@ -53,5 +56,7 @@ class Fallbacks {
 // For a closed store. Makes its oldest fallback the store `into`, unless it has none that is whole and
 // reaches `log_start`. The store is then deleted, and otherwise its fallbacks are.
 bool fall_back(const Path& store, Index log_start, const Path& into);
+// For a closed store that a later one has replaced. Its fallbacks go too.
+void delete_store(const Path& store);
 
 }  // namespace larch::storage

@@ -27,6 +27,20 @@ using consensus::Witness;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
+struct LaggingCompanion final : Companion {
+  uint64_t added() const override { return last_added; }
+  uint64_t kept() const override { return last_kept; }
+  void sync() override {
+    last_synced = last_kept.load();
+    if (on_sync) on_sync();
+  }
+
+  std::function<void()> on_sync;
+  std::atomic<uint64_t> last_added = 0;
+  std::atomic<uint64_t> last_kept = 0;
+  std::atomic<uint64_t> last_synced = 0;
+};
+
 class DataFolderTest : public testing::Test {
  protected:
   Path path() const { return scratch_ / "data"; }
@@ -38,6 +52,23 @@ class DataFolderTest : public testing::Test {
   state::Changes changes_at(uint64_t index) const {
     const consensus::SnapshotPosition position{Index{index}, Term{1}, founders_};
     return {.nodes = {{"key", std::to_string(index)}}, .bookmark = {position.index, codec::encode(position)}};
+  }
+  std::set<Path> stores() const {
+    std::set<Path> found;
+    for (const Path& each : fs::directory_iterator(path())) {
+      if (each.filename().string().starts_with("store-")) found.insert(each);
+    }
+    return found;
+  }
+  // The companion keeps only the first of three entries.
+  void flush_twice_past(LaggingCompanion& companion, RocksStore& store) const {
+    companion.last_kept = 1;
+    store.set_companion(&companion);
+    for (uint64_t index = 1; index <= 3; ++index) {
+      store.write(changes_at(companion.last_added = index));
+      store.checkpoint(scratch_ / std::to_string(index));
+    }
+    store.set_companion(nullptr);
   }
   void expect_empty_and_bad() {
     for (int start = 0; start < 2; ++start) {
@@ -526,20 +557,6 @@ TEST_F(DataFolderTest, AWitnessOnADiskCountsOnlyIfItIsTheLastThatWasWritten) {
   EXPECT_FALSE(finds_one(std::nullopt));
 }
 
-struct LaggingCompanion final : Companion {
-  uint64_t added() const override { return last_added; }
-  uint64_t kept() const override { return last_kept; }
-  void sync() override {
-    last_synced = last_kept.load();
-    if (on_sync) on_sync();
-  }
-
-  std::function<void()> on_sync;
-  std::atomic<uint64_t> last_added = 0;
-  std::atomic<uint64_t> last_kept = 0;
-  std::atomic<uint64_t> last_synced = 0;
-};
-
 TEST_F(DataFolderTest, ACompanionIsSyncedBeforeAFlushIsDurable) {
   form();
   LaggingCompanion companion;
@@ -581,7 +598,53 @@ TEST_F(DataFolderTest, FlushesPassALaggingCompanionAndOnlyThenDoesARestartGoBack
     }
     for (int start = 0; start < 2; ++start)
       EXPECT_EQ(open().store()->get("key"), std::to_string(catches_up ? index : kept));
+    EXPECT_EQ(stores().size(), 1);
   }
+}
+
+TEST_F(DataFolderTest, TheLastReleaseGoesBackJustAsFarAndWhatItThenWritesStays) {
+  form();
+  LaggingCompanion companion;
+  {
+    DataFolder folder = open();
+    flush_twice_past(companion, *folder.store());
+  }
+  // As it opens a folder.
+  std::set<Path> others = stores();
+  const Path last = others.extract(std::prev(others.end())).value();
+  {
+    RocksStore store(last, {});
+    ASSERT_EQ(store.get("key"), "1");
+    for (const Path& other : others) fs::remove_all(other);
+    store.write(changes_at(7));
+  }
+  for (int start = 0; start < 2; ++start) EXPECT_EQ(open().store()->get("key"), "7");
+  EXPECT_EQ(stores(), std::set{path() / "store-00000002"});
+}
+
+TEST_F(DataFolderTest, ADamagedFallbackLeavesTheStore) {
+  form();
+  LaggingCompanion companion;
+  {
+    DataFolder folder = open();
+    flush_twice_past(companion, *folder.store());
+  }
+  for (const Path& each : stores()) {
+    if (each != path() / "store-00000001") fs::remove(each / "CURRENT");
+  }
+  EXPECT_EQ(open().store()->get("key"), "3");
+  EXPECT_EQ(stores(), std::set{path() / "store-00000001"});
+}
+
+TEST_F(DataFolderTest, FallbacksGoWithTheStoreThatACopyReplaces) {
+  form();
+  LaggingCompanion companion;
+  DataFolder folder = open();
+  flush_twice_past(companion, *folder.store());
+  folder.store()->checkpoint(folder.incoming_folder());
+  ASSERT_GT(stores().size(), 1);
+  folder.install_incoming();
+  EXPECT_EQ(stores(), std::set{path() / "store-00000002"});
 }
 
 }  // namespace
