@@ -1,5 +1,6 @@
 """The packages run the main job, away from the checkout."""
 
+import configparser
 import os
 import re
 import shutil
@@ -47,6 +48,13 @@ def test_a_package_runs_the_clinic(generator, folder, make_cluster, monkeypatch)
     assert str(harness.ROOT) not in exports
     assert "checks passed" in subprocess.check_output(
         ["sh", "-c", f'{exports}\nexec "$@"', "sh", harness.LARCH, *clinic, "--mumps"], text=True)
+
+
+def test_systemd_lets_a_servers_stop_outlast_the_listing_of_a_huge_merge():
+    unit = configparser.ConfigParser(interpolation=None)
+    unit.read(harness.ROOT / "packaging/larch-server@.service")
+    minutes = re.fullmatch(r"(\d+)min", unit["Service"].get("TimeoutStopSec", "90s"))
+    assert minutes and int(minutes[1]) >= 30
 
 
 def test_preparing_a_machine_gives_larch_a_disk_that_is_mounted_already(folder):
