@@ -14,6 +14,7 @@ constexpr Duration kGatheringForReplica = 10ms;
 constexpr Duration kLateCommit = 250ms;
 constexpr Duration kPatienceWithLateCommits = 1s;
 constexpr Duration kBetweenTriesOfTheSilent = 60s;
+constexpr uint32_t kFormatThatDatesRestores = 7;  // See skip_numbers_of_earlier_restores.
 
 }  // namespace
 
@@ -30,7 +31,8 @@ void RaftImpl::become_leader(Candidate winner) {
                                                 .steady_from = now_ + kSteadyAfter});
   track_members(leader);
   repeat_bar_of_addition();
-  append(std::move(recovered), winner.admits_anew ? forced_membership() : std::nullopt);
+  const std::optional<Membership> forced = winner.admits_anew ? forced_membership() : std::nullopt;
+  append(std::move(recovered), forced ? forced : restored_membership());
   if (log_.has_recovery_after(commit_) && !planted(Bug::recover_at_once))
     leader.commits_from = winner.leases_ended + recovery_.wait;
   if (!winner.admits_anew) {
@@ -54,11 +56,29 @@ std::optional<Membership> RaftImpl::forced_membership() const {
   Membership next =
       is_fenced() ? promoted(log_.membership(), writes_.forcing().present) : log_.membership().reinstated();
   next.promotion = promotion();
-  Epoch& epoch = next.epochs.begin(is_fenced() ? Epoch::Cause::promotion : Epoch::Cause::forced_election,
-                                   log_.last().index, forced, time_of_forced(forced));
+  begin_epoch(next, is_fenced() ? Epoch::Cause::promotion : Epoch::Cause::forced_election, forced,
+              time_of_forced(forced));
+  return next;
+}
+
+// For the first entry after a restore, which went by the date of certificates that another may have used. In
+// format 6, only a new epoch makes every release's numbers leap alike.
+std::optional<Membership> RaftImpl::restored_membership() const {
+  const Epoch last = log_.membership().epochs.current();
+  if (last.number == 0 || last.cause != Epoch::Cause::restore || last.follows != log_.last().index ||
+      log_.membership().format >= kFormatThatDatesRestores ||
+      options_.started.time_since_epoch() <= last.time)
+    return std::nullopt;
+  Membership next = log_.membership();
+  begin_epoch(next, Epoch::Cause::restore, term(), options_.started);
+  return next;
+}
+
+void RaftImpl::begin_epoch(Membership& next, Epoch::Cause cause, Term term,
+                           std::chrono::sys_seconds time) const {
+  Epoch& epoch = next.epochs.begin(cause, log_.last().index, term, time);
   epoch.follows_term = log_.last().term;
   epoch.committed = commit_;
-  return next;
 }
 
 Index RaftImpl::append(Payload payload, std::optional<Membership> membership) {

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from cluster import LARCH, Cluster, Process, larch, wait_for
+from cluster import LARCH, ROOT, Cluster, Process, larch, wait_for
 from load import grant
 
 
@@ -30,10 +30,15 @@ def test_certificates_that_ran_are_refused_after_a_reboot(cluster, folder, has_l
     assert not restored.servers[1].data.exists()
 
 
-def test_numbers_rise_though_nothing_remembers_that_the_certificates_ran(cluster, folder):
-    cluster.admin("backup", folder / "backups")
+@pytest.mark.parametrize("is_of_last_release", [False, True])
+def test_numbers_rise_though_nothing_remembers_that_the_certificates_ran(cluster, folder, is_of_last_release):
+    if is_of_last_release:
+        shutil.unpack_archive(ROOT / "tests/process/upgrade/0.8.0.tar.xz", folder / "released")
+        shutil.move(folder / "released/backups", folder)
+    else:
+        cluster.admin("backup", folder / "backups")
     first = Cluster(folder / "restored")
-    larch("restore", folder / "backups", "--dir", first.folder, "--port", first.port)
+    larch("restore", folder / "backups", "--backup", 1, "--dir", first.folder, "--port", first.port)
     first.start()
     try:
         fence, _ = grant(first, ("PAT", 7))
@@ -50,6 +55,7 @@ def test_numbers_rise_though_nothing_remembers_that_the_certificates_ran(cluster
     second.start()
     try:
         assert grant(second, ("PAT", 7))[0] > fence
+        second.admin("verify")
     finally:
         second.stop()
 
