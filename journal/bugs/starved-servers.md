@@ -15,7 +15,7 @@ The machine was itself overloaded, and each figure is one run. Every answer was 
 
 **Fix.** Each server measures the time that its machine denies it, and every Raft frame carries the verdict. It is *starved* after three seconds in a row of 25% or more, and *fed* after three under 15%.
 
-- A starved leader hands over to a fed voter of its site, whose store is sound and has kept up. It then neither hands over nor is handed to for a minute, which doubles each time, up to an hour.
+- A starved leader hands over to a fed voter of its site, which is as fit to lead as a preferred site's heir must be. It then neither hands over nor is handed to for a minute, which doubles each time, up to an hour.
 - A starved follower is sent no more agents. It loses those that it has by the old rules.
 - Neither applies between servers whose addresses name one host. A server of 0.8.0 says nothing, so it is never an heir. No format changes.
 
@@ -34,4 +34,4 @@ If all are starved, the leader does without new stewards. In four pairs of runs 
 
 **What stands.** If every voter is starved, work ends, but slowly. With 60% stolen from all, saves waited up to 18 s, and a load beyond what was left queued for as long as it lasted. Spells of 10 ms stayed near the threshold, and stewards were still used.
 A steward that starves only while it works can get agents again 3 s after it has lost them. Nothing rebalances stewards.
-If every other voter is resting, a starved leader stays, as before. The tester of sites saw it hand over to a voter that was nearly full, or partly cut off, though a better one was there. Writes went on.
+If every other voter is resting, a starved leader stays, as before. It may hand over to [one that is partly cut off](starved-leader-picks-unfit-heir.md).

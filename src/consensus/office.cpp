@@ -62,22 +62,27 @@ std::optional<Successor> RaftImpl::readiest_successor(StoreHealth at_worst) cons
   return best;
 }
 
+bool RaftImpl::is_fit_to_lead(ServerId id) const {
+  if (leading() == nullptr || !leading()->followers.contains(id)) return false;
+  // What a commit takes here.
+  const Duration usual =
+      -reached(Enough::to_commit, *leading(), Duration{}, Duration{},
+               [this](const Progress& progress) { return -progress.answers.unless_hung(now_); });
+  const Progress& progress = leading()->followers.at(id);
+  return can_take_over(id, progress) && progress.store == StoreHealth::sound &&
+         (short_of_space_ || !progress.short_of_space) &&
+         progress.answers.unless_hung(now_) < std::max(options_.lease, 2 * usual);
+}
+
 std::optional<Successor> RaftImpl::preferred_successor() const {
   const Membership& membership = log_.membership();
   const auto rank_of = [&](ServerId id) {
     const Member* member = membership.find(id);
     return std::pair(membership.is_preferred(id), member != nullptr && member->role == Role::voter);
   };
-  // What a commit takes here.
-  const Duration usual =
-      -reached(Enough::to_commit, *leading(), Duration{}, Duration{},
-               [this](const Progress& progress) { return -progress.answers.unless_hung(now_); });
   std::optional<Successor> best;
   for (const auto& [id, progress] : leading()->followers) {
-    const bool is_fit = can_take_over(id, progress) && progress.store == StoreHealth::sound &&
-                        (short_of_space_ || !progress.short_of_space) &&
-                        progress.answers.unless_hung(now_) < std::max(options_.lease, 2 * usual);
-    if (!is_fit || rank_of(id) <= rank_of(self_)) continue;
+    if (rank_of(id) <= rank_of(self_) || !is_fit_to_lead(id)) continue;
     if (!best || std::pair(rank_of(id), progress.applied) > std::pair(rank_of(best->id), best->applied))
       best = {id, progress.applied};
   }

@@ -39,6 +39,7 @@ std::optional<Successor> Raft::readiest_successor(StoreHealth at_worst) const {
 }
 
 std::optional<Successor> Raft::preferred_successor() const { return impl_->preferred_successor(); }
+bool Raft::is_fit_to_lead(ServerId id) const { return impl_->is_fit_to_lead(id); }
 
 Index Raft::stop_delivery() { return impl_->stop_delivery(); }
 

@@ -131,8 +131,10 @@ class Raft {
   void set_applied(Index index);
   // On the leader: of the voters that could take over, the one that has applied the most, if there is one.
   std::optional<Successor> readiest_successor(StoreHealth at_worst = StoreHealth::flawed) const;
-  // The same among those whose site or role suits the lead better, and whose disks are sound and quick.
+  // The same among those that are fit, and whose site or role suits the lead better.
   std::optional<Successor> preferred_successor() const;
+  // On the leader: that follower could take over, and its disk is sound, quick, and no shorter of space.
+  bool is_fit_to_lead(ServerId id) const;
   // Call after every burst of events and calls, take_committed and propose included.
   Effects poll(Instant now);
 

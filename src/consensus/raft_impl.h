@@ -168,6 +168,7 @@ class RaftImpl {
   // office.cpp
   Change transfer_leadership(Instant now, ServerId target);
   std::optional<Successor> preferred_successor() const;
+  bool is_fit_to_lead(ServerId id) const;
   bool has_room_to_grow() const;
   std::optional<Successor> readiest_successor(StoreHealth at_worst) const;
 

@@ -50,8 +50,8 @@ std::optional<ServerId> StarvationWatch::choose_heir(Instant now, const consensu
   next_choice_ = now + kPeriod;
   const consensus::Member* own = raft.membership().find(raft.self());
   if (own == nullptr) return std::nullopt;
-  for (const auto& [member, match, is_sound] : raft.report(now).members) {
-    if (is_sound && member.voter && member.role == consensus::Role::voter && member.site == own->site &&
+  for (const consensus::Member& member : raft.membership().members) {
+    if (raft.is_fit_to_lead(member.id) && member.role == consensus::Role::voter && member.site == own->site &&
         could_lead_.contains(member.id) && !shares_host(raft, member.id)) {
       const bool is_recent = std::exchange(gave_way_at_, now) > now - 2 * kLongestRest;
       rest_ = is_recent ? std::min(2 * rest_, kLongestRest) : kFirstRest;

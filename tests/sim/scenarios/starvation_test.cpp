@@ -1,6 +1,7 @@
 #include <set>
 
 #include "sim/scenarios/scenario.h"
+#include "support/known_issue.h"
 
 namespace larch::sim {
 namespace {
@@ -38,6 +39,9 @@ class Starvation : public Scenario {
       timeline().after(longest / 3, [=, this, &server] { steal_from(server, longest, applies); });
     });
   }
+  // Of two followers. Other things being equal, the one with the lower id is the heir.
+  ServerProcess& first_in_line() { return follower(follower(0).id() < follower(1).id() ? 0 : 1); }
+  ServerProcess& last_in_line() { return follower(follower(0).id() < follower(1).id() ? 1 : 0); }
   size_t wards() { return leader().core().health(leader().now()).load.wards; }
 
   std::set<const ServerProcess*> starved;
@@ -55,6 +59,28 @@ TEST_P(Starvation, ALeaderHandsOverToTheOneVoterThatIsFed) {
   EXPECT_EQ(&leader(), &fed);
   keep_writing(caller, 10s);
   EXPECT_EQ(total(&Counters::terms_led), terms + 1);
+}
+
+TEST_P(Starvation, ALeaderPassesOverAVoterWhoseDiskIsNearlyFull) {
+  begin();
+  Caller& caller = open(0);
+  const ServerProcess& sound = last_in_line();
+  first_in_line().set_short_of_space(true);
+  starve(leader(), 60ms);
+  keep_writing(caller, 6s);
+  EXPECT_EQ(&leader(), &sound);
+}
+
+TEST_P(Starvation, KnownIssueALeaderPassesOverAVoterThatIsCutOffFromTheOthers) {
+  begin();
+  Caller& caller = open(0);
+  const ServerProcess& starving = leader();
+  const ServerProcess& sound = last_in_line();
+  cut_both_ways(first_in_line(), last_in_line());
+  starve(leader(), 60ms);
+  EXPECT_LT(keep_writing(caller, 6s), 2s);
+  ASSERT_NE(&leader(), &starving);
+  expect_broken(&leader() == &sound);
 }
 
 TEST_P(Starvation, WritesAreSoonPromptAgainIfOnlyTheLeaderStarves) {
