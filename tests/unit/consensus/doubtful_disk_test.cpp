@@ -71,6 +71,37 @@ TEST(DoubtfulDisks, AnEmptyServerCatchesUpAndThenCounts) {
   EXPECT_TRUE(story.has(2, "a"));
 }
 
+// These two are the first histories of journal/bugs/k21-commits-wait-for-a-rebuild.md.
+TEST(DoubtfulDisks, AnEmptyServerHelpsNoDeposedLeaderToCommit) {
+  Story story(3);
+  story.isolate({1});
+  ASSERT_TRUE(story.run_until([&] { return story.leader() > 1; }));
+  const uint64_t heir = story.leader();
+  const uint64_t emptied = heir == 2 ? 3 : 2;
+  ASSERT_TRUE(story.write(heir, "a"));
+  story.reboot(emptied, Story::Folder{});
+  story.isolate({heir});
+  story.run(5s);
+  EXPECT_FALSE(story.write(1, "b"));
+  story.heal();
+  EXPECT_TRUE(story.run_until([&] { return story.has(1, "a") && story.has(emptied, "a"); }));
+}
+
+TEST(DoubtfulDisks, NoWriteCommitsWhileOnlyTheLeaderHasAStoreThatItCouldApplyTo) {
+  Story story(3, {.hold_grace = 100ms, .suspension = 1s, .retained_bytes = 0});
+  story.kill(3);
+  ASSERT_TRUE(story.run_until([&] { return story.raft(1).membership().is_steady; }));
+  ASSERT_TRUE(story.write(1, "a"));
+  story.run(1s);
+  story.server(2).copying_stalled = true;
+  story.reboot(2, Story::Folder{});
+  story.run(2s);
+  ASSERT_TRUE(story.server(2).fetch && story.raft(1).can_propose());
+  EXPECT_FALSE(story.write(1, "b"));
+  story.server(2).copying_stalled = false;
+  EXPECT_TRUE(story.run_until([&] { return story.has(1, "b") && story.has(2, "b"); }));
+}
+
 TEST(DoubtfulDisks, AfterAPowerCutEverywhereAllServersElectTogether) {
   Story story(5);
   ASSERT_TRUE(story.write(1, "a"));
