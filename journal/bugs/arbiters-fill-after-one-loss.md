@@ -18,3 +18,4 @@ be removed.
 
 **What stays.** A voter gets 30 s of silence first, so that a reboot costs no vote. An arbiter whose disk is nearly full
 sooner refuses growth until then. It goes on refusing if one voter would be left, or fewer voters than arbiters.
+The expected failures are `FullArbiter.KnownIssue*`.

@@ -10,4 +10,4 @@
 
 **Tests.** `Keeper.ItShelvesNoMoreThanItsRoom`.
 
-**Cost.** A listing that outlasts that room can still stop the appliers until it ends.
+**Cost.** A listing that outlasts that room can still stop the appliers until it ends. `Keeper.KnownIssueWritesAreNotSlowedThoughAListingOutlastsTheShelfsRoom` is the expected failure.

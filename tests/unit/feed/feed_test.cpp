@@ -8,6 +8,7 @@
 #include "feed/kept/pages.h"
 #include "feed/subscriber.h"
 #include "replica/log/change_archive.h"
+#include "support/known_issue.h"
 #include "tree/map_reader.h"
 #include "unit/storage/scratch.h"
 
@@ -298,11 +299,13 @@ class SlowSource final : public Reader {
   std::optional<std::string> get(std::string_view key) override { return reader_.get(key); }
   std::unique_ptr<Cursor> cursor(Span span) override {
     if (first_ == std::thread::id()) first_ = std::this_thread::get_id();
+    has_been_read = true;
     if (first_ != std::this_thread::get_id()) may_go_on.wait();
     return reader_.cursor(std::move(span));
   }
 
   std::latch may_go_on{1};
+  std::atomic<bool> has_been_read = false;
 
  private:
   MapReader::Map nodes_;
@@ -331,6 +334,21 @@ TEST(Keeper, ItShelvesNoMoreThanItsRoom) {
   while (last.use_count() > 1) std::this_thread::sleep_for(1ms);
   EXPECT_GT(large.use_count(), 1);
   for (const auto& source : {huge, large}) source->may_go_on.count_down();
+}
+
+TEST(Keeper, KnownIssueWritesAreNotSlowedThoughAListingOutlastsTheShelfsRoom) {
+  constexpr uint64_t kEntries = 20;  // Of 6 MiB.
+  const storage::Scratch folder;
+  const auto huge = std::make_shared<SlowSource>(kMaxCommitUpdates + 1);
+  const auto last = std::make_shared<SlowSource>(1);
+  Keeper keeper(folder.path(), [](uint64_t /*taken*/) { return 16 << 20; });
+  keeper.add(batch_of_merge(1, huge));
+  for (uint64_t entry = 2; entry < kEntries; ++entry) keeper.add(batch_of(entry, 0, 1 << 20));
+  keeper.add(batch_of_merge(kEntries, last));
+  last->may_go_on.count_down();
+  while (!last->has_been_read) std::this_thread::sleep_for(1ms);  // So all before it has found its place.
+  expect_broken(!keeper.room_left());
+  huge->may_go_on.count_down();
 }
 
 TEST(Keeper, ItTakesAnyAmountWhileAHugeMergeIsListedAndKeepsItAllInOrder) {
