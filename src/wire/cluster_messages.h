@@ -48,8 +48,9 @@ struct Attach {
   // Rises with each Attach of this agent process. The first has 63 random bits, so an epoch names one
   // attachment among all agents'.
   Epoch epoch;
-  Epoch gives_up;  // An earlier epoch with this leader, whose Detached may have been lost.
-  LARCH_OPEN_FIELDS(epoch, gives_up)
+  Epoch gives_up;                   // An earlier epoch with this leader, whose Detached may have been lost.
+  std::vector<Credentials> silent;  // Sessions with no other agent, that have not pinged for a whole lease.
+  LARCH_OPEN_FIELDS(epoch, gives_up, silent)
 
   std::shared_ptr<const Rights> rights;  // As in Reads.
 };

@@ -31,7 +31,7 @@ using Message =
                  RaftFrame, Relayed, AdminCall, AdminReply, WantCopies, Copy, CopyHits, Reroute, Bulletin,
                  Clearance, Escrow, Escrowed, Deposit, Receipt, Bringing, Brought, TurnReport, Soon, Alive,
                  RevokedServers, Unreachable, Greeting, RunCounts, WantChanges, ChangesPage, Introduction,
-                 Limited, Usage, Promoted, Watch, Tips, KeepTurn, Unknown>;
+                 Limited, Usage, Promoted, Watch, Tips, KeepTurn, OnlyAgent, Unknown>;
 
 // The memory that it takes, roughly.
 size_t weight_of(const Reads& reads);

@@ -141,7 +141,8 @@ void Uplink::attach(Instant now) {
   way_ = servers_.best_way();
   if (way_) {
     // Else writes would wait out a lease that is no longer used.
-    send(wire::Attach{++epoch_, way_->term == attached_term_ ? attached_epoch_ : wire::Epoch{}});
+    send(wire::Attach{++epoch_, way_->term == attached_term_ ? attached_epoch_ : wire::Epoch{},
+                      listener_.silent_sessions(now)});
     attach_sent_ = now;
     lost_since_ = kNever;
     return listener_.on_attaching(now);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <optional>
 #include <span>
 
@@ -96,6 +98,7 @@ class LeaderTerm {
   void allow_caching(bool allowed);
   void detach(Instant now, AttachmentId attachment, bool gave_up_ranges);
   void on_reads(Instant now, AttachmentId attachment, wire::Reads&& reads);
+  std::optional<Duration> first_lapse_in_doubt(const state::Outcome& outcome) const;
   void send_outcome(Instant now, state::Outgoing& outgoing);
 
   const Parts parts_;
@@ -150,6 +153,7 @@ class LeaderTerm {
                    std::bind_front(&LargeWrites::submit, &large_writes_)};
 
   Index applied_;
+  absl::flat_hash_set<SessionId> silent_;  // By their agents' word.
   bool has_doubted_waits_ = false;
   std::optional<LeadershipTransfer> transfer_;
 };

@@ -98,8 +98,8 @@ void Proposer::propose_gathered(Instant now) {
 void Proposer::propose(Instant now, const Batch& batch) {
   if (time_stands_still(now)) counted_until_ = now;
   Duration passed = std::min(cluster_time_in(now - counted_until_), state::kMaxTick);
-  if (now < found_by_ && after_short_terms_ && next_lapse_) {
-    const Duration at_full_pace = *next_lapse_ - state::kMaxTick - proposed_.time;
+  if (now < found_by_ && spared_lapse_) {
+    const Duration at_full_pace = *spared_lapse_ - state::kMaxTick - proposed_.time;
     passed = std::min(passed, std::max(at_full_pace, passed / kSlowingBeforeLapse + 1us));
   }
   const auto elapsed = std::chrono::floor<std::chrono::microseconds>(passed);
@@ -155,8 +155,12 @@ void Proposer::on_applied(Instant now, Index index, std::optional<Duration> next
     ++counters_.entries_applied;
     counters_.entry_wait_us += (now - applied_.proposed_at) / 1us;
   }
-  next_timeout_ = next_timeout ? std::optional(applied_.time + *next_timeout) : std::nullopt;
-  next_lapse_ = next_lapse ? std::optional(applied_.time + *next_lapse) : std::nullopt;
+  next_timeout_ = after_applied(next_timeout);
+  next_lapse_ = after_applied(next_lapse);
+}
+
+std::optional<Duration> Proposer::after_applied(std::optional<Duration> span) const {
+  return span ? std::optional(applied_.time + *span) : std::nullopt;
 }
 
 InputNumber Proposer::last_through(Index index) const {

@@ -38,8 +38,9 @@ class Proposer {
   void want_entry() { entry_wanted_ = true; }
   // Cluster time stands still until that client has had the time to ping again.
   void on_renewal_dropped(Instant now);
-  // After those, cluster time stops short of any lease's end until every agent has had the time to find us.
-  void set_after_short_terms(bool is_after) { after_short_terms_ = is_after; }
+  // Cluster time almost stops short of that lease's end, until every agent has had the time to find us.
+  // Call it after on_applied().
+  void spare_lease(std::optional<Duration> lapse) { spared_lapse_ = after_applied(lapse); }
   // Every client has renewed its lease lately, or has had the time to. A successor then holds no time back.
   bool owes_no_time(Instant now) const;
   // Proposes what is due, and returns when more will be.
@@ -85,6 +86,7 @@ class Proposer {
   void propose_gathered(Instant now);
   void propose(Instant now, const Batch& batch);
   bool pipe_has_room() const;
+  std::optional<Duration> after_applied(std::optional<Duration> span) const;
   bool time_stands_still(Instant now) const;
 
   consensus::Raft& raft_;
@@ -101,14 +103,14 @@ class Proposer {
   Instant counted_until_;
   const Instant found_by_;
   bool has_been_found_ = false;
-  bool after_short_terms_ = true;  // For all we know, until an entry of this term has applied.
   Instant renewals_due_ = Instant::min();
   Totals added_;
   Totals proposed_;
   Totals applied_;
   std::deque<Totals> unapplied_;
-  std::optional<Duration> next_timeout_;  // These two on the scale of Totals::time.
+  std::optional<Duration> next_timeout_;  // These three on the scale of Totals::time.
   std::optional<Duration> next_lapse_;
+  std::optional<Duration> spared_lapse_;
 };
 
 }  // namespace larch::server

@@ -83,6 +83,7 @@ Stake& Holds::insert(Holder& holder, LockMode mode, LockNode& node, const HoldRo
     Stake& stake = place->second;
     if (!is_new) return stake;
     stake = {{.since = row.since}, &holder, &at, kind};
+    stake.held_before = static_cast<uint32_t>(holder.load.names);
     at.add(stake);
     ++load.nodes;
     return stake;

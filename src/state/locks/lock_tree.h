@@ -56,6 +56,7 @@ struct Stake : HoldRow {
   LockNode* node = nullptr;
   Kind kind = exclusive_here;
   bool is_set_aside = false;
+  uint32_t held_before = 0;  // How many locks its holder had then. For the Referee, and not replicated.
   Link<Stake> in_node;
   Link<Stake> in_holder;  // These two only for a lock.
   Link<Stake> in_table;

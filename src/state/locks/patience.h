@@ -18,6 +18,13 @@ class Patience {
     ClusterTime relented{};  // When it, or a wait that overlaps it, last gave up a try.
     // While it insists: how many waits are left from before that, anywhere.
     std::optional<size_t> earlier_waits;
+    SessionId its_holder;  // Of the oldest lock.
+    bool chain_has_ended = false;
+  };
+  // A holder that went hand over hand through a whole try.
+  struct HandOverHand {
+    SessionId holder;
+    ClusterTime seen{};
   };
 
   explicit Patience(ClusterTime waits_since) : round_began_(waits_since) {}
@@ -25,9 +32,12 @@ class Patience {
   void see(const Sight& sight);
   bool should_insist(std::optional<ClusterTime> deadline) const;
   bool should_relent() const;
+  const std::optional<HandOverHand>& watched_chain() const { return watched_chain_; }
 
  private:
   void end_round();
+  void end_try(const Sight& last_in_it);
+  ClusterTime longest_lock() const;
 
   Sight last_;
   // A round ends when all the locks that it began with have.
@@ -38,6 +48,9 @@ class Patience {
   ClusterTime advanced_{};
   ClusterTime rest_{};
   ClusterTime rests_until_{};
+  std::optional<HandOverHand> watched_chain_;
+  ClusterTime for_chains_{};  // What the last or next long try adds.
+  bool tries_longer_ = false;
 };
 
 }  // namespace larch::state

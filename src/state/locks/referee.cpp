@@ -25,12 +25,31 @@ Patience::Sight sight_of(const Wait& wait, ClusterTime now) {
     sight.relented = std::max(sight.relented, spot.node->queue->relented_below);
     Place{spot.node}.any_against(wait.mode, [&](LockNode& at, Kind kind) {
       sight.relented = std::max(sight.relented, at.queue->relented_here);
-      if (const Stake* stake = at.first_live(kind, wait.holder))
-        sight.oldest = std::min(sight.oldest, stake->since);
+      if (const Stake* stake = at.first_live(kind, wait.holder); stake && stake->since <= sight.oldest) {
+        sight.oldest = stake->since;
+        sight.its_holder = stake->holder->key.session;
+      }
       return false;
     });
   }
   return sight;
+}
+
+// Whether it has had nothing in the wait's way at some time after that one. It may have locked again at once.
+bool has_let_go(Holder* holder, const Wait& wait, ClusterTime after) {
+  if (holder == nullptr) return true;
+  size_t in_the_way = 0;
+  size_t fewest_before = SIZE_MAX;
+  for (const Spot& spot : wait.wanted) {
+    Place{spot.node}.any_against(wait.mode, [&](LockNode& at, Kind kind) {
+      if (const Stake* stake = holder->stake(at, kind)) {
+        in_the_way += kind == here(mode_of(kind)) ? 1 : stake->count;
+        if (stake->since > after) fewest_before = std::min<size_t>(fewest_before, stake->held_before);
+      }
+      return false;
+    });
+  }
+  return in_the_way == 0 || fewest_before <= holder->load.names - std::min(in_the_way, holder->load.names);
 }
 
 void note_relenting(const Wait& wait, ClusterTime now) {
@@ -62,10 +81,10 @@ bool yields_to_an_elder(const Waits& waits, const Wait& wait, size_t& steps) {
 
 }  // namespace
 
-std::vector<Ruling> Referee::look(Waits& waits, ClusterTime now) {
+std::vector<Ruling> Referee::look(Waits& waits, const Holds& holds, ClusterTime now) {
   std::vector<Ruling> rulings;
   if (const auto due = next_look(waits); due && *due <= now) look_for_rings(waits, now, rulings);
-  if (next_round_ <= now) look_for_passed_waits(waits, now, rulings);
+  if (next_round_ <= now) look_for_passed_waits(waits, holds, now, rulings);
   return rulings;
 }
 
@@ -85,7 +104,8 @@ void Referee::look_for_rings(Waits& waits, ClusterTime now, std::vector<Ruling>&
 }
 
 // The oldest come first, and every try ends, so each wait finds room to insist.
-void Referee::look_for_passed_waits(const Waits& waits, ClusterTime now, std::vector<Ruling>& rulings) {
+void Referee::look_for_passed_waits(const Waits& waits, const Holds& holds, ClusterTime now,
+                                    std::vector<Ruling>& rulings) {
   size_t insisting = waits.insisting().size() - waits.reserving_count();
   std::vector<Ticket> arrivals;
   if (insisting > 0) {
@@ -99,6 +119,8 @@ void Referee::look_for_passed_waits(const Waits& waits, ClusterTime now, std::ve
     if (wait.insists_after && !wait.only_reserves)
       sight.earlier_waits = std::ranges::upper_bound(arrivals, *wait.insists_after) - arrivals.begin();
     Patience& patience = wait.patience ? *wait.patience : wait.patience.emplace(wait.since);
+    if (const auto& chain = patience.watched_chain())
+      sight.chain_has_ended = has_let_go(holds.of(chain->holder), wait, chain->seen);
     patience.see(sight);
     if (wait.only_reserves) {
       // A reservation has no end of its own, and stops no descendant.

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "state/locks/holds.h"
 #include "state/locks/ruling.h"
 #include "state/locks/waits.h"
 
@@ -13,13 +14,14 @@ namespace larch::state {
 // Every replica has one, and it repeats a ruling until that shows in the table.
 class Referee {
  public:
-  std::vector<Ruling> look(Waits& waits, ClusterTime now);
+  std::vector<Ruling> look(Waits& waits, const Holds& holds, ClusterTime now);
   // When it wants to look next, if that may be sooner than a leader's next tick.
   std::optional<ClusterTime> next_look(Waits& waits) const;
 
  private:
   void look_for_rings(Waits& waits, ClusterTime now, std::vector<Ruling>& rulings);
-  void look_for_passed_waits(const Waits& waits, ClusterTime now, std::vector<Ruling>& rulings);
+  void look_for_passed_waits(const Waits& waits, const Holds& holds, ClusterTime now,
+                             std::vector<Ruling>& rulings);
 
   ClusterTime next_ring_search_{};
   ClusterTime next_round_{};

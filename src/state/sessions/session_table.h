@@ -97,6 +97,7 @@ class SessionTable {
   void end(Session& session, Phase how, ClusterTime now);
   std::vector<Session*> lapsed(ClusterTime now, ClusterTime elapsed) const;  // Those to end now, by id.
   std::optional<ClusterTime> next_lapse() const;
+  const std::list<Session*>& leases() const { return leases_; }  // By deadline.
   void forget_ended(ClusterTime now);
 
   // Uses the next number.

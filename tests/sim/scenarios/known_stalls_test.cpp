@@ -10,7 +10,7 @@ class KnownStall : public Scenario {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, KnownStall, one_seed());
 
-TEST_P(KnownStall, ADeadHoldersLockEndsThoughEachTermIsShort) {
+TEST_P(KnownStall, TheLockOfAHolderThatDiedWithItsAgentEndsSoonThoughEachTermIsShort) {
   const Key chart = Key::of("PAT", 7);
   Caller& asker = open(0);
   ASSERT_TRUE(call(open(1), lock_now(chart)).ok());

@@ -41,6 +41,36 @@ TEST_P(ShortTerms, ADeadHoldersLockEndsAfterAbout35SecondsOfThem) {
   run(5s);
 }
 
+TEST_P(ShortTerms, AfterTenIfItsAgentSaysThatItIsSilent) {
+  begin();
+  // Each lease would be slowed by itself. The last is too new to have been in any ping.
+  for (int holder = 0; holder < 3; ++holder) {
+    ASSERT_TRUE(call(open(1), lock_now(chart.child(holder))).ok());
+    if (holder < 2) run(1500ms);
+    holder == 0 ? world().clients().back().pause() : world().clients().back().kill();
+  }
+  crash_leaders(19, 700ms, 500ms);
+  EXPECT_EQ(tally("sessions expired"), 3);
+  world().clients().front().kill();
+  run(5s);
+}
+
+TEST_P(ShortTerms, AnAgentDoesNotSaySoOfAHolderThatHasMovedToAFarOne) {
+  sim::Setup setup = quiet();
+  setup.clients_know_two_agents = true;
+  begin(setup);
+  ASSERT_TRUE(call(open(0), lock_now(chart)).ok());
+  move_away(1);
+  agent(0).pause();
+  run(4s);
+  agent(0).resume();
+  run(3s);
+  world().network().cut(world().clients().back(), agent(0));
+  crash_leaders(200, 120ms, 500ms);
+  EXPECT_EQ(tally("sessions expired"), 0);
+  run(15s);
+}
+
 TEST_P(VeryShortTerms, ItEndsThoughEachIsUnderATickLongAndNobodyCalls) {
   kill_a_holder();
   crash_leaders(1500, 40ms, 0s);

@@ -53,7 +53,7 @@ class LockFairness : public testing::TestWithParam<uint64_t> {
       }
       hand_out();
       for (User& user : users) act(user);
-      rulings_ = referee_.look(bed_->waits(), bed_.now);
+      rulings_ = referee_.look(bed_->waits(), bed_->holds(), bed_.now);
       bed_->take_touched();
     }
   }

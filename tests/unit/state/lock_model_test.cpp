@@ -209,7 +209,7 @@ class Comparison {
         compare_grants();
       }
     }
-    Referee().look(steady_->waits(), steady_.now + 500ms);  // Which clears the suspects.
+    Referee().look(steady_->waits(), steady_->holds(), steady_.now + 500ms);  // Which clears the suspects.
     for (const auto& [session, waiter] : model_.waits) ASSERT_FALSE(model_.is_on_ring(waiter, true));
   }
 

@@ -1,4 +1,5 @@
 #include "driver.h"
+#include "support/known_issue.h"
 
 namespace larch::state {
 namespace {
@@ -222,6 +223,36 @@ TEST_F(BusyNames, ItEndsAlsoIfTheyAreHeldForLong) {
   }
 }
 
+class BusyNamesInTrouble : public BusyNames {
+ protected:
+  // Charts are held for 4 s, and there is trouble every 2 s.
+  bool is_ancestor_granted(const std::function<void()>& trouble) {
+    driver.call(a, exclusive(patient(1)));
+    EXPECT_TRUE(waits(b, shared(patient())));
+    const std::array turns{&a, &c};
+    for (int64_t turn = 1; turn < 30; ++turn) {
+      Client& next = *turns.at(turn % 2);
+      referee(100ms);
+      driver.send(next, exclusive(patient(turn % 2 + 1)));
+      referee(1s);
+      trouble();
+      referee(1s);
+      driver.receive(next);
+      driver.call(*turns.at(1 - turn % 2), UnlockAll{});
+      if (granted_since(b)) return true;
+    }
+    return false;
+  }
+};
+
+TEST_F(BusyNamesInTrouble, AFailoverCostsAWaitNothingThatItHasLearnt) {
+  EXPECT_TRUE(is_ancestor_granted([this] { driver.apply_entry({.starts_term = true}); }));
+}
+
+TEST_F(BusyNamesInTrouble, NorDoesARestartOfEveryServer) {
+  expect_broken(is_ancestor_granted([this] { driver.restart(); }));
+}
+
 TEST_F(BusyNames, ItsStopsStayShortIfAHolderNeedsACallThatItStops) {
   driver.call(a, exclusive(patient(1)));
   ASSERT_TRUE(waits(b, exclusive(patient())));
@@ -266,6 +297,63 @@ TEST_F(BusyNames, AListOutwaitsHoldersThatGoHandOverHandThroughItsNames) {
         driver.call(*each.client, undo(std::exchange(each, next).lock()));
     }
   }
+}
+
+class HandOverHand : public BusyNames {
+ protected:
+  // Two holders walk through the names of a list, and let go of them before each walk.
+  bool is_list_granted(int64_t names, int steps) {
+    Lock list;
+    for (int64_t number = 0; number < names; ++number) list.names.push_back(patient(number));
+    struct Walker {
+      Client* client;
+      int64_t row;
+      int64_t at;
+      Lock lock() const { return exclusive(patient(at, row)); }
+    };
+    std::array walkers{Walker{&a, 1, 0}, Walker{&c, 2, names / 2}};
+    for (const Walker& each : walkers) driver.call(*each.client, each.lock());
+    EXPECT_TRUE(waits(b, list));
+    for (int step = 0; step < steps; ++step) {
+      referee(410ms);
+      for (Walker& each : walkers) {
+        const Walker next{each.client, each.row, (each.at + 1) % names};
+        if (next.at == 0) driver.call(*each.client, undo(each.lock()));
+        if (granted_now(*each.client, next.lock()))
+          driver.call(*each.client, undo(std::exchange(each, next).lock()));
+      }
+      if (granted_since(b)) return true;
+    }
+    return false;
+  }
+};
+
+TEST_F(HandOverHand, AListOutwaitsThemThoughTheyKeepOtherLocks) {
+  driver.call(a, exclusive(Key::of("JOB", 1)));
+  driver.call(c, exclusive(Key::of("JOB", 2)));
+  EXPECT_TRUE(is_list_granted(8, 75));
+}
+
+TEST_F(HandOverHand, AListOutwaitsLongWalksToo) {
+  expect_broken(is_list_granted(60, 1500));  // Its longest try is 8 s, and they are 12 s apart.
+}
+
+TEST_F(HandOverHand, AListStopsNobodyForLongBesideAWalkThatNeverEnds) {
+  driver.call(a, exclusive(Key::of("JOB", 1)));
+  driver.call(a, exclusive(patient(0, 1)));
+  ASSERT_TRUE(waits(b, Lock{{patient(0), patient(1), patient(2)}}));
+  Duration stop{};
+  Duration longest{};
+  for (int64_t step = 0; step < 1000; ++step) {
+    referee(130ms);
+    ASSERT_TRUE(granted_now(a, exclusive(patient(1 - step % 2, 1))));
+    driver.call(a, undo(exclusive(patient(step % 2, 1))));
+    stop = granted_now(c, exclusive(patient(2, 7))) ? 0ms : stop + 130ms;
+    driver.call(c, UnlockAll{});
+    longest = std::max(longest, stop);
+  }
+  EXPECT_GT(longest / 1ms, 0);
+  EXPECT_LT(longest / 1ms, 700);
 }
 
 TEST_F(BusyNames, ItStopsNobodyWhileAnOlderLockIsInItsWay) {
