@@ -111,8 +111,12 @@ void DoubtfulTimes::note_step(Leap step, std::optional<WallTime> counted) {
 bool DoubtfulTimes::was_skipped_before(const Setback& setback, WallTime time) const {
   if (setback.entry <= first_ || time < first_date_) return size_of(setback) > kMostUnnoticed;
   return std::ranges::any_of(leaps_, [&](const Leap& leap) {
+    const auto brought_it_earlier = [&](const Setback& other) {
+      return leap.entry < other.entry && other.entry < setback.entry && other.to <= time;
+    };
     return leap.entry < setback.entry && leap.from <= time && time < leap.to &&
-           makes_up_for(leap.to - leap.from, size_of(setback));
+           makes_up_for(leap.to - leap.from, size_of(setback)) &&
+           std::ranges::none_of(setbacks_, brought_it_earlier);
   });
 }
 
@@ -135,8 +139,9 @@ bool DoubtfulTimes::is_in_outage(const Setback& setback) const {
 // each reading finds its nearest leap, and the earliest of those counts.
 WallTime DoubtfulTimes::start_of_doubt(const Setback& setback) const {
   WallTime start = setback.to;
-  // One in an outage was longer by an unknown time, so any leap may be its match that is not too short.
-  if (is_in_outage(setback)) {
+  // Any leap may be its match that is not too short, since the rest may be an outage, or have put slow clocks
+  // right. Even a small setback in an outage was longer by an unknown time.
+  if (size_of(setback) > kLongSilence || is_in_outage(setback)) {
     for (const Leap& leap : leaps_) {
       if (leap.entry < setback.entry && leap.to - leap.from > std::max(size_of(setback), kLongSilence))
         start = std::min(setback.to, leap.from);

@@ -257,6 +257,34 @@ TEST_F(Moments, EvenIfTheDatesWaveredOnTheirWayBack) {
   expect_doubt(14s);
 }
 
+TEST_F(Moments, ButNotIfTheTimeHasSinceComeTwice) {
+  write_from(1h, 1h + 2s);
+  write_from(13s, 30s);
+  write({22s});
+  back_up(log_.size());
+  write_from(23s, 32s);
+  expect_doubt(26s);
+  EXPECT_EQ(at(31s).time, 31s);
+}
+
+TEST_F(Moments, ACorrectionOfSlowClocksMayOvershoot) {
+  write_from(1s, 3s);
+  write_from(17s, 30s);
+  write_from(25s, 32s);
+  expect_doubt(20s);
+  EXPECT_EQ(at(31s).time, 31s);
+}
+
+TEST_F(Moments, ClocksMayComeUpAheadAfterALongOutage) {
+  write_from(11s, 12s);
+  change_leader();
+  write_from(82s, 100s);
+  write_from(95s, 102s);
+  expect_doubt(88s);
+  EXPECT_EQ(at(11s).last, Index{2});
+  EXPECT_EQ(at(101s).time, 101s);
+}
+
 TEST_F(Moments, AnOutageIsNotTakenForTheCorrectionOfASmallSetback) {
   for (const WallTime time : {11000ms, 10600ms, 12000ms, 13000ms, 60000ms}) write({time});
   EXPECT_EQ(at(12s).time, 12s);
