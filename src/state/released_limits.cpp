@@ -4,6 +4,7 @@
 
 #include "state/entry.h"
 #include "state/options.h"
+#include "state/transactions/blind_updates.h"
 #include "tree/job_locks.h"
 #include "wire/escrow.h"
 
@@ -52,6 +53,7 @@ static_assert(kOptions.max_large_merges == 64);
 static_assert(kOptions.max_merges_of_one_source == 8);
 static_assert(kOptions.max_running_kills == 256);
 static_assert(kOptions.commit_step.nodes == 1024 && kOptions.commit_step.bytes == 1 << 20);
+static_assert(kMaxBytesOfSums == 15 << 20);
 static_assert(kOptions.max_purges == 4);
 static_assert(kOptions.most_kills_passed == 4096);
 static_assert(kOptions.most_nodes_outdated == 64);

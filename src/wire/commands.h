@@ -144,7 +144,7 @@ struct ClockTest {
 
 // A transaction, which applies at one instant or not at all. It fails as `conflict` unless its reads and
 // guesses hold and each Lock can be granted at once, with no warning.
-// `nodes`: the sums of the increments in `updates`, or in its parts unless those are worked out ahead.
+// `nodes`: the sums of the increments in `updates`, or in its parts, with no keys if worked out ahead.
 // `number`: the fencing number of its locks, or with `condition_failed` the position. With `conflict`, `key`
 // names the cause if that is known, and with `leaves_warnings`, `flag` says that a call for that lock would
 // have had to wait.

@@ -177,7 +177,7 @@ Run::Next Run::State::commit() {
   commit.clock = now.clock.test();
   commit.is_of_run = true;
   commit.leaves_warnings = {!commit.locks.empty() && !source.shows_warnings()};
-  // A commit in parts gives no sums.
+  // Before format 7, a commit in parts gives no sums.
   if (now.last) commit.updates.emplace_back(*now.last);
   now.has_sent_last = now.last && !needs_parts(commit.updates);
   if (now.last && !now.has_sent_last) commit.updates.pop_back();

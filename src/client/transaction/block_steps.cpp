@@ -262,7 +262,8 @@ void Block::on_verdict(Result verdict, const std::shared_ptr<Ending>& ending) {
   if (verdict.status == Status::outcome_unknown) ending->outcome = Outcome::unknown;
   if (verdict.ok()) {
     ending->outcome = Outcome::committed;
-    verdict = {.nodes = {std::exchange(sums_, {}).packed + verdict.nodes.packed}};
+    const Nodes of_adds = transaction_.with_keys(std::move(verdict.nodes));
+    verdict = {.nodes = {std::exchange(sums_, {}).packed + of_adds.packed}};
     transaction_ = {};
   }
   may_have_applied_ |= ending->outcome != Outcome::undone;

@@ -115,6 +115,18 @@ Result Transaction::add(Increment increment) {
   });
 }
 
+Nodes Transaction::with_keys(Nodes sums) const {
+  auto sum = sums.begin();
+  if (sum == Nodes::end() || !(*sum).key.empty()) return sums;
+  Nodes named;
+  for (const Update& update : writes_.updates()) {
+    if (!std::holds_alternative<Increment>(update) || sum == Nodes::end()) continue;
+    named.add({key_of(update).bytes, true, (*sum).value});
+    ++sum;
+  }
+  return named;
+}
+
 Result Transaction::merge(const Merge& merge, Database database) {
   MergeProgress progress;
   return this->merge(merge, database, progress);

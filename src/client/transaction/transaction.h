@@ -43,6 +43,7 @@ class Transaction {
   Result merge(const Merge& merge, Database database);
   Result merge(const Merge& merge, Database database, MergeProgress& progress);
   bool has_writes() const { return writes_.count() > 0; }
+  Nodes with_keys(Nodes sums) const;  // Of its adds, from a commit that may have had no room for their keys.
 
   // The commit tests it by value, on the database as it is without the writes.
   Result expect(Condition condition);

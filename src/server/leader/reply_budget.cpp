@@ -1,5 +1,6 @@
 #include "server/leader/reply_budget.h"
 
+#include "state/transactions/blind_updates.h"
 #include "tree/number.h"
 
 namespace larch::server {
@@ -13,7 +14,7 @@ constexpr size_t kAllowance = 4 << 10;
 size_t most_bytes_of_sums(const Command& command) {
   if (std::holds_alternative<Update>(command)) return 0;
   if (const auto* commit = std::get_if<Commit>(&command); commit != nullptr && commit->parts > 0)
-    return state::Options{}.commit_step.nodes * (kMaxKeyBytes + kMostSumBytes);
+    return state::kMaxBytesOfSums;
   size_t bytes = 0;
   for (const Update& update : updates_of(command)) {
     if (std::holds_alternative<Increment>(update)) bytes += key_of(update).bytes.size() + kMostSumBytes;

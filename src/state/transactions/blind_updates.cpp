@@ -18,8 +18,8 @@ size_t size_of(const std::optional<std::string>& value) { return value ? value->
 }  // namespace
 
 void BlindUpdates::add(Update update) {
-  std::vector<Update>& of_node = by_node_[key_of(update).bytes];
-  of_node.push_back(std::move(update));
+  Node& node = by_node_[key_of(update).bytes];
+  node.updates.push_back(std::move(update));
   ++added_;
 }
 
@@ -88,17 +88,41 @@ void BlindUpdates::work_out(Reader& tree, Budget budget, std::string_view end) {
   }
 }
 
-size_t BlindUpdates::work_out(Reader& tree, const ByNode::value_type& node) {
+void BlindUpdates::check_output(size_t bytes) const {
   const size_t most = options_.max_atomic_output + kMoreOutputInParts;
-  const auto check_output = [most](size_t bytes) {
-    if (bytes > most) throw Error(Status::limit, fmt::format("a transaction writes at most {} bytes", most));
-  };
-  std::optional<std::string> value = tree.get(node.first);
+  if (bytes > most) throw Error(Status::limit, fmt::format("a transaction writes at most {} bytes", most));
+}
+
+size_t BlindUpdates::apply(Node& node, std::optional<std::string>& value) const {
+  Nodes sums;
   size_t work = size_of(value);
-  for (const Update& update : node.second) {
+  for (const Update& update : node.updates) {
     value = updated_value(update, value);
     check_output(work += kBytesOfUpdate + size_of(value));
+    if (std::holds_alternative<Increment>(update)) sums.add({{}, true, value.value()});
   }
+  node.sums = std::move(sums);
+  return work;
+}
+
+Nodes BlindUpdates::sums(Reader& tree) {
+  Nodes all;
+  for (auto& [key, node] : by_node_) {
+    if (!node.sums) {
+      // It isn't outdated, so it still has the value that it was worked out from.
+      std::optional<std::string> value = tree.get(key);
+      apply(node, value);
+    }
+    all.packed += node.sums.value().packed;
+  }
+  if (all.packed.size() > kMaxBytesOfSums)
+    throw Error(Status::limit, fmt::format("a transaction's sums take at most {} bytes", kMaxBytesOfSums));
+  return all;
+}
+
+size_t BlindUpdates::work_out(Reader& tree, ByNode::value_type& node) {
+  std::optional<std::string> value = tree.get(node.first);
+  const size_t work = apply(node.second, value);
   std::string key = hidden_.bytes + node.first;
   const size_t output =
       progress_.output - std::min(progress_.output, size_of(pending_.get(key))) + size_of(value);

@@ -12,13 +12,19 @@ namespace larch::state {
 
 // What a transaction in parts may write beyond a group.
 inline constexpr size_t kMoreOutputInParts = 2 * kMaxCommitBytes;
+// So that its reply fits in a frame.
+inline constexpr size_t kMaxBytesOfSums = 15 << 20;
 
 // A large transaction's increments, set pieces and set extracts of stored values. If there are too many for
 // its commit's entry, they are *worked out ahead*, into hidden sets. Somebody else's write makes such a set
 // *outdated*, and the commit applies only once none is.
 class BlindUpdates {
  public:
-  using ByNode = absl::btree_map<std::string, std::vector<Update>>;
+  struct Node {
+    std::vector<Update> updates;
+    std::optional<Nodes> sums;  // From when it was last worked out. Not stored, so a restart forgets them.
+  };
+  using ByNode = absl::btree_map<std::string, Node>;
 
   BlindUpdates(const Options& options, Ledger& ledger, Overlay& pending, Key hidden)
       : options_(options), ledger_(ledger), pending_(pending), hidden_(std::move(hidden)) {}
@@ -39,6 +45,8 @@ class BlindUpdates {
   // can't be, which stays outdated.
   void work_out(Reader& tree, Budget budget, std::string_view end);
   std::vector<Key> first_outdated(size_t most) const;
+  // Those of the increments, with no keys, while none is outdated. Throws Error if no reply could hold them.
+  Nodes sums(Reader& tree);
   void erase_progress();
 
  private:
@@ -53,8 +61,10 @@ class BlindUpdates {
     LARCH_OPEN_FIELDS(output, position)
   };
 
-  // Returns the bytes that it read and wrote.
-  size_t work_out(Reader& tree, const ByNode::value_type& node);
+  void check_output(size_t bytes) const;
+  // Each returns the bytes that it read and wrote. The first also notes the node's sums.
+  size_t apply(Node& node, std::optional<std::string>& value) const;
+  size_t work_out(Reader& tree, ByNode::value_type& node);
 
   const Options& options_;
   Ledger& ledger_;

@@ -79,8 +79,10 @@ std::optional<Result> apply_in_parts(Tables& tables, SessionId session, Commit&&
     throw Error(Status::invalid, "a transaction in parts writes outside them, or outside its cover");
   if (const std::optional<Key> key = tables.parts.first_within(session, commit.forbidden.value))
     return denial({Refusal::Cause::may_not_write, *key});
+  Nodes sums;
   try {
     if (!tables.parts.work_out_rest(session)) return std::nullopt;
+    sums = tables.parts.sums_worked_ahead(session);
   } catch (const Error&) {
     // As in a group, a failed test comes first.
     std::optional<Result> tested =
@@ -101,8 +103,9 @@ std::optional<Result> apply_in_parts(Tables& tables, SessionId session, Commit&&
   if (result && result->ok()) {
     tables.tree.writes().add(staged->sets ? *staged->sets : covered);
     if (staged->blind.are_worked_ahead()) {
-      for (const auto& [key, updates] : staged->blind.by_node())
+      for (const auto& [key, node] : staged->blind.by_node())
         tables.tree.writes().add_node(Writes::Kind::set, key);
+      result->nodes = std::move(sums);
     }
     if (purges) staged->rows = {};
     // Parts of format 6 may hold more increments than a reply can.

@@ -151,7 +151,7 @@ void StagedParts::work_ahead(Staged& staged, const std::vector<Update>& added, b
     last = std::max<std::string_view>(last, key.bytes);
   };
   if (is_first) {
-    for (const auto& [key, updates] : blind.by_node()) include(key_of(updates.front()));
+    for (const auto& [key, node] : blind.by_node()) include(key_of(node.updates.front()));
   } else {
     for (const Update& update : added) {
       if (needs_old_value(update)) include(key_of(update));
@@ -183,6 +183,14 @@ bool StagedParts::work_out_rest(SessionId session) {
   Staged& staged = staged_.at(session);
   work_out(staged, {options_.commit_step.nodes, options_.max_atomic_output});
   return staged.contents.blind.are_current();
+}
+
+Nodes StagedParts::sums_worked_ahead(SessionId session) {
+  BlindUpdates& blind = staged_.at(session).contents.blind;
+  if (!blind.are_worked_ahead()) return {};
+  const Running running = merges_.running();
+  MergedReader tree(pending_, running);
+  return blind.sums(tree);
 }
 
 void StagedParts::put_off(SessionId session, ClusterTime now) {
@@ -295,7 +303,8 @@ std::vector<Update> StagedParts::Contents::group(size_t most_kills) const {
   std::vector<Update> updates = others;
   std::ranges::move(kills->within(Span::subtree({}), most_kills), std::back_inserter(updates));
   if (blind.are_worked_ahead()) return updates;
-  for (const auto& [key, of_node] : blind.by_node()) std::ranges::copy(of_node, std::back_inserter(updates));
+  for (const auto& [key, node] : blind.by_node())
+    std::ranges::copy(node.updates, std::back_inserter(updates));
   return updates;
 }
 

@@ -48,6 +48,7 @@ class StagedParts {
   // For a commit, and within a group's limits. False if some is left, or another commit comes first.
   // Throws as BlindUpdates does.
   bool work_out_rest(SessionId session);
+  Nodes sums_worked_ahead(SessionId session);  // Once that is true, and before the commit writes.
   // The session's commit got `retry`, if it has parts. Steps now work for it, for as long as it comes back.
   void put_off(SessionId session, ClusterTime now);
   bool needs_steps() const { return next_to_step() != nullptr; }

@@ -42,6 +42,19 @@ def test_the_sums_of_adds_follow_those_of_increments_whatever_else_is_written(db
     assert block.sums == [7, 5, 6]
 
 
+@pytest.mark.parametrize("adds, by", [(5000, 1), (262_000, 10**40)])
+def test_very_many_adds_give_their_sums_and_meet_no_conflict(db, other, adds, by):
+    with db.atomic() as block:
+        db.increment(("Z",), 7)
+        for number in reversed(range(adds // 2)):
+            db.add(("A", number), number * by)
+            db.add(("A", number), by)
+        db.set_piece(("P",), "b", "^", 2)
+        other.set(("A", 0), 5 * by)
+    expected = [7, 5 * by, 6 * by] + [(number + more) * by for number in range(1, adds // 2) for more in (0, 1)]
+    assert block.sums == expected
+
+
 def test_a_merge_copies_what_the_block_has_written(db, other):
     db["A"] = {1: "stored", 2: "killed"}
     with db.atomic():

@@ -172,6 +172,40 @@ TEST(CommitInParts, SeveralAtOnceAmongOtherWritesDoWhatGroupsWouldAndNoRestartCh
   EXPECT_GT(calls_amid_steps, 5000U);
 }
 
+TEST(CommitInParts, GivesTheSumsOfAddsThatWereWorkedOutAheadThoughOthersWriteOrItRestarts) {
+  for (const bool restarts : {false, true}) {
+    Replica replica(shrunken());
+    Client other = replica.driver.open();
+    std::vector<Update> updates;
+    for (int64_t node = 0; node < 4; ++node) {
+      const Key key = Key::of("A", node);
+      ASSERT_EQ(replica.status(Set{key, std::to_string(node)}), Status::ok);
+      updates.insert(updates.end(), {Increment{key}, SetExtract{key, "7", 2, 2}, Increment{key}});
+    }
+    const std::vector<Command> requests = one_by_one(updates);
+    for (const Command& part : std::span(requests).first(updates.size()))
+      ASSERT_EQ(replica.status(part), Status::ok);
+    ASSERT_EQ(replica.driver.status(other, Set{Key::of("A", 1), "8"}), Status::ok);
+    if (restarts) replica.driver.restart();
+    std::vector<std::string> sums;
+    const Result verdict = replica.driver.call(replica.client, requests.back());
+    for (const NodeView& sum : verdict.nodes) sums.emplace_back(sum.value);
+    EXPECT_EQ(sums, (std::vector<std::string>{"1", "18", "9", "98", "3", "38", "4", "48"}));
+  }
+}
+
+TEST(CommitInParts, ChangesNothingIfNoReplyCouldHoldItsSums) {
+  Replica replica;
+  const std::string longest = "-." + std::string(42, '0') + "100000000000000001";
+  Commit commit;
+  for (int64_t node = 0; node < 250'000; ++node)
+    commit.updates.emplace_back(Increment{Key::of("A", node), longest});
+  Status status = Status::ok;
+  for (const Command& request : in_parts(std::move(commit))) status = replica.status(request);
+  EXPECT_EQ(status, Status::limit);
+  EXPECT_EQ(replica.tree().size() + replica.hidden(), 0U);
+}
+
 // Notes the most keys that one entry reads, seeks, writes or clears.
 class BusyStore final : public Store {
  public:
