@@ -11,3 +11,5 @@
 **Tests.** `NarrowedRights.TheLeaderDoesNotSayWhetherAHiddenNodeWasWritten`.
 
 **Cost.** A trip, for a read at the edge of the rights.
+
+**A lead that was no bug.** The leader also cuts a run's dated lock names to what its agent may read. But a right to lock is a right to write, which includes reading. The only other names are the locks of job numbers, which the library takes outside any run.

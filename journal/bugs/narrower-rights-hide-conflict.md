@@ -8,8 +8,8 @@
 
 **Fix.** Each answer carries a mark of the rights under which it was given, and a commit carries its reads' mark. Leader and keepers refuse it as a conflict under any other rights. That covers a move to another agent too. The servers take the mark out, so it needs no format, but programs, agents and leader must all be new.
 
-**Tests.** `NarrowedRights.ACommitHoldsOnlyUnderThoseThatItReadWith` and `test_a_transaction_fails_if_its_rights_change_after_it_has_read`.
+**Tests.** `NarrowedRights.ACommitHoldsOnlyUnderThoseThatItReadWith` and `test_a_transaction_fails_if_it_loses_the_right_to_what_it_has_read`.
 
-**Cost.** A few bytes in each commit. A transaction that spans a change of its own rights runs again.
+**Cost.** A few bytes in each commit. A transaction that spanned any change of its own rights ran again, until [a later fix](new-rights-fail-open-transactions.md).
 
 **What was weighed.** The leader alone could doubt reads that are older than the attachment, but that misses a move to an agent that has long been attached.

@@ -1,11 +1,13 @@
-# Any change of rights fails that agent's open transactions
+# Any change of rights failed that agent's open transactions
 
-**Open.** **Found by** the tester of the record.
+**Found by** the tester of the record.
 
 **How it showed.** A lone transaction read a node, and `larch rights` then added another global to its agent's rights. The commit failed as `conflict`. Nothing is lost, and `transact` tries again.
 
 **Cause.** [An earlier fix](narrower-rights-hide-conflict.md) refuses reads that were made under other rights, as rights shape answers. The commit carries only a hash of the old rights, so the leader can't tell whether the change bears on them.
 
-**Fix.** None yet. The agent knows both the old rights and the new, and could renew the hash if they agree on all that was read.
+**Fix.** The client knows both, and which it read under. Each time that it sends a commit, it renews the hash if the present rights let it read all that it has. The leader then checks every one of those reads as usual. The agent couldn't do that after a program's move to another.
 
-**Test.** `test_wider_rights_fail_no_transaction`, an expected failure.
+**Tests.** `test_after_any_other_change_of_rights_it_fails_only_for_a_rival`. An older test demanded a conflict after `--everything`, which was this bug. That case now gains a right, reads by it and loses it, and must still fail.
+
+**Cost.** A client remembers its last 16 sets of rights. A transaction that outlasts those still conflicts.

@@ -2,38 +2,48 @@
 
 import pytest
 
-from known_issues import known_issue, promised
 from test_rights import limit, python
 
 
-@pytest.mark.parametrize("rights", [["--read", "^BIG", "--write", "^PAT(7)"], ["--everything"]])
-def test_a_transaction_fails_if_its_rights_change_after_it_has_read(cluster, rights):
-    limit(cluster, "--write", "^BIG", "--write", "^PAT(7)", "--read", "^LOG")
+@pytest.mark.parametrize("gains_it", [False, True])
+def test_a_transaction_fails_if_it_loses_the_right_to_what_it_has_read(cluster, gains_it):
+    limit(cluster, "--write", "^BIG", "--write", "^PAT(7)", *([] if gains_it else ["--read", "^LOG"]))
+    narrower = ["--read", "^BIG", "--write", "^PAT(7)"]
     python(cluster, f"""
         db.set(("BIG",), "x" * 300_000)
         with pytest.raises(larch.Conflict), db.atomic():
-            assert db.get(("BIG",)) and db.get(("LOG", 1))
+            assert db.get(("BIG",))
+            if {gains_it}:
+                subprocess.run([LARCH, "rights", "agent-ward", "--everything", "--dir", "."], check=True)
+            assert db.get(("LOG", 1))
             db.set(("PAT", 7, "dose"), "given")
-            subprocess.run([LARCH, "rights", "agent-ward", *{rights}, "--dir", "."], check=True)
+            subprocess.run([LARCH, "rights", "agent-ward", *{narrower}, "--dir", "."], check=True)
         db.transact(lambda _: db.set(("PAT", 7, "dose"), len(db.get(("BIG",)))))
     """)
 
 
-@known_issue("A transaction conflicts needlessly if its agent's rights change meanwhile")
-def test_wider_rights_fail_no_transaction(cluster):
-    limit(cluster, "--write", "^PAT(7)")
-    python(cluster, """
+@pytest.mark.parametrize("has_rival", [False, True])
+@pytest.mark.parametrize("rights", [["--write", "^PAT", "--write", "^LOG", "--write", "^FORM"], ["--everything"],
+                                    ["--write", "^PAT(7)"]])
+def test_after_any_other_change_of_rights_it_fails_only_for_a_rival(cluster, rights, has_rival):
+    limit(cluster, "--write", "^PAT(7)", "--write", "^LOG")
+    python(cluster, f"""
         db.set(("PAT", 7, "dose"), "due")
-        wider = ["--write", "^PAT(7)", "--write", "^FORM"]
-        try:
-            with db.atomic():
-                assert db.get(("PAT", 7, "dose")) == b"due"
-                db.set(("PAT", 7, "dose"), "given")
-                subprocess.run([LARCH, "rights", "agent-ward", *wider, "--dir", "."], check=True)
-        except larch.Conflict:
-            pass
+        for reads_again, rights in (False, {rights}), (True, ["--write", "^PAT(7)", "--read", "^FORM"]):
+            conflicted = False
+            try:
+                with db.atomic():
+                    assert db.get(("PAT", 7, "dose")) == b"due"
+                    db.set(("PAT", 7, "note"), "given")
+                    if {has_rival}:
+                        subprocess.run([LARCH, "set", '^PAT(7,"dose")', "due"], check=True)
+                    subprocess.run([LARCH, "rights", "agent-ward", *rights, "--dir", "."], check=True)
+                    if reads_again:
+                        db.get(("FORM", 1))
+            except larch.Conflict:
+                conflicted = True
+            assert conflicted == {has_rival}
     """)
-    promised(cluster.client("get", '^PAT(7,"dose")') == "given")
 
 
 def test_a_query_that_ended_at_the_edge_can_be_tested_by_value(cluster):
