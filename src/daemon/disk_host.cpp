@@ -241,6 +241,11 @@ void DiskHost::read(std::vector<ReadJobPtr> jobs) {
                                     [](const ReadJobPtr& job) { return !view_walked_by(job->reads); });
   for (auto job = walks; job != jobs.end(); ++job) walkers_.submit(std::move(*job));
   jobs.erase(walks, jobs.end());
+  // So that none shares a thread's batch with it.
+  if (const auto slow = std::ranges::find(jobs, true, &server::ReadJob::may_be_slow); slow != jobs.end()) {
+    cold_readers_.submit(std::move(*slow));
+    jobs.erase(slow);
+  }
   (reads_disk(BootClock::now()) ? cold_readers_ : readers_).submit_all(std::move(jobs));
 }
 

@@ -32,9 +32,10 @@ class ScoutingReader final : public Reader {
   Store& store_;
 };
 
-class ScoutedTree final : public Reader {
+// The live tree, by the cursors of a given reader of its store.
+class TreeOver final : public Reader {
  public:
-  ScoutedTree(LiveTree& live, ScoutingReader& store, size_t most_kills_passed = SIZE_MAX)
+  TreeOver(LiveTree& live, Reader& store, size_t most_kills_passed = SIZE_MAX)
       : live_(live), store_(store), most_kills_passed_(most_kills_passed) {}
   std::optional<std::string> get(std::string_view key) override { return live_.get(key); }
   std::unique_ptr<Cursor> cursor(Span span) override {
@@ -43,9 +44,14 @@ class ScoutedTree final : public Reader {
 
  private:
   LiveTree& live_;
-  ScoutingReader& store_;
+  Reader& store_;
   size_t most_kills_passed_;
 };
+
+size_t most_of(Machine::Kills passed, const Options& options) {
+  constexpr size_t kFew = 256;
+  return passed == Machine::Kills::any ? SIZE_MAX : std::min(kFew, options.most_kills_passed);
+}
 
 bool opens_view(const Input& input) {
   const auto* request = std::get_if<wire::Request>(&input.what);
@@ -308,7 +314,7 @@ void Machine::check_invariants() const {
   LARCH_CHECK(holds == tables.locks->counts().holds && waits == tables.locks->counts().waits);
 }
 
-Result Machine::read(SessionId session, const Read& read) const {
+Result Machine::read(SessionId session, const Read& read, Kills passed) const {
   try {
     check(read);
     if (const auto* page = std::get_if<Page>(&read); page != nullptr && page->view) {
@@ -318,7 +324,8 @@ Result Machine::read(SessionId session, const Read& read) const {
                                "the view was closed, too old, or lost in a restart or for want of memory");
       return view->answer(*page);
     }
-    return evaluate(parts_->live, read);
+    TreeOver tree(parts_->live, parts_->tables.store, most_of(passed, parts_->tables.options));
+    return evaluate(tree, read);
   } catch (const Error& error) {
     return Result::failure(error.status(), error.what());
   }
@@ -332,19 +339,22 @@ void Machine::read_ahead(SessionId session, ViewId view) const {
   if (const auto contents = parts_->tables.views.find(session, view)) contents->read_ahead();
 }
 
-void Machine::read_tree(const std::function<void(Reader&)>& scan) const { scan(parts_->live); }
+void Machine::read_tree(const std::function<void(Reader&)>& scan, Kills passed) const {
+  TreeOver tree(parts_->live, parts_->tables.store, most_of(passed, parts_->tables.options));
+  scan(tree);
+}
 
 Report Machine::scout(const Errand& errand, size_t steps) const {
   ScoutingReader store(parts_->tables.store);
-  ScoutedTree tree(parts_->live, store);
-  ScoutedTree tested(parts_->live, store, parts_->tables.options.most_kills_passed);
+  TreeOver tree(parts_->live, store);
+  TreeOver tested(parts_->live, store, parts_->tables.options.most_kills_passed);
   return state::scout({store, tree, tested, parts_->live.merges(), parts_->tables.merges.reach_of(steps)},
                       errand, parts_->tables.options);
 }
 
 std::string Machine::scout(const Span& span, size_t steps) const {
   ScoutingReader store(parts_->tables.store);
-  ScoutedTree tree(parts_->live, store);
+  TreeOver tree(parts_->live, store);
   return state::scout(tree, span, parts_->tables.merges.reach_of(steps));
 }
 

@@ -208,11 +208,13 @@ class Machine {
 
   // Any thread's calls.
   // Checks and answers one read, on the live tree or on one of this session's views.
-  Result read(SessionId session, const Read& read) const;
+  // With `few`, one that would pass many of a purge's kills gets `retry`, and a scan's cursor throws that.
+  enum class Kills : uint8_t { any, few };
+  Result read(SessionId session, const Read& read, Kills passed = Kills::any) const;
   // Prepares the page that this view's walker will ask for next.
   void read_ahead(SessionId session, ViewId view) const;
   // Runs `scan` on the live tree.
-  void read_tree(const std::function<void(Reader&)>& scan) const;
+  void read_tree(const std::function<void(Reader&)>& scan, Kills passed = Kills::any) const;
   void warm(const Touch& touch) const;
   // Each goes through the ranges that the applying thread is going to read, by Store::scout, and as far as so
   // many hurried steps of a merge can. The second returns where it stopped.

@@ -11,6 +11,8 @@
 namespace larch::server {
 namespace {
 
+using Kills = state::Machine::Kills;
+
 constexpr uint32_t kRefillBudget = 16 << 10;  // Several times a piece.
 
 bool well_formed(const wire::FillRequest& request) {
@@ -101,11 +103,20 @@ std::optional<std::vector<Update>> foresee(Reader& tree, const std::vector<Forec
   return updates;
 }
 
-Result answer_claim(const state::Machine& machine, ReadJob& job, const Claim& claim) {
+// False if it met more of a purge's kills than that.
+bool try_scan(const state::Machine& machine, Kills passed, const std::function<void(Reader&)>& scan) try {
+  machine.read_tree(scan, passed);
+  return true;
+} catch (const Error& error) {
+  if (error.status() != Status::retry) throw;
+  return false;
+}
+
+Result answer_claim(const state::Machine& machine, ReadJob& job, const Claim& claim, Kills passed) {
   const SessionId session = job.reads.session.id;
   if (Result checked = machine.read(session, claim); !checked.ok()) return checked;
   wire::Claimed claimed = job.claimed;
-  machine.read_tree([&](Reader& stored) {
+  const bool is_whole = try_scan(machine, passed, [&](Reader& stored) {
     // Some may have applied by now, but a set or a kill does the same again.
     state::Overlay tree(stored);
     for (const Update& update : job.uncommitted) {
@@ -123,21 +134,44 @@ Result answer_claim(const state::Machine& machine, ReadJob& job, const Claim& cl
       claimed.answers.push_back(std::move(answer));
     }
   });
-  return {.value = codec::encode(claimed)};
+  return is_whole ? Result{.value = codec::encode(claimed)} : Result{.status = Status::retry};
 }
 
 // A get asks each level's filter, and in a large store that is a read of the disk. A seek needs only blocks
 // that the fill will read anyway.
-Result answer(const state::Machine& machine, const wire::Reads& reads, const Read& read) {
+Result answer(const state::Machine& machine, const wire::Reads& reads, const Read& read, Kills passed) {
   const auto* get = std::get_if<Get>(&read);
   if (get == nullptr || get->key.empty() || !reads.fill || !reads.fill->bounds.contains(get->key.bytes))
-    return machine.read(reads.session.id, read);
-  Result page = machine.read(reads.session.id, Page{.root = get->key, .limit = 1});
+    return machine.read(reads.session.id, read, passed);
+  Result page = machine.read(reads.session.id, Page{.root = get->key, .limit = 1}, Kills::few);
+  if (page.status == Status::retry) return machine.read(reads.session.id, read);
   if (!page.ok()) return page;
   for (const NodeView& node : page.nodes) {
     if (node.key == get->key.bytes) return {.value = std::string(node.value)};
   }
   return {};
+}
+
+// False, with no results, if one met more of a purge's kills than that.
+bool answer_all(const state::Machine& machine, ReadJob& job, Kills passed) {
+  const wire::Reads& reads = job.reads;
+  job.answers = {.route = reads.route, .session = reads.session.id, .tag = reads.tag};
+  size_t bytes = 0;
+  for (const Read& read : reads.reads) {
+    if (bytes > job.most_bytes || job.answers.results.size() == wire::kMaxReadsInMessage) break;
+    const auto* claim = std::get_if<Claim>(&read);
+    if (claim != nullptr && !job.answers.results.empty()) break;  // It has yet to wait for its turn.
+    const Result& result = job.answers.results.emplace_back(
+        claim != nullptr ? answer_claim(machine, job, *claim, passed)
+                         : answer_within(reads, read, [&] { return answer(machine, reads, read, passed); }));
+    if (result.status == Status::retry && passed == Kills::few) {
+      job.answers.results.clear();
+      return false;
+    }
+    bytes += result.nodes.packed.size() + (result.value ? result.value->size() : 0);
+  }
+  job.answer_bytes = bytes;
+  return true;
 }
 
 }  // namespace
@@ -169,30 +203,22 @@ ViewId view_walked_by(const wire::Reads& reads) {
 }
 
 void run(const state::Machine& machine, ReadJob& job) {
+  // No fill is worth a slow read.
+  const auto try_fill = [&](const auto& scan) { try_scan(machine, Kills::few, scan); };
   if (job.brought)
-    return machine.read_tree([&](Reader& tree) { job.brought->fills = read_for_habits(tree, job.habits); });
+    return try_fill([&](Reader& tree) { job.brought->fills = read_for_habits(tree, job.habits); });
   const wire::Reads& reads = job.reads;
-  job.answers = {.route = reads.route, .session = reads.session.id, .tag = reads.tag};
-  size_t bytes = 0;
-  for (const Read& read : reads.reads) {
-    if (bytes > job.most_bytes || job.answers.results.size() == wire::kMaxReadsInMessage) break;
-    const auto* claim = std::get_if<Claim>(&read);
-    if (claim != nullptr && !job.answers.results.empty()) break;  // It has yet to wait for its turn.
-    const Result& result = job.answers.results.emplace_back(
-        claim != nullptr ? answer_claim(machine, job, *claim)
-                         : answer_within(reads, read, [&] { return answer(machine, reads, read); }));
-    bytes += result.nodes.packed.size() + (result.value ? result.value->size() : 0);
-  }
-  job.answer_bytes = bytes;
+  job.met_purge = !answer_all(machine, job, Kills::few);
+  if (job.met_purge && !job.may_be_slow) return;
+  if (job.met_purge) answer_all(machine, job, Kills::any);
   // No range could hold a value so large, and an answer without one lets other messages pass on a thin link.
   const auto outgrows_fill = [&](const Result& result) {
     return result.value && result.value->size() > reads.fill->budget;
   };
   if (reads.fill && std::ranges::none_of(job.answers.results, outgrows_fill))
-    machine.read_tree(
-        [&](Reader& tree) { job.answers.fill = read_fill(tree, narrowed(reads.rights, *reads.fill)); });
+    try_fill([&](Reader& tree) { job.answers.fill = read_fill(tree, narrowed(reads.rights, *reads.fill)); });
   for (const Span& hole : job.holes) {
-    machine.read_tree([&](Reader& tree) {
+    try_fill([&](Reader& tree) {
       wire::Fill refill = read_fill(tree, {.bounds = hole, .position = hole.begin, .budget = kRefillBudget});
       if (refill.span == hole && is_readable(reads.rights, hole)) job.refills.push_back(std::move(refill));
     });

@@ -19,6 +19,8 @@ struct ReadJob {
   size_t bytes = 0;          // Of memory that `reads` takes, roughly.
   InputNumber last_applied;  // Of this leader, when the job began.
   bool queued = false;       // It has been through the PageQueue.
+  bool may_be_slow = false;  // It is the one job that may pass any number of a purge's kills.
+  bool met_purge = false;    // It met many of those. Unless it may be slow, it then has no results.
   size_t answer_bytes = 0;   // Of the results, without the fill.
   size_t most_bytes = kMaxAnswerBytes;
   wire::Reads reads;

@@ -97,12 +97,15 @@ void ReadService::refuse(AttachmentId attachment, const wire::Reads& reads, Stat
 
 void ReadService::start_jobs() {
   std::vector<ReadJobPtr> jobs;
-  const auto running = [this] { return outstanding_ - parked_.size() - pages_.waiting() - arrived_.size(); };
+  const auto running = [this] {
+    return outstanding_ - parked_.size() - pages_.waiting() - across_purge_.size() - arrived_.size();
+  };
   for (; !arrived_.empty() && running() < parts_.options.max_running_reads; arrived_.pop_front()) {
     ReadJob& job = *arrived_.front();
     if (!parts_.attachments.attached(job.attachment) || !parts_.sessions.admits(job.reads.session)) {
       // Even the refusal waits for the lease, since the session may have been opened by a later leader.
       job.reads.fill.reset();
+      end_slow_turn(job);
       job.answers = {job.reads.route, job.reads.session.id, job.reads.tag, Status::retry};
       finished_.push_back({std::move(arrived_.front()), {}});
       parts_.proposer.want_entry();  // Brings the next poll.
@@ -121,7 +124,19 @@ void ReadService::start_jobs() {
   if (!jobs.empty()) parts_.host.read(std::move(jobs));
 }
 
+void ReadService::end_slow_turn(const ReadJob& job) {
+  if (!job.may_be_slow) return;
+  has_slow_job_ = false;
+  // The purge may have ended.
+  if (!job.met_purge) std::ranges::move(std::exchange(across_purge_, {}), std::back_inserter(arrived_));
+}
+
 void ReadService::on_read(ReadJobPtr job) {
+  end_slow_turn(*job);
+  if (job->met_purge && !job->may_be_slow) {
+    if (job->queued) pages_.on_answered(job->attachment);
+    return across_purge_.push_back(anew(*job));
+  }
   if (job->foreseen) parts_.claims.on_foreseen(job->reads.session.id, *std::move(job->foreseen));
   // The store runs ahead of `sessions`, so the read may have seen what followed its session's expiry.
   finished_.push_back({std::move(job), parts_.proposer.unapplied_expiry()});
@@ -140,6 +155,10 @@ void ReadService::poll(Instant now, Index applied) {
     line_up(std::move(parked_.front().job));
   }
   pages_.release_into(arrived_);
+  if (!across_purge_.empty() && !std::exchange(has_slow_job_, true)) {
+    arrived_.emplace_back(std::move(across_purge_.front()))->may_be_slow = true;
+    across_purge_.pop_front();
+  }
   if (!arrived_.empty() && parts_.proposer.first_entry_applied()) start_jobs();
   if (window_bytes_ > parts_.options.answer_window / 8 && window_.back().after == parts_.raft.last_index()) {
     parts_.proposer.want_entry();
@@ -159,7 +178,8 @@ void ReadService::answer_finished(Instant now, Index applied) {
     const bool window_full = window_bytes_ + sent >= parts_.options.answer_window;
     ReadJob& job = *finished_.front().job;
     if (is_large_and_out_of_turn(job) && (window_full || !pages_.is_clear(job.attachment))) {
-      read_again_in_turn(job);
+      // To keep the answer meanwhile would let every session hold a megabyte here.
+      pages_.add(anew(job));
       continue;
     }
     if (window_full) break;
@@ -185,14 +205,13 @@ bool ReadService::is_large_and_out_of_turn(const ReadJob& job) const {
          parts_.attachments.attached(job.attachment);
 }
 
-// To keep the answer meanwhile would let every session hold a megabyte here.
-void ReadService::read_again_in_turn(ReadJob& job) {
+ReadJobPtr ReadService::anew(ReadJob& job) {
   if (has_fills(job)) parts_.history.unpin(job.last_applied);
-  pages_.add(make_job({.attachment = job.attachment,
-                       .bytes = job.bytes,
-                       .reads = std::move(job.reads),
-                       .claimed = std::move(job.claimed),
-                       .uncommitted = std::move(job.uncommitted)}));
+  return make_job({.attachment = job.attachment,
+                   .bytes = job.bytes,
+                   .reads = std::move(job.reads),
+                   .claimed = std::move(job.claimed),
+                   .uncommitted = std::move(job.uncommitted)});
 }
 
 void ReadService::answer(Instant now, ReadJob& job) {

@@ -66,7 +66,8 @@ class ReadService {
   void answer_finished(Instant now, Index applied);
   void start_jobs();
   bool is_large_and_out_of_turn(const ReadJob& job) const;
-  void read_again_in_turn(ReadJob& job);
+  ReadJobPtr anew(ReadJob& job);
+  void end_slow_turn(const ReadJob& job);
   void answer(Instant now, ReadJob& job);
   void send_refills(Instant now, ReadJob& job);
   bool grant(const ReadJob& job, wire::Fill& fill, bool in_pieces);
@@ -78,6 +79,9 @@ class ReadService {
   PageQueue pages_{parts_.attachments, parts_.options};
   std::deque<Parked> parked_;
   std::deque<ReadJobPtr> arrived_;
+  // Reads across many of a purge's kills run one at a time, or they would take every reading thread.
+  std::deque<ReadJobPtr> across_purge_;
+  bool has_slow_job_ = false;
   std::deque<Finished> finished_;
   std::deque<Sent> window_;
   size_t window_bytes_ = 0;

@@ -197,7 +197,7 @@ bool Steward::finish_read(Instant now, ReadJob& job) {
   if (const auto ward = wards_.find(read.ward); ward != wards_.end()) {
     const bool is_sure = now < ward->second.sure_until || planted(Bug::steward_outlives_lease);
     if (!is_sure && ward->second.beat) return false;
-    if (is_sure && is_settled(job, read.applied)) {
+    if (is_sure && !job.met_purge && is_settled(job, read.applied)) {
       answer(read.ward, std::move(job.answers), read.applied);
     } else {
       ++parts_.counters.steward_doubts;

@@ -284,6 +284,8 @@ void ServerProcess::read(std::vector<server::ReadJobPtr> jobs) {
     auto job = std::make_shared<server::ReadJob>(std::move(*each));
     after(work_time(setup_.store_time), [this, job] {
       server::run(*machine_, *job);
+      if (job->met_purge && !job->answers.results.empty()) timeline().tally("slow reads across a purge");
+      if (job->met_purge && job->answers.results.empty()) timeline().tally("reads put off by a purge");
       machine_->read_ahead(job->reads.session.id, server::view_walked_by(job->reads));
       after(work_time(setup_.store_time), [this, job] { core_->on_read(server::make_job(std::move(*job))); });
     });

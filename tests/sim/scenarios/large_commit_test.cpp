@@ -9,7 +9,7 @@ class LargeCommit : public TransactionStory {
 
   void SetUp() override {
     sim::Setup setup = quiet();
-    setup.state.commit_step.nodes = setup.state.most_nodes_outdated = 1;
+    setup.state.commit_step.nodes = setup.state.most_nodes_outdated = setup.state.most_kills_passed = 1;
     begin(setup);
   }
   static Key node(int64_t number) { return Key::of("E", number); }
@@ -32,6 +32,25 @@ TEST_P(LargeCommit, APurgeSparesLaterWritesThoughItsLeaderDies) {
   EXPECT_EQ(value_of(node(kNodes)), std::nullopt);
   EXPECT_EQ(value_of(node(kNodes).child(1)), "later");
   EXPECT_EQ(call(purger.caller, Order{Key::of("E", "")}).key, node(kNodes));
+}
+
+TEST_P(LargeCommit, ReadsAcrossAPurgeTakeTurnsAndHoldUpNoOther) {
+  constexpr size_t kReaders = 30;
+  Program& purger = program_at(0);
+  ASSERT_TRUE(await(start_commit(purger, of_all_nodes<Increment>())).ok());
+  ASSERT_TRUE(call(purger.caller, set(node(kNodes + 1), "left")).ok());
+  std::vector<Caller*> readers(kReaders);
+  for (Caller*& reader : readers) ASSERT_TRUE(call(*(reader = &open(1)), set(b, "1")).ok());
+  ASSERT_TRUE(await(start_commit(purger, of_all_nodes<Kill>(), true)).ok());
+  leader().stall_store(1s);  // So the purge stands still.
+  std::vector<Pending> heads;
+  heads.reserve(kReaders);
+  for (Caller* reader : readers) heads.push_back(start(*reader, Order{Key::of("E", "")}));
+  ASSERT_TRUE(run_until([&] { return tally("reads put off by a purge") >= kReaders; }, 500ms));
+  EXPECT_EQ(call(purger.caller, Get{a}).status, Status::ok);
+  EXPECT_LT(tally("slow reads across a purge"), kReaders);
+  for (const Pending& head : heads) EXPECT_EQ(await(head, 500ms).key, node(kNodes + 1));
+  EXPECT_EQ(tally("slow reads across a purge"), kReaders);
 }
 
 TEST_P(LargeCommit, IncrementsThatWereWorkedOutAheadLoseNoOthers) {

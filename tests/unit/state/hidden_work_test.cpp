@@ -1,6 +1,5 @@
 #include "driver.h"
 #include "state/data/old_conditions.h"
-#include "support/known_issue.h"
 
 namespace larch::state {
 namespace {
@@ -212,7 +211,7 @@ TEST(OldEntries, RecoverADepositThatReadsMuch) {
   EXPECT_TRUE(driver.receive(client).value().ok());
 }
 
-TEST(Purge, KnownIssueNoReadPassesVeryManyOfItsKills) {
+TEST(Purge, AReadPassesVeryManyOfItsKillsOnlyIfItMay) {
   CountingStore store;
   Driver driver({}, &store);
   driver.apply({{kAttachment, RaiseFormat{kNewestFormat}}});
@@ -226,8 +225,10 @@ TEST(Purge, KnownIssueNoReadPassesVeryManyOfItsKills) {
       ASSERT_EQ(driver.status(client, request), Status::ok);
   }
   store.bytes_passed = 0;
-  EXPECT_TRUE(driver.machine().read({}, Order{Key::of("Q", "")}).key.empty());
-  expect_broken(store.bytes_passed < 10'000);
+  const Order head{Key::of("Q", "")};
+  EXPECT_EQ(driver.machine().read({}, head, Machine::Kills::few).status, Status::retry);
+  EXPECT_LT(store.bytes_passed, 10'000U);
+  EXPECT_EQ(driver.machine().read({}, head), Result{});
 }
 
 }  // namespace
