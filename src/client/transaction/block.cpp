@@ -258,7 +258,7 @@ Result Block::refuse(const Error& error) {
 
 void Block::lock(Lock lock, Callback done, Enqueue enqueue) {
   const bool is_checked = lost_tries_ > 0 && lock.timeout > 0ms;
-  if (is_checked) check_before_wait();
+  if (is_checked) check_before_wait(lock);
   waits_.shorten(lock);
   const auto call = std::make_shared<uint64_t>();
   Callback note_grant = [this, self = shared_from_this(), lock, call, is_checked,

@@ -103,7 +103,7 @@ class Block : public std::enable_shared_from_this<Block> {
   void check_reads(Transaction::Turn turn, const std::shared_ptr<Ending>& ending, Send send);
   void check_last_reads(const std::shared_ptr<Ending>& ending);
   void check_in_place(Transaction::Turn turn, const std::shared_ptr<Ending>& ending);
-  void check_before_wait();
+  void check_before_wait(const Lock& lock);
   bool was_checked_before_timeout() const;
   void commit(const std::shared_ptr<Ending>& ending, Send send);
   void on_verdict(Result verdict, const std::shared_ptr<Ending>& ending);

@@ -197,12 +197,14 @@ void Block::check_in_place(Transaction::Turn turn, const std::shared_ptr<Ending>
 
 // A claim holds nobody back during a wait for a lock. So if the reads were judged only after its timeout,
 // a busy node would make every try wait again.
-void Block::check_before_wait() {
+void Block::check_before_wait(const Lock& lock) {
   const auto note_verdict = [this](const Result& verdict) {
     if (!verdict.ok()) checked_reads_.reset();
   };
-  in_turn(note_verdict, [this](const std::shared_ptr<Ending>& ending) {
+  in_turn(note_verdict, [this, lock](const std::shared_ptr<Ending>& ending) {
     has_timed_out_ = false;
+    // No wait is to come, and beside 0.8.0 a check would end the claim.
+    if (has_claim_ && transaction_.reads().has_claimed(lock)) return checked_reads_.reset();
     checked_reads_ = transaction_.reads().count();
     check_in_place(Transaction::Turn::kept, ending);
   });

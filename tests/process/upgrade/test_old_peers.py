@@ -1,6 +1,9 @@
-"""This release's M programs, beside an agent or servers of the last."""
+"""This release's programs, beside an agent or servers of the last."""
 
 import contextlib
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 
@@ -11,17 +14,45 @@ from site_of_two_releases import RELEASED_BUILD
 OLD = RELEASED_BUILD / "larch"
 
 
-@pytest.mark.next_release
-@pytest.mark.parametrize("servers, agents", [(OLD, LARCH), (LARCH, OLD)], ids=["servers", "agents"])
-def test_a_check_of_its_reads_leaves_a_try_its_turn(make_cluster, folder, servers, agents):
+@pytest.fixture(params=[(OLD, LARCH), (LARCH, OLD)], ids=["servers", "agents"])
+def mixed(request, make_cluster):
+    servers, agents = request.param
     cluster = make_cluster(program=servers)
     agent = cluster.agents[0]
     agent.argv = [str(agents), *agent.argv[1:], "--cache", "0"]
     agent.restart()
     wait_for(agent.is_listening)
+    return cluster
+
+
+@pytest.mark.next_release
+def test_a_check_of_its_reads_leaves_a_try_its_turn(mixed, folder):
+    agent = mixed.agents[0]
     with contextlib.closing(Directory(LARCH, ["--agent", agent.socket, "--no-runs"], folder / "gtm")) as gtm:
         m, writer = gtm.mumps(), gtm.mumps()
         writer.start("for  set x=$increment(^N) hang .002")
         wait_for(lambda: m.run("write $data(^N)") == "1")
         assert m.run("tstart () set ^COPY=^N+$get(^NEW($increment(n))) hang .3 "
                      "tcommit:n<20  trollback:$tlevel  write $data(^COPY)") == "1"
+
+
+LOCKS_AFTER_A_READ = """
+import threading, larch
+db, rival = larch.connect(timeout=None), larch.connect(timeout=None)
+
+def work(_):
+    db.set(("COPY",), db.get(("N",)) or "")
+    assert db.lock(("FREE",), timeout=60)
+    db.unlock(("FREE",))
+    write = threading.Thread(target=rival.increment, args=[("N",)], daemon=True)
+    write.start()
+    write.join(0.3)  # It gets in unless the try has its turn.
+
+db.transact(work)
+"""
+
+
+@pytest.mark.next_release
+def test_so_does_a_lock_with_a_timeout(mixed):
+    environment = {**mixed.environment(), "PYTHONPATH": str(Path(LARCH).parent / "python")}
+    subprocess.run([sys.executable, "-c", LOCKS_AFTER_A_READ], env=environment, check=True, timeout=120)
