@@ -1,4 +1,5 @@
 #include "sim/scenarios/transaction_story.h"
+#include "support/known_issue.h"
 
 namespace larch::sim {
 namespace {
@@ -63,6 +64,26 @@ TEST_P(Claims, ACheckEndsTheTurnUnlessItAsksToKeepIt) {
   EXPECT_FALSE(increment->has_value());
   ASSERT_TRUE(call(program.caller, Commit{}).ok());
   EXPECT_TRUE(await(increment, 100ms).ok());
+}
+
+TEST_P(Claims, AFourthTryKeepsItsTurnThoughItsSessionWritesOtherNodes) {
+  Program& program = loser(3);
+  ASSERT_TRUE(await(start_claim(program)).ok());
+  read(program, Get{a});
+  const Pending increment = start(*clerk, Update(Increment{a}));
+  ASSERT_TRUE(call(program.caller, set(b, "beside it")).ok());
+  run(100ms);
+  EXPECT_TRUE(await(start_adding(program)).ok());
+  EXPECT_TRUE(await(increment, 100ms).ok());
+}
+
+TEST_P(Claims, KnownIssueAndThoughItsSessionCommitsAnotherTransaction) {
+  Program& program = loser(3);
+  ASSERT_TRUE(await(start_claim(program)).ok());
+  const Pending increment = start(*clerk, Update(Increment{a}));
+  ASSERT_TRUE(call(program.caller, Commit{.updates = {set(b, "beside it")}}).ok());
+  run(100ms);
+  expect_broken(!increment->has_value());
 }
 
 TEST_P(Claims, LosersTakeTurnsInOrderAndEachStartsBeforeTheLastHasCommitted) {
