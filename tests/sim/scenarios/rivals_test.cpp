@@ -180,6 +180,23 @@ TEST_P(Rivals, KnownIssueAKillThatSparesWhatWasReadIsNoneHoweverManyTheReads) {
   expect_broken(verdict() != Status::conflict);
 }
 
+TEST_P(Rivals, KnownIssueAWriteThatTheReadSawIsNone) {
+  int seen = 0;
+  int conflicts = 0;
+  for (int round = 1; round <= 200; ++round) {
+    const std::string value = std::to_string(round);
+    one->transactor.forget();
+    const Pending write = start(other->caller, set(a, value));
+    run(round * 50us);
+    const bool has_seen = read(*one, Get{a}).value == value;
+    ASSERT_TRUE(await(write).ok());
+    seen += has_seen ? 1 : 0;
+    conflicts += verdict() == Status::conflict && has_seen ? 1 : 0;
+  }
+  EXPECT_GT(seen, 0);
+  expect_broken(conflicts == 0);
+}
+
 TEST_P(Rivals, LongProofsWaitForRoom) {
   std::vector<Program*> crowd;
   for (int64_t patient = 0; patient < 6; ++patient) {
