@@ -18,6 +18,24 @@ bool unlocks(const Command& command) {
   return batch->unlock_all || !batch->unlocks.empty() || batch->updates.empty();
 }
 
+constexpr const char* kOldParts = "parts before format 7, whose commits give no sums";
+
+// Those of increments of stored values, by key. If it has very many, their keys are left out.
+Nodes sums_of_parts(const Nodes& all, const std::vector<Update>& updates, const Nodes& told) {
+  std::vector<NodeView> of_stored;
+  for (const NodeView& sum : all) {
+    const auto replaces = [&](const Update& each) {
+      return !needs_old_value(each) && span_of(each).contains(sum.key);
+    };
+    if (std::ranges::none_of(updates, replaces)) of_stored.push_back(sum);
+  }
+  std::ranges::stable_sort(of_stored, {}, &NodeView::key);
+  const bool has_keys = told.empty() || !(*told.begin()).key.empty();
+  Nodes sums;
+  for (const NodeView& sum : of_stored) sums.add({has_keys ? sum.key : "", true, sum.value});
+  return sums;
+}
+
 bool is_live(const Diary& diary) {
   return diary.session != nullptr && diary.session->state() == SessionState::live;
 }
@@ -117,6 +135,12 @@ void History::on_committed(const consensus::Entry& entry, Time proposed) {
   }
   note_inputs(decoded);
   conflicts_.on_entry(entry.term, decoded);
+  for (const state::Input& input : decoded.inputs) {
+    const wire::Request* request = request_in(input);
+    if (request != nullptr && std::holds_alternative<CommitPart>(request->command) &&
+        machine_.format() < state::kFormat7)
+      timeline_.tally(kOldParts);
+  }
   machine_.apply(state::Entry(decoded), {entry.index});
   state::Outcome outcome = machine_.commit();
   check_fences_rise(outcome);
@@ -591,15 +615,10 @@ void History::end_write(Diary& diary, size_t write, const Result& answer) {
   const auto settle = [=, this, &diary, &call, ended = moment()] {
     if (!call.effect) return false;
     Result expected = *call.effect;
-    // One in parts gives only some of its sums, and by key.
     if (const auto* commit = std::get_if<Commit>(&call.command); commit != nullptr && commit->parts > 0) {
-      const auto sorted = [](const Nodes& nodes) {
-        std::vector<std::pair<std::string, std::string>> sums;
-        for (const NodeView& sum : nodes) sums.emplace_back(sum.key, sum.value);
-        std::ranges::sort(sums);
-        return sums;
-      };
-      if (std::ranges::includes(sorted(expected.nodes), sorted(told.nodes))) expected.nodes = told.nodes;
+      expected.nodes = sums_of_parts(expected.nodes, call.attempt.updates, told.nodes);
+      if (told.nodes.empty() && timeline_.tallies().contains(kOldParts)) expected.nodes = {};
+      if (!expected.nodes.empty()) timeline_.tally("sums of commits in parts checked");
     }
     if (expected.status != told.status || (told.ok() && expected != told)) timeline_.fail("{}", complaint());
     if (call.version <= std::max(diary.seen, floors_.at(call.began)))

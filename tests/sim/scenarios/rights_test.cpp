@@ -122,8 +122,11 @@ TEST_P(NarrowedRights, ACutOffAgentAnswersNothingFromItsCache) {
 }
 
 TEST_P(NarrowedRights, ACommitHoldsOnlyUnderThoseThatItReadWith) {
+  const LogPoint read = call(*limited, Get{secret}).provenance.as_of;
   give("write ^R");
-  Commit commit{.rights = {kNoLimit}};
+  Commit commit{.reads = ReadSpans::pack(read.term, {{{Span::node(secret)}, {read.input}}}),
+                .rights = {kNoLimit}};
+  ASSERT_TRUE(call(*honest, commit).ok());
   EXPECT_EQ(call(*limited, commit).status, Status::conflict);
   commit.rights = {mark_of(Rights::parse("write ^R"))};
   EXPECT_EQ(call(*honest, commit).status, Status::conflict);

@@ -181,13 +181,15 @@ TEST_P(Rivals, KnownIssueAKillThatSparesWhatWasReadIsNoneHoweverManyTheReads) {
 }
 
 TEST_P(Rivals, KnownIssueAWriteThatTheReadSawIsNone) {
+  const Key source = Key::of("S");
   int seen = 0;
   int conflicts = 0;
-  for (int round = 1; round <= 200; ++round) {
+  for (int round = 1; round <= 400; ++round) {
     const std::string value = std::to_string(round);
     one->transactor.forget();
-    const Pending write = start(other->caller, set(a, value));
-    run(round * 50us);
+    ASSERT_TRUE(call(other->caller, set(source, value)).ok());
+    const Pending write = start(other->caller, Merge{a, source});  // No read waits for a merge to apply.
+    run(round * 25us);
     const bool has_seen = read(*one, Get{a}).value == value;
     ASSERT_TRUE(await(write).ok());
     seen += has_seen ? 1 : 0;
