@@ -81,7 +81,8 @@ TEST_P(Claims, KnownIssueAndThoughItsSessionCommitsAnotherTransaction) {
   Program& program = loser(3);
   ASSERT_TRUE(await(start_claim(program)).ok());
   const Pending increment = start(*clerk, Update(Increment{a}));
-  ASSERT_TRUE(call(program.caller, Commit{.updates = {set(b, "beside it")}}).ok());
+  Program another(program.caller);
+  ASSERT_TRUE(commit(another, {set(b, "beside it")}).ok());
   run(100ms);
   expect_broken(!increment->has_value());
 }
