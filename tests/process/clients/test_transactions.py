@@ -51,8 +51,8 @@ def test_very_many_adds_give_their_sums_and_meet_no_conflict(db, other, adds, by
             db.add(("A", number), by)
         db.set_piece(("P",), "b", "^", 2)
         other.set(("A", 0), 5 * by)
-    expected = [7, 5 * by, 6 * by] + [(number + more) * by for number in range(1, adds // 2) for more in (0, 1)]
-    assert block.sums == expected
+    later = [(number + more) * by for number in range(1, adds // 2) for more in (0, 1)]
+    assert block.sums == [7, 5 * by, 6 * by, *later]
 
 
 def test_a_merge_copies_what_the_block_has_written(db, other):

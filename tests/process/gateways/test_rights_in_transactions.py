@@ -23,8 +23,8 @@ def test_a_transaction_fails_if_it_loses_the_right_to_what_it_has_read(cluster, 
 
 
 @pytest.mark.parametrize("has_rival", [False, True])
-@pytest.mark.parametrize("rights", [["--write", "^PAT", "--write", "^LOG", "--write", "^FORM"], ["--everything"],
-                                    ["--write", "^PAT(7)"]])
+@pytest.mark.parametrize("rights", [["--write", "^PAT", "--write", "^LOG", "--write", "^FORM"],
+                                    ["--everything"], ["--write", "^PAT(7)"]])
 def test_after_any_other_change_of_rights_it_fails_only_for_a_rival(cluster, rights, has_rival):
     limit(cluster, "--write", "^PAT(7)", "--write", "^LOG")
     python(cluster, f"""
