@@ -65,5 +65,19 @@ TEST(Space, TheDatabaseGrowsWhileAQuorumHasRoom) {
   EXPECT_FALSE(has_room_after([&] { story.raft(1).set_short_of_space(true); }));
 }
 
+TEST(Space, ANewLeaderGivesASlowVoterTimeToSayThatItHasRoom) {
+  Story story(3);
+  story.raft(2).set_short_of_space(true);
+  story.drop = [](const Message& message) {
+    return message.from.value == 1 && std::holds_alternative<AppendReply>(message.body);
+  };
+  story.raft(1).transfer_leadership(story.now(), {3});
+  ASSERT_TRUE(story.run_until([&] { return story.leader() == 3; }));
+  ASSERT_TRUE(story.write(3, "a"));
+  EXPECT_TRUE(story.raft(3).has_room_to_grow());
+  story.run(1500ms);
+  EXPECT_FALSE(story.raft(3).has_room_to_grow());
+}
+
 }  // namespace
 }  // namespace larch::consensus
