@@ -12,4 +12,6 @@
 
 **Wrong guess.** I expected a plain build to abort in a pure virtual call when a connection was refused that late. It doesn't, as Debian's compiler leaves a destroyed category as it was.
 
+**The fix's own bug,** found by its tester. A C++ project that adds the repository got that Asio too. Its own TLS code no longer linked, and `error == asio::error::eof` was false for an error from its own header-only library. A private namespace for our Asio would break `Loop::context`, which shares one loop. So such a project keeps Asio as it comes, and `test_a_project_that_adds_the_repository_gets_only_the_clients` checks that. Its categories are still destroyed, which only a sanitizer was seen to notice. The shipped libraries export nothing of Asio.
+
 **Not done.** Stopping the thread before the statics go would hang a host's older exit handler that still makes calls, as GT.M's may.

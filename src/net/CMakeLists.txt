@@ -1,2 +1,6 @@
 larch_library(net larch_wire dep_openssl)
-target_compile_definitions(larch_net PUBLIC ASIO_SEPARATE_COMPILATION)  # In asio.cpp, which says why.
+
+# asio.cpp says why. A project that adds this one shares Asio with it, and so must get Asio as it comes.
+if(NOT is_subproject)
+  target_compile_definitions(larch_net PUBLIC ASIO_SEPARATE_COMPILATION)
+endif()

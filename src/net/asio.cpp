@@ -1,6 +1,8 @@
 // Asio's compiled part. Its own error categories are destroyed at exit, while a client's thread still uses
 // them. So the four functions that give them are renamed away, and replaced by ones whose objects stay.
 
+#ifdef ASIO_SEPARATE_COMPILATION
+
 #include <asio/error.hpp>
 
 // NOLINTBEGIN(readability-identifier-naming)
@@ -35,3 +37,5 @@ const error_category& error::get_addrinfo_category() { return undying<detail::ad
 const error_category& error::get_misc_category() { return undying<detail::misc_category>(); }
 
 }  // namespace asio
+
+#endif

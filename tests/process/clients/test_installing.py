@@ -116,7 +116,9 @@ def test_a_project_that_adds_the_repository_gets_only_the_clients(folder):
     )
     output("cmake", "-G", "Ninja", "-S", folder, "-B", folder / "build")
     assert "librocksdb" not in (folder / "build" / "CMakeCache.txt").read_text()
-    assert "src/client/" in output("ninja", "-C", folder / "build", "-t", "commands", "a")
+    commands = output("ninja", "-C", folder / "build", "-t", "commands", "a")
+    assert "src/client/" in commands
+    assert "ASIO_SEPARATE_COMPILATION" not in commands, "the project's own use of Asio would break"
 
 
 def check_installed(site, cluster):
