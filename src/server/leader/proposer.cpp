@@ -19,7 +19,7 @@ constexpr Duration kMostUnappliedTime = 3s;
 constexpr Duration kFirstTick = 10ms;
 // After short terms, a lease's last kMaxTick takes this many times as long. Its agent may be far and not
 // dead.
-constexpr int kSlowingBeforeLapse = 100;
+constexpr int kSlowingBeforeLapse = 1000;
 
 // This clock may be 1% fast, and cluster time must not be.
 constexpr Duration cluster_time_in(Duration measured) { return measured - measured / 100; }
@@ -100,7 +100,10 @@ void Proposer::propose(Instant now, const Batch& batch) {
   Duration passed = std::min(cluster_time_in(now - counted_until_), state::kMaxTick);
   if (now < found_by_ && spared_lapse_) {
     const Duration at_full_pace = *spared_lapse_ - state::kMaxTick - proposed_.time;
-    passed = std::min(passed, std::max(at_full_pace, passed / kSlowingBeforeLapse + 1us));
+    slowed_time_ += passed / kSlowingBeforeLapse;
+    const Duration at_slow_pace = std::chrono::floor<std::chrono::microseconds>(slowed_time_);
+    slowed_time_ -= at_slow_pace;
+    passed = std::min(passed, std::max(at_full_pace, at_slow_pace));
   }
   const auto elapsed = std::chrono::floor<std::chrono::microseconds>(passed);
   counted_until_ = now;

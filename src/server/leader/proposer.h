@@ -101,6 +101,7 @@ class Proposer {
   bool caches_clear_ = false;
   InputNumber last_cancel_;
   Instant counted_until_;
+  Duration slowed_time_{};  // Too little to log yet.
   const Instant found_by_;
   bool has_been_found_ = false;
   Instant renewals_due_ = Instant::min();

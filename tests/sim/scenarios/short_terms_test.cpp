@@ -21,10 +21,9 @@ class ShortTerms : public Scenario {
     }
     run(5s);
   }
-  void kill_a_holder() {
+  void hold_chart() {
     begin();
     ASSERT_TRUE(call(open(1), lock_now(chart)).ok());
-    agent(1).kill();
   }
 
   const Key chart = Key::of("PAT", 7);
@@ -33,10 +32,11 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ShortTerms, some_seeds());
 using VeryShortTerms = ShortTerms;
 INSTANTIATE_TEST_SUITE_P(Seeds, VeryShortTerms, one_seed());
 
-TEST_P(ShortTerms, ADeadHoldersLockEndsAfterAbout35SecondsOfThem) {
-  kill_a_holder();
-  crash_leaders(50, 700ms, 500ms);
-  crash_leaders(10, 700ms, 500ms);  // For each term's last tick, which is lost.
+TEST_P(ShortTerms, TheLockOfAHolderThatDiedWithItsAgentEndsAfterAbout260SecondsOfThem) {
+  hold_chart();
+  agent(1).kill();
+  crash_leaders(372, 700ms, 500ms);
+  crash_leaders(75, 700ms, 500ms);  // For each term's last tick, which is lost.
   EXPECT_EQ(tally("sessions expired"), 1);
   run(5s);
 }
@@ -72,17 +72,18 @@ TEST_P(ShortTerms, AnAgentDoesNotSaySoOfAHolderThatHasMovedToAFarOne) {
 }
 
 TEST_P(VeryShortTerms, ItEndsThoughEachIsUnderATickLongAndNobodyCalls) {
-  kill_a_holder();
+  hold_chart();
+  world().clients().back().kill();
   crash_leaders(1500, 40ms, 0s);
   EXPECT_EQ(tally("sessions expired"), 1);
   run(15s);
 }
 
-TEST_P(ShortTerms, AFarHolderThatCanConnectToNoServerOutlastsTwoLeasesOfThem) {
+TEST_P(ShortTerms, AFarHolderThatCanConnectToNoServerOutlastsTenLeasesOfThem) {
   begin();
   ASSERT_TRUE(call(open(0), lock_now(chart)).ok());
   move_away(0);
-  crash_leaders(200, 120ms, 500ms);
+  crash_leaders(850, 120ms, 500ms);
   run(5s);
   EXPECT_EQ(tally("sessions expired"), 0);
 }
