@@ -78,13 +78,13 @@ size_t Completions::waiting() const {
   return ready_.size();
 }
 
-std::optional<Completions::Rest> Completions::rest() const {
+std::optional<Completions::Rest> Completions::rest(bool even_in_report) const {
   const MutexLock lock(mutex_);
   // The report of a lease's doubt must not have it renewed.
   const auto is_report = [](const Entry& entry) { return entry.let_go == nullptr; };
-  if (waiting_thread_ == 0 || !unanswered_.empty() || !std::ranges::all_of(ready_, is_report))
-    return std::nullopt;
-  return Rest{waiting_thread_, last_id_};
+  const pid_t thread = even_in_report && reporting_thread_ != 0 ? reporting_thread_ : waiting_thread_;
+  if (thread == 0 || !unanswered_.empty() || !std::ranges::all_of(ready_, is_report)) return std::nullopt;
+  return Rest{thread, last_id_};
 }
 
 bool Completions::may_run(const Entry& entry) const {
@@ -108,9 +108,11 @@ void Completions::serve() {
       continue;
     }
     in_early_callback = running_early_ = entry.early;
+    reporting_thread_ = entry.let_go == nullptr ? self : 0;
     lock.unlock();
     std::exchange(entry.done, nullptr)(std::move(entry.result));
     lock.lock();
+    reporting_thread_ = 0;
     if (std::exchange(running_early_, false)) ++finished_;
   }
 }

@@ -45,7 +45,7 @@ class Completions : public std::enable_shared_from_this<Completions> {
     bool operator==(const Rest&) const = default;
   };
   // None while its thread runs any of the program's code, or a call is yet to be called back.
-  std::optional<Rest> rest() const;
+  std::optional<Rest> rest(bool even_in_report) const;
 
   void enter(Stage stage);
   bool owes_early_callback() const;
@@ -67,7 +67,8 @@ class Completions : public std::enable_shared_from_this<Completions> {
   mutable Mutex mutex_;
   std::condition_variable arrived_;
   std::thread thread_ ABSL_GUARDED_BY(mutex_);
-  pid_t waiting_thread_ ABSL_GUARDED_BY(mutex_) = 0;  // That one, while it waits for work.
+  pid_t waiting_thread_ ABSL_GUARDED_BY(mutex_) = 0;    // That one, while it waits for work.
+  pid_t reporting_thread_ ABSL_GUARDED_BY(mutex_) = 0;  // Or while it runs a report.
   std::map<uint64_t, Entry> unanswered_ ABSL_GUARDED_BY(mutex_);
   std::deque<Entry> ready_ ABSL_GUARDED_BY(mutex_);
   uint64_t last_id_ ABSL_GUARDED_BY(mutex_) = 0;

@@ -72,6 +72,9 @@ void finish_callbacks() {
   }
 }
 
+// By the last look. A report of what that did to its lease then doesn't bring it back to life.
+std::atomic<bool> had_program_ended = false;
+
 std::vector<Completions::Rest> resting_threads() {
   const SignalsHeld uninterrupted;
   Registry& all = *registry();
@@ -81,14 +84,15 @@ std::vector<Completions::Rest> resting_threads() {
   std::vector<Completions::Rest> resting;
   for (const auto& weak : queues) {
     const auto queue = weak.lock();
-    if (const auto rest = queue ? queue->rest() : std::nullopt) resting.push_back(*rest);
+    if (const auto rest = queue ? queue->rest(had_program_ended) : std::nullopt) resting.push_back(*rest);
   }
   return resting;
 }
 
-std::atomic<bool>& has_main_thread_ended() {
-  static std::atomic<bool> has_ended = false;
-  return has_ended;
+// Unless the main thread loads the library or makes a client, it can't be watched.
+std::atomic<bool>& may_main_thread_have_ended() {
+  static std::atomic<bool> may_have = true;
+  return may_have;
 }
 
 // exit() destroys its own thread's thread_locals before any static, whereas an atexit handler runs after the
@@ -97,8 +101,9 @@ bool watch_main_thread() noexcept {
   struct Watch {
     Watch() {  // pthread_exit runs only such a destructor there.
       pthread_key_t key{};
-      if (::pthread_key_create(&key, [](void* /*mark*/) { has_main_thread_ended() = true; }) == 0)
-        ::pthread_setspecific(key, &has_main_thread_ended());
+      may_main_thread_have_ended() =
+          ::pthread_key_create(&key, [](void* /*mark*/) { may_main_thread_have_ended() = true; }) != 0 ||
+          ::pthread_setspecific(key, &may_main_thread_have_ended()) != 0;
     }
     ~Watch() { finish_callbacks(); }
   };
@@ -127,7 +132,9 @@ bool may_have_program_thread() try {
   return true;
 }
 
-bool has_program_ended() { return has_main_thread_ended() && !may_have_program_thread(); }
+bool has_program_ended() {
+  return had_program_ended = may_main_thread_have_ended() && !may_have_program_thread();
+}
 
 void watch_for_exit() {
   watch_main_thread();

@@ -1,5 +1,7 @@
 // Exits, in the way that its argument names, while callbacks that use a static object are still coming.
 
+#include <pthread.h>
+
 #include <atomic>
 #include <cstdlib>
 #include <future>
@@ -146,6 +148,16 @@ void write_much_at_exit() {
   work();
 }
 
+void lock_and_end_thread(std::string_view global) {
+  const auto on_state = [](SessionState state) {
+    if (state == SessionState::in_doubt) std::this_thread::sleep_for(1500ms);
+  };
+  static Session session = Client().open({.on_state = on_state});
+  session.lock({Key::of(global)});
+  std::this_thread::sleep_for(2500ms);  // So that pings have renewed it.
+  ::pthread_exit(nullptr);
+}
+
 void run(std::string_view way) {
   if (way == "flush") {
     static Flusher flusher;
@@ -166,6 +178,7 @@ void run(std::string_view way) {
     static Stuck stuck;
     return;
   }
+  if (way == "EndedWithSlowReport") return lock_and_end_thread(way);
   if (way == "local") return leave_a_callback_behind();
   if (way == "worker") return leave_a_worker_running();
   if (way == "pool") {

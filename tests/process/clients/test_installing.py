@@ -45,6 +45,32 @@ def test_a_program_whose_last_thread_has_ended_loses_its_locks(shared, name):
         wait_for(lambda: not shared.listing("locks", f"^{name}"))
 
 
+def test_even_if_it_is_slow_to_hear_that_its_lease_is_in_doubt(shared):
+    with holder_without_main_thread(shared, "EndedWithSlowReport", BUILD / "exit_check"):
+        wait_for(lambda: not shared.listing("locks", "^EndedWithSlowReport"))
+
+
+def test_or_if_its_main_thread_never_met_the_library(shared, folder):
+    program = folder / "plug_in"
+    program.write_text(f"""#!{sys.executable}
+import ctypes, sys, threading
+sys.path.insert(0, "{BUILD}/python")
+
+def work():
+    global db
+    db = __import__("larch").connect()
+    db.lock((sys.argv[1],))
+
+worker = threading.Thread(target=work)
+worker.start()
+worker.join()
+ctypes.CDLL(None).pthread_exit(None)
+""")
+    program.chmod(0o755)
+    with holder_without_main_thread(shared, "EndedUnwatched", program):
+        wait_for(lambda: not shared.listing("locks", "^EndedUnwatched"))
+
+
 def test_one_that_lives_on_in_callbacks_or_threads_keeps_them_whatever_its_name(shared, folder):
     names = ["LivesInThread", "LivesInCallbacks", "LivesInCallbacksThread"]
     program = folder / "larch-client"

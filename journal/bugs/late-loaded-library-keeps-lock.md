@@ -1,0 +1,13 @@
+# A program that loaded the library on a worker kept its locks after it ended
+
+**Found by** the checker of the record. 0.8.0 has it too.
+
+**How it showed.** `main` ended by `pthread_exit`. A worker loaded the library, locked and returned. The lock stuck.
+
+**Cause.** The threads were counted only after a watch on the main thread had seen it end, and no code of the library ever ran there.
+
+**Fix.** With no such watch they are always counted.
+
+**Tests.** `test_or_if_its_main_thread_never_met_the_library`.
+
+**Cost.** In such a program, a look at `/proc` for each session's ping.
