@@ -193,6 +193,44 @@ add set ward=^WARD {WAIT} set sum=ward+^STORE quit
         assert m.run("") == "100"
 
 
+@pytest.mark.parametrize("name", ["$ztrap", "$etrap"])
+def test_nor_after_one_that_returned_by_zgoto_and_left_its_error(either, name):
+    (either.folder / "handle.m").write_text(f"""\
+work do fail,add quit
+fail new {name} set {name}="zgoto "_($zlevel-1) if 1/0
+add set ward=^WARD {WAIT} set sum=ward+^STORE,$ecode="" quit
+""")
+    m, other = either.mumps(), either.mumps()
+    assert m.run("set (^WARD,^STORE)=50 tstart () do work^handle trollback  write sum") == ""
+    other.run("tstart () set ^WARD=0,^STORE=100 tcommit")
+    assert m.run("") == "100"
+
+
+def test_an_interrupt_in_the_check_of_a_traps_read_restarts_no_trap(cluster, make_directory):
+    gtm, rival = with_runs(make_directory), make_directory("--no-runs", agent=1).mumps()
+    (gtm.folder / "handle.m").write_text("""\
+job tstart ()
+ set x=^N lock +^BUSY:.4
+ for  quit:$zut>due
+ do parse set ^ORD=x
+ tcommit
+ write "done" quit
+parse new $etrap set $etrap="set why=^WHY,$ecode=\"\"\"\"\"
+ set z=1/0 quit
+""")
+    rival.run('set ^N=0,^WHY="bad dose" lock +^BUSY')
+    m = gtm.mumps()
+    m.run('set $zinterrupt="if 1" for i=1:1:9 set x=^WHY hang .02')
+    due = time.time() + 1.5
+    m.start(f"set due={int(due * 1e6)} do job^handle")
+    # On a slow machine the interrupt may miss the check, which does no harm.
+    for delay, step in [(-.5, lambda: rival.run("if $increment(^N)")), (-.05, cluster.agents[0].pause),
+                        (.1, lambda: m.process.send_signal(signal.SIGUSR1)), (.3, cluster.agents[0].resume)]:
+        time.sleep(max(0, due + delay - time.time()))
+        step()
+    assert m.result() == "done"
+
+
 def handle_half_of_a_transfer(gtm, trap, event):
     (gtm.folder / "handle.m").write_text(f"""\
 handle set sum="none" do work write sum quit

@@ -13,11 +13,12 @@ void Handlers::intercept() {
     if (call.argument<int>(1) == 1) on_jump();  // Other jumps stay within the engine.
   });
   interpreter_.before(Operation::zgoto_level, [this](Call& call) {
-    // With no label and no error left, one that goes outwards is a return, which on_jump() will see.
+    // With no label, one that goes outwards is a return, which on_jump() will see. An error that is left
+    // could still start a handler there, so not in the TSTART's own frame.
     const int level = call.argument<int>(0);
-    const bool returns = (level < 0 ? interpreter_.level() + level : level) < try_.level &&
-                         !is_in_interrupt() && special(interpreter_.layout().ecode_special).size == 0;
-    if (!returns) on_zgoto(level);
+    const int target = level < 0 ? interpreter_.level() + level : level;
+    try_.is_returning = target < try_.level && !is_in_interrupt() && (target > first_level_ || !has_error());
+    if (!try_.is_returning) on_zgoto(level);
   });
   interpreter_.before(Operation::zgoto_label, [this](Call& call) { on_zgoto(call.argument<int>(3)); });
   rewind::keep_values(try_);  // The engine's table is rewound too.
@@ -38,6 +39,7 @@ void Handlers::on_jump() {
   const auto is = [this](int code) {
     return without_severity(interpreter_.error_code()) == without_severity(code);
   };
+  const bool is_returning = std::exchange(try_.is_returning, false);
   if (interpreter_.transaction_level() == 0 || is(kRestartCode)) return;
   try_.has_trapped = true;
   if (is(kInterruptCode) || is(kRepeatedInterruptCode)) {
@@ -48,8 +50,7 @@ void Handlers::on_jump() {
   const int level = interpreter_.level() + (returns ? 1 : 0);
   // An $ETRAP that has cleared its error and reached its end leaves that frame by one more jump.
   const bool is_event = is(kTimeoutCode) || std::ranges::any_of(kEventCodes, is);
-  if (level < try_.level && !is_event && special(interpreter_.layout().ecode_special).size == 0)
-    return leave();
+  if (level < try_.level && !is_event && (is_returning || !has_error())) return leave();
   if (try_.level == 0) watch_->set(true);
   if (try_.level == 0 || level < try_.level) try_.level = level;
   // The engine doesn't survive a restart once a handler has run in the TSTART's own frame.
@@ -81,6 +82,8 @@ Value Handlers::special(int name) const {
   interpreter_.original<void(int, Value*)>(Operation::get_special)(name, &value);
   return value;
 }
+
+bool Handlers::has_error() const { return special(interpreter_.layout().ecode_special).size != 0; }
 
 bool Handlers::is_in_interrupt() const {
   return try_.has_interrupt && special(interpreter_.layout().in_interrupt_special).magnitude() != 0;

@@ -23,6 +23,7 @@ class Handlers {
     bool has_trapped = false;
     bool has_no_end = false;     // That anything would show.
     bool has_interrupt = false;  // A job interrupt.
+    bool is_returning = false;   // By a ZGOTO, whose jump comes next.
     int level = 0;               // From this $ZLEVEL on, code may be a handler's.
     uintptr_t frame = 0;         // The last that was seen there.
   };
@@ -32,6 +33,7 @@ class Handlers {
   void on_operation();
   void leave();
   Value special(int name) const;
+  bool has_error() const;  // In $ECODE.
   bool is_in_interrupt() const;
 
   const Interpreter& interpreter_;

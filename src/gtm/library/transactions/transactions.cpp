@@ -231,6 +231,13 @@ void Transactions::check_reads() {
     if (verdict_on(Step::check).ok()) return instant_.on_all_held(reads);
     if (instant_.doubts_only_news(reads) && news_is_old()) return instant_.on_news_passed(true);
   }
+  if (!would_show && handlers_.may_be_running()) {
+    const Result verdict = verdict_on(Step::check);
+    if (verdict.ok()) return instant_.on_all_held(reads);
+    // A signal in that wait may have ended the guard, and the restart would then show after all.
+    if (runs_.is_guarding()) on_conflict(verdict.key);
+    return;
+  }
   if (!succeeds(Step::check)) throw EngineError::restart();
   instant_.on_all_held(shared_.reads().count());
 }
