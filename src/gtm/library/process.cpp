@@ -20,6 +20,9 @@ namespace {
 // Nearly every call is answered within the first wait, which therefore asks the kernel nothing.
 constexpr Duration kFirstWait = 10ms;
 constexpr Duration kLongestWait = 100ms;
+// Thousands may wait for one lock, and their looks would starve the agent. So a long wait dozes between them.
+constexpr Duration kWaitBeforeDozing = 2s;
+constexpr Duration kLongestDoze = 500ms;
 constexpr Duration kLongestGoodbye = 5s;
 // A failover or an agent's restart raises no error. By now it is an outage.
 constexpr Duration kLongestDelay = 10s;
@@ -32,13 +35,13 @@ constexpr Duration kLongestDoubt = 3s;
 constexpr size_t kCacheBytes = 4 << 20;
 
 // All the engine's timers share one alarm, and its signal doesn't end the client's wait.
-Duration time_to_next_look() {
-  if (const Duration left = lock_deadline() - BootClock::now(); left > 0s && left < kLongestWait) return left;
+Duration time_to_next_look(Duration longest = kLongestWait) {
+  if (const Duration left = lock_deadline() - BootClock::now(); left > 0s && left < longest) return left;
   itimerval alarm{};
   ::getitimer(ITIMER_REAL, &alarm);
   const Duration left =
       std::chrono::seconds(alarm.it_value.tv_sec) + std::chrono::microseconds(alarm.it_value.tv_usec);
-  return left > 0s ? std::min<Duration>(left + 100us, kLongestWait) : kLongestWait;
+  return left > 0s ? std::min<Duration>(left + 100us, longest) : longest;
 }
 
 Result interrupted() {
@@ -190,11 +193,13 @@ Result Process::lock(std::vector<Key> names, LockMode mode, const LockWait& wait
     if (std::optional<Result> covered = session().try_execute(command)) return std::move(*covered);
     note_routine();
     asking_.emplace(LockCall{session().start(std::move(command)), {names, mode}});
-    std::optional<Result> result = await_until(asking_->ticket, [&] {
+    const auto is_done = [&] {
       if (!asking_) return true;
       if (!over && (over = must_end())) session_->cancel_lock();
       return gives_up();
-    });
+    };
+    std::optional<Result> result =
+        await_dozing(asking_->ticket, is_done, BootClock::now() + kWaitBeforeDozing, wait.deadline);
     if (!asking_) continue;
     if (!result) {
       withdraw_lock();
@@ -275,6 +280,13 @@ Result Process::await_read(Ticket ticket) {
 }
 
 std::optional<Result> Process::await_until(Ticket& ticket, const Condition& gives_up) {
+  return await_dozing(ticket, gives_up, kNever, kNever);
+}
+
+// It dozes only between those times, and only while the lease is sure, since an outage is told by the clock.
+std::optional<Result> Process::await_dozing(Ticket& ticket, const Condition& gives_up, Instant from,
+                                            Instant until) {
+  bool ends_doze = false;
   for (Duration patience = kFirstWait;;) {
     if (std::optional<Result> result = ticket.take(patience)) {
       doubted_since_ = kNever;
@@ -292,6 +304,11 @@ std::optional<Result> Process::await_until(Ticket& ticket, const Condition& give
     run_postponed_handlers();
     patience = std::min(patience, time_to_next_look());
     if (gives_up && gives_up()) return std::nullopt;
+    const Instant now = BootClock::now();
+    if (now < from || now + kLongestDoze >= until || session_->state() != SessionState::live) continue;
+    if (!std::exchange(ends_doze, true)) ticket.notify_on_loop(end_doze);
+    doze(time_to_next_look(kLongestDoze));
+    patience = {};
   }
 }
 

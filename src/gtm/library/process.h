@@ -136,6 +136,7 @@ class Process {
   void abandon(Ticket ticket);
   bool settle(const Condition& gives_up);
   Result await_read(Ticket ticket);
+  std::optional<Result> await_dozing(Ticket& ticket, const Condition& gives_up, Instant from, Instant until);
 
   const Interpreter& interpreter_;
   const Settings settings_;

@@ -1,6 +1,11 @@
 """How long a LOCK waits, and how long it makes others wait."""
 
 import re
+import signal
+import time
+from pathlib import Path
+
+import pytest
 
 from gtm_runs import outcomes, with_runs
 from test_gtm_library import await_waiter
@@ -64,3 +69,39 @@ def test_an_outer_lock_keeps_its_timeout_though_an_inner_one_has_none(cluster, g
     m.start(edit)
     m.finished(within=4)
     assert other.run("lock") + m.result() == "0"
+
+
+@pytest.mark.parametrize("first", ["+^APPT:0", "+^DAY,+^APPT:.2"])
+def test_nothing_waits_ahead_for_a_lock_that_a_failed_one_makes_needless(cluster, gtm, first):
+    m, other = gtm.mumps(), gtm.mumps()
+    m.run("set ^APPT=0")
+    edit = f"tstart () lock {first} set got=$test lock:got +^TASK set ^APPT=1 tcommit  lock  write got"
+    other.run("lock +^TASK")
+    m.start(edit)
+    await_waiter(cluster, "^TASK")
+    assert other.run("lock") + m.result() == "1"
+    other.run("lock +(^APPT,^TASK)")
+    m.start(edit)
+    m.finished(within=4)  # The needless wait took 5 s.
+    assert other.run("lock") + m.result() == "0"
+
+
+def sleeps_of(m):
+    status = Path(f"/proc/{m.process.pid}/status").read_text()
+    return int(re.search(r"^voluntary_ctxt_switches:\s*(\d+)", status, re.MULTILINE)[1])
+
+
+def test_a_long_wait_seldom_wakes_and_still_serves_an_interrupt_and_its_grant(cluster, either):
+    m, other = either.mumps(), either.mumps()
+    other.run("lock +^DESK")
+    m.start('set $zinterrupt="set ^SERVED=1" lock +^DESK:300 write $test')
+    await_waiter(cluster, "^DESK")
+    time.sleep(3)
+    began, before = time.monotonic(), sleeps_of(m)
+    time.sleep(4)
+    assert (sleeps_of(m) - before) / (time.monotonic() - began) < 8  # Ten times a second, it was.
+    m.process.send_signal(signal.SIGUSR1)
+    assert other.run("for  quit:$data(^SERVED)  hang .05") == ""
+    await_waiter(cluster, "^DESK")
+    time.sleep(3)
+    assert other.run("lock") + m.result() == "1"

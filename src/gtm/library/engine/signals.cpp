@@ -1,5 +1,6 @@
 #include "gtm/library/engine/signals.h"
 
+#include <semaphore.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -30,6 +31,7 @@ std::atomic<uint32_t> postponed = 0;                  // A bit for each signal.
 [[gnu::tls_model("initial-exec")]] thread_local std::atomic<bool> postponing = false;
 std::atomic<bool> told_to_stop = false;
 std::atomic<void (*)(void*)> holder = nullptr;
+sem_t wakening;  // A handler may post it.
 
 // Returning from a fault's handler would only repeat the fault.
 bool can_postpone(int signal) {
@@ -78,6 +80,7 @@ void on_signal(int signal, siginfo_t* detail, void* context) {
   }
   details[signal] = *detail;
   postponed |= 1U << signal;
+  end_doze();
   if (const auto on_held = holder.load()) on_held(context);
 }
 
@@ -116,7 +119,10 @@ void raise_postponed(uint32_t wanted) {
 
 }  // namespace
 
-void intercept_signal_handlers(const Engine& engine) { engine.redirect("sigaction", install_handler); }
+void intercept_signal_handlers(const Engine& engine) {
+  ::sem_init(&wakening, 0, 0);
+  engine.redirect("sigaction", install_handler);
+}
 
 void before_each_handler(bool (*may_run)(int signal, Instant came)) { gate = may_run; }
 
@@ -157,6 +163,16 @@ void run_postponed_handlers(int except) {
   const bool before = set_postponing(false);
   raise_postponed(~stopping_signals() & ~(1U << except));
   set_postponing(before);
+}
+
+void doze(Duration longest) {
+  const Duration end = std::chrono::steady_clock::now().time_since_epoch() + longest;
+  const timespec time{.tv_sec = end / 1s, .tv_nsec = (end % 1s).count()};
+  ::sem_clockwait(&wakening, CLOCK_MONOTONIC, &time);
+}
+
+void end_doze() {
+  if (int posts = 0; ::sem_getvalue(&wakening, &posts) == 0 && posts <= 0) ::sem_post(&wakening);
 }
 
 }  // namespace larch::gtm

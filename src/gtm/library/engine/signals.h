@@ -50,4 +50,9 @@ void hold_signals(void (*on_signal)(void* context));
 void run_postponed_handlers(int except = 0);
 bool is_told_to_stop();  // Whether one of those has ever come.
 
+// Sleeps until a signal comes or any thread calls end_doze(), or at most that long. Either of those since the
+// last doze ends it at once.
+void doze(Duration longest);
+void end_doze();
+
 }  // namespace larch::gtm

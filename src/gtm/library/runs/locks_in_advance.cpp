@@ -14,7 +14,9 @@ constexpr Duration kLongestWait = 5s;
 
 }  // namespace
 
-bool LocksInAdvance::want(const std::vector<Key>& names, Duration timeout) {
+bool LocksInAdvance::want(const std::vector<Key>& names, Duration timeout,
+                          const std::vector<Key>& only_tried) {
+  only_tried_ = only_tried;
   wanted_.insert(names.begin(), names.end());
   patience_ = std::min(timeout / kPartOfTimeout, chances_ == 0 ? kLongestWait : patience_);
   return patience_ > 0s && ++chances_ <= kMostChances && wanted_.size() <= kMaxLockNames;
@@ -31,6 +33,12 @@ bool LocksInAdvance::take(Duration time_limit) {
   if (time_limit > 0s) patience_ = std::min(patience_, time_limit / kPartOfTimeout);
   LockWait wait = LockWait::until(BootClock::now() + patience_);
   wait.must_yield = [this] { return process_.interpreter().event() != 0; };
+  if (!only_tried_.empty()) {
+    Command test =
+        Commit{.locks = {BriefLock{{only_tried_}}}, .keeps_turn = {true}, .leaves_warnings = {true}};
+    const std::optional<Result> free = process_.exchange({std::move(test)}, wait.must_yield);
+    if (!free || !free->ok()) return false;
+  }
   if (!process_.lock({wanted_.begin(), wanted_.end()}, LockMode::exclusive, wait).ok()) return false;
   process_.pass_on_warning();
   held_ = wanted_;

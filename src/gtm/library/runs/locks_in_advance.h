@@ -15,7 +15,8 @@ class LocksInAdvance {
   explicit LocksInAdvance(Process& process) : process_(process) {}
 
   // Adds to what take() asks for, within that timeout. False if this transaction has had enough chances.
-  bool want(const std::vector<Key>& names, Duration timeout);
+  // It won't wait if any of `only_tried` is busy, since the program might then never ask for the rest.
+  bool want(const std::vector<Key>& names, Duration timeout, const std::vector<Key>& only_tried);
   void forget_wants();
   // All or none, so that it closes no cycle. The transaction's time limit may be 0, for none.
   bool take(Duration time_limit);
@@ -29,6 +30,7 @@ class LocksInAdvance {
  private:
   Process& process_;
   std::set<Key> wanted_;
+  std::vector<Key> only_tried_;
   Duration patience_{};
   int chances_ = 0;
   std::set<Key> held_;

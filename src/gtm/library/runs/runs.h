@@ -97,7 +97,8 @@ class Runs final : rewind::Owner, Speculation {
     bool has_changed = false;        // A node, or a lock from before it.
     std::set<Key> kept;              // The names that it has locked, and not unlocked.
     std::vector<Key> outer;          // Of the last transaction's first LOCK that would have waited.
-    Duration outer_timeout{};
+    Duration shortest_timeout = Duration::max();  // Of all its LOCKs that would have.
+    std::vector<Key> only_tried;                  // By its LOCKs that would not.
     bool has_locked = false;
     bool has_acted = false;  // It has written, locked or unlocked.
   };

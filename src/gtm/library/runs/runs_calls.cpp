@@ -129,9 +129,9 @@ std::optional<Status> Runs::lock(const std::vector<Key>& names, Duration timeout
       // With only an inner name, it would be in the way of whoever has the outer one.
       std::vector<Key> wanted = try_.outer;
       wanted.insert(wanted.end(), names.begin(), names.end());
-      const Duration shortest = try_.outer.empty() ? timeout : std::min(timeout, try_.outer_timeout);
+      const Duration shortest = std::min(timeout, try_.shortest_timeout);
       const bool may_run_alone =
-          timeout > 0s ? may_wait_ahead && advance_.want(wanted, shortest) : !try_.is_alone;
+          timeout > 0s ? may_wait_ahead && advance_.want(wanted, shortest, try_.only_tried) : !try_.is_alone;
       stop_before_transaction("lock", may_run_alone, names.front());
     }
     cut("lock");
@@ -139,9 +139,11 @@ std::optional<Status> Runs::lock(const std::vector<Key>& names, Duration timeout
   }
   try_.kept.insert(names.begin(), names.end());
   try_.has_locked = true;
-  if (timeout > 0s && try_.outer.empty() && is_in_transaction_()) {
-    try_.outer = names;
-    try_.outer_timeout = timeout;
+  if (is_in_transaction_() && timeout > 0s) {
+    if (try_.outer.empty()) try_.outer = names;
+    try_.shortest_timeout = std::min(try_.shortest_timeout, timeout);
+  } else if (is_in_transaction_()) {
+    try_.only_tried.insert(try_.only_tried.end(), names.begin(), names.end());
   }
   after_spared_wait();
   return Status::ok;

@@ -45,6 +45,8 @@ void Runs::before_transaction(bool can_restart) {
     try_.is_alone = is_first_call();
     ++try_.transactions;
     try_.outer.clear();
+    try_.shortest_timeout = Duration::max();
+    try_.only_tried.clear();
     try_.transaction_began = BootClock::now();
     try_.transaction_waited = {};
     try_.timeout_at_transaction = timeout_time();
