@@ -26,6 +26,6 @@ Each figure is one run of 42 s, 10 ms from the servers, on a machine with a load
 
 **Cost.** A logged request for each such `LOCK`.
 
-**Left.** In the last row hardly anybody commits while the name is held, with runs or without. Each wait [gives the headers back](unlock-precedes-commit.md), and its commit then queues for them again.
+**Left.** In the last row hardly anybody commits while the name is held, with runs or without. Each wait [gives the headers back](unlock-precedes-commit.md), and its commit then queues for them again. That cause has an expected failure, `test_an_unlock_waits_for_the_commit_through_a_wait_for_a_lock`. The crowd has none of its own: every transaction ends rightly, and only their rate shows it.
 
 **What failed.** Letting a later try keep those names for 5 s, and poll, only took that row's longest to between 19 and 27 s, so I left it out. Really trying the lock would be simpler than the test, but a run that is then rewound would have held a name that its program never could.

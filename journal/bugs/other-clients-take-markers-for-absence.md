@@ -16,4 +16,4 @@
 
 **What failed.** At first other clients looked in every global. A tester showed that pipelined reads of ids with eight digits then took a trip each, and that a key of 31 subscripts failed: see `test_no_marker_is_sought_below_the_deepest_subscript`.
 
-**Left.** They miss markers in globals that a site added with `--local`. Outside M, conditions, increments, kills and merges don't look for a marker, and nor does a commit for one that came after its read. Walks from above, extracts and the feed show the marker itself.
+**Left.** They miss markers in globals that a site added with `--local`. Outside M, conditions, increments, kills and merges don't look for a marker, and nor does a commit for one that came after its read. Walks from above, extracts and the feed show the marker itself. `test_no_call_of_another_client_takes_an_old_jobs_node_for_absent` is an expected failure.

@@ -10,6 +10,7 @@ import pytest
 
 from cluster import LARCH, wait_for
 from gtm_runs import outcomes, with_file, with_runs
+from known_issues import known_issue, promised
 from test_yottadb_errors import needs_yottadb
 
 
@@ -381,6 +382,22 @@ def test_what_an_old_marker_stands_for_is_an_error_in_other_clients_too(cluster,
         assert (root.value, root[5].value) == (b"root", b"moved")
         marked.run(f"kill ^{name}")
         assert not any(read() for read in reads)
+
+
+@known_issue("Outside M, only reads of ^TMP and ^UTILITY notice the marker of a job of 0.8.0")
+@pytest.mark.parametrize("call", [lambda db: db["TMP", "A", 12345678, 1].increment(),
+                                  lambda db: db["W", "A", 12345678, 1].value], ids=["update", "other_global"])
+def test_no_call_of_another_client_takes_an_old_jobs_node_for_absent(cluster, marked, monkeypatch, call):
+    cluster.client("merge", "^TMP", "^W")
+    monkeypatch.syspath_prepend(Path(LARCH).parent / "python")
+    package = importlib.import_module("larch")
+    with package.connect(cluster.agents[0].socket) as db:
+        try:
+            answer = call(db)
+        except package.Error as error:
+            assert "0.8.0" in str(error)
+        else:
+            promised(False, answer)
 
 
 def test_the_look_for_a_marker_keeps_pipelined_reads_in_order(cluster, make_directory, monkeypatch):
