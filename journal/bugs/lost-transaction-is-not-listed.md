@@ -4,14 +4,16 @@
 
 **How it showed.** A cut left the leader with the standby, where it logged rival bookings of one slot. The main site elected, and acknowledged the same calls in the other order. After a promotion, its bookings were neither kept nor listed, 7 times in 7.
 
-**Cause.** Since 9112760a, a list leaves out each call whose number the new history has used. But a deposed leader gives its calls an order of its own, so they can end otherwise.
+**Cause.** Since 9112760a, a list leaves out each call whose number the new history has used. But a deposed leader gives its calls an order of its own, so they can end otherwise. So can [a deposit](deposit-hides-lost-transaction.md).
 
-**Fix.** In part. Unless the old log is known to share the new one's last entries before its epoch, such calls' changes are listed as comments marked `CHECK`, and the heading warns that a retried transaction may have survived.
+**Fix.** A call has survived if it *succeeded* in the new history. Nobody has heard how such a call ended there, so its reply is still stored, and in format 7 the entry that begins an epoch notes which of those replies are failures. That needs no log, and lasts for 16 epochs.
+[The mirror case](deposit-doubles-listed-transaction.md) has its own file.
 
-**Test.** `LastCopy.ACallThatTwoLeadersOrderedIsMarkedForChecking`. The stories still demand that a marked write be kept.
+**Tests.** `LastCopy.CallsThatTwoLeadersEndedDifferentlyAreListed`, `.ACallThatSucceededUnderTwoLeadersIsNotListed` and `.RivalBookingsAreListedExactlyWhereverTheLinkBreaks`. Every story now fails at a `CHECK` line that it doesn't name, and a known issue names each write that it excuses.
 
-**Cost.** A person must look at the calls that were in flight at the cut.
+**Cost.** A few more bytes for each session, for each epoch.
 
-**Open.** An exact list needs the changes that each call made in the new history. That has no expected failure.
+**What stays.** Before an upgrade is confirmed there is no such note, so calls that may have ended otherwise are only marked `CHECK`: `LastCopy.CallsThatTwoLeadersEndedDifferentlyAreListedBeforeAnUpgradeIsConfirmed`.
+A failure is forgotten if a later call in the deposed leader's log confirms it. For that an agent must get the new leader's answer, lose all of that side, and go back before the old leader steps down, which in a clean cut is at most 150 ms after the election. That was reasoned, and not run.
 
-**What failed.** I first marked calls only after seeing two different entries, but either side may have dropped that log. I blamed that for the story's failure too, whose real cause was a link that I had left cut.
+**What failed.** The first fix marked every call in both histories for a person to check. We then expected to compare each call's changes. But two increments in the other order have other sums, and entering them again would double both. Calls that both leaders logged were under way together, so either order is a right one, for a merge too.

@@ -131,7 +131,9 @@ std::optional<Parting> RaftImpl::parting_from(ServerId leader, const Epochs& epo
     parting.kept = std::min(
         {parting.kept, theirs.committed, own.epochs.first_beyond(epochs).value_or(theirs).committed});
   const Member* leading = own.find(leader);
-  const bool had_keepers = parting.forced || own.spans_sites() || leading == nullptr || leading->is_elector();
+  // A change of members since the parting may have taken the heirs' votes away.
+  const bool had_keepers = parting.forced || log_.membership_index() > parting.kept || own.spans_sites() ||
+                           leading == nullptr || leading->is_elector();
   parting.is_exact = theirs.follows && parting.kept == theirs.follows && !had_keepers;
   if (planted(Bug::part_by_index)) parting.kept = std::min(log_.last().index, theirs.follows);
   const bool has_voted = is_fenced() ? role == Role::voter : writes_.forcing().term == theirs.term;

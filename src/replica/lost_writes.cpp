@@ -56,7 +56,7 @@ class List {
       ++place.input;
       const wire::Request* request = request_in(input);
       if (request != nullptr && survivors_.include(request->session.id, request->number))
-        survived_.insert(place);
+        survived_.emplace(place, !std::holds_alternative<Update>(request->command));
     }
   }
   // Before format 7, only they say which call made a change.
@@ -66,32 +66,20 @@ class List {
       put("; The first few may have survived, so look before you enter them again.");
   }
   // The new history has a deposed leader's entries, where calls had an order of their own.
-  void note_reordering() {
-    is_reordered_ = true;
+  void note_reordering() { is_reordered_ = true; }
+  void warn_of_other_endings() {
+    if (std::exchange(has_warned_of_endings_, true)) return;
     put("; Any calls marked CHECK are in both histories, but may have ended otherwise in the new one.");
     put("; So may an earlier try of each session's first transaction here.");
   }
-  // A transaction has one heading.
   void add(const feed::Piece& piece) {
-    const bool is_settled = piece.call && survivors_.last_calls;
-    if (is_settled ? survivors_.include(piece.session, piece.call)
-                   : survived_.contains(piece.through.place.end_of_transaction())) {
-      if (is_reordered_) add_doubts(piece);
-      return;
+    if (!piece.call || !survivors_.last_calls) {
+      add_unsettled(piece);
+    } else if (piece.was_refused) {
+      if (survivors_.last_calls->include_refused(piece.session, piece.call)) add_passed_refusal(piece);
+    } else if (!survivors_.include(piece.session, piece.call)) {
+      add_lost(piece);
     }
-    if (!is_settled && lacks_entries_ && !piece.changes.empty()) warn_of_survivors();
-    for_each_change(piece, Key(), [&](const Change& change) {
-      if (const feed::Place end = piece.through.place.end_of_transaction();
-          std::exchange(transaction_, end) != end) {
-        const wire::Owner& owner = change.owner;
-        put(fmt::format("\n; {} entry {}, session {}: user {}, program {}, process {} on {}",
-                        admin::format_time(change.when.time), change.entry.value, change.session.value,
-                        format_literal(owner.user), format_literal(owner.program), owner.process,
-                        format_literal(owner.machine)));
-      }
-      put(change.what);
-      ++writes_;
-    });
   }
   void add_gap(Index after, Index through) {
     put(
@@ -133,8 +121,46 @@ class List {
   bool is_empty() const { return writes_ == 0 && !has_gap_ && !has_doubts_; }
 
  private:
+  void put_heading(const feed::Piece& piece) {
+    const wire::Owner owner = codec::decode<feed::Author>(piece.author).owner;
+    put(fmt::format("\n; {} entry {}, session {}: user {}, program {}, process {} on {}",
+                    admin::format_time(state::WallTime(piece.time)), piece.through.place.entry.value,
+                    piece.session.value, format_literal(owner.user), format_literal(owner.program),
+                    owner.process, format_literal(owner.machine)));
+  }
+  // A transaction has one heading.
+  void add_lost(const feed::Piece& piece) {
+    for_each_change(piece, Key(), [&](const Change& change) {
+      if (const feed::Place end = piece.through.place.end_of_transaction();
+          std::exchange(transaction_, end) != end) {
+        put_heading(piece);
+        if (may_retry_.erase(piece.session) > 0)
+          put("; CHECK: if this is a retry of the session's refused call above, it may have survived.");
+      }
+      put(change.what);
+      ++writes_;
+    });
+  }
+  // A retry is a call of its own, and only the application knows that it is one.
+  void add_passed_refusal(const feed::Piece& piece) {
+    put_heading(piece);
+    put("; CHECK: its program was told that this call failed, but in the new history it succeeded.");
+    may_retry_.insert(piece.session);
+    has_doubts_ = true;
+  }
+  // Before format 7 the new history shows only that it has a call, and not how that ended.
+  void add_unsettled(const feed::Piece& piece) {
+    const auto survivor = survived_.find(piece.through.place.end_of_transaction());
+    if (survivor == survived_.end()) {
+      if (lacks_entries_ && !piece.changes.empty()) warn_of_survivors();
+      add_lost(piece);
+    } else if (const bool may_have_conditions = survivor->second; may_have_conditions || is_reordered_) {
+      add_doubts(piece);
+    }
+  }
   void add_doubts(const feed::Piece& piece) {
     for_each_change(piece, Key(), [&](const Change& change) {
+      warn_of_other_endings();
       put(fmt::format("; CHECK entry {}, session {}: {}", change.entry.value, change.session.value,
                       change.what));
       has_doubts_ = true;
@@ -145,12 +171,14 @@ class List {
   const storage::Path path_;
   storage::File file_;
   const Survivors& survivors_;
-  std::set<feed::Place> survived_;
+  std::map<feed::Place, bool> survived_;  // And whether it is more than a single update.
+  std::set<SessionId> may_retry_;
   std::string unwritten_;
   feed::Place transaction_;
   uint64_t writes_ = 0;
   bool lacks_entries_ = false;
   bool has_warned_ = false;
+  bool has_warned_of_endings_ = false;
   bool has_gap_ = false;
   bool is_reordered_ = false;
   bool has_doubts_ = false;
@@ -231,6 +259,7 @@ void write_list(storage::DataFolder& folder, const consensus::Parting& parting, 
   const Index after = std::min(parting.kept, last);
   const std::optional<consensus::Entry> deposits = listed ? std::nullopt : entry_of_deposits(disk, parting);
   if (after < std::min(parting.follows, last)) list.note_reordering();
+  if (!survivors.last_calls && !parting.is_exact) list.warn_of_other_endings();
   uint64_t entries = 0;
   for_each_entry(folder, after, last, [&](const consensus::Entry& entry) {
     list.pass_over_survivors_in(entry);

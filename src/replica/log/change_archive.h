@@ -31,8 +31,8 @@ class ChangeArchiver {
   Instant next_try_;
 };
 
-// Visits, in order, the pieces between two places that touch the roots. It searches on many cores. Returns
-// where it stopped, which is before `through` if some are missing.
+// Visits, in order, the pieces between two places that touch the roots, or are of refusals. It searches on
+// many cores. Returns where it stopped, which is before `through` if some are missing.
 feed::Place search_changes(const feed::Files& files, feed::Place after, feed::Place through,
                            const std::vector<Key>& roots, const feed::OnPiece& visit);
 // None if the piece at that place is missing.

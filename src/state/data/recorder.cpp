@@ -68,6 +68,11 @@ void Recorder::set_author(SessionId session, RequestNumber call, const wire::Own
   bytes_before_ = batch_.pieces.size();
 }
 
+void Recorder::add_refusal(SessionId session, RequestNumber call, const wire::Owner& owner) {
+  set_author(session, call, owner);
+  piece_.was_refused = is_on_ && names_calls_;
+}
+
 void Recorder::drop_changes() {
   last_number_ = 0;
   changes_.clear();
@@ -75,7 +80,9 @@ void Recorder::drop_changes() {
 }
 
 void Recorder::end_input() {
-  if (std::exchange(last_number_, 0) != 0) write_piece(feed::Place::kAllChanges, batch_.pieces);
+  if (std::exchange(last_number_, 0) != 0 || piece_.was_refused)
+    write_piece(feed::Place::kAllChanges, batch_.pieces);
+  piece_.was_refused = false;
   source_.bytes.clear();
 }
 

@@ -29,6 +29,8 @@ class Recorder {
   // Its source must be whole in `pending`, with no running merge or kill left to change it.
   void add_large_merge(const Merge& merge, const Overlay& pending);
   void add_purge(const std::shared_ptr<const KillSet>& kills);
+  // In place of all that, for a write that has failed.
+  void add_refusal(SessionId session, RequestNumber call, const wire::Owner& owner);
 
   feed::Batch take();
 

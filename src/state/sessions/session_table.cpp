@@ -102,7 +102,12 @@ void SessionTable::note_last_calls(Index entry) {
   constexpr size_t kMostEpochs = 16;
   const auto calls = std::make_shared<LastCalls>(LastCalls{counters_.last_id});
   for (const auto& [id, session] : sessions_) {
-    if (session->progress.phase != Phase::closed) calls->lines.push_back({id, session->progress.used});
+    const Session::Progress& progress = session->progress;
+    if (progress.phase == Phase::closed && progress.used <= progress.confirmed + 1) continue;
+    LastCalls::Line& line = calls->lines.emplace_back(LastCalls::Line{id, progress.used, progress.confirmed});
+    for (const auto& [number, reply] : session->replies) {
+      if (!reply.ok()) line.failed.push_back(number);
+    }
   }
   std::ranges::sort(calls->lines, {}, &LastCalls::Line::session);
   ledger_.put(Table::last_calls, entry, *calls);

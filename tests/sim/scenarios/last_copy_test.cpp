@@ -2,6 +2,7 @@
 
 #include "sim/scenarios/promotion_story.h"
 #include "support/known_issue.h"
+#include "tree/zwr.h"
 
 // No copy is passed over or given up until another server holds it, or it is listed.
 namespace larch::sim {
@@ -11,8 +12,8 @@ using testing::HasSubstr;
 
 class LastCopy : public PromotionStory {
  protected:
-  Writer& write_until_escrow_is_open() {
-    Writer& writer = add_writer(0);
+  Writer& write_until_escrow_is_open(size_t agent = 0) {
+    Writer& writer = add_writer(agent);
     for (int i = 0; i < 100; ++i, run(10ms)) {
       write(writer);
       EXPECT_TRUE(succeeds(writer));
@@ -23,23 +24,99 @@ class LastCopy : public PromotionStory {
     for (const uint64_t id : ids) world().admin().give({"member_remove", id});
     EXPECT_TRUE(run_until([this] { return world().admin().idle(); }, 20s));
   }
-  void go_on_without_the_second_site() {
+  void make_replicas_of_the_second_site() {
     for (const uint64_t id : {4, 5})
       world().admin().give({.verb = "member_set", .subject = id, .role = consensus::Role::replica});
-    EXPECT_TRUE(writes(0, 20s));
+  }
+  Key go_on_without_the_second_site() {
+    make_replicas_of_the_second_site();
+    Writer& writer = add_writer(0);
+    const Key key = write(writer);
+    EXPECT_TRUE(succeeds(writer, 20s));
+    return key;
+  }
+  void hand_the_lead_to(uint64_t id) {
+    ServerProcess& first = leader();
+    first.post([&first, id] { first.core().transfer_leadership(first.now(), {id}); });
+    EXPECT_TRUE(run_until([this, id] { return server(id).leads() && !serving_site().empty(); }, 5s));
+  }
+  void promote_the_second_site() {
+    lose("main");
+    ASSERT_TRUE(promote("standby"));
+    world().network().mend_all();
+    revive("main");
+  }
+  // The second site's deposed leader gives the slot to one clerk, and the main site to the other, whose
+  // booking this returns.
+  Key book_in_two_orders(uint32_t format) {
+    sim::Setup setup = laid_out("vvv|vv");
+    setup.format = format;
+    begin(setup);
+    hand_the_lead_to(4);
+    Writer& first = add_writer(0);
+    Writer& second = add_writer(1);
+    for (Writer* each : {&first, &second}) {
+      write(*each);
+      EXPECT_TRUE(succeeds(*each));
+    }
+    run(1s);
+    split_servers();
+    cut_off("main", agent(0));
+    book(first);
+    run(50ms);
+    const Key booking = book(second);
+    EXPECT_TRUE(elects_at_main_site());
+    run(1s);  // Until the old leader has stepped down, it would take the operator's order.
+    make_replicas_of_the_second_site();
+    EXPECT_TRUE(succeeds(second, 20s));
+    world().network().mend_all();
+    split_servers();
+    EXPECT_FALSE(succeeds(first, 20s));
+    EXPECT_EQ(first.last, Status::condition_failed);
+    write(first);  // As a retry would.
+    EXPECT_TRUE(succeeds(first));
+    promote_the_second_site();
+    return booking;
+  }
+  // Only agent 1 reaches the second site, whose keeper gets its booking, but not the call before that.
+  Key book_by_a_deposit(uint32_t format, bool is_free_at_first) {
+    sim::Setup setup = laid_out("vvv|vv");
+    setup.format = format;
+    begin(setup);
+    hand_the_lead_to(1);
+    Writer& clerk = write_until_escrow_is_open(1);
+    Writer& rival = add_writer(0);
+    is_free_at_first ? write(rival) : book(rival);
+    EXPECT_TRUE(succeeds(rival));
+    run(100ms);
+    split_servers();
+    cut_off("standby", agent(0));
+    is_free_at_first ? book(rival) : cancel_booking(rival);
+    run(30ms);
+    const Key booking = book(clerk);
+    run(1s);
+    make_replicas_of_the_second_site();
+    EXPECT_EQ(succeeds(clerk, 20s), !is_free_at_first);
+    run(1s);
+    promote_the_second_site();
+    return booking;
+  }
+  bool lists(const std::string& words) {
+    return run_until([&] { return lists_.find(words) != std::string::npos; }, 20s);
   }
   // It is then lost, with no log of that time. The other site has one of its writes as a deposit.
-  void begin_with_a_majority_that_went_on() {
+  void begin_with_a_majority_that_went_on(uint32_t format = kNewestFormat) {
     sim::Setup setup = laid_out("vvv|vv");
+    setup.format = format;
     setup.raft.retained_bytes = 0;
     setup.raft.hold_grace = 1s;
     setup.server.flush_after_entries = setup.server.batches_per_durable_check = 1;
     begin(setup);
     Writer& writer = write_until_escrow_is_open();
     split_servers();
-    write(writer);
+    deposited_ = write(writer);
     EXPECT_TRUE(succeeds(writer, 100ms));
-    go_on_without_the_second_site();
+    written_alone_ = go_on_without_the_second_site();
     run(3s);
     lose("main");
     for (const uint64_t id : {1, 2, 3}) server(id).folder().log.kept.clear();
@@ -48,6 +125,9 @@ class LastCopy : public PromotionStory {
     const auto leads = [this](uint64_t id) { return server(id).running() && server(id).raft().is_leader(); };
     return run_until([&] { return leads(1) || leads(2) || leads(3); }, 10s);
   }
+
+  Key deposited_;
+  Key written_alone_;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, LastCopy, some_seeds());
 
@@ -308,14 +388,12 @@ TEST_P(LastCopy, AServerThatMissedTheLastTermListsNothing) {
   EXPECT_FALSE(first.folder().listed);
 }
 
-TEST_P(LastCopy, ACallThatTwoLeadersOrderedIsMarkedForChecking) {
+TEST_P(LastCopy, ACallThatSucceededUnderTwoLeadersIsNotListed) {
   begin(laid_out("vvv|vv"));
   Writer& writer = add_writer(0);
   write(writer);
   ASSERT_TRUE(succeeds(writer));
-  ServerProcess& first = leader();
-  first.post([&first] { first.core().transfer_leadership(first.now(), {4}); });
-  ASSERT_TRUE(run_until([this] { return serving_site() == "standby"; }, 5s));
+  hand_the_lead_to(4);
   write(writer);
   ASSERT_TRUE(succeeds(writer));
   split_servers();
@@ -323,11 +401,37 @@ TEST_P(LastCopy, ACallThatTwoLeadersOrderedIsMarkedForChecking) {
   ASSERT_TRUE(elects_at_main_site());
   go_on_without_the_second_site();
   ASSERT_TRUE(succeeds(writer));
-  lose("main");
+  promote_the_second_site();
+  EXPECT_TRUE(lists("; 1 lost writes\n"));
+}
+
+TEST_P(LastCopy, CallsThatTwoLeadersEndedDifferentlyAreListed) {
+  EXPECT_TRUE(lists("\nset " + format_reference(book_in_two_orders(kNewestFormat))));
+  EXPECT_TRUE(lists("if this is a retry"));
+}
+
+TEST_P(LastCopy, ABookingWhoseDepositFailsAtThePromotedSiteIsListed) {
+  EXPECT_TRUE(lists("\nset " + format_reference(book_by_a_deposit(kNewestFormat, false))));
+}
+
+TEST_P(LastCopy, ARefusedBookingWhoseDepositSucceedsAtThePromotedSiteIsNamed) {
+  book_by_a_deposit(kNewestFormat, true);
+  EXPECT_TRUE(lists("in the new history it succeeded"));
+}
+
+// These three are known issues. That format has no record of how calls ended, and its changes name no call.
+TEST_P(LastCopy, CallsThatTwoLeadersEndedDifferentlyAreListedBeforeAnUpgradeIsConfirmed) {
+  known_flaws_.to_check = {book_in_two_orders(kBaseFormat)};
+}
+
+TEST_P(LastCopy, ABookingWhoseDepositFailsIsListedBeforeAnUpgradeIsConfirmed) {
+  known_flaws_.to_check = {book_by_a_deposit(kBaseFormat, false)};
+}
+
+TEST_P(LastCopy, AServerThatHasDroppedItsLogListsNoSurvivorBeforeAnUpgradeIsConfirmed) {
+  begin_with_a_majority_that_went_on(kBaseFormat);
   ASSERT_TRUE(promote("standby"));
-  world().network().mend_all();
-  revive("main");
-  EXPECT_TRUE(run_until([this] { return to_check_.contains(Key::of("W", 3)); }, 20s));
+  known_flaws_.listed_though_kept = {deposited_};
 }
 
 TEST_P(LastCopy, AServerThatHasDroppedItsLogListsNoSurvivor) {
@@ -339,7 +443,30 @@ TEST_P(LastCopy, AListIsWholeHoweverFarBehindTheHeirsWere) {
   begin_with_a_majority_that_went_on();
   for (const uint64_t id : {1, 2, 3}) server(id).folder().changes.clear();  // As after 30 hours.
   ASSERT_TRUE(promote("standby"));
-  expects_unlisted_ = true;
+  known_flaws_.unlisted = {written_alone_};
+}
+
+// Clerks book and cancel one slot while the link breaks, with the leader on either side of it.
+TEST_P(LastCopy, RivalBookingsAreListedExactlyWhereverTheLinkBreaks) {
+  Random& random = timeline().random();
+  begin(laid_out("vvv|vv"));
+  hand_the_lead_to(random.one_of({1, 4}));
+  std::vector<Writer*> clerks;
+  for (const size_t number : {0, 1, 0, 1, 0, 1}) clerks.push_back(&add_writer(number));
+  const auto work = [&](Duration span) {
+    for (const Time end = now() + span; now() < end; run(random.between(1ms, 10ms))) {
+      Writer& clerk = *clerks[random.below(clerks.size())];
+      if (!clerk.is_waiting) random.one_in(3) ? cancel_booking(clerk) : book(clerk);
+    }
+  };
+  work(random.between(1s, 3s));
+  split_servers();
+  if (random.one_in(2)) cut_off("standby", agent(0));
+  work(1s);
+  make_replicas_of_the_second_site();
+  work(3s);
+  EXPECT_TRUE(run_until([&] { return std::ranges::none_of(clerks, &Writer::is_waiting); }, 20s));
+  promote_the_second_site();
 }
 
 TEST_P(LastCopy, AKeeperWhoseLogIsShorterThanTheStandbysListsItsDeposits) {

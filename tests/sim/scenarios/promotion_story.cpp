@@ -36,7 +36,9 @@ void PromotionStory::begin(const sim::Setup& setup) {
 }
 
 bool PromotionStory::part(ServerProcess& server, const consensus::Parting& parting) {
-  const std::string list = part_on_a_real_disk(world(), server, parting);
+  // Before format 7, only the leader's log shows what survived.
+  const bool has_dropped_log = timeline().random().one_in(3) && world().setup().format != kBaseFormat;
+  const std::string list = part_on_a_real_disk(world(), server, parting, has_dropped_log);
   const std::regex write(R"((; CHECK [^:]*: )?set \^W\((\d+)\))");
   for (std::sregex_iterator found(list.begin(), list.end(), write), end; found != end; ++found) {
     const Key key = Key::of("W", std::stol((*found)[2]));
@@ -46,6 +48,11 @@ bool PromotionStory::part(ServerProcess& server, const consensus::Parting& parti
       listed_.emplace(key, parting.promotion);
     }
   }
+  const std::regex refusal(R"(session (\d+): .*\n; CHECK: its program was told)");
+  for (std::sregex_iterator found(list.begin(), list.end(), refusal), end; found != end; ++found)
+    wrongly_refused_.insert({std::stoul((*found)[1])});
+  lists_ += list;
+  if (!list.empty()) timeline().trace("{}", list);
   return !list.empty();
 }
 
@@ -83,22 +90,44 @@ PromotionStory::Writer& PromotionStory::add_writer(size_t agent) {
   return writers_.emplace_back(Writer{world().add_client(agent)});
 }
 
-void PromotionStory::execute(Writer& writer, const Command& command, const Task& on_success) {
+void PromotionStory::execute(Writer& writer, const Command& command, const Task& on_success,
+                             const Task& on_refusal) {
   if (!writer.session) writer.session = writer.process.core().open({});
   writer.is_waiting = true;
-  writer.session->execute(command, [this, &writer, on_success, began_under = served_](const Result& result) {
-    writer.is_waiting = false;
-    writer.last = result.status;
-    if (!result.ok()) return;
-    writer.promotion = writer.promotion.value_or(served_);
-    if (began_under > *writer.promotion) timeline().fail("a session outlived its epoch");
-    on_success();
-  });
+  writer.session->execute(
+      command, [this, &writer, on_success, on_refusal, began_under = served_](const Result& result) {
+        writer.is_waiting = false;
+        writer.last = result.status;
+        if (result.status == Status::condition_failed) on_refusal();
+        if (!result.ok()) return;
+        writer.promotion = writer.promotion.value_or(served_);
+        if (began_under > *writer.promotion) timeline().fail("a session outlived its epoch");
+        on_success();
+      });
 }
 
-void PromotionStory::write(Writer& writer) {
+Key PromotionStory::write(Writer& writer) {
   const Key key = Key::of("W", ++last_key_);
   execute(writer, Update(Set{key, "x"}), [this, key] { acknowledged_[key] = now(); });
+  return key;
+}
+
+Key PromotionStory::write_with(Writer& writer, Commit commit) {
+  const Key key = Key::of("W", ++last_key_);
+  commit.updates.emplace_back(Set{key, "x"});
+  execute(
+      writer, commit, [this, key] { acknowledged_[key] = now(); },
+      [this, key, &writer] { refused_[key] = writer.session->id(); });
+  return key;
+}
+
+Key PromotionStory::book(Writer& writer) {
+  const Key slot = Key::of("SLOT");
+  return write_with(writer, {.conditions = {{slot, larch::Test::absent}}, .updates = {Set{slot, "x"}}});
+}
+
+Key PromotionStory::cancel_booking(Writer& writer) {
+  return write_with(writer, {.updates = {Kill{Key::of("SLOT")}}});
 }
 
 void PromotionStory::toggle_lock(Writer& writer) {
@@ -120,7 +149,11 @@ void PromotionStory::keep_busy(Writer& writer) {
       writer.promotion.reset();
       writer.holds_lock = false;
     }
-    timeline().random().one_in(10) ? toggle_lock(writer) : write(writer);
+    if (timeline().random().one_in(10)) {
+      toggle_lock(writer);
+    } else {
+      write(writer);
+    }
   }
   timeline().after(timeline().random().between(1ms, 40ms), [this, &writer] { keep_busy(writer); });
 }
@@ -236,6 +269,40 @@ bool PromotionStory::is_whole() {
                              });
 }
 
+void PromotionStory::check_lists() {
+  const std::map<Key, Time> acknowledged = acknowledged_;
+  const std::set<Key> keys = kept();
+  Flaws found{.to_check = to_check_};
+  // A later promotion may bring back what an earlier one lost, and warns of that.
+  for (const auto& [key, promotion] : listed_) {
+    if (promotion == served_ && keys.contains(key)) found.listed_though_kept.insert(key);
+  }
+  for (const auto& [key, when] : acknowledged) {
+    if (keys.contains(key)) continue;
+    timeline().tally("writes lost");
+    if (!listed_.contains(key) && !to_check_.contains(key)) found.unlisted.insert(key);
+  }
+  const auto compare = [&](std::set<Key> Flaws::*flaw, std::string_view what, std::string_view admission) {
+    for (const Key& key : found.*flaw) {
+      if (!(known_flaws_.*flaw).contains(key)) timeline().fail("{} is {}", format_reference(key), what);
+    }
+    for (const Key& key : known_flaws_.*flaw) expect_broken(!(found.*flaw).contains(key));
+    if (!(found.*flaw).empty() && lists_.find(admission) == std::string::npos)
+      timeline().fail("a write is {}, and no list warns of that", what);
+  };
+  compare(&Flaws::unlisted, "neither kept nor listed", "INCOMPLETE");
+  compare(&Flaws::listed_though_kept, "both kept and listed", "may have survived");
+  compare(&Flaws::to_check, "only marked for checking", "some to CHECK");
+
+  std::set<SessionId> wrongly_refused;
+  for (const auto& [key, session] : refused_) {
+    if (keys.contains(key)) wrongly_refused.insert(session);
+  }
+  timeline().tally("refused writes kept", wrongly_refused.size());
+  if (known_flaws_.to_check.empty() && wrongly_refused != wrongly_refused_)
+    timeline().fail("the lists name other sessions than those whose refused writes are kept");
+}
+
 void PromotionStory::TearDown() {
   is_ending_ = true;
   world().heal();
@@ -243,22 +310,7 @@ void PromotionStory::TearDown() {
     if (now() > end) timeline().fail("no progress: a server never joined{}", world().survey());
   }
   run(2s);
-  const std::map<Key, Time> acknowledged = acknowledged_;
-  const std::set<Key> keys = kept();
-  // A later promotion may bring back what an earlier one lost, and warns of that.
-  for (const auto& [key, promotion] : listed_) {
-    if (promotion == served_ && keys.contains(key))
-      timeline().fail("{} is both kept and listed", format_reference(key));
-  }
-  bool are_all_listed = true;
-  for (const auto& [key, when] : acknowledged) {
-    if (keys.contains(key)) continue;
-    timeline().tally("writes lost");
-    if (listed_.contains(key)) continue;
-    are_all_listed = false;
-    if (!expects_unlisted_) timeline().fail("{} is neither kept nor listed", format_reference(key));
-  }
-  if (expects_unlisted_) expect_broken(are_all_listed);
+  check_lists();
 
   const state::VerifyToken token{1};
   world().admin().give({"verify_mark", token.value});
@@ -270,7 +322,8 @@ void PromotionStory::TearDown() {
       digests.insert(digest());
   }
   if (digests.size() != 1) timeline().fail("the stores differ");
-  for (const char* what : {"writes lost", "stores given up", "stores kept through a parting"})
+  for (const char* what :
+       {"writes lost", "refused writes kept", "stores given up", "stores kept through a parting"})
     RecordProperty(what, static_cast<int>(tally(what)));
   EXPECT_EQ(timeline().failure(), "");
 }

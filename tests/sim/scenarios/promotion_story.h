@@ -9,7 +9,8 @@ namespace larch::sim {
 
 // A promotion loses writes, which the History would never allow. So these stories have checks of their own:
 // no site serves after a later one has, no lock has two holders, no session outlives its epoch, and each
-// acknowledged write is either kept or listed by some server, and never both.
+// acknowledged write is either kept or listed by some server, and never both. A list names the session of
+// each refused write that is kept all the same, and asks for no other check.
 class PromotionStory : public Scenario {
  protected:
   using Orders = std::vector<admin::Promotion::Order>;
@@ -36,7 +37,10 @@ class PromotionStory : public Scenario {
 
   Writer& add_writer(size_t agent);
   void keep_busy(Writer& writer);
-  void write(Writer& writer);
+  // Each writes a node of its own, which it returns. A booking does so only if it gets the one slot.
+  Key write(Writer& writer);
+  Key book(Writer& writer);
+  Key cancel_booking(Writer& writer);
   void toggle_lock(Writer& writer);
   bool succeeds(Writer& writer, Duration limit = 5s);
   bool writes(size_t agent, Duration limit = 5s);
@@ -51,17 +55,26 @@ class PromotionStory : public Scenario {
   // Of the lost writes that were acknowledged between those times, how long before the second the first was.
   Duration span_lost(Time since, Time time);
 
-  std::set<Key> to_check_;         // By the lists' comments. They must have been kept all the same.
-  std::set<ServerId> unfiled_;     // The operator's file lacks them.
-  bool allows_two_sites_ = false;  // These two are for known issues.
-  bool expects_unlisted_ = false;
+  // For known issues. The lists must have just these flaws, and own up to each.
+  struct Flaws {
+    std::set<Key> unlisted;
+    std::set<Key> listed_though_kept;
+    std::set<Key> to_check;
+  };
+
+  std::string lists_;           // All of them, end to end.
+  std::set<ServerId> unfiled_;  // The operator's file lacks them.
+  Flaws known_flaws_;
+  bool allows_two_sites_ = false;          // For a known issue too.
   std::vector<std::string> not_promoted_;  // By the operator's word.
   std::string refusal_;                    // The last.
 
  private:
   void watch();
   bool part(ServerProcess& server, const consensus::Parting& parting);
-  void execute(Writer& writer, const Command& command, const Task& on_success);
+  void execute(Writer& writer, const Command& command, const Task& on_success, const Task& on_refusal = {});
+  Key write_with(Writer& writer, Commit commit);
+  void check_lists();
   admin::ClusterStatus status();
   bool answers(ServerProcess& each);
   std::set<Key> kept();
@@ -70,6 +83,9 @@ class PromotionStory : public Scenario {
   std::list<Writer> writers_;
   std::map<Key, Time> acknowledged_;
   std::multimap<Key, Term> listed_;  // And for which promotion.
+  std::map<Key, SessionId> refused_;
+  std::set<Key> to_check_;
+  std::set<SessionId> wrongly_refused_;  // By the lists.
   int64_t last_key_ = 0;
   Term served_;  // The latest promotion whose site has.
   bool is_ending_ = false;

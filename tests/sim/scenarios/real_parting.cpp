@@ -59,7 +59,8 @@ void copy_to(storage::DataFolder& real, Folder& folder) {
 
 }  // namespace
 
-std::string part_on_a_real_disk(World& world, ServerProcess& server, const consensus::Parting& parting) {
+std::string part_on_a_real_disk(World& world, ServerProcess& server, const consensus::Parting& parting,
+                                bool leader_has_dropped_log) {
   Folder& folder = server.folder();
   const storage::Scratch scratch;
   const auto open = [&] {
@@ -74,7 +75,7 @@ std::string part_on_a_real_disk(World& world, ServerProcess& server, const conse
   }
   storage::DataFolder real = open();
   LARCH_CHECK(real.has_lost_store() || real.recovered().store.index == folder.store.bookmark().index);
-  LeadersHistory theirs(world.server(parting.leader), world.timeline().random().one_in(3));
+  LeadersHistory theirs(world.server(parting.leader), leader_has_dropped_log);
   replica::give_up_lost_writes(real, theirs);
 
   const consensus::Recovered& left = real.recovered();
