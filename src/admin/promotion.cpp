@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/last_resort.h"
+#include "base/release.h"
 #include "consensus/members/quorums.h"
 #include "consensus/members/standby.h"
 
@@ -251,8 +252,11 @@ std::vector<Promotion::Order> Promotion::orders(const ClusterStatus& surveyed, T
   };
   std::ranges::for_each(heirs, fence);
   std::ranges::for_each(fenced, fence);
-  for (const ServerId id : heirs)
-    all.push_back({id, "promote", json{{"term", term.value}, {"present", numbers_of(heirs)}}.dump()});
+  for (const ServerId id : heirs) {
+    const json word = {
+        {"term", term.value}, {"present", numbers_of(heirs)}, {"start", surveyed.find(id)->start}};
+    all.push_back({id, "promote", word.dump()});
+  }
   return all;
 }
 
@@ -326,16 +330,20 @@ Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const s
   return plan;
 }
 
-// Any fenced server may be an heir. So none is unfenced until all have withdrawn from the election.
+// Any server may be an heir, or be about to get its fence. So none goes on until all have withdrawn.
 std::vector<Promotion::Order> Resuming::orders(const ClusterStatus& surveyed, Term term) const {
   std::vector<Promotion::Order> all;
   const auto add = [&](const ServerStatus& server, bool withdraws) {
-    const nlohmann::json word = {
-        {"term", term.value}, {"promotion", server.promotion.value}, {"withdraw", withdraws}};
+    const nlohmann::json word = {{"term", term.value},
+                                 {"promotion", server.promotion.value},
+                                 {"start", server.start},
+                                 {"was_unfinished", server.has_unfinished_promotion},
+                                 {"withdraw", withdraws}};
     all.push_back({server.id, "resume", word.dump()});
   };
   for (const ServerStatus& server : surveyed.servers) {
-    if (server.has_unfinished_promotion) add(server, true);
+    // An earlier release would take this for the word itself.
+    if (server.newest_format > kBaseFormat) add(server, true);
   }
   for (const ServerId id : servers) add(*surveyed.find(id), false);
   return all;

@@ -56,6 +56,7 @@ ServerStatus read_status(const Answer& answer) {
   server.finished_promotion = Term{status.value<uint64_t>("finished_promotion", 0)};
   server.called_off = Term{status.value<uint64_t>("called_off", 0)};
   server.has_unfinished_promotion = status.value("unfinished_promotion", false);
+  server.newest_format = status.value("newest_format", 0U);
   server.is_removed = status.value("removed", false);
   server.awaits_standby = status.value("awaits_standby", false);
   server.missed_no_promotion = status.value("missed_no_promotion", false);

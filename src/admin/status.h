@@ -38,6 +38,7 @@ struct ServerStatus {
   bool is_removed = false;                // A member has told it so.
   bool awaits_standby = false;            // To learn whether that was promoted.
   bool missed_no_promotion = false;       // It has a vote, and has run since it last followed a leader.
+  uint32_t newest_format = 0;             // That its release could use.
   uint64_t start = 0;
   Duration clock{};                            // Its own, as it answered.
   std::vector<wire::ServerAddress> unreached;  // Members that it dials in vain, and where.

@@ -66,7 +66,9 @@ void RaftImpl::promote(Instant now, std::vector<ServerId> heirs) {
   promote_at_ = planted(Bug::promote_at_once) ? now_ : now_ + options_.promotion_wait;
 }
 
-void RaftImpl::withdraw_from_promotion() {
+void RaftImpl::withdraw_from_promotion(Instant now) {
+  withdrawn_at_ = now;
+  if (!has_unfinished_promotion()) return;
   withdrawn_from_ = promotion();
   writes_.set_forcing({});
 }

@@ -138,7 +138,9 @@ void Raft::promote(Instant now, std::vector<ServerId> heirs) { impl_->promote(no
 
 bool Raft::has_unfinished_promotion() const { return impl_->has_unfinished_promotion(); }
 
-void Raft::withdraw_from_promotion() { impl_->withdraw_from_promotion(); }
+void Raft::withdraw_from_promotion(Instant now) { impl_->withdraw_from_promotion(now); }
+
+Instant Raft::last_withdrawal() const { return impl_->last_withdrawal(); }
 
 void Raft::rule_out_promotion(Term before) { impl_->rule_out_promotion(before); }
 

@@ -209,8 +209,9 @@ class Raft {
   // Once all the heirs have been told, and have waited, they elect one of them and are the only voters.
   // Unless they do so at once, the order lapses.
   void promote(Instant now, std::vector<ServerId> heirs);
-  // It drops that order, and takes no other for the same promotion.
-  void withdraw_from_promotion();
+  // It drops any such order for an unfinished promotion, and takes no other for the same one.
+  void withdraw_from_promotion(Instant now);
+  Instant last_withdrawal() const;
   // An operator's word that no standby was promoted while this server was off. It calls off any unfinished
   // promotion `before` that term, for every server that hears this one.
   void rule_out_promotion(Term before = {});

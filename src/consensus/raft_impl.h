@@ -135,7 +135,8 @@ class RaftImpl {
   void heed_promotion(Term promotion, bool is_unfinished = false);
   Instant last_heard(ServerId id, Term before) const;
   void promote(Instant now, std::vector<ServerId> heirs);
-  void withdraw_from_promotion();
+  void withdraw_from_promotion(Instant now);
+  Instant last_withdrawal() const { return withdrawn_at_; }
   void rule_out_promotion(Term before);
   std::optional<Dismissal> dismissal_of(ServerId id) const;
   std::optional<Parting> on_dismissal(ServerId from, const Dismissal& dismissal);
@@ -391,6 +392,7 @@ class RaftImpl {
   Term parted_in_;              // It holds nothing that the history of this term's leader has lost.
   Instant promote_at_;
   Term withdrawn_from_;
+  Instant withdrawn_at_ = kLongAgo;
 
   Instant promised_until_;  // No vote before this, except in a transfer. Leases rest on it.
   Instant leases_end_;      // Of all those leases.

@@ -98,6 +98,30 @@ def test_restarted_voters_wait_for_a_word_and_a_sound_standby_takes_over_without
     assert not ward.lost()
 
 
+def test_a_question_of_site_resume_that_waits_through_a_promotion_lets_no_second_site_serve(ward):
+    bed, (near, far) = ward.bed, ward.bed.agents
+
+    def restart_main_site():
+        start(ward.main)
+        wait_for(lambda: all("larch site resume" in server["advice"] for server in bed.status()["servers"][:3]),
+                 what="the voters to wait")
+
+    with bed.proxies.cut(both_ways([*ward.main, near], [*ward.standby, far])):
+        cut_power(ward.main)
+        restart_main_site()
+        with subprocess.Popen([LARCH, "site", "resume", "--config", bed.config], text=True,
+                              stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as tool:
+            assert tool.stdout.read(len("Make sure")) == "Make sure"
+            cut_power(ward.main)
+            disaster = time.monotonic()
+            bed.admin("promote", "--yes")
+            restart_main_site()
+            assert "no server waits" in tool.communicate("yes\n", timeout=120)[1]
+        ward.await_orders(far)
+        assert not ward.sessions_served(near, disaster + 5)
+    ward.check_old_site_is_the_standby()
+
+
 def test_a_second_standby_that_missed_a_promotion_is_promoted_and_both_losses_are_listed(tmp_path_factory):
     with busy_ward(tmp_path_factory.mktemp("rig"), "vvv|rr|rr") as ward:
         bed, third = ward.bed, ward.bed.servers_at("third")

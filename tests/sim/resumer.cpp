@@ -56,7 +56,7 @@ void Resumer::resume() {
   for (const admin::Promotion::Order& order : admin::plan_resuming(cluster).orders(cluster, term)) {
     ServerProcess& to = world_.server(order.server);
     world_.timeline().trace("the operator orders {} to {} {}", to.name(), order.verb, order.arguments);
-    server::resume(to.raft(), nlohmann::json::parse(order.arguments));
+    server::resume(to.now(), to.raft(), nlohmann::json::parse(order.arguments));
     to.request_poll();
   }
 }

@@ -166,10 +166,12 @@ void AdminService::serve_without_leader(Instant now, wire::ConnectionId connecti
     promote(now, raft_, arguments);
     record(fmt::format("promote server {}", raft_.self().value));
   } else if (call.verb == "resume") {
-    resume(raft_, arguments);
-    record(arguments.value("withdraw", false)
-               ? fmt::format("withdraw server {} from a promotion", raft_.self().value)
-               : fmt::format("let server {} go on without asking the standby", raft_.self().value));
+    resume(now, raft_, arguments);
+    if (!arguments.value("withdraw", false)) {
+      record(fmt::format("let server {} go on without asking the standby", raft_.self().value));
+    } else if (raft_.has_unfinished_promotion()) {
+      record(fmt::format("withdraw server {} from a promotion", raft_.self().value));
+    }
   } else {
     consensus::Forcing forcing = forcing_in(arguments);
     if (raft_.leader()) throw Error(Status::retry, "this server still follows a leader");

@@ -25,13 +25,22 @@ void check_is_latest(const consensus::Raft& raft, Term promotion) {
   if (promotion < raft.called_off()) throw Error(Status::invalid, "`larch site resume` has called it off");
 }
 
-// One that has started again may have been told here that there is no promotion.
+// It would have forgotten whom it has heard, and any withdrawal. An earlier release's orders may not say.
+void check_has_run_on(const consensus::Raft& raft, const nlohmann::json& word) {
+  if (word.value("start", raft.nonce().value) != raft.nonce().value)
+    throw Error(Status::invalid, "it has restarted meanwhile");
+}
+
+// One that has started again may have been told that there is no promotion, here or by an operator.
 void check_still_off(const consensus::Raft& raft, const nlohmann::json& word) {
-  if (word.at("start") != raft.nonce().value) throw Error(Status::invalid, "it has restarted meanwhile");
+  check_has_run_on(raft, word);
   const std::chrono::microseconds since(word.at("since_us").get<int64_t>());
+  const auto is_since = [&](Instant time) {
+    return std::chrono::ceil<std::chrono::microseconds>(time.time_since_epoch()) > since;
+  };
+  if (is_since(raft.last_withdrawal())) throw Error(Status::invalid, "`larch site resume` has run meanwhile");
   for (const uint64_t id : word.at("off")) {
-    if (std::chrono::ceil<std::chrono::microseconds>(
-            raft.last_heard({id}, forced_term_in(word)).time_since_epoch()) > since)
+    if (is_since(raft.last_heard({id}, forced_term_in(word))))
       throw Error(Status::invalid, fmt::format("it has just heard from server {}, which is not off", id));
   }
 }
@@ -48,6 +57,7 @@ void fence(consensus::Raft& raft, const nlohmann::json& arguments) {
 void promote(Instant now, consensus::Raft& raft, const nlohmann::json& arguments) {
   consensus::Forcing forcing = forcing_in(arguments);
   check_is_latest(raft, forcing.term);
+  check_has_run_on(raft, arguments);
   if (forcing.term > raft.promotion()) throw Error(Status::invalid, "it is not fenced for this promotion");
   if (std::set(forcing.present.begin(), forcing.present.end()).size() < 2 || raft.is_arbiter() ||
       std::ranges::count(forcing.present, raft.self()) == 0)
@@ -55,13 +65,14 @@ void promote(Instant now, consensus::Raft& raft, const nlohmann::json& arguments
   raft.promote(now, std::move(forcing.present));
 }
 
-void resume(consensus::Raft& raft, const nlohmann::json& arguments) {
+void resume(Instant now, consensus::Raft& raft, const nlohmann::json& arguments) {
+  check_has_run_on(raft, arguments);
   const bool withdraws = arguments.value("withdraw", false);
   const bool is_fenced = raft.promotion() > raft.membership().promotion;
   if (raft.promotion().value > arguments.value("promotion", raft.promotion().value) ||
-      ((is_fenced || withdraws) && !raft.has_unfinished_promotion()))
+      ((withdraws ? arguments.value("was_unfinished", true) : is_fenced) && !raft.has_unfinished_promotion()))
     throw Error(Status::invalid, "a promotion has gone further meanwhile; see `larch status`");
-  if (withdraws) return raft.withdraw_from_promotion();
+  if (withdraws) return raft.withdraw_from_promotion(now);
   raft.rule_out_promotion(arguments.contains("term") ? forced_term_in(arguments) : Term{});
 }
 

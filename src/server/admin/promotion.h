@@ -9,12 +9,13 @@
 // done.
 namespace larch::server {
 
-// {term, off, start, since_us}. It refuses if it has heard those servers since that `status`.
+// {term, off, start, since_us}. It refuses if it has heard those servers, or withdrawn, since that `status`.
 void fence(consensus::Raft& raft, const nlohmann::json& arguments);
-// {term, present}. Only once every server is fenced or off.
+// {term, present, start}. Only once every server is fenced or off.
 void promote(Instant now, consensus::Raft& raft, const nlohmann::json& arguments);
-// {term, promotion, withdraw}, for `larch site resume`. One that only withdraws stays fenced.
-void resume(consensus::Raft& raft, const nlohmann::json& arguments);
+// {term, promotion, start, was_unfinished, withdraw}, for `larch site resume`. One that only withdraws stays
+// fenced.
+void resume(Instant now, consensus::Raft& raft, const nlohmann::json& arguments);
 
 // For agents, and from them.
 wire::Promoted news_of_promotion(const consensus::Raft& raft);

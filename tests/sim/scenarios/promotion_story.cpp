@@ -192,7 +192,8 @@ PromotionStory::Orders PromotionStory::plan(const std::string& site) {
   const admin::ClusterStatus cluster = status();
   try {
     const admin::Promotion planned = admin::plan_promotion(cluster, site, "main", not_promoted_);
-    return planned.orders(cluster, planned.term_at(cluster, consensus::kForcedTermsBegin + 24h + now()));
+    return planned.orders(
+        cluster, planned.term_at(cluster, consensus::kForcedTermsBegin + 24h + now() + promotions_begin_in_));
   } catch (const std::runtime_error& refusal) {
     refusal_ = refusal.what();
     timeline().trace("no promotion: {}", refusal_);
@@ -211,7 +212,7 @@ bool PromotionStory::give(const Orders& orders) {
     try {
       if (order->verb == "fence") server::fence(to.raft(), arguments);
       if (order->verb == "promote") server::promote(to.now(), to.raft(), arguments);
-      if (order->verb == "resume") server::resume(to.raft(), arguments);
+      if (order->verb == "resume") server::resume(to.now(), to.raft(), arguments);
     } catch (const Error& error) {
       status = error.status();
     }

@@ -62,8 +62,9 @@ class PromotionStory : public Scenario {
     std::set<Key> to_check;
   };
 
-  std::string lists_;           // All of them, end to end.
-  std::set<ServerId> unfiled_;  // The operator's file lacks them.
+  Duration promotions_begin_in_{};  // The tool reads its clock this long after its survey.
+  std::string lists_;               // All of them, end to end.
+  std::set<ServerId> unfiled_;      // The operator's file lacks them.
   Flaws known_flaws_;
   bool allows_two_sites_ = false;          // For a known issue too.
   std::vector<std::string> not_promoted_;  // By the operator's word.

@@ -589,6 +589,14 @@ class CallingOff : public PromotionStory {
     resuming_ = plan_resuming();
   }
 
+  // As if `site resume` were interrupted just before it unfences them.
+  void spare_the_heirs() {
+    std::erase_if(resuming_, [this](const admin::Promotion::Order& order) {
+      return world().setup().place_of(order.server).site == "standby" &&
+             order.arguments.find(R"("withdraw":false)") != std::string::npos;
+    });
+  }
+
   Orders promoting_;
   Orders resuming_;
 };
@@ -602,15 +610,65 @@ TEST_P(CallingOff, UnfencesNobodyIfTheHeirsHaveElectedSinceItsSurvey) {
 }
 
 TEST_P(CallingOff, BarsTheHeirsThoughItIsInterruptedAndTheirOrdersAreRepeated) {
-  std::erase_if(resuming_, [this](const admin::Promotion::Order& order) {
-    return world().setup().place_of(order.server).site == "standby" &&
-           order.arguments.find(R"("withdraw":false)") != std::string::npos;
-  });
+  spare_the_heirs();
   ASSERT_TRUE(give(resuming_));
   give({promoting_.end() - 2, promoting_.end()});
   run(15s);
   EXPECT_TRUE(writes(0, 10s));
   EXPECT_FALSE(writes(1, 10s));
+}
+
+TEST_P(CallingOff, BarsTheHeirsThoughTheyRestartBeforeALateOrder) {
+  spare_the_heirs();
+  ASSERT_TRUE(give(resuming_));
+  std::ranges::for_each(world().servers_at("standby"), &Process::kill);
+  revive("standby");
+  EXPECT_FALSE(give({promoting_.end() - 2, promoting_.end()}));
+  run(15s);
+  EXPECT_TRUE(writes(0, 10s));
+  EXPECT_FALSE(writes(1, 10s));
+}
+
+// Two operators reach both sites, which can't hear each other. The main site has had a power cut.
+class TwoOperators : public PromotionStory {
+ protected:
+  void SetUp() override {
+    begin(laid_out("vvv|rr"));
+    split_servers();
+    cut_off("standby", agent(0));
+    cut_off("main", agent(1));
+    lose("main");
+    run(1s);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, TwoOperators, some_seeds());
+
+TEST_P(TwoOperators, APromotionThatWasPlannedBeforeTheMainSiteResumedFencesNobody) {
+  promotions_begin_in_ = 1min;  // So its term is the later one.
+  const Orders promoting = plan();
+  promotions_begin_in_ = 0s;
+  revive("main");
+  run(1s);
+  ASSERT_TRUE(give(plan_resuming()));
+  EXPECT_FALSE(give(promoting));
+  run(15s);
+  EXPECT_TRUE(writes(0, 10s));
+  EXPECT_FALSE(writes(1, 10s));
+}
+
+TEST_P(TwoOperators, AnOrderToResumeDoesNotOutlastARestart) {
+  revive("main");
+  run(1s);
+  Orders resuming = plan_resuming();
+  const Orders late(resuming.end() - 3, resuming.end());
+  resuming.resize(resuming.size() - late.size());
+  give(resuming);
+  lose("main");
+  ASSERT_TRUE(promote());
+  revive("main");
+  run(1s);
+  EXPECT_FALSE(give(late));
+  EXPECT_FALSE(writes(0, 10s));
 }
 
 TEST_P(Promotion, IsNotNeededWhenTheLinkBreaksDuringASwapOfRoles) {
