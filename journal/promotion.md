@@ -131,6 +131,19 @@ The only other place to act is the main site, by forbidding those steps while th
 | No site is promoted until every other standby has heard of it | The replacement for a burnt standby would be useless until somebody remembered to remove the old one |
 | Restarted voters ask removed servers too, until those have been told | Burnt ones never are, so every later power cut would need `site resume`. Ending that is what the removal is for. |
 
+Nor can the old site be stopped just because the promoted one calls it. By its log the callers are removed servers, and
+[those must count for nothing](retired-keys.md): a retired machine, or a removed standby that somebody promotes as a test
+copy, has all that the true heirs have. Their word would then stop the hospital, and have it give up its latest writes.
+
+| Option | |
+|---|---|
+| The old site heeds servers that were never told of their removal | A dead machine never is, and its disk is the likeliest to leave the building |
+| The promoted site stops when an old server says that it was removed | The operator chose that site, and the first agent that reaches both would then fence the other too |
+| Once an agent has fenced it, the old site hears the heir that the promotion's term names | It would list and join by itself. But a removed key can forge that news for an agent to carry, and would gain the data where now it can only stop the cluster. Not built. |
+
+So the old site stops at the first agent that reaches both, and lists once the operator starts one of its servers on an
+empty folder.
+
 A standby that has been told of its removal [now remembers it](bugs/removed-standby-forgets.md).
 
 ## The arbiter's log

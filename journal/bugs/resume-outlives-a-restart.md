@@ -8,6 +8,6 @@
 
 **Fix.** It surveys and plans again after the answer, as `promote` does.
 
-**Test.** Only the finder's script.
+**Test.** `test_a_question_of_site_resume_that_waits_through_a_promotion_lets_no_second_site_serve`.
 
 **Cost.** One more survey.

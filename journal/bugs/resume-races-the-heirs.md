@@ -15,8 +15,7 @@ vote. Only then is anybody unfenced.
 **Why it is safe.** An election needs every heir's vote, cast while it holds the order. One that withdraws has cast none,
 and holds none again. So if any heir answers, either the first round fails and nobody is unfenced, or nobody is elected,
 whatever the delays. If none answers, it rests on the operator's word that they are off. A server also refuses if it has
-been fenced again since the survey. It still assumes that no `promote` runs meanwhile: an heir forgets its withdrawal as
-it restarts. The command repeats no order once it has seen a restart, but the order itself names no start.
+been fenced again since the survey. A `promote` that runs meanwhile has [rules of its own](promote-races-resume.md).
 
 **Tests.** `CallingOff.*`, which give the tool's own orders to the servers' own code.
 
