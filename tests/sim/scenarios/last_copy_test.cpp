@@ -31,7 +31,7 @@ class LastCopy : public PromotionStory {
   Key go_on_without_the_second_site() {
     make_replicas_of_the_second_site();
     Writer& writer = add_writer(0);
-    const Key key = write(writer);
+    Key key = write(writer);
     EXPECT_TRUE(succeeds(writer, 20s));
     return key;
   }
@@ -64,7 +64,7 @@ class LastCopy : public PromotionStory {
     cut_off("main", agent(0));
     book(first);
     run(50ms);
-    const Key booking = book(second);
+    Key booking = book(second);
     EXPECT_TRUE(elects_at_main_site());
     run(1s);  // Until the old leader has stepped down, it would take the operator's order.
     make_replicas_of_the_second_site();
@@ -93,7 +93,7 @@ class LastCopy : public PromotionStory {
     cut_off("standby", agent(0));
     is_free_at_first ? book(rival) : cancel_booking(rival);
     run(30ms);
-    const Key booking = book(clerk);
+    Key booking = book(clerk);
     run(1s);
     make_replicas_of_the_second_site();
     EXPECT_EQ(succeeds(clerk, 20s), !is_free_at_first);

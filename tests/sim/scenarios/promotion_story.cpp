@@ -107,13 +107,13 @@ void PromotionStory::execute(Writer& writer, const Command& command, const Task&
 }
 
 Key PromotionStory::write(Writer& writer) {
-  const Key key = Key::of("W", ++last_key_);
+  Key key = Key::of("W", ++last_key_);
   execute(writer, Update(Set{key, "x"}), [this, key] { acknowledged_[key] = now(); });
   return key;
 }
 
 Key PromotionStory::write_with(Writer& writer, Commit commit) {
-  const Key key = Key::of("W", ++last_key_);
+  Key key = Key::of("W", ++last_key_);
   commit.updates.emplace_back(Set{key, "x"});
   execute(
       writer, commit, [this, key] { acknowledged_[key] = now(); },
