@@ -103,7 +103,7 @@ def test_a_question_of_site_resume_that_waits_through_a_promotion_lets_no_second
 
     def restart_main_site():
         start(ward.main)
-        wait_for(lambda: all("larch site resume" in server["advice"] for server in bed.status()["servers"][:3]),
+        wait_for(lambda: all("larch site resume" in each["advice"] for each in bed.status()["servers"][:3]),
                  what="the voters to wait")
 
     with bed.proxies.cut(both_ways([*ward.main, near], [*ward.standby, far])):
