@@ -13,7 +13,7 @@ The list of 0.8.0's promises had 22 places where its manual promised less than t
 | 7 | When a write is acknowledged | No weaker for anybody who can observe it. A deferred write is the program's own choice. An M run tells nothing outside its process until it has applied, so a process that dies in one can't be told from one that died just before it. `--no-runs` awaits each write. |
 | 9 | Promoting, forcing, and snapshots of memory | The brief asks that one machine's crash lose nothing, which needs none of these. The first two are for the loss of a majority, and refuse while a newer copy answers. A cut-off site can't be told to stop. A snapshot of memory is a machine that lies about its past. |
 | 10 | A retry's reply | Kept, and stated again. An expired session can't retry, so its hour of asking is beyond the brief. OMI has no request numbers that outlast a connection, so no server can know a repeat on a new one. That doesn't explain why another agent can't wait out an unanswered update, but a new connection is a new session, and so beyond the brief. |
-| 11 | A dead holder's 10 s | Open: under very short terms it is [35 s or more](bugs/dead-lock-outlasts-failovers.md). Time with no leader can't count, since a live holder can't renew then. A cut of 7 s is what a lease of 10 s leaves after the gap between renewals and reconnecting. |
+| 11 | A dead holder's 10 s | Open: under very short terms it is [260 s or more](bugs/dead-lock-outlasts-failovers.md), unless the holder's only agent lives to say that it is silent. Time with no leader can't count, since a live holder can't renew then. A cut of 7 s is what a lease of 10 s leaves after the gap between renewals and reconnecting. |
 | 12 | Refusals that can't be retried | `outcome_unknown` comes from a timeout that the program chose, or the commands' 15 s. With none, it needs an exit, a fork, or a session that was abandoned or long forgotten. `SET $PIECE` and `SET $EXTRACT` reach Larch as the engine's separate get and set, and a `MERGE` from a variable as many sets. None is atomic on a file either, and `TSTART` makes each so. Open: the library might do that itself. Open too: nearly full disks can still end a session. |
 | 13 | Waits that hold up others | A waiter [gets its turn](bugs/k20-ancestor-starves.md) only if later conflicting calls wait, and so does a transaction. The brief's 200 other clients are still served, unless they want the same names or nodes. |
 | 14 | Walks, and large kills | A walk fails sooner than tear, and can be begun again. A loop of `$ORDER` has the brief's own promise, that it skips nothing. For kills, see [K19](bugs/k19-large-transaction-stops-writes.md). |

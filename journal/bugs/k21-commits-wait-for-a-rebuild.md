@@ -2,7 +2,7 @@
 
 **Found by** the developers of 0.8.0, as a known issue.
 
-**How it shows.** One of three voters is being rebuilt, and another stops. Writes wait until either is back, which is
+**How it shows.** One of three voters is being rebuilt, and another stops. Writes wait until that one is back or the copy ends, which takes
 hours at 2 TB. Nothing is lost.
 
 **Cause.** The rebuilt server takes no log until it has a store.
@@ -42,8 +42,9 @@ everything between them, as with an arbiter. But L and R can't tell whether D is
 
 ## What that shows, and what it doesn't
 
-Case 1 is impossible within [the assumptions](../../docs/promises.md#assumptions). The losses of cases 2 and 3 need a
-second lost disk while R still counts as one, which the assumptions leave out. So a protocol may exist that is safe within
+In case 1 no commit is safe within [the assumptions](../../docs/promises.md#assumptions). But it waits for D and not for the copy, so
+it is no part of this bug. The losses of cases 2 and 3 need one or two
+more lost disks while R still counts as one, which the assumptions leave out. So a protocol may exist that is safe within
 them, and this is no proof that none does. But it would count a server that has not caught up, and acknowledge writes that the
 next single fault destroys. It would gain most when D stays away for hours, which is just when D is likeliest to be dead.
 
