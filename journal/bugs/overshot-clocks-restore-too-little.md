@@ -12,4 +12,4 @@
 
 **Cost.** After such a setback, all times since the last longer outage need `--at-entry`, however long ago that was.
 
-**Limits.** Only the last such leap counts, so a later outage can stand in for the true one.
+**Limits.** Only the last such leap counts, so [a later outage can stand in for the true one](later-outage-hides-jump.md).
