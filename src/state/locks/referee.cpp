@@ -38,18 +38,22 @@ Patience::Sight sight_of(const Wait& wait, ClusterTime now) {
 // Whether it has had nothing in the wait's way at some time after that one. It may have locked again at once.
 bool has_let_go(Holder* holder, const Wait& wait, ClusterTime after) {
   if (holder == nullptr) return true;
-  size_t in_the_way = 0;
-  size_t fewest_before = SIZE_MAX;
+  const Stake* first = nullptr;  // In the way.
   for (const Spot& spot : wait.wanted) {
     Place{spot.node}.any_against(wait.mode, [&](LockNode& at, Kind kind) {
-      if (const Stake* stake = holder->stake(at, kind)) {
-        in_the_way += kind == here(mode_of(kind)) ? 1 : stake->count;
-        if (stake->since > after) fewest_before = std::min<size_t>(fewest_before, stake->held_before);
-      }
+      const Stake* stake = holder->stake(at, kind);
+      if (stake != nullptr && (first == nullptr || stake->since < first->since)) first = stake;
       return false;
     });
   }
-  return in_the_way == 0 || fewest_before <= holder->load.names - std::min(in_the_way, holder->load.names);
+  if (first == nullptr) return true;
+  // Older locks are out of the way, so it had no other then if it still has as many.
+  size_t older = 0;
+  for (const Stake& hold : holder->holds) {
+    if (hold.since >= first->since) break;
+    ++older;
+  }
+  return first->since > after && older >= first->held_before;
 }
 
 void note_relenting(const Wait& wait, ClusterTime now) {

@@ -348,6 +348,9 @@ TEST_F(HandOverHand, AListStopsNobodyForLongBesideAWalkThatNeverEnds) {
     referee(130ms);
     ASSERT_TRUE(granted_now(a, exclusive(patient(1 - step % 2, 1))));
     driver.call(a, undo(exclusive(patient(step % 2, 1))));
+    // That changes how many locks it has, and is no letting go.
+    const Lock log = exclusive(Key::of("LOG"));
+    driver.call(a, step % 2 == 0 ? Command(log) : Command(undo(log)));
     stop = granted_now(c, exclusive(patient(2, 7))) ? 0ms : stop + 130ms;
     driver.call(c, UnlockAll{});
     longest = std::max(longest, stop);
