@@ -1,5 +1,6 @@
 #include "lock_bed.h"
 #include "state/locks/referee.h"
+#include "support/known_issue.h"
 
 namespace larch::state {
 namespace {
@@ -37,6 +38,13 @@ class LockFairness : public testing::TestWithParam<uint64_t> {
   }
   void ward(int64_t charts, ClusterTime shortest, ClusterTime longest) {
     for (int64_t chart = 0; chart < charts; ++chart) repeats(exclusive(all.child(chart)), shortest, longest);
+  }
+  void holders_with_jobs() {
+    for (int64_t parent = 0; parent < 20; ++parent) {
+      User& job = once(exclusive(Key::of("PAT", 1, "job", parent)), 60ms);
+      job.is_active = false;
+      repeats(exclusive(Key::of("PAT", 1, parent)), 100ms, 300ms).job = &job;
+    }
   }
   Lock first_charts(int64_t count) const {
     Lock list;
@@ -198,11 +206,7 @@ TEST_P(LockFairness, OneLunchDoesNotMakeItStopEverybodyForTheNext) {
 }
 
 TEST_P(LockFairness, WaitsDoNotLearnFromLocksThatEachOthersTriesDrewOut) {
-  for (int64_t parent = 0; parent < 20; ++parent) {
-    User& job = once(exclusive(Key::of("PAT", 1, "job", parent)), 60ms);
-    job.is_active = false;
-    repeats(exclusive(Key::of("PAT", 1, parent)), 100ms, 300ms).job = &job;
-  }
+  holders_with_jobs();
   run(5s);
   once(shared(all));
   run(3s);
@@ -210,6 +214,14 @@ TEST_P(LockFairness, WaitsDoNotLearnFromLocksThatEachOthersTriesDrewOut) {
   run(5min);
   EXPECT_GT(longest_wait_of_regulars(), 0);
   EXPECT_LT(longest_wait_of_regulars(), 2);
+}
+
+TEST_P(LockFairness, AnAncestorGetsItsTurnAboveHoldersThatAwaitTheirJobsLocks) {
+  holders_with_jobs();
+  run(5s);
+  const User& report = once(shared(all));
+  run(5min);
+  expect_broken(report.turns > 0);
 }
 
 }  // namespace
