@@ -209,6 +209,22 @@ TEST_F(Transactions, AWriteThatIsRefusedChangesNothing) {
   EXPECT_EQ(read(Order{Key::of("A", ""), true}).key, Key::of("A", held - 1));
 }
 
+TEST_F(Transactions, GiveTheSumsOfTheirAddsTheKeysThatALargeReplyLeavesOut) {
+  const Key first = Key::of("A", 1);
+  const Key second = Key::of("A", 2);
+  write(Set{Key::of("A"), "1"});
+  write(SetPiece{first, "p", "^", 2, 2});
+  for (const Key& key : {second, Key::of("A"), first, second}) ASSERT_TRUE(transaction_.add({key}).ok());
+  Nodes bare;
+  Nodes named;
+  for (const auto& [key, sum] : {std::pair(first, "1"), std::pair(second, "8"), std::pair(second, "9")}) {
+    bare.add({{}, true, sum});
+    named.add({key.bytes, true, sum});
+  }
+  EXPECT_EQ(transaction_.with_keys(bare), named);
+  EXPECT_EQ(transaction_.with_keys(named), named);
+}
+
 TEST_F(Transactions, HoldOnlyTheLastWriteOfANode) {
   for (int i = 0; i < 1000; ++i) {
     write(Kill{Key::of("A", 1)});
