@@ -6,10 +6,10 @@
 
 **Cause.** From its second try it checked its reads before each such lock. 0.8.0 takes any check for the try's end, and so ended its claim. [M had the same fault](old-peer-starves-m-transaction.md).
 
-**Fix.** It doesn't check before a lock that its claim has kept free, since no wait is to come. Any other lock is among the ways to lose that the manual lists.
+**Fix.** It checks only once an earlier try has waited out a timeout, and then not before a lock that its claim has kept free. At first we had only the second rule, and the fix's tester starved a transaction that locked a new name in each try.
 
 **Tests.** `test_so_does_a_lock_with_a_timeout`, with 0.8.0's servers and with its agent.
 
-**Cost.** None. Such a try saves a round trip.
+**Cost.** A try that is the first to wait out a timeout may lose for it. Other tries save a round trip.
 
 **Guessed wrongly.** The tester suspected `hold`. We didn't run that load again, so it may have had a second cause.

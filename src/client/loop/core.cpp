@@ -58,6 +58,7 @@ void Core::on_open(Instant now, wire::ConnectionId connection, wire::Role /*peer
   connected_ = true;
   close_reason_.clear();
   set_rights("");
+  known_rights_.doubt_present();
   if (options_.agents.size() == 1) send(wire::OnlyAgent{});
   copies_.reset(host_.lease_table(connection));
   if (copies_.largest_wanted() > 0)

@@ -11,15 +11,18 @@ namespace larch::client {
 class KnownRights {
  public:
   void set_present(const RightsPtr& rights);
-  // Marks it as read under the present rights, if those let it read all that it has.
+  // Until the next of those. A limited agent names its rights only after a new connection's first requests.
+  void doubt_present() { is_present_sure_ = false; }
+  // Marks it as read under the present rights, if those show the same of all that it has read.
   void renew(Commit& commit) const;
 
  private:
   static constexpr size_t kMost = 16;
 
-  bool is_still_readable(const ReadSpans::Unpacked& reads, RightsMark earlier) const;
+  bool shows_the_same(const ReadSpans::Unpacked& reads, RightsMark earlier) const;
 
   std::deque<std::pair<RightsMark, RightsPtr>> known_{{kNoLimit, nullptr}};  // The present ones are last.
+  bool is_present_sure_ = false;
 };
 
 }  // namespace larch::client

@@ -139,7 +139,6 @@ class Block : public std::enable_shared_from_this<Block> {
   Instant began_ = now_();
   bool is_running_ = true;
   bool has_claim_ = false;
-  size_t lost_tries_ = 0;
   std::optional<size_t> checked_reads_;  // So many held just before the last wait for a lock.
   bool has_timed_out_ = false;           // In that wait.
   bool has_met_holder_ = false;          // A commit has found a name taken that it was to hold.

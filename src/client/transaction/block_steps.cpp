@@ -290,7 +290,6 @@ void Block::retry(const std::shared_ptr<Ending>& ending) {
   failure_.reset();
   has_timed_out_ = false;
   waits_.next_try();
-  ++lost_tries_;
   if (may_have_applied_) {
     ending->result =
         Result::failure(Status::invalid, "the atomic block may have applied, so it can't be retried");

@@ -16,6 +16,7 @@ class LockWaits {
   void shorten(Lock& lock);
   void on_answer(const Lock& shortened, Status status);
   void next_try();
+  bool has_any_try_waited() const { return tries_that_waited_ > 0; }  // In vain, and before this one.
   // Whether this try has waited in vain, as too many did before. That takes a lock that differs each time.
   bool is_hopeless() const;
 

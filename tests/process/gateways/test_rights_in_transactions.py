@@ -46,6 +46,16 @@ def test_after_any_other_change_of_rights_it_fails_only_for_a_rival(cluster, rig
     """)
 
 
+def test_wider_rights_fail_a_transaction_whose_query_ended_at_their_edge(cluster):
+    limit(cluster, "--write", "^PAT(7)")
+    python(cluster, """
+        with pytest.raises(larch.Conflict), db.atomic():
+            assert db.query(("PAT", 7, "ward")) is None
+            db.set(("PAT", 7, "name"), "Eve")
+            subprocess.run([LARCH, "rights", "agent-ward", "--write", "^PAT", "--dir", "."], check=True)
+    """)
+
+
 def test_a_query_that_ended_at_the_edge_can_be_tested_by_value(cluster):
     limit(cluster, "--write", "^PAT(7)", "--write", "^FORM")
     python(cluster, """

@@ -41,9 +41,11 @@ import threading, larch
 db, rival = larch.connect(timeout=None), larch.connect(timeout=None)
 
 def work(_):
-    db.set(("COPY",), db.get(("N",)) or "")
-    assert db.lock(("FREE",), timeout=60)
-    db.unlock(("FREE",))
+    number = db.get(("N",)) or b"0"
+    db.set(("COPY",), number)
+    for name in ("FREE",), ("FREE", number):  # The second is new to each try.
+        assert db.lock(name, timeout=60)
+        db.unlock(name)
     write = threading.Thread(target=rival.increment, args=[("N",)], daemon=True)
     write.start()
     write.join(0.3)  # It gets in unless the try has its turn.

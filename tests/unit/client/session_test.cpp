@@ -13,6 +13,22 @@ using SessionRetries = ClientTest;
 using SessionLease = ClientTest;
 using GivingUp = ClientTest;
 
+TEST_F(ClientTest, ANewConnectionLeavesTheMarkOfACommitUntilTheAgentNamesItsRights) {
+  const auto mark = [](const char* rights) { return mark_of(Rights::of(rights)); };
+  const auto mark_sent = [&] { return std::get<Commit>(sent<wire::Request>().at(0).command).rights.value; };
+  start();
+  receive(wire::Limited{"write ^A"});
+  session_->execute(Commit{.updates = {Set{key_}}, .rights = {mark("write ^A")}}, record());
+  EXPECT_EQ(mark_sent(), mark("write ^A"));
+  core_->on_close(now_, agent_, "gone");
+  run(300ms);
+  connect("a");
+  EXPECT_EQ(mark_sent(), mark("write ^A"));
+  receive(wire::Limited{"write ^A,^B"});
+  receive(wire::Resend{});
+  EXPECT_EQ(mark_sent(), mark("write ^A,^B"));
+}
+
 TEST_F(SessionOrder, ReadsAndWritesAreNeverInFlightTogether) {
   start();
   set();
