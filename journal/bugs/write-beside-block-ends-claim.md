@@ -6,7 +6,7 @@
 
 **Cause.** The leader took any write of a session for the end of its try, and so ended its claim.
 
-**Fix.** From the fourth try, a write that is no commit leaves the claim, unless it writes what the try has claimed to read. Earlier claims end as before, since they may lose.
+**Fix.** From the fourth try, a write that is no commit leaves the claim. At first one within the claim still ended it, but the fix's tester showed that a claim has whole subtrees that the try only saw to exist. Earlier claims end as before, since they may lose.
 
 **Tests.** `Claims.AFourthTryKeepsItsTurnThoughItsSessionWritesOtherNodes`.
 

@@ -256,9 +256,7 @@ void Claims::on_logged(const wire::Request& request, const std::vector<Span>& wr
   Entry& entry = entries_.at(claims_.at(session));
   if (entry.commit) return;
   const auto* commit = std::get_if<Commit>(&request.command);
-  // A program may write other nodes beside its transaction.
-  const auto was_read = [&](const Span& span) { return overlaps_any(entry.reads, span); };
-  if (commit == nullptr && entry.must_not_lose && std::ranges::none_of(writes, was_read)) return;
+  if (commit == nullptr && entry.must_not_lose) return;  // A program may write beside its transaction.
   if (commit == nullptr || writes.empty()) return end(session);
   if (commit->parts == 0 && !entry.must_not_lose && merges_in(writes).empty()) return end(session);
   entry.commit = request.number;

@@ -68,10 +68,13 @@ TEST_P(Claims, ACheckEndsTheTurnUnlessItAsksToKeepIt) {
 
 TEST_P(Claims, AFourthTryKeepsItsTurnThoughItsSessionWritesOtherNodes) {
   Program& program = loser(3);
+  await(start_claim(program));
+  read(program, Data{a.parent()});  // So the next claim has that whole subtree.
   ASSERT_TRUE(await(start_claim(program)).ok());
   read(program, Get{a});
   const Pending increment = start(*clerk, Update(Increment{a}));
-  ASSERT_TRUE(call(program.caller, set(b, "beside it")).ok());
+  for (const Key& key : {b, a.parent().child("log")})
+    ASSERT_TRUE(call(program.caller, set(key, "beside it")).ok());
   run(100ms);
   EXPECT_TRUE(await(start_adding(program)).ok());
   EXPECT_TRUE(await(increment, 100ms).ok());
