@@ -344,9 +344,12 @@ bool Faults::changes_votes() const {
 bool Faults::may_spoil_disk_of(const ServerProcess& server) {
   const Setup& setup = world_.setup();
   const auto founders = std::span(setup.places).first(std::min(setup.servers, setup.places.size()));
-  const size_t votes =
-      setup.servers - std::ranges::count(founders, consensus::Role::replica, &consensus::Place::role);
-  const auto tolerated = static_cast<int64_t>(changes_votes() ? 1 : votes / 2);
+  const auto replicas = std::ranges::count(founders, consensus::Role::replica, &consensus::Place::role);
+  const int64_t votes = static_cast<int64_t>(setup.servers) - replicas;
+  // Beside a full arbiter, a leader makes silent voters replicas by itself.
+  const bool has_lost_votes = std::ranges::count(world_.log().membership().members, consensus::Role::replica,
+                                                 &consensus::Member::role) > replicas;
+  const int64_t tolerated = changes_votes() || has_lost_votes ? 1 : votes / 2;
   // An arbiter that has lost its disk has only the end of the log again, which a store must reach.
   if (std::ranges::count(founders, consensus::Role::arbiter, &consensus::Place::role) > 0 &&
       !has_heir(server))
