@@ -12,7 +12,7 @@
 - Increments, set pieces and set extracts are worked out into hidden sets as their parts arrive, and again wherever somebody writes their nodes before the commit. They still never conflict.
 - The leader weighs each part by its updates, and lets only a few into the log at once.
 
-**Tests.** In `CommitInParts`, `NoEntryDoesMuchOfTheWorkWhateverTheUpdatesAndThoughThreeComeAtOnce` counts the keys that each entry touches. It replaces the expected failure, which gave a write 250 ms beside 262,000 kills, since no test may measure speed. It holds six kinds of update, three at once, to 8,000 keys an entry, where the old code touched 20,000 to 40,000. But it doesn't see work in memory, or how many parts the leader lets into the log. Only timed scripts saw those, and no test holds them. `SeveralAtOnceAmongOtherWrites...` compares random ones with plain groups, and a restarting replica with a steady one. The stories `LargeCommit` catch the planted bugs `write_under_purge` and `keep_outdated_sums`.
+**Tests.** In `CommitInParts`, `NoEntryDoesMuchOfTheWorkWhateverTheUpdatesAndThoughThreeComeAtOnce` counts the keys that each entry touches. It replaces the expected failure, which gave a write 250 ms beside 262,000 kills, since no test may measure speed. It holds six kinds of update, three at once, to 8,000 keys an entry, where the old code touched 20,000 to 40,000. But it doesn't see work in memory, which only timed scripts saw. The story `OnlyAFewPartsAtOnceStandInTheLog` allows three of 60 parts there, and gets all 60 if they aren't weighed. `SeveralAtOnceAmongOtherWrites...` compares random ones with plain groups, and a restarting replica with a steady one. The stories `LargeCommit` catch the planted bugs `write_under_purge` and `keep_outdated_sums`.
 
 **Cost.** A large transaction of increments takes several times as long, and those on the same nodes take turns. Until the steps end, a read across the killed nodes passes each, which is about a second for the largest. The feed gives only the last sum of a node that was worked out ahead, and `history` calls it a set.
 

@@ -1,3 +1,4 @@
+#include "server/applier.h"
 #include "sim/scenarios/transaction_story.h"
 
 namespace larch::sim {
@@ -72,6 +73,34 @@ TEST_P(LargeCommit, ThreeThatIncrementTheSameNodesAllCount) {
     commits.push_back(start_commit(*program, of_all_nodes<Increment>(), true));
   for (const Pending& each : commits) EXPECT_TRUE(await(each).ok());
   for (int64_t number = 1; number <= kNodes; ++number) EXPECT_EQ(value_of(node(number)), "3");
+}
+
+// They are small in bytes, but everybody's writes wait behind those that are in the log.
+TEST_P(LargeCommit, OnlyAFewPartsAtOnceStandInTheLog) {
+  constexpr uint32_t kParts = 20;
+  constexpr int64_t kUpdates = 1024;
+  const std::array senders{&open(0), &open(1), &open(0)};
+  for (Caller* sender : senders) ASSERT_TRUE(call(*sender, set(node(0), "open")).ok());
+  run(100ms);
+  for (ServerProcess& each : world().servers()) each.stall_store(200ms);
+  std::vector<Pending> parts;
+  for (uint32_t position = 0; position < kParts; ++position) {
+    CommitPart part{position, kMaxAtomicBytes};
+    for (int64_t number = 0; number < kUpdates; ++number)
+      part.updates.emplace_back(Increment{node(position * kUpdates + number)});
+    for (Caller* sender : senders) parts.push_back(start(*sender, part));
+  }
+  run(150ms);
+  int64_t logged = 0;
+  for (const consensus::Entry& entry : leader().folder().log.entries) {
+    logged += std::ranges::count_if(server::contents_of(entry).inputs, [](const state::Input& input) {
+      const wire::Request* request = request_in(input);
+      return request != nullptr && std::holds_alternative<CommitPart>(request->command);
+    });
+  }
+  EXPECT_GT(logged, 0);
+  EXPECT_LE(logged, std::ssize(senders));
+  for (const Pending& part : parts) EXPECT_TRUE(await(part, 30s).ok());
 }
 
 }  // namespace
