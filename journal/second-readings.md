@@ -28,7 +28,7 @@ The third and fourth testers of the fixes to sites read these. The third read th
 | Objection | What became of it |
 |---|---|
 | `ThatNeverFinishedStopsNothingLater` no longer checked that `promote` loses nothing once all are fenced, and left out three cases that failed on the real system. | That check is a story of its own, and the three are fixed, with stories. |
-| The simulated operator resumes at once, and for any emptied site. | It must now be the awaited site. That it acts at once is open. |
+| The simulated operator resumes at once, and for any emptied site. | It must now be the awaited site, and [it waits first](#checks-that-were-put-back). |
 | The stories' `resume` skips the command's refusals. | Open. Unit tests cover two of them. |
 | [The proof for K16](promotion.md#a-move-whose-link-breaks) holds only for a total cut, and left two assumptions out. | It says so, and states them. The fourth tester found it sound. |
 | The fifth proof of [passing silence](promotion.md#passing-silence) was unsound. | [Mended](bugs/k2-site-with-a-moved-server.md), where the operator's file names the site. |
@@ -79,7 +79,7 @@ A third reader wrote none of this, and ran tests only where it says so.
 | 07e9bb40: the courier | Stricter. It compares all the output, so a repeated line would show. |
 | 0b1501d6: the fixture of damaged tables | Yes, as the row for 92f85060 says, and with the same gap. |
 | 983b2b6b, 08b9ede7: long M turns | Not in seconds: others get 15 where the expected failures gave 3. The turn grew from 7 s to 30, so the bug is still caught, but they don't hold the manual's 1.5 s. The cases with runs were dropped, and 5ab6961d put them back with a fix. |
-| The simulated operator resumes at once | **No.** It acts only if most of the awaited site's disks are bad. But it never waits to see whether the voters recover alone, skips `plan_resuming`, and gives no term, so it calls nothing off. Open. |
+| The simulated operator resumes at once | **No.** It acts only if most of the awaited site's disks are bad. But it never waits to see whether the voters recover alone, skips `plan_resuming`, and gives no term, so it calls nothing off. [Mended](#checks-that-were-put-back). |
 | e10808b4: the shipped `give_up_lost_writes` | Stricter: no write may be both kept and listed. It reads the leader's disk, so asking over the network isn't simulated. |
 | e10808b4: the rig's removed arbiter | Stricter: the list must come before `member add`, and not again. No test now looks for the advice "Add it again as it is". |
 | `TwoOfFiveAreTooFew` | Yes. The word is true, and leaves the count of heirs to refuse alone, as `promote_too_few` needs. |
@@ -105,15 +105,31 @@ The testers of each fix read its changed tests, and did not run them. Any that t
 
 | Objection | What became of it |
 |---|---|
-| K19's timed expected failure became a count of keys in each entry. | Open: no test bounds the work in memory. |
-| The simulator blanked the sums of a commit in parts. | They must now be among the model's. A missing one passes. |
+| K19's timed expected failure became a count of keys in each entry. | A story now bounds the parts in the log. Open: no test bounds the work in memory. |
+| The simulator blanked the sums of a commit in parts. | They must now be [just the model's](#checks-that-were-put-back). |
 | The test that the feed is synced before a flush was deleted. | It is back, as `ACompanionIsSyncedBeforeAFlushIsDurable`. |
 | `BusyNames.AndOnlyOnceAndBriefly...` takes its endless lock later. | Its limits are the same. With the old timing nobody is stopped at all. |
 | After K27's fix, no test sees that a late grant of a list or a shared lock is given back. | Open. A single name's is tested. |
 | [Calling off](bugs/resume-races-the-heirs.md) is now sound, if no `promote` runs meanwhile. | The proof says so. |
 | K2: the standby can't tell the runs apart, but asking for no separate word is a choice. | Open. |
-| `trust_stale_ruling` [moved to a unit test](bugs/voters-await-a-half-bad-standby.md), so nothing shows that the simulator sees a false deadlock. | Open: it needs a story. |
+| `trust_stale_ruling` [moved to a unit test](bugs/voters-await-a-half-bad-standby.md), so nothing shows that the simulator sees a false deadlock. | It has a story now. |
 | The stories don't bound how many survivors a list marks `CHECK`. | Open. |
 | K21's argument needs two lost disks, so it shows no necessity. | Open. |
 
 The proof for K14 was found sound, given that a rescue must work. Nobody has read the two arguments for K13. The wait for level logs in `CallingOff`'s set-up was found as strict. It was added after seed 5 stopped its servers with an entry in flight, so that `promote` rightly refused.
+
+## Checks that were put back
+
+The fixer of the simulator made these changes, but for the last.
+
+| Check | Now |
+|---|---|
+| The simulated operator | It waits 5 s, and uses the shipped `plan_resuming` and `resume`, with a term. But it comes in one more case: [a site of voters with most of its disks lost](bugs/voters-await-a-half-bad-standby.md). |
+| `trust_stale_ruling` | The simulator's checker must catch it again, in a story. |
+| The history took any answer to a `Claim` that asks what is unwritten | One try in eight now asks. A yes is wrong if a write of that term had changed the span, and committed before the question. A leader that always said yes failed 2 seeds of 100. The first form went by the spans that a write names, and wrongly blamed a merge that copied nothing. |
+| `ConflictWatch` | Narrower: a write is no rival once it *or any later write* has been answered, so a caller that never hears excuses nothing for long. **Still weaker** than the first watch, as [its bug](bugs/walk-conflicts-with-write-that-it-saw.md) is open, now with an expected failure. |
+| K19 | A story bounds the parts that the leader lets into the log. **Open:** work in memory, which no count shows. |
+| The OMI twins' extra requests | **Not put back.** With no more requests, the agent has only two looks at each twin, and a busy machine can spoil both. The test would then fail by chance. |
+| The sums of a commit in parts, by the fixer of transactions | Stricter, by the reading of the simulator's fixer: they must be all there, and in order. None at all are still excused throughout a run that had any part before format 7, and the reply decides whether they have keys. |
+
+Two changes to the simulator excuse more than before, and need a second reader: for [a block's extra read](bugs/follow-up-read-taken-for-earlier.md), and for [lost disks beside a relieved arbiter](bugs/two-lost-disks-of-four-voters.md).

@@ -12,4 +12,4 @@
 
 **Cost.** None. The product is unchanged.
 
-**A changed test.** That search had not caught its bug in 2,063 seeds, and failed at this one. `trust_stale_ruling` must now be caught by its unit test. So nothing shows any more that the simulator's checker sees a false deadlock.
+**A changed test.** That search had not caught its bug in 2,063 seeds, and failed at this one. So `trust_stale_ruling` is now caught by a story, `Deadlock.OneThatHasEndedMeanwhileFailsNobody`, as "a deadlock that is none". That steps a timeout through the time in which a ruling travels, and caught it in 30 seeds of 30.

@@ -493,7 +493,7 @@ void History::take_effect(Diary& diary, const wire::Reply& reply, const Command&
   if (commit != nullptr && !commit->reads.empty()) timeline_.tally("transactions tested by their proofs");
   write.effect = commit != nullptr ? apply_transaction(diary, write, *tree) : apply(*tree, command);
   write.version = versions_.size();
-  conflicts_.on_write(reply.session, number, write);
+  conflicts_.on_write(reply.session, number, write, latest(), *tree);
   versions_.push_back({std::move(tree), std::max(write.began, versions_.back().began)});
   if (timeline_.tracing()) timeline_.trace("version {} is {}", write.version, describe(command));
 }
@@ -529,8 +529,11 @@ bool History::answers(Version version, const Read& read, const Result& result) c
 
 void History::end_read(Diary& diary, const Start& start, const Read& read, const Result& result) {
   if (!result.ok()) return;
-  // That asks about the leader's memory, and not about the tree. Only a scenario does, and judges it.
-  if (const auto* claim = std::get_if<Claim>(&read); claim != nullptr && !claim->unwritten.empty()) return;
+  // That asks about the leader's memory, so it may always say that it isn't sure.
+  if (const auto* claim = std::get_if<Claim>(&read); claim != nullptr && !claim->unwritten.empty()) {
+    if (result.flag) conflicts_.on_unwritten(diary, start.time, *claim);
+    return;
+  }
   timeline_.tally("reads checked");
   if (start.time > diary.expired) timeline_.fail("session #{} read after it had expired", diary.number);
   if (const auto* page = std::get_if<Page>(&read); page != nullptr && page->view) {
@@ -556,7 +559,8 @@ void History::end_reads(Diary& diary, const Start& start, const std::vector<Obse
     for (; version < versions_.size() && versions_[version].began <= ended; ++version) {
       const auto is_true = [&](const Observation& each) { return answers(version, each.read, each.answer); };
       if (!std::ranges::all_of(observed, is_true)) continue;
-      observe(diary, version);
+      floor_ = std::max(floor_, version);
+      if (!start.jumps_queue) observe(diary, version);
       return true;
     }
     if (version == versions_.size() && has_unapplied_small_write(ended)) return false;

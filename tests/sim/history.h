@@ -29,6 +29,8 @@ class History {
   struct Start {
     Moment moment = 0;
     Time time{};
+    // It is answered before calls that were sent before it, so they need not see what it saw.
+    bool jumps_queue = false;
   };
 
   History(Timeline& timeline, const state::Options& options, bool checks_tables);

@@ -106,8 +106,9 @@ STORIES = {
     "clock_ignores_overlap": ("TimeRisesThoughTurnsOverlap", "time ran backwards"),
     "lock_past_claim": ("AClaimDelaysALockCallWithNoTimeoutButNeverFailsIt", "a lock call passed a claim"),
     "use_ended_lease": ("AnAgentThatIsRecalledOftenEndsItsLease", "stale or wrong read"),
+    "trust_stale_ruling": ("OneThatHasEndedMeanwhileFailsNobody", "a deadlock that is none"),
 }
-# Or the test of the state machine that does.
+# A test of the state machine catches these too.
 UNIT_TESTS = {"trust_stale_ruling": "Locking.ADeadlockThatHasEndedWhenItsRulingIsLoggedFailsNobody"}
 
 
@@ -147,6 +148,7 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
                  "transactions committed in parts", "transactions in conflict", "tries on uncommitted values",
                  "transactions tested by their proofs", "transactions told before their commit",
                  "read-only transactions that took no trip", "conflicts with a rival that applied",
+                 "spans that the leader called unwritten",
                  "blocks committed", "blocks tried again", "lock counts checked for blocks",
                  "runs committed", "runs tried again", "runs that ended before a call",
                  "runs that fell back to awaited calls", "guesses from agents", "commits that kept locks",

@@ -28,7 +28,12 @@ void Actor::transact() {
 
 // NOLINTBEGIN(misc-no-recursion): a few steps deep, and only while a cache answers.
 void Actor::continue_try(const std::shared_ptr<Plan>& plan, size_t step) {
-  if (step == plan->reads.size()) return commit_try(plan);
+  if (step == plan->reads.size()) {
+    if (!random_.one_in(8)) return commit_try(plan);
+    return plan->transactor.ask_if_unwritten(counted([this, plan](const Result& answer) {
+      if (answer.ok()) commit_try(plan);
+    }));
+  }
   const Read read = random_.one_in(20) ? draw_read() : plan->reads[step];
   plan->transactor.read(read, counted([this, plan, step](const Result& answer) {
                           if (!answer.ok()) return;

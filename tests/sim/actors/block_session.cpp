@@ -12,7 +12,7 @@ void BlockSession::follow_up(Call step, Place place, Callback done) {
   if (const auto* command = std::get_if<Command>(&step)) {
     done = checking(*command, done);
   } else if (const Read& read = std::get<Read>(step); !std::holds_alternative<Claim>(read)) {
-    done = caller_.checking(read, done);
+    done = caller_.checking(read, done, place);
   }
   real_.follow_up(std::move(step), place, std::move(done));
 }

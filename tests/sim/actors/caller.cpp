@@ -53,9 +53,11 @@ void Caller::check_status(const Result& result) {
   }
 }
 
-Callback Caller::checking(const Read& read, const Callback& done) {
+Callback Caller::checking(const Read& read, const Callback& done, Place place) {
   if (timeline_.tracing()) timeline_.trace("session #{} asks {}", diary_.number, describe(read));
-  return [this, start = history_.begin_read(), writes = diary_.writes.size(), read, done](Result result) {
+  History::Start start = history_.begin_read();
+  start.jumps_queue = place == Place::kept;
+  return [this, start, writes = diary_.writes.size(), read, done](Result result) {
     check_status(result);
     if (result.ok()) acknowledge(writes);
     if (!result.provenance.is_guess) history_.end_read(diary_, start, read, result);

@@ -25,7 +25,7 @@ class Caller {
   void end_local_transaction(const History::Start& start, const std::vector<Observation>& observed);
   void barrier(const Callback& done);
   // For a call that is about to be made on the session itself. Each returns its callback.
-  Callback checking(const Read& read, const Callback& done);
+  Callback checking(const Read& read, const Callback& done, Place place = Place::last);
   Callback checking(const Command& command, const Callback& done, Attempt attempt = {});
   void begin_unlock(const Command& command) { History::begin_unlock(diary_, command); }  // Before that.
   AsyncSession& session() { return *session_; }

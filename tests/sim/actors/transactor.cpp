@@ -1,5 +1,7 @@
 #include "sim/actors/transactor.h"
 
+#include "tree/transaction/reach.h"
+
 namespace larch::sim {
 
 void Transactor::read(const Read& read, const Callback& done) {
@@ -13,6 +15,14 @@ void Transactor::read(const Read& read, const Callback& done) {
   };
   const Result* brought = reads_.brought(read);
   brought != nullptr ? noted(*brought) : caller_.read(read, noted);
+}
+
+void Transactor::ask_if_unwritten(const Callback& done) {
+  if (observed_.empty()) return done({});
+  const auto& [read, answer] = observed_.front();
+  const Span keys = seen_by(read, answer).keys;
+  if (keys.empty()) return done({});
+  caller_.read(Claim{.since = answer.provenance.as_of, .unwritten = {keys}}, done);
 }
 
 void Transactor::commit(Commit commit, const Callback& done, bool in_parts) {

@@ -12,6 +12,8 @@ class Transactor {
   explicit Transactor(Caller& caller) : caller_(caller) {}
 
   void read(const Read& read, const Callback& done);
+  // Whether anybody has written what the try read first, as the M library asks.
+  void ask_if_unwritten(const Callback& done);
   // With `in_parts`, each update travels as a part of its own.
   void commit(Commit commit, const Callback& done, bool in_parts = false);
   // Begins the next try with its claim.

@@ -18,6 +18,11 @@ bool overtakes(const std::vector<Span>& writes, LogPoint place, const ReadSpans&
   return false;
 }
 
+bool differ_in(const Span& span, const Model& one, const Model& other) {
+  return !std::equal(one.lower_bound(span.begin), one.lower_bound(span.end), other.lower_bound(span.begin),
+                     other.lower_bound(span.end));
+}
+
 }  // namespace
 
 // The notes that have no number come last in an entry.
@@ -40,7 +45,8 @@ void ConflictWatch::on_entry(Term term, const state::Entry& entry) {
   }
 }
 
-void ConflictWatch::on_write(SessionId session, RequestNumber number, const Diary::Write& write) {
+void ConflictWatch::on_write(SessionId session, RequestNumber number, const Diary::Write& write,
+                             const Model& before, const Model& after) {
   if (!write.effect->ok()) return;
   const Command command = std::holds_alternative<Commit>(write.command)
                               ? Atomic{.updates = write.attempt.updates}
@@ -49,7 +55,8 @@ void ConflictWatch::on_write(SessionId session, RequestNumber number, const Diar
   for (const Update& update : updates_of(command)) {
     if (removes(update)) removed.push_back(span_of(update));
   }
-  rivals_.push_back({places_.at({session, number}), &write, spans_written(command), united(removed)});
+  rivals_.push_back({places_.at({session, number}), timeline_.now(), &write, spans_written(command),
+                     united(removed), &before, &after});
 }
 
 ConflictWatch::ReadName ConflictWatch::name_of(const Diary& diary, const Observation& seen) {
@@ -59,6 +66,18 @@ ConflictWatch::ReadName ConflictWatch::name_of(const Diary& diary, const Observa
 void ConflictWatch::on_read(const Diary& diary, Moment began, const Observation& seen) {
   Moment& first = reads_.try_emplace(name_of(diary, seen), began).first->second;
   first = std::min(first, began);
+}
+
+// It speaks only for its own term, since it may have been deposed.
+void ConflictWatch::on_unwritten(const Diary& diary, Time asked, const Claim& question) {
+  timeline_.tally("spans that the leader called unwritten");
+  for (auto rival = rivals_.rbegin(); rival != rivals_.rend() && question.since < rival->place; ++rival) {
+    const auto is_written = [&](const Span& span) { return differ_in(span, *rival->before, *rival->after); };
+    if (rival->place.term == question.since.term && rival->committed < asked &&
+        std::ranges::any_of(question.unwritten, is_written))
+      timeline_.fail("session #{} was told that nobody had written, after {}", diary.number,
+                     describe(rival->write->command));
+  }
 }
 
 // An answer that came with a claim has no known start.
@@ -75,7 +94,7 @@ bool ConflictWatch::has_rival(const ReadSpans& spans, Moment began) const {
   const ReadSpans::Unpacked reads = spans.unpack();
   for (auto rival = rivals_.rbegin(); rival != rivals_.rend(); ++rival) {
     if (const auto ended = answered_.find(rival->write); ended != answered_.end() && ended->second < began)
-      continue;
+      break;
     if (overtakes(rival->written, rival->place, spans, reads.keys) ||
         overtakes(rival->removed, rival->place, spans, reads.occupied))
       return true;

@@ -12,27 +12,35 @@
 namespace larch::sim {
 
 // Demands a cause for each conflict that a program can see. That is a write which applied, where the
-// transaction had read, and whose caller had no answer yet when the transaction's first read began.
+// transaction had read, if neither it nor a later write had been answered when the transaction's first read
+// began.
 class ConflictWatch {
  public:
   explicit ConflictWatch(Timeline& timeline) : timeline_(timeline) {}
 
   // From the log, in order: an entry, and then what its requests did.
   void on_entry(Term term, const state::Entry& entry);
-  void on_write(SessionId session, RequestNumber number, const Diary::Write& write);
+  // The trees must outlast this watch's use.
+  void on_write(SessionId session, RequestNumber number, const Diary::Write& write, const Model& before,
+                const Model& after);
   void on_conflict(const Diary& diary, const Diary::Write& write, const wire::Reply& reply,
                    const Model& tree);
 
   // From callers.
   void on_answer(const Diary::Write& write, Moment ended) { answered_.emplace(&write, ended); }
   void on_read(const Diary& diary, Moment began, const Observation& seen);
+  // The leader has said that nobody has written the question's spans.
+  void on_unwritten(const Diary& diary, Time asked, const Claim& question);
 
  private:
   struct Rival {
     LogPoint place;
+    Time committed{};
     const Diary::Write* write = nullptr;
     std::vector<Span> written;
     std::vector<Span> removed;
+    const Model* before = nullptr;
+    const Model* after = nullptr;
   };
   using ReadName = std::tuple<uint32_t, std::string, LogPoint>;
 
