@@ -10,7 +10,7 @@
 
 **A wrong turn.** At first every new leader held back like that. One ordinary failover could then keep a dead holder's lock for seconds longer.
 
-**What stands.** The sum was not stored until [that kept locks too long](loosened-checks.md). An agent that needs over 2 s to attach and ping is not covered.
+**What stands.** The sum was not stored until [that kept locks too long](loosened-checks.md). Open: an agent that needs over 2 s to attach and ping is not covered. After a long run only 250 ms of its leases are left then, so its holders expire just as the cluster recovers. Behind a round trip of 500 ms one story met that in 3 seeds of 30, with no cut. `ShortTerms.KnownIssueItOutlastsTheirEnd...` forces it with one of 2 s.
 
 **Tests.** `Leases.TermsTooShortForADistantAgentToRenewInExpireNobody`, and `OneChangeOfLeaderJustBeforeALeaseEndsDoesNotPutThatOff` for the wrong turn.
 

@@ -1,4 +1,5 @@
 #include "sim/scenarios/scenario.h"
+#include "support/known_issue.h"
 
 namespace larch::sim {
 namespace {
@@ -86,6 +87,25 @@ TEST_P(ShortTerms, AFarHolderThatCanConnectToNoServerOutlastsTenLeasesOfThem) {
   crash_leaders(850, 120ms, 500ms);
   run(5s);
   EXPECT_EQ(tally("sessions expired"), 0);
+}
+
+// A term of 2 s leaves only the lease's last 250 ms, however little of the rest had a leader within reach.
+TEST_P(ShortTerms, KnownIssueItOutlastsTheirEndThoughItsAgentIsThenTwoSecondsLate) {
+  begin();
+  ASSERT_TRUE(call(open(0), lock_now(chart)).ok());
+  move_away(0);
+  // Now and then a renewal gets through.
+  for (int round = 0; round < 10 && tally("sessions expired") == 0; ++round) {
+    crash_leaders(200, 120ms, 500ms);
+    leader();
+    for (ServerProcess& server : world().servers()) cut_both_ways(server, agent(0));
+    run(2s);
+    ASSERT_EQ(tally("sessions expired"), 0);
+    world().network().mend_all();
+    move_away(0);
+    run(10s);
+  }
+  expect_broken(tally("sessions expired") == 0);
 }
 
 }  // namespace
