@@ -110,13 +110,13 @@ The testers of each fix read its changed tests, and did not run them. Any that t
 | The test that the feed is synced before a flush was deleted. | It is back, as `ACompanionIsSyncedBeforeAFlushIsDurable`. |
 | `BusyNames.AndOnlyOnceAndBriefly...` takes its endless lock later. | Its limits are the same. With the old timing nobody is stopped at all. |
 | After K27's fix, no test sees that a late grant of a list or a shared lock is given back. | Open. A single name's is tested. |
-| [Calling off](bugs/resume-races-the-heirs.md) is now sound, if no `promote` runs meanwhile. | The proof says so. |
+| [Calling off](bugs/resume-races-the-heirs.md) is now sound, if no `promote` runs meanwhile. | [That race](bugs/promote-races-resume.md) has its own fix. |
 | K2: the standby can't tell the runs apart, but asking for no separate word is a choice. | Open. |
 | `trust_stale_ruling` [moved to a unit test](bugs/voters-await-a-half-bad-standby.md), so nothing shows that the simulator sees a false deadlock. | It has a story now. |
-| The stories don't bound how many survivors a list marks `CHECK`. | Open. |
+| The stories don't bound how many survivors a list marks `CHECK`. | Each such mark now fails a story that doesn't name it. |
 | K21's argument needs two lost disks, so it shows no necessity. | Open. |
 
-The proof for K14 was found sound, given that a rescue must work. Nobody has read the two arguments for K13. The wait for level logs in `CallingOff`'s set-up was found as strict. It was added after seed 5 stopped its servers with an entry in flight, so that `promote` rightly refused.
+The proof for K14 was found sound, given that a rescue must work. The wait for level logs in `CallingOff`'s set-up was found as strict. It was added after seed 5 stopped its servers with an entry in flight, so that `promote` rightly refused.
 
 ## Checks that were put back
 
@@ -132,4 +132,27 @@ The fixer of the simulator made these changes, but for the last.
 | The OMI twins' extra requests | **Not put back.** With no more requests, the agent has only two looks at each twin, and a busy machine can spoil both. The test would then fail by chance. |
 | The sums of a commit in parts, by the fixer of transactions | Stricter, by the reading of the simulator's fixer: they must be all there, and in order. None at all are still excused throughout a run that had any part before format 7, and the reply decides whether they have keys. |
 
-Two changes to the simulator excuse more than before, and need a second reader: for [a block's extra read](bugs/follow-up-read-taken-for-earlier.md), and for [lost disks beside a relieved arbiter](bugs/two-lost-disks-of-four-voters.md).
+## A fourth reader
+
+A fourth reader wrote none of this, and ran tests only where it says so. It read every other change to an existing test from 68bc9959 on, and found each as strict, or stricter.
+
+| Change | As strict as before? |
+|---|---|
+| 71afcdfa: [the simulated operator](bugs/voters-await-a-half-bad-standby.md) | It excuses one more case, and rightly. I replayed seed 2064: both servers of the second site say `known_bad`, so the assumption of current voters at two sites fails, and no promise is broken. Its count of lost disks is just the product's `heirs_needed`. Otherwise it is stricter. The manual had only a site that stays away, and now has this too. |
+| 08454511: the bound under short terms | **No.** The limit went from 60 terms to 447 with the product's, which is a weaker promise, though 0.8.0 had none. `VeryShortTerms` now spares the agent, so nothing tests that slowed time moves in terms of under a tick. The far holder's test is stricter. |
+| `AnAgentDoesNotSaySo...` looks before the crashes end | Its own claim is tested, but that **hid a real failure**. With its first timing a live holder expires in 3 seeds of 30, which I ran. [That bug](bugs/short-terms-expire-distant-sessions.md) now has an expected failure. |
+| 7c4d6c73: reads across a purge | Weaker than the expected failure, as its journal says: one such read still passes every kill, and others like it wait. The harm that was reported, to unrelated reads, is tested. |
+| 87090a22: a change of rights | Yes. The case that was dropped demanded the bug. Both ways of losing a right still conflict, and each harmless change is tried with a rival too. `ConflictWatch` still excuses any conflict after a change of rights, so random seeds wouldn't see that bug return. |
+| 6d375de9: sums in parts | Stricter, with the two gaps that are named above. |
+| 03c072e1: the lists of lost writes | Stricter. Each excused write is named, and the list must own up to it. A call under two leaders must now be judged, and not just marked. In format 6 that is an expected failure. |
+| 01fb7049: [lost disks beside a relieved arbiter](bugs/two-lost-disks-of-four-voters.md) | Fewer faults, and rightly: of three or four votes, the assumptions allow one. |
+| [A block's extra read](bugs/follow-up-read-taken-for-earlier.md) | Weaker, and rightly: the manual lets a try see values that never held together, and the commit is still checked. It also frees writes that were under way, which the failure didn't need. |
+| 28be8101: the names of stores and fallbacks | Yes. The patterns match the same files as before. |
+
+| Argument | Verdict |
+|---|---|
+| [K21](bugs/k21-commits-wait-for-a-rebuild.md) | **It shows no necessity.** Case 1 is sound, but waits for a silent voter and not for a copy, so it isn't this bug. Cases 2 and 3 are true histories beyond the assumptions, and so only good reasons for a choice. K21 is open. |
+| [K13, the warning](bugs/k13-warning-left-out-after-unlock.md) | Sound. I found each condition in `heir_after`, `succession_of` and `heir_to`. It had left out that the waiter's writes wait for the expiry. No test looks at the missing warning itself. |
+| [K13, the feed](bugs/k13-feed-gives-net-effect.md) | Sound for "every committed change", and 0.8.0 said so too. But an M program never asked for those transactions, so an audit gets less than from GT.M's journal. No test that it names runs M. |
+| [`promote` beside `site resume`](bugs/promote-races-resume.md) | Sound for servers that both commands reach. If `site resume` reaches no heir, it still rests on the operator's word. |
+| e84fb50a: doubt reaches to "the nearest" jump, not "any" | The old word was false, and never released. But what the new one admits is [a wrong restore](bugs/later-outage-hides-jump.md), where 0.8.0 promises a refusal. I showed it on real processes. |

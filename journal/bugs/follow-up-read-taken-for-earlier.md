@@ -6,7 +6,7 @@
 
 **Cause.** That extra read keeps its step's place, so it is answered before the reads behind it, which were sent earlier. The checker took the order of answers for the order of calls, and demanded that those see the commit too. But a try's reads need only be true together [when it ends](../../docs/transactions.md), which the checker tests at the commit.
 
-**Fix.** Such a read is still checked itself, and still binds every call that begins after it has ended. It no longer binds its session's calls that were already under way. Nobody else has read this change.
+**Fix.** Such a read is still checked itself, and still binds every call that begins after it has ended. It no longer binds its session's calls that were already under way. A second reader [agreed](../second-readings.md#a-fourth-reader).
 
 **Test.** None of its own. The seed failed before the change and passed after it, and no run has shifted.
 

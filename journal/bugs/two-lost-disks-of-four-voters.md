@@ -6,7 +6,7 @@
 
 **Cause.** The arbiter's disk had been full while a voter was silent, so the leader had made that one a replica, [as it must](../../docs/sites.md#a-site-is-lost). Two disks were then half of the votes. The faults promise to spoil only a minority, but counted the founders' votes.
 
-**Fix.** Once a leader has taken a vote in that way, they spoil one disk at a time, as they do wherever an operator changes the votes. Nobody else has read this change.
+**Fix.** Once a leader has taken a vote in that way, they spoil one disk at a time, as they do wherever an operator changes the votes. A second reader [agreed](../second-readings.md#a-fourth-reader).
 
 **Test.** None of its own. `Sites.FiveVotesWithAnArbiterOutlastTheLossOfTwoDisks` holds the case with all five votes.
 

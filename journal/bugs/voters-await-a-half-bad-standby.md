@@ -10,6 +10,6 @@
 
 **Tests.** The expected failure that named the seed is now two stories. `Sites.AndIfASiteOfVotersMayHave` is the seed's case: nobody is elected, and one `site resume` ends that. `RestartedVotersNeedNoOperatorWhileHalfOfTheOtherSiteHasItsDisks` is the first guess, and passes with no operator, for voters and for replicas.
 
-**Cost.** None. The product is unchanged.
+**Cost.** The product is unchanged. But this wait is new since 0.8.0, which asked no site of voters.
 
 **A changed test.** That search had not caught its bug in 2,063 seeds, and failed at this one. So `trust_stale_ruling` is now caught by a story, `Deadlock.OneThatHasEndedMeanwhileFailsNobody`, as "a deadlock that is none". That steps a timeout through the time in which a ruling travels, and caught it in 30 seeds of 30.
