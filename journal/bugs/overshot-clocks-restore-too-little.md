@@ -10,6 +10,4 @@
 
 **Tests.** `Moments.ACorrectionOfSlowClocksMayOvershoot` and `ClocksMayComeUpAheadAfterALongOutage`.
 
-**Cost.** After such a setback, all times since the last longer outage need `--at-entry`, however long ago that was.
-
-**Limits.** Only the last such leap counts, so [a later outage can stand in for the true one](later-outage-hides-jump.md).
+That was too little: [a later outage could stand in for the true one](later-outage-hides-jump.md), which also has the cost.

@@ -144,7 +144,7 @@ WallTime DoubtfulTimes::start_of_doubt(const Setback& setback) const {
   if (size_of(setback) > kLongSilence || is_in_outage(setback)) {
     for (const Leap& leap : leaps_) {
       if (leap.entry < setback.entry && leap.to - leap.from > std::max(size_of(setback), kLongSilence))
-        start = std::min(setback.to, leap.from);
+        start = std::min(start, leap.from);
     }
   }
   for (const bool adds_leaps : {false, true}) {

@@ -5,7 +5,6 @@
 #include "admin/times.h"
 #include "replica/log/log_archive.h"
 #include "server/applier.h"
-#include "support/known_issue.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::replica {
@@ -287,7 +286,7 @@ TEST_F(Moments, ClocksMayComeUpAheadAfterALongOutage) {
 }
 
 // The clocks come up 20 s ahead at 14 s, and are put right at 61 s.
-TEST_F(Moments, KnownIssueALaterOutageDoesNotPassForTheirJump) {
+TEST_F(Moments, ALaterOutageDoesNotPassForTheirJump) {
   write_from(11s, 12s);
   change_leader();
   write_from(34s, 50s);
@@ -295,7 +294,7 @@ TEST_F(Moments, KnownIssueALaterOutageDoesNotPassForTheirJump) {
   write_from(75s, 80s);
   write_from(61s, 82s);
   expect_doubt(55s);
-  expect_broken(at(40s).time == 50s);  // What is dated 50 s was made at 30 s. A refusal ends this issue too.
+  expect_doubt(40s);  // What is dated 50 s was made at 30 s.
 }
 
 TEST_F(Moments, AnOutageIsNotTakenForTheCorrectionOfASmallSetback) {
