@@ -1,13 +1,11 @@
 # One nearly full disk made a new leader refuse a write
 
-**Found by** the story of [the starved leader's heir](starved-leader-picks-unfit-heir.md), in 3 seeds of 40. It was not tried on real processes.
+**Open.** **Found by** the story of [the starved leader's heir](starved-leader-picks-unfit-heir.md), in 3 seeds of 40. It was not tried on real processes.
 
 **How it showed.** One of three voters was nearly full. Just after a handover, an increment failed as `unavailable`, though the other two had room.
 
 **Cause.** The full voter answered the new leader first. The other had not answered yet, and so counted as silent, although a voter that falls silent later gets a second's grace.
 
-**Fix.** That second now also runs from the election, once the term has its first commit. By then a quorum has told of its disks, so a cluster that is full everywhere still refuses at once.
+**Tried, and undone.** That second also ran from the election. The tester of that fix then showed that a new leader counts a dead voter as having room, and takes all that heavy writers can send. One crash of the leader filled a nearly full voter's reserve, which stopped the cluster. A refusal is safe to repeat, so that was worse. Holding the writes back for that second has not been tried.
 
-**Tests.** That story, and `Space.ANewLeaderGivesASlowVoterTimeToSayThatItHasRoom`.
-
-**Cost.** With one voter dead and another nearly full, each election lets the database grow for up to a second.
+**Tests.** `Space.KnownIssueANewLeaderGivesASlowVoterTimeToSayThatItHasRoom` is the expected failure. The story now accepts that refusal until the heir is settled.

@@ -41,12 +41,9 @@ bool RaftImpl::has_room_to_grow() const {
       short_of_space_ || std::ranges::any_of(leading()->followers, [&](const auto& follower) {
         return follower.second.short_of_space && log_.membership().is_voter(follower.first);
       });
-  // Once a quorum has told a new leader of its disks, the rest get the usual time to answer.
-  const Instant asked = commit_ >= leading()->term_start ? leading()->elected : kLongAgo;
   return !any_short ||
          reached(Enough::to_commit, *leading(), false, !short_of_space_, [&](const Progress& progress) {
-           return !progress.short_of_space &&
-                  std::max(progress.last_reply, asked) > now_ - options_.vote_window;
+           return !progress.short_of_space && progress.last_reply > now_ - options_.vote_window;
          });
 }
 

@@ -5,6 +5,7 @@
 #include "admin/times.h"
 #include "replica/log/log_archive.h"
 #include "server/applier.h"
+#include "support/known_issue.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::replica {
@@ -295,6 +296,16 @@ TEST_F(Moments, ALaterOutageDoesNotPassForTheirJump) {
   write_from(61s, 82s);
   expect_doubt(55s);
   expect_doubt(40s);  // What is dated 50 s was made at 30 s.
+}
+
+// The clocks jump 2 s ahead at 13 s, and are put right at 21 s.
+TEST_F(Moments, KnownIssueNorDoesASmallJumpGoUnnoticed) {
+  write_from(11s, 12s);
+  write_from(15s, 22s);
+  write({20100ms});
+  write_from(21s, 25s);
+  expect_doubt(21s);
+  expect_broken(at(17s).time == 19s);  // What is dated 19 s was made at 17 s. A refusal ends this issue too.
 }
 
 TEST_F(Moments, AnOutageIsNotTakenForTheCorrectionOfASmallSetback) {

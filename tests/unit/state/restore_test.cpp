@@ -2,6 +2,7 @@
 
 #include "driver.h"
 #include "state/lost_numbers.h"
+#include "support/known_issue.h"
 
 namespace larch::state {
 namespace {
@@ -40,6 +41,25 @@ TEST(Restore, NumbersLeapOnceToTheFirstDateButNeverFall) {
   EXPECT_EQ(last_fence(kFormat7, fence_beyond(day - 1h)), fence_beyond(day));
   EXPECT_EQ(last_fence(kFormat7, fence_beyond(day + 1min)), fence_beyond(day + 1min));
   EXPECT_EQ(last_fence(kFormat6, fence_beyond(day - 1h)), fence_beyond(day - 1h));
+}
+
+TEST(Restore, KnownIssueNumbersRiseAfterARestoreWithSpareCertificates) {
+  const std::chrono::sys_days day = std::chrono::year(2027) / 1 / 1;
+  Driver old;
+  old.apply({{kAttachment, RaiseFormat{kFormat7}}});
+  MemoryStore backup = old.memory();
+  begin_anew(backup, {Index{100}}, {.origin = 1, .least_fence = fence_beyond(day)});
+  const auto last_fence = [&](std::chrono::sys_seconds certified, std::chrono::sys_seconds started) {
+    MemoryStore store = backup;
+    begin_anew(store, {Index{200}}, {.origin = 2, .least_fence = fence_beyond(certified)});
+    Driver restored({}, &store);
+    restored.apply({});
+    restored.apply({{{}, Note{Stamp{started.time_since_epoch()}}}});
+    return restored.outcome().last_fence;
+  };
+  const Fence second = last_fence(day + 2h, day + 2h);
+  EXPECT_GT(second, last_fence(day + 1h, day + 1h));
+  expect_broken(second > last_fence(day - 1h, day + 1h));
 }
 
 TEST(Restore, KeepsOnlyLimitsAndWritesThemSoThatTheLastReleaseReadsThem) {
