@@ -13,3 +13,5 @@
 **Cost.** A try that is the first to wait out a timeout may lose for it. Other tries save a round trip.
 
 **Guessed wrongly.** The tester suspected `hold`. We didn't run that load again, so it may have had a second cause.
+
+**Open.** Beside 0.8.0, a transaction that has waited out a timeout, and then locks a new name in each try, still starves. `test_and_after_a_timeout_has_passed` expects that. [The order of an upgrade](../../docs/upgrades.md) puts programs last, which avoids it.

@@ -1,3 +1,4 @@
+#include "support/known_issue.h"
 #include "unit/client/client_fixture.h"
 
 namespace larch::client {
@@ -27,6 +28,18 @@ TEST_F(ClientTest, ANewConnectionLeavesTheMarkOfACommitUntilTheAgentNamesItsRigh
   receive(wire::Limited{"write ^A,^B"});
   receive(wire::Resend{});
   EXPECT_EQ(mark_sent(), mark("write ^A,^B"));
+}
+
+TEST_F(ClientTest, KnownIssueNoCommitGoesWithAStaleMarkToAnAgentThatHasComeBackWithWiderRights) {
+  const RightsMark stale = mark_of(Rights::of("write ^A"));
+  start();
+  receive(wire::Limited{"write ^A"});
+  core_->on_close(now_, agent_, "gone");
+  session_->execute(Commit{.updates = {Set{key_}}, .rights = {stale}}, record());
+  run(300ms);
+  connect("a");
+  receive(wire::Limited{"write ^A,^B"});
+  expect_broken(std::get<Commit>(sent<wire::Request>().at(0).command).rights.value != stale);
 }
 
 TEST_F(SessionOrder, ReadsAndWritesAreNeverInFlightTogether) {
