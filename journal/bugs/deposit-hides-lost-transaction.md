@@ -8,6 +8,6 @@
 
 **Fix.** The same. In format 7 a deposit also confirms no reply, since its client may have heard another ending, and the failure must still be stored when the epoch begins. Before that format, a surviving call that is more than a single update is marked `CHECK`.
 
-**Tests.** `LastCopy.ABookingWhoseDepositFailsAtThePromotedSiteIsListed`, and as a known issue `.ABookingWhoseDepositFailsIsListedBeforeAnUpgradeIsConfirmed`. None needs the rule about confirming.
+**Tests.** `LastCopy.ABookingWhoseDepositFailsAtThePromotedSiteIsListed`, and as a known issue `.ABookingWhoseDepositFailsIsListedBeforeAnUpgradeIsConfirmed`. `LastCalls.NameAFailedDepositThoughTheNextConfirmsIt` has the rule about confirming.
 
 **Cost.** After a failover, a few replies are stored until their session's next call.

@@ -16,4 +16,4 @@
 **What stays.** Before an upgrade is confirmed there is no such note, so calls that may have ended otherwise are only marked `CHECK`: `LastCopy.CallsThatTwoLeadersEndedDifferentlyAreListedBeforeAnUpgradeIsConfirmed`.
 A failure is forgotten if a later call in the deposed leader's log confirms it. For that an agent must get the new leader's answer, lose all of that side, and go back before the old leader steps down, which in a clean cut is at most 150 ms after the election. That was reasoned, and not run.
 
-**What failed.** The first fix marked every call in both histories for a person to check. We then expected to compare each call's changes. But two increments in the other order have other sums, and entering them again would double both. Calls that both leaders logged were under way together, so either order is a right one, for a merge too.
+**What failed.** The first fix marked every call in both histories for a person to check. We then expected to compare each call's changes. But two increments in the other order have other sums, and entering them again would double both. We also took either order for a right one, which [a tester disproved](reordered-writes-are-lost-unmarked.md).

@@ -39,6 +39,34 @@ std::string words_for(const Update& update) {
       update);
 }
 
+// Which sessions have changed each node since the parting.
+class Writers {
+ public:
+  void note(std::string_view key, SessionId session) {
+    if (by_key_.size() == kMostKeys) return;
+    const auto [found, is_new] = by_key_.emplace(key, session);
+    if (!is_new && found->second != session) found->second = {};
+  }
+  // On, above or under that node. Beyond its room it says yes.
+  bool include_other_than(SessionId session, std::string_view key) const {
+    if (by_key_.size() == kMostKeys) return true;
+    for (size_t size = 1; size < key.size(); ++size) {
+      const auto above = by_key_.find(key.substr(0, size));
+      if (above != by_key_.end() && above->second != session) return true;
+    }
+    for (auto each = by_key_.lower_bound(key); each != by_key_.end() && each->first.starts_with(key);
+         ++each) {
+      if (each->second != session) return true;
+    }
+    return false;
+  }
+
+ private:
+  static constexpr size_t kMostKeys = 100'000;
+
+  std::map<std::string, SessionId, std::less<>> by_key_;  // Zero for several.
+};
+
 class List {
  public:
   List(const storage::Path& path, const Survivors& survivors)
@@ -70,16 +98,20 @@ class List {
   void warn_of_other_endings() {
     if (std::exchange(has_warned_of_endings_, true)) return;
     put("; Any calls marked CHECK are in both histories, but may have ended otherwise in the new one.");
-    put("; So may an earlier try of each session's first transaction here.");
+    if (!survivors_.last_calls) put("; So may an earlier try of each session's first transaction here.");
   }
   void add(const feed::Piece& piece) {
     if (!piece.call || !survivors_.last_calls) {
       add_unsettled(piece);
     } else if (piece.was_refused) {
-      if (survivors_.last_calls->include_refused(piece.session, piece.call)) add_passed_refusal(piece);
+      if (survivors_.last_calls->include_unconfirmed(piece.session, piece.call)) add_passed_refusal(piece);
     } else if (!survivors_.include(piece.session, piece.call)) {
       add_lost(piece);
+    } else if (survivors_.last_calls->include_unconfirmed(piece.session, piece.call)) {
+      add_if_order_matters(piece);
     }
+    feed::for_each<feed::NodeChange>(
+        piece.changes, [&](const feed::NodeChange& change) { writers_.note(change.key, piece.session); });
   }
   void add_gap(Index after, Index through) {
     put(
@@ -134,7 +166,7 @@ class List {
       if (const feed::Place end = piece.through.place.end_of_transaction();
           std::exchange(transaction_, end) != end) {
         put_heading(piece);
-        if (may_retry_.erase(piece.session) > 0)
+        if (may_retry_.contains(piece.session))
           put("; CHECK: if this is a retry of the session's refused call above, it may have survived.");
       }
       put(change.what);
@@ -147,6 +179,16 @@ class List {
     put("; CHECK: its program was told that this call failed, but in the new history it succeeded.");
     may_retry_.insert(piece.session);
     has_doubts_ = true;
+  }
+  // It succeeded in both histories, but perhaps at another place among the calls that were under way.
+  void add_if_order_matters(feed::Piece piece) {
+    std::string changes;
+    feed::for_each<feed::NodeChange>(piece.changes, [&](const feed::NodeChange& change) {
+      if (change.cause == feed::Cause::merge || writers_.include_other_than(piece.session, change.key))
+        codec::Encoder(changes).put(change);
+    });
+    piece.changes = changes;
+    add_doubts(piece);
   }
   // Before format 7 the new history shows only that it has a call, and not how that ended.
   void add_unsettled(const feed::Piece& piece) {
@@ -173,6 +215,7 @@ class List {
   const Survivors& survivors_;
   std::map<feed::Place, bool> survived_;  // And whether it is more than a single update.
   std::set<SessionId> may_retry_;
+  Writers writers_;
   std::string unwritten_;
   feed::Place transaction_;
   uint64_t writes_ = 0;

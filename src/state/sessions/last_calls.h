@@ -31,8 +31,8 @@ struct LastCalls {
     if (line == nullptr) return session <= last_session;
     return number <= line->used && !std::ranges::binary_search(line->failed, number);
   }
-  // The same, of one that failed there.
-  bool include_refused(SessionId session, RequestNumber number) const {
+  // Whether it succeeded in this one unheard, so that it may have ended otherwise there.
+  bool include_unconfirmed(SessionId session, RequestNumber number) const {
     const Line* line = find(session);
     return line != nullptr && number > line->confirmed && include(session, number);
   }

@@ -46,9 +46,10 @@ class LastCopy : public PromotionStory {
     world().network().mend_all();
     revive("main");
   }
-  // The second site's deposed leader gives the slot to one clerk, and the main site to the other, whose
-  // booking this returns.
-  Key book_in_two_orders(uint32_t format) {
+  // The second site's deposed leader takes the calls in this order, and the main site in the other. Returns
+  // the first caller, once it has its answer.
+  using Call = std::function<void(Writer&)>;
+  Writer& call_in_two_orders(const Call& one, const Call& other, uint32_t format = kNewestFormat) {
     sim::Setup setup = laid_out("vvv|vv");
     setup.format = format;
     begin(setup);
@@ -62,19 +63,29 @@ class LastCopy : public PromotionStory {
     run(1s);
     split_servers();
     cut_off("main", agent(0));
-    book(first);
+    one(first);
     run(50ms);
-    Key booking = book(second);
+    other(second);
     EXPECT_TRUE(elects_at_main_site());
     run(1s);  // Until the old leader has stepped down, it would take the operator's order.
     make_replicas_of_the_second_site();
     EXPECT_TRUE(succeeds(second, 20s));
     world().network().mend_all();
     split_servers();
-    EXPECT_FALSE(succeeds(first, 20s));
+    succeeds(first, 20s);
+    EXPECT_FALSE(first.is_waiting);
+    return first;
+  }
+  // Returns the booking that only the main site grants.
+  Key book_in_two_orders(uint32_t format) {
+    Key booking;
+    Writer& first = call_in_two_orders([this](Writer& clerk) { book(clerk); },
+                                       [&](Writer& clerk) { booking = book(clerk); }, format);
     EXPECT_EQ(first.last, Status::condition_failed);
-    write(first);  // As a retry would.
-    EXPECT_TRUE(succeeds(first));
+    for (int i = 0; i < 2; ++i) {  // Either could be its retry.
+      write(first);
+      EXPECT_TRUE(succeeds(first));
+    }
     promote_the_second_site();
     return booking;
   }
@@ -100,6 +111,9 @@ class LastCopy : public PromotionStory {
     run(1s);
     promote_the_second_site();
     return booking;
+  }
+  Call sending(const Command& command) {
+    return [this, command](Writer& writer) { send(writer, command); };
   }
   bool lists(const std::string& words) {
     return run_until([&] { return lists_.find(words) != std::string::npos; }, 20s);
@@ -407,7 +421,21 @@ TEST_P(LastCopy, ACallThatSucceededUnderTwoLeadersIsNotListed) {
 
 TEST_P(LastCopy, CallsThatTwoLeadersEndedDifferentlyAreListed) {
   EXPECT_TRUE(lists("\nset " + format_reference(book_in_two_orders(kNewestFormat))));
-  EXPECT_TRUE(lists("if this is a retry"));
+  EXPECT_TRUE(lists("it may have survived.\nset ^W(6)"));
+}
+
+TEST_P(LastCopy, TheLastOfTwoSetsThatTwoLeadersOrderedIsMarked) {
+  call_in_two_orders(sending(Update(Set{Key::of("DOSE"), "low"})),
+                     sending(Update(Set{Key::of("DOSE"), "high"})));
+  promote_the_second_site();
+  EXPECT_TRUE(lists(": set ^DOSE=\"low\""));
+}
+
+TEST_P(LastCopy, AMergeThatTwoLeadersOrderedIsMarked) {
+  call_in_two_orders(sending(Merge{Key::of("CHART"), Key::of("DRAFT")}),
+                     sending(Update(Set{Key::of("DRAFT", 1), "x"})));
+  promote_the_second_site();
+  EXPECT_TRUE(lists(": set ^CHART(1)=\"x\" ; by merge"));
 }
 
 TEST_P(LastCopy, ABookingWhoseDepositFailsAtThePromotedSiteIsListed) {

@@ -41,6 +41,10 @@ class PromotionStory : public Scenario {
   Key write(Writer& writer);
   Key book(Writer& writer);
   Key cancel_booking(Writer& writer);
+  void send(Writer& writer, const Command& command) {
+    execute(
+        writer, command, [] {}, [] {});
+  }
   void toggle_lock(Writer& writer);
   bool succeeds(Writer& writer, Duration limit = 5s);
   bool writes(size_t agent, Duration limit = 5s);
