@@ -75,8 +75,9 @@ void Executor::handle(AttachmentId attachment, wire::Request&& request, std::opt
   const auto refuse = [&](Result why) { reply(caller, request.session.id, request.number, std::move(why)); };
   Session* session = tables_.sessions.find(request.session);
   if (session == nullptr) return refuse(Result::failure(Status::unknown_session, "no such session"));
-  // What a deposit confirms may have been heard in a history that this one has lost. See LastCalls.
-  if (!advice.is_deposit || tables_.ledger.format() < kFormat7)
+  // What a deposit confirms may have been heard in a history that this one has lost. See LastCalls. A
+  // request with no number is the leader's own, and only confirms.
+  if (!advice.is_deposit || !request.number || tables_.ledger.format() < kFormat7)
     tables_.sessions.confirm(*session, request.confirmed);
 
   const Session::Progress& progress = session->progress;
