@@ -11,3 +11,5 @@
 **Tests.** `LastCopy.ABookingWhoseDepositFailsAtThePromotedSiteIsListed`, and as a known issue `.ABookingWhoseDepositFailsIsListedBeforeAnUpgradeIsConfirmed`. `LastCalls.NameAFailedDepositThoughTheNextConfirmsIt` has the rule about confirming.
 
 **Cost.** After a failover, a few replies are stored until their session's next call.
+
+**What failed.** That rule at first caught the leader's own confirmations too, which also come by no attachment, so large replies were never dropped. `Replies.*` showed it.

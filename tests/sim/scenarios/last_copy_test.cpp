@@ -447,6 +447,25 @@ TEST_P(LastCopy, ARefusedBookingWhoseDepositSucceedsAtThePromotedSiteIsNamed) {
   EXPECT_TRUE(lists("in the new history it succeeded"));
 }
 
+TEST_P(LastCopy, ACallWhoseSessionExpiredIsNamedIfItsDepositSucceedsAtThePromotedSite) {
+  begin(laid_out("vvv|vv"));
+  hand_the_lead_to(1);
+  Writer& clerk = write_until_escrow_is_open(1);
+  split_servers();
+  cut_off("main", agent(1));
+  const Key dose = write(clerk);
+  go_on_without_the_second_site();
+  run(15s);
+  world().network().mend_all();
+  split_servers();
+  ASSERT_FALSE(succeeds(clerk, 20s));
+  ASSERT_EQ(clerk.last, Status::expired);
+  promote_the_second_site();
+  ASSERT_TRUE(lists("lost writes"));
+  ASSERT_TRUE(kept().contains(dose));
+  expect_broken(lists("CHECK"));  // The main site never saw that call.
+}
+
 // These three are known issues. That format has no record of how calls ended, and its changes name no call.
 TEST_P(LastCopy, CallsThatTwoLeadersEndedDifferentlyAreListedBeforeAnUpgradeIsConfirmed) {
   known_flaws_.to_check = {book_in_two_orders(kBaseFormat)};

@@ -56,6 +56,7 @@ class PromotionStory : public Scenario {
   Orders plan_resuming();
   void resume();  // By an operator who reaches only the main site.
   std::string serving_site();
+  std::set<Key> kept();
   // Of the lost writes that were acknowledged between those times, how long before the second the first was.
   Duration span_lost(Time since, Time time);
 
@@ -82,7 +83,6 @@ class PromotionStory : public Scenario {
   void check_lists();
   admin::ClusterStatus status();
   bool answers(ServerProcess& each);
-  std::set<Key> kept();
   bool is_whole();
 
   std::list<Writer> writers_;
