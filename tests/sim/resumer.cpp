@@ -15,6 +15,24 @@ constexpr Duration kPatience = 5s;
 
 }  // namespace
 
+void resume_site(World& world, const std::string& reached) {
+  std::vector<admin::Answer> survey;
+  for (ServerProcess& each : world.servers()) {
+    if (each.running() && (reached.empty() || world.setup().place_of(each.id()).site == reached))
+      survey.push_back(
+          {{each.id(), each.name()}, true, Status::ok, each.core().health(each.now()).to_json()});
+  }
+  const admin::ClusterStatus cluster = admin::summarize(survey);
+  const Term term =
+      admin::term_beyond_reach(cluster, consensus::kForcedTermsBegin + 24h + world.timeline().now());
+  for (const admin::Promotion::Order& order : admin::plan_resuming(cluster).orders(cluster, term)) {
+    ServerProcess& to = world.server(order.server);
+    world.timeline().trace("the operator orders {} to {} {}", to.name(), order.verb, order.arguments);
+    server::resume(to.now(), to.raft(), nlohmann::json::parse(order.arguments));
+    to.request_poll();
+  }
+}
+
 void Resumer::look() {
   const Time now = world_.timeline().now();
   if (world_.leader() != nullptr ||
@@ -23,7 +41,7 @@ void Resumer::look() {
   if (now < stuck_since_ + kPatience) return;
   stuck_since_ = now;
   try {
-    resume();
+    resume_site(world_);
     world_.timeline().tally("sites resumed by an operator");
   } catch (const std::exception& refusal) {
     world_.timeline().fail("no progress: `larch site resume` said: {}{}", refusal.what(), world_.survey());
@@ -42,23 +60,6 @@ bool Resumer::is_needed_by(ServerProcess& server) {
     ++(asked.running() && asked.raft().report(asked.now()).known_bad ? lost : kept);
   }
   return lost >= 2 && lost > kept;
-}
-
-void Resumer::resume() {
-  std::vector<admin::Answer> survey;
-  for (ServerProcess& each : world_.servers()) {
-    if (each.running())
-      survey.push_back(
-          {{each.id(), each.name()}, true, Status::ok, each.core().health(each.now()).to_json()});
-  }
-  const admin::ClusterStatus cluster = admin::summarize(survey);
-  const Term term = admin::term_beyond_reach(cluster, consensus::kForcedTermsBegin + world_.timeline().now());
-  for (const admin::Promotion::Order& order : admin::plan_resuming(cluster).orders(cluster, term)) {
-    ServerProcess& to = world_.server(order.server);
-    world_.timeline().trace("the operator orders {} to {} {}", to.name(), order.verb, order.arguments);
-    server::resume(to.now(), to.raft(), nlohmann::json::parse(order.arguments));
-    to.request_poll();
-  }
 }
 
 }  // namespace larch::sim

@@ -4,6 +4,9 @@
 
 namespace larch::sim {
 
+// `larch site resume`, by an operator who reaches only that site, or else all. Throws its refusal.
+void resume_site(World& world, const std::string& reached = "");
+
 // An operator who runs `larch site resume` after the healing, but only where nothing else can help: the
 // awaited site has lost most of its disks, so it can't say that it was never promoted. Voters that wait for
 // any other reason get no help.
@@ -15,7 +18,6 @@ class Resumer {
 
  private:
   bool is_needed_by(ServerProcess& server);
-  void resume();
 
   World& world_;
   Time stuck_since_;

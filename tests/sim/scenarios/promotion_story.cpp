@@ -5,6 +5,7 @@
 
 #include "admin/last_resort.h"
 #include "server/admin/promotion.h"
+#include "sim/resumer.h"
 #include "sim/scenarios/real_parting.h"
 #include "support/known_issue.h"
 #include "tree/zwr.h"
@@ -229,12 +230,7 @@ bool PromotionStory::promote(const std::string& site) {
   return give(plan(site)) && run_until([this, before = served_] { return served_ > before; }, 20s);
 }
 
-void PromotionStory::resume() {
-  for (ServerProcess& each : world().servers()) {
-    if (each.running() && world().setup().place_of(each.id()).site == "main")
-      each.raft().rule_out_promotion({static_cast<uint64_t>((24h + now()) / 1us)});
-  }
-}
+void PromotionStory::resume() { resume_site(world(), "main"); }
 
 std::set<Key> PromotionStory::kept() {
   Writer& reader = add_writer(1);

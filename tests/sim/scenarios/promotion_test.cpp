@@ -1,4 +1,5 @@
 #include "server/admin/promotion.h"
+#include "admin/last_resort.h"
 
 #include <regex>
 
@@ -513,6 +514,7 @@ TEST_P(Promotion, LapsesIfTheHeirsAreHeldUp) {
   run(1s);
   ASSERT_TRUE(give(plan()));
   for (const uint64_t id : {4, 5}) server(id).pause();
+  run(100ms);  // See the next test.
   revive("main");
   resume();
   ASSERT_TRUE(writes(0, 10s));
@@ -521,6 +523,16 @@ TEST_P(Promotion, LapsesIfTheHeirsAreHeldUp) {
   run(5s);
   world().network().mend_all();
   EXPECT_EQ(span_lost({}, now()), 0s);
+}
+
+// A promotion's term is rounded up to name its heir. Only the clock orders a resuming that sees no fence.
+TEST(TermOfResuming, KnownIssueIsAboveThatOfAPromotionJustBefore) {
+  const std::chrono::system_clock::time_point planned = consensus::kForcedTermsBegin + 24h;
+  const admin::Promotion promotion{.best = {4}};
+  bool is_above = true;
+  for (auto time = planned; time < planned + 100ms; time += 1ms)
+    is_above = is_above && admin::term_beyond_reach({}, time + 1ms) > promotion.term_at({}, time);
+  expect_broken(is_above);
 }
 
 TEST_P(Promotion, IsCalledOffForAnEmptyHeirThatLacksAnEarlierOne) {
