@@ -29,7 +29,7 @@ The third and fourth testers of the fixes to sites read these. The third read th
 |---|---|
 | `ThatNeverFinishedStopsNothingLater` no longer checked that `promote` loses nothing once all are fenced, and left out three cases that failed on the real system. | That check is a story of its own, and the three are fixed, with stories. |
 | The simulated operator resumes at once, and for any emptied site. | It must now be the awaited site, and [it waits first](#checks-that-were-put-back). |
-| The stories' `resume` skips the command's refusals. | Open. Unit tests cover two of them. |
+| The stories' `resume` skips the command's refusals. | It now goes through `plan_resuming`. One of those stories [waits 100 ms longer](bugs/resume-just-after-promote.md), which needs a second reader. |
 | [The proof for K16](promotion.md#a-move-whose-link-breaks) holds only for a total cut, and left two assumptions out. | It says so, and states them. The fourth tester found it sound. |
 | The fifth proof of [passing silence](promotion.md#passing-silence) was unsound. | [Mended](bugs/k2-site-with-a-moved-server.md), where the operator's file names the site. |
 | [The proof for calling off](bugs/failed-promotion-fences-later.md) was unsound. | [The gap is closed](bugs/resume-unfences-the-old-site.md), and the proof amended. [It is still unsound](#the-proof-for-calling-off). |

@@ -1,6 +1,6 @@
 # A block's read seemed older than the one before it
 
-**The simulator's checker was wrong, and not the product.** **Found by** a sweep of new seeds, as "stale or wrong read" in one seed.
+**The simulator's checker was wrong, and not the product.** **Found by** a sweep of new seeds, as "stale or wrong read" in two seeds.
 
 **How it showed.** A block sent five reads at once, and all were answered from one instant. One of them met the block's own write, so the block read that node too, 20 ms later. Meanwhile another session's commit had been answered.
 
@@ -8,6 +8,6 @@
 
 **Fix.** Such a read is still checked itself, and still binds every call that begins after it has ended. It no longer binds its session's calls that were already under way. A second reader [agreed](../second-readings.md#a-fourth-reader).
 
-**Test.** None of its own. The seed failed before the change and passed after it, and no run has shifted.
+**Test.** None of its own. One seed failed before the change and passed after it, and no run has shifted. The other, of an earlier commit, was only traced.
 
 **Cost.** None. The product is unchanged.
