@@ -29,7 +29,7 @@ The third and fourth testers of the fixes to sites read these. The third read th
 |---|---|
 | `ThatNeverFinishedStopsNothingLater` no longer checked that `promote` loses nothing once all are fenced, and left out three cases that failed on the real system. | That check is a story of its own, and the three are fixed, with stories. |
 | The simulated operator resumes at once, and for any emptied site. | It must now be the awaited site, and [it waits first](#checks-that-were-put-back). |
-| The stories' `resume` skips the command's refusals. | It now goes through `plan_resuming`. One of those stories [waits 100 ms longer](bugs/resume-just-after-promote.md), which needs a second reader. |
+| The stories' `resume` skips the command's refusals. | It now goes through `plan_resuming`. One of those stories [waits 100 ms longer](bugs/resume-just-after-promote.md). |
 | [The proof for K16](promotion.md#a-move-whose-link-breaks) holds only for a total cut, and left two assumptions out. | It says so, and states them. The fourth tester found it sound. |
 | The fifth proof of [passing silence](promotion.md#passing-silence) was unsound. | [Mended](bugs/k2-site-with-a-moved-server.md), where the operator's file names the site. |
 | [The proof for calling off](bugs/failed-promotion-fences-later.md) was unsound. | [The gap is closed](bugs/resume-unfences-the-old-site.md), and the proof amended. [It is still unsound](#the-proof-for-calling-off). |
@@ -147,6 +147,8 @@ A fourth reader wrote none of this, and ran tests only where it says so. It read
 | 03c072e1: the lists of lost writes | Stricter. Each excused write is named, and the list must own up to it. A call under two leaders must now be judged, and not just marked. In format 6 that is an expected failure. |
 | 01fb7049: [lost disks beside a relieved arbiter](bugs/two-lost-disks-of-four-voters.md) | Fewer faults, and rightly: of three or four votes, the assumptions allow one. |
 | [A block's extra read](bugs/follow-up-read-taken-for-earlier.md) | Weaker, and rightly: the manual lets a try see values that never held together, and the commit is still checked. It also frees writes that were under way, which the failure didn't need. |
+| f82ce462: `ALeaderPassesOverAVoterWhoseDiskIsNearlyFull` | **No.** It takes `unavailable` for all of its first 6 s, and not just at the handover. Its own claim, the choice of heir, is as strict, and writes must succeed afterwards. [The refusal](bugs/new-leader-refuses-growth.md) has an expected failure. |
+| d5c9d0a9: `LapsesIfTheHeirsAreHeldUp` waits 100 ms | **No.** A test's timing was changed to pass [a real fault](bugs/resume-just-after-promote.md). That has an expected failure, but only of the terms, so no story shows the stop. Its `resume` is stricter otherwise. |
 | 28be8101: the names of stores and fallbacks | Yes. The patterns match the same files as before. |
 
 | Argument | Verdict |
@@ -154,5 +156,5 @@ A fourth reader wrote none of this, and ran tests only where it says so. It read
 | [K21](bugs/k21-commits-wait-for-a-rebuild.md) | **It shows no necessity.** Case 1 is sound, but waits for a silent voter and not for a copy, so it isn't this bug. Cases 2 and 3 are true histories beyond the assumptions, and so only good reasons for a choice. K21 is open. |
 | [K13, the warning](bugs/k13-warning-left-out-after-unlock.md) | Sound. I found each condition in `heir_after`, `succession_of` and `heir_to`. It had left out that the waiter's writes wait for the expiry. No test looks at the missing warning itself. |
 | [K13, the feed](bugs/k13-feed-gives-net-effect.md) | Sound for "every committed change", and 0.8.0 said so too. But an M program never asked for those transactions, so an audit gets less than from GT.M's journal. No test that it names runs M. |
-| [`promote` beside `site resume`](bugs/promote-races-resume.md) | Sound for servers that both commands reach. If `site resume` reaches no heir, it still rests on the operator's word. |
-| e84fb50a: doubt reaches to "the nearest" jump, not "any" | The old word was false, and never released. But what the new one admits is [a wrong restore](bugs/later-outage-hides-jump.md), where 0.8.0 promises a refusal. I showed it on real processes. |
+| [`promote` beside `site resume`](bugs/promote-races-resume.md) | Sound for servers that both commands reach. If `site resume` reaches no heir, it still rests on the operator's word, [and on the clocks](bugs/resume-just-after-promote.md). |
+| e84fb50a: doubt reaches to "the nearest" jump, not "any" | The old word was false, and never released. But what the new one admits is [a wrong restore](bugs/later-outage-hides-jump.md), where 0.8.0 promises a refusal. I showed it on real processes, and 98f95b1a fixed it. What is left, for setbacks of up to 3 s, is in the README. |

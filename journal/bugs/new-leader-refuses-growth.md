@@ -8,4 +8,4 @@
 
 **Tried, and undone.** That second also ran from the election. The tester of that fix then showed that a new leader counts a dead voter as having room, and takes all that heavy writers can send. One crash of the leader filled a nearly full voter's reserve, which stopped the cluster. A refusal is safe to repeat, so that was worse. Holding the writes back for that second has not been tried.
 
-**Tests.** `Space.KnownIssueANewLeaderGivesASlowVoterTimeToSayThatItHasRoom` is the expected failure. The story now accepts that refusal until the heir is settled.
+**Tests.** `Space.KnownIssueANewLeaderGivesASlowVoterTimeToSayThatItHasRoom` is the expected failure. The story now accepts that refusal throughout its first 6 s.

@@ -8,4 +8,4 @@
 
 **Not fixed.** Rounding the resuming's term up too would cover the 66 ms, but no clock that is behind. It was found too late to test that.
 
-**Tests.** `TermOfResuming.KnownIssueIsAboveThatOfAPromotionJustBefore` expects it. The story is about heirs that lapse, and failed by chance, so it now waits 100 ms before it resumes. Nobody else has read that change.
+**Tests.** `TermOfResuming.KnownIssueIsAboveThatOfAPromotionJustBefore` expects it. The story is about heirs that lapse, and failed by chance, so it now waits 100 ms before it resumes. A second reader [found that weaker](../second-readings.md#a-fourth-reader).
