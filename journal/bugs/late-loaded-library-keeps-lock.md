@@ -10,4 +10,4 @@
 
 **Tests.** `test_or_if_its_main_thread_never_met_the_library`.
 
-**Cost.** In such a program, a look at `/proc` for each session's ping.
+**The fix's own bug,** found by its tester: that look at `/proc` was made for each session at each ping. With 4,000 threads and sessions the program stalled. One look now serves for 100 ms, which `test_such_a_program_is_not_looked_at_anew_for_each_of_its_sessions` counts.

@@ -20,6 +20,8 @@ namespace {
 // For the cluster's answers, and then for each callback, which may be waiting for the thread that exits.
 constexpr Duration kPatience = 1s;
 constexpr Duration kPause = 200us;
+// At a program's threads. Each of thousands of sessions asks at every ping.
+constexpr Duration kBetweenLooks = 100ms;
 
 struct Registry {
   Mutex mutex;
@@ -133,7 +135,13 @@ bool may_have_program_thread() try {
 }
 
 bool has_program_ended() {
-  return had_program_ended = may_main_thread_have_ended() && !may_have_program_thread();
+  static std::atomic<Instant> next_look;
+  if (!may_main_thread_have_ended()) return had_program_ended = false;
+  if (BootClock::now() >= next_look.load()) {
+    had_program_ended = !may_have_program_thread();
+    next_look = BootClock::now() + kBetweenLooks;
+  }
+  return had_program_ended;
 }
 
 void watch_for_exit() {

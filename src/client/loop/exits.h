@@ -14,8 +14,7 @@ inline constexpr const char* kThreadName = "larch/client";
 // One of another name. That for callbacks counts only while it has or awaits one, since a program can live on
 // in those. It can miss a thread while another ends.
 bool may_have_program_thread();
-bool has_program_ended();  // By that, though the process has not. It is quick while a watched main thread
-                           // lives.
+bool has_program_ended();  // By that, a moment ago, though the process has not.
 
 // When a client is made.
 void watch_for_exit();

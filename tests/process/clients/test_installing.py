@@ -71,6 +71,26 @@ ctypes.CDLL(None).pthread_exit(None)
         wait_for(lambda: not shared.listing("locks", "^EndedUnwatched"))
 
 
+def test_such_a_program_is_not_looked_at_anew_for_each_of_its_sessions(shared):
+    script = f"""if True:
+        import sys, threading, time
+        sys.path.insert(0, "{BUILD}/python")
+        sessions = []
+        def work():
+            sessions.extend(__import__("larch").connect() for _ in range(1000))
+            sessions[-1].increment(("Opened",))
+        def reads():
+            return int(open("/proc/self/io").read().split("syscr:")[1].split()[0])
+        worker = threading.Thread(target=work)
+        worker.start()
+        worker.join()
+        before = reads()
+        time.sleep(3)
+        print(reads() - before)
+    """
+    assert int(output(sys.executable, "-c", script, env=shared.environment())) < 1000
+
+
 def test_one_that_lives_on_in_callbacks_or_threads_keeps_them_whatever_its_name(shared, folder):
     names = ["LivesInThread", "LivesInCallbacks", "LivesInCallbacksThread"]
     program = folder / "larch-client"
