@@ -10,6 +10,6 @@
 
 **Tests.** `test_after_any_other_change_of_rights_it_fails_only_for_a_rival`. An older test demanded a conflict after `--everything`, which was this bug. That case now gains a right, reads by it and loses it, and must still fail.
 
-**Cost.** A client remembers its last 16 sets of rights. A transaction that outlasts those still conflicts, as may one whose agent restarts or changes along with its rights. `ClientTest.KnownIssueNoCommitGoesWithAStaleMark...` expects the latter.
+**Cost.** A client remembers its last 16 sets of rights. A transaction that outlasts those still conflicts, as does a commit that is waiting when its client reaches an agent with other rights. `ClientTest.KnownIssueNoCommitGoesWithAStaleMark...` expects the latter.
 
-**Guessed wrongly.** The fix's tester found two faults in it. A client took a new connection's agent for unlimited until told otherwise, and so spoilt the hash of a commit that waited through a restart. It now renews only once an agent has named its rights (`ANewConnectionLeavesTheMarkOfACommit...`). And wider rights are not always harmless: a query that had ended at their edge could go on when asked again, and the transaction committed with both answers (`test_wider_rights_fail_a_transaction_whose_query...`).
+**Guessed wrongly.** The fix's tester found two faults in it. A client took a new connection's agent for unlimited until told otherwise, and so spoilt the hash of a commit that waited through a restart. It now renews only once an agent has named its rights or answered a ping (`ANewConnectionLeavesTheMarkOfACommit...`). And wider rights are not always harmless: a query that had ended at their edge, in either direction, could go on when asked again, and the transaction committed with both answers (`test_wider_rights_fail_a_transaction_whose_query...`).

@@ -6,12 +6,10 @@
 
 **Cause.** From its second try it checked its reads before each such lock. 0.8.0 takes any check for the try's end, and so ended its claim. [M had the same fault](old-peer-starves-m-transaction.md).
 
-**Fix.** It checks only once an earlier try has waited out a timeout, and then not before a lock that its claim has kept free. At first we had only the second rule, and the fix's tester starved a transaction that locked a new name in each try.
+**Fix.** It checks only if the last try waited out a timeout, and then not before a lock that its claim has kept free. At first we had only the second rule, and the fix's tester starved a transaction that locked a new name in each try. Then we checked after any earlier timeout, and the next tester starved that too.
 
 **Tests.** `test_so_does_a_lock_with_a_timeout`, with 0.8.0's servers and with its agent.
 
 **Cost.** A try that is the first to wait out a timeout may lose for it. Other tries save a round trip.
 
 **Guessed wrongly.** The tester suspected `hold`. We didn't run that load again, so it may have had a second cause.
-
-**Open.** Beside 0.8.0, a transaction that has waited out a timeout, and then locks a new name in each try, still starves. `test_and_after_a_timeout_has_passed` expects that. [The order of an upgrade](../../docs/upgrades.md) puts programs last, which avoids it.

@@ -81,7 +81,10 @@ void Core::on_message(Instant /*earlier*/, wire::ConnectionId /*connection*/, wi
                         [&](wire::Greeting& greeting) { cluster_ = std::move(greeting.cluster); },
                         [&](const wire::Limited& limited) { set_rights(limited.rights); },
                         [&](wire::Copy& copy) { copies_.add(now, std::move(copy)); },
-                        [&](const wire::Pong& pong) { on_pong(pong); },
+                        [&](const wire::Pong& pong) {
+                          known_rights_.set_present(rights_);  // An agent with no limit names none.
+                          on_pong(pong);
+                        },
                         [&](const wire::Alive& /*alive*/) {
                           if (unheard_since_ != kNever) unheard_since_ = now;
                         },

@@ -22,8 +22,9 @@ bool KnownRights::shows_the_same(const ReadSpans::Unpacked& reads, RightsMark ea
   };
   for (const DatedSpans* dated : {&reads.keys, &reads.occupied}) {
     for (const Span& span : dated->spans) {
-      const std::vector<Span> then = parts_of(found->second, span);
-      if (!then.empty() && then != parts_of(known_.back().second, span)) return false;
+      // Then it was read under others. That of a reverse $QUERY may end where the rights begin.
+      if (parts_of(found->second, {span.begin, span.end + '\0'}).empty()) continue;
+      if (parts_of(found->second, span) != parts_of(known_.back().second, span)) return false;
     }
   }
   return true;

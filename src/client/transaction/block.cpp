@@ -257,7 +257,7 @@ Result Block::refuse(const Error& error) {
 }
 
 void Block::lock(Lock lock, Callback done, Enqueue enqueue) {
-  const bool is_checked = waits_.has_any_try_waited() && lock.timeout > 0ms;
+  const bool is_checked = waits_.has_last_try_waited() && lock.timeout > 0ms;
   if (is_checked) check_before_wait(lock);
   waits_.shorten(lock);
   const auto call = std::make_shared<uint64_t>();

@@ -29,7 +29,8 @@ void LockWaits::on_answer(const Lock& shortened, Status status) {
 }
 
 void LockWaits::next_try() {
-  if (std::exchange(has_waited_, false)) ++tries_that_waited_;
+  has_last_try_waited_ = std::exchange(has_waited_, false);
+  if (has_last_try_waited_) ++tries_that_waited_;
   for (auto& [lock, wait] : waits_) wait.uncounted = wait.total;
 }
 

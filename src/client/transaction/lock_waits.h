@@ -16,7 +16,7 @@ class LockWaits {
   void shorten(Lock& lock);
   void on_answer(const Lock& shortened, Status status);
   void next_try();
-  bool has_any_try_waited() const { return tries_that_waited_ > 0; }  // In vain, and before this one.
+  bool has_last_try_waited() const { return has_last_try_waited_; }  // In vain.
   // Whether this try has waited in vain, as too many did before. That takes a lock that differs each time.
   bool is_hopeless() const;
 
@@ -29,6 +29,7 @@ class LockWaits {
   std::map<std::pair<LockMode, std::vector<Key>>, Wait> waits_;
   std::chrono::milliseconds in_all_{};
   bool has_waited_ = false;
+  bool has_last_try_waited_ = false;
   size_t tries_that_waited_ = 0;  // Before this one.
 };
 

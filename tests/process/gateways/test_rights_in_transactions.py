@@ -46,11 +46,12 @@ def test_after_any_other_change_of_rights_it_fails_only_for_a_rival(cluster, rig
     """)
 
 
-def test_wider_rights_fail_a_transaction_whose_query_ended_at_their_edge(cluster):
+@pytest.mark.parametrize("query", ['("PAT", 7, "ward")', '("PAT", 7), reverse=True'])
+def test_wider_rights_fail_a_transaction_whose_query_ended_at_their_edge(cluster, query):
     limit(cluster, "--write", "^PAT(7)")
-    python(cluster, """
+    python(cluster, f"""
         with pytest.raises(larch.Conflict), db.atomic():
-            assert db.query(("PAT", 7, "ward")) is None
+            assert db.query({query}) is None
             db.set(("PAT", 7, "name"), "Eve")
             subprocess.run([LARCH, "rights", "agent-ward", "--write", "^PAT", "--dir", "."], check=True)
     """)

@@ -9,7 +9,6 @@ import pytest
 
 from cluster import LARCH, wait_for
 from gateways.gtm import Directory
-from known_issues import known_issue, promised
 from site_of_two_releases import RELEASED_BUILD
 
 OLD = RELEASED_BUILD / "larch"
@@ -38,7 +37,7 @@ def test_a_check_of_its_reads_leaves_a_try_its_turn(mixed, folder):
 
 
 LOCKS_AFTER_A_READ = """
-import os, sys, threading, larch
+import sys, threading, larch
 db, rival = larch.connect(timeout=None), larch.connect(timeout=None)
 tries = []
 
@@ -46,8 +45,6 @@ def work(_):
     tries.append(1)
     if sys.argv[1] == "True" and len(tries) == 1:
         assert rival.lock(("TAKEN",)) and not db.lock(("TAKEN",), timeout=0.01)
-    if sys.argv[1] == "True" and len(tries) > 8:
-        os._exit(3)
     number = db.get(("N",)) or b"0"
     db.set(("COPY",), number)
     for name in ("FREE",), ("FREE", number):  # The second is new to each try.
@@ -61,21 +58,9 @@ db.transact(work)
 """
 
 
-def status_of_locker(cluster, times_out_first):
-    environment = {**cluster.environment(), "PYTHONPATH": str(Path(LARCH).parent / "python")}
+@pytest.mark.next_release
+@pytest.mark.parametrize("times_out_first", [False, True])
+def test_so_does_a_lock_with_a_timeout(mixed, times_out_first):
+    environment = {**mixed.environment(), "PYTHONPATH": str(Path(LARCH).parent / "python")}
     program = [sys.executable, "-c", LOCKS_AFTER_A_READ, str(times_out_first)]
-    return subprocess.run(program, env=environment, check=False, timeout=120).returncode
-
-
-@pytest.mark.next_release
-def test_so_does_a_lock_with_a_timeout(mixed):
-    assert status_of_locker(mixed, False) == 0
-
-
-@pytest.mark.next_release
-@known_issue("Beside 0.8.0, a transaction that has waited out a timeout and then locks new names can starve")
-def test_and_after_a_timeout_has_passed(mixed):
-    for _ in range(10):  # On a busy machine, the rival may miss a try.
-        status = status_of_locker(mixed, True)
-        assert status in (0, 3)
-        promised(status == 0)
+    subprocess.run(program, env=environment, check=True, timeout=120)

@@ -30,6 +30,17 @@ TEST_F(ClientTest, ANewConnectionLeavesTheMarkOfACommitUntilTheAgentNamesItsRigh
   EXPECT_EQ(mark_sent(), mark("write ^A,^B"));
 }
 
+TEST_F(ClientTest, AnAgentThatAnswersAPingAndHasNamedNoRightsHasNoLimit) {
+  start();
+  receive(wire::Limited{"write ^A"});
+  core_->on_close(now_, agent_, "gone");
+  run(300ms);
+  connect("a");
+  receive(wire::Pong{.tag = sent<wire::Ping>().at(0).tag});
+  session_->execute(Commit{.updates = {Set{key_}}, .rights = {mark_of(Rights::of("write ^A"))}}, record());
+  EXPECT_EQ(std::get<Commit>(sent<wire::Request>().at(0).command).rights.value, kNoLimit);
+}
+
 TEST_F(ClientTest, KnownIssueNoCommitGoesWithAStaleMarkToAnAgentThatHasComeBackWithWiderRights) {
   const RightsMark stale = mark_of(Rights::of("write ^A"));
   start();
