@@ -149,6 +149,7 @@ A fourth reader wrote none of this, and ran tests only where it says so. It read
 | [A block's extra read](bugs/follow-up-read-taken-for-earlier.md) | Weaker, and rightly: the manual lets a try see values that never held together, and the commit is still checked. It also frees writes that were under way, which the failure didn't need. |
 | f82ce462: `ALeaderPassesOverAVoterWhoseDiskIsNearlyFull` | **No.** It takes `unavailable` for all of its first 6 s, and not just at the handover. Its own claim, the choice of heir, is as strict, and writes must succeed afterwards. [The refusal](bugs/new-leader-refuses-growth.md) has an expected failure. |
 | d5c9d0a9: `LapsesIfTheHeirsAreHeldUp` waits 100 ms | **No.** A test's timing was changed to pass [a real fault](bugs/resume-just-after-promote.md). That has an expected failure, but only of the terms, so no story shows the stop. Its `resume` is stricter otherwise. |
+| f944bbed: `test_so_does_a_lock_with_a_timeout` takes in its expected failure | Not quite. That allowed eight tries, and this allows 120 s. On a busy machine the rival may miss one of so many, and the bug would then pass. |
 | 28be8101: the names of stores and fallbacks | Yes. The patterns match the same files as before. |
 
 | Argument | Verdict |
