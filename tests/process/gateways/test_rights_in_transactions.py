@@ -2,6 +2,7 @@
 
 import pytest
 
+from known_issues import known_issue, promised
 from test_rights import limit, python
 
 
@@ -55,6 +56,20 @@ def test_wider_rights_fail_a_transaction_whose_query_ended_at_their_edge(cluster
             db.set(("PAT", 7, "name"), "Eve")
             subprocess.run([LARCH, "rights", "agent-ward", "--write", "^PAT", "--dir", "."], check=True)
     """)
+
+
+@known_issue("nothing records that a query which passed its transaction's own kill ended at the edge")
+def test_and_one_whose_query_got_there_past_its_own_kill(cluster):
+    limit(cluster, "--write", "^PAT(7)")
+    python(cluster, """
+        import contextlib
+        db.set(("PAT", 7, "ward"), "A")
+        with contextlib.suppress(larch.Conflict), db.atomic():
+            db.kill(("PAT", 7, "ward"))
+            assert db.query(("PAT", 7, "name")) is None
+            subprocess.run([LARCH, "rights", "agent-ward", "--write", "^PAT", "--dir", "."], check=True)
+    """)
+    promised(cluster.client("data", '^PAT(7,"ward")') == "1", "it committed")
 
 
 def test_a_query_that_ended_at_the_edge_can_be_tested_by_value(cluster):

@@ -49,7 +49,8 @@ class LastCopy : public PromotionStory {
   // The second site's deposed leader takes the calls in this order, and the main site in the other. Returns
   // the first caller, once it has its answer.
   using Call = std::function<void(Writer&)>;
-  Writer& call_in_two_orders(const Call& one, const Call& other, uint32_t format = kNewestFormat) {
+  Writer& call_in_two_orders(const Call& one, const Call& other, uint32_t format = kNewestFormat,
+                             const Call& earlier = {}) {
     sim::Setup setup = laid_out("vvv|vv");
     setup.format = format;
     begin(setup);
@@ -59,6 +60,10 @@ class LastCopy : public PromotionStory {
     for (Writer* each : {&first, &second}) {
       write(*each);
       EXPECT_TRUE(succeeds(*each));
+    }
+    if (earlier) {
+      earlier(second);
+      EXPECT_TRUE(succeeds(second));
     }
     run(1s);
     split_servers();
@@ -436,6 +441,20 @@ TEST_P(LastCopy, AMergeThatTwoLeadersOrderedIsMarked) {
                      sending(Update(Set{Key::of("DRAFT", 1), "x"})));
   promote_the_second_site();
   EXPECT_TRUE(lists(": set ^CHART(1)=\"x\" ; by merge"));
+}
+
+TEST_P(LastCopy, KnownIssueSoIsOneThatCopiedNothingAtTheMainSite) {
+  const Key chart = Key::of("W", "chart");
+  Writer& first =
+      call_in_two_orders(sending(Merge{chart, Key::of("DRAFT")}), sending(Update(Kill{Key::of("DRAFT")})),
+                         kNewestFormat, sending(Update(Set{Key::of("DRAFT", 1), "x"})));
+  write(first);  // It is lost, so that there is a list.
+  ASSERT_TRUE(succeeds(first));
+  ASSERT_FALSE(kept().contains(chart.child(1)));
+  promote_the_second_site();
+  ASSERT_TRUE(lists("lost writes"));
+  ASSERT_TRUE(kept().contains(chart.child(1)));
+  expect_broken(lists("CHECK"));
 }
 
 TEST_P(LastCopy, ABookingWhoseDepositFailsAtThePromotedSiteIsListed) {
