@@ -159,3 +159,7 @@ A fourth reader wrote none of this, and ran tests only where it says so. It read
 | [K13, the feed](bugs/k13-feed-gives-net-effect.md) | Sound for "every committed change", and 0.8.0 said so too. But an M program never asked for those transactions, so an audit gets less than from GT.M's journal. No test that it names runs M. |
 | [`promote` beside `site resume`](bugs/promote-races-resume.md) | Sound for servers that both commands reach. If `site resume` reaches no heir, it still rests on the operator's word, [and on the clocks](bugs/resume-just-after-promote.md). |
 | e84fb50a: doubt reaches to "the nearest" jump, not "any" | The old word was false, and never released. But what the new one admits is [a wrong restore](bugs/later-outage-hides-jump.md), where 0.8.0 promises a refusal. I showed it on real processes, and 98f95b1a fixed it. What is left, for setbacks of up to 3 s, is in the README. |
+
+## With no second reader
+
+`test_revoke_goes_by_the_name_in_a_certificate_and_not_by_its_file` failed once, as a server left its mark of a run beside the certificates between the test's two listings. It now waits for every server's mark first, and compares the same listings.

@@ -119,6 +119,7 @@ def test_revoke_goes_by_the_name_in_a_certificate_and_not_by_its_file(cluster):
     larch("init", "--config", cluster.config, "--operator", "night", "--agent", "app1")
     certs = cluster.folder / "certs"
     shutil.copy(certs / "agent-app1.pem", certs / "agent-lost.pem")
+    wait_for(lambda: len(list(certs.glob(".ran-*"))) == len(cluster.servers), what="the servers' marks")
     files = sorted(certs.iterdir())
     for slip in (["./agent-app1"], ["ca"], ["ca", "--unlisted"], ["agent-app1.pem", "--unlisted"]):
         refusal = cluster.admin("revoke", *slip, check=False)
