@@ -73,7 +73,8 @@ void File::start_writeback(uint64_t offset, uint64_t length) const {
 
 void File::check(bool succeeded, std::string_view action) const {
   if (succeeded) return;
-  const int error = errno;
+  // With direct I/O, Linux has codes of its own for a drive's medium, integrity and target errors.
+  const int error = errno == ENODATA || errno == EILSEQ || errno == EREMOTEIO ? EIO : errno;
   throw std::system_error(error, std::generic_category(),
                           fmt::format("cannot {} {}", action, path_.string()));
 }

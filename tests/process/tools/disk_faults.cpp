@@ -128,7 +128,8 @@ ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
   return faulty_write("pwrite", descriptor, bytes, size, offset);
 }
 ssize_t pread(int descriptor, void* bytes, size_t size, off_t offset) {
-  if (meets_bad_sectors(descriptor, size, offset)) return fail(EIO);
+  if (meets_bad_sectors(descriptor, size, offset))  // As Linux reports a drive's medium error.
+    return fail((fcntl(descriptor, F_GETFL) & O_DIRECT) != 0 ? ENODATA : EIO);
   if (shows("crawl:", descriptor)) {
     close(creat((std::string(control()) + ".read").c_str(), 0600));
     usleep(500'000);
