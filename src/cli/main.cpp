@@ -3,6 +3,7 @@
 
 #include <csignal>
 #include <regex>
+#include <system_error>
 
 #include "cli/subcommand.h"
 
@@ -63,6 +64,9 @@ int run(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return larch.exit(error) == 0 ? 0 : kBadUsage;
   }
+  // A reader that has left a pipe wants no more.
+  if ((std::fflush(stdout) != 0 || std::ferror(stdout) != 0) && errno != EPIPE)
+    throw std::system_error(errno, std::generic_category(), "the command ran, but can't write its output");
   return 0;
 }
 

@@ -120,3 +120,11 @@ def test_every_command_has_help_and_refuses_unknown_options():
         listed = text.partition("Subcommands:")[2].partition("\n\n")[0]
         pending += [[*command, name] for name in re.findall(r"^  ([a-z][\w-]*)", listed, re.MULTILINE)]
     assert seen > 20
+
+
+@pytest.mark.parametrize("listing", ["status", "rights", "sessions", "upgrade"])
+def test_a_listing_that_cannot_be_written_fails(cluster, listing):
+    with open("/dev/full", "w") as full:
+        done = subprocess.run([LARCH, listing, "--config", cluster.config], stdout=full,
+                              stderr=subprocess.PIPE, text=True)
+    assert done.returncode == 1 and "No space left" in done.stderr
