@@ -61,7 +61,7 @@ groups:
           summary: A lock has been held for over 30 minutes. `larch locks` shows by whom.
 
       - alert: LarchSessionsExpiring
-        expr: max(increase(larch_expiries_total[5m]) and larch_is_leader == 1) > 10
+        expr: sum(increase(larch_expiries_total[5m])) > 10
         labels: {severity: warning}
         annotations:
           summary: Sessions are ending by expiry. Clients are dying, or can't reach the cluster.

@@ -263,6 +263,7 @@ void Core::on_applied(Instant now, Applied&& applied) {
   raft_.set_applied(applied_);
   applying_bytes_ -= applied.bytes;
   apply_progress_ = now;
+  if (leader_ && leader_->ready()) counters_.expiries += applied.outcome.counts.expiries - counts_.expiries;
   counts_ = applied.outcome.counts;
   format_ = applied.outcome.format;
   sessions_.update(applied.outcome);

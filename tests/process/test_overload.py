@@ -40,7 +40,7 @@ def withstand(cluster, flood, meanwhile=lambda floods: None):
     floods = [start_flood(cluster, flood, agent) for agent in range(len(cluster.agents))]
     meanwhile(floods)
     finish(floods + bystanders)
-    assert counter(cluster, "expiries_total") == 0
+    assert counter(cluster, "expired_sessions") == 0
     assert max(map(peak_mb, cluster.servers.values())) < MOST_SERVER_MB
     assert max(map(peak_mb, cluster.agents)) < MOST_AGENT_MB
 

@@ -77,7 +77,7 @@ def main():
                     stalls.append(1000 * trial(bed))
                     bed.admin("site", "prefer", "main")
                     bed.admin("status", "--wait", 100)
-                expired = max(server["counters"]["expiries_total"] for server in bed.status()["servers"])
+                expired = max(server["counters"]["expired_sessions"] for server in bed.status()["servers"])
                 print(f"| {layout.replace('|', ' ')} | {name} | {statistics.median(stalls):,.0f} | "
                       f"{max(stalls):,.0f} | {expired} | {os.getloadavg()[0]:.0f} |", flush=True)
 

@@ -93,3 +93,18 @@ def test_metrics_and_health_follow_the_cluster(make_cluster):
         server.kill()
     wait_for(lambda: fetch(leader_port, "/health")[0] == fetch(agent_port, "/health")[0] == 503)
     assert not any("secret-" in log.read_text() for log in cluster.folder.glob("*.log"))
+
+
+def test_only_the_leader_of_the_time_counts_an_expiry(cluster):
+    def counted(name):
+        return {server["id"]: server["counters"][name] for server in cluster.status()["servers"]}
+
+    with lock_holder(cluster, "^A"):
+        cluster.admin("sessions", "end", cluster.listing("locks")[0]["session"])
+        wait_for(lambda: set(counted("expired_sessions").values()) == {1})
+    assert sum(counted("expiries_total").values()) == 1
+    for server in cluster.servers.values():
+        server.restart()
+        cluster.await_sound()
+    wait_for(lambda: set(counted("expired_sessions").values()) == {1})
+    assert sum(counted("expiries_total").values()) == 0

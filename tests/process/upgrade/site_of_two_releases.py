@@ -176,5 +176,5 @@ class Site(contextlib.ExitStack):
         wait_for(lambda: all(each["program"] != "rig_record" for each in self.cluster.listing("sessions")))
         abandoned = sum(record.read_text().split().count("abandon") for record in records)
         assert self.cluster.status()["servers"][self.cluster.leader().id - 1]["counters"][
-            "expiries_total"] == abandoned, "only those that the recorders give up on purpose may expire"
+            "expired_sessions"] == abandoned, "only those that the recorders give up on purpose may expire"
         return max(map(float, self.nodes("^Longest").values()))
