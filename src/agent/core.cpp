@@ -7,6 +7,7 @@
 #include "base/overloaded.h"
 #include "base/pause_watch.h"
 #include "base/planted.h"
+#include "rights/rights.h"
 #include "wire/urgency.h"
 
 namespace larch::agent {
@@ -192,7 +193,8 @@ void Core::on_attached(Instant now) {
 // Every range is stale by now, but stale ones still serve for guesses.
 void Core::on_new_rights() {
   limited_.rights = uplink_.rights();
-  log::info("this agent's rights: {}", limited_.rights.empty() ? "everything" : limited_.rights);
+  log::info("this agent's rights: {}",
+            limited_.rights.empty() ? "everything" : without_subscripts(limited_.rights));
   if (cache_) cache_->forget_all();
   for (const auto& [connection, client] : clients_) transport_.send(connection, limited_);
 }

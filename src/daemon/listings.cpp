@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "rights/rights.h"
 #include "tree/zwr.h"
 
 namespace larch::server {
@@ -93,6 +94,15 @@ std::function<std::string()> digest(state::Machine& machine, storage::RocksStore
   };
 }
 
+std::function<std::string()> list_acts(const state::Machine& machine, const json& asked) {
+  return [acts = machine.acts(), is_bare = asked.value("bare", false)]() mutable {
+    if (is_bare) {
+      for (state::Act& act : acts) act.what = without_subscripts(act.what);
+    }
+    return codec::encode(acts);
+  };
+}
+
 }  // namespace
 
 std::function<std::string()> prepare_listing(state::Machine& machine, storage::RocksStore& store,
@@ -101,7 +111,7 @@ std::function<std::string()> prepare_listing(state::Machine& machine, storage::R
   if (call.verb == "locks") return list_locks(machine, json::parse(call.arguments));
   if (call.verb == "last_calls")
     return list_last_calls(machine, store, {json::parse(call.arguments).at("entry").get<uint64_t>()});
-  if (call.verb == "acts") return [acts = machine.acts()] { return codec::encode(acts); };
+  if (call.verb == "acts") return list_acts(machine, json::parse(call.arguments));
   if (call.verb == "verify_digest") return digest(machine, store, call.arguments, stop);
   throw Error(Status::invalid, "this server does not know that verb");
 }

@@ -121,6 +121,19 @@ std::string Rights::printable() const {
   return is_ascii ? text_ : text_for(readable_, writable_);
 }
 
+std::string without_subscripts(std::string_view text) {
+  std::string bare;
+  int depth = 0;
+  bool is_quoted = false;
+  for (const char letter : text) {
+    if (depth == 0) bare += letter == '(' ? "(...)" : std::string(1, letter);
+    if (depth > 0 && letter == '"') is_quoted = !is_quoted;
+    if (!is_quoted && letter == '(') ++depth;
+    if (!is_quoted && letter == ')' && depth > 0) --depth;
+  }
+  return bare;
+}
+
 RightsMark mark_of(const RightsPtr& rights) {
   if (!rights) return kNoLimit;
   return std::max(XXH32(rights->text().data(), rights->text().size(), 0), kSeveralRights + 1);

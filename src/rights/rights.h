@@ -62,6 +62,9 @@ class Rights {
 };
 
 inline std::string text_of(const RightsPtr& rights) { return rights ? rights->text() : ""; }
+// Rights, or a line that quotes some and may be cut short, with `(...)` for subscripts, which may name
+// patients.
+std::string without_subscripts(std::string_view text);
 RightsMark mark_of(const RightsPtr& rights);
 inline std::string printable(const RightsPtr& rights) { return rights ? rights->printable() : ""; }
 

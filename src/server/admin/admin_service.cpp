@@ -127,7 +127,11 @@ std::optional<std::string> AdminService::serve(Instant now, wire::ConnectionId c
   if (verb == "rights") {
     const auto asked = nlohmann::json::parse(call.arguments);
     const size_t most = asked.contains("after") ? kRightsInPage : SIZE_MAX;
-    return nlohmann::json(gatekeeper_.list_rights(asked.value("after", ""), most)).dump();
+    state::RightsByName page = gatekeeper_.list_rights(asked.value("after", ""), most);
+    if (asked.value("bare", false)) {
+      for (auto& [name, text] : page) text = without_subscripts(text);
+    }
+    return nlohmann::json(page).dump();
   }
   if (verb == "status") return health_(now).to_json();
   if (verb == "release") return upgrades_.describe(now);

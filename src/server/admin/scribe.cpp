@@ -55,7 +55,8 @@ void Scribe::add(Instant now, state::Act act, LeaderTerm* leader) {
   act.time = clocks_.date(raft_.membership());
   act.what.resize(std::min(act.what.size(), kMaxActBytes));
   const bool is_order = act.kind == state::Act::Kind::order;
-  log::info("{} {} {}", act.certificate, act.kind == state::Act::Kind::refusal ? "is" : "asks to", act.what);
+  log::info("{} {} {}", act.certificate, act.kind == state::Act::Kind::refusal ? "is" : "asks to",
+            without_subscripts(act.what));
   if (unlogged_.empty()) next_try_ = now + kRetryPeriod;
   // An arbiter would never see its line in the record, and so send it for ever.
   if (!raft_.is_arbiter() && unlogged_.size() < (is_order ? kMaxUnlogged : kMaxUnlogged / 4)) {

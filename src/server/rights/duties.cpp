@@ -28,6 +28,11 @@ bool fit_to_duty(const RightsPtr& rights, wire::AdminCall& call) {
     if (!asked.value("ref", "").empty()) return false;
     call.arguments = nlohmann::json{{"oldest", asked.value("oldest", SIZE_MAX)}, {"bare", true}}.dump();
   }
+  if (rights->duty() == Duty::watch && (call.verb == "rights" || call.verb == "acts")) {
+    auto asked = nlohmann::json::parse(call.arguments);
+    asked["bare"] = true;
+    call.arguments = asked.dump();
+  }
   return rights->duty() >= duty_for(call.verb);
 }
 
