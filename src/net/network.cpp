@@ -124,6 +124,7 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner, public
   Instant poll(Instant now) override {
     if (endpoint_ == nullptr) return kNever;
     stop_watching(now - kWatchTime);
+    if (options_.tls && options_.tls->role() == wire::Role::agent) follow_certificate(now);
     return endpoint_->poll(links_.poll(now) ? BootClock::now() : now);
   }
 
@@ -225,7 +226,24 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner, public
     std::erase_if(watched_, [&](const auto& connection) { return connection->rely_on_bell(quiet_since); });
   }
 
-  // On any thread.
+  // An agent's connections last for months, and each has the rights of the certificate that it began with.
+  void follow_certificate(Instant now) {
+    if (now >= next_look_) {
+      next_look_ = now + kReloadPeriod;
+      wants_handshake({});
+    }
+    const uint64_t changes = options_.tls->changes_of_rights();
+    if (std::exchange(changes_of_rights_, changes) == changes) return;
+    const std::string reason = "this agent has a new certificate";
+    for (const wire::ConnectionId id : links_.all()) {
+      if (line(id) != nullptr) links_.fail(id, {reason});
+    }
+    for (const auto& [id, connection] : std::unordered_map(connections_)) {
+      if (find(id) != nullptr && !connection->is_local()) connection->fail(reason);
+    }
+  }
+
+  // On any thread. A step of no connection only looks for a new certificate.
   void shake_hands(Connection::Handshake step) {
     if (!step.tls) {
       const MutexLock lock(reloading_);
@@ -234,6 +252,7 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner, public
         options_.tls->reload();
       }
     }
+    if (step.of.expired()) return;
     step.run(options_);
     loop_.post([done = std::make_shared<Connection::Handshake>(std::move(step))] {
       if (const auto connection = done->of.lock()) connection->continue_handshake(*done);
@@ -253,6 +272,8 @@ class Network::Hub final : public Loop::Poller, public Connection::Owner, public
   std::deque<std::shared_ptr<Connection>> to_flush_;
   std::vector<std::shared_ptr<Connection>> watched_;
   Instant next_complaint_;
+  Instant next_look_;
+  uint64_t changes_of_rights_ = 0;
   Mutex reloading_;
   Instant next_reload_ ABSL_GUARDED_BY(reloading_);
   Workers<Connection::Handshake> greeters_;  // Each connection has one step there at most.

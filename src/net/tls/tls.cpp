@@ -28,10 +28,16 @@ std::string contents_of(const TlsFiles& files) {
   return read_file(files.authority) + read_file(files.identity);
 }
 
-// An agent or operator may take a new name, as after a revocation. A server's name is its id.
+// An agent or operator may take a new name or new rights. A server's name is its id.
 std::string holder_of(const X509& certificate) {
-  const bool is_server = openssl::role_of(certificate) == wire::Role::server;
-  return openssl::subject_field(certificate, is_server ? NID_commonName : NID_organizationalUnitName);
+  const wire::Role role = openssl::role_of(certificate);
+  return role == wire::Role::server ? openssl::subject_field(certificate, NID_commonName)
+                                    : openssl::name_of(role);
+}
+
+// All that servers go by when they decide what its holder may do.
+std::pair<std::string, std::string> standing_of(const X509& certificate) {
+  return {openssl::subject_field(certificate, NID_commonName), openssl::rights_of(certificate)};
 }
 
 struct NotYetValid : std::runtime_error {
@@ -73,8 +79,8 @@ void check_renewal(const TlsFiles& files, X509& in_use, X509& authority, X509& c
 
 Tls::Tls(TlsFiles files) : files_(std::move(files)), seen_(contents_of(files_)) {
   load();
-  if (openssl::role_of(*SSL_CTX_get0_certificate(context_.get())) != wire::Role::server)
-    revocations_.emplace(files_.authority);
+  role_ = openssl::role_of(*SSL_CTX_get0_certificate(context_.get()));
+  if (role_ != wire::Role::server) revocations_.emplace(files_.authority);
 }
 
 void Tls::load() {
@@ -97,6 +103,8 @@ void Tls::load() {
               SSL_CTX_use_certificate(context.get(), certificate.get()) == 1 &&
               SSL_CTX_use_PrivateKey(context.get(), openssl::read_key(identity).get()) == 1,
           "can't use " + identity);
+  if (context_ && standing_of(*certificate) != standing_of(*SSL_CTX_get0_certificate(context_.get())))
+    ++changes_of_rights_;
   context_ = std::move(context);
   expiry_ = expiry;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <filesystem>
 #include <memory>
@@ -8,6 +9,7 @@
 
 #include "base/threads/mutex.h"
 #include "net/tls/revocations.h"
+#include "wire/transport.h"
 
 struct ssl_ctx_st;
 
@@ -24,10 +26,13 @@ class Tls {
   // Throws std::runtime_error, naming the file and the cause.
   explicit Tls(TlsFiles files);
 
-  // Uses the files for new connections if they have changed; open ones stay. Bad files, and those of another
+  // Uses the files for new connections if they have changed. Bad files, and those of another
   // cluster, role or server, are logged and the last good ones kept. A Network calls this before a handshake,
-  // at most once a second.
+  // at most once a second, and an agent's does every second.
   void reload();
+  wire::Role role() const { return role_; }
+  // Counts the certificates that came with another name or other rights. Open connections have the old ones.
+  uint64_t changes_of_rights() const { return changes_of_rights_; }
   // The earlier end of this certificate and the authority's.
   std::chrono::system_clock::time_point expiry() const;
 
@@ -39,6 +44,8 @@ class Tls {
   void load() ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
 
   const TlsFiles files_;
+  wire::Role role_{};
+  std::atomic<uint64_t> changes_of_rights_ = 0;
   std::optional<Revocations> revocations_;
   mutable Mutex mutex_;
   std::shared_ptr<ssl_ctx_st> context_ ABSL_GUARDED_BY(mutex_);

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from cluster import LARCH, Cluster, larch, wait_for
+from load import lock_holder
 from omi_client import OmiError
 from test_careless_clients import ANSWERS, READS, Nonsense, RawSession, listed
 
@@ -260,3 +261,34 @@ def test_the_feed_gives_only_what_its_agent_may_read(ward):
     assert [json.loads(line)["ref"] for line in ward.client("changes", "^PAT(7)").splitlines()] == [
         '^PAT(7,"name")', '^PAT(7,"ward")', '^PAT(7,"ward",1)', "^PAT"]
     python(ward, "with pytest.raises(larch.Denied): next(larch.changes('PAT'))")
+
+
+def test_a_running_agent_takes_the_rights_of_a_new_certificate(cluster):
+    def read_chart():
+        return larch("get", "^PAT(8)", env=cluster.environment(), check=False)
+
+    certificates = cluster.folder / "certs"
+    shutil.copy(certificates / "agent.pem", cluster.folder / "unlimited.pem")
+    larch("init", "--config", cluster.config, "--agent", "ward", "--write", "^PAT(7)")
+    cluster.client("set", "^PAT(8)", "hidden")
+    with lock_holder(cluster, "^PAT(7)"):
+        [held] = cluster.listing("locks")
+        shutil.copy(certificates / "agent-ward.pem", certificates / "agent.pem")
+        wait_for(lambda: "has no right" in read_chart().stderr)
+        assert is_refused(cluster, "set", "^PAT(8)", 1)
+        cluster.client("set", "^PAT(7)", 1)
+        shutil.copy(cluster.folder / "unlimited.pem", certificates / "agent.pem")
+        wait_for(lambda: read_chart().stdout == "hidden\n")
+        assert [lock["session"] for lock in cluster.listing("locks")] == [held["session"]]
+
+
+def test_no_watcher_or_log_sees_the_subscripts_in_rights(cluster):
+    watcher = machine(cluster, "operator", "desk", "--watch")
+    cluster.admin("rights", "agent", "--read", '^PAT("a)"_$C(9),"hidden")', "--write", "^LOG(1)")
+    cluster.admin("rights", "agent-long", "--unlisted", "--read", '^PAT("' + "hidden" * 100 + '")')
+    wait_for(lambda: sum("hidden" in what for _, what in record(cluster)) == 2)
+    for view in (["rights"], ["history", "--admin"]):
+        shown = larch(*view, "--config", watcher).stdout
+        assert "read ^PAT(...); write ^LOG(...)" in shown and "hidden" not in shown
+    assert "hidden" in cluster.admin("rights").stdout
+    assert not any("hidden" in log.read_text() for log in cluster.folder.glob("*.log"))
