@@ -44,6 +44,10 @@ def add_old_rules(cluster, cleanup):
     rights = [harness.LARCH, "rights", "agent", "--dir", str(cluster.folder)]
     cleanup.enter_context(running(cluster, f"\nRIGHTS = {rights!r}{OLD_RULES}"))
     assert "^W" in [lock["name"] for lock in cluster.listing("locks")]
+    add_runs(cluster)
+
+
+def add_runs(cluster):
     options = ["--agent", cluster.agents[0].socket]
     with contextlib.closing(Directory(harness.LARCH, options, cluster.folder / "gtm")) as directory:
         mumps = directory.mumps()

@@ -1,4 +1,4 @@
-"""The data folders, backups and archives that releases 0.5.0 to 0.8.0 wrote open whole."""
+"""The data folders, backups and archives that releases 0.5.0 to 0.9.0 wrote open whole."""
 
 import shutil
 import socket
@@ -8,13 +8,14 @@ import pytest
 import released
 import released_archive
 import released_contention
+import released_parts
 import released_rights
 from archiving import Archiver
 from cluster import Cluster, larch, wait_for
 
 pytestmark = pytest.mark.sanitized
-each_contended = pytest.mark.parametrize("fixture", [released_contention.FIXTURE, released_rights.FIXTURE],
-                                         ids=lambda path: path.name)
+CONTENDED = [released_contention.FIXTURE, released_rights.FIXTURE, released_parts.FIXTURE]
+each_contended = pytest.mark.parametrize("fixture", CONTENDED, ids=lambda path: path.name)
 
 
 def take_turn(claim):
