@@ -17,10 +17,14 @@ string(COMPARE NOTEQUAL "${CMAKE_SOURCE_DIR}" "${PROJECT_SOURCE_DIR}" is_subproj
 option(LARCH_CLIENT_ONLY "Build only the clients, which need no RocksDB" ${is_subproject})
 option(LARCH_PLANTED_BUGS "Compile in the bugs that the test rigs must catch" OFF)
 option(LARCH_FUZZ "Instrument for libFuzzer, which needs clang" OFF)
+option(LARCH_UNITY "Compile the files of a folder together" ON)
 set(LARCH_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
 
 include(cmake/toolchain.cmake)
 include(cmake/modules.cmake)
+if(LARCH_UNITY)
+  include(cmake/unity.cmake)
+endif()
 
 add_subdirectory(clients/python)
 if(LARCH_CLIENT_ONLY)

@@ -31,16 +31,22 @@ def fingerprint(command: str, tool: str) -> str:
     return hashlib.sha256("\n".join([tool, command, *inputs]).replace(str(ROOT), "").encode()).hexdigest()
 
 
+def commands_of_single_files() -> dict[Path, str]:
+    """Not the build's batches: some checks see only the main file, and each file must compile alone."""
+    subprocess.run(["cmake", "-B", "build/tidy", "-G", "Ninja", "-DLARCH_UNITY=OFF"], cwd=ROOT, check=True,
+                   stdout=subprocess.DEVNULL)
+    database = ROOT / "build" / "tidy" / "compile_commands.json"
+    text = database.read_text().replace(ONLY_FOR_GCC, "")
+    database.write_text(text)
+    return {Path(entry["file"]).resolve(): entry["command"] for entry in json.loads(text)}
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--jobs", type=int, default=1)
     parser.add_argument("files", nargs="+", type=Path)
     options = parser.parse_args()
-    text = (ROOT / "build" / "compile_commands.json").read_text().replace(ONLY_FOR_GCC, "")
-    (ROOT / "build" / "tidy").mkdir(exist_ok=True)
-    (ROOT / "build" / "tidy" / "compile_commands.json").write_text(text)
-    database = json.loads(text)
-    commands = {Path(entry["file"]).resolve(): entry["command"] for entry in database}
+    commands = commands_of_single_files()
     tool = subprocess.check_output([*TIDY, "--version"], text=True, cwd=ROOT)
     tool += " ".join(TIDY) + checksum(str(ROOT / ".clang-tidy"))
     PASSED.mkdir(parents=True, exist_ok=True)

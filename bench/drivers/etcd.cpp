@@ -7,10 +7,10 @@ namespace {
 
 constexpr std::string_view kRange = "/etcdserverpb.KV/Range";
 constexpr std::string_view kPut = "/etcdserverpb.KV/Put";
-constexpr std::string_view kDelete = "/etcdserverpb.KV/DeleteRange";
+constexpr std::string_view kDeleteMethod = "/etcdserverpb.KV/DeleteRange";
 constexpr std::string_view kTransaction = "/etcdserverpb.KV/Txn";
 constexpr std::string_view kGrantLease = "/etcdserverpb.Lease/LeaseGrant";
-constexpr std::string_view kLock = "/v3lockpb.Lock/Lock";
+constexpr std::string_view kLockMethod = "/v3lockpb.Lock/Lock";
 
 // The numbers of the fields in etcd's rpc.proto, kv.proto and v3lock.proto.
 constexpr uint64_t kKey = 1;
@@ -81,7 +81,7 @@ class EtcdDriver : public OrderedDriver {
     }
     const uint64_t lease = co_await take_lease();
     const std::string request = ProtoWriter().text(kKey, key).number(kLease, lease).bytes;
-    const std::string reply = co_await call(kLock, request);
+    const std::string reply = co_await call(kLockMethod, request);
     key = ProtoReader(reply).text(kOwnedKey);
     co_return [this, key, lease]() -> Task<> {
       co_await remove(key);
@@ -118,7 +118,7 @@ class EtcdDriver : public OrderedDriver {
     co_return lease;
   }
 
-  Task<> remove(std::string_view key) { return command(kDelete, ProtoWriter().text(kKey, key)); }
+  Task<> remove(std::string_view key) { return command(kDeleteMethod, ProtoWriter().text(kKey, key)); }
   Task<> command(std::string_view method, ProtoWriter request) {
     co_await call(method, std::move(request.bytes));
   }

@@ -18,7 +18,7 @@ namespace larch::cli {
 namespace {
 
 // Each command has its own, and uses a few of them.
-struct Arguments {
+struct AdminArguments {
   bool json = false;
   bool with_replicas = false;
   bool yes = false;
@@ -36,30 +36,30 @@ struct Arguments {
 };
 
 struct Invocation {
-  const Arguments& arguments;
+  const AdminArguments& arguments;
   config::Config config;
   admin::Client client{config};
 };
 
-struct Command {
+struct AdminCommand {
   CLI::App& app;
-  Arguments& arguments;
+  AdminArguments& arguments;
 
-  const Command& with_json() const {
+  const AdminCommand& with_json() const {
     app.add_flag("--json", arguments.json, "Print JSON");
     return *this;
   }
-  const Command& with_id(const std::string& name, const std::string& description,
-                         uint64_t Arguments::*field = &Arguments::id) const {
+  const AdminCommand& with_id(const std::string& name, const std::string& description,
+                              uint64_t AdminArguments::*field = &AdminArguments::id) const {
     app.add_option(name, arguments.*field, description)->required();
     return *this;
   }
-  const Command& with_place() const {
+  const AdminCommand& with_place() const {
     app.add_option("--role", arguments.role, "voter, replica or arbiter")->type_name("ROLE");
     app.add_option("--site", arguments.site, "The name of its site")->type_name("NAME");
     return *this;
   }
-  const Command& with_timeout(Duration standard) const {
+  const AdminCommand& with_timeout(Duration standard) const {
     arguments.seconds = standard / 1s;
     app.add_option("--timeout", arguments.seconds, "Seconds to wait; the change may still finish afterwards")
         ->capture_default_str();
@@ -67,11 +67,11 @@ struct Command {
   }
 };
 
-Command add_command(CLI::App& parent, const std::string& name, const std::string& description,
-                    void (*action)(Invocation&)) {
+AdminCommand add_command(CLI::App& parent, const std::string& name, const std::string& description,
+                         void (*action)(Invocation&)) {
   CLI::App& app = *parent.add_subcommand(name, description);
   const auto cluster = ClusterOptions::add_to(app);
-  auto arguments = std::make_shared<Arguments>();
+  auto arguments = std::make_shared<AdminArguments>();
   app.callback([&app, cluster, arguments, action] {
     if (!app.get_subcommands().empty()) return;
     Invocation invocation{*arguments, cluster->load()};
@@ -136,7 +136,7 @@ void add_member(Invocation& run) {
 }
 
 void set_members(Invocation& run) {
-  const Arguments& given = run.arguments;
+  const AdminArguments& given = run.arguments;
   if (given.role.empty() && given.site.empty()) throw CLI::RequiredError("--role or --site");
   admin::set_members(run.client, given.ids, given.role, given.site, given.span());
   const admin::ClusterStatus cluster = admin::summarize(run.client.survey());
@@ -167,7 +167,7 @@ void replace_member(Invocation& run) {
     throw std::runtime_error(
         "the ids are the same; to replace only a disk, start the server on an empty folder");
   }
-  const Arguments& given = run.arguments;
+  const AdminArguments& given = run.arguments;
   const auto old =
       admin::check_replaceable(run.client, ServerId{given.id}, ServerId{given.new_id}, given.role);
   // The file doesn't follow a move between sites, or `member set`.
@@ -227,20 +227,22 @@ void revoke(Invocation& run) {
 }
 
 void add_views(CLI::App& larch) {
-  const Command show = add_command(larch, "status", "Show each server's role and lag", status).with_json();
+  const AdminCommand show =
+      add_command(larch, "status", "Show each server's role and lag", status).with_json();
   CLI::Option* wait = show.app.add_option("--wait", show.arguments.seconds,
                                           "Wait up to this many seconds for every voter to catch up");
   show.app.add_flag("--all", show.arguments.with_replicas, "Wait for every replica too")->needs(wait);
   show.app.footer("Exits 1 if there is no leader, or if the wait runs out.");
 
-  const Command list = add_command(larch, "locks", "Show who holds locks and who waits", locks).with_json();
+  const AdminCommand list =
+      add_command(larch, "locks", "Show who holds locks and who waits", locks).with_json();
   list.app.add_option("REF", list.arguments.reference, "Only the locks on, above or below this reference");
 
   CLI::App& all = add_command(larch, "sessions", "Show the open sessions", sessions).with_json().app;
   add_command(all, "end", "Stop renewing a session, so that its locks end", end_session)
       .with_id("ID", "The session");
 
-  const Command live =
+  const AdminCommand live =
       add_command(larch, "top", "Watch rates, waits, cache hits, lag and the oldest locks", top);
   live.arguments.seconds = 1;
   live.app.add_option("--interval", live.arguments.seconds, "Seconds between screens")
@@ -254,11 +256,12 @@ void add_member_commands(CLI::App& larch) {
   add_command(member, "add", "Add a new server, by default with its role and site in the file",
               with_outlook<add_member>)
       .with_place()
-      .with_id("ID", newcomer, &Arguments::new_id)
+      .with_id("ID", newcomer, &AdminArguments::new_id)
       .with_timeout(24h);
-  const Command set = add_command(member, "set", "Change members' role or site", with_outlook<set_members>)
-                          .with_place()
-                          .with_timeout(60s);
+  const AdminCommand set =
+      add_command(member, "set", "Change members' role or site", with_outlook<set_members>)
+          .with_place()
+          .with_timeout(60s);
   set.app.add_option("ID", set.arguments.ids, "The servers")->required();
   add_command(member, "remove", "Take a server out of the cluster", with_outlook<remove_member>)
       .with_id("ID", "The server")
@@ -266,13 +269,13 @@ void add_member_commands(CLI::App& larch) {
   add_command(member, "replace", "Add a new server, and then remove an old one", with_outlook<replace_member>)
       .with_place()
       .with_id("OLD", "The server to remove")
-      .with_id("NEW", newcomer, &Arguments::new_id)
+      .with_id("NEW", newcomer, &AdminArguments::new_id)
       .with_timeout(24h);
-  const Command move =
+  const AdminCommand move =
       add_command(member, "transfer", "Make another server the leader", transfer).with_timeout(30s);
   move.app.add_option("ID", move.arguments.id, "The new leader; by default the voter that lags least");
-  const Command force = add_command(member, "force-verified",
-                                    "Show each disk's position, and go on with the best", force_verified);
+  const AdminCommand force = add_command(
+      member, "force-verified", "Show each disk's position, and go on with the best", force_verified);
   force.app.add_flag("--yes", force.arguments.yes, "Don't ask first");
   force.app.footer(
       "The last resort when no leader can be elected. It says what could be lost, and then asks.");
@@ -280,7 +283,7 @@ void add_member_commands(CLI::App& larch) {
 
 void add_site_commands(CLI::App& larch) {
   CLI::App& site = group(larch, "site", "Move a cluster between its sites");
-  const Command prefer =
+  const AdminCommand prefer =
       add_command(site, "prefer", "Move the lead to a site, and keep it there", with_outlook<prefer_site>)
           .with_timeout(60s);
   prefer.app.add_option("SITE", prefer.arguments.site, "Its name")->required();
@@ -288,7 +291,7 @@ void add_site_commands(CLI::App& larch) {
 }
 
 void add_revoke(CLI::App& larch) {
-  const Command command =
+  const AdminCommand command =
       add_command(larch, "revoke", "Refuse a certificate from now on, and close its connections", revoke);
   command.app
       .add_option("NAME", command.arguments.certificate,

@@ -7,14 +7,14 @@
 namespace larch::cli {
 namespace {
 
-struct Arguments {
+struct BigArguments {
   bench::big::Options options;
   std::string folder;
   bool json = false;
 };
 
 void add_big(CLI::App& larch) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<BigArguments>();
   bench::big::Options& options = arguments->options;
   CLI::App& command = *group(larch, "bench", "Measure a cluster, checking every answer")
                            .add_subcommand("big",

@@ -31,7 +31,7 @@ constexpr std::string_view kGuards =
     R"(mupip trigger -select, delete them, run these lines, and then put them back",! zhalt 1)"
     "\n";
 
-struct Arguments : AgentOptions {
+struct ChangesArguments : AgentOptions {
   std::vector<std::string> references;
   std::string after;
   bool follow = false;
@@ -118,7 +118,7 @@ class Printer {
   std::string progress_;
 };
 
-void print_changes(const Arguments& arguments) {
+void print_changes(const ChangesArguments& arguments) {
   Printer printer;
   std::optional<Feed> feed;
   Instant next_report = BootClock::now() + kProgressPeriod;
@@ -146,7 +146,7 @@ void print_changes(const Arguments& arguments) {
 }
 
 const Subcommands kChanges([](CLI::App& larch) {
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<ChangesArguments>();
   CLI::App& command =
       *larch.add_subcommand("changes", "Print each committed change, in order, as a line of JSON")
            ->group("Data");

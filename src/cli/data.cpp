@@ -23,7 +23,7 @@ namespace {
 
 constexpr int kOutcomeUnknown = 3;
 
-struct Arguments : AgentOptions {
+struct DataArguments : AgentOptions {
   std::string reference;
   std::string source;
   std::optional<std::string> value;
@@ -57,14 +57,14 @@ void print(std::string_view text, bool newline = true) {
   }
 }
 
-void get(const Arguments& arguments) {
+void get(const DataArguments& arguments) {
   const Key key = arguments.key();
   Session session = arguments.open_for(Get{key});
   print(arguments.value ? session.get(key).value_or(*arguments.value) : console::value_of(session, key),
         !arguments.raw);
 }
 
-void set(const Arguments& arguments) {
+void set(const DataArguments& arguments) {
   Set set{arguments.key(), arguments.value.value_or("")};
   if (arguments.from_stdin) {
     set.value.resize(kMaxValueBytes + 1);
@@ -80,11 +80,11 @@ void set(const Arguments& arguments) {
   arguments.execute(Update(std::move(set)));
 }
 
-void kill(const Arguments& arguments) {
+void kill(const DataArguments& arguments) {
   arguments.execute(arguments.value_only ? Update(Zkill{arguments.key()}) : Kill{arguments.key()});
 }
 
-void increment(const Arguments& arguments) {
+void increment(const DataArguments& arguments) {
   // M would read "ten" as 0 and "1,000" as 1. On a command line that is a mistake.
   const std::string by = arguments.value.value_or("1");
   std::string_view rest = by;
@@ -102,28 +102,28 @@ void increment(const Arguments& arguments) {
   }
 }
 
-void data(const Arguments& arguments) {
+void data(const DataArguments& arguments) {
   const Key key = arguments.key();
   print(std::to_string(arguments.open_for(Data{key}).data(key)));
 }
 
-void order(const Arguments& arguments) {
+void order(const DataArguments& arguments) {
   const Key key = arguments.reference.empty() ? Key() : arguments.key();
   Session session = arguments.open_for(Order{key});
   print(console::order_text(session, key, arguments.reverse));
 }
 
-void query(const Arguments& arguments) {
+void query(const DataArguments& arguments) {
   const Key key = arguments.key();
   Session session = arguments.open_for(Query{key});
   print(console::query_text(session, key, arguments.reverse));
 }
 
-void merge(const Arguments& arguments) {
+void merge(const DataArguments& arguments) {
   arguments.execute(Merge{arguments.key(), parse_reference(arguments.source)});
 }
 
-std::string load_missing(Session& session, extract::Parser parser, const Arguments& arguments) {
+std::string load_missing(Session& session, extract::Parser parser, const DataArguments& arguments) {
   const Timeout for_lock = arguments.missing_only ? Timeout(arguments.patience()) : std::nullopt;
   const console::Refilled counts = console::load_missing(
       session, std::move(parser), for_lock, [](const Set& node, const std::string& kept) {
@@ -149,7 +149,7 @@ bool is_from_backup(extract::Parser& parser) {
 }
 
 // Returns what to tell the user.
-std::string load_file(Session& session, const std::string& path, const Arguments& arguments) {
+std::string load_file(Session& session, const std::string& path, const DataArguments& arguments) {
   const auto pace = arguments.gentle ? console::Pace::gentle : console::Pace::fast;
   const net::Descriptor file(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (file.get() < 0) throw std::system_error(errno, std::generic_category(), path);
@@ -167,7 +167,7 @@ std::string load_file(Session& session, const std::string& path, const Arguments
   }
 }
 
-void load(const Arguments& arguments) {
+void load(const DataArguments& arguments) {
   if (arguments.load_to(arguments.list, arguments.hints)) return;
   Session session = arguments.open();
   journals::admit_load(session, arguments.patience(), [&] {
@@ -176,7 +176,7 @@ void load(const Arguments& arguments) {
   });
 }
 
-void extract(const Arguments& arguments) {
+void extract(const DataArguments& arguments) {
   if (arguments.extract_from(arguments.list, arguments.hints)) return;
   std::vector<Key> roots;
   std::transform(arguments.list.begin(), arguments.list.end(), std::back_inserter(roots), parse_reference);
@@ -189,10 +189,10 @@ void extract(const Arguments& arguments) {
   });
 }
 
-void shell(const Arguments& arguments) { console::run_shell(arguments.open()); }
+void shell(const DataArguments& arguments) { console::run_shell(arguments.open()); }
 
 // M writes -0.5 as -.5, which CLI11 takes for an unknown option.
-void take_negative_fraction(const CLI::App& command, Arguments& arguments) {
+void take_negative_fraction(const CLI::App& command, DataArguments& arguments) {
   std::vector<std::string> extras = command.remaining();
   std::erase(extras, "--");
   if (extras.empty()) return;
@@ -202,8 +202,8 @@ void take_negative_fraction(const CLI::App& command, Arguments& arguments) {
 }
 
 void add_data_subcommands(CLI::App& larch) {
-  const auto arguments = std::make_shared<Arguments>();  // Only one subcommand runs.
-  const auto add = [&](const char* name, const char* description, void (*run)(const Arguments&)) {
+  const auto arguments = std::make_shared<DataArguments>();  // Only one subcommand runs.
+  const auto add = [&](const char* name, const char* description, void (*run)(const DataArguments&)) {
     CLI::App* command = larch.add_subcommand(name, description)->group("Data");
     arguments->add_to(*command);
     return command->callback([command, arguments, run] {
@@ -217,7 +217,7 @@ void add_data_subcommands(CLI::App& larch) {
       }
     });
   };
-  const auto add_on_node = [&](const char* name, const char* description, void (*run)(const Arguments&)) {
+  const auto add_on_node = [&](const char* name, const char* description, void (*run)(const DataArguments&)) {
     CLI::App* command = add(name, description, run);
     command->add_option("REF", arguments->reference, "A reference, such as '^PAT(7,\"name\")'")->required();
     return command;
@@ -267,7 +267,7 @@ void add_data_subcommands(CLI::App& larch) {
   add("shell", "Run M-style commands: set, write, zwrite, kill, merge and lock", shell);
 }
 
-const Subcommands kSubcommands(add_data_subcommands);
+const Subcommands kData(add_data_subcommands);
 
 }  // namespace
 }  // namespace larch::cli

@@ -15,7 +15,7 @@ namespace fs = std::filesystem;
 
 constexpr int kHasFindings = 4;
 
-struct Arguments {
+struct CheckArguments {
   std::vector<fs::path> paths;
 };
 
@@ -49,7 +49,7 @@ std::string source_of(const fs::path& routine) {
   return source;
 }
 
-void check(const Arguments& arguments) {
+void check(const CheckArguments& arguments) {
   const std::set<fs::path> routines = routines_in(arguments.paths);
   std::map<migration::Concern, size_t> counts;
   size_t affected = 0;
@@ -73,10 +73,10 @@ void check(const Arguments& arguments) {
   if (affected > 0) throw CLI::RuntimeError(kHasFindings);
 }
 
-void add(CLI::App& larch) {
+void add_gtm_check(CLI::App& larch) {
   CLI::App& command =
       *larch.add_subcommand("gtm-check", "List what in M routines needs attention before they move to Larch");
-  const auto arguments = std::make_shared<Arguments>();
+  const auto arguments = std::make_shared<CheckArguments>();
   command.add_option("ROUTINES", arguments->paths, "Source files, or folders to search for .m files")
       ->required()
       ->check(CLI::ExistingPath.description(""));
@@ -84,7 +84,7 @@ void add(CLI::App& larch) {
   command.callback([arguments] { check(*arguments); });
 }
 
-const Subcommands kGtmCheck(add);
+const Subcommands kGtmCheck(add_gtm_check);
 
 }  // namespace
 }  // namespace larch::cli

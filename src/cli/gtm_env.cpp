@@ -14,7 +14,7 @@ void print_guard() {
   (void)std::fflush(stdout);
 }
 
-void add(CLI::App& larch) {
+void add_gtm_env(CLI::App& larch) {
   CLI::App* command = larch.add_subcommand(
       "gtm-env", "Write a GT.M global directory that uses Larch, and print the environment for it");
   const auto options = std::make_shared<gtm::DirectoryOptions>();
@@ -61,7 +61,7 @@ void add(CLI::App& larch) {
   });
 }
 
-const Subcommands kGtmEnv(add);
+const Subcommands kGtmEnv(add_gtm_env);
 
 }  // namespace
 }  // namespace larch::cli

@@ -20,7 +20,7 @@ namespace {
 
 using nlohmann::json;
 
-struct Arguments : ArchiveOptions {
+struct HistoryArguments : ArchiveOptions {
   std::string reference;
   std::string scratch;
   std::optional<state::WallTime> since;
@@ -53,7 +53,7 @@ void warn_if_parted(const storage::Path& log) {
 }
 
 // From the newest backup from which a replay meets every entry since then.
-std::vector<replica::Stretch> stretches_asked_for(const Arguments& arguments,
+std::vector<replica::Stretch> stretches_asked_for(const HistoryArguments& arguments,
                                                   const replica::Archive& archive) {
   std::vector<replica::Backup> backups = arguments.backups();
   warn_if_parted(archive.log_folder(backups.front().cluster));
@@ -68,7 +68,7 @@ std::vector<replica::Stretch> stretches_asked_for(const Arguments& arguments,
   return stretches;
 }
 
-void show_acts(const Arguments& arguments, const ClusterOptions& cluster) {
+void show_acts(const HistoryArguments& arguments, const ClusterOptions& cluster) {
   const auto show = [&](const state::Act& act) {
     if (!arguments.covers(act.time)) return;
     const std::string time = admin::format_time(act.time);
@@ -91,7 +91,7 @@ void show_acts(const Arguments& arguments, const ClusterOptions& cluster) {
   }
 }
 
-void show_changes(const Arguments& arguments) {
+void show_changes(const HistoryArguments& arguments) {
   if (arguments.reference.empty()) throw CLI::RequiredError("REF or --admin");
   if (arguments.folder.empty()) throw CLI::RequiredError("--from");
   const Key root = arguments.root();
@@ -124,7 +124,7 @@ void show_changes(const Arguments& arguments) {
   }
 }
 
-void recover(const Arguments& arguments) {
+void recover(const HistoryArguments& arguments) {
   if (!arguments.moment) throw CLI::RequiredError("--at or --at-entry");
   const Key root = arguments.root();
   const replica::Point point = arguments.skimmed_point();
@@ -134,7 +134,7 @@ void recover(const Arguments& arguments) {
   std::cerr << fmt::format("recovered {} nodes from {}\n", nodes, describe(point));
 }
 
-CLI::Option* add_common(CLI::App& command, Arguments& arguments) {
+CLI::Option* add_common(CLI::App& command, HistoryArguments& arguments) {
   arguments.add_choices(command);
   command
       .add_option("--scratch", arguments.scratch,
@@ -145,7 +145,7 @@ CLI::Option* add_common(CLI::App& command, Arguments& arguments) {
 }
 
 void add_history(CLI::App& larch) {
-  auto arguments = std::make_shared<Arguments>();
+  auto arguments = std::make_shared<HistoryArguments>();
   CLI::App& command = *larch.add_subcommand("history", "List who changed what, from the archived log");
   auto* reference =
       command.add_option("REF", arguments->reference, "List the writes on, above and under this reference");
@@ -166,7 +166,7 @@ void add_history(CLI::App& larch) {
 }
 
 void add_recover(CLI::App& larch) {
-  auto arguments = std::make_shared<Arguments>();
+  auto arguments = std::make_shared<HistoryArguments>();
   CLI::App& command =
       *larch.add_subcommand("recover", "Write a subtree as it once was, as ZWR, to standard output");
   command.add_option("REF", arguments->reference, "A subtree, such as '^PAT(7)'")->required();

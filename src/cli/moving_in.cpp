@@ -20,7 +20,7 @@ constexpr Duration kBetweenLooks = 20ms;
 constexpr Duration kLeastTimeClosed = 2s;
 constexpr double kPatienceSeconds = 300;
 
-struct Arguments : AgentOptions {
+struct MoveArguments : AgentOptions {
   journals::FollowOptions follow;
   bool to_backup = false;
   std::vector<std::string> extracts;
@@ -32,7 +32,7 @@ void report(const journals::Follower& follower, std::string_view standing) {
                                         follower.updates(), standing));
 }
 
-void follow(const Arguments& arguments) {
+void follow(const MoveArguments& arguments) {
   if (arguments.follow.since > admin::wall_time()) throw CLI::ValidationError("--since", "is in the future");
   journals::FollowOptions options = arguments.follow;
   options.feed = {.agents = arguments.agents(), .give_up_after = duration_of(arguments.timeout_seconds)};
@@ -73,7 +73,7 @@ void follow(const Arguments& arguments) {
   report(follower, arguments.to_backup ? "up to the backup" : "and every journal has ended");
 }
 
-void compare(const Arguments& arguments) {
+void compare(const MoveArguments& arguments) {
   std::atomic<uint64_t> nodes = 0;
   arguments.open();  // So that a missing agent shows before the files are read.
   auto of_files = std::async(std::launch::async, [&] {
@@ -121,7 +121,7 @@ void compare(const Arguments& arguments) {
 }
 
 void add_moving_in_subcommands(CLI::App& larch) {
-  const auto arguments = std::make_shared<Arguments>();  // Only one subcommand runs.
+  const auto arguments = std::make_shared<MoveArguments>();  // Only one subcommand runs.
   arguments->timeout_seconds = kPatienceSeconds;
   const auto leave_out = [arguments](const std::vector<std::string>& names) {
     for (const std::string& name : names) {
@@ -130,7 +130,7 @@ void add_moving_in_subcommands(CLI::App& larch) {
       arguments->follow.left_out.emplace(global.name());
     }
   };
-  const auto add = [&](const char* name, const char* description, void (*run)(const Arguments&)) {
+  const auto add = [&](const char* name, const char* description, void (*run)(const MoveArguments&)) {
     CLI::App* command = larch.add_subcommand(name, description)->group("Data");
     arguments->add_to(*command);
     command->add_option_function<std::vector<std::string>>("--except", leave_out, "Globals to leave out")
@@ -164,7 +164,7 @@ void add_moving_in_subcommands(CLI::App& larch) {
   add_charset(*command, arguments->hints, "The exporter's character set, if the header doesn't name it");
 }
 
-const Subcommands kSubcommands(add_moving_in_subcommands);
+const Subcommands kMovingIn(add_moving_in_subcommands);
 
 }  // namespace
 }  // namespace larch::cli

@@ -22,7 +22,7 @@ constexpr Duration kPatience = 60s;
 constexpr Duration kForgettingALeader = 2s;
 constexpr uint64_t kEntriesToDate = 16;
 
-struct Arguments {
+struct PromoteArguments {
   std::string site;
   std::vector<std::string> not_promoted;
   bool yes = false;
@@ -53,7 +53,8 @@ std::string home_site(const config::Config& config) {
   return std::string(consensus::kMainSite);
 }
 
-admin::Promotion plan(admin::ClusterStatus cluster, const config::Config& config, const Arguments& given) {
+admin::Promotion plan(admin::ClusterStatus cluster, const config::Config& config,
+                      const PromoteArguments& given) {
   // A server may have joined or moved after every log here ends.
   for (admin::ServerStatus& server : cluster.servers) {
     const auto filed = std::ranges::find(config.servers, server.id, &config::Server::id);
@@ -82,7 +83,7 @@ std::string date_of_log(admin::Client& client, const admin::ServerStatus& server
                      (admin::wall_time() - last) / 1s);
 }
 
-void take_word(const Arguments& given, std::string_view demand) {
+void take_word(const PromoteArguments& given, std::string_view demand) {
   if (given.yes) return;
   std::cout << demand << "Type yes to go on: " << std::flush;
   if (std::string answer; !std::getline(std::cin, answer) || answer != "yes")
@@ -163,7 +164,7 @@ void part_with_silent_arbiters(admin::Client& client) {
   }
 }
 
-void promote(const config::Config& config, const Arguments& given) {
+void promote(const config::Config& config, const PromoteArguments& given) {
   admin::Client client(config);
   const admin::ClusterStatus cluster = settled_survey(client);
   const admin::Promotion promotion = plan(cluster, config, given);
@@ -182,7 +183,7 @@ void promote(const config::Config& config, const Arguments& given) {
   if (promotion.way == Way::forced) part_with_silent_arbiters(client);
 }
 
-void resume(const config::Config& config, const Arguments& given) {
+void resume(const config::Config& config, const PromoteArguments& given) {
   admin::Client client(config);
   const bool is_founding = admin::plan_resuming(admin::summarize(client.survey())).is_founding;
   take_word(given, is_founding
@@ -212,11 +213,12 @@ void resume(const config::Config& config, const Arguments& given) {
   fmt::print("The voters have your word, but need another step:\n{}", after.to_text());
 }
 
-std::pair<CLI::App*, Arguments*> add_command(CLI::App& parent, const std::string& name,
-                                             const std::string& description,
-                                             void (*action)(const config::Config&, const Arguments&)) {
+std::pair<CLI::App*, PromoteArguments*> add_command(CLI::App& parent, const std::string& name,
+                                                    const std::string& description,
+                                                    void (*action)(const config::Config&,
+                                                                   const PromoteArguments&)) {
   CLI::App* command = parent.add_subcommand(name, description);
-  auto given = std::make_shared<Arguments>();
+  auto given = std::make_shared<PromoteArguments>();
   command->callback(
       [cluster = ClusterOptions::add_to(*command), given, action] { action(cluster->load(), *given); });
   command->add_flag("--yes", given->yes, "Don't ask first");

@@ -12,7 +12,7 @@
 namespace larch::cli {
 namespace {
 
-struct Arguments {
+struct RightsArguments {
   std::string certificate;
   bool unlisted = false;
   bool json = false;
@@ -30,7 +30,7 @@ std::map<std::string, std::string> list(admin::Client& client) {
   }
 }
 
-void show(const Arguments& arguments, admin::Client& client) {
+void show(const RightsArguments& arguments, admin::Client& client) {
   std::map<std::string, std::string> listed = list(client);
   const std::string& wanted = arguments.certificate;
   std::erase_if(listed, [&](const auto& each) { return !wanted.empty() && each.first != wanted; });
@@ -45,7 +45,7 @@ void show(const Arguments& arguments, admin::Client& client) {
   fmt::print("{}", arguments.json ? nlohmann::json(listed).dump() + '\n' : admin::format_table(rows));
 }
 
-void rights(const Arguments& arguments, const config::Config& config) {
+void rights(const RightsArguments& arguments, const config::Config& config) {
   admin::Client client(config);
   const std::optional<std::string> typed = arguments.rights.text();
   if (!typed) return show(arguments, client);
@@ -62,7 +62,7 @@ void rights(const Arguments& arguments, const config::Config& config) {
 }
 
 const Subcommands kRights([](CLI::App& larch) {
-  auto arguments = std::make_shared<Arguments>();
+  auto arguments = std::make_shared<RightsArguments>();
   CLI::App& command = *larch.add_subcommand("rights", "Show or change what certificates may do");
   const auto cluster = ClusterOptions::add_to(command);
   command.add_option("NAME", arguments->certificate,

@@ -19,7 +19,7 @@ void confirm(admin::Client& client, const admin::Releases& releases) {
   fmt::print("the cluster is now in format {}, and no server can go back\n", releases.newest_format);
 }
 
-void add(CLI::App& larch) {
+void add_upgrade(CLI::App& larch) {
   CLI::App* command = larch.add_subcommand("upgrade", "Show who runs which release, or confirm an upgrade");
   const auto cluster = ClusterOptions::add_to(*command);
   CLI::Option* json = command->add_flag("--json")->description("Print JSON, with every process");
@@ -35,7 +35,7 @@ void add(CLI::App& larch) {
   });
 }
 
-const Subcommands kUpgrade(add);
+const Subcommands kUpgrade(add_upgrade);
 
 }  // namespace
 }  // namespace larch::cli

@@ -11,8 +11,8 @@ namespace larch::console {
 namespace {
 
 constexpr size_t kPartBytes = 64 << 20;
-constexpr size_t kBatchNodes = 256;
-constexpr size_t kBatchBytes = 128 << 10;
+constexpr size_t kMissingBatchNodes = 256;
+constexpr size_t kMissingBatchBytes = 128 << 10;
 
 size_t weight_of(const Set& node) { return sizeof node + node.key.bytes.size() + node.value.size(); }
 
@@ -70,7 +70,7 @@ void store(Session& session, Part part, Timeout lock_timeout, const OnConflict& 
   size_t bytes = 0;
   for (auto& [key, value] : part.nodes) {
     bytes += weight_of(batch.emplace_back(Set{key, std::move(value)}));
-    if (batch.size() < kBatchNodes && bytes < kBatchBytes) continue;
+    if (batch.size() < kMissingBatchNodes && bytes < kMissingBatchBytes) continue;
     refill(session, std::exchange(batch, {}), on_conflict, counts);
     bytes = 0;
   }

@@ -6,7 +6,7 @@ namespace {
 // What is dropped is asked for again, of another server.
 constexpr size_t kMostWaiting = 1024;
 constexpr size_t kMostBacklog = 8 << 20;
-constexpr size_t kReaderThreads = 4;
+constexpr size_t kChangeReaderThreads = 4;
 
 }  // namespace
 
@@ -15,9 +15,10 @@ ChangeService::ChangeService(net::Loop& loop, wire::Transport& transport, storag
       transport_(transport),
       folder_(folder),
       keeper_(folder.changes_folder(), [this](uint64_t kept) { return room_for(kept); }),
-      readers_(
-          {.name = "change-reader", .threads = kReaderThreads, .niceness = 5, .most_waiting = kMostWaiting}) {
-}
+      readers_({.name = "change-reader",
+                .threads = kChangeReaderThreads,
+                .niceness = 5,
+                .most_waiting = kMostWaiting}) {}
 
 ChangeService::~ChangeService() {
   keeper_.close();

@@ -30,7 +30,7 @@ namespace {
 
 constexpr Duration kStopPatience = 2s;
 constexpr Duration kSpinAfterRequest = 10ms;  // Covers its commit.
-constexpr Duration kStopCheck = 10ms;
+constexpr Duration kStopCheckPeriod = 10ms;
 constexpr Duration kAdvicePeriod = 5s;
 constexpr Duration kLeaderCheck = 10ms;        // Less than it takes to join another history.
 constexpr Duration kLeastWaitForNewCopy = 1s;  // It doubles, so that a bad link can't undo every try.
@@ -225,7 +225,7 @@ void run_server(const config::Config& config, ServerId id) {
     const bool must_wait = core.leads() && !core.leader()->is_free_to_leave(now);
     const Instant deadline = now + kStopPatience + (must_wait ? kTimeToFindLeader : 0s);
     hand_over(now);
-    loop.every(kStopCheck, [&, led, deadline, hand_over] {
+    loop.every(kStopCheckPeriod, [&, led, deadline, hand_over] {
       hand_over(BootClock::now());
       if (!led || (raft.leader() && !raft.is_leader()) || BootClock::now() > deadline) loop.stop();
     });

@@ -15,7 +15,7 @@ namespace {
 constexpr auto kRemeasureAfter = 5s;
 // A server that has failed still has its say for this long, which covers the failover and most restarts.
 constexpr auto kForgetAfter = 5min;
-constexpr auto kComplaintPeriod = 1min;
+constexpr auto kClockComplaintPeriod = 1min;
 constexpr auto kLookAtLogPeriod = 500ms;
 
 template <class T>
@@ -120,7 +120,7 @@ void WallClocks::complain(Time steady, Time own, const state::Stamp& stamp) {
   } else {
     return;
   }
-  next_complaint_ = steady + kComplaintPeriod;
+  next_complaint_ = steady + kClockComplaintPeriod;
 }
 
 }  // namespace larch::server

@@ -9,7 +9,7 @@ namespace larch::usage {
 namespace {
 
 constexpr uint64_t kReadsPerSample = 64;
-constexpr size_t kMostGlobals = 64;
+constexpr size_t kMostMeteredGlobals = 64;
 
 // As if each read were drawn by lot, so that neither a loop nor a short session skews the estimate.
 uint64_t gap_for(uint64_t seed) {
@@ -89,7 +89,7 @@ void Meter::charge(std::string_view key, Measure measure, uint64_t amount) {
   const std::string_view name = global_of(key);
   if (name.empty() || is_charging_.test_and_set(std::memory_order_acquire)) return;
   auto global = globals_.find(name);
-  if (global == globals_.end() && globals_.size() < kMostGlobals)
+  if (global == globals_.end() && globals_.size() < kMostMeteredGlobals)
     global = globals_.emplace(name, wire::Effort{}).first;
   if (global != globals_.end()) global->second.*measure += amount;
   is_charging_.clear(std::memory_order_release);

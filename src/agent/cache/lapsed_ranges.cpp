@@ -6,11 +6,11 @@ namespace larch::agent {
 namespace {
 
 // A new leader hears from every agent at once, so each may waste only a little beyond what it has used.
-constexpr size_t kFirstCredit = 16;
-constexpr size_t kCreditPerUse = 2;
-constexpr size_t kMostCredit = 64;
+constexpr size_t kFirstRefills = 16;
+constexpr size_t kRefillsPerUse = 2;
+constexpr size_t kMostRefills = 64;
 constexpr size_t kLargestRange = 16 << 10;  // A larger one is a chart, whose reader has probably finished.
-constexpr size_t kMostLooks = 4 * kMostCredit;
+constexpr size_t kMostLooks = 4 * kMostRefills;
 
 bool is_likely_to_be_read(const Holdings::Entry& entry) {
   const bool was_missed_twice = entry.refilled && !entry.wide && entry.unread_refills == 0;
@@ -27,7 +27,7 @@ void LapsedRanges::before_lapse(Holdings& holdings) {
     if (entry.lapsed) ranges_.emplace_back(entry.arrival, begin);
   }
   std::ranges::sort(ranges_);
-  credit_ = kFirstCredit;
+  credit_ = kFirstRefills;
 }
 
 std::vector<std::string> LapsedRanges::on_miss(Holdings& holdings, cache::Position position) {
@@ -46,6 +46,6 @@ std::vector<std::string> LapsedRanges::on_miss(Holdings& holdings, cache::Positi
   return begins;
 }
 
-void LapsedRanges::earn() { credit_ = std::min(credit_ + kCreditPerUse, kMostCredit); }
+void LapsedRanges::earn() { credit_ = std::min(credit_ + kRefillsPerUse, kMostRefills); }
 
 }  // namespace larch::agent

@@ -8,7 +8,7 @@ namespace {
 
 constexpr size_t kExamples = 3;
 constexpr size_t kPositionsKept = 48;
-constexpr size_t kMaxFiles = 24;
+constexpr size_t kMaxFilesScouted = 24;
 constexpr Duration kLongestPause = 2s;
 
 // These bound a search, and what searches cost a session whose reads follow no trail.
@@ -63,8 +63,8 @@ void Scout::on_read(Instant now, Holdings& holdings, const Seen& read) {
   if (expected) return on_expected(holdings, *file, std::move(record));
   if (!read.reached.within(Span::subtree(record))) return;
   if (file == files_.end()) {
-    if (files_.size() == kMaxFiles) files_.remove_if([](const File& each) { return !each.trail; });
-    if (files_.size() == kMaxFiles) files_.clear();
+    if (files_.size() == kMaxFilesScouted) files_.remove_if([](const File& each) { return !each.trail; });
+    if (files_.size() == kMaxFilesScouted) files_.clear();
     file = files_.insert(files_.end(), {.id = read.place.file, .root = record.parent()});
   }
   on_miss(holdings, *file, std::move(record));

@@ -5,8 +5,8 @@
 namespace larch::agent {
 namespace {
 
-constexpr size_t kLongestLead = 512;
-constexpr size_t kMaxSteps = 2 * kLongestLead;
+constexpr size_t kFarthestAhead = 512;
+constexpr size_t kMaxSteps = 2 * kFarthestAhead;
 constexpr size_t kGrowth = 4;  // So at least a quarter of what is fetched gets read.
 constexpr size_t kMostHandedOver = 15;
 constexpr size_t kMostNodesInScan = 4096;
@@ -106,11 +106,11 @@ void Trail::hand_over(HandOver hand_over) {
   }
 }
 
-void Trail::earn() { credit_ = std::min(credit_ + kGrowth, kLongestLead); }
+void Trail::earn() { credit_ = std::min(credit_ + kGrowth, kFarthestAhead); }
 
 void Trail::lengthen() {
   for (Trail* trail = this; trail != nullptr; trail = trail->parent_)
-    trail->lead_ = std::min(trail->lead_ * kGrowth, kLongestLead);
+    trail->lead_ = std::min(trail->lead_ * kGrowth, kFarthestAhead);
 }
 
 // Reads of the parent's records may be unseen here, if the client has copies of them.

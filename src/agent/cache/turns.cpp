@@ -12,7 +12,7 @@ namespace {
 
 constexpr size_t kMostBringingNames = 4096;
 constexpr Duration kLongestTurn = 5s;  // Beside that, a round trip saved is nothing.
-constexpr Duration kSweepPeriod = 1s;
+constexpr Duration kTurnSweepPeriod = 1s;
 
 }  // namespace
 
@@ -87,7 +87,7 @@ void Turns::on_client_gone(wire::Route route) {
 
 void Turns::end_long_turns(Instant now) {
   if (now < next_sweep_) return;
-  next_sweep_ = now + kSweepPeriod;
+  next_sweep_ = now + kTurnSweepPeriod;
   for (auto next = turns_.begin(); next != turns_.end();) {
     end_turns((next++)->first, [&](Turn& turn) {
       if (turn.is_reported) turn.swept_at = std::min(turn.swept_at, now);

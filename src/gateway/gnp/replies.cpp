@@ -11,7 +11,7 @@ namespace {
 
 using gateway::ByteWriter;
 
-enum class Type : uint8_t {
+enum class ReplyType : uint8_t {
   error = 0x01,
   killed = 0x1a,
   hello = 0x25,
@@ -44,13 +44,13 @@ std::string sealed(Frame&& frame) { return sealed(frame); }
 }  // namespace
 
 std::string hello_reply() {
-  return sealed(Frame(Type::hello).raw(fmt::format("{:33}", "X86LNXGTM070GCM220")).number<uint16_t>(1));
+  return sealed(Frame(ReplyType::hello).raw(fmt::format("{:33}", "X86LNXGTM070GCM220")).number<uint16_t>(1));
 }
 
 std::string region_reply(uint8_t region) {
   constexpr uint8_t kNoEmptySubscripts = 0;
   constexpr uint8_t kStandardCollation = 1;
-  return sealed(Frame(Type::region)
+  return sealed(Frame(ReplyType::region)
                     .number<uint8_t>(region)
                     .number<uint8_t>(kNoEmptySubscripts)
                     .number<uint16_t>(kLargestRecord)
@@ -58,7 +58,7 @@ std::string region_reply(uint8_t region) {
                     .number<uint8_t>(kStandardCollation));
 }
 
-std::string kill_reply() { return sealed(Frame(Type::killed)); }
+std::string kill_reply() { return sealed(Frame(ReplyType::killed)); }
 
 std::string lock_reply(LockReply reply) { return sealed(Frame(reply)); }
 
@@ -73,7 +73,7 @@ std::string error_text(const Result& failure) {
 }
 
 bool is_error(std::string_view reply) {
-  return reply.size() > kLengthBytes && static_cast<Type>(reply[kLengthBytes]) == Type::error;
+  return reply.size() > kLengthBytes && static_cast<ReplyType>(reply[kLengthBytes]) == ReplyType::error;
 }
 
 std::string error_reply(const Result& failure) {
@@ -84,7 +84,7 @@ std::string error_reply(uint32_t code, std::string_view text) {
   text = text.substr(0, kMaxErrorText);
   constexpr uint8_t kNoMoreParts = 0;
   constexpr uint8_t kFirstPart = 1;
-  return sealed(Frame(Type::error)
+  return sealed(Frame(ReplyType::error)
                     .number<uint8_t>(kNoMoreParts)
                     .number<uint8_t>(kFirstPart)
                     .number<uint16_t>(text.size())

@@ -7,7 +7,7 @@ namespace {
 
 // library/rewind/proof.cpp explains the keywords. Each act is done only in a try that is undone, after that
 // has spoilt all that it can. A line of `acts` has the act, and what must end it.
-constexpr std::string_view kProgram = R"M(proof
+constexpr std::string_view kProofProgram = R"M(proof
  set $etrap="do end($zstatus)"
  if $view("#why")'="" do end($view("#why"))
  for i=1:1:200 set kept(i)=$justify(i,i)
@@ -43,7 +43,7 @@ acts
 void prove_rewinding(const Installation& gtm, const Layout& layout, const std::filesystem::path& preload,
                      const std::filesystem::path& library) {
   const std::filesystem::path& here = gtm.workplace();
-  replace_file(here / "proof.m", kProgram);
+  replace_file(here / "proof.m", kProofProgram);
   replace_file(here / "linked.m", "linked(x) quit x*2\n");
   gtm.run({"mumps", "proof.m", "linked.m"}, {}, "", here / "linked.o");
   const std::string earlier_output = read_file(here / "log");

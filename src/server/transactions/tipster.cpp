@@ -10,7 +10,7 @@ namespace larch::server {
 namespace {
 
 constexpr size_t kMostWatchedBytes = 16 << 20;
-constexpr size_t kMostUpdates = 1024;  // Of a request.
+constexpr size_t kMostTippedUpdates = 1024;  // Of a request.
 constexpr size_t kMostBytesInMessage = 16 << 10;
 // 10,000 messages a second, of which 1,000 may be saved up.
 constexpr Duration kAllowancePerMessage = 100us;
@@ -48,7 +48,7 @@ void Tipster::on_logged(Instant now, InputNumber input, const Submission& submis
   const std::span<const Update> updates = updates_of(state::request_in(submission.input)->command);
   // Where others queue to write the same node, any guess would lose to them.
   const auto has_queue = [this](const Update& update) { return history_.is_reserved(key_of(update).bytes); };
-  if (updates.size() > kMostUpdates || std::ranges::any_of(updates, has_queue)) return;
+  if (updates.size() > kMostTippedUpdates || std::ranges::any_of(updates, has_queue)) return;
 
   struct Draft {
     std::vector<const Update*> updates;

@@ -9,7 +9,7 @@
 namespace larch::state {
 namespace {
 
-constexpr MarksId kFirstMarks{0xc000};  // Those below are the merges' and the running kills'.
+constexpr MarksId kFirstPurgeMarks{0xc000};  // Those below are the merges' and the running kills'.
 
 }  // namespace
 
@@ -92,7 +92,7 @@ void Purges::mark_done(RunningKill& purge, Span done) {
     changed_ = true;
     return;
   }
-  for (MarksId free = kFirstMarks; !purge.marks; ++free) {
+  for (MarksId free = kFirstPurgeMarks; !purge.marks; ++free) {
     if (std::ranges::any_of(jobs_, [&](const Job& other) { return other.kill.marks == free; })) continue;
     purge.marks = free;
     changed_ = true;

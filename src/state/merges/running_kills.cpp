@@ -6,7 +6,7 @@
 namespace larch::state {
 namespace {
 
-constexpr MarksId kFirstMarks{0x8000};  // Those below are the merges'.
+constexpr MarksId kFirstKillMarks{0x8000};  // Those below are the merges'.
 constexpr size_t kGapsSweptAtOnce = 64;
 
 }  // namespace
@@ -36,7 +36,7 @@ void RunningKills::uncover(const Key& key) {
   for (RunningKill& kill : kills_) {
     if (!kill.left.contains(key.bytes) || Marks(pending_, kill.marks).covering(key.bytes) != nullptr)
       continue;
-    for (MarksId free = kFirstMarks; !kill.marks; ++free) {
+    for (MarksId free = kFirstKillMarks; !kill.marks; ++free) {
       if (std::ranges::count(kills_, free, &RunningKill::marks) > 0) continue;
       kill.marks = free;
       changed_ = true;

@@ -7,7 +7,7 @@
 namespace larch::state::old {
 namespace {
 
-constexpr size_t kLongSearch = 8;
+constexpr size_t kLongSieveSearch = 8;
 constexpr size_t kMostRemembered = 4096;
 
 std::string first_descendant(std::string_view name) { return std::string(name) + '\0'; }
@@ -55,7 +55,7 @@ struct HoldSieve::Search {
     return known == memory[held].end() ? std::nullopt : std::optional(known->second);
   }
   Hold* conclude(Memory& memory) const {
-    if (steps < kLongSearch || (found == nullptr && any_counts)) return found;
+    if (steps < kLongSieveSearch || (found == nullptr && any_counts)) return found;
     if (memory.size() >= kMostRemembered) memory = {};
     memory[held][std::string(name)] = found != nullptr ? found->place_by_age->session : SessionId{};
     return found;

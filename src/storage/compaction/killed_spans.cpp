@@ -9,7 +9,7 @@ namespace {
 // What is left waiting is at most this part of the tables that it lies in.
 constexpr uint64_t kShareOfTable = 8;
 // Beyond these, the stretches with the least to gain are left to the compactions that writes bring about.
-constexpr size_t kMostSpans = 16'384;
+constexpr size_t kMostKilledSpans = 16'384;
 
 }  // namespace
 
@@ -21,7 +21,7 @@ void KilledSpans::keep(const Span& span) {
 bool KilledSpans::add(const Span& span, uint64_t bytes) {
   keep(span);
   bytes_added_ += bytes;
-  return bytes_added_ >= worth_reclaiming_ || ends_.size() > kMostSpans;
+  return bytes_added_ >= worth_reclaiming_ || ends_.size() > kMostKilledSpans;
 }
 
 std::vector<KilledSpans::Stretch> KilledSpans::stretches(Measure measure) const {
@@ -56,7 +56,7 @@ std::vector<KilledSpans::Stretch> KilledSpans::take_worthwhile(Measure measure) 
     } else if (stretch.killed_bytes >= worth) {
       worthwhile.push_back(std::move(stretch));
     } else {
-      keep_within(kMostSpans / 2, stretch);
+      keep_within(kMostKilledSpans / 2, stretch);
     }
   }
   std::ranges::reverse(worthwhile);
@@ -69,7 +69,7 @@ void KilledSpans::keep_within(size_t most_spans, const Stretch& stretch) {
 }
 
 // Small ones can't have taken its room.
-void KilledSpans::put_back(const Stretch& stretch) { keep_within(kMostSpans / 4 * 3, stretch); }
+void KilledSpans::put_back(const Stretch& stretch) { keep_within(kMostKilledSpans / 4 * 3, stretch); }
 
 void KilledSpans::forget(const Stretch& stretch) {
   for (const Span& span : stretch.spans) forgotten_.push_back(span.begin);

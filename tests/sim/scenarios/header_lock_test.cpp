@@ -5,7 +5,7 @@
 namespace larch::sim {
 namespace {
 
-constexpr Duration kOneWay = 700us;  // And up to twice that.
+constexpr Duration kClientDelay = 700us;  // And up to twice that.
 
 // Sessions add records to one file as FileMan does, under the lock on its header.
 class HeaderLock : public Scenario {
@@ -22,7 +22,7 @@ class HeaderLock : public Scenario {
   void start_adding(const Style& style) {
     sim::Setup setup = quiet();
     setup.agents = style.agents;
-    setup.weather.latency = kOneWay;
+    setup.weather.latency = kClientDelay;
     setup.checks_tables = false;
     begin(setup);
     as_fileman_ = style.as_fileman;
@@ -83,7 +83,7 @@ class HeaderLock : public Scenario {
   }
   void read_inside(Caller& caller, const Read& read, Callback then) {
     caller.read(read, [this, asked = now(), then = std::move(then)](Result result) {
-      misses_ += now() - asked >= 2 * kOneWay ? 1 : 0;
+      misses_ += now() - asked >= 2 * kClientDelay ? 1 : 0;
       then(std::move(result));
     });
   }

@@ -5,10 +5,6 @@
 namespace larch::consensus {
 namespace {
 
-bool elects(Story& story) {
-  return story.run_until([&] { return story.leader() != 0; }, 5s);
-}
-
 // Another machine takes the server's address, with this folder. Returns the first, whose process still runs.
 Story::Server replace(Story& story, uint64_t id, Story::Folder folder = {}) {
   Story::Server old = std::exchange(story.server(id), {.folder = std::move(folder)});

@@ -7,10 +7,6 @@ namespace {
 
 using testing::HasSubstr;
 
-bool elects(Story& story) {
-  return story.run_until([&] { return story.leader() != 0; }, 5s);
-}
-
 std::string advice(Story& story, uint64_t id) { return story.raft(id).report(story.now()).advice; }
 
 // Leaves "a" on servers 1 and 2 only, and returns server 2's disk from before.

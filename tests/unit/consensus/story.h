@@ -73,4 +73,8 @@ class Story {
   std::map<uint64_t, Server> servers_;
 };
 
+inline bool elects(Story& story) {
+  return story.run_until([&] { return story.leader() != 0; }, 5s);
+}
+
 }  // namespace larch::consensus

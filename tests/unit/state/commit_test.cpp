@@ -8,10 +8,10 @@
 namespace larch::state {
 namespace {
 
-using Nodes = std::map<std::string, std::string>;
+using Contents = std::map<std::string, std::string>;
 
-Nodes nodes_in(Reader& reader, const Span& span) {
-  Nodes nodes;
+Contents nodes_in(Reader& reader, const Span& span) {
+  Contents nodes;
   const auto cursor = reader.cursor(span);
   for (bool found = cursor->seek(span.begin); found; found = cursor->next())
     nodes.emplace(cursor->key(), cursor->value());
@@ -29,8 +29,8 @@ class Replica {
       if (const Status status = driver.status(client, command); status != Status::retry) return status;
     }
   }
-  Nodes tree() {
-    Nodes nodes;
+  Contents tree() {
+    Contents nodes;
     driver.machine().read_tree([&](Reader& reader) { nodes = nodes_in(reader, Span::subtree({})); });
     return nodes;
   }
@@ -73,7 +73,7 @@ TEST(CommitInParts, DoesWhatOneGroupWouldAmongMergesAndRestartsAndLeavesNothingH
         if (is_valid(update) && (increment == nullptr || increment->by.size() == 1))
           updates.push_back(update);
       }
-      const Nodes before = in_parts.tree();
+      const Contents before = in_parts.tree();
       Status status = Status::ok;
       for (const Command& request : one_by_one(updates)) {
         ASSERT_EQ(in_parts.tree(), before);
@@ -275,9 +275,9 @@ TEST(CommitInParts, NoEntryDoesMuchOfTheWorkWhateverTheUpdatesAndThoughThreeCome
     EXPECT_EQ(replica.driver.get(Key::of("A", kMany - 1)), value);
     replica.driver.finish_merges();
     EXPECT_LT(store.most_keys, 8000U);
-    const Nodes left = nodes_in(store.below, Span::subtree(Key::of("A")));
+    const Contents left = nodes_in(store.below, Span::subtree(Key::of("A")));
     EXPECT_EQ(std::ssize(left), value ? kMany : 0);
-    EXPECT_EQ(std::ranges::count(left, value.value_or(""), &Nodes::value_type::second), std::ssize(left));
+    EXPECT_EQ(std::ranges::count(left, value.value_or(""), &Contents::value_type::second), std::ssize(left));
   }
 }
 
@@ -446,7 +446,7 @@ TEST(CommitInParts, InMoreGlobalsThanThereArePlacesCopiesNoneAtItsInstantEither)
   EXPECT_TRUE(nodes_in(replica.driver.memory(), Span::subtree({})).empty());
   EXPECT_EQ(replica.driver.status(replica.client, Update(Kill{Key::of("G7")})), Status::ok);
   EXPECT_EQ(replica.driver.status(replica.client, Merge{Key::of("H"), Key::of("G8")}), Status::ok);
-  const Nodes all = replica.tree();
+  const Contents all = replica.tree();
   EXPECT_EQ(all.size(), 5000U);
   for (int step = 0; step < 20; ++step) replica.driver.apply({{kAttachment, MergeStep{}}}, 10ms);
   EXPECT_EQ(nodes_in(replica.driver.memory(), Span::subtree({})), all);

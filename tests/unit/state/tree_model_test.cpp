@@ -72,7 +72,7 @@ Result run_whole_or_not_at_all(Tree& tree, const Command& command) {
   }
 }
 
-struct Seen {
+struct Coverage {
   size_t steps_amid_merges = 0;
   size_t steps_amid_kills = 0;
   size_t retries = 0;
@@ -81,9 +81,9 @@ struct Seen {
   size_t view_reads = 0;
 };
 
-class Comparison {
+class TreeComparison {
  public:
-  Comparison(uint64_t seed, Store& store, Seen& seen)
+  TreeComparison(uint64_t seed, Store& store, Coverage& seen)
       : dice_(seed), driver_(shrunken(), &store), store_(store), seen_(seen) {
     while (clients_.size() < 6) clients_.push_back({driver_.open()});
   }
@@ -193,13 +193,13 @@ class Comparison {
   const size_t step_odds_ = size_t{4} << 2 * dice_.below(3);
   Driver driver_;
   Store& store_;
-  Seen& seen_;
+  Coverage& seen_;
   std::vector<Writer> clients_;
   Tree tree_;
 };
 
-void compare(uint64_t seed, Store& store, Seen& seen) {
-  Comparison comparison(seed, store, seen);
+void compare(uint64_t seed, Store& store, Coverage& seen) {
+  TreeComparison comparison(seed, store, seen);
   for (int step = 0; step < 250; ++step) {
     comparison.step();
     ASSERT_FALSE(testing::Test::HasFailure()) << "seed " << seed << ", step " << step;
@@ -207,14 +207,14 @@ void compare(uint64_t seed, Store& store, Seen& seen) {
   comparison.compare_store(store);
 }
 
-void expect_every_path_taken(const Seen& seen) {
+void expect_every_path_taken(const Coverage& seen) {
   EXPECT_GT(std::min({seen.steps_amid_merges, seen.steps_with_marks, seen.retries, seen.merges_over_limit,
                       seen.view_reads}),
             5U);
 }
 
 TEST(TreeModel, TheMachineAgreesWithItInMemory) {
-  Seen seen;
+  Coverage seen;
   for (uint64_t seed = 1; seed <= 120 && !HasFailure(); ++seed) {
     MemoryStore store;
     compare(seed, store, seen);
@@ -226,7 +226,7 @@ TEST(TreeModel, TheMachineAgreesWithItInMemory) {
 TEST(TreeModel, TheMachineAgreesWithItOnRocksDb) {
   std::string folder = testing::TempDir() + "larch-state-XXXXXX";
   ASSERT_NE(mkdtemp(folder.data()), nullptr);
-  Seen seen;
+  Coverage seen;
   for (uint64_t seed = 1001; seed <= 1010 && !HasFailure(); ++seed) {
     storage::RocksStore store(
         std::filesystem::path(folder) / std::to_string(seed),

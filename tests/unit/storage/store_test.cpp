@@ -16,7 +16,7 @@
 namespace larch::storage {
 namespace {
 
-using Model = std::map<std::string, std::string>;
+using Rows = std::map<std::string, std::string>;
 using state::Changes;
 
 constexpr StoreOptions kTiny{.memory_bytes = 8 << 20,
@@ -27,12 +27,12 @@ constexpr StoreOptions kTiny{.memory_bytes = 8 << 20,
                              .most_skips = 32,
                              .bytes_worth_reclaiming = 1000};
 
-std::string key_of(uint64_t number) { return fmt::format("K{:08}", number) + '\0'; }
-Span span_of(uint64_t first, uint64_t end) { return {key_of(first), key_of(end)}; }
+std::string row_key(uint64_t number) { return fmt::format("K{:08}", number) + '\0'; }
+Span span_of(uint64_t first, uint64_t end) { return {row_key(first), row_key(end)}; }
 
 Changes sets(uint64_t first, uint64_t end, const std::optional<std::string>& value) {
   Changes changes;
-  for (uint64_t number = first; number < end; ++number) changes.nodes[key_of(number)] = value;
+  for (uint64_t number = first; number < end; ++number) changes.nodes[row_key(number)] = value;
   return changes;
 }
 
@@ -43,7 +43,7 @@ class RandomUse {
 
   uint64_t below(uint64_t end) { return random_() % end; }
 
-  Changes change(Model& model) {
+  Changes change(Rows& model) {
     Changes changes;
     // Some kills follow closely on each other, as a queue's do.
     for (uint64_t kills = below(4) == 0 ? 1 + below(5) : 0, end = below(kKeys); kills > 0; --kills) {
@@ -64,15 +64,15 @@ class RandomUse {
     return changes;
   }
 
-  void scout(RocksStore& store, const Model& model) {
+  void scout(RocksStore& store, const Rows& model) {
     const Span span{position(), position()};
     Walker scout{span, store.scout(span)};
     for (int moves = 0; moves < 20; ++moves) move(scout, model);
   }
 
   // Cursors take turns, as they do under a merge.
-  void compare(Reader& reader, const Model& model) {
-    const std::string key = key_of(below(kKeys));
+  void compare(Reader& reader, const Rows& model) {
+    const std::string key = row_key(below(kKeys));
     EXPECT_EQ(reader.get(key), model.contains(key) ? std::optional(model.at(key)) : std::nullopt);
     std::array<Walker, 4> walkers = {walker(reader), walker(reader), walker(reader), walker(reader)};
     for (int moves = 0; moves < 40; ++moves) move(walkers.at(below(walkers.size())), model);
@@ -85,14 +85,14 @@ class RandomUse {
     std::optional<std::string> at;
   };
 
-  std::string position() { return (key_of(below(kKeys)) + '\0').substr(0, 9 + below(3)); }
+  std::string position() { return (row_key(below(kKeys)) + '\0').substr(0, 9 + below(3)); }
 
   Walker walker(Reader& reader) {
     const Span span = below(2) == 0 ? Span{"", "\x7f"} : Span{position(), position()};
     return {span, reader.cursor(span)};
   }
 
-  void move(Walker& walker, const Model& model) {
+  void move(Walker& walker, const Rows& model) {
     const bool step = walker.at && below(4) != 0;
     const bool forward = below(2) == 0;
     const std::string from = step ? *walker.at + std::string(forward ? 1 : 0, '\0') : position();
@@ -118,12 +118,12 @@ TEST(Store, AgreesWithAMapThroughKillsFlushesPinsAndRestarts) {
     SCOPED_TRACE(seed);
     const Scratch scratch;
     RandomUse use(seed);
-    Model model;
+    Rows model;
     for (int start = 0; start < 2; ++start) {
       StoreOptions options = kTiny;
       options.page_cache = seed != 1;
       RocksStore store(scratch / "store", options);
-      std::pair<std::shared_ptr<Reader>, Model> pinned{store.pin(state::Grip::walk), model};
+      std::pair<std::shared_ptr<Reader>, Rows> pinned{store.pin(state::Grip::walk), model};
       for (int step = 0; step < 300 && !HasFailure(); ++step) {
         store.write(use.change(model));
         if (use.below(3) == 0) store.wait_for_chores();
@@ -159,7 +159,7 @@ TEST(Store, AKeySetInAGapIsNeverSkippedByARacingReader) {
   for (uint64_t token = 0, moves = 0; (reads < 5000 || moves < 5000) && !HasFailure(); ++moves) {
     Changes changes = sets(token, token + 1, std::nullopt);
     token = random() % kKeys;
-    changes.nodes[key_of(token)] = "token";
+    changes.nodes[row_key(token)] = "token";
     store.write(changes);
     std::this_thread::sleep_for(std::chrono::microseconds(random() % 50));
   }
@@ -201,7 +201,7 @@ TEST(Store, LearnsAQueuesHeadWithoutBeingRead) {
   EXPECT_EQ(store.counters().at("gaps"), 1);
   const auto cursor = store.cursor(span_of(0, 5000));
   ASSERT_TRUE(cursor->seek(""));
-  EXPECT_EQ(cursor->key(), key_of(4000));
+  EXPECT_EQ(cursor->key(), row_key(4000));
 }
 
 TEST(Store, GivesBackTheSpaceOfAKilledSubtree) {
@@ -213,7 +213,7 @@ TEST(Store, GivesBackTheSpaceOfAKilledSubtree) {
   store.write({.cleared = {span_of(1, 50000)}});
   store.wait_for_chores();
   EXPECT_LT(store.counters().at("file_bytes"), before / 20);
-  EXPECT_EQ(store.get(key_of(0)), "value");
+  EXPECT_EQ(store.get(row_key(0)), "value");
 }
 
 TEST(Store, OneWriteDeletesABoundedNumberOfKeysHoweverManySubtreesItKills) {
@@ -230,7 +230,7 @@ TEST(Store, OneWriteDeletesABoundedNumberOfKeysHoweverManySubtreesItKills) {
   uint64_t left = 0;
   const auto cursor = store.cursor(span_of(0, kSubtrees * kNodes));
   for (bool found = cursor->seek(""); found; found = cursor->next())
-    EXPECT_EQ(cursor->key(), key_of(left++ * kNodes));
+    EXPECT_EQ(cursor->key(), row_key(left++ * kNodes));
   EXPECT_EQ(left, kSubtrees);
 }
 
@@ -238,7 +238,8 @@ TEST(Store, AKillDoesNotCrawlOverTheDeletedKeysInItsSubtree) {
   const Scratch scratch;
   RocksStore store(scratch / "store", {.create = true, .most_gaps = 1});
   Changes survivors = sets(0, 200'000, std::nullopt);
-  for (uint64_t number = 0; number < 200'000; number += 1000) survivors.nodes[key_of(number)] = "left behind";
+  for (uint64_t number = 0; number < 200'000; number += 1000)
+    survivors.nodes[row_key(number)] = "left behind";
   store.write(survivors);
   store.write({.cleared = {span_of(0, 200'000)}});
   EXPECT_LT(store.counters().at("keys_killed_one_by_one"), 200);
@@ -285,7 +286,7 @@ TEST(Store, LearnsAQueuesHeadAgainAfterARestartWithoutBeingRead) {
   EXPECT_EQ(store.counters().at("gaps"), 2);
   const auto cursor = store.cursor(span_of(0, 5000));
   ASSERT_TRUE(cursor->seek(""));
-  EXPECT_EQ(cursor->key(), key_of(3000));
+  EXPECT_EQ(cursor->key(), row_key(3000));
 }
 
 TEST(Store, GivesBackTheSpaceOfAKillThatARestartInterrupted) {
@@ -302,7 +303,7 @@ TEST(Store, GivesBackTheSpaceOfAKillThatARestartInterrupted) {
   RocksStore store(scratch / "store", kTiny);
   store.wait_for_chores();
   EXPECT_LT(store.counters().at("file_bytes"), before / 20);
-  EXPECT_EQ(store.get(key_of(0)), "value");
+  EXPECT_EQ(store.get(row_key(0)), "value");
 }
 
 TEST(Store, ViewsThatHoldTooMuchMemoryAreRevokedOldestFirst) {
@@ -317,10 +318,10 @@ TEST(Store, ViewsThatHoldTooMuchMemoryAreRevokedOldestFirst) {
     store.checkpoint(scratch / std::to_string(round));  // Waits for a flush.
   }
   EXPECT_LT(store.counters().at("memtable_bytes"), kTiny.memory_bytes);
-  EXPECT_THROW(views[0]->get(key_of(0)), Error);
+  EXPECT_THROW(views[0]->get(row_key(0)), Error);
   EXPECT_THROW(oldest_cursor->seek(""), Error);
   for (const int round : {37, 38, 39}) {
-    EXPECT_EQ(views[round]->get(key_of(0)), std::string(1000, static_cast<char>('0' + round)));
+    EXPECT_EQ(views[round]->get(row_key(0)), std::string(1000, static_cast<char>('0' + round)));
   }
 }
 
@@ -340,7 +341,7 @@ TEST(Store, AVerifyOutlastsTheWalksThatBeginAfterIt) {
     store.checkpoint(scratch / std::to_string(round));  // Waits for a flush.
   }
   EXPECT_LT(store.counters().at("memtable_bytes"), kTiny.memory_bytes);
-  EXPECT_THROW(walks[3]->get(key_of(0)), Error);
+  EXPECT_THROW(walks[3]->get(row_key(0)), Error);
   EXPECT_EQ(marks.take_digest_job({0})(), digests[0]);
   EXPECT_THROW(marks.take_digest_job({1})(), Error) << "verifies can't hold any amount of memory either";
   EXPECT_EQ(marks.take_digest_job({2})(), digests[2]);
@@ -367,7 +368,7 @@ TEST(Store, AFlushAskedOfAnEngineThatIsBehindIsNoDiskError) {
   impatient.disableWAL = impatient.no_slowdown = true;
   uint64_t stopped = 0;
   while (stopped == 0) {
-    while (!engine.db().Put(impatient, key_of(1), "value").ok()) std::this_thread::yield();
+    while (!engine.db().Put(impatient, row_key(1), "value").ok()) std::this_thread::yield();
     engine.start_flush();
     engine.db().GetIntProperty(rocksdb::DB::Properties::kIsWriteStopped, &stopped);
   }
@@ -390,8 +391,8 @@ TEST(StoreDeathTest, ACrashGoesBackToTheEndOfAWrite) {
   EXPECT_EXIT(write_and_crash(), testing::ExitedWithCode(0), "");
   RocksStore store(scratch / "store", {});
   EXPECT_GE(store.bookmark().index, Index{1000});
-  EXPECT_EQ(store.get(key_of(0)), std::to_string(store.bookmark().index.value));
-  EXPECT_EQ(store.get(key_of(19)), store.get(key_of(0)));
+  EXPECT_EQ(store.get(row_key(0)), std::to_string(store.bookmark().index.value));
+  EXPECT_EQ(store.get(row_key(19)), store.get(row_key(0)));
 }
 
 TEST(StoreDeathTest, ADamagedBlockStopsTheProcessAndTheNextStartKnows) {

@@ -15,10 +15,10 @@ namespace {
 constexpr size_t kSureRoom = 64;  // In a terminal or a pipe that has any.
 
 Process* process = nullptr;
-decltype(&::write) next_write = nullptr;
+decltype(&::write) blocking_write = nullptr;
 
 // The engine goes on after a partial write.
-ssize_t write_bytes(int descriptor, const void* bytes, size_t size) {
+ssize_t write_output(int descriptor, const void* bytes, size_t size) {
   if (process->is_asking_for_lock()) {
     const SignalsPostponed postponed;
     pollfd wish{.fd = descriptor, .events = POLLOUT};
@@ -29,14 +29,14 @@ ssize_t write_bytes(int descriptor, const void* bytes, size_t size) {
     errno = EINTR;
     return -1;
   }
-  return next_write(descriptor, bytes, size);
+  return blocking_write(descriptor, bytes, size);
 }
 
 }  // namespace
 
 void guard_blocked_output(Process& this_process) {
   process = &this_process;
-  next_write = process->engine().redirect("write", write_bytes);
+  blocking_write = process->engine().redirect("write", write_output);
   process->engine().before("fork", [](Call&) {
     while (!courier::await_all() && !is_told_to_stop()) continue;
   });

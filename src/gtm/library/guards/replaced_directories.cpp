@@ -16,7 +16,7 @@
 namespace larch::gtm {
 namespace {
 
-decltype(&::pread) next_pread = nullptr;
+decltype(&::pread) plain_pread = nullptr;
 
 gld::FileName remote_file(std::string_view path) {
   gld::FileName name{};
@@ -40,8 +40,8 @@ void spoil_if_it_names_no_cluster(int descriptor, std::span<char> bytes) {
 }
 
 // A mapping is no descriptor for the engine to close.
-ssize_t read_at(int descriptor, void* buffer, size_t size, off_t offset) {
-  const ssize_t count = next_pread(descriptor, buffer, size, offset);
+ssize_t read_directory(int descriptor, void* buffer, size_t size, off_t offset) {
+  const ssize_t count = plain_pread(descriptor, buffer, size, offset);
   const std::span bytes = gld::body_of(buffer, count, offset);
   if (bytes.empty()) return count;
   const SignalsPostponed postponed;
@@ -55,6 +55,8 @@ ssize_t read_at(int descriptor, void* buffer, size_t size, off_t offset) {
 
 }  // namespace
 
-void guard_replaced_directories(const Engine& engine) { next_pread = engine.redirect("pread64", read_at); }
+void guard_replaced_directories(const Engine& engine) {
+  plain_pread = engine.redirect("pread64", read_directory);
+}
 
 }  // namespace larch::gtm

@@ -21,7 +21,7 @@ constexpr size_t kFreeGrowth = 64 << 20;
 // A freed block of this size goes back to the system. The engine's passing buffers are smaller.
 constexpr size_t kLargeBlock = 4 << 20;
 
-Image* image = nullptr;
+Image* heap_image = nullptr;
 void (*on_first_use)() = nullptr;
 
 // At the start of the image's part for them, followed by the arenas' nodes.
@@ -38,8 +38,8 @@ class Books final : std::pmr::memory_resource {
   void* do_allocate(size_t size, size_t /*alignment*/) override {
     if (size > sizeof(Node)) throw std::bad_alloc();
     if (free_ != nullptr) return std::exchange(free_, free_->next_free);
-    if (!image->extend(Image::kBooks, used_ += sizeof(Node))) throw std::bad_alloc();
-    return &image->room(Image::kBooks)[used_ - sizeof(Node)];
+    if (!heap_image->extend(Image::kBooks, used_ += sizeof(Node))) throw std::bad_alloc();
+    return &heap_image->room(Image::kBooks)[used_ - sizeof(Node)];
   }
   void do_deallocate(void* node, size_t /*size*/, size_t /*alignment*/) override {
     free_ = new (node) Node{free_};
@@ -57,16 +57,16 @@ Books* books = nullptr;
 class Pending final : public State {
  public:
   bool allows_growth(size_t by) const {
-    return !size_at_start_ || image->size() + by <= 2 * *size_at_start_ + kFreeGrowth ||
+    return !size_at_start_ || heap_image->size() + by <= 2 * *size_at_start_ + kFreeGrowth ||
            planted(Bug::rewind_allows_any_growth);
   }
 
   void release(Image::Part part, size_t start, size_t size) {
-    if (!size_at_start_) return image->release(image->room(part).subspan(start, size));
+    if (!size_at_start_) return heap_image->release(heap_image->room(part).subspan(start, size));
     if (count_ < freed_.size()) freed_[count_++] = {part, start, size};
   }
 
-  void save() override { size_at_start_ = image->size(); }
+  void save() override { size_at_start_ = heap_image->size(); }
   void restore() override {}
   void drop() override {
     size_at_start_.reset();
@@ -102,20 +102,20 @@ uint8_t* take(Image::Part part, size_t size) {
   std::optional<size_t> start = arena.take(size);
   if (!start) {
     if (!pending.allows_growth(size)) settle(Cause::memory, "malloc");
-    if (!image->extend(part, arena.size_for(size))) {
+    if (!heap_image->extend(part, arena.size_for(size))) {
       settle(Cause::memory, "malloc");
       return nullptr;
     }
     arena.grow(arena.size_for(size));
     start = arena.take(size);
   }
-  return &image->room(part)[start.value()];
+  return &heap_image->room(part)[start.value()];
 }
 
 void give_back(Image::Part part, void* block, size_t size) {
   if (has_checkpoint()) probe_stack();
   const SignalsPostponed postponed;
-  const size_t start = static_cast<uint8_t*>(block) - image->room(part).data();
+  const size_t start = static_cast<uint8_t*>(block) - heap_image->room(part).data();
   books->of(part).give_back(start, size);
   if (size >= kLargeBlock) pending.release(part, start, size);
 }
@@ -123,7 +123,7 @@ void give_back(Image::Part part, void* block, size_t size) {
 size_t& header_of(void* block) { return *reinterpret_cast<size_t*>(static_cast<uint8_t*>(block) - kHeader); }
 
 // Such as one that realpath() returned.
-bool is_libcs(void* block) { return block != nullptr && !contains(image->room(Image::kHeap), block); }
+bool is_libcs(void* block) { return block != nullptr && !contains(heap_image->room(Image::kHeap), block); }
 
 void* allocate(size_t wanted) noexcept {
   const size_t size = kHeader + round_up(wanted, kHeader);
@@ -176,7 +176,7 @@ void* map(void* place, size_t size, int protection, int flags, int file, off_t o
 }
 
 int unmap(void* block, size_t size) noexcept {
-  if (!contains(image->room(Image::kCode), block)) return next_unmap(block, size);
+  if (!contains(heap_image->room(Image::kCode), block)) return next_unmap(block, size);
   give_back(Image::kCode, block, round_up(size, kPage));
   return 0;
 }
@@ -184,10 +184,10 @@ int unmap(void* block, size_t size) noexcept {
 }  // namespace
 
 void serve_memory(const Engine& engine, Image& this_image, void (*first_use)()) {
-  image = &this_image;
+  heap_image = &this_image;
   on_first_use = first_use;
-  if (!image->extend(Image::kBooks, sizeof(Books))) throw std::bad_alloc();
-  books = new (image->room(Image::kBooks).data()) Books;
+  if (!heap_image->extend(Image::kBooks, sizeof(Books))) throw std::bad_alloc();
+  books = new (heap_image->room(Image::kBooks).data()) Books;
   keep(pending);
   engine.redirect("malloc", allocate);
   engine.redirect("free", deallocate);

@@ -89,7 +89,7 @@ int detach(const void* start) noexcept {
   return ::shmdt(start);
 }
 
-void* map(void* place, size_t size, int protection, int flags, int file, off_t offset) noexcept {
+void* map_segment(void* place, size_t size, int protection, int flags, int file, off_t offset) noexcept {
   barrier("mmap");
   void* start = ::mmap(place, size, protection, flags, file, offset);
   if (start != MAP_FAILED && (flags & MAP_SHARED) != 0 && (protection & PROT_WRITE) != 0)
@@ -97,7 +97,7 @@ void* map(void* place, size_t size, int protection, int flags, int file, off_t o
   return start;
 }
 
-int unmap(void* start, size_t size) noexcept {
+int unmap_segment(void* start, size_t size) noexcept {
   barrier("munmap");
   remove(start);
   return ::munmap(start, size);
@@ -116,8 +116,8 @@ void watch_segments(const Engine& engine) {
   keep_values(is_opening_database);
   engine.redirect("shmat", attach);
   engine.redirect("shmdt", detach);
-  engine.redirect("mmap64", map);
-  engine.redirect("munmap", unmap);
+  engine.redirect("mmap64", map_segment);
+  engine.redirect("munmap", unmap_segment);
   engine.redirect("mprotect", protect);
   engine.before("semget", [](Call&) { is_opening_database = true; });
 }

@@ -30,7 +30,7 @@ constexpr Duration kRetryInLibc = 50us;
 constexpr Duration kRetryInLibrary = 500us;
 constexpr Duration kLongestRetry = 32ms;
 
-const Engine* engine = nullptr;
+const Engine* watched_engine = nullptr;
 Memory compiled;
 pid_t thread = 0;
 timer_t timer{};
@@ -83,7 +83,7 @@ int waiting_signal() {
 // A loop over long strings is hardly ever anywhere else. These keep nothing on the stack.
 bool is_in_string_function(uintptr_t code) {
   constexpr uintptr_t kLongest = 2048;
-  return std::ranges::any_of(engine->imports(), [&](const Engine::Import& import) {
+  return std::ranges::any_of(watched_engine->imports(), [&](const Engine::Import& import) {
     return import.name.starts_with("mem") && code - reinterpret_cast<uintptr_t>(*import.slot) < kLongest;
   });
 }
@@ -93,9 +93,9 @@ bool is_safe(const void* context) {
   const auto& registers = static_cast<const ucontext_t*>(context)->uc_mcontext.gregs;
   const auto code = static_cast<uintptr_t>(registers[REG_RIP]);
   const auto* address = reinterpret_cast<const void*>(code);
-  return engine->is_code(code) || contains(compiled, address) || is_in_m_library(address) ||
+  return watched_engine->is_code(code) || contains(compiled, address) || is_in_m_library(address) ||
          (is_in_string_function(code) &&
-          engine->is_code(*reinterpret_cast<uintptr_t*>(registers[REG_RSP]))) ||
+          watched_engine->is_code(*reinterpret_cast<uintptr_t*>(registers[REG_RSP]))) ||
          planted(Bug::rewind_inside_libc);
 }
 
@@ -189,9 +189,9 @@ void provide_signal_stack() {
 }  // namespace
 
 void prepare_watchdog(const Engine& this_engine, Memory compiled_code) {
-  engine = &this_engine;
+  watched_engine = &this_engine;
   compiled = compiled_code;
-  defer_alarms(*engine, bark_in_time);
+  defer_alarms(*watched_engine, bark_in_time);
   keep(watchdog);
 }
 
@@ -206,9 +206,9 @@ void open_watchdog() {
   provide_signal_stack();
   // The engine installs a handler with its first timer, which would be a barrier in the first timed LOCK.
   constexpr int kMilliseconds = 1'000'000;
-  engine->function<void(void*, int, void*, int, void*)>("gtm_start_timer")(&timer, kMilliseconds, nullptr, 0,
-                                                                           nullptr);
-  engine->function<void(void*)>("gtm_cancel_timer")(&timer);
+  watched_engine->function<void(void*, int, void*, int, void*)>("gtm_start_timer")(&timer, kMilliseconds,
+                                                                                   nullptr, 0, nullptr);
+  watched_engine->function<void(void*)>("gtm_cancel_timer")(&timer);
 }
 
 bool is_watchdog_blocked() {

@@ -10,7 +10,7 @@ namespace {
 constexpr int kFaultsAndCheckpoint = 2;  // The faults that made its pages warm took about as long again.
 constexpr int kHeldUp = 4;               // Nothing tells how many there were.
 constexpr size_t kMostAwaitedCalls = 16;
-constexpr size_t kMostDoublings = 4;
+constexpr size_t kMostLedgerDoublings = 4;
 constexpr size_t kMostPatience = 1024;
 constexpr size_t kCallsOfSmallCommit = 128;
 constexpr Duration kShortestStretch = 1ms;
@@ -78,7 +78,7 @@ void Ledger::on_applied(bool held_up_others, bool fell_due) {
   }
   if (fell_due) calls_ = 0;
   if (unpaid_ < patience_) return;
-  stretches_left_ = kFirstPause << std::min(pauses_++, kMostDoublings);
+  stretches_left_ = kFirstPause << std::min(pauses_++, kMostLedgerDoublings);
   unpaid_ = paid_ = 0;
 }
 
