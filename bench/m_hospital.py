@@ -133,7 +133,8 @@ def make_parser() -> argparse.ArgumentParser:
                                   ("terminals", int, "in the mix, over all parts"),
                                   ("rate", float, "the mix's actions a second, over all parts"),
                                   ("crowd", int, "of users who save flat out"),
-                                  ("users", int, "who take turns at the thirty"),
+                                  ("shift", int, "of users who sign on together"),
+                                  ("users", int, "who take turns at the thirty, and at screens"),
                                   ("rounds", int, "of the thirty, after one to warm up")])
     load.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=list(WORKLOADS))
     load.add_argument("--transactions", action="store_true",

@@ -116,6 +116,11 @@ The peers' drivers (`bench/drivers`) run the same workload code and check every 
 | `crowd` | 256 users repeat `vital` flat out, far beyond what its file can take. |
 | `tasks` | One manager and 16 workers go through a backlog. |
 | `batch`, `loop`, `report` | One job re-indexes 500 records. Another posts each to an account, under its lock. A third lists 500 of 100,000 cold records, along an index. |
+| `stamps` | A job locks each of 500 records, stamps it with the time, and prints its progress. |
+| `imports` | A job reads 5,000 nodes from a file, two lines each, as `%GI` does. |
+| `screens` | Four users take turns at a screen of twenty lines, each set in `^TMP($JOB)` and then printed. They do it on pipes, and then on pseudo-terminals. |
+| `shift` | 120 started processes sign on at one instant. `--shift 3000` is a large site's change of shift. |
+| `arrivals` | As many sign on within a second. Each first looks for a free place in a log that is keyed by the time, trying a lock and `$DATA` on each in turn. |
 
 The routines are in `bench/hospital/routines`. They look up each field in a dictionary, run its index and trigger code with `XECUTE`, stamp records with `$HOROLOG` under a lock, and keep scratch in `^TMP($JOB)`.
 With `--transactions` a cancellation uses `TSTART`, which GT.CM and 0.7.0 refuse. `--seed` draws other data and traffic, and `--link-ms 20` moves the clients further from the servers.

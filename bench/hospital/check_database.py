@@ -120,7 +120,10 @@ class DatabaseCheck:
             if sorted(numbers) != list(range(first, first + len(numbers))):
                 yield f"{reference_to(key)} skipped or repeated a number"
             self._expected[key] = str(first + len(numbers) - 1)
-        self._expected |= {key_of(reference): action.token for action, (reference, ) in self.said["marked"]}
+        marks = {key_of(reference): action.token for action, (reference, ) in self.said["marked"]}
+        if len(marks) != len(self.said["marked"]):
+            yield "two actions took one free node"
+        self._expected |= marks
 
     def _tasks(self) -> Iterator[str]:
         """Each has run once and is gone, or waits whole in one list."""

@@ -6,7 +6,7 @@ from statistics import median
 from typing import Iterable
 
 from hospital.actions import Action, Log, statements_of
-from hospital.workloads import SAVES, THIRTY
+from hospital.workloads import DEVICES, SAVES, THIRTY
 
 Figures = dict[str, float]
 
@@ -43,7 +43,13 @@ class Measures:
         if workers := self._phases["tasks"]:
             ran = sum(int(count) for _, (count, ) in statements_of(workers)["ran"])
             figures["Tasks a second"] = ran / median(map(wait, workers))
-        for name, phase in [("Re-index", "batch"), ("Posting", "loop"), ("Cold report", "report")]:
+        for device in DEVICES:
+            figures |= self._waits(f"A screen, on a {device}", self._phases[device])
+        for name, phase in [("Sign-ons at once", "shift"), ("Sign-ons logged by time", "arrivals")]:
+            figures |= self._waits(name, self._phases[phase])
+            figures[f"{name}: longest ms"] = 1000 * max(map(wait, self._phases[phase]), default=math.nan)
+        for name, phase in [("Re-index", "batch"), ("Posting", "loop"), ("Cold report", "report"),
+                            ("Stamping", "stamps"), ("Import", "imports")]:
             for action in self._phases[phase]:
                 figures[f"{name}: records a second"] = self._log.size.records / wait(action)
                 figures[f"{name}: trips a record"] = self._trips(action) / self._log.size.records

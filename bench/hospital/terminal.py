@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import os
 import re
 import time
+import tty
 import zlib
 from pathlib import Path
-from typing import AsyncIterator
+from typing import AsyncIterator, Callable
 
 from gtm_files import Environment, gtm_folder
 from hospital.actions import Action
@@ -22,19 +24,19 @@ def compile_routines(folder: Path) -> None:
 
 
 class Terminal:
-    def __init__(self, name: str, process: asyncio.subprocess.Process):
+    def __init__(self, name: str, process: asyncio.subprocess.Process, screen: asyncio.StreamReader,
+                 keyboard: Callable[[bytes], object]):
         self.name = name
         self.actions: list[Action] = []
-        self._process = process
+        self._process, self._screen, self._keyboard = process, screen, keyboard
 
     async def type(self, call: str, phase: str = "", token: str = "") -> Action:
         token = token or f"{self.name}-{len(self.actions) + 1}"
-        assert self._process.stdin and self._process.stdout
         typed, output = time.time(), b""
-        self._process.stdin.write(f"{token} {call}\n".encode())
+        self._keyboard(f"{token} {call}\n".encode())
         while True:
             try:
-                line = await asyncio.wait_for(self._process.stdout.readline(), PATIENCE_S)
+                line = (await asyncio.wait_for(self._screen.readline(), PATIENCE_S)).replace(b"\r", b"")
             except asyncio.TimeoutError:
                 raise BenchError(f"{token} {call} got no answer") from None
             if line.startswith(b"+"):
@@ -49,6 +51,9 @@ class Terminal:
             Action(token, call, phase, typed, answered, f"{zlib.crc32(output)}{line.decode()[:-1]}"))
         return self.actions[-1]
 
+    def switch_off(self) -> None:
+        self._keyboard(b"\n")
+
     def memory_kb(self) -> int:
         """What is its own, its share of the rest, and the copy from which it is rewound."""
         process = Path(f"/proc/{self._process.pid}")
@@ -61,18 +66,37 @@ class Terminal:
 
 
 @contextlib.asynccontextmanager
-async def switched_on(name: str, environment: Environment, routines: Path) -> AsyncIterator[Terminal]:
-    process = await asyncio.create_subprocess_exec(
-        f"{environment['gtm_dist']}/mumps", "-run", "ZHTERM", stdin=asyncio.subprocess.PIPE,
-        stdout=asyncio.subprocess.PIPE, stderr=asyncio.subprocess.STDOUT, cwd=routines,
-        env={**environment, "gtmroutines": str(routines), "ydb_routines": str(routines), "TZ": "UTC"})
-    assert process.stdin
-    try:
-        yield Terminal(name, process)
-    except BaseException:
-        with contextlib.suppress(ProcessLookupError):
-            process.terminate()
-        raise
-    finally:
-        process.stdin.close()
-        await process.wait()
+async def switched_on(name: str, environment: Environment, routines: Path,
+                      is_tty: bool = False) -> AsyncIterator[Terminal]:
+    """On pipes, as under a broker, or on a pseudo-terminal."""
+    with contextlib.ExitStack() as stack:
+        ours, its = os.openpty() if is_tty else (-1, asyncio.subprocess.PIPE)
+        if is_tty:
+            tty.setraw(its)
+        process = await asyncio.create_subprocess_exec(
+            f"{environment['gtm_dist']}/mumps", "-run", "ZHTERM", stdin=its, stdout=its,
+            stderr=asyncio.subprocess.STDOUT, cwd=routines,
+            env={**environment, "gtmroutines": str(routines), "ydb_routines": str(routines), "TZ": "UTC",
+                 "TERM": "dumb"})
+        if is_tty:
+            os.close(its)
+            screen, device = asyncio.StreamReader(), open(ours, "r+b", buffering=0)
+            reading, _ = await asyncio.get_running_loop().connect_read_pipe(
+                lambda: asyncio.StreamReaderProtocol(screen), device)
+            stack.callback(reading.close)
+            terminal = Terminal(name, process, screen, device.write)
+        else:
+            assert process.stdin and process.stdout
+            stack.callback(process.stdin.close)
+            terminal = Terminal(name, process, process.stdout, process.stdin.write)
+        try:
+            yield terminal
+            terminal.switch_off()
+        except BaseException:
+            with contextlib.suppress(ProcessLookupError):
+                process.terminate()
+            if process.stdin:
+                process.stdin.close()
+            raise
+        finally:
+            await process.wait()

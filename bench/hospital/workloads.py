@@ -29,11 +29,14 @@ VISITS = {
     "lookup alert": 3, "lookup add delete": 1, "mail": 3, "message": 2, "send": 2, "prefer": 1,
 }
 SAVES = ["vital", "visit", "phone"]  # One header; three and a task; the audit file and a counter.
+DEVICES = ["pipe", "terminal"]
 STEP_S = 1  # The mean pause within a visit.
 TERMINALS_A_MACHINE = 20
 CLINICS = 40
 WORKERS = 16
 CONTENDERS = 32
+NODES_A_RECORD = 10  # In an import.
+SCREENS = 25  # For each user.
 MOST_REPEATS = 3000  # In one part, so that the replay of a quick database stays short.
 
 
@@ -43,6 +46,7 @@ class Options:
     terminals: int = 150
     rate: float = 50  # Actions a second.
     crowd: int = 256  # Who all save flat out, far beyond what the files can take.
+    shift: int = 120  # Who sign on together.
     users: int = 4  # Who take turns at the thirty.
     rounds: int = 2
     transactions: bool = False
@@ -67,6 +71,8 @@ class User:
         arguments = ""
         if entry == "signon":
             arguments = f"({self.number % patients + 1},{int(self._run.options.transactions)})"
+        elif entry == "arrive":
+            arguments = f"({self.number % patients + 1})"
         elif entry == "lookup":
             arguments = f"({self.skewed(patients) if patient is None else patient})"
         elif entry in ("mail", "alert", "consultsign"):
@@ -114,14 +120,14 @@ class Run:
 
     @contextlib.asynccontextmanager
     async def users(self, name: str, count: int, parts: int = 1,
-                    sharing: int = 1) -> AsyncIterator[list[User]]:
+                    sharing: int = 1, is_tty: bool = False) -> AsyncIterator[list[User]]:
         """This part's share of them, with `sharing` to a machine."""
         async with contextlib.AsyncExitStack() as stack:
             users = []
             for place, number in enumerate(range(self.options.part % parts, count, parts)):
                 environment = self.environments[place // sharing % len(self.environments)]
                 terminal = await stack.enter_async_context(
-                    switched_on(f"{name}{number}", environment, self.routines))
+                    switched_on(f"{name}{number}", environment, self.routines, is_tty))
                 users.append(User(terminal, number, self))
             yield users
             self.log.actions += (action for user in users for action in user.terminal.actions)
@@ -257,8 +263,59 @@ async def report(run: Run) -> None:
         await user.terminal.type(f"report^ZHBATCH({run.log.size.records})", "report")
 
 
+async def stamps(run: Run) -> None:
+    async with run.signed_on("stamps", 1) as (user, ):
+        await user.terminal.type(f"stamp^ZHBATCH({run.log.size.records})", "stamps")
+        await user.terminal.type("stamped^ZHBATCH")
+
+
+async def imports(run: Run) -> None:
+    chance = random.Random(run.log.size.seed)
+    (run.routines / "import.go").write_text("".join(
+        f"^ZHIMPORT({record},{node})\n{chance.randbytes(chance.randint(5, 40)).hex()}\n"
+        for record in range(run.log.size.records) for node in range(NODES_A_RECORD)))
+    async with run.signed_on("imports", 1) as (user, ):
+        await user.terminal.type("import^ZHBATCH", "imports")
+        await user.terminal.type("imported^ZHBATCH")
+
+
+async def screens(run: Run) -> None:
+    """Users take turns, as at the thirty."""
+    for device in DEVICES:
+        async with run.users(device, run.options.users, is_tty=device == "terminal") as users:
+            for user in users:
+                await user.terminal.type("ready^ZHTERM")
+                await user.do("signon")
+            for _ in range(min(SCREENS, run.log.size.records)):
+                for user in users:
+                    await user.do("lookup")
+                    await user.do("screen", device)
+            await together(user.do("signoff") for user in users)
+
+
+async def sign_on(run: Run, entry: str, phase: str, within_s: float) -> None:
+    """The processes have started, but none has used the database."""
+    async def arrive(user: User) -> None:
+        await asyncio.sleep(within_s * user.chance.random())
+        await user.do(entry, phase)
+
+    async with run.users(phase, run.options.shift) as users:
+        await together(user.terminal.type("ready^ZHTERM") for user in users)
+        await together(map(arrive, users))
+        await together(user.do("signoff") for user in users)
+
+
+async def shift(run: Run) -> None:
+    await sign_on(run, "signon", "shift", within_s=0)
+
+
+async def arrivals(run: Run) -> None:
+    await sign_on(run, "arrive", "arrivals", within_s=1)
+
+
 WORKLOADS: dict[str, Callable[[Run], Awaitable[None]]] = {
     workload.__name__: workload
-    for workload in (thirty, mix, saves, adds, crowd, tasks, batch, loop, report)
+    for workload in (thirty, mix, saves, adds, crowd, tasks, batch, loop, report, stamps, imports, screens,
+                     shift, arrivals)
 }
 IN_PARTS = ["mix", "adds"]

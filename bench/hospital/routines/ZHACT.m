@@ -10,6 +10,21 @@ signon(number,choice)   new i,entry set user=number,transactions=choice,ordering
         set ^ZHJOB($job,"ENTRY")=entry
         quit
         ;
+arrive(number)  ; Signs on too, after finding a free place in a log that is keyed by the time.
+        new name,place
+        for place=$$now^ZHTERM*1000000:1 set name=$name(^ZHLOG(place)) do lock^ZHTERM(name) quit:'$data(@name)  lock -@name
+        do mark^ZHTERM(name) lock -@name
+        do signon(number,0)
+        quit
+        ;
+screen  ; Lists twenty items. Each line goes through scratch, as in a list manager, and is printed at once.
+        new i kill ^TMP($job,"SCREEN")
+        for i=1:1:20 do
+        . set ^TMP($job,"SCREEN",i,0)=i_" "_$$get^ZHFILE("PATIENT",patient,"NAME")_" "_$$get^ZHFILE("ITEM",patient+i#100+1,"NAME")
+        . write ^TMP($job,"SCREEN",i,0),!
+        kill ^TMP($job,"SCREEN")
+        quit
+        ;
 signoff new entry,i set entry=^ZHJOB($job,"ENTRY")
         do lock^ZHTERM($name(^ZHSIGNON(entry))),put^ZHFILE("SIGNON",entry,"STATUS","ended") lock -^ZHSIGNON(entry)
         for i=1:1:7 if $$see^ZHTERM(^ZHJOB($job,"SESSION",i))'="" kill ^(i)

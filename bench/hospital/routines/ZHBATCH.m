@@ -1,4 +1,4 @@
-ZHBATCH ; Jobs that go through a file, and write nothing to the terminal until they are done.
+ZHBATCH ; Jobs that go through a file.
         quit
         ;
 rebuild(count)  ; Kills and sets each index entry. It looks the fields up once, as a job over a whole file does.
@@ -21,6 +21,34 @@ balance(count)  ; Posts each record to its patient's account, under the account'
         . set ^(record)=$get(^ZHACCOUNT(patient,0))+record,^(0)=^(record),sum=sum+^(0)
         . lock -^ZHACCOUNT(patient)
         kill ^ZHACCOUNT
+        quit
+        ;
+stamp(count)    ; Reviews each record under its lock, notes the time, and prints its progress.
+        new record set record=0
+        for  set record=$order(^ZHHISTORY(record)) quit:'record!(record>count)  do
+        . do lock^ZHTERM($name(^ZHHISTORY(record)))
+        . set ^ZHREVIEW(record)=$$now^ZHTERM_"^"_$$get^ZHFILE("HISTORY",record,"NAME")
+        . lock -^ZHHISTORY(record)
+        . write record,!
+        quit
+        ;
+stamped ; Shows what that left, but for the times, which must be in order. Then it clears them.
+        new record,time set (record,time)=0
+        for  set record=$order(^ZHREVIEW(record)) quit:'record  do
+        . write $piece(^ZHREVIEW(record),"^",2)," ",^(record)'<time,! set time=+^(record)
+        kill ^ZHREVIEW
+        quit
+        ;
+import  ; Reads a file in which each node has two lines, its name and its value.
+        new file,name,value set file="import.go"
+        open file:readonly use file
+        for  read name quit:$zeof  read value set @name=value
+        close file use $principal
+        quit
+        ;
+imported        new name set name="^ZHIMPORT"
+        for  set name=$query(@name) quit:name=""  write name,"=",@name,!
+        kill ^ZHIMPORT
         quit
         ;
 report(count)   ; The oldest results, by kind. Their index leads all over a file that nothing else reads.

@@ -2,9 +2,10 @@ ZHTERM  ; A terminal. Each line of input is a token, which names the action, and
         ; The action's last line of output is "+" and its screen, or "-" and an error.
         new appointment,line,note,order,ordering,patient,transactions,user,visit,vital
         set $etrap="write ""-"",$zstatus,! halt"
-        use $principal:(nowrap:width=1048576)
-        for  read line quit:$zeof  do run
+        use $principal:(noecho:nowrap:width=1048576)
+        for  read line quit:$zeof!(line="")  do run
         quit
+ready   quit
 run     new made,screen,sum,token
         set token=$piece(line," "),(made,sum)=0,screen=""
         do @$piece(line," ",2)

@@ -17,7 +17,7 @@ BENCH = Path(__file__).resolve().parents[3] / "bench"
 SIZE = ["--patients", 40, "--records", 5, "--backlog", 10]
 QUICK = [
     *SIZE, "--seconds", 0.3, "--terminals", 8, "--rate", 200, "--users", 2, "--rounds", 1, "--transactions",
-    "--crowd", 4
+    "--crowd", 4, "--shift", 6
 ]
 
 
@@ -60,7 +60,9 @@ def test_every_workload_passes_on_larch_and_gives_its_figure(loaded, gtm, folder
         "The thirty: trips", "The mix: actions a second", "Contended visit: most a second", "Tasks a second",
         "Adds a second to one file", "Re-index: times a file's time", "Cold report: records a second",
         "A crowd's vitals a second", "Posting: times a file's time",
-        "A process's memory, MB"
+        "A process's memory, MB", "Stamping: trips a record", "Import: times a file's time",
+        "A screen, on a pipe: p99 trips", "A screen, on a terminal: p99 trips",
+        "Sign-ons at once: longest ms", "Sign-ons logged by time: longest ms"
     }
 
 
