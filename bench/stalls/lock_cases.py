@@ -109,7 +109,7 @@ def deadlock_search(stage: Stage) -> None:
         async with await larch.aio.connect(stage.agents[0], timeout=None) as session:
             await session.lock(("OWN", number))
             while time.monotonic() < until:
-                assert not await session.lock(("HOARD",), timeout=0.1, shared=True)
+                assert not await session.try_lock(("HOARD",), timeout=0.1, shared=True)
                 tries += 1
         return tries
 
@@ -180,7 +180,7 @@ def lists_in_turn(stage: Stage) -> None:
             until, count = time.monotonic() + 5, 0
             while time.monotonic() < until:
                 (holder, _), (following, names) = turns
-                if not await following.lock([(name, 1) for name in names], timeout=0):
+                if not await following.try_lock([(name, 1) for name in names]):
                     break  # A list insists.
                 await holder.unlock_all()
                 turns.reverse()
@@ -197,7 +197,7 @@ def lists_in_turn(stage: Stage) -> None:
 def sharers_above_lists(stage: Stage) -> None:
     """3,000 lists wait for a lock of 3,000 sharers, which then each try for 1 s for a name above them."""
     async def try_above(sharer: larch.aio.Session) -> None:
-        assert not await sharer.lock(("PAT",), timeout=1, shared=True)
+        assert not await sharer.try_lock(("PAT",), timeout=1, shared=True)
 
     async def run() -> None:
         size = stage.scaled(3000, 10_000)

@@ -14,4 +14,4 @@
 
 **Cost.** A small object for each task of that loop.
 
-**Left.** A result that is handed to a task other than the starter, as by a queue, doesn't guard that one. `test_a_timeout_stops_a_task_that_is_sent_it` is the expected failure. It makes the same calls from the same tasks as `test_a_timeout_stops_no_task_that_was_started_before_it`, whose write must pass, and Python tells an object nothing of who receives it. So the library can't tell them apart. No lock is stuck, and `async with` is always safe. A factory that is set after the last `connect` leaves only the connecting task known.
+**Since 0.10.0** [`lock` raises](../lock-timeouts-raise.md), and the guard is gone, along with its last gap: a result that was handed on by a queue.

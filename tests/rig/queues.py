@@ -83,7 +83,8 @@ class Trial:
         for number, db in enumerate(sessions[:-1]):
             await self._queue(self._pass_on(db, number + 1))
         with contextlib.suppress(larch.Deadlock):
-            return f"rings-fail-one-wait: the last got {await sessions[-1].lock((*self.root, 0), PATIENCE)}"
+            is_granted = await sessions[-1].try_lock((*self.root, 0), PATIENCE)
+            return f"rings-fail-one-wait: the last got {is_granted}"
         await sessions[-1].unlock_all()
         await self._settle()
 

@@ -1,48 +1,32 @@
 """The asyncio calls, which a session and a block's handle both have."""
 
 import asyncio
-from collections.abc import AsyncIterator, Coroutine, Generator, Iterable
+from collections.abc import AsyncIterator, Callable, Coroutine, Generator, Iterable
 from contextlib import suppress
-from typing import Any
+from typing import Any, TypeVar
 
 from . import _native
-from ._askers import Asker
 from ._base import BaseCalls, walk_flags
-from ._grant import Grant, LockRequest, NoGrant, names_of, timed_out
+from ._grant import Grant, LockRequest, names_of
 from ._inbox import answer, until_told
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
 from ._types import Call, Names, Number, Ref, Subscript, Value
 from ._walks import AsyncWalk
-from .errors import Error, LockTimeout
+from .errors import Error
+
+T = TypeVar("T")
 
 
-class LockCall(_native.AsyncEnding, Coroutine[Any, Any, Grant | NoGrant]):
-    """An asyncio lock call. Await it, or hold the lock for a body with `async with`."""
+class Locking(Coroutine[Any, Any, T]):
+    """An asyncio lock call. Unlike a plain coroutine, it isn't true if its `await` is forgotten."""
 
-    def __init__(self, request: LockRequest, timeout: float | None) -> None:
-        self._call = _wait_for_lock(request, timeout, Asker.current())
-        self._request = request
-        self._unlocks: list[Call[None]] = []
-        self._timeout = timeout
-
-    async def __aenter__(self) -> Grant:
-        grant = await self._call
-        if not grant:
-            raise timed_out(self._timeout)
-        return grant
-
-    def _end(self, error: BaseException | None) -> Call[None]:
-        if not self._unlocks:
-            self._request.give_back(self._unlocks)
-        return self._unlocks[0]
-
-    async def _finish(self, unlock: Call[None], error: BaseException | None) -> None:
-        await answer(unlock)
+    def __init__(self, request: LockRequest, outcome: Callable[[], T]) -> None:
+        self._call = _wait_for_lock(request, outcome)
 
     def __bool__(self) -> bool:
-        raise TypeError("an asyncio lock call has no truth value: await it, or use `async with`")
+        raise TypeError("an asyncio lock call has no truth value: await it")
 
-    def __await__(self) -> Generator[Any, None, Grant | NoGrant]:
+    def __await__(self) -> Generator[Any, None, T]:
         return self._call.__await__()
 
     def send(self, value: Any, /) -> Any:
@@ -55,13 +39,31 @@ class LockCall(_native.AsyncEnding, Coroutine[Any, Any, Grant | NoGrant]):
         self._call.close()
 
 
-async def _wait_for_lock(request: LockRequest, timeout: float | None, asker: Asker | None) -> Grant | NoGrant:
+class LockCall(_native.AsyncEnding, Locking[Grant]):
+    """Await it, or hold the lock for a body with `async with`."""
+
+    def __init__(self, request: LockRequest) -> None:
+        super().__init__(request, request.grant)
+        self._request = request
+        self._unlocks: list[Call[None]] = []
+
+    async def __aenter__(self) -> Grant:
+        return await self._call
+
+    def _end(self, error: BaseException | None) -> Call[None]:
+        if not self._unlocks:
+            self._request.give_back(self._unlocks)
+        return self._unlocks[0]
+
+    async def _finish(self, unlock: Call[None], error: BaseException | None) -> None:
+        await answer(unlock)
+
+
+async def _wait_for_lock(request: LockRequest, outcome: Callable[[], T]) -> T:
     try:
-        request.start(timeout)
+        request.start()
         await until_told(request.calls[0])
-        return Grant(*request.calls[0].result())
-    except LockTimeout:
-        return NoGrant(request.seat, timeout, asker or Asker.current())
+        return outcome()
     except GeneratorExit:
         raise
     except BaseException as error:
@@ -143,10 +145,14 @@ class AsyncCalls(BaseCalls):
         await answer(self._merge(dst, src))
 
     def lock(self, ref: Names, timeout: float | None = None, *, shared: bool = False) -> LockCall:
-        return LockCall(LockRequest(self._route, ref, shared), timeout)
+        return LockCall(LockRequest(self._route, ref, shared, timeout))
+
+    def try_lock(self, ref: Names, timeout: float | None = 0, *, shared: bool = False) -> Locking[bool]:
+        request = LockRequest(self._route, ref, shared, timeout)
+        return Locking(request, request.is_granted)
 
     async def unlock(self, ref: Names, *, shared: bool = False) -> None:
-        await answer(self._route.for_locking().unlock(names_of(ref), shared))
+        await answer(self._route.here().unlock(names_of(ref), shared))
 
     async def unlock_all(self) -> None:
-        await answer(self._route.for_locking().unlock_all())
+        await answer(self._route.here().unlock_all())

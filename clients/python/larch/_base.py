@@ -50,23 +50,23 @@ class BaseCalls:
 
     def _apply(self, update: Update) -> Call[Any]:
         try:
-            return self._route.here(writes=True).apply(update)
+            return self._route.here().apply(update)
         except Exception as error:
             self._route.fail(error)
             raise
 
     def _add(self, ref: Ref, by: Value) -> Call[None]:
         with self._writing():
-            return self._route.here(writes=True).add(ref, by)
+            return self._route.here().add(ref, by)
 
     def _apply_together(self, updates: Iterable[Update], *conditions: Condition) -> Call[Any]:
         with self._writing():
             all_updates = tuple(updates)
-            return self._route.here(writes=True).atomic(conditions, all_updates)
+            return self._route.here().atomic(conditions, all_updates)
 
     def _merge(self, dst: Ref, src: Ref) -> Call[None]:
         with self._writing():
-            return self._route.here(writes=True).merge(dst, src)
+            return self._route.here().merge(dst, src)
 
     def _check_source(self, source: "BaseCalls") -> None:
         """Only the source's name is sent."""

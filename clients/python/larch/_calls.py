@@ -1,10 +1,10 @@
 """The blocking calls, which a session and a block's handle both have."""
 
 from collections.abc import Iterable, Iterator
-from typing import Any, overload
+from typing import Any
 
 from ._base import BaseCalls, walk_flags
-from ._grant import Grant, LockRequest, NoGrant, hands_over, names_of
+from ._grant import Grant, LockRequest, hands_over, names_of
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
 from ._types import Names, Number, Ref, Subscript, Value
 from ._walks import Walk
@@ -78,41 +78,42 @@ class Calls(BaseCalls):
         """Copy a subtree over another, atomically."""
         self._merge(dst, src).result()
 
-    @overload
-    def lock(self, ref: Names, timeout: None = None, *, shared: bool = False) -> Grant:
-        ...
-
-    @overload
-    def lock(self, ref: Names, timeout: float | None, *, shared: bool = False) -> Grant | NoGrant:
-        ...
-
     @hands_over
-    def lock(self, ref: Names, timeout: float | None = None, *, shared: bool = False) -> Grant | NoGrant:
-        """Lock a subtree, or a list of them all at once. The result is false if `timeout` seconds pass first.
+    def lock(self, ref: Names, timeout: float | None = None, *, shared: bool = False) -> Grant:
+        """Lock a subtree, or a list of them all at once. Raises LockTimeout if `timeout` seconds pass first.
 
-        `with db.lock(...):` holds it for its body, or raises LockTimeout.
+        `with db.lock(...):` holds it for its body.
         """
-        request = LockRequest(self._route, ref, shared)
+        request = LockRequest(self._route, ref, shared, timeout)
         try:
-            request.start(timeout)
-            fence, after_expiry = request.calls[0].result()
-            return Grant(fence, after_expiry, request.give_back)
-        except LockTimeout:
-            return NoGrant(request.seat, timeout)
-        except BaseException:  # Such as Ctrl-C, after which the lock must not be granted unseen.
-            if request.calls:
-                _withdraw(request)
+            request.start()
+            return request.grant(request.give_back)
+        except BaseException as error:
+            _withdraw(request, error)
+            raise
+
+    def try_lock(self, ref: Names, timeout: float | None = 0, *, shared: bool = False) -> bool:
+        """As `lock`, but it returns whether the lock was granted in time. If so, call `unlock` later."""
+        request = LockRequest(self._route, ref, shared, timeout)
+        try:
+            request.start()
+            return request.is_granted()
+        except BaseException as error:
+            _withdraw(request, error)
             raise
 
     def unlock(self, ref: Names, *, shared: bool = False) -> None:
         """Undo one lock of exactly this name, or of each in a list."""
-        self._route.for_locking().unlock(names_of(ref), shared).result()
+        self._route.here().unlock(names_of(ref), shared).result()
 
     def unlock_all(self) -> None:
-        self._route.for_locking().unlock_all().result()
+        self._route.here().unlock_all().result()
 
 
-def _withdraw(request: LockRequest) -> None:
+def _withdraw(request: LockRequest, error: BaseException) -> None:
+    """After Ctrl-C, for one, the lock must not be granted unseen."""
+    if not request.calls or isinstance(error, LockTimeout):
+        return
     request.seat.handle.cancel(request.calls[0])
     try:
         request.undo()

@@ -5,11 +5,10 @@ from collections.abc import Callable
 from dataclasses import InitVar, dataclass
 from functools import update_wrapper
 from types import MethodType
-from typing import Any, Literal, NoReturn, TypeVar, cast
+from typing import Any, TypeVar, cast
 
 from . import _native
-from ._askers import Asker
-from ._seat import Route, Seat
+from ._seat import Route
 from ._types import Call, Names, milliseconds
 from .errors import Error, LockTimeout
 
@@ -20,18 +19,34 @@ Method = TypeVar("Method", bound=Callable[..., object])
 class LockRequest:
     """A signal's handler can raise between a call and the store of its result, but not in `map`."""
 
-    def __init__(self, route: Route, names: Names, shared: bool) -> None:
+    def __init__(self, route: Route, names: Names, shared: bool, timeout: float | None) -> None:
         self.calls: list[Call[tuple[int, bool]]] = []  # Its one, once that is made.
         self.route = route
         self._names = names_of(names)
         self._shared = shared
+        self._timeout = timeout
 
-    def start(self, timeout: float | None) -> None:
+    def start(self) -> None:
         self.seat = self.route.seat
         level = self.route.current()
         self._block = None if level is None else level.block
-        lock = (self.seat.outside_blocks() if level is None else level.for_locking()).lock
-        self.calls.extend(map(lock, [self._names], [self._shared], [milliseconds(timeout)]))
+        lock = (self.seat.outside_blocks() if level is None else level.here()).lock
+        self.calls.extend(map(lock, [self._names], [self._shared], [milliseconds(self._timeout)]))
+
+    def grant(self, on_exit: GiveBack | None = None) -> "Grant":
+        try:
+            return Grant(*self.calls[0].result(), on_exit)
+        except LockTimeout:
+            raise LockTimeout(f"the lock was not granted within {self._timeout} s") from None
+
+    def is_granted(self) -> bool:
+        try:
+            _, after_expiry = self.calls[0].result()
+        except LockTimeout:
+            return False
+        if after_expiry:  # A boolean can't tell of that. Cancelling a grant only hands its warning on.
+            self.seat.handle.cancel(self.calls[0])
+        return True
 
     def give_back(self, calls: list[Call[None]]) -> None:
         give_back = self.seat.for_giving_back(self._block).give_back
@@ -84,46 +99,6 @@ class Grant(_native.Held):
         return Grant, (self.fence, self.after_expiry)
 
 
-class NoGrant:
-    """What a lock call returns if its time runs out. It is false, and `with` raises LockTimeout.
-
-    `is False` would take it for a grant, so until it is tested its caller's next read or write raises.
-    """
-
-    _is_of_main_thread = False
-
-    def __init__(self, seat: Seat, timeout: float | None, asker: Asker | None = None) -> None:
-        self._timeout = timeout
-        self._was_tested = False
-        self._untested = seat.untested
-        self._mark = seat.untested.on_timeout(asker)
-
-    def __bool__(self) -> Literal[False]:
-        if not self._was_tested:
-            self._was_tested = True
-            self._untested.on_tested(self._mark)
-        return False
-
-    def __eq__(self, other: object) -> bool:
-        return not self and (other is False or isinstance(other, NoGrant))
-
-    def __hash__(self) -> int:
-        return hash(False)
-
-    def __enter__(self) -> NoReturn:
-        bool(self)
-        raise timed_out(self._timeout)
-
-    def __exit__(self, *exception: object) -> None:
-        pass
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return bool, (bool(self),)
-
-    def __repr__(self) -> str:
-        return "NoGrant"
-
-
 class _HandOver(_native.HandOver):
     def __get__(self, instance: object, owner: type | None = None) -> object:
         return self if instance is None else MethodType(self, instance)
@@ -132,7 +107,3 @@ class _HandOver(_native.HandOver):
 def hands_over(lock: Method) -> Method:
     """Give its grant back if a signal's handler raises before the caller has that."""
     return cast(Method, update_wrapper(_HandOver(), lock))
-
-
-def timed_out(timeout: float | None) -> LockTimeout:
-    return LockTimeout(f"the lock was not granted within {timeout} s")

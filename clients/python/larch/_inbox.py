@@ -5,9 +5,7 @@ import weakref
 from typing import Any, TypeVar
 
 from . import _native
-from ._askers import Asker
 from ._types import Call
-from .errors import Aborted
 
 T = TypeVar("T")
 
@@ -60,8 +58,4 @@ async def until_told(call: Call[Any]) -> None:
 async def answer(call: Call[T]) -> T:
     if not call.ended(0):
         await until_told(call)
-    try:
-        return call.result()
-    except Aborted:
-        Asker.on_aborted()
-        raise
+    return call.result()

@@ -60,7 +60,6 @@ class BlockOpener:
         if self._level is not None:
             raise Invalid("each `with` needs its own call of atomic()")
         seat = self._seat
-        seat.tell_of_untested(writes=True)  # In a try, a conflict could swallow that.
         parent = seat.current()  # Only one look, since other threads' blocks come and go.
         self._handle = parent.block if parent else self._handle or seat.outside_blocks().atomic_block()
         return Level(seat, parent, self._handle)

@@ -3,15 +3,16 @@
 A signal's handler may raise between any two calls here, and the collector may end a block on any thread.
 """
 
+import asyncio
 import threading
 import weakref
 from contextlib import suppress
 from contextvars import ContextVar, Token
+from typing import Any
 
 from . import _native
-from ._askers import Untested, current_task
 from ._types import BEGIN_LEVEL, GIVE_UP, ROLL_BACK, UNDO_LEVEL, Call, Number
-from .errors import Invalid, LockTimeout
+from .errors import Invalid
 
 TAKEN = ("another thread or task has an atomic block open on this session: use a session of your own, "
          "or to be part of that block, its handle (`with db.atomic() as block`)")
@@ -20,6 +21,13 @@ ABANDONED = ("an atomic block was left unfinished, as by a generator that yielde
 ENDED = "the atomic block has ended"
 ORPHANED = ("this task was started in an atomic block that failed, so its calls would apply without the "
             "rest: use a session of your own, or start the task outside the block")
+
+
+def current_task() -> asyncio.Task[Any] | None:
+    try:
+        return asyncio.current_task()
+    except RuntimeError:
+        return None
 
 
 class Owner:
@@ -88,15 +96,10 @@ class Level:
             raise Invalid("a block is open inside this one, so use the inner one's handle")
         return innermost
 
-    def for_locking(self) -> _native.Session:
+    def here(self) -> _native.Session:
         innermost = self.current()
         innermost.has_calls = True
         return innermost._unless_ended()[2]
-
-    def here(self, writes: bool = False) -> _native.Session:
-        if self.seat.untested:
-            self.seat.tell_of_untested(writes)
-        return self.for_locking()
 
     def fail(self, error: Exception) -> None:
         """So that its other writes never apply without this one."""
@@ -216,7 +219,6 @@ class Seat:
         self.has_abandoned = False
         self.must_tell = False  # The next call, of that.
         self.has_failed = False  # Whether any of its blocks has.
-        self.untested = Untested()
         self._admitting = threading.RLock()
 
     @property
@@ -239,22 +241,11 @@ class Seat:
             level.undo()  # An interrupt has cut its end short.
         return None
 
-    def here(self, writes: bool = False) -> _native.Session:
-        if self.level is None and not (self.scopes or self.must_tell or self.untested or self.has_failed):
+    def here(self) -> _native.Session:
+        if self.level is None and not (self.scopes or self.must_tell or self.has_failed):
             return self.handle
-        if self.untested:
-            self.tell_of_untested(writes)
-        return self.for_locking()
-
-    def for_locking(self) -> _native.Session:
-        """A program may make several lock calls, and unlock, before it tests them."""
         level = self.current()
-        return self.outside_blocks() if level is None else level.for_locking()
-
-    def tell_of_untested(self, writes: bool = False) -> None:
-        if self.untested and self.untested.must_tell_caller(writes):
-            raise LockTimeout("an earlier lock() ran out of time, and its result was never tested: "
-                              "write `if not db.lock(...)`, and not `is False`")
+        return self.outside_blocks() if level is None else level.here()
 
     def outside_blocks(self) -> _native.Session:
         for scope in _scopes.get() if self.scopes else ():

@@ -10,8 +10,7 @@ from contextlib import AbstractAsyncContextManager, AsyncContextDecorator, suppr
 from typing import Any, Self, TypeVar
 
 from . import _native
-from ._aio_calls import AsyncCalls, LockCall
-from ._askers import watch_tasks
+from ._aio_calls import AsyncCalls, LockCall, Locking
 from ._base import DEFAULT_TIMEOUT, BaseAtomic, BaseNode, BaseSession, Socket, as_ref, as_text, walk_flags
 from ._inbox import answer, until_told
 from ._openers import BlockOpener, DeferredOpener
@@ -28,7 +27,6 @@ T = TypeVar("T")
 
 async def connect(socket: Socket = None, *, timeout: float | None = DEFAULT_TIMEOUT) -> "Session":
     session = Session(socket, timeout)
-    watch_tasks()
     await answer(session._handle.ping())
     return session
 
@@ -75,6 +73,12 @@ class Node(BaseNode[AsyncCalls]):
 
     def lock(self, timeout: float | None = None, *, shared: bool = False) -> LockCall:
         return self._session.lock(self._ref, timeout, shared=shared)
+
+    def try_lock(self, timeout: float | None = 0, *, shared: bool = False) -> Locking[bool]:
+        return self._session.try_lock(self._ref, timeout, shared=shared)
+
+    async def unlock(self, *, shared: bool = False) -> None:
+        await self._session.unlock(self._ref, shared=shared)
 
     def children(self, reverse: bool = False) -> AsyncIterator["Node"]:
         place = self._ref, (), walk_flags(children=True, reverse=reverse, values=False)

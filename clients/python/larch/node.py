@@ -6,7 +6,7 @@ from typing import Any
 
 from ._base import BaseNode, as_text
 from ._calls import Calls
-from ._grant import Grant, hands_over, timed_out
+from ._grant import Grant, hands_over
 from ._trees import batches, flatten, nest
 from ._types import KILL, Number, Ref, Subscript, Tree, Value
 
@@ -61,10 +61,14 @@ class Node(BaseNode[Calls]):
     @hands_over
     def lock(self, timeout: float | None = None, *, shared: bool = False) -> Grant:
         """Lock the subtree. `with` unlocks it again. Raises LockTimeout if `timeout` seconds pass first."""
-        grant = self._session.lock(self._ref, timeout, shared=shared)
-        if not grant:
-            raise timed_out(timeout)
-        return grant
+        return self._session.lock(self._ref, timeout, shared=shared)
+
+    def try_lock(self, timeout: float | None = 0, *, shared: bool = False) -> bool:
+        """Whether the subtree was locked in time. If so, call `unlock` later."""
+        return self._session.try_lock(self._ref, timeout, shared=shared)
+
+    def unlock(self, *, shared: bool = False) -> None:
+        self._session.unlock(self._ref, shared=shared)
 
     def children(self, reverse: bool = False) -> Iterator["Node"]:
         nodes = self._session.walk(self._ref, children=True, reverse=reverse, values=False)

@@ -81,7 +81,7 @@ def test_a_covered_lock_outlives_its_cover(db, other):
     fence = db.lock(("PAT", 7)).fence
     assert db.lock(("PAT", 7, "ORD")).fence == fence
     db.unlock(("PAT", 7))
-    assert other.lock(("PAT", 7, "name"), timeout=0) and not other.lock(("PAT", 7, "ORD"), timeout=0)
+    assert other.lock(("PAT", 7, "name"), timeout=0) and not other.try_lock(("PAT", 7, "ORD"))
     db.unlock(("PAT", 7, "ORD"))
     assert other.lock(("PAT", 7), timeout=0)
 

@@ -171,7 +171,7 @@ def test_a_lock_is_given_back_once(db, other, how):
     # A second unlock would free the program's own hold of the name.
     def check_still_held(place):
         db.set(("LATER",), 1)
-        assert not other.lock(("PAT", "held"), timeout=0), place
+        assert not other.try_lock(("PAT", "held")), place
 
     db.lock(("PAT", "held"))
     interrupt_everywhere(lambda place: work("held"), check_still_held)
@@ -198,7 +198,7 @@ def test_an_exception_that_drops_a_grant_later_leaves_its_lock(db, other):
     with pytest.raises(Interrupt):
         print(db.lock(("PAT", 1)), db.lock(("PAT", 2), **{"timeout": 60}), db.lock(("PAT", 3)), fail())
     db.set(("LATER",), 1)
-    assert not any(other.lock(("PAT", number), timeout=0) for number in (1, 2, 3))
+    assert not any(other.try_lock(("PAT", number)) for number in (1, 2, 3))
 
 
 def test_a_named_grant_is_given_back_if_an_interrupt_follows_its_enter(larch, db, other, monkeypatch):
@@ -215,7 +215,7 @@ def test_a_named_grant_is_given_back_if_an_interrupt_follows_its_enter(larch, db
         with pytest.raises(Interrupt), (grant := db.lock(("PAT", name))):
             assert not grant
     db.set(("LATER",), 1)
-    assert other.lock(("PAT", 1), timeout=0) and not other.lock(("PAT", 2), timeout=0)
+    assert other.lock(("PAT", 1), timeout=0) and not other.try_lock(("PAT", 2))
 
 
 def test_a_second_with_of_a_held_grant_gives_nothing_back(larch, db, other):
@@ -223,7 +223,7 @@ def test_a_second_with_of_a_held_grant_gives_nothing_back(larch, db, other):
         with pytest.raises(larch.Invalid), grant:
             pass
         db.set(("LATER",), 1)
-        assert not other.lock(("PAT", 1), timeout=0)
+        assert not other.try_lock(("PAT", 1))
 
 
 def test_a_grant_that_an_exception_drops_stays_held_unless_it_was_for_a_with(db, other):
@@ -235,7 +235,7 @@ def test_a_grant_that_an_exception_drops_stays_held_unless_it_was_for_a_with(db,
     with pytest.raises(KeyError), db.lock(("PAT", 3)):
         raise KeyError
     db.set(("LATER",), 1)
-    assert not any(other.lock(("PAT", name), timeout=0) for name in (1, 2, 3))
+    assert not any(other.try_lock(("PAT", name)) for name in (1, 2, 3))
 
 
 def test_a_lock_that_a_block_takes_is_given_back(db, other):

@@ -9,7 +9,7 @@ TIME_OUT = """if True:
     holder, waiter = larch.connect(), larch.connect()
     holder.lock(("PAT", 7))
     %s
-    assert not waiter.lock(("PAT", 7), timeout=0)
+    assert not waiter.try_lock(("PAT", 7))
     holder.close()
 """
 

@@ -193,6 +193,16 @@ def test_a_warning_is_not_heard_by_a_poll(larch, shared, other):
         assert other.lock(("PAT", is_read), timeout=30).after_expiry != is_read
 
 
+def test_try_lock_leaves_a_warning_for_the_next_holder(larch, shared, other):
+    with lock_holder(shared, "^PAT"):
+        pass
+    with larch.connect(shared.agents[0].socket) as db:
+        assert db.try_lock(("PAT", 1), timeout=60)
+        db.unlock(("PAT", 1))
+        assert db.try_lock(("PAT", 2))
+    assert other.lock(("PAT", 1)).after_expiry and other.lock(("PAT", 2)).after_expiry
+
+
 def run_c_program(name, cluster, folder, *argv):
     build = Path(LARCH).parent
     subprocess.run(["cc", f"-I{ROOT}/src/capi", Path(__file__).with_name(name),

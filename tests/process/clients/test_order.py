@@ -27,7 +27,7 @@ def test_tasks_that_try_their_locks_again_do_not_abort_each_other_for_ever(larch
     async def edit(db, name):
         while True:
             with suppress(larch.Aborted):
-                return bool(await db.lock((name,), 0))
+                return await db.try_lock((name,))
 
     assert other.lock(("BUSY",))
     names = ["BUSY", "A", "B", "BUSY", "C"]
@@ -81,9 +81,9 @@ def test_a_nodes_lock_is_true_only_if_it_is_held(in_asyncio, db, other):
         call = session["B"].lock()
         with pytest.raises(TypeError):
             bool(call)
-        assert await call and not other.lock(("B",), timeout=0)
+        assert await call and not other.try_lock(("B",))
 
-    assert db["A"].lock(timeout=5) and not other.lock(("A",), timeout=0)
+    assert db["A"].lock(timeout=5) and not other.try_lock(("A",))
     in_asyncio(work)
 
 
@@ -289,7 +289,7 @@ def test_a_grant_serves_only_one_with(larch, db, other):
             pass
         with pytest.raises(larch.Invalid, match="its own"), grant:
             pass
-        assert not other.lock(("A",), 0)
+        assert not other.try_lock(("A",))
 
 
 def test_a_merge_refuses_a_source_from_another_cluster(larch, shared, cluster, db, other, in_asyncio):

@@ -194,7 +194,7 @@ def test_a_block_reads_any_amount_and_pays_only_for_what_it_read(larch, db, othe
 
 def test_a_sessions_lock_can_be_held_for_a_block(larch, db, other):
     with db.lock([("A",), ("B",)], timeout=5) as grant:
-        assert grant.fence > 0 and not other.lock(("B",), timeout=0)
+        assert grant.fence > 0 and not other.try_lock(("B",))
         with pytest.raises(larch.LockTimeout):
             with other.lock(("A", 1), timeout=0):
                 pytest.fail("the block ran without its lock")
@@ -208,7 +208,7 @@ def test_a_node_is_true_if_anything_is_stored_there(db):
 
 def test_a_lock_covers_its_subtree_until_the_block_ends(larch, db, other):
     with db["PAT"][7].lock(timeout=5) as first:
-        assert not other.lock(("PAT", 7, "name"), timeout=0.05)
+        assert not other.try_lock(("PAT", 7, "name"), timeout=0.05)
         with pytest.raises(larch.LockTimeout), other["PAT"].lock(timeout=0):
             pass
     assert other.lock([("PAT", 7), ("ORD",)], timeout=0, shared=True).fence > first.fence
@@ -225,7 +225,7 @@ def test_a_lock_on_a_global_is_granted_though_some_chart_is_always_locked(larch,
         wait = threads.submit(report.lock, ("PAT",), timeout=60)
         waiting_for(shared, "^PAT")
         holder, following, chart = db, other, 2
-        while following.lock(("PAT", chart), timeout=0):
+        while following.try_lock(("PAT", chart)):
             assert not wait.done()
             holder.unlock_all()
             holder, following, chart = following, holder, chart + 1
@@ -276,7 +276,7 @@ def test_a_forked_child_needs_its_own_session_and_spares_its_parents(shared, db)
                 larch.connect().set(("Child",), 1)
             sys.exit()
         assert os.wait()[1] == 0
-        assert not larch.connect().lock(("A",), timeout=0)
+        assert not larch.connect().try_lock(("A",))
         parent.set(("Parent",), 1)
     """,
         ],

@@ -4,7 +4,6 @@ import os
 import pytest
 
 from cluster import wait_for
-from known_issues import known_issue, promised
 
 
 @pytest.fixture
@@ -103,7 +102,7 @@ def test_one_process_holds_thousands_of_sessions(connect):
         # Earlier tests' clients redial their dead agents, and each try has a socket for a moment.
         wait_for(lambda: threads_and_descriptors() <= resources)
         assert await first.get(("N",)) == b"3000"
-        assert not await first.lock(("PAT",), timeout=0)
+        assert not await first.try_lock(("PAT",))
         await asyncio.gather(*(db.close() for db in sessions))
         assert await first.lock(("PAT",), timeout=0)
         await first.close()
@@ -136,149 +135,37 @@ def test_a_block_reads_its_own_set(connect):
     asyncio.run(main())
 
 
-def test_no_write_passes_a_lock_that_timed_out_unseen(larch, in_asyncio, other):
+@pytest.mark.parametrize("around", [lambda call: call, asyncio.gather, asyncio.create_task, asyncio.shield,
+                                    lambda call: asyncio.wait_for(call, 60)],
+                         ids=["await", "gather", "task", "shield", "wait_for"])
+def test_a_lock_raises_at_its_timeout_however_it_is_awaited(larch, in_asyncio, other, around):
     async def work(db):
-        async def helper():
-            return await db["A"].lock(timeout=0)
-
-        await asyncio.wait_for(helper(), 60)
-        with pytest.raises(larch.LockTimeout, match="never tested"):
-            await db.transact(lambda block: block.get(("A",)))
-        for around in lambda call: call, asyncio.gather, lambda call: asyncio.wait_for(call, 60):
-            await around(db.lock(("A",), timeout=0))
-            with pytest.raises(larch.LockTimeout, match="never tested"):
-                await asyncio.gather(db.set(("A",), 1))
-            with pytest.raises(larch.LockTimeout, match="never tested"):
-                await db.set(("A",), 1)
-        wait = asyncio.create_task(db.lock(("A",), timeout=0))
-        await asyncio.wait([wait])
-        assert await db.get(("A",)) is None
-        assert not await wait and await db.increment(("A",)) == 1
+        for call in db.lock(("A",), timeout=0), db["A"].lock(timeout=0.01):
+            with pytest.raises(larch.LockTimeout, match="not granted within"):
+                await around(call)
+        assert await db.increment(("B",)) == 1
 
     assert other.lock(("A",))
     in_asyncio(work)
 
 
-def test_a_helpers_timeout_stops_its_starter_and_no_other_task(larch, in_asyncio, other):
+def test_try_lock_returns_a_boolean_and_must_be_awaited(in_asyncio, other):
     async def work(db):
-        async def helper():
-            return await db.lock(("A",), timeout=0)
-
-        async def bystander():
-            await has_ended.wait()
-            return await db.increment(("B",))
-
-        has_ended = asyncio.Event()
-        write = asyncio.create_task(bystander())
-        await asyncio.gather(helper())
-        has_ended.set()
-        assert await write == 1
-        with pytest.raises(larch.LockTimeout, match="never tested"):
-            await db.set(("A",), 1)
+        call = db.try_lock(("A",))
+        with pytest.raises(TypeError):
+            bool(call)
+        assert await call is False and await db["A", 1].try_lock(0.01) is False
+        assert await db["B"].try_lock() is True and not other.try_lock(("B",))
+        await db["B"].unlock()
+        assert other.try_lock(("B",))
 
     assert other.lock(("A",))
     in_asyncio(work)
 
 
-@pytest.mark.parametrize("start", [asyncio.gather, asyncio.create_task, asyncio.shield])
-def test_a_helpers_timeout_stops_a_starter_that_never_locked(larch, in_asyncio, other, start):
-    async def work(db):
-        async def helper():
-            return await db.lock(("A",), timeout=0)
-
-        async def starter():
-            await start(helper())
-            for _ in range(2):
-                await meeting.wait()
-            await db.set(("A",), 1)
-
-        meeting = asyncio.Barrier(2)
-        task = asyncio.create_task(starter())
-        await meeting.wait()
-        await db.set(("B",), 1)
-        await meeting.wait()
-        with pytest.raises(larch.LockTimeout, match="never tested"):
-            await task
-
-    assert other.lock(("A",))
-    in_asyncio(work)
-
-
-def test_one_test_serves_for_all_of_a_tasks_helpers(in_asyncio, other):
-    async def work(db):
-        async def helper(bed):
-            return await db.lock(("A", bed), timeout=0)
-
-        assert not all([await asyncio.create_task(helper(bed)) for bed in range(3)])
-        assert await db.increment(("BUSY",)) == 1
-
-    assert other.lock(("A",))
-    in_asyncio(work)
-
-
-def test_a_timeout_stops_no_task_that_was_started_before_it(in_asyncio, other):
-    async def work(db):
-        async def bystander():
-            await has_ended.wait()
-            return await db.increment(("B",))
-
-        has_ended = asyncio.Event()
-        write = asyncio.create_task(bystander())
-        grant = await db.lock(("A",), timeout=0)
-        has_ended.set()
-        assert await write == 1 and not grant
-
-    assert other.lock(("A",))
-    in_asyncio(work)
-
-
-@known_issue("In asyncio, an untested lock timeout guards only the task that locked, and its starter")
-def test_a_timeout_stops_a_task_that_is_sent_it(larch, in_asyncio, other):
-    outcomes = []
-
-    async def work(db):
-        async def worker():
-            await grants.get()
-            await db.set(("A",), 1)
-
-        grants = asyncio.Queue()
-        write = asyncio.create_task(worker())
-        grants.put_nowait(await db.lock(("A",), timeout=0))
-        outcomes.extend(await asyncio.gather(write, return_exceptions=True))
-
-    assert other.lock(("A",))
-    in_asyncio(work)
-    promised(outcomes != [None])
-    assert isinstance(outcomes[0], larch.LockTimeout)
-
-
-def test_a_programs_own_task_factory_still_makes_its_tasks(connect):
-    class Task(asyncio.Task):
-        pass
-
+def test_connecting_leaves_the_task_factory_alone(connect):
     async def main():
-        asyncio.get_running_loop().set_task_factory(lambda loop, work, **rest: Task(work, loop=loop, **rest))
-        async with await connect() as db:
-            task = asyncio.create_task(db.increment(("A",)), name="count")
-            assert (type(task), task.get_name(), await task) == (Task, "count", 1)
+        async with await connect():
+            assert asyncio.get_running_loop().get_task_factory() is None
 
     asyncio.run(main())
-
-
-@pytest.mark.parametrize("is_returned", [False, True])
-def test_a_timeout_that_a_request_drops_fails_no_later_request(larch, in_asyncio, other, is_returned):
-    async def work(db):
-        async def helper():
-            return await db.lock(("A",), timeout=0)
-
-        async def request():
-            grants = await asyncio.gather(helper())
-            return {"grants": grants if is_returned else []}
-
-        await asyncio.create_task(request())
-        for is_stopped in is_returned, False:
-            writes = await asyncio.gather(db.set(("B",), 1), db.set(("C",), 1), return_exceptions=True)
-            assert all(isinstance(each, larch.LockTimeout) if is_stopped else each is None for each in writes)
-
-    assert other.lock(("A",))
-    in_asyncio(work)

@@ -6,7 +6,6 @@ import gc
 import inspect
 import subprocess
 import sys
-import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, ExitStack, contextmanager, nullcontext, suppress
 
@@ -346,41 +345,20 @@ def test_a_forked_workers_end_frees_its_locks(shared, db, has_thread):
     assert not db.lock(("PAT",), timeout=30).after_expiry and db["LAST"]
 
 
-def test_a_timeout_that_is_taken_for_a_grant_stops_the_next_write(larch, db, other):
+def test_lock_raises_at_its_timeout_and_try_lock_returns_a_boolean(larch, db, other):
     assert other.lock(("A",))
-    assert db.lock(("A",), timeout=0) is not False
-    with pytest.raises(larch.LockTimeout, match="never tested"):
-        db.set(("A",), 1)
-    assert not db.lock(("A",), timeout=0) and db.increment(("A",)) == 1
-
-
-@pytest.mark.parametrize("read", [lambda db: db.get(("A",)), lambda db: db["A"].to_dict(),
-                                  lambda db: db.atomic().__enter__()], ids=["get", "walk", "block"])
-def test_a_timeout_that_is_taken_for_a_grant_stops_the_next_read(larch, db, other, read):
-    assert other.lock(("A",))
-    assert db.lock(("A",), timeout=0) is not False
-    with pytest.raises(larch.LockTimeout, match="never tested"):
-        read(db)
+    with pytest.raises(larch.LockTimeout, match="within 0 s"):
+        db.lock(("A",), timeout=0)
+    assert db.try_lock(("A",)) is False and db["A", 1].try_lock(0.01) is False
     with db.atomic() as block:
-        assert block.lock(("A",), timeout=0) is not False
-        with pytest.raises(larch.LockTimeout, match="never tested"):
-            block.get(("A",))
-
-
-def test_a_new_thread_inherits_no_timeout_of_a_dead_one(db, other):
-    assert other.lock(("A",))
-    for work in [lambda: db.lock(("A",), timeout=0), lambda: db.increment(("B",))] * 10:
-        thread = threading.Thread(target=work)
-        thread.start()
-        thread.join()
-    assert db.get(("B",)) == b"10"
-
-
-def test_a_test_of_one_timeout_serves_for_all_of_its_thread(db, other):
-    assert other.lock(("A",))
-    assert not all([db.lock(("A", bed), timeout=0) for bed in range(3)])
-    db.unlock_all()
-    assert db.increment(("BUSY",)) == 1
+        with pytest.raises(larch.LockTimeout):
+            block.lock(("A",), timeout=0)
+        assert block.try_lock(("A",)) is False and block.increment(("N",)) == 1
+    assert db["B"].try_lock(shared=True) is True and not other.try_lock(("B",))
+    db["B"].unlock(shared=True)
+    assert other.try_lock(("B",))
+    with pytest.raises(larch.Invalid):
+        db.try_lock(("not a name",))
 
 
 @pytest.mark.parametrize("ending", ["raises", "level raises", "conflict", "commits"])

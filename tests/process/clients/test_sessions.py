@@ -48,9 +48,9 @@ def try_write(process):
 
 
 def is_free(session, ref):
-    granted = session.lock(ref, timeout=0)
+    granted = session.try_lock(ref)
     session.unlock_all()
-    return bool(granted)
+    return granted
 
 
 class LossyWay:

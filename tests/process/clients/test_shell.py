@@ -202,7 +202,7 @@ def test_an_interrupt_ends_a_listing_that_waits_for_the_terminal(terminal, db):
         time.sleep(0.2)
         terminal.process.send_signal(signal.SIGINT)
     terminal.read_until(b"interrupted.*larch> ")
-    assert not db.lock(("Kept",), 0)
+    assert not db.try_lock(("Kept",))
 
 
 def test_an_interrupt_ends_a_lock_wait_and_keeps_the_session(terminal, shared, db):
@@ -215,7 +215,7 @@ def test_an_interrupt_ends_a_lock_wait_and_keeps_the_session(terminal, shared, d
     assert "error: " in terminal.prompt()
     db.unlock(("A",))
     assert db.lock(("A", 1), timeout=0)
-    assert not db.lock(("Kept",), timeout=0)
+    assert not db.try_lock(("Kept",))
 
 
 @pytest.mark.parametrize("script", [b"zwrite ^Q\nkill ^Q\n", b"write ^Q kill ^Q\n"])

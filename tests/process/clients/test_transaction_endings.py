@@ -73,7 +73,7 @@ def tries_with_handled_timeout(db, other, then):
     """A rival changes what was read during each of the first five."""
     def work(block):
         tries.append(db.get_many([("ORD",), ("PAT",)]))
-        assert not db.lock(("PAT",), timeout=0.01)
+        assert not db.try_lock(("PAT",), timeout=0.01)
         if len(tries) <= 5:
             other["ORD"].increment()
         then()
@@ -98,7 +98,7 @@ def test_a_try_that_goes_on_after_its_timeout_ends_by_the_fourth_beside_a_busy_w
 
     def work(block):
         tries.append(db.get_many([("ORD",), ("PAT",)]))
-        if len(tries) <= 4 and not db.lock(("PAT",), timeout=0.5):
+        if len(tries) <= 4 and not db.try_lock(("PAT",), timeout=0.5):
             db.increment(("B",), tries[-1][0])
             if raises:
                 raise KeyError
@@ -117,9 +117,9 @@ def test_only_what_earlier_tries_waited_for_that_lock_counts_towards_a_timeout(d
     def work(block):
         start = time.monotonic()
         if db["ORD"].increment() == 1:
-            assert not db.lock(("PAT", 1), timeout=0.2) and other["ORD"].increment()
+            assert not db.try_lock(("PAT", 1), timeout=0.2) and other["ORD"].increment()
         else:
-            assert not any(db.lock(("PAT", chart), timeout=0.3) for chart in (1, 1, 2))
+            assert not any(db.try_lock(("PAT", chart), timeout=0.3) for chart in (1, 1, 2))
         return time.monotonic() - start
 
     assert other.lock(("PAT",))
@@ -128,7 +128,7 @@ def test_only_what_earlier_tries_waited_for_that_lock_counts_towards_a_timeout(d
 
 def test_tries_that_wait_out_ever_new_locks_end_at_the_fourth(larch, db, other):
     def work(block):
-        assert not db.lock(("PAT", db["ORD"].increment()), timeout=0.5)
+        assert not db.try_lock(("PAT", db["ORD"].increment()), timeout=0.5)
         other["ORD"].increment()
 
     assert other.lock(("PAT",))
@@ -197,7 +197,7 @@ def test_the_with_of_an_undone_lock_frees_no_other_grant(db, other):
         with suppress(KeyError), db.atomic():
             scopes.enter_context(db.lock(("A",)))
             raise KeyError
-    assert not other.lock(("A",), timeout=0)
+    assert not other.try_lock(("A",))
     db.unlock(("A",))
     assert other.lock(("A",), timeout=30)
 

@@ -70,7 +70,7 @@ def test_a_level_that_raises_is_undone_with_its_locks_and_its_failures(larch, db
     with db.atomic() as block:
         db.increment(("N",))
         with pytest.raises(larch.Invalid), db.atomic() as level:
-            assert db.lock(("A",)) and not other.lock(("A",), timeout=0)
+            assert db.lock(("A",)) and not other.try_lock(("A",))
             db.increment(("N",))
             level.expect_exists(("NOTHING",))
             db.set(("not a name",), 1)
@@ -84,7 +84,7 @@ def test_a_level_that_raises_is_undone_with_its_locks_and_its_failures(larch, db
 @pytest.mark.parametrize("commits", [False, True])
 def test_unlocks_wait_for_the_end_and_a_failure_restores_the_locks(larch, db, other, commits):
     def is_free(name):
-        return bool(other.lock((name,), timeout=0))
+        return other.try_lock((name,))
 
     assert db.lock(("BEFORE",))
     with suppress(larch.ConditionFailed), db.atomic() as block:

@@ -280,9 +280,9 @@ def test_a_program_out_of_sight_loses_its_locks_after_one_lease_of_silence(clust
     rival = """if True:
         import larch
         db, timer = larch.connect(), larch.connect()
-        assert not db.lock(("L",), timeout=4) and timer.lock(("T",))
+        assert not db.try_lock(("L",), timeout=4) and timer.lock(("T",))
         timer._handle.abandon()
-        assert db.lock(("L",)).after_expiry and not db.lock(("T",), timeout=0)
+        assert db.lock(("L",)).after_expiry and not db.try_lock(("T",))
     """
     env = {**cluster.environment(), "PYTHONPATH": str(Path(LARCH).parent / "python")}
     subprocess.run([sys.executable, "-c", rival], env=env, check=True, timeout=120)

@@ -44,7 +44,7 @@ tries = []
 def work(_):
     tries.append(1)
     if sys.argv[1] == "True" and len(tries) == 1:
-        assert rival.lock(("TAKEN",)) and not db.lock(("TAKEN",), timeout=0.01)
+        assert rival.lock(("TAKEN",)) and not db.try_lock(("TAKEN",), timeout=0.01)
     number = db.get(("N",)) or b"0"
     db.set(("COPY",), number)
     for name in ("FREE",), ("FREE", number):  # The second is new to each try.
