@@ -33,8 +33,8 @@ EDITS = [
 
     # A new version of the wire format, with a new message, which agents send to every server.
     ("src/wire/message.h", r"\\x04", r"\\x05"),
-    ("src/wire/message.h", r"(using Message =.*?)>;",
-     r"struct Hint { std::string text; LARCH_OPEN_FIELDS(text) };\n\1, Hint>;"),
+    ("src/wire/message.h", r"(using Message =.*?)>>;",
+     r"struct Hint { std::string text; LARCH_OPEN_FIELDS(text) };\n\1, Hint>>;"),
     ("src/agent/core.cpp", r"void Core::on_open\(.*?\{",
      r'\g<0> if (peer == wire::Role::server) transport_.send(connection, wire::Hint{"hint"});'),
     ("src/server/core.cpp", r"void Core::on_message\(.*?\{",

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/codec.h"
+#include "base/out_of_line.h"
 
 namespace larch::codec {
 
@@ -30,6 +31,10 @@ class Fitting {
   template <class... Ts>
   void fit(std::variant<Ts...>& value) {
     std::visit([&](auto& held) { this->fit_alternative(value, held); }, value);
+  }
+  template <class Variant>
+  void fit(OutOfLine<Variant>& value) {
+    fit(static_cast<Variant&>(value));
   }
 
  private:

@@ -30,7 +30,7 @@ enum class Way : uint8_t { in, out };
 // The last message tells best how soon the next will come. After a reply a program's next call is due at
 // once, and after a lock call nothing may be.
 uint8_t occasion_of(const wire::Message& message, Way way) {
-  constexpr size_t kKinds = std::variant_size_v<wire::Message>;
+  constexpr size_t kKinds = std::variant_size_v<wire::Message::Variant>;
   static_assert(2 * (kKinds + std::variant_size_v<Command>) <= UINT8_MAX);
   const auto* request = std::get_if<wire::Request>(&message);
   const size_t kind = request != nullptr ? kKinds + request->command.index() : message.index();

@@ -8,6 +8,8 @@
 
 #include "base/codec.h"
 
+template struct larch::OutOfLine<larch::wire::Message::Variant>;
+
 namespace larch::wire {
 
 static_assert(std::endian::native == std::endian::little);

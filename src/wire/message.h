@@ -5,6 +5,7 @@
 #include <string_view>
 #include <variant>
 
+#include "base/out_of_line.h"
 #include "wire/cluster_messages.h"
 #include "wire/feed_messages.h"
 #include "wire/introduction.h"
@@ -25,13 +26,13 @@ inline constexpr size_t kMaxFrameBytes = 16 << 20;
 inline constexpr size_t kMaxClientFrameBytes = 3 << 20;
 
 // A message's position here is its type on the wire, so new ones go last.
-using Message =
+using Message = OutOfLine<
     std::variant<Goodbye, Open, Opened, Request, Reply, Cancel, Reads, Answers, Ping, Pong, Resend, Directory,
                  Attach, Attached, Detached, Heartbeat, HeartbeatReply, Recall, Recalled, Release, PeerHello,
                  RaftFrame, Relayed, AdminCall, AdminReply, WantCopies, Copy, CopyHits, Reroute, Bulletin,
                  Clearance, Escrow, Escrowed, Deposit, Receipt, Bringing, Brought, TurnReport, Soon, Alive,
                  RevokedServers, Unreachable, Greeting, RunCounts, WantChanges, ChangesPage, Introduction,
-                 Limited, Usage, Promoted, Watch, Tips, KeepTurn, OnlyAgent, Unknown>;
+                 Limited, Usage, Promoted, Watch, Tips, KeepTurn, OnlyAgent, Unknown>>;
 
 // The memory that it takes, roughly.
 size_t weight_of(const Reads& reads);
@@ -48,3 +49,5 @@ std::optional<std::string_view> take_frame_body(std::string_view& in, size_t max
 std::optional<Message> take_frame(std::string_view& in, size_t max_bytes = kMaxFrameBytes);
 
 }  // namespace larch::wire
+
+extern template struct larch::OutOfLine<larch::wire::Message::Variant>;
