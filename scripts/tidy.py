@@ -1,20 +1,51 @@
-"""Runs clang-tidy on the named files, but not on one that has passed before with exactly the same inputs."""
+"""Runs clang-tidy on the named files, but not on those that have passed before with exactly the same inputs.
+
+Most of its time goes on headers, so files that the build compiles together are checked together. If they
+fail, each is checked alone, and that decides.
+"""
 
 import argparse
 import hashlib
 import json
 import os
+import re
 import shlex
 import subprocess
+import tempfile
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
-TIDY = ["clang-tidy", "-p", "build/tidy", "--quiet", "--extra-arg=-Wno-unknown-warning-option",
-        "--extra-arg=-Wthread-safety"]
-ONLY_FOR_GCC = " -fno-tree-dse"
+BUILD = ROOT / "build"
 PASSED = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache"), "larch-tidy")
+ONLY_FOR_GCC = "-fno-tree-dse"
+ONLY_FOR_CLANG = ["-Wno-unknown-warning-option", "-Wthread-safety"]
+USING_DECLARATION = re.compile(r"\busing (?!namespace )[^=;]*::[^=;]*;")
+
+
+@dataclass
+class Batch:
+    files: list[Path]
+    flags: list[str]
+
+
+def batches(wanted: set[Path]) -> list[Batch]:
+    """The build's, less the files that aren't wanted. A file that the build doesn't know is an error."""
+    found = []
+    for entry in json.loads((BUILD / "compile_commands.json").read_text()):
+        source, words = Path(entry["file"]), shlex.split(entry["command"])
+        files = [source]
+        if source.is_relative_to(BUILD / "unity"):
+            files = [ROOT / name for name in re.findall(r'"(.*)"', source.read_text())]
+        if files := [file for file in files if file in wanted]:
+            wanted = wanted.difference(files)
+            flags = [word for word in words[1:words.index("-o")] if word != ONLY_FOR_GCC]
+            found.append(Batch(files, [*flags, *ONLY_FOR_CLANG, f"-iquote{files[0].parent}"]))
+    if wanted:
+        raise SystemExit(f"The build doesn't compile {', '.join(map(str, wanted))}")
+    return found
 
 
 @cache
@@ -22,23 +53,50 @@ def checksum(path: str) -> str:
     return hashlib.sha256(Path(path).read_bytes()).hexdigest()
 
 
-def fingerprint(command: str, tool: str) -> str:
-    """Of the compiler's command and every file that it reads, wherever the repository is."""
-    words = ["clang", "-M", "-w", *shlex.split(command)[1:]]
-    del words[words.index("-o"):words.index("-o") + 2]
-    rule = subprocess.check_output(words, text=True)
-    inputs = [f"{path} {checksum(path)}" for path in shlex.split(rule.replace("\\\n", " "))[1:]]
-    return hashlib.sha256("\n".join([tool, command, *inputs]).replace(str(ROOT), "").encode()).hexdigest()
+@cache
+def tool() -> str:
+    version = subprocess.check_output(["clang-tidy", "--version"], text=True)
+    return version + checksum(str(ROOT / ".clang-tidy")) + checksum(__file__)
 
 
-def commands_of_single_files() -> dict[Path, str]:
-    """Not the build's batches: some checks see only the main file, and each file must compile alone."""
-    subprocess.run(["cmake", "-B", "build/tidy", "-G", "Ninja", "-DLARCH_UNITY=OFF"], cwd=ROOT, check=True,
-                   stdout=subprocess.DEVNULL)
-    database = ROOT / "build" / "tidy" / "compile_commands.json"
-    text = database.read_text().replace(ONLY_FOR_GCC, "")
-    database.write_text(text)
-    return {Path(entry["file"]).resolve(): entry["command"] for entry in json.loads(text)}
+def fingerprint(source: Path, flags: list[str], options: tuple[str, ...]) -> str:
+    """Of the compiler's flags and every file that it reads, wherever the repository is."""
+    rule = subprocess.run(["clang", "-M", "-w", *flags, source], text=True, stdout=subprocess.PIPE).stdout
+    headers = shlex.split(rule.replace("\\\n", " "))[2:]
+    inputs = [tool(), *options, *flags, source.read_text(), *(f"{path} {checksum(path)}" for path in headers)]
+    return hashlib.sha256("\n".join(inputs).replace(str(ROOT), "").encode()).hexdigest()
+
+
+def findings(source: Path, flags: list[str], *options: str) -> str:
+    mark = PASSED / fingerprint(source, flags, options)
+    if mark.exists():
+        return ""
+    done = subprocess.run(["clang-tidy", "--quiet", *options, source, "--", *flags], capture_output=True,
+                          text=True)
+    if done.returncode != 0:
+        return f"{source}:\n{done.stdout}{done.stderr}"
+    mark.touch()
+    return ""
+
+
+def pass_together(batch: Batch) -> bool:
+    # Their text is joined, since some checks skip included files. The order is the opposite of the build's,
+    # so that a file can't lean on its neighbour's private names in both.
+    with tempfile.NamedTemporaryFile("w", dir=BUILD, suffix=".cpp") as joined:
+        joined.write("".join(file.read_text() for file in reversed(batch.files)))
+        joined.flush()
+        return not findings(Path(joined.name), batch.flags)
+
+
+def passes(batch: Batch) -> bool:
+    if len(batch.files) > 1 and pass_together(batch):
+        # A neighbour's use of the name would hide an unused one.
+        found = [findings(file, batch.flags, "--checks=-*,misc-unused-using-decls")
+                 for file in batch.files if USING_DECLARATION.search(file.read_text())]
+    else:
+        found = [findings(file, batch.flags) for file in batch.files]
+    print("".join(found), end="", flush=True)
+    return not any(found)
 
 
 def main() -> None:
@@ -46,25 +104,12 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=1)
     parser.add_argument("files", nargs="+", type=Path)
     options = parser.parse_args()
-    commands = commands_of_single_files()
-    tool = subprocess.check_output([*TIDY, "--version"], text=True, cwd=ROOT)
-    tool += " ".join(TIDY) + checksum(str(ROOT / ".clang-tidy"))
+    subprocess.run(["ninja", "-C", BUILD, "build.ninja"], check=True, stdout=subprocess.DEVNULL)
     PASSED.mkdir(parents=True, exist_ok=True)
-
-    def passes(file: Path) -> bool:
-        command = commands.get(file.resolve())
-        mark = PASSED / fingerprint(command, tool) if command else None
-        if mark and mark.exists():
-            return True
-        done = subprocess.run([*TIDY, file.resolve()], capture_output=True, text=True, cwd=ROOT)
-        if done.returncode != 0:
-            print(done.stdout, done.stderr, flush=True)
-        elif mark:
-            mark.touch()
-        return done.returncode == 0
-
+    work = batches({file.resolve() for file in options.files})
+    work.sort(key=lambda batch: -sum(file.stat().st_size for file in batch.files))
     with ThreadPoolExecutor(options.jobs) as pool:
-        raise SystemExit(0 if all(list(pool.map(passes, options.files))) else 1)
+        raise SystemExit(0 if all(list(pool.map(passes, work))) else 1)
 
 
 if __name__ == "__main__":
