@@ -19,6 +19,7 @@ option(LARCH_PLANTED_BUGS "Compile in the bugs that the test rigs must catch" OF
 option(LARCH_FUZZ "Instrument for libFuzzer, which needs clang" OFF)
 option(LARCH_UNITY "Compile the files of a folder together" ON)
 set(LARCH_SANITIZE "" CACHE STRING "Sanitizers, such as address,undefined or thread")
+set(LARCH_WITHOUT "" CACHE STRING "A pattern of folders to leave out, such as bench|tests/sim")
 
 include(cmake/toolchain.cmake)
 include(cmake/modules.cmake)

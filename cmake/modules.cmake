@@ -3,6 +3,9 @@ add_library(larch_all INTERFACE)
 # Adds every folder under `parent`, at any depth, that has a CMakeLists.txt.
 function(larch_add_subdirectories parent)
   file(GLOB_RECURSE lists CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/${parent}/CMakeLists.txt)
+  if(LARCH_WITHOUT)
+    list(FILTER lists EXCLUDE REGEX "/(${LARCH_WITHOUT})/")
+  endif()
   foreach(list ${lists})
     get_filename_component(folder ${list} DIRECTORY)
     add_subdirectory(${folder})
@@ -38,6 +41,7 @@ function(larch_test name)
   # Under a sanitizer these take many minutes on one core.
   foreach(shard RANGE 7)
     add_test(NAME ${name}-${shard} COMMAND test_${name} --gtest_brief=1)
-    set_tests_properties(${name}-${shard} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${shard}")
+    set_tests_properties(${name}-${shard} PROPERTIES COST 100  # So they start first.
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${shard}")
   endforeach()
 endfunction()

@@ -37,12 +37,16 @@ configure() {
   cmake -B "$1" "${generator[@]}" --log-level=WARNING "${@:2}"
 }
 
+# Ninja configures again when it must.
+configure_once() { [[ -f build/build.ninja ]] || configure build; }
+
 # run_ctest FOLDER CTEST_OPTION...
 run_ctest() {
   ctest --test-dir "$1" -j "$JOBS" --output-on-failure --no-tests=error --timeout 1500 "${@:2}"
 }
 
-# run_pytest FOLDER PYTEST_OPTION... Each test runs a cluster, which wants about four cores.
+# run_pytest FOLDER PYTEST_OPTION... Each test runs a cluster, which takes under a core on average, and up to five.
+# `loadgroup` hands tests out singly, so that no worker is left with a row of long ones.
 run_pytest() {
-  LARCH_BINARY=$PWD/$1/larch "$PYTHON" -m pytest -n $((JOBS / 4 > 2 ? JOBS / 4 : 2)) "${@:2}"
+  LARCH_BINARY=$PWD/$1/larch "$PYTHON" -m pytest -n $((JOBS / 2 > 2 ? JOBS / 2 : 2)) --dist loadgroup "${@:2}"
 }
