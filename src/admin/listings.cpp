@@ -105,15 +105,17 @@ void add_rates(const json& rates, Row& row) {
 }
 
 std::string format_sessions(const std::string& sessions, size_t most) {
-  std::vector<Row> rows = {with_headings_of_rates(
-      {"SESSION", "STATE", "AGE", "LEASE", "LOCKS", "MACHINE", "PROCESS", "USER", "PROGRAM", "ROUTINE"})};
+  std::vector<Row> rows = {with_headings_of_rates({"SESSION", "STATE", "AGE", "LEASE", "LOCKS", "MACHINE",
+                                                   "PROCESS", "USER", "PROGRAM", "JOB", "ROUTINE"})};
   for (const json& session : json::parse(sessions)) {
     if (rows.size() > most) break;
     const std::string routine = session.value("routine", "");
     rows.push_back({session.at("id").dump(), session.at("ending").get<bool>() ? "ending" : "open",
                     format_age(session.at("age_ms")), format_age(session.at("lease_left_ms")),
                     session.at("locks").dump(), session.at("machine"), session.at("process").dump(),
-                    session.at("user"), session.at("program"), routine.empty() ? "-" : routine});
+                    session.at("user"), session.at("program"),
+                    session.contains("job") ? session.at("job").dump() : "-",
+                    routine.empty() ? "-" : routine});
     add_rates(session, rows.back());
   }
   return format_table(rows);

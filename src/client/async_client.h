@@ -132,6 +132,8 @@ struct ClientOptions {
   // Socket paths, tried in turn. By default, the comma-separated ones of the variable LARCH_AGENT.
   std::vector<std::string> agents;
   size_t cache_bytes = 32 << 20;  // Of copies of the agent's ranges.
+  // For an M process. It is called on the loop's thread, so it must return at once and make no call.
+  std::function<void(JobSignal)> on_signal;
 };
 
 // The paths in a list with commas between them.

@@ -42,6 +42,7 @@ std::function<std::string()> list_sessions(const state::Machine& machine, const 
                               {"lease_left_ms", session.lease_left / 1ms},
                               {"ending", session.ending},
                               {"locks", session.locks}});
+      if (session.job != 0) page["rows"].back()["job"] = session.job;
     }
     if (sessions.size() == state::kRowsInListing) page["next"] = sessions.back().id.value;
     return text_of(page);

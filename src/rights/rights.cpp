@@ -189,7 +189,7 @@ std::optional<Refusal> Rights::refusal_of(const Read& read) const {
 }
 
 std::optional<Refusal> Rights::refusal_of(const Command& command, std::span<const Key> kept) const {
-  static_assert(std::variant_size_v<Command> == 17, "a new command needs no rights unless this looks at it");
+  static_assert(std::variant_size_v<Command> == 19, "a new command needs no rights unless this looks at it");
   std::optional<Refusal> first;
   const auto require = [&](bool holds, Cause cause, const Key& key) {
     if (!holds && !first) first = refused(cause, key);
@@ -204,6 +204,9 @@ std::optional<Refusal> Rights::refusal_of(const Command& command, std::span<cons
     require(may_write(merge.destination), Cause::may_not_write, merge.destination);
     require(may_read(merge.source), Cause::may_not_read, merge.source);
   });
+  if (const auto* order = std::get_if<SignalJob>(&command))
+    require(may_write(job_lock(order->job)), Cause::may_not_write, job_lock(order->job));
+  if (std::holds_alternative<ListJobs>(command)) require_read(Data{job_lock(kFirstJob).parent()});
   size_t job_locks = 0;
   for_each_part<Lock>(command, [&](const Lock& lock) {
     for (const Key& name : lock.names)

@@ -11,6 +11,7 @@
 #include "base/overloaded.h"
 #include "base/planted.h"
 #include "state/data/old_conditions.h"
+#include "state/jobs.h"
 #include "state/locks/lock_table.h"
 #include "state/transactions/commits.h"
 #include "wire/escrow.h"
@@ -158,6 +159,11 @@ void Executor::handle(AttachmentId attachment, const wire::Ping& ping) {
   wire::Pong pong{ping.route, ping.tag};
   for (const wire::Credentials& credentials : ping.sessions) {
     Session* session = tables_.sessions.find(credentials);
+    if (session != nullptr && !session->ended()) {
+      tables_.sessions.set_listener(*session, {attachment, ping.route}, ping.takes_signals.value);
+      if (const wire::SignalCounts& counts = session->progress.signals.value; counts != wire::SignalCounts{})
+        pong.signals.push_back({session->id, counts});
+    }
     if (session == nullptr || !session->is_served()) {
       pong.ended.push_back(credentials.id);
     } else if (session->progress.phase == Phase::ending) {
@@ -172,6 +178,9 @@ void Executor::handle(AttachmentId attachment, const wire::Ping& ping) {
 void Executor::handle(AttachmentId attachment, const wire::Open& open) {
   wire::Opened opened{open.route, open.nonce};
   opened.status = resume_or_open(open, opened.session);
+  if (opened.status == Status::ok)
+    tables_.sessions.set_listener(*tables_.sessions.find(opened.session), {attachment, open.route},
+                                  open.takes_signals.value);
   outcome_.outgoing.push_back({attachment, opened});
 }
 
@@ -299,6 +308,8 @@ std::optional<Result> Executor::execute_checked(Session& session, Command&& comm
             tables_.sessions.cut_lease(session, tables_.now);
             return Result{};
           },
+          [&](SignalJob& order) -> Answer { return signal_job(tables_, order, outcome_.outgoing); },
+          [&](ListJobs& range) -> Answer { return list_jobs(tables_, range); },
           [&](UnknownCommand& /*command*/) -> Answer { std::abort(); },  // None passes the check.
           [&](CloseSession& /*command*/) -> Answer {
             end_session(session, Phase::closed);

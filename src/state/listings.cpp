@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "state/jobs.h"
 #include "state/locks/lock_table.h"
 
 namespace larch::state {
@@ -91,7 +92,8 @@ std::vector<SessionInfo> list_sessions(const Tables& tables, SessionId after, si
                     .age = tables.now - session.identity.opened,
                     .lease_left = std::max(session.progress.deadline, tables.now) - tables.now,
                     .ending = session.progress.phase != Phase::open,
-                    .locks = tables.locks->hold_count_of(session.id)});
+                    .locks = tables.locks->hold_count_of(session.id),
+                    .job = job_of(tables, session.id)});
   }
   return page;
 }

@@ -152,6 +152,7 @@ struct SessionInfo {
   Duration lease_left{};
   bool ending = false;
   uint64_t locks = 0;
+  uint32_t job = 0;  // If it is an M process's.
 };
 
 struct LockInfo {

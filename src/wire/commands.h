@@ -9,6 +9,7 @@
 #include "base/time.h"
 #include "tree/operations.h"
 #include "tree/transaction/read_list.h"
+#include "wire/job_commands.h"
 #include "wire/read_spans.h"
 
 // What a session sends through the log. Each comment names the fields of Result that are set.
@@ -206,7 +207,7 @@ struct GiveUpLease {
 // Positions are stored, so new ones go last. They must be open records.
 using Command = std::variant<Update, Merge, Atomic, Lock, Unlock, UnlockAll, OpenView, CloseView,
                              CloseSession, PassOnWarning, Batch, RestoreWarning, Commit, CommitPart,
-                             RenewView, UnknownCommand, GiveUpLease>;
+                             RenewView, UnknownCommand, GiveUpLease, SignalJob, ListJobs>;
 
 // Throws Error, `invalid` or `limit`, if the command can't be carried out on any database.
 void check(const Command& command);

@@ -53,14 +53,31 @@ struct Owner {
   LARCH_ADDED_FIELDS(release)
 };
 
+struct JobInfo {
+  uint32_t job = 0;
+  Owner owner;
+  Duration age{};
+  uint64_t locks = 0;       // Beside its number.
+  bool is_waiting = false;  // For a lock.
+  LARCH_OPEN_FIELDS(job, owner, age, locks, is_waiting)
+};
+// How many of each JobSignal a session has ever been sent.
+struct SignalCounts {
+  uint64_t interrupts = 0;
+  uint64_t stops = 0;
+  LARCH_FIELDS(interrupts, stops)
+  bool operator==(const SignalCounts&) const = default;
+};
+
 // The client draws the nonce and the secret at random. A repeat gets the same session, and renews it.
 struct Open {
   Route route;
   uint64_t nonce = 0;
   uint64_t secret = 0;
   Owner owner;
+  Since<8, bool> takes_signals;  // As in a Ping.
   LARCH_FIELDS(route, nonce, secret, owner)
-  LARCH_ADDED_FIELDS()
+  LARCH_ADDED_FIELDS(takes_signals)
 };
 struct Opened {
   Route route;
@@ -194,15 +211,23 @@ struct Ping {
   Route route;
   PingId tag;
   std::vector<Credentials> sessions;
+  Since<8, bool> takes_signals;  // An agent that would drop them drops this too.
   LARCH_FIELDS(route, tag, sessions)
-  LARCH_ADDED_FIELDS()
+  LARCH_ADDED_FIELDS(takes_signals)
 };
 struct Pong {
+  struct Signals {
+    SessionId session;
+    SignalCounts counts;
+    LARCH_FIELDS(session, counts)
+  };
+
   Route route;
-  PingId tag;
+  PingId tag;                     // None if it only brings a signal.
   std::vector<SessionId> ending;  // Not renewed, by an operator's order. They live until their leases end.
   std::vector<SessionId> ended;
-  LARCH_OPEN_FIELDS(route, tag, ending, ended)
+  std::vector<Signals> signals;  // Of those that have had any.
+  LARCH_OPEN_FIELDS(route, tag, ending, ended, signals)
 };
 
 // An agent's first message to each client.

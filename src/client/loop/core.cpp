@@ -195,7 +195,18 @@ void Core::on_opened(Instant now, const wire::Opened& opened) {
   dial_backoff_.reset();
 }
 
+// As with the kernel's signals, several that come together count as one.
+void Core::on_signals(const wire::Pong::Signals& sent) {
+  if (!takes_signals() || find(sent.session) == nullptr) return;
+  const auto pass_on = [&](uint64_t& had, uint64_t count, JobSignal signal) {
+    if (std::exchange(had, std::max(had, count)) < count) options_.on_signal(signal);
+  };
+  pass_on(signals_[sent.session].interrupts, sent.counts.interrupts, JobSignal::interrupt);
+  pass_on(signals_[sent.session].stops, sent.counts.stops, JobSignal::stop);
+}
+
 void Core::on_pong(const wire::Pong& pong) {
+  for (const wire::Pong::Signals& sent : pong.signals) on_signals(sent);
   const auto ping = pings_.extract(pong.tag);
   if (!ping) return;
   unheard_since_ = kNever;
@@ -263,7 +274,7 @@ void Core::ping(Instant now) {
   for (const auto& [nonce, session] : sessions_) {
     if (!session->wants_renewal()) continue;
     if (batches.empty() || batches.back().sessions.size() == wire::kMaxSessionsInPing) {
-      batches.push_back({.tag = ++last_ping_});
+      batches.push_back({.tag = ++last_ping_, .takes_signals = {takes_signals()}});
     }
     batches.back().sessions.push_back(session->credentials());
   }

@@ -88,6 +88,7 @@ class Core final : public wire::Endpoint {
   bool can_send(Session& session);  // If not, the session runs again when it can.
   void send(const wire::Message& message) { transport_.send(connection_, message); }
   void report_usage(Instant now, Session* only = nullptr);
+  bool takes_signals() const { return options_.on_signal != nullptr; }
   std::string trouble() const;  // Why calls go unanswered.
   void expect_to_hear(Instant now) { unheard_since_ = std::min(unheard_since_, now); }
 
@@ -99,6 +100,7 @@ class Core final : public wire::Endpoint {
   void note_any_pause(Instant now);
   void on_opened(Instant now, const wire::Opened& opened);
   void on_pong(const wire::Pong& pong);
+  void on_signals(const wire::Pong::Signals& sent);
   Session* find(SessionId id);
   Session* find(uint64_t nonce);
 
@@ -149,6 +151,7 @@ class Core final : public wire::Endpoint {
   Instant ping_at_;
   wire::PingId last_ping_;
   std::map<wire::PingId, SentPing> pings_;
+  std::map<SessionId, wire::SignalCounts> signals_;  // That the program has had.
 };
 
 }  // namespace larch::client

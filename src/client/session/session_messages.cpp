@@ -50,7 +50,10 @@ void Session::keep_turn(Instant now) {
 void Session::send_open(Instant now) {
   if (now < lease_.open_due() || !core_.can_send(*this)) return;
   lease_.on_open_sent(now);
-  core_.send(wire::Open{.nonce = nonce_, .secret = credentials_.secret, .owner = *options_.owner});
+  core_.send(wire::Open{.nonce = nonce_,
+                        .secret = credentials_.secret,
+                        .owner = *options_.owner,
+                        .takes_signals = {core_.takes_signals()}});
   core_.expect_to_hear(now);
 }
 

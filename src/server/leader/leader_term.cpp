@@ -206,7 +206,7 @@ void LeaderTerm::send_outcome(Instant now, state::Outgoing& outgoing) {
     // Most likely its caller has moved on, and it can share a packet with the next Receipt.
     if (escrow_.on_reply(*reply))
       return attachments_.send(now, outgoing.attachment, outgoing.message, wire::Patience::unawaited);
-  } else if (std::holds_alternative<wire::Pong>(outgoing.message)) {
+  } else if (const auto* pong = std::get_if<wire::Pong>(&outgoing.message); pong != nullptr && pong->tag) {
     return attachments_.send(now, outgoing.attachment, outgoing.message, wire::Patience::unawaited);
   }
   attachments_.send(outgoing.attachment, outgoing.message);

@@ -13,6 +13,7 @@ constexpr size_t kAllowance = 4 << 10;
 
 size_t most_bytes_of_sums(const Command& command) {
   if (std::holds_alternative<Update>(command)) return 0;
+  if (std::holds_alternative<ListJobs>(command)) return 2 * ListJobs::kPageBytes;
   if (const auto* commit = std::get_if<Commit>(&command); commit != nullptr && commit->parts > 0)
     return state::kMaxBytesOfSums;
   size_t bytes = 0;

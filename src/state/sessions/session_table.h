@@ -23,6 +23,7 @@ struct Caller {
   AttachmentId attachment;
   wire::Route route;
   LARCH_FIELDS(attachment, route)
+  bool operator==(const Caller&) const = default;
 };
 
 // An `ending` session is not renewed. Nor is a `doomed` one, which is answered as if it had expired, but
@@ -38,7 +39,11 @@ struct alignas(kCacheLineBytes) Session {
     RequestNumber used;
     RequestNumber confirmed;
     std::optional<Caller> waiting;  // Of the Lock that has the next number.
+    // Where its last Ping or Open came from, if it takes signals.
+    Since<8, std::optional<Caller>> listener;
+    Since<8, wire::SignalCounts> signals;
     LARCH_FIELDS(phase, deadline, used, confirmed, waiting)
+    LARCH_ADDED_FIELDS(listener, signals)
   };
   struct Identity {
     uint64_t digest = 0;  // Of the secret.
@@ -94,6 +99,13 @@ class SessionTable {
   void refuse_renewals(Session& session);
   void cut_lease(Session& session, ClusterTime now);  // It lapses with the next entry.
   void doom(Session& session) { change(session).phase = Phase::doomed; }
+  void set_listener(Session& session, Caller caller, bool takes_signals) {
+    change(session).listener = {takes_signals ? std::optional(caller) : std::nullopt};
+  }
+  void count_signal(Session& session, JobSignal signal) {
+    wire::SignalCounts& counts = change(session).signals.value;
+    ++(signal == JobSignal::stop ? counts.stops : counts.interrupts);
+  }
   void end(Session& session, Phase how, ClusterTime now);
   std::vector<Session*> lapsed(ClusterTime now, ClusterTime elapsed) const;  // Those to end now, by id.
   std::optional<ClusterTime> next_lapse() const;

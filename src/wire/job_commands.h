@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/codec.h"
+
+// A job is an M process: the session that holds job_lock() of its $JOB.
+namespace larch {
+
+enum class JobSignal : uint8_t { interrupt, stop };
+constexpr JobSignal last_value(JobSignal /*any*/) { return JobSignal::stop; }
+
+// `flag`: there is such a job. It then gets the signal, unless it ends first.
+struct SignalJob {
+  static constexpr unsigned kSince = 8;
+
+  uint32_t job = 0;
+  JobSignal signal = JobSignal::interrupt;
+  LARCH_OPEN_FIELDS(job, signal)
+};
+
+// `nodes`: the first jobs in that range, each with an encoded wire::JobInfo as its value. `flag`: there are
+// more.
+struct ListJobs {
+  static constexpr unsigned kSince = 8;
+  static constexpr size_t kPageBytes = 16 << 10;  // And one more job.
+
+  uint32_t first = 0;
+  uint32_t last = 0;
+  LARCH_OPEN_FIELDS(first, last)
+};
+
+}  // namespace larch
