@@ -6,10 +6,8 @@
 
 **Cause.** The commit [takes the first name again](unlock-precedes-commit.md), against the program's order.
 
-**Fix.** None was tried: it is open. To commit without the name could lose an update.
+**Fix.** [A commit takes no lock](../commits-take-no-lock.md).
 
-**Tests.** `test_a_commit_that_takes_a_name_again_closes_no_cycle` is an expected failure.
+**Tests.** `test_a_commit_takes_no_name_that_was_given_back`.
 
-**Cost.** None.
-
-**The same cause in a crowd.** Transactions that each wait in vain for one name [hardly commit](k17-transactions-crowd-out.md) until it is free.
+**Cost.** As on a file, whoever has the name meanwhile can overwrite the commit.

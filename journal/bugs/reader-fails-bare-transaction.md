@@ -12,4 +12,4 @@
 
 **Cost.** At first this [deadlocked with a child](unlocked-chart-deadlocks-with-child.md), so two more kinds of wait give them back.
 
-**Left.** After a wait for a lock, the commit still takes it for a conflict if such a name stays busy for 2 s.
+Since 0.10.0 [the commit takes no lock](../commits-take-no-lock.md).

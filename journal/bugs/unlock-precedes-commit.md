@@ -12,6 +12,6 @@
 
 **Cost.** That wait may close a cycle, and then raises `DEADLOCK` after 10 s.
 
-**Open.** The unlock still comes early, as every such unlock does on a file. No update is lost: the commit takes the name again and checks its reads, so whoever had it meanwhile simply comes first. `test_an_unlock_waits_for_the_commit_through_a_wait_for_a_lock` and `test_a_commit_that_takes_a_name_again_closes_no_cycle` are expected failures.
+**Since 0.10.0** [the commit takes no lock](../commits-take-no-lock.md), and the first of those tests is gone. The unlock comes early, as on a file.
 
 **What failed.** I kept the name through the first 5 s of a child. A tester then showed a child whose `LOCK` of 3 s failed, and a pipe that deadlocked, both of which work on a file. That is undone: see `test_a_child_gets_a_name_that_its_parent_has_unlocked_as_on_a_file`. An error would break the same programs, so no rule can both match a file and wait for the commit.

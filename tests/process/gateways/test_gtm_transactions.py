@@ -292,19 +292,14 @@ def test_an_unlock_after_a_write_waits_for_the_commit(pair, tmp_path, unlock):
     assert m.result() == ""
 
 
-# The wait for a lock gives the name back. The commit waits for it again, and restarts if that takes too long.
-@pytest.mark.parametrize("held_for", [0.2, 3])
-def test_a_counter_that_a_transaction_changed_under_a_lock_is_not_given_out_twice(pair, held_for):
+def test_a_transaction_that_gave_a_name_back_comes_after_whoever_wrote_under_it(pair):
     m, other = pair
     m.run("set ^N=0")
     other.run("lock +^BUSY")
     m.run("tstart () lock +^N set (mine,^N)=^N+1 lock -^N,+^BUSY:.1,+^BUSY:.1 write:'$trestart ! "
           "read:'$trestart go tcommit  write mine")
-    assert other.run("lock +^N set mine=^N+1 write mine") == "1"
-    m.start("")
-    assert not m.finished(within=held_for)
-    other.run("set ^N=mine lock -^N")
-    assert m.result() == "2"
+    assert other.run("lock +^N set (mine,^N)=^N+1 lock -^N write mine") == "1"
+    assert m.run("") == "2"
     assert other.run("lock +^N write ^N") == "2"
 
 
@@ -322,11 +317,10 @@ def test_an_unlock_that_waits_for_the_commit_never_closes_a_cycle(pair, lock):
 def test_a_transaction_may_unlock_more_names_than_a_session_may_hold(gtm):
     m, other = gtm.mumps(), gtm.mumps()
     names = ",".join(f"^A(i,{n})" for n in range(250))
-    save = f'tstart  xecute "for i=1:1:100 lock +({names}) set ^A(i)=1 lock -({names})" tcommit'
     other.run("lock +^A(1,1000)")
-    assert "ancestors to be free" in m.run(save)
-    assert other.run("lock  write $data(^A)") + m.run("trollback:$tlevel") == "0"
-    assert m.run(save) + other.run("lock +^A:0 write $test,^A(100)") == "11"
+    pause(m, f'tstart  xecute "for i=1:1:100 lock +({names}) set ^A(i)=1 lock -({names})" PAUSE tcommit')
+    assert other.run("lock +^A(1,1):0 write $test lock +^A(100,1):0 write $test") == "01"
+    assert m.run("") + other.run("lock +^A:0 write $test,^A(100)") == "11"
 
 
 @pytest.mark.parametrize("wait", ["hang .01", 'open "/dev/null" close "/dev/null"', "if $&larch.pid(1)!1",

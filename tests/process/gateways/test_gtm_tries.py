@@ -327,16 +327,6 @@ def test_a_child_gets_a_name_that_its_parent_has_unlocked_as_on_a_file(either):
     assert (either.folder / "got").read_text().strip() == "1"
 
 
-def test_a_bare_tstart_waits_at_its_commit_for_a_name_that_it_gave_back(pair):
-    m, other = pair
-    other.run("lock +^BUSY")
-    assert m.run("tstart  lock +^L set ^A=1 lock -^L,+^BUSY:.1,+^BUSY:.1 write ! read go tcommit") == ""
-    other.run("lock +^L")
-    m.start("")
-    assert not m.finished(within=3)
-    assert other.run("lock") + m.result() + m.run("write ^A") == "1"
-
-
 def test_a_merge_in_a_transaction_does_not_read_its_sources_neighbour(pair):
     m, other = pair
     m.run("set (^A(1,1),^A(1,2),^A(2,1))=1")
@@ -362,23 +352,15 @@ def test_a_transaction_that_reads_a_socket_gives_its_unlocked_name_back(gtm):
         assert other.run("lock +^L:30 write $test") == "1"
 
 
-GIVE_BACK = "tstart  lock +^L set ^A=1 lock -^L,+^BUSY:.1,+^BUSY:.1,+^NEXT write ! read go tcommit"
-
-
-@known_issue("As on a file, an unlock precedes the commit if the transaction then waits for a lock")
-def test_an_unlock_waits_for_the_commit_through_a_wait_for_a_lock(gtm):
-    m, other = gtm.mumps(), gtm.mumps()
-    assert other.run("lock +^BUSY") + m.run(GIVE_BACK) == ""
-    promised(other.run("lock +^L:1 write $test") == "0")
-
-
-@known_issue("A bare TSTART's commit can deadlock as it takes a name that it gave back")
-def test_a_commit_that_takes_a_name_again_closes_no_cycle(cluster, gtm):
-    m, other = gtm.mumps(), gtm.mumps()
-    assert other.run("lock +^BUSY") + m.run(GIVE_BACK) + other.run("lock +^L") == ""
-    other.start("lock +^NEXT lock")
+@pytest.mark.parametrize("start", ["tstart ", "tstart ()"])
+def test_a_commit_takes_no_name_that_was_given_back(cluster, either, start):
+    m, other = either.mumps(), either.mumps()
+    other.run("lock +^BUSY")
+    assert m.run(f"{start} lock +^L set ^A=1 lock -^L,+^BUSY:.1,+^BUSY:.1,+^NEXT write ! read go "
+                 "write $trestart tcommit  lock") == ""
+    other.start("lock +^L,+^NEXT write ^A")
     await_waiter(cluster, "^NEXT")
-    promised(m.run("") == "")
+    assert m.run("") + other.result() == "01"
 
 
 def test_a_long_try_checks_new_reads_without_the_log_and_still_sees_one_instant(cluster, make_directory):

@@ -157,10 +157,6 @@ bool Transactions::commit(uintptr_t depth) {
     throw Error(Status::invalid, "a transaction that changes a local file can't read Larch's nodes too");
   has_reached_commit_ = true;
   leave_turn_if_outgrown();
-  if (has_updates() && !unseen_locks_.retake_for_commit(!log_ || runs_.is_guarding())) {
-    on_conflict({});
-    return false;
-  }
   if (runs_.owes_output() && shared_.has_writes()) {
     // No conflict can be hidden once that has left, so it goes back for a turn first.
     if (runs_.is_first_guarded_try() && !shared_.reads().empty()) on_conflict({});

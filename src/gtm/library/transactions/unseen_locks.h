@@ -9,17 +9,16 @@ namespace larch::gtm {
 
 // Names that a transaction holds, though its program has unlocked them after a write. The next holder must
 // see that write, so they last to the commit. A wait for a lock could then close a cycle that the program
-// would never have made, so they are given back first.
+// would never have made, so they are given back first. They then stay so, as on a file: a commit takes no
+// lock.
 class UnseenLocks {
  public:
   explicit UnseenLocks(Process& process) : process_(process) {}
 
   // For the program's own command, as Process::lock.
   Result lock(const std::vector<Key>& names, const LockWait& wait);
-  // Takes over the program's last holds. Returns those that it has no need of.
+  // Takes over the program's last holds. Returns those that it has no need of, or no room for.
   std::vector<Key> keep_until_commit(std::vector<Key> names);
-  // False if one that was given back stays busy. A try that can't restart waits for it instead.
-  bool retake_for_commit(bool can_restart);
 
   // For anything but a lock. It gives them back once the program has been at it long.
   void before_wait();
@@ -28,13 +27,7 @@ class UnseenLocks {
   void end_try();
 
  private:
-  Key cover_of(const Key& name) const;
-  void cover_with_ancestors();
-  Result take(const std::vector<Key>& names, Instant deadline);
-
   Process& process_;
-  std::set<Key> unlocked_;
-  size_t depth_ = kMaxSubscripts;  // If there are too many, the commit takes their ancestors at this depth.
   std::set<Key> held_;
   Instant first_wait_ = kNever;  // With those.
   std::set<Key> refused_;        // The first name of each command that was.
