@@ -9,6 +9,7 @@ import pytest
 
 from gtm_runs import outcomes, with_runs
 from test_gtm_library import await_waiter
+from test_yottadb_errors import compile_c
 
 
 def test_a_transaction_that_only_tries_a_busy_lock_keeps_its_header_for_no_round_trips(make_directory):
@@ -105,3 +106,53 @@ def test_a_long_wait_seldom_wakes_and_still_serves_an_interrupt_and_its_grant(cl
     await_waiter(cluster, "^DESK")
     time.sleep(3)
     assert other.run("lock") + m.result() == "1"
+
+
+@pytest.mark.parametrize("start", ["", "tstart () set ^ORD=1 ", "tstart () hang 0 "])
+def test_a_timeout_that_counts_as_zero_or_little_is_not_taken_for_a_long_one(either, start):
+    m, other = either.mumps(), either.mumps()
+    other.run("lock +^PAT")
+    m.run('view "noundef" set gone=600 kill gone')
+    for timeout in ["-1", "-600.0005", "-1E20", '"-600"', '"soon"', ".0004", ".922337203", "gone"]:
+        line = f"{start}lock +^PAT:{timeout} write $test tcommit:$tlevel"
+        assert m.run(line) == "0", timeout
+
+
+def test_a_negative_timeout_does_not_wait_ahead_of_its_transaction(make_directory):
+    gtm = with_runs(make_directory)
+    make_directory(agent=1).mumps().run("lock +^PAT")
+    m = gtm.mumps()
+    m.run("set ^ORD=0")
+    assert m.run("set left=-1 tstart () set ^ORD=1 lock +^PAT:left tcommit  write $test") == "0"
+    assert outcomes(gtm)["awaited"] == 0
+
+
+LEAPING_CLOCK = """
+#define _GNU_SOURCE
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  int outcome = syscall(SYS_clock_gettime, clock, time);
+  if (clock == CLOCK_BOOTTIME && access("leap", F_OK) == 0) time->tv_sec += 600;
+  return outcome;
+}
+"""
+
+
+# GT.M takes 524,286 ms for no timeout.
+@pytest.mark.parametrize("timeout", ["524.2865", '$piece("524.286 s"," ")'])
+def test_no_timeout_gives_a_true_test_without_the_lock(cluster, gtm, timeout):
+    other = gtm.mumps()
+    other.run("lock +^PAT")
+    compile_c(gtm.folder, LEAPING_CLOCK, "leap.so", "-shared", "-fPIC")
+    gtm.environment["LD_PRELOAD"] += " ./leap.so"
+    m = gtm.mumps()
+    m.run("set ^ORD=0")
+    m.start(f"tstart () set $ztimeout=9999,^ORD=1 lock +^PAT:{timeout} set got=$test tcommit  write got")
+    await_waiter(cluster, "^PAT")
+    (gtm.folder / "leap").touch()
+    if m.finished(within=3):  # As in YottaDB.
+        assert m.result() == "0"
+    else:
+        assert other.run("lock") + m.result() + other.run("lock +^PAT:0 write $test") == "10"

@@ -122,11 +122,19 @@ struct Value {
   bool is_number() const { return (kinds & kNumber) != 0; }
   // Of a number under a million, that is its thousandths. Of another, it is the first nine digits.
   uint32_t high_digits() const { return static_cast<uint32_t>(digits >> 32); }
-  // Of a positive number, to nine digits.
-  double magnitude() const {
-    constexpr int kBias = 71;
-    return high_digits() * std::pow(10.0, (kinds & kThousandths) != 0 ? -3 : (exponent & 0x7f) - kBias);
+  // To nine digits. It is 0 if undefined, or if the engine has yet to make a number of it.
+  double thousandths() const {
+    constexpr int kBias = 68;
+    constexpr uint16_t kMinus = 0x80;
+    if (!is_number()) return 0;
+    if ((kinds & kThousandths) != 0) return static_cast<int32_t>(high_digits());
+    // A power below one would be inexact.
+    const int places = (exponent & 0x7f) - kBias;
+    const double size =
+        places < 0 ? high_digits() / std::pow(10, -places) : high_digits() * std::pow(10, places);
+    return (exponent & kMinus) != 0 ? -size : size;
   }
+  double number() const { return thousandths() / 1000; }
   // Empty if it is undefined, or a number that the engine has yet to spell.
   std::string_view string() const { return (kinds & kOnlyText) != 0 ? std::string_view(text, size) : ""; }
 

@@ -20,7 +20,7 @@ Interpreter::Interpreter(Layout layout) : layout_(std::move(layout)) {
 int Interpreter::level() const {
   Value level{};
   original<void(int, Value*)>(Operation::get_special)(layout_.level_special, &level);
-  return static_cast<int>(std::lround(level.magnitude()));
+  return static_cast<int>(std::lround(level.number()));
 }
 
 // Each record begins with a pointer to the next.

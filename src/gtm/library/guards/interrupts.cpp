@@ -138,7 +138,7 @@ void after_handler(int signal) {
 Duration seconds_in(const Value& value) {
   constexpr double kLongest = 2e6;
   const std::string_view text = value.string();
-  double seconds = text.empty() ? value.magnitude() : 0;
+  double seconds = text.empty() ? value.number() : 0;
   std::from_chars(text.data(), text.data() + text.size(), seconds);
   return duration_of(std::clamp(seconds, -1.0, kLongest));
 }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
 #include <optional>
 #include <utility>
 #include <vector>
@@ -34,10 +35,9 @@ struct Running {
   Operation operation = Operation::lock;
   Place place;
   LockNames names;
-  const Value* timeout = nullptr;  // Until it leaves.
+  const Value* timeout = nullptr;  // Until it leaves. Look only once the engine has made a number of it.
   Instant began;
   int level = 0;
-  bool is_untimed = false;
   bool has_interrupt = false;  // As of the last signal.
   bool is_refused = false;
   bool is_unanswered = false;
@@ -121,17 +121,23 @@ void lock_and_unlock_local(uint16_t count) {
 }
 
 void on_leaving() {
-  running.is_untimed = is_in_command = false;
+  is_in_command = false;
   running.api_deadline = kNever;
   if (hidden_locks != nullptr) interpreter->local_locks() = std::exchange(hidden_locks, nullptr);
   // If the engine has waited for the first of its list, it holds that name but has yet to count it.
   if (std::exchange(running.may_keep_local_name, false)) lock_and_unlock_local(1);
 }
 
-// Only once the engine has read the timeout, which makes a number of it.
-Instant deadline() {
-  constexpr double kLongest = 2e6;
-  return running.began + duration_of(std::min(running.timeout->magnitude(), kLongest));
+// GT.M drops what is below a millisecond, and YottaDB doesn't. Each has a number that stands for no timeout.
+double milliseconds_in(const Value& timeout) {
+  const double exact = std::max(timeout.thousandths(), 0.0);
+  constexpr double kCentury = 3.2e12;
+  return interpreter->engine().is_yottadb() ? std::min(exact, kCentury)
+                                            : std::min<double>(std::floor(exact), INT32_MAX);
+}
+
+bool is_untimed(const Value* timeout = running.timeout) {
+  return timeout != nullptr && milliseconds_in(*timeout) == interpreter->layout().no_timeout;
 }
 
 // How each error leaves, and each interrupt. An interrupted command outlasts only the errors that its
@@ -139,8 +145,8 @@ Instant deadline() {
 void on_jump(Call& /*call*/) {
   if (interrupted && interpreter->frame() >= interrupted->place.first) interrupted.reset();
   const bool serves_interrupt = running.has_interrupt && !has_resuming_event();
-  if (running.timeout != nullptr && serves_interrupt)
-    interrupted = {running.place, running.level, deadline()};
+  if (running.timeout != nullptr && !is_untimed() && serves_interrupt)
+    interrupted = {running.place, running.level, end_of_lock_timeout()};
   running.timeout = nullptr;
   owes_event = false;
   if (running.api_deadline != kNever) interpreter->local_names() = 0;
@@ -159,7 +165,9 @@ Value* time_left(Instant end) {
   static std::array<char, 32> text;
   static Value value;
   const auto left = std::chrono::ceil<std::chrono::milliseconds>(end - BootClock::now());
-  value = Value::of({text.data(), fmt::format_to(text.data(), "{}E-3", std::max<int64_t>(left.count(), 1))});
+  int64_t count = std::max<int64_t>(left.count(), 1);
+  if (count == interpreter->layout().no_timeout) ++count;
+  value = Value::of({text.data(), fmt::format_to(text.data(), "{}E-3", count)});
   return &value;
 }
 
@@ -167,15 +175,12 @@ void serve_owed_event() {
   if (std::exchange(owes_event, false) && has_raising_event()) serve_raising_event();
 }
 
-int attempt(Value* timeout, bool is_untimed) {
-  running.is_untimed = is_untimed;
+int attempt(Value* timeout) {
   running.is_refused = running.is_unanswered = false;
-  if (!is_untimed) {
-    running.began = BootClock::now();
-    running.level = interpreter->level();
-    running.timeout = timeout;
-    running.has_interrupt = has_resuming_event();
-  }
+  running.began = BootClock::now();
+  running.level = interpreter->level();
+  running.timeout = timeout;
+  running.has_interrupt = has_resuming_event();
   has_returned = false;
   is_in_command = true;
   const int granted = interpreter->original<Finish>(running.operation)(timeout);
@@ -209,18 +214,18 @@ int finish(Value* timeout) {
     hide_local_locks();
   if (running.operation != Operation::unlock && running.operation != Operation::zdeallocate)
     check_has_one_server();
-  const bool is_untimed = timeout->is_number() && timeout->high_digits() == interpreter->layout().no_timeout;
-  if (interrupted && interrupted->place == running.place && !is_untimed)
+  if (interrupted && interrupted->place == running.place && !is_untimed(timeout))
     timeout = time_left(std::exchange(interrupted, std::nullopt)->deadline);
-  int granted = attempt(timeout, is_untimed);
-  while (running.is_unanswered || (running.is_refused && (is_untimed || interpreter->out_of_time() == 0))) {
+  int granted = attempt(timeout);
+  while (running.is_unanswered || (running.is_refused && (is_untimed() || interpreter->out_of_time() == 0))) {
     if (interpreter->event() != 0) interpreter->serve_event();
     running.names.give_again(*interpreter);
-    granted = attempt(is_untimed ? timeout : time_left(deadline()), is_untimed);
+    granted = attempt(is_untimed() ? timeout : time_left(end_of_lock_timeout()));
   }
   running.timeout = nullptr;
   serve_owed_event();
-  return granted;
+  // What an interrupt has left of a timeout can be the number that stands for none.
+  return running.is_refused ? 0 : granted;
 }
 
 void unlock_all() {
@@ -308,7 +313,7 @@ void guard_lock_commands(const Interpreter& this_interpreter) {
   after_each_handler([](int /*signal*/) {
     running.has_interrupt = has_resuming_event();
     // A timer that an earlier command left running would end the wait, and the program would go on.
-    if (running.is_untimed) interpreter->out_of_time() = 0;
+    if (is_untimed()) interpreter->out_of_time() = 0;
   });
 }
 
@@ -320,7 +325,10 @@ bool lock_repeats_a_name_over(size_t most) { return running.names.repeats_one_ov
 
 bool is_unlock_before_lock() { return restart_point != 0; }
 
-Instant end_of_lock_timeout() { return running.timeout == nullptr ? running.api_deadline : deadline(); }
+Instant end_of_lock_timeout() {
+  if (running.timeout == nullptr || is_untimed()) return running.api_deadline;
+  return running.began + duration_of(milliseconds_in(*running.timeout) / 1000);
+}
 
 Instant lock_deadline() {
   const bool has_timer = !interpreter->engine().is_yottadb() && !rewind::has_checkpoint();
@@ -333,11 +341,12 @@ bool lock_has_timed_out() {
     const Engine& engine = interpreter->engine();
     if (!engine.is_yottadb()) engine.cancel_timer(interpreter->layout().lock_timer);
   }
-  return !running.is_untimed && interpreter->out_of_time() != 0;
+  return !is_untimed() && interpreter->out_of_time() != 0;
 }
 
 Duration lock_time_left() {
-  return running.is_untimed || running.timeout == nullptr ? Duration::max() : deadline() - BootClock::now();
+  return is_untimed() || running.timeout == nullptr ? Duration::max()
+                                                    : end_of_lock_timeout() - BootClock::now();
 }
 
 bool lock_must_yield() { return is_in_command && interpreter->event() != 0; }

@@ -93,7 +93,7 @@ extern "C" void larch_attach_proof(int is_mumps) {
   interpreter.before(Operation::view_function, [&](Call& call) {
     const std::string_view keyword = call.argument<Value*>(2)->string();
     if (!keyword.starts_with('#')) return;
-    const long number = call.argument<int>(0) > 2 ? std::lround(call.argument<Value*>(3)->magnitude()) : 0;
+    const long number = call.argument<int>(0) > 2 ? std::lround(call.argument<Value*>(3)->number()) : 0;
     const SignalsPostponed postponed;
     Value answer = Value::of(prover.obey(keyword, static_cast<int>(number)));
     interpreter.original<void(int, Value*, ...)>(Operation::concatenate)(2, call.argument<Value*>(1),

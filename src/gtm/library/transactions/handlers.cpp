@@ -86,7 +86,7 @@ Value Handlers::special(int name) const {
 bool Handlers::has_error() const { return special(interpreter_.layout().ecode_special).size != 0; }
 
 bool Handlers::is_in_interrupt() const {
-  return try_.has_interrupt && special(interpreter_.layout().in_interrupt_special).magnitude() != 0;
+  return try_.has_interrupt && special(interpreter_.layout().in_interrupt_special).number() != 0;
 }
 
 bool Handlers::may_be_running() {
