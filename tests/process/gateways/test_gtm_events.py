@@ -134,3 +134,20 @@ def test_a_vector_in_a_wait_for_larch_changes_no_count_of_a_local_name(mixed):
     assert holder.run("lock") == m.result() == ""
     assert holder.run("lock +^TMP:0 write $test") == "0"
     assert m.run("lock -(^TMP,^A)") + holder.run("lock +(^TMP,^A):0 write $test") == "1"
+
+
+def test_a_commit_in_an_alarms_last_microsecond_leaves_it_set(make_directory):
+    """The loop tunes itself, so that each run ends at about the time of $ZTIMEOUT. A hit is only likely."""
+    gtm = make_directory()
+    (gtm.folder / "aim.m").write_text("\n ".join([
+        "aim set work=9000",
+        "for try=1:1:3000 do  quit:'rang",
+        '. set rang=0,$ztimeout=".002:set rang=1" lock +^A:.001 set ^A=try lock -^A',
+        ". for step=1:1:work",
+        ". hang 0",
+        ". set work=work+$select(rang:-work\\100,1:work\\100+1)",
+        ". for step=1:1:20000 quit:rang  hang .001",
+        "write rang quit\n"]))
+    m = gtm.mumps()
+    m.start("do ^aim")
+    assert m.result(within=300) == "1"

@@ -36,6 +36,7 @@ class Applier final : public State {
       const itimerspec setting{.it_value = {left / 1s, left % 1s / 1ns}};
       ::timer_settime(*change->timer, 0, &setting, nullptr);
     } else {
+      left = std::chrono::ceil<std::chrono::microseconds>(left);  // Zero would switch it off.
       const itimerval setting{.it_value = {left / 1s, left % 1s / 1us}};
       ::setitimer(ITIMER_REAL, &setting, nullptr);
     }
