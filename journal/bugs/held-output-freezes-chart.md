@@ -10,6 +10,6 @@
 
 **Tests.** `test_a_waiter_is_passed_over_if_its_held_output_would_block`.
 
-**Cost.** That transaction saves only after Ctrl-Q, and can no longer hide a conflict.
+**Cost.** That transaction saves only after Ctrl-Q, and [until a later fix](paused-screen-fails-transaction.md) could no longer hide a conflict.
 
 [Another fix](held-output-blocks-with-earlier-lock.md) covers the locks that it had before.

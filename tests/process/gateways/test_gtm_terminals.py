@@ -128,6 +128,39 @@ def test_held_output_keeps_no_lock_at_a_screen_that_was_paused_after_the_write(c
     assert "".join(clerk.screen.split()).endswith("?Saving" + "more" * ("more" in line_end) + "Saved")
 
 
+# With a timer of its own, a transaction doesn't wait for its lock ahead of its TSTART.
+SAVE_ORDER = 'lock +^PAT set (^ORD,^PAT)=number lock  tcommit  write "Saved ",number,! hang 600'
+
+
+@pytest.mark.parametrize("output, pauses_first", [
+    ('write "Saving",!', False), ('write "Saving",?1700,?3400', False), ("", False),
+    ('write "Saving",!', True), ('write "Saving",?1700,?3400', True)])
+def test_a_paused_screen_does_not_make_an_error_of_a_conflict(cluster, gtm, other, output, pauses_first):
+    other.run("set ^ORD=1 lock +^PAT")
+    clerk = Clerk(gtm, "save", 'set $zinterrupt="set n=1" use $principal:nowrap',
+                  [f'tstart  set $ztimeout=9999,number=^ORD+1 {output}', SAVE_ORDER])
+    with clerk.keyboard:
+        try:
+            clerk.type(PAUSE * pauses_first + "\r")
+            if not pauses_first:
+                await_waiter(cluster, "^PAT")
+                time.sleep(1)  # A file would have flushed by then.
+                clerk.type(PAUSE)
+            if not output:
+                clerk.process.send_signal(signal.SIGUSR1)
+            time.sleep(2)
+            other.run("set ^ORD=2")
+            if pauses_first:  # As on a file, it is passed over.
+                assert other.run("lock  hang .5 lock +^PAT:30 write $test,$data(^PAT)") == "10"
+            other.run("lock")
+            clerk.type(GO_ON)
+            clerk.expect("Saved 3")
+            assert clerk.screen.count("Saving") == bool(output)
+        finally:
+            clerk.process.kill()
+            clerk.process.wait()
+
+
 @pytest.mark.parametrize("wait", ["lock +^PAT:4", 'do &larch.share("^PAT",4,.got)'])
 def test_a_locks_timeout_runs_while_its_agent_is_away(cluster, gtm, other, wait):
     other.run("lock +^PAT")

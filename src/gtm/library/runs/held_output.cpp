@@ -25,6 +25,11 @@ bool has_room(int descriptor, int milliseconds) {
   return ::poll(&wish, 1, milliseconds) == 1 && wish.revents == POLLOUT;
 }
 
+bool is_full(int descriptor) {
+  pollfd wish{.fd = descriptor, .events = POLLOUT};
+  return ::poll(&wish, 1, 0) == 0;
+}
+
 // A file that the program has opened may be its log, which must be written before the commit. One that only
 // stands for a terminal needs room, so that the write can't fail later.
 bool can_wait(int descriptor) {
@@ -45,6 +50,7 @@ bool HeldOutput::take(int descriptor, std::string_view bytes) {
     if (!can_wait(descriptor) || courier::are_any_at_work()) return false;
     descriptor_ = descriptor;
     begin_hold();
+    had_room_ = true;
   }
   if (descriptor == descriptor_) bytes_ += bytes;
   return descriptor == descriptor_;
@@ -59,8 +65,18 @@ void HeldOutput::begin_hold() {
 bool HeldOutput::is_for_opened_device() const { return !bytes_.empty() && descriptor_ > STDERR_FILENO; }
 
 bool HeldOutput::would_block() const {
-  pollfd wish{.fd = bytes_.empty() ? STDOUT_FILENO : descriptor_, .events = POLLOUT};
-  return since_ != kNever && (!bytes_.empty() || ::isatty(wish.fd) == 1) && ::poll(&wish, 1, 0) == 0;
+  if (since_ == kNever) return false;
+  return bytes_.empty() ? ::isatty(STDOUT_FILENO) == 1 && is_full(STDOUT_FILENO) : is_full(descriptor_);
+}
+
+bool HeldOutput::lacks_room(int descriptor) const {
+  return bytes_.empty() && descriptor <= STDERR_FILENO && (is_full(descriptor) || courier::are_any_at_work());
+}
+
+// A courier takes what met the pause only because it was held.
+bool HeldOutput::is_stuck(bool holds_flush) {
+  had_room_ |= !would_block();
+  return is_for_opened_device() ? would_block() : holds_flush && !had_room_;
 }
 
 void HeldOutput::before_commit() {

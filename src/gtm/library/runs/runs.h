@@ -137,6 +137,8 @@ class Runs final : rewind::Owner, Speculation {
   void lose(Owed then, Tally::Outcome outcome, std::string_view cause, const Key& culprit = {});
   bool holds(int descriptor, std::string_view bytes);
   bool holds_signals();
+  void await_screen(const Process::Condition& is_paused);
+  void keep_guard_if_able();
   bool can_put_off(rewind::Cause cause);
   bool must_end_before_names(rewind::Cause cause) const;
   void stop_before_transaction(std::string_view cause, bool may_run_alone, const Key& culprit = {});

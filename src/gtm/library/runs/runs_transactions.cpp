@@ -7,7 +7,9 @@
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/guards/interrupts.h"
 #include "gtm/library/locks/lock_commands.h"
+#include "gtm/library/rewind/alarm.h"
 #include "gtm/library/runs/runs.h"
+#include "gtm/library/transactions/long_turn.h"
 
 namespace larch::gtm {
 namespace {
@@ -21,6 +23,7 @@ constexpr Duration kLongestColdTransaction = 5s;
 constexpr Duration kTimerSlack = 10ms;
 constexpr Duration kLatestTimeout = 5s;  // One that was due before that has been served.
 constexpr Duration kLatestInterrupt = 5s;
+constexpr Duration kNextLookAtScreen = 50ms;
 constexpr size_t kFallbacksOfTransaction = 3;
 
 }  // namespace
@@ -124,23 +127,38 @@ void Runs::intercept_output() {
 bool Runs::holds(int descriptor, std::string_view bytes) {
   const SignalsPostponed postponed;
   if (mode_ == Mode::idle) return output_.take_late(descriptor, bytes);
-  if (!is_guarding() || !holds_output_ || !is_in_transaction_() || !output_.take(descriptor, bytes))
-    return false;
+  if (!is_guarding() || !holds_output_ || !is_in_transaction_()) return false;
+  await_screen([&] { return output_.lacks_room(descriptor); });
+  if (!is_guarding() || !output_.take(descriptor, bytes)) return false;
   rewind::set_deadline(output_.due());
   return true;
 }
 
-// The handler may be what ends the wait.
+// Where a write would block, this waits instead, and so keeps the checkpoint.
+void Runs::await_screen(const Process::Condition& is_paused) {
+  if (!is_paused()) return;
+  const OutputMayBlock blocked;
+  for (keep_guard_if_able(); is_guarding() && is_paused(); keep_guard_if_able()) doze(kNextLookAtScreen);
+}
+
+// In a wait, which a handler may be the one to end.
+void Runs::keep_guard_if_able() {
+  output_.on_wait();
+  if ((rewind::has_waiting_signal() && !holds_signals()) || BootClock::now() >= output_.due()) become_idle();
+}
+
 void Runs::while_waiting() {
   if (!is_guarding() || owed_ != Owed::nothing) return;
-  output_.on_wait();
   lock_has_timed_out();  // That takes back its alarm.
-  // It would block at the commit, with this lock held. So it does that now, without.
-  if (process_.is_asking_for_lock() && output_.would_block()) {
+  const auto is_stuck = [this] {
+    return output_.is_stuck(is_postponed(SIGALRM) || BootClock::now() >= rewind::deferred_alarm());
+  };
+  // A file passes over such a waiter.
+  if (process_.is_asking_for_lock() && is_stuck()) {
     process_.withdraw_lock();
-    return become_idle();
+    return await_screen(is_stuck);
   }
-  if ((rewind::has_waiting_signal() && !holds_signals()) || BootClock::now() >= output_.due()) become_idle();
+  keep_guard_if_able();
 }
 
 void Runs::end_guard() {

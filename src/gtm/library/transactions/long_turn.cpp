@@ -28,18 +28,15 @@ void before_input() {
 }
 
 void keep_until(Instant end) {
+  if (!has_long_turn()) return;
   const SignalsPostponed postponed;
   process->keep_turn_until(end);
 }
 
-// Output may block, as at a paused screen.
 template <auto& Next, class... Arguments>
 ssize_t put_out(Arguments... arguments) {
-  if (!has_long_turn()) return Next(arguments...);
-  keep_until(end_if_idle());
-  const ssize_t count = Next(arguments...);
-  keep_until(end_of_turn);
-  return count;
+  const OutputMayBlock blocked;
+  return Next(arguments...);
 }
 
 bool is_file(int descriptor) {
@@ -48,6 +45,10 @@ bool is_file(int descriptor) {
 }
 
 }  // namespace
+
+OutputMayBlock::OutputMayBlock() { keep_until(end_if_idle()); }
+
+OutputMayBlock::~OutputMayBlock() { keep_until(end_of_turn); }
 
 void begin_long_turn(Instant end) { process->keep_turn_until(end_of_turn = end); }
 

@@ -10,4 +10,13 @@ void guard_long_turn(Process& process);
 void begin_long_turn(Instant end);
 void end_long_turn();
 
+// While one exists, a turn lasts no longer than any claim.
+class OutputMayBlock {
+ public:
+  OutputMayBlock();
+  ~OutputMayBlock();
+  OutputMayBlock(const OutputMayBlock&) = delete;
+  OutputMayBlock& operator=(const OutputMayBlock&) = delete;
+};
+
 }  // namespace larch::gtm
