@@ -12,6 +12,7 @@ import pytest
 from cluster import wait_for
 from m_programs import quoted
 from test_gtm_library import await_waiter
+from test_yottadb_errors import needs_yottadb
 
 # A second error, at the first line of `undo`, would go to the outer trap instead.
 CLERK = """\
@@ -151,3 +152,17 @@ def test_a_commit_in_an_alarms_last_microsecond_leaves_it_set(make_directory):
     m = gtm.mumps()
     m.start("do ^aim")
     assert m.result(within=300) == "1"
+
+
+@needs_yottadb
+@pytest.mark.parametrize("interrupt", [signal.SIGUSR1, signal.SIGUSR2])
+def test_either_signal_of_a_job_interrupt_spares_a_bare_tstart(cluster, make_directory, interrupt):
+    m = make_directory(ydb_treat_sigusr2_like_sigusr1="1").mumps()
+    other = make_directory(agent=1).mumps()
+    other.run("set ^ORD=1 lock +^PAT")
+    m.run('set $zinterrupt="set came=$zyintrsig",came=^ORD')
+    m.start("tstart  set $ztimeout=9999,number=^ORD+1 lock +^PAT set ^ORD=number tcommit  write number")
+    await_waiter(cluster, "^PAT")
+    m.process.send_signal(interrupt)
+    other.run("hang .5 set ^ORD=2 lock")
+    assert m.result() + m.run("write came") == "3" + interrupt.name

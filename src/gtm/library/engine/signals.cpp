@@ -45,6 +45,10 @@ uint32_t stopping_signals() {
   return (1U << SIGTERM) | (1U << SIGQUIT) | (is_fatal ? 1U << SIGINT : 0);
 }
 
+uint32_t mask_of(int signal) {
+  return (1U << signal) | (signal == SIGUSR1 && is_job_interrupt(SIGUSR2) ? 1U << SIGUSR2 : 0);
+}
+
 Instant arrival_of(int signal) {
   const Instant rang = signal == SIGALRM ? date_alarm() : kNever;
   return rang != kNever ? rang : arrivals[signal].load();
@@ -147,11 +151,15 @@ bool are_signals_postponed() { return postponing.load(std::memory_order_relaxed)
 
 int first_postponed_signal() { return std::countr_zero(postponed.load()) % kSignals; }
 
-bool is_postponed(int signal) { return (postponed.load() & (1U << signal)) != 0; }
+bool is_job_interrupt(int signal) {
+  return engine_actions[signal].sa_sigaction == engine_actions[SIGUSR1].sa_sigaction;
+}
+
+bool is_postponed(int signal) { return (postponed.load() & mask_of(signal)) != 0; }
 
 bool has_postponed_other_than(std::initializer_list<int> signals) {
   uint32_t others = postponed.load();
-  for (const int signal : signals) others &= ~(1U << signal);
+  for (const int signal : signals) others &= ~mask_of(signal);
   return others != 0;
 }
 
@@ -161,7 +169,7 @@ bool is_told_to_stop() { return told_to_stop; }
 
 void run_postponed_handlers(int except) {
   const bool before = set_postponing(false);
-  raise_postponed(~stopping_signals() & ~(1U << except));
+  raise_postponed(~stopping_signals() & ~mask_of(except));
   set_postponing(before);
 }
 

@@ -38,6 +38,8 @@ class SignalsPostponed {
 bool postpone_signals(bool on);
 bool are_signals_postponed();
 int first_postponed_signal();  // Or 0.
+// YottaDB can be told to take SIGUSR2 for one too. From here on, SIGUSR1 stands for both.
+bool is_job_interrupt(int signal);
 bool is_postponed(int signal);
 bool has_postponed_other_than(std::initializer_list<int> signals);
 

@@ -36,6 +36,7 @@ decltype(&::clock_gettime) next_read_clock = nullptr;
 // again once the other has gone.
 volatile bool had_interrupt = false;  // As the present handler began.
 volatile bool owes_interrupt = false;
+volatile int interrupt_signal = SIGUSR1;  // Which its handler can ask for.
 
 // Since the engine last looked. See write_bytes.
 volatile bool has_lost_terminal = false;
@@ -59,7 +60,7 @@ void look_at_event() {
   if (event == 0 && !is_in_alarm) held_events.on_no_event();
   if (!owes_interrupt || event != 0) return;
   owes_interrupt = false;
-  (void)std::raise(SIGUSR1);
+  (void)std::raise(interrupt_signal);
 }
 
 // The engine is about to post TERMWRITE, with no signal, and the next write would end the process.
@@ -123,7 +124,9 @@ bool before_handler(int signal, Instant came) {
     if (signal == SIGALRM) is_in_alarm = true;
     return true;
   }
-  if (signal != SIGUSR1 || had_interrupt || interpreter->event() == 0) return true;
+  if (!is_job_interrupt(signal) || had_interrupt) return true;
+  interrupt_signal = signal;
+  if (interpreter->event() == 0) return true;
   owes_interrupt = true;
   return false;
 }
