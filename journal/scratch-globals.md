@@ -154,3 +154,5 @@ Scratch nodes now also fill the feed and the archive, and count towards `TRANS2B
 
 Jobs of 0.8.0 keep writing markers during an upgrade, and killed ones left theirs. `Markers` makes what they stand for an error. It looks in every global, since each site chose its own list, and a saved list was itself a bug.
 That costs one more read below any other number of eight digits among the first three subscripts, except for a set, or a get that finds a value. It spares the process's own `$JOB`, where an old marker has one chance in 90 million.
+
+0.10.0 runs beside no job of 0.8.0, so it looks for no marker, and takes no `%LarchShares`. A marker that a killed job left is an ordinary node, and what it stood for died with that job. The search had caused five bugs of its own.

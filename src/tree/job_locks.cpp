@@ -19,7 +19,7 @@ uint32_t job_named(const Key& lock) {
 }
 
 bool is_job_lock(const Key& name) {
-  // Processes of 0.8.0 also take the second. Never destroyed, since a program may lock as it exits.
+  // Processes of 0.9.0 also take the second. Never destroyed, since a program may lock as it exits.
   static const auto& kRoots =
       *new std::array{Key::of(local_lock_name("%LarchJob")), Key::of(local_lock_name("%LarchShares"))};
   return std::ranges::any_of(kRoots, [&](const Key& root) {

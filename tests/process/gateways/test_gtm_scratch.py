@@ -1,16 +1,12 @@
 """^TMP and its like are ordinary globals, also under a process's own $JOB."""
 
-import asyncio
-import importlib
 import signal
-from pathlib import Path
 from random import Random
 
 import pytest
 
-from cluster import LARCH, wait_for
+from cluster import wait_for
 from gtm_runs import outcomes, with_file, with_runs
-from known_issues import known_issue, promised
 from test_yottadb_errors import needs_yottadb
 
 
@@ -116,14 +112,6 @@ def test_a_kill_finds_the_live_job_among_many_dates_in_few_trips(cluster, make_d
     owner.run('set ^TMP("A",$job,1)=1')
     assert gtm.mumps().run('kill ^TMP("A")') + owner.run("write $data(^TMP)") == "0"
     assert outcomes(gtm)["awaited"] == 0
-
-
-def test_a_key_with_no_room_for_a_marker_can_be_read(either):
-    m = either.mumps()
-    for length in range(988, 996):
-        for job in "$job", "20270108":
-            node = f'^TMP($justify("",{length}),{job},1)'
-            assert m.run(f"set {node}=7") + m.run(f"write {node},$data({node})") == "71"
 
 
 def test_a_root_may_have_the_longest_value(either):
@@ -304,121 +292,7 @@ def test_the_options_of_an_old_login_script_hide_nothing(cluster, make_directory
     assert cluster.client("get", node) == "7"
 
 
-@pytest.fixture
-def marked(cluster, either):
-    """A process that finds what job `j` of 0.8.0 has left, in a global that its site chose."""
-    cluster.client("shell", input='set ^W("A",12345678)="root"\nset ^W("A",12345678,5)="moved"\n'
-                   'set ^W("A",12345678,"%LarchPrivate")="^W(""A"",12345678,1)"\n')
-    m = either.mumps()
-    m.run('set j=12345678,root=$name(^W("A",j))')
-    return m
-
-
-def test_what_an_old_marker_stands_for_is_an_error_until_its_root_is_killed(marked):
-    for line in ["if $get(@root@(1))", "if $data(@root@(2))", 'if $order(@root@(""))', "if $query(@root)",
-                 'if $order(@root@(""),-1)', "if $increment(@root@(1))", "kill @root@(1)", "merge a=@root",
-                 "merge ^A=@root", "merge a=^W", "if @$query(^W(\"A\",j,0))", "tstart () if $get(@root@(1))"]:
-        assert "job 12345678 of Larch 0.8.0" in marked.run(line), line
-        marked.run("trollback:$tlevel")
-    for line in ["set x=$&larch.walk(root,.w)", 'set x=$&larch.merge("^A",root)',
-                 'do &larch.begin(),&larch.has($name(@root@(1)),"nodata") set x=$&larch.commit(.applied)']:
-        assert "ZCSTATUSRET" in marked.run(line), line
-        assert "job 12345678 of Larch 0.8.0" in marked.run("do &larch.error(.text) write text")
-    assert marked.run("kill @root write $data(@root@(1)),$data(^W),$data(^A)") == "000"
-
-
-def test_an_old_marker_hides_no_value_that_is_there(marked):
-    assert marked.run("write @root,@root@(5),$data(@root)") == "rootmoved11"
-    assert marked.run("zkill @root write $query(^W)") == '^W("A",12345678,1)'
-    assert marked.run('kill @root@("%LarchPrivate") write $order(@root@(""))') == "5"
-
-
-def test_a_walk_and_a_group_stop_at_an_old_marker_that_they_meet_late(cluster, marked):
-    assert marked.run('set x=$&larch.walk("^W",.w),x=$&larch.next(w,.node,.value) write value') == "root"
-    assert "ZCSTATUSRET" in marked.run('for  set x=$&larch.next(w,.node,.value) quit:node=""')
-    marked.run('set n=$name(^TMP(j,1)) do &larch.begin(),&larch.has(n,"nodata"),&larch.set(n,0)')
+def test_what_a_killed_job_of_an_old_release_left_is_an_ordinary_node(cluster, either):
     cluster.client("set", '^TMP(12345678,"%LarchPrivate")', "^TMP(12345678,1)")
-    assert marked.run("set x=$&larch.commit(.applied) write applied") == "0"
-
-
-def test_a_query_finds_the_first_node_of_an_old_job_that_is_halting(make_directory):
-    m, old = (make_directory("--no-runs", agent=agent).mumps() for agent in (0, 1))
-    first = old.run('set first=$name(^TMP($job,1)),marker=$name(^TMP($job,"%LarchPrivate")),@first=1 '
-                    "write first")
-    old.start("for  for node=marker,first tstart () kill ^TMP($job) set @node=first tcommit")
-    assert {m.run("write $query(^TMP)") for _ in range(300)} == {first}
-
-
-def test_after_a_job_command_old_jobs_are_told_that_its_nodes_are_in_larch(cluster, either):
-    (either.folder / "idle.m").write_text(" quit\n")
-    job = either.mumps().run("job ^idle write $job")
-    assert f"%LarchShares({job})" in cluster.admin("locks").stdout
-
-
-def test_an_old_marker_that_another_client_has_copied_is_an_error_until_it_is_killed(cluster, marked):
-    cluster.client("merge", '^W("B")', '^W("A")')
-    assert "0.8.0" in marked.run('write $get(^W("B",j,1))')
-    assert "0.8.0" in marked.run('zkill ^W("B",j) write $query(^W("B"))')
-    assert marked.run('kill ^W("B",j) write $data(^W("B"))') == "0"
-
-
-@pytest.mark.parametrize("copy", ["^SAVE(1,2", "^SAVE(20270109", "^TMP($job"])
-def test_a_copy_of_an_old_marker_is_an_error_too(marked, copy):
-    assert "0.8.0" in marked.run(f'set ^W(0)=0 merge {copy})=^W write $data({copy},"A",j,1))')
-
-
-@pytest.mark.parametrize("name", ["TMP", "UTILITY"])
-def test_what_an_old_marker_stands_for_is_an_error_in_other_clients_too(cluster, marked, monkeypatch, name):
-    cluster.client("merge", f"^{name}", "^W")
-    monkeypatch.syspath_prepend(Path(LARCH).parent / "python")
-    package = importlib.import_module("larch")
-    with package.connect(cluster.agents[0].socket) as db:
-        root = db[name, "A", 12345678]
-        reads = [lambda: root[1].value, lambda: root[20270109][1].value, lambda: list(root),
-                 lambda: list(root[1])]
-        for read in reads * 3:  # Some come from the cache.
-            with pytest.raises(package.Error, match="job 12345678 of Larch 0.8.0"):
-                read()
-        assert (root.value, root[5].value) == (b"root", b"moved")
-        marked.run(f"kill ^{name}")
-        assert not any(read() for read in reads)
-
-
-@known_issue("Outside M, only reads of ^TMP and ^UTILITY notice the marker of a job of 0.8.0")
-@pytest.mark.parametrize("call", [lambda db: db["TMP", "A", 12345678, 1].increment(),
-                                  lambda db: db["W", "A", 12345678, 1].value], ids=["update", "other_global"])
-def test_no_call_of_another_client_takes_an_old_jobs_node_for_absent(cluster, marked, monkeypatch, call):
-    cluster.client("merge", "^TMP", "^W")
-    monkeypatch.syspath_prepend(Path(LARCH).parent / "python")
-    package = importlib.import_module("larch")
-    with package.connect(cluster.agents[0].socket) as db:
-        try:
-            answer = call(db)
-        except package.Error as error:
-            assert "0.8.0" in str(error)
-        else:
-            promised(False, answer)
-
-
-def test_the_look_for_a_marker_keeps_pipelined_reads_in_order(cluster, make_directory, monkeypatch):
-    monkeypatch.syspath_prepend(Path(LARCH).parent / "python")
-    aio = importlib.import_module("larch.aio")
-    make_directory("--no-runs", agent=1).mumps().start("for n=1:1 set ^LAST=n,^TMP(20270109,n)=1")
-
-    async def watch():
-        async with await aio.connect(cluster.agents[0].socket) as db:
-            last = 0
-            for _ in range(500):
-                asked = range(last + 1, last + 9)
-                *days, got = await asyncio.gather(*(db.get(("TMP", 20270109, n)) for n in asked),
-                                                  db.get(("LAST",)))
-                last = int(got or 0)
-                assert all(n <= last for n, day in zip(asked, days) if day)
-
-    asyncio.run(watch())
-
-
-def test_no_marker_is_sought_below_the_deepest_subscript(cluster, gtm):
-    node = f"^TMP({'1,' * 30}12345678)"
-    assert gtm.mumps().run(f"set {node}=1,^TMP(2)=2 write $query({node})") == "^TMP(2)"
-    assert cluster.client("query", node) == "^TMP(2)"
+    said = either.mumps().run("write $data(^TMP(12345678,1)),$query(^TMP)")
+    assert said == '0^TMP(12345678,"%LarchPrivate")'

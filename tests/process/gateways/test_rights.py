@@ -190,12 +190,6 @@ def test_scratch_nodes_need_the_right_to_write(cluster, either):
     assert "no right to write ^TMP" in either.mumps().run("set ^TMP($job,1)=1")
 
 
-def test_m_needs_no_right_to_an_old_markers_place(cluster, either):
-    limit(cluster, "--read", "^ORD(20270108,1)", "--write", "^ORD(20270108,1)")
-    assert either.mumps().run("kill ^ORD(20270108,1,2) write $data(^ORD(20270108,1,2))") == "0"
-    assert not any("refused" in what for _, what in record(cluster))
-
-
 def test_a_report_that_may_write_only_scratch_is_seen_by_others(cluster, either):
     limit(cluster, "--read", "all", "--write", "^TMP")
     report = either.mumps()

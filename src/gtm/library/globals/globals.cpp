@@ -9,7 +9,6 @@ namespace {
 constexpr std::string_view kStep{"\x01\0", 2};  // Also an empty subscript.
 
 bool is_order(Access access) { return access == Access::order || access == Access::previous; }
-bool is_query(Access access) { return access == Access::query || access == Access::reverse_query; }
 bool is_reverse(Access access) { return access == Access::previous || access == Access::reverse_query; }
 bool is_update(Access access) {
   return access == Access::set || access == Access::increment || access == Access::kill ||
@@ -49,15 +48,7 @@ Read* with_key(std::array<Read, 4>& reads, std::string_view key) {
   return &read;
 }
 
-Answer answer_of(const Result& result) {
-  return {result.key.bytes, result.value, static_cast<int>(result.number)};
-}
-
 }  // namespace
-
-Globals::Globals(Transactions& transactions)
-    : transactions_(transactions),
-      markers_(transactions.process(), std::bind_front(&Globals::get_unguessed, this)) {}
 
 Answer Globals::serve(const Reference& reference, std::string_view argument) {
   transactions_.follow_engine();
@@ -65,8 +56,9 @@ Answer Globals::serve(const Reference& reference, std::string_view argument) {
   return is_update(reference.access) ? update(reference, argument) : read(reference);
 }
 
-const Read* Globals::read_for(const Reference& reference, std::string_view node) {
+const Read* Globals::read_for(const Reference& reference) {
   const auto [access, position, last_subscript] = reference;
+  const std::string_view node = node_of(reference);
   const std::string_view cut = through_empty_subscript(node);
   if (access == Access::reverse_query) return &(rare_read_ = gnp::reverse_query_at(cut.empty() ? node : cut));
   if (access == Access::query) return with_key<Query>(reads_, cut.empty() ? node : cut);
@@ -81,52 +73,11 @@ const Read* Globals::read_for(const Reference& reference, std::string_view node)
 }
 
 Answer Globals::read(const Reference& reference) {
-  const Access access = reference.access;
-  const std::string_view node = node_of(reference);
-  const Read* const read = read_for(reference, node);
+  const Read* const read = read_for(reference);
   if (read == nullptr) return {};
-  const std::string_view root = markers_.root_of(node);
-  if (!root.empty() && access == Access::get) {
-    // A value that Larch has is good, whatever else is hidden.
-    if (running_merge() == nullptr) {
-      ask(*read);
-      if (last_.value) return answer_of(last_);
-    }
-    markers_.check_above(node);
-  } else if (!root.empty()) {
-    access == Access::data&& running_merge() == nullptr ? markers_.check_above(node) : markers_.check(root);
-  }
-  ask(*read);
-  // It may have come since the look.
-  if (!root.empty() && markers::root_marked_by(last_.key.bytes) == root) throw markers::out_of_reach(root);
-  if (is_query(access)) enter_root(root, is_reverse(access));
-  return answer_of(last_);
-}
-
-void Globals::ask(const Read& read) {
   Merging* const merging = running_merge();
-  last_ = merging != nullptr ? merging->read(read) : transactions_.read(read, /*may_begin_run=*/true);
-}
-
-// $QUERY may have stepped into a root with a marker. That is no error, since most walks of one job's root
-// end in the next job's. If a MERGE's source has it, the next step raises one.
-void Globals::enter_root(std::string_view from, bool is_reverse) {
-  const std::string root(markers_.root_of(last_.key.bytes));
-  if (root.empty() || root == from || root == last_.key.bytes || running_merge() != nullptr) return;
-  // If it found the marker itself, that counts though it may have gone since.
-  const bool is_marker = markers::root_marked_by(last_.key.bytes) == root;
-  const std::optional<std::string> value = is_marker ? last_.value.value_or("") : markers_.read(root);
-  if (!value) return;
-  if (is_reverse) throw markers::out_of_reach(root);
-  Key first = Markers::first_hidden(root, *value);
-  if (is_marker) last_ = transactions_.read(Query{last_.key});
-  if (last_.key.empty() || first < last_.key) last_ = {.value = "", .key = std::move(first)};
-}
-
-Result Globals::get_unguessed(const Get& get) {
-  Result result = transactions_.read(get, /*may_begin_run=*/running_merge() == nullptr);
-  if (result.value) transactions_.runs().cut("error");
-  return result;
+  last_ = merging != nullptr ? merging->read(*read) : transactions_.read(*read, /*may_begin_run=*/true);
+  return {last_.key.bytes, last_.value, static_cast<int>(last_.number)};
 }
 
 Answer Globals::update(const Reference& reference, std::string_view argument) {
@@ -136,7 +87,6 @@ Answer Globals::update(const Reference& reference, std::string_view argument) {
     check_node(reference.position);
   }
   transactions_.check_may_update();
-  if (access != Access::set) markers_.check_above(reference.position);
   Update update = update_of(reference, argument);
   Merging* const merging = access == Access::set ? running_merge() : nullptr;
   last_ = merging != nullptr ? merging->set(std::get<Set>(std::move(update)))

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "gtm/library/engine/reference.h"
-#include "gtm/library/globals/markers.h"
 #include "gtm/library/transactions/transactions.h"
 
 namespace larch::gtm {
@@ -23,21 +22,17 @@ struct Answer {
 // The tree as this process sees it: Larch's nodes, and what its run or transaction has written.
 class Globals {
  public:
-  explicit Globals(Transactions& transactions);
+  explicit Globals(Transactions& transactions) : transactions_(transactions) {}
 
   // `argument` is a set's value, or an increment's amount. Call it with signals postponed. Throws Error.
   Answer serve(const Reference& reference, std::string_view argument);
 
  private:
   Answer read(const Reference& reference);
-  const Read* read_for(const Reference& reference, std::string_view node);  // Null if it can find nothing.
-  void ask(const Read& read);                                               // Into `last_`.
-  void enter_root(std::string_view from, bool is_reverse);
+  const Read* read_for(const Reference& reference);  // Null if it can find nothing.
   Answer update(const Reference& reference, std::string_view argument);
-  Result get_unguessed(const Get& get);
 
   Transactions& transactions_;
-  Markers markers_;
   std::array<Read, 4> reads_{Get{}, Data{}, Order{}, Query{}};  // Kept for their buffers.
   Read rare_read_;
   Result last_;

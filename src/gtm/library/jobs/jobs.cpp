@@ -179,14 +179,6 @@ void intercept_jobs(Process& this_process) {
   next_kill = engine.redirect("kill", send_signal);
   next_execute = engine.redirect(engine.is_yottadb() ? "execvpe" : "execve", run_job);
   process->interpreter().before(Operation::control, name_peer);
-  // Jobs of 0.8.0 change a live job's scratch nodes only once it holds this, as theirs did after a JOB.
-  process->interpreter().before(Operation::job, [](Call&) {
-    static bool is_sharing = false;
-    or_raise([] {
-      const Key name = Key::of(local_lock_name("%LarchShares")).child(process->interpreter().job().string());
-      is_sharing = is_sharing || process->execute(Lock{.names = {name}, .timeout = 1s}).ok();
-    });
-  });
 }
 
 }  // namespace larch::gtm

@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 namespace larch::gtm {
@@ -17,7 +16,6 @@ Error no_group() { return {Status::invalid, "a group starts with begin"}; }
 
 Package::Package(Process& process)
     : process_(process),
-      markers_(process, [&process](const Get& get) { return or_throw(process.read(get)); }),
       dialect_(is_utf8_mode() ? Dialect::utf8_extract : Dialect::extract),
       group_(no_group()) {}
 
@@ -29,18 +27,6 @@ Key Package::parse(std::string_view text, Key (Scanner::*part)()) const {
     throw Error(
         Status::invalid,
         fmt::format("^{} is not in Larch alone: the global directory sends it elsewhere", key.name()));
-  return key;
-}
-
-Key Package::node(std::string_view reference) {
-  Key key = parse(reference, &Scanner::reference);
-  markers_.check_above(key.bytes);
-  return key;
-}
-
-Key Package::subtree(std::string_view reference) {
-  Key key = parse(reference, &Scanner::reference);
-  markers_.check(markers_.root_of(key.bytes));
   return key;
 }
 
@@ -59,35 +45,11 @@ void Package::add_step(const std::function<void(Atomic&)>& add) try {
   group_ = error;
 }
 
-// One may have come since its step was added. A full group goes without.
-void Package::add_tests_for_markers(Atomic& group) {
-  std::set<Key> markers;
-  const auto note = [&](const Key& key) {
-    if (!markers::root_marked_by(key.bytes).empty()) return;
-    for (const std::string_view root : markers::roots_of(key.bytes)) {
-      if (root == key.bytes || process_.is_own_root(root)) continue;
-      Key marker = markers::marker_of(root);
-      if (!process_.foresees_refusal(Read(Get{marker}))) markers.insert(std::move(marker));
-    }
-  };
-  for (const Condition& condition : group.conditions) note(condition.key);
-  for (const Update& update : group.updates) note(key_of(update));
-  if (markers.empty()) return;
-  const size_t own = group.conditions.size();
-  for (const Key& marker : markers) group.conditions.push_back({marker, Test::no_value});
-  try {
-    check(group);
-  } catch (const Error&) {
-    group.conditions.resize(own);
-  }
-}
-
 bool Package::commit() {
   auto group = std::exchange(group_, no_group());
   sums_.clear();
   if (const auto* error = std::get_if<Error>(&group)) throw Error(*error);
   check_outside_transaction();
-  add_tests_for_markers(std::get<Atomic>(group));
   Result result = process_.execute(std::get<Atomic>(std::move(group)));
   if (result.status == Status::condition_failed) return false;
   const Nodes sums = or_throw(std::move(result)).nodes;
@@ -103,7 +65,7 @@ std::string_view Package::sum(long position) const {
 
 void Package::merge(std::string_view destination, std::string_view source) {
   check_outside_transaction();
-  or_throw(process_.execute(Merge{node(destination), subtree(source)}));
+  or_throw(process_.execute(Merge{node(destination), node(source)}));
 }
 
 bool Package::share(std::string_view name, Instant deadline) {
@@ -124,7 +86,7 @@ long Package::open_walk(std::string_view root) {
   if (walks_.size() >= kMaxWalks)
     throw Error(Status::limit, fmt::format("a process may have {} walks open", kMaxWalks));
   OpenWalk& open =
-      walks_.emplace(++last_walk_, OpenWalk{process_.session().walk({.root = subtree(root)})}).first->second;
+      walks_.emplace(++last_walk_, OpenWalk{process_.session().walk({.root = node(root)})}).first->second;
   advance(last_walk_, open);
   return last_walk_;
 }
@@ -155,10 +117,6 @@ const Package::Found& Package::next(long walk) {
   open.has_moved_in_transaction = true;
   found_ = {};
   if (advance(walk, open)) {
-    if (const std::string_view root = markers::root_marked_by((*open.place).key); !root.empty()) {
-      const auto closed = walks_.extract(found);
-      throw markers::out_of_reach(root);
-    }
     append_reference((*open.place).key, found_.reference, dialect_);
     found_.value = (*open.place).value;
     ++open.place;

@@ -3,7 +3,6 @@
 #include <map>
 #include <variant>
 
-#include "gtm/library/globals/markers.h"
 #include "gtm/library/process.h"
 #include "tree/zwr.h"
 
@@ -23,7 +22,7 @@ class Package {
   // The globals of the next call that the program's global directory doesn't send to Larch.
   void set_elsewhere(std::vector<std::string> globals) { elsewhere_ = std::move(globals); }
 
-  Key node(std::string_view reference);
+  Key node(std::string_view reference) const { return parse(reference, &Scanner::reference); }
 
   void begin();
   void add_step(const std::function<void(Atomic&)>& add);  // If that throws, so will the commit.
@@ -50,13 +49,10 @@ class Package {
   };
 
   Key parse(std::string_view text, Key (Scanner::*part)()) const;
-  Key subtree(std::string_view reference);  // Which is to be read.
-  void add_tests_for_markers(Atomic& group);
   void check_outside_transaction() const;
   bool advance(long walk, OpenWalk& open);
 
   Process& process_;
-  Markers markers_;
   const Dialect dialect_;
   std::vector<std::string> elsewhere_;
   std::variant<Error, Atomic> group_;

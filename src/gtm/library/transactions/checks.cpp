@@ -1,26 +1,11 @@
 #include "gtm/library/transactions/checks.h"
 
 #include "client/reads/dated_reads.h"
-#include "tree/move_position.h"
 
 namespace larch::gtm {
 
-void Checks::look_at_peers() {
-  has_old_peer_ = or_throw(process_.read(Claim{.unwritten = {Span::node(kPositionNode)}})).number == 0;
-}
-
-void Checks::before_turn() {
-  if (has_old_peer_ && !aside_) aside_ = process_.another_session();
-}
-
 Result Checks::verdict_on(std::vector<Command> check) {
-  if (check.empty()) return {};
-  if (aside_ && check.size() == 1) {
-    Result verdict = process_.await(aside_->start(check.front()));
-    if (verdict.ok() || verdict.status == Status::conflict) return verdict;
-    aside_.reset();  // Its end is no concern of the program's.
-  }
-  return process_.execute_all(std::move(check));
+  return check.empty() ? Result() : process_.execute_all(std::move(check));
 }
 
 bool Checks::are_plainly_unwritten(const std::vector<Span>& spans, LogPoint since, Term present) {
@@ -33,11 +18,9 @@ Result Checks::test_unwritten(const std::vector<Span>& spans, LogPoint since, Te
 }
 
 std::optional<bool> Checks::ask_leader(const std::vector<Span>& spans, LogPoint since, Term present) {
-  if (has_old_peer_ || !since || since.term != present || spans.empty() || spans.size() > kMaxClaimedSpans)
+  if (!since || since.term != present || spans.empty() || spans.size() > kMaxClaimedSpans)
     return std::nullopt;
-  const Result answer = or_throw(process_.read(Claim{.since = since, .unwritten = spans}));
-  has_old_peer_ = answer.number == 0;
-  return has_old_peer_ ? std::nullopt : std::optional(answer.flag);
+  return or_throw(process_.read(Claim{.since = since, .unwritten = spans})).flag;
 }
 
 // It has no proof, since values can't show when they were written. And a node that it found may be new.

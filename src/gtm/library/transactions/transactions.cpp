@@ -174,8 +174,6 @@ bool Transactions::commit(uintptr_t depth) {
 void Transactions::take_turn() {
   std::optional<Claim> claim = std::exchange(claim_, std::nullopt);
   if (!claim || (claim->reads.empty() && claim->writes.empty())) return;
-  if (lost_.are_several()) checks_.look_at_peers();
-  checks_.before_turn();
   has_turn_ = true;
   const Result turn = or_throw(process_.read(*claim));
   shared_.on_claimed(turn);
@@ -192,7 +190,6 @@ void Transactions::take_turn() {
 // A file's fourth try shuts out every writer. This one shuts out those of each global as it comes to it.
 void Transactions::grow_turn(const Span& next) {
   if (!lost_.is_last_try() || !has_turn_ || BootClock::now() >= began_ + kLongestClaim) return;
-  if (checks_.has_old_peer()) return;  // It would take this for a new claim.
   const Span global = LostTries::global_at(next);
   if (global.empty() || is_within_one(guessed_claim_, global) || std::ranges::count(grown_to_, global) > 0)
     return;
@@ -282,8 +279,6 @@ bool Transactions::renew_reads() {
   Claim claim = reads.next_try(shared_.writes().updates(), kLongestClaim);
   claim.questions.clear();
   claim.locks.clear();
-  checks_.look_at_peers();
-  checks_.before_turn();
   has_turn_ = true;
   reads.on_claimed(or_throw(process_.read(claim)));
   const bool agree = log_->all_agree([&](const Read& read) {
@@ -338,7 +333,6 @@ void Transactions::end() {
   shared_ = {};
   claim_.reset();
   lost_.end_transaction();
-  checks_.end_transaction();
   has_reached_commit_ = false;
   log_.reset();
   end_try();
