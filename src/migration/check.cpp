@@ -23,7 +23,8 @@ constexpr std::array kAdvice = std::to_array<Advice>({
      "This asks about a database file or its locks, and Larch's regions have no file. Use `larch status`, "
      "`larch locks`, `larch extract` or `larch backup`."},
     {"process-id",
-     "$JOB is unique in the cluster, so it is not the id that other programs know the process by."},
+     "$JOB is unique in the cluster, and this program doesn't take it for a process id. Give it "
+     "$&larch.pid(job)."},
     {"empty-subscript", "Larch refuses an empty subscript, as GT.M does by default."},
 });
 static_assert(kAdvice.size() == static_cast<size_t>(Concern::empty_subscript) + 1);
@@ -50,8 +51,7 @@ constexpr std::array kFileKeywords = std::to_array<std::string_view>(
 constexpr std::array kFileRoutines =
     std::to_array<std::string_view>({"%DUMPFHEAD", "%FREECNT", "%GBLDEF", "%PEEKBYNAME", "%YGBLSTAT"});
 constexpr std::array kFileTools = std::to_array<std::string_view>({"MUPIP", "DSE", "LKE"});
-constexpr std::array kProcessTools =
-    std::to_array<std::string_view>({"KILL", "PS", "LSOF", "RENICE", "PROC"});
+constexpr std::array kProcessTools = std::to_array<std::string_view>({"PS", "LSOF", "RENICE"});
 constexpr int kDeepestCodeInStrings = 4;
 
 bool is_special(const Token& token, std::string_view keyword, size_t least) {
@@ -60,7 +60,7 @@ bool is_special(const Token& token, std::string_view keyword, size_t least) {
 
 bool is_lone(const Tokens& tokens, Kind kind) { return tokens.size() == 1 && tokens.front().kind == kind; }
 
-// Which of the programs the text runs, as in "$gtm_dist/mupip stop " or "/proc/". Empty if none.
+// Which of the programs the text runs, as in "$gtm_dist/mupip integ ". Empty if none.
 template <class Programs>
 std::string_view program_named_in(std::string_view text, const Programs& programs) {
   for (const std::string_view program : programs) {
@@ -70,7 +70,7 @@ std::string_view program_named_in(std::string_view text, const Programs& program
       const size_t end = at + name.size();
       const bool starts =
           at == 0 || text[at - 1] == '/' || (at > 1 && text[at - 1] == ' ' && text[at - 2] == '|');
-      if (starts && (end == text.size() ? at > 0 : text[end] == ' ' || text[end] == '/')) return program;
+      if (starts && (end == text.size() ? at > 0 : text[end] == ' ')) return program;
     }
   }
   return {};
@@ -124,9 +124,6 @@ class LineChecker {
       check_device_parameters(argument);
     } else if (abbreviates(word, "VIEW", 1)) {
       check_view_keyword(first, "VIEW");
-    } else if (abbreviates(word, "ZSHOW", 3) && first.kind == Kind::string &&
-               first.text.find_first_of("LlGg") != std::string::npos) {
-      note(first.column, Concern::database_tool, "ZSHOW of locks or statistics");
     }
   }
 
@@ -237,11 +234,9 @@ class LineChecker {
     if (token.text.starts_with("^|\"") || token.text.starts_with("^[\""))
       note(token.column, Concern::other_database, "an extended reference in a string");
     const std::string_view tool = program_named_in(token.text, kFileTools);
-    if (!tool.empty()) note(token.column, Concern::database_tool, tool);
-    const bool signals =
-        !tool.empty() && (token.text.ends_with(" stop ") || token.text.ends_with(" intrpt "));
-    const bool wants_id = signals || !program_named_in(token.text, kProcessTools).empty();
-    if (is_continued && wants_id)
+    const bool signals = token.text.ends_with(" stop ") || token.text.ends_with(" intrpt ");
+    if (!tool.empty() && !signals) note(token.column, Concern::database_tool, tool);
+    if (is_continued && !program_named_in(token.text, kProcessTools).empty())
       note(token.column, Concern::process_id, "a process id for the operating system");
   }
 

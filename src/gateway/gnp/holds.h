@@ -25,6 +25,7 @@ class Holds {
   using Before = std::map<Key, Hold>;
 
   bool empty() const { return held_.empty(); }
+  const std::map<Key, Hold>& all() const { return held_; }
   // Those of the names that the cluster has yet to grant, each once.
   std::vector<Key> lacking(const std::vector<LockName>& names) const;
   Before grant(Claim claim, const std::vector<LockName>& names);

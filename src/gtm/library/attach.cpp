@@ -14,10 +14,13 @@
 #include "gtm/library/guards/blocked_output.h"
 #include "gtm/library/guards/interrupts.h"
 #include "gtm/library/guards/last_thread.h"
+#include "gtm/library/guards/peek.h"
 #include "gtm/library/guards/replaced_directories.h"
 #include "gtm/library/guards/statistics.h"
 #include "gtm/library/guards/views.h"
+#include "gtm/library/guards/zshow.h"
 #include "gtm/library/jobs/jobs.h"
+#include "gtm/library/jobs/listing_commands.h"
 #include "gtm/library/locks/lock_commands.h"
 #include "gtm/library/package/call_outs.h"
 #include "gtm/library/rewind/rewind.h"
@@ -96,6 +99,9 @@ extern "C" void larch_attach(int is_mumps) try {
   intercept_merges(*process, *transactions);
   transactions->intercept_commands();
   intercept_jobs(*process);
+  intercept_listing_commands(*process);
+  guard_zshow(interpreter, transactions->locks().holds, has_host);
+  guard_peek(interpreter);
   enable_call_outs(*process);
   runs.enable([] { return transactions->is_open(); }, [] { return !transactions->locks().holds.empty(); });
   rewind::enclose();

@@ -10,6 +10,7 @@
 #include "gateway/gnp/holds.h"
 #include "gtm/library/engine/routine_name.h"
 #include "gtm/library/engine/signals.h"
+#include "gtm/library/jobs/jobs.h"
 #include "gtm/library/locks/lock_commands.h"
 #include "tree/move_position.h"
 #include "tree/transaction/guesses.h"
@@ -78,7 +79,8 @@ Session& Process::session() {
 }
 
 Session Process::another_session() {
-  if (!client_) client_ = Client({.agents = {settings_.agent}, .cache_bytes = kCacheBytes});
+  if (!client_)
+    client_ = Client({.agents = {settings_.agent}, .cache_bytes = kCacheBytes, .on_signal = take_job_signal});
   return client_->start_session({.shows_warnings = false, .seeks_markers = false});
 }
 

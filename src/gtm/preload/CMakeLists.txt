@@ -1,4 +1,4 @@
-add_library(larch_gtm_preload MODULE preload.c)
+add_library(larch_gtm_preload MODULE preload.c job_ids.c)
 set_target_properties(larch_gtm_preload PROPERTIES
   OUTPUT_NAME larch-preload LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
 target_compile_definitions(larch_gtm_preload PRIVATE _GNU_SOURCE)

@@ -10,6 +10,10 @@
 #include <string.h>
 #include <unistd.h>
 
+#include "job_ids.h"
+
+int is_attached;
+
 struct Search {
   uintptr_t address;
   const char* engine;  // Its path, if that address is in one.
@@ -38,7 +42,6 @@ static int is_beside(const char* program, const char* engine) {
 // before any of its own code runs. To stand in for dlopen instead would change where that looks for files.
 // NOLINTNEXTLINE(bugprone-reserved-identifier,cert-dcl37-c,cert-dcl51-cpp,readability-identifier-naming)
 __attribute__((visibility("default"))) void __gmon_start__(void) {
-  static int is_attached;
   struct Search search = {.address = (uintptr_t)__builtin_return_address(0)};
   if (is_attached || dl_iterate_phdr(look_in, &search) == 0) return;
   const char* path = getenv("larch_gtm_library");

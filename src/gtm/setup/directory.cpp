@@ -10,6 +10,7 @@
 #include "gtm/setup/probe.h"
 #include "gtm/setup/proof.h"
 #include "gtm/setup/shared_folder.h"
+#include "gtm/setup/status_routine.h"
 
 namespace larch::gtm {
 namespace {
@@ -33,14 +34,20 @@ std::string gde_commands(const Settings& settings) {
       settings.database_name());
 }
 
+// It may just have been replaced by the next release's.
+std::string this_program() { return fs::read_symlink("/proc/self/exe").replace_filename("larch"); }
+
 Environment prepare_library(const SharedFolder& shared, const Settings& settings) {
   if (!shared.keep(kJobsFile)) {
     replace_file(shared.workplace() / kJobsFile, "");
     shared.add(kJobsFile);
   }
   shared.put(name_for_this_build(kCallOutFile), kCallOutTable);
+  shared.put(kStatusSource, kStatusRoutine);
+  shared.keep(kStatusObject);
   Environment environment = settings.environment();
   environment.insert({{"larch_gtm_library", keep_library(shared, settings.folder)},
+                      {"larch_gtm_program", this_program()},
                       {"GTMXC_larch", settings.folder / name_for_this_build(kCallOutFile)}});
   return environment;
 }
@@ -104,6 +111,13 @@ std::string shell_commands(const Environment& environment, const fs::path& routi
     commands += fmt::format("export {}={}\n", name, shell_quoted(value));
   commands += fmt::format("[ -n \"${{gtmroutines-}}\" ] || export gtmroutines={}\n",
                           shell_quoted(". " + routines.string()));
+  // By the variable, so that the next `eval` replaces it. YottaDB shows its value in $ZROUTINES, which
+  // programs must be able to set again.
+  if (environment.at("larch_gtm_folder").find_first_of(" \t()*$") == std::string::npos) {
+    commands += R"(case "$gtmroutines" in *'$larch_gtm_folder'*) ;; )"
+                R"(*) export gtmroutines="$gtmroutines \$larch_gtm_folder" ;; esac)"
+                "\n";
+  }
   return commands + fmt::format(
                         "case \":${{LD_PRELOAD-}}:\" in *:{0}:*) ;; "
                         "*) export LD_PRELOAD={0}\"${{LD_PRELOAD:+:$LD_PRELOAD}}\" ;; esac\n",

@@ -27,6 +27,9 @@ next: void larch_probe_next(I:gtm_char_t*)
 restart: void larch_probe_restart()
 codes: gtm_long_t larch_probe_codes()
 api: void larch_probe_api()
+counters: void larch_probe_counters(I:gtm_char_t*)
+show: void larch_probe_show()
+field: void larch_probe_field(I:gtm_long_t,O:gtm_char_t*[64])
 guard: void larch_probe_guard()
 report: void larch_probe_report(I:gtm_char_t*)
 )";
@@ -111,6 +114,10 @@ constexpr std::string_view kProgram = R"M(probe
  do &probe.next("- zwrite_pattern call_out") zwrite ?1"a" do &probe.next("")
  do &probe.next("- !zshow call_out") zshow "v" do &probe.next("")
  do &probe.next("job_exam call_out") set i=$zjobexam("/dev/null") do &probe.next("")
+ do &probe.next("peek call_out") set i=$zpeek("GDRREG:DEFAULT",0,1,"U") do &probe.next("")
+ do &probe.next("directory call_out") set i=$zgbldir do &probe.next("")
+ set i=$view("GVSTAT","DEFAULT") for n=1:1:$length(i,",") set $piece(i,",",n)=$piece($piece(i,",",n),":")_":0"
+ do &probe.counters(i),&probe.show zshow ""
  do &probe.next("get_special call_out") set i=$zlevel do &probe.next("")
  do &probe.next("horolog call_out") set i=$horolog do &probe.next("")
  do &probe.next("max_time call_out") set i=$zmaxtptime do &probe.next("")
@@ -139,9 +146,11 @@ constexpr std::string_view kProgram = R"M(probe
  if n'=9 zhalt 1
  set ^S(1)=$justify("",100000) kill ^S zkill ^S
  if ^S+$get(^S)+$data(^S)+$increment(^S)_$order(^S(1))_$order(^S(1),-1)_$query(^S)'=0 zhalt 1
+ for n=0:1 do &probe.field(n,.i) quit:i=""  do peek
  do &probe.report("layout")
  quit
 trap new $etrap set $etrap="do &probe.trapped(1) zgoto "_($zlevel-1),n=0,n=1/n
+peek new $etrap set $etrap="set $ecode=""""",i=$$^%PEEKBYNAME(i,"DEFAULT") quit
 names(count) do &probe.names(count) quit 1
 deeper() do &probe.next("view call_out") view "NOUNDEF" do &probe.next("") quit 1
 level do &probe.level($tlevel) quit

@@ -36,6 +36,7 @@ auto lists_of(auto& layout) {
 void for_each_number(auto& layout, const auto& visit) {
   std::ranges::for_each(layout.operations, visit);
   std::ranges::for_each(layout.coding, visit);
+  std::ranges::for_each(layout.peeked_ends, visit);
   for (auto* number : {&layout.job_interrupt, &layout.timer_event, &layout.no_timeout}) visit(*number);
   visit(layout.level_special);
   visit(layout.timeout_special);
@@ -43,18 +44,35 @@ void for_each_number(auto& layout, const auto& visit) {
   visit(layout.max_time_special);
   visit(layout.in_interrupt_special);
   visit(layout.ecode_special);
-  for (auto* offset :
-       {&layout.transaction_level, &layout.out_of_time, &layout.event, &layout.job, &layout.lock_timer,
-        &layout.local_names, &layout.local_locks, &layout.serve_event, &layout.frame, &layout.restarts,
-        &layout.tries, &layout.used_files, &layout.key, &layout.found_key, &layout.region,
-        &layout.api_handler, &layout.error_code, &layout.error_frame, &layout.file_changes})
+  visit(layout.directory_special);
+  for (auto* offset : {&layout.transaction_level,
+                       &layout.out_of_time,
+                       &layout.event,
+                       &layout.job,
+                       &layout.lock_timer,
+                       &layout.local_names,
+                       &layout.local_locks,
+                       &layout.serve_event,
+                       &layout.frame,
+                       &layout.restarts,
+                       &layout.tries,
+                       &layout.used_files,
+                       &layout.key,
+                       &layout.found_key,
+                       &layout.region,
+                       &layout.api_handler,
+                       &layout.error_code,
+                       &layout.error_frame,
+                       &layout.file_changes,
+                       &layout.zshow_writer,
+                       &layout.zshow_line_end})
     visit(*offset);
 }
 
 }  // namespace
 
 std::string Layout::text() const {
-  std::string text = build;
+  std::string text = build + " " + zero_counters;
   for (const auto* list : lists_of(*this)) text += fmt::format(" {} {}", list->size(), fmt::join(*list, " "));
   for_each_number(*this, [&](auto number) { text += fmt::format(" {}", number); });
   return text;
@@ -63,7 +81,7 @@ std::string Layout::text() const {
 Layout Layout::parse(const std::string& text) {
   Layout layout;
   std::istringstream words(text);
-  words >> layout.build;
+  words >> layout.build >> layout.zero_counters;
   for (auto* list : lists_of(layout)) {
     size_t count = 0;
     for (words >> count; words && count > 0; --count) words >> list->emplace_back();

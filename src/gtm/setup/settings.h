@@ -9,6 +9,8 @@
 #include <string_view>
 #include <vector>
 
+#include "tree/key.h"
+
 // What `larch gtm-env` tells the library in each M process, through the environment.
 namespace larch::gtm {
 
@@ -54,6 +56,7 @@ enum class Operation : uint8_t {
   zwrite_pattern,
   zshow,
   job_exam,
+  peek,
   set_special,
   zgoto_level,
   zgoto_label,
@@ -67,22 +70,34 @@ enum class Operation : uint8_t {
   indirect,  // An indirect argument, of any command.
 };
 inline constexpr auto kOperationNames = std::to_array<std::string_view>(
-    {"begin_locks",    "name_lock",      "lock",          "add_lock",     "unlock",
-     "unlock_all",     "zallocate",      "zdeallocate",   "hang",         "read",
-     "read_length",    "read_character", "open",          "close",        "job",
-     "control",        "view",           "view_function", "call_out",     "merge",
-     "encode",         "decode",         "data",          "zwrite_local", "zwrite_global",
-     "zwrite_pattern", "zshow",          "job_exam",      "set_special",  "zgoto_level",
-     "zgoto_label",    "restart_point",  "get_special",   "concatenate",  "begin_transaction",
-     "commit",         "roll_back",      "restart",       "indirect"});
+    {"begin_locks",   "name_lock",      "lock",          "add_lock",    "unlock",      "unlock_all",
+     "zallocate",     "zdeallocate",    "hang",          "read",        "read_length", "read_character",
+     "open",          "close",          "job",           "control",     "view",        "view_function",
+     "call_out",      "merge",          "encode",        "decode",      "data",        "zwrite_local",
+     "zwrite_global", "zwrite_pattern", "zshow",         "job_exam",    "peek",        "set_special",
+     "zgoto_level",   "zgoto_label",    "restart_point", "get_special", "concatenate", "begin_transaction",
+     "commit",        "roll_back",      "restart",       "indirect"});
 // Those that may start a timer, and then wait for the world. `control` is WRITE /WAIT and its like.
 inline constexpr std::array kWaits{
     Operation::hang, Operation::read,  Operation::read_length, Operation::read_character,
     Operation::open, Operation::close, Operation::job,         Operation::control};
 
+// What ^%PEEKBYNAME answers for Larch's regions.
+struct PeekedField {
+  std::string_view name;
+  int32_t value;
+};
+inline constexpr auto kPeekedFields =
+    std::to_array<PeekedField>({{"node_local.ref_cnt", 0},  // It is counted.
+                                {"sgmnt_data.max_key_size", kMaxKeyBytes},
+                                {"sgmnt_data.max_rec_size", kMaxValueBytes},
+                                {"sgmnt_data.null_subs", 0},
+                                {"sgmnt_data.std_null_coll", 1}});
+
 // Where one build of GT.M keeps what the library must see, as offsets into its variables.
 struct Layout {
   std::string build;
+  std::string zero_counters;     // A region's statistics before any use, such as SET:0,KIL:0.
   size_t transaction_level = 0;  // The low byte of $TLEVEL.
   size_t out_of_time = 0;        // A byte that is set once the timeout of the present LOCK has passed.
   size_t event = 0;  // A byte that names what is about to interrupt the program, such as Ctrl-C, or is 0.
@@ -104,16 +119,20 @@ struct Layout {
   int max_time_special = 0;        // And $ZMAXTPTIME.
   int in_interrupt_special = 0;    // And $ZININTERRUPT.
   int ecode_special = 0;           // And $ECODE.
-  size_t api_handler = 0;          // The function that catches errors in YottaDB's C API.
-  size_t error_code = 0;           // Of the error that is being raised.
-  size_t error_frame = 0;          // Null unless an $ETRAP is at work, in which the engine refuses a restart.
-  size_t restarts = 0;             // Of the present transaction. $TRESTART shows it, up to 4.
-  size_t tries = 0;                // Its failed tries, up to 3.
-  size_t used_files = 0;           // The list of local files that it has read or changed.
+  int directory_special = 0;       // And $ZGBLDIR.
+  size_t zshow_writer = 0;         // The function that takes each piece of ZSHOW's output.
+  size_t zshow_line_end = 0;  // In that output, the place of a word that is 1 for a piece that ends a line.
+  size_t api_handler = 0;     // The function that catches errors in YottaDB's C API.
+  size_t error_code = 0;      // Of the error that is being raised.
+  size_t error_frame = 0;     // Null unless an $ETRAP is at work, in which the engine refuses a restart.
+  size_t restarts = 0;        // Of the present transaction. $TRESTART shows it, up to 4.
+  size_t tries = 0;           // Its failed tries, up to 3.
+  size_t used_files = 0;      // The list of local files that it has read or changed.
   size_t file_changes = 0;  // In each of those, a word that is 0 until it is changed. Or 0 if none was found.
   size_t key = 0;           // Points to the key of the present reference.
   size_t found_key = 0;     // And to the one that $ORDER or $QUERY has found.
   size_t region = 0;        // And to its region.
+  std::array<size_t, kPeekedFields.size()> peeked_ends{};  // Where each ends in its block, or 0 if unknown.
   std::vector<size_t> reference_calls;  // Of the function that reads or writes a remote region.
   std::vector<size_t> opening_calls;    // And of the one that opens it.
   // Of the functions that end a transaction, which the engine also calls unasked, as at ZGOTO.

@@ -78,7 +78,7 @@ def test_logins_at_once_leave_one_directory_and_nothing_else(folder):
               for _ in range(4)]
     assert [login.wait(60) for login in logins] == [0] * 4
     assert sorted(path.name for path in folder.iterdir()) == [
-        "directory.memo", "jobs", "larch.gld", "larch.xc", "layout.memo", "proof.memo"]
+        "_LarchJobs.m", "directory.memo", "jobs", "larch.gld", "larch.xc", "layout.memo", "proof.memo"]
     with (folder / "larch.gld").open() as in_use:
         larch("gtm-env", *NO_AGENT, folder)
         assert os.path.samestat(os.fstat(in_use.fileno()), (folder / "larch.gld").stat())

@@ -194,7 +194,7 @@ def test_two_machines_with_the_same_process_id_have_different_jobs(make_director
     assert first.run('write ^XUTL("XQ",$job,"DUZ")') == "first"
     job = first.run("write $job")
     assert second.run(ALIVE.format(job)) == "1"
-    assert second.run(f"write $zsigproc({job},0)") == "1"  # EPERM
+    assert second.run(f"write $zsigproc({job},0)") == "0"
     first.halt()
     assert second.run(ALIVE.format(job)) == "0"
 

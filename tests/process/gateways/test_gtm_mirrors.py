@@ -13,6 +13,8 @@ OUTLAST_A_REWIND = {
     "barks_at", "has_news", "retry_in_library",  # The watchdog's.
     "text", "value",  # A LOCK's remaining time, which is written before each use.
     "furthest",  # What rewound tries have spent of $ZMAXTPTIME.
+    "next_writer",  # Set once, with a change to the engine's code, which no rewind undoes.
+    "last_listing",  # By which ZSHOW knows that a rewind has left it the lines of another.
 }
 
 

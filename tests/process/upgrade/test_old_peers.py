@@ -64,3 +64,24 @@ def test_so_does_a_lock_with_a_timeout(mixed, times_out_first):
     environment = {**mixed.environment(), "PYTHONPATH": str(Path(LARCH).parent / "python")}
     program = [sys.executable, "-c", LOCKS_AFTER_A_READ, str(times_out_first)]
     subprocess.run(program, env=environment, check=True, timeout=120)
+
+
+@pytest.mark.next_release
+@pytest.mark.parametrize("old", ["servers", "sender's agent", "job's agent", "job"])
+def test_a_signal_that_could_be_lost_is_refused(make_cluster, folder, capfd, old):
+    def program(part):
+        return OLD if part == old else LARCH
+
+    def start(part, agent):
+        agent.argv[0] = str(program(part + "'s agent"))
+        agent.restart()
+        wait_for(agent.is_listening)
+        directory = Directory(program(part), ["--agent", agent.socket], folder / part)
+        return stack.enter_context(contextlib.closing(directory)).mumps()
+
+    cluster = make_cluster(agents=2, program=program("servers"))
+    with contextlib.ExitStack() as stack:
+        sender, job = map(start, ["sender", "job"], cluster.agents)
+        number = job.run("write $job")
+        assert sender.run(f"write $zsigproc({number},15),$zsigproc({number},0)") == "10"
+        assert ("too old to take" if "job" in old else "too old for this call") in capfd.readouterr().err

@@ -79,15 +79,15 @@ TEST(GtmCheck, EachOtherConcernIsFound) {
       {" s a=1,$zgbldir=g", "other-database: SET $ZGBLDIR"},
       {" w $v(\"freeblocks\",r)", "database-tool: $VIEW FREEBLOCKS"},
       {" view \"JNLWAIT\"", "database-tool: VIEW JNLWAIT"},
-      {" zshow \"L\":x", "database-tool: ZSHOW of locks or statistics"},
       {" w $$^%PEEKBYNAME(x)", "database-tool: %PEEKBYNAME"},
       {" zsystem \"$gtm_dist/lke show\"", "database-tool: LKE"},
-      {" o \"/proc/\"_$j_\"/stat\"", "process-id: a process id for the operating system"},
+      {" zsystem \"ps -p \"_$j", "process-id: a process id for the operating system"},
       {" s ^A(1,\"\")=1", "empty-subscript: ^A"},
       {" w $o(^A(\"\",\"\"))", "empty-subscript: ^A"},
       {" d f($g(^A(\"\")))", "empty-subscript: ^A"},
   };
   for (const auto& [line, expected] : cases) EXPECT_EQ(found(line), expected) << line;
+  EXPECT_EQ(found(" zshow \"LG\" o \"/proc/\"_$j zsy \"kill \"_j,\"$gtm_dist/mupip stop \"_j"), "");
   EXPECT_EQ(found(" w $o(^A(1,\"\"),-1),$na(^A(\"\")) l +^A(\"\"),+(^A(^TMP),B)"), "");
 }
 

@@ -82,8 +82,10 @@ struct Probe {
   std::set<size_t> lock_timer;
   Layout found;  // What needs no narrowing down.
   std::array<void*, 3> transaction_entries{};
+  size_t zshow = 0;
   bool is_watching_table = false;
   std::deque<std::string> next;  // The operations that are about to run.
+  std::optional<size_t> field;   // Of kPeekedFields, the one that is about to be read.
   bool awaits_restart = false;
   std::vector<std::vector<void*>> restarts;  // The stack of each, innermost first.
 };
@@ -112,6 +114,8 @@ Offsets find_table(const Probe& probe) {
 }
 
 void on_operation(Probe& probe, size_t entry, Call& call) {
+  if (probe.field && entry == probe.found.operations[static_cast<size_t>(Operation::peek)])
+    probe.found.peeked_ends.at(*probe.field) = call.argument<unsigned>(1) + call.argument<unsigned>(2);
   if (probe.next.empty()) return;
   std::erase_if(probe.frame, [&](size_t at) { return probe.word_at(at) != call.frame; });
   std::string name = std::move(probe.next.front());
@@ -121,6 +125,7 @@ void on_operation(Probe& probe, size_t entry, Call& call) {
   const std::array kEnds{"!begin_transaction", "!commit", "!roll_back"};
   if (const auto* end = std::ranges::find(kEnds, name); end != kEnds.end())
     probe.transaction_entries.at(end - kEnds.begin()) = call.target;
+  if (name == "!zshow") probe.zshow = probe.engine.function_starting_at(call.target);
   if (name.starts_with('!')) {
     name.erase(0, 1);
     call.skip();
@@ -128,7 +133,8 @@ void on_operation(Probe& probe, size_t entry, Call& call) {
   const std::map<std::string, int Layout::*> specials{{"horolog", &Layout::horolog_special},
                                                       {"max_time", &Layout::max_time_special},
                                                       {"in_interrupt", &Layout::in_interrupt_special},
-                                                      {"ecode", &Layout::ecode_special}};
+                                                      {"ecode", &Layout::ecode_special},
+                                                      {"directory", &Layout::directory_special}};
   if (specials.contains(name)) probe.found.*specials.at(name) = call.argument<int>(0);
   if (name == "-" || specials.contains(name)) return;
   if (name == "add_lock") probe.found.no_timeout = call.argument<Value*>(0)->high_digits();
@@ -202,6 +208,7 @@ Layout layout_of(const Probe& probe) {
   layout.transaction_level = only(probe.level, "$TLEVEL");
   layout.out_of_time = only(probe.timeout, "the end of a timeout");
   layout.event = only(probe.event, "an interrupt");
+  if (layout.zshow_writer == 0) throw std::runtime_error("ZSHOW writes in an unknown way");
   layout.job = only(probe.job, "$JOB");
   if (!probe.engine.is_yottadb())
     layout.lock_timer = only({probe.lock_timer.begin(), probe.lock_timer.end()}, "the name of a timer");
@@ -371,6 +378,38 @@ extern "C" void larch_probe_next(int /*count*/, const char* names) {
       code =
           detour(code, [entry](Call& call) { take([&](Probe& same) { on_operation(same, entry, call); }); });
     }
+  });
+}
+
+extern "C" void larch_probe_counters(int /*count*/, const char* zeros) {
+  take([&](Probe& probe) { probe.found.zero_counters = zeros; });
+}
+
+// ZSHOW ends its last line by giving its writer its output and no text. The output is on the stack, and
+// starts with 1 for a device. With nothing shown, the next word that is 1 is the order to end the line.
+extern "C" void larch_probe_show(int /*count*/) {
+  take([](Probe& probe) {
+    for (const auto& [function, calls] : probe.engine.calls_in(probe.zshow)) {
+      probe.engine.before_calls(calls, [&found = probe.found, function = function](Call& call) {
+        constexpr uintptr_t kLargestFrame = 1 << 20;
+        constexpr size_t kWords = 16;
+        if (call.registers[0] - reinterpret_cast<uintptr_t>(&call) > kLargestFrame || call.registers[1] != 0)
+          return;
+        const int32_t* words = call.argument<int32_t*>(0);
+        const int32_t* order = std::find(words + 1, words + kWords, 1);
+        if (words[0] != 1 || order == words + kWords) return;
+        found.zshow_writer = function;
+        found.zshow_line_end = order - words;
+      });
+    }
+  });
+}
+
+// Gives the name of the nth, or none.
+extern "C" void larch_probe_field(int /*count*/, long index, char* name) {
+  take([&](Probe& probe) {
+    probe.field = index < std::ssize(kPeekedFields) ? std::optional<size_t>(index) : std::nullopt;
+    *std::ranges::copy(probe.field ? kPeekedFields.at(index).name : "", name).out = 0;
   });
 }
 

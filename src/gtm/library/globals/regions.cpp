@@ -63,6 +63,15 @@ std::string answer(Conversation& conversation, std::string_view frame) try {
 
 bool has_opened_region() { return !own_regions.empty(); }
 
+std::vector<std::string_view> names_of_open_regions() {
+  std::vector<std::string_view> names;
+  for (void* region : own_regions) {
+    const std::string_view name = static_cast<gld::Region*>(region)->name.view();
+    if (std::ranges::count(names, name) == 0) names.push_back(name);
+  }
+  return names;
+}
+
 void checkpoint_or_rewind() { runs->at_edge(); }
 
 void prepare_error(const Error& error) {

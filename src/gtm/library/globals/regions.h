@@ -10,6 +10,7 @@ namespace larch::gtm {
 // Sends each read and write of such a region to `serve` instead.
 void intercept_regions(Process& process, Transactions& transactions, void (*serve)(Access, Value*));
 bool has_opened_region();
+std::vector<std::string_view> names_of_open_regions();  // Each once, though several directories have it.
 
 // The parts of or_raise(). The last leaves by a long jump.
 void checkpoint_or_rewind();

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "gtm/library/engine/routine_name.h"
 #include "gtm/library/engine/signals.h"
 #include "tree/zwr.h"
 
@@ -21,11 +22,6 @@ std::string_view view(const Interpreter& interpreter, std::string_view keyword, 
   Value result{};
   interpreter.original<void(int, Value*, ...)>(Operation::view_function)(3, &result, &first, &second);
   return result.string();
-}
-
-// That is known only once the region is open, which this sees to.
-bool is_remote(const Interpreter& interpreter, std::string_view region) {
-  return view(interpreter, "GVACCESS_METHOD", "", region) == "CM";
 }
 
 // The engine takes any start of a keyword that no other has.
@@ -91,7 +87,34 @@ void refuse_remote_tree(const Interpreter& interpreter, Call& call, int place) {
   if (regions.find(',') == std::string_view::npos && is_remote(interpreter, regions)) keyword = &refusal;
 }
 
+// On learning that a region is remote, ^%GBLDEF raises an error in a place where its own trap loops for ever.
+// From here the trap returns its 0.
+void refuse_access_method(const Interpreter& interpreter, Call& call) {
+  static Value refusal = Value::of("GVACCESS_METHOD of a remote region");
+  Value*& keyword = call.argument<Value*>(2);
+  if (call.argument<int>(0) != 3 || keyword->string() != "GVACCESS_METHOD") return;
+  if (const SignalsPostponed postponed;
+      upper_case(routine_named_by(header_of(interpreter.frame()))) != "%GBLDEF")
+    return;
+  if (is_remote(interpreter, call.argument<Value*>(3)->string())) keyword = &refusal;
+}
+
+// The engine has none for a remote region, and programs take each counter for granted.
+void give_zero_counters(const Interpreter& interpreter, Call& call) {
+  if (call.argument<int>(0) != 3 || !is_keyword(call.argument<Value*>(2), "GVSTATS", 4)) return;
+  const std::string_view region = call.argument<Value*>(3)->string();
+  if (region.empty() || region.find_first_of("*,") != std::string_view::npos ||
+      !is_remote(interpreter, region))
+    return;
+  *call.argument<Value*>(1) = Value::of(interpreter.layout().zero_counters);
+  call.skip();
+}
+
 }  // namespace
+
+bool is_remote(const Interpreter& interpreter, std::string_view region) {
+  return view(interpreter, "GVACCESS_METHOD", "", region) == "CM";
+}
 
 void guard_views(const Interpreter& interpreter) {
   interpreter.before(Operation::view, [&interpreter](Call& call) {
@@ -106,8 +129,11 @@ void guard_views(const Interpreter& interpreter) {
       leave_out_remote_regions(interpreter, call);
     refuse_remote_tree(interpreter, call, 1);
   });
-  interpreter.before(Operation::view_function,
-                     [&interpreter](Call& call) { refuse_remote_tree(interpreter, call, 2); });
+  interpreter.before(Operation::view_function, [&interpreter](Call& call) {
+    refuse_remote_tree(interpreter, call, 2);
+    refuse_access_method(interpreter, call);
+    give_zero_counters(interpreter, call);
+  });
 }
 
 void open_only_region(const Interpreter& interpreter) {

@@ -9,6 +9,9 @@ namespace larch::gtm {
 // Mends the keywords of VIEW that lose sets or crash where a region is remote.
 void guard_views(const Interpreter& interpreter);
 
+// That is known only once the region is open, which this sees to. It may raise an error of the engine's.
+bool is_remote(const Interpreter& interpreter, std::string_view region);
+
 // Loads the present $ZGBLDIR, and opens its region if it has only one. It may raise an error of the engine's.
 void open_only_region(const Interpreter& interpreter);
 

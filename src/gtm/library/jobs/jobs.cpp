@@ -60,14 +60,34 @@ void check_cluster() {
   }
 }
 
+// After VIEW "JOBPID":1, JOB has put the process id at the end of their names.
+void rename_output_files(const Birth& birth) {
+  for (const int standard : {STDOUT_FILENO, STDERR_FILENO}) {
+    std::error_code ignored;  // The job can still write to it.
+    const auto file = std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", standard), ignored);
+    if (file.extension() != fmt::format(".{}", birth.process_id)) continue;
+    std::filesystem::rename(file, std::filesystem::path(file).replace_extension(std::to_string(birth.number)),
+                            ignored);
+  }
+}
+
+// Others can find a job by its number before the engine has a handler, and an interrupt must not end it.
+void ignore_early_interrupts() {
+  struct sigaction present {};
+  ::sigaction(SIGUSR1, nullptr, &present);
+  if (present.sa_handler == SIG_DFL) (void)std::signal(SIGUSR1, SIG_IGN);
+}
+
 void take_number() try {
   const SignalsPostponed postponed;
   open_standard_files();
+  ignore_early_interrupts();
   numbers = new JobNumbers(*process);
   const Birth birth{::getpid(), numbers->claim()};
   check_cluster();
   process->interpreter().job().overwrite(std::to_string(birth.number));
   if (to_parent < 0) return;
+  rename_output_files(birth);
   // A parent that has gone must not take this process with it. The engine is about to ignore SIGPIPE anyway.
   (void)std::signal(SIGPIPE, SIG_IGN);
   [[maybe_unused]] const ssize_t written = ::write(to_parent, &birth, sizeof birth);
@@ -76,7 +96,7 @@ void take_number() try {
   give_up("F-SETUP", error.what());
 }
 
-// The engine installs its handlers just after it has set $JOB. Until then, any signal ends a wait here.
+// The engine installs its handlers just after it has set $JOB. Until then, a signal ends a wait here.
 int install_handler(int signal, const struct sigaction* action, struct sigaction* old) {
   if (numbers == nullptr && process->interpreter().job().text != nullptr) take_number();
   return next_sigaction(signal, action, old);
@@ -119,17 +139,38 @@ ssize_t read_bytes(int descriptor, void* buffer, size_t size) {
   return outcome;
 }
 
-// A process on another machine is like one of another user: it exists, but can't be signalled.
+// Returns an errno.
+int signal_far_job(pid_t job, int signal) {
+  if (signal != SIGUSR1 && signal != SIGTERM) return numbers->is_free(job) ? ESRCH : signal == 0 ? 0 : EPERM;
+  const Result result = process->execute(
+      SignalJob{static_cast<uint32_t>(job), signal == SIGTERM ? JobSignal::stop : JobSignal::interrupt});
+  if (result.ok()) return result.flag ? 0 : ESRCH;
+  // Few programs look at what $ZSIGPROC gives.
+  tell_user("W-NOSIGNAL", fmt::format("can't signal job {}: {}", job, result.value.value_or("no answer")));
+  return EPERM;
+}
+
 int send_signal(pid_t target, int signal) {
-  if (!JobNumbers::includes(target) || numbers == nullptr || process->is_forked())
-    return next_kill(target, signal);
+  if (!is_job(target) || numbers == nullptr || process->is_forked()) return next_kill(target, signal);
   if (const std::optional<pid_t> id = numbers->process_id(target)) return next_kill(*id, signal);
-  const bool is_free = [&] {
+  const int error = [&] {
     const SignalsPostponed postponed;
-    return numbers->is_free(target);
+    return signal_far_job(target, signal);
   }();
-  errno = is_free ? ESRCH : EPERM;
-  return -1;
+  errno = error;
+  return error != 0 ? -1 : 0;
+}
+
+// VistA takes a job for dead unless /proc names its program. The preloaded library serves this machine's.
+void name_far_program(Call& call) {
+  constexpr std::string_view kFolder = "/proc/";
+  const std::string_view path = call.argument<const char*>(0);
+  if (!path.starts_with(kFolder) || numbers == nullptr || process->is_forked()) return;
+  pid_t job = 0;
+  const char* rest = std::from_chars(path.begin() + kFolder.size(), path.end(), job).ptr;
+  if (!is_job(job) || std::string_view(rest) != "/comm" || numbers->process_id(job)) return;
+  const SignalsPostponed postponed;
+  if (!numbers->is_free(job)) call.argument<const char*>(0) = "/proc/self/comm";
 }
 
 // The engine keeps a number of eight digits as the first nine digits of a fraction, and an exponent.
@@ -161,10 +202,12 @@ void name_peer(Call& call) {
 }  // namespace
 
 pid_t process_id_of(long job) {
-  return numbers != nullptr && JobNumbers::includes(job)
-             ? numbers->process_id(static_cast<pid_t>(job)).value_or(0)
-             : 0;
+  return numbers != nullptr && is_job(job) ? numbers->process_id(static_cast<pid_t>(job)).value_or(0) : 0;
 }
+
+int count_jobs_here() { return numbers->count_here(); }
+
+void take_job_signal(JobSignal signal) { ::kill(::getpid(), signal == JobSignal::stop ? SIGTERM : SIGUSR1); }
 
 void intercept_jobs(Process& this_process) {
   process = &this_process;
@@ -177,6 +220,7 @@ void intercept_jobs(Process& this_process) {
   next_fork = engine.redirect("fork", fork_process);
   next_read = engine.redirect("read", read_bytes);
   next_kill = engine.redirect("kill", send_signal);
+  engine.before("open64", name_far_program);
   next_execute = engine.redirect(engine.is_yottadb() ? "execvpe" : "execve", run_job);
   process->interpreter().before(Operation::control, name_peer);
 }

@@ -11,5 +11,9 @@ void intercept_jobs(Process& process);
 
 // The true id of the process with that $JOB, or 0 if it isn't on this machine.
 pid_t process_id_of(long job);
+int count_jobs_here();  // Those that share this one's folder.
+
+// For one that another machine has sent. Any thread may call it.
+void take_job_signal(JobSignal signal);
 
 }  // namespace larch::gtm
