@@ -125,8 +125,9 @@ TEST_F(DataFolderTest, RefusesASecondUserAnotherServerAnotherClusterAndAnotherFo
   for (const Identity& other : {Identity{"cluster", ServerId{2}}, Identity{"other", ServerId{1}}}) {
     EXPECT_THAT([&] { open(other); }, ThrowsMessage<std::runtime_error>(HasSubstr("belongs to server 1")));
   }
-  write_sealed(path() / "identity", "format 6\n");
-  EXPECT_THAT([&] { open(); }, ThrowsMessage<std::runtime_error>(HasSubstr("format 6")));
+  const std::string next = "format " + std::to_string(kNewestFormat - 1);  // A folder's number is two behind.
+  write_sealed(path() / "identity", next + "\n");
+  EXPECT_THAT([&] { open(); }, ThrowsMessage<std::runtime_error>(HasSubstr(next)));
   EXPECT_FALSE(fs::exists(path() / "damaged"));
 }
 
