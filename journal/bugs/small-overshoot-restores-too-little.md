@@ -9,3 +9,5 @@
 **Not tried,** for lack of time. A small jump within a term could be matched, as `end_of_correction` does. That leaves the one in an outage.
 
 **Test.** `Moments.KnownIssueNorDoesASmallJumpGoUnnoticed`.
+
+**Closed in 0.10.0,** by [one rule for clocks](../clock-steps.md).

@@ -222,8 +222,10 @@ def test_times_that_all_clocks_skipped_or_repeated_are_refused(scene):
     scene.catch_up()
     scene.check_refused(1, "clocks went back")
     scene.check_refused(2, "clocks went back")
-    scene.check(0)
-    assert "clocks went back" in scene.recover("^W", "--at", scene.moments[0]).stderr
+    # If the jump fell in a change of leader, the log can't show that the clocks were right before it.
+    before = larch("recover", "^W", "--at", scene.moments[0], "--from", scene.backups, check=False)
+    assert "clocks went back" in before.stderr
+    assert before.stdout.splitlines()[2:] == (first_writes(1) if before.returncode == 0 else [])
     assert scene.writes_at("--at-entry", scene.history("^W")[1]["entry"]) == first_writes(2)
 
     scene.bed.admin("backup", scene.backups)

@@ -215,8 +215,8 @@ void LogWriter::note_jumps(const std::vector<DatedEntry>& entries) const {
   Term term = head_.last.term;
   state::WallTime before = head_.time;
   for (const auto& [time, entry] : entries) {
-    if (tells_of_jump(entry) ||
-        (entry.term == term && time - before > kLongSilence && time_counted_in(entry)))
+    const bool leaps = entry.term == term && time - before > Setback::kLeast;
+    if (tells_of_jump(entry) || (leaps && time_counted_in(entry)))
       storage::write_sealed(folder_ / kJumped, codec::encode(entry.index));
     term = entry.term;
     before = time;

@@ -70,7 +70,7 @@ bool has_parted(const storage::Path& folder);
 // long.
 std::optional<state::WallTime> time_counted_in(const consensus::Entry& entry);
 bool tells_of_jump(const consensus::Entry& entry);  // See state::kActOfClockJump.
-// The last entry that does, or that is dated a long silence later than was counted. None if there is none.
+// The last entry that does, or whose date may be a step ahead of what was counted. None if there is none.
 Index last_jump_in(const storage::Path& folder);
 
 // Deletes the files that hold only entries before this one. It may run beside a writer.

@@ -4,7 +4,7 @@
 
 #include "admin/times.h"
 #include "base/log.h"
-#include "replica/log/doubtful_times.h"
+#include "replica/log/clock_steps.h"
 #include "replica/log/log_archive.h"
 #include "server/applier.h"
 
@@ -26,8 +26,8 @@ struct BackupInDoubt : std::runtime_error {
 
 void refuse_if_in_doubt(const storage::Path& folder, state::WallTime time, Index start,
                         const char* advice = kGoByEntries) {
-  if (const std::optional<std::string> objection = DoubtfulTimes(folder).objection_to(time, start))
-    throw std::runtime_error(fmt::format("{}. {}", *objection, advice));
+  if (const std::optional<std::string> doubt = doubt_about(folder, time, start))
+    throw std::runtime_error(fmt::format("{}. {}", *doubt, advice));
 }
 
 // A bad head must not keep anyone from the log before it.
@@ -42,23 +42,12 @@ Point start_of(const LogReader& log, const Backup& backup) {
   return point;
 }
 
-// A silence is an outage, or clocks that jumped ahead. If they later went back, it was most likely the
-// latter.
-void check_silence(state::WallTime before, const DatedEntry& after, const std::vector<Setback>& setbacks) {
-  if (after.time - before <= kLongSilence) return;
-  const std::string silence = fmt::format("nothing is dated between {} and {}", admin::format_time(before),
-                                          admin::format_time(after.time));
-  for (const Setback& setback : setbacks) {
-    if (setback.entry > after.entry.index) {
-      throw std::runtime_error(fmt::format("{}, and {}, so they may have been ahead since entry {}. {}",
-                                           silence, describe(setback), after.entry.index.value,
-                                           kGoByEntries));
-    }
-  }
+void warn_of_silence(state::WallTime before, state::WallTime after) {
+  if (after - before <= kLongSilence) return;
   log::warning(
-      "{}. Unless the cluster was down then, its clocks jumped, and later entries may have been made by that "
-      "time",
-      silence);
+      "nothing is dated between {} and {}. Unless the cluster was down then, its clocks jumped, and later "
+      "entries may have been made by that time",
+      admin::format_time(before), admin::format_time(after));
 }
 
 // Moves on to the last file that surely begins before the moment. It passes no gap.
@@ -231,7 +220,7 @@ std::optional<Point> search_from(const Archive& archive, const Backup& backup, s
   while (const std::optional<DatedEntry> dated = log.next()) {
     if (search.add(*dated)) continue;
     std::optional<Point> point = search.result();
-    if (point) check_silence(*point->time, *dated, point->setbacks);
+    if (point) warn_of_silence(*point->time, dated->time);
     return point;
   }
   if (const std::optional<Point> end = search.result()) fail_at_end(*end);
@@ -282,8 +271,11 @@ consensus::Entry Point::cut(consensus::Entry entry) const {
 
 void warn_of_setbacks(const Point& point) {
   for (const Setback& setback : point.setbacks)
-    log::warning("{}, so the dates on one side of that are wrong. If in doubt, go by entries",
-                 describe(setback));
+    log::warning(
+        "the servers' clocks went back from {} to {} at entry {}, so the dates on one side of that are "
+        "wrong. "
+        "If in doubt, go by entries",
+        admin::format_time(setback.from), admin::format_time(setback.to), setback.entry.value);
 }
 
 Point find_point(const Archive& archive, const std::vector<Backup>& backups, const Moment& moment,
@@ -383,7 +375,7 @@ std::optional<Backup> newest_before(const Archive& archive, const std::vector<Ba
            latest_date(folder, backup.listing.index).value_or(time) < time;
   });
   const bool is_found = newest != backups.rend();
-  refuse_if_in_doubt(folder, time, is_found ? newest->listing.index : Index{}, "Give an earlier time");
+  refuse_if_in_doubt(folder, time, is_found ? newest->listing.index : Index{}, "Leave out --since");
   return is_found ? std::optional(*newest) : std::nullopt;
 }
 

@@ -21,7 +21,8 @@ using testing::ThrowsMessage;
 
 struct History {
   History& timed(uint64_t term, state::WallTime time) {
-    const state::Entry contents{.inputs = {{{}, state::Note{state::Stamp{time}}}}};
+    const state::Entry contents{.elapsed = std::chrono::floor<state::WallTime>(state::kMaxTick),
+                                .inputs = {{{}, state::Note{state::Stamp{time}}}}};
     log.push_back({time, {{log.size() + 1}, {term}, consensus::Payload(codec::encode(contents))}});
     return *this;
   }

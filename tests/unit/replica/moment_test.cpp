@@ -1,11 +1,11 @@
 #include "replica/log/moment.h"
 
+#include <fmt/core.h>
 #include <gmock/gmock.h>
 
 #include "admin/times.h"
 #include "replica/log/log_archive.h"
 #include "server/applier.h"
-#include "support/known_issue.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::replica {
@@ -25,7 +25,11 @@ class Moments : public testing::Test {
     back_up(1);
   }
 
-  void tick(Stamp stamp) { log_.push_back({.inputs = {{{}, state::Note{stamp}}}}); }
+  // As after a stall, so that no silence passes for a step of the clocks.
+  void tick(Stamp stamp) {
+    log_.push_back(
+        {.elapsed = std::chrono::floor<WallTime>(state::kMaxTick), .inputs = {{{}, state::Note{stamp}}}});
+  }
   void write(Stamp stamp) {
     tick(stamp);
     log_.back().inputs.insert(log_.back().inputs.begin(), {state::AttachmentId{1}, kWrite});
@@ -128,189 +132,136 @@ TEST_F(Moments, ABackupThatEndsInDoubtIsNotTakenForAnEarlierOne) {
   expect_refusal(13s, "not known");
 }
 
-TEST_F(Moments, ASilenceIsAnOutageUnlessTheClocksLaterWentBack) {
-  write({100s});
-  write({101s});
-  write({102s});
-  EXPECT_EQ(at(50s).last, Index{1});
-  write({101s});
-  write({103s});
-  expect_refusal(50s, "ahead since entry 2");
-  EXPECT_EQ(at(100500ms).last, Index{2});
-  expect_refusal(101500ms, "went back");
-  EXPECT_EQ(at(102500ms).last, Index{5});
+// Servers that make five entries a second, and whose clocks are right unless they have been stepped.
+class SteppedClocks : public Moments {
+ protected:
+  static constexpr WallTime kTick = 200ms;
+
+  void run(WallTime length) {
+    for (const WallTime end = now + length; now < end;) {
+      now += kTick;
+      write({now + ahead});
+      log_.back().elapsed = kTick;
+      made.push_back(now);
+    }
+  }
+  void stop_for(WallTime length) {
+    change_leader();
+    now += length;
+  }
+  Index last_made_by(WallTime time) const {
+    return {static_cast<uint64_t>(std::ranges::upper_bound(made, time) - made.begin())};
+  }
+  void expect_right(WallTime time) { EXPECT_EQ(at(time).last, last_made_by(time)) << time / 1ms; }
+  void expect_never_wrong() {
+    for (WallTime time = 10500ms; time < now; time += 1s) {
+      try {
+        const Index found = at(time).last;
+        EXPECT_GE(found, last_made_by(time - Setback::kLeast)) << time / 1ms;
+        EXPECT_LE(found, last_made_by(time + Setback::kLeast)) << time / 1ms;
+      } catch (const std::runtime_error& error) {
+        EXPECT_THAT(error.what(), testing::AnyOf(HasSubstr("may be as early as"), HasSubstr("ends before")));
+      }
+    }
+  }
+
+  WallTime now = 10s;
+  WallTime ahead{};
+  std::vector<WallTime> made{now};  // The true time of each entry.
+};
+
+TEST_F(SteppedClocks, OutagesAndStallsAloneLeaveNoDoubt) {
+  run(2s);
+  stop_for(20s);
+  run(2s);
+  now += 5s;
+  run(kTick);
+  log_.back().elapsed = std::chrono::floor<WallTime>(state::kMaxTick);
+  stop_for(1s);
+  run(2s);
+  for (WallTime time = 10500ms; time < now; time += 1s) expect_right(time);
 }
 
-TEST_F(Moments, NoBackupHidesThatATimeCameTwice) {
-  write_from(11s, 20s);
-  write({12s});
+TEST_F(SteppedClocks, ARefusalNamesBothEntries) {
+  run(2s);
+  ahead = 2s;
+  run(8s);
+  ahead = 0s;
+  run(4s);
+  expect_doubt(17s);
+  expect_refusal(17s, fmt::format("as early as entry {}, or as late as entry {}", last_made_by(15s).value,
+                                  last_made_by(17s).value));
+}
+
+class SteppedBy : public SteppedClocks, public testing::WithParamInterface<WallTime> {};
+INSTANTIATE_TEST_SUITE_P(Sizes, SteppedBy, testing::Values(600ms, -600ms, 2s, -2s, 8s, -8s));
+
+TEST_P(SteppedBy, AnErrorAndItsCorrectionLeaveDoubtOnlyAroundThem) {
+  run(12s);
+  ahead = GetParam();
+  run(12s);
+  ahead = 0s;
+  run(12s);
   back_up(log_.size());
-  write_from(13s, 22s);
+  run(2s);
+  expect_never_wrong();
+  expect_right(11s);
+  expect_right(now - 3s);
+  EXPECT_EQ(backup_for_all_since(now - 1s), 2);
+}
+
+TEST_P(SteppedBy, EitherMayComeInSteps) {
+  for (const int times : {0, 1, 2, 3, 2, -1, 0}) {
+    ahead = GetParam() * times;
+    run(12s);
+  }
+  expect_never_wrong();
+  expect_right(11s);
+}
+
+TEST_P(SteppedBy, TheErrorMayComeInAnOutage) {
+  run(2s);
+  stop_for(10s);
+  ahead = GetParam();
+  run(12s);
+  stop_for(10s);
+  run(2s);
+  ahead = 0s;
+  run(12s);
+  expect_never_wrong();
+  expect_right(now - 1s);
+}
+
+TEST_P(SteppedBy, AnOutageMayHideSomeOrAllOfTheCorrection) {
+  run(12s);
+  ahead = GetParam();
+  run(12s);
+  stop_for(4s);
+  ahead = 0s;
+  run(12s);
+  expect_never_wrong();
+}
+
+TEST_F(SteppedClocks, NoBackupHidesThatATimeCameTwice) {
+  run(10s);
+  ahead = -8s;
+  run(1s);
+  back_up(log_.size());
+  run(10s);
   expect_doubt(15s);
-  EXPECT_EQ(at(11s).last, Index{2});
   EXPECT_EQ(at(21s).backup.number, 2);
 }
 
-TEST_F(Moments, ClocksThatWereBehindLeaveDoubtUntilTheyAreCorrected) {
-  write_from(11s, 20s);
-  write_from(12s, 22s);
-  back_up(log_.size());
-  write_from(23s, 25s);
-  write_from(33s, 35s);
-  for (const WallTime time : {15s, 21s, 24s, 30s}) expect_doubt(time);
-  EXPECT_EQ(at(11s).last, Index{2});
-  EXPECT_EQ(at(34s).time, 34s);
-}
-
-TEST_F(Moments, ACorrectionMayComeInSteps) {
-  write_from(11s, 22s);
-  for (const WallTime time : {12s, 13s, 18s, 19s, 24s, 25s}) write({time});
-  expect_doubt(23s);
-  EXPECT_EQ(at(24s).time, 24s);
-}
-
-TEST_F(Moments, ClocksThatWereAheadLeaveDoubtSinceTheyLeapt) {
-  write_from(11s, 12s);
-  write_from(20s, 32s);
-  write_from(24s, 34s);
-  expect_doubt(22s);
-  EXPECT_EQ(at(11s).last, Index{2});
-  EXPECT_EQ(at(33s).time, 33s);
-}
-
-TEST_F(Moments, ClocksThatWereAheadMayBePutRightInSteps) {
-  write_from(11s, 12s);
-  write_from(24s, 50s);
-  for (const WallTime time : {46s, 47s, 43s, 44s}) write({time});
-  write_from(40s, 52s);
-  expect_doubt(30s);
-  EXPECT_EQ(at(11s).last, Index{2});
-  EXPECT_EQ(at(51s).time, 51s);
-}
-
-TEST_F(Moments, ServersThatAreStoppedMayHideMostOfACorrection) {
-  write_from(11s, 12s);
-  write_from(33s, 60s);
-  change_leader();
-  write_from(55s, 62s);
-  expect_doubt(38s);
-  EXPECT_EQ(at(11s).last, Index{2});
-  EXPECT_EQ(at(61s).time, 61s);
-}
-
-TEST_F(Moments, EvenOfAJumpThatCameInAnOutage) {
-  write_from(11s, 12s);
-  change_leader();
-  write_from(33s, 60s);
-  change_leader();
-  write_from(55s, 62s);
-  expect_doubt(38s);
-  EXPECT_EQ(at(11s).last, Index{2});
-}
-
-TEST_F(Moments, ServersThatAreStoppedMayHideAllOfACorrection) {
-  write_from(11s, 12s);
-  write_from(33s, 60s);
-  EXPECT_EQ(at(38s).time, 38s);
-  change_leader();
-  write_from(70s, 72s);
-  expect_doubt(38s);
-  EXPECT_EQ(at(11s).last, Index{2});
-  EXPECT_EQ(at(71s).time, 71s);
-}
-
-TEST_F(Moments, AStallBeforeAFailoverIsNoJumpOfTheClocks) {
-  write_from(11s, 12s);
-  write({33s});
-  log_.back().elapsed = std::chrono::floor<WallTime>(state::kMaxTick);
-  write_from(34s, 60s);
-  change_leader();
-  write_from(70s, 72s);
-  EXPECT_EQ(at(38s).time, 38s);
-}
-
-TEST_F(Moments, ClocksMayHaveGotAheadInSteps) {
-  for (const WallTime time : {11s, 12s, 18s, 19s}) write({time});
-  write_from(25s, 50s);
-  write_from(38s, 52s);
-  expect_doubt(30s);
-  EXPECT_EQ(at(11s).last, Index{2});
-  EXPECT_EQ(at(51s).time, 51s);
-}
-
-TEST_F(Moments, ANewBackupSettlesTheTimesThatFastClocksHadSkipped) {
-  write_from(1h, 1h + 2s);
-  write({13s});
-  back_up(log_.size());
-  write_from(14s, 16s);
-  EXPECT_EQ(at(15s).time, 15s);
-  EXPECT_EQ(backup_for_all_since(15s), 2);
-}
-
-TEST_F(Moments, EvenIfTheDatesWaveredOnTheirWayBack) {
-  write_from(1h, 1h + 2s);
-  write({13s});
-  write({1h + 4s});
-  write({15s});
-  back_up(log_.size());
-  write_from(16s, 18s);
-  EXPECT_EQ(at(17s).time, 17s);
-  expect_doubt(14s);
-}
-
-TEST_F(Moments, ButNotIfTheTimeHasSinceComeTwice) {
-  write_from(1h, 1h + 2s);
-  write_from(13s, 30s);
-  write({22s});
-  back_up(log_.size());
-  write_from(23s, 32s);
-  expect_doubt(26s);
-  EXPECT_EQ(at(31s).time, 31s);
-}
-
-TEST_F(Moments, ACorrectionOfSlowClocksMayOvershoot) {
-  write_from(1s, 3s);
-  write_from(17s, 30s);
-  write_from(25s, 32s);
-  expect_doubt(20s);
-  EXPECT_EQ(at(31s).time, 31s);
-}
-
-TEST_F(Moments, ClocksMayComeUpAheadAfterALongOutage) {
-  write_from(11s, 12s);
-  change_leader();
-  write_from(82s, 100s);
-  write_from(95s, 102s);
-  expect_doubt(88s);
-  EXPECT_EQ(at(11s).last, Index{2});
-  EXPECT_EQ(at(101s).time, 101s);
-}
-
-// The clocks come up 20 s ahead at 14 s, and are put right at 61 s.
-TEST_F(Moments, ALaterOutageDoesNotPassForTheirJump) {
-  write_from(11s, 12s);
-  change_leader();
-  write_from(34s, 50s);
-  change_leader();
-  write_from(75s, 80s);
-  write_from(61s, 82s);
-  expect_doubt(55s);
-  expect_doubt(40s);  // What is dated 50 s was made at 30 s.
-}
-
-// The clocks jump 2 s ahead at 13 s, and are put right at 21 s.
-TEST_F(Moments, KnownIssueNorDoesASmallJumpGoUnnoticed) {
-  write_from(11s, 12s);
-  write_from(15s, 22s);
-  write({20100ms});
-  write_from(21s, 25s);
-  expect_doubt(21s);
-  expect_broken(at(17s).time == 19s);  // What is dated 19 s was made at 17 s. A refusal ends this issue too.
-}
-
-TEST_F(Moments, AnOutageIsNotTakenForTheCorrectionOfASmallSetback) {
-  for (const WallTime time : {11000ms, 10600ms, 12000ms, 13000ms, 60000ms}) write({time});
-  EXPECT_EQ(at(12s).time, 12s);
+TEST_F(SteppedClocks, ANewBackupSettlesTheTimesThatFastClocksHadSkipped) {
+  for (const WallTime error : {0s, 3600s, 0s, 3600s, 0s}) {
+    ahead = error;
+    run(1s);
+  }
+  run(2s);
+  expect_refusal(16s, "went back");
+  back_up(last_made_by(15s).value);
+  expect_right(16s);
+  EXPECT_EQ(backup_for_all_since(16s), 2);
 }
 
 TEST_F(Moments, ABackupWithADoubtfulDateHidesNoEarlierWrite) {
