@@ -9,3 +9,5 @@
 **Not tried,** for lack of time. `restore` could refuse certificates that are older than the backup's last epoch.
 
 **Test.** `Restore.KnownIssueNumbersRiseAfterARestoreWithSpareCertificates`.
+
+**Closed in 0.10.0,** by [one rule for clocks](../clock-steps.md).

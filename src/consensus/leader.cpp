@@ -14,7 +14,6 @@ constexpr Duration kGatheringForReplica = 10ms;
 constexpr Duration kLateCommit = 250ms;
 constexpr Duration kPatienceWithLateCommits = 1s;
 constexpr Duration kBetweenTriesOfTheSilent = 60s;
-constexpr uint32_t kFormatThatDatesRestores = 7;  // See skip_numbers_of_earlier_restores.
 
 }  // namespace
 
@@ -32,7 +31,7 @@ void RaftImpl::become_leader(Candidate winner) {
   track_members(leader);
   repeat_bar_of_addition();
   const std::optional<Membership> forced = winner.admits_anew ? forced_membership() : std::nullopt;
-  append(std::move(recovered), forced ? forced : restored_membership());
+  append(std::move(recovered), forced);
   if (log_.has_recovery_after(commit_) && !planted(Bug::recover_at_once))
     leader.commits_from = winner.leases_ended + recovery_.wait;
   if (!winner.admits_anew) {
@@ -58,19 +57,6 @@ std::optional<Membership> RaftImpl::forced_membership() const {
   next.promotion = promotion();
   begin_epoch(next, is_fenced() ? Epoch::Cause::promotion : Epoch::Cause::forced_election, forced,
               time_of_forced(forced));
-  return next;
-}
-
-// For the first entry after a restore, which went by the date of certificates that another may have used. In
-// format 6, only a new epoch makes every release's numbers leap alike.
-std::optional<Membership> RaftImpl::restored_membership() const {
-  const Epoch last = log_.membership().epochs.current();
-  if (last.number == 0 || last.cause != Epoch::Cause::restore || last.follows != log_.last().index ||
-      log_.membership().format >= kFormatThatDatesRestores ||
-      options_.started.time_since_epoch() <= last.time)
-    return std::nullopt;
-  Membership next = log_.membership();
-  begin_epoch(next, Epoch::Cause::restore, term(), options_.started);
   return next;
 }
 

@@ -35,8 +35,6 @@ struct Options {
   // From the fencing of the old site until a promoted one elects. It outlasts a session's lease, whose locks
   // the standby may not know of, and so every shorter lease too.
   Duration promotion_wait = 11s;
-  // The time of day at this start. It only dates a restored cluster's first entry.
-  std::chrono::sys_seconds started;
 
   // Sizes count each entry's payload and a small fixed overhead.
   size_t append_bytes = size_t{1} << 20;      // In one message or load, unless a single entry is larger.

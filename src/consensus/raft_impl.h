@@ -293,7 +293,6 @@ class RaftImpl {
   void rewind(Progress& progress, const Mismatch& mismatch);
   void lead(Leader& leader);
   std::optional<Membership> forced_membership() const;
-  std::optional<Membership> restored_membership() const;
   void begin_epoch(Membership& next, Epoch::Cause cause, Term term, std::chrono::sys_seconds time) const;
   void advance_commit(Leader& leader);
   void extend_lease(Leader& leader);

@@ -169,8 +169,7 @@ void run_server(const config::Config& config, ServerId id) {
   Options options{.wall_clock = admin::wall_time,
                   .packet_budget = config.packet_budget,
                   .forced_wards_percent = forced_wards_percent()};
-  consensus::Options raft_options{
-      .started = std::chrono::sys_seconds(std::chrono::floor<std::chrono::seconds>(admin::wall_time()))};
+  consensus::Options raft_options;
   // Off, since long transactions would be refused. Only for a short soak, whose caches must be full within
   // seconds, so that a leak stands out. See journal/soak.md.
   if (::secure_getenv("LARCH_SHRUNKEN_LIMITS") != nullptr) {

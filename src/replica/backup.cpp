@@ -18,7 +18,6 @@
 #include "replica/log/replay.h"
 #include "replica/parting.h"
 #include "state/ledger.h"
-#include "state/lost_numbers.h"
 #include "state/restore.h"
 #include "storage/data_folder.h"
 #include "storage/files/as_owner.h"
@@ -350,14 +349,12 @@ KeptRights restore_server(const Archive& archive, const Point& point, const conf
         epochs.begin(consensus::Epoch::Cause::restore, position.index, position.term + 1,
                      founding_time(config));
         position.membership.epochs = std::move(epochs);
-        const Fence fence = state::fence_beyond(founding_time(config));
         // Cluster time is the sum of every entry's microseconds, so two histories differ in it.
         const auto clock = state::Rows(store).only<state::ClusterTime>(state::Table::clock);
-        const std::string origin =
-            fmt::format("{} {} {} {} {} {}", point.backup.cluster, position.index.value,
-                        point.inputs.value_or(0), position.term.value, clock.count(), fence.value);
+        const std::string origin = fmt::format("{} {} {} {} {}", point.backup.cluster, position.index.value,
+                                               point.inputs.value_or(0), position.term.value, clock.count());
         state::begin_anew(store, {position.index, codec::encode(position)},
-                          {.origin = XXH3_64bits(origin.data(), origin.size()), .least_fence = fence});
+                          XXH3_64bits(origin.data(), origin.size()));
         state::Rows(store).for_each<std::string, std::string>(
             state::Table::rights,
             [&](std::string name, std::string text) { kept[std::move(name)] = std::move(text); });

@@ -23,18 +23,28 @@ Fence fence_beyond(std::chrono::sys_seconds time) {
   return {static_cast<uint64_t>(std::max<int64_t>((time - kEpoch).count(), 0)) * kFencesPerSecond};
 }
 
-void skip_lost_numbers(Tables& tables, Fence least) {
+void skip_lost_numbers(Tables& tables, std::chrono::sys_seconds forced_at) {
+  if (tables.ledger.format() >= kFormat8) return tables.sessions.await_date();
+  const Fence least = fence_beyond(forced_at);
   const Fence last = tables.locks->last_fence();
   use_numbers_through(tables, least > last ? least : last + kFencesSkippedWithoutAClock);
 }
 
-void skip_numbers_of_earlier_restores(Tables& tables, const Entry& entry) {
+void date_numbers(Tables& tables, const Entry& entry) {
+  if (!tables.sessions.awaits_date()) return;
+  std::optional<Fence> dated;
   for (const Input& input : entry.inputs) {
-    const auto* stamp = std::get_if<Stamp>(std::get_if<Note>(&input.what));
-    if (stamp == nullptr) continue;
-    const std::chrono::sys_seconds date(std::chrono::floor<std::chrono::seconds>(stamp->time));
-    use_numbers_through(tables, fence_beyond(date));
+    if (const auto* stamp = std::get_if<Stamp>(std::get_if<Note>(&input.what))) {
+      const std::chrono::sys_seconds date(std::chrono::floor<std::chrono::seconds>(stamp->time));
+      dated = std::max(dated.value_or(Fence{}), fence_beyond(date));
+    }
   }
+  if (!dated) return;
+  // A clock is or was wrong. The sum passes what was lost, and a later epoch from this same log passes it.
+  const Fence last = tables.locks->last_fence();
+  const bool is_behind = *dated < last && tables.sessions.has_only_that_date();
+  use_numbers_through(tables,
+                      is_behind ? last + std::max(dated->value, kFencesSkippedWithoutAClock) : *dated);
 }
 
 }  // namespace larch::state

@@ -168,7 +168,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
   if (std::any_of(entry.inputs.begin(), entry.inputs.end(), opens_view)) parts_->write_pending();
 
   tables.sessions.expect(entry);
-  if (tables.sessions.is_just_restored()) skip_numbers_of_earlier_restores(tables, entry);
+  date_numbers(tables, entry);
   if (entry.starts_term && tables.ledger.format() >= kFormatWithHandovers) tables.locks->begin_term();
   executor.begin_entry(entry.elapsed);
   parts_->marks.drop_old(tables.now);
@@ -220,7 +220,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
   // After the inputs, which are acknowledged writes that the keepers had.
   if (entry.forced_at) {
     if (format() >= kFormat7) tables.sessions.note_last_calls(bookmark.index);
-    skip_lost_numbers(tables, fence_beyond(*entry.forced_at));
+    skip_lost_numbers(tables, *entry.forced_at);
     executor.handle(RaiseFormat{kFormat5});  // The forced store may be older, but no older program forced so.
     executor.doom_all();
   }

@@ -1,6 +1,5 @@
 #include "state/restore.h"
 
-#include "state/lost_numbers.h"
 #include "state/tables.h"
 
 namespace larch::state {
@@ -23,7 +22,7 @@ void let_sessions_expire(Store& store, const Bookmark& bookmark) {
 
 }  // namespace
 
-void begin_anew(Store& store, const Bookmark& bookmark, const Beginning& beginning) {
+void begin_anew(Store& store, const Bookmark& bookmark, uint64_t origin) {
   let_sessions_expire(store, bookmark);
   const Rows rows(store);
   Tables tables(store, {}, rows);
@@ -37,9 +36,8 @@ void begin_anew(Store& store, const Bookmark& bookmark, const Beginning& beginni
       tables.ledger.put(Table::rights, name, std::string(kAtMost) + text);
     }
   }
-  skip_lost_numbers(tables, beginning.least_fence);
   tables.sessions.begin_anew();
-  tables.ledger.put(Table::origin, OnlyRow{}, beginning.origin);
+  tables.ledger.put(Table::origin, OnlyRow{}, origin);
   tables.locks->save();
   Changes changes{.bookmark = bookmark};
   tables.ledger.write_into(changes);

@@ -16,7 +16,7 @@ struct Epoch {
   Cause cause = Cause::restore;
   Index follows;  // The last entry that it took over. Another history may go on from there.
   Term term;      // No entry of this epoch has a lower one, and none that it took over has one as high.
-  std::chrono::seconds time{};  // Since 1970. Fences and session ids leap beyond any given out before it.
+  std::chrono::seconds time{};  // Since 1970. Before format 8, fences and session ids went by it.
   Term follows_term;
   Index committed;  // Every history that it left behind has its entries up to here.
   LARCH_OPEN_FIELDS(number, cause, follows, term, time, follows_term, committed)

@@ -94,7 +94,11 @@ Session* SessionTable::find(const wire::Open& open) {
 
 void SessionTable::begin_anew() {
   counters_.expiries = 0;
-  counters_.is_just_restored = ledger_.format() >= kFormat7;
+  await_date();
+}
+
+void SessionTable::await_date() {
+  counters_.awaits_date = counters_.has_only_that_date = true;
   ledger_.put(Table::session_counters, OnlyRow{}, counters_);
 }
 
@@ -123,7 +127,7 @@ std::shared_ptr<const LastCalls> SessionTable::last_calls(Index entry) const {
 
 void SessionTable::use_ids_through(SessionId id) {
   counters_.last_id = std::max(counters_.last_id, id);
-  counters_.is_just_restored = false;
+  counters_.awaits_date = counters_.has_only_that_date = false;
   ledger_.put(Table::session_counters, OnlyRow{}, counters_);
 }
 

@@ -89,7 +89,10 @@ class SessionTable {
 
   // For a new cluster, which has seen no expiry.
   void begin_anew();
-  bool is_just_restored() const { return counters_.is_just_restored; }  // Until the next call of this:
+  // From an epoch's beginning until the next use_ids_through. See lost_numbers.h.
+  void await_date();
+  bool awaits_date() const { return counters_.awaits_date; }
+  bool has_only_that_date() const { return counters_.has_only_that_date; }
   void use_ids_through(SessionId id);
   // At an entry that begins an epoch. Only the latest few are kept.
   void note_last_calls(Index entry);
@@ -128,9 +131,10 @@ class SessionTable {
   struct Counters {
     SessionId last_id;
     uint64_t expiries = 0;
-    bool is_just_restored = false;  // From format 7 on.
+    bool awaits_date = false;
+    bool has_only_that_date = false;  // A restore by 0.9.0 has already leapt to its certificates' date.
     LARCH_FIELDS(last_id, expiries)
-    LARCH_ADDED_FIELDS(is_just_restored)
+    LARCH_ADDED_FIELDS(awaits_date, has_only_that_date)
   };
   using EndedQueue = absl::btree_set<std::pair<ClusterTime, SessionId>>;
 

@@ -102,6 +102,14 @@ void ServerProcess::on_start() {
   if (disk.store_is_lost) timeline().tally("starts with a log and no store");
   if (!raft_->verified() && disk.hard_state.term) timeline().tally("unverified starts");
   server::Options options = setup_.server;
+  // Every time of day is right. A thread runs one world at a time.
+  static thread_local const Timeline* current = nullptr;
+  current = &timeline();
+  options.steady_clock = [] { return Instant(current->now()); };
+  options.wall_clock = [] {
+    return std::chrono::floor<state::WallTime>(
+        (consensus::kForcedTermsBegin + 24h + current->now()).time_since_epoch());
+  };
   options.newest_format = installed_format_;
   core_ = std::make_unique<server::Core>(*raft_, *this, static_cast<server::Host&>(*this), options, resumed);
 }

@@ -29,38 +29,6 @@ TEST(Epochs, AForcedElectionLogsOneHoweverSmallItsTerm) {
   EXPECT_FALSE(epochs.may_have_lost(Term{50}, Term{51}));
 }
 
-// The epochs of three servers that were restored alike, once each has led.
-Epochs epochs_after_restoring(uint32_t format, std::chrono::sys_seconds founded,
-                              std::chrono::sys_seconds started) {
-  Story story(3, {.started = started});
-  SnapshotPosition point{Index{9}, Term{4}, story.raft(1).membership()};
-  point.membership.format = format;
-  point.membership.epochs.begin(Epoch::Cause::restore, point.index, point.term + 1, founded);
-  Story::Folder restored{.position = point};
-  restored.log.write({.hard_state = HardState{.term = point.term}, .restart_after = EntryId{{9}, {4}}});
-  story.in_flight.clear();
-  for (const uint64_t id : {1, 2, 3}) story.reboot(id, restored);
-  for (const uint64_t id : {1, 2, 3}) {
-    EXPECT_TRUE(story.run_until([&] {
-      if (story.leader() != 0) story.raft(story.leader()).transfer_leadership(story.now(), {id});
-      return story.leader() == id && story.write(id, "a" + std::to_string(id));
-    }));
-  }
-  return story.raft(1).membership().epochs;
-}
-
-TEST(Epochs, ARestoreInFormat6BeginsOneMoreAtItsFirstStartIfThatIsLater) {
-  const std::chrono::sys_seconds founded = std::chrono::sys_days(std::chrono::year(2027) / 1 / 1);
-  const Epochs epochs = epochs_after_restoring(6, founded, founded + 1h);
-  ASSERT_EQ(epochs.all.size(), 2);
-  EXPECT_EQ(epochs.current().time, (founded + 1h).time_since_epoch());
-  EXPECT_EQ(epochs.current().follows, Index{9});
-  EXPECT_FALSE(epochs.may_have_lost(Term{4}, Term{50}));
-  // Numbers that can't go by the date would leap far beyond it.
-  EXPECT_EQ(epochs_after_restoring(6, founded, founded).all.size(), 1);
-  EXPECT_EQ(epochs_after_restoring(7, founded, founded + 1h).all.size(), 1);
-}
-
 TEST(Epochs, OnlyTermsFromBeforeTheFirstAreJudgedByTheirSize) {
   Epochs epochs;
   EXPECT_TRUE(epochs.may_have_lost(Term{3}, Term{kForcedLeap}));

@@ -392,7 +392,7 @@ TEST(CommitInParts, APurgePutsOffOnlyTestsThatCrossMuchOfItAndOutlastsARestore) 
   Driver& driver = replica.driver;
   EXPECT_EQ(driver.status(replica.client, Atomic{{{Key::of("A", 7), larch::Test::absent}}}), Status::ok);
   EXPECT_EQ(driver.status(replica.client, Atomic{{{Key::of("A"), larch::Test::absent}}}), Status::retry);
-  begin_anew(driver.memory(), driver.memory().bookmark(), {});
+  begin_anew(driver.memory(), driver.memory().bookmark(), 0);
   driver.restart();
   EXPECT_TRUE(replica.tree().empty());
   driver.finish_merges();

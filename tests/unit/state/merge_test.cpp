@@ -96,7 +96,7 @@ TEST_F(KilledSource, StaysGoneAfterARestore) {
   const Key note = merge.source.child(kNodes - 2);
   driver.call(client, Set{note, "later"});
   MemoryStore store = driver.memory();
-  begin_anew(store, {Index{1000}}, {.origin = 1});
+  begin_anew(store, {Index{1000}}, 1);
   Driver restored(shrunken(), &store);
   for (const bool is_copied : {false, true}) {
     EXPECT_EQ(count_in(restored.machine().read({}, Page{Key::of("FROM")})), 1U);

@@ -2,73 +2,75 @@
 
 #include "driver.h"
 #include "state/lost_numbers.h"
-#include "support/known_issue.h"
 
 namespace larch::state {
 namespace {
 
-SessionId first_id_after_restoring(MemoryStore store, Fence least_fence) {
-  begin_anew(store, {Index{100}}, {.origin = 1, .least_fence = least_fence});
-  return Driver({}, &store).open().id();
+constexpr std::chrono::sys_days kDay = std::chrono::year(2027) / 1 / 1;
+
+struct Numbers {
+  Fence fence;
+  SessionId session;
+  MemoryStore store;
+};
+
+// The first that a cluster gives out, whose first entries have those dates.
+Numbers first_numbers(Driver& driver, std::chrono::sys_seconds date) {
+  driver.apply({});
+  for (const auto each : {date, date + 1h}) driver.apply({{{}, Note{Stamp{each.time_since_epoch()}}}});
+  const SessionId session = driver.open().id();
+  return {driver.outcome().last_fence, session};
 }
 
-TEST(Restore, SessionIdsPassThoseGivenOutSinceThePointAndByEarlierRestores) {
+Numbers after_restoring(MemoryStore store, std::chrono::sys_seconds date) {
+  begin_anew(store, {Index{100}}, 1);
+  Driver driver({}, &store);
+  Numbers numbers = first_numbers(driver, date);
+  numbers.store = store;
+  return numbers;
+}
+
+class Restore : public testing::TestWithParam<uint32_t> {
+ protected:
+  Restore() { driver.apply({{kAttachment, RaiseFormat{GetParam()}}}); }
+
   Driver driver;
-  driver.open();
-  const MemoryStore point = driver.memory();
-  SessionId last;
-  for (int session = 0; session < 100; ++session) last = driver.open().id();
+};
+INSTANTIATE_TEST_SUITE_P(Formats, Restore, testing::Values(kFormat6, kFormat7, kFormat8));
 
-  EXPECT_GT(first_id_after_restoring(point, {}), last);
-  const Fence at_first{uint64_t{1} << 54};
-  const SessionId first = first_id_after_restoring(point, at_first);
-  EXPECT_GT(first, last);
-  EXPECT_GT(first_id_after_restoring(point, at_first + 4 * kFencesSkippedEachTerm), first + 1'000'000);
+TEST_P(Restore, NumbersBeginAtTheFirstDateWhateverTheBackup) {
+  const Numbers first = after_restoring(driver.memory(), kDay);
+  EXPECT_EQ(first.fence, fence_beyond(kDay));
+  const Numbers second = after_restoring(first.store, kDay + 1s);
+  EXPECT_EQ(second.fence, fence_beyond(kDay + 1s));
+  EXPECT_GT(second.session, first.session + 1'000'000);
+  EXPECT_EQ(after_restoring(driver.memory(), kDay + 2s).fence, fence_beyond(kDay + 2s));
 }
 
-TEST(Restore, NumbersLeapOnceToTheFirstDateButNeverFall) {
-  const std::chrono::sys_days day = std::chrono::year(2027) / 1 / 1;
-  const auto last_fence = [&](uint32_t format, Fence least_fence) {
-    Driver old;
-    old.apply({{kAttachment, RaiseFormat{format}}});
-    MemoryStore store = old.memory();
-    begin_anew(store, {Index{100}}, {.origin = 1, .least_fence = least_fence});
-    Driver restored({}, &store);
-    restored.apply({});
-    for (const auto date : {day + 0h, day + 1h}) restored.apply({{{}, Note{Stamp{date.time_since_epoch()}}}});
-    return restored.outcome().last_fence;
-  };
-  EXPECT_EQ(last_fence(kFormat7, fence_beyond(day - 1h)), fence_beyond(day));
-  EXPECT_EQ(last_fence(kFormat7, fence_beyond(day + 1min)), fence_beyond(day + 1min));
-  EXPECT_EQ(last_fence(kFormat6, fence_beyond(day - 1h)), fence_beyond(day - 1h));
+TEST_P(Restore, NumbersThatAreAheadOfTheClockStillRiseWithIt) {
+  const Numbers ahead = after_restoring(driver.memory(), kDay + 24h);
+  const Numbers first = after_restoring(ahead.store, kDay);
+  EXPECT_GT(first.fence, fence_beyond(kDay + 24h * 365));
+  EXPECT_GE(after_restoring(ahead.store, kDay + 1s).fence, first.fence + 4 * kFencesSkippedEachTerm);
 }
 
-TEST(Restore, KnownIssueNumbersRiseAfterARestoreWithSpareCertificates) {
-  const std::chrono::sys_days day = std::chrono::year(2027) / 1 / 1;
-  Driver old;
-  old.apply({{kAttachment, RaiseFormat{kFormat7}}});
-  MemoryStore backup = old.memory();
-  begin_anew(backup, {Index{100}}, {.origin = 1, .least_fence = fence_beyond(day)});
-  const auto last_fence = [&](std::chrono::sys_seconds certified, std::chrono::sys_seconds started) {
-    MemoryStore store = backup;
-    begin_anew(store, {Index{200}}, {.origin = 2, .least_fence = fence_beyond(certified)});
-    Driver restored({}, &store);
-    restored.apply({});
-    restored.apply({{{}, Note{Stamp{started.time_since_epoch()}}}});
-    return restored.outcome().last_fence;
-  };
-  const Fence second = last_fence(day + 2h, day + 2h);
-  EXPECT_GT(second, last_fence(day + 1h, day + 1h));
-  expect_broken(second > last_fence(day - 1h, day + 1h));
+TEST(ForcedEntry, GoesByTheVotersClocksFromFormat8AndBeforeThatByTheOperators) {
+  for (const uint32_t format : {kFormat7, kFormat8}) {
+    Driver driver;
+    driver.apply({{kAttachment, RaiseFormat{format}}});
+    driver.apply_entry({.starts_term = true, .forced_at = kDay + 24h});
+    driver.restart();
+    EXPECT_EQ(first_numbers(driver, kDay).fence, fence_beyond(format == kFormat8 ? kDay : kDay + 24h));
+  }
 }
 
-TEST(Restore, KeepsOnlyLimitsAndWritesThemSoThatTheLastReleaseReadsThem) {
+TEST(RestoredRights, KeepOnlyLimitsAndWriteThemSoThatTheLastReleaseReadsThem) {
   Driver driver;
   for (const auto& [name, text] :
        RightsByName{{"admin-a", "watch"}, {"agent-a", ""}, {"agent-b", "read all"}})
     driver.apply({{{}, Note{SetRights{name, text}}}});
   MemoryStore store = driver.memory();
-  for (int time = 0; time < 2; ++time) begin_anew(store, {Index{100}}, {.origin = 1});
+  for (int time = 0; time < 2; ++time) begin_anew(store, {Index{100}}, 1);
   EXPECT_EQ(*Machine(store).standing()->rights,
             (RightsByName{{"admin-a", "watch"}, {"agent-b", " read all"}}));
 }
