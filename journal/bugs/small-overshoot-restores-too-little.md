@@ -1,6 +1,6 @@
 # A restore to a time lacks writes if the clocks were up to 3 s ahead
 
-**Open.** **Found by** the tester of the fixes to restores.
+**Found by** the tester of the fixes to restores.
 
 **How it showed.** Most clocks jumped 2 s ahead, or came up so after an outage, and were later set back. `--at` a time between gave only a warning, and lacked the last 2 s of acknowledged writes.
 

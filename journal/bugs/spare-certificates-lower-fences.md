@@ -1,6 +1,6 @@
 # Fencing numbers fall at a second restore, if the first used spare certificates
 
-**Open.** **Found by** the tester of the fixes to restores.
+**Found by** the tester of the fixes to restores.
 
 **How it showed.** Certificates were made in advance. Later the cluster was promoted, backed up, and restored with them. A second restore, with fresh certificates and right clocks, gave lower fencing numbers and session ids than the first.
 
