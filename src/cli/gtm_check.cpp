@@ -6,7 +6,11 @@
 
 #include "base/file.h"
 #include "cli/subcommand.h"
+#include "gtm/library/guards/gld_format.h"
+#include "journals/database.h"
+#include "journals/definitions.h"
 #include "migration/check.h"
+#include "tree/zwr.h"
 
 namespace larch::cli {
 namespace {
@@ -14,9 +18,11 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int kHasFindings = 4;
+constexpr uintmax_t kLargestDirectory = 64 << 20;
 
 struct CheckArguments {
   std::vector<fs::path> paths;
+  std::vector<fs::path> databases;
 };
 
 std::set<fs::path> routines_in(const std::vector<fs::path>& paths) {
@@ -49,9 +55,70 @@ std::string source_of(const fs::path& routine) {
   return source;
 }
 
+// Of a global directory, the local ones.
+std::set<std::string> files_of(const fs::path& database) try {
+  if (journals::Database::at(database)) return {database};
+  std::string bytes = fs::file_size(database) <= kLargestDirectory ? read_file(database) : "";
+  const gtm::gld::Directory directory{gtm::gld::body_of(bytes.data(), std::ssize(bytes), 0)};
+  std::set<std::string> files;
+  for (uint32_t index = 0; index < directory.header().region_count; ++index) {
+    const gtm::gld::Region& region = directory.region(directory.offset_of_region(index));
+    if (!region.is_twin() && !gtm::gld::is_remote(directory.file_of(region)))
+      files.insert(directory.file_of(region));
+  }
+  return files;
+} catch (const std::out_of_range&) {
+  throw std::runtime_error(
+      fmt::format("{} is neither a database file nor a global directory", database.string()));
+}
+
+// The engine's own, unless it has yet to be made.
+std::vector<fs::path> present_directory() {
+  for (const char* variable : {"ydb_gbldir", "gtmgbldir"}) {
+    const char* named = std::getenv(variable);  // NOLINT(concurrency-mt-unsafe)
+    if (named == nullptr) continue;
+    const fs::path path = fs::path(named).has_extension() ? named : fs::path(named).replace_extension("gld");
+    return fs::is_regular_file(path) ? std::vector{path} : std::vector<fs::path>();
+  }
+  return {};
+}
+
+using Counts = std::map<migration::Concern, size_t>;
+
+// Returns how many files it read. One that wasn't asked for by name is no reason to fail.
+size_t check_databases(const std::vector<fs::path>& named, Counts& counts) {
+  size_t read = 0;
+  const auto attempt = [&](const auto& step) {
+    try {
+      step();
+    } catch (const std::runtime_error& error) {
+      if (!named.empty()) throw;
+      fmt::print(stderr, "larch: not checked: {}\n", error.what());
+    }
+  };
+  std::set<std::string> files;
+  for (const fs::path& database : named.empty() ? present_directory() : named)
+    attempt([&] { files.merge(files_of(database)); });
+  for (const std::string& file : files) {
+    journals::Definitions found;
+    attempt([&] {
+      found.add_those_of(file);
+      ++read;
+    });
+    const auto tell = [&](migration::Concern concern, const std::string& what) {
+      ++counts[concern];
+      fmt::print("{}: {}: {}\n", file, migration::advice_on(concern).name, format_literal(what));
+    };
+    for (const std::string& name : found.triggers) tell(migration::Concern::trigger, name);
+    for (const std::string& name : found.collated) tell(migration::Concern::collation, '^' + name);
+  }
+  return read;
+}
+
 void check(const CheckArguments& arguments) {
   const std::set<fs::path> routines = routines_in(arguments.paths);
-  std::map<migration::Concern, size_t> counts;
+  Counts counts;
+  const size_t databases = check_databases(arguments.databases, counts);
   size_t affected = 0;
   for (const fs::path& routine : routines) {
     const auto findings = migration::check_routine(source_of(routine));
@@ -70,16 +137,23 @@ void check(const CheckArguments& arguments) {
   fmt::print(
       "{} of {} routines need attention. Code that is built at run time or kept in globals was not seen.\n",
       affected, routines.size());
-  if (affected > 0) throw CLI::RuntimeError(kHasFindings);
+  fmt::print("Read the definitions of {} database files{}.\n", databases,
+             databases == 0 ? ": name the site's with --database" : "");
+  if (!counts.empty()) throw CLI::RuntimeError(kHasFindings);
 }
 
 void add_gtm_check(CLI::App& larch) {
-  CLI::App& command =
-      *larch.add_subcommand("gtm-check", "List what in M routines needs attention before they move to Larch");
+  CLI::App& command = *larch.add_subcommand(
+      "gtm-check", "List what in M routines and their database needs attention before a move");
   const auto arguments = std::make_shared<CheckArguments>();
   command.add_option("ROUTINES", arguments->paths, "Source files, or folders to search for .m files")
       ->required()
       ->check(CLI::ExistingPath.description(""));
+  command
+      .add_option("--database", arguments->databases,
+                  "A global directory or a database file. The default is $gtmgbldir.")
+      ->allow_extra_args(false)
+      ->check(CLI::ExistingFile.description(""));
   command.footer("Exits 0 if it finds nothing, and 4 if it finds anything.");
   command.callback([arguments] { check(*arguments); });
 }

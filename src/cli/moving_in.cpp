@@ -145,6 +145,12 @@ void add_moving_in_subcommands(CLI::App& larch) {
   add_time(*command, "--since", "Any time before the loaded backup or extract began", [arguments](auto time) {
     arguments->follow.since = std::chrono::floor<journals::Time>(time);
   })->required();
+  command
+      ->add_option("--drop-triggers", arguments->follow.dropped_triggers,
+                   "The site's triggers, which the move may leave behind")
+      ->type_name("NAME,...")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   command->add_flag("--to-end", arguments->follow.to_end,
                     "End the move once the site has stopped, and all is applied");
   command->add_flag("--reopen", arguments->follow.reopens,

@@ -39,11 +39,16 @@ void Blocks::require(bool holds) const {
   if (!holds) throw std::runtime_error(path_ + " is damaged, or its blocks are of an unknown form");
 }
 
-std::map<std::string, uint64_t> Blocks::globals() const {
-  std::map<std::string, uint64_t> roots;
-  for (Cursor name(*this, kRootOfNames); name.next();)
-    roots[name.key_.substr(0, name.key_.size() - 1)] = name.pointer_in(name.value_);
-  return roots;
+// After a root may come a tag, whether numbers sort as strings, and the number of a collation.
+std::map<std::string, Blocks::Global> Blocks::globals() const {
+  std::map<std::string, Global> globals;
+  for (Cursor name(*this, kRootOfNames); name.next();) {
+    const size_t tag = pointer_bytes_in(name.path_.back().bytes);
+    const uint32_t collation = name.value_.size() > tag ? number_at<uint16_t>(name.value_, tag + 1)
+                                                        : header_.value().default_collation;
+    globals[name.key_.substr(0, name.key_.size() - 1)] = {name.pointer_in(name.value_), collation != 0};
+  }
+  return globals;
 }
 
 void Blocks::Cursor::enter(uint64_t number) {

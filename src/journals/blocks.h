@@ -15,8 +15,11 @@ class Blocks {
   explicit Blocks(const std::string& path);
 
   const std::string& path() const { return path_; }
-  // The root of each global that the file has ever had, by name.
-  std::map<std::string, uint64_t> globals() const;
+  struct Global {
+    uint64_t root = 0;
+    bool has_own_collation = false;
+  };
+  std::map<std::string, Global> globals() const;  // All that the file has ever had, by name.
 
   // The nodes of one tree, in order.
   class Cursor {

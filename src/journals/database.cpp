@@ -30,7 +30,8 @@ std::optional<Database> Database::at(const std::string& path) {
                   .is_journaled = number_at<uint32_t>(header, 912) == kJournalIsOn,
                   .journal = header.substr(1024, number_at<uint8_t>(header, 916)),
                   .block_bytes = number_at<uint32_t>(header, 12),
-                  .start_of_blocks = (first_sector - 1) * kSectorBytes};
+                  .start_of_blocks = (first_sector - 1) * kSectorBytes,
+                  .default_collation = number_at<uint32_t>(header, 64)};
 }
 
 }  // namespace larch::journals

@@ -19,6 +19,7 @@ struct Database {
   std::string journal;  // Its path at the site.
   uint32_t block_bytes = 0;
   uint64_t start_of_blocks = 0;
+  uint32_t default_collation = 0;
 
   // False too if it was empty then, or if a recovery has gone back to before then.
   bool was_backed_up() const { return backup_number > 1; }

@@ -1,6 +1,6 @@
 #include "journals/follower.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "admin/times.h"
 #include "journals/database.h"
@@ -57,6 +57,40 @@ bool is_encoded_as_ours(std::string_view key) {
 Follower::Follower(Session session, FollowOptions options)
     : session_(std::move(session)), options_(std::move(options)) {
   check_start(options_.journals, position_, options_.trusts_load);
+  check_definitions(/*has_site_stopped=*/false);
+}
+
+void Follower::check_definitions(bool has_site_stopped) const {
+  Definitions found;
+  for (const auto& [database, region] : site_.regions()) {
+    try {
+      found.add_those_of(database);
+    } catch (const std::runtime_error&) {
+      if (has_site_stopped) throw;  // Until then, it may be writing those blocks.
+    }
+  }
+  refuse_to_lose(std::move(found));
+}
+
+void Follower::refuse_to_lose(Definitions found) const {
+  const auto list = [](Names& names, const Names& accepted) {
+    std::erase_if(names, [&](const std::string& name) { return accepted.contains(name); });
+    return format_literal(fmt::format("{}", fmt::join(names, ",")));
+  };
+  const std::string triggers = list(found.triggers, options_.dropped_triggers);
+  const std::string collated = list(found.collated, options_.left_out);
+  if (!found.triggers.empty()) {
+    throw std::runtime_error(
+        "the site has triggers, which never fire on Larch, so whatever they maintain would go stale. Have "
+        "the "
+        "programs make their updates from the switch on, and then add --drop-triggers " +
+        triggers);
+  }
+  if (found.collated.empty()) return;
+  throw std::runtime_error(
+      "some globals have a collation of their own, and Larch has only M's. Keep them in a file, or load them "
+      "after the switch if their order may change. Then add --except " +
+      collated);
 }
 
 Position Follower::first_position() {
@@ -158,6 +192,11 @@ std::optional<std::string> Follower::database_in_use() const {
 
 bool Follower::is_wanted(const Update& update, Time time) const {
   const std::string_view name = key_of(update).name();
+  if (const auto* set = std::get_if<Set>(&update); set != nullptr && name == kGlobalOfTriggers) {
+    Definitions made;
+    made.add_if_trigger(set->key.bytes, set->value);
+    refuse_to_lose(std::move(made));
+  }
   if (name == kGlobalOfTriggers || options_.left_out.contains(name)) return false;
   try {
     check(update);
@@ -241,6 +280,7 @@ void Follower::check_shared_globals() {
 }
 
 void Follower::end_move() {
+  check_definitions(/*has_site_stopped=*/true);
   check_shared_globals();
   if (std::exchange(position_.stage, Stage::ended) == Stage::ended) {
     position_.end = check_unwritten_since(position_.end);

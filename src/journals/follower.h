@@ -3,6 +3,7 @@
 #include <future>
 
 #include "client/feed.h"
+#include "journals/definitions.h"
 #include "journals/position.h"
 #include "journals/shared_globals.h"
 #include "journals/site.h"
@@ -13,6 +14,7 @@ struct FollowOptions {
   std::vector<std::string> journals;  // One for each region.
   Time since{};
   Globals left_out;
+  Names dropped_triggers;
   bool to_end = false;
   bool trusts_load = false;
   bool trusts_shared = false;  // See SharedGlobals.
@@ -47,6 +49,8 @@ class Follower {
   Site::Regions open_regions() const;
   SharedGlobals shared_globals() const;
   void check_shared_globals();
+  void check_definitions(bool has_site_stopped) const;
+  void refuse_to_lose(Definitions found) const;
   std::string check_unwritten_since(const std::string& end) const;
   FeedOptions feed_of_position(std::string after) const;
   void start_storing(std::vector<Update> batch);

@@ -20,8 +20,8 @@ std::string text_of_node(const std::string& key) try {
 SharedGlobals::SharedGlobals(const std::vector<std::string>& databases, const Globals& left_out) {
   if (databases.size() < 2) return;
   for (const std::string& path : databases) {
-    for (const auto& [name, root] : files_.emplace_back(path).globals())
-      trees_[name].push_back({&files_.back(), root});
+    for (const auto& [name, global] : files_.emplace_back(path).globals())
+      trees_[name].push_back({&files_.back(), global.root});
   }
   std::erase_if(trees_, [&](const auto& global) {
     return global.second.size() < 2 || global.first == kGlobalOfTriggers || left_out.contains(global.first);

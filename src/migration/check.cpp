@@ -26,8 +26,10 @@ constexpr std::array kAdvice = std::to_array<Advice>({
      "$JOB is unique in the cluster, and this program doesn't take it for a process id. Give it "
      "$&larch.pid(job)."},
     {"empty-subscript", "Larch refuses an empty subscript, as GT.M does by default."},
+    {"collation",
+     "Larch has only M's own collation, so $ORDER would change. Keep such a global in a local file."},
 });
-static_assert(kAdvice.size() == static_cast<size_t>(Concern::empty_subscript) + 1);
+static_assert(kAdvice.size() == static_cast<size_t>(Concern::collation) + 1);
 
 struct Keyword {
   std::string_view name;

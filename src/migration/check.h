@@ -13,6 +13,7 @@ enum class Concern : uint8_t {
   database_tool,
   process_id,
   empty_subscript,
+  collation,
 };
 
 struct Advice {

@@ -188,7 +188,7 @@ def test_triggers_spanning_globals_and_a_huge_transaction_arrive(cluster, site):
     site.run("kill ^SPAN for n=5:5:25 set ^SPAN(n)=-n")
     site.run('set ^A=$justify("",1048576) kill ^A("")')
     site.run('tstart () xecute "for n=1:1:270000 set ^HUGE(n#1000)=n" tcommit')
-    assert "every journal has ended" in follow(cluster, site).stdout
+    assert "every journal has ended" in follow(cluster, site, "--drop-triggers", "A#1").stdout
     assert cluster.client("get", "^FAR(1)") == "6"
     assert cluster.client("compare", site.extract("all.zwr")) == "the same: 1008 nodes in 4 globals"
 
@@ -397,11 +397,75 @@ def test_so_does_a_kill_that_reaches_its_journal_after_those_sets_were_followed(
     check_moves_in_whole(cluster, site)
 
 
-def test_a_kill_in_a_global_of_another_collation_is_not_dropped(cluster, site):
-    site.run('if $$set^%GBLDEF("^A",1,0) set ^A(1)=1,^A(2)=2')
+def test_a_global_of_another_collation_must_be_left_out(cluster, site):
+    site.run('if $$set^%GBLDEF("^A",1,0) set ^A(1)=1,^A(2)=2,^B=1')
     load_a_backup(cluster, site)
+    assert 'add --except "A"' in follow(cluster, site).stderr
     site.run("kill ^A(1)")
-    assert 'global "A"' in follow(cluster, site).stderr
+    assert follow(cluster, site, "--except", "A").returncode == 0
+
+
+def test_a_kill_in_a_global_of_another_collation_is_not_dropped(cluster, site, start_following):
+    follower = start_following()
+    await_progress(cluster, follower)
+    site.run('if $$set^%GBLDEF("^A",1,0) set ^A(1)=1,^A(2)=2 kill ^A(1)')
+    assert follower.wait(60) == 1 and 'global "A"' in follower.stdout.read()
+
+
+def change_triggers(site, *lines):
+    (site.folder / "triggers").write_text("\n".join(lines) + "\n")
+    site.tool("mupip", "trigger", "-noprompt", "-triggerfile=triggers")
+
+
+INDEX = '-commands=set -xecute="set ^INDEX($ztvalue)=1"'
+
+
+def test_a_move_does_not_begin_until_every_trigger_is_named(cluster, site):
+    change_triggers(site, f"+^A(:) {INDEX}", f"+^FAR(:) -name=ByName {INDEX}", f"+^GONE -name=Gone {INDEX}")
+    change_triggers(site, "-Gone")
+    site.run('set ^A(1)="Ada"')
+    load_a_backup(cluster, site)
+    checked = larch("gtm-check", "mover.m", env=site.environment, cwd=site.folder, check=False)
+    assert checked.returncode == 4
+    assert checked.stdout.startswith('far.dat: trigger: "ByName"\nnear.dat: trigger: "A#1"\n')
+    assert '--drop-triggers "A#1,ByName"' in follow(cluster, site).stderr
+    assert '--drop-triggers "ByName"' in follow(cluster, site, "--drop-triggers", "A#1").stderr
+    assert cluster.client("data", "^%larchFollow") == "0"
+    assert follow(cluster, site, "--drop-triggers", "A#1,ByName").returncode == 0
+
+
+def test_a_trigger_that_is_made_during_the_move_stops_it(cluster, site, start_following):
+    follower = start_following()
+    await_progress(cluster, follower)
+    change_triggers(site, f"+^A(:) {INDEX}")
+    assert follower.wait(60) == 1 and '--drop-triggers "A#1"' in follower.stdout.read()
+
+
+def test_a_collation_that_is_set_during_the_move_keeps_it_from_ending(cluster, site, start_following):
+    m = site.mumps()
+    m.run("set ^B=1")
+    follower = start_following("--to-end")
+    wait_for(lambda: cluster.client("data", "^B") == "1")
+    m.run('if $$set^%GBLDEF("^A",1,0) set ^A("x")=1')
+    m.halt()
+    assert follower.wait(60) == 1 and '--except "A"' in follower.stdout.read()
+
+
+def test_the_check_reads_the_databases_that_it_is_given(site):
+    site.run('if $$set^%GBLDEF("^FAR",1,0) set ^FAR(1)=1')
+    (site.folder / "plain.m").write_text(" quit\n")
+
+    def check(*options):
+        return larch("gtm-check", "plain.m", *options, env={}, cwd=site.folder, check=False)
+
+    assert check().returncode == check("--database", "near.dat").returncode == 0
+    assert "name the site's with --database" in check().stdout
+    for database in "site.gld", "far.dat":
+        done = check("--database", database)
+        assert done.returncode == 4 and done.stdout.startswith('far.dat: collation: "^FAR"\n')
+    assert "neither a database file" in check("--database", "plain.m").stderr
+    (site.folder / "far.dat").unlink()
+    assert check("--database", "site.gld").returncode == 1
 
 
 def test_no_follower_undoes_a_write_made_after_the_end(cluster, site, start_following):

@@ -2,9 +2,13 @@
 
 #include <sys/types.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
+#include <cstdlib>
 #include <span>
+#include <stdexcept>
+#include <string>
 #include <string_view>
 
 // The parts of a .gld file, as far as they are needed. Its offsets count from the end of its label and size.
@@ -58,5 +62,36 @@ inline std::span<char> body_of(void* buffer, ssize_t count, off_t offset) {
   if (!std::string_view(bytes.data(), bytes.size()).starts_with(kLabel)) return {};
   return bytes.subspan(kOrigin);
 }
+
+// Of such a body. Its calls throw std::out_of_range.
+struct Directory {
+  template <class T>
+  std::span<T> at(uint64_t offset, size_t count = 1) const {
+    if (offset % alignof(T) != 0 || offset > bytes.size() || count > (bytes.size() - offset) / sizeof(T))
+      throw std::out_of_range("beyond the directory");
+    return {reinterpret_cast<T*>(bytes.data() + offset), count};
+  }
+  const Header& header() const { return at<Header>(0).front(); }
+  const Region& region(uint64_t offset) const { return at<Region>(offset).front(); }
+  uint64_t offset_of_region(uint32_t index) const {
+    return header().regions +
+           index * ((header().segments - header().regions) / std::max(header().region_count, 1U));
+  }
+
+  // It may begin with a variable.
+  std::string file_of(const Region& region) const {
+    std::string file(at<Segment>(region.segment).front().file.view());
+    if (file.starts_with('$')) {
+      const std::string variable = file.substr(1, file.find_first_of("/:.") - 1);
+      const char* value = std::getenv(variable.c_str());  // NOLINT(concurrency-mt-unsafe)
+      if (value != nullptr) file.replace(0, 1 + variable.size(), value);
+    }
+    return file;
+  }
+
+  std::span<char> bytes;
+};
+
+inline bool is_remote(std::string_view file) { return file.find(':') < file.find('/'); }  // As NODE:PATH.
 
 }  // namespace larch::gtm::gld
