@@ -14,4 +14,4 @@
 
 **Weighed.** Letting the line out first would make `TRESTNOT` ordinary for every program that prints.
 
-**Left.** Whatever kills both loses the line: the end of their container, or of memory. So does a kill when no process can be made.
+**Left.** Whatever kills both loses the line: the end of their container, or of memory. So does a kill when no process can be made. Linux ends all that share the memory of a process that it kills for want of memory. A courier with its own would cost each such commit a fork, and was not tried.
