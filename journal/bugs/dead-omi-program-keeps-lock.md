@@ -13,3 +13,5 @@
 **Cost.** A child that takes over its dead parent's connection and client id must make a request within 8 s.
 
 **Left.** It doesn't cover one that has changed its user, has its own process ids, or read every reply late. A program that names no process keeps its locks while anybody has the socket. Its reader may rightly be gone, as when a shell script reads with `dd`.
+
+**Since 0.10.0** the agent watches no process, and [a session lasts as long as its connection](../omi-connections.md).

@@ -17,3 +17,5 @@
 **Cost.** Each look holds up the port: for a pass over the user's processes, and up to 50 ms each for the reader and for neighbours to come to rest. Looks get 2% of its time, in bursts of up to a second.
 
 **Left.** A neighbour that ran at every look still ties, as do programs for which there was no time. Then [the count of open files](sleepers-stop-ends-omi-lease.md) decides, or else the locks last only while requests come. The agent would see the same if the two changed roles, so no rule is right for both, and a lost lock is reported where a stuck one is not. `Suspects.AnIdleProgramThatNamesNoProcessIsToldFromANeighbourThatAlwaysRan` is the expected failure.
+
+**Since 0.10.0** the agent watches no process, and [a session lasts as long as its connection](../omi-connections.md).

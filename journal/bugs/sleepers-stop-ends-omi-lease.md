@@ -13,3 +13,5 @@
 **Cost.** Three more system calls for each process in each scan.
 
 **Left.** That tie can go wrongly, for a program that names no process and was passed its socket, or closed another file as it connected. It then keeps its locks while stopped, if a running neighbour opened a file in that second and was at work at its last request.
+
+**Since 0.10.0** the agent watches no process, and [a session lasts as long as its connection](../omi-connections.md).

@@ -15,3 +15,5 @@ That one now demands that the nameless frozen program loses its lock. Its namele
 **Cost.** An agent with an OMI port scans `/proc` every second, also with no connection. Each request of a program that holds locks costs a read of `/proc/loadavg`. A running program that names no process loses its locks if it stays silent for 10 s after such a twin is stopped.
 
 **Left.** Processes that share one connection share one lease, so one's requests keep a stopped other's locks.
+
+**Since 0.10.0** the agent watches no process, and [a session lasts as long as its connection](../omi-connections.md).

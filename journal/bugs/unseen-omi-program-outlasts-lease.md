@@ -9,3 +9,5 @@
 **Fix.** None: it is open. Only the cluster can expire a session.
 
 **Tests.** `test_a_program_out_of_sight_loses_its_locks_after_one_lease_of_silence` is an expected failure.
+
+**Since 0.10.0** the agent watches no process, and [a session lasts as long as its connection](../omi-connections.md).

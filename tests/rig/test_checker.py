@@ -87,8 +87,8 @@ def taker(time, name="/1/2", outcome="ok 2", mode="exclusive"):
     return Client().call(time, time + 0.1, f"lock {mode} {name} 0", outcome)
 
 
-def expiring_after(pause):
-    client = Client().beats(0, 1).event(1, "live").beats(1 + pause, 20)
+def expiring_after(pause, protocol=None):
+    client = (gateway(protocol) if protocol else Client()).beats(0, 1).event(1, "live").beats(1 + pause, 20)
     return client.event(1.5 + pause, "expired")
 
 
@@ -160,8 +160,9 @@ UNKNOWN_KILL = ("kill /2", "outcome_unknown")
 UNKNOWN_UNLOCK = ("unlock exclusive /1", "outcome_unknown")
 
 
-def waking_after(pause):
-    client = Client().call(0, 0.1, "get /1").beats(0, 1).beats(1 + pause, 20)
+def waking_after(pause, protocol=None):
+    client = gateway(protocol) if protocol else Client()
+    client.call(0, 0.1, "get /1").beats(0, 1).beats(1 + pause, 20)
     return [client.call(19, 19.1, "get /1"), Client().writes(0, 20)]
 
 
@@ -237,6 +238,10 @@ PAIRS = {
                                dropped("2 4 socket cut_agent")),
     "dropped in spite of the library": ("gateways-only-delay", dropped("2 4 socket crash_agent"),
                                         dropped("2 4 socket crash_agent", "gtm")),
+    "renewed while frozen, with no port": ("frozen-sessions-expire", waking_after(15, "omi"),
+                                           waking_after(15, "gtm")),
+    "expired with its connection open": ("no-live-session-expires", [setter(), expiring_after(15, "gtm")],
+                                         [setter(), expiring_after(15, "omi")]),
     "renewed while frozen": ("frozen-sessions-expire", waking_after(9), waking_after(15)),
     "shared with exclusive": ("locks-never-overlap", [holder_until_5("shared"), taker(3, mode="shared")],
                               [holder_until_5("shared"), taker(3)]),

@@ -24,12 +24,10 @@ class Peer {
   virtual bool closing() const = 0;
   // There is one timer, so this replaces any task that has not run yet.
   virtual void after(Duration delay, std::function<void()> task) = 0;
-  // Once. The session is renewed while the program runs.
+  // Once. The session is renewed while the connection is open.
   virtual std::unique_ptr<AsyncSession> open_session(std::string program) = 0;
   // Whether that environment is a name of the tree. Were every name one, two databases would merge.
   virtual bool serves_database(std::string_view /*name*/) const { return false; }
-  // Each lock says which client it is for.
-  virtual void note_client(std::string_view /*id*/) {}
   // Before an update, which must be refused if this returns false. The session must have opened.
   virtual bool note_writer() { return true; }
   // Whether an update whose connection has gone may yet apply there. This program may be its sender.
@@ -43,13 +41,8 @@ class Translator {
  public:
   virtual ~Translator() = default;
   virtual void on_bytes(std::string_view bytes) = 0;
-  // Ends its session now, as the end of its lease would. It must hold locks, and await no reply.
-  virtual void expire() = 0;
   // True while a part of a request has arrived and the rest is awaited.
   virtual bool mid_request() const = 0;
-  // True while the program awaits a reply.
-  virtual bool answering() const = 0;
-  virtual bool holds_locks() const = 0;
   // True for good once the program has sent a request before the reply to its last.
   virtual bool pipelines() const = 0;
   virtual const std::optional<Span>& updating() const = 0;  // What its unanswered update may change.

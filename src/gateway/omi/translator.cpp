@@ -21,24 +21,11 @@ class Server final : public Translator {
 
   void on_bytes(std::string_view bytes) override {
     if (input_.size() + bytes.size() > kMaxBufferedBytes) return peer_.close();
-    pipelines_ |= answering();
-    has_given_up_ = false;
+    pipelines_ |= busy_;
     input_.tail().append(bytes);
     serve();
   }
-  void expire() override {
-    if (std::exchange(has_given_up_, true)) return;
-    busy_ = true;
-    // Before format 7 this fails, and the lease has to run out.
-    session_->execute(GiveUpLease{}, [this](const Result& result) {
-      has_expired_ |= result.ok();
-      busy_ = false;
-      serve();
-    });
-  }
   bool mid_request() const override { return !input_.empty() && !busy_; }
-  bool answering() const override { return busy_ && !has_given_up_; }
-  bool holds_locks() const override { return !locks_.empty(); }
   bool pipelines() const override { return pipelines_; }
   const std::optional<Span>& updating() const override { return updating_; }
 
@@ -99,7 +86,7 @@ class Server final : public Translator {
   }
 
   void dispatch(Request request) {
-    if (session_ && (has_expired_ || session_->state() == SessionState::expired) &&
+    if (session_ && session_->state() == SessionState::expired &&
         !std::holds_alternative<Disconnect>(request.operation))
       return fail(Status::expired);
     if (!request.environment.empty() && !peer_.serves_database(request.environment))
@@ -110,7 +97,7 @@ class Server final : public Translator {
 
   void handle(const Connect& connect) {
     limits_ = connect.enforced();
-    session_ = peer_.open_session(connect.agent_name.substr(0, wire::kMaxOwnerText / 2) + " (OMI)");
+    session_ = peer_.open_session(connect.agent_name.substr(0, wire::kMaxOwnerText / 2));
     succeed(connect_fields(connect));
   }
 
@@ -165,7 +152,6 @@ class Server final : public Translator {
 
   void handle(const LockName& lock) {
     if (locks_.held_by_another(lock.name, lock.client)) return succeed_if_live(lock_fields(false));
-    peer_.note_client(lock.client);
     locking_ = true;
     session_->execute(Lock{.names = {lock.name}, .timeout = 0ms}, [this, lock](const Result& result) {
       locking_ = false;
@@ -210,8 +196,6 @@ class Server final : public Translator {
   net::ByteQueue input_;
   bool serving_ = false;  // serve() is on the stack.
   bool pipelines_ = false;
-  bool has_given_up_ = false;  // Since its last request.
-  bool has_expired_ = false;
 
   // Of the request in progress.
   bool busy_ = false;

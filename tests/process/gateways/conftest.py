@@ -1,6 +1,5 @@
 import pytest
 
-from agent_faults import start_agent
 from cluster import LARCH, free_ports
 from gtm import Directory
 from omi_client import Agent
@@ -67,17 +66,3 @@ def omi(dial):
     agent = dial()
     agent.connect()
     return agent
-
-
-@pytest.fixture
-def blind_agent(cluster):
-    """The agent runs as in a container of its own, where /proc shows it no program."""
-    agent = cluster.agents[0]
-    agent.stop()
-    agent.argv[:0] = ["unshare", "--user", "--map-current-user", "--pid", "--fork", "--mount-proc",
-                      "--kill-child"]
-    try:
-        start_agent(cluster)
-        yield
-    finally:
-        agent.kill()  # unshare ignores SIGTERM.

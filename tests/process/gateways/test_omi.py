@@ -1,18 +1,15 @@
 """OMI version 1 and its annex, as an agent sees them."""
 
 import os
-import signal
+import pwd
 import struct
-import socket
-import subprocess
-import sys
 import time
 from pathlib import Path
 
 import pytest
 
 import omi_client as op
-from cluster import LARCH, wait_for
+from cluster import wait_for
 from omi_client import OmiError, ls, message, ref, ss
 
 EXPIRED = 9
@@ -219,73 +216,29 @@ def test_a_counter_and_its_lock_survive_a_leader_kill(cluster, omi):
     assert not omi.lock(["^N"], client=2)
 
 
-def test_the_lease_ends_the_locks_of_closed_and_stopped_agents_but_not_of_quiet_ones(omi, dial):
-    closed, stopped, quiet = dial(), dial(), dial()
-    for number, agent in enumerate([closed, stopped, quiet]):
+def test_the_lease_ends_the_locks_of_a_closed_connection_but_not_of_a_quiet_one(omi, dial):
+    quiet, closed = dial(), dial()
+    for number, agent in enumerate([quiet, closed]):
         agent.connect()
         assert agent.lock(["^L", number])
     closed.close()
     start = time.monotonic()
-    sharer = subprocess.Popen(["sleep", "600"], pass_fds=[stopped.socket.fileno()])
-    # The socket waits in transit, so that the stopped process is the only one to have it.
-    there, back = socket.socketpair()
-    socket.send_fds(there, [b"."], [stopped.socket.fileno()])
-    stopped.close()
-    try:
-        sharer.send_signal(signal.SIGSTOP)
-        wait_for(lambda: omi.lock(["^L", 0]))
-        assert time.monotonic() - start > 8
-        wait_for(lambda: omi.lock(["^L", 1]))
-    finally:
-        sharer.kill()
-        sharer.wait()
-        with there, back:
-            stopped.socket = socket.socket(fileno=socket.recv_fds(back, 1, 1)[1][0])
-            stopped.socket.settimeout(60)
-            stopped.replies = stopped.socket.makefile("rb")
-    assert not omi.lock(["^L", 2])
-    for call in [lambda: stopped.set(["^A"], "late"), lambda: stopped.lock(["^B"], client=2)]:
-        with pytest.raises(OmiError, match=f"error 6, modifier {EXPIRED}"):
-            call()
+    wait_for(lambda: omi.lock(["^L", 1]))
+    assert time.monotonic() - start > 8
+    assert not omi.lock(["^L", 0])
     assert quiet.define(["^A"]) == 0
 
 
-def test_a_program_out_of_sight_keeps_its_locks_only_while_it_is_heard(blind_agent, omi, dial):
-    silent = dial()
-    silent.connect()
-    assert omi.lock(["^Busy"]) and silent.lock(["^L", 1])
+def test_an_operator_can_see_whose_connection_has_a_lock_and_end_it(cluster, omi, dial):
+    holder = dial()
+    holder.connect(name="ward")
+    assert holder.lock(["^L"])
+    [lock] = cluster.listing("locks", "^L")
+    assert lock["program"] == f"ward (OMI from port {holder.socket.getsockname()[1]})"
+    assert lock["user"] == pwd.getpwuid(os.getuid()).pw_name
+    cluster.admin("sessions", "end", lock["session"])
     wait_for(lambda: omi.lock(["^L"]))
+    for call in [lambda: holder.set(["^A"], "late"), lambda: holder.lock(["^B"], client=2)]:
+        with pytest.raises(OmiError, match=f"error 6, modifier {EXPIRED}"):
+            call()
     assert omi.define(["^A"]) == 0
-
-
-def test_a_program_out_of_sight_has_a_whole_lease_until_its_next_request_is_due(cluster, blind_agent, omi):
-    """Renewals for only 2 s would have left it until 12 s. It is paused along with the agent."""
-    unshare = cluster.agents[0].pid
-    agent = int(Path(f"/proc/{unshare}/task/{unshare}/children").read_text())
-    assert omi.lock(["^L"])
-    time.sleep(7)
-    os.kill(agent, signal.SIGSTOP)
-    try:
-        time.sleep(7)
-    finally:
-        os.kill(agent, signal.SIGCONT)
-    time.sleep(0.5)
-    assert omi.define(["^N"]) == 0 and cluster.listing("locks", "^L")
-
-
-def test_a_program_out_of_sight_loses_its_locks_after_one_lease_of_silence(cluster, blind_agent, omi):
-    """A session that is abandoned 4 s later measures that, by the cluster's own clock."""
-    start = time.monotonic()
-    assert omi.lock(["^L"]) and omi.lock(["^L"])
-    rival = """if True:
-        import larch
-        db, timer = larch.connect(), larch.connect()
-        assert not db.try_lock(("L",), timeout=4) and timer.lock(("T",))
-        timer._handle.abandon()
-        assert db.lock(("L",)).after_expiry and not db.try_lock(("T",))
-    """
-    env = {**cluster.environment(), "PYTHONPATH": str(Path(LARCH).parent / "python")}
-    subprocess.run([sys.executable, "-c", rival], env=env, check=True, timeout=120)
-    assert time.monotonic() - start > 9.9
-    with pytest.raises(OmiError, match=f"error 6, modifier {EXPIRED}"):
-        omi.set(["^A"], "late")

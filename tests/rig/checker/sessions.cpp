@@ -13,7 +13,6 @@ constexpr Time kLease = 10 * kSecond;
 // The lease, less the second between two pings and two seconds for finding a new leader.
 constexpr Time kShortestFatalOutage = 7 * kSecond;
 constexpr Time kLongestLease = 12 * kSecond;
-constexpr Time kGatewaysNotice = 2 * kSecond;  // Of a stopped program, which an agent looks for each second.
 constexpr Time kNoticeOfRoom = 2 * kSecond;
 constexpr Time kTick = kSecond / 10;
 
@@ -54,6 +53,7 @@ void check_answers(const Session& session, Verdict& verdict) {
 
 bool freezes_client(const Fault& fault) { return fault.name.starts_with("freeze_client"); }
 
+// Its agent renews it for as long as its connection is open, even while the program is frozen.
 bool uses_port(const Session& session) { return session.gateway == "omi"; }
 
 // Every fault is only a delay, but for the end of the agent whose port a program uses.
@@ -76,10 +76,11 @@ void check_connection(const History& history, const Session& session, Verdict& v
 }
 
 // A lease runs only while the cluster does, and a fault may hold the last ping back until it ends.
-Time end_of_lease(const History& history, Time silent, const std::vector<Time>& progress) {
+Time end_of_lease(const History& history, const Session& session, Time silent,
+                  const std::vector<Time>& progress) {
   Time time = silent;
   for (const Fault& fault : history.faults) {
-    if (fault.period.from <= silent + kSecond && !freezes_client(fault))
+    if (fault.period.from <= silent + kSecond && (uses_port(session) || !freezes_client(fault)))
       time = std::max(time, fault.period.to);
   }
   Time left = kLongestLease;
@@ -92,11 +93,12 @@ Time end_of_lease(const History& history, Time silent, const std::vector<Time>& 
 }
 
 Time expiry_while_frozen(const History& history, const Session& session, const std::vector<Time>& progress) {
+  if (uses_port(session)) return kForever;
   for (const Period& pause : session.process->pauses) {
     if (pause.from < session.first_live || pause.from > session.closing ||
         pause.to - pause.from < kLongestLease)
       continue;
-    const Time end = end_of_lease(history, pause.from + (uses_port(session) ? kGatewaysNotice : 0), progress);
+    const Time end = end_of_lease(history, session, pause.from, progress);
     if (end <= pause.to) return end;
   }
   return kForever;
@@ -180,7 +182,7 @@ bool may_be_refused_and_passed(const History& history, const Call& call) {
 // lease. From then on, only time in which the client was stopped or cut off counts towards its expiry.
 Time earliest_expiry(const History& history, const Session& session) {
   const Process& process = *session.process;
-  std::vector<Period> outages = process.pauses;
+  std::vector<Period> outages = uses_port(session) ? std::vector<Period>() : process.pauses;
   outages.push_back({std::min(session.abandoned, process.last_seen), kForever});
   for (const Fault& fault : history.faults) {
     if (std::count(process.agents.begin(), process.agents.end(), fault.agent) > 0)
@@ -215,10 +217,10 @@ std::vector<Time> progress_of(const History& history) {
 Time latest_expiry(const History& history, const Session& session, const std::vector<Time>& progress) {
   const Time silent = std::min(session.abandoned, session.process->last_seen);
   const Time told = may_be_ended_by_library(history, session)
-                        ? end_of_lease(history, session.told_expired, progress)
+                        ? end_of_lease(history, session, session.told_expired, progress)
                         : session.told_expired;
-  return std::min(
-      {end_of_lease(history, silent, progress), expiry_while_frozen(history, session, progress), told});
+  return std::min({end_of_lease(history, session, silent, progress),
+                   expiry_while_frozen(history, session, progress), told});
 }
 
 void check_sessions(const History& history, Verdict& verdict) {

@@ -13,7 +13,6 @@
 
 #include <algorithm>
 #include <climits>
-#include <cstring>
 #include <vector>
 
 #include "net/descriptor.h"
@@ -24,15 +23,26 @@ namespace {
 namespace fs = std::filesystem;
 using Rule = posix_acl_xattr_entry;
 
-std::vector<gid_t> groups_of(uid_t user) {
+struct Account {
+  std::string name;
+  gid_t group = 0;
+};
+
+std::optional<Account> account_of(uid_t user) {
   passwd entry{};
   passwd* found = nullptr;
   std::vector<char> text(64 << 10);
   ::getpwuid_r(user, &entry, text.data(), text.size(), &found);
-  if (found == nullptr) return {};
+  if (found == nullptr) return std::nullopt;
+  return Account{entry.pw_name, entry.pw_gid};
+}
+
+std::vector<gid_t> groups_of(uid_t user) {
+  const std::optional<Account> account = account_of(user);
+  if (!account) return {};
   int count = NGROUPS_MAX;
   std::vector<gid_t> groups(count);
-  groups.resize(std::max(::getgrouplist(entry.pw_name, entry.pw_gid, groups.data(), &count), 0));
+  groups.resize(std::max(::getgrouplist(account->name.c_str(), account->group, groups.data(), &count), 0));
   return groups;
 }
 
@@ -69,25 +79,7 @@ bool allows(const fs::path& file, uid_t user, const std::vector<gid_t>& groups, 
   return false;
 }
 
-struct FarSocket : inet_diag_msg {
-  uint64_t bytes_received = 0;
-};
-
-// The C library's tcp_info ends before this field.
-uint64_t bytes_received_in(std::string_view attributes) {
-  constexpr size_t kOffset = sizeof(nlattr) + 128;
-  uint64_t bytes = 0;
-  while (attributes.size() >= kOffset + sizeof bytes) {
-    nlattr header{};
-    std::memcpy(&header, attributes.data(), sizeof header);
-    if (header.nla_type == INET_DIAG_INFO && header.nla_len >= kOffset + sizeof bytes)
-      std::memcpy(&bytes, &attributes[kOffset], sizeof bytes);
-    attributes.remove_prefix(std::clamp<size_t>(NLA_ALIGN(header.nla_len), sizeof header, attributes.size()));
-  }
-  return bytes;
-}
-
-std::optional<FarSocket> far_end_of(const asio::ip::tcp::socket& socket) {
+std::optional<inet_diag_msg> far_end_of(const asio::ip::tcp::socket& socket) {
   std::error_code gone;
   const auto near = socket.local_endpoint(gone);
   const auto far = socket.remote_endpoint(gone);
@@ -101,15 +93,10 @@ std::optional<FarSocket> far_end_of(const asio::ip::tcp::socket& socket) {
     nlmsghdr header;
     inet_diag_req_v2 body;
   } question{{.nlmsg_len = sizeof question, .nlmsg_type = SOCK_DIAG_BY_FAMILY, .nlmsg_flags = NLM_F_REQUEST},
-             {.sdiag_family = AF_INET,
-              .sdiag_protocol = IPPROTO_TCP,
-              .idiag_ext = 1U << (INET_DIAG_INFO - 1U),
-              .idiag_states = ~0U,
-              .id = wanted}};
+             {.sdiag_family = AF_INET, .sdiag_protocol = IPPROTO_TCP, .idiag_states = ~0U, .id = wanted}};
   struct {
     nlmsghdr header;
     inet_diag_msg body;
-    std::array<char, 1024> attributes;
   } answer{};
   const net::Descriptor kernel(::socket(AF_NETLINK, SOCK_DGRAM | SOCK_CLOEXEC, NETLINK_SOCK_DIAG));
   if (::send(kernel.get(), &question, sizeof question, 0) < 0 ||
@@ -121,7 +108,7 @@ std::optional<FarSocket> far_end_of(const asio::ip::tcp::socket& socket) {
   const bool found = answer.header.nlmsg_type == SOCK_DIAG_BY_FAMILY && answer.body.idiag_inode != 0 &&
                      answer.body.id.idiag_dport == wanted.idiag_dport;
   if (!found) return std::nullopt;
-  return FarSocket{answer.body, bytes_received_in({answer.attributes.data(), answer.attributes.size()})};
+  return answer.body;
 }
 
 }  // namespace
@@ -137,15 +124,6 @@ Outflow outflow_of_far_end(const asio::ip::tcp::socket& socket) {
   return far->idiag_wqueue == 0 ? Outflow::empty : Outflow::sending;
 }
 
-bool far_end_has_read(const asio::ip::tcp::socket& socket, uint64_t bytes) try {
-  auto far = far_end_of(socket);
-  if (far && far->bytes_received < bytes) return false;
-  if (far) far = far_end_of(socket);  // One answer's queue may be older than its count.
-  return !far || far->idiag_rqueue == 0;
-} catch (const std::system_error&) {
-  return false;
-}
-
 bool may_connect(uid_t user, const fs::path& socket) {
   if (user == 0 || user == ::geteuid()) return true;
   const std::vector<gid_t> groups = groups_of(user);
@@ -157,6 +135,11 @@ bool may_connect(uid_t user, const fs::path& socket) {
     if (!allows(path, user, groups, ACL_EXECUTE)) return false;
   }
   return true;
+}
+
+std::string name_of_user(uid_t user) {
+  const std::optional<Account> account = account_of(user);
+  return account ? account->name : std::to_string(user);
 }
 
 }  // namespace larch::omi

@@ -5,6 +5,7 @@
 #include <asio/ip/tcp.hpp>
 #include <filesystem>
 #include <optional>
+#include <string>
 
 // A loopback port has no permissions of its own, so it borrows those of the agent's socket.
 namespace larch::omi {
@@ -20,7 +21,7 @@ Outflow outflow_of_far_end(const asio::ip::tcp::socket& socket);
 // folders, and the user's groups in the user database. That database may be slow to answer.
 bool may_connect(uid_t user, const std::filesystem::path& socket);
 
-// Whether the program has read all that was sent, which is so much, or never will.
-bool far_end_has_read(const asio::ip::tcp::socket& socket, uint64_t bytes);
+// Its number, if the user database has no name for it.
+std::string name_of_user(uid_t user);
 
 }  // namespace larch::omi

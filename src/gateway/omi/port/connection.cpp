@@ -5,7 +5,6 @@
 #include <sys/socket.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "base/log.h"
 #include "gateway/omi/port/admission.h"
@@ -16,31 +15,12 @@ namespace {
 
 using asio::ip::tcp;
 
-// Until its next request is due, so that it has a whole lease whenever a fault comes.
-constexpr Duration kRenewUnseenFor = 8s;
-constexpr Duration kLongestSilenceUnseen = 10s;
-constexpr Duration kLongestBetweenRenewals = 1500ms;
-constexpr size_t kMostFirstWatches = 5;  // A busy machine may leave a reply unread for long.
-constexpr Duration kBetweenWatches = 250ms;
-// Until a scan has seen whether that request settles the doubt.
-constexpr Duration kRenewInDoubtFor = 2s;
-constexpr Duration kLongestReconnection = 3s;  // That no scan would see.
-
 void switch_on(tcp::socket& socket, int level, int option) {
   const int on = 1;
   ::setsockopt(socket.native_handle(), level, option, &on, sizeof on);
 }
 
 bool would_block(ssize_t outcome) { return outcome < 0 && (errno == EAGAIN || errno == EINTR); }
-
-// At the latest.
-Instant last_arrival(tcp::socket& socket) {
-  constexpr Duration kRounding = 20ms;  // The kernel counts in ticks.
-  tcp_info state{};
-  socklen_t size = sizeof state;
-  if (::getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &state, &size) != 0) return kNever;
-  return BootClock::now() - state.tcpi_last_data_recv * 1ms + kRounding;
-}
 
 // Input to a closed socket makes the kernel reset the connection, and drop the replies that it still has.
 void await_far_close(Host& host, const std::shared_ptr<tcp::socket>& socket) {
@@ -53,22 +33,19 @@ void await_far_close(Host& host, const std::shared_ptr<tcp::socket>& socket) {
 
 }  // namespace
 
-void Connection::start(Host& host, tcp::socket socket, uid_t user) {
-  const auto connection = std::make_shared<Connection>(host, std::move(socket), user);
+void Connection::start(Host& host, tcp::socket socket, std::string user) {
+  const auto connection = std::make_shared<Connection>(host, std::move(socket), std::move(user));
   connection->translator_ = make_translator(*connection);
   host.connections.insert(connection);
   connection->await_input();
 }
 
-Connection::Connection(Host& host, tcp::socket socket, uid_t user)
-    : host_(host), socket_(std::move(socket)), timer_(host.loop.context()) {
+Connection::Connection(Host& host, tcp::socket socket, std::string user)
+    : host_(host), socket_(std::move(socket)), user_(std::move(user)), timer_(host.loop.context()) {
   switch_on(socket_, IPPROTO_TCP, TCP_NODELAY);
   switch_on(socket_, SOL_SOCKET, SO_OOBINLINE);  // Or a read that passed an urgent byte would drop it.
   std::error_code already_gone;                  // The first read finds that out too.
-  far_end_.user = user;
-  far_end_.last_request.connected = BootClock::now();
-  far_end_.port = socket_.remote_endpoint(already_gone).port();
-  far_end_.listener_port = socket_.local_endpoint(already_gone).port();
+  far_port_ = socket_.remote_endpoint(already_gone).port();
 }
 
 void Connection::finish() {
@@ -102,7 +79,6 @@ void Connection::close() {
 
 void Connection::cut() {
   if (std::exchange(closing_, true) && !std::exchange(draining_, false)) return;
-  host_.last_closes[far_end_.user] = BootClock::now();
   lingering_ = is_updating();
   if (lingering_) {
     host_.lingering.insert(this);
@@ -137,9 +113,6 @@ void Connection::read_input() {
   const ssize_t size = ::recv(descriptor_, host_.read_buffer.data(), host_.read_buffer.size(), MSG_DONTWAIT);
   if (would_block(size)) return;
   if (size <= 0) return cut();
-  last_active_ = BootClock::now();
-  far_end_.last_request.came = last_active_;
-  far_end_.last_request.newest_process = translator_->holds_locks() ? proc::newest_process() : 0;
   has_new_input_ = true;
   if (is_updating()) host_.unsure_writers.insert(this);
   translator_->on_bytes({host_.read_buffer.data(), static_cast<size_t>(size)});
@@ -152,39 +125,11 @@ void Connection::send(std::string_view bytes) {
   if (closing_) return;
   const bool idle = backlog_.empty();
   if (backlog_.size() + bytes.size() > kMaxBufferedBytes) {
-    log::warning("closing a connection to port {}: the program reads no replies", far_end_.listener_port);
+    log::warning("closing the connection from port {}: the program reads no replies", far_port_);
     return cut();
   }
   backlog_.append(bytes);
-  bytes_sent_ += bytes.size();
-  if (translator_->holds_locks()) last_active_ = BootClock::now();
-  if (!idle) return;
-  const std::optional<ReplyWatch::Need> need = need_to_watch();
-  if (!need) return write_backlog();
-  host_.replies.send(
-      *need, far_end_.user, far_end_.readers, [this] { write_backlog(); },
-      [this] { return far_end_has_read(socket_, bytes_sent_); });
-}
-
-// A program may make no request after its first lock. If its files are hidden, Connect gives a second look.
-std::optional<ReplyWatch::Need> Connection::need_to_watch() {
-  using enum ReplyWatch::Need;
-  if (!translator_->holds_locks()) {
-    const bool is_first_reply = bytes_sent_ == backlog_.size();
-    if (is_first_reply && ::geteuid() != 0 && ::geteuid() != far_end_.user) return first;
-    return std::nullopt;
-  }
-  const Instant now = BootClock::now();
-  if (next_watch_ && now < *next_watch_) return std::nullopt;
-  const bool has_held_locks = std::exchange(next_watch_, now + kBetweenWatches).has_value();
-  const bool is_known = far_end_.readers.ids.size() == 1 && !far_end_.readers.is_hearsay;
-  const auto need = ++watches_ <= kMostFirstWatches && !(has_held_locks && is_known) ? first : again;
-  const uint32_t named = far_end_.claimed_process;
-  if (named < kFirstCommonId || !proc::is_of_user(named, far_end_.user) || !proc::is_process(named))
-    return need;
-  if (has_held_locks) return far_end_.readers.is_hearsay ? std::optional(need) : std::nullopt;
-  far_end_.readers = {{named}, now, proc::newest_process(), true};  // Only that one need be looked at.
-  return first;
+  if (idle) write_backlog();
 }
 
 void Connection::write_backlog() {
@@ -208,21 +153,9 @@ void Connection::after(Duration delay, std::function<void()> task) {
 
 bool Connection::serves_database(std::string_view name) const {
   if (std::ranges::count(host_.databases, name) > 0) return true;
-  log::warning("refused the database {:?} on port {}: it is not among the agent's `databases`", name,
-               far_end_.listener_port);
+  log::warning("refused the database {:?} from port {}: it is not among the agent's `databases`", name,
+               far_port_);
   return false;
-}
-
-// A program with one client is taken to be that client, if a process that may be it has the id.
-void Connection::note_client(std::string_view id) {
-  if (far_end_.last_request.newest_process == 0)
-    far_end_.last_request.newest_process = proc::newest_process();
-  if (first_client_) {
-    if (*first_client_ != id) far_end_.claimed_process = 0;
-    return;
-  }
-  first_client_ = id;
-  std::from_chars(id.data(), id.data() + id.size(), far_end_.claimed_process);
 }
 
 bool Connection::note_writer() {
@@ -277,7 +210,7 @@ bool Connection::reveals_close() try {
   has_new_input_ = outflow != Outflow::empty;
   return outflow == Outflow::closed;
 } catch (const std::system_error& error) {
-  log::warning("taking a connection to port {} for closed: {}", far_end_.listener_port, error.what());
+  log::warning("taking the connection from port {} for closed: {}", far_port_, error.what());
   return true;
 }
 
@@ -286,68 +219,22 @@ void Connection::erase_needless_note() {
     host_.earlier_writers.erase_note(session_->credentials());
 }
 
-// Nobody would notice the stop of a program that is out of sight, or can't be told from another. So its locks
-// last only while it shows that it runs.
-bool Connection::may_renew() {
-  // The agent may have been paused itself, and have read the request long after it came.
-  Instant& came = far_end_.last_request.came;
-  came = std::min(came, last_arrival(socket_));
-  // A program that replaces its connection has no more open files than before.
-  std::optional<Instant>& connected = far_end_.last_request.connected;
-  if (connected && std::chrono::abs(*connected - host_.last_closes[far_end_.user]) < kLongestReconnection)
-    connected.reset();
-  const Liveness liveness = host_.stopped.liveness_of(far_end_);
-  if (draining_ || liveness == Liveness::stopped) return false;
-  if (!translator_) return true;
-  const Instant now = BootClock::now();
-  if (translator_->answering()) last_active_ = now;
-  const Duration silence = now - last_active_;
-  const Duration left = silence_left();
-  if (!translator_->holds_locks() || silence < kRenewInDoubtFor) return true;
-  if (!is_out_of_sight()) return liveness == Liveness::runs;
-  if (silence < kRenewUnseenFor) return true;
-  // Its lease would outlast the silence that is allowed.
-  after(left, [this] { expire_if_silent(); });
-  return false;
-}
-
-// Whatever paused the agent may have paused the program too, so that time doesn't count.
-Duration Connection::silence_left() {
-  const Instant now = BootClock::now();
-  if (last_look_ <= last_active_) paused_ = {};
-  const Duration unwatched = now - std::max(std::exchange(last_look_, now), last_active_);
-  if (unwatched > kLongestBetweenRenewals) paused_ += unwatched;
-  return last_active_ + kLongestSilenceUnseen + paused_ - now;
-}
-
-void Connection::expire_if_silent() {
-  read_input();
-  if (!closing_ && !translator_->answering() && silence_left() <= 0s) translator_->expire();
-}
-
-bool Connection::is_out_of_sight() {
-  if (!search_) search_ = host_.stopped.search_for(far_end_);
-  if (!search_->failed) return false;
-  if (!std::exchange(has_warned_of_sight_, true)) {
-    log::warning(
-        "a program on port {} is not in this agent's /proc, so it loses its locks if it is silent for long",
-        far_end_.listener_port);
-  }
-  return true;
-}
-
 std::unique_ptr<AsyncSession> Connection::open_session(std::string program) {
-  SessionOptions options{.owner = wire::Owner{.machine = host_.machine, .program = std::move(program)}};
+  // By the port, an operator can find the processes that have the connection.
+  SessionOptions options{
+      .owner = wire::Owner{.machine = host_.machine,
+                           .user = user_.substr(0, wire::kMaxOwnerText),
+                           .program = fmt::format("{} (OMI from port {})", program, far_port_)}};
   options.shows_warnings = false;
   options.is_alive = [weak = weak_from_this()] {
     const auto self = weak.lock();
-    return !self || self->may_renew();
+    return !self || !self->draining_;
   };
   options.on_state = [weak = weak_from_this()](SessionState state) {
     const auto self = weak.lock();
     if (!self || self->closing_ || state != SessionState::expired) return;
-    log::warning("the lease of a program on port {} has expired, and all its requests will fail",
-                 self->far_end_.listener_port);
+    log::warning("the lease of the program at port {} has expired, and all its requests will fail",
+                 self->far_port_);
   };
   std::unique_ptr<AsyncSession> session = host_.client.open(std::move(options));
   session_ = session.get();

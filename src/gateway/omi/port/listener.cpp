@@ -92,10 +92,10 @@ class Listener::Shell {
     });
   }
 
-  std::optional<uid_t> admitted_user(tcp::socket& socket) const {
+  std::optional<std::string> admitted_user(tcp::socket& socket) const {
     try {
       const std::optional<uid_t> user = user_at_far_end(socket);
-      if (user && may_connect(*user, agent_socket_)) return user;
+      if (user && may_connect(*user, agent_socket_)) return name_of_user(*user);
       if (user) log::warning("refused a connection from user {}, who may not use {}", *user, agent_socket_);
       if (!user) log::info("refused a connection that no running program of this machine has open");
     } catch (const std::system_error& error) {
