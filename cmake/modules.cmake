@@ -39,9 +39,9 @@ function(larch_test name)
     return()
   endif()
   # Under a sanitizer these take many minutes on one core.
-  foreach(shard RANGE 7)
+  foreach(shard RANGE 15)
     add_test(NAME ${name}-${shard} COMMAND test_${name} --gtest_brief=1)
     set_tests_properties(${name}-${shard} PROPERTIES COST 100  # So they start first.
-                         ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${shard}")
+                         ENVIRONMENT "GTEST_TOTAL_SHARDS=16;GTEST_SHARD_INDEX=${shard}")
   endforeach()
 endfunction()

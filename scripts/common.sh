@@ -3,11 +3,11 @@
 
 PYTHON=/usr/bin/python3 # Debian's own, which sees Debian's packages.
 
-# A compiler can take over a gigabyte.
+# A compiler can take two gigabytes.
 default_jobs() {
   local cores by_memory
   cores=$(nproc)
-  by_memory=$(awk '/^MemTotal/ { print int($2 / 1500000) + 1 }' /proc/meminfo)
+  by_memory=$(awk '/^MemTotal/ { print int($2 / 2000000) + 1 }' /proc/meminfo)
   echo $((cores < by_memory ? cores : by_memory))
 }
 JOBS=${JOBS:-$(default_jobs)}

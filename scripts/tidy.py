@@ -20,7 +20,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[1]
 BUILD = ROOT / "build"
 PASSED = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache"), "larch-tidy")
-ONLY_FOR_GCC = "-fno-tree-dse"
+ONLY_FOR_GCC = ("-fno-tree-dse", "--param=")
 ONLY_FOR_CLANG = ["-Wno-unknown-warning-option", "-Wthread-safety"]
 USING_DECLARATION = re.compile(r"\busing (?!namespace )[^=;]*::[^=;]*;")
 
@@ -41,7 +41,7 @@ def batches(wanted: set[Path]) -> list[Batch]:
             files = [ROOT / name for name in re.findall(r'"(.*)"', source.read_text())]
         if files := [file for file in files if file in wanted]:
             wanted = wanted.difference(files)
-            flags = [word for word in words[1:words.index("-o")] if word != ONLY_FOR_GCC]
+            flags = [word for word in words[1:words.index("-o")] if not word.startswith(ONLY_FOR_GCC)]
             found.append(Batch(files, [*flags, *ONLY_FOR_CLANG, f"-iquote{files[0].parent}"]))
     if wanted:
         raise SystemExit(f"The build doesn't compile {', '.join(map(str, wanted))}")
