@@ -13,3 +13,5 @@
 **Cost.** A client remembers its last 16 sets of rights. A transaction that outlasts those still conflicts, as does a commit that is waiting when its client reaches an agent with other rights. `ClientTest.KnownIssueNoCommitGoesWithAStaleMark...` expects the latter.
 
 **Guessed wrongly.** The fix's tester found two faults in it. A client took a new connection's agent for unlimited until told otherwise, and so spoilt the hash of a commit that waited through a restart. It now renews only once an agent has named its rights or answered a ping (`ANewConnectionLeavesTheMarkOfACommit...`). And wider rights are not always harmless: a query that had ended at their edge, in either direction, could go on when asked again, and the transaction committed with both answers (`test_wider_rights_fail_a_transaction_whose_query...`).
+
+**Undone in 0.10.0,** with those tests, after [a third fault](query-past-own-kill-survives-wider-rights.md). One more try is the better bargain.

@@ -180,9 +180,6 @@ struct Commit {
   Since<7, bool> leaves_warnings;
   LARCH_OPEN_FIELDS(conditions, updates, locks, reads, proof, guesses, parts, cover, refusal, clock,
                     is_of_run, keeps_turn, forbidden, rights, covered_locks, leaves_warnings)
-
-  // Not sent. The marks that `rights` stands for, if it is not the only one: see client::KnownRights.
-  std::vector<RightsMark> read_under;
 };
 // Changes nothing by itself. The updates are kept for a Commit that comes right after the last part.
 struct CommitPart {

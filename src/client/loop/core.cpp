@@ -58,7 +58,6 @@ void Core::on_open(Instant now, wire::ConnectionId connection, wire::Role /*peer
   connected_ = true;
   close_reason_.clear();
   set_rights("");
-  known_rights_.doubt_present();
   if (options_.agents.size() == 1) send(wire::OnlyAgent{});
   copies_.reset(host_.lease_table(connection));
   if (copies_.largest_wanted() > 0)
@@ -81,10 +80,7 @@ void Core::on_message(Instant /*earlier*/, wire::ConnectionId /*connection*/, wi
                         [&](wire::Greeting& greeting) { cluster_ = std::move(greeting.cluster); },
                         [&](const wire::Limited& limited) { set_rights(limited.rights); },
                         [&](wire::Copy& copy) { copies_.add(now, std::move(copy)); },
-                        [&](const wire::Pong& pong) {
-                          known_rights_.set_present(rights_);  // An agent with no limit names none.
-                          on_pong(pong);
-                        },
+                        [&](const wire::Pong& pong) { on_pong(pong); },
                         [&](const wire::Alive& /*alive*/) {
                           if (unheard_since_ != kNever) unheard_since_ = now;
                         },

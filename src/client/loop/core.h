@@ -10,7 +10,6 @@
 
 #include "base/backoff.h"
 #include "client/async_client.h"
-#include "client/loop/known_rights.h"
 #include "client/loop/shared_copies.h"
 #include "client/session_handle.h"
 #include "rights/rights.h"
@@ -95,7 +94,6 @@ class Core final : public wire::Endpoint {
   void set_rights(std::string_view text) {
     is_limited_ = (rights_ = Rights::of(text)) != nullptr;
     copies_.set_rights(mark_of(rights_));
-    known_rights_.set_present(rights_);
   }
   void note_any_pause(Instant now);
   void on_opened(Instant now, const wire::Opened& opened);
@@ -124,7 +122,6 @@ class Core final : public wire::Endpoint {
   std::string close_reason_;
   std::string cluster_;  // From the last Greeting.
   RightsPtr rights_;     // The agent's.
-  KnownRights known_rights_;
   std::atomic<bool> is_limited_ = false;
   Instant dial_at_;
   Backoff dial_backoff_{4ms, 250ms};

@@ -40,7 +40,7 @@ void ReadSet::add(const Read& read, const Result& answer) {
     if (try_.answer_bytes <= kMaxProvenBytes) try_.hash = Proof::hash_after(try_.hash, answer);
   }
   if (provenance.is_guess) return add_guess(read, answer);
-  note_rights(provenance.rights);
+  try_.rights = mark_of_both(try_.rights, provenance.rights);
   const Term term = provenance.as_of.term;
   std::vector<Term>& terms = try_.terms;
   if (terms.empty() || (term > terms.back() && terms.size() < ReadSpans::kMostTerms)) terms.push_back(term);
@@ -58,14 +58,6 @@ void ReadSet::add(const Read& read, const Result& answer) {
   WalkedPage& walked = try_.pages[*walk_];
   walked.whole.push_back({std::move(seen), as_of, copy});
   for (Seen& piece : seen_in_page(*page, answer)) walked.pieces.push_back({std::move(piece), as_of, copy});
-}
-
-void ReadSet::note_rights(RightsMark mark) {
-  const RightsMark before = std::exchange(try_.rights, mark_of_both(try_.rights, mark));
-  if (try_.rights != kSeveralRights || mark == 0) return;
-  std::vector<RightsMark>& several = try_.several_rights;
-  if (several.empty()) several.push_back(before);
-  if (std::ranges::find(several, mark) == several.end()) several.push_back(mark);
 }
 
 InputNumber ReadSet::date_of(LogPoint place) const {
@@ -204,7 +196,6 @@ void ReadSet::describe(Commit& commit, Restamp restamp) {
   if (terms > 1) commit.reads.terms = {try_.terms};
   commit.guesses = try_.guesses;
   commit.rights = {try_.rights};
-  commit.read_under = try_.several_rights;
   const ReadList& reads = try_.first_reads;
   const bool is_provable = !commit.reads.empty() && reads.size() == try_.count &&
                            reads.packed().size() <= kMaxProofBytes && try_.answer_bytes <= kMaxProvenBytes;

@@ -83,7 +83,6 @@ class ReadSet {
     LogPoint claimed;         // It had applied before any read of this try was made.
     std::vector<Term> terms;  // Of the answers, in order.
     RightsMark rights = 0;
-    std::vector<RightsMark> several_rights;  // If that is kSeveralRights.
     bool lacks_term = false;
     DatedReads keys;
     DatedReads occupied;
@@ -108,7 +107,6 @@ class ReadSet {
   };
 
   InputNumber date_of(LogPoint place) const;  // Zero, in a term that gave no answer.
-  void note_rights(RightsMark mark);
   uint32_t number_of(const CopyId& copy);
   static void add(const WalkedPage& page, bool in_pieces, DatedReads& keys, DatedReads& occupied);
   void add_pages(bool in_pieces, DatedReads& keys, DatedReads& occupied) const;

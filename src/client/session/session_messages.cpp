@@ -113,7 +113,6 @@ void Session::send_request(Instant now, Call& call) {
   call.in_flight = true;
   confirm_at_ = kNever;
   auto& command = std::get<Command>(call.work);
-  if (auto* commit = std::get_if<Commit>(&command)) core_.known_rights_.renew(*commit);
   if (!call.resent) meter_.on_sent(now, command);
   if (call.is<CloseSession>()) core_.report_usage(now, this);
   // The command is lent to the message, to save a copy.

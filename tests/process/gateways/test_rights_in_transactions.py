@@ -2,7 +2,6 @@
 
 import pytest
 
-from known_issues import known_issue, promised
 from test_rights import limit, python
 
 
@@ -23,27 +22,22 @@ def test_a_transaction_fails_if_it_loses_the_right_to_what_it_has_read(cluster, 
     """)
 
 
-@pytest.mark.parametrize("has_rival", [False, True])
+@pytest.mark.parametrize("reads_again", [False, True])
 @pytest.mark.parametrize("rights", [["--write", "^PAT", "--write", "^LOG", "--write", "^FORM"],
                                     ["--everything"], ["--write", "^PAT(7)"]])
-def test_after_any_other_change_of_rights_it_fails_only_for_a_rival(cluster, rights, has_rival):
+def test_any_other_change_of_rights_costs_it_one_try(cluster, rights, reads_again):
     limit(cluster, "--write", "^PAT(7)", "--write", "^LOG")
     python(cluster, f"""
-        db.set(("PAT", 7, "dose"), "due")
-        for reads_again, rights in (False, {rights}), (True, ["--write", "^PAT(7)", "--read", "^FORM"]):
-            conflicted = False
-            try:
-                with db.atomic():
-                    assert db.get(("PAT", 7, "dose")) == b"due"
-                    db.set(("PAT", 7, "note"), "given")
-                    if {has_rival}:
-                        subprocess.run([LARCH, "set", '^PAT(7,"dose")', "due"], check=True)
-                    subprocess.run([LARCH, "rights", "agent-ward", *rights, "--dir", "."], check=True)
-                    if reads_again:
-                        db.get(("FORM", 1))
-            except larch.Conflict:
-                conflicted = True
-            assert conflicted == {has_rival}
+        def work(_):
+            tries.append(db.increment(("PAT", 7, "doses")))
+            if len(tries) == 1:
+                subprocess.run([LARCH, "rights", "agent-ward", *{rights}, "--dir", "."], check=True)
+            if {reads_again}:
+                db.get(("PAT", 7, "note"))
+
+        tries = []
+        db.transact(work)
+        assert tries == [1, 1] and db.get(("PAT", 7, "doses")) == b"1"
     """)
 
 
@@ -58,18 +52,16 @@ def test_wider_rights_fail_a_transaction_whose_query_ended_at_their_edge(cluster
     """)
 
 
-@known_issue("nothing records that a query which passed its transaction's own kill ended at the edge")
 def test_and_one_whose_query_got_there_past_its_own_kill(cluster):
     limit(cluster, "--write", "^PAT(7)")
     python(cluster, """
-        import contextlib
         db.set(("PAT", 7, "ward"), "A")
-        with contextlib.suppress(larch.Conflict), db.atomic():
+        with pytest.raises(larch.Conflict), db.atomic():
             db.kill(("PAT", 7, "ward"))
             assert db.query(("PAT", 7, "name")) is None
             subprocess.run([LARCH, "rights", "agent-ward", "--write", "^PAT", "--dir", "."], check=True)
     """)
-    promised(cluster.client("data", '^PAT(7,"ward")') == "1", "it committed")
+    assert cluster.client("data", '^PAT(7,"ward")') == "1"
 
 
 def test_a_query_that_ended_at_the_edge_can_be_tested_by_value(cluster):

@@ -1,4 +1,3 @@
-#include "support/known_issue.h"
 #include "unit/client/client_fixture.h"
 
 namespace larch::client {
@@ -14,43 +13,12 @@ using SessionRetries = ClientTest;
 using SessionLease = ClientTest;
 using GivingUp = ClientTest;
 
-TEST_F(ClientTest, ANewConnectionLeavesTheMarkOfACommitUntilTheAgentNamesItsRights) {
-  const auto mark = [](const char* rights) { return mark_of(Rights::of(rights)); };
-  const auto mark_sent = [&] { return std::get<Commit>(sent<wire::Request>().at(0).command).rights.value; };
+TEST_F(ClientTest, ACommitKeepsTheMarkOfTheRightsThatItReadUnder) {
+  const RightsMark mark = mark_of(Rights::of("write ^A"));
   start();
-  receive(wire::Limited{"write ^A"});
-  session_->execute(Commit{.updates = {Set{key_}}, .rights = {mark("write ^A")}}, record());
-  EXPECT_EQ(mark_sent(), mark("write ^A"));
-  core_->on_close(now_, agent_, "gone");
-  run(300ms);
-  connect("a");
-  EXPECT_EQ(mark_sent(), mark("write ^A"));
   receive(wire::Limited{"write ^A,^B"});
-  receive(wire::Resend{});
-  EXPECT_EQ(mark_sent(), mark("write ^A,^B"));
-}
-
-TEST_F(ClientTest, AnAgentThatAnswersAPingAndHasNamedNoRightsHasNoLimit) {
-  start();
-  receive(wire::Limited{"write ^A"});
-  core_->on_close(now_, agent_, "gone");
-  run(300ms);
-  connect("a");
-  receive(wire::Pong{.tag = sent<wire::Ping>().at(0).tag});
-  session_->execute(Commit{.updates = {Set{key_}}, .rights = {mark_of(Rights::of("write ^A"))}}, record());
-  EXPECT_EQ(std::get<Commit>(sent<wire::Request>().at(0).command).rights.value, kNoLimit);
-}
-
-TEST_F(ClientTest, KnownIssueNoCommitGoesWithAStaleMarkToAnAgentThatHasComeBackWithWiderRights) {
-  const RightsMark stale = mark_of(Rights::of("write ^A"));
-  start();
-  receive(wire::Limited{"write ^A"});
-  core_->on_close(now_, agent_, "gone");
-  session_->execute(Commit{.updates = {Set{key_}}, .rights = {stale}}, record());
-  run(300ms);
-  connect("a");
-  receive(wire::Limited{"write ^A,^B"});
-  expect_broken(std::get<Commit>(sent<wire::Request>().at(0).command).rights.value != stale);
+  session_->execute(Commit{.updates = {Set{key_}}, .rights = {mark}}, record());
+  EXPECT_EQ(std::get<Commit>(sent<wire::Request>().at(0).command).rights.value, mark);
 }
 
 TEST_F(SessionOrder, ReadsAndWritesAreNeverInFlightTogether) {
