@@ -108,6 +108,8 @@ enum class Bug {
   clock_ignores_guesses,
   clock_ignores_unlock_all,
   clock_ignores_overlap,
+  read_past_logged_write,
+  reading_lasts_for_ever,
   lock_past_claim,
   unlock_in_failed_try,
   keep_undone_writes,

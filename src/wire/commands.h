@@ -138,7 +138,10 @@ struct ClockTest {
   // Runs whose turns overlap compare these instead, which are times since 1970 as their programs saw them.
   Duration first_reading{};  // Of those that came after an assumption.
   Duration last_reading{};   // Of those that came before a write or an unlock.
-  LARCH_OPEN_FIELDS(unfreed, unwritten, first_reading, last_reading)
+  // For how long from the start of its turn those first ones stayed true, if there were any. It is never
+  // logged, so it needs no new format.
+  Since<6, Duration> readings_last;
+  LARCH_OPEN_FIELDS(unfreed, unwritten, first_reading, last_reading, readings_last)
 
   bool is_trivial() const { return unfreed.empty() && unwritten.empty(); }
 };

@@ -83,7 +83,7 @@ LEFT_TO_THE_SIMULATOR += ["write_under_purge", "keep_outdated_sums"]
 # Each needs one exact order of a run and a lock call.
 LEFT_TO_THE_SIMULATOR += ["relock_past_waiter", "unlock_though_refused", "swallow_warning", "lock_past_claim",
                           "clock_ignores_locks", "clock_ignores_guesses", "clock_ignores_unlock_all",
-                          "clock_ignores_overlap"]
+                          "clock_ignores_overlap", "read_past_logged_write", "reading_lasts_for_ever"]
 LEFT_TO_TRANSACTIONS = {  # Each with the faults that bring it out.
     "restamp_recalled": [], "stamp_answer_late": [], "judge_before_recalls": [], "ignore_removals": [],
     "trust_guesses": [], "write_past_claim": [], "trust_other_term": ["transfer"],

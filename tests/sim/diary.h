@@ -35,7 +35,8 @@ struct Observation {
 };
 struct Reading {
   Time when;
-  Time seen;  // Rounded down.
+  Time seen;     // Rounded down.
+  Time until{};  // When the clock next shows another time.
 };
 // What a Commit stands for, beyond what the log has of it.
 struct Attempt {

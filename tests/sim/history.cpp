@@ -435,8 +435,10 @@ void History::replay_run(const Diary& diary, const Attempt& attempt, const Model
   timeline_.tally("runs committed");
   Model tree = latest();
   std::vector<Hold> locked;
+  std::vector<const Observation*> guesses;
   for (const auto& call : attempt.calls) {
     if (const auto* seen = std::get_if<Observation>(&call)) {
+      if (seen->answer.provenance.is_guess) guesses.push_back(seen);
       Read read = seen->read;
       // It may be short though more follows.
       if (auto* page = std::get_if<Page>(&read); page != nullptr && seen->answer.flag) {
@@ -449,6 +451,7 @@ void History::replay_run(const Diary& diary, const Attempt& attempt, const Model
                      describe(seen->read), describe(seen->answer));
     } else if (const auto* reading = std::get_if<Reading>(&call)) {
       for (const Hold& hold : locked) grants_.check_clock(diary, hold, *reading);
+      for (const Observation* guess : guesses) check_guess(diary, *guess, *reading);
     } else if (const auto* lock = std::get_if<Lock>(&std::get<Command>(call))) {
       grants_.check_assumed(diary, *lock);
       for (const Key& name : lock->names) locked.push_back({name, lock->mode});
@@ -458,6 +461,20 @@ void History::replay_run(const Diary& diary, const Attempt& attempt, const Model
   }
   grants_.on_run(diary, attempt);
   if (tree != after) timeline_.fail("a run of session #{} wrote otherwise than its program", diary.number);
+}
+
+// The program had that value when it read the clock, so nobody who asked later may have got an older one.
+void History::check_guess(const Diary& diary, const Observation& guess, const Reading& reading) const {
+  const auto* get = std::get_if<Get>(&guess.read);
+  const auto last = get != nullptr ? last_gets_.find(get->key) : last_gets_.end();
+  if (last == last_gets_.end()) return;
+  timeline_.tally("readings of the clock after guesses");
+  const auto& [began, answer] = last->second;
+  if (began > reading.until && answer.value != guess.answer.value) {
+    timeline_.fail("told too soon: session #{} had {} of {}, and {} us later another read {}", diary.number,
+                   describe(guess.answer), describe(guess.read), (began - reading.when) / 1us,
+                   describe(answer));
+  }
 }
 
 void History::on_batch(Diary& diary, const wire::Reply& reply, const Batch& batch) {
@@ -560,6 +577,9 @@ void History::end_reads(Diary& diary, const Start& start, const std::vector<Obse
       const auto is_true = [&](const Observation& each) { return answers(version, each.read, each.answer); };
       if (!std::ranges::all_of(observed, is_true)) continue;
       floor_ = std::max(floor_, version);
+      if (const auto* get = std::get_if<Get>(&observed.front().read);
+          get && start.time > last_gets_[get->key].first)
+        last_gets_[get->key] = {start.time, observed.front().answer};
       if (!start.jumps_queue) observe(diary, version);
       return true;
     }

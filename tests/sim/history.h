@@ -107,6 +107,7 @@ class History {
   void on_conflict(Diary& diary, const wire::Reply& reply);
   Result apply_transaction(const Diary& diary, const Diary::Write& write, Model& tree);
   void replay_run(const Diary& diary, const Attempt& attempt, const Model& after);
+  void check_guess(const Diary& diary, const Observation& guess, const Reading& reading) const;
   void on_batch(Diary& diary, const wire::Reply& reply, const Batch& batch);
   void take_effect(Diary& diary, const wire::Reply& reply, const Command& command);
   void on_ended(Diary& diary);
@@ -130,6 +131,7 @@ class History {
   Version floor_ = 0;               // Some caller has seen this.
   std::vector<Version> floors_{0};  // The same, at each moment up to the first unchecked.
   std::deque<Check> unchecked_;
+  std::map<Key, std::pair<Time, Result>> last_gets_;  // Of those that are checked, the latest to begin.
   std::map<Escrowed, Receipt> receipts_;
   std::map<std::pair<Escrowed, ServerId>, size_t> deposits_;  // Each one's place among the receipts.
   size_t last_place_ = 0;

@@ -104,6 +104,8 @@ STORIES = {
     "clock_ignores_unlock_all": ("TimeRisesUnderALockPastAClose", "time ran backwards"),
     "clock_ignores_guesses": ("TheClockIsNotReadBeforeAGuessHasComeTrue", "before its guess was true"),
     "clock_ignores_overlap": ("TimeRisesThoughTurnsOverlap", "time ran backwards"),
+    "read_past_logged_write": ("NobodyReadsAnOlderValueThanARunWasHanded", "told too soon"),
+    "reading_lasts_for_ever": ("NorThanWasForecastOnceTheClockHasTicked", "told too soon"),
     "lock_past_claim": ("AClaimDelaysALockCallWithNoTimeoutButNeverFailsIt", "a lock call passed a claim"),
     "use_ended_lease": ("AnAgentThatIsRecalledOftenEndsItsLease", "stale or wrong read"),
     "trust_stale_ruling": ("OneThatHasEndedMeanwhileFailsNobody", "a deadlock that is none"),
@@ -152,7 +154,7 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
                  "blocks committed", "blocks tried again", "lock counts checked for blocks",
                  "runs committed", "runs tried again", "runs that ended before a call",
                  "runs that fell back to awaited calls", "guesses from agents", "commits that kept locks",
-                 "readings of the clock under assumed locks",
+                 "readings of the clock under assumed locks", "readings of the clock after guesses",
                  "agents called back from a silent follower",
                  "writes denied", "batches denied", "deposits that were kept under old rights",
                  "requests recovered after a receipt", "requests recovered without a receipt"]:

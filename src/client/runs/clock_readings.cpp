@@ -16,10 +16,14 @@ void ClockReadings::date(const ReadSet& reads, LogPoint before) {
   }
 }
 
-void ClockReadings::before_reading(Duration wall_clock, Duration resolution) {
+void ClockReadings::before_reading(Duration since_start, Duration wall_clock, Duration resolution) {
   if (resolution == kShowsNoTime) return;
-  if (locks_dated_ + guesses_dated_ > 0) first_ = std::min(first_, wall_clock - wall_clock % resolution);
-  is_fine_ |= resolution < 1ms && locks_dated_ + guesses_dated_ > 0;
+  if (locks_dated_ + guesses_dated_ > 0) {
+    first_ = std::min(first_, wall_clock - wall_clock % resolution);
+    is_fine_ |= resolution < 1ms;
+    const Duration lasts = since_start + resolution - wall_clock % resolution;
+    lasts_ = std::min(lasts_.value_or(Duration::max()), lasts - lasts / 50);  // Each clock may be 1% off.
+  }
   unused_resolution_ = std::min(unused_resolution_.value_or(resolution), resolution);
 }
 
@@ -32,7 +36,9 @@ ClockTest ClockReadings::test() const {
   if (locks_dated_ > 0) test.unfreed = ReadSpans::pack(term_, {names_.within(kMostReadSpans)});
   if (guesses_dated_ > 0)
     test.unwritten = ReadSpans::pack(term_, {keys_.within(kMostReadSpans), occupied_.within(kMostReadSpans)});
-  if (!test.is_trivial()) test.first_reading = first_;
+  if (test.is_trivial()) return test;
+  test.first_reading = first_;
+  test.readings_last = {lasts_.value_or(Duration())};
   return test;
 }
 

@@ -16,7 +16,7 @@ class ClockReadings {
     return reads.locks().size() > locks_dated_ || reads.guesses().size() > guesses_dated_;
   }
   void date(const ReadSet& reads, LogPoint before);
-  void before_reading(Duration wall_clock, Duration resolution);
+  void before_reading(Duration since_start, Duration wall_clock, Duration resolution);  // Of the try.
   // For the first write or unlock after a reading.
   bool has_unused_reading() const { return unused_resolution_.has_value(); }
   void on_use(Duration wall_clock);
@@ -38,6 +38,7 @@ class ClockReadings {
   std::optional<Duration> unused_resolution_;  // The finest.
   Duration first_ = Duration::max();
   Duration last_{};
+  std::optional<Duration> lasts_;
 };
 
 }  // namespace larch::client

@@ -391,7 +391,8 @@ void Run::before_clock(Duration resolution) {
   client::ClockReadings& clock = state.now.clock;
   if (const client::ReadSet& reads = state.transaction.reads(); clock.has_news(reads))
     clock.date(reads, std::max(state.tries.turn_began, state.source.restamp(kRestsOnNothing)));
-  clock.before_reading(state.source.wall_clock(), resolution);
+  const Duration since_start = state.source.now() - state.now.began;  // First, so that it errs early.
+  clock.before_reading(since_start, state.source.wall_clock(), resolution);
 }
 
 bool Run::has_assumed() const {

@@ -52,7 +52,7 @@ std::vector<Health::Figure> Health::figures() const {
       {"deposits_total", "Requests kept in escrow as a follower.", counters.deposits},
       {"deposits_refused_total", "Requests kept out of escrow, by a conflict or for want of room.",
        counters.deposits_refused},
-      {"reads_behind_receipts_total", "Read messages that waited for a request with a receipt to commit.",
+      {"reads_behind_receipts_total", "Read messages that waited for a logged write to commit.",
        counters.reads_behind_receipts},
       {"transactions_total", "Transactions received as leader, each try counting.", counters.transactions},
       {"conflicts_total", "Transactions refused since what they read was written.", counters.conflicts},

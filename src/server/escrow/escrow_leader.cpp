@@ -125,7 +125,6 @@ void EscrowLeader::give_receipt(InputNumber input, Pending& pending) {
   if (locks_in(command) > 0) told.last_lock = input;
   // A keeper that refuses one call of a pipeline refuses the rest.
   told.is_contested = pending.conflicts.is_contested || (told.is_contested && !wire::is_serial(request));
-  last_told_ = std::max(last_told_, input);
   ++parts_.counters.receipts;
   parts_.attachments.send(
       pending.attachment,

@@ -50,8 +50,6 @@ class EscrowLeader {
   // Has Raft open or close the escrow.
   void choose_escrow(Instant now, bool is_short_of_packets, bool deposits_are_heavy);
 
-  // Callers may know of every input up to this one, so a read must not miss any.
-  InputNumber last_told() const { return last_told_; }
   // Whether its client knows the calls before this one to be done, and those that are yet to apply can't
   // change who gets what it unlocks.
   bool follows_told_writes(const wire::Request& request) const;
@@ -96,7 +94,6 @@ class EscrowLeader {
   std::map<InputNumber, Pending> pending_;
   absl::flat_hash_map<SessionId, Told> told_;
   InputNumber change_of_rights_;
-  InputNumber last_told_;
 };
 
 }  // namespace larch::server

@@ -27,7 +27,7 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
                history_, early_recalls_, escrow_, lock_prefetch_, early_grants_, fences_, resolver_, claims_,
                uncommitted_, tipster_}),
       reads_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, attachments_, leases_,
-              proposer_, history_, escrow_, claims_, uncommitted_}),
+              proposer_, history_, claims_, uncommitted_}),
       router_({parts.raft, parts.outbox, attachments_, proposer_, stewards_, parts.options, parts.counters},
               now) {
   // Every program that speaks this wire format knows that state format.

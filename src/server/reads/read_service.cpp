@@ -20,14 +20,9 @@ void ReadService::submit(AttachmentId attachment, wire::Reads&& reads) {
     return refuse(attachment, reads, Status::retry);
   }
   ReadJobPtr job = admit(attachment, std::move(reads));
-  // A claim would be in vain if its holder read what a logged write is about to change.
-  if (parts_.claims.is_holder(job->reads.session.id) &&
-      std::ranges::any_of(job->reads.reads,
-                          [this](const Read& read) { return could_miss_logged_write(read); }))
-    return parked_.push_back({std::move(job), parts_.history.last_write()});
-  if (!could_miss_told_write(job->reads)) return line_up(std::move(job));
+  if (!could_miss_logged_write(job->reads)) return line_up(std::move(job));
   ++parts_.counters.reads_behind_receipts;
-  parked_.push_back({std::move(job), parts_.escrow.last_told()});
+  parked_.push_back({std::move(job), parts_.history.last_write()});
 }
 
 ReadJobPtr ReadService::admit(AttachmentId attachment, wire::Reads&& reads) {
@@ -72,18 +67,17 @@ void ReadService::on_turn(Claims::Turn&& turn) {
   parked_.push_back({std::move(job), parts_.history.last_write()});
 }
 
-// Not only of the told writes themselves: all that the log has before one of them comes before it.
-bool ReadService::could_miss_told_write(const wire::Reads& reads) const {
-  if (parts_.escrow.last_told() <= parts_.proposer.last_applied() || planted(Bug::read_past_receipt))
-    return false;
+// A write takes effect when it is logged. From then on a receipt may tell of it, a claim may bring its value,
+// and a run may count a guess of it as true.
+bool ReadService::could_miss_logged_write(const wire::Reads& reads) const {
+  if (planted(Bug::read_past_receipt) || planted(Bug::read_past_logged_write)) return false;
   // The last holder's writes would cut the range short.
   if (wire::is_for_lock(reads) && parts_.history.has_unapplied_write(reads.fill->bounds)) return true;
-  return std::ranges::any_of(reads.reads, [this](const Read& read) { return could_miss_logged_write(read); });
-}
-
-bool ReadService::could_miss_logged_write(const Read& read) const {
-  const Span span = span_within_reach(read);
-  return !span.empty() && parts_.history.has_unapplied_write(span);
+  return parts_.history.last_write() > parts_.proposer.last_applied() &&
+         std::ranges::any_of(reads.reads, [this](const Read& read) {
+           const Span span = span_within_reach(read);
+           return !span.empty() && parts_.history.has_unapplied_write(span);
+         });
 }
 
 void ReadService::line_up(ReadJobPtr job) {

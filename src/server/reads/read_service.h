@@ -5,7 +5,6 @@
 #include "server/applied_sessions.h"
 #include "server/coherence/range_leases.h"
 #include "server/coherence/write_history.h"
-#include "server/escrow/escrow_leader.h"
 #include "server/host.h"
 #include "server/reads/page_queue.h"
 #include "server/transactions/claims.h"
@@ -28,7 +27,6 @@ class ReadService {
     RangeLeases& leases;
     Proposer& proposer;
     WriteHistory& history;
-    const EscrowLeader& escrow;
     Claims& claims;
     UncommittedValues& uncommitted;
   };
@@ -59,8 +57,7 @@ class ReadService {
   };
 
   ReadJobPtr admit(AttachmentId attachment, wire::Reads&& reads);
-  bool could_miss_told_write(const wire::Reads& reads) const;
-  bool could_miss_logged_write(const Read& read) const;
+  bool could_miss_logged_write(const wire::Reads& reads) const;
   void line_up(ReadJobPtr job);
   bool is_confirmed(const Finished& finished) const;
   void answer_finished(Instant now, Index applied);

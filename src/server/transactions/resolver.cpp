@@ -53,7 +53,7 @@ void Resolver::check_assumptions(Instant now, Submission& submission) {
 
 std::optional<Refusal> Resolver::check_clock(const wire::Request& request, const ClockTest& clock) try {
   const SessionId session = request.session.id;
-  const std::vector<InputNumber> excused = overlaps_.earlier_by_clock(session, clock.first_reading);
+  const std::vector<InputNumber> excused = overlaps_.earlier_by_clock(session, clock);
   for (const ReadSpans* spans : {&clock.unwritten, &clock.unfreed}) {
     if (!spans->empty() && spans->term != proposer_.logged().term)
       return Refusal{Refusal::Cause::other_leader};
@@ -98,7 +98,8 @@ void Resolver::on_logged(Instant now, InputNumber input, const Submission& submi
   const wire::Request& request = *state::request_in(submission.input);
   locks_.on_logged(input, request, submission.frees);
   const auto* commit = std::get_if<Commit>(&request.command);
-  if (commit != nullptr) overlaps_.on_logged(submission.session, input, *commit, submission.last_reading);
+  if (commit != nullptr)
+    overlaps_.on_logged(now, submission.session, input, *commit, submission.last_reading);
   while (!tentative_.empty() && proposer_.has_applied(tentative_.front().input)) tentative_.pop_front();
   if (is_conditional(request.command)) tentative_.push_back({input, {request.session.id, request.number}});
   reads_.on_logged(input, submission);

@@ -128,7 +128,7 @@ Time Runner::clock(Duration resolution) {
     const Time seen = timeline_.now() - timeline_.now() % resolution;
     if (run_.is_open()) {
       run_.before_clock(resolution);
-      attempt_.calls.emplace_back(Reading{timeline_.now(), seen});
+      attempt_.calls.emplace_back(Reading{timeline_.now(), seen, seen + resolution});
     }
     return Result{.number = static_cast<uint64_t>(seen.count())};
   });

@@ -22,15 +22,16 @@ class BusyFile : public RunStory {
   static constexpr size_t kWarmUpActions = 4;  // For each session.
   static constexpr size_t kMeasuredActions = 300;
 
-  void SetUp() override {
-    sim::Setup setup = quiet();
+  void SetUp() override { begin_from(quiet()); }
+  void begin_from(sim::Setup setup) {
     setup.agents = 32;
     setup.sync_time = 500us;
     setup.store_time = 50us;
     setup.checks_tables = false;
     begin_with(setup);
   }
-  void measure(const std::vector<Crowd*>& crowds) {
+  void measure(
+      const std::vector<Crowd*>& crowds, const std::function<void()>& on_start = [] {}) {
     std::vector<std::pair<Runner*, Crowd*>> all;
     for (Crowd* crowd : crowds) {
       for (size_t number = 0; number < crowd->sessions; ++number)
@@ -38,6 +39,7 @@ class BusyFile : public RunStory {
     }
     first_ = kWarmUpActions * all.size();
     for (const auto& [runner, crowd] : all) think(*runner, *crowd);
+    on_start();
     ASSERT_TRUE(run_until([this] { return busy_ == 0; }, 20s));
     for (size_t number = 0; number < crowds.size(); ++number) {
       Crowd& crowd = *crowds[number];
@@ -52,6 +54,25 @@ class BusyFile : public RunStory {
                       crowd.percentile(100) / 1us, counts.commits, counts.claims, counts.slow_reads,
                       counts.awaited));
     }
+  }
+
+  // Reads the header again and again, with no lock.
+  void watch_header(Caller& caller) {
+    caller.read(Get{file.child(0)}, [this, &caller](const Result& /*answer*/) {
+      if (busy_ > 0) world().clients().front().after(100us, [this, &caller] { watch_header(caller); });
+    });
+  }
+  void stamp_records_beside_watchers(Duration resolution) {
+    Crowd crowd{.program = [this, resolution](Runner& m) {
+      const int64_t number = add_record(m, file, 200us);
+      m.execute(set(file.child(number, 1), std::to_string(m.clock(resolution).count())));
+    }};
+    std::vector<Caller*> watchers;
+    for (size_t number = 0; number < 8; ++number) watchers.push_back(&open(number));
+    measure({&crowd}, [&] {
+      for (Caller* watcher : watchers) watch_header(*watcher);
+    });
+    EXPECT_GT(tally("readings of the clock after guesses"), 100U);
   }
 
   const Key file = Key::of("R");
@@ -125,6 +146,20 @@ TEST_P(BusyFile, TimeRisesThoughTurnsOverlapAcrossItsTicks) {
   measure({&crowd});
   EXPECT_EQ(crowd.counts.awaited, 0);
 }
+
+// With escrow, a reader that passed a logged write would be caught first for missing a receipt.
+class WatchedFile : public BusyFile {
+  void SetUp() override {
+    sim::Setup setup = quiet();
+    setup.server.least_escrow_saving = 10s;
+    begin_from(setup);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, WatchedFile, one_seed());
+
+TEST_P(WatchedFile, NobodyReadsAnOlderValueThanARunWasHanded) { stamp_records_beside_watchers(1us); }
+
+TEST_P(WatchedFile, NorThanWasForecastOnceTheClockHasTicked) { stamp_records_beside_watchers(10ms); }
 
 TEST_P(BusyFile, LongActionsComputeAtTheSameTime) {
   Crowd crowd{.program = [this](Runner& m) { add_record(m, file, 20ms); }};

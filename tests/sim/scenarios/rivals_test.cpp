@@ -163,13 +163,14 @@ TEST_P(Rivals, ALeaderThatHasMissedAWriteFindsItByValue) {
   EXPECT_EQ(verdict(), Status::conflict);
 }
 
-TEST_P(Rivals, KnownIssueARewriteThatNoServerRemembersIsOne) {
+// It is still serializable, at its commit.
+TEST_P(Rivals, ARewriteThatNoServerRemembersIsTestedByValue) {
   read(*one, Get{a});
   rewrite();
   restart_all();
   const Status status = verdict();
   EXPECT_EQ(tally("transactions tested by their proofs"), 1U);
-  expect_broken(status != Status::ok);
+  EXPECT_EQ(status, Status::ok);
 }
 
 TEST_P(Rivals, KnownIssueAKillThatSparesWhatWasReadIsNoneHoweverManyTheReads) {
@@ -180,7 +181,7 @@ TEST_P(Rivals, KnownIssueAKillThatSparesWhatWasReadIsNoneHoweverManyTheReads) {
   expect_broken(verdict() != Status::conflict);
 }
 
-TEST_P(Rivals, KnownIssueAWriteThatTheReadSawIsNone) {
+TEST_P(Rivals, AWriteThatTheReadSawIsNone) {
   const Key source = Key::of("S");
   int seen = 0;
   int conflicts = 0;
@@ -188,7 +189,7 @@ TEST_P(Rivals, KnownIssueAWriteThatTheReadSawIsNone) {
     const std::string value = std::to_string(round);
     one->transactor.forget();
     ASSERT_TRUE(call(other->caller, set(source, value)).ok());
-    const Pending write = start(other->caller, Merge{a, source});  // No read waits for a merge to apply.
+    const Pending write = start(other->caller, Merge{a, source});  // Which gets no receipt.
     run(round * 25us);
     const bool has_seen = read(*one, Get{a}).value == value;
     ASSERT_TRUE(await(write).ok());
@@ -196,7 +197,7 @@ TEST_P(Rivals, KnownIssueAWriteThatTheReadSawIsNone) {
     conflicts += verdict() == Status::conflict && has_seen ? 1 : 0;
   }
   EXPECT_GT(seen, 0);
-  expect_broken(conflicts == 0);
+  EXPECT_EQ(conflicts, 0);
 }
 
 TEST_P(Rivals, LongProofsWaitForRoom) {
