@@ -165,6 +165,9 @@ larch_call* larch_unlock(larch_session* session, const larch_ref* names, size_t 
 larch_call* larch_give_back(larch_session* session, const larch_ref* names, size_t count,
                             larch_lock_mode mode);
 larch_call* larch_unlock_all(larch_session* session);
+/* Threads that share a session exclude each other. For coroutines, call this whenever one runs, with a number
+ * of its own below 2^63: the thread's calls are then that task's. Zero makes them the thread's again. */
+void larch_act_for_task(uint64_t task);
 /* Ends the earliest unanswered lock as LARCH_CANCELLED, unless its outcome is already decided. After
  * larch_close(), it ends every lock ahead of that. */
 void larch_cancel_lock(larch_session* session);

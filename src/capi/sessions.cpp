@@ -44,6 +44,8 @@ void larch_abandon(larch_session* session) {
   if (!session->origin.inherited()) session->session->abandon();
 }
 
+void larch_act_for_task(uint64_t task) { larch::act_for_task(task); }
+
 void larch_cancel_lock(larch_session* session) {
   if (!session->origin.inherited()) session->session->cancel_lock();
 }

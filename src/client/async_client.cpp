@@ -15,6 +15,7 @@ AsyncClient::~AsyncClient() {
 
 std::unique_ptr<AsyncSession> AsyncClient::open(SessionOptions options) {
   host_->origin().check();
+  options.has_one_holder = true;
   return host_->core().open(std::move(options));
 }
 

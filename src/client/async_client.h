@@ -67,6 +67,8 @@ struct SessionOptions {
   // False if the program is never told of a grant's `after_expiry`. The warning then stays for the next
   // holder.
   bool shows_warnings = true;
+  // Its threads don't exclude each other, since they take turns at one program. An AsyncClient's never do.
+  bool has_one_holder = false;
   // A read fails as `invalid` if it may have missed nodes that an M job of 0.8.0 kept in its own memory.
   bool seeks_markers = true;
 };
@@ -99,6 +101,7 @@ class AsyncSession {
   virtual void begin_wait() {}
   // Whether a call that is made now may end as `aborted`.
   virtual bool has_lock_in_doubt() { return false; }
+  virtual uint64_t writes_made() const { return 0; }                                   // It rises with each.
   virtual size_t count_of(const Key& /*name*/, LockMode /*mode*/) const { return 0; }  // Of its locks.
   // If that still exists when the session closes, it is sent first.
   virtual void restore_at_close(const std::weak_ptr<const RestoreWarning>& /*warning*/) {}

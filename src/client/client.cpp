@@ -186,7 +186,9 @@ void Session::submit(Call call, Callback done) {
   completions.start();
   const bool listens = done != nullptr;
   Callback deferred = link_->driver().deferred(
-      [link = link_->shared_from_this(), receipt, done = std::move(done)](Result result) mutable {
+      [link = link_->shared_from_this(), receipt, done = std::move(done),
+       holder = client::current_holder()](Result result) mutable {
+        const client::ActingFor submitter(holder);
         if (done && !result.ok()) {
           const Driver::Guard held = link->driver().guard();
           link->queue().hear(*receipt, result.status);

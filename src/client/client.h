@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "client/async_client.h"
+#include "client/session/holder.h"
 #include "client/ticket.h"
 #include "client/transaction/block_step.h"
 #include "wire/run_counts.h"
@@ -245,6 +246,10 @@ class Client {
  private:
   std::shared_ptr<Connection> connection_;
 };
+
+// Locks belong to threads. For coroutines, call this whenever one runs, with a number of its own below 2^63:
+// the thread's calls are then that task's. Zero makes them the thread's again.
+using client::act_for_task;
 
 // Returns the result if it is ok, and else throws it as an Error.
 Result or_throw(Result result);

@@ -28,6 +28,7 @@ class SessionCalls : public AsyncSession {
   }
   void begin_wait() override { queue().begin_wait(); }
   bool has_lock_in_doubt() override { return queue().has_lock_in_doubt(); }
+  uint64_t writes_made() const override { return queue().writes_made(); }
   size_t count_of(const Key& name, LockMode mode) const override { return queue().count_of(name, mode); }
   void restore_at_close(const std::weak_ptr<const RestoreWarning>& warning) override {
     queue().restore_at_close(warning);

@@ -96,8 +96,9 @@ void Ticket::notify(std::function<void()> task) {
   driver_.completions().start();
   // The state is held weakly, since its end tells the session that nobody can take the result.
   Callback notice = driver_.deferred(
-      [&driver = driver_, weak = std::weak_ptr(state_), owner = owner_,
+      [&driver = driver_, weak = std::weak_ptr(state_), owner = owner_, holder = client::current_holder(),
        task = std::move(task)](Result ending) mutable {
+        const client::ActingFor asker(holder);
         if (const auto state = ending.ok() ? nullptr : weak.lock()) {
           const Driver::Guard held = driver.guard();
           state->end(driver, std::move(ending));

@@ -7,7 +7,7 @@ from typing import Any, TypeVar
 
 from . import _native
 from ._base import BaseCalls, walk_flags
-from ._grant import Grant, LockRequest, names_of
+from ._grant import Grant, LockRequest, current_holder, names_of
 from ._inbox import answer, until_told
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
 from ._types import Call, Names, Number, Ref, Subscript, Value
@@ -61,7 +61,8 @@ class LockCall(_native.AsyncEnding, Locking[Grant]):
 
 async def _wait_for_lock(request: LockRequest, outcome: Callable[[], T]) -> T:
     try:
-        request.start()
+        # In a task of its own, as under `gather`, it may have calls behind it that would pass it meanwhile.
+        request.start(may_wait=request.holder == current_holder())
         await until_told(request.calls[0])
         return outcome()
     except GeneratorExit:
@@ -70,7 +71,7 @@ async def _wait_for_lock(request: LockRequest, outcome: Callable[[], T]) -> T:
         if not request.calls and isinstance(error, Exception):
             # The library never saw it, so a list that it refuses has to stop the calls behind.
             with suppress(Error):
-                refused = request.route.here().lock((), False, 0)
+                refused = request.route.here().lock((), False, 0, request.holder, False)
                 await until_told(refused)
                 refused.result()
         if request.calls and not isinstance(error, Error):  # A cancellation, or a signal's exception.
@@ -152,7 +153,7 @@ class AsyncCalls(BaseCalls):
         return Locking(request, request.is_granted)
 
     async def unlock(self, ref: Names, *, shared: bool = False) -> None:
-        await answer(self._route.here().unlock(names_of(ref), shared))
+        await answer(self._route.here().unlock(names_of(ref), shared, current_holder()))
 
     async def unlock_all(self) -> None:
         await answer(self._route.here().unlock_all())

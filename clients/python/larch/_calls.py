@@ -4,7 +4,8 @@ from collections.abc import Iterable, Iterator
 from typing import Any
 
 from ._base import BaseCalls, walk_flags
-from ._grant import Grant, LockRequest, hands_over, names_of
+from ._grant import Grant, LockRequest, current_holder, hands_over, names_of
+from ._seat import current_task
 from ._types import INCREMENT, KILL, SET, SET_EXTRACT, SET_PIECE, ZKILL
 from ._types import Names, Number, Ref, Subscript, Value
 from ._walks import Walk
@@ -86,7 +87,7 @@ class Calls(BaseCalls):
         """
         request = LockRequest(self._route, ref, shared, timeout)
         try:
-            request.start()
+            request.start(may_wait=current_task() is None)
             return request.grant(request.give_back)
         except BaseException as error:
             _withdraw(request, error)
@@ -96,7 +97,7 @@ class Calls(BaseCalls):
         """As `lock`, but it returns whether the lock was granted in time. If so, call `unlock` later."""
         request = LockRequest(self._route, ref, shared, timeout)
         try:
-            request.start()
+            request.start(may_wait=current_task() is None)
             return request.is_granted()
         except BaseException as error:
             _withdraw(request, error)
@@ -104,7 +105,7 @@ class Calls(BaseCalls):
 
     def unlock(self, ref: Names, *, shared: bool = False) -> None:
         """Undo one lock of exactly this name, or of each in a list."""
-        self._route.here().unlock(names_of(ref), shared).result()
+        self._route.here().unlock(names_of(ref), shared, current_holder()).result()
 
     def unlock_all(self) -> None:
         self._route.here().unlock_all().result()

@@ -1,6 +1,8 @@
 """What a lock call returns, so that `with` can follow it."""
 
+import itertools
 import threading
+import weakref
 from collections.abc import Callable
 from dataclasses import InitVar, dataclass
 from functools import update_wrapper
@@ -8,12 +10,21 @@ from types import MethodType
 from typing import Any, TypeVar, cast
 
 from . import _native
-from ._seat import Route
+from ._seat import Route, current_task
 from ._types import Call, Names, milliseconds
 from .errors import Error, LockTimeout
 
 GiveBack = Callable[[list[Call[None]]], None]  # Makes the call, and puts it in the list.
 Method = TypeVar("Method", bound=Callable[..., object])
+
+
+_numbers = itertools.count(1)
+_holders: weakref.WeakKeyDictionary[object, int] = weakref.WeakKeyDictionary()
+
+
+def current_holder() -> int:
+    """The number of the running task, or if there is none of the thread."""
+    return _holders.setdefault(current_task() or threading.current_thread(), next(_numbers))
 
 
 class LockRequest:
@@ -25,13 +36,16 @@ class LockRequest:
         self._names = names_of(names)
         self._shared = shared
         self._timeout = timeout
+        self.holder = current_holder()
 
-    def start(self) -> None:
+    def start(self, may_wait: bool) -> None:
+        """`may_wait` is for another thread or task of this session."""
         self.seat = self.route.seat
         level = self.route.current()
         self._block = None if level is None else level.block
         lock = (self.seat.outside_blocks() if level is None else level.here()).lock
-        self.calls.extend(map(lock, [self._names], [self._shared], [milliseconds(self._timeout)]))
+        arguments = self._names, self._shared, milliseconds(self._timeout), self.holder, may_wait
+        self.calls.extend(itertools.starmap(lock, [arguments]))
 
     def grant(self, on_exit: GiveBack | None = None) -> "Grant":
         try:
@@ -50,7 +64,7 @@ class LockRequest:
 
     def give_back(self, calls: list[Call[None]]) -> None:
         give_back = self.seat.for_giving_back(self._block).give_back
-        calls.extend(map(give_back, [self._names], [self._shared], self.calls))
+        calls.extend(map(give_back, [self._names], [self._shared], self.calls, [self.holder]))
 
     def undo(self) -> None:
         """Give back a lock that was granted before its cancellation reached it."""

@@ -95,7 +95,7 @@ class DeferredContext(DeferredOpener, _native.Ending, AbstractContextManager[Non
 
 
 class Session(_Root, BaseSession, _native.Ending):
-    """An ordered, exactly-once session. Threads may share one, and then they share its locks."""
+    """An ordered, exactly-once session. Threads may share one, and its locks keep them apart too."""
 
     def atomic(self) -> AtomicContext:
         """Apply the block's writes together at its end, unless anything that it read has changed by then.

@@ -1,6 +1,7 @@
 // larch._native: the C API as Python objects. larch/_native.pyi gives the signatures.
 
 #include "capi/bindings.h"
+#include "client/session/holder.h"
 #include "native/call.h"
 #include "native/feed.h"
 #include "native/held.h"
@@ -40,6 +41,8 @@ Object shut(PyObject* self, Args args) {
 }
 
 larch_lock_mode mode_of(PyObject* shared) { return truth_of(shared) ? LARCH_SHARED : LARCH_EXCLUSIVE; }
+
+client::HolderId holder_of(PyObject* number) { return {static_cast<uint64_t>(integer_of(number))}; }
 
 Object open_client(PyObject* /*module*/, Args args) {
   const char* agents = PyBytes_AsString(args[0]);
@@ -130,6 +133,7 @@ Object block_step(PyObject* self, Args args) {
 Object lock(PyObject* self, Args args) {
   Arguments arguments;
   const auto names = arguments.each(args[0], &Arguments::ref);
+  const client::ActingFor holder({holder_of(args[3]), truth_of(args[4])});
   return make_call(
       unless_shut(larch_lock, self, names.data(), names.size(), mode_of(args[1]), integer_of(args[2])),
       answer_grant);
@@ -143,6 +147,7 @@ Object cancel(PyObject* self, Args args) {
 Object give_back(PyObject* self, Args args) {
   Arguments arguments;
   const auto names = arguments.each(args[0], &Arguments::ref);
+  const client::ActingFor holder({holder_of(args[3])});
   return make_call(
       capi::give_back(session_of(self), names.data(), names.size(), mode_of(args[1]), call_of(args[2])),
       answer_nothing);
@@ -151,6 +156,7 @@ Object give_back(PyObject* self, Args args) {
 Object unlock(PyObject* self, Args args) {
   Arguments arguments;
   const auto names = arguments.each(args[0], &Arguments::ref);
+  const client::ActingFor holder({holder_of(args[2])});
   return make_call(unless_shut(larch_unlock, self, names.data(), names.size(), mode_of(args[1])),
                    answer_nothing);
 }
@@ -214,9 +220,9 @@ Object make_module() {
                              function<1, block_step>("step"),
                              function<0, deferring>("deferring"),
                              function<0, plain_request<larch_barrier>>("barrier"),
-                             function<3, lock>("lock"),
-                             function<2, unlock>("unlock"),
-                             function<3, give_back>("give_back"),
+                             function<5, lock>("lock"),
+                             function<3, unlock>("unlock"),
+                             function<4, give_back>("give_back"),
                              function<1, shut>("shut"),
                              function<3, open_walk>("walk"),
                              function<0, plain_request<larch_unlock_all>>("unlock_all"),

@@ -141,6 +141,7 @@ void Driver::hurry() {
 void Driver::run_loop(std::unique_lock<std::mutex>& lock, Runner runner) {
   LARCH_CHECK(runner_ == Runner::nobody);
   runner_ = runner;
+  const ActingFor library({});  // Its steps are not this thread's own calls.
   lock.unlock();
   loop_.wake();
   loop_.run();

@@ -7,6 +7,7 @@
 
 #include "client/async_client.h"
 #include "client/session/batching.h"
+#include "client/session/holder.h"
 #include "client/session/marker_search.h"
 #include "client/session/missed_writes.h"
 
@@ -38,6 +39,7 @@ struct QueuedCall {
   TicketLife ticket;
   bool stands_alone = false;  // As Place::last.
   bool lasting = false;       // Made on AsyncSession::lasting().
+  Holder holder;
 
   MarkerSearch markers;  // Of a read.
 
@@ -59,6 +61,7 @@ struct QueuedCall {
 
   bool behind_failure = false;  // Of a lock call.
   // These are a lock call's own.
+  std::shared_ptr<const Lock> recall;  // See Session::recalled_.
   bool cancelling = false;
   bool withdrawn = false;      // As in FailedLocks.
   bool failure_noted = false;  // It has been put in FailedLocks.

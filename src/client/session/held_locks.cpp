@@ -14,14 +14,61 @@ constexpr size_t kMostNamesWhileCovering =
 
 }  // namespace
 
-void HeldLocks::on_granted(const Lock& lock, const Result& grant, uint64_t call, bool is_orphan) {
+void HeldLocks::on_granted(const Lock& lock, const Result& grant, uint64_t call, bool is_orphan,
+                           HolderId holder) {
   for (const Key& name : lock.names) {
-    Hold& hold = holds(lock.mode)[name.bytes];
+    Hold& hold = add_holder(name, lock.mode, holder);
     ++hold.in_cluster;
     if (!is_orphan) hold.fence = {grant.number};
     hold.after_expiry = grant.flag;
     if (grant.flag) hold.warned_call = call;
   }
+}
+
+HeldLocks::Hold& HeldLocks::add_holder(const Key& name, LockMode mode, HolderId holder) {
+  only_holder_ = empty() || only_holder_ == holder ? std::optional(holder) : std::nullopt;
+  Hold& hold = holds(mode)[name.bytes];
+  hold.holders.push_back(holder);
+  return hold;
+}
+
+// If a third party unlocks for one of several sharers, nobody can tell whose the rest are.
+void HeldLocks::remove_holder(Hold& hold, HolderId holder) {
+  auto& holders = hold.holders;
+  LARCH_CHECK(holders.size() == hold.covered + hold.in_cluster);
+  if (const auto own = std::find(holders.rbegin(), holders.rend(), holder); own != holders.rend()) {
+    std::swap(*own, holders.back());
+  } else if (std::ranges::adjacent_find(holders, std::not_equal_to()) != holders.end()) {
+    std::ranges::fill(holders, HolderId{});
+  }
+  holders.pop_back();
+}
+
+std::vector<HolderId> HeldLocks::rivals_of(const Lock& lock, HolderId holder) const {
+  std::vector<HolderId> rivals;
+  if (only_holder_ == holder) return rivals;
+  const auto note = [&](const Hold& hold) {
+    std::ranges::remove_copy(hold.holders, std::back_inserter(rivals), holder);
+  };
+  const auto search = [&](const Holds& held, std::string_view name) {
+    for (size_t end = name.find('\0'); end < name.size() - 1; end = name.find('\0', end + 1)) {
+      if (const auto above = held.find(name.substr(0, end + 1)); above != held.end()) note(above->second);
+    }
+    for (auto at = held.lower_bound(name); at != held.end() && at->first.starts_with(name); ++at)
+      note(at->second);
+  };
+  for (const Key& name : lock.names) {
+    search(exclusive_, name.bytes);
+    if (lock.mode == LockMode::exclusive) search(shared_, name.bytes);
+  }
+  return rivals;
+}
+
+bool HeldLocks::has_any(HolderId holder) const {
+  const auto is_its = [holder](const auto& each) {
+    return std::ranges::count(each.second.holders, holder) > 0;
+  };
+  return std::ranges::any_of(exclusive_, is_its) || std::ranges::any_of(shared_, is_its);
 }
 
 std::vector<Key> HeldLocks::take_warned(uint64_t call) {
@@ -59,11 +106,11 @@ const HeldLocks::Hold* HeldLocks::cover_of(std::string_view name, LockMode mode)
   return mode == LockMode::shared ? in_cluster(shared_, name) : nullptr;
 }
 
-std::optional<Result> HeldLocks::take_covered(const Lock& lock) {
+std::optional<Result> HeldLocks::take_covered(const Lock& lock, HolderId holder) {
   // So that one call can always hand them all to the cluster.
   if (covered_ + lock.names.size() > kMaxLockNames) return std::nullopt;
   if (exclusive_.size() + shared_.size() > kMostNamesWhileCovering) return std::nullopt;
-  if (would_pass_count_limit(lock)) return std::nullopt;
+  if (would_pass_count_limit(lock) || !rivals_of(lock, holder).empty()) return std::nullopt;
   Result grant;
   Fence fence;
   for (const Key& name : lock.names) {
@@ -74,7 +121,7 @@ std::optional<Result> HeldLocks::take_covered(const Lock& lock) {
     grant.flag = grant.flag || cover->after_expiry;
   }
   for (const Key& name : lock.names) {
-    Hold& hold = holds(lock.mode)[name.bytes];
+    Hold& hold = add_holder(name, lock.mode, holder);
     ++hold.covered;
     hold.fence = fence;
     hold.after_expiry = grant.flag;
@@ -92,7 +139,7 @@ bool HeldLocks::is_covered(const Unlock& unlock) const {
          });
 }
 
-Batch HeldLocks::release(const Unlock& unlock) {
+Batch HeldLocks::release(const Unlock& unlock, HolderId holder) {
   Holds& held = holds(unlock.mode);
   Unlock rest{.mode = unlock.mode};
   for (const Key& name : unlock.names) {
@@ -100,6 +147,7 @@ Batch HeldLocks::release(const Unlock& unlock) {
     if (found == held.end() || found->second.covered == 0) rest.names.push_back(name);
     if (found == held.end()) continue;
     Hold& hold = found->second;
+    remove_holder(hold, holder);
     if (hold.covered > 0) {
       --hold.covered;
       --covered_;
@@ -155,21 +203,21 @@ std::vector<Span> HeldLocks::take_spans_to_free() {
 }
 
 std::vector<LockStep> HeldLocks::for_cluster(const std::vector<LockStep>& steps) const {
-  return covered_ == 0 ? steps : HeldLocks(*this).on_committed(steps, {}, false);
+  return covered_ == 0 ? steps : HeldLocks(*this).on_committed(steps, {}, false, {});
 }
 
-std::vector<LockStep> HeldLocks::on_committed(const std::vector<LockStep>& steps, Fence fence,
-                                              bool is_orphan) {
+std::vector<LockStep> HeldLocks::on_committed(const std::vector<LockStep>& steps, Fence fence, bool is_orphan,
+                                              HolderId holder) {
   std::vector<LockStep> sent;
   const Result grant{.number = fence.value};
   for (const LockStep& step : steps) {
     if (const auto* unlock = std::get_if<Unlock>(&step)) {
-      const Batch rest = release(*unlock);
+      const Batch rest = release(*unlock, holder);
       sent.insert(sent.end(), rest.locks.begin(), rest.locks.end());
       sent.insert(sent.end(), rest.unlocks.begin(), rest.unlocks.end());
       continue;
     }
-    if (const auto* lock = std::get_if<Lock>(&step)) on_granted(*lock, grant, 0, is_orphan);
+    if (const auto* lock = std::get_if<Lock>(&step)) on_granted(*lock, grant, 0, is_orphan, holder);
     if (std::holds_alternative<UnlockAll>(step)) *this = {};
     sent.push_back(step);
   }

@@ -85,16 +85,24 @@ void Session::add(Work work, Callback done, Terms terms) {
   const bool is_lock = command != nullptr && std::holds_alternative<Lock>(*command);
   if (is_lock && calls_.size() >= kMaxQueuedCalls) refusal = no_room();
   if (is_lock) ++undecided_locks_;
-  begin_wait();
+  if (is_caller_in_line()) rejoin(waiting_holders_.at(caller().id));
 
-  Call& call = calls_.emplace_back(Call{std::move(work), std::move(done), std::move(refusal)});
+  Call call{std::move(work), std::move(done), std::move(refusal)};
+  begin_wait();
   last_awaited_ = call.serial = ++last_serial_;
   call.stands_alone = terms.stands_alone;
   call.lasting = terms.lasting;
+  call.holder = caller();
+  if (call.is_write()) ++writes_made_;
   call.ticket = std::move(terms.ticket);
   if (terms.scope) join_scope(call, std::move(terms.scope));
   if (terms.refusal) call.result = std::move(terms.refusal);
-  if (!ended() && failed_locks_.aborts(call)) abort(call);
+  enqueue(std::move(call));
+}
+
+void Session::enqueue(Call call) {
+  Call& last = calls_.emplace_back(std::move(call));
+  if (!ended() && failed_locks_.aborts(last)) abort(last);
   core_.schedule(*this);
 }
 
@@ -114,6 +122,8 @@ void Session::keep_place(Work work, std::optional<Result> refusal, Callback done
   Call call{std::move(work), std::move(done), std::move(refusal), open_place_->serial, open_place_->ticket};
   call.stands_alone = true;
   call.lasting = lasting;
+  call.holder = open_place_->holder;
+  if (call.is_write()) ++writes_made_;
   if (open_place_->is_given_up) return give_up_in_place(std::move(call));
   LARCH_CHECK(last_number_ == confirmed_ && reads_in_flight_ == 0);
   const auto position = calls_.begin() + open_place_->steps++;
@@ -132,7 +142,7 @@ void Session::ask_again_from(std::deque<Call>::iterator later) {
 }
 
 std::optional<Result> Session::try_read(const Read& read) {
-  if (!calls_.empty() || failed_locks_.remain()) return std::nullopt;
+  if (!calls_.empty() || failed_locks_.remain() || is_caller_in_line()) return std::nullopt;
   std::optional<Result> result = read_copy(read);
   if (result && options_.seeks_markers && MarkerSearch::is_needed(read, *result)) result.reset();
   return result;
@@ -151,7 +161,7 @@ LogPoint Session::restamp_unguarded(const Provenance& provenance) const {
 }
 
 void Session::publish_idleness() {
-  const bool idle = phase_ == Phase::open && calls_.empty() && !failed_locks_.remain();
+  const bool idle = phase_ == Phase::open && calls_.empty() && line_.empty() && !failed_locks_.remain();
   idle_until_.store(idle ? lease_.sure_until() : Instant{}, std::memory_order_release);
 }
 
@@ -262,6 +272,7 @@ void Session::end(Phase phase, Result refusal) {
 
 void Session::run() {
   // Stays marked as runnable meanwhile, since calls that its callbacks make are sent below.
+  if (ended()) move_line();
   if (abandoning_) drop_calls();
   if (tell_untold() || report_state() || deliver()) {
     runnable_ = false;
@@ -280,6 +291,7 @@ void Session::run() {
   runnable_ = false;
   if (overdue || (abandoning_ && !calls_.empty()) || state_at(now) != reported_) core_.schedule(*this);
   if (!abandoning_ && untold_.empty()) transmit(now);  // Those may yet put steps in their places.
+  move_line();
   publish_idleness();
   set_timer(now);
   check_invariants();
@@ -332,6 +344,7 @@ bool Session::deliver() {
     if (answer_barriers()) return true;
     if (calls_.empty() || abandoning_) return false;
     if (goes_again(calls_.front()) && !resend_refused_writes()) return false;
+    if (step_aside()) continue;
     if (!calls_.front().result) answer_locally(calls_.front());
     if (options_.seeks_markers && calls_.front().is_read()) seek_markers(calls_.front());
     if (!calls_.front().result) return false;
@@ -350,7 +363,7 @@ bool Session::deliver() {
       }
       failed_locks_.on_called_back(call.serial);
     }
-    if (!call.is_command()) open_place_ = {call.serial, call.ticket, call.awaited_in};
+    if (!call.is_command()) open_place_ = {call.serial, call.ticket, call.awaited_in, call.holder};
     if (call.done && (call.lasting || !silent_)) call.done(std::move(*call.result));
     open_place_.reset();
     if (core_.turn_is_over()) break;
@@ -358,11 +371,16 @@ bool Session::deliver() {
   return true;
 }
 
-// Takes out a call that has its result, and does what that means for the session.
-QueuedCall Session::take_front() {
+QueuedCall Session::take_out_front() {
   Call call = std::move(calls_.front());
   calls_.pop_front();
   waiting_since_ = kNever;
+  return call;
+}
+
+// Takes out a call that has its result, and does what that means for the session.
+QueuedCall Session::take_front() {
+  Call call = take_out_front();
   const Result& result = call.result.value();
   on_scoped_call_ended(call, result);
   if (!call.number) return call;
@@ -374,8 +392,11 @@ QueuedCall Session::take_front() {
   }
   if (!result.ok()) return call;
   if (call.is<CloseSession>()) end(Phase::closed, closed());
-  if (call.is<Lock>()) locks_.on_granted(*call.command<Lock>(), result, call.serial, call.is_orphan);
-  locks_.on_committed(call.lock_steps, Fence{result.number}, call.is_orphan);
+  if (const auto* lock = call.command<Lock>()) {
+    LARCH_CHECK(locks_.rivals_of(*lock, call.holder.id).empty());
+    locks_.on_granted(*lock, result, call.serial, call.is_orphan, call.holder.id);
+  }
+  locks_.on_committed(call.lock_steps, Fence{result.number}, call.is_orphan, call.holder.id);
   return call;
 }
 
@@ -390,6 +411,8 @@ void Session::answer_locally(Call& call) {
     call.result = aborted();
   } else if (passes_count_limit(call)) {
     call.result = Result::failure(Status::limit, fmt::format("a lock's count is at most {}", kMaxLockCount));
+  } else if (is_held_by_another(call)) {
+    call.result = refusal_to_wait(call);
   } else if (const auto* read = std::get_if<Read>(&call.work); read != nullptr && reads_in_flight_ == 0) {
     call.result = read_copy(*read);
   } else if (call.scope != InScope::accepted) {
@@ -415,7 +438,7 @@ bool Session::passes_count_limit(const Call& call) const {
 void Session::set_timer(Instant now) {
   Instant when = give_up_time(now);
   for (const Instant due :
-       {resume_at_, cancel_at_, confirm_at_, keep_turn_at_, batches_ > 0 ? hold_until_ : kNever,
+       {resume_at_, cancel_at_, confirm_at_, keep_turn_at_, line_due_, batches_ > 0 ? hold_until_ : kNever,
         phase_ == Phase::open ? lease_.sure_until() : kNever,
         phase_ == Phase::opening ? lease_.open_due() : kNever}) {
     if (due > now) when = std::min(when, due);

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <deque>
+#include <map>
 #include <optional>
 #include <set>
 #include <utility>
@@ -70,7 +71,8 @@ class Session {
   void hear(const Receipt& receipt, Status status);
   void hear_warning(uint64_t serial) { unheard_warnings_.erase(serial); }
   void begin_wait();
-  bool has_lock_in_doubt() { return undecided_locks_ > 0 || failed_locks_.remain(); }
+  bool has_lock_in_doubt() { return undecided_locks_ > 0 || failed_locks_.remain() || is_caller_in_line(); }
+  uint64_t writes_made() const { return writes_made_; }
   size_t count_of(const Key& name, LockMode mode) const { return locks_.count_of(name, mode); }
   void restore_at_close(const std::weak_ptr<const RestoreWarning>& warning);
   void cancel_lock();
@@ -117,6 +119,7 @@ class Session {
     uint64_t serial = 0;
     TicketLife ticket;
     DeferredScope scope;
+    Holder holder;
     ptrdiff_t steps = 0;  // That have been put there.
     bool is_given_up = false;
   };
@@ -131,6 +134,12 @@ class Session {
     std::optional<uint64_t> failed_lock;
     std::optional<uint64_t> place;  // The serial of a read or a turn that was given up.
   };
+  struct Waiter {
+    Call call;
+    Instant ends;
+    bool is_told = false;  // Of its failure.
+  };
+  static constexpr std::chrono::hours kLongestTimedWait{24 * 365};  // Keeps sums of times far from overflow.
   enum class Phase { opening, open, expired, closed };
 
   static Result expired();
@@ -155,6 +164,8 @@ class Session {
   bool report_state();
   bool deliver();
 
+  void enqueue(Call call);
+  Call take_out_front();
   Call take_front();
   void answer_locally(Call& call);
   void seek_markers(Call& call);  // For the first.
@@ -174,9 +185,21 @@ class Session {
   void keep_warning(uint64_t serial, const std::deque<Call>::iterator& before, bool as_orphan);
   void keep_warnings_before_close();
 
+  // In session_sharing.cpp.
+  Holder caller() const;
+  bool is_caller_in_line() const { return !line_.empty() && waiting_holders_.contains(caller().id); }
+  bool is_held_by_another(const Call& call) const;
+  bool is_behind_waiter(const Call& call) const;
+  static Result refusal_to_wait(const Call& call);
+  bool step_aside();  // The first call does, if it must and can.
+  bool closes_ring(const Call& waiting) const;
+  void move_line();
+  Waiter leave_line(uint64_t serial);
+  void rejoin(uint64_t serial);
+
   // In session_deferral.cpp.
   bool has_only_batches() const { return !has_orphans() && untold_.empty() && batches_ == calls_.size(); }
-  Batch batch_for(Command&& command);
+  Batch batch_for(Command&& command, HolderId holder);
   void accept(Instant now, Batch&& batch);
   void send_batch_now();
   void join_scope(Call& call, DeferredScope scope);
@@ -234,6 +257,11 @@ class Session {
   mutable usage::Meter meter_{nonce_};
   HeldLocks locks_;
   FailedLocks failed_locks_;
+  // The lock calls that wait for other holders, by serial. Each is the last call of its own holder.
+  std::map<uint64_t, Waiter> line_;
+  std::map<HolderId, uint64_t> waiting_holders_;
+  std::weak_ptr<const Lock> recalled_;  // One at a time goes back to the queue, and stays first in line.
+  Instant line_due_ = kNever;
   std::set<uint64_t>
       unheard_warnings_;  // The grants whose tickets have yet to tell the program of an expiry.
   std::vector<std::weak_ptr<const RestoreWarning>> unrepaired_;  // Of the grants in open transactions.
@@ -242,6 +270,7 @@ class Session {
   Load unacknowledged_;
   Instant hold_until_;  // Of the last batch, if nothing is behind it.
   uint64_t last_serial_ = 0;
+  uint64_t writes_made_ = 0;
   uint64_t last_in_scope_ = 0;
   std::deque<Barrier> barriers_;
   std::optional<Result> lost_;  // What every barrier gets, once accepted writes have failed.

@@ -48,6 +48,8 @@ bool Session::gives_back(Call& call) {
 
 void Session::hear(const Receipt& receipt, Status status) {
   if (receipt.is_own) {
+    if (const auto waiter = line_.find(receipt.serial); waiter != line_.end() && waiter->second.is_told)
+      leave_line(receipt.serial);
     failed_locks_.on_taken(receipt.serial);
     missed_.on_heard(receipt.serial);
     if (receipt.scope) receipt.scope->on_heard(receipt.serial);
@@ -64,7 +66,11 @@ void Session::cancel_lock() {
     return call.is<Lock>() && !call.is_orphan && !call.failure_noted;
   };
   auto lock = std::ranges::find_if(calls_, is_waiting);
-  if (lock == calls_.end()) return failed_locks_.on_cancelled({});
+  if (lock == calls_.end()) {
+    const auto waiter =
+        std::ranges::find_if(line_, [](const auto& each) { return !each.second.call.result; });
+    return waiter != line_.end() ? cancel(waiter->second.call) : failed_locks_.on_cancelled({});
+  }
   cancel(*lock);
   // That one may be granted all the same, and a close would then wait behind the next.
   const auto close =
@@ -76,6 +82,7 @@ void Session::cancel_lock() {
 }
 
 void Session::cancel_lock(uint64_t serial) {
+  if (const auto waiter = line_.find(serial); waiter != line_.end()) return cancel(waiter->second.call);
   if (serial == last_serial_) just_warned_ = false;
   const auto close =
       std::ranges::find_if(calls_, [](const Call& call) { return !call.number && call.is<CloseSession>(); });

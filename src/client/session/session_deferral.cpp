@@ -27,27 +27,33 @@ std::optional<Result> Session::try_execute(Command& command, Deferral deferral, 
   const bool defers = deferral == Deferral::yes && can_be_deferred(command);
   if (!may_answer_at_once(command, deferral) || !has_only_batches()) return std::nullopt;
   const Instant now = core_.now();
-  if (state_at(now) != SessionState::live || failed_locks_.remain()) return std::nullopt;
+  if (state_at(now) != SessionState::live || failed_locks_.remain() || is_caller_in_line())
+    return std::nullopt;
   // A lock has to fail in the queue, where it takes the calls behind it along.
   if (std::optional<Result> refusal = refusal_of(command)) return lock != nullptr ? std::nullopt : refusal;
   // Nor does it run ahead of a refusal, which would then end the session.
   if (core_.foresees_refusal(command)) return std::nullopt;
   just_warned_ = false;
 
-  if (lock != nullptr) return locks_.take_covered(*lock);
+  const HolderId holder = caller().id;
+  if (lock != nullptr) return line_.empty() ? locks_.take_covered(*lock, holder) : std::nullopt;
   if (unlock != nullptr && locks_.is_covered(*unlock)) {
-    locks_.release(*unlock);
+    locks_.release(*unlock, holder);
+    if (!line_.empty()) core_.schedule(*this);
   } else if (defers && unacknowledged_.may_be_unacknowledged()) {
-    if (!frees_locks(command)) on_new_write(scope);
-    accept(now, batch_for(std::move(command)));
+    if (!frees_locks(command)) {
+      on_new_write(scope);
+      ++writes_made_;
+    }
+    accept(now, batch_for(std::move(command), holder));
   } else {
     return std::nullopt;
   }
   return Result{};
 }
 
-Batch Session::batch_for(Command&& command) {
-  if (const auto* unlock = std::get_if<Unlock>(&command)) return locks_.release(*unlock);
+Batch Session::batch_for(Command&& command, HolderId holder) {
+  if (const auto* unlock = std::get_if<Unlock>(&command)) return locks_.release(*unlock, holder);
   if (auto* group = std::get_if<Atomic>(&command)) return {std::move(group->updates)};
   auto* update = std::get_if<Update>(&command);
   if (update == nullptr) return locks_.release_all();
@@ -108,7 +114,7 @@ void Session::settle(Call& call) {
   if (call.scope == InScope::accepted) {
     command = simplest_form(std::get<Batch>(std::move(command)));
   } else if (call.is_unlock()) {
-    command = simplest_form(batch_for(std::move(command)));
+    command = simplest_form(batch_for(std::move(command), call.holder.id));
   } else if (auto* commit = std::get_if<Commit>(&command)) {
     call.lock_steps = std::exchange(commit->locks, locks_.for_cluster(commit->locks));
   }
@@ -120,9 +126,9 @@ void Session::answer_if_covered(Call& call) {
   const auto* unlock = call.command<Unlock>();
   if (call.settled || (lock == nullptr && unlock == nullptr) || state() != SessionState::live) return;
   if (lock != nullptr) {
-    call.result = locks_.take_covered(*lock);
+    call.result = locks_.take_covered(*lock, call.holder.id);
   } else if (locks_.is_covered(*unlock)) {
-    locks_.release(*unlock);
+    locks_.release(*unlock, call.holder.id);
     call.result.emplace();
   }
 }

@@ -11,7 +11,6 @@ namespace {
 
 constexpr Duration kWaitForRoom = 200ms;
 constexpr ptrdiff_t kMostWaitsForRoom = 10;  // A commit waits once more for each part that goes again.
-constexpr std::chrono::hours kLongestTimedWait{24 * 365};  // Keeps sums of times far from overflow.
 
 Result ended_because(std::string_view cause) {
   return Result::failure(
@@ -38,8 +37,8 @@ bool is_retry_of(const QueuedCall& earlier, const QueuedCall& call) {
 // Gives back what was granted to a caller who has gone.
 void Session::undo_orphan(const Call& call) {
   if (!call.result->ok()) return;
-  const auto undo = [this](Command command) {
-    calls_.insert(after_numbered(), {.work = std::move(command), .is_orphan = true});
+  const auto undo = [&](Command command) {
+    calls_.insert(after_numbered(), {.work = std::move(command), .holder = call.holder, .is_orphan = true});
   };
   for (Lock& lock : call.locks_taken()) undo(Unlock{std::move(lock.names), lock.mode});
   if (call.is<OpenView>()) undo(CloseView{ViewId{call.result->number}});

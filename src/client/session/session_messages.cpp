@@ -88,7 +88,8 @@ void Session::send_requests(Instant now) {
     if (call.is_orphan != has_orphans()) return;
     if (!call.number && (!call.is_command() || call.result || is_refused(call))) return;
     if (i > 0 && (is_close || (call.behind_failure && !call.number))) return;
-    if (passes_count_limit(call)) return;  // It fails in its turn.
+    // It fails in its turn, or steps aside.
+    if (passes_count_limit(call) || is_held_by_another(call) || (i > 0 && is_behind_waiter(call))) return;
     // A write whose caller has gone may be refused, and must then still come first.
     if (call.is_orphan && !call.number && i > 0 && !calls_[i - 1].is<RestoreWarning>()) return;
     if (call.scope == InScope::accepted && !call.number && i + 1 == calls_.size() && now < hold_until_)

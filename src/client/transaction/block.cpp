@@ -41,6 +41,8 @@ Result Block::has_ended() { return Result::failure(Status::invalid, "the atomic 
 template <class Attempt>
 std::optional<Result> Block::attempt(Kind kind, const Attempt& work, const Task* task) {
   missed_.reset();
+  // The session has written beside the block, and the claim's answers may be older than that.
+  if (session_.writes_made() != writes_at_retry_) transaction_.reads().forget_brought();
   const auto database = [&](const Read& read) -> Result {
     if (task != nullptr && !task->answers.empty()) {
       if (const auto known = task->answers.find(codec::encode(read)); known != task->answers.end())

@@ -121,6 +121,7 @@ class Block : public std::enable_shared_from_this<Block> {
   WalkId next_walk_ = 0;
   uint64_t steps_ = 0;
   size_t unanswered_ = 0;
+  uint64_t writes_at_retry_ = 0;  // The session's.
 
   // As of those that have had their turn.
   Transaction transaction_;

@@ -81,7 +81,7 @@ Session& Process::session() {
 Session Process::another_session() {
   if (!client_)
     client_ = Client({.agents = {settings_.agent}, .cache_bytes = kCacheBytes, .on_signal = take_job_signal});
-  return client_->start_session({.shows_warnings = false, .seeks_markers = false});
+  return client_->start_session({.shows_warnings = false, .has_one_holder = true, .seeks_markers = false});
 }
 
 void Process::note_routine() {

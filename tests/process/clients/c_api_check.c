@@ -371,6 +371,70 @@ static void start_sleeper(void* context) {
   assert(pthread_create(&sleeper, NULL, sleep_for_ever, NULL) == 0);
 }
 
+static void* count_under_lock(void* db) {
+  const larch_ref name = LARCH_REF(TEXT("Doses")), below = LARCH_REF(TEXT("Doses"), TEXT("1"));
+  for (int round = 0; round < 25; ++round) {
+    assert(larch_finish(larch_lock(db, &name, 1, LARCH_EXCLUSIVE, LARCH_FOREVER)) == LARCH_OK);
+    assert(larch_finish(larch_lock(db, &below, 1, LARCH_EXCLUSIVE, 0)) == LARCH_OK);
+    assert(answers(larch_increment(db, below, TEXT("1")), TEXT("1")));
+    larch_call_free(larch_kill(db, below));
+    larch_call_free(larch_unlock(db, &below, 1, LARCH_EXCLUSIVE));
+    larch_call_free(larch_unlock(db, &name, 1, LARCH_EXCLUSIVE));
+  }
+  return NULL;
+}
+
+static void threads_of_one_session_take_turns(larch_session* db) {
+  pthread_t threads[4];
+  for (int at = 0; at < 4; ++at) assert(pthread_create(&threads[at], NULL, count_under_lock, db) == 0);
+  for (int at = 0; at < 4; ++at) assert(pthread_join(threads[at], NULL) == 0);
+}
+
+static bool hold_bed(larch_session* block, void* name) {
+  return larch_finish(larch_hold(block, name, 1, LARCH_EXCLUSIVE, LARCH_FOREVER)) == LARCH_OK;
+}
+
+static void no_call_passes_a_lock_that_another_task_holds(larch_session* db) {
+  larch_ref name = LARCH_REF(TEXT("Bed"));
+  assert(larch_finish(larch_lock(db, &name, 1, LARCH_EXCLUSIVE, LARCH_FOREVER)) == LARCH_OK);
+  larch_act_for_task(1);
+  assert(larch_finish(larch_transact(db, hold_bed, &name)) == LARCH_DEADLOCK);
+  /* The write comes at once, while the lock waits, or when that has failed unseen. */
+  for (int when = 0; when < 3; ++when) {
+    larch_call* lock = larch_lock(db, &name, 1, LARCH_SHARED, when == 2 ? 1 : LARCH_FOREVER);
+    if (when > 0) assert(larch_poll(lock, when == 2 ? LARCH_FOREVER : 100) == (when == 2));
+    assert(larch_finish(larch_set(db, name, TEXT("taken"))) == LARCH_ABORTED);
+    assert(larch_finish(lock) == (when == 2 ? LARCH_LOCK_TIMEOUT : LARCH_DEADLOCK));
+  }
+  larch_call* waiting = larch_lock(db, &name, 1, LARCH_EXCLUSIVE, LARCH_FOREVER);
+  larch_act_for_task(0);
+  assert(answers(larch_increment(db, name, TEXT("1")), TEXT("1")) && !larch_poll(waiting, 0));
+  assert(larch_finish(larch_unlock(db, &name, 1, LARCH_EXCLUSIVE)) == LARCH_OK);
+  assert(larch_finish(waiting) == LARCH_OK && larch_finish(larch_unlock_all(db)) == LARCH_OK);
+}
+
+struct beside {
+  larch_session* db;
+  larch_session* rival;
+  int tries;
+};
+
+static bool read_what_the_session_wrote(larch_session* block, void* context) {
+  struct beside* each = context;
+  const larch_ref node = LARCH_REF(TEXT("Beside"));
+  larch_call* sum = larch_increment(each->db, node, TEXT("1"));
+  assert(larch_wait(sum) == LARCH_OK && answers(larch_get(block, node), larch_value(sum)));
+  larch_call_free(sum);
+  if (++each->tries == 1) assert(larch_finish(larch_increment(each->rival, node, TEXT("1"))) == LARCH_OK);
+  return larch_finish(larch_set(block, LARCH_REF(TEXT("Copy")), TEXT(""))) == LARCH_OK;
+}
+
+static void a_later_try_sees_what_its_session_has_written_beside_it(larch_session* db, larch_session* other) {
+  struct beside context = {db, other, 0};
+  assert(larch_finish(larch_transact(db, read_what_the_session_wrote, &context)) == LARCH_OK);
+  assert(context.tries > 1);
+}
+
 /* The name says what else is left of the program. */
 static void lock_and_end_thread(larch_session* db, larch_session* other, const char* global) {
   const larch_ref name = LARCH_REF(TEXT(global));
@@ -408,6 +472,9 @@ int main(int count, char** words) {
   a_transaction_runs_again_after_a_conflict(db, other);
   a_hold_keeps_a_transaction_from_anothers_lock(db, other);
   a_barrier_covers_the_blocks_of_its_scope(db, other);
+  threads_of_one_session_take_turns(db);
+  no_call_passes_a_lock_that_another_task_holds(db);
+  a_later_try_sees_what_its_session_has_written_beside_it(db, other);
   a_lock_wait_can_time_out_be_cancelled_or_be_granted(db, other);
   larch_session_free(other);
   larch_session_free(db);

@@ -90,15 +90,6 @@ TEST_P(Claims, KnownIssueAndThoughItsSessionCommitsAnotherTransaction) {
   expect_broken(!increment->has_value());
 }
 
-TEST_P(Claims, KnownIssueAFourthTryReadsWhatItsSessionHasJustWrittenBesideIt) {
-  Program& program = loser(3);
-  ASSERT_TRUE(await(start_claim(program)).ok());
-  ASSERT_TRUE(call(program.caller, set(a, "70")).ok());
-  const Status status = await(start_adding(program)).status;
-  ASSERT_TRUE(status == Status::ok || status == Status::conflict);
-  expect_broken(status == Status::ok);
-}
-
 TEST_P(Claims, LosersTakeTurnsInOrderAndEachStartsBeforeTheLastHasCommitted) {
   std::vector<Program*> losers;
   for (size_t number = 0; number < 6; ++number) losers.push_back(&loser(1, number % 2));

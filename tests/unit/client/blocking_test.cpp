@@ -127,6 +127,40 @@ TEST_F(BlockingClient, AWaitHoldsUpNobodyAndAnotherThreadCanCancelIt) {
   EXPECT_EQ(outcome.get(), Status::cancelled);
 }
 
+TEST_F(BlockingClient, ThreadsOfOneSessionTakeTurnsAtALock) {
+  agent_.grants = true;
+  Session session = Client(options_).open();
+  std::vector<std::jthread> threads;
+  for (const Key& name : {key_, key_, key_.child(1), key_.child(1, 2)}) {
+    threads.emplace_back([&, name] {
+      for (int round = 0; round < 50; ++round) {
+        const ScopedLock lock = session.scoped_lock({name});
+        const ScopedLock nested = session.scoped_lock({name.child(1)}, 0ms, LockMode::shared);
+        session.set(key_, std::to_string(std::stoi(session.get(key_).value_or("0")) + 1));
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(session.get(key_), "200");
+}
+
+TEST_F(BlockingClient, ACallbackHasTheLocksOfTheThreadThatMadeItsCall) {
+  agent_.grants = true;
+  Session session = Client(options_).open();
+  std::promise<bool> nested;
+  session.submit(Command(Lock{{key_}}),
+                 [&](const Result& /*grant*/) { nested.set_value(session.lock({key_}, 0ms).has_value()); });
+  EXPECT_TRUE(nested.get_future().get());
+  EXPECT_FALSE(std::async(std::launch::async, [&] { return session.lock({key_}, 1ms); }).get());
+}
+
+TEST_F(BlockingClient, UnlessAllThreadsAreOneHolder) {
+  agent_.grants = true;
+  Session session = Client(options_).open({.has_one_holder = true});
+  session.lock({key_});
+  EXPECT_TRUE(std::async(std::launch::async, [&] { return session.lock({key_}, 0ms); }).get());
+}
+
 TEST_F(BlockingClient, ALockThatIsRefusedAtOnceAbortsItsPipeline) {
   Session session = Client(options_).open();
   const std::vector<Result> results = session.pipeline({Command(Lock{}), Command(Set{key_, "1"})});

@@ -1,0 +1,171 @@
+"""Threads and tasks that share a session exclude each other."""
+
+import asyncio
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+CHART, ORDERS = ("PAT", 7), ("PAT", 7, "orders")
+
+
+def in_thread(work):
+    with ThreadPoolExecutor(1) as pool:
+        return pool.submit(work).result()
+
+
+async def settle(db):
+    """Every call that a task is ready to make has had its turn."""
+    await asyncio.sleep(0)
+    await db.increment(("SETTLED",))
+
+
+@pytest.mark.parametrize("names", [[CHART], [CHART, ORDERS, ("PAT",)]], ids=["one", "nested"])
+def test_no_task_loses_an_update(in_asyncio, db, names):
+    async def count(session, name):
+        async with session.lock(name, timeout=60):
+            await session.set(("N",), int(await session.get(("N",)) or 0) + 1)
+
+    in_asyncio(lambda session: asyncio.gather(*(count(session, names[n % len(names)]) for n in range(100))))
+    assert db.get(("N",)) == b"100"
+
+
+@pytest.mark.parametrize("defers", [False, True])
+def test_nor_does_a_thread_beside_another_session(db, other, defers):
+    def add_one(session):
+        with session.lock(CHART), session.lock(ORDERS), session.lock(CHART, shared=True):
+            session.set(("N",), int(session.get(("N",)) or 0) + 1)
+
+    def count(session):
+        for _ in range(20):
+            session.deferred()(add_one)(session) if defers else add_one(session)
+
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(count, [db] * 5 + [other] * 3))
+    assert db.get(("N",)) == b"160"
+
+
+@pytest.mark.parametrize("held, wanted", [(CHART, CHART), (CHART, ORDERS), (ORDERS, CHART)])
+@pytest.mark.parametrize("held_shared", [False, True])
+@pytest.mark.parametrize("wanted_shared", [False, True])
+def test_threads_conflict_as_sessions_do(db, held, wanted, held_shared, wanted_shared):
+    with db.lock(held, shared=held_shared):
+        granted = in_thread(lambda: db.try_lock([("FREE",), wanted], shared=wanted_shared))
+        assert granted == (held_shared and wanted_shared)
+        assert in_thread(lambda: db.try_lock(("PAT", 70)))
+
+
+def test_waiters_are_served_in_order_and_a_holder_passes_them(in_asyncio):
+    async def work(db):
+        async def visit(number, shared):
+            async with db.lock(CHART, shared=shared):
+                order.append(number)
+
+        order = []
+        async with db.lock(CHART, shared=True):
+            tasks = [asyncio.create_task(visit(number, number % 2 == 1)) for number in range(6)]
+            await settle(db)
+            async with db.lock(CHART), db.lock(ORDERS):
+                assert order == []
+        await visit(6, False)
+        await asyncio.gather(*tasks)
+        assert order == list(range(7))
+
+    in_asyncio(work)
+
+
+def test_a_waiter_that_gives_up_aborts_nobody_and_holds_nothing(larch, in_asyncio, other):
+    async def work(db):
+        async def wait(timeout):
+            began = time.monotonic()
+            with pytest.raises(larch.LockTimeout):
+                await db.lock(CHART, timeout)
+            assert time.monotonic() - began >= timeout
+
+        async with db.lock(CHART):
+            cancelled = asyncio.create_task(wait(60))
+            waits = asyncio.gather(*(wait(number / 100) for number in range(20)))
+            await settle(db)
+            cancelled.cancel()
+            while not waits.done():
+                await db.increment(("N",))
+            await waits
+        assert cancelled.cancelled() and other.try_lock(CHART)
+
+    in_asyncio(work)
+
+
+def test_tasks_that_wait_for_each_other_are_told(larch, in_asyncio):
+    async def work(db):
+        async def edit(first, second):
+            async with db.lock((first,)):
+                await all_hold.wait()
+                async with db.lock((second,)):
+                    pass
+
+        all_hold = asyncio.Barrier(3)
+        return await asyncio.gather(edit("A", "B"), edit("B", "C"), edit("C", "A"), return_exceptions=True)
+
+    assert [type(end) for end in in_asyncio(work) if end] == [larch.Deadlock]
+
+
+def test_a_wait_for_ones_own_starter_ends_with_the_sessions_timeout(larch, shared):
+    with larch.connect(shared.agents[0].socket, timeout=3) as db, db.lock(CHART):
+        with pytest.raises(larch.Unavailable, match="another thread or task"):
+            in_thread(lambda: db.lock(ORDERS))
+
+
+def test_a_call_that_cannot_wait_raises_and_stops_what_is_behind_it(larch, in_asyncio, db):
+    async def work(session):
+        async def gathered():
+            return await asyncio.gather(session.lock(CHART), session.set(("A",), 1), return_exceptions=True)
+
+        async def blocking():
+            db.lock(("BED",))
+
+        async with session.lock(CHART):
+            ends = await asyncio.create_task(gathered())
+            assert [type(end) for end in ends] == [larch.Deadlock, larch.Aborted]
+            with pytest.raises(larch.Deadlock):
+                await asyncio.create_task(session.transact(lambda block: block.lock(ORDERS)))
+        with db.lock(("BED",)), pytest.raises(larch.Deadlock):
+            await asyncio.create_task(blocking())
+
+    in_asyncio(work)
+    assert not db["A"]
+
+
+def test_a_lock_is_that_of_the_task_that_asked_whichever_runs_the_call(in_asyncio, other):
+    async def work(db):
+        await asyncio.wait_for(db.lock(CHART), 60)
+        assert await db.try_lock(ORDERS)
+        await asyncio.gather(db.unlock(ORDERS), db.unlock(CHART))
+        assert other.try_lock(CHART)
+
+    in_asyncio(work)
+
+
+def test_any_thread_may_unlock_and_no_sharer_is_then_taken_for_gone(db):
+    in_thread(lambda: db.lock(CHART))
+    assert not any(in_thread(lambda: db.try_lock(CHART)) for _ in range(10))  # Though ids are used again.
+    db.unlock(CHART)
+    in_thread(lambda: db.lock(CHART, shared=True))
+    db.lock(CHART, shared=True)
+    in_thread(lambda: db.unlock(CHART, shared=True))
+    assert not db.try_lock(CHART)
+    db.unlock(CHART, shared=True)
+    assert db.try_lock(CHART)
+
+
+@pytest.mark.parametrize("abandons", [False, True])
+def test_the_end_of_the_session_ends_the_waits(larch, shared, abandons):
+    name = ("ENDING", abandons)
+    with larch.connect(shared.agents[0].socket, timeout=None) as db, ThreadPoolExecutor(3) as pool:
+        db.lock(name)
+        started = threading.Barrier(4)
+        waits = [pool.submit(lambda: (started.wait(), db.lock(name))) for _ in range(3)]
+        started.wait()
+        db.increment(("N",))
+        db._handle.abandon() if abandons else db.close()
+        assert all(isinstance(wait.exception(60), (larch.Expired, larch.Aborted)) for wait in waits)
