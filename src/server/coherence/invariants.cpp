@@ -90,7 +90,7 @@ void WriteGate::check(Invariants& rules) const {
     }
   }
   rules.require(count == held_count_ && bytes == held_bytes_, "the gate's totals are right");
-  rules.require(count <= options_.max_held_requests, "the gate holds no more than its limit");
+  rules.require(count <= 2 * options_.max_held_requests, "the gate holds no more than its limit");
 }
 
 }  // namespace larch::server

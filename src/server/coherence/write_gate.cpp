@@ -24,7 +24,9 @@ bool WriteGate::submit(Instant now, Submission&& submission) {
     on_pass_(now, std::move(submission));
     return true;
   }
-  if (held_count_ >= options_.max_held_requests || held_bytes_ >= options_.max_held_bytes) {
+  // Those that fill it may all be waiting for this one's turn to end.
+  const size_t share = may_be_awaited(session) ? 2 : 1;
+  if (held_count_ >= share * options_.max_held_requests || held_bytes_ >= share * options_.max_held_bytes) {
     if (!is_behind_another) claims_.on_request_gone(session);
     return false;
   }
@@ -37,6 +39,10 @@ bool WriteGate::submit(Instant now, Submission&& submission) {
   ++held_count_;
   held_bytes_ += bytes;
   return true;
+}
+
+bool WriteGate::may_be_awaited(SessionId session) const {
+  return claims_.is_holder(session) && !holds(session);
 }
 
 bool WriteGate::may_pass(Instant now, const Submission& submission) {

@@ -46,6 +46,7 @@ class WriteGate {
   bool is_open() const { return open_; }
   Instant poll(Instant now);
   bool holds(SessionId session) const { return held_.contains(session); }
+  bool may_be_awaited(SessionId session) const;  // By what is here: it has a turn, and nothing here itself.
   size_t held() const { return held_count_; }
   void check(Invariants& rules) const;
 

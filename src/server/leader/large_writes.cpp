@@ -98,8 +98,8 @@ bool LargeWrites::has_room_for(SessionId session, size_t bytes) const {
   return small_bytes_ < (held_.contains(session) ? room / 2 : room);
 }
 
-bool LargeWrites::is_shut(Instant now) const {
-  return unapplied_.total().heavy >= parts_.options.large_write_window ||
+bool LargeWrites::is_shut(Instant now, size_t ignored_work) const {
+  return unapplied_.total().heavy - ignored_work >= parts_.options.large_write_window ||
          (followers_lag_ && now < next_trickle_) || (room_in_feed_ && now < paced_until_);
 }
 
@@ -262,6 +262,23 @@ void LargeWrites::poll(Instant now, bool followers_lag, const FeedLag& feed) {
     const SessionId session = take_next_turn();
     pass_first(now, held_.at(session));
     advance(now, session);
+  }
+  pass_holders(now);
+}
+
+// What fills the window may be at the gate, waiting for the end of a claim. So that doesn't count for its
+// holder.
+void LargeWrites::pass_holders(Instant now) {
+  const auto is_holder = [this](SessionId session) { return parts_.gate.may_be_awaited(session); };
+  for (std::deque<SessionId>* line : {&turns_, &turns_of_conditions_}) {
+    while (!is_shut(now, unapplied_.heavy_at_gate())) {
+      const auto holder = std::ranges::find_if(*line, is_holder);
+      if (holder == line->end()) break;
+      const SessionId session = *holder;
+      line->erase(holder);
+      pass_first(now, held_.at(session));
+      advance(now, session);
+    }
   }
 }
 

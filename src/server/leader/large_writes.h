@@ -67,12 +67,13 @@ class LargeWrites {
   bool is_paced(const Command& command) const { return room_in_feed_ && !updates_of(command).empty(); }
   size_t& held_bytes_like(size_t bytes);
   bool has_room_for(SessionId session, size_t bytes) const;
-  bool is_shut(Instant now) const;
+  bool is_shut(Instant now, size_t ignored_work = 0) const;
   bool must_await_term(const Command& command) const;
   bool needs_scout(Instant now, const Command& command) const;
   bool takes_turns(const Held& held) const;
   bool is_turn_awaited() const { return !turns_.empty() || !turns_of_conditions_.empty(); }
   SessionId take_next_turn();
+  void pass_holders(Instant now);
   void send_scout(SessionId session, size_t patience);
   void weigh(Instant now, Held& held, const state::Report& report, Duration took);
   void advance(Instant now, SessionId session);

@@ -8,6 +8,7 @@ void UnappliedWork::add(SessionId session, Work work, std::optional<Merge> large
   if (work.heavy == 0 && work.light == 0 && work.unweighed == 0 && !large_merge) return;
   Share& share =
       gate_.holds(session) ? at_gate_[session] : logged_.emplace_back(proposer_.last_added(), Share{}).second;
+  if (gate_.holds(session)) heavy_at_gate_ += work.heavy;
   for (Work* sum : {&share.work, &total_}) {
     sum->heavy += work.heavy;
     sum->light += work.light;
@@ -21,6 +22,7 @@ void UnappliedWork::forget_applied() {
   for (auto at = at_gate_.begin(); at != at_gate_.end();) {
     const auto each = at++;
     if (gate_.holds(each->first)) continue;
+    heavy_at_gate_ -= each->second.work.heavy;
     logged_.emplace_back(proposer_.last_added(), std::move(each->second));
     at_gate_.erase(each);
   }

@@ -28,6 +28,7 @@ class UnappliedWork {
   void forget_applied();
 
   const Work& total() const { return total_; }
+  size_t heavy_at_gate() const { return heavy_at_gate_; }  // Of that.
   const std::list<Merge>& large_merges() const { return large_merges_; }
 
  private:
@@ -41,6 +42,7 @@ class UnappliedWork {
   absl::flat_hash_map<SessionId, Share> at_gate_;
   std::deque<std::pair<InputNumber, Share>> logged_;
   Work total_;
+  size_t heavy_at_gate_ = 0;
   std::list<Merge> large_merges_;
 };
 
