@@ -113,6 +113,16 @@ enum class Bug {
   lock_past_claim,
   unlock_in_failed_try,
   keep_undone_writes,
+  clock_passes_writes,
+  clock_passes_transaction,
+  give_up_sent_writes,
+  keep_given_up_locks,
+  keep_locks_in_advance,
+  keep_rewound_output,
+  keep_rolled_back_locks,
+  read_across_instants,
+  renew_changed_reads,
+  unlock_before_commit,
 };
 
 #ifdef LARCH_PLANTED_BUGS

@@ -80,6 +80,12 @@ void Session::keep_turn_until(Instant end) {
   link_->driver().hurry();
 }
 
+bool Session::holds_all(const std::vector<Key>& names) const {
+  const Driver::Guard guard = link_->driver().guard();
+  return std::ranges::all_of(
+      names, [this](const Key& name) { return link_->queue().count_of(name, LockMode::exclusive) > 0; });
+}
+
 bool Session::wants_routine() const { return link_->meter().wants_routine(); }
 
 void Session::set_routine(std::string_view name) {

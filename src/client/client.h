@@ -172,6 +172,7 @@ class Session {
   void hurry_counts();
   // For a binding's own Claim: its turn lasts until then, for as long as this process runs.
   void keep_turn_until(Instant end);
+  bool holds_all(const std::vector<Key>& names) const;  // Exclusively, and by those very names.
   // For a binding that can tell `larch top` where its program is. It is wanted once a second, and quick to
   // ask.
   bool wants_routine() const;

@@ -103,7 +103,8 @@ extern "C" void larch_attach(int is_mumps) try {
   guard_zshow(interpreter, transactions->locks().holds, has_host);
   guard_peek(interpreter);
   enable_call_outs(*process);
-  runs.enable([] { return transactions->is_open(); }, [] { return !transactions->locks().holds.empty(); });
+  runs.enable([] { return transactions->is_open(); });
+  runs.intercept_commands([] { return !transactions->locks().holds.empty(); });
   rewind::enclose();
   runs.intercept_output();
 } catch (const std::exception& error) {

@@ -1,15 +1,15 @@
 #include "gtm/library/process.h"
 
 #include <fmt/core.h>
-#include <sys/time.h>
 #include <unistd.h>
 
-#include <thread>
 #include <utility>
 
+#include "base/check.h"
 #include "gateway/gnp/holds.h"
 #include "gtm/library/engine/routine_name.h"
 #include "gtm/library/engine/signals.h"
+#include "gtm/library/host.h"
 #include "gtm/library/jobs/jobs.h"
 #include "gtm/library/locks/lock_commands.h"
 #include "tree/move_position.h"
@@ -38,10 +38,7 @@ constexpr size_t kCacheBytes = 4 << 20;
 // All the engine's timers share one alarm, and its signal doesn't end the client's wait.
 Duration time_to_next_look(Duration longest = kLongestWait) {
   if (const Duration left = lock_deadline() - BootClock::now(); left > 0s && left < longest) return left;
-  itimerval alarm{};
-  ::getitimer(ITIMER_REAL, &alarm);
-  const Duration left =
-      std::chrono::seconds(alarm.it_value.tv_sec) + std::chrono::microseconds(alarm.it_value.tv_usec);
+  const Duration left = time_to_alarm();
   return left > 0s ? std::min<Duration>(left + 100us, longest) : longest;
 }
 
@@ -217,7 +214,7 @@ Result Process::lock(std::vector<Key> names, LockMode mode, const LockWait& wait
     if (status == Status::lock_timeout) continue;  // The engine's timer has yet to ring.
     deadlocked_since = deadlocked_since.value_or(BootClock::now());
     if (BootClock::now() - *deadlocked_since >= gnp::kDeadlockPatience) return std::move(*result);
-    std::this_thread::sleep_for(gnp::kDeadlockRetry);
+    sleep_for(gnp::kDeadlockRetry);
   }
 }
 
@@ -239,6 +236,10 @@ Result Process::confirm_locks(const LockWait& wait) {
   Ticket ticket = session().start(Read(Get{kPositionNode}));
   std::optional<Result> result = await_until(ticket, gives_up);
   return result ? std::move(*result) : interrupted();
+}
+
+void Process::check_holds(const std::vector<Key>& names) const {
+  if (!names.empty()) LARCH_CHECK(session_->holds_all(names) || !has_lasting_session());
 }
 
 void Process::pass_on_warning() {

@@ -88,6 +88,7 @@ class Process {
   void withdraw_lock();
   // As lock(), for names that it has already.
   Result confirm_locks(const LockWait& wait);
+  void check_holds(const std::vector<Key>& names) const;  // Which M has, outside any run.
   // For the grant that it is about to give back: see that the next holder is warned of a dead one.
   void pass_on_warning();
   // Unlocks, and in an outage returns before that is done. It fails only once the session has ended.

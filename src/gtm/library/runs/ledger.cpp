@@ -1,8 +1,9 @@
 #include "gtm/library/runs/ledger.h"
 
 #include <algorithm>
-#include <ctime>
 #include <utility>
+
+#include "gtm/library/host.h"
 
 namespace larch::gtm {
 namespace {
@@ -18,12 +19,6 @@ constexpr Duration kLongTurn = 10ms;
 constexpr Duration kCheapCheckpoint = 32ms;     // That of a whole process of 32 MB.
 constexpr Duration kLongestForgoneTrip = 20ms;  // Before its first commit a process knows none.
 constexpr int kMostInterest = 16;
-
-Duration processor_time() {
-  timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * 1s + time.tv_nsec * 1ns;
-}
 
 }  // namespace
 

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/planted.h"
 #include "client/runs/clock_readings.h"
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/locks/lock_commands.h"
@@ -30,19 +31,6 @@ Process::Condition in_outage(Process& process) {
   };
 }
 
-void (*next_get_special)(int, Value*) = nullptr;
-int horolog_special = 0;
-int timeout_special = 0;
-// The engine reads the clock alike for $HOROLOG, for $ZUT and for itself.
-bool shows_only_seconds = false;
-
-void get_special(int variable, Value* value) {
-  if (variable == timeout_special) rewind::before_timer();
-  shows_only_seconds = variable == horolog_special;
-  next_get_special(variable, value);
-  shows_only_seconds = false;
-}
-
 }  // namespace
 
 Result Runs::Source::read(const Read& read) {
@@ -58,47 +46,22 @@ Result Runs::Source::read(const Read& read) {
   return answer;
 }
 
-void Runs::enable(std::function<bool()> is_in_transaction, std::function<bool()> holds_locks) {
+void Runs::enable(std::function<bool()> is_in_transaction) {
   if (!is_enabled()) return;
   is_in_transaction_ = std::move(is_in_transaction);
   rewind::set_owner(*this);
   process_.set_speculation(*this);
-  const Interpreter& interpreter = process_.interpreter();
-  rewind::keep_values(shows_only_seconds);
-  timeout_special = interpreter.layout().timeout_special;
-  horolog_special = interpreter.layout().horolog_special;
-  next_get_special = interpreter.replace(Operation::get_special, get_special);
-  const Hook before_lock = [this](Call&) {
-    const SignalsPostponed postponed;
-    rewind::safe_point();
-    if (pays() && should_begin()) begin(Mode::trying);
-    count_call();
-  };
-  for (const Operation operation : {Operation::lock, Operation::add_lock, Operation::zallocate})
-    interpreter.before(operation, before_lock);
-  for (const Operation operation : {Operation::unlock, Operation::unlock_all, Operation::zdeallocate}) {
-    interpreter.before(operation, [=](Call& call) {
-      if (holds_locks()) before_lock(call);
-    });
-  }
-  // An interrupt that is served in the wait would have the names worked out again.
-  interpreter.before(Operation::begin_locks, [this](Call&) {
-    const SignalsPostponed postponed;
-    rewind::safe_point();
-    if (is_open() && ++try_.lock_commands == cut_before_names_) rewind::barrier("lock");
-  });
-  for (const Operation operation :
-       {Operation::hang, Operation::read, Operation::read_length, Operation::read_character}) {
-    interpreter.before(operation, [](Call&) {
-      const SignalsPostponed postponed;
-      rewind::shed_memory();
-    });
-  }
-  // The edge of a lock's exchange.
-  process_.engine().before("recv", [this](Call&) {
-    const SignalsPostponed postponed;
-    at_edge();
-  });
+}
+
+void Runs::before_lock() {
+  rewind::safe_point();
+  if (pays() && should_begin()) begin(Mode::trying);
+}
+
+// An interrupt that is served in the wait would have the names worked out again.
+void Runs::before_lock_names() {
+  rewind::safe_point();
+  if (is_open() && ++try_.lock_commands == cut_before_names_) rewind::barrier("lock");
 }
 
 // For each call that would otherwise be awaited.
@@ -161,26 +124,29 @@ void Runs::pay() {
 }
 
 void Runs::begin(Mode mode) {
-  LARCH_CHECK(mode_ == Mode::idle);
+  LARCH_CHECK(mode_ == Mode::idle && owed_ == Owed::nothing && !run_.is_open());
+  LARCH_CHECK(!is_in_transaction_() && !claim_);
+  LARCH_CHECK(mode == Mode::trying || !advance_.has_any());
   mode_ = mode;
   cut_before_ = cut_before_names_ = 0;
   has_lost_guarded_ = false;
   interrupted_ = kNever;
   tally_.begin_try();
   ledger_.before_checkpoint();
-  if (rewind::checkpoint()) {
-    resume(std::exchange(owed_, Owed::nothing));
-  } else if (is_open()) {
+  if (rewind::checkpoint()) return after_rewind();
+  if (is_open()) {
     drill_.begin_run();
     lulls_.begin_run();
     run_.begin();
   }
-  if (mode_ != Mode::idle) begin_try();
+  begin_try();
 }
 
-// The process has just been rewound.
-void Runs::resume(Owed owed) {
-  output_.discard();
+void Runs::after_rewind() {
+  Owed owed = std::exchange(owed_, Owed::nothing);
+  LARCH_CHECK(owed >= Owed::next_try && (owed == Owed::guarded_try) == is_guarding());
+  LARCH_CHECK(!is_in_transaction_() && (!claim_ || owed == Owed::next_try));
+  if (!planted(Bug::keep_rewound_output)) output_.discard();
   if (owed == Owed::same_try) run_.start_over();
   if (std::optional<Ticket> claim = std::move(claim_)) {
     claim_.reset();
@@ -194,7 +160,7 @@ void Runs::resume(Owed owed) {
       awaited_ = 1;
     }
   }
-  if (owed != Owed::awaiting) return;
+  if (owed != Owed::awaiting) return begin_try();
   if (run_.is_open()) send(run_.abandon());
   become_idle();
   advance_.give_back();
@@ -214,6 +180,7 @@ void Runs::begin_try() {
 }
 
 void Runs::become_idle() {
+  LARCH_CHECK(owed_ == Owed::nothing && !run_.is_open());  // Or it would make final what never applied.
   mode_ = Mode::idle;
   rewind::drop();
   output_.flush();
@@ -227,7 +194,7 @@ void Runs::after_call() {
 void Runs::after_spared_wait() {
   ledger_.on_spared_wait();
   try_.has_acted = true;
-  order_input();
+  if (!planted(Bug::clock_passes_writes)) order_input();
   after_call();
 }
 
@@ -272,7 +239,7 @@ void Runs::before_routines() {
 }
 
 void Runs::before_clock() {
-  if (is_open()) run_.before_clock(shows_only_seconds ? Duration(1s) : 1us);
+  if (is_open()) run_.before_clock(clock_resolution());
 }
 
 void Runs::after_barrier() {
@@ -303,7 +270,7 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
     return std::nullopt;
   }
   const std::vector<Key> spare = advance_.all_but(try_.kept);
-  if (!spare.empty() && !run_.unlock({spare})) {
+  if (!spare.empty() && !planted(Bug::keep_locks_in_advance) && !run_.unlock({spare})) {
     fall_back(try_.calls, cause);
     return std::nullopt;
   }
@@ -337,6 +304,7 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
     if (try_.transactions == 0 && !drill_.is_on())
       ledger_.on_applied(run_.lost_tries() > 0 && (!try_.has_locked || (fell_due && !is_at_lull)), fell_due);
     advance_.on_handed_over();
+    process_.check_holds({try_.kept.begin(), try_.kept.end()});
     if (try_.transactions > 0) advance_.forget_wants();
     become_idle();
     return std::move(next.result);
@@ -359,11 +327,12 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
 // As with awaited calls, an outage can end the wait for reads and locks, but not that for a write.
 std::optional<Result> Runs::exchange(std::vector<larch::Call> calls) {
   const Tally::Wait wait(tally_);
-  if (try_.has_changed) return process_.exchange(std::move(calls));
+  if (try_.has_changed && !planted(Bug::give_up_sent_writes)) return process_.exchange(std::move(calls));
   std::optional<Result> answer = process_.exchange(
       std::move(calls), [last = BootClock::now() + kOutage] { return BootClock::now() >= last; });
   // They may yet be granted.
-  if (!answer && !try_.kept.empty()) process_.send(Command(Unlock{{try_.kept.begin(), try_.kept.end()}}));
+  if (!answer && !try_.kept.empty() && !planted(Bug::keep_given_up_locks))
+    process_.send(Command(Unlock{{try_.kept.begin(), try_.kept.end()}}));
   return answer;
 }
 
@@ -387,6 +356,7 @@ void Runs::send(std::vector<larch::Call> calls) {
 }
 
 void Runs::lose(Owed then, Outcome outcome, std::string_view cause, const Key& culprit) {
+  LARCH_CHECK(mode_ != Mode::idle && rewind::has_checkpoint());
   owed_ = then;
   tally_.end_try(outcome, cause, culprit, try_.calls);
 }

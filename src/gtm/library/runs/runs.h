@@ -5,6 +5,7 @@
 #include <set>
 
 #include "client/runs/run.h"
+#include "gtm/library/host.h"
 #include "gtm/library/process.h"
 #include "gtm/library/rewind/rewind.h"
 #include "gtm/library/runs/drill.h"
@@ -27,9 +28,16 @@ class Runs final : rewind::Owner, Speculation {
   struct Leave {};
 
   explicit Runs(Process& process) : process_(process) {}
-  // Switches runs on, if the process can be rewound. Call it after all else is intercepted.
-  void enable(std::function<bool()> is_in_transaction, std::function<bool()> holds_locks);
-  void intercept_output();  // Ahead of its barrier.
+  void enable(std::function<bool()> is_in_transaction);               // If the process can be rewound.
+  void intercept_commands(const std::function<bool()>& holds_locks);  // After all else.
+  void intercept_output();                                            // Ahead of its barrier.
+
+  // For those hooks.
+  void before_lock_names();
+  void before_lock();  // Or an unlock. It may take a checkpoint. Then call count_call().
+  void count_call();
+  bool holds(int descriptor, std::string_view bytes);  // If not, the engine writes them.
+  void after_rewind();  // All that is left of the call that took the checkpoint.
   void at_edge() {
     if (owed_ != Owed::nothing) pay();
   }
@@ -79,6 +87,7 @@ class Runs final : rewind::Owner, Speculation {
     Key edge_of(const Query& query) override { return process.edge_of(query); }
     bool shows_warnings() override { return false; }
     Instant now() override { return BootClock::now(); }
+    Duration wall_clock() override { return gtm::wall_clock(); }
 
     Runs& runs;
     Process& process;
@@ -115,10 +124,8 @@ class Runs final : rewind::Owner, Speculation {
   bool pays();
   bool can_checkpoint(int held_signal = 0);
   void want_even_if_unpaid();
-  void count_call();
   void pay();
   void begin(Mode mode);
-  void resume(Owed owed);
   void begin_try();
   void become_idle();
   void after_call();
@@ -135,7 +142,6 @@ class Runs final : rewind::Owner, Speculation {
   std::optional<Result> end(std::string_view cause, std::optional<Increment> last = {});
   std::optional<Result> exchange(std::vector<larch::Call> calls);
   void lose(Owed then, Tally::Outcome outcome, std::string_view cause, const Key& culprit = {});
-  bool holds(int descriptor, std::string_view bytes);
   bool holds_signals();
   void await_screen(const Process::Condition& is_paused);
   void keep_guard_if_able();

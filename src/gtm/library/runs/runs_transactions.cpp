@@ -1,9 +1,8 @@
 // No run is cut inside a transaction. This is what is done instead.
-#include <sys/socket.h>
-#include <unistd.h>
-
 #include <csignal>
 
+#include "base/check.h"
+#include "base/planted.h"
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/guards/interrupts.h"
 #include "gtm/library/locks/lock_commands.h"
@@ -67,12 +66,14 @@ void Runs::note_time_limit() {
 }
 
 void Runs::after_transaction() {
+  LARCH_CHECK(is_open() && run_.level() == 0);
   lulls_.on_call();
-  order_input();
+  if (!planted(Bug::clock_passes_transaction)) order_input();
   set_deadline();
 }
 
 void Runs::stop_before_transaction(std::string_view cause, bool may_run_alone, const Key& culprit) {
+  LARCH_CHECK(is_open() && try_.transactions > 0);
   cut_before_ = try_.transactions;
   may_run_alone_ = may_run_alone;
   lose(Owed::same_try, Outcome::uncuttable, cause, culprit);
@@ -104,24 +105,6 @@ bool Runs::can_put_off(Cause cause) {
   if (cause == Cause::signal || !try_.is_alone) return age < kLongestTransaction;
   return (!run_.has_assumed() && !advance_.has_any()) ||
          (age - try_.transaction_waited < kLongestTransaction && age < kLongestColdTransaction);
-}
-
-void Runs::intercept_output() {
-  if (!rewind::is_prepared()) return;
-  static Runs* const runs = this;
-  static decltype(&::write) const next_write = process_.engine().redirect(
-      "write", +[](int descriptor, const void* bytes, size_t size) -> ssize_t {
-        return runs->holds(descriptor, {static_cast<const char*>(bytes), size})
-                   ? static_cast<ssize_t>(size)
-                   : next_write(descriptor, bytes, size);
-      });
-  static decltype(&::send) const next_send = process_.engine().redirect(
-      "send", +[](int descriptor, const void* bytes, size_t size, int flags) -> ssize_t {
-        return (flags & ~MSG_NOSIGNAL) == 0 &&
-                       runs->holds(descriptor, {static_cast<const char*>(bytes), size})
-                   ? static_cast<ssize_t>(size)
-                   : next_send(descriptor, bytes, size, flags);
-      });
 }
 
 bool Runs::holds(int descriptor, std::string_view bytes) {

@@ -1,14 +1,10 @@
 #include "gtm/library/transactions/transactions.h"
 
-#include <poll.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <functional>
 
+#include "base/check.h"
 #include "gtm/library/engine/errors.h"
-#include "gtm/library/globals/regions.h"
-#include "gtm/library/guards/views.h"
 #include "gtm/library/locks/lock_commands.h"
 #include "gtm/library/transactions/long_turn.h"
 #include "gtm/library/transactions/time_limit.h"
@@ -20,31 +16,19 @@ namespace {
 
 // From this try on, the engine shuts every other writer out of its local files, and expects no conflict.
 constexpr uint32_t kLastTry = 3;
-constexpr int kNoList = -1;            // As TSTART's count of variables.
 constexpr Duration kLongWait = 300ms;  // For a lock. It has ended any turn.
 constexpr int kMostRenewals = 4;
 
-using Ending = int(int level);  // A commit takes no level, and a rollback gives no status.
-Ending* next_commit = nullptr;
-Ending* next_roll_back = nullptr;
-std::function<void()>* after_ending = nullptr;
-
-template <Ending*& Next>
-int end_and_follow(int level) {
-  const int status = Next(level);
-  (*after_ending)();
-  return status;
-}
-
-// And not for the principal device.
-bool is_wait_for_program(std::string_view import, Call& call) {
-  if (import == "poll") return call.argument<nfds_t>(1) > 0 && call.argument<pollfd*>(0)->fd > STDERR_FILENO;
-  return call.argument<int>(0) > STDERR_FILENO + (import == "select" ? 1 : 0);
-}
-
 }  // namespace
 
-void Transactions::save() { locks_at_checkpoint_ = locks_; }
+Transactions::Transactions(Process& process, Runs& runs) : process_(process), runs_(runs) {
+  rewind::keep(*this);
+}
+
+void Transactions::save() {
+  LARCH_CHECK(!is_open() && !shared_.has_writes() && !has_turn_);
+  locks_at_checkpoint_ = locks_;
+}
 
 void Transactions::restore() {
   rewind_time_limit(runs_.has_met_write());
@@ -77,11 +61,12 @@ void Transactions::restart() {
     return runs_.run().begin_level();
   }
   end_try();
-  last_try_ = BootClock::now() - began_;
-  claim_ = shared_.restart(last_try_);
+  const Duration took = BootClock::now() - began_;
+  last_work_ = took - std::exchange(lock_waits_, {});
+  claim_ = shared_.restart(took);
   claim_->takes_uncommitted = false;  // The program could act on a write that is then lost.
   // One that outlasts its turns would only hold up the others.
-  if (lost_.are_any() && !has_reached_commit_ && last_try_ < kLongestClaim) {
+  if (lost_.are_any() && !has_reached_commit_ && took < kLongestClaim) {
     lost_.widen(*claim_);
     guessed_claim_ = claim_->writes;
   }
@@ -89,6 +74,7 @@ void Transactions::restart() {
 }
 
 void Transactions::on_conflict(const Key& culprit) {
+  LARCH_CHECK(is_awaited());
   lost_.on_loss(BootClock::now());
   if (lost_.is_hopeless(BootClock::now()))
     throw Error(Status::limit, "this transaction has met a conflict in every try for five minutes");
@@ -117,6 +103,7 @@ void Transactions::begin(uintptr_t depth, uintptr_t place, bool can_restart) {
     spend_time_limit(place);
     runs_.note_time_limit();
     began_ = BootClock::now();
+    lock_waits_ = {};
   }
   levels_.push_back(locks_.holds);
 }
@@ -131,6 +118,7 @@ bool Transactions::is_called_in(uintptr_t depth) const {
 bool Transactions::commit(uintptr_t depth) {
   follow_engine();
   if (!is_open()) return true;
+  LARCH_CHECK(levels_.size() == (runs_.is_open() ? runs_.run().level() : shared_.level() + 1));
   if (runs_.is_open()) {
     levels_.pop_back();
     runs_.run().commit_level();
@@ -179,8 +167,9 @@ void Transactions::take_turn() {
   shared_.on_claimed(turn);
   instant_.on_turn(turn.provenance.as_of);
   began_ = BootClock::now();
-  if (lost_.are_any() && guessed_claim_.empty() && 2 * last_try_ > kLongestClaim)
-    begin_long_turn(began_ + 2 * last_try_);
+  lock_waits_ = {};
+  if (lost_.are_any() && guessed_claim_.empty() && 2 * last_work_ > kLongestClaim)
+    begin_long_turn(began_ + 2 * last_work_);
   if (!log_) return;
   for (const Read& question : ReadList::unpack(claim->questions, kMaxClaimedReads)) {
     if (const Result* answer = shared_.reads().brought(question)) log_->add(question, *answer);
@@ -215,6 +204,7 @@ void Transactions::leave_turn() {
 void Transactions::check_reads() {
   const size_t reads = shared_.reads().count();
   const bool would_show = !runs_.is_guarding();
+  if (planted(Bug::read_across_instants)) return;
   const bool is_owed = std::exchange(owes_check_, false) && !would_show;
   if ((!is_owed && !instant_.needs_check(reads)) || (would_show && handlers_.may_be_running())) return;
   if (!is_owed && instant_.prefers_check_of_news(reads) && (surroundings_are_old() || news_is_old()))
@@ -286,11 +276,11 @@ bool Transactions::renew_reads() {
     reads.add(read, answer);
     return answer;
   });
-  if (agree) {
+  if (agree || planted(Bug::renew_changed_reads)) {
     shared_.reads() = std::move(reads);
     instant_.on_read_again(shared_.reads().count());
   }
-  return agree;
+  return agree || planted(Bug::renew_changed_reads);
 }
 
 void Transactions::roll_back_by_command(long level, uintptr_t depth) {
@@ -314,7 +304,7 @@ void Transactions::roll_back(size_t level) {
 void Transactions::undo(size_t level) {
   locks_.grants.clear();
   const std::vector<Key> dropped = locks_.holds.restore(levels_[level]);
-  if (!process_.is_exiting()) runs_.give_back(dropped);
+  if (!process_.is_exiting() && !planted(Bug::keep_rolled_back_locks)) runs_.give_back(dropped);
 }
 
 void Transactions::end_try() {
@@ -329,6 +319,7 @@ void Transactions::end_try() {
 }
 
 void Transactions::end() {
+  LARCH_CHECK(!runs_.is_open());
   levels_.clear();
   shared_ = {};
   claim_.reset();
@@ -422,8 +413,11 @@ Result Transactions::lock(const std::vector<Key>& names, const LockWait& wait) {
   Result result = unseen_locks_.lock(names, wait);
   shared_.reads().forget_brought();  // Those answers may be from the middle of the last holder's work.
   if (is_timed && !result.ok() && wait.has_timed_out()) lost_.on_lock_timeout(names);
-  // The last holder has probably changed what this try read. To go on would only hold up the others.
-  if (!shared_.reads().empty() && BootClock::now() - asked >= kLongWait) owes_check_ = true;
+  if (const Duration waited = BootClock::now() - asked; waited >= kLongWait) {
+    lock_waits_ += waited;
+    // The last holder has probably changed what this try read. To go on would only hold up the others.
+    owes_check_ |= !shared_.reads().empty();
+  }
   if (result.ok()) shared_.on_lock({.names = names, .timeout = timeout > 0s ? Timeout() : Timeout(0ms)});
   return result;
 }
@@ -434,89 +428,16 @@ void Transactions::check_may_update() const {
                 "outside TSTART, a trigger on a local file can't change or lock Larch's nodes");
 }
 
-void Transactions::intercept_commands() {
-  const Interpreter& interpreter = process_.interpreter();
-  const Layout& layout = interpreter.layout();
-  rewind::keep(*this);
-  guard_time_limit(interpreter);
-  // Its locks must go as soon as the engine has ended a try, whatever the program does next.
-  after_ending = new std::function<void()>([this] {
-    if (!is_open() || process_.is_forked()) return;
-    const SignalsPostponed postponed;
-    catch_up();
-  });
-  const Engine& engine = process_.engine();
-  next_commit = engine.redirect_calls(layout.commit_calls, end_and_follow<next_commit>);
-  next_roll_back = engine.redirect_calls(layout.roll_back_calls, end_and_follow<next_roll_back>);
-  engine.before(engine.long_jump(), [](Call&) { (*after_ending)(); });  // That is how a restart ends.
-  handlers_.intercept();
-  guard_long_turn(process_);
-  // The program may be waiting for somebody who needs a name that it has unlocked.
-  const Hook before_wait = [this](Call&) {
-    if (!is_open() || process_.is_forked()) return;
-    const SignalsPostponed postponed;
-    shared_.reads().forget_brought();
-    unseen_locks_.before_wait();
-  };
-  engine.before("fork", [this](Call&) {
-    if (std::exchange(is_starting_job_, false) || !is_open() || process_.is_forked()) return;
-    const SignalsPostponed postponed;
-    shared_.reads().forget_brought();
-    unseen_locks_.give_back();
-  });
-  interpreter.before(Operation::job, [this](Call&) { is_starting_job_ = true; });
-  interpreter.before(Operation::call_out, before_wait);
-  for (const Operation operation : kWaits) interpreter.before(operation, before_wait);
-  for (const char* import : {"read", "poll", "select"}) {
-    if (!engine.has_import(import)) continue;
-    engine.before(import, [this, name = std::string_view(import)](Call& call) {
-      if (!is_open() || process_.is_forked() || !is_wait_for_program(name, call)) return;
-      const SignalsPostponed postponed;
-      unseen_locks_.before_waiting_again();
-    });
-  }
-  // M code and YottaDB's C API reach each command by their own calls. If `step` fails, the engine restarts.
-  const auto intercept = [&](Operation operation, const std::vector<size_t>& api_calls, const auto& step) {
-    interpreter.before(operation, [&interpreter, step](Call& call) {
-      bool goes_on = true;
-      or_raise([&] { goes_on = step(call, reinterpret_cast<uintptr_t>(&call.return_address)); });
-      if (goes_on) return;
-      // These entries take M's place from their return address, so one can't call another.
-      call.target = interpreter.original<void>(Operation::restart);
-      call.argument<int>(0) = 1;
-    });
-    engine.before_calls(api_calls, [step](Call& call) {
-      or_raise([&] {
-        if (!step(call, 0)) throw EngineError::restart();
-      });
-    });
-  };
-  intercept(Operation::begin_transaction, layout.api_begin_calls, [this](Call& call, uintptr_t depth) {
-    begin(depth, call.return_address, call.argument<int>(2) != kNoList);
-    return true;
-  });
-  // That would be a barrier inside the transaction, after which a conflict can't be hidden.
-  interpreter.before(Operation::begin_transaction, [&interpreter](Call&) {
-    if (rewind::is_prepared() && !has_opened_region()) open_only_region(interpreter);
-  });
-  intercept(Operation::commit, layout.api_commit_calls,
-            [this](Call&, uintptr_t depth) { return commit(depth); });
-  intercept(Operation::roll_back, layout.api_roll_back_calls, [this](Call& call, uintptr_t depth) {
-    roll_back_by_command(call.argument<int>(0), depth);
-    return true;
-  });
-  if (process_.settings().restart_all) {
-    interpreter.before(Operation::begin_transaction, [](Call& call) {
-      constexpr int kAllVariables = -2;
-      if (int& count = call.argument<int>(2); count == kNoList) count = kAllVariables;
-    });
-  }
-  interpreter.before(Operation::restart, [this](Call&) {
-    const SignalsPostponed postponed;
-    follow_engine();
-    // If it can't be restarted, neither counter would move in the last try.
-    if (is_open() && restarts_ == 0) allow_restart();
-  });
+// The program may be waiting for somebody who needs a name that it has unlocked.
+void Transactions::before_wait() {
+  shared_.reads().forget_brought();
+  unseen_locks_.before_wait();
+}
+
+void Transactions::before_restart() {
+  follow_engine();
+  // If it can't be restarted, neither counter would move in the last try.
+  if (is_open() && restarts_ == 0) allow_restart();
 }
 
 }  // namespace larch::gtm

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/planted.h"
 #include "client/transaction/transaction.h"
 #include "gateway/gnp/holds.h"
 #include "gtm/library/process.h"
@@ -32,7 +33,7 @@ struct Locks {
 // Call it with signals postponed. A call that fails throws Error, which may be the order to restart.
 class Transactions final : rewind::State {
  public:
-  Transactions(Process& process, Runs& runs) : process_(process), runs_(runs) {}
+  Transactions(Process& process, Runs& runs);
 
   // Hooks the commands. It must outlast the engine.
   void intercept_commands();
@@ -41,6 +42,14 @@ class Transactions final : rewind::State {
     if (is_open()) catch_up();
   }
   bool is_open() const { return !levels_.empty(); }
+
+  // For those hooks. `depth` is that of M code in the C stack, or 0 for YottaDB's C API.
+  void begin(uintptr_t depth, uintptr_t place, bool can_restart);
+  bool commit(uintptr_t depth);  // False if the engine must restart.
+  void roll_back_by_command(long level, uintptr_t depth);
+  void before_restart();
+  void before_wait();  // For anything but a lock, in a transaction.
+  void before_waiting_again() { unseen_locks_.before_waiting_again(); }
 
   // Outside a transaction, these go straight to the run or the session.
   Result read(const Read& read, bool may_begin_run = false);
@@ -54,7 +63,9 @@ class Transactions final : rewind::State {
   Result lock(const std::vector<Key>& names, const LockWait& wait);
   // The program has let go of these. Returns those that the cluster is to free now.
   std::vector<Key> on_unlock(std::vector<Key> names) {
-    return has_updates() ? unseen_locks_.keep_until_commit(std::move(names)) : names;
+    return has_updates() && !planted(Bug::unlock_before_commit)
+               ? unseen_locks_.keep_until_commit(std::move(names))
+               : names;
   }
   // Those that were held at the last TSTART, or null.
   const gnp::Holds* old_locks() const { return is_open() ? &levels_.back() : nullptr; }
@@ -75,10 +86,6 @@ class Transactions final : rewind::State {
   void catch_up();
   void restart();
   void on_conflict(const Key& culprit);
-  // `depth` is that of M code in the C stack, or 0 for YottaDB's C API.
-  void begin(uintptr_t depth, uintptr_t place, bool can_restart);
-  bool commit(uintptr_t depth);  // False if the engine must restart.
-  void roll_back_by_command(long level, uintptr_t depth);
   bool is_called_in(uintptr_t depth) const;
   void roll_back(size_t level);
   void undo(size_t level);
@@ -111,7 +118,8 @@ class Transactions final : rewind::State {
   Instant began_;                   // The present try.
   std::optional<Claim> claim_;      // For it, until it first needs Larch.
   bool has_turn_ = false;
-  Duration last_try_{};
+  Duration lock_waits_{};  // Of that, those that no turn could outlast.
+  Duration last_work_{};   // The last try's time, less those.
   OneInstant instant_;
   Checks checks_{process_};
   Handlers handlers_{process_.interpreter()};

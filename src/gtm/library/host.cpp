@@ -1,0 +1,73 @@
+#include "gtm/library/host.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/stat.h>
+#include <sys/time.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <climits>
+#include <thread>
+
+#include "gtm/library/engine/signals.h"
+
+namespace larch::gtm {
+namespace {
+
+bool has_room(int descriptor, int milliseconds) {
+  pollfd wish{.fd = descriptor, .events = POLLOUT};
+  return ::poll(&wish, 1, milliseconds) == 1 && wish.revents == POLLOUT;
+}
+
+}  // namespace
+
+Duration wall_clock() { return std::chrono::system_clock::now().time_since_epoch(); }
+
+Duration processor_time() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
+
+Duration time_to_alarm() {
+  itimerval alarm{};
+  ::getitimer(ITIMER_REAL, &alarm);
+  return alarm.it_value.tv_sec * 1s + alarm.it_value.tv_usec * 1us;
+}
+
+void sleep_for(Duration span) { std::this_thread::sleep_for(span); }
+
+// A file that the program has opened may be its log, which must be written before the commit. One that only
+// stands for a terminal needs room, so that the write can't fail later.
+bool can_hold_output(int descriptor) {
+  struct stat status {};
+  if (::fstat(descriptor, &status) != 0) return false;
+  if (S_ISREG(status.st_mode))
+    return descriptor <= STDERR_FILENO &&
+           ::fallocate(descriptor, FALLOC_FL_KEEP_SIZE, status.st_size, PIPE_BUF) == 0;
+  return (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode) || ::isatty(descriptor) == 1) &&
+         has_room(descriptor, 0);
+}
+
+bool is_terminal(int descriptor) { return ::isatty(descriptor) == 1; }
+
+bool is_full(int descriptor) {
+  pollfd wish{.fd = descriptor, .events = POLLOUT};
+  return ::poll(&wish, 1, 0) == 0;
+}
+
+void write_fully(int descriptor, std::string_view bytes) {
+  constexpr int kMilliseconds = 100;
+  while (!bytes.empty()) {
+    if (const ssize_t count = ::write(descriptor, bytes.data(), bytes.size()); count > 0) {
+      bytes.remove_prefix(count);
+    } else if ((errno != EINTR && errno != EAGAIN) || is_told_to_stop()) {
+      break;
+    } else {
+      has_room(descriptor, kMilliseconds);
+    }
+  }
+}
+
+}  // namespace larch::gtm
