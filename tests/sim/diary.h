@@ -38,13 +38,22 @@ struct Reading {
   Time seen;     // Rounded down.
   Time until{};  // When the clock next shows another time.
 };
+enum class Level : uint8_t { begin, commit, roll_back };  // One level of a transaction.
+struct Input {};
+struct Output {};
+struct Handler {};  // An error is trapped in a transaction.
+struct Ending {};   // The program hears that its session has ended.
+// One thing that an M program does, or is told.
+using Deed = std::variant<Observation, Command, Reading, Level, Input, Output, Handler, Ending>;
+
 // What a Commit stands for, beyond what the log has of it.
 struct Attempt {
   std::vector<Observation> observed;
   std::vector<Update> updates;  // With those of its parts.
-  // Of a run: all that its program did, with its readings of the clock.
-  std::vector<std::variant<Observation, Command, Reading>> calls;
+  std::vector<Deed> calls;      // Of an M program.
   Time began{};
+  std::vector<Hold> guards;  // The locks under which it wrote.
+  bool is_question = false;  // It stands for nothing, and only its yes is sure.
 };
 
 // What one session's caller has asked and been told.
@@ -54,6 +63,8 @@ struct Diary {
     Moment began = 0;
     std::optional<Result> effect;  // What the model answered, once it has applied.
     Version version = 0;
+    Time logged = Time::max();
+    Time told = Time::max();
     bool refused = false;              // The caller was told that it did not apply.
     bool unknown = false;              // The caller gave up on it.
     size_t refusals = 0;               // For want of disk space.

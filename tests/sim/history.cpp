@@ -80,6 +80,7 @@ std::string identity_of(Command command) {
     commit->keeps_turn = {};
     commit->forbidden = {};
     commit->rights = {};
+    commit->leaves_warnings = {};
     commit->locks = {};
   }
   return codec::encode(command);
@@ -127,6 +128,7 @@ Diary* History::find(SessionId id) {
 }
 
 void History::on_committed(const consensus::Entry& entry, Time proposed) {
+  proposed_ = proposed;
   state::Entry decoded = server::contents_of(entry);
   const Term term_before = std::exchange(term_, entry.term);
   decoded.starts_term = term_before != entry.term;
@@ -426,41 +428,35 @@ Result History::apply_transaction(const Diary& diary, const Diary::Write& write,
   }
   timeline_.tally(commit.parts > 0 ? "transactions committed in parts" : "transactions committed");
   Result result = sim::apply(tree, Atomic{commit.conditions, write.attempt.updates});
-  if (!write.attempt.calls.empty()) replay_run(diary, write.attempt, tree);
+  if (!write.attempt.calls.empty()) replay_run(diary, commit, write.attempt, tree);
   return result;
 }
 
 // Its program must have been told just what it would have been if it had made its calls alone, here.
-void History::replay_run(const Diary& diary, const Attempt& attempt, const Model& after) {
-  timeline_.tally("runs committed");
-  Model tree = latest();
+void History::replay_run(const Diary& diary, const Commit& commit, const Attempt& attempt,
+                         const Model& after) {
+  timeline_.tally(commit.is_of_run ? "runs committed" : "awaited transactions of M committed");
+  Replay replay(latest());
   std::vector<Hold> locked;
   std::vector<const Observation*> guesses;
   for (const auto& call : attempt.calls) {
-    if (const auto* seen = std::get_if<Observation>(&call)) {
-      if (seen->answer.provenance.is_guess) guesses.push_back(seen);
-      Read read = seen->read;
-      // It may be short though more follows.
-      if (auto* page = std::get_if<Page>(&read); page != nullptr && seen->answer.flag) {
-        const uint32_t most = std::exchange(page->limit, 0);
-        for ([[maybe_unused]] const NodeView& node : seen->answer.nodes)
-          page->limit = std::min(page->limit + 1, most);
-      }
-      if (MapReader reader(tree); evaluate(reader, read) == seen->answer) continue;
-      timeline_.fail("not serial: a run of session #{} committed, though {} does not give {}", diary.number,
-                     describe(seen->read), describe(seen->answer));
+    if (const auto* seen = std::get_if<Observation>(&call);
+        seen != nullptr && seen->answer.provenance.is_guess)
+      guesses.push_back(seen);
+    if (!replay.bears_out(call)) {
+      timeline_.fail("not serial: a run of session #{} committed, though it {}", diary.number,
+                     describe(call));
     } else if (const auto* reading = std::get_if<Reading>(&call)) {
       for (const Hold& hold : locked) grants_.check_clock(diary, hold, *reading);
       for (const Observation* guess : guesses) check_guess(diary, *guess, *reading);
-    } else if (const auto* lock = std::get_if<Lock>(&std::get<Command>(call))) {
-      grants_.check_assumed(diary, *lock);
+    } else if (const auto* lock = std::get_if<Lock>(std::get_if<Command>(&call))) {
+      grants_.check_assumed(diary, *lock, !commit.locks.empty() && !commit.leaves_warnings.value);
       for (const Key& name : lock->names) locked.push_back({name, lock->mode});
-    } else if (writes_tree(std::get<Command>(call))) {
-      apply(tree, std::get<Command>(call));
     }
   }
-  grants_.on_run(diary, attempt);
-  if (tree != after) timeline_.fail("a run of session #{} wrote otherwise than its program", diary.number);
+  if (commit.is_of_run) grants_.on_run(diary, attempt);
+  if (replay.tree() != after)
+    timeline_.fail("a run of session #{} wrote otherwise than its program", diary.number);
 }
 
 // The program had that value when it read the clock, so nobody who asked later may have got an older one.
@@ -503,6 +499,10 @@ void History::take_effect(Diary& diary, const wire::Reply& reply, const Command&
   if (write.outrun_after && number > *write.outrun_after)
     timeline_.fail("{} of session #{} applied after its lock had passed on", describe(command), diary.number);
   if (write.outrun_after) timeline_.tally("told writes that committed after their lock had passed on");
+  if (std::ranges::any_of(write.attempt.guards,
+                          [&](const Hold& hold) { return grants_.is_held_by_another(diary, hold); }))
+    timeline_.fail("{} of session #{} applied while another had its lock", describe(command), diary.number);
+  write.logged = proposed_;
   auto tree = std::make_shared<Model>(latest());
   const auto* commit = std::get_if<Commit>(&command);
   if (commit != nullptr && !keeps_lock_steps(std::get<Commit>(write.command), *commit))
@@ -600,7 +600,18 @@ bool History::has_unapplied_small_write(Moment began_by) const {
   });
 }
 
+Version History::seen_before(Time time) const {
+  return floors_.at(
+      std::min<size_t>(std::ranges::lower_bound(ends_, time) - ends_.begin(), floors_.size() - 1));
+}
+
+bool History::may_exist_by(Version version, Time time) const {
+  return versions_.at(version).began <=
+         static_cast<Moment>(std::ranges::upper_bound(ends_, time) - ends_.begin());
+}
+
 void History::add_check(Check check) {
+  ends_.push_back(timeline_.now());
   unchecked_.push_back(std::move(check));
   if (unchecked_.size() == 1) run_checks();
 }
@@ -620,6 +631,7 @@ void History::end_write(Diary& diary, size_t write, const Result& answer) {
   call.unknown = answer.status == Status::outcome_unknown;
   if (call.unknown) return timeline_.tally("outcomes unknown");
   timeline_.tally("writes checked");
+  call.told = timeline_.now();
   conflicts_.on_answer(call, moment());
   call.refused = !answer.ok() && answer.status != Status::condition_failed;
   if (call.refused && !call.effect) return;
@@ -702,11 +714,12 @@ void History::on_covered(Diary& diary, const GrantWatch::Start& start, const Loc
   believe(diary, start, lock);
 }
 
-void History::on_kept(Diary& diary, const std::vector<Lock>& locks, const Result& result) {
+void History::on_kept(Diary& diary, const GrantWatch::Start& start, const std::vector<Lock>& locks,
+                      const Result& result) {
   if (locks.empty()) return;
   timeline_.tally("commits that kept locks");
   diary.fences.insert(result.number);
-  for (const Lock& lock : locks) believe(diary, begin_lock(diary), lock);
+  for (const Lock& lock : locks) believe(diary, start, lock);
 }
 
 void History::believe(Diary& diary, const GrantWatch::Start& start, const Lock& lock) {

@@ -12,6 +12,7 @@
 #include "sim/watches/conflict_watch.h"
 #include "sim/watches/feed_watch.h"
 #include "sim/watches/grant_watch.h"
+#include "sim/watches/program_watch.h"
 #include "sim/watches/rights_watch.h"
 #include "state/machine.h"
 #include "support/memory_store.h"
@@ -59,9 +60,19 @@ class History {
   void on_granted(Diary& diary, const GrantWatch::Start& start, const Lock& lock, const Result& result);
   // For a grant that the library made by itself.
   void on_covered(Diary& diary, const GrantWatch::Start& start, const Lock& lock, const Result& result);
-  void on_kept(Diary& diary, const std::vector<Lock>& locks, const Result& result);  // By a commit.
+  // By a commit.
+  void on_kept(Diary& diary, const GrantWatch::Start& start, const std::vector<Lock>& locks,
+               const Result& result);
   // Call whenever the library says that the session is live.
   void check_live(const Diary& diary);
+
+  // For M programs, which are checked at the end.
+  Trace& open_trace() { return traces_.emplace_back(Trace{.number = traces_.size()}); }
+  const std::deque<Trace>& traces() const { return traces_; }
+  size_t versions() const { return versions_.size(); }
+  const Model& tree_at(Version version) const { return *versions_.at(version).tree; }
+  Version seen_before(Time time) const;  // By any caller.
+  bool may_exist_by(Version version, Time time) const;
 
   // Empty once the log has borne out every answer.
   std::string unproven() const { return unchecked_.empty() ? "" : unchecked_.front().complaint(); }
@@ -106,7 +117,7 @@ class History {
   void on_denied(Diary& diary, const wire::Reply& reply);
   void on_conflict(Diary& diary, const wire::Reply& reply);
   Result apply_transaction(const Diary& diary, const Diary::Write& write, Model& tree);
-  void replay_run(const Diary& diary, const Attempt& attempt, const Model& after);
+  void replay_run(const Diary& diary, const Commit& commit, const Attempt& attempt, const Model& after);
   void check_guess(const Diary& diary, const Observation& guess, const Reading& reading) const;
   void on_batch(Diary& diary, const wire::Reply& reply, const Batch& batch);
   void take_effect(Diary& diary, const wire::Reply& reply, const Command& command);
@@ -132,6 +143,9 @@ class History {
   std::vector<Version> floors_{0};  // The same, at each moment up to the first unchecked.
   std::deque<Check> unchecked_;
   std::map<Key, std::pair<Time, Result>> last_gets_;  // Of those that are checked, the latest to begin.
+  std::vector<Time> ends_;                            // Of calls, by moment.
+  Time proposed_{};                                   // The latest entry.
+  std::deque<Trace> traces_;
   std::map<Escrowed, Receipt> receipts_;
   std::map<std::pair<Escrowed, ServerId>, size_t> deposits_;  // Each one's place among the receipts.
   size_t last_place_ = 0;

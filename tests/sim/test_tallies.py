@@ -12,6 +12,6 @@ def text_of(folder):
 
 def test_every_tally_that_a_story_reads_is_one_that_the_simulator_keeps():
     read = set(re.findall(r'(?<!timeline\(\)\.)\btally\(\s*("[^"]*")', text_of(HERE / "scenarios")))
-    kept = "".join(text_of(HERE / folder) for folder in (".", "actors", "processes", "watches"))
+    kept = "".join(text_of(HERE / folder) for folder in (".", "actors", "m", "processes", "watches"))
     assert read
     assert {name for name in read if name not in kept} == set()

@@ -185,6 +185,9 @@ void World::audit() {
          [this] { return history_.grants_settled(); });
   audit_tree();
   demand_proofs();  // The auditor's writes came after every answer.
+  for (const Trace& trace : history_.traces()) {
+    if (timeline_.failure().empty()) check_program(timeline_, history_, trace);
+  }
   audit_replicas();
 }
 

@@ -46,12 +46,12 @@ Callback Actor::counted(Callback then) {
 void Actor::act() {
   if (retiring_ || (caller_ && (caller_->ended() || random_.one_in(100)))) caller_.reset();
   retired_ = retiring_;
-  if (retired_) return;
+  if (retired_) return mumps_.reset();
   if (!caller_) {
-    runner_.reset();
     const bool impatient = workload_.impatient && random_.one_in(3);
-    caller_ = std::make_unique<Caller>(timeline_, history_, core_, process_.name(),
-                                       impatient ? std::optional(random_.spread(20ms, 2s)) : std::nullopt);
+    SessionOptions options;
+    if (impatient) options.give_up_after = random_.spread(20ms, 2s);
+    caller_ = std::make_unique<Caller>(timeline_, history_, core_, process_.name(), options);
   }
   const Callback begun = counted();
   if (random_.one_in(workload_.run_odds)) {

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "sim/actors/block_user.h"
-#include "sim/actors/runner.h"
+#include "sim/m/mumps.h"
 #include "sim/processes/process.h"
 #include "sim/setup.h"
 
@@ -48,7 +48,9 @@ class Actor {
   void use_block();
   BlockUser::Program draw_block(const std::vector<Lock>& locks);
   void run_program();
-  Runner::Program draw_piece_of_program(std::vector<Lock>& locked);
+  Mumps::Program draw_lines(std::vector<Lock>& locked, size_t depth);
+  Mumps::Program draw_block_of_lines(std::vector<Lock>& locked, size_t depth);
+  Mumps::Program draw_line(std::vector<Lock>& locked);
   void walk();
   void read_pages(Page page);
   void read_chart(const Key& locked, uint64_t fields);
@@ -75,7 +77,7 @@ class Actor {
   client::Core& core_;
   const Workload workload_;
   std::unique_ptr<Caller> caller_;
-  std::unique_ptr<Runner> runner_;
+  std::unique_ptr<Mumps> mumps_;  // It has a session of its own.
   std::unique_ptr<BlockUser> block_user_;
   uint64_t values_ = 0;
   size_t busy_ = 0;     // Calls unanswered and pauses unfinished in this action.

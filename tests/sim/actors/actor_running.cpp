@@ -1,61 +1,131 @@
+#include <csignal>
+
 #include "sim/actors/actor.h"
 
 namespace larch::sim {
+namespace {
 
-Runner::Program Actor::draw_piece_of_program(std::vector<Lock>& locked) {
-  const auto executing = [](Command command) {
-    return [command = std::move(command)](Runner& m) { m.execute(command); };
+constexpr size_t kDeepest = 3;
+
+}  // namespace
+
+// NOLINTBEGIN(misc-no-recursion): at most kDeepest.
+Mumps::Program Actor::draw_lines(std::vector<Lock>& locked, size_t depth) {
+  std::vector<Mumps::Program> lines;
+  for (uint64_t count = random_.between(1, depth == 0 ? 12 : 6); count > 0; --count)
+    lines.push_back(depth < kDeepest && random_.one_in(5) ? draw_block_of_lines(locked, depth + 1)
+                                                          : draw_line(locked));
+  return [lines](Mumps& m) {
+    for (const Mumps::Program& line : lines) line(m);
   };
-  switch (random_.below(16)) {
+}
+
+Mumps::Program Actor::draw_block_of_lines(std::vector<Lock>& locked, size_t depth) {
+  const Mumps::Program body = draw_lines(locked, depth);
+  switch (random_.below(8)) {
+    case 0:
+      return [body, handler = draw_line(locked)](Mumps& m) {
+        try {
+          body(m);
+        } catch (const Mumps::Trap&) {
+          handler(m);
+        }
+      };
+    case 1:
+      return [body, key = draw_key()](Mumps& m) {
+        if (m.has(key)) body(m);
+      };
+    case 2:
+      return [body, lock = draw_lock(), key = draw_key(), value = draw_value()](Mumps& m) {
+        if (!m.lock(lock.names, lock.timeout)) return;
+        m.set(key, value);
+        body(m);
+        m.unlock(lock.names);
+      };
+    default:
+      break;
+  }
+  const auto restarts = random_.one_of({Mumps::Restarts::never, Mumps::Restarts::as_needed});
+  return [body, restarts, commits = !random_.one_in(5),
+          restarts_once = random_.one_in(10) && depth == 1](Mumps& m) {
+    bool owes_restart = restarts_once;
+    m.transaction(restarts, [&] {
+      body(m);
+      if (std::exchange(owes_restart, false)) m.restart();
+      return commits;
+    });
+  };
+}
+// NOLINTEND(misc-no-recursion)
+
+Mumps::Program Actor::draw_line(std::vector<Lock>& locked) {
+  switch (random_.below(20)) {
     case 0:
     case 1:
     case 2:
-      return executing(locked.emplace_back(draw_lock()));
+      return [lock = locked.emplace_back(draw_lock())](Mumps& m) { m.lock(lock.names, lock.timeout); };
     case 3:
     case 4:
-    case 5: {
-      if (locked.empty() || random_.one_in(6)) return executing(UnlockAll{});
-      const Lock& lock = locked.at(random_.below(locked.size()));
-      return executing(Unlock{lock.names, lock.mode});
-    }
+      if (locked.empty() || random_.one_in(6)) return &Mumps::unlock_all;
+      return [names = random_.one_of(locked).names](Mumps& m) { m.unlock(names); };
+    case 5:
     case 6:
+      return [update = draw_update()](Mumps& m) { m.update(update); };
     case 7:
-      return executing(draw_update());
+      return [from = draw_key(), to = draw_key(), value = draw_value()](Mumps& m) {
+        m.set(to, value + m.get(from).substr(0, 8));
+      };
     case 8:
-      return random_.one_in(2) ? executing(draw_merge()) : executing(Update(Increment{draw_key()}));
+      if (random_.one_in(2)) return [merge = draw_merge()](Mumps& m) { m.merge(merge); };
+      return [key = draw_key()](Mumps& m) { m.update(Increment{key}); };
     case 9:
-      return [resolution = random_.one_of<Duration>({1us, 1s})](Runner& m) { m.clock(resolution); };
     case 10:
-      return [span = random_.spread(100us, 80ms)](Runner& m) { m.compute(span); };
+      return [resolution = random_.one_of<Duration>({1us, 1s})](Mumps& m) { m.clock(resolution); };
     case 11:
-      return [](Runner& m) { m.output(); };
+      return [span = random_.spread(100us, 80ms)](Mumps& m) { m.compute(span); };
     case 12:
+      return [key = draw_key(),
+              device = random_.one_in(4) ? Mumps::Device::opened : Mumps::Device::principal](Mumps& m) {
+        m.print(m.get(key) + ";", device);
+      };
     case 13:
-      if (random_.one_in(8)) return executing(Update(Kill{Key::of("R")}));
-      return [](Runner& m) { add_record(m, Key::of("R")); };
+      if (random_.one_in(4)) return &Mumps::raise;
+      return [span = random_.spread(100us, 80ms)](Mumps& m) { m.hang(span); };
+    case 14:
+    case 15:
+      if (random_.one_in(8)) return [](Mumps& m) { m.kill(Key::of("R")); };
+      return [](Mumps& m) { add_record(m, Key::of("R")); };
     default:
-      return [read = draw_read()](Runner& m) { m.ask(read); };
+      return [read = draw_read()](Mumps& m) { m.ask(read); };
   }
 }
 
 void Actor::run_program() {
-  if (!runner_) {
-    runner_ = std::make_unique<Runner>(timeline_, process_, *caller_);
-    runner_->lie_once_in(random_.one_of({0, 0, 10}));
+  if (!mumps_ || mumps_->state() == SessionState::expired || mumps_->state() == SessionState::closed) {
+    mumps_ = std::make_unique<Mumps>(
+        timeline_, history_, process_, core_,
+        Mumps::Options{.runs = !random_.one_in(8), .lie_odds = random_.one_of<uint64_t>({0, 0, 10})});
   }
-  std::vector<Runner::Program> pieces;
   std::vector<Lock> locked;
-  for (uint64_t count = random_.between(1, 12); count > 0; --count)
-    pieces.push_back(draw_piece_of_program(locked));
-  const bool unlocks_in_run = random_.one_in(2);
-  runner_->start(
-      [pieces, unlocks_in_run](Runner& m) {
-        for (const Runner::Program& piece : pieces) piece(m);
-        if (unlocks_in_run) m.execute(UnlockAll{});
+  const Mumps::Program body = draw_lines(locked, 0);
+  const Callback done = counted([this](const Result& result) {
+    if (!result.ok()) mumps_.reset();
+  });
+  mumps_->start(
+      [body, prints = random_.one_in(2), halts = random_.one_in(50)](Mumps& m) {
+        try {
+          body(m);
+          if (prints) m.print("done;");
+        } catch (const Mumps::Trap&) {
+          m.print("failed;");
+        }
+        halts ? m.halt() : m.unlock_all();
       },
-      counted([this, unlocks_in_run](const Result& result) {
-        if (!unlocks_in_run || !result.ok()) caller_->execute(UnlockAll{}, counted());
-      }));
+      done);
+  if (!random_.one_in(6)) return;
+  process_.after(random_.spread(100us, 100ms), [this, signal = random_.one_of({SIGUSR1, SIGINT})] {
+    if (mumps_) mumps_->signal(signal);
+  });
 }
 
 }  // namespace larch::sim

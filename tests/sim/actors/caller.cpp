@@ -14,14 +14,14 @@ bool timed_out_early(const Command& command, const Result& result, Duration wait
 }  // namespace
 
 Caller::Caller(Timeline& timeline, History& history, client::Core& core, const std::string& process,
-               std::optional<Duration> give_up_after)
+               SessionOptions options)
     : timeline_(timeline), history_(history), diary_(history.open_diary()) {
-  session_ = core.open({.owner = wire::Owner{.machine = process, .user = std::to_string(diary_.number)},
-                        .give_up_after = give_up_after,
-                        .on_state = [this](SessionState state) {
-                          if (state == SessionState::live) history_.check_live(diary_);
-                          if (state == SessionState::in_doubt) timeline_.tally("sessions in doubt");
-                        }});
+  options.owner = {.machine = process, .user = std::to_string(diary_.number)};
+  options.on_state = [this](SessionState state) {
+    if (state == SessionState::live) history_.check_live(diary_);
+    if (state == SessionState::in_doubt) timeline_.tally("sessions in doubt");
+  };
+  session_ = core.open(std::move(options));
   diary_.session = session_.get();
 }
 
@@ -79,16 +79,26 @@ void Caller::execute(const Command& command, const Callback& done) { send(comman
 void Caller::defer(const Command& command, const Callback& done) { send(command, Deferral::yes, done); }
 
 void Caller::commit(const Commit& commit, Attempt attempt, const Callback& done) {
-  const size_t write = diary_.writes.size();
-  execute(commit, [this, kept = client::QueuedCall{Command(commit)}.locks_taken(), done](Result result) {
-    if (result.ok()) history_.on_kept(diary_, kept, result);
-    done(std::move(result));
-  });
-  diary_.writes.at(write).attempt = std::move(attempt);
-  for (const LockStep& step : commit.locks) {
+  session_->execute(commit, sending(commit, std::move(attempt), done));
+}
+
+Callback Caller::sending(const Command& command, Attempt attempt, const Callback& done) {
+  if (timeline_.tracing()) timeline_.trace("session #{} asks {}", diary_.number, describe(command));
+  const auto* commit = std::get_if<Commit>(&command);
+  if (commit == nullptr) {
+    if (frees_locks(command)) History::begin_unlock(diary_, command);
+    return checking(command, done, std::move(attempt));
+  }
+  for (const LockStep& step : commit->locks) {
     if (const auto* unlock = std::get_if<Unlock>(&step)) History::begin_unlock(diary_, *unlock);
     if (std::holds_alternative<UnlockAll>(step)) History::begin_unlock(diary_, UnlockAll{});
   }
+  const Callback keeping = [this, start = history_.begin_lock(diary_),
+                            kept = client::QueuedCall{command}.locks_taken(), done](Result result) {
+    if (result.ok()) history_.on_kept(diary_, start, kept, result);
+    done(std::move(result));
+  };
+  return checking(command, keeping, std::move(attempt));
 }
 
 void Caller::end_local_transaction(const History::Start& start, const std::vector<Observation>& observed) {
@@ -97,19 +107,24 @@ void Caller::end_local_transaction(const History::Start& start, const std::vecto
 }
 
 void Caller::send(const Command& command, Deferral deferral, const Callback& done) {
-  if (timeline_.tracing()) timeline_.trace("session #{} asks {}", diary_.number, describe(command));
-  if (frees_locks(command)) History::begin_unlock(diary_, command);
-  const GrantWatch::Start start = history_.begin_lock(diary_);
-  const auto* lock = std::get_if<Lock>(&command);
   // Some programs use only execute(), where a covered lock is answered in its turn.
   const bool tries = deferral == Deferral::yes || diary_.number % 2 == 0;
   Command taken = command;
-  if (std::optional<Result> result = tries ? session_->try_execute(taken, deferral) : std::nullopt) {
-    check_status(*result);
-    lock != nullptr ? on_lock_answered(start, *lock, *result) : on_accepted(command);
+  if (std::optional<Result> result = tries ? try_execute(taken, deferral) : std::nullopt)
     return done(std::move(*result));
-  }
-  session_->execute(command, checking(command, done));
+  session_->execute(command, sending(command, {}, done));
+}
+
+std::optional<Result> Caller::try_execute(Command& command, Deferral deferral) {
+  const Command asked = command;
+  std::optional<Result> result = session_->try_execute(command, deferral);
+  if (!result) return result;
+  if (timeline_.tracing()) timeline_.trace("session #{} asks {}", diary_.number, describe(asked));
+  if (frees_locks(asked)) History::begin_unlock(diary_, asked);
+  check_status(*result);
+  const auto* lock = std::get_if<Lock>(&asked);
+  lock != nullptr ? on_lock_answered(history_.begin_lock(diary_), *lock, *result) : on_accepted(asked);
+  return result;
 }
 
 Callback Caller::checking(const Command& command, const Callback& done, Attempt attempt) {

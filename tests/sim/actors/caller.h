@@ -11,7 +11,7 @@ namespace larch::sim {
 class Caller {
  public:
   Caller(Timeline& timeline, History& history, client::Core& core, const std::string& process,
-         std::optional<Duration> give_up_after);
+         SessionOptions options);
   ~Caller();
   Caller(const Caller&) = delete;
   Caller& operator=(const Caller&) = delete;
@@ -27,7 +27,10 @@ class Caller {
   // For a call that is about to be made on the session itself. Each returns its callback.
   Callback checking(const Read& read, const Callback& done, Place place = Place::last);
   Callback checking(const Command& command, const Callback& done, Attempt attempt = {});
+  Callback sending(const Command& command, Attempt attempt, const Callback& done);  // With its lock steps.
   void begin_unlock(const Command& command) { History::begin_unlock(diary_, command); }  // Before that.
+  std::optional<Result> try_execute(Command& command, Deferral deferral = Deferral::no);
+  client::Session& queue() { return session_->queue(); }
   AsyncSession& session() { return *session_; }
   const History& history() const { return history_; }
   const Diary& diary() const { return diary_; }
@@ -44,7 +47,7 @@ class Caller {
   Timeline& timeline_;
   History& history_;
   Diary& diary_;
-  std::unique_ptr<AsyncSession> session_;
+  std::unique_ptr<client::SessionHandle> session_;
   std::deque<size_t> deferred_;          // Unacknowledged writes, by their place in the diary.
   size_t writes_before_letting_go_ = 0;  // Before its close, or its last unlock that timed out.
   size_t locks_answered_ = 0;            // Of those sent.

@@ -26,7 +26,11 @@ void ClientProcess::send(wire::ConnectionId connection, const wire::Message& mes
 }
 
 Caller& ClientProcess::open_caller() {
-  return callers_.emplace_back(timeline(), history_, *core_, name(), std::nullopt);
+  return callers_.emplace_back(timeline(), history_, *core_, name(), SessionOptions{});
+}
+
+Mumps& ClientProcess::open_mumps(Mumps::Options options) {
+  return jobs_.emplace_back(timeline(), history_, *this, *core_, options);
 }
 
 void ClientProcess::on_start() {
@@ -44,6 +48,7 @@ void ClientProcess::on_start() {
 void ClientProcess::on_death() {
   actors_.clear();
   callers_.clear();
+  jobs_.clear();
   core_.reset();
 }
 

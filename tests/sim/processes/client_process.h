@@ -17,8 +17,9 @@ class ClientProcess final : public Process {
                 const AgentProcess& neighbour, ClientOptions options, const Workload& workload,
                 size_t actors);
 
-  // It lasts until the process dies.
+  // Each lasts until the process dies.
   Caller& open_caller();
+  Mumps& open_mumps(Mumps::Options options = {});
   client::Core& core() { return *core_; }  // For sessions that the History is not to know of.
   std::list<Actor>& actors() { return actors_; }
   wire::ConnectionId dial(const std::string& address) override;
@@ -51,6 +52,7 @@ class ClientProcess final : public Process {
   std::unique_ptr<client::Core> core_;
   std::list<Actor> actors_;
   std::list<Caller> callers_;
+  std::list<Mumps> jobs_;
 };
 
 }  // namespace larch::sim

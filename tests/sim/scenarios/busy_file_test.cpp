@@ -10,11 +10,11 @@ class BusyFile : public RunStory {
   struct Crowd {
     size_t sessions = 32;
     Duration think{};  // On average.
-    Runner::Program program;
+    Mumps::Program program;
     bool awaits = false;
 
     std::vector<Duration> waits;
-    Runner::Counts counts;
+    Mumps::Counts counts;
     Duration percentile(size_t share) const { return waits.at((waits.size() - 1) * share / 100); }
     Duration measured = 1s;
     size_t rate() const { return waits.size() * 1s / measured; }
@@ -32,13 +32,13 @@ class BusyFile : public RunStory {
   }
   void measure(
       const std::vector<Crowd*>& crowds, const std::function<void()>& on_start = [] {}) {
-    std::vector<std::pair<Runner*, Crowd*>> all;
+    std::vector<std::pair<Mumps*, Crowd*>> all;
     for (Crowd* crowd : crowds) {
       for (size_t number = 0; number < crowd->sessions; ++number)
-        all.emplace_back(&runner_at(all.size() % 32), crowd);
+        all.emplace_back(&job_at(all.size() % 32, {.runs = !crowd->awaits}), crowd);
     }
     first_ = kWarmUpActions * all.size();
-    for (const auto& [runner, crowd] : all) think(*runner, *crowd);
+    for (const auto& [job, crowd] : all) think(*job, *crowd);
     on_start();
     ASSERT_TRUE(run_until([this] { return busy_ == 0; }, 20s));
     for (size_t number = 0; number < crowds.size(); ++number) {
@@ -46,7 +46,7 @@ class BusyFile : public RunStory {
       ASSERT_FALSE(crowd.waits.empty());
       crowd.measured = std::max<Duration>(until_ - from_, 1ns);
       std::ranges::sort(crowd.waits);
-      const Runner::Counts& counts = crowd.counts;
+      const Mumps::Counts& counts = crowd.counts;
       RecordProperty(
           fmt::format("crowd{}", number),
           fmt::format("{}/s; p50 {} us, p99 {}, most {}; {} commits, {} claims, {} slow reads, {} awaited",
@@ -63,9 +63,11 @@ class BusyFile : public RunStory {
     });
   }
   void stamp_records_beside_watchers(Duration resolution) {
-    Crowd crowd{.program = [this, resolution](Runner& m) {
-      const int64_t number = add_record(m, file, 200us);
-      m.execute(set(file.child(number, 1), std::to_string(m.clock(resolution).count())));
+    Crowd crowd{.program = [this, resolution](Mumps& m) {
+      in_transaction(m, [&] {
+        const int64_t number = add_record(m, file, 200us);
+        m.set(file.child(number, 1), std::to_string(m.clock(resolution).count()));
+      });
     }};
     std::vector<Caller*> watchers;
     for (size_t number = 0; number < 8; ++number) watchers.push_back(&open(number));
@@ -76,27 +78,25 @@ class BusyFile : public RunStory {
   }
 
   const Key file = Key::of("R");
-  const Runner::Program add = [this](Runner& m) { add_record(m, file, 200us); };
+  const Mumps::Program add = [this](Mumps& m) { add_record(m, file, 200us); };
 
  private:
-  void think(Runner& runner, Crowd& crowd) {
+  void think(Mumps& job, Crowd& crowd) {
     if (actions_ >= first_ + kMeasuredActions) return;
     ++busy_;
-    world().clients().front().after(
-        timeline().random().between(0s, 2 * crowd.think), [this, &runner, &crowd] {
-          if (crowd.awaits) runner.await_calls();
-          runner.start(crowd.program, [this, &runner, &crowd, began = now()](const Result& result) {
-            EXPECT_TRUE(result.ok());
-            if (++actions_ == first_) from_ = now();
-            if (actions_ > first_ && actions_ <= first_ + kMeasuredActions) {
-              until_ = now();
-              crowd.waits.push_back(now() - began);
-              crowd.counts += runner.counts();
-            }
-            --busy_;
-            think(runner, crowd);
-          });
-        });
+    world().clients().front().after(timeline().random().between(0s, 2 * crowd.think), [this, &job, &crowd] {
+      job.start(crowd.program, [this, &job, &crowd, began = now()](const Result& result) {
+        EXPECT_TRUE(result.ok());
+        if (++actions_ == first_) from_ = now();
+        if (actions_ > first_ && actions_ <= first_ + kMeasuredActions) {
+          until_ = now();
+          crowd.waits.push_back(now() - began);
+          crowd.counts += job.counts();
+        }
+        --busy_;
+        think(job, crowd);
+      });
+    });
   }
 
   size_t actions_ = 0;
@@ -115,20 +115,22 @@ TEST_P(BusyFile, TurnsOverlap) {
 }
 
 TEST_P(BusyFile, AlsoIfEachRecordHasItsTime) {
-  Crowd crowd{.program = [this](Runner& m) {
+  Crowd crowd{.program = [this](Mumps& m) {
     const int64_t number = add_record(m, file, 200us);
-    m.execute(set(file.child(number, 1), std::to_string(m.clock(1s).count())));
+    m.set(file.child(number, 1), std::to_string(m.clock(1s).count()));
   }};
   measure({&crowd});
   EXPECT_GT(crowd.rate(), 350U);
 }
 
 TEST_P(BusyFile, TimeRisesThoughTurnsOverlap) {
-  Crowd crowd{.program = [this](Runner& m) {
-    m.execute(Lock{{file.child(0)}});
-    const int64_t number = add_record(m, file, 200us);
-    m.execute(set(file.child(number, 1), std::to_string(m.clock().count())));
-    m.execute(Unlock{{file.child(0)}});
+  Crowd crowd{.program = [this](Mumps& m) {
+    in_transaction(m, [&] {
+      m.lock({file.child(0)});
+      const int64_t number = add_record(m, file, 200us);
+      m.set(file.child(number, 1), std::to_string(m.clock().count()));
+      m.unlock({file.child(0)});
+    });
   }};
   measure({&crowd});
   EXPECT_GT(crowd.rate(), 300U);
@@ -137,11 +139,13 @@ TEST_P(BusyFile, TimeRisesThoughTurnsOverlap) {
 
 // A finer clock keeps turns from overlapping.
 TEST_P(BusyFile, TimeRisesThoughTurnsOverlapAcrossItsTicks) {
-  Crowd crowd{.program = [this](Runner& m) {
-    m.execute(Lock{{file.child(0)}});
-    const int64_t number = add_record(m, file, 200us);
-    m.execute(set(file.child(number, 1), std::to_string(m.clock(2ms).count())));
-    m.execute(Unlock{{file.child(0)}});
+  Crowd crowd{.program = [this](Mumps& m) {
+    in_transaction(m, [&] {
+      m.lock({file.child(0)});
+      const int64_t number = add_record(m, file, 200us);
+      m.set(file.child(number, 1), std::to_string(m.clock(2ms).count()));
+      m.unlock({file.child(0)});
+    });
   }};
   measure({&crowd});
   EXPECT_EQ(crowd.counts.awaited, 0);
@@ -162,17 +166,17 @@ TEST_P(WatchedFile, NobodyReadsAnOlderValueThanARunWasHanded) { stamp_records_be
 TEST_P(WatchedFile, NorThanWasForecastOnceTheClockHasTicked) { stamp_records_beside_watchers(10ms); }
 
 TEST_P(BusyFile, LongActionsComputeAtTheSameTime) {
-  Crowd crowd{.program = [this](Runner& m) { add_record(m, file, 20ms); }};
+  Crowd crowd{.program = [this](Mumps& m) { add_record(m, file, 20ms); }};
   measure({&crowd});
   EXPECT_GT(crowd.rate(), 250U);
 }
 
 TEST_P(BusyFile, WhatCannotBeForecastTakesATripATurn) {
-  Crowd crowd{.program = [this](Runner& m) {
-    m.execute(Lock{{a}});
+  Crowd crowd{.program = [this](Mumps& m) {
+    m.lock({a});
     const int count = std::stoi(m.ask(Get{a}).value.value_or("0"));
-    m.execute(set(a, std::to_string(count + 1 + count / 7 % 3)));
-    m.execute(Unlock{{a}});
+    m.set(a, std::to_string(count + 1 + count / 7 % 3));
+    m.unlock({a});
   }};
   measure({&crowd});
   EXPECT_GT(crowd.rate(), 300U);
@@ -202,10 +206,10 @@ TEST_P(BusyFile, AwaitedCallsGetTheirShareAndBreedNoFallbacks) {
 
 // As TaskMan locks its counter.
 TEST_P(BusyFile, NorDoesABriefLockWithNoTimeout) {
-  const Runner::Program queue = [this](Runner& m) {
-    m.execute(lock_now(a));
+  const Mumps::Program queue = [this](Mumps& m) {
+    m.lock({a}, 0s);
     add(m);
-    m.execute(Unlock{{a}});
+    m.unlock({a});
   };
   Crowd running{.sessions = 31, .think = 50ms, .program = queue};
   Crowd awaiting{.sessions = 1, .think = 50ms, .program = queue, .awaits = true};
@@ -215,9 +219,8 @@ TEST_P(BusyFile, NorDoesABriefLockWithNoTimeout) {
 
 TEST_P(BusyFile, PlainWritesNeitherStarveRunsNorWaitLong) {
   Crowd running{.program = add};
-  Crowd plain{.sessions = 2, .think = 40ms, .program = [this](Runner& m) {
-                m.execute(Update(Increment{file.child(0)}));
-              }};
+  Crowd plain{
+      .sessions = 2, .think = 40ms, .program = [this](Mumps& m) { m.update(Increment{file.child(0)}); }};
   measure({&running, &plain});
   EXPECT_GT(running.rate(), 300U);
   EXPECT_LT(plain.percentile(100), 20ms);
@@ -227,21 +230,21 @@ TEST_P(BusyFile, AChartThatIsLockedForLongStallsNobodyElse) {
   const Key chart = Key::of("E", 1);
   ASSERT_TRUE(call(open(0), Lock{{chart}}).ok());
   Crowd others{.think = 170ms, .program = add};
-  Crowd hopeless{.sessions = 4, .program = [&](Runner& m) {
+  Crowd hopeless{.sessions = 4, .program = [&](Mumps& m) {
                    add(m);
-                   m.execute(Lock{{chart}, LockMode::exclusive, 200ms});
+                   m.lock({chart}, 200ms);
                  }};
   measure({&others, &hopeless});
   EXPECT_LT(others.percentile(100), 40ms);
 }
 
 TEST_P(BusyFile, NorDoRecordsThatStayLockedOnceAdded) {
-  Crowd crowd{.program = [this](Runner& m) {
+  Crowd crowd{.program = [this](Mumps& m) {
     const Key record = file.child(add_record(m, file, 200us));
-    m.execute(Lock{{record}});
-    m.output();
+    m.lock({record});
+    m.print("locked");
     m.compute(30ms);
-    m.execute(Unlock{{record}});
+    m.unlock({record});
   }};
   measure({&crowd});
   EXPECT_GT(crowd.rate(), 350U);

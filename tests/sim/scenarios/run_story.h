@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sim/actors/runner.h"
+#include "sim/m/mumps.h"
 #include "sim/scenarios/transaction_story.h"
 
 namespace larch::sim {
@@ -19,23 +19,27 @@ class RunStory : public TransactionStory {
       }
     }
   }
-  Runner& runner_at(size_t agent) {
-    Caller& caller = open(agent);
-    run_until([&] { return caller.session().state() == SessionState::live; }, 5s);
-    return runners_.emplace_back(timeline(), world().clients().back(), caller);
+  Mumps& job_at(size_t agent, Mumps::Options options = {}) {
+    Mumps& job = world().add_client(agent).open_mumps(options);
+    run_until([&] { return job.state() == SessionState::live; }, 5s);
+    return job;
   }
-  static Pending launch(Runner& runner, Runner::Program program) {
+  // Only there does a run go on past a reading of the clock that follows a lock or a write.
+  static void in_transaction(Mumps& m, const Task& body) {
+    m.transaction(Mumps::Restarts::as_needed, [&] {
+      body();
+      return true;
+    });
+  }
+  static Pending launch(Mumps& job, Mumps::Program program) {
     auto pending = std::make_shared<std::optional<Result>>();
-    runner.start(std::move(program), into(pending));
+    job.start(std::move(program), into(pending));
     return pending;
   }
-  Runner::Counts finish(Runner& runner, Runner::Program program) {
-    EXPECT_TRUE(await(launch(runner, std::move(program))).ok());
-    return runner.counts();
+  Mumps::Counts finish(Mumps& job, Mumps::Program program) {
+    EXPECT_TRUE(await(launch(job, std::move(program))).ok());
+    return job.counts();
   }
-
- private:
-  std::deque<Runner> runners_;
 };
 
 }  // namespace larch::sim

@@ -8,23 +8,28 @@ class Runs : public RunStory {
  protected:
   void SetUp() override {
     begin_with(quiet());
-    one = &runner_at(0);
-    other = &runner_at(1);
+    one = &job_at(0);
+    other = &job_at(1);
     clerk = &open(1);
     ASSERT_TRUE(call(*clerk, Atomic{.updates = {set(a, "0"), set(b, "0")}}).ok());
     run(1s);
   }
-  void stamp(Runner& m, Duration computing = {}) const {
-    m.execute(Lock{{name}});
-    m.execute(set(a, std::to_string(m.clock().count())));
-    m.compute(computing);
-    m.execute(Unlock{{name}});
+  void stamp(Mumps& m, Duration computing = {}) const {
+    in_transaction(m, [&] {
+      m.lock({name});
+      m.set(a, std::to_string(m.clock().count()));
+      m.compute(computing);
+      m.unlock({name});
+    });
+  }
+  void hold(Mumps& job, const Key& key) {
+    finish(job, [&](Mumps& m) { m.lock({key}); });
   }
   // Its agent then has a stale copy with that value, and gets neither recalls nor tips.
   void make_stale(const Key& key, const std::string& value) {
     ASSERT_TRUE(call(*clerk, set(key, value)).ok());
-    finish(*one, [&](Runner& m) {
-      m.execute(set(Key::of("G"), "x"));
+    finish(*one, [&](Mumps& m) {
+      m.set(Key::of("G"), "x");
       m.ask(Get{key});
     });
     for (int times = 0; times < wire::Watch::kRequests; ++times)
@@ -32,8 +37,8 @@ class Runs : public RunStory {
   }
   void expect_time_to_rise_past(const Command& release) {
     ASSERT_TRUE(call(*clerk, Lock{{name}}).ok());
-    ASSERT_TRUE(call(one->caller(), set(b, "so its agent knows a later point")).ok());
-    const Pending slow = launch(*one, [this](Runner& m) { stamp(m, 45ms); });
+    finish(*one, [this](Mumps& m) { m.set(b, "so its agent knows a later point"); });
+    const Pending slow = launch(*one, [this](Mumps& m) { stamp(m, 45ms); });
     run(1ms);
     const Time later = now();
     ASSERT_TRUE(call(*clerk, release).ok());
@@ -44,14 +49,14 @@ class Runs : public RunStory {
 
   const Key file = Key::of("R");
   const Key name = Key::of("L", 1);
-  Runner* one = nullptr;
-  Runner* other = nullptr;
+  Mumps* one = nullptr;
+  Mumps* other = nullptr;
   Caller* clerk = nullptr;
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Runs, some_seeds());
 
 TEST_P(Runs, AnAddWaitsOnceUnlessAnotherHasOnlyJustAdded) {
-  const auto add = [this](Runner& m) { add_record(m, file); };
+  const auto add = [this](Mumps& m) { add_record(m, file); };
   for (int round = 0; round < 10; ++round) {
     const int waits = finish(*one, add).waits();
     EXPECT_TRUE(round < 3 || waits == 1) << round << ": " << waits;
@@ -70,12 +75,12 @@ TEST_P(Runs, AnAddWaitsOnceUnlessAnotherHasOnlyJustAdded) {
 TEST_P(Runs, ProbingOnFromANumberThatWasReadBeforeTheRunCostsNoTrips) {
   ASSERT_TRUE(call(*clerk, set(file.child(0), "0")).ok());
   int64_t number = 0;
-  const Pending late = launch(*one, [&](Runner& m) {
+  const Pending late = launch(*one, [&](Mumps& m) {
     number = std::stoll(m.ask(Get{file.child(0)}).value.value());
-    m.execute(set(a, "begun"));
+    m.set(a, "begun");
     while (m.ask(Data{file.child(++number)}).number != 0) continue;
     m.ask(Get{file.child(0)});
-    m.execute(set(file.child(number, 0), "late"));
+    m.set(file.child(number, 0), "late");
     m.compute(30ms);
   });
   run(15ms);
@@ -92,21 +97,21 @@ TEST_P(Runs, ProbingOnFromANumberThatWasReadBeforeTheRunCostsNoTrips) {
 TEST_P(Runs, ReadingCachedDataCostsNoTripEvenOnceItHasChanged) {
   make_stale(a, "1");
   for (int round = 0; round < 12; ++round, run(100ms)) {
-    const int waits = finish(*one, [this](Runner& m) { m.ask(Get{a}); }).waits();
+    const int waits = finish(*one, [this](Mumps& m) { m.ask(Get{a}); }).waits();
     EXPECT_TRUE(round < 6 || waits == 0) << round;
   }
 }
 
 TEST_P(Runs, OfTwoThatEachWriteWhatTheOtherReadsOneSeesTheOther) {
   const auto copying = [](const Key& from, const Key& to) {
-    return [=](Runner& m) { m.execute(set(to, m.ask(Get{from}).value.value_or("") + "+")); };
+    return [=](Mumps& m) { m.set(to, m.ask(Get{from}).value.value_or("") + "+"); };
   };
-  for (Runner* second : {other, &runner_at(0)}) {
+  for (Mumps* second : {other, &job_at(0)}) {
     make_stale(a, "0");
     make_stale(b, "0");
-    const auto locked = [](const Key& own, const Runner::Program& program) {
-      return [=](Runner& m) {
-        m.execute(Unlock{{own}});  // So that the run begins before the read.
+    const auto locked = [](const Key& own, const Mumps::Program& program) {
+      return [=](Mumps& m) {
+        m.set(Key::of("G").child(own.name()), "");  // So that the run begins before the read.
         program(m);
       };
     };
@@ -122,7 +127,7 @@ TEST_P(Runs, AGuessAndACachedReadAreOfOneInstant) {
   ASSERT_TRUE(call(*clerk, set(b, "new")).ok());
   ASSERT_TRUE(call(*clerk, Update(Kill{a})).ok());
   std::string seen;
-  finish(*one, [&](Runner& m) {
+  finish(*one, [&](Mumps& m) {
     seen = m.ask(Get{a}).value.value_or("gone");
     seen += m.ask(Get{b}).value.value_or("");
   });
@@ -132,8 +137,8 @@ TEST_P(Runs, AGuessAndACachedReadAreOfOneInstant) {
 TEST_P(Runs, ALoopThatAGuessCausesIsRewound) {
   make_stale(a, "wait");
   ASSERT_TRUE(call(*clerk, set(a, "go")).ok());
-  const Runner::Counts counts = finish(*one, [this](Runner& m) {
-    m.execute(set(b, "begun"));
+  const Mumps::Counts counts = finish(*one, [this](Mumps& m) {
+    m.set(b, "begun");
     while (m.ask(Get{a}).value == "wait") m.compute(1ms);
   });
   EXPECT_EQ(counts.rewinds, 1);
@@ -143,10 +148,10 @@ TEST_P(Runs, ALockedReaderNeverSeesAHoldersHalfDoneWork) {
   ASSERT_TRUE(call(*clerk, Lock{{name}}).ok());
   ASSERT_TRUE(call(*clerk, set(a, "half")).ok());
   std::optional<std::string> seen;
-  const Pending reader = launch(*one, [&](Runner& m) {
-    m.execute(Lock{{name}});
+  const Pending reader = launch(*one, [&](Mumps& m) {
+    m.lock({name});
     seen = m.ask(Get{a}).value;
-    m.execute(Unlock{{name}});
+    m.unlock({name});
   });
   run(GetParam() * 30ms);
   ASSERT_TRUE(call(*clerk, set(a, "done")).ok());
@@ -157,48 +162,48 @@ TEST_P(Runs, ALockedReaderNeverSeesAHoldersHalfDoneWork) {
 
 TEST_P(Runs, ARefusedRunsUnlockGrantsNothingAndItsHeirSeesItsWrites) {
   const Key second = Key::of("L", 2);
-  ASSERT_TRUE(call(one->caller(), Lock{{name}}).ok());
-  ASSERT_TRUE(call(other->caller(), Lock{{second}}).ok());
+  hold(*one, name);
+  hold(*other, second);
   const Pending heir = start(*clerk, Lock{{name}});
-  const Pending ending = launch(*one, [&](Runner& m) {
-    m.execute(Lock{{second}});
-    m.execute(set(a, "done"));
-    m.execute(UnlockAll{});
+  const Pending ending = launch(*one, [&](Mumps& m) {
+    m.lock({second});
+    m.set(a, "done");
+    m.unlock_all();
   });
   run(1s);
   EXPECT_FALSE(heir->has_value()) << "a refused run unlocked";
-  ASSERT_TRUE(call(other->caller(), UnlockAll{}).ok());
+  finish(*other, &Mumps::unlock_all);
   ASSERT_TRUE(await(heir).ok());
   EXPECT_EQ(call(*clerk, Get{a}).value, "done");
   EXPECT_TRUE(await(ending).ok());
 }
 
 TEST_P(Runs, ALoopOfUnlockAndRelockLetsAWaiterIn) {
-  ASSERT_TRUE(call(one->caller(), Lock{{name}}).ok());
+  hold(*one, name);
   const Pending waiter = start(*clerk, Lock{{name}});
   run(20ms);
-  const Pending loop = launch(*one, [this](Runner& m) {
+  const Pending loop = launch(*one, [this](Mumps& m) {
     for (int round = 0; round < 5; ++round) {
-      m.execute(Unlock{{name}});
-      m.execute(Lock{{name}});
+      m.unlock({name});
+      m.lock({name});
     }
   });
   EXPECT_TRUE(await(waiter, 200ms).ok()) << "the waiter was passed";
   start(*clerk, UnlockAll{});
   EXPECT_TRUE(await(loop).ok());
-  EXPECT_TRUE(call(one->caller(), UnlockAll{}).ok());
+  finish(*one, &Mumps::unlock_all);
 }
 
 TEST_P(Runs, AWaiterForItsOwnLockDoesNotStopItLockingBelowThat) {
-  ASSERT_TRUE(call(one->caller(), Lock{{name}}).ok());
+  hold(*one, name);
   start(*clerk, Lock{{name}});
   run(20ms);
-  const Runner::Counts counts = finish(*one, [this](Runner& m) {
+  const Mumps::Counts counts = finish(*one, [this](Mumps& m) {
     for (const Key& each : {Key::of("L", 2), name, name.child(1)}) {
-      m.execute(Lock{{each}});
-      m.execute(Unlock{{each}});
+      m.lock({each});
+      m.unlock({each});
     }
-    m.execute(Unlock{{name}});
+    m.unlock({name});
   });
   EXPECT_EQ(counts.waits(), 1);
 }
@@ -207,11 +212,14 @@ TEST_P(Runs, NoWarningIsSwallowed) {
   ASSERT_TRUE(call(*clerk, Lock{{name}}).ok());
   world().clients().back().pause();
   run(12s);
-  Result grant;
-  finish(*one, [&](Runner& m) {
-    grant = m.execute(Lock{{name}});
-    m.execute(Unlock{{name}});
-  });
+  // M can't hear it, so its run leaves it for the next holder.
+  EXPECT_EQ(finish(*one, [this](Mumps& m) { stamp(m); }).awaited, 0);
+  Caller& next = open(0);
+  const auto verdict = std::make_shared<std::optional<Result>>();
+  next.commit({.locks = {BriefLock{{{name}}}}, .is_of_run = true}, {.calls = {Command(Lock{{name}})}},
+              into(verdict));
+  EXPECT_EQ(await(verdict).status, Status::conflict);
+  const Result grant = call(next, Lock{{name}});
   EXPECT_TRUE(grant.flag);
   EXPECT_GT(grant.number, 0U);
 }
@@ -219,22 +227,22 @@ TEST_P(Runs, NoWarningIsSwallowed) {
 TEST_P(Runs, OnlyTheClusterSaysThatALockFailedAndOnlyAfterItsWholeTimeout) {
   ASSERT_TRUE(call(*clerk, Lock{{name}}).ok());
   const Time began = now();
-  Result grant;
-  const Pending timed = launch(*one, [&](Runner& m) {
-    m.execute(set(a, "before"));
-    grant = m.execute(Lock{{name}, LockMode::exclusive, 1s});
+  bool is_granted = true;
+  const Pending timed = launch(*one, [&](Mumps& m) {
+    m.set(a, "before");
+    is_granted = m.lock({name}, 1s);
   });
   run(500ms);
   EXPECT_EQ(value_of(a), "before");
   await(timed);
-  EXPECT_EQ(grant.status, Status::lock_timeout);
+  EXPECT_FALSE(is_granted);
   EXPECT_GE(now() - began, 1s);
   EXPECT_LT(now() - began, 1400ms);
 }
 
 TEST_P(Runs, AClaimDelaysALockCallWithNoTimeoutButNeverFailsIt) {
   ASSERT_TRUE(call(*clerk, Lock{{name}}).ok());
-  const Pending claimant = launch(*one, [this](Runner& m) { stamp(m, 40ms); });
+  const Pending claimant = launch(*one, [this](Mumps& m) { stamp(m, 40ms); });
   run(70ms);
   ASSERT_TRUE(call(*clerk, UnlockAll{}).ok());
   run(20ms);
@@ -245,15 +253,36 @@ TEST_P(Runs, AClaimDelaysALockCallWithNoTimeoutButNeverFailsIt) {
   await(claimant);
 }
 
+TEST_P(Runs, AWaitForALockEarnsTheNextTryNoLongTurn) {
+  ASSERT_TRUE(call(*clerk, Lock{{name}}).ok());
+  int tries = 0;
+  const Pending slow = launch(job_at(0, {.runs = false}), [&](Mumps& m) {
+    in_transaction(m, [&] {
+      const bool is_second = ++tries == 2;
+      m.set(a, m.get(a) + "0");
+      m.lock({name});
+      if (is_second) m.compute(4s);
+      m.unlock({name});
+    });
+  });
+  run(3s);
+  ASSERT_TRUE(call(*clerk, set(a, "1")).ok());
+  ASSERT_TRUE(call(*clerk, UnlockAll{}).ok());
+  run(100ms);
+  ASSERT_EQ(tries, 2);
+  EXPECT_TRUE(await(start(*clerk, set(a, "2")), kLongestClaim).ok());
+  EXPECT_TRUE(await(slow).ok());
+}
+
 TEST_P(Runs, TimeRisesUnderALockPastAnUnlock) { expect_time_to_rise_past(Unlock{{name}}); }
 TEST_P(Runs, TimeRisesUnderALockPastAnUnlockOfEverything) { expect_time_to_rise_past(UnlockAll{}); }
 TEST_P(Runs, TimeRisesUnderALockPastAClose) { expect_time_to_rise_past(CloseSession{}); }
 
 TEST_P(Runs, TheClockCostsNoTryIfOnlyOtherNamesAreFreed) {
-  finish(*one, [this](Runner& m) { stamp(m); });
+  finish(*one, [this](Mumps& m) { stamp(m); });
   run(1s);
-  Runner& fresh = runner_at(0);
-  const Pending slow = launch(fresh, [this](Runner& m) { stamp(m, 45ms); });
+  Mumps& fresh = job_at(0);
+  const Pending slow = launch(fresh, [this](Mumps& m) { stamp(m, 45ms); });
   ASSERT_TRUE(call(*clerk, Lock{{Key::of("L", 2)}}).ok());
   ASSERT_TRUE(call(*clerk, CloseSession{}).ok());
   await(slow);
@@ -264,10 +293,12 @@ TEST_P(Runs, TheClockIsNotReadBeforeAGuessHasComeTrue) {
   make_stale(a, "free");
   ASSERT_TRUE(call(*clerk, set(a, "busy")).ok());
   Time reading{};
-  const Pending slow = launch(*one, [&](Runner& m) {
-    m.execute(set(b, "begun"));
-    if (m.ask(Get{a}).value == "free") reading = m.clock();
-    m.compute(45ms);
+  const Pending slow = launch(*one, [&](Mumps& m) {
+    in_transaction(m, [&] {
+      m.set(b, "begun");
+      if (m.ask(Get{a}).value == "free") reading = m.clock();
+      m.compute(45ms);
+    });
   });
   run(5ms);
   const Time freed = now();
@@ -277,10 +308,10 @@ TEST_P(Runs, TheClockIsNotReadBeforeAGuessHasComeTrue) {
 }
 
 TEST_P(Runs, ItAppliesOnceThoughItsLeaderIsLost) {
-  finish(*one, [this](Runner& m) { add_record(m, file); });
-  const Pending adding = launch(*one, [this](Runner& m) {
+  finish(*one, [this](Mumps& m) { add_record(m, file); });
+  const Pending adding = launch(*one, [this](Mumps& m) {
     add_record(m, file);
-    m.execute(Update(Increment{a}));
+    m.update(Increment{a});
   });
   run(GetParam() * 1ms);
   leader().cut_power();
@@ -295,8 +326,8 @@ TEST_P(Runs, ALockAndItsColdRecordTravelTogether) {
     const Key record = Key::of("P", number);
     ASSERT_TRUE(call(*clerk, set(record.child(0), "cold")).ok());
     run(100ms);
-    const Runner::Counts counts = finish(*one, [&](Runner& m) {
-      m.execute(Lock{{record}});
+    const Mumps::Counts counts = finish(*one, [&](Mumps& m) {
+      m.lock({record});
       EXPECT_EQ(m.ask(Get{record.child(0)}).value, "cold");
     });
     waits += counts.waits();
@@ -305,7 +336,7 @@ TEST_P(Runs, ALockAndItsColdRecordTravelTogether) {
 }
 
 TEST_P(Runs, AWriteThatFailsSpoilsNoGuess) {
-  const auto add = [this](Runner& m) { add_record(m, file); };
+  const auto add = [this](Mumps& m) { add_record(m, file); };
   for (int round = 0; round < 12; ++round, run(20ms)) finish(round % 2 == 0 ? *other : *one, add);
   EXPECT_FALSE(call(*clerk, Atomic{{{a, larch::Test::absent}}, {set(file.child(0), "99")}}).ok());
   run(20ms);
@@ -317,9 +348,9 @@ TEST_P(Runs, AlsoIfOutputComesBetweenThem) {
     const Key record = Key::of("P", number);
     ASSERT_TRUE(call(*clerk, set(record.child(0), "cold")).ok());
     run(100ms);
-    const Runner::Counts counts = finish(*one, [&](Runner& m) {
-      m.execute(Lock{{record}});
-      m.output();
+    const Mumps::Counts counts = finish(*one, [&](Mumps& m) {
+      m.lock({record});
+      m.print("locked");
       for (int64_t field = 0; field < 4; ++field) m.ask(Get{record.child(field)});
     });
     EXPECT_TRUE(number < 3 || counts.waits() == 1) << number << ": " << counts.waits();

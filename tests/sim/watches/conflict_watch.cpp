@@ -115,6 +115,7 @@ void ConflictWatch::on_conflict(const Diary& diary, const Diary::Write& write, c
   const auto& commit = std::get<Commit>(write.command);
   // A run is rewound unseen, and GrantWatch sees to locks.
   if (commit.is_of_run || (reply.result.number == kLockIsTaken && locks_in(write.command) > 0)) return;
+  if (write.attempt.is_question && commit.proof.empty()) return;
   if (has_rival(commit.reads, start_of(diary, write.attempt)))
     return timeline_.tally("conflicts with a rival that applied");
   MapReader reader(tree);

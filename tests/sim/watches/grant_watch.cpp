@@ -88,12 +88,12 @@ void GrantWatch::on_commit(Session& session, const Commit& commit) {
   }
 }
 
-void GrantWatch::check_assumed(const Diary& diary, const Lock& lock) const {
+void GrantWatch::check_assumed(const Diary& diary, const Lock& lock, bool shows_warnings) const {
   for (const Key& name : lock.names) {
     if (is_held_by_another(diary, {name, lock.mode}))
       timeline_.fail("not serial: session #{} ran under another's lock", diary.number);
   }
-  if (work_left_under(lock) > Work::perhaps)
+  if (shows_warnings && work_left_under(lock) > Work::perhaps)
     timeline_.fail("wrong word on the last holder: a run of session #{} had no warning", diary.number);
 }
 

@@ -37,7 +37,7 @@ class GrantWatch {
 
   bool is_held_by_another(const Diary& diary, const Hold& hold) const;
   // For a run that commits now: a lock that it took for granted, and then read the clock under.
-  void check_assumed(const Diary& diary, const Lock& lock) const;
+  void check_assumed(const Diary& diary, const Lock& lock, bool shows_warnings) const;
   void check_clock(const Diary& diary, const Hold& hold, const Reading& reading) const;
   void on_run(const Diary& diary, const Attempt& attempt);  // Just before its outcome.
 

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "sim/m/mumps.h"
+
+// The actions of bench/hospital/routines, with the same locks, writes, readings of the clock and output. They
+// read fewer tables that never change.
+namespace larch::sim::hospital {
+
+// What a terminal remembers between its actions.
+struct Desk {
+  int64_t user = 1;
+  int64_t patient = 1;
+  std::map<std::string, int64_t> last;  // The record that it added to each file.
+  bool is_ordering = false;
+  bool uses_transactions = false;
+};
+
+std::vector<Update> initial_nodes();
+std::vector<std::string> thirty_actions();  // In an order in which a user can do them.
+Key header_of(const std::string& file);     // It counts the file's records.
+Desk act(Mumps& m, Desk desk, const std::string& action);
+
+}  // namespace larch::sim::hospital
