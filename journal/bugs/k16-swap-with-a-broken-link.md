@@ -1,4 +1,4 @@
-# A link that breaks during a swap of roles stops both sites (open)
+# A link that breaks during a swap of roles stops both sites
 
 **Found by** the tester of sites.
 
@@ -6,11 +6,10 @@
 
 **Cause.** For about one round trip, a quorum needs both sites.
 
-**Fix.** None: [two sites alone can't avoid it](../promotion.md#a-move-whose-link-breaks). `larch status` used to advise
-switching the old site off, which can lose its last writes. It now names the lossless way first, which `promote`
-used to refuse since enough voters answered it.
+**Fix.** [Two sites alone can't avoid it](../promotion.md#a-move-whose-link-breaks), so the servers now
+[finish the swap through the tiebreaker](../tiebreaker.md#a-swap-whose-link-breaks).
 
-**Tests.** `Promotion.IsNotNeededWhenTheLinkBreaksDuringASwapOfRoles`, as a known issue, and
-`RandomPromotion.LosesNoWriteOfABrokenMoveIfItReachesBothSites`.
+**Tests.** `Promotion.IsNotNeededWhenTheLinkBreaksDuringASwapOfRoles`, and
+`RandomPromotion.IsNotNeededWhereverTheLinkBreaksInAMove`.
 
 **Cost.** None.

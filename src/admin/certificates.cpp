@@ -20,6 +20,7 @@ std::vector<ServerId> members_before(const ClusterStatus& cluster, Index index) 
   std::vector<ServerId> behind;
   for (const ServerStatus& server : cluster.servers) {
     // An arbiter applies nothing, and hears of revocations from the leader.
+    if (server.has_role(consensus::Role::tiebreaker) && server.sound) continue;
     if ((server.is_arbiter() ? server.commit_index : server.applied_index) < index)
       behind.push_back(server.id);
   }

@@ -47,7 +47,7 @@ bool includes(const std::vector<ServerId>& ids, ServerId id) { return std::range
 
 // A replica has no vote, unless it is just losing one.
 bool takes_part(const ServerStatus& server, const ClusterStatus& cluster) {
-  return !server.has_role(consensus::Role::replica) ||
+  return !server.place || has_vote(server.place->role) ||
          includes(std::ranges::max(
                       cluster.servers, {},
                       [](const ServerStatus& each) { return std::pair(each.last_term, each.last_index); })
@@ -75,7 +75,7 @@ std::string risk(const ServerStatus& best, const std::vector<uint64_t>& gone, bo
 std::string replicas_ahead_of(const ServerStatus& best, const ClusterStatus& cluster) {
   std::string text;
   for (const ServerStatus& server : cluster.servers) {
-    if (takes_part(server, cluster) || !is_ahead(&server, &best)) continue;
+    if (takes_part(server, cluster) || server.is_arbiter() || !is_ahead(&server, &best)) continue;
     text += fmt::format(
         "Replica {0} has a newer log, through entry {1}. To keep it, promote its site, or take `larch backup "
         "--allow-stale` and restore that. To lose it instead, first stop that server.\n",
@@ -133,10 +133,6 @@ LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire
         "folder if the disk is lost: "
         "{}.\n",
         quorum, fmt::join(absent, ", "));
-    return plan;
-  }
-  if (best.awaits_standby) {
-    plan.account += "A silent site may have been promoted. Reconnect it, or see `larch site resume`.\n";
     return plan;
   }
   if (ids_of(members, [&](const auto& server) {
@@ -212,8 +208,7 @@ Term term_beyond_reach(const ClusterStatus& cluster, std::chrono::system_clock::
       std::clamp<int64_t>((now - consensus::kForcedTermsBegin) / 1us, 0, int64_t{1} << 52))};
   Term least;
   for (const ServerStatus& server : cluster.servers)
-    least = std::max(least,
-                     std::max({server.term, server.promotion, server.called_off}) + consensus::kForcedLeap);
+    least = std::max(least, std::max(server.term, server.promotion) + consensus::kForcedLeap);
   // A clock that is behind can't put forcings in order, but still keeps them apart.
   return by_clock >= least
              ? by_clock

@@ -52,11 +52,11 @@ ClusterStatus without(ClusterStatus status, ServerId server) {
 
 size_t needed_voters(const ClusterStatus& status) { return std::max<size_t>(2, status.voters() / 2 + 1); }
 
-void await_start(Client& client, const wire::ServerAddress& server) {
+ServerStatus await_start(Client& client, const wire::ServerAddress& server) {
   const Instant deadline = BootClock::now() + kStartPatience;
   for (;; std::this_thread::sleep_for(100ms)) {
-    const ServerStatus status = summarize({client.ask(server, "status")}).servers.front();
-    if (status.reachable) return;
+    ServerStatus status = summarize({client.ask(server, "status")}).servers.front();
+    if (status.reachable) return status;
     if (BootClock::now() < deadline) continue;
     throw std::runtime_error(
         fmt::format("start server {} first; at {}: {}", server.id.value, server.address, status.advice));
@@ -101,7 +101,10 @@ ServerId best_successor(const ClusterStatus& status) {
 
 consensus::Place add_member(Client& client, const wire::ServerAddress& server, const consensus::Place& place,
                             Duration patience) {
-  await_start(client, server);
+  const ServerStatus newcomer = await_start(client, server);
+  const consensus::Member* was = newcomer.membership.find(server.id);
+  if (place.role == consensus::Role::tiebreaker && was != nullptr && was->role != place.role)
+    throw std::runtime_error("a tiebreaker must start on an empty folder, so nothing was changed");
   client.find_leader(kElectionPatience);
   if (moves_a_voter(client, server)) check_move(client, server.id);
   client.call_leader("member_add",
@@ -169,7 +172,8 @@ std::optional<consensus::Place> check_replaceable(Client& client, ServerId old, 
                     "`larch member set {0} --role {1}`, or use `larch member remove {2}`",
                     successor.value, name_of(wanted), old.value));
   }
-  if (std::ranges::count(leader.known_voters, successor) > 0 || (heir != nullptr && heir->role == "replica"))
+  if (std::ranges::count(leader.known_voters, successor) > 0 ||
+      (heir != nullptr && (heir->role == "replica" || heir->role == "tiebreaker")))
     return std::nullopt;
   throw std::runtime_error(
       fmt::format("server {} is not a member, so nothing was changed; to add server {} all the same, use "

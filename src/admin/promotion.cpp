@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/last_resort.h"
-#include "base/release.h"
+#include "base/planted.h"
 #include "consensus/members/quorums.h"
 #include "consensus/members/standby.h"
 
@@ -94,18 +94,33 @@ std::string account_of(const Promotion& plan, const ClusterStatus& cluster) {
   }
   if (!plan.fenced.empty())
     text += fmt::format("These servers would be fenced: {}.\n", fmt::join(numbers_of(plan.fenced), ", "));
-  if (!plan.off.empty()) {
-    text += fmt::format("These servers don't answer, and MUST BE OFF, not just cut off or paused: {}.\n",
-                        fmt::join(numbers_of(plan.off), ", "));
+  for (const ServerStatus& server : cluster.servers) {
+    if (!server.follows || server.place == std::nullopt || !server.is_arbiter()) continue;
+    text +=
+        fmt::format("Server {} still follows server {}, so the old site is running. It would be stopped.\n",
+                    server.id.value, server.follows.value);
   }
   return text;
+}
+
+std::string demand_of_last_resort(const std::vector<ServerId>& silent) {
+  if (silent.empty()) return "No second place agrees.\n";
+  return fmt::format(
+      "No second place agrees. So these servers MUST BE OFF, not just cut off or paused, and must not start "
+      "again until they can reach this site: {}.\n",
+      fmt::join(numbers_of(silent), ", "));
+}
+
+// A tiebreaker has no writes to list, so the last resort may overrule it.
+Term finished_promotion_of(const ServerStatus& server) {
+  return server.has_role(consensus::Role::tiebreaker) ? Term{} : server.finished_promotion;
 }
 
 // For when no log that has the missed promotion is left.
 std::string way_to_forget_promotion(const ServerStatus& best, const ClusterStatus& cluster) {
   std::vector<std::string> steps;
   for (const ServerStatus& server : cluster.servers) {
-    if (server.finished_promotion <= best.last_term) continue;
+    if (finished_promotion_of(server) <= best.last_term) continue;
     const bool knows_by_list = server.last_term < server.finished_promotion;
     steps.push_back(knows_by_list ? fmt::format("move server {}'s list of lost writes away", server.id.value)
                                   : fmt::format("start server {} on an empty folder", server.id.value));
@@ -120,9 +135,9 @@ std::string way_to_forget_promotion(const ServerStatus& best, const ClusterStatu
 void check_missed_no_promotion(const ServerStatus& best, const ClusterStatus& cluster) {
   const ServerStatus& witness =
       *std::ranges::max_element(cluster.servers, {}, [](const ServerStatus& server) {
-        return std::tuple(server.finished_promotion, !server.is_arbiter(), log_of(server));
+        return std::tuple(finished_promotion_of(server), !server.is_arbiter(), log_of(server));
       });
-  if (witness.finished_promotion <= best.last_term) return;
+  if (finished_promotion_of(witness) <= best.last_term) return;
   const bool has_it = could_inherit(witness) && witness.last_term >= witness.finished_promotion;
   throw std::runtime_error(fmt::format(
       "site {} missed a promotion that server {} knows of, so it could bring back writes that were listed as "
@@ -137,55 +152,86 @@ bool was_begun_for(const Promotion& plan, Term promotion) {
       plan.heirs, [&](ServerId heir) { return (promotion.value - heir.value) % kServersInATerm == 0; });
 }
 
-bool can_vouch(const ServerStatus* server) {
-  return server != nullptr && server->reachable && !server->lost_data;
-}
-
-// Every site with a store that is silent or has lost data, unless its promotion would have fenced a server
-// that can vouch. Servers that the best log lacks may be anywhere, and go by their ids if need be.
-std::set<std::string> names_in_doubt(const Promotion& plan, const ClusterStatus& cluster,
-                                     bool is_any_fenced) {
-  const consensus::Membership known = cluster.find(plan.best)->membership.reinstated();
-  const bool has_kept_its_members = are_enough(consensus::Enough::to_commit, known, [&](const auto& member) {
-    return can_vouch(cluster.find(member.id));
-  });
-  std::set<std::string> names;
-  std::vector<std::string> strays;
-  for (const ServerStatus& server : cluster.servers) {
-    const consensus::Member* member = known.find(server.id);
-    if (can_vouch(&server) || (member != nullptr && !member->has_store())) continue;
-    const bool has_moved =
-        server.place && (member != nullptr ? server.place->site != member->site
-                                           : std::ranges::count(known.members, server.place->site,
-                                                                &consensus::Member::site) == 0);
-    if (has_moved) {
-      names.insert(server.place->site);
-    } else if (member == nullptr) {
-      strays.push_back(std::to_string(server.id.value));
-    } else if (member->site == plan.site) {
-      strays.push_back(plan.site);
-    } else if (is_any_fenced || is_standby(known, member->site) ||
-               !(has_kept_its_members || is_main_site(known, member->site))) {
-      names.insert(member->site);
-    }
-  }
-  if (strays.size() >= 2) names.insert(strays.begin(), strays.end());  // A promotion needs two.
-  return names;
-}
-
-// If another site was promoted, any silent server may have its writes, and be the only one that knows.
-void check_passes_no_silent_site(const Promotion& plan, const ClusterStatus& cluster,
-                                 const std::vector<std::string>& not_promoted) {
+// Why the tiebreaker and the heirs can't stop every other site by themselves. Empty if they can.
+std::string doubt_of_tiebreaker(const Promotion& plan, const ClusterStatus& cluster) {
   const ServerStatus& best = *cluster.find(plan.best);
-  const bool has_rival = has_begun(best, cluster) && !was_begun_for(plan, cluster.latest_promotion());
-  if (plan.off.empty() || (best.missed_no_promotion && !has_rival)) return;
-  const std::set<std::string> names = names_in_doubt(plan, cluster, has_rival);
-  if (std::ranges::includes(std::set(not_promoted.begin(), not_promoted.end()), names)) return;
-  throw std::runtime_error(fmt::format(
-      "these sites or servers may have been promoted: {}. Then all writes since would be lost, and some that "
-      "were listed as lost be back. Start the silent servers. Or if you know that none of those has taken "
-      "over, by a promotion or a move, since site {} last followed a leader, add --not-promoted {}",
-      fmt::join(names, ", "), plan.site, fmt::join(names, " --not-promoted ")));
+  if (best.grantors.empty()) return "there is no tiebreaker";
+  const ServerStatus* tiebreaker = cluster.find(best.grantors.back().tiebreaker);
+  const std::string name = fmt::format("the tiebreaker, server {},", best.grantors.back().tiebreaker.value);
+  if (tiebreaker == nullptr || !tiebreaker->reachable) return name + " does not answer";
+  if (!tiebreaker->missed_no_promotion && !planted(Bug::promote_by_a_forgetful_tiebreaker))
+    return name +
+           " has rebooted or lost its disk since it last heard a leader, and may have forgotten things";
+  for (const ServerStatus& server : cluster.servers) {
+    const bool has_elected = server.term >= server.promotion && !was_begun_for(plan, server.promotion);
+    if (std::max(has_elected ? server.promotion : Term{}, server.finished_promotion) <= best.last_term)
+      continue;
+    return fmt::format("server {} knows that another site was promoted, and all its writes would be lost",
+                       server.id.value);
+  }
+  const auto are_blocked = [&](const consensus::Grantors& grantors) {
+    return grantors.tiebreaker == tiebreaker->id && are_most_of_a_site(grantors, plan.heirs);
+  };
+  const bool knows_better = log_of(*tiebreaker) > log_of(best) && !planted(Bug::promote_the_removed);
+  if (tiebreaker->grantors.empty() || !std::ranges::all_of(best.grantors, are_blocked) ||
+      (knows_better && !std::ranges::all_of(tiebreaker->grantors, are_blocked))) {
+    return name +
+           " says that a leader could serve without it and these servers. They were removed, or had "
+           "yet to catch up";
+  }
+  return "";
+}
+
+// Empty if two of three places agree: the heirs and the tiebreaker, or else the heirs and the other sites.
+std::string lack_of_agreement(const Promotion& plan, const ClusterStatus& cluster) {
+  const consensus::Membership& known = cluster.find(plan.best)->membership;
+  std::vector<ServerId> unsure;
+  for (const consensus::Member& member : known.members) {
+    const ServerStatus* server = cluster.find(member.id);
+    if (server == nullptr || !server->reachable || server->lost_data) unsure.push_back(member.id);
+  }
+  const auto is_ahead = [&](const ServerStatus& server) {
+    return log_of(server) > log_of(*cluster.find(plan.best));
+  };
+  if (!could_serve_alone(known, unsure, plan.site) && std::ranges::none_of(cluster.servers, is_ahead))
+    return "";
+  const std::string doubt = doubt_of_tiebreaker(plan, cluster);
+  return doubt.empty() ? "" : "another site could be serving, and " + doubt;
+}
+
+std::runtime_error refusal_without_last_resort(const std::string& lack) {
+  return std::runtime_error(fmt::format(
+      "{}. Bring a second place back. If two are lost, switch off every server that doesn't answer, and add "
+      "--last-resort",
+      lack));
+}
+
+void check_passes_no_log(const Promotion& plan, const ClusterStatus& cluster) {
+  const auto is_heir = [&](const ServerStatus& server) {
+    return std::ranges::count(plan.heirs, server.id) > 0;
+  };
+  const ServerStatus& newest =
+      *std::ranges::max_element(cluster.servers, {}, [&](const ServerStatus& server) {
+        return std::tuple(
+            server.membership.is_tiebreaker(server.id) ? std::pair<Term, Index>() : log_of(server),
+            is_heir(server), could_inherit(server));
+      });
+  if (is_heir(newest)) return;
+  const bool is_elsewhere = could_inherit(newest) && newest.place->site != plan.site;
+  const auto is_beside_it = [&](const ServerStatus& server) {
+    return server.place && !server.is_arbiter() && server.place->site == newest.place->site;
+  };
+  std::string way = "`larch member force-verified`";
+  if (is_elsewhere && std::ranges::count_if(cluster.servers, is_beside_it) >= 2) {
+    way = fmt::format("`larch promote --site {}`", newest.place->site);
+  } else if (newest.has_role(consensus::Role::replica)) {
+    way = "`larch backup --allow-stale` and restore that";
+  }
+  throw std::runtime_error(
+      fmt::format("server {} has a newer log than site {}, through entry {}. To keep those writes, start the "
+                  "servers that don't answer, on empty folders if their disks are lost, and if no leader "
+                  "follows, run {}. To lose them instead, first stop every server that has them",
+                  newest.id.value, plan.site, newest.last_index.value, way));
 }
 
 // A write that needed both sites may have reached only one voter of this one.
@@ -196,7 +242,7 @@ void check_passes_no_voter(const Promotion& plan, const ClusterStatus& cluster) 
     return server == nullptr || !server->reachable || server->lost_data;
   };
   if (!membership.spans_sites() || !are_enough(consensus::Enough::to_commit, membership, is_gone)) return;
-  for (const ServerId id : plan.off) {
+  for (const ServerId id : plan.silent) {
     if (!membership.is_voter(id) || membership.find(id)->site != plan.site) continue;
     throw std::runtime_error(fmt::format(
         "server {} may be the only one of site {} that has the last writes. Start it, on an empty "
@@ -205,7 +251,6 @@ void check_passes_no_voter(const Promotion& plan, const ClusterStatus& cluster) 
   }
 }
 
-// The old site would restart without asking them.
 void check_are_members(const std::vector<ServerId>& heirs, const ClusterStatus& cluster) {
   for (const ServerId id : heirs) {
     if (!cluster.find(id)->is_removed) continue;
@@ -230,6 +275,21 @@ void check_can_move_to(const std::string& site, const ClusterStatus& cluster) {
       cluster.leader.value, site, fmt::join(numbers_of(unsound), ", ")));
 }
 
+Promotion plan_to_go_on_alone(const ServerStatus& leader, const ClusterStatus& cluster, bool is_allowed) {
+  Promotion plan{.way = Promotion::Way::alone, .site = leader.place->site, .is_last_resort = true};
+  if (!is_allowed) {
+    throw refusal_without_last_resort(fmt::format(
+        "site {} has elected a leader, which waits for a second place. --site names any other", plan.site));
+  }
+  for (const ServerStatus& server : cluster.servers) {
+    if (!server.reachable) plan.silent.push_back(server.id);
+  }
+  plan.account =
+      fmt::format("Site {} would serve alone. If another site was promoted, its writes are not here.\n{}",
+                  plan.site, demand_of_last_resort(plan.silent));
+  return plan;
+}
+
 }  // namespace
 
 Term Promotion::term_at(const ClusterStatus& surveyed, std::chrono::system_clock::time_point now) const {
@@ -237,17 +297,17 @@ Term Promotion::term_at(const ClusterStatus& surveyed, std::chrono::system_clock
   return least + (best.value - least.value) % kServersInATerm;
 }
 
-// The heirs come first, since they may refuse.
+// The heirs come first. They may refuse, and a tiebreaker that forgets its fence learns it again from them.
 std::vector<Promotion::Order> Promotion::orders(const ClusterStatus& surveyed, Term term) const {
   using nlohmann::json;
   std::vector<Order> all;
   all.reserve(2 * heirs.size() + fenced.size());
   const auto fence = [&](ServerId id) {
-    const ServerStatus& server = *surveyed.find(id);
     const json word = {{"term", term.value},
-                       {"off", numbers_of(off)},
-                       {"start", server.start},
-                       {"since_us", server.clock / 1us}};
+                       {"start", surveyed.find(id)->start},
+                       {"is_heir", std::ranges::count(heirs, id) > 0},
+                       {"off", numbers_of(silent)},  // These two are for release 0.9.0.
+                       {"since_us", INT64_MAX}};
     all.push_back({id, "fence", word.dump()});
   };
   std::ranges::for_each(heirs, fence);
@@ -260,38 +320,33 @@ std::vector<Promotion::Order> Promotion::orders(const ClusterStatus& surveyed, T
   return all;
 }
 
-void Promotion::check_passes_no_log(const ClusterStatus& cluster) const {
-  const auto is_heir = [&](const ServerStatus& server) { return std::ranges::count(heirs, server.id) > 0; };
-  const ServerStatus& newest =
-      *std::ranges::max_element(cluster.servers, {}, [&](const ServerStatus& server) {
-        return std::tuple(log_of(server), is_heir(server), could_inherit(server));
-      });
-  if (is_heir(newest)) return;
-  const bool is_elsewhere = could_inherit(newest) && newest.place->site != site;
-  const auto is_beside_it = [&](const ServerStatus& server) {
-    return server.place && !server.is_arbiter() && server.place->site == newest.place->site;
-  };
-  std::string way = "`larch member force-verified`";
-  if (is_elsewhere && std::ranges::count_if(cluster.servers, is_beside_it) >= 2) {
-    way = fmt::format("`larch promote --site {}`", newest.place->site);
-  } else if (newest.has_role(consensus::Role::replica)) {
-    way = "`larch backup --allow-stale` and restore that";
-  }
-  throw std::runtime_error(
-      fmt::format("server {} has a newer log than site {}, through entry {}. To keep those writes, start the "
-                  "servers that don't answer, on empty folders if their disks are lost, and if no leader "
-                  "follows, run {}. To lose them instead, first stop every server that has them",
-                  newest.id.value, site, newest.last_index.value, way));
+void Promotion::check_once_fenced(const ClusterStatus& cluster) const {
+  check_passes_no_log(*this, cluster);
+  if (const std::string lack = lack_of_agreement(*this, cluster); !lack.empty() && !is_last_resort)
+    throw refusal_without_last_resort(lack);
+}
+
+bool is_settled(const ClusterStatus& cluster) {
+  return cluster.leader || std::ranges::any_of(cluster.servers, &ServerStatus::is_waiting) ||
+         (!could_elect(cluster) && std::ranges::all_of(cluster.servers, [](const ServerStatus& server) {
+           return !server.follows || server.is_arbiter();
+         }));
 }
 
 Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const std::string& home,
-                         const std::vector<std::string>& not_promoted) {
+                         bool allows_last_resort) {
   const ServerStatus* leader = cluster.find(cluster.leader);
   const bool is_led = leader != nullptr && leader->place && leader->promotion == cluster.latest_promotion();
   if (is_led && (site.empty() ? leader->place->site != home : leader->place->site == site)) {
     if (leader->advice.starts_with("Writes wait"))
       throw std::runtime_error(fmt::format("site {} leads already. {}", leader->place->site, leader->advice));
     return {.site = leader->place->site};
+  }
+  for (const ServerStatus& server : cluster.servers) {
+    if (is_led || !server.is_waiting() || !server.place || server.promotion != cluster.latest_promotion() ||
+        !(site.empty() || site == server.place->site))
+      continue;
+    return plan_to_go_on_alone(server, cluster, allows_last_resort);
   }
   if (site.empty() && !is_led && could_elect(cluster)) {
     throw std::runtime_error(
@@ -309,9 +364,9 @@ Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const s
   for (const ServerStatus& server : cluster.servers) {
     const bool inherits =
         could_inherit(server) && server.place->site == site && best->membership.find(server.id) != nullptr;
-    (inherits ? plan.heirs : server.reachable ? plan.fenced : plan.off).push_back(server.id);
+    (inherits ? plan.heirs : server.reachable ? plan.fenced : plan.silent).push_back(server.id);
   }
-  if (const std::string flaw = flaw_in_promotion(best->membership, site, plan.heirs, plan.off); !flaw.empty())
+  if (const std::string flaw = flaw_in_heirs(best->membership, site, plan.heirs); !flaw.empty())
     throw std::runtime_error(flaw);
   if (is_led) {
     check_can_move_to(site, cluster);
@@ -323,58 +378,19 @@ Promotion plan_promotion(const ClusterStatus& cluster, std::string site, const s
   }
   check_are_members(plan.heirs, cluster);
   check_missed_no_promotion(*best, cluster);
-  plan.check_passes_no_log(cluster);
+  check_passes_no_log(plan, cluster);
   check_passes_no_voter(plan, cluster);
-  check_passes_no_silent_site(plan, cluster, not_promoted);
   plan.account = account_of(plan, cluster);
+  if (const std::string lack = lack_of_agreement(plan, cluster); !lack.empty()) {
+    if (!allows_last_resort) throw refusal_without_last_resort(lack);
+    plan.is_last_resort = true;
+    plan.account += fmt::format("This is the last resort: {}.\n{}", lack, demand_of_last_resort(plan.silent));
+  }
   return plan;
 }
 
-// Any server may be an heir, or be about to get its fence. So none goes on until all have withdrawn.
-std::vector<Promotion::Order> Resuming::orders(const ClusterStatus& surveyed, Term term) const {
-  std::vector<Promotion::Order> all;
-  const auto add = [&](const ServerStatus& server, bool withdraws) {
-    const nlohmann::json word = {{"term", term.value},
-                                 {"promotion", server.promotion.value},
-                                 {"start", server.start},
-                                 {"was_unfinished", server.has_unfinished_promotion},
-                                 {"withdraw", withdraws}};
-    all.push_back({server.id, "resume", word.dump()});
-  };
-  for (const ServerStatus& server : surveyed.servers) {
-    // An earlier release would take this for the word itself.
-    if (server.newest_format > kBaseFormat) add(server, true);
-  }
-  for (const ServerId id : servers) add(*surveyed.find(id), false);
-  return all;
-}
-
-Resuming plan_resuming(const ClusterStatus& cluster) {
-  const auto has_data = [](const ServerStatus& server) { return server.last_index > Index{1}; };
-  Resuming plan{.is_founding = true};
-  bool has_voter = false;
-  for (const ServerStatus& server : cluster.servers) {
-    // Then it must stay fenced, or go on waiting.
-    const auto knows_better = [&](const ServerStatus& other) {
-      return (other.has_unfinished_promotion ? other.finished_promotion : other.promotion) > server.last_term;
-    };
-    if (!(server.awaits_standby || server.has_unfinished_promotion) ||
-        std::ranges::any_of(cluster.servers, knows_better))
-      continue;
-    const bool votes = server.awaits_standby || server.membership.is_voter(server.id);
-    plan.servers.push_back(server.id);
-    has_voter = has_voter || votes;
-    if (votes && has_data(server)) plan.is_founding = false;
-  }
-  if (cluster.leader || !has_voter)
-    throw std::runtime_error(
-        "nothing was changed: no server waits for a standby's answer; see `larch status`");
-  if (const auto holder = std::ranges::find_if(cluster.servers, has_data);
-      plan.is_founding && holder != cluster.servers.end())
-    throw std::runtime_error(
-        fmt::format("nothing was changed: the voters are empty, and server {} has data. Let them reach it",
-                    holder->id.value));
-  return plan;
+Promotion::Order order_to_go_on_alone(const ServerStatus& leader) {
+  return {leader.id, "go_on_alone", nlohmann::json{{"term", leader.promotion.value}}.dump()};
 }
 
 }  // namespace larch::admin

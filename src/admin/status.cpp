@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 
 #include "admin/table.h"
+#include "consensus/members/standby.h"
 
 namespace larch::admin {
 namespace {
@@ -54,14 +55,17 @@ ServerStatus read_status(const Answer& answer) {
   }
   server.promotion = Term{status.value<uint64_t>("promotion", 0)};
   server.finished_promotion = Term{status.value<uint64_t>("finished_promotion", 0)};
-  server.called_off = Term{status.value<uint64_t>("called_off", 0)};
-  server.has_unfinished_promotion = status.value("unfinished_promotion", false);
-  server.newest_format = status.value("newest_format", 0U);
   server.is_removed = status.value("removed", false);
-  server.awaits_standby = status.value("awaits_standby", false);
   server.missed_no_promotion = status.value("missed_no_promotion", false);
   server.start = status.value<uint64_t>("start", 0);
-  server.clock = status.value<int64_t>("clock_us", 0) * 1us;
+  for (const json& each : status.value("grantors", json::array())) {
+    consensus::Grantors& grantors =
+        server.grantors.emplace_back(consensus::Grantors{{each.at("tiebreaker")}});
+    for (const json& site : each.at("sites")) {
+      std::vector<ServerId>& stores = grantors.sites.emplace_back();
+      for (const uint64_t id : site) stores.push_back({id});
+    }
+  }
   for (const json& member : status.value("unreached", json::array()))
     server.unreached.push_back({{member.at("id")}, member.at("address")});
   server.commit_index = Index{status.at("commit_index")};
@@ -76,6 +80,8 @@ ServerStatus read_status(const Answer& answer) {
 std::string verdict_without_leader(const ClusterStatus& cluster) {
   const auto answered = static_cast<size_t>(std::ranges::count_if(cluster.servers, &ServerStatus::reachable));
   if (answered == 0) return "No server answered, so the cluster's state is unknown.\n";
+  if (std::ranges::any_of(cluster.servers, &ServerStatus::is_waiting))
+    return "No second place agrees that this site may serve, so requests wait.\n";
   for (const ServerStatus& server : cluster.servers) {
     const ServerStatus* followed = cluster.find(server.follows);
     if (followed == nullptr || followed->reachable) continue;
@@ -84,6 +90,35 @@ std::string verdict_without_leader(const ClusterStatus& cluster) {
   }
   if (2 * answered >= cluster.servers.size()) return "There is no leader, so requests wait.\n";
   return "Most servers did not answer, and the rest know of no leader. If those are down, requests wait.\n";
+}
+
+// Empty unless the loss of one more place would stop the cluster.
+std::string warning_of_grantors(const ClusterStatus& cluster) {
+  const std::vector<consensus::Grantors>& all = cluster.find(cluster.leader)->grantors;
+  if (all.size() != 1) return "";
+  const auto is_sound = [&](ServerId id) { return cluster.find(id) != nullptr && cluster.find(id)->sound; };
+  if (!is_sound(all.front().tiebreaker)) {
+    return fmt::format(
+        "The tiebreaker, server {}, is not sound, so the loss of either site stops the cluster. Bring it "
+        "back, "
+        "or use `larch member replace`.\n",
+        all.front().tiebreaker.value);
+  }
+  if (all.front().reached_by_sites(1, is_sound) == 1) return "";
+  return fmt::format(
+      "A site is not sound, so the cluster stops if the tiebreaker, server {}, does. Bring that site back, "
+      "or "
+      "if it will be away for long, remove its servers.\n",
+      all.front().tiebreaker.value);
+}
+
+// The leader takes a moment to make them follow the members.
+bool has_settled_grantors(const ServerStatus& leader) {
+  if (leader.grantors.empty()) {
+    return std::ranges::count(leader.membership.members, consensus::Role::tiebreaker,
+                              &consensus::Member::role) == 0;
+  }
+  return leader.grantors == std::vector{grantors_of(leader.membership, leader.grantors.front().tiebreaker)};
 }
 
 void read_layout(const json& status, ClusterStatus& cluster) {
@@ -121,12 +156,14 @@ ClusterStatus summarize(const std::vector<Answer>& answers) {
   json members;
   const Answer* best_informed = nullptr;
   std::tuple<Term, bool, Index> best_log;
+  bool best_is_tiebreakers = false;
   for (const Answer& answer : answers) {
     const ServerStatus& server = cluster.servers.emplace_back(read_status(answer));
     if (const std::tuple log(server.last_term, server.role == "leader", server.last_index);
         server.reachable && log >= best_log) {
       best_informed = &answer;
       best_log = log;
+      best_is_tiebreakers = server.membership.is_tiebreaker(server.id);
     }
     if (server.role != "leader" || server.term < leader.term) continue;
     leader = server;
@@ -142,6 +179,10 @@ ClusterStatus summarize(const std::vector<Answer>& answers) {
       server.sound = member.value("sound", false) && server.verified && server.follows == leader.id;
     }
     if (!cluster.leader) {
+      // Only a tiebreaker may know that it was removed, and the last resort can still promote it.
+      if (const consensus::Member* own = server.membership.find(server.id);
+          own != nullptr && !server.place && best_is_tiebreakers)
+        server.place = {own->role, own->site};
       for (const ServerStatus& caller : cluster.servers) {
         if (std::string advice = misplacement_of(server, caller); !advice.empty()) server.advice = advice;
       }
@@ -188,11 +229,11 @@ size_t ClusterStatus::verified_voters() const {
 }
 
 bool ClusterStatus::whole(bool with_replicas) const {
-  return leader && std::ranges::all_of(servers, [&](const ServerStatus& server) {
-           const bool counts =
-               server.voter.value_or(false) || (with_replicas && server.has_role(consensus::Role::replica));
-           return !counts || (server.sound && !server.suspended && server.lag < kSmallLag);
-         });
+  if (!leader || (with_replicas && !has_settled_grantors(*find(leader)))) return false;
+  return std::ranges::all_of(servers, [&](const ServerStatus& server) {
+    const bool counts = server.voter.value_or(false) || (with_replicas && server.place);
+    return !counts || (server.sound && !server.suspended && server.lag < kSmallLag);
+  });
 }
 
 std::string ClusterStatus::to_text() const {
@@ -236,7 +277,8 @@ std::string ClusterStatus::outlook_as_text() const {
   if (outlook.empty()) return "";
   if (!leader || sound_voters() < voters())
     return "Not every voter is sound, so the loss of a site may stop the cluster.\n";
-  std::string text;
+  std::string text = warning_of_grantors(*this);
+  if (!text.empty()) return text;
   for (const std::string& line : outlook) text += line + '\n';
   return text;
 }

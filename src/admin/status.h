@@ -30,17 +30,13 @@ struct ServerStatus {
   Index last_index;
   std::vector<ServerId> known_members;  // By its own log.
   std::vector<ServerId> known_voters;
-  consensus::Membership membership;       // Likewise, with only the members' seats and places.
-  Term promotion;                         // The latest that it has heard of.
-  Term finished_promotion;                // The latest that it knows to have elected a leader.
-  Term called_off;                        // Unfinished promotions before this are void.
-  bool has_unfinished_promotion = false;  // It is fenced, and knows of no vote in that election.
-  bool is_removed = false;                // A member has told it so.
-  bool awaits_standby = false;            // To learn whether that was promoted.
-  bool missed_no_promotion = false;       // It has a vote, and has run since it last followed a leader.
-  uint32_t newest_format = 0;             // That its release could use.
+  consensus::Membership membership;           // Likewise, with only the members' seats and places.
+  Term promotion;                             // The latest that it has heard of.
+  Term finished_promotion;                    // The latest that it knows to have elected a leader.
+  bool is_removed = false;                    // A member has told it so.
+  bool missed_no_promotion = false;           // It can't have forgotten a fence.
+  std::vector<consensus::Grantors> grantors;  // By its own log: the present ones, and any former.
   uint64_t start = 0;
-  Duration clock{};                            // Its own, as it answered.
   std::vector<wire::ServerAddress> unreached;  // Members that it dials in vain, and where.
   Index commit_index;
   Index applied_index;
@@ -50,7 +46,8 @@ struct ServerStatus {
 
   bool has_role(consensus::Role wanted) const { return place && place->role == wanted; }
   bool is_fenced() const { return role == "fenced"; }
-  bool is_arbiter() const { return has_role(consensus::Role::arbiter); }
+  bool is_waiting() const { return role == "waiting"; }                 // Elected, but without a site lease.
+  bool is_arbiter() const { return place && !has_store(place->role); }  // Or a tiebreaker.
 };
 
 struct ClusterStatus {
@@ -67,6 +64,7 @@ struct ClusterStatus {
   size_t sound_voters() const;
 
   // There is a leader, and every voter has its vote, and is sound and close behind it.
+  // The replicas come with the tiebreaker.
   bool whole(bool with_replicas = false) const;
 
   std::string to_text() const;

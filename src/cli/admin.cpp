@@ -55,7 +55,7 @@ struct AdminCommand {
     return *this;
   }
   const AdminCommand& with_place() const {
-    app.add_option("--role", arguments.role, "voter, replica or arbiter")->type_name("ROLE");
+    app.add_option("--role", arguments.role, "voter, replica, arbiter or tiebreaker")->type_name("ROLE");
     app.add_option("--site", arguments.site, "The name of its site")->type_name("NAME");
     return *this;
   }
@@ -231,7 +231,7 @@ void add_views(CLI::App& larch) {
       add_command(larch, "status", "Show each server's role and lag", status).with_json();
   CLI::Option* wait = show.app.add_option("--wait", show.arguments.seconds,
                                           "Wait up to this many seconds for every voter to catch up");
-  show.app.add_flag("--all", show.arguments.with_replicas, "Wait for every replica too")->needs(wait);
+  show.app.add_flag("--all", show.arguments.with_replicas, "Wait for every other member too")->needs(wait);
   show.app.footer("Exits 1 if there is no leader, or if the wait runs out.");
 
   const AdminCommand list =

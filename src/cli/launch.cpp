@@ -21,7 +21,8 @@ void add_up(CLI::App& larch) {
       ->required();
   up.add_option("--servers", cluster->servers, "How many servers vote; 3 by default, or 5 at three sites")
       ->check(CLI::IsMember({3, 5}));
-  up.add_flag("--standby", cluster->standby, "Add a second site, with a replica for each voter");
+  up.add_flag("--standby", cluster->standby,
+              "Add a second site, with a replica for each voter, and a tiebreaker");
   up.add_flag("--arbiter", cluster->arbiter,
               "Make the last server an arbiter; with --standby, at a third site, and the voters at two");
   up.add_option("--agents", cluster->agents, "How many agents; 1 by default")->check(CLI::Range(0, 1000));

@@ -24,7 +24,7 @@ constexpr uint64_t kEntriesToDate = 16;
 
 struct PromoteArguments {
   std::string site;
-  std::vector<std::string> not_promoted;
+  bool last_resort = false;
   bool yes = false;
 };
 
@@ -38,11 +38,11 @@ admin::ClusterStatus survey_until(admin::Client& client, Duration patience, Test
 }
 
 admin::ClusterStatus settled_survey(admin::Client& client) {
-  return survey_until(client, kForgettingALeader, [](const admin::ClusterStatus& cluster) {
-    return cluster.leader || std::ranges::none_of(cluster.servers, [](const admin::ServerStatus& server) {
-             return static_cast<bool>(server.follows);
-           });
-  });
+  admin::ClusterStatus cluster = survey_until(client, kForgettingALeader, admin::is_settled);
+  if (cluster.leader || std::ranges::none_of(cluster.servers, &admin::ServerStatus::is_waiting))
+    return cluster;
+  std::this_thread::sleep_for(kForgettingALeader);  // Every new leader waits for a moment.
+  return survey_until(client, kForgettingALeader, admin::is_settled);
 }
 
 std::string home_site(const config::Config& config) {
@@ -64,7 +64,7 @@ admin::Promotion plan(admin::ClusterStatus cluster, const config::Config& config
       server.place->site = filed->place.site;
   }
   try {
-    return admin::plan_promotion(cluster, given.site, home_site(config), given.not_promoted);
+    return admin::plan_promotion(cluster, given.site, home_site(config), given.last_resort);
   } catch (const std::runtime_error& refusal) {
     throw std::runtime_error(fmt::format("nothing was changed: {}", refusal.what()));
   }
@@ -90,8 +90,26 @@ void take_word(const PromoteArguments& given, std::string_view demand) {
     throw std::runtime_error("nothing was changed");
 }
 
+// Until a leader of that promotion serves.
+ServerId await_service(admin::Client& client, const admin::Promotion& promotion, Term term) {
+  const auto serves = [&](const admin::ClusterStatus& cluster) {
+    for (const admin::ServerStatus& server : cluster.servers) {
+      if (!promotion.is_last_resort || !server.is_waiting() || server.promotion != term) continue;
+      const auto [leader, verb, arguments] = admin::order_to_go_on_alone(server);
+      client.ask(leader, verb, arguments);
+    }
+    const admin::ServerStatus* leader = cluster.find(cluster.leader);
+    return leader != nullptr && leader->promotion >= term &&
+           leader->applied_index > cluster.epochs.current().follows;
+  };
+  const admin::ClusterStatus cluster = survey_until(client, kPatience, serves);
+  if (!serves(cluster)) throw std::runtime_error("that site does not serve yet\n" + cluster.to_text());
+  return cluster.leader;
+}
+
 ServerId carry_out(admin::Client& client, const admin::Promotion& promotion,
                    const admin::ClusterStatus& surveyed) {
+  if (promotion.way == Way::alone) return await_service(client, promotion, surveyed.latest_promotion());
   const Term term = promotion.term_at(surveyed, std::chrono::system_clock::now());
   const auto give = [&](std::string_view wanted) {
     try {
@@ -107,7 +125,7 @@ ServerId carry_out(admin::Client& client, const admin::Promotion& promotion,
   };
   give("fence");
   try {
-    if (!promotion.fenced.empty()) promotion.check_passes_no_log(admin::summarize(client.survey()));
+    if (!promotion.fenced.empty()) promotion.check_once_fenced(admin::summarize(client.survey()));
   } catch (const std::runtime_error& refusal) {
     throw std::runtime_error(fmt::format(
         "the servers are now fenced, and serve nothing until a promotion is run again: {}", refusal.what()));
@@ -115,20 +133,7 @@ ServerId carry_out(admin::Client& client, const admin::Promotion& promotion,
   give("promote");
   std::cout << "Waiting for the old site's leases to end. If this is interrupted, run it again.\n"
             << std::flush;
-  const auto serves = [&](const admin::ClusterStatus& cluster) {
-    const admin::ServerStatus* leader = cluster.find(cluster.leader);
-    return leader != nullptr && leader->promotion >= term &&
-           leader->applied_index > cluster.epochs.current().follows;
-  };
-  admin::ClusterStatus cluster = survey_until(client, kPatience / 3, serves);
-  // The order lapses if the heirs are held up. One that has restarted may have missed another promotion.
-  const auto has_run_on = [&](ServerId id) { return cluster.find(id)->start == surveyed.find(id)->start; };
-  for (int tries = 1; tries < 3 && !serves(cluster); ++tries) {
-    if (std::ranges::all_of(promotion.heirs, has_run_on)) give("promote");
-    cluster = survey_until(client, kPatience / 3, serves);
-  }
-  if (!serves(cluster)) throw std::runtime_error("that site does not serve yet\n" + cluster.to_text());
-  return cluster.leader;
+  return await_service(client, promotion, term);
 }
 
 // After a power cut the new voters would wait for it. One at a site of its own may only be away.
@@ -141,7 +146,7 @@ void part_with_silent_arbiters(admin::Client& client) {
   for (const admin::ServerStatus& arbiter : surveyed.servers) {
     const consensus::Member* member = leader->membership.find(arbiter.id);
     const bool is_still_away = leader->promotion && member != nullptr && member->is_new && !arbiter.reachable;
-    if (!arbiter.is_arbiter() || !is_still_away) continue;
+    if (!arbiter.has_role(consensus::Role::arbiter) || !is_still_away) continue;
     size_t neighbours = 0;
     bool any_answers = false;
     for (const admin::ServerStatus& other : surveyed.servers) {
@@ -174,7 +179,7 @@ void promote(const config::Config& config, const PromoteArguments& given) {
   }
   std::cout << promotion.account << (promotion.best ? date_of_log(client, *cluster.find(promotion.best)) : "")
             << std::flush;
-  take_word(given, promotion.off.empty() ? "" : "Make sure that those servers are off. ");
+  take_word(given, promotion.is_last_resort ? "If that is not so, two sites may serve. " : "");
   if (!given.yes && plan(settled_survey(client), config, given) != promotion)
     throw std::runtime_error("the servers have changed meanwhile, so nothing was done; run this again");
   const ServerId leader = promotion.way == Way::move ? admin::prefer_site(client, promotion.site, kPatience)
@@ -183,60 +188,15 @@ void promote(const config::Config& config, const PromoteArguments& given) {
   if (promotion.way == Way::forced) part_with_silent_arbiters(client);
 }
 
-void resume(const config::Config& config, const PromoteArguments& given) {
-  admin::Client client(config);
-  const bool is_founding = admin::plan_resuming(admin::summarize(client.survey())).is_founding;
-  take_word(given, is_founding
-                       ? "This begins an EMPTY database. Make sure that no silent replica holds any data. "
-                       : "Make sure that the silent site was not promoted, and is off if its promotion was "
-                         "begun, or two sites will serve. ");
-  // The question may have waited through a whole promotion.
-  const admin::ClusterStatus cluster = admin::summarize(client.survey());
-  const admin::Resuming resuming = admin::plan_resuming(cluster);
-  if (resuming.is_founding != is_founding)
-    throw std::runtime_error("the cluster has changed meanwhile, so nothing was done; run this again");
-  const Term term = admin::term_beyond_reach(cluster, std::chrono::system_clock::now());
-  for (const auto& [server, verb, arguments] : resuming.orders(cluster, term))
-    client.call(server, verb, arguments);
-  const auto needs_forcing = [](const admin::ClusterStatus& now) {
-    return std::ranges::any_of(now.servers, [](const admin::ServerStatus& server) {
-      return server.advice.find("force-verified") != std::string::npos;
-    });
-  };
-  const admin::ClusterStatus after =
-      survey_until(client, 30s, [&, earliest = BootClock::now() + 3s](const admin::ClusterStatus& now) {
-        return now.leader || (BootClock::now() > earliest && needs_forcing(now));
-      });
-  if (after.leader) return fmt::print("server {} leads\n", after.leader.value);
-  if (!needs_forcing(after))
-    throw std::runtime_error("the voters have your word, but no leader yet\n" + after.to_text());
-  fmt::print("The voters have your word, but need another step:\n{}", after.to_text());
-}
-
-std::pair<CLI::App*, PromoteArguments*> add_command(CLI::App& parent, const std::string& name,
-                                                    const std::string& description,
-                                                    void (*action)(const config::Config&,
-                                                                   const PromoteArguments&)) {
-  CLI::App* command = parent.add_subcommand(name, description);
-  auto given = std::make_shared<PromoteArguments>();
-  command->callback(
-      [cluster = ClusterOptions::add_to(*command), given, action] { action(cluster->load(), *given); });
-  command->add_flag("--yes", given->yes, "Don't ask first");
-  return {command, given.get()};
-}
-
 const Subcommands kPromote([](CLI::App& larch) {
-  const auto [command, given] = add_command(larch, "promote", "Make the standby the cluster", promote);
-  command->add_option("--site", given->site, "The site to promote, if not the standby")->type_name("NAME");
-  command
-      ->add_option("--not-promoted", given->not_promoted,
-                   "Your word that this silent site or server was not promoted")
-      ->type_name("NAME");
-  command->footer(
-      "It says what may be lost, and asks for your word that the servers that don't answer are off.");
-  add_command(group(larch, "site", "Move a cluster between its sites"), "resume",
-              "Let restarted voters serve, though they can't ask the standby whether it was promoted",
-              resume);
+  CLI::App& command = *larch.add_subcommand("promote", "Make the standby the cluster");
+  auto given = std::make_shared<PromoteArguments>();
+  command.callback([cluster = ClusterOptions::add_to(command), given] { promote(cluster->load(), *given); });
+  command.add_flag("--yes", given->yes, "Don't ask first");
+  command.add_option("--site", given->site, "The site to promote, if not the standby")->type_name("NAME");
+  command.add_flag("--last-resort", given->last_resort,
+                   "Serve though no second place agrees: your word that the silent servers are off");
+  command.footer("It needs the tiebreaker or the other site to answer. It says what may be lost, and asks.");
 });
 
 }  // namespace

@@ -36,8 +36,7 @@ std::vector<wire::ServerAddress> Config::addresses() const {
 
 std::vector<wire::ServerAddress> Config::addresses_for_agents() const {
   std::vector<wire::ServerAddress> list = addresses();
-  std::erase_if(list,
-                [this](const auto& each) { return server(each.id).place.role == consensus::Role::arbiter; });
+  std::erase_if(list, [this](const auto& each) { return !has_store(server(each.id).place.role); });
   return list;
 }
 

@@ -19,6 +19,22 @@ void RaftImpl::become_verified(Admission admission) {
   writes_.start_witnessing(admission);
 }
 
+std::optional<Voucher> RaftImpl::voucher_for(const Leader& leader, ServerId id) const {
+  const Progress& progress = leader.followers.at(id);
+  if (progress.verified || !has_voucher(progress) || !may_vouch_for(leader, id)) return std::nullopt;
+  return Voucher{progress.nonce, progress.voucher_entry};
+}
+
+void RaftImpl::heed_voucher(const Message& message, const Append& append, Follower& follower) {
+  if (verified() || !append.voucher || append.voucher->nonce != nonce_ ||
+      follower.accepted < append.voucher->through)
+    return;
+  writes_.set_state({term(), message.from});  // In place of any vote that we forgot.
+  become_verified({term(), append.voucher->through});
+  missed_no_promotion_ = missed_no_promotion_ || verified();
+  follower.reported_synced = {};
+}
+
 // A roll from a later term waits until we are in it, or no admission of our own term would count.
 void RaftImpl::heed_roll_of(const Message& message) {
   if (message.term <= term() && message.roll != writes_.roll()) raise_roll(message.roll);
@@ -31,6 +47,7 @@ void RaftImpl::raise_roll(const Roll& roll) {
   // A line of its own means a successor, whose promises this disk lacks.
   const bool replaced = std::ranges::count(writes_.roll().lines, self_, &Roll::Line::server) > 0;
   trust_ = replaced ? Trust::known_bad : Trust::unverified;
+  if (replaced) missed_no_promotion_ = false;
   writes_.set_state({term(), writes_.state().vote, replaced});
   if (leading() != nullptr) step_down();
 }

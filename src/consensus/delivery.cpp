@@ -81,7 +81,9 @@ void RaftImpl::on_store_durable(Index index, Index wanted) {
         short_of_space_ ? options_.in_flight_bytes : std::min(options_.held_bytes, room_for_held_log_),
         index);
     for (const auto& [id, progress] : leader->followers) {
-      if (std::max(progress.last_reply, leader->elected) < now_ - options_.hold_grace) continue;
+      if (progress.is_tiebreaker ||
+          std::max(progress.last_reply, leader->elected) < now_ - options_.hold_grace)
+        continue;
       const Index needs_after = progress.probing ? progress.next - 1 : progress.window_start;
       through = std::min(through, std::max(needs_after, held_from));
     }

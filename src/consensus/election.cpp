@@ -61,13 +61,21 @@ bool RaftImpl::has_heard_everyone_out() const {
          });
 }
 
+// The founders may have been formed again, beside a replica that has the data.
+ServerId RaftImpl::silent_founder() const {
+  if (log_.last().index > Index{1} || is_fenced()) return {};
+  for (const Member& member : log_.membership().members) {
+    if (!member.is_elector() && !others_hold_.contains(member.id)) return member.id;
+  }
+  return {};
+}
+
 // There is a leader.
 void RaftImpl::end_polling() {
   poll_.reset();
   polls_since_ = kNever;
   others_hold_.clear();
   failed_elections_ = 0;
-  missed_no_promotion_ = true;
   is_removed_ = false;
 }
 
@@ -121,7 +129,6 @@ void RaftImpl::on(const Message& message, const VoteRequest& request) {
   const bool behind = freshness(request.last) < freshness(log_.last());
   const bool willing = !bound && !behind && (verified() || now_ >= forgotten_votes_end_);
   VoteReply reply{request.ballot, request.term, message.nonce};
-  reply.missed_no_promotion = missed_no_promotion_ && own_seat() != nullptr;
   reply.holds = own_seat() != nullptr ? log_.last() : log_.id_at(commit_);
 
   if (request.ballot == Ballot::poll) {
@@ -152,7 +159,6 @@ void RaftImpl::on(const Message& message, const VoteRequest& request) {
 
 void RaftImpl::on(const Message& message, const VoteReply& reply) {
   if (reply.candidate != nonce_ || log_.membership().find_any(message.from) == nullptr) return;
-  note_no_promotion(message, reply);
   note_log_of(message.from, reply.holds);
   if (!reply.granted) return;
   const Tally::Vote vote{message.from, message.nonce, message.trust, message.admission, message.forced};
@@ -161,8 +167,7 @@ void RaftImpl::on(const Message& message, const VoteReply& reply) {
     poll_->add(vote);
     const bool trusted = has_trusted_quorum(*poll_);
     const bool anew = may_admit_anew(*poll_) && (writes_.forcing().term || has_heard_everyone_out());
-    if ((trusted || anew) && may_stand() && standby_to_ask().empty())
-      start_election(Ballot::election, !trusted);
+    if ((trusted || anew) && may_stand() && !silent_founder()) start_election(Ballot::election, !trusted);
   } else if (auto* candidate = std::get_if<Candidate>(&role_); candidate != nullptr && reply.term == term()) {
     // A slow disk makes any vote late. Only a start that is younger than the election may have forgotten it.
     const bool was_polled =

@@ -49,6 +49,7 @@ void RaftImpl::on(const Message& message, const Append& append) {
   Follower* const following = well_formed(append, term()) ? follow(message, append.sent) : nullptr;
   if (following == nullptr) return;
   Follower& follower = *following;
+  if (append.role == Role::tiebreaker) return follow_as_tiebreaker(message, append, follower);
   if (append.role) is_arbiter_ = append.role == Role::arbiter;
   if (append.role != Role::replica) note_missed_founding();
   is_as_formed_ = false;
@@ -67,12 +68,7 @@ void RaftImpl::on(const Message& message, const Append& append) {
   follower.reply_due =
       std::min(follower.reply_due, append.entries.empty() ? now_ : now_ + options_.heartbeat);
 
-  if (!verified() && append.voucher && append.voucher->nonce == nonce_ &&
-      follower.accepted >= append.voucher->through) {
-    writes_.set_state({term(), message.from});  // In place of any vote that we forgot.
-    become_verified({term(), append.voucher->through});
-    follower.reported_synced = {};
-  }
+  heed_voucher(message, append, follower);
   stored_ = append.stored;
   if (is_arbiter_) shed_log();
   // Only from a leader that has shown that it has all that our store had.
@@ -159,7 +155,9 @@ void RaftImpl::answer_leader(Follower& follower) {
                                     .disk_hangs = writes_.busy_since() <= now_ - kHungDisk,
                                     .store = store_health(),
                                     .is_fenced = may_hold_lost_writes(),
-                                    .is_overfull = is_overfull()});
+                                    .is_overfull = is_overfull(),
+                                    .grants = writes_.state_synced(),
+                                    .missed_no_promotion = missed_no_promotion_});
   follower.reported_synced = on_disk;
   follower.reply_due = kNever;
 }

@@ -39,6 +39,8 @@ void RaftImpl::check(const Leader& leader, Invariants& rules) const {
                 "a leader's log ends in its own term");
   rules.require(leader.lease <= promised_until_ && leader.lease <= leases_end_,
                 "a leader votes for nobody during its lease");
+  rules.require(!membership.grantors.value.tiebreaker || leader.granted_from <= now_,
+                "with a tiebreaker, a site lease rests on answers");
   rules.require(!leader.lease_given_up || leader.lease == kLongAgo, "a lease that was given up stays so");
 
   for (const Member& member : membership.members)

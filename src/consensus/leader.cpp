@@ -29,6 +29,7 @@ void RaftImpl::become_leader(Candidate winner) {
                                                 .agreed = commit_,
                                                 .steady_from = now_ + kSteadyAfter});
   track_members(leader);
+  extend_site_lease(leader);
   repeat_bar_of_addition();
   const std::optional<Membership> forced = winner.admits_anew ? forced_membership() : std::nullopt;
   append(std::move(recovered), forced);
@@ -68,12 +69,16 @@ void RaftImpl::begin_epoch(Membership& next, Epoch::Cause cause, Term term,
 }
 
 Index RaftImpl::append(Payload payload, std::optional<Membership> membership) {
+  const bool has_new_grantors = membership && membership->grantors != log_.membership().grantors;
   const Entry entry{log_.last().index + 1, term(), std::move(payload), std::move(membership)};
   log_.append(entry);
   writes_.append(entry);
   if (entry.membership) {
-    close_escrow(std::get<Leader>(role_));
-    track_members(std::get<Leader>(role_));
+    auto& leader = std::get<Leader>(role_);
+    close_escrow(leader);
+    track_members(leader);
+    if (has_new_grantors) leader.granted_from = kLongAgo;
+    extend_site_lease(leader);
   }
   return entry.index;
 }
@@ -94,6 +99,7 @@ void RaftImpl::on(const Message& message, const AppendReply& reply) {
     if (std::ranges::count(leader->escrow.keepers, message.from) > 0) close_escrow(*leader);
   }
   progress.nonce = message.nonce;
+  progress.first_heard = std::min(progress.first_heard, now_);
   progress.last_reply = now_;
   progress.beat_due = std::max(progress.beat_due, Instant(reply.sent) + 2 * options_.heartbeat);
   progress.short_of_space = reply.short_of_space;
@@ -116,6 +122,11 @@ void RaftImpl::on(const Message& message, const AppendReply& reply) {
   }
   if (reply.mismatch) rewind(progress, *reply.mismatch);
 
+  if (reply.grants) {
+    progress.grant = {std::max(progress.grant.from, Instant(reply.sent)), reply.missed_no_promotion,
+                      message.trust == Trust::known_bad};
+    extend_site_lease(*leader);
+  }
   if (message.trust == Trust::verified) {
     progress.verified = true;
     progress.admission = message.admission;
@@ -158,7 +169,7 @@ void RaftImpl::advance_commit(Leader& leader) {
       membership.spans_sites() && !planted(Bug::commit_at_one_site) ? held_by(Enough::to_commit) : agreed;
   leader.vouched = std::max(leader.vouched,
                             membership.vouchers() < membership.quorum() ? held_by(Enough::to_vouch) : agreed);
-  if (committed > commit_) {
+  if (committed > commit_ && has_site_lease(leader, now_)) {
     commit_ = committed;
     note_recovery_from_try();
     tell_keepers_of_commit(leader);
@@ -178,7 +189,7 @@ void RaftImpl::extend_lease(Leader& leader) {
   const Instant from = reached(Enough::to_agree, leader, kLongAgo, verified() ? now_ : kLongAgo,
                                [](const Progress& progress) { return progress.promised_from; });
   if (leader.lease_given_up || from == kLongAgo) return;
-  leader.lease = std::max(leader.lease, from + options_.lease);
+  leader.lease = std::max(leader.lease, std::min(from + options_.lease, site_lease_until(leader)));
   promised_until_ = std::max(promised_until_, leader.lease);
   leases_end_ = std::max(leases_end_, leader.lease);
 }
@@ -302,8 +313,10 @@ void RaftImpl::lead(Leader& leader) {
   finish_changes(leader);
   relieve_arbiters(leader);
   if (is_arbiter_) pass_lead_on(leader);
-  tend_escrow(leader);
-  for (auto& [id, progress] : leader.followers) replicate(leader, id, progress);
+  due(site_lease_until(leader)) ? close_escrow(leader) : tend_escrow(leader);
+  for (auto& [id, progress] : leader.followers)
+    log_.membership().is_tiebreaker(id) ? tell_tiebreaker(leader, id, progress)
+                                        : replicate(leader, id, progress);
 }
 
 void RaftImpl::replicate(const Leader& leader, ServerId id, Progress& progress) {
@@ -350,8 +363,7 @@ void RaftImpl::send_append(const Leader& leader, ServerId id, Progress& progress
   if (progress.is_fenced &&
       (log_.membership().is_voter(id) || log_.membership_at(commit_).promotion == promotion()))
     append.epochs = log_.membership().epochs;
-  if (!progress.verified && has_voucher(progress))
-    append.voucher = Voucher{progress.nonce, progress.voucher_entry};
+  append.voucher = voucher_for(leader, id);
   progress.next = progress.next + append.entries.size();
   progress.heartbeat_due = now_ + options_.heartbeat;
   progress.unanswered_since = std::min(progress.unanswered_since, now_);

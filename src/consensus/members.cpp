@@ -14,7 +14,7 @@ bool changes_votes(const Membership& current, const Membership& next) {
 }
 
 bool awaits_vote(const Member& member) {
-  return member.role != Role::replica && !member.is_seated() && !member.is_new;
+  return has_vote(member.role) && !member.is_seated() && !member.is_new;
 }
 
 }  // namespace
@@ -60,7 +60,7 @@ Change RaftImpl::add_member(ServerId id, const std::string& address, const Place
   if (!id || address.empty() || !flaw_in(current.with(member)).empty()) return Change::refused;
   if (!membership_settled(*leader) || current.leaving) return Change::pending;
   if (known != nullptr && known->address == address)
-    return member.voter || (member.role == Role::replica && !member.is_new) ? Change::ok : Change::pending;
+    return member.voter || (!has_vote(member.role) && !member.is_new) ? Change::ok : Change::pending;
   if (leader->transfer) return Change::pending;
   // Whatever answers at the new address may have no data, and can't count again without a commit.
   if (member.voter && !are_sound(Enough::to_agree, *leader, current, id)) return Change::unsafe;
@@ -81,7 +81,8 @@ Change RaftImpl::remove_member(ServerId id) {
   prefer_a_site_with_a_voter(rest);
   if (rest.voters() < 2 || !flaw_in(rest).empty()) return Change::refused;
   // A new arbiter gets only the end of the log, so this one may have the only second copy of the rest.
-  if (rest.is_arbiter(id) && is_sound(*leader, id) && !are_sound(Enough::to_store, *leader, rest))
+  if (rest.leaving->role == Role::arbiter && is_sound(*leader, id) &&
+      !are_sound(Enough::to_store, *leader, rest))
     return Change::unsafe;
   if (!leader->transfer && could_go_on_with(*leader, rest)) change_to(*leader, rest);
   return Change::pending;
@@ -136,7 +137,7 @@ void RaftImpl::add_password(uint64_t password) {
 }
 
 void RaftImpl::finish_changes(Leader& leader) {
-  if (leader.transfer || !membership_settled(leader)) return;
+  if (leader.transfer || !membership_settled(leader) || change_grantors(leader)) return;
   const Membership& current = log_.membership();
   if (current.leaving) {
     Membership next = current;
@@ -167,7 +168,7 @@ std::optional<Member> RaftImpl::next_step_of(const Leader& leader, const Member&
     next.is_suspended = is_suspended;
     return next;
   };
-  const bool wants_vote = member.role != Role::replica;
+  const bool wants_vote = has_vote(member.role);
   if (member.voter) {
     if (wants_vote ? is_worth_suspending(leader, member.id) : can_spare(leader, seated(false, false)))
       return seated(false, true);

@@ -36,13 +36,13 @@ struct VoteReply {
   Nonce candidate;  // A vote is for one start: the next may have a shorter log.
   bool granted = false;
   // These two come with a granted vote in an election.
-  Duration since_leases{};           // Every lease that rested on this voter ended at least this long ago.
-  Deposits deposits;                 // Those that the candidate's log may lack.
-  bool missed_no_promotion = false;  // It has run since it last followed a leader.
+  Duration since_leases{};  // Every lease that rested on this voter ended at least this long ago.
+  Deposits deposits;        // Those that the candidate's log may lack.
+  bool unused = false;      // Release 0.9.0 may set it.
   // No log that ends before this may win. A replica names its last commit, since its later entries may have
   // reached no voter's disk, and it can't stand with them.
   EntryId holds;
-  LARCH_OPEN_FIELDS(ballot, term, candidate, granted, since_leases, deposits, missed_no_promotion, holds)
+  LARCH_OPEN_FIELDS(ballot, term, candidate, granted, since_leases, deposits, unused, holds)
 };
 
 // The leader's word that the start with this nonce is verified once it holds the log up to `through`.
@@ -71,7 +71,7 @@ struct Append {
   StoreHealth store = StoreHealth::sound;    // No other is worth copying.
   std::optional<Role> role;                  // The receiver's, which its log may not show yet.
   Stored stored;                             // To an arbiter, or a server with a flawed store.
-  std::optional<SnapshotPosition> earliest;  // With `oldest`. It is committed, and not before `previous`.
+  std::optional<SnapshotPosition> earliest;  // With `oldest`, or to a tiebreaker. Not before `previous`.
   std::optional<Epochs> epochs;              // To a fenced server, which is to give up what they have lost.
   LARCH_OPEN_FIELDS(previous, entries, commit, sent, oldest, voucher, checksum, store, role, stored, earliest,
                     epochs)
@@ -99,10 +99,12 @@ struct AppendReply {
   ServerId poller;        // A verified one that has polled this follower since its last reply.
   bool disk_hangs = false;
   StoreHealth store = StoreHealth::sound;
-  bool is_fenced = false;    // Or behind a forced election. Either way it wants the epochs.
-  bool is_overfull = false;  // An arbiter, with log that no second site has.
+  bool is_fenced = false;            // Or behind a forced election. Either way it wants the epochs.
+  bool is_overfull = false;          // An arbiter, with log that no second site has.
+  bool grants = false;               // Its term is on disk, so this counts towards a site lease.
+  bool missed_no_promotion = false;  // As in a Report.
   LARCH_OPEN_FIELDS(accepted, synced, sent, mismatch, short_of_space, applied, checksum, poller, disk_hangs,
-                    store, is_fenced, is_overfull)
+                    store, is_fenced, is_overfull, grants, missed_no_promotion)
 };
 
 // The leader asks the receiver to take over.
@@ -130,10 +132,7 @@ struct Message {
   Roll roll;
   Term forced;     // Of the forcing that the sender holds, if any.
   Term promotion;  // The latest that the sender has heard of.
-  bool promotion_is_unfinished = false;
-  Term called_off;  // As in Raft.
-  LARCH_OPEN_FIELDS(from, to, term, nonce, trust, address, body, admission, roll, forced, promotion,
-                    promotion_is_unfinished, called_off)
+  LARCH_OPEN_FIELDS(from, to, term, nonce, trust, address, body, admission, roll, forced, promotion)
 };
 
 }  // namespace larch::consensus

@@ -16,6 +16,7 @@ bool RaftImpl::keeps_up(const Progress& progress, size_t lag_bytes) const {
 }
 
 bool RaftImpl::is_close_behind(const Progress& progress, size_t lag_bytes) const {
+  if (progress.is_tiebreaker) return progress.verified && progress.counted;
   return progress.verified && !progress.probing && progress.counted >= log_.start().index &&
          log_.bytes_between(progress.counted, commit_) <= lag_bytes;
 }

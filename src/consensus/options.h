@@ -32,8 +32,10 @@ struct Options {
   // A voter that is silent for this long loses its vote, if that lets the rest outlast a reboot. From then on
   // it can't stand in for another that fails, until it is back. See journal/vouching.md.
   Duration suspension = 30s;
-  // From the fencing of the old site until a promoted one elects. It outlasts a session's lease, whose locks
-  // the standby may not know of, and so every shorter lease too.
+  // From the sending of a message that the tiebreaker, or the other sites, answered. The same on all servers.
+  Duration site_lease = 5s;
+  // From the end of the old site's lease until a promoted one elects. It outlasts a session's lease, whose
+  // locks the standby may not know of, and so every shorter lease too.
   Duration promotion_wait = 11s;
 
   // Sizes count each entry's payload and a small fixed overhead.

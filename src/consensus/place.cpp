@@ -7,7 +7,7 @@
 namespace larch::consensus {
 namespace {
 
-constexpr std::array<std::string_view, 3> kRoles = {"voter", "replica", "arbiter"};
+constexpr std::array<std::string_view, 4> kRoles = {"voter", "replica", "arbiter", "tiebreaker"};
 constexpr size_t kLongestSite = 32;
 
 }  // namespace
@@ -16,7 +16,7 @@ std::string_view name_of(Role role) { return kRoles.at(static_cast<size_t>(role)
 
 Role role_named(std::string_view name) {
   const auto* found = std::ranges::find(kRoles, name);
-  if (found == kRoles.end()) throw std::invalid_argument("a role is voter, replica or arbiter");
+  if (found == kRoles.end()) throw std::invalid_argument("a role is voter, replica, arbiter or tiebreaker");
   return static_cast<Role>(found - kRoles.begin());
 }
 

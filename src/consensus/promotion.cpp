@@ -2,108 +2,42 @@
 
 #include "base/planted.h"
 #include "consensus/members/old_forcing.h"
-#include "consensus/members/standby.h"
 #include "consensus/raft_impl.h"
 
 // A promotion is a forced election among one site's servers, and is named by its term. Each server keeps the
 // latest that it has heard of, and every message carries that. A server whose log lacks it is fenced.
 namespace larch::consensus {
-namespace {
 
-constexpr Duration kTimeToElectAnHeir = 3s;
-
-}  // namespace
-
-void RaftImpl::heed_promotion(Term promotion, bool is_unfinished) {
-  if (promotion == this->promotion() && !is_unfinished) promotion_is_unfinished_ = false;
-  if (promotion <= this->promotion() || (is_unfinished && promotion < called_off_)) return;
-  set_promotion(promotion, is_unfinished);
-}
-
-void RaftImpl::rule_out_promotion(Term before) {
-  missed_no_promotion_ = true;
-  called_off_ = std::max(called_off_, before);
-  if (has_unfinished_promotion() && promotion() < before) set_promotion(log_.membership().promotion, false);
-}
-
-// An heir that drops its fence never votes, and the promotion needs them all.
-void RaftImpl::heed_calling_off(const Message& message) {
-  called_off_ = std::max(called_off_, message.called_off);
-  if (has_unfinished_promotion() && promotion() < message.called_off && !message.promotion_is_unfinished &&
-      message.promotion >= log_.membership().promotion)
-    set_promotion(message.promotion, false);
-}
-
-void RaftImpl::set_promotion(Term promotion, bool is_unfinished) {
-  promotion_is_unfinished_ = is_unfinished;
+void RaftImpl::heed_promotion(Term promotion) {
+  if (promotion <= this->promotion()) return;
+  // The witness holds the term, and so shows a disk that has lost the fence.
+  if (term() < promotion - 1) enter_term(promotion - 1);
   step_down();
   writes_.set_promotion(promotion);
   writes_.set_forcing({});
   parted_in_ = {};
-  for (auto& [id, contact] : contacts_) contact.heard_before_promotion = contact.heard;
 }
 
 // False if the sender has yet to hear of our promotion. Its term may be of another history, and means
 // nothing.
 bool RaftImpl::shares_promotion(const Message& message) {
-  heed_calling_off(message);
-  heed_promotion(message.promotion, message.promotion_is_unfinished);
+  heed_promotion(message.promotion);
   if (message.promotion == promotion() || planted(Bug::hear_the_unfenced)) return true;
   if (!std::holds_alternative<VoteReply>(message.body)) send(message.from, VoteReply{});
   return false;
 }
 
-Instant RaftImpl::last_heard(ServerId id, Term before) const {
-  const auto contact = contacts_.find(id);
-  if (contact == contacts_.end()) return kLongAgo;
-  return before == promotion() ? contact->second.heard_before_promotion : contact->second.heard;
-}
-
 void RaftImpl::promote(Instant now, std::vector<ServerId> heirs) {
-  if (!is_fenced() || is_heir() || promotion() == withdrawn_from_) return;
+  if (!is_fenced() || is_heir()) return;
   now_ = now;
   writes_.set_forcing({std::move(heirs), promotion()});
-  promote_at_ = planted(Bug::promote_at_once) ? now_ : now_ + options_.promotion_wait;
-}
-
-void RaftImpl::withdraw_from_promotion(Instant now) {
-  withdrawn_at_ = now;
-  if (!has_unfinished_promotion()) return;
-  withdrawn_from_ = promotion();
-  writes_.set_forcing({});
-}
-
-// Heirs that were cut off or paused must not take over long afterwards, when the old site may serve again.
-void RaftImpl::let_promotion_lapse() {
-  if (promotion_is_unfinished_ && is_heir() && now_ > promote_at_ + kTimeToElectAnHeir)
-    writes_.set_forcing({});
+  // The old site may have renewed a session just as its own lease ended.
+  const Duration site_lease =
+      planted(Bug::promote_within_site_lease) ? Duration{} : lengthened_for_drift(options_.site_lease);
+  promote_at_ = planted(Bug::promote_at_once) ? now_ : now_ + site_lease + options_.promotion_wait;
 }
 
 bool RaftImpl::is_heir() const { return is_fenced() && writes_.forcing().term == promotion(); }
-
-// Whoever a promotion did not fence was off then. So a server that has run since it last knew of no promotion
-// needs to ask nobody. Founders ask too, since they may have been formed again beside a replica that has the
-// data. A restored cluster has new certificates, and may have lost its standby with the rest.
-std::string RaftImpl::standby_to_ask() const {
-  const bool is_just_restored = is_newborn() && log_.last().index > Index{1};
-  if (missed_no_promotion_ || is_just_restored || is_fenced() || planted(Bug::restart_without_asking))
-    return "";
-  std::set<ServerId> unaware = unaware_;
-  if (trust_ != Trust::known_bad) unaware.insert(self_);
-  if (is_newborn()) {
-    for (const Member& member : log_.membership().members) {
-      if (!member.is_elector() && !others_hold_.contains(member.id)) return member.site;
-    }
-    return "";
-  }
-  const std::set<std::string> sites = doubtful_sites(log_.membership(), unaware);
-  return sites.empty() ? "" : *sites.begin();
-}
-
-void RaftImpl::note_no_promotion(const Message& message, const VoteReply& reply) {
-  if (reply.missed_no_promotion) missed_no_promotion_ = true;
-  if (message.trust != Trust::known_bad || planted(Bug::ask_an_empty_standby)) unaware_.insert(message.from);
-}
 
 // A forced election shows as a leap in the terms.
 bool RaftImpl::may_hold_lost_writes() const {
@@ -159,7 +93,7 @@ std::optional<Parting> RaftImpl::on_dismissal(ServerId from, const Dismissal& di
     return std::nullopt;
   is_removed_ = true;
   heed_promotion(dismissal.promotion);
-  if (promotion() != dismissal.promotion) return std::nullopt;
+  if (promotion() != dismissal.promotion || log_.membership().is_tiebreaker(self_)) return std::nullopt;
   std::optional<Parting> parting = parting_from(from, dismissal.epochs, std::nullopt);
   if (parting) parting->is_removed = true;
   return parting;

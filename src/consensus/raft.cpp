@@ -8,7 +8,7 @@
 namespace larch::consensus {
 
 Raft::Raft(ServerId self, const Options& options, const Recovered& disk, uint64_t seed, Instant now)
-    : impl_(std::make_unique<RaftImpl>(self, options, disk, seed, now)), lease_length_(options.lease) {}
+    : impl_(std::make_unique<RaftImpl>(self, options, disk, seed, now)) {}
 
 Raft::~Raft() = default;
 
@@ -68,10 +68,9 @@ std::vector<Entry> Raft::take_committed(size_t max_bytes) { return impl_->take_c
 
 SnapshotPosition Raft::position_at(Index index) const { return impl_->log().position_at(index); }
 
-Instant Raft::lease_until() const {
-  const Instant lease = is_leader() ? impl_->leading()->lease : kLongAgo;
-  return lease > paused_at_ + lease_length_ ? lease : kLongAgo;
-}
+Instant Raft::lease_until() const { return impl_->lease_until(); }
+
+void Raft::on_pause(Instant now) { impl_->on_pause(now); }
 
 Instant Raft::earlier_leases_ended() const { return impl_->leading()->earlier_leases_ended; }
 
@@ -125,32 +124,22 @@ std::optional<uint64_t> Raft::password() const {
 
 void Raft::force(Forcing forcing) { impl_->force(std::move(forcing)); }
 
-bool Raft::heed_promotion(Term promotion, bool is_unfinished) {
-  impl_->heed_promotion(promotion, is_unfinished);
+bool Raft::heed_promotion(Term promotion) {
+  impl_->heed_promotion(promotion);
   return impl_->writes().state_synced();
 }
 
 Term Raft::promotion() const { return impl_->promotion(); }
 
-Instant Raft::last_heard(ServerId id, Term before) const { return impl_->last_heard(id, before); }
-
 void Raft::promote(Instant now, std::vector<ServerId> heirs) { impl_->promote(now, std::move(heirs)); }
 
-bool Raft::has_unfinished_promotion() const { return impl_->has_unfinished_promotion(); }
-
-void Raft::withdraw_from_promotion(Instant now) { impl_->withdraw_from_promotion(now); }
-
-Instant Raft::last_withdrawal() const { return impl_->last_withdrawal(); }
-
-void Raft::rule_out_promotion(Term before) { impl_->rule_out_promotion(before); }
+Change Raft::go_on_alone(Instant now) { return impl_->go_on_alone(now); }
 
 std::optional<Dismissal> Raft::dismissal_of(ServerId id) const { return impl_->dismissal_of(id); }
 
 std::optional<Parting> Raft::on_dismissal(ServerId from, const Dismissal& dismissal) {
   return impl_->on_dismissal(from, dismissal);
 }
-
-Term Raft::called_off() const { return impl_->called_off(); }
 
 ServerId Raft::self() const { return impl_->self(); }
 
@@ -164,7 +153,10 @@ ServerId Raft::leader() const { return impl_->leader(); }
 
 bool Raft::is_arbiter() const { return impl_->is_arbiter(); }
 
-ServerId Raft::serving_leader() const { return membership().is_arbiter(leader()) ? ServerId{} : leader(); }
+// No agent's data goes through a tiebreaker.
+ServerId Raft::serving_leader() const {
+  return membership().is_arbiter(leader()) || membership().is_tiebreaker(self()) ? ServerId{} : leader();
+}
 
 bool Raft::verified() const { return impl_->verified() && !impl_->is_fenced(); }
 

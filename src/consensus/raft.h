@@ -47,8 +47,9 @@ struct Report {
     bool sound = false;  // It could help to commit an entry now.
   };
 
-  std::string
-      role;  // leader, follower, candidate, learner, replica, arbiter, unverified, fenced or outsider.
+  // leader, waiting (for a site lease), follower, candidate, learner, replica, arbiter, tiebreaker,
+  // unverified, fenced or outsider.
+  std::string role;
   Term term;
   ServerId leader;
   Index first_index;
@@ -64,13 +65,12 @@ struct Report {
   std::vector<std::string> outlook;
   Epochs epochs;
   Term promotion;
-  Term called_off;
   Nonce start;
-  Instant made;
-  bool has_unfinished_promotion = false;
-  bool is_removed = false;           // Though its own log may not say so.
-  bool awaits_standby = false;       // To learn whether that was promoted.
-  bool missed_no_promotion = false;  // As in a VoteReply.
+  bool is_removed = false;  // Though its own log may not say so.
+  // It has every fence that it was given: it has not rebooted since a leader with a site lease vouched for
+  // it.
+  bool missed_no_promotion = false;
+  std::vector<Grantors> grantors;  // The present ones and any former, unless neither has a tiebreaker.
 };
 
 // While it is open, a request is safe once it is synced in the leader's log and deposited with every keeper.
@@ -158,7 +158,7 @@ class Raft {
   // To serve reads, the host must also have applied term_start().
   Instant lease_until() const;
   // The clock may have missed some time, so no lease that was asked for before now counts.
-  void on_pause(Instant now) { paused_at_ = now; }
+  void on_pause(Instant now);
   // On the leader: no lease of an earlier term ran after this, unless its holder gave it up for a transfer.
   Instant earlier_leases_ended() const;
   // On the leader: the first entry of its term, which is empty or holds recovered deposits.
@@ -201,21 +201,13 @@ class Raft {
 
   // Unless its log has that promotion, this server is fenced: it serves nothing, and follows only a leader
   // that has it. True once that is on disk.
-  bool heed_promotion(Term promotion, bool is_unfinished);
-  Term promotion() const;                 // The latest that it has heard of.
-  bool has_unfinished_promotion() const;  // It is fenced, and knows of no vote in that election.
-  // Since this start, and before it heard of that promotion.
-  Instant last_heard(ServerId id, Term before) const;
+  bool heed_promotion(Term promotion);
+  Term promotion() const;  // The latest that it has heard of.
   // Once all the heirs have been told, and have waited, they elect one of them and are the only voters.
-  // Unless they do so at once, the order lapses.
   void promote(Instant now, std::vector<ServerId> heirs);
-  // It drops any such order for an unfinished promotion, and takes no other for the same one.
-  void withdraw_from_promotion(Instant now);
-  Instant last_withdrawal() const;
-  // An operator's word that no standby was promoted while this server was off. It calls off any unfinished
-  // promotion `before` that term, for every server that hears this one.
-  void rule_out_promotion(Term before = {});
-  Term called_off() const;
+  // An operator's word that no other site serves. A leader without a site lease then needs none, until a
+  // tiebreaker is back. Call again while the answer is `pending`.
+  Change go_on_alone(Instant now);
   // None for a member, or if this server can't be sure.
   std::optional<Dismissal> dismissal_of(ServerId id) const;
   // Says how this log differs, if it may have writes that the cluster has lost.
@@ -241,8 +233,6 @@ class Raft {
 
  private:
   std::unique_ptr<RaftImpl> impl_;
-  Duration lease_length_;
-  Instant paused_at_ = Instant::min();
 };
 
 }  // namespace larch::consensus

@@ -21,7 +21,6 @@ RaftImpl::RaftImpl(ServerId self, const Options& options, const Recovered& disk,
       log_(disk),
       writes_(disk.hard_state, disk.deposits),
       forgotten_votes_end_(now + lengthened_for_drift(options.vote_window)),
-      called_off_(disk.hard_state.called_off),
       is_removed_(disk.hard_state.is_removed),
       promised_until_(now + options.election_timeout),
       leases_end_(now + lengthened_for_drift(options.lease)),
@@ -30,7 +29,6 @@ RaftImpl::RaftImpl(ServerId self, const Options& options, const Recovered& disk,
   LARCH_CHECK(options.lease <= shortened_for_drift(options.election_timeout));
   postpone_standing();
   if (planted(Bug::forget_fence)) writes_.set_promotion({});
-  promotion_is_unfinished_ = term() < promotion();
 
   SnapshotPosition store = disk.store;
   if (store_lost_ && store.index < log_.start().index)
@@ -49,6 +47,7 @@ RaftImpl::RaftImpl(ServerId self, const Options& options, const Recovered& disk,
     writes_.start_witnessing(disk.witness->admission);  // Even if that no longer counts.
     writes_.note_committed(disk.witness->committed);
     become_verified(disk.witness->admission);
+    missed_no_promotion_ = true;
   }
   if (planted(Bug::vote_from_old_disk)) become_verified({Term{UINT64_MAX}});
   adopt_store(store);
@@ -84,7 +83,6 @@ void RaftImpl::on_message(Instant now, Message&& message) {
   now_ = now;
   if (message.to != self_ || message.from == self_ || !message.from) return;
   learn_address(message);
-  let_promotion_lapse();
   if (!shares_promotion(message)) return;
   // A request for a vote may have to be ignored, term and all.
   // An empty server's term would hide from our next start that this folder has never voted.
@@ -137,13 +135,11 @@ void RaftImpl::on_written(Instant now, uint64_t sequence) {
 
 Effects RaftImpl::poll(Instant now) {
   now_ = now;
-  let_promotion_lapse();
   if (auto* leader = std::get_if<Leader>(&role_)) lead(*leader);
   if (auto* follower = std::get_if<Follower>(&role_)) answer_leader(*follower);
   if (leading() == nullptr) run_election_timer();
   if (own_seat() == nullptr && !is_arbiter_) keep_commit();
-  // In any format, since a removed server never learns of a later one, and 0.8.0 skips them.
-  writes_.keep_bars_to_promotion(called_off_, is_removed_);
+  writes_.keep_removal(is_removed_);
   if (delivers()) load(replay_, delivered_ + 1, commit_);
   log_.evict(options_.memory_bytes, writes_.synced());
   effects_.write = writes_.take(now, log_.last());
@@ -151,7 +147,6 @@ Effects RaftImpl::poll(Instant now) {
 }
 
 void RaftImpl::enter_term(Term term, ServerId vote) {
-  if (term >= promotion()) promotion_is_unfinished_ = false;
   step_down();
   writes_.set_state({term, vote, trust_ == Trust::known_bad});
 }
@@ -189,8 +184,7 @@ Message RaftImpl::envelope(ServerId to, decltype(Message::body) body) const {
           trust_,          request ? own_address_ : std::string(),
           std::move(body), writes_.admission(),
           writes_.roll(),  writes_.forcing().term,
-          promotion(),     has_unfinished_promotion(),
-          called_off_};
+          promotion()};
 }
 
 void RaftImpl::send(ServerId to, decltype(Message::body) body) {

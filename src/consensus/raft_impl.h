@@ -28,6 +28,13 @@ struct Backfill {
   std::vector<Entry> entries;
 };
 
+// One server's share of a site lease.
+struct Grant {
+  Instant from = kLongAgo;
+  bool is_sure = false;  // It can't have forgotten a fence.
+  bool has_lost_data = false;
+};
+
 // What a leader knows of one follower.
 struct Progress {
   Index next;            // The first entry not sent.
@@ -44,6 +51,9 @@ struct Progress {
   AnswerTimer answers;
 
   Nonce nonce;  // All above and below is about this start of the follower.
+  Instant first_heard = kNever;
+  Grant grant;
+  bool is_tiebreaker = false;
   bool verified = false;
   Admission admission;               // While verified.
   Index counted;                     // Like `synced`, but only from replies made while verified.
@@ -82,6 +92,7 @@ struct Leader {
   std::optional<Transfer> transfer;
   bool lease_given_up = false;
   Instant lease = kLongAgo;
+  Instant granted_from = kLongAgo;      // When the site lease began. kNever if none is needed.
   Instant lease_missed_since = kNever;  // Although a quorum answers.
   Instant commits_from = kLongAgo;
   TimedCommit timed;
@@ -132,18 +143,17 @@ class RaftImpl {
   void force(Forcing forcing);
 
   // promotion.cpp
-  void heed_promotion(Term promotion, bool is_unfinished = false);
-  Instant last_heard(ServerId id, Term before) const;
+  void heed_promotion(Term promotion);
   void promote(Instant now, std::vector<ServerId> heirs);
-  void withdraw_from_promotion(Instant now);
-  Instant last_withdrawal() const { return withdrawn_at_; }
-  void rule_out_promotion(Term before);
   std::optional<Dismissal> dismissal_of(ServerId id) const;
   std::optional<Parting> on_dismissal(ServerId from, const Dismissal& dismissal);
-  Term called_off() const { return called_off_; }
-  bool has_unfinished_promotion() const { return is_fenced() && promotion_is_unfinished_; }
   Term promotion() const { return writes_.state().promotion; }
   bool is_fenced() const { return promotion() > log_.membership().promotion; }
+
+  // site_lease.cpp
+  Instant lease_until() const;
+  void on_pause(Instant now) { paused_at_ = now; }
+  Change go_on_alone(Instant now);
 
   // delivery.cpp
   std::vector<Entry> take_committed(size_t max_bytes);
@@ -204,7 +214,6 @@ class RaftImpl {
     EntryId last;
     Trust trust = Trust::verified;
     Instant heard = kLongAgo;
-    Instant heard_before_promotion = kLongAgo;
   };
 
   enum class Fetch { none, beside_delivery, in_place_of_delivery };
@@ -233,6 +242,8 @@ class RaftImpl {
   // admission.cpp
   bool admits(ServerId server, Admission admission) const;
   void become_verified(Admission admission);
+  std::optional<Voucher> voucher_for(const Leader& leader, ServerId id) const;
+  void heed_voucher(const Message& message, const Append& append, Follower& follower);
   void heed_roll_of(const Message& message);
   void raise_roll(const Roll& roll);
   void bar_forerunners(ServerId server, Index entry);
@@ -246,16 +257,23 @@ class RaftImpl {
   void note_missed_founding();
 
   // promotion.cpp
-  void set_promotion(Term promotion, bool is_unfinished);
-  void let_promotion_lapse();
-  void heed_calling_off(const Message& message);
   bool shares_promotion(const Message& message);
   bool is_heir() const;
-  std::string standby_to_ask() const;
-  void note_no_promotion(const Message& message, const VoteReply& reply);
   bool may_hold_lost_writes() const;
   std::optional<Parting> parting_from(ServerId leader, const Epochs& epochs, std::optional<Role> role) const;
   bool has_parted_with_lost(const Message& message, const Append& append);
+
+  // site_lease.cpp
+  Instant granted_by(const Grantors& grantors, const Leader& leader, Index through = {}) const;
+  bool is_at_own_site(ServerId id) const;
+  void extend_site_lease(Leader& leader);
+  Instant site_lease_until(const Leader& leader) const;
+  bool has_site_lease(const Leader& leader, Instant now) const { return now < site_lease_until(leader); }
+  bool may_vouch_for(const Leader& leader, ServerId id) const;
+  Grantors wanted_grantors(const Leader& leader) const;
+  bool change_grantors(Leader& leader);
+  void tell_tiebreaker(const Leader& leader, ServerId id, Progress& progress);
+  void follow_as_tiebreaker(const Message& message, const Append& append, Follower& follower);
 
   // election.cpp
   void on(const Message& message, const VoteRequest& request);
@@ -268,6 +286,7 @@ class RaftImpl {
   void start_poll();
   void end_polling();
   bool has_heard_everyone_out() const;
+  ServerId silent_founder() const;
   Tally::Vote own_vote() const {
     return {self_, nonce_, trust_, writes_.admission(), writes_.forcing().term};
   }
@@ -361,7 +380,7 @@ class RaftImpl {
   void check(const Leader& leader, Invariants& rules) const;
 
   // report.cpp
-  std::string role_name() const;
+  std::string role_name(Instant now) const;
   std::string advice(Instant now) const;
 
   const ServerId self_;
@@ -383,15 +402,11 @@ class RaftImpl {
   std::map<ServerId, EntryId> others_hold_;  // By their polls and answers, since there was last a leader.
   Instant polls_since_ = kNever;
 
-  bool missed_no_promotion_ = false;
-  bool promotion_is_unfinished_ = false;  // It knows of no vote in that election.
-  Term called_off_;
-  bool is_removed_ = false;     // By a Dismissal.
-  std::set<ServerId> unaware_;  // Members that have answered this start, and knew of no later promotion.
-  Term parted_in_;              // It holds nothing that the history of this term's leader has lost.
+  bool missed_no_promotion_ = false;  // As in a Report.
+  bool is_removed_ = false;           // By a Dismissal.
+  Term parted_in_;                    // It holds nothing that the history of this term's leader has lost.
   Instant promote_at_;
-  Term withdrawn_from_;
-  Instant withdrawn_at_ = kLongAgo;
+  Instant paused_at_ = kLongAgo;
 
   Instant promised_until_;  // No vote before this, except in a transfer. Leases rest on it.
   Instant leases_end_;      // Of all those leases.

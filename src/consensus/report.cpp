@@ -19,7 +19,7 @@ std::string listed(const std::vector<ServerId>& servers) {
 }  // namespace
 
 Report RaftImpl::report(Instant now) const {
-  Report report{.role = role_name(),
+  Report report{.role = role_name(now),
                 .term = term(),
                 .leader = leader(),
                 .first_index = log_.start().index + 1,
@@ -34,13 +34,11 @@ Report RaftImpl::report(Instant now) const {
                 .outlook = outlook_of(log_.membership()),
                 .epochs = log_.membership().epochs,
                 .promotion = promotion(),
-                .called_off = called_off_,
                 .start = nonce_,
-                .made = now,
-                .has_unfinished_promotion = has_unfinished_promotion(),
                 .is_removed = is_removed_,
-                .awaits_standby = own_seat() != nullptr && !standby_to_ask().empty(),
-                .missed_no_promotion = own_seat() != nullptr && missed_no_promotion_};
+                .missed_no_promotion = missed_no_promotion_};
+  report.grantors = {log_.membership().grantors.value, log_.membership().former_grantors.value};
+  while (!report.grantors.empty() && !report.grantors.back().tiebreaker) report.grantors.pop_back();
   for (const Member& member : log_.membership().members) {
     Report::Peer peer{member};
     if (const Leader* leader = leading()) {
@@ -52,13 +50,13 @@ Report RaftImpl::report(Instant now) const {
   return report;
 }
 
-std::string RaftImpl::role_name() const {
-  if (leading() != nullptr) return "leader";
+std::string RaftImpl::role_name(Instant now) const {
+  if (leading() != nullptr) return has_site_lease(*leading(), now) ? "leader" : "waiting";
   if (is_fenced()) return "fenced";
   if (!verified()) return "unverified";
   const Member* own = log_.membership().find(self_);
   if (own == nullptr) return "outsider";
-  if (own->role == Role::replica && !own->is_new) return "replica";
+  if (!has_vote(own->role) && !own->is_new) return std::string(name_of(own->role));
   if (!own->voter) return "learner";
   if (is_arbiter_) return "arbiter";
   return poll_ || std::holds_alternative<Candidate>(role_) ? "candidate" : "follower";
@@ -68,13 +66,24 @@ std::string RaftImpl::advice(Instant now) const {
   if (disk_stalled())
     return "A write to the log has stalled. This server leaves the lead to any that do better: check its "
            "disk.";
+  if (leading() != nullptr && !has_site_lease(*leading(), now)) {
+    const Membership& membership = log_.membership();
+    const ServerId former = membership.former_grantors.value.tiebreaker;
+    return fmt::format(
+        "This server is elected, but serves nothing until a second place agrees. Reconnect the other site, "
+        "or "
+        "the tiebreaker, server {}, which can't agree alone after a reboot. If both are lost, and no other "
+        "site "
+        "was promoted, run `larch promote --last-resort`.",
+        (former ? former : membership.grantors.value.tiebreaker).value);
+  }
   const bool misses_lease = leading() != nullptr && leading()->lease_missed_since < now - options_.lease;
   if (misses_lease ||
       (!leader() && !has_damaged_store() && !is_arbiter_ && gave_way_at_ > now - options_.lease_patience)) {
     return fmt::format(
         "The other servers' answers take over {} ms to reach this one, so as leader it answers reads late. "
-        "Check the network between them.",
-        options_.lease / 1ms);
+        "Check the network between them{}.",
+        options_.lease / 1ms, log_.membership().grantors.value.tiebreaker ? ", and to the other sites" : "");
   }
   if (leading() != nullptr && leading()->timed.index && leading()->timed.index <= leading()->agreed &&
       leading()->timed.index > commit_ && leading()->timed.began < now - options_.vote_window) {
@@ -99,10 +108,9 @@ std::string RaftImpl::advice(Instant now) const {
   if (is_heir() && now < promote_at_ + 2 * options_.vote_window)
     return "This server is being promoted, and waits for the old site's leases to end.";
   if (is_fenced()) {
-    return fmt::format(
-        "A promotion has fenced this server, and it serves nothing until it hears the promoted site. If no "
-        "site leads, run `larch promote` again{}.",
-        has_unfinished_promotion() ? ", or call it off with `larch site resume`" : "");
+    return "A promotion has fenced this server, and it serves nothing until it hears the promoted site. If "
+           "no "
+           "site leads, run `larch promote` again.";
   }
   if (has_damaged_store() && leader()) {
     return fmt::format(
@@ -120,7 +128,7 @@ std::string RaftImpl::advice(Instant now) const {
   const Membership& membership = log_.membership();
   if (const Member* own = membership.find(self_); own != nullptr && own_seat() == nullptr) {
     return fmt::format(
-        "This replica hears no leader.{}",
+        "This {} hears no leader.{}", name_of(own->role),
         is_standby(membership, own->site) ? " If the voters' site is lost, run `larch promote`." : "");
   }
   if (own_seat() == nullptr) {
@@ -145,23 +153,22 @@ std::string RaftImpl::advice(Instant now) const {
     ++answering;
     if (trust == Trust::verified) ++trusted;
   }
-  if (const std::string site = standby_to_ask(); !site.empty() && answering >= membership.quorum()) {
-    if (is_newborn()) {
-      return fmt::format(
-          "The voters are new, and can't ask site {} whether it holds this cluster's data. Start or "
-          "reconnect "
-          "its replicas, or if you know that they hold none, run `larch site resume`.",
-          site);
-    }
+  if (const ServerId founder = silent_founder(); founder && answering >= membership.quorum()) {
     return fmt::format(
-        "The voters have all restarted, and can't ask site {} whether it was promoted meanwhile. Reconnect "
-        "it, "
-        "or if you know that it was not, run `larch site resume`.",
-        site);
+        "The voters are new, and can't ask server {} whether this cluster has had data. Start or reconnect "
+        "it.",
+        founder.value);
   }
   if (trusted >= membership.vouchers() && answering >= membership.quorum()) return "";
   if (const Member* ahead = membership.find(server_with_newer_log());
       ahead != nullptr && !ahead->is_elector()) {
+    if (!ahead->has_store()) {
+      return fmt::format(
+          "The tiebreaker, server {}, has seen a newer log than this one. Start the servers that have it, or "
+          "if "
+          "their data is lost, promote the standby or restore a backup.",
+          ahead->id.value);
+    }
     return fmt::format(
         "Server {} has a newer log than this one. Start the servers that voted with it, or if their data is "
         "lost, run `larch {}`.",
@@ -184,14 +191,11 @@ std::string RaftImpl::advice(Instant now) const {
         listed(silent), kForcing);
   }
   if (answering < membership.quorum()) {
-    const bool is_in_a_move = std::ranges::any_of(membership.members, [&](const Member& member) {
-      return member.role == Role::replica && member.is_seated() && member.site != membership.preferred_site;
-    });
-    return fmt::format("Too few servers answer to elect a leader. Start or reconnect these: {}.{}",
-                       listed(silent),
-                       is_in_a_move ? " Or finish the move with `larch promote`, which loses no write if it "
-                                      "reaches both sites. If it can't, first switch the old site off."
-                                    : "");
+    return fmt::format(
+        "Too few servers answer to elect a leader. Start or reconnect these: {}.{}", listed(silent),
+        membership.is_in_a_swap() ? " Or finish the move with `larch promote`, which loses no write if it "
+                                    "reaches both sites."
+                                  : "");
   }
   return fmt::format(
       "Too few servers can prove that their disks are current, so an election needs all of them. Start or "

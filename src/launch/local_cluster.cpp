@@ -53,6 +53,7 @@ std::vector<consensus::Place> places_in(const LocalCluster& cluster) {
     places.back().site = "third";
   } else if (cluster.standby) {
     places.resize(2 * votes, {Role::replica, "standby"});
+    places.push_back({Role::tiebreaker, "third"});
   }
   if (cluster.arbiter) places.back().role = Role::arbiter;
   return places;
@@ -77,7 +78,7 @@ config::Config kept_config(const LocalCluster& cluster) {
   const auto count = [&](auto test) -> size_t {
     return std::ranges::count_if(config.servers, test, &config::Server::place);
   };
-  const size_t votes = count([](const auto& place) { return place.role != consensus::Role::replica; });
+  const size_t votes = count([](const auto& place) { return has_vote(place.role); });
   if (cluster.servers.value_or(votes) != votes)
     throw std::runtime_error(fmt::format("{} holds a cluster of {} servers", cluster.folder.string(), votes));
   if (cluster.standby && count([](const auto& place) { return place.site != consensus::kMainSite; }) == 0)

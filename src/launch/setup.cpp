@@ -26,11 +26,8 @@ consensus::Membership founders_of(const config::Config& config) {
   consensus::Membership founders{.preferred_site = config.preferred_site, .format = kNewestFormat};
   for (const config::Server& server : config.servers) {
     const auto& [role, site] = server.place;
-    founders.members.push_back({.id = server.id,
-                                .address = server.address,
-                                .voter = role != consensus::Role::replica,
-                                .role = role,
-                                .site = site});
+    founders.members.push_back(
+        {.id = server.id, .address = server.address, .voter = has_vote(role), .role = role, .site = site});
   }
   if (founders.preferred_site.empty()) prefer_a_site_with_a_voter(founders);
   if (const std::string flaw = flaw_in_founders(founders); !flaw.empty()) throw std::runtime_error(flaw);

@@ -10,6 +10,7 @@
 #include "base/codec.h"
 #include "base/log.h"
 #include "config/memory.h"
+#include "consensus/members/standby.h"
 #include "launch/setup.h"
 #include "net/descriptor.h"
 #include "net/tls/authority.h"
@@ -329,9 +330,10 @@ KeptRights restore_server(const Archive& archive, const Point& point, const conf
         "these are the certificates of the cluster that was backed up, whose servers could then join the new "
         "one; make new certificates in an empty folder with `larch init`");
   }
-  if (config.server(id).place.role == consensus::Role::arbiter) {
+  if (!has_store(config.server(id).place.role)) {
     throw std::runtime_error(fmt::format(
-        "server {} is an arbiter, and needs no data: just start it on an empty folder", id.value));
+        "server {} is an arbiter or a tiebreaker, and needs no data: just start it on an empty folder",
+        id.value));
   }
   launch::check_never_ran(config, id);
   net::raise_descriptor_limit();
@@ -346,6 +348,10 @@ KeptRights restore_server(const Archive& archive, const Point& point, const conf
         const uint32_t format = position.membership.format;  // A restore confirms no upgrade.
         consensus::Epochs epochs = std::exchange(position.membership, founders).epochs;
         position.membership.format = format;
+        if (format < consensus::kFormatOfTiebreakers) {
+          std::erase_if(position.membership.members,
+                        [](const auto& member) { return member.role == consensus::Role::tiebreaker; });
+        }
         epochs.begin(consensus::Epoch::Cause::restore, position.index, position.term + 1,
                      founding_time(config));
         position.membership.epochs = std::move(epochs);

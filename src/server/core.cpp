@@ -2,7 +2,6 @@
 
 #include "base/codec.h"
 #include "base/log.h"
-#include "server/admin/promotion.h"
 
 namespace larch::server {
 namespace {
@@ -137,8 +136,7 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
     admin_.board().post(now, connection, gatekeeper_.certificate_of(connection),
                         std::get<wire::Usage>(message));
   } else if (peer == wire::Role::agent && is_one_of<wire::Promoted>(message)) {
-    heed(raft_, std::get<wire::Promoted>(message));
-    follow_raft(now);
+    // An agent of release 0.9.0 passes these on.
   } else if (peer == wire::Role::agent && is_one_of<wire::Alive>(message)) {
     transport_.send(connection, message);
   } else if (peer == wire::Role::server && !is_one_of<wire::RaftFrame, wire::PeerHello>(message) &&
@@ -194,13 +192,20 @@ void Core::from_server(Instant now, wire::ConnectionId connection, wire::Message
 void Core::on_raft_frame(Instant now, wire::ConnectionId connection, const wire::RaftFrame& frame) {
   auto message = codec::decode<consensus::Message>(frame.message);
   const ServerId from = message.from;
+  const ServerId sender = gatekeeper_.server_of(connection);
+  if (frame.is_detour && raft_.membership().is_tiebreaker(raft_.self()) && message.to != raft_.self()) {
+    if (from == sender && peers_.leads_to(connection, from) && gatekeeper_.is_member(message.to))
+      peers_.send(message.to, frame);
+    return;
+  }
   if (message.to != raft_.self()) return turn_away(now, connection, "that server is not at this address");
-  if (from != gatekeeper_.server_of(connection)) return turn_away(now, connection, kImpostor);
+  if (frame.is_detour && !raft_.membership().is_tiebreaker(sender)) return;
+  if (from != sender && !frame.is_detour) return turn_away(now, connection, kImpostor);
   const bool is_heard =
       (!raft_.leader() && peers_.is_followed_by_a_member(from)) || gatekeeper_.hears_raft_from(now, from);
   if (!is_heard || !gatekeeper_.shares_origin(now, from, frame.origin)) return;
-  if (!peers_.leads_to(connection, from)) return raft_.on_unproven(message);
-  peers_.heard_from(from);
+  if (!peers_.leads_to(connection, sender)) return raft_.on_unproven(message);
+  peers_.heard_from(now, from, frame);
   if (!upgrades_.admits(now, frame, message)) return;
   if (frame.clock) clocks_.on_reading(from, *frame.clock);
   starvation_watch_.on_report(from, frame.could_lead);

@@ -1,7 +1,5 @@
 #include "server/directory_publisher.h"
 
-#include "server/admin/promotion.h"
-
 namespace larch::server {
 namespace {
 
@@ -17,15 +15,16 @@ void DirectoryPublisher::add(wire::ConnectionId agent) {
 
 bool DirectoryPublisher::update(Instant now) {
   if (directory_.term == raft_.term() && directory_.leader == raft_.serving_leader() &&
-      directory_.promoted.term == raft_.promotion() && directory_.promoted.called_off == raft_.called_off() &&
-      directory_.promoted.is_unfinished == raft_.has_unfinished_promotion() && members_ == raft_.membership())
+      directory_.promoted.term == raft_.promotion() && members_ == raft_.membership())
     return false;
   const bool is_urgent = directory_.leader == raft_.self() || directory_.promoted.term != raft_.promotion();
   members_ = raft_.membership();
   directory_ = {raft_.self(), raft_.term(), raft_.serving_leader(), {}, raft_.nonce().value};
-  directory_.promoted = news_of_promotion(raft_);
-  for (const consensus::Member& member : members_.members)
+  directory_.promoted = {raft_.promotion()};
+  for (const consensus::Member& member : members_.members) {
+    if (member.role == consensus::Role::tiebreaker) continue;
     (member.has_store() ? directory_.servers : directory_.arbiters).push_back({member.id, member.address});
+  }
   due_ = std::min(due_, directory_.leader || is_urgent ? now : now + kLeaderlessDelay);
   poll(now);
   return true;

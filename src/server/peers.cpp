@@ -13,6 +13,7 @@ namespace {
 constexpr int kMaxDoublings = 3;
 constexpr Duration kCallerPatience = 3s;
 constexpr Duration kLookUpPeriod = 1s;
+constexpr Duration kSilenceBeforeDetour = 1s;
 
 }  // namespace
 
@@ -125,9 +126,12 @@ void Peers::on_close(Instant now, wire::ConnectionId connection) {
   }
 }
 
-void Peers::heard_from(ServerId id) {
+void Peers::heard_from(Instant now, ServerId id, const wire::RaftFrame& frame) {
   const auto found = peers_.find(id);
   if (found == peers_.end()) return;
+  if (frame.is_in_a_swap) found->second.asked_for_detour = now;
+  if (frame.is_detour) return;
+  found->second.heard_directly = now;
   found->second.unanswered_since = kNever;
   found->second.silences = 0;
 }
@@ -193,9 +197,26 @@ void Peers::send(Instant now, const consensus::Message& message, uint64_t origin
   const wire::Message frame = wire::RaftFrame{
       codec::encode(message), appends,        origin,      clock,      raft_.membership().format,
       options_.newest_format, folder_format_, is_starved_, could_lead_};
+  if (peer.heard_directly < now - kSilenceBeforeDetour)
+    send_by_detour(now, message.to, std::get<wire::RaftFrame>(frame));
   if (!send(message.to, frame)) return;
   const bool expects_reply = appends || std::holds_alternative<consensus::VoteRequest>(message.body);
   if (expects_reply) peer.unanswered_since = std::min(peer.unanswered_since, now);
+}
+
+// For a moment of a swap of roles, a quorum needs both sites. If their link breaks just then, only a third
+// place can get them out.
+void Peers::send_by_detour(Instant now, ServerId to, const wire::RaftFrame& direct) {
+  const consensus::Membership& membership = raft_.membership();
+  const ServerId tiebreaker = membership.grantors.value.tiebreaker;
+  if (!membership.is_tiebreaker(tiebreaker) || tiebreaker == to || tiebreaker == raft_.self()) return;
+  const bool is_in_a_swap = membership.is_in_a_swap();
+  if (!is_in_a_swap && peers_[to].asked_for_detour < now - kSilenceBeforeDetour) return;
+  wire::RaftFrame frame = direct;
+  frame.clock.reset();
+  frame.is_detour = true;
+  frame.is_in_a_swap = is_in_a_swap;
+  send(tiebreaker, frame);
 }
 
 bool Peers::send(ServerId to, const wire::Message& message) {

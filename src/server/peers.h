@@ -25,7 +25,7 @@ class Peers {
   // Whether the connection is known to lead to the process at that server's address.
   bool leads_to(wire::ConnectionId connection, ServerId id) const;
   void on_close(Instant now, wire::ConnectionId connection);
-  void heard_from(ServerId id);
+  void heard_from(Instant now, ServerId id, const wire::RaftFrame& frame);
   // Dials it again, if not too often, in case its name now leads to another process.
   void doubt(Instant now, ServerId id);
   std::vector<wire::ServerAddress> unreached() const;  // Those to which no dialled connection is open.
@@ -68,11 +68,14 @@ class Peers {
     Instant next_dial;
     Instant look_up_at = kNever;  // While a caller is unproven, its name may have moved since we dialled.
     Instant unanswered_since = kNever;
+    Instant heard_directly = Instant::min();
+    Instant asked_for_detour = Instant::min();
     int silences =
         0;  // In a row. Each doubles the patience, so that a slow link still gets its bytes through.
   };
 
   void dial(Instant now, ServerId id, Peer& peer);
+  void send_by_detour(Instant now, ServerId to, const wire::RaftFrame& direct);
   void hang_up(Peer& peer);
   void look_up_again(Instant now, ServerId id, Peer& peer);
   void greet(const Peer& peer, wire::ConnectionId connection);

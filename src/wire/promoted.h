@@ -4,13 +4,11 @@
 
 namespace larch::wire {
 
-// The latest promotion that a server knows of. An agent passes it on to any server that names an earlier one.
+// The latest promotion that a server knows of. An agent of release 0.9.0 shuns a server that names an earlier
+// one than another, and sends it this.
 struct Promoted {
   Term term;
-  uint64_t proof = 0;  // Only a member can make it, so no agent can fence a cluster on its own word.
-  bool is_unfinished = false;
-  Term called_off;  // An operator has made unfinished promotions before this void.
-  LARCH_OPEN_FIELDS(term, proof, is_unfinished, called_off)
+  LARCH_OPEN_FIELDS(term)
   bool operator==(const Promoted&) const = default;
 };
 

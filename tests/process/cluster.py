@@ -152,7 +152,7 @@ class Cluster:
     def __init__(self, folder, servers=3, agents=1, options=(), env=None, program=LARCH):
         self.folder = Path(folder)
         self.config = self.folder / "larch.toml"
-        self.port = free_ports(servers + 4)  # Some to spare, for new members.
+        self.port = free_ports(servers + 5)  # Some to spare, for a standby and new members.
         self.servers = {}
         self.agents = []
         self._env = {**os.environ, **(env or {})}
@@ -231,7 +231,8 @@ class Cluster:
             status = self.status()
             return status["leader"] and all(
                 server["verified"] and not server.get("suspended")
-                and (server["role"] == "arbiter" or not server["counters"].get("store_health"))
+                and (server["role"] in ("arbiter", "tiebreaker")
+                     or not server["counters"].get("store_health"))
                 for server in status["servers"]
                 if server["voter"] is not None and self.servers[server["id"]].running)
         wait_for(sound, what="the servers to catch up")

@@ -52,7 +52,7 @@ TRIALS = {
                 "the same, with the newest entries only on the arbiter": main_behind_cut_link,
                 "second site lost": lambda bed: silence(bed, "standby"),
                 "move and back": move_and_back},
-    "vvv|rrr": {"standby lost": lambda bed: silence(bed, "standby"), "move and back": move_and_back},
+    "vvv|rrr|t": {"standby lost": lambda bed: silence(bed, "standby"), "move and back": move_and_back},
 }
 
 

@@ -20,7 +20,7 @@ from soak_faults import BY_PROXIES, PATIENCE, STEADY_FAULTS, STORM_FAULTS, SoakN
 from soak_samples import Machine, Progress, disk_bytes, metrics, usage, usage_of_children
 from testbed import BUILD, Agent, Node, Testbed
 
-LAYOUT = "vvv|rr"
+LAYOUT = "vvv|rr|t"
 AGENTS = 4
 DISTANCE = 0.001  # Seconds between servers, so that escrow opens.
 STEADY = 0.15, 0.9  # Of the run. A restart or an election would hide a leak, so this phase spares most.
@@ -222,7 +222,7 @@ class Soak:
         leader = bed.leader()
         follower = [server for server in bed.servers_at("main") if server is not leader][-1]
         phase("steady", STEADY_FAULTS, ["power_loss", "lose_agent"], STEADY[1],
-              [follower, bed.servers[-1], bed.agents[-1]])
+              [follower, bed.servers_at("standby")[-1], bed.agents[-1]])
         phase("last storm", STORM_FAULTS, [], 1)
         self._say(f"faults: {dict(nemesis.counts)}")
 
@@ -308,7 +308,8 @@ class Soak:
         assert copy.result() == self.digest, f"the copy has {copy.result()}, and the database {self.digest}"
         self._say(f"the feed's copy equals the database: {self.digest}")
         verdict = self.bed.admin("verify", timeout=3600).stdout
-        assert f"all {len(self.bed.servers)} servers hold the same" in verdict, verdict
+        stores = [server for server in self.bed.servers if server.role != "tiebreaker"]
+        assert f"all {len(stores)} servers hold the same" in verdict, verdict
         self._say("so does every server, with the standby")
         wait_for(lambda: "set ^SoakEnd" in larch("history", "^SoakEnd", "--from", self.bed.archive).stdout,
                  300, "the archive")

@@ -12,8 +12,6 @@ from nemesis import both_ways
 from testbed import BUILD
 from ward import busy_ward, client, cut_power, lists_of, orders_in, start
 
-NEITHER_WAS_PROMOTED = ["--not-promoted", "main", "--not-promoted", "standby"]
-
 
 @pytest.fixture
 def ward(tmp_path_factory):
@@ -40,12 +38,11 @@ def test_a_site_that_was_cut_off_and_then_lost_serves_nothing_and_lists_its_writ
         assert "nothing was changed" in refusal(bed, "promote", input="no\n")
         disaster, fresh = time.monotonic(), next(ward.numbers)
         said = bed.admin("promote", input="yes\n").stdout
-        assert re.search(r"is LOST.*MUST BE OFF.*: 1, 2, 3\..*whole up to 2.*site standby", said, re.DOTALL)
+        assert re.search(r"is LOST.*whole up to 2.*site standby", said, re.DOTALL)
         ward.await_orders(far)
         start(ward.main)
-        wait_for(lambda: "can't ask site standby" in bed.status()["servers"][0]["advice"], what="the advice")
+        wait_for(lambda: ward.roles()[:3] == ["fenced"] * 3, what="the tiebreaker to fence the old site")
         assert "serves already" in bed.admin("promote", "--yes").stdout
-        assert "no server waits" in refusal(bed, "site", "resume", "--yes")
         assert not ward.sessions_served(near, disaster)
     ward.await_orders()
     ward.check_old_site_is_the_standby()
@@ -62,7 +59,8 @@ def test_a_site_that_was_cut_off_and_then_lost_serves_nothing_and_lists_its_writ
 def test_a_promotion_that_is_killed_or_loses_an_heir_is_run_again(ward):
     bed = ward.bed
     with bed.proxies.cut(both_ways(ward.main, ward.standby)):
-        wait_for(lambda: not any(server["sound"] for server in bed.status()["servers"][3:]), what="the split")
+        wait_for(lambda: not any(server["sound"] for server in bed.status()["servers"][3:6]),
+                 what="the split")
         assert "still leads" in refusal(bed, "promote", "--yes")
         cut_power(ward.main)
         with subprocess.Popen([LARCH, "promote", "--yes", "--config", bed.config]) as tool:
@@ -74,21 +72,39 @@ def test_a_promotion_that_is_killed_or_loses_an_heir_is_run_again(ward):
         bed.admin("promote", "--yes")
         ward.await_orders()
         start(ward.main)
-        wait_for(lambda: ward.roles()[:3] == ["fenced"] * 3, what="the agents to fence the old site")
+        wait_for(lambda: ward.roles()[:3] == ["fenced"] * 3, what="the tiebreaker to fence the old site")
     ward.check_old_site_is_the_standby()
 
 
-def test_restarted_voters_wait_for_a_word_and_a_sound_standby_takes_over_without_loss(ward):
+def test_a_main_site_that_is_only_cut_off_never_serves_beside_the_standby(ward):
+    bed, (near, far) = ward.bed, ward.bed.agents
+    with bed.proxies.cut(both_ways([*ward.main, near], [*ward.standby, ward.tiebreaker, far])):
+        for server in ward.main:
+            server.pause()  # So that the operator can't reach it either.
+        with subprocess.Popen([LARCH, "promote", "--yes", "--config", bed.config], text=True,
+                              stdout=subprocess.PIPE) as tool:
+            assert any("Waiting for the old site" in line for line in tool.stdout)
+            for server in ward.main:
+                server.resume()
+            assert "at site standby" in tool.communicate(timeout=120)[0]
+        promoted = time.monotonic()
+        ward.await_orders(far)
+        wait_for(lambda: "waiting" in ward.roles()[:3], what="the old site to elect")
+        ward.await_orders(far)
+        assert not ward.sessions_served(near, promoted)
+    ward.check_old_site_is_the_standby()
+
+
+def test_a_lone_site_waits_for_the_last_resort_and_a_sound_standby_takes_over_without_loss(ward):
     bed = ward.bed
-    cut_power(ward.standby + ward.main)
+    cut_power([*ward.standby, ward.tiebreaker, *ward.main])
     start(ward.main)
-    wait_for(lambda: "larch site resume" in bed.status()["servers"][0]["advice"], what="the advice")
-    wait_for(lambda: "larch site resume" in ward.main[0].log.read_text(), what="the advice in the log")
-    assert "larch site resume" in refusal(bed, "sessions")
-    assert "enough voters answer" in refusal(bed, "promote", "--yes")
-    assert "could restart" in refusal(bed, "promote", "--yes", "--site", "main")
+    wait_for(lambda: "larch promote --last-resort" in bed.admin("status", check=False).stdout,
+             what="the advice")
+    wait_for(lambda: "add --last-resort" in refusal(bed, "promote", "--yes"), what="the refusal")
     assert "no server with any data" in refusal(bed, "promote", "--yes", "--site", "nowhere")
-    bed.admin("site", "resume", "--yes")
+    assert "MUST BE OFF" in bed.admin("promote", "--yes", "--last-resort").stdout
+    ward.tiebreaker.start()
     ward.await_orders()
     start(ward.standby)
     wait_for(lambda: all(server["sound"] for server in bed.status()["servers"]), what="the standby")
@@ -98,39 +114,15 @@ def test_restarted_voters_wait_for_a_word_and_a_sound_standby_takes_over_without
     assert not ward.lost()
 
 
-def test_a_question_of_site_resume_that_waits_through_a_promotion_lets_no_second_site_serve(ward):
-    bed, (near, far) = ward.bed, ward.bed.agents
-
-    def restart_main_site():
-        start(ward.main)
-        wait_for(lambda: all("larch site resume" in each["advice"] for each in bed.status()["servers"][:3]),
-                 what="the voters to wait")
-
-    with bed.proxies.cut(both_ways([*ward.main, near], [*ward.standby, far])):
-        cut_power(ward.main)
-        restart_main_site()
-        with subprocess.Popen([LARCH, "site", "resume", "--config", bed.config], text=True,
-                              stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as tool:
-            assert tool.stdout.read(len("Make sure")) == "Make sure"
-            cut_power(ward.main)
-            disaster = time.monotonic()
-            bed.admin("promote", "--yes")
-            restart_main_site()
-            assert "no server waits" in tool.communicate("yes\n", timeout=120)[1]
-        ward.await_orders(far)
-        assert not ward.sessions_served(near, disaster + 5)
-    ward.check_old_site_is_the_standby()
-
-
 def test_a_second_standby_that_missed_a_promotion_is_promoted_and_both_losses_are_listed(tmp_path_factory):
-    with busy_ward(tmp_path_factory.mktemp("rig"), "vvv|rr|rr") as ward:
+    with busy_ward(tmp_path_factory.mktemp("rig"), "vvv|rr|rr|t") as ward:
         bed, third = ward.bed, ward.bed.servers_at("third")
         cut_power(ward.standby + third)
         ward.await_orders()
         cut_power(ward.main)
         start(ward.standby)
         wait_for(lambda: "unreachable" not in ward.roles()[3:5], what="the standby")
-        bed.admin("promote", "--yes", "--not-promoted", "third")
+        bed.admin("promote", "--yes", "--site", "standby")
         start(ward.main)
         ward.await_orders()
         wait_for(lambda: ward.roles()[:3] == ["replica"] * 3, what="the old site to stand by")
@@ -142,7 +134,7 @@ def test_a_second_standby_that_missed_a_promotion_is_promoted_and_both_losses_ar
         first_lists = "".join(ward.lists())
         assert "Promote site main" in refusal(bed, "promote", "--yes", "--site", "third")
         cut_power(ward.main)
-        said = bed.admin("promote", "--yes", "--site", "third", *NEITHER_WAS_PROMOTED).stdout
+        said = bed.admin("promote", "--yes", "--site", "third", "--last-resort").stdout
         assert "may be back" in said
         start(ward.main)
         # The third site may have had a few entries more than the standby.
@@ -155,24 +147,24 @@ def test_a_second_standby_that_missed_a_promotion_is_promoted_and_both_losses_ar
 
 
 def test_no_promotion_brings_back_a_write_that_was_listed_as_lost(tmp_path_factory):
-    with busy_ward(tmp_path_factory.mktemp("rig"), "vvv|rr|rr") as ward:
+    with busy_ward(tmp_path_factory.mktemp("rig"), "vvv|rr|rr|t") as ward:
         bed, third = ward.bed, ward.bed.servers_at("third")
         cut_power(ward.standby)
         larch("set", "^DOSE", 1, "--agent", bed.agents[0].socket)
         written = max(server["applied_index"] or 0 for server in bed.status()["servers"])
-        wait_for(lambda: all(server["applied_index"] > written for server in bed.status()["servers"][5:]))
+        wait_for(lambda: all(server["applied_index"] > written for server in bed.status()["servers"][5:7]))
         for server in third:
             server.stop()
         cut_power(ward.main)
         start(ward.standby)
         wait_for(lambda: "unreachable" not in ward.roles()[3:5], what="the standby")
-        bed.admin("promote", "--yes", "--not-promoted", "third")
+        bed.admin("promote", "--yes", "--site", "standby")
         start(ward.main)
         wait_for(lambda: "set ^DOSE" in "".join(ward.lists()), what="a list")
         cut_power(ward.main + ward.standby)
         start(third)
         wait_for(lambda: "unreachable" not in ward.roles()[5:], what="the third site")
-        assert "--not-promoted standby" in refusal(bed, "promote", "--yes")
+        assert "another site was promoted" in refusal(bed, "promote", "--yes")
         start(ward.standby)
         assert larch("data", "^DOSE", "--agent", bed.agents[1].socket).stdout == "0\n"
 
@@ -299,11 +291,11 @@ def test_a_list_is_whole_after_a_start_on_a_disk_that_is_nearly_full(ward):
 
 
 def test_writes_that_are_recovered_from_escrow_are_not_listed(tmp_path_factory):
-    with busy_ward(tmp_path_factory.mktemp("rig"), "vvv|vv") as ward:
+    with busy_ward(tmp_path_factory.mktemp("rig"), "vvv|vv|t") as ward:
         bed = ward.bed
         wait_for(lambda: any(server["counters"]["deposits_total"] for server in bed.status()["servers"][3:]))
         with bed.proxies.cut(both_ways(ward.main, ward.standby)):
-            wait_for(lambda: not any(server["sound"] for server in bed.status()["servers"][3:]))
+            wait_for(lambda: not any(server["sound"] for server in bed.status()["servers"][3:5]))
             cut_power(ward.main)
             bed.admin("promote", "--yes", "--site", "standby")
         start(ward.main)
@@ -313,7 +305,7 @@ def test_writes_that_are_recovered_from_escrow_are_not_listed(tmp_path_factory):
 
 @pytest.mark.parametrize("is_interrupted", [False, True])
 def test_a_promoted_site_outlasts_a_power_cut_without_the_old_sites_arbiter(tmp_path_factory, is_interrupted):
-    with busy_ward(tmp_path_factory.mktemp("rig"), "vva|rr") as ward:
+    with busy_ward(tmp_path_factory.mktemp("rig"), "vva|rr|t") as ward:
         bed = ward.bed
         cut_power(ward.standby + ward.main[:1])
         larch("set", "^DOSE", 1, "--agent", bed.agents[0].socket)
@@ -340,7 +332,7 @@ def test_a_promoted_site_outlasts_a_power_cut_without_the_old_sites_arbiter(tmp_
 
 
 def test_a_copy_that_was_set_aside_is_listed_against_a_second_promotion(tmp_path_factory):
-    with busy_ward(tmp_path_factory.mktemp("rig"), "vvv|rr|rr") as ward:
+    with busy_ward(tmp_path_factory.mktemp("rig"), "vvv|rr|rr|t") as ward:
         bed, third, old = ward.bed, ward.bed.servers_at("third"), ward.main[0]
         cut_power(third)
         larch("set", "^DOSE", 1, "--agent", bed.agents[0].socket)
@@ -352,7 +344,7 @@ def test_a_copy_that_was_set_aside_is_listed_against_a_second_promotion(tmp_path
             server.stop()
         start(ward.standby)
         wait_for(lambda: "unreachable" not in ward.roles()[3:5], what="the standby")
-        bed.admin("promote", "--yes", "--not-promoted", "third")
+        bed.admin("promote", "--yes", "--site", "standby")
         disk = bed.folder / "fault"
         disk.symlink_to("stall:lost-writes")
         old.env.update(LARCH_DISK_FAULT=str(disk), LD_PRELOAD=str(BUILD / "libdisk_faults.so"))
@@ -361,7 +353,7 @@ def test_a_copy_that_was_set_aside_is_listed_against_a_second_promotion(tmp_path
         cut_power(ward.standby)
         start(third)
         wait_for(lambda: "unreachable" not in ward.roles()[5:], what="the third site")
-        bed.admin("promote", "--yes", "--site", "third", *NEITHER_WAS_PROMOTED)
+        bed.admin("promote", "--yes", "--site", "third", "--last-resort")
         disk.unlink()
         wait_for(lambda: "set ^DOSE=1" in "".join(ward.lists()), what="the second list")
         first, second = ward.lists()

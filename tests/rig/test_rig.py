@@ -67,10 +67,11 @@ LEFT_TO_THE_SIMULATOR += ["count_old_process"]
 LEFT_TO_THE_SIMULATOR += ["commit_at_one_site", "keep_at_one_site", "arbiter_drops_early",
                           "vouch_while_votes_change"]
 # These need a promotion to race with the old site.
-LEFT_TO_THE_SIMULATOR += ["promote_at_once", "promote_too_few", "promote_the_unasked",
-                          "promote_past_a_return", "hear_the_unfenced", "forget_fence",
-                          "restart_without_asking", "ask_an_empty_standby", "agent_hides_promotion",
-                          "fence_without_proof", "part_by_index", "part_without_deposits"]
+LEFT_TO_THE_SIMULATOR += ["promote_at_once", "promote_too_few", "promote_within_site_lease",
+                          "promote_the_removed", "promote_by_a_forgetful_tiebreaker", "hear_the_unfenced",
+                          "forget_fence", "serve_without_site_lease", "vouch_without_site_lease",
+                          "trust_a_forgetful_site", "trust_a_forgetful_tiebreaker", "drop_grantors_unheard",
+                          "part_by_index", "part_without_deposits"]
 # These need a flood that outruns the leader's window, a keeper's race, or a lock that a commit takes.
 LEFT_TO_THE_SIMULATOR += ["forget_window", "keeper_ignores_reads", "tell_behind_unlogged",
                           "commit_past_holder"]
@@ -124,7 +125,7 @@ def test_random_faults_break_no_promise(folder, servers, seed):
 
 @pytest.mark.parametrize("layout, faults, awaited", [
     ("vv|vv|a", ["lose_site", "strand_arbiter"], ["served_without_main", "strand_arbiter", "split_sites"]),
-    ("vvv|rrr", ["lose_site", "move_site"], ["moves_done", "split_sites"])])
+    ("vvv|rrr|t", ["lose_site", "move_site"], ["moves_done", "split_sites"])])
 def test_lost_split_and_moved_sites_break_no_promise(folder, layout, faults, awaited):
     counts = counts_of_a_good_run(folder, "--layout", layout, "--seed", 1, "--seconds", 20, "--pause", 15,
                                   "--clinic-rate", 0, "--clients", "library", "--until", *awaited,

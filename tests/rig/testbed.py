@@ -22,8 +22,8 @@ CROWD = 32
 PACKET_BUDGET = 10000  # Of the servers, beside that crowd.
 BUSY = 6  # Of its agents.
 DISK_FAILURE = 74  # A server's exit code.
-SITES = ["main", "standby", "third"]
-ROLES = {"v": "voter", "r": "replica", "a": "arbiter"}
+SITES = ["main", "standby", "third", "fourth"]
+ROLES = {"v": "voter", "r": "replica", "a": "arbiter", "t": "tiebreaker"}
 
 
 def load_words(name, agents, *words):
@@ -327,8 +327,9 @@ class Testbed:
             status = self.status()
             return status["leader"] and all(
                 server["verified"] and not server.get("suspended")
-                and (server["role"] == "arbiter" or not server["counters"]["store_health"])
-                for server in status["servers"] if server["voter"] or server.get("member") == "replica")
+                and (server["role"] in ("arbiter", "tiebreaker") or not server["counters"]["store_health"])
+                for server in status["servers"]
+                if server["voter"] or server.get("member") in ("replica", "tiebreaker"))
         wait_for(sound, timeout=120, what="every server to catch up")
 
     def check_alive(self):

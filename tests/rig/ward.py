@@ -24,6 +24,7 @@ class Ward:
     def __init__(self, bed):
         self.bed = bed
         self.main, self.standby = bed.servers_at("main"), bed.servers_at("standby")
+        self.tiebreaker = bed.servers[-1]
         self.acknowledged = {}  # Each order's time, agent and session.
         self.is_closed = threading.Event()
         self.numbers = itertools.count(1)
@@ -68,7 +69,7 @@ class Ward:
 
 
 @contextlib.contextmanager
-def busy_ward(folder, layout="vvv|rrr"):
+def busy_ward(folder, layout="vvv|rrr|t"):
     bed = Testbed(folder)
     with contextlib.ExitStack() as stack:
         pool = stack.enter_context(ThreadPoolExecutor(4))

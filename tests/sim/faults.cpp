@@ -345,7 +345,8 @@ bool Faults::may_spoil_disk_of(const ServerProcess& server) {
   const Setup& setup = world_.setup();
   const auto founders = std::span(setup.places).first(std::min(setup.servers, setup.places.size()));
   const auto replicas = std::ranges::count(founders, consensus::Role::replica, &consensus::Place::role);
-  const int64_t votes = static_cast<int64_t>(setup.servers) - replicas;
+  const int64_t votes = static_cast<int64_t>(setup.servers) - replicas -
+                        std::ranges::count(founders, consensus::Role::tiebreaker, &consensus::Place::role);
   // Beside a full arbiter, a leader makes silent voters replicas by itself.
   const bool has_lost_votes = std::ranges::count(world_.log().membership().members, consensus::Role::replica,
                                                  &consensus::Member::role) > replicas;

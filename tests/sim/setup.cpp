@@ -98,7 +98,7 @@ void add_hot_locks(Random& random, Setup& setup) {
 
 void add_sites(Random& random, Setup& setup) {
   setup.lay_out(random.one_of<std::string_view>({"vva", "vvvaa", "v|v|a", "vv|vv|a", "vv|vv|a", "vv|v",
-                                                 "vvv|vv", "vv|vv|v", "vvv|rr", "vva|rr", "vvr|vr"}));
+                                                 "vvv|vv", "vv|vv|v", "vvv|rr|t", "vva|rr|t", "vvr|vr"}));
   for (size_t spare = 0; spare < setup.spare_servers; ++spare)
     setup.places.push_back(random.one_of(setup.places));
   setup.between_sites = random.one_of<Duration>({0ms, 2ms, 10ms});
@@ -114,7 +114,8 @@ void Setup::lay_out(std::string_view layout) {
     if (letter == '|') {
       ++site;
     } else {
-      places.push_back({static_cast<Role>(std::string_view("vra").find(letter)), kSites.at(site)});
+      places.push_back({static_cast<Role>(std::string_view("vrat").find(letter)),
+                        site < kSites.size() ? kSites[site] : "fourth"});
     }
   }
   servers = places.size();

@@ -1,8 +1,8 @@
 #include "sim/world.h"
 
-#include <algorithm>
+#include "consensus/members/standby.h"
 
-#include "sim/resumer.h"
+#include <algorithm>
 
 namespace larch::sim {
 namespace {
@@ -32,8 +32,10 @@ World::World(Timeline& timeline, Setup setup)
     // Agents are told of the spares too, as they must be before the last founder is removed.
     setup_.agent.servers.push_back({id, added.name()});
     const auto [role, site] = setup_.place_of(id);
-    if (id.value <= setup_.servers)
-      founders.members.push_back({id, added.name(), role != consensus::Role::replica, false, role, site});
+    const bool is_early =
+        role == consensus::Role::tiebreaker && setup_.format < consensus::kFormatOfTiebreakers;
+    if (id.value <= setup_.servers && !is_early)
+      founders.members.push_back({id, added.name(), has_vote(role), false, role, site});
   }
   for (const ServerProcess& from : servers_) {
     for (const ServerProcess& to : servers_) {
@@ -151,13 +153,11 @@ std::string World::survey() {
 
 void World::demand(const char* what, Duration limit, const std::function<bool()>& done) {
   const Time end = timeline_.now() + limit;
-  Resumer resumer(*this);
   while (timeline_.failure().empty() && !done()) {
     if (timeline_.now() >= end) {
       demand_proofs();  // A session whose write was lost is stuck, and that is the better explanation.
       timeline_.fail("no progress: {}{}", what, survey());
     }
-    resumer.look();
     timeline_.run_for(kAuditPeriod);
   }
 }
@@ -221,9 +221,11 @@ void World::audit_replicas() {
   const auto all_reach = [this](Index index) {
     return std::ranges::all_of(watch_.membership().members, [&](const consensus::Member& member) {
       ServerProcess& replica = server(member.id);
-      if (member.voter == (member.role == consensus::Role::replica) || member.is_new || member.is_suspended ||
+      if (member.voter != has_vote(member.role) || member.is_new || member.is_suspended ||
           !replica.running() || !replica.raft().verified())
         return false;
+      if (member.role == consensus::Role::tiebreaker)
+        return replica.raft().membership() == watch_.membership();
       if (!member.has_store()) return replica.raft().commit_index() >= index;
       return replica.raft().store_health() == consensus::StoreHealth::sound &&
              replica.folder().store.bookmark().index >= index;

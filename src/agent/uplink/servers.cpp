@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/log.h"
-#include "base/planted.h"
 
 namespace larch::agent {
 namespace {
@@ -40,26 +39,6 @@ void Servers::on_directory(wire::ConnectionId connection, wire::Directory direct
   link->refused = false;
   link->probed = false;
   review_at_ = {};
-  if (!planted(Bug::agent_hides_promotion)) spread_promotion(*link);
-}
-
-// A server that has missed a promotion is told of it, and the leader that it names is none.
-void Servers::spread_promotion(Link& heard) {
-  const wire::Promoted named = heard.directory->promoted;
-  const Term called_off = std::max(promoted_.called_off, named.called_off);
-  const auto weight = [&](const wire::Promoted& news) {
-    const bool is_void = news.proof == 0 || (news.is_unfinished && news.term < called_off);
-    return is_void ? std::pair(Term{}, false) : std::pair(news.term, !news.is_unfinished);
-  };
-  if (!weight(promoted_).first) promoted_ = {};
-  const bool is_news = weight(named) > weight(promoted_);
-  if (is_news) promoted_ = named;
-  promoted_.called_off = called_off;
-  for (Link& link : is_news ? std::span(links_) : std::span(&heard, 1)) {
-    if (!link.directory || link.directory->promoted.term >= promoted_.term) continue;
-    link.directory->leader = {};
-    transport_.send(link.connection, promoted_);
-  }
 }
 
 void Servers::on_detached(wire::ConnectionId connection) {

@@ -72,7 +72,6 @@ class Servers {
   };
 
   Link* find(wire::ConnectionId connection);
-  void spread_promotion(Link& heard);
   void dial(Instant now, Link& link);
   void keep_answered_dial(Link& link);
   const wire::Directory* newest_directory() const;
@@ -93,7 +92,6 @@ class Servers {
   Instant review_at_ = kNever;
   Instant next_look_up_;
   std::pair<Term, ServerId> preferred_;
-  wire::Promoted promoted_;  // The latest that any server has named.
 };
 
 }  // namespace larch::agent

@@ -59,13 +59,13 @@ struct Entry {
 struct HardState {
   Term term;
   ServerId vote;
-  bool known_bad = false;  // This disk lost data and has not caught up since.
-  EntryId committed;       // Only a replica notes it.
-  Term promotion;          // The latest that this server has heard of.
-  Term called_off;         // This and the next are as in Raft's Report.
-  bool is_removed = false;
+  bool known_bad = false;   // This disk lost data and has not caught up since.
+  EntryId committed;        // Only a replica notes it.
+  Term promotion;           // The latest that this server has heard of.
+  Term unused;              // Formats 6 and 7 may have one.
+  bool is_removed = false;  // As in Raft's Report.
   LARCH_FIELDS(term, vote, known_bad)
-  LARCH_ADDED_FIELDS(committed.index, committed.term, promotion, called_off, is_removed)
+  LARCH_ADDED_FIELDS(committed.index, committed.term, promotion, unused, is_removed)
   bool operator==(const HardState&) const = default;
 };
 

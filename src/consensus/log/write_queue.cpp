@@ -28,9 +28,8 @@ void WriteQueue::set_promotion(Term promotion) {
   set_state(state_);
 }
 
-void WriteQueue::keep_bars_to_promotion(Term called_off, bool is_removed) {
-  if (called_off == state_.called_off && is_removed == state_.is_removed) return;
-  state_.called_off = called_off;
+void WriteQueue::keep_removal(bool is_removed) {
+  if (is_removed == state_.is_removed) return;
   state_.is_removed = is_removed;
   open().hard_state = state_;
 }

@@ -17,7 +17,7 @@ class WriteQueue {
   const HardState& state() const { return state_; }
   void set_state(const HardState& state);
   // The parts of the state that set_state() leaves alone.
-  void keep_bars_to_promotion(Term called_off, bool is_removed);
+  void keep_removal(bool is_removed);
   void keep_commit(EntryId committed);
   void set_promotion(Term promotion);
   bool state_synced() const { return state_sequence_ <= written_; }

@@ -6,6 +6,7 @@
 #include <stdexcept>
 
 #include "consensus/members/quorums.h"
+#include "consensus/members/standby.h"
 
 namespace larch::consensus {
 namespace {
@@ -40,6 +41,30 @@ std::string misplaced_arbiter_in(const Membership& membership) {
   return "";
 }
 
+std::string misplaced_tiebreaker_in(const Membership& membership) {
+  for (const Member& member : membership.members) {
+    if (member.role != Role::tiebreaker) continue;
+    if (membership.format < kFormatOfTiebreakers) return "a tiebreaker needs `larch upgrade --confirm` first";
+    if (!could_break_ties(membership, member))
+      return fmt::format("a tiebreaker belongs at a site without data: server {} would be lost with {}",
+                         member.id.value, member.site);
+  }
+  return "";
+}
+
+bool lacks_tiebreaker(const Membership& membership) {
+  const std::set<std::string> with_voters = sites_of(membership, Role::voter);
+  const auto is_promotable = [&](const Member& member) {
+    const auto is_its_like = [&](const Member& other) {
+      return other.has_store() && other.site == member.site;
+    };
+    return !with_voters.contains(member.site) && std::ranges::count_if(membership.members, is_its_like) >= 2;
+  };
+  return std::ranges::any_of(membership.members, is_promotable) &&
+         std::ranges::none_of(membership.members,
+                              [&](const Member& member) { return could_break_ties(membership, member); });
+}
+
 }  // namespace
 
 std::string flaw_in(const Membership& membership) {
@@ -54,13 +79,20 @@ std::string flaw_in(const Membership& membership) {
 
 std::string flaw_in_change(const Membership& from, const Membership& to) {
   if (std::string flaw = flaw_in(to); !flaw.empty()) return flaw;
+  if (std::string flaw = misplaced_tiebreaker_in(to); !flaw.empty() && misplaced_tiebreaker_in(from).empty())
+    return flaw;
+  // The voters of a lost site must be free to become replicas.
+  if (to.format >= kFormatOfTiebreakers && lacks_tiebreaker(to) && !lacks_tiebreaker(from) &&
+      !from.spans_sites())
+    return "a standby needs a server with the role tiebreaker, or an arbiter, at a third site";
   return misplaced_arbiter_in(from).empty() ? misplaced_arbiter_in(to) : "";
 }
 
 std::string flaw_in_founders(const Membership& founders) {
   const size_t votes = founders.voters();
   if (votes != 3 && votes != 5)
-    return "a cluster is formed of 3 or 5 servers that vote, arbiters included, and any replicas";
+    return "a cluster is formed of 3 or 5 servers that vote, arbiters included, and any replicas and "
+           "tiebreaker";
   if (std::string flaw = flaw_in_change({}, founders); !flaw.empty()) return flaw;
   const std::set<std::string> sites = sites_of(founders, Role::voter);
   if (!sites.contains(founders.preferred_site))
@@ -75,7 +107,7 @@ std::string flaw_in_founders(const Membership& founders) {
 
 Membership goal_of(Membership membership) {
   for (Member& member : membership.members) {
-    member.voter = member.role != Role::replica && !member.is_new;
+    member.voter = has_vote(member.role) && !member.is_new;
     member.is_suspended = false;
   }
   return membership;
@@ -91,9 +123,10 @@ void prefer_a_site_with_a_voter(Membership& membership) {
 Membership with_place(const Membership& membership, ServerId id, const Place& place) {
   const Member* found = membership.find(id);
   if (found == nullptr) throw std::invalid_argument(fmt::format("server {} is not a member", id.value));
-  if (found->has_store() != (place.role != Role::arbiter)) {
+  if (found->role != place.role && !(found->has_store() && has_store(place.role))) {
     throw std::invalid_argument(fmt::format(
-        "an arbiter has another kind of folder, so remove server {}, and add it again on an empty one",
+        "an arbiter or tiebreaker has another kind of folder, so remove server {}, and add it again "
+        "on an empty one",
         id.value));
   }
   Member member = *found;
@@ -140,6 +173,13 @@ std::vector<std::string> outlook_of(const Membership& membership) {
       fate = "only backups are left";
     }
     lines.push_back(fmt::format("If site {} is lost, {}.", site, fate));
+  }
+  if (lacks_tiebreaker(membership)) {
+    lines.push_back(fmt::format(
+        "There is no tiebreaker, so only `larch promote --last-resort` can replace a lost site. {} at a "
+        "third "
+        "site.",
+        membership.format < kFormatOfTiebreakers ? "Confirm the upgrade, and add one" : "Add one"));
   }
   return lines;
 }

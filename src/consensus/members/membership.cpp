@@ -32,7 +32,12 @@ bool Membership::is_voter(ServerId id) const {
 
 bool Membership::is_arbiter(ServerId id) const {
   const Member* member = find_any(id);
-  return member != nullptr && member->role == Role::arbiter;
+  return member != nullptr && !member->has_store();
+}
+
+bool Membership::is_tiebreaker(ServerId id) const {
+  const Member* member = find_any(id);
+  return member != nullptr && member->role == Role::tiebreaker;
 }
 
 bool Membership::is_preferred(ServerId id) const {
@@ -60,6 +65,12 @@ bool Membership::spans_sites() const {
     if (member.role != Role::voter || !member.is_seated()) return false;
     if (first == nullptr) first = &member.site;
     return member.site != *first;
+  });
+}
+
+bool Membership::is_in_a_swap() const {
+  return std::ranges::any_of(members, [this](const Member& member) {
+    return member.role == Role::replica && member.is_seated() && member.site != preferred_site;
   });
 }
 

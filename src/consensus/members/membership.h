@@ -8,6 +8,7 @@
 #include "base/id.h"
 #include "base/release.h"
 #include "consensus/members/epoch.h"
+#include "consensus/members/grantors.h"
 #include "consensus/place.h"
 
 // The one list of a cluster's servers, as the log holds it.
@@ -35,8 +36,8 @@ struct Member {
 
   bool is_seated() const { return voter || is_suspended; }
   // It may have a vote by some log, so a unanimous election needs it.
-  bool is_elector() const { return role != Role::replica || is_seated(); }
-  bool has_store() const { return role != Role::arbiter; }
+  bool is_elector() const { return has_vote(role) || is_seated(); }
+  bool has_store() const { return consensus::has_store(role); }
 
   // The first two flags share a byte, of which earlier formats used only the first bit.
   void fields(auto visit) const { visit(id, address, seat()); }
@@ -78,9 +79,11 @@ struct Membership {
   // So whoever has the mark need not reckon with the quorums of any other membership.
   bool is_steady = false;
   Epochs epochs;
-  uint32_t format = kBaseFormat;  // No entry from here on is in a later one. It never falls.
-  Term promotion;                 // Of the last in this history, which `epochs` may have forgotten.
-  uint32_t first_format = 0;      // How far beyond kBaseFormat the cluster was formed.
+  uint32_t format = kBaseFormat;       // No entry from here on is in a later one. It never falls.
+  Term promotion;                      // Of the last in this history, which `epochs` may have forgotten.
+  uint32_t first_format = 0;           // How far beyond kBaseFormat the cluster was formed.
+  Since<8, Grantors> grantors;         // The leader makes them follow the members.
+  Since<8, Grantors> former_grantors;  // A leader needs these too, until they have heard of the change.
   bool operator==(const Membership&) const = default;
 
   // Earlier formats used only the first bit of `parts`, or the first two.
@@ -90,7 +93,7 @@ struct Membership {
   struct Rest {
     Self& self;
     LARCH_OPEN_FIELDS(self.preferred_site, self.is_steady, self.epochs, self.format, self.promotion,
-                      self.first_format)
+                      self.first_format, self.grantors, self.former_grantors)
   };
   template <class Self>
   static void visit_fields(Self& self, auto visit) {
@@ -116,7 +119,8 @@ struct Membership {
   std::vector<Member> everyone() const;
   std::vector<Member> electors() const;
   bool is_voter(ServerId id) const;
-  bool is_arbiter(ServerId id) const;
+  bool is_arbiter(ServerId id) const;  // Or a tiebreaker.
+  bool is_tiebreaker(ServerId id) const;
   // The lead belongs with one of these.
   bool is_preferred(ServerId id) const;
   size_t voters() const;
@@ -128,6 +132,8 @@ struct Membership {
   bool has_suspended_voter() const;
   // There are voters at several sites, so a write must reach two.
   bool spans_sites() const;
+  // A site whose voters have become replicas still has a vote.
+  bool is_in_a_swap() const;
 
   // In place of the one with its id, if there is one.
   Membership with(const Member& member) const;

@@ -136,7 +136,7 @@ std::optional<std::string> AdminService::serve(Instant now, wire::ConnectionId c
   if (verb == "status") return health_(now).to_json();
   if (verb == "release") return upgrades_.describe(now);
   upgrades_.check_call(connection, verb);
-  if (verb == "force_verified" || verb == "fence" || verb == "promote" || verb == "resume") {
+  if (verb == "force_verified" || verb == "fence" || verb == "promote" || verb == "go_on_alone") {
     serve_without_leader(now, connection, call, leader);
     return kDone;
   }
@@ -169,13 +169,9 @@ void AdminService::serve_without_leader(Instant now, wire::ConnectionId connecti
   } else if (call.verb == "promote") {
     promote(now, raft_, arguments);
     record(fmt::format("promote server {}", raft_.self().value));
-  } else if (call.verb == "resume") {
-    resume(now, raft_, arguments);
-    if (!arguments.value("withdraw", false)) {
-      record(fmt::format("let server {} go on without asking the standby", raft_.self().value));
-    } else if (raft_.has_unfinished_promotion()) {
-      record(fmt::format("withdraw server {} from a promotion", raft_.self().value));
-    }
+  } else if (call.verb == "go_on_alone") {
+    record("let this site serve alone, as the last resort");
+    go_on_alone(now, raft_, arguments);
   } else {
     consensus::Forcing forcing = forcing_in(arguments);
     if (raft_.leader()) throw Error(Status::retry, "this server still follows a leader");

@@ -90,8 +90,8 @@ std::vector<Health::Figure> Health::figures() const {
       {"ranges", "Ranges that agents hold from this server.", load.ranges},
       {"held_requests", "Writes waiting for recalls.", load.held_requests},
       {"reads_in_progress", "Read messages not yet answered.", load.reads},
-      {"is_leader", "1 on the leader.", raft.leader == id && !is_arbiter},
-      {"is_arbiter", "1 on an arbiter, which applies nothing.", is_arbiter},
+      {"is_leader", "1 on the leader.", raft.role == "leader" && !is_arbiter},
+      {"is_arbiter", "1 on an arbiter or a tiebreaker, which applies nothing.", is_arbiter},
       {"epoch", "Rises with each restore, forced election and promotion.", raft.epochs.current().number},
       {"store_health", "0 if the store is sound, 1 if it is damaged, and 2 if there is none.",
        static_cast<uint64_t>(raft.store)},
@@ -126,12 +126,8 @@ std::string Health::to_json() const {
       {"advice", raft.advice.empty() || (raft.is_removed && !reminder.empty()) ? reminder : raft.advice},
       {"promotion", raft.promotion.value},
       {"finished_promotion", finished_promotion.value},
-      {"called_off", raft.called_off.value},
       {"removed", raft.is_removed},
-      {"unfinished_promotion", raft.has_unfinished_promotion},
       {"start", raft.start.value},
-      {"clock_us", raft.made.time_since_epoch() / 1us},
-      {"awaits_standby", raft.awaits_standby},
       {"missed_no_promotion", raft.missed_no_promotion},
       {"preferred_site", raft.preferred_site},
       {"outlook", raft.outlook},
@@ -147,6 +143,14 @@ std::string Health::to_json() const {
                                  {"site", peer.member.site},
                                  {"sound", peer.sound},
                                  {"match_index", peer.match.value}});
+  }
+  for (const consensus::Grantors& grantors : raft.grantors) {
+    nlohmann::json sites = nlohmann::json::array();
+    for (const std::vector<ServerId>& site : grantors.sites) {
+      nlohmann::json& ids = sites.emplace_back();
+      for (const ServerId store : site) ids.push_back(store.value);
+    }
+    status["grantors"].push_back({{"tiebreaker", grantors.tiebreaker.value}, {"sites", std::move(sites)}});
   }
   for (const consensus::Epoch& epoch : raft.epochs.all) {
     status["epochs"].push_back({{"number", epoch.number},

@@ -3,22 +3,16 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "consensus/raft.h"
-#include "wire/promoted.h"
 
 // A server's side of `larch promote`. The orders may be repeated, and throw Error: `retry` until they are
 // done.
 namespace larch::server {
 
-// {term, off, start, since_us}. It refuses if it has heard those servers, or withdrawn, since that `status`.
+// {term, start, is_heir}. An heir refuses while it follows a leader.
 void fence(consensus::Raft& raft, const nlohmann::json& arguments);
-// {term, present, start}. Only once every server is fenced or off.
+// {term, present, start}. Only once every server that answers is fenced.
 void promote(Instant now, consensus::Raft& raft, const nlohmann::json& arguments);
-// {term, promotion, start, was_unfinished, withdraw}, for `larch site resume`. One that only withdraws stays
-// fenced.
-void resume(Instant now, consensus::Raft& raft, const nlohmann::json& arguments);
-
-// For agents, and from them.
-wire::Promoted news_of_promotion(const consensus::Raft& raft);
-void heed(consensus::Raft& raft, const wire::Promoted& news);
+// {term}, of the latest promotion. The last resort, for a leader that no second place agrees with.
+void go_on_alone(Instant now, consensus::Raft& raft, const nlohmann::json& arguments);
 
 }  // namespace larch::server

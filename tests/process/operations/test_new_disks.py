@@ -83,17 +83,6 @@ def test_an_arbiter_lists_the_requests_that_only_it_still_has(make_cluster):
     assert ": set ^LOST=1\n" in "".join(path.read_text() for path in arbiter.data.glob("lost-writes-*.txt"))
 
 
-def test_a_silent_site_that_only_the_operators_file_knows_may_have_been_promoted(make_cluster):
-    cluster = make_cluster(options=["--standby"])
-    cluster.admin("verify")
-    cut_power(cluster, *(cluster.servers[number] for number in (1, 2, 3)))
-    with cluster.config.open("a") as config:
-        for number in 7, 8:
-            config.write(f'\n[[server]]\nid = {number}\naddress = "127.0.0.1:{cluster.port + number - 1}"\n'
-                         f'data = "server-{number}"\nrole = "replica"\nsite = "far"\n')
-    assert "--not-promoted far" in cluster.admin("promote", "--yes", check=False).stderr
-
-
 def test_voters_that_are_formed_again_wait_for_a_lone_replica(cluster):
     voters, replica = list(cluster.servers.values()), cluster.start_newcomer(4)
     cluster.admin("member", "add", 4, "--role", "replica")
@@ -105,6 +94,5 @@ def test_voters_that_are_formed_again_wait_for_a_lone_replica(cluster):
     for server in voters:
         install_again(cluster, server)
         server.start()
-    wait_for(lambda: advice_or_leader(cluster, "holds this cluster's data"), what="the advice")
+    wait_for(lambda: advice_or_leader(cluster, "whether this cluster has had data"), what="the advice")
     assert cluster.client("incr", "^ORD", "--timeout", 3, check=False) != "1"
-    assert "EMPTY database" in cluster.admin("site", "resume", input="no\n", check=False).stdout

@@ -55,10 +55,10 @@ def test_with_an_arbiter_the_main_site_is_lost_and_returns_under_load(make_clust
 @pytest.mark.sanitized
 def test_a_planned_move_to_the_standby_and_back_under_load(make_cluster):
     cluster = make_cluster(options=["--standby"])
-    assert [server.site for server in cluster.servers.values()] == ["main"] * 3 + ["standby"] * 3
+    assert [server.site for server in cluster.servers.values()] == ["main"] * 3 + ["standby"] * 3 + ["third"]
     with lock_holder(cluster, "^HELD") as (_, session), clinic_load(cluster):
         assert "leads, at site standby" in cluster.admin("site", "prefer", "standby").stdout
-        assert roles(cluster) == "rrrvvv"
+        assert roles(cluster) == "rrrvvvt"
         cut_power(cluster, *at(cluster, "main"))
         assert cluster.client("incr", "^N") == "1"
         assert "not all sound" in refusal(cluster, "site", "prefer", "main")
@@ -66,7 +66,7 @@ def test_a_planned_move_to_the_standby_and_back_under_load(make_cluster):
             server.start()
         cluster.await_sound()
         cluster.admin("site", "prefer", "main")
-        assert roles(cluster) == "vvvrrr" and holds(cluster, session)
+        assert roles(cluster) == "vvvrrrt" and holds(cluster, session)
     cluster.admin("verify")
 
 
@@ -87,13 +87,12 @@ def test_a_promotion_is_rehearsed_on_one_machine(make_cluster):
         assert "nothing was changed" in refusal(cluster, "promote", "--yes")
         cluster.servers[number].start()
         wait_for(lambda: cluster.status()["servers"][number - 1]["reachable"])
-    assert "--not-promoted standby" in refusal(cluster, "promote", "--yes")  # 5 and 6 may have been.
-    said = cluster.admin("promote", "--yes", "--not-promoted", "standby").stdout
+    said = cluster.admin("promote", "--yes").stdout
     assert "server 4 leads, at site standby" in said
     assert cluster.client("get", "^N") == "1"
     cluster.stop()
     cluster.start().await_sound()
-    assert roles(cluster) == "rrrvvr"
+    assert roles(cluster) == "rrrvvrt"
     lists = [path.read_text() for path in cluster.folder.glob("server-*/lost-writes-*.txt")]
     assert ["set ^N=2", "set ^M=2"] in [re.findall(r"^set \S+", text, re.MULTILINE) for text in lists]
     cluster.admin("verify")
@@ -132,8 +131,9 @@ def test_one_site_grows_into_three_and_back(cluster):
     assert "is a replica at site b" in added.stdout
     assert "member set 4 --role voter" in refusal(cluster, "member", "replace", 3, 4)
     assert "nor two replicas" in refusal(cluster, "site", "prefer", "b")
-    cluster.admin("member", "add", 5, "--role", "replica", "--site", "b")
-    assert "If site b is lost, writes wait" in cluster.admin("member", "set", 4, 5, "--role", "voter").stdout
+    assert "a standby needs" in refusal(cluster, "member", "add", 5, "--role", "replica", "--site", "b")
+    cluster.admin("member", "set", 4, "--role", "voter")
+    assert "If site b is lost, writes wait" in cluster.admin("member", "add", 5, "--site", "b").stdout
     assert "belongs at a third" in refusal(cluster, "member", "add", 6, "--role", "arbiter")
     cluster.admin("member", "add", 6, "--role", "arbiter", "--site", "c")
     leader = cluster.leader().id
@@ -148,6 +148,25 @@ def test_one_site_grows_into_three_and_back(cluster):
     for number in 6, 5, 4:
         cluster.admin("member", "remove", number)
     assert roles(cluster) == "vvv" and cluster.client("get", "^A") == "kept"
+
+
+def test_a_dead_tiebreaker_shows_in_the_status_and_is_replaced(make_cluster):
+    cluster = make_cluster(options=["--standby"])
+    cluster.client("set", "^A", "a patient's name")
+    cluster.admin("status", "--wait", 60, "--all")
+    old = cluster.servers[7]
+    assert not any(b"patient" in path.read_bytes() for path in old.data.rglob("*") if path.is_file())
+    assert "a standby needs" in refusal(cluster, "member", "remove", 7)
+    assert "kind of folder" in refusal(cluster, "member", "set", 7, "--role", "arbiter")
+    assert "site without data" in refusal(cluster, "member", "set", 7, "--site", "main")
+    old.kill()
+    wait_for(lambda: "The tiebreaker, server 7, is not sound" in cluster.admin("status").stdout)
+    cluster.start_newcomer(8)
+    cluster.admin("member", "replace", 7, 8, "--role", "tiebreaker", "--site", "third")
+    cluster.admin("status", "--wait", 60, "--all")
+    cut_power(cluster, *at(cluster, "main"))
+    assert "at site standby" in cluster.admin("promote", "--yes").stdout
+    assert cluster.client("get", "^A") == "a patient's name"
 
 
 def test_a_dead_arbiter_shows_in_the_outlook_and_is_replaced_by_its_like(make_cluster):
@@ -232,9 +251,10 @@ def test_a_restored_clusters_arbiter_starts_empty_and_outlasts_a_reboot(make_clu
 
 @pytest.mark.parametrize("layout, cause", [
     ("vv|rr", "3 or 5 servers that vote"), ("v|a|a", "needs two voters"), ("vv|vva", "belongs at a third"),
-    ("vvv|v|a", "has most of the votes"), ("vv|aaa", "more arbiters than voters"), ("r|vvv", "has no voter")])
+    ("vvv|v|a", "has most of the votes"), ("vv|aaa", "more arbiters than voters"), ("r|vvv", "has no voter"),
+    ("vvv|rr", "a standby needs"), ("vvv|rrt", "site without data")])
 def test_a_layout_that_makes_no_sense_is_refused(folder, layout, cause):
-    names = {"v": "voter", "r": "replica", "a": "arbiter"}
+    names = {"v": "voter", "r": "replica", "a": "arbiter", "t": "tiebreaker"}
     places = [(names[letter], site) for site, letters in enumerate(layout.split("|")) for letter in letters]
     config = folder / "larch.toml"
     config.write_text('certificates = "certs"\npreferred_site = "s0"\n' + "".join(

@@ -264,6 +264,30 @@ def test_a_loaded_cluster_of_the_last_release_goes_to_this_one_and_back(make_clu
 
 
 @pytest.mark.next_release
+def test_a_standby_of_the_last_release_gets_its_tiebreaker_with_no_outage(make_cluster, folder):
+    last, this = Release(RELEASED_BUILD, folder / "last"), Release(BUILD, folder / "this")
+    cluster = make_cluster(options=["--standby"], program=last.program)
+    servers = list(cluster.servers.values())
+    add = ["member", "add", 7, "--role", "tiebreaker", "--site", "third"]
+    with lock_holder(cluster, "^HELD") as (_, session):
+        for server in servers:
+            Site.restart(server, this)
+            cluster.admin("status", "--wait", 60, "--all")
+        assert "Confirm the upgrade, and add one" in cluster.admin("status").stdout
+        cluster.start_newcomer(7)
+        assert "--confirm" in cluster.admin(*add, check=False).stderr
+        assert "now in format" in confirm(cluster, this).stdout
+        assert cluster.client("incr", "^N") == "1"
+        assert "no tiebreaker" not in cluster.admin(*add).stdout
+        cluster.admin("status", "--wait", 60, "--all")
+        assert [lock["session"] for lock in cluster.listing("locks", "^HELD")] == [session]
+    for server in servers[:3]:
+        server.kill()
+    cluster.admin("promote", "--yes")
+    assert cluster.client("incr", "^N") == "2"
+
+
+@pytest.mark.next_release
 def test_an_old_backup_from_a_follower_holds_up_the_confirmation(cluster, folder, old, new):
     nodes = "".join(f'^BIG({n})="{os.urandom(50_000).hex()}"\n' for n in range(100))
     cluster.client("load", "-", input=f"label\n05-JAN-2027 12:00:00 ZWR\n{nodes}")

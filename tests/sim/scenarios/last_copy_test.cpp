@@ -51,7 +51,7 @@ class LastCopy : public PromotionStory {
   using Call = std::function<void(Writer&)>;
   Writer& call_in_two_orders(const Call& one, const Call& other, uint32_t format = kNewestFormat,
                              const Call& earlier = {}) {
-    sim::Setup setup = laid_out("vvv|vv");
+    sim::Setup setup = laid_out("vvv|vv|t");
     setup.format = format;
     begin(setup);
     hand_the_lead_to(4);
@@ -96,7 +96,7 @@ class LastCopy : public PromotionStory {
   }
   // Only agent 1 reaches the second site, whose keeper gets its booking, but not the call before that.
   Key book_by_a_deposit(uint32_t format, bool is_free_at_first) {
-    sim::Setup setup = laid_out("vvv|vv");
+    sim::Setup setup = laid_out("vvv|vv|t");
     setup.format = format;
     begin(setup);
     hand_the_lead_to(1);
@@ -125,7 +125,7 @@ class LastCopy : public PromotionStory {
   }
   // It is then lost, with no log of that time. The other site has one of its writes as a deposit.
   void begin_with_a_majority_that_went_on(uint32_t format = kNewestFormat) {
-    sim::Setup setup = laid_out("vvv|vv");
+    sim::Setup setup = laid_out("vvv|vv|t");
     setup.format = format;
     setup.raft.retained_bytes = 0;
     setup.raft.hold_grace = 1s;
@@ -151,7 +151,7 @@ class LastCopy : public PromotionStory {
 INSTANTIATE_TEST_SUITE_P(Seeds, LastCopy, some_seeds());
 
 TEST_P(LastCopy, ALeaderThatAnswersIsNotFenced) {
-  begin(laid_out("vvv|rr"));
+  begin(laid_out("vvv|rr|t"));
   split_servers();
   ASSERT_TRUE(writes(0));
   EXPECT_FALSE(promote());
@@ -159,7 +159,7 @@ TEST_P(LastCopy, ALeaderThatAnswersIsNotFenced) {
 }
 
 TEST_P(LastCopy, ALeaderThatCannotCommitIsNotSaidToServe) {
-  begin(laid_out("vvv|vv"));
+  begin(laid_out("vvv|vv|t"));
   ASSERT_TRUE(writes(0));
   lose("standby");
   ASSERT_FALSE(writes(0));
@@ -181,7 +181,7 @@ TEST_P(LastCopy, AnArbitersNewerLogIsNotPassedOver) {
 }
 
 TEST_P(LastCopy, AnotherStandbysNewerLogIsNotPassedOver) {
-  begin(laid_out("vvv|rr|rr"));
+  begin(laid_out("vvv|rr|rr|t"));
   lose("standby");
   ASSERT_TRUE(writes(0));
   run(1s);
@@ -194,7 +194,7 @@ TEST_P(LastCopy, AnotherStandbysNewerLogIsNotPassedOver) {
 }
 
 TEST_P(LastCopy, ALoneReplicasNewerLogIsKeptByABackup) {
-  begin(laid_out("vvv|rr|r"));
+  begin(laid_out("vvv|rr|r|t"));
   lose("standby");
   ASSERT_TRUE(writes(0));
   run(1s);
@@ -205,7 +205,7 @@ TEST_P(LastCopy, ALoneReplicasNewerLogIsKeptByABackup) {
 }
 
 TEST_P(LastCopy, TheOneVoterOfASiteThatHasAWriteIsNotPassedOver) {
-  begin(laid_out("vv|vvv"));
+  begin(laid_out("vv|vvv|t"));
   for (const uint64_t id : {3, 4}) server(id).cut_power();
   ASSERT_TRUE(writes(0));
   for (const uint64_t id : {1, 2, 5}) server(id).cut_power();
@@ -214,12 +214,12 @@ TEST_P(LastCopy, TheOneVoterOfASiteThatHasAWriteIsNotPassedOver) {
   EXPECT_FALSE(promote("standby"));
   EXPECT_THAT(refusal_, HasSubstr("server 5 may be the only one"));
   server(5).start();
-  ASSERT_TRUE(promote("standby"));
+  ASSERT_TRUE(writes(0, 10s));
   EXPECT_EQ(span_lost({}, now()), 0s);
 }
 
-TEST_P(LastCopy, AMajorityThatRestartsNeitherElectsNorIsPromotedPastASilentSite) {
-  begin(laid_out("vvv|vv"));
+TEST_P(LastCopy, AMajorityThatRestartsNeitherServesNorIsPromotedPastASilentSite) {
+  begin(laid_out("vvv|vv|t"));
   split();
   std::ranges::for_each(world().servers_at("main"),
                         GetParam() % 2 == 0 ? &Process::kill : &Process::cut_power);
@@ -228,44 +228,26 @@ TEST_P(LastCopy, AMajorityThatRestartsNeitherElectsNorIsPromotedPastASilentSite)
   for (const size_t number : {0, 1}) agent(number).kill();
   world().network().mend_all();
   revive("main");
-  EXPECT_FALSE(elects_at_main_site());
+  EXPECT_FALSE(run_until([this] { return !serving_site().empty(); }, 10s));
   EXPECT_FALSE(promote("main"));
-  EXPECT_THAT(refusal_, HasSubstr("server 4 must hear of its promotion"));
+  EXPECT_THAT(refusal_, HasSubstr("another site was promoted"));
 }
 
 TEST_P(LastCopy, HalfOfTheVotersAreNotPromotedPastTheOtherHalfAfterARestart) {
   begin(laid_out("vv|vv|a"));
   remove_members({5});
   lose("standby");
+  allows_last_resort_ = true;
   ASSERT_TRUE(promote("main"));
+  allows_last_resort_ = false;
   lose("main");
   revive("standby");
   EXPECT_FALSE(promote("standby"));
-  EXPECT_THAT(refusal_, HasSubstr("--not-promoted main"));
-}
-
-TEST_P(LastCopy, AMinorityIsNotPromotedPastASilentMajorityThatWas) {
-  begin(laid_out(GetParam() % 2 == 0 ? "vvv|vv" : "vvv|rr"));
-  split_servers();
-  lose("standby");
-  lose("main");
-  revive("main");
-  server(4).start();
-  not_promoted_ = {"standby"};
-  ASSERT_FALSE(promote("main"));
-  EXPECT_THAT(refusal_, HasSubstr("server 5 must hear of its promotion"));
-  server(5).start();
-  ASSERT_TRUE(promote("main"));
-  not_promoted_ = {};
-  lose("main");
-  lose("standby");
-  revive("standby");
-  EXPECT_FALSE(promote("standby"));
-  EXPECT_THAT(refusal_, HasSubstr("--not-promoted main"));
+  EXPECT_THAT(refusal_, HasSubstr("--last-resort"));
 }
 
 TEST_P(LastCopy, AStandbyRemembersThatItWasToldOfItsRemoval) {
-  sim::Setup setup = laid_out("vvv|rr");
+  sim::Setup setup = laid_out("vvv|rr|t");
   if (GetParam() % 2 == 0) setup.format = kBaseFormat;
   begin(setup);
   lose("standby");
@@ -280,32 +262,8 @@ TEST_P(LastCopy, AStandbyRemembersThatItWasToldOfItsRemoval) {
   EXPECT_THAT(refusal_, HasSubstr("was removed"));
 }
 
-TEST_P(LastCopy, TheOldSiteDoesNotServeBesideAStandbyThatItHadRemoved) {
-  begin(laid_out("vvv|rr"));
-  lose("standby");
-  remove_members({4, 5});
-  ASSERT_TRUE(writes(0));
-  run(1s);
-  lose("main");
-  split();
-  revive("standby");
-  ASSERT_TRUE(promote());
-  allows_two_sites_ = true;
-  revive("main");
-  expect_broken(!writes(0, 10s));  // It has no standby to ask.
-
-  // The manual's way out: a member on an empty folder speaks for the leader, so the others list their writes.
-  run(1s);
-  lose("main");
-  world().network().mend_all();
-  server(1).swap_folder({});
-  server(1).start();
-  run(5s);
-  allows_two_sites_ = false;
-}
-
 TEST_P(LastCopy, APlainYesPassesNoMajorityThatWentOnAlone) {
-  begin(laid_out("vvv|vv"));
+  begin(laid_out("vvv|vv|t"));
   lose("standby");
   go_on_without_the_second_site();
   lose("main");
@@ -313,44 +271,8 @@ TEST_P(LastCopy, APlainYesPassesNoMajorityThatWentOnAlone) {
   expect_broken(!promote("standby"));  // Its disks are as after a power cut at both sites.
 }
 
-TEST_P(LastCopy, ASiteThatTheStandbyNeverKnewListsAllItsWrites) {
-  sim::Setup setup = laid_out("vvv|rr|rr");
-  setup.servers = 5;
-  setup.spare_servers = 2;
-  begin(setup);
-  lose("standby");
-  for (const uint64_t id : {6, 7}) {
-    server(id).set_in_service(true);
-    server(id).start();
-    world().admin().give({"member_add", id});
-  }
-  ASSERT_TRUE(run_until([this] { return world().admin().idle(); }, 20s));
-  run(1s);
-  lose("main");
-  not_promoted_ = {"standby"};
-  ASSERT_TRUE(promote("third"));
-  ASSERT_TRUE(writes(0));
-  lose("third");
-  for (const size_t number : {0, 1}) agent(number).kill();
-  revive("standby");
-  not_promoted_ = {};
-  unfiled_ = {{6}, {7}};
-  expect_broken(!promote("standby"));  // Nothing within reach names that site.
-}
-
-TEST_P(LastCopy, EmptyFoldersDoNotShowThatTheirSiteWasNeverPromoted) {
-  begin(laid_out("vvv|rr|rr"));
-  lose("main");
-  lose("standby");
-  for (const uint64_t id : {4, 5}) server(id).swap_folder({});
-  revive("standby");
-  EXPECT_FALSE(promote("third"));
-  not_promoted_ = {"standby"};
-  EXPECT_TRUE(promote("third"));
-}
-
 TEST_P(LastCopy, ReplicasOnDisksFromWhenTheyVotedElectNobody) {
-  begin(laid_out("vvv|rr"));
+  begin(laid_out("vvv|rr|t"));
   const std::vector<Folder> old{server(1).folder(), server(2).folder(), server(3).folder()};
   world().admin().give({.verb = "site_prefer", .subject = 1});
   ASSERT_TRUE(run_until([this] { return world().admin().idle(); }, 20s));
@@ -364,7 +286,7 @@ TEST_P(LastCopy, ReplicasOnDisksFromWhenTheyVotedElectNobody) {
 }
 
 TEST_P(LastCopy, VotersThatWereFormedAgainElectNobodyPastAReplica) {
-  begin(laid_out("vvv|rr"));
+  begin(laid_out("vvv|rr|t"));
   const consensus::Membership founders =
       server(1).folder().log.read_with_kept({1}, {1}).at(0).membership.value();
   ASSERT_TRUE(writes(0));
@@ -391,7 +313,7 @@ TEST_P(LastCopy, VotersThatWereFormedAgainElectNobodyPastAReplica) {
 }
 
 TEST_P(LastCopy, AServerThatMissedTheLastTermListsNothing) {
-  begin(laid_out("vvv|vv"));
+  begin(laid_out("vvv|vv|t"));
   write_until_escrow_is_open();
   run(1s);
   ServerProcess& first = leader();
@@ -408,7 +330,7 @@ TEST_P(LastCopy, AServerThatMissedTheLastTermListsNothing) {
 }
 
 TEST_P(LastCopy, ACallThatSucceededUnderTwoLeadersIsNotListed) {
-  begin(laid_out("vvv|vv"));
+  begin(laid_out("vvv|vv|t"));
   Writer& writer = add_writer(0);
   write(writer);
   ASSERT_TRUE(succeeds(writer));
@@ -467,7 +389,7 @@ TEST_P(LastCopy, ARefusedBookingWhoseDepositSucceedsAtThePromotedSiteIsNamed) {
 }
 
 TEST_P(LastCopy, ACallWhoseSessionExpiredIsNamedIfItsDepositSucceedsAtThePromotedSite) {
-  begin(laid_out("vvv|vv"));
+  begin(laid_out("vvv|vv|t"));
   hand_the_lead_to(1);
   Writer& clerk = write_until_escrow_is_open(1);
   split_servers();
@@ -515,7 +437,7 @@ TEST_P(LastCopy, AListIsWholeHoweverFarBehindTheHeirsWere) {
 // Clerks book and cancel one slot while the link breaks, with the leader on either side of it.
 TEST_P(LastCopy, RivalBookingsAreListedExactlyWhereverTheLinkBreaks) {
   Random& random = timeline().random();
-  begin(laid_out("vvv|vv"));
+  begin(laid_out("vvv|vv|t"));
   hand_the_lead_to(random.one_of({1, 4}));
   std::vector<Writer*> clerks;
   for (const size_t number : {0, 1, 0, 1, 0, 1}) clerks.push_back(&add_writer(number));
@@ -536,7 +458,7 @@ TEST_P(LastCopy, RivalBookingsAreListedExactlyWhereverTheLinkBreaks) {
 }
 
 TEST_P(LastCopy, AKeeperWhoseLogIsShorterThanTheStandbysListsItsDeposits) {
-  begin(laid_out("vvv|rr"));
+  begin(laid_out("vvv|rr|t"));
   Writer& writer = write_until_escrow_is_open();
   ServerProcess& old = leader();
   for (Process* other : world().servers_at("main")) {

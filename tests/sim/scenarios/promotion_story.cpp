@@ -4,8 +4,8 @@
 #include <regex>
 
 #include "admin/last_resort.h"
+#include "consensus/members/standby.h"
 #include "server/admin/promotion.h"
-#include "sim/resumer.h"
 #include "sim/scenarios/real_parting.h"
 #include "support/known_issue.h"
 #include "tree/zwr.h"
@@ -31,6 +31,7 @@ sim::Setup PromotionStory::laid_out(std::string_view layout) {
 
 void PromotionStory::begin(const sim::Setup& setup) {
   Scenario::begin(setup);
+  allows_last_resort_ = setup.format < consensus::kFormatOfTiebreakers;
   for (ServerProcess& each : world().servers())
     each.part_by(std::bind_front(&PromotionStory::part, this, std::ref(each)));
   watch();
@@ -61,8 +62,7 @@ void PromotionStory::watch() {
   for (ServerProcess& each : world().servers()) {
     if (!serves(each)) continue;
     const Term promotion = each.raft().membership().promotion;
-    if (promotion < std::exchange(served_, promotion) && !allows_two_sites_)
-      timeline().fail("two sites serve");
+    if (promotion < std::exchange(served_, promotion)) timeline().fail("two sites serve");
   }
   timeline().after(5ms, [this] { watch(); });
 }
@@ -176,29 +176,50 @@ bool PromotionStory::answers(ServerProcess& each) {
 admin::ClusterStatus PromotionStory::status() {
   std::vector<admin::Answer> survey;
   for (ServerProcess& each : world().servers()) {
-    if (unfiled_.contains(each.id())) continue;
     admin::Answer& answer = survey.emplace_back(admin::Answer{{each.id(), each.name()}});
     if (answers(each)) answer = {answer.server, true, Status::ok, each.core().health(each.now()).to_json()};
   }
   return admin::summarize(survey);
 }
 
-PromotionStory::Orders PromotionStory::plan_resuming() {
-  const admin::ClusterStatus cluster = status();
-  return admin::plan_resuming(cluster).orders(
-      cluster, admin::term_beyond_reach(cluster, consensus::kForcedTermsBegin + 24h + now()));
+void PromotionStory::cut_off_tiebreaker(const std::string& site) { cut_off(site, tiebreaker()); }
+
+bool PromotionStory::obeys(OperatorOrder order) {
+  const auto is_done = std::make_shared<bool>(false);
+  order.on_done = [is_done] { *is_done = true; };
+  order.give_up_at = now() + 10s;
+  world().admin().give(std::move(order));
+  run_until([this] { return world().admin().idle(); }, 20s);
+  return *is_done;
 }
 
 PromotionStory::Orders PromotionStory::plan(const std::string& site) {
   const admin::ClusterStatus cluster = status();
   try {
-    const admin::Promotion planned = admin::plan_promotion(cluster, site, "main", not_promoted_);
-    return planned.orders(
-        cluster, planned.term_at(cluster, consensus::kForcedTermsBegin + 24h + now() + promotions_begin_in_));
+    const admin::Promotion planned = admin::plan_promotion(cluster, site, "main", allows_last_resort_);
+    const Term term = planned.term_at(cluster, consensus::kForcedTermsBegin + 24h + now());
+    plans_[term] = planned;
+    return planned.orders(cluster, term);
   } catch (const std::runtime_error& refusal) {
     refusal_ = refusal.what();
     timeline().trace("no promotion: {}", refusal_);
     return {};
+  }
+}
+
+bool PromotionStory::passes_check_once_fenced(Term promotion) {
+  try {
+    plans_.at(promotion).check_once_fenced(status());
+    return true;
+  } catch (const std::runtime_error& refusal) {
+    refusal_ = refusal.what();
+    return false;
+  }
+}
+
+void PromotionStory::let_leaders_go_on_alone() {
+  for (const admin::ServerStatus& each : status().servers) {
+    if (each.is_waiting()) give({admin::order_to_go_on_alone(each)});
   }
 }
 
@@ -209,11 +230,14 @@ bool PromotionStory::give(const Orders& orders) {
     if (!answers(to)) return false;
     timeline().trace("the operator orders {} to {} {}", to.name(), order->verb, order->arguments);
     const auto arguments = nlohmann::json::parse(order->arguments);
+    if (order->verb == "promote" && std::prev(order)->verb == "fence" &&
+        !passes_check_once_fenced({arguments.at("term")}))
+      return false;
     Status status = Status::ok;
     try {
       if (order->verb == "fence") server::fence(to.raft(), arguments);
       if (order->verb == "promote") server::promote(to.now(), to.raft(), arguments);
-      if (order->verb == "resume") server::resume(to.now(), to.raft(), arguments);
+      if (order->verb == "go_on_alone") server::go_on_alone(to.now(), to.raft(), arguments);
     } catch (const Error& error) {
       status = error.status();
     }
@@ -226,11 +250,20 @@ bool PromotionStory::give(const Orders& orders) {
 }
 
 bool PromotionStory::promote(const std::string& site) {
-  run(700ms);  // The tool waits until the standby has noticed its leader's loss.
-  return give(plan(site)) && run_until([this, before = served_] { return served_ > before; }, 20s);
+  run(700ms);
+  for (int tries = 0; tries < 20 && !admin::is_settled(status()); ++tries) run(100ms);  // As the tool waits.
+  refusal_.clear();
+  const Orders orders = plan(site);
+  const Term before = served_;
+  const bool goes_alone = refusal_.empty() && plans_.rbegin()->second.way == admin::Promotion::Way::alone;
+  if (!goes_alone && !give(orders)) return false;
+  const auto is_done = [&] { return goes_alone ? !serving_site().empty() : served_ > before; };
+  for (const Time end = now() + 25s; now() < end && !failed();) {
+    if (run_until(is_done, 100ms)) return true;
+    if (plans_.rbegin()->second.is_last_resort) let_leaders_go_on_alone();
+  }
+  return false;
 }
-
-void PromotionStory::resume() { resume_site(world(), "main"); }
 
 std::set<Key> PromotionStory::kept() {
   Writer& reader = add_writer(1);
@@ -259,11 +292,10 @@ Duration PromotionStory::span_lost(Time since, Time time) {
 bool PromotionStory::is_whole() {
   const auto leading = std::ranges::find_if(world().servers(), serves);
   if (leading == world().servers().end()) return false;
-  return std::ranges::all_of(leading->raft().report(leading->now()).members,
-                             [](const consensus::Report::Peer& peer) {
-                               return peer.sound && !peer.member.is_new &&
-                                      peer.member.voter == (peer.member.role != consensus::Role::replica);
-                             });
+  return std::ranges::all_of(
+      leading->raft().report(leading->now()).members, [](const consensus::Report::Peer& peer) {
+        return peer.sound && !peer.member.is_new && peer.member.voter == has_vote(peer.member.role);
+      });
 }
 
 void PromotionStory::check_lists() {

@@ -53,8 +53,10 @@ class PromotionStory : public Scenario {
   Orders plan(const std::string& site = "");
   bool give(const Orders& orders);
   bool promote(const std::string& site = "");  // And waits until it serves.
-  Orders plan_resuming();
-  void resume();  // By an operator who reaches only the main site.
+  void cut_off_tiebreaker(const std::string& site);
+  ServerProcess& tiebreaker() { return server(world().setup().servers); }
+  bool obeys(OperatorOrder order);
+  admin::ClusterStatus status();
   std::string serving_site();
   std::set<Key> kept();
   // Of the lost writes that were acknowledged between those times, how long before the second the first was.
@@ -67,24 +69,23 @@ class PromotionStory : public Scenario {
     std::set<Key> to_check;
   };
 
-  Duration promotions_begin_in_{};  // The tool reads its clock this long after its survey.
-  std::string lists_;               // All of them, end to end.
-  std::set<ServerId> unfiled_;      // The operator's file lacks them.
+  std::string lists_;  // All of them, end to end.
   Flaws known_flaws_;
-  bool allows_two_sites_ = false;          // For a known issue too.
-  std::vector<std::string> not_promoted_;  // By the operator's word.
-  std::string refusal_;                    // The last.
+  bool allows_last_resort_ = false;
+  std::string refusal_;  // The last.
 
  private:
   void watch();
   bool part(ServerProcess& server, const consensus::Parting& parting);
   void execute(Writer& writer, const Command& command, const Task& on_success, const Task& on_refusal = {});
   Key write_with(Writer& writer, Commit commit);
+  bool passes_check_once_fenced(Term promotion);
+  void let_leaders_go_on_alone();
   void check_lists();
-  admin::ClusterStatus status();
   bool answers(ServerProcess& each);
   bool is_whole();
 
+  std::map<Term, admin::Promotion> plans_;
   std::list<Writer> writers_;
   std::map<Key, Time> acknowledged_;
   std::multimap<Key, Term> listed_;  // And for which promotion.

@@ -1,10 +1,6 @@
-#include "server/admin/promotion.h"
-#include "admin/last_resort.h"
-
 #include <regex>
 
 #include "sim/scenarios/promotion_story.h"
-#include "support/known_issue.h"
 
 namespace larch::sim {
 namespace {
@@ -13,7 +9,7 @@ class Promotion : public PromotionStory {};
 INSTANTIATE_TEST_SUITE_P(Seeds, Promotion, some_seeds());
 
 TEST_P(Promotion, TheStandbyServesAndTheOldSiteReturnsAsOneWithoutACopy) {
-  begin(laid_out("vvv|rrr"));
+  begin(laid_out("vvv|rrr|t"));
   for (const size_t number : {0, 1, 0, 1}) keep_busy(add_writer(number));
   for (const std::string lost : {"main", "standby"}) {
     run(5s);
@@ -21,7 +17,7 @@ TEST_P(Promotion, TheStandbyServesAndTheOldSiteReturnsAsOneWithoutACopy) {
     const Time disaster = now();
     ASSERT_TRUE(promote());
     EXPECT_TRUE(writes(0));
-    EXPECT_LT(now() - disaster, 15s);
+    EXPECT_LT(now() - disaster, 15s + world().setup().raft.site_lease);
     EXPECT_LT(span_lost(disaster - 5s, disaster), 50ms);
     EXPECT_TRUE(plan(serving_site()).empty());
     revive(lost);
@@ -32,7 +28,7 @@ TEST_P(Promotion, TheStandbyServesAndTheOldSiteReturnsAsOneWithoutACopy) {
 }
 
 TEST_P(Promotion, ALockThatOnlyTheOldSiteKnowsIsWaitedOut) {
-  begin(laid_out("vvv|rrr"));
+  begin(laid_out("vvv|rrr|t"));
   split();
   Writer& holder = add_writer(0);
   toggle_lock(holder);
@@ -49,7 +45,7 @@ TEST_P(Promotion, ALockThatOnlyTheOldSiteKnowsIsWaitedOut) {
 }
 
 TEST_P(Promotion, AnOldSiteThatRestartsAloneServesNothing) {
-  begin(laid_out("vvv|rrr"));
+  begin(laid_out("vvv|rrr|t"));
   split();
   std::ranges::for_each(world().servers_at("main"),
                         GetParam() % 2 == 0 ? &Process::kill : &Process::cut_power);
@@ -59,7 +55,7 @@ TEST_P(Promotion, AnOldSiteThatRestartsAloneServesNothing) {
 }
 
 TEST_P(Promotion, ThePromotedSiteOutlastsAPowerCutAlone) {
-  begin(laid_out("vvv|rr"));
+  begin(laid_out("vvv|rr|t"));
   lose("main");
   ASSERT_TRUE(promote());
   lose("standby");
@@ -68,12 +64,12 @@ TEST_P(Promotion, ThePromotedSiteOutlastsAPowerCutAlone) {
 }
 
 TEST_P(Promotion, APowerCutAtThePromotedSiteNeedsNoOldArbiterThatWasRemoved) {
-  begin(laid_out(GetParam() % 2 == 0 ? "vva|rr" : "vvvaa|rrr"));
+  begin(laid_out(GetParam() % 2 == 0 ? "vva|rr|t" : "vvvaa|rrr|t"));
   lose("main");
   ASSERT_TRUE(promote());
   EXPECT_TRUE(writes(0));
   for (const consensus::Member& member : std::vector(leader().raft().membership().members)) {
-    if (member.has_store()) continue;
+    if (member.role != consensus::Role::arbiter) continue;
     world().admin().give({"member_remove", member.id.value});
     ASSERT_TRUE(run_until([this] { return world().admin().idle(); }, 20s));
   }
@@ -83,7 +79,7 @@ TEST_P(Promotion, APowerCutAtThePromotedSiteNeedsNoOldArbiterThatWasRemoved) {
 }
 
 TEST_P(Promotion, AnOldServerListsItsLostWritesThoughItHasBeenRemoved) {
-  begin(laid_out("vva|rr"));
+  begin(laid_out("vva|rr|t"));
   split_servers();
   ASSERT_TRUE(writes(0));
   run(1s);
@@ -99,7 +95,7 @@ TEST_P(Promotion, AnOldServerListsItsLostWritesThoughItHasBeenRemoved) {
 }
 
 TEST_P(Promotion, AnOldArbiterThatReturnsAfterAPowerCutHoldsNothingUp) {
-  begin(laid_out("vva|rr"));
+  begin(laid_out("vva|rr|t"));
   split();
   ASSERT_TRUE(writes(0));
   lose("main");
@@ -119,7 +115,7 @@ class DisksFromBeforeOldArbitersJoined : public PromotionStory {
 INSTANTIATE_TEST_SUITE_P(Seeds, DisksFromBeforeOldArbitersJoined, some_seeds());
 
 void DisksFromBeforeOldArbitersJoined::expect_no_leader_without_them(Duration silence) {
-  begin(laid_out("vvvaa|rrr"));
+  begin(laid_out("vvvaa|rrr|t"));
   lose("main");
   ASSERT_TRUE(promote());
   run(1s);
@@ -155,7 +151,7 @@ TEST_P(DisksFromBeforeOldArbitersJoined, AwaitThoseThatAnswerAtOnce) { expect_no
 TEST_P(DisksFromBeforeOldArbitersJoined, AwaitThoseThatAreSilent) { expect_no_leader_without_them(20s); }
 
 TEST_P(Promotion, AnOldArbiterThatHasItsVoteBackIsWaitedFor) {
-  begin(laid_out("vva|rr"));
+  begin(laid_out("vva|rr|t"));
   lose("main");
   ASSERT_TRUE(promote());
   run(1s);
@@ -176,45 +172,26 @@ TEST_P(Promotion, AnOldArbiterThatHasItsVoteBackIsWaitedFor) {
   EXPECT_TRUE(writes(0, 10s));
 }
 
-TEST_P(Promotion, AnOldSiteThatWasNotOffIsFencedByAnAgent) {
-  begin(laid_out("vvv|rrr"));
-  keep_busy(add_writer(0));
-  split_servers();
-  cut_off("main", world().admin());
-  run(2s);
-  EXPECT_TRUE(promote());
-  EXPECT_TRUE(writes(0));
-}
-
-TEST_P(Promotion, AnAgentsOwnWordFencesNobody) {
-  begin(laid_out("vvv|rrr"));
-  for (const uint64_t proof : {0, 1}) server::heed(server(4).raft(), {Term{99}, proof});
-  run(1s);
-  EXPECT_TRUE(writes(0)) << "an agent stopped the cluster";
-}
-
-TEST_P(Promotion, ASiteThatReturnsAfterTheOperatorsWordStopsIt) {
-  begin(laid_out("vvv|rrr"));
+TEST_P(Promotion, ASiteThatReturnsBeforeTheFirstFenceStopsIt) {
+  begin(laid_out("vvv|rrr|t"));
   lose("main");
   run(1s);
   const Orders orders = plan();
   revive("main");
   ASSERT_TRUE(writes(0, 10s));
-  split();
   EXPECT_FALSE(give(orders));
   run(15s);
   EXPECT_EQ(serving_site(), "main");
 }
 
 TEST_P(Promotion, TwoOfFiveAreTooFew) {
-  begin(laid_out("vvv|rrrrr"));
-  for (const uint64_t id : {1, 2, 3, 4, 5, 6}) server(id).cut_power();
+  begin(laid_out("vvv|rrrrr|t"));
+  for (const uint64_t id : {1, 2, 3, 4, 5, 6}) server(id).kill();
   run(1s);
   for (const uint64_t id : {1, 2, 3, 4, 5, 6}) {
-    for (Process* other : std::initializer_list<Process*>{&server(7), &server(8), &agent(0), &agent(1)})
+    for (Process* other : std::initializer_list<Process*>{&server(7), &server(8), &tiebreaker()})
       cut_both_ways(server(id), *other);
   }
-  not_promoted_ = {"standby"};
   EXPECT_FALSE(promote());
   revive("main");
   revive("standby");
@@ -222,7 +199,7 @@ TEST_P(Promotion, TwoOfFiveAreTooFew) {
 }
 
 TEST_P(Promotion, TheOldSiteIsNotPromotedBehindTheNewOnesBack) {
-  begin(laid_out("vvv|rrr"));
+  begin(laid_out("vvv|rrr|t"));
   split_servers();
   lose("main");
   ASSERT_TRUE(promote());
@@ -230,7 +207,6 @@ TEST_P(Promotion, TheOldSiteIsNotPromotedBehindTheNewOnesBack) {
   for (const size_t number : {0, 1}) cut_off("standby", agent(number));
   revive("main");
   run(1s);
-  not_promoted_ = {"standby"};  // Falsely.
   EXPECT_FALSE(promote("main"));
   revive("standby");
   run(5s);
@@ -240,14 +216,13 @@ TEST_P(Promotion, TheOldSiteIsNotPromotedBehindTheNewOnesBack) {
 class MissedPromotion : public PromotionStory {
  protected:
   void SetUp() override {
-    begin(laid_out("vvv|rr|rr"));
+    begin(laid_out("vvv|rr|rr|t"));
     run(2s);
     split_servers();
     ASSERT_TRUE(writes(0));
     run(1s);
     lose("main");
     lose("third");
-    not_promoted_ = {"third"};
     ASSERT_TRUE(promote("standby"));
     world().network().mend_all();
     server(1).start();
@@ -271,7 +246,7 @@ TEST_P(MissedPromotion, IsShownByAServerThatFollowedIt) {
       run_until([this] { return server(1).running() && server(1).raft().membership().promotion; }, 10s));
   run(1s);
   server(1).folder().listed_for = {};
-  not_promoted_ = {"standby"};  // Falsely.
+  allows_last_resort_ = true;
   expect_refusal();
 }
 
@@ -279,7 +254,7 @@ TEST_P(MissedPromotion, IsShownByAListOfLostWrites) {
   ASSERT_TRUE(run_until([this] { return server(1).folder().listed_for != Term{}; }, 10s));
   cut_off("standby", server(1));
   ASSERT_FALSE(server(1).raft().membership().promotion);
-  not_promoted_ = {"standby"};  // Falsely.
+  allows_last_resort_ = true;
   expect_refusal();
 }
 
@@ -287,12 +262,12 @@ TEST_P(MissedPromotion, IsShownByAListOfLostWrites) {
 class PromotionOfTwo : public PromotionStory {
  protected:
   void SetUp() override {
-    begin(laid_out("vvv|rrr"));
+    begin(laid_out("vvv|rrr|t"));
     lose("main");
-    server(6).cut_power();
+    server(6).kill();
     run(1s);
     for (const uint64_t id : {1, 2, 3, 6}) {
-      for (Process* other : std::initializer_list<Process*>{&server(4), &agent(0), &agent(1)})
+      for (Process* other : std::initializer_list<Process*>{&server(4), &tiebreaker()})
         cut_both_ways(server(id), *other);
     }
   }
@@ -314,10 +289,9 @@ TEST_P(PromotionOfTwo, AnEmptiedHeirCannotDenyIt) {
   expect_old_site_to_stay_down();
 }
 
-TEST_P(PromotionOfTwo, AFenceOutlastsAPowerCut) {
+TEST_P(PromotionOfTwo, AFenceOutlastsARestart) {
   ASSERT_TRUE(give(plan()));
-  lose("standby");
-  for (const size_t number : {0, 1}) cut_off("standby", agent(number));
+  for (const uint64_t id : {4, 5}) server(id).kill();
   server(5).start();
   expect_old_site_to_stay_down();
   world().heal();
@@ -325,16 +299,16 @@ TEST_P(PromotionOfTwo, AFenceOutlastsAPowerCut) {
 }
 
 TEST_P(Promotion, AFencedServerTellsTheOthers) {
-  begin(laid_out("vvv|rrr"));
-  for (const size_t number : {0, 1}) cut_off("main", agent(number));
+  begin(laid_out("vvv|rrr|t"));
   split_servers();
+  cut_off_tiebreaker("main");
   cut_off("main", world().admin());
-  run(2s);
+  run(1s);
   const Index last = server(4).raft().last_index();
   ASSERT_TRUE(give(plan()));
   leader().raft().propose(consensus::Payload(codec::encode(state::Entry{})));
   world().network().mend_all();
-  for (const size_t number : {0, 1}) cut_off("main", agent(number));
+  cut_off_tiebreaker("main");
   EXPECT_FALSE(run_until([this] { return static_cast<bool>(server(4).raft().leader()); }, 10s))
       << "it followed";
   EXPECT_EQ(server(4).raft().last_index(), last);
@@ -342,7 +316,7 @@ TEST_P(Promotion, AFencedServerTellsTheOthers) {
 }
 
 TEST_P(Promotion, WritesAreListedThoughTheStandbyHasOthersInTheirPlace) {
-  begin(laid_out("vvv|rr"));
+  begin(laid_out("vvv|rr|t"));
   Writer& writer = add_writer(0);
   write(writer);
   ASSERT_TRUE(succeeds(writer));
@@ -365,7 +339,7 @@ TEST_P(Promotion, WritesAreListedThoughTheStandbyHasOthersInTheirPlace) {
 }
 
 TEST_P(Promotion, AWriteThatOnlyAKeeperStillHasIsListed) {
-  begin(laid_out("vvv|rr"));
+  begin(laid_out("vvv|rr|t"));
   Writer& writer = add_writer(0);
   for (int i = 0; i < 100; ++i, run(10ms)) {
     write(writer);
@@ -382,7 +356,7 @@ TEST_P(Promotion, AWriteThatOnlyAKeeperStillHasIsListed) {
 }
 
 TEST_P(Promotion, ReplicasThatLaggedPastTheLogJoinIt) {
-  sim::Setup setup = laid_out("vvv|rrr");
+  sim::Setup setup = laid_out("vvv|rrr|t");
   setup.raft.retained_bytes = 0;
   setup.raft.hold_grace = 1s;
   setup.server.flush_after_entries = setup.server.batches_per_durable_check = 1;
@@ -397,7 +371,7 @@ TEST_P(Promotion, ReplicasThatLaggedPastTheLogJoinIt) {
 }
 
 TEST_P(Promotion, TheOldSiteFollowsALeaderThatItsLostEntriesRemoved) {
-  begin(laid_out("vvv|rr"));
+  begin(laid_out("vvv|rrr|t"));
   lose("standby");
   world().admin().give({"member_remove", 4});
   ASSERT_TRUE(run_until([this] { return world().admin().idle(); }, 20s));
@@ -410,7 +384,9 @@ TEST_P(Promotion, TheOldSiteFollowsALeaderThatItsLostEntriesRemoved) {
   run(2s);
   ASSERT_TRUE(run_until(
       [this] {
-        if (server(5).raft().is_leader()) server(5).raft().transfer_leadership(server(5).now(), {4});
+        for (ServerProcess* heir : {&server(5), &server(6)}) {
+          if (heir->raft().is_leader()) heir->raft().transfer_leadership(heir->now(), {4});
+        }
         return server(4).leads();
       },
       10s));
@@ -420,7 +396,7 @@ TEST_P(Promotion, TheOldSiteFollowsALeaderThatItsLostEntriesRemoved) {
 }
 
 TEST_P(Promotion, IsRefusedToServersThatHaveHeardOfTheirRemoval) {
-  begin(laid_out("vvv|rr"));
+  begin(laid_out("vvv|rr|t"));
   lose("standby");
   for (const uint64_t id : {4, 5}) {
     world().admin().give({"member_remove", id});
@@ -434,67 +410,8 @@ TEST_P(Promotion, IsRefusedToServersThatHaveHeardOfTheirRemoval) {
   EXPECT_NE(refusal_.find("was removed"), std::string::npos) << refusal_;
 }
 
-TEST_P(Promotion, ThatNeverFinishedStopsNothingLater) {
-  begin(laid_out("vvv|rr"));
-  split();  // So agent 1 brings the fence later too.
-  lose("main");
-  run(1s);
-  ASSERT_TRUE(give(plan()));
-  run(1s);
-  GetParam() % 2 == 0 ? lose("standby") : server(5).cut_power();
-  revive("main");
-  resume();
-  ASSERT_TRUE(writes(0, 10s));
-  ServerProcess& restarted = server(&leader() == &server(1) ? 2 : 1);
-  restarted.kill();
-  world().network().mend_all();
-  revive("standby");
-  restarted.start();
-  run(20s);
-  EXPECT_EQ(serving_site(), "main");
-  EXPECT_TRUE(writes(1));
-  EXPECT_EQ(span_lost({}, now()), 0s);
-}
-
-TEST_P(Promotion, StaysCalledOffWhenAllVotersRestart) {
-  begin(laid_out("vvv|rr"));
-  split();
-  lose("main");
-  run(1s);
-  ASSERT_TRUE(give(plan()));
-  run(1s);
-  lose("standby");
-  revive("main");
-  resume();
-  ASSERT_TRUE(writes(0, 10s));
-  std::ranges::for_each(world().servers_at("main"),
-                        GetParam() % 2 == 0 ? &Process::kill : &Process::cut_power);
-  world().network().mend_all();
-  revive("standby");
-  revive("main");
-  run(20s);
-  EXPECT_EQ(serving_site(), "main");
-  EXPECT_TRUE(writes(1));
-
-  lose("main");
-  EXPECT_TRUE(promote());  // A later one is not.
-}
-
-TEST_P(Promotion, ThatAnAgentHasSpreadCanBeCalledOff) {
-  begin(laid_out("vvv|rr"));
-  lose("main");
-  run(1s);
-  ASSERT_TRUE(give(plan()));
-  run(1s);
-  lose("standby");
-  revive("main");
-  ASSERT_TRUE(run_until([this] { return server(1).raft().has_unfinished_promotion(); }, 10s));
-  resume();
-  EXPECT_TRUE(writes(0, 10s));
-}
-
 TEST_P(Promotion, OfAClusterThatIsAllFencedLosesNothing) {
-  begin(laid_out("vvv|rr"));
+  begin(laid_out("vvv|rr|t"));
   split();
   ASSERT_TRUE(writes(0));
   lose("main");
@@ -507,184 +424,8 @@ TEST_P(Promotion, OfAClusterThatIsAllFencedLosesNothing) {
   EXPECT_EQ(span_lost({}, now()), 0s);
 }
 
-TEST_P(Promotion, LapsesIfTheHeirsAreHeldUp) {
-  begin(laid_out("vvv|rr"));
-  split();
-  lose("main");
-  run(1s);
-  ASSERT_TRUE(give(plan()));
-  for (const uint64_t id : {4, 5}) server(id).pause();
-  run(100ms);  // See the next test.
-  revive("main");
-  resume();
-  ASSERT_TRUE(writes(0, 10s));
-  run(15s);
-  for (const uint64_t id : {4, 5}) server(id).resume();
-  run(5s);
-  world().network().mend_all();
-  EXPECT_EQ(span_lost({}, now()), 0s);
-}
-
-// A promotion's term is rounded up to name its heir. Only the clock orders a resuming that sees no fence.
-TEST(TermOfResuming, KnownIssueIsAboveThatOfAPromotionJustBefore) {
-  const std::chrono::system_clock::time_point planned = consensus::kForcedTermsBegin + 24h;
-  const admin::Promotion promotion{.best = {4}};
-  bool is_above = true;
-  for (auto time = planned; time < planned + 100ms; time += 1ms)
-    is_above = is_above && admin::term_beyond_reach({}, time + 1ms) > promotion.term_at({}, time);
-  expect_broken(is_above);
-}
-
-TEST_P(Promotion, IsCalledOffForAnEmptyHeirThatLacksAnEarlierOne) {
-  begin(laid_out("vvv|rr"));
-  for (const std::string lost : {"main", "standby"}) {
-    lose(lost);
-    ASSERT_TRUE(promote());
-    revive(lost);
-    run(5s);
-  }
-  split();
-  lose("main");
-  server(5).cut_power();
-  server(5).swap_folder({});
-  server(5).start();
-  run(1s);
-  ASSERT_TRUE(give(plan()));
-  GetParam() % 2 == 0 ? lose("standby") : server(4).cut_power();
-  revive("main");
-  resume();
-  ASSERT_TRUE(writes(0, 10s));
-  world().network().mend_all();
-  server(5).start();
-  EXPECT_TRUE(run_until([this] { return server(5).raft().verified(); }, 20s));
-  EXPECT_EQ(serving_site(), "main");
-}
-
-TEST_P(Promotion, ThatHasFinishedIsNotCalledOff) {
-  begin(laid_out("vvv|rr"));
-  split();
-  lose("main");
-  ASSERT_TRUE(promote());
-  run(1s);
-  for (const uint64_t id : {1, 2}) server(id).start();  // Too few to elect, after a power cut.
-  resume();                                             // Falsely.
-  world().network().mend_all();
-  if (GetParam() % 2 == 0) split_servers();  // Only an agent tells them.
-  run(10s);
-  for (const uint64_t id : {1, 2}) EXPECT_EQ(server(id).raft().promotion(), server(4).raft().promotion());
-  EXPECT_EQ(serving_site(), "standby");
-}
-
-// Only the operator reaches both sites. The heirs have their orders, and `site resume` has made its plan.
-class CallingOff : public PromotionStory {
- protected:
-  void SetUp() override {
-    const bool do_heirs_vote = GetParam() % 2 == 1;
-    begin(laid_out(do_heirs_vote ? "vv|vv|a" : "vvv|rr"));
-    // With an entry on its way to the heirs, `promote` would rightly refuse.
-    const auto is_level = [this] {
-      return std::ranges::all_of(world().servers(), [this](ServerProcess& each) {
-        return each.raft().last_index() == server(4).raft().commit_index();
-      });
-    };
-    ASSERT_TRUE(run_until(is_level, 3s));
-    for (const uint64_t id : {1, 2, 3, 4, 5}) server(id).kill();
-    split_servers();
-    cut_off("standby", agent(0));
-    cut_off("main", agent(1));
-    cut_off("third", agent(1));
-    if (do_heirs_vote) cut_off("standby", server(5));
-    for (const uint64_t id : {1, 2, 3, 4, 5}) server(id).start();
-    run(1ms);
-    promoting_ = plan("standby");
-    ASSERT_TRUE(give(promoting_));
-    resuming_ = plan_resuming();
-  }
-
-  // As if `site resume` were interrupted just before it unfences them.
-  void spare_the_heirs() {
-    std::erase_if(resuming_, [this](const admin::Promotion::Order& order) {
-      return world().setup().place_of(order.server).site == "standby" &&
-             order.arguments.find(R"("withdraw":false)") != std::string::npos;
-    });
-  }
-
-  Orders promoting_;
-  Orders resuming_;
-};
-INSTANTIATE_TEST_SUITE_P(Seeds, CallingOff, some_seeds());
-
-TEST_P(CallingOff, UnfencesNobodyIfTheHeirsHaveElectedSinceItsSurvey) {
-  run(15s);
-  EXPECT_FALSE(give(resuming_));
-  EXPECT_TRUE(writes(1, 10s));
-  EXPECT_FALSE(writes(0, 10s));
-}
-
-TEST_P(CallingOff, BarsTheHeirsThoughItIsInterruptedAndTheirOrdersAreRepeated) {
-  spare_the_heirs();
-  ASSERT_TRUE(give(resuming_));
-  give({promoting_.end() - 2, promoting_.end()});
-  run(15s);
-  EXPECT_TRUE(writes(0, 10s));
-  EXPECT_FALSE(writes(1, 10s));
-}
-
-TEST_P(CallingOff, BarsTheHeirsThoughTheyRestartBeforeALateOrder) {
-  spare_the_heirs();
-  ASSERT_TRUE(give(resuming_));
-  std::ranges::for_each(world().servers_at("standby"), &Process::kill);
-  revive("standby");
-  EXPECT_FALSE(give({promoting_.end() - 2, promoting_.end()}));
-  run(15s);
-  EXPECT_TRUE(writes(0, 10s));
-  EXPECT_FALSE(writes(1, 10s));
-}
-
-// Two operators reach both sites, which can't hear each other. The main site has had a power cut.
-class TwoOperators : public PromotionStory {
- protected:
-  void SetUp() override {
-    begin(laid_out("vvv|rr"));
-    split_servers();
-    cut_off("standby", agent(0));
-    cut_off("main", agent(1));
-    lose("main");
-    run(1s);
-  }
-};
-INSTANTIATE_TEST_SUITE_P(Seeds, TwoOperators, some_seeds());
-
-TEST_P(TwoOperators, APromotionThatWasPlannedBeforeTheMainSiteResumedFencesNobody) {
-  promotions_begin_in_ = 1min;  // So its term is the later one.
-  const Orders promoting = plan();
-  promotions_begin_in_ = 0s;
-  revive("main");
-  run(1s);
-  ASSERT_TRUE(give(plan_resuming()));
-  EXPECT_FALSE(give(promoting));
-  run(15s);
-  EXPECT_TRUE(writes(0, 10s));
-  EXPECT_FALSE(writes(1, 10s));
-}
-
-TEST_P(TwoOperators, AnOrderToResumeDoesNotOutlastARestart) {
-  revive("main");
-  run(1s);
-  Orders resuming = plan_resuming();
-  const Orders late(resuming.end() - 3, resuming.end());
-  resuming.resize(resuming.size() - late.size());
-  give(resuming);
-  lose("main");
-  ASSERT_TRUE(promote());
-  revive("main");
-  run(1s);
-  EXPECT_FALSE(give(late));
-  EXPECT_FALSE(writes(0, 10s));
-}
-
 TEST_P(Promotion, IsNotNeededWhenTheLinkBreaksDuringASwapOfRoles) {
-  begin(laid_out("vvv|rr"));
+  begin(laid_out("vvv|rr|t"));
   world().admin().give({.verb = "site_prefer", .subject = 1, .give_up_at = now() + 3s});
   const auto has_two_votes_at_each_site = [this] {
     const consensus::Membership& members = server(4).raft().membership();
@@ -692,9 +433,11 @@ TEST_P(Promotion, IsNotNeededWhenTheLinkBreaksDuringASwapOfRoles) {
   };
   ASSERT_TRUE(run_until(has_two_votes_at_each_site, 3s));
   split_servers();
-  run(20s);
-  expect_broken(!serving_site().empty());  // For one round trip of a swap, a quorum needs both sites.
-  EXPECT_NE(world().survey().find("finish the move"), std::string::npos);
+  EXPECT_TRUE(writes(0, 10s));
+  run(10s);
+  EXPECT_FALSE(server(4).raft().membership().is_in_a_swap());
+  EXPECT_EQ(serving_site(), "standby");
+  EXPECT_EQ(span_lost({}, now()), 0s);
 }
 
 class RandomPromotion : public PromotionStory {
@@ -715,17 +458,9 @@ class RandomPromotion : public PromotionStory {
     run(random().between(2s, 3s));
   }
 
-  // The operator's word is true when it is given, and perhaps no longer.
-  Orders plan_truthfully(const std::string& site) {
-    for (ServerProcess& each : world().servers()) {
-      if (each.running() && !world().network().reaches(world().admin(), each)) stop(each);
-    }
-    return plan(site);
-  }
-
   void strike() {
     ServerProcess& victim = any_server();
-    switch (random().below(6)) {
+    switch (random().below(7)) {
       case 0:
         return revive("main");
       case 1:
@@ -737,6 +472,8 @@ class RandomPromotion : public PromotionStory {
       case 4:
         if (victim.running()) stop(victim);
         return victim.start();
+      case 5:
+        return cut_off_tiebreaker(random().one_of({"main", "standby"}));
       default:
         return victim.start();
     }
@@ -753,7 +490,7 @@ class RandomPromotion : public PromotionStory {
   // As the runbook says: with every server back, run it again if no site serves, for the site that it names.
   void finish() {
     world().heal();
-    run(15s);
+    run(20s);
     if (!run_until([this] { return !serving_site().empty(); }, 10s)) {
       EXPECT_TRUE(promote_as_told("standby")) << refusal_ << world().survey();
     }
@@ -769,8 +506,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, RandomPromotion,
 INSTANTIATE_TEST_SUITE_P(MidMove, RandomPromotion, testing::Values<uint64_t>(52, 79, 142));
 
 TEST_P(RandomPromotion, IsKilledRunAgainAndRacesWithTheOldSite) {
-  begin_busy(random().one_of(
-      {"vvv|rrr", "vvv|rrr", "vvv|rr", "vva|rr", "vvvaa|rrr", "vvv|vv", "vv|vv|a", "vvv|rr|rr"}));
+  begin_busy(random().one_of({"vvv|rrr|t", "vvv|rrr|t", "vvv|rr|t", "vva|rr|t", "vvvaa|rrr|t", "vvv|vv|t",
+                              "vv|vv|a", "vvv|rr|rr|t"}));
   if (random().one_in(2)) random().one_in(2) ? split() : split_servers();
   run(random().spread(1ms, 3s));
   for (Process* each : world().servers_at("main")) {
@@ -778,36 +515,33 @@ TEST_P(RandomPromotion, IsKilledRunAgainAndRacesWithTheOldSite) {
   }
   for (int64_t tries = random().between(1, 4); tries > 0; --tries) {
     run(random().spread(10ms, 2s));
-    Orders orders = plan_truthfully(random().one_of({"", "", "standby", "standby", "main", "third"}));
+    Orders orders = plan(random().one_of({"", "", "standby", "standby", "main", "third"}));
     for (int64_t faults = random().between(0, 5); faults > 0; --faults)
-      timeline().after(random().one_in(3) ? random().between(11s, 12s) : random().spread(1ms, 12s),
+      timeline().after(random().one_in(3) ? random().between(16s, 17s) : random().spread(1ms, 17s),
                        [this] { strike(); });
-    if (random().one_in(4)) give(plan_truthfully("standby"));
+    if (random().one_in(4)) give(plan("standby"));
     run(random().spread(1ms, 4s));
     if (random().one_in(3)) orders.resize(random().below(orders.size() + 1));
     give(orders);
-    run(random().one_in(2) ? random().between(10900ms, 11300ms) : random().spread(100ms, 20s));
+    run(random().one_in(2) ? random().between(15900ms, 16400ms) : random().spread(100ms, 25s));
   }
-  run(12s);
+  run(17s);
   finish();
 }
 
-TEST_P(RandomPromotion, LosesNoWriteOfABrokenMoveIfItReachesBothSites) {
-  begin_busy(random().one_of({"vvv|rrr", "vvv|rr"}));
+TEST_P(RandomPromotion, IsNotNeededWhereverTheLinkBreaksInAMove) {
+  begin_busy(random().one_of({"vvv|rrr|t", "vvv|rr|t"}));
   world().admin().give({.verb = "site_prefer", .subject = 1, .give_up_at = now() + 3s});
   run_until([this] { return server(1).raft().membership().preferred_site == "standby"; }, 3s);
   run(random().between(0ms, 200ms));
   split_servers();
   run(4s);
-  if (!run_until([this] { return !serving_site().empty(); }, 3s)) {
-    EXPECT_NE(world().survey().find("loses no write"), std::string::npos) << world().survey();
-    EXPECT_TRUE(promote_as_told("")) << refusal_ << world().survey();
-  }
+  EXPECT_TRUE(writes(0, 10s)) << world().survey();
   EXPECT_EQ(span_lost({}, now()), 0s);
 }
 
 TEST_P(RandomPromotion, GetsOutOfAMoveWhoseLinkHasBroken) {
-  begin_busy(random().one_of({"vvv|rrr", "vvv|rr"}));
+  begin_busy(random().one_of({"vvv|rrr|t", "vvv|rr|t"}));
   world().admin().give({.verb = "site_prefer", .subject = 1, .give_up_at = now() + 3s});
   run_until([this] { return server(1).raft().membership().preferred_site == "standby"; }, 3s);
   run(random().between(0ms, 500ms));

@@ -180,7 +180,7 @@ TEST_P(Sites, TheOnlyVoterOfASiteIsVouchedForThoughNothingCommitsWithoutIt) {
 }
 
 TEST_P(Sites, ReplicasCostWritesNothingAndTheirLagShows) {
-  begin(laid_out("vvv|rrr"));
+  begin(laid_out("vvv|rrr|t"));
   Caller& writer = open_writer();
   const auto lag = [this] { return leader().core().health(leader().now()).replica_lag; };
   EXPECT_LT(lag(), 50ms);
@@ -197,23 +197,25 @@ TEST_P(Sites, ReplicasCostWritesNothingAndTheirLagShows) {
   EXPECT_EQ(tally("snapshots installed"), 0);
 }
 
-TEST_P(Sites, VotersRecoverFromAPowerCutOnTheWordOfOneReplicaOrOfAnOperator) {
-  begin(laid_out("vvv|rr"));
+TEST_P(Sites, VotersRecoverFromAPowerCutOnTheWordOfOneReplicaOrOfTheTiebreaker) {
+  begin(laid_out("vvv|rr|t"));
   Caller& writer = open_writer();
   server(4).cut_power();
+  lose("third");
   lose("main");
   revive("main");
   EXPECT_LT(keep_writing(writer, 3s), 4s);
 
+  revive("third");
+  keep_writing(writer, 1s);
   lose("standby");
   lose("main");
   revive("main");
-  for (const uint64_t id : {1, 2, 3}) server(id).raft().rule_out_promotion();
   EXPECT_LT(keep_writing(writer, 3s), 4s);
 }
 
 TEST_P(Sites, VotersThatRestartInTurnNeedNoStandby) {
-  begin(laid_out("vvv|rr"));
+  begin(laid_out("vvv|rr|t"));
   Caller& writer = open_writer();
   lose("standby");
   for (const uint64_t id : {1, 2, 3, 1}) {
@@ -266,33 +268,13 @@ TEST_P(Sites, FiveVotesWithAnArbiterOutlastTheLossOfTwoDisks) {
   EXPECT_LT(keep_writing(writer, 3s), 5s);
 }
 
-TEST_P(Sites, RestartedVotersNeedAnOperatorsWordIfTheStandbyMayHaveForgottenItsPromotion) {
-  begin(laid_out("vvv|rrr"));
-  open_writer();
-  lose("main");
-  for (const uint64_t id : {4, 5}) reboot(server(id), Folder{});
-  revive("main");
-  EXPECT_FALSE(run_until([this] { return world().leader() != nullptr; }, 5s));
-}
-
-// Those two may have been promoted alone, just as replicas may.
-TEST_P(Sites, AndIfASiteOfVotersMayHave) {
-  begin(laid_out("vvv|vv"));
-  open_writer();
-  lose("main");
-  for (const uint64_t id : {4, 5}) reboot(server(id), Folder{});
-  revive("main");
-  EXPECT_FALSE(run_until([this] { return world().leader() != nullptr; }, 5s));
-  world().audit();
-  EXPECT_EQ(tally("sites resumed by an operator"), 1);
-}
-
 TEST_P(Sites, RestartedVotersNeedNoOperatorWhileHalfOfTheOtherSiteHasItsDisks) {
-  begin(laid_out(GetParam() % 2 == 0 ? "vvv|vv" : "vvv|rr"));
+  begin(laid_out(GetParam() % 2 == 0 ? "vvv|vv|t" : "vvv|rr|t"));
   Caller& writer = open_writer();
   lose("main");
   reboot(server(4), Folder{});
   reboot(server(5));
+  reboot(server(6));
   revive("main");
   EXPECT_LT(keep_writing(writer, 3s), 4s);
 }
@@ -309,7 +291,7 @@ TEST_P(Sites, AFullArbiterKeepsTheOnlySecondCopy) {
 }
 
 TEST_P(Sites, ARebootedReplicaAppliesItsLogWithoutALeader) {
-  begin(laid_out("vvv|rr"));
+  begin(laid_out("vvv|rr|t"));
   open_writer();
   lose("main");
   run(1s);
@@ -363,7 +345,7 @@ TEST_P(Sites, CommitsGoOnWhileAServerThatTheyNeedIsRebuilt) {
 }
 
 TEST_P(Sites, ReplicasNeverElect) {
-  begin(laid_out("vvv|rrr"));
+  begin(laid_out("vvv|rrr|t"));
   const size_t terms = world().log().terms_led();
   lose("main");
   run(10s);
@@ -371,7 +353,7 @@ TEST_P(Sites, ReplicasNeverElect) {
 }
 
 TEST_P(Sites, APlannedMoveSwapsTheRolesAndBack) {
-  begin(laid_out("vvv|rrr"));
+  begin(laid_out("vvv|rrr|t"));
   Caller& writer = open_writer();
   for (const size_t site : {1, 0}) {
     const auto is_done = give({"site_prefer", site});
@@ -389,7 +371,7 @@ TEST_P(Sites, APlannedMoveSwapsTheRolesAndBack) {
 }
 
 TEST_P(Sites, AMoveToTwoReplicasAndBackLeavesThreeVoters) {
-  begin(laid_out("vvv|rr"));
+  begin(laid_out("vvv|rr|t"));
   for (const size_t site : {1, 0}) {
     run(4s);
     EXPECT_TRUE(obeys({"site_prefer", site}));
@@ -398,7 +380,7 @@ TEST_P(Sites, AMoveToTwoReplicasAndBackLeavesThreeVoters) {
 }
 
 TEST_P(Sites, AMoveEndsByItselfThoughItsLeaderDies) {
-  begin(laid_out("vvv|rrr"));
+  begin(laid_out("vvv|rrr|t"));
   ServerProcess& first = leader();
   give({"site_prefer", 1});
   ASSERT_TRUE(run_until([this] { return members().voters() > 3; }, 5s));
@@ -411,7 +393,7 @@ TEST_P(Sites, AMoveEndsByItselfThoughItsLeaderDies) {
 }
 
 TEST_P(Sites, NoMoveBeginsTowardsADeadReplica) {
-  begin(laid_out("vvv|rrr"));
+  begin(laid_out("vvv|rrr|t"));
   server(5).kill();
   run(1s);
   EXPECT_FALSE(obeys({"site_prefer", 1}));
@@ -488,10 +470,14 @@ TEST_P(Vouching, OfFiveVotesTheLostSitesMustFirstBeMadeReplicas) {
   EXPECT_EQ(members().voters(), 5);
   for (const uint64_t id : {1, 2})
     EXPECT_TRUE(obeys({.verb = "member_set", .subject = id, .role = Role::replica}));
-  for (const uint64_t id : {3, 4, 5}) {
+  for (const uint64_t id : {3, 4}) {
     reboot(server(id));
     EXPECT_LT(keep_writing(writer, 5s), 4s);
   }
+  // While that site could be promoted, the arbiter is the tiebreaker too.
+  EXPECT_TRUE(obeys({"member_remove", 1}));
+  reboot(server(5));
+  EXPECT_LT(keep_writing(writer, 5s), 4s);
 }
 
 // The third returns, and gets its vote back in an entry that one server misses. The other two then commit

@@ -33,7 +33,9 @@ std::string_view InvariantWatch::check(Instant now, const consensus::Raft& raft,
   const Position after{raft.term(), raft.last_index(), raft.commit_index(), raft.is_leader()};
   const Position before = std::exchange(before_, after);
   rules.require(after.term >= before.term, "a term never falls");
-  rules.require(after.committed >= before.committed, "a commit is never taken back");
+  // A tiebreaker has only a position, which a new epoch may lose.
+  rules.require(after.committed >= before.committed || raft.membership().is_tiebreaker(raft.self()),
+                "a commit is never taken back");
   rules.require(!before.leads || after.term > before.term || after.last >= before.last,
                 "a leader only appends");
 

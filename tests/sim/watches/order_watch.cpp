@@ -71,8 +71,7 @@ void OrderWatch::on_committed(const consensus::Entry& entry) {
 void OrderWatch::note_membership() {
   note_effect("member_add", [&](const Watched& each) {
     const consensus::Member* member = membership_.find({each.order.subject});
-    return member != nullptr &&
-           (member->voter || (member->role == consensus::Role::replica && !member->is_new));
+    return member != nullptr && (member->voter || (!has_vote(member->role) && !member->is_new));
   });
   note_effect("member_set", [&](const Watched& each) {
     const consensus::Member* member = membership_.find({each.order.subject});

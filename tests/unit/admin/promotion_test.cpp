@@ -2,43 +2,44 @@
 
 #include <gmock/gmock.h>
 
+#include "consensus/members/standby.h"
+
 namespace larch::admin {
 namespace {
 
 using consensus::Role;
-using testing::EndsWith;
+using testing::HasSubstr;
 
-// Servers 1 to 3 are the silent main site. Servers 4 and 5 are the standby, and have just started.
-class PassingSilence : public testing::Test {
+// Servers 1 to 3 are the silent main site, 4 and 5 the standby, and 6 the tiebreaker.
+class TwoOfThree : public testing::Test {
  protected:
-  PassingSilence() {
+  TwoOfThree() {
     for (int i = 0; i < 3; ++i) add_member({Role::voter, "main"});
-    for (int i = 0; i < 2; ++i) answer(add_member({Role::replica, "standby"}));
+    for (int i = 0; i < 2; ++i) add_member({Role::replica, "standby"});
+    add_member({Role::tiebreaker, "third"});
+    for (const uint64_t id : {4, 5, 6}) answer(id);
   }
 
-  ServerStatus& add_to_file(const consensus::Place& place) {
-    return cluster_.servers.emplace_back(ServerStatus{.id = {cluster_.servers.size() + 1}, .place = place});
-  }
-  ServerStatus& add_member(const consensus::Place& place) {
-    ServerStatus& added = add_to_file(place);
+  ServerStatus& server(uint64_t id) { return cluster_.servers.at(id - 1); }
+  void add_member(const consensus::Place& place) {
+    const ServerId id{cluster_.servers.size() + 1};
+    cluster_.servers.push_back({.id = id, .place = place});
     known_.members.push_back(
-        {.id = added.id, .voter = place.role == Role::voter, .role = place.role, .site = place.site});
-    return added;
+        {.id = id, .voter = has_vote(place.role), .role = place.role, .site = place.site});
   }
-  static void answer(ServerStatus& server, Index last = {20}) {
-    server.reachable = true;
-    server.lost_data = !last;
-    server.last_index = last;
+  void answer(uint64_t id) {
+    ServerStatus& status = server(id);
+    status.reachable = status.missed_no_promotion = true;
+    status.last_index = {20};
+    status.membership = known_;
+    status.grantors = {grantors_of(known_, {6})};
   }
-  Promotion plan(const std::vector<std::string>& word = {}) {
-    for (ServerStatus& server : cluster_.servers) {
-      if (server.last_index) server.membership = known_;
-    }
-    return plan_promotion(cluster_, "standby", "main", word);
+  Promotion plan(bool allows_last_resort = false) {
+    return plan_promotion(cluster_, "standby", "main", allows_last_resort);
   }
-  std::string refusal(const std::vector<std::string>& word = {}) {
+  std::string refusal() {
     try {
-      plan(word);
+      plan();
       return "";
     } catch (const std::runtime_error& error) {
       return error.what();
@@ -49,76 +50,55 @@ class PassingSilence : public testing::Test {
   consensus::Membership known_;
 };
 
-TEST_F(PassingSilence, NeedsNoWordForTheMainSite) { EXPECT_EQ(refusal(), ""); }
+TEST_F(TwoOfThree, TheTiebreakerIsEnoughAndLeavesTheLastResortUnused) {
+  EXPECT_EQ(refusal(), "");
+  EXPECT_FALSE(plan(true).is_last_resort);
+}
 
-TEST_F(PassingSilence, NeedsAWordForASiteThatWasStillCopying) {
+TEST_F(TwoOfThree, SoIsMostOfTheMainSiteUnlessItHasLostItsDisks) {
+  server(6) = {.id = {6}};
+  answer(1);
+  EXPECT_THAT(refusal(), HasSubstr("server 6, does not answer"));
+  answer(2);
+  EXPECT_EQ(refusal(), "");
+  server(2).lost_data = true;
+  EXPECT_THAT(refusal(), HasSubstr("add --last-resort"));
+  EXPECT_TRUE(plan(true).is_last_resort);
+}
+
+TEST_F(TwoOfThree, WithoutTheTiebreakerEverySiteMustAnswer) {
   for (int i = 0; i < 2; ++i) add_member({Role::replica, "far"});
-  known_.members.back().is_new = true;
-  EXPECT_THAT(refusal(), EndsWith("add --not-promoted far"));
-  EXPECT_EQ(refusal({"far"}), "");
-}
-
-TEST_F(PassingSilence, NeedsAWordForALoneServerThatAnotherMayHaveJoined) {
-  add_member({Role::replica, "far"});
-  EXPECT_THAT(refusal(), EndsWith("add --not-promoted far"));
-}
-
-TEST_F(PassingSilence, NeedsAWordForAnAddedSiteWithAnEmptyFolder) {
-  add_to_file({Role::replica, "far"});
-  answer(add_to_file({Role::replica, "far"}), {});
-  EXPECT_THAT(refusal(), EndsWith("add --not-promoted far"));
-}
-
-TEST_F(PassingSilence, NeedsAWordForAddedServersWhereverTheFilePutsThem) {
-  for (int i = 0; i < 2; ++i) add_to_file({});
-  EXPECT_THAT(refusal({"main", "6"}), EndsWith("add --not-promoted 6 --not-promoted 7"));
-  EXPECT_EQ(refusal({"6", "7"}), "");
-}
-
-TEST_F(PassingSilence, NeedsAWordForAServerThatTheFilePutsAtAnotherSite) {
-  cluster_.servers[2].place = {Role::replica, "near"};
-  add_to_file({Role::replica, "far"});
-  EXPECT_THAT(refusal(), EndsWith("add --not-promoted far --not-promoted near"));
-}
-
-TEST_F(PassingSilence, NeedsAWordIfThisSiteMayHaveForgottenItsOwnPromotion) {
-  add_member({Role::replica, "standby"});
+  for (const uint64_t id : {1, 2, 3, 4, 5}) answer(id);
+  server(6) = {.id = {6}};
+  EXPECT_THAT(refusal(), HasSubstr("another site could be serving"));
+  answer(7);
   EXPECT_EQ(refusal(), "");
-  answer(cluster_.servers[4], {});
-  EXPECT_THAT(refusal(), EndsWith("add --not-promoted standby"));
 }
 
-TEST_F(PassingSilence, NeedsAWordAfterAnotherSitesFenceButNotAfterItsOwn) {
+TEST_F(TwoOfThree, AClusterWithoutATiebreakerNeedsTheLastResort) {
+  for (const uint64_t id : {4, 5}) server(id).grantors.clear();
+  EXPECT_THAT(refusal(), HasSubstr("there is no tiebreaker"));
+}
+
+TEST_F(TwoOfThree, AChangeOfGrantorsThatShowsOnlyOnceAllAreFencedStopsIt) {
+  const Promotion planned = plan();
+  server(6).last_index = {30};
+  EXPECT_NO_THROW(planned.check_once_fenced(cluster_));
+  server(6).grantors.front().sites.pop_back();
+  EXPECT_THROW(planned.check_once_fenced(cluster_), std::runtime_error);
+}
+
+TEST_F(TwoOfThree, AnotherSitesElectionNeedsTheLastResortButNotItsOwn) {
   const auto now = consensus::kForcedTermsBegin + 24h;
-  ServerStatus& best = cluster_.servers[3];
-  best.promotion = plan().term_at(cluster_, now);
-  best.role = "fenced";
+  const Term own = plan().term_at(cluster_, now);
+  const Term others = Promotion{.best = {1}}.term_at(cluster_, now);
+  server(6).term = server(6).promotion = own;
   EXPECT_EQ(refusal(), "");
-  best.promotion = Promotion{.best = {1}}.term_at(cluster_, now);
-  EXPECT_THAT(refusal(), EndsWith("add --not-promoted main"));
-}
-
-ServerStatus voter(ServerId id, Term last_term, Index last_index) {
-  return {.id = id,
-          .reachable = true,
-          .last_term = last_term,
-          .last_index = last_index,
-          .membership = {.members = {{.id = id}}}};
-}
-
-TEST(Resuming, APromotedSiteLeavesTheOldOneFenced) {
-  ServerStatus old = voter({1}, {2}, {20});
-  ServerStatus promoted = voter({4}, {500}, {30});
-  old.promotion = promoted.promotion = promoted.finished_promotion = {500};
-  old.has_unfinished_promotion = promoted.awaits_standby = true;
-  EXPECT_THAT(plan_resuming({.servers = {old, promoted}}).servers, testing::ElementsAre(promoted.id));
-}
-
-TEST(Resuming, FoundersIsRefusedBesideAServerWithData) {
-  ServerStatus founder = voter({1}, {1}, {1});
-  founder.awaits_standby = true;
-  EXPECT_TRUE(plan_resuming({.servers = {founder}}).is_founding);
-  EXPECT_THROW(plan_resuming({.servers = {founder, voter({4}, {2}, {20})}}), std::runtime_error);
+  server(6).promotion = others;
+  server(6).term = others - 1;
+  EXPECT_EQ(refusal(), "");
+  server(6).term = others;
+  EXPECT_THAT(refusal(), HasSubstr("another site was promoted"));
 }
 
 }  // namespace

@@ -1,0 +1,152 @@
+#include <algorithm>
+
+#include "base/planted.h"
+#include "consensus/members/standby.h"
+#include "consensus/raft_impl.h"
+
+// Invariant: once a promoted site has served, no leader from before that promotion commits or has a lease.
+//
+// 1. A leader does either only within a site lease, which Grantors give by answering it.
+// 2. A promotion fences one of any grantors that would do, and then waits out what they have granted.
+// 3. A server that may have forgotten a fence grants nothing alone. It counts again once the others have
+//    granted a lease since it started. Heirs are fenced first, so no forgotten fence is missed that way.
+// 4. Grantors change in two entries. The former ones are needed too until they have stored the first, so a
+//    promotion that goes by them hears of the change.
+namespace larch::consensus {
+
+// Counts only those that have the log up to `through`.
+Instant RaftImpl::granted_by(const Grantors& grantors, const Leader& leader, Index through) const {
+  if (!grantors.tiebreaker) return kNever;
+  const auto grant_of = [&](ServerId id) {
+    if (id == self_) return Grant{synced() >= through ? now_ : kLongAgo, missed_no_promotion_};
+    const auto found = leader.followers.find(id);
+    return found != leader.followers.end() && found->second.synced >= through ? found->second.grant : Grant{};
+  };
+  const Grant tiebreakers = grant_of(grantors.tiebreaker);
+  const Instant by_sure_sites = grantors.reached_by_sites(kNever, [&](ServerId id) {
+    const Grant grant = grant_of(id);
+    return grant.is_sure || is_at_own_site(id) || planted(Bug::trust_a_forgetful_site) ? grant.from
+                                                                                       : kLongAgo;
+  });
+  if (tiebreakers.is_sure || planted(Bug::trust_a_forgetful_tiebreaker))
+    return std::max(tiebreakers.from, by_sure_sites);
+  // After a power cut everywhere nobody is sure. But two places would both have to have lost a fence.
+  const Instant by_any_sites = grantors.reached_by_sites(kNever, [&](ServerId id) {
+    const Grant grant = grant_of(id);
+    return grant.has_lost_data && tiebreakers.has_lost_data ? kLongAgo : grant.from;
+  });
+  return std::max(by_sure_sites, std::min(tiebreakers.from, by_any_sites));
+}
+
+bool RaftImpl::is_at_own_site(ServerId id) const {
+  const Member* own = log_.membership().find_any(self_);
+  const Member* other = log_.membership().find_any(id);
+  return own != nullptr && other != nullptr && own->site == other->site;
+}
+
+void RaftImpl::extend_site_lease(Leader& leader) {
+  const Membership& membership = log_.membership();
+  const Instant from = std::min(granted_by(membership.grantors.value, leader),
+                                granted_by(membership.former_grantors.value, leader));
+  if (from > paused_at_) leader.granted_from = std::max(leader.granted_from, from);
+  if (verified() && has_site_lease(leader, now_)) missed_no_promotion_ = true;
+}
+
+Instant RaftImpl::site_lease_until(const Leader& leader) const {
+  if (leader.granted_from == kNever || planted(Bug::serve_without_site_lease)) return kNever;
+  return leader.granted_from > paused_at_ ? leader.granted_from + options_.site_lease : kLongAgo;
+}
+
+Instant RaftImpl::lease_until() const {
+  const Instant lease = leading() != nullptr ? leading()->lease : kLongAgo;
+  return lease > paused_at_ + options_.lease ? lease : kLongAgo;
+}
+
+bool RaftImpl::may_vouch_for(const Leader& leader, ServerId id) const {
+  return is_at_own_site(id) || leader.granted_from >= leader.followers.at(id).first_heard ||
+         planted(Bug::vouch_without_site_lease);
+}
+
+Grantors RaftImpl::wanted_grantors(const Leader& leader) const {
+  const Membership& membership = log_.membership();
+  const ServerId present = membership.grantors.value.tiebreaker;
+  const auto rank = [&](const Member& member) {
+    const bool is_ready = member.id == present || (!member.is_new && is_sound(leader, member.id));
+    return std::tuple(is_ready && could_break_ties(membership, member), member.role == Role::tiebreaker,
+                      member.id == present);
+  };
+  const Member& best = *std::ranges::max_element(membership.members, {}, rank);
+  if (!std::get<0>(rank(best)) || membership.format < kFormatOfTiebreakers) return {};
+  return grantors_of(membership, best.id);
+}
+
+// True while a change is under way.
+bool RaftImpl::change_grantors(Leader& leader) {
+  const Membership& current = log_.membership();
+  if (current.former_grantors.value.tiebreaker) {
+    // Whoever has answered a promotion's first leader has that term, which shows that it may have served.
+    const Epoch epoch = current.epochs.current();
+    const bool begins_promotion =
+        epoch.cause == Epoch::Cause::promotion && epoch.follows + 1 == log_.membership_index();
+    const Index through = begins_promotion ? Index{} : log_.membership_index();
+    if (granted_by(current.former_grantors.value, leader, through) == kLongAgo) return true;
+    Membership next = current;
+    next.former_grantors = {};
+    append({}, std::move(next));
+    return true;
+  }
+  if (current.grantors.value == Grantors{} && std::ranges::all_of(current.members, &Member::has_store))
+    return false;
+  const Grantors wanted = wanted_grantors(leader);
+  if (wanted == current.grantors.value || granted_by(wanted, leader) < now_ - options_.vote_window)
+    return false;
+  Membership next = current;
+  next.grantors = {wanted};
+  if (!planted(Bug::drop_grantors_unheard)) next.former_grantors = current.grantors;
+  append({}, std::move(next));
+  return true;
+}
+
+// The grantors return by themselves, as each answers again.
+Change RaftImpl::go_on_alone(Instant now) {
+  now_ = now;
+  auto* leader = std::get_if<Leader>(&role_);
+  if (leader == nullptr) return Change::not_leader;
+  if (!membership_settled(*leader) || leader->transfer) return Change::pending;
+  if (has_site_lease(*leader, now_)) return Change::ok;
+  Membership next = log_.membership();
+  next.grantors = next.former_grantors = {};
+  append({}, std::move(next));
+  return Change::pending;
+}
+
+// A tiebreaker gets no entries. It keeps a position at which the members, and its own admission, are settled.
+void RaftImpl::tell_tiebreaker(const Leader& leader, ServerId id, Progress& progress) {
+  progress.is_tiebreaker = true;
+  progress.probing = false;
+  progress.next = progress.accepted + 1;
+  if (!due(progress.heartbeat_due)) return;
+  Append append{.sent = now_.time_since_epoch(), .role = Role::tiebreaker};
+  const Index needed = std::max({leader.term_start, log_.membership_index(), progress.voucher_entry});
+  if (progress.accepted < needed && leader.agreed >= needed)
+    append.earliest = log_.position_at(leader.agreed);
+  append.voucher = voucher_for(leader, id);
+  due(progress.heartbeat_due = now_ + options_.heartbeat);
+  send(id, std::move(append));
+}
+
+void RaftImpl::follow_as_tiebreaker(const Message& message, const Append& append, Follower& follower) {
+  if (!is_arbiter_ && !store_lost_ && log_.last().index > Index{1}) return;  // Its data may be a last copy.
+  is_arbiter_ = true;
+  is_as_formed_ = false;
+  if (append.earliest && append.earliest->term == term() &&
+      freshness({append.earliest->index, term()}) > freshness(log_.last())) {
+    commit_ = {};  // A new epoch may have lost the last position.
+    skip_to(*append.earliest);
+  }
+  if (log_.last().term == term()) follower.accepted = log_.last().index;
+  follower.reply_due = now_;
+  heed_voucher(message, append, follower);
+}
+
+}  // namespace larch::consensus
