@@ -69,8 +69,6 @@ struct SessionOptions {
   bool shows_warnings = true;
   // Its threads don't exclude each other, since they take turns at one program. An AsyncClient's never do.
   bool has_one_holder = false;
-  // A read fails as `invalid` if it may have missed nodes that an M job of 0.8.0 kept in its own memory.
-  bool seeks_markers = true;
 };
 
 // An ordered, exactly-once session. Calls may be made at once, and any number may be unanswered.

@@ -8,7 +8,6 @@
 #include "client/async_client.h"
 #include "client/session/batching.h"
 #include "client/session/holder.h"
-#include "client/session/marker_search.h"
 #include "client/session/missed_writes.h"
 
 namespace larch::client {
@@ -40,8 +39,6 @@ struct QueuedCall {
   bool stands_alone = false;  // As Place::last.
   bool lasting = false;       // Made on AsyncSession::lasting().
   Holder holder;
-
-  MarkerSearch markers;  // Of a read.
 
   InScope scope = InScope::no;
   Load load;                 // If accepted.

@@ -143,15 +143,12 @@ void Session::ask_again_from(std::deque<Call>::iterator later) {
 
 std::optional<Result> Session::try_read(const Read& read) {
   if (!calls_.empty() || failed_locks_.remain() || is_caller_in_line()) return std::nullopt;
-  std::optional<Result> result = read_copy(read);
-  if (result && options_.seeks_markers && MarkerSearch::is_needed(read, *result)) result.reset();
-  return result;
+  return read_copy(read);
 }
 
 std::optional<Result> Session::read_unguarded(const Read& read) const {
   const Instant until = idle_until_.load(std::memory_order_acquire);
   std::optional<Result> result = until == Instant{} ? std::nullopt : core_.copies_.answer_until(until, read);
-  if (result && options_.seeks_markers && MarkerSearch::is_needed(read, *result)) result.reset();
   if (result) meter_.on_read(read);
   return result;
 }
@@ -346,7 +343,6 @@ bool Session::deliver() {
     if (goes_again(calls_.front()) && !resend_refused_writes()) return false;
     if (step_aside()) continue;
     if (!calls_.front().result) answer_locally(calls_.front());
-    if (options_.seeks_markers && calls_.front().is_read()) seek_markers(calls_.front());
     if (!calls_.front().result) return false;
 
     Call call = take_front();
@@ -417,16 +413,6 @@ void Session::answer_locally(Call& call) {
     call.result = read_copy(*read);
   } else if (call.scope != InScope::accepted) {
     answer_if_covered(call);
-  }
-}
-
-void Session::seek_markers(Call& call) {
-  for (Read& read = std::get<Read>(call.work); call.result;) {
-    if (call.markers.follow(read, call.result)) ask_again_from(calls_.begin() + 1);
-    if (call.result) return;
-    answer_locally(call);
-    // The servers would record a refusal.
-    if (!call.result && !call.markers.is_over() && core_.foresees_refusal(read)) call.result.emplace();
   }
 }
 

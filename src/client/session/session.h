@@ -168,7 +168,6 @@ class Session {
   Call take_out_front();
   Call take_front();
   void answer_locally(Call& call);
-  void seek_markers(Call& call);  // For the first.
   void ask_again_from(std::deque<Call>::iterator later);
   std::optional<Result> read_copy(const Read& read);
   void publish_idleness();

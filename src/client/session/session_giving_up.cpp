@@ -75,7 +75,6 @@ void Session::give_up() {
   }
   std::deque<Call> kept;
   for (Call& call : calls_) {
-    if (options_.seeks_markers && call.is_read()) call.markers.follow(std::get<Read>(call.work), call.result);
     const bool fails_as_lock = call.is_lock_call() && !call.is_orphan;
     if (fails_as_lock) note_failure(call);
     const bool keep = call.is_orphan || call.number || call.scope == InScope::accepted ||

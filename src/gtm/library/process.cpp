@@ -64,21 +64,17 @@ std::optional<Result> Process::refusal_in_transaction() const {
   return Result::failure(Status::invalid, "this call can be no part of a transaction");
 }
 
-bool Process::is_own_root(std::string_view key) const {
+bool Process::has_own_job(std::string_view key) const {
   if (own_job_.empty()) own_job_ = Key{std::string(1, '\0')}.child(interpreter_.job().string()).bytes;
-  return key.ends_with(own_job_);
+  return key.find(own_job_) != std::string_view::npos;
 }
 
 Session& Process::session() {
   settle({});
-  if (!session_) session_ = another_session();
-  return *session_;
-}
-
-Session Process::another_session() {
+  if (session_) return *session_;
   if (!client_)
     client_ = Client({.agents = {settings_.agent}, .cache_bytes = kCacheBytes, .on_signal = take_job_signal});
-  return client_->start_session({.shows_warnings = false, .has_one_holder = true, .seeks_markers = false});
+  return session_.emplace(client_->start_session({.shows_warnings = false, .has_one_holder = true}));
 }
 
 void Process::note_routine() {

@@ -45,7 +45,7 @@ class Process {
   const Engine& engine() const { return interpreter_.engine(); }
   const Settings& settings() const { return settings_; }
   void cancel_lock_timer() const { engine().cancel_timer(settings_.layout.lock_timer); }
-  bool is_own_root(std::string_view key) const;  // Whether its last subscript is $JOB.
+  bool has_own_job(std::string_view key) const;  // Whether one of its subscripts is $JOB.
   // A failure if there is a transaction, for what can be no part of one.
   std::optional<Result> refusal_in_transaction() const;
 
@@ -57,7 +57,6 @@ class Process {
   void on_exit() { exiting_ = true; }
 
   Session& session();  // Opened at first use. It waits for the outcome of any abandoned lock call.
-  Session another_session();
   SessionState state() { return (session_ ? *session_ : session()).state(); }
   // In an outage, Ctrl-C and $ZTIMEOUT end either as `cancelled`.
   Result read(const Read& read);
@@ -153,7 +152,7 @@ class Process {
   bool has_freed_locks_ = false;
   bool closed_ = false;
   Key kept_until_close_;
-  mutable std::string own_job_;  // As the end of a key.
+  mutable std::string own_job_;  // As a part of a key.
 };
 
 // Writes one line to standard error, in the form of GT.M's own messages.

@@ -4,7 +4,6 @@
 
 #include "gtm/library/guards/interrupts.h"
 #include "gtm/library/runs/runs.h"
-#include "tree/markers.h"
 
 namespace larch::gtm {
 namespace {
@@ -46,12 +45,9 @@ Result Runs::read_in_run(const Read& read) {
 
 Result Runs::update(Update update) {
   auto* const sum = std::get_if<Increment>(&update);
-  const auto is_own = [this](const Key& key) {
-    return std::ranges::any_of(markers::roots_of(key.bytes),
-                               std::bind_front(&Process::is_own_root, &process_));
-  };
   if (sum != nullptr && is_enabled() && !is_in_transaction_() &&
-      !counters_.take_if_quiet(sum->key, is_own(sum->key) || (is_open() && process_.try_read(Get{sum->key}))))
+      !counters_.take_if_quiet(
+          sum->key, process_.has_own_job(sum->key.bytes) || (is_open() && process_.try_read(Get{sum->key}))))
     return increment(std::move(*sum));
   want();
   if (!is_open()) return process_.execute(std::move(update));
