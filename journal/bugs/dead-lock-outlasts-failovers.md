@@ -20,3 +20,5 @@ For the same reason, no rule can both bound that wait and keep every live holder
 **Tests.** `ShortTerms.*`, `VeryShortTerms.*` and `SilentSessions.*`. `KnownStall.TheLockOfAHolderThatDiedWithItsAgentEndsSoonThoughEachTermIsShort` is an expected failure.
 
 **Cost.** A live holder whose agent reaches no leader in 260 s of short terms [now expires](long-crash-loop-expires-far-holders.md). Each term has about seven more entries. An agent keeps a row for each session, which each ping updates.
+
+**Since 0.10.0** no time is slowed, and [a new leader gives every lease 5 s](../leases-at-a-new-leader.md). No far holder's case is left open.

@@ -13,3 +13,5 @@
 **Cost.** While no term lasts 2 s, a holder that died with its agent keeps its locks for 260 s, and lock timeouts wait with it.
 
 **What stands.** A long enough run still expires them. Any bound must, since the servers hear nothing from either kind.
+
+**Since 0.10.0** no time is slowed, and [a new leader gives every lease 5 s](../leases-at-a-new-leader.md). No far holder's case is left open.

@@ -35,3 +35,5 @@ The sum is now in the store's bookmark. A simulated story found the same fault a
 
 A leader that gives way for a fault still goes at once. `Leases.QuickHandoversAndRestarts*` kept the dead holder's lock to its end, in 5 seeds of 5, and now frees it within 11 s.
 With recorders that abandon sessions 20 times as often, the upgrade failed 1 run of 5 before and none of 9 after. That is too few to prove much, so the evidence is the records and the story.
+
+**Since 0.10.0** no time is slowed, and [a new leader gives every lease 5 s](../leases-at-a-new-leader.md). No far holder's case is left open.

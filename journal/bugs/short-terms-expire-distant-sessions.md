@@ -17,3 +17,5 @@
 **Cost.** While such a run lasts, a dead holder keeps its locks, and once its lease is nearly over lock timeouts wait too, as they do without a leader.
 
 That stop [is now a slowing](dead-lock-outlasts-failovers.md), so that it ends.
+
+**Since 0.10.0** no time is slowed, and [a new leader gives every lease 5 s](../leases-at-a-new-leader.md). No far holder's case is left open.

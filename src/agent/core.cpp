@@ -118,7 +118,6 @@ Instant Core::poll(Instant now) {
     if (cache_) send_releases();
   }
   reassure_clients(now);
-  if (uplink_.attached()) silences_.poll(now);
   return std::min(wake, uplink_.flush(now));
 }
 
@@ -177,8 +176,7 @@ void Core::on_attaching(Instant now) {
   }
 }
 
-void Core::on_attached(Instant now) {
-  silences_.on_attached(now);
+void Core::on_attached() {
   if (limited_.rights != uplink_.rights()) on_new_rights();
   for (auto& [connection, client] : clients_) {
     client.ping.reset();
@@ -221,10 +219,7 @@ void Core::on_server_message(Instant now, wire::Message&& message) {
                         [&](const wire::Tips& tips) {
                           if (cache_) cache_->guesser().on_tips(tips);
                         },
-                        [&](const wire::Opened& opened) {
-                          silences_.on_opened(now, opened);
-                          end_wait(opened.route, message);
-                        },
+                        [&](const wire::Opened& opened) { end_wait(opened.route, message); },
                         [&](const wire::Soon& soon) { wake_ahead(soon.route); },
                         [&](const wire::Pong& pong) { end_wait(pong.route, message); },
                         [&](const wire::Recall& recall) { on_recall(now, recall); },
@@ -332,10 +327,7 @@ void Core::on_client_message(Instant now, Client& client, wire::Message& message
     client.reads_room = wish->range_layout == cache::LeaseTable::kRangeLayout;
     return;
   }
-  if (std::holds_alternative<wire::OnlyAgent>(message)) {
-    client.has_no_other_agent = true;
-    return;
-  }
+  if (std::holds_alternative<wire::Obsolete>(message)) return;
   if (const auto* hits = std::get_if<wire::CopyHits>(&message)) {
     counters_.reads_on_copies += hits->reads;
     return;
@@ -355,10 +347,8 @@ void Core::on_client_message(Instant now, Client& client, wire::Message& message
     dismiss(client, *fault);
     return;
   }
-  if (auto* ping = std::get_if<wire::Ping>(&message)) {
-    if (client.has_no_other_agent) silences_.on_ping(now, *ping);
-    if (!uplink_.attached()) return on_ping_while_detached(now, client, std::move(*ping));
-  }
+  if (auto* ping = std::get_if<wire::Ping>(&message); ping != nullptr && !uplink_.attached())
+    return on_ping_while_detached(now, client, std::move(*ping));
   if (!uplink_.attached() || client.resends_unechoed > 0) return;
 
   if (std::holds_alternative<wire::Request>(message)) {
@@ -368,7 +358,6 @@ void Core::on_client_message(Instant now, Client& client, wire::Message& message
   } else if (auto* open = std::get_if<wire::Open>(&message)) {
     open->route = client.route;
     if (admits(client)) {
-      if (client.has_no_other_agent) silences_.on_open(*open);
       client.waits_since = std::min(client.waits_since, now);
       forward(client, message);
     } else {
@@ -404,7 +393,6 @@ void Core::on_request(Instant now, Client& client, wire::Message& message) {
     return;
   }
   ++counters_.requests;
-  if (std::holds_alternative<CloseSession>(request.command)) silences_.on_close(request.session.id);
   send_watches();
   if (std::holds_alternative<Lock>(request.command)) fill_holes(now, request.session);
   if (cache_) {

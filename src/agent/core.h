@@ -6,7 +6,6 @@
 
 #include "agent/cache/cache.h"
 #include "agent/counters.h"
-#include "agent/silences.h"
 #include "agent/uplink/escrow_client.h"
 #include "agent/uplink/uplink.h"
 #include "usage/ledger.h"
@@ -55,7 +54,6 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
     size_t spell_bytes = 0;
     size_t largest_copy = 0;
     bool reads_room = false;
-    bool has_no_other_agent = false;
     Instant waits_since = kNever;  // For a Pong or an Opened, with no word from here.
     // Its last since the last attachment, and when that came.
     std::optional<wire::Ping> ping;
@@ -65,9 +63,8 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
     size_t reading_bytes = 0;
   };
 
-  std::vector<wire::Credentials> silent_sessions(Instant now) override { return silences_.report(now); }
   void on_attaching(Instant now) override;
-  void on_attached(Instant now) override;
+  void on_attached() override;
   void on_detached() override;
   bool wants_lease() override { return cache_ && cache_->wants_lease(); }
   bool needs_lease() override { return cache_ && cache_->needs_lease(); }
@@ -115,7 +112,6 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   std::optional<Cache> cache_;
   wire::Limited limited_;  // As the clients were told.
   std::map<wire::ConnectionId, Client> clients_;
-  Silences silences_;
   Instant distrust_until_;  // A lease that ends by then may have been asked for before a pause.
   Instant heard_at_;        // From the leader, or of it.
   Instant next_reassurance_;

@@ -11,6 +11,7 @@ enum class Bug {
   read_when_deposed,
   vote_from_old_disk,
   expire_early,
+  keep_short_leases,
   lose_recall,
   stale_cache_lease,
   trust_follower,

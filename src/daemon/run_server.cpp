@@ -217,15 +217,11 @@ void run_server(const config::Config& config, ServerId id) {
     log::info("stopping");
     // A server that has just handed over stays until its successor is elected, as its vote may be needed.
     const bool led = raft.is_leader();
-    const auto hand_over = [&](Instant now) {
-      if (core.leads() && core.leader()->is_free_to_leave(now)) core.transfer_leadership(now);
-    };
     const Instant now = BootClock::now();
-    const bool must_wait = core.leads() && !core.leader()->is_free_to_leave(now);
-    const Instant deadline = now + kStopPatience + (must_wait ? kTimeToFindLeader : 0s);
-    hand_over(now);
-    loop.every(kStopCheckPeriod, [&, led, deadline, hand_over] {
-      hand_over(BootClock::now());
+    const Instant deadline = now + kStopPatience;
+    if (core.leads()) core.transfer_leadership(now);
+    loop.every(kStopCheckPeriod, [&, led, deadline] {
+      if (core.leads()) core.transfer_leadership(BootClock::now());
       if (!led || (raft.leader() && !raft.is_leader()) || BootClock::now() > deadline) loop.stop();
     });
   });

@@ -24,19 +24,25 @@ state::Entry contents_of(const consensus::Entry& entry) {
 
 namespace {
 
+// What 0.9.0 keeps at this place of a bookmark.
+struct Skipped {
+  LARCH_OPEN_FIELDS()
+  bool operator==(const Skipped&) const = default;
+};
+
 // A store's bookmark. Others read it as a SnapshotPosition, and skip the rest.
 struct Mark {
   consensus::SnapshotPosition& position;
-  ShortTerms& short_terms;
   LogPoint place;  // From format 7 on.
+  Skipped skipped{};
   LARCH_FIELDS(position.index, position.term, position.membership)
-  LARCH_ADDED_FIELDS(short_terms, place)
+  LARCH_ADDED_FIELDS(skipped, place)
 };
 static_assert(sizeof(consensus::SnapshotPosition) ==
                   sizeof(consensus::EntryId) + sizeof(consensus::Membership),
               "a position's added fields must leave their first place to the bookmark's");
 
-// The Proposer adds the other two at an entry's end.
+// A leader adds the other two at an entry's end.
 bool has_number(const state::Input& input) {
   const auto* note = std::get_if<state::Note>(&input.what);
   return std::get_if<state::Stamp>(note) == nullptr && std::get_if<state::LongTerm>(note) == nullptr;
@@ -48,7 +54,7 @@ Applier::Applier(state::Store& store, state::Machine& machine, const Options& op
     : store_(store), machine_(machine), options_(options) {
   const state::Bookmark bookmark = store.bookmark();
   if (bookmark.consensus.empty()) return;
-  Mark mark{position_, short_terms_};
+  Mark mark{position_};
   codec::Decoder(bookmark.consensus).get(mark);
   if (mark.place.term == position_.term) place_ = mark.place;
 }
@@ -65,7 +71,6 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
     if (entry.membership) position_.membership = *entry.membership;
 
     state::Entry decoded = contents_of(entry);
-    short_terms_.on_entry(starts_term, decoded);
     if (!entry.payload.empty()) caches_clear_ = decoded.caches_clear;
     decoded.starts_term = starts_term;
     decoded.forced_at = forced_at;
@@ -74,7 +79,7 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
     decoded.follows = place_;
     if (place_ && !starts_term && !decoded.is_rafts)
       place_.input = place_.input + static_cast<uint64_t>(std::ranges::count_if(decoded.inputs, has_number));
-    const Mark mark{position_, short_terms_, machine_.format() >= state::kFormat7 ? place_ : LogPoint{}};
+    const Mark mark{position_, machine_.format() >= state::kFormat7 ? place_ : LogPoint{}};
     machine_.apply(std::move(decoded), {entry.index, codec::encode(mark)});
     bytes += weight_of(entry);
   }
@@ -86,8 +91,7 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
   const size_t barred = outcome.standing->revoked.size() + position_.membership.passwords.all.size();
   if (std::exchange(barred_, barred) != barred) store_.start_flush();
   pace_flushes(entries.size(), bytes);
-  return {position_.index,    durable_, bytes, inherited_clear_caches_, short_terms_.endanger_leases(),
-          std::move(outcome), place_};
+  return {position_.index, durable_, bytes, inherited_clear_caches_, std::move(outcome), place_};
 }
 
 bool Applier::flush() {

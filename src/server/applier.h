@@ -4,7 +4,6 @@
 
 #include "consensus/log/disk.h"
 #include "server/options.h"
-#include "server/short_terms.h"
 #include "state/machine.h"
 
 namespace larch::server {
@@ -24,7 +23,6 @@ struct Applied {
   size_t bytes = 0;  // weight_of() the entries.
   // Entry::caches_clear, of the last one known from a term before that of `index`.
   bool inherited_clear_caches = false;
-  bool after_short_terms = false;  // ShortTerms::endanger_leases().
   state::Outcome outcome;
   // Of the last input, as its leader numbered it. None, if the store has not counted them since the term
   // began.
@@ -61,7 +59,6 @@ class Applier {
   LogPoint place_;
   bool caches_clear_ = false;
   bool inherited_clear_caches_ = false;
-  ShortTerms short_terms_;
   uint32_t format_ = 0;  // As of the last batch.
   size_t barred_ = 0;    // Certificates and servers, likewise.
   Index durable_;

@@ -20,7 +20,6 @@ namespace larch::state {
 namespace {
 
 constexpr Duration kTickWhileFreeing = 4ms;
-constexpr Duration kNearLapse = 1s;
 
 class ScoutingReader final : public Reader {
  public:
@@ -77,24 +76,12 @@ std::vector<Touch> hidden_touches_of(Tables& tables, const Input& input) {
   return tables.parts.touches_of_commit(request->session.id);
 }
 
-void add_near_lapses(const Tables& tables, Outcome& outcome) {
-  for (const Session* session : tables.sessions.leases()) {
-    const Duration left = session->progress.deadline - tables.now;
-    if (left > kNearLapse || outcome.near_lapses.size() == wire::kMaxSilentSessions) {
-      outcome.later_lapse = left;
-      return;
-    }
-    outcome.near_lapses.push_back({session->id, left});
-  }
-}
-
 void add_deadlines(const Tables& tables, const LockCounts& locks, Outcome& outcome) {
   if (locks.has_work_left) outcome.next_timeout = kTickWhileFreeing;
   // A session that waits has a lease.
   const std::optional<ClusterTime> lapse = tables.sessions.next_lapse();
   if (!lapse) return;
   outcome.next_lapse = *lapse - tables.now;
-  add_near_lapses(tables, outcome);
   const Duration due = std::min(*lapse, locks.next_deadline.value_or(*lapse)) - tables.now;
   outcome.next_timeout = due > 0s ? std::min(due, outcome.next_timeout.value_or(due)) : kTickWhileFreeing;
 }
@@ -170,6 +157,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
   tables.sessions.expect(entry);
   date_numbers(tables, entry);
   if (entry.starts_term && tables.ledger.format() >= kFormatWithHandovers) tables.locks->begin_term();
+  if (entry.starts_term && tables.ledger.format() >= kFormat8) tables.sessions.begin_term(tables.now);
   executor.begin_entry(entry.elapsed);
   parts_->marks.drop_old(tables.now);
   std::vector<VerifyToken> marks;

@@ -104,12 +104,6 @@ struct Front {
   Span unread;
 };
 
-// A lease that is about to end, after this much cluster time.
-struct Lapse {
-  SessionId session;
-  Duration in{};
-};
-
 // What a batch of entries did.
 struct Outcome {
   std::optional<Duration> next_entry() const {
@@ -125,8 +119,6 @@ struct Outcome {
   std::vector<LargeReplies> large_replies;  // Those that changed; in a Machine's first Outcome, all.
   std::optional<Duration> next_timeout;  // Cluster time until an entry is needed, as for a lease or a wait.
   std::optional<Duration> next_lapse;    // The same, for leases alone.
-  std::vector<Lapse> near_lapses;        // The first few of those within a second, in order.
-  std::optional<Duration> later_lapse;   // The first that is not among them.
   // Sources and destinations of the merges that need more MergeSteps, and the counters of large commits that
   // have been put off. A Kill, Atomic or Merge that overlaps them may get `retry`, but no other command.
   std::vector<Span> merging;

@@ -73,8 +73,7 @@ inline constexpr size_t kMaxArchives = 8;
 // An archive that has not reported for this long no longer follows.
 inline constexpr std::chrono::seconds kSilenceOfARetiredArchive{5};
 
-// This term has lasted long enough for every agent to find its leader, though its cluster time doesn't show
-// it.
+// Only leaders of 0.9.0 and before log it. It changes nothing.
 struct LongTerm {
   LARCH_FIELDS()
 };

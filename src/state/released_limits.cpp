@@ -74,6 +74,7 @@ static_assert(kMaxShortProofBytes == 24 << 10);
 static_assert(kMaxProofBytes == 256 << 10);
 static_assert(kMaxProvenBytes == 256 << 10);
 static_assert(kSessionLease == 10s);
+static_assert(kLeaseFromNewLeader == 5s);
 static_assert(kMaxLockNames == 1024);
 static_assert(kMaxLockCount == 65'535);
 static_assert(kMaxCommitUpdates == 1 << 18);

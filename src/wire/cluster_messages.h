@@ -49,8 +49,8 @@ struct Attach {
   // attachment among all agents'.
   Epoch epoch;
   Epoch gives_up;                   // An earlier epoch with this leader, whose Detached may have been lost.
-  std::vector<Credentials> silent;  // Sessions with no other agent, that have not pinged for a whole lease.
-  LARCH_OPEN_FIELDS(epoch, gives_up, silent)
+  std::vector<Credentials> unused;  // Agents of 0.9.0 fill it.
+  LARCH_OPEN_FIELDS(epoch, gives_up, unused)
 
   std::shared_ptr<const Rights> rights;  // As in Reads.
 };

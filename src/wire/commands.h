@@ -16,6 +16,8 @@
 namespace larch {
 
 inline constexpr Duration kSessionLease = 10s;
+// What a new leader leaves a lease at least, from format 8 on, so that a far agent can find it.
+inline constexpr Duration kLeaseFromNewLeader = 5s;
 inline constexpr size_t kMaxLockNames = 1024;  // In one request.
 inline constexpr uint32_t kMaxLockCount = 65'535;
 
@@ -198,7 +200,7 @@ struct UnknownCommand {
   LARCH_OPEN_FIELDS()
 };
 
-// For a session that is run for a program which has fallen silent. It expires with the next entry.
+// Only from agents of 0.9.0, for a silent OMI program. The session expires with the next entry.
 struct GiveUpLease {
   static constexpr unsigned kSince = 7;
   LARCH_OPEN_FIELDS()

@@ -32,7 +32,7 @@ using Message = OutOfLine<
                  RaftFrame, Relayed, AdminCall, AdminReply, WantCopies, Copy, CopyHits, Reroute, Bulletin,
                  Clearance, Escrow, Escrowed, Deposit, Receipt, Bringing, Brought, TurnReport, Soon, Alive,
                  RevokedServers, Unreachable, Greeting, RunCounts, WantChanges, ChangesPage, Introduction,
-                 Limited, Usage, Promoted, Watch, Tips, KeepTurn, OnlyAgent, Unknown>>;
+                 Limited, Usage, Promoted, Watch, Tips, KeepTurn, Obsolete, Unknown>>;
 
 // The memory that it takes, roughly.
 size_t weight_of(const Reads& reads);

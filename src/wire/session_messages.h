@@ -24,8 +24,6 @@ namespace larch::wire {
 inline constexpr size_t kRequestWindow = 64;  // Unanswered Requests of one session.
 inline constexpr size_t kMaxReadsInMessage = 256;
 inline constexpr size_t kMaxSessionsInPing = 16384;
-// In an Attach, which must stay small for a far agent's pings to follow it at once.
-inline constexpr size_t kMaxSilentSessions = 256;
 // A reply with more bytes of sums than this counts against the servers' budget until it is confirmed.
 inline constexpr size_t kLargeReplyBytes = 256;
 
@@ -248,8 +246,8 @@ struct Alive {
   LARCH_OPEN_FIELDS()
 };
 
-// A client's first message to its agent, if it will try no other. So what that agent doesn't hear, none does.
-struct OnlyAgent {
+// Clients of 0.9.0 send it, and agents pass over it.
+struct Obsolete {
   LARCH_OPEN_FIELDS()
 };
 

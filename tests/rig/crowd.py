@@ -92,7 +92,8 @@ def run(options, cluster, cleanup):
         recorder.terminate()
     assert all(recorder.wait(20) == 0 for recorder in recorders)
     assert record("sweep", cluster.agents[0], "--sweep", int(time.monotonic() - began) + 5).wait(40) == 0
-    assert spawn(BUILD / "rig_check", *cluster.folder.glob("*.record")).wait() == 0
+    logs = [server.log for server in cluster.servers.values()]
+    assert spawn(BUILD / "rig_check", *cluster.folder.glob("*.record"), *logs).wait() == 0
     cluster.admin("verify", "--timeout", 60)
     cluster.check_logs()
     assert all(process.running for process in [*cluster.servers.values(), *cluster.agents])

@@ -81,6 +81,7 @@ def end_jobs_in(folder):
 
 class Round:
     far = False
+    checkers_options = []
 
     def __init__(self, options, testbed, number):
         self.far = self.far or options.far == "only"
@@ -243,7 +244,8 @@ class Round:
 
     def _check_records(self):
         records = sorted(record.name for record in self.folder.glob("*.record"))
-        check = subprocess.run([BUILD / "rig_check", *records], cwd=self.folder, text=True,
+        words = [*self.checkers_options, *records, *self.bed.folder.glob("server-*.log")]
+        check = subprocess.run([BUILD / "rig_check", *words], cwd=self.folder, text=True,
                                stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
         (self.folder / "verdict.txt").write_text(check.stdout)
         assert check.returncode == 0, f"the checker says:\n{check.stdout}"

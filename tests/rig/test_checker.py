@@ -3,6 +3,7 @@
 import random
 import re
 import subprocess
+import time
 
 import pytest
 
@@ -360,3 +361,15 @@ def test_a_killed_clients_write_may_pass_only_one_that_was_refused(tmp_path):
     assert broken(tmp_path, [killed(), reader("")]) == {"linearizable"}
     assert broken(tmp_path, [killed("refused 0"), reader("")]) == set()
     assert broken(tmp_path, [killed("refused 0"), reader("=a")]) == {"linearizable"}
+
+
+@pytest.mark.parametrize("terms, options, kept_until", [
+    ([], [], 13.1), ([3], [], 13.1), ([11], [], 17), ([11, 15], [], 21), ([14], [], 13.1),
+    ([3], ["--upgrade"], 15.1)])
+def test_only_a_new_leader_excuses_a_dead_holders_longer_lease(tmp_path, terms, options, kept_until):
+    log = tmp_path / "server.log"
+    log.write_text("".join(time.strftime("%F %T.000 info: leading term 2\n", time.localtime(began))
+                           for began in terms))
+    for late, promises in (-0.5, set()), (0.5, {"locks-come-free"}):
+        records = [holder(), Client().writes(0, 30), taker(kept_until + late, outcome="lock_timeout")]
+        assert broken(tmp_path, records, log, *options) == promises

@@ -61,6 +61,8 @@ LEFT_TO_THE_SIMULATOR += ["follow_other_history", "hide_partial_catch_up", "catc
 LEFT_TO_THE_SIMULATOR += ["steward_starts_early", "steward_outlives_lease", "pass_new_steward",
                           "forget_lost_steward", "clear_before_recalls", "forget_unsettled", "pass_bulletins",
                           "lease_what_is_unsettled"]
+# This needs a lease to be nearly over at a change of leader.
+LEFT_TO_THE_SIMULATOR += ["keep_short_leases"]
 # The rig moves no name.
 LEFT_TO_THE_SIMULATOR += ["count_old_process"]
 # These need a site that never returns, or an absence of 256 MiB of log or 30 seconds.

@@ -16,6 +16,8 @@ ENDINGS = ["stop", "kill", "power_loss", "strand_leader"]
 class Upgrade(Round):
     """One record spans both builds. Each has half of the time, under the usual faults."""
 
+    checkers_options = ["--upgrade"]
+
     def _start_recorder(self, name, agents, *words):
         return super()._start_recorder(name, agents, *words, build=Path(self.bed.program).parent)
 

@@ -134,6 +134,7 @@ void History::on_committed(const consensus::Entry& entry, Time proposed) {
   decoded.starts_term = term_before != entry.term;
   if (decoded.starts_term) {
     for (const Diary& diary : diaries_) grants_.on_new_term(diary);
+    if (machine_.format() >= state::kFormat8) term_began_ = proposed;
   }
   note_inputs(decoded);
   conflicts_.on_entry(entry.term, decoded);
@@ -530,6 +531,9 @@ void History::on_ended(Diary& diary) {
   } else if (timeline_.now() < diary.renewed + kSessionLease) {
     timeline_.fail("session #{} expired {} ms after its renewal", diary.number,
                    (timeline_.now() - diary.renewed) / 1ms);
+  } else if (!had_failed && !diary.ordered_to_end && term_began_ && timeline_.now() < *term_began_ + 5s) {
+    timeline_.fail("session #{} expired {} ms after its term began", diary.number,
+                   (timeline_.now() - *term_began_) / 1ms);
   }
   if (is_live(diary)) check_live(diary);
 }

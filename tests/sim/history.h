@@ -133,6 +133,7 @@ class History {
   state::MemoryStore store_;
   state::Machine machine_;
   Term term_;
+  std::optional<Time> term_began_;  // If in a format in which that lengthens leases.
   uint64_t highest_fence_ = 0;
   ConflictWatch conflicts_{timeline_};
   FeedWatch feed_{timeline_};

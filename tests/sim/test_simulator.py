@@ -73,6 +73,7 @@ SYMPTOMS = {
 }
 # Those that random seeds reach too seldom, and the scripted story that catches each.
 STORIES = {
+    "keep_short_leases": ("ALeaseThatIsNearlyOverLastsFiveSecondsUnderANewLeader", "ms after its term began"),
     "pass_bulletins": ("NoNoticePassesALargeRange", "stale or wrong read"),
     "forget_lost_steward": ("OneThatIsCutOffWithItsAgents", "stale or wrong read"),
     "steward_outlives_lease": ("OneThatIsCutOffWithItsAgents", "stale or wrong read"),

@@ -141,8 +141,7 @@ void Uplink::attach(Instant now) {
   way_ = servers_.best_way();
   if (way_) {
     // Else writes would wait out a lease that is no longer used.
-    send(wire::Attach{++epoch_, way_->term == attached_term_ ? attached_epoch_ : wire::Epoch{},
-                      listener_.silent_sessions(now)});
+    send(wire::Attach{++epoch_, way_->term == attached_term_ ? attached_epoch_ : wire::Epoch{}});
     attach_sent_ = now;
     lost_since_ = kNever;
     return listener_.on_attaching(now);
@@ -166,7 +165,7 @@ void Uplink::on_attached(Instant now) {
   ++counters_.attachments;
   counters_.attached = 1;
   counters_.relayed = way_->direct() ? 0 : 1;
-  listener_.on_attached(now);
+  listener_.on_attached();
 }
 
 void Uplink::on_reroute(Instant now, ServerId through) {

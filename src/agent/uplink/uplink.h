@@ -16,10 +16,9 @@ class Uplink {
   class Listener {
    public:
     virtual ~Listener() = default;
-    virtual std::vector<wire::Credentials> silent_sessions(Instant now) = 0;  // For an Attach.
     // An Attach has left, and pings may follow it.
     virtual void on_attaching(Instant now) = 0;
-    virtual void on_attached(Instant now) = 0;
+    virtual void on_attached() = 0;
     // Nothing more of the attachment will arrive. Called before the server is told.
     virtual void on_detached() = 0;
     virtual bool wants_lease() = 0;

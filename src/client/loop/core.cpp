@@ -58,7 +58,6 @@ void Core::on_open(Instant now, wire::ConnectionId connection, wire::Role /*peer
   connected_ = true;
   close_reason_.clear();
   set_rights("");
-  if (options_.agents.size() == 1) send(wire::OnlyAgent{});
   copies_.reset(host_.lease_table(connection));
   if (copies_.largest_wanted() > 0)
     send(wire::WantCopies{copies_.largest_wanted(), cache::LeaseTable::kRangeLayout});

@@ -324,7 +324,6 @@ void AdminService::pass_to_host(Instant now, wire::ConnectionId connection, wire
 // began.
 void AdminService::transfer(Instant now, ServerId target, LeaderTerm& leader) {
   if (target == raft_.self()) return;
-  if (!leader.is_free_to_leave(now)) throw Error(Status::retry, "this leader has only just begun");
   if (!target) return leader.promise_to_leave(now);
   if (!raft_.membership().is_voter(target) || raft_.membership().is_arbiter(target)) {
     throw Error(Status::invalid, fmt::format("server {} is not a voter", target.value));

@@ -97,9 +97,6 @@ void LeaderTerm::on_attach(Instant now, Path path, const wire::Attach& attach) {
   router_.forget(path.connection);
   leases_.on_attached(fresh);
   escrow_.on_attached(now, fresh);
-  for (const wire::Credentials& session : attach.silent) {
-    if (parts_.sessions.admits(session)) silent_.insert(session.id);
-  }
   if (const AttachmentId old = leases_.attachment_of(attach.gives_up); old && old != fresh)
     detach(now, old, true);
 }
@@ -156,7 +153,6 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
     LARCH_CHECK(applied.place == proposer_.point_of(proposer_.last_applied()));
     for (state::Ruling& ruling : outcome.rulings) proposer_.add(now, {{}, std::move(ruling)});
   }
-  proposer_.spare_lease(applied.after_short_terms ? first_lapse_in_doubt(outcome) : std::nullopt);
   merges_.on_applied(now, outcome);
   large_writes_.on_applied(outcome);
   claims_.on_merging(now, outcome.merging);
@@ -172,20 +168,11 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
     lock_prefetch_.on_ended(session);
     claims_.end(session);
     uncommitted_.on_ended(session);
-    silent_.erase(session);
   }
   uncommitted_.forget_applied();
   tipster_.on_applied(proposer_.last_applied());
   lock_probes_.on_applied(proposer_.last_applied());
   claims_.on_news_of_locks();
-}
-
-// That of a session whose agent may be far away, and still looking for us.
-std::optional<Duration> LeaderTerm::first_lapse_in_doubt(const state::Outcome& outcome) const {
-  for (const state::Lapse& lapse : outcome.near_lapses) {
-    if (!silent_.contains(lapse.session)) return lapse.in;
-  }
-  return outcome.later_lapse;
 }
 
 void LeaderTerm::on_preview(Preview&& preview) {

@@ -74,8 +74,6 @@ class LeaderTerm {
 
   // It can't be undone: if the target doesn't take over, another server will.
   void transfer_leadership(Instant now, ServerId target);
-  // A planned transfer waits for this, for 2 s at most. Else a run of them would keep dead holders' locks.
-  bool is_free_to_leave(Instant now) const { return transfer_ || proposer_.owes_no_time(now); }
   // A transfer to anyone that is never given up, for a caller that won't ask again.
   void promise_to_leave(Instant now);
   void detach_all();
@@ -98,7 +96,6 @@ class LeaderTerm {
   void allow_caching(bool allowed);
   void detach(Instant now, AttachmentId attachment, bool gave_up_ranges);
   void on_reads(Instant now, AttachmentId attachment, wire::Reads&& reads);
-  std::optional<Duration> first_lapse_in_doubt(const state::Outcome& outcome) const;
   void send_outcome(Instant now, state::Outgoing& outgoing);
 
   const Parts parts_;
@@ -153,7 +150,6 @@ class LeaderTerm {
                    std::bind_front(&LargeWrites::submit, &large_writes_)};
 
   Index applied_;
-  absl::flat_hash_set<SessionId> silent_;  // By their agents' word.
   bool has_doubted_waits_ = false;
   std::optional<LeadershipTransfer> transfer_;
 };

@@ -4,12 +4,11 @@
 #include <utility>
 
 #include "base/codec.h"
-#include "server/short_terms.h"
 
 namespace larch::server {
 namespace {
 
-constexpr size_t kMaxInputsBesideNotes = codec::kMaxElements - 2;
+constexpr size_t kMaxInputsBesideNotes = codec::kMaxElements - 1;
 // Times the usual number of uncommitted entries. Under a packet budget they travel in batches anyway.
 constexpr size_t kLongPipe = 16;
 // A client pings each second, and its agent may hold that for half a second.
@@ -17,9 +16,8 @@ constexpr Duration kTimeToPingAgain = 2s;
 // A session can't be renewed until its Open has applied, so time must not run far ahead of that.
 constexpr Duration kMostUnappliedTime = 3s;
 constexpr Duration kFirstTick = 10ms;
-// After short terms, a lease's last kMaxTick takes this many times as long. Its agent may be far and not
-// dead.
-constexpr int kSlowingBeforeLapse = 1000;
+// For a distant agent to attach to a new leader, and for its clients to ping.
+constexpr Duration kTimeToFindLeader = 2s;
 
 // This clock may be 1% fast, and cluster time must not be.
 constexpr Duration cluster_time_in(Duration measured) { return measured - measured / 100; }
@@ -33,7 +31,7 @@ Proposer::Proposer(consensus::Raft& raft, const Options& options, Counters& coun
       counters_(counters),
       clocks_(clocks),
       counted_until_(now),
-      found_by_(now + kTimeToFindLeader) {}
+      began_(now) {}
 
 bool Proposer::has_room(size_t share) const {
   return added_.inputs - applied_.inputs < share * options_.max_unapplied_inputs &&
@@ -72,14 +70,13 @@ void Proposer::on_renewal_dropped(Instant now) { renewals_due_ = now + kTimeToPi
 
 // No time may count against a lease while its renewals can't be logged.
 bool Proposer::time_stands_still(Instant now) const {
-  if (now < found_by_ && !first_entry_applied()) return true;
+  if (now < began_ + kTimeToFindLeader) {
+    if (!first_entry_applied()) return true;
+    // Until an upgrade is confirmed, a new term lengthens no lease.
+    const bool is_any_short = next_lapse_ && *next_lapse_ - proposed_.time < kLeaseFromNewLeader;
+    if (is_any_short && raft_.membership().format < state::kFormat8) return true;
+  }
   return now < renewals_due_ || proposed_.time - applied_.time >= kMostUnappliedTime;
-}
-
-bool Proposer::owes_no_time(Instant now) const {
-  const bool all_are_fresh =
-      !next_lapse_ || *next_lapse_ - proposed_.time >= kSessionLease - kTimeToPingAgain;
-  return now >= found_by_ || (first_entry_applied() && all_are_fresh);
 }
 
 void Proposer::propose_full_batches(Instant now) {
@@ -97,26 +94,14 @@ void Proposer::propose_gathered(Instant now) {
 
 void Proposer::propose(Instant now, const Batch& batch) {
   if (time_stands_still(now)) counted_until_ = now;
-  Duration passed = std::min(cluster_time_in(now - counted_until_), state::kMaxTick);
-  if (now < found_by_ && spared_lapse_) {
-    const Duration at_full_pace = *spared_lapse_ - state::kMaxTick - proposed_.time;
-    slowed_time_ += passed / kSlowingBeforeLapse;
-    const Duration at_slow_pace = std::chrono::floor<std::chrono::microseconds>(slowed_time_);
-    slowed_time_ -= at_slow_pace;
-    passed = std::min(passed, std::max(at_full_pace, at_slow_pace));
-  }
+  const Duration passed = std::min(cluster_time_in(now - counted_until_), state::kMaxTick);
   const auto elapsed = std::chrono::floor<std::chrono::microseconds>(passed);
   counted_until_ = now;
 
-  const bool is_secretly_long = now >= found_by_ && !std::exchange(has_been_found_, true) &&
-                                proposed_.time + elapsed + options_.tick < kTimeToFindLeader;
-  // A handover that owes nobody time ends a run of short terms, as a long term does.
-  const bool says_long = is_secretly_long || (caches_clear_ && owes_no_time(now));
-  // These notes are no input of anyone's, so they take no number.
+  // This note is no input of anyone's, so it takes no number.
   const std::optional<state::Stamp> stamp = clocks_.stamp_as_leader(raft_.membership());
-  std::string payload = state::Entry::encode(
-      elapsed, caches_clear_, batch.inputs + (stamp ? 1 : 0) + (says_long ? 1 : 0), batch.encoded);
-  if (says_long) codec::Encoder(payload).put(state::Input{{}, state::Note{state::LongTerm{}}});
+  std::string payload =
+      state::Entry::encode(elapsed, caches_clear_, batch.inputs + (stamp ? 1 : 0), batch.encoded);
   if (stamp) codec::Encoder(payload).put(state::Input{{}, state::Note{*stamp}});
   proposed_.index = raft_.propose(consensus::Payload(std::move(payload)));
   proposed_.inputs = proposed_.inputs + batch.inputs;
@@ -131,8 +116,8 @@ Instant Proposer::poll(Instant now) {
   if (!raft_.can_propose()) return kNever;
   propose_full_batches(now);
   const auto next_tick = [&] {
-    // A term's time since its last entry is lost, so terms under a tick long would end no lease.
-    const Duration age = counted_until_ - (found_by_ - kTimeToFindLeader);
+    // A term's time since its last entry is lost, so terms under a tick long would end no wait or session.
+    const Duration age = counted_until_ - began_;
     Duration wait = std::min(options_.tick, std::max(kFirstTick, age / 2));
     if (next_timeout_ && *next_timeout_ > proposed_.time && !time_stands_still(now)) {
       wait = std::min(wait, lengthened_for_drift(*next_timeout_ - proposed_.time) + 1ms);

@@ -38,11 +38,6 @@ class Proposer {
   void want_entry() { entry_wanted_ = true; }
   // Cluster time stands still until that client has had the time to ping again.
   void on_renewal_dropped(Instant now);
-  // Cluster time almost stops short of that lease's end, until every agent has had the time to find us.
-  // Call it after on_applied().
-  void spare_lease(std::optional<Duration> lapse) { spared_lapse_ = after_applied(lapse); }
-  // Every client has renewed its lease lately, or has had the time to. A successor then holds no time back.
-  bool owes_no_time(Instant now) const;
   // Proposes what is due, and returns when more will be.
   Instant poll(Instant now);
   void on_applied(Instant now, Index index, std::optional<Duration> next_timeout,
@@ -101,17 +96,14 @@ class Proposer {
   bool caches_clear_ = false;
   InputNumber last_cancel_;
   Instant counted_until_;
-  Duration slowed_time_{};  // Too little to log yet.
-  const Instant found_by_;
-  bool has_been_found_ = false;
+  const Instant began_;
   Instant renewals_due_ = Instant::min();
   Totals added_;
   Totals proposed_;
   Totals applied_;
   std::deque<Totals> unapplied_;
-  std::optional<Duration> next_timeout_;  // These three on the scale of Totals::time.
+  std::optional<Duration> next_timeout_;  // These two on the scale of Totals::time.
   std::optional<Duration> next_lapse_;
-  std::optional<Duration> spared_lapse_;
 };
 
 }  // namespace larch::server

@@ -151,6 +151,21 @@ void SessionTable::renew(Session& session, ClusterTime now) {
   leases_.splice(leases_.end(), leases_, session.lease);
 }
 
+void SessionTable::begin_term(ClusterTime now) {
+  if (planted(Bug::keep_short_leases)) return;
+  const ClusterTime least = now + std::chrono::ceil<ClusterTime>(kLeaseFromNewLeader);
+  std::list<Session*> lengthened;
+  auto next = leases_.begin();
+  while (next != leases_.end() && (*next)->progress.deadline < least) {
+    Session& session = **next++;
+    if (session.progress.phase != Phase::open) continue;
+    change(session).deadline = least;
+    lengthened.splice(lengthened.end(), leases_, session.lease);
+  }
+  leases_.splice(next, lengthened);
+  LARCH_CHECK(std::is_sorted(leases_.begin(), leases_.end(), by_deadline));
+}
+
 void SessionTable::refuse_renewals(Session& session) {
   if (session.is_served()) change(session).phase = Phase::ending;
 }

@@ -99,6 +99,8 @@ class SessionTable {
   std::shared_ptr<const LastCalls> last_calls(Index entry) const;
   Session& open(const wire::Open& open, ClusterTime now);
   void renew(Session& session, ClusterTime now);
+  // Lengthens the short leases that can still be renewed. Their agents may not have reached the last leader.
+  void begin_term(ClusterTime now);
   void refuse_renewals(Session& session);
   void cut_lease(Session& session, ClusterTime now);  // It lapses with the next entry.
   void doom(Session& session) { change(session).phase = Phase::doomed; }
@@ -149,7 +151,7 @@ class SessionTable {
   Counters counters_;
   absl::flat_hash_map<SessionId, std::unique_ptr<Session>> sessions_;
   absl::flat_hash_map<std::pair<uint64_t, uint64_t>, Session*> by_nonce_and_secret_;
-  std::list<Session*> leases_;  // By deadline: all leases are equally long, so a renewal goes to the back.
+  std::list<Session*> leases_;  // By deadline. No lease is longer than a renewed one, which goes to the back.
   absl::btree_map<SessionId, const Session*> live_;
   EndedQueue expired_;
   EndedQueue closed_;

@@ -172,7 +172,8 @@ class Site(contextlib.ExitStack):
         for program in self._programs:
             program.stop()
         records = list(self.folder.glob("*.record"))
-        subprocess.run([BUILD / "rig_check", *records], check=True)
+        logs = self.cluster.folder.glob("server-*.log")
+        subprocess.run([BUILD / "rig_check", "--upgrade", *records, *logs], check=True)
         wait_for(lambda: all(each["program"] != "rig_record" for each in self.cluster.listing("sessions")))
         abandoned = sum(record.read_text().split().count("abandon") for record in records)
         assert self.cluster.status()["servers"][self.cluster.leader().id - 1]["counters"][

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+#include <ctime>
 #include <fstream>
 #include <stdexcept>
 
@@ -70,9 +72,21 @@ std::string Call::describe() const {
                      number, cell, text, status, answer);
 }
 
+void History::load_terms(std::istream& log) {
+  for (std::string line; std::getline(log, line);) {
+    if (line.find(" info: leading term ") == std::string::npos) continue;
+    std::tm local{.tm_isdst = -1};
+    const char* fraction = strptime(line.c_str(), "%F %T", &local);
+    if (fraction == nullptr) throw std::runtime_error("no time in the line: " + line);
+    new_terms.push_back(std::mktime(&local) * kSecond + static_cast<Time>(std::stod(fraction) * kSecond));
+  }
+  std::sort(new_terms.begin(), new_terms.end());
+}
+
 void History::load(const std::string& path) {
   std::ifstream file(path);
   if (!file) throw std::runtime_error("cannot read " + path);
+  if (path.ends_with(".log")) return load_terms(file);
   Process& process = processes.emplace_back(Process{.file = path});
   std::map<std::string, Session*> own;
   Time boot = 0;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <istream>
 #include <limits>
 #include <map>
 #include <string>
@@ -76,6 +77,8 @@ struct History {
   std::deque<Process> processes;
   std::deque<Session> sessions;
   std::vector<Fault> faults;
+  std::vector<Time> new_terms;  // In order.
+  bool is_upgrade = false;      // So the rules of 0.9.0 and format 7 may hold.
   size_t reads_of_copies = 0;
   size_t deferred_calls = 0;
   std::vector<Time> ahead;  // If known, what load() takes off each clock's times.
@@ -88,6 +91,8 @@ struct History {
   }
 
  private:
+  void load_terms(std::istream& log);
+
   std::map<std::string, std::pair<int, Time>> clocks_;  // Each one's number, and its time of boot.
 };
 

@@ -27,16 +27,20 @@ int main(int argc, char** argv) {
   std::vector<std::string> files;
   double skew_ms = 0;
   bool align = false;
+  bool is_upgrade = false;
   CLI::App app(
       "Checks the records of rig_record. Exits 0 if every promise held, 1 if not, and else 2 or more.");
-  app.add_option("files", files, "Every record of the run, and any list of faults")->required();
+  app.add_option("files", files, "Every record of the run, the servers' logs, and any list of faults")
+      ->required();
   app.add_option("--skew", skew_ms, "The most by which two machines' clocks differ, in milliseconds");
   app.add_flag("--align", align,
                "Find the clocks' offsets from the grants, so that --skew need cover only drift");
+  app.add_flag("--upgrade", is_upgrade, "Some of the run was before an upgrade from 0.9.0 was confirmed");
   CLI11_PARSE(app, argc, argv);
 
   rig::History history;
   history.skew = static_cast<rig::Time>(skew_ms * 1000);
+  history.is_upgrade = is_upgrade;
   rig::Verdict verdict;
   try {
     if (align) align_by_grants(files, history);

@@ -13,6 +13,8 @@ constexpr Time kLease = 10 * kSecond;
 // The lease, less the second between two pings and two seconds for finding a new leader.
 constexpr Time kShortestFatalOutage = 7 * kSecond;
 constexpr Time kLongestLease = 12 * kSecond;
+constexpr Time kLongestFromNewLeader = 6 * kSecond;
+constexpr Time kStandstillInFormat7 = 2 * kSecond;
 constexpr Time kNoticeOfRoom = 2 * kSecond;
 constexpr Time kTick = kSecond / 10;
 
@@ -84,7 +86,10 @@ Time end_of_lease(const History& history, const Session& session, Time silent,
       time = std::max(time, fault.period.to);
   }
   Time left = kLongestLease;
+  auto term = std::lower_bound(history.new_terms.begin(), history.new_terms.end(), time);
   for (auto next = std::upper_bound(progress.begin(), progress.end(), time); next != progress.end(); ++next) {
+    for (; term != history.new_terms.end() && *term <= *next; ++term)
+      left = std::max(left + (history.is_upgrade ? kStandstillInFormat7 : 0), kLongestFromNewLeader);
     left -= std::min(*next - time, kTick);
     time = *next;
     if (left <= 0) return time;
@@ -182,7 +187,8 @@ bool may_be_refused_and_passed(const History& history, const Call& call) {
 // lease. From then on, only time in which the client was stopped or cut off counts towards its expiry.
 Time earliest_expiry(const History& history, const Session& session) {
   const Process& process = *session.process;
-  std::vector<Period> outages = uses_port(session) ? std::vector<Period>() : process.pauses;
+  std::vector<Period> outages;
+  if (!uses_port(session) || history.is_upgrade) outages = process.pauses;
   outages.push_back({std::min(session.abandoned, process.last_seen), kForever});
   for (const Fault& fault : history.faults) {
     if (std::count(process.agents.begin(), process.agents.end(), fault.agent) > 0)

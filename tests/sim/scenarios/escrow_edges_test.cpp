@@ -261,7 +261,10 @@ TEST_P(EscrowEdges, ADepositOfASessionThatThenExpiredNeverApplies) {
 
 // Its ping is lost with the leader, and so little of its lease is left that the new leader soon ends it.
 TEST_P(EscrowEdges, AWriteToldJustBeforeItsLeaseEndsIsRecoveredAheadOfTheExpiry) {
-  begin_with();
+  const bool lengthens = GetParam() % 2 == 0;
+  sim::Setup setup = quiet();
+  if (!lengthens) setup.format = state::kFormat7;
+  begin_with(3, setup);
   wait_until_the_writers_lease_nearly_ends();
   cut_from_servers(*old);
   start(*writer, set("told"));
@@ -271,7 +274,7 @@ TEST_P(EscrowEdges, AWriteToldJustBeforeItsLeaseEndsIsRecoveredAheadOfTheExpiry)
   lose_disk(*old);
   expect_value("told");
   EXPECT_EQ(tally("requests recovered after a receipt"), 1);
-  EXPECT_TRUE(await(start(*other, Lock{{key}}), 1s).ok());
+  EXPECT_TRUE(await(start(*other, Lock{{key}}), lengthens ? 5300ms : 2300ms).ok());
 }
 
 TEST_P(EscrowEdges, NothingIsToldBehindAnExpiryThatHasNotApplied) {

@@ -37,7 +37,7 @@ TEST_P(Leases, AClientThatIsFrozenFor8SecondsKeepsItsLock) {
   EXPECT_TRUE(call(holder, Set{patient, "still mine"}).ok());
 }
 
-TEST_P(Leases, AnElectionEveryFourSecondsNeitherSavesADeadHolderNorEndsALiveOne) {
+TEST_P(Leases, AnElectionEverySixSecondsNeitherSavesADeadHolderNorEndsALiveOne) {
   begin();
   Caller& dead = open(0);
   Caller& alive = open(1);
@@ -50,10 +50,10 @@ TEST_P(Leases, AnElectionEveryFourSecondsNeitherSavesADeadHolderNorEndsALiveOne)
     victim.kill();
     run(1s);
     victim.start();
-    run(3s);
+    run(5s);
   }
   EXPECT_TRUE(await(waiter, 0s).flag) << "the waiter is told that the last holder expired";
-  // Each of the three elections meanwhile stops cluster time for about half a second.
+  // The second election comes after 6 s, takes about half a second, and leaves it 5 s.
   EXPECT_GE(dead.diary().expired - dead.diary().renewed, 10s);
   EXPECT_LT(dead.diary().expired - dead.diary().renewed, 12500ms);
   EXPECT_EQ(call(open(1), lock_now(Key::of("P", 2))).status, Status::lock_timeout);
@@ -79,7 +79,7 @@ TEST_P(Leases, TermsTooShortForADistantAgentToRenewInExpireNobody) {
   EXPECT_EQ(call(open(1), lock_now(patient)).status, Status::lock_timeout);
 }
 
-TEST_P(Leases, QuickHandoversAndRestartsNeitherSaveADeadHolderNorEndADistantOne) {
+TEST_P(Leases, QuickHandoversAndRestartsEndNoDistantHolderAndADeadOneFiveSecondsLater) {
   begin();
   const Key other = Key::of("P", 2);
   ASSERT_TRUE(call(open(0), lock_now(other)).ok());
@@ -89,10 +89,7 @@ TEST_P(Leases, QuickHandoversAndRestartsNeitherSaveADeadHolderNorEndADistantOne)
     world().network().shape(agent(0), server, {.delay = 300ms});
   }
   run(5s);
-  timeline().after(timeline().random().between(0s, 8s), [this] {
-    agent(1).kill();
-    timeline().after(11s, [this] { EXPECT_EQ(tally("sessions expired"), 1); });
-  });
+  timeline().after(timeline().random().between(0s, 8s), [this] { agent(1).kill(); });
   for (const Time end = now() + 30s; now() < end;) {
     ServerProcess& next = follower();
     next.kill();
@@ -101,53 +98,12 @@ TEST_P(Leases, QuickHandoversAndRestartsNeitherSaveADeadHolderNorEndADistantOne)
     world().admin().give({"transfer", next.id().value});
     ASSERT_TRUE(run_until([this] { return world().admin().idle(); }, 5s));
   }
+  run(5300ms);
   EXPECT_EQ(tally("sessions expired"), 1);
   EXPECT_EQ(call(open(0), lock_now(other)).status, Status::lock_timeout);
 }
 
-TEST_P(Leases, ARestartedServerKnowsThatTheShortTermsWereFew) {
-  sim::Setup setup = quiet();
-  setup.server.flush_after_entries = 1;
-  begin(setup);
-  run(3s);
-  ASSERT_TRUE(call(open(0), lock_now(patient)).ok());
-  agent(0).kill();
-  run(8s);
-  for (int term = 0; term < 5; ++term) {
-    for (ServerProcess& server : world().servers()) {
-      server.kill();
-      server.start();
-    }
-    leader();
-    run(800ms);
-  }
-  EXPECT_EQ(tally("sessions expired"), 1);
-}
-
-// The term in which the first lease ends is long, though little cluster time passes in it.
-TEST_P(Leases, ATermThatHeldTimeBackEndsARunOfShortOnes) {
-  begin();
-  const auto end_term_after = [&](Duration length) {
-    ServerProcess& victim = leader();
-    run(length);
-    victim.kill();
-    victim.start();
-  };
-  Caller& first = open(0);
-  Caller& second = open(1);
-  ASSERT_TRUE(call(first, lock_now(patient)).ok());
-  ASSERT_TRUE(call(second, lock_now(Key::of("P", 2))).ok());
-  agent(0).kill();
-  run(3s);
-  agent(1).kill();
-  for (int term = 0; term < 20; ++term) end_term_after(700ms);
-  end_term_after(2800ms);
-  ASSERT_EQ(tally("sessions expired"), 1);
-  for (int term = 0; term < 7; ++term) end_term_after(700ms);
-  EXPECT_EQ(tally("sessions expired"), 2);
-}
-
-TEST_P(Leases, OneChangeOfLeaderJustBeforeALeaseEndsDoesNotPutThatOff) {
+TEST_P(Leases, ALeaseThatIsNearlyOverLastsFiveSecondsUnderANewLeader) {
   begin();
   Caller& dead = open(0);
   ASSERT_TRUE(call(dead, lock_now(patient)).ok());
@@ -155,8 +111,10 @@ TEST_P(Leases, OneChangeOfLeaderJustBeforeALeaseEndsDoesNotPutThatOff) {
   run(dead.diary().renewed + 9700ms - now());
   ServerProcess& first = leader();
   first.post([&first] { first.core().transfer_leadership(first.now()); });
-  run(1s);
+  run(5s);
   EXPECT_NE(&leader(), &first);
+  EXPECT_EQ(tally("sessions expired"), 0);
+  run(300ms);
   EXPECT_EQ(tally("sessions expired"), 1);
 }
 

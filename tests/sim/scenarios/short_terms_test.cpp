@@ -1,5 +1,4 @@
 #include "sim/scenarios/scenario.h"
-#include "support/known_issue.h"
 
 namespace larch::sim {
 namespace {
@@ -22,9 +21,13 @@ class ShortTerms : public Scenario {
     }
     run(5s);
   }
-  void hold_chart() {
-    begin();
-    ASSERT_TRUE(call(open(1), lock_now(chart)).ok());
+  Caller& hold_chart(uint32_t format = kNewestFormat) {
+    sim::Setup setup = quiet();
+    setup.format = format;
+    begin(setup);
+    Caller& holder = open(1);
+    EXPECT_TRUE(call(holder, lock_now(chart)).ok());
+    return holder;
   }
 
   const Key chart = Key::of("PAT", 7);
@@ -33,51 +36,48 @@ INSTANTIATE_TEST_SUITE_P(Seeds, ShortTerms, some_seeds());
 using VeryShortTerms = ShortTerms;
 INSTANTIATE_TEST_SUITE_P(Seeds, VeryShortTerms, one_seed());
 
-TEST_P(ShortTerms, TheLockOfAHolderThatDiedWithItsAgentEndsAfterAbout260SecondsOfThem) {
+TEST_P(ShortTerms, ADeadHoldersLockEndsFiveSecondsAfterThemThoughWaitsTimeOutMeanwhile) {
   hold_chart();
   agent(1).kill();
-  crash_leaders(372, 700ms, 500ms);
-  crash_leaders(75, 700ms, 500ms);  // For each term's last tick, which is lost.
+  const Pending waiter = start(open(0), Lock{{chart}, LockMode::exclusive, 15s});
+  crash_leaders(30, 700ms, 500ms);
+  EXPECT_EQ(await(waiter, 0s).status, Status::lock_timeout);
+  leader();
+  run(4900ms);
+  EXPECT_EQ(tally("sessions expired"), 0);
+  run(400ms);
+  EXPECT_EQ(tally("sessions expired"), 1);
+}
+
+TEST_P(ShortTerms, AnOperatorCanEndItMeanwhile) {
+  const SessionId holder = hold_chart().session().id();
+  agent(1).kill();
+  crash_leaders(20, 700ms, 500ms);
+  world().admin().give({"session_end", holder.value});
+  crash_leaders(12, 700ms, 500ms);
   EXPECT_EQ(tally("sessions expired"), 1);
   run(5s);
 }
 
-TEST_P(ShortTerms, AfterTenIfItsAgentSaysThatItIsSilent) {
-  begin();
-  // Each lease would be slowed by itself. The last is too new to have been in any ping.
-  for (int holder = 0; holder < 3; ++holder) {
-    ASSERT_TRUE(call(open(1), lock_now(chart.child(holder))).ok());
-    if (holder < 2) run(1500ms);
-    holder == 0 ? world().clients().back().pause() : world().clients().back().kill();
-  }
-  crash_leaders(19, 700ms, 500ms);
-  EXPECT_EQ(tally("sessions expired"), 3);
-  world().clients().front().kill();
-  run(5s);
-}
-
-TEST_P(ShortTerms, AnAgentDoesNotSaySoOfAHolderThatHasMovedToAFarOne) {
-  sim::Setup setup = quiet();
-  setup.clients_know_two_agents = true;
-  begin(setup);
-  ASSERT_TRUE(call(open(0), lock_now(chart)).ok());
-  move_away(1);
-  agent(0).pause();
-  run(4s);
-  agent(0).resume();
-  run(3s);
-  world().network().cut(world().clients().back(), agent(0));
-  crash_leaders(200, 120ms, 500ms);
-  EXPECT_EQ(tally("sessions expired"), 0);
-  run(15s);
-}
-
-TEST_P(VeryShortTerms, ItEndsThoughEachIsUnderATickLongAndNobodyCalls) {
-  hold_chart();
+TEST_P(VeryShortTerms, AnEndedSessionGoesThoughEachIsUnderATickLongAndNobodyCalls) {
+  const SessionId holder = hold_chart().session().id();
+  world().admin().give({"session_end", holder.value});
+  ASSERT_TRUE(run_until([this] { return world().admin().idle(); }, 1s));
   world().clients().back().kill();
   crash_leaders(1500, 40ms, 0s);
   EXPECT_EQ(tally("sessions expired"), 1);
   run(15s);
+}
+
+TEST_P(ShortTerms, BeforeAnUpgradeIsConfirmedTheyExpireNoFarHolderEither) {
+  hold_chart(state::kFormat7);
+  move_away(1);
+  crash_leaders(850, 120ms, 500ms);
+  run(5s);
+  EXPECT_EQ(tally("sessions expired"), 0);
+  agent(1).kill();
+  run(11s);
+  EXPECT_EQ(tally("sessions expired"), 1);
 }
 
 TEST_P(ShortTerms, AFarHolderThatCanConnectToNoServerOutlastsTenLeasesOfThem) {
@@ -89,13 +89,12 @@ TEST_P(ShortTerms, AFarHolderThatCanConnectToNoServerOutlastsTenLeasesOfThem) {
   EXPECT_EQ(tally("sessions expired"), 0);
 }
 
-// A term of 2 s leaves only the lease's last 250 ms, however little of the rest had a leader within reach.
-TEST_P(ShortTerms, KnownIssueItOutlastsTheirEndThoughItsAgentIsThenTwoSecondsLate) {
+TEST_P(ShortTerms, ItOutlastsTheirEndThoughItsAgentIsThenTwoSecondsLate) {
   begin();
   ASSERT_TRUE(call(open(0), lock_now(chart)).ok());
   move_away(0);
   // Now and then a renewal gets through.
-  for (int round = 0; round < 10 && tally("sessions expired") == 0; ++round) {
+  for (int round = 0; round < 10; ++round) {
     crash_leaders(200, 120ms, 500ms);
     leader();
     for (ServerProcess& server : world().servers()) cut_both_ways(server, agent(0));
@@ -105,7 +104,7 @@ TEST_P(ShortTerms, KnownIssueItOutlastsTheirEndThoughItsAgentIsThenTwoSecondsLat
     move_away(0);
     run(10s);
   }
-  expect_broken(tally("sessions expired") == 0);
+  EXPECT_EQ(tally("sessions expired"), 0);
 }
 
 }  // namespace

@@ -136,6 +136,32 @@ TEST(Leases, OneEndsExactlyTenSecondsAfterItsRenewal) {
   EXPECT_EQ(driver.get(counter()), "in time");
 }
 
+TEST(Leases, ANewTermLeavesFiveSecondsToEachThatCanBeRenewed) {
+  Driver driver;
+  driver.apply({{kAttachment, RaiseFormat{kFormat8}}});
+  const Client silent = driver.open();
+  driver.pass(1s);
+  const Client ended = driver.open();
+  driver.apply({{kAttachment, EndSession{ended.id()}}});
+  driver.pass(7s);
+  const Client fresh = driver.open();
+  driver.pass(2s - 1us);
+  driver.apply_entry({.elapsed = 1us, .starts_term = true});
+  driver.restart();
+  for (const auto& [client, left] : {std::pair(ended, 1000000us), {silent, 4s - 1us}, {fresh, 3s + 1us}}) {
+    driver.pass(left - 1us);
+    EXPECT_EQ(driver.apply({}, 1us).ended, std::vector{client.id()});
+  }
+}
+
+TEST(Leases, BeforeFormat8ANewTermLengthensNone) {
+  Driver driver({.newest_format = kFormat7});
+  driver.apply({{kAttachment, RaiseFormat{kFormat7}}});
+  const Client client = driver.open();
+  driver.pass(kSessionLease - 1us);
+  EXPECT_EQ(driver.apply_entry({.elapsed = 1us, .starts_term = true}).ended, std::vector{client.id()});
+}
+
 TEST(Leases, NoEntryMovesTimeBackOrByMoreThanATick) {
   Driver driver;
   driver.open();
