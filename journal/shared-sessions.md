@@ -19,9 +19,10 @@ all 100 succeeded, and the counter ended at 1 or 2. The manual's last section sa
 - **Order.** A program may send a lock, writes and an unlock without waiting. If the lock stepped aside, the writes would pass it. So a call stays in the line only while its holder makes no other.
   The next one puts it back in the queue, where it fails as `deadlock` unless the lock is free, and aborts what follows. The same goes for a timeout that its holder has not read.
 - **No needless aborts.** A timeout or a cancellation in the line aborts nobody else, since nothing of its holder's is behind it.
-- **Whose it is.** In asyncio, a lock is the task's that *made* the call, since `wait_for` runs it in another. Under `gather` it may have writes behind it in yet other tasks, so there it can't wait.
+- **Whose it is.** In asyncio, a lock is the task's that awaits the call. `wait_for` runs it as a task of its own, and then it is its maker's. The first version always took the maker, and a tester handed 100 calls to 100 tasks, which all got in. Under `gather` it may have writes behind it in yet other tasks, so there it can't wait.
   Threads get fresh numbers, as the system gives a dead thread's id to the next.
 - **Anybody may unlock,** as with `threading.Lock`, so programs that hand a lock on keep working. If a third thread unlocks for one of two sharers, the rest counts as nobody's, and so keeps everybody out.
+- **An unlock pairs with its own holder's failure.** An unlock behind a failed lock call of that name is aborted with it. The same tester had one thread's failure abort another's true unlock, which left the lock stuck.
 - **A holder that awaits its own child** can't be seen. So a wait with no timeout ends at the session's, as `unavailable`. It is not `lock_timeout`, since C++ returns that as a value, which a call with no timeout never tests.
 - An M process is one holder, whichever thread calls in. So is an `AsyncClient`'s session.
 

@@ -21,12 +21,16 @@ class Locking(Coroutine[Any, Any, T]):
     """An asyncio lock call. Unlike a plain coroutine, it isn't true if its `await` is forgotten."""
 
     def __init__(self, request: LockRequest, outcome: Callable[[], T]) -> None:
+        self._request = request
         self._call = _wait_for_lock(request, outcome)
 
     def __bool__(self) -> bool:
         raise TypeError("an asyncio lock call has no truth value: await it")
 
     def __await__(self) -> Generator[Any, None, T]:
+        """The lock is then the awaiting task's. One that runs as a task of its own stays its maker's."""
+        if not self._request.calls:
+            self._request.holder = current_holder()
         return self._call.__await__()
 
     def send(self, value: Any, /) -> Any:
@@ -44,11 +48,10 @@ class LockCall(_native.AsyncEnding, Locking[Grant]):
 
     def __init__(self, request: LockRequest) -> None:
         super().__init__(request, request.grant)
-        self._request = request
         self._unlocks: list[Call[None]] = []
 
     async def __aenter__(self) -> Grant:
-        return await self._call
+        return await self
 
     def _end(self, error: BaseException | None) -> Call[None]:
         if not self._unlocks:

@@ -5,14 +5,14 @@
 namespace larch::client {
 
 void FailedLocks::on_failed(const QueuedCall& lock, bool aborted) {
-  const auto [place, is_new] =
-      failures_.emplace(lock.serial, Failure{lock.locks_taken(), lock.ticket, lock.withdrawn});
+  const auto [place, is_new] = failures_.emplace(
+      lock.serial, Failure{lock.locks_taken(), lock.holder.id, lock.ticket, lock.withdrawn});
   if (!is_new) return;  // The steps of one turn share its serial.
   Failure& failure = place->second;
   if (!aborted) unaborted_.insert(lock.serial);
-  forget_names(failure.locks, lock.serial);
+  forget_names(failure, lock.serial);
   for (const Lock& each : failure.locks) {
-    for (const Key& name : each.names) unpaired_.emplace(each.mode, name.bytes, lock.serial);
+    for (const Key& name : each.names) unpaired_.emplace(each.mode, name.bytes, lock.serial, failure.holder);
     failure.unpaired += each.names.size();
   }
 }
@@ -62,25 +62,29 @@ bool FailedLocks::aborts(const QueuedCall& call) {
   const Lock& lock = *call.command<Lock>();
   for (const Key& name : lock.names) {
     if (latest_before(call.serial, lock.mode, name) != unpaired_.end())
-      unpaired_.emplace(lock.mode, name.bytes, call.serial);
+      unpaired_.emplace(lock.mode, name.bytes, call.serial, call.holder.id);
   }
   return false;
 }
 
 std::multiset<FailedLocks::Name>::iterator FailedLocks::latest_before(uint64_t serial, LockMode mode,
-                                                                      const Key& name) {
-  auto latest = unpaired_.lower_bound({mode, name.bytes, serial});
-  if (latest == unpaired_.begin()) return unpaired_.end();
-  --latest;
-  return std::get<LockMode>(*latest) == mode && std::get<std::string>(*latest) == name.bytes
-             ? latest
-             : unpaired_.end();
+                                                                      const Key& name,
+                                                                      std::optional<HolderId> only_of) {
+  for (auto latest = unpaired_.lower_bound({mode, name.bytes, serial, {}}); latest != unpaired_.begin();) {
+    const auto& [its_mode, its_name, its_serial, its_holder] = *--latest;
+    if (its_mode != mode || its_name != name.bytes) break;
+    if (!only_of || its_holder == only_of) return latest;
+  }
+  return unpaired_.end();
 }
 
-std::vector<Key> FailedLocks::pair_off(uint64_t serial, Unlock& unlock) {
+std::vector<Key> FailedLocks::pair_off(QueuedCall& call, const HeldLocks& held) {
+  auto& unlock = std::get<Unlock>(std::get<Command>(call.work));
+  const HolderId holder = call.holder.id;
   std::vector<Key> paired;
   std::erase_if(unlock.names, [&](const Key& name) {
-    const auto latest = latest_before(serial, unlock.mode, name);
+    const auto only_of = held.has(name, unlock.mode, holder) ? std::optional(holder) : std::nullopt;
+    const auto latest = latest_before(call.serial, unlock.mode, name, only_of);
     if (latest == unpaired_.end()) return false;
     const auto found = failures_.find(std::get<uint64_t>(*latest));
     unpaired_.erase(latest);
@@ -93,14 +97,14 @@ std::vector<Key> FailedLocks::pair_off(uint64_t serial, Unlock& unlock) {
 }
 
 void FailedLocks::forget(uint64_t serial) {
-  forget_names(failures_.extract(serial).mapped().locks, serial);
+  forget_names(failures_.extract(serial).mapped(), serial);
   unaborted_.erase(serial);
   if (empty()) unpaired_.clear();
 }
 
-void FailedLocks::forget_names(const std::vector<Lock>& locks, uint64_t serial) {
-  for (const Lock& lock : locks) {
-    for (const Key& name : lock.names) unpaired_.erase({lock.mode, name.bytes, serial});
+void FailedLocks::forget_names(const Failure& failure, uint64_t serial) {
+  for (const Lock& lock : failure.locks) {
+    for (const Key& name : lock.names) unpaired_.erase({lock.mode, name.bytes, serial, failure.holder});
   }
 }
 

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/session/call.h"
+#include "client/session/held_locks.h"
 
 namespace larch::client {
 
@@ -30,21 +31,24 @@ class FailedLocks {
   // that try again would abort each other for ever.
   bool aborts(const QueuedCall& call);
   // Takes out of an unlock the names that earlier calls failed to lock, each once, and returns them.
-  std::vector<Key> pair_off(uint64_t serial, Unlock& unlock);
+  // A name that its holder has pairs only with that holder's own calls.
+  std::vector<Key> pair_off(QueuedCall& call, const HeldLocks& held);
 
  private:
   struct Failure {
     std::vector<Lock> locks;
+    HolderId holder;
     TicketLife ticket;
     bool withdrawn = false;
     size_t unpaired = 0;  // Of its names.
   };
-  using Name = std::tuple<LockMode, std::string, uint64_t>;
+  using Name = std::tuple<LockMode, std::string, uint64_t, HolderId>;
 
   bool is_over(uint64_t serial) const;
-  std::multiset<Name>::iterator latest_before(uint64_t serial, LockMode mode, const Key& name);
+  std::multiset<Name>::iterator latest_before(uint64_t serial, LockMode mode, const Key& name,
+                                              std::optional<HolderId> only_of = {});
   void forget(uint64_t serial);
-  void forget_names(const std::vector<Lock>& locks, uint64_t serial);
+  void forget_names(const Failure& failure, uint64_t serial);
 
   std::map<uint64_t, Failure> failures_;
   std::set<uint64_t> unaborted_;  // Those that failed by themselves.

@@ -64,6 +64,11 @@ std::vector<HolderId> HeldLocks::rivals_of(const Lock& lock, HolderId holder) co
   return rivals;
 }
 
+bool HeldLocks::has(const Key& name, LockMode mode, HolderId holder) const {
+  const auto found = holds(mode).find(name.bytes);
+  return found != holds(mode).end() && std::ranges::count(found->second.holders, holder) > 0;
+}
+
 bool HeldLocks::has_any(HolderId holder) const {
   const auto is_its = [holder](const auto& each) {
     return std::ranges::count(each.second.holders, holder) > 0;

@@ -27,6 +27,7 @@ class HeldLocks {
 
   bool empty() const { return exclusive_.empty() && shared_.empty(); }
   bool has(const Key& name, LockMode mode) const { return holds(mode).contains(name.bytes); }
+  bool has(const Key& name, LockMode mode, HolderId holder) const;
   size_t count_of(const Key& name, LockMode mode) const;
   bool is_covered(const Unlock& unlock) const;  // Then release() leaves nothing for the cluster.
   // Each returns what the cluster has to do, which includes counting the locks that lose their cover.

@@ -38,7 +38,7 @@ bool Session::gives_back(Call& call) {
   if (auto* unlock = std::get_if<Unlock>(command)) {
     if (call.stands_alone) return !unlock->names.empty();
     // A name that is held as well may be meant for that hold, and then `ok` for the others would be untrue.
-    const std::vector<Key> paired = failed_locks_.pair_off(call.serial, *unlock);
+    const std::vector<Key> paired = failed_locks_.pair_off(call, locks_);
     return !unlock->names.empty() &&
            std::ranges::none_of(paired, [&](const Key& name) { return locks_.has(name, unlock->mode); });
   }

@@ -169,3 +169,30 @@ def test_the_end_of_the_session_ends_the_waits(larch, shared, abandons):
         db.increment(("N",))
         db._handle.abandon() if abandons else db.close()
         assert all(isinstance(wait.exception(60), (larch.Expired, larch.Aborted)) for wait in waits)
+
+
+@pytest.mark.parametrize("uses_with", [False, True])
+def test_a_call_that_is_handed_to_a_task_locks_for_that_task(in_asyncio, db, uses_with):
+    async def count(session, lock):
+        await (lock.__aenter__() if uses_with else lock)
+        await session.set(("N",), int(await session.get(("N",)) or 0) + 1)
+        await (lock.__aexit__(None, None, None) if uses_with else session.unlock(CHART))
+
+    in_asyncio(lambda session: asyncio.gather(*(count(session, session.lock(CHART)) for _ in range(50))))
+    assert db.get(("N",)) == b"50"
+
+
+def test_a_holders_unlock_is_not_taken_for_that_of_anothers_failed_lock(larch, in_asyncio, other):
+    async def work(db):
+        async def lock(name):
+            await db.lock(name, 0)
+
+        await db.lock(CHART)
+        calls = [asyncio.create_task(lock(name)) for name in (("BUSY",), CHART)]
+        await asyncio.sleep(0)
+        await db.unlock(CHART)
+        ends = await asyncio.gather(*calls, return_exceptions=True)
+        assert [type(end) for end in ends] == [larch.LockTimeout, larch.Aborted] and other.try_lock(CHART)
+
+    assert other.lock(("BUSY",))
+    in_asyncio(work)
