@@ -4,6 +4,7 @@ import itertools
 import threading
 import weakref
 from collections.abc import Callable
+from contextvars import ContextVar
 from dataclasses import InitVar, dataclass
 from functools import update_wrapper
 from types import MethodType
@@ -19,12 +20,21 @@ Method = TypeVar("Method", bound=Callable[..., object])
 
 
 _numbers = itertools.count(1)
-_holders: weakref.WeakKeyDictionary[object, int] = weakref.WeakKeyDictionary()
+_tasks: weakref.WeakKeyDictionary[object, int] = weakref.WeakKeyDictionary()
+_job: ContextVar[tuple[threading.Thread | None, int]] = ContextVar("larch_job", default=(None, 0))
 
 
 def current_holder() -> int:
-    """The number of the running task, or if there is none of the thread."""
-    return _holders.setdefault(current_task() or threading.current_thread(), next(_numbers))
+    """The number of the running task, or else of the thread.
+
+    `asyncio.to_thread` and web frameworks give each job a context of its own, and so it gets a number too.
+    """
+    if (task := current_task()) is not None:
+        return _tasks.setdefault(task, next(_numbers))
+    thread, number = _job.get()
+    if thread is not threading.current_thread():
+        _job.set((threading.current_thread(), number := next(_numbers)))
+    return number
 
 
 class LockRequest:

@@ -196,3 +196,12 @@ def test_a_holders_unlock_is_not_taken_for_that_of_anothers_failed_lock(larch, i
 
     assert other.lock(("BUSY",))
     in_asyncio(work)
+
+
+def test_each_job_of_to_thread_is_a_holder(db):
+    async def main():
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(1))
+        return [await asyncio.to_thread(db.try_lock, CHART) for _ in range(2)]
+
+    with db.lock(("A",)):  # The jobs' contexts are copies of one that has a number.
+        assert asyncio.run(main()) == [True, False]
