@@ -79,11 +79,11 @@ struct Membership {
   // So whoever has the mark need not reckon with the quorums of any other membership.
   bool is_steady = false;
   Epochs epochs;
-  uint32_t format = kBaseFormat;       // No entry from here on is in a later one. It never falls.
-  Term promotion;                      // Of the last in this history, which `epochs` may have forgotten.
-  uint32_t first_format = 0;           // How far beyond kBaseFormat the cluster was formed.
-  Since<8, Grantors> grantors;         // The leader makes them follow the members.
-  Since<8, Grantors> former_grantors;  // A leader needs these too, until they have heard of the change.
+  uint32_t format = kBaseFormat;         // No entry from here on is in a later one. It never falls.
+  Term promotion;                        // Of the last in this history, which `epochs` may have forgotten.
+  uint32_t first_format = 0;             // How far beyond kBaseFormat the cluster was formed.
+  Since<8, Grantors> grantors{};         // The leader makes them follow the members.
+  Since<8, Grantors> former_grantors{};  // A leader needs these too, until they have heard of the change.
   bool operator==(const Membership&) const = default;
 
   // Earlier formats used only the first bit of `parts`, or the first two.
