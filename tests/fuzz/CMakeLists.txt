@@ -7,7 +7,7 @@ foreach(source ${sources})
   # Declared in every build, so that clang-tidy knows its flags.
   add_executable(fuzz_${name} EXCLUDE_FROM_ALL ${source})
   target_include_directories(fuzz_${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(fuzz_${name} PRIVATE larch_all test_support)
+  target_link_libraries(fuzz_${name} PRIVATE larch_extract larch_fill larch_gnp larch_omi larch_storage test_support)
   target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)
   add_dependencies(fuzzers fuzz_${name})
   if(LARCH_FUZZ)
