@@ -529,6 +529,41 @@ TEST_P(RandomPromotion, IsKilledRunAgainAndRacesWithTheOldSite) {
   finish();
 }
 
+// The operator promotes whatever the command allows, while no site is known to be off.
+TEST_P(RandomPromotion, LetsOneSiteServeWhateverTheTiebreakerForgets) {
+  begin_busy(random().one_of({"vvv|rr|t", "vvv|rrr|t", "vvv|vv|t"}));
+  std::vector<Folder> disks{Folder{}};
+  for (int step = 0; step < 8 && !failed(); ++step, run(random().spread(10ms, 8s))) {
+    disks.push_back(tiebreaker().folder());
+    const std::string site = random().one_of({"main", "standby"});
+    const std::string other = site == "main" ? "standby" : "main";
+    switch (random().below(4)) {
+      case 0:
+        world().network().mend_all();
+        split_servers();
+        cut_off_tiebreaker(other);
+        cut_off(other, world().admin());
+        if (random().one_in(2)) promote(site);
+        break;
+      case 1:
+        world().network().mend_all();
+        split_servers();
+        if (random().one_in(2)) cut_off_tiebreaker(other);
+        stop(tiebreaker());
+        tiebreaker().swap_folder(random().one_of(disks));
+        tiebreaker().start();
+        break;
+      case 2:
+        give(plan(site));
+        break;
+      default:
+        strike();
+    }
+  }
+  run(17s);
+  finish();
+}
+
 TEST_P(RandomPromotion, IsNotNeededWhereverTheLinkBreaksInAMove) {
   begin_busy(random().one_of({"vvv|rrr|t", "vvv|rr|t"}));
   world().admin().give({.verb = "site_prefer", .subject = 1, .give_up_at = now() + 3s});
