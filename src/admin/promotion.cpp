@@ -162,6 +162,13 @@ std::string doubt_of_tiebreaker(const Promotion& plan, const ClusterStatus& clus
   if (!tiebreaker->missed_no_promotion && !planted(Bug::promote_by_a_forgetful_tiebreaker))
     return name +
            " has rebooted or lost its disk since it last heard a leader, and may have forgotten things";
+  const auto answers = [&](const consensus::Member& member) {
+    return cluster.find(member.id) != nullptr && cluster.find(member.id)->reachable;
+  };
+  // Then all are fenced, even if some have lost their disks.
+  if (std::ranges::all_of(tiebreaker->membership.members, answers) &&
+      std::ranges::all_of(best.membership.members, answers))
+    return "";
   for (const ServerStatus& server : cluster.servers) {
     const bool has_elected = server.term >= server.promotion && !was_begun_for(plan, server.promotion);
     if (std::max(has_elected ? server.promotion : Term{}, server.finished_promotion) <= best.last_term)

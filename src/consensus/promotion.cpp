@@ -21,8 +21,9 @@ void RaftImpl::heed_promotion(Term promotion) {
 // False if the sender has yet to hear of our promotion. Its term may be of another history, and means
 // nothing.
 bool RaftImpl::shares_promotion(const Message& message) {
+  if (planted(Bug::hear_the_unfenced)) return true;
   heed_promotion(message.promotion);
-  if (message.promotion == promotion() || planted(Bug::hear_the_unfenced)) return true;
+  if (message.promotion == promotion()) return true;
   if (!std::holds_alternative<VoteReply>(message.body)) send(message.from, VoteReply{});
   return false;
 }

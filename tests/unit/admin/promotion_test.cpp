@@ -75,6 +75,14 @@ TEST_F(TwoOfThree, WithoutTheTiebreakerEverySiteMustAnswer) {
   EXPECT_EQ(refusal(), "");
 }
 
+TEST_F(TwoOfThree, ASiteThatWasPromotedAndHasLostItsDisksIsPassedOnlyIfAllOfItAnswers) {
+  server(6).finished_promotion = {500};
+  for (const uint64_t id : {1, 2}) server(id).reachable = server(id).lost_data = true;
+  EXPECT_THAT(refusal(), HasSubstr("another site was promoted"));
+  server(3).reachable = server(3).lost_data = true;
+  EXPECT_EQ(refusal(), "");
+}
+
 TEST_F(TwoOfThree, AClusterWithoutATiebreakerNeedsTheLastResort) {
   for (const uint64_t id : {4, 5}) server(id).grantors.clear();
   EXPECT_THAT(refusal(), HasSubstr("there is no tiebreaker"));
