@@ -28,6 +28,9 @@ The unit tests now keep each entry's true time, and try every second of each sto
 expected a time before a jump in restarts to be accepted. The log can't always show that, so it now accepts a refusal too.
 Comparing only the two entries' dates let an entry through that was 500 ms older than the time, just before an outage.
 
+Under faults, a new leader that was paused for 0.4 s passed for a jump, and every earlier time was refused. Its time stands
+still at first, so an entry that counts no time now counts as a stall. So does a leap that a stall follows at once.
+
 ## Fencing numbers
 
 **The problem.** A new epoch's numbers came from the certificates' date, the operator's clock, the first stamp and a constant

@@ -77,10 +77,15 @@ struct Steps {
 
 Steps steps_in(const storage::Path& folder) {
   Steps steps;
+  std::optional<Interval> leap;
   std::optional<Interval> silence;
   for_each_interval(folder, [&](const Interval& interval) {
     const WallTime size = Steps::size_of(interval);
-    if (size < -Setback::kLeast || (interval.counted && size > Setback::kLeast)) steps.add(interval);
+    // A pause between a leader's two clock readings is counted only in its next entry.
+    const std::optional<Interval> before = std::exchange(leap, std::nullopt);
+    if (before && interval.counted) steps.add(*before);
+    if (interval.counted && size > Setback::kLeast) leap = interval;
+    if (size < -Setback::kLeast) steps.add(interval);
     if (size > kLongSilence) silence = interval;
     // A long jump restarts the servers, so only their word tells it from an outage.
     if (interval.tells_of_jump && silence && interval.to < silence->to + kLongestTelling) steps.add(*silence);

@@ -147,7 +147,8 @@ bool has_parted(const Path& folder) { return fs::exists(folder / kParted); }
 std::optional<state::WallTime> time_counted_in(const consensus::Entry& entry) {
   if (entry.payload.empty()) return state::WallTime{};
   const auto elapsed = codec::decode<state::Entry>(entry.payload.view()).elapsed;
-  return elapsed < state::kMaxTick ? std::optional(elapsed) : std::nullopt;
+  // A new leader's time stands still at first.
+  return elapsed > 0s && elapsed < state::kMaxTick ? std::optional(elapsed) : std::nullopt;
 }
 
 bool tells_of_jump(const consensus::Entry& entry) {

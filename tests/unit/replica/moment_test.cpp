@@ -182,6 +182,19 @@ TEST_F(SteppedClocks, OutagesAndStallsAloneLeaveNoDoubt) {
   for (WallTime time = 10500ms; time < now; time += 1s) expect_right(time);
 }
 
+TEST_F(SteppedClocks, NorDoesALeaderThatIsPausedAsItBeginsOrAsItDatesAnEntry) {
+  run(2s);
+  now += 400ms;
+  run(kTick);
+  log_.back().elapsed = {};
+  run(1s);
+  now += 400ms;
+  run(2 * kTick);
+  log_.back().elapsed = std::chrono::floor<WallTime>(state::kMaxTick);
+  run(2s);
+  for (WallTime time = 10500ms; time < now; time += 1s) expect_right(time);
+}
+
 TEST_F(SteppedClocks, ARefusalNamesBothEntries) {
   run(2s);
   ahead = 2s;
