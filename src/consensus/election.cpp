@@ -148,6 +148,7 @@ void RaftImpl::on(const Message& message, const VoteRequest& request) {
     writes_.set_state({term(), message.from, trust_ == Trust::known_bad});
     note_heir(message.from, message.forced);
     reply.since_leases = shortened_for_drift(std::max(now_ - leases_end_, Duration{}));
+    reply.committed = log_.id_at(known_commit());
     reply.deposits = deposits_for(request.ballot, request.last);
     follower->vote = envelope(message.from, std::move(reply));
     poll_.reset();
@@ -176,6 +177,8 @@ void RaftImpl::on(const Message& message, const VoteReply& reply) {
     candidate->tally.add(vote);
     candidate->leases_ended = std::max(candidate->leases_ended, now_ - reply.since_leases);
     candidate->deposits[message.from] = reply.deposits;
+    if (log_.contains(reply.committed))
+      candidate->committed = std::max(candidate->committed, reply.committed.index);
     conclude(*candidate);
   }
 }

@@ -54,7 +54,7 @@ void RaftImpl::on(const Message& message, const Append& append) {
   if (append.role != Role::replica) note_missed_founding();
   is_as_formed_ = false;
 
-  if (!has_parted_with_lost(message, append)) {
+  if (!has_parted_with_lost(append)) {
     follower.reply_due = now_;
     return;
   }

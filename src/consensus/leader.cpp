@@ -1,7 +1,6 @@
 #include <algorithm>
 
 #include "base/planted.h"
-#include "consensus/members/standby.h"
 #include "consensus/raft_impl.h"
 
 namespace larch::consensus {
@@ -20,9 +19,12 @@ constexpr Duration kBetweenTriesOfTheSilent = 60s;
 // NOLINTNEXTLINE(performance-unnecessary-value-param): the role that it came from ends here.
 void RaftImpl::become_leader(Candidate winner) {
   const Tally& tally = winner.tally;
-  Payload recovered = recover_deposits(winner);
   end_polling();
   note_heir(self_, winner.admits_anew ? writes_.forcing().term : Term{});
+  const std::optional<Membership> forced = winner.admits_anew ? begin_epoch(winner) : std::nullopt;
+  const bool replays =
+      !forced || !forced->epochs.current().begins_at_commit() || planted(Bug::replay_into_epoch);
+  Payload recovered = replays ? recover_deposits(winner) : Payload();
   Leader& leader = role_.emplace<Leader>(Leader{.term_start = log_.last().index + 1,
                                                 .elected = now_,
                                                 .earlier_leases_ended = winner.leases_ended,
@@ -31,7 +33,6 @@ void RaftImpl::become_leader(Candidate winner) {
   track_members(leader);
   extend_site_lease(leader);
   repeat_bar_of_addition();
-  const std::optional<Membership> forced = winner.admits_anew ? forced_membership() : std::nullopt;
   append(std::move(recovered), forced);
   if (log_.has_recovery_after(commit_) && !planted(Bug::recover_at_once))
     leader.commits_from = winner.leases_ended + recovery_.wait;
@@ -47,25 +48,6 @@ void RaftImpl::become_leader(Candidate winner) {
     progress.voucher_entry = leader.term_start;
     progress.admitted_by_election = true;
   }
-}
-
-// For the first entry after a promotion, or a forced election, in which the suspended have voted too.
-std::optional<Membership> RaftImpl::forced_membership() const {
-  const Term forced = writes_.forcing().term;
-  if (!is_fenced() && forced <= log_.membership().epochs.current().term) return std::nullopt;
-  Membership next =
-      is_fenced() ? promoted(log_.membership(), writes_.forcing().present) : log_.membership().reinstated();
-  next.promotion = promotion();
-  begin_epoch(next, is_fenced() ? Epoch::Cause::promotion : Epoch::Cause::forced_election, forced,
-              time_of_forced(forced));
-  return next;
-}
-
-void RaftImpl::begin_epoch(Membership& next, Epoch::Cause cause, Term term,
-                           std::chrono::sys_seconds time) const {
-  Epoch& epoch = next.epochs.begin(cause, log_.last().index, term, time);
-  epoch.follows_term = log_.last().term;
-  epoch.committed = commit_;
 }
 
 Index RaftImpl::append(Payload payload, std::optional<Membership> membership) {
@@ -157,7 +139,7 @@ void RaftImpl::rewind(Progress& progress, const Mismatch& mismatch) {
 }
 
 void RaftImpl::advance_commit(Leader& leader) {
-  if (now_ < leader.commits_from) return;
+  if (now_ < leader.commits_from || writes_.is_listing()) return;
   const auto held_by = [&](Enough enough) {
     const Index held = reached(enough, leader, Index{}, verified() ? synced() : Index{},
                                [](const Progress& progress) { return progress.counted; });

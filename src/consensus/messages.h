@@ -42,7 +42,8 @@ struct VoteReply {
   // No log that ends before this may win. A replica names its last commit, since its later entries may have
   // reached no voter's disk, and it can't stand with them.
   EntryId holds;
-  LARCH_OPEN_FIELDS(ballot, term, candidate, granted, since_leases, deposits, unused, holds)
+  EntryId committed;  // As far as the voter knows.
+  LARCH_OPEN_FIELDS(ballot, term, candidate, granted, since_leases, deposits, unused, holds, committed)
 };
 
 // The leader's word that the start with this nonce is verified once it holds the log up to `through`.

@@ -51,7 +51,10 @@ RaftImpl::RaftImpl(ServerId self, const Options& options, const Recovered& disk,
   }
   if (planted(Bug::vote_from_old_disk)) become_verified({Term{UINT64_MAX}});
   adopt_store(store);
-  if (const EntryId noted = disk.hard_state.committed; noted.index > commit_ && log_.contains(noted))
+  // A voter learns it from the next leader, which may have been forced with less. See known_commit.
+  const bool has_seat = own_seat() != nullptr || is_arbiter_;
+  if (const EntryId noted = disk.hard_state.committed;
+      noted.index > commit_ && log_.contains(noted) && !has_seat)
     commit_ = noted.index;
   is_as_formed_ = is_newborn() && term() == log_.last().term && !disk.hard_state.vote;
 }
@@ -140,6 +143,7 @@ Effects RaftImpl::poll(Instant now) {
   if (leading() == nullptr) run_election_timer();
   if (own_seat() == nullptr && !is_arbiter_) keep_commit();
   writes_.keep_removal(is_removed_);
+  if (writes_.has_new_entries()) writes_.keep_commit(log_.id_at(known_commit()));  // It shares their sync.
   if (delivers()) load(replay_, delivered_ + 1, commit_);
   log_.evict(options_.memory_bytes, writes_.synced());
   effects_.write = writes_.take(now, log_.last());

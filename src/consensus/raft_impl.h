@@ -123,6 +123,7 @@ struct Candidate {
   bool own_vote_synced = false;
   Instant leases_ended;                   // As far as the voters know.
   std::map<ServerId, Deposits> deposits;  // By voter.
+  Index committed;                        // As far as the voters know.
 };
 
 class RaftImpl {
@@ -259,9 +260,15 @@ class RaftImpl {
   // promotion.cpp
   bool shares_promotion(const Message& message);
   bool is_heir() const;
+
+  // epochs.cpp
+  Index known_commit() const;
+  bool must_begin_at_commit(const Tally& tally) const;
+  std::optional<Membership> begin_epoch(const Candidate& winner);
+  void list_tail(const Epoch& epoch, Index kept, bool is_exact);
   bool may_hold_lost_writes() const;
-  std::optional<Parting> parting_from(ServerId leader, const Epochs& epochs, std::optional<Role> role) const;
-  bool has_parted_with_lost(const Message& message, const Append& append);
+  std::optional<Parting> parting_from(const Epochs& epochs) const;
+  bool has_parted_with_lost(const Append& append);
 
   // site_lease.cpp
   Instant granted_by(const Grantors& grantors, const Leader& leader, Index through = {}) const;
@@ -311,8 +318,6 @@ class RaftImpl {
   void on(const Message& message, const AppendReply& reply);
   void rewind(Progress& progress, const Mismatch& mismatch);
   void lead(Leader& leader);
-  std::optional<Membership> forced_membership() const;
-  void begin_epoch(Membership& next, Epoch::Cause cause, Term term, std::chrono::sys_seconds time) const;
   void advance_commit(Leader& leader);
   void extend_lease(Leader& leader);
   Instant quorum_lost_at(const Leader& leader) const;

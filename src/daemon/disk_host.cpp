@@ -8,6 +8,7 @@
 #include "base/threads/effort.h"
 #include "daemon/listings.h"
 #include "daemon/machine_watch.h"
+#include "replica/lost_writes.h"
 #include "storage/files/disk_reads.h"
 #include "storage/files/sealed.h"
 #include "storage/files/stop.h"
@@ -112,7 +113,16 @@ std::shared_ptr<DiskHost::Replica> DiskHost::replica() {
 void DiskHost::write_log(consensus::WriteBatch batch) { log_writer_.submit(std::move(batch)); }
 
 void DiskHost::write_batches(std::vector<consensus::WriteBatch>& batches) {
-  folder_.write_log(batches);
+  std::span<const consensus::WriteBatch> left = batches;
+  for (const consensus::WriteBatch& batch : batches) {
+    if (!batch.tail) continue;
+    if (const auto earlier = left.first(&batch - left.data()); !earlier.empty()) folder_.write_log(earlier);
+    left = left.subspan(&batch - left.data());
+    storage::or_stop(folder_.lost_writes_file(batch.tail->parting.term()),
+                     [&] { replica::list_tail(folder_, *batch.tail); });
+    loop_.post([this, files = folder_.lost_writes_files()] { lost_writes_ = files; });
+  }
+  folder_.write_log(left);
   loop_.post([this, sequence = batches.back().sequence] { core_->on_written(BootClock::now(), sequence); });
 }
 

@@ -71,14 +71,6 @@ std::function<std::string()> list_locks(const state::Machine& machine, const jso
   };
 }
 
-std::function<std::string()> list_last_calls(const state::Machine& machine, state::Store& store,
-                                             Index entry) {
-  if (auto calls = machine.last_calls(entry))
-    return [calls = std::move(calls)] { return codec::encode(*calls); };
-  if (store.bookmark().index < entry) throw Error(Status::retry, "this server has not got that far");
-  throw Error(Status::view_lost, "this server has no record of the sessions at that entry");
-}
-
 std::function<std::string()> digest(state::Machine& machine, storage::RocksStore& store,
                                     const std::string& arguments, const std::stop_token& stop) {
   auto compute = machine.take_digest_job({json::parse(arguments).at("token").get<uint64_t>()}, stop);
@@ -110,8 +102,6 @@ std::function<std::string()> prepare_listing(state::Machine& machine, storage::R
                                              const wire::AdminCall& call, const std::stop_token& stop) {
   if (call.verb == "sessions") return list_sessions(machine, json::parse(call.arguments));
   if (call.verb == "locks") return list_locks(machine, json::parse(call.arguments));
-  if (call.verb == "last_calls")
-    return list_last_calls(machine, store, {json::parse(call.arguments).at("entry").get<uint64_t>()});
   if (call.verb == "acts") return list_acts(machine, json::parse(call.arguments));
   if (call.verb == "verify_digest") return digest(machine, store, call.arguments, stop);
   throw Error(Status::invalid, "this server does not know that verb");

@@ -164,7 +164,7 @@ void run_server(const config::Config& config, ServerId id) {
   net::raise_descriptor_limit();
   keep_trimming_heap();
   storage::DataFolder folder = or_stop_for_the_disk([&] { return open_data_folder(config, id); });
-  or_stop_for_the_disk([&] { replica::give_up_lost_writes(folder, tls); });
+  or_stop_for_the_disk([&] { replica::give_up_lost_writes(folder); });
 
   Options options{.wall_clock = admin::wall_time,
                   .packet_budget = config.packet_budget,

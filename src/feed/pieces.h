@@ -54,11 +54,8 @@ struct Piece {
   SessionId session;
   std::string_view author;   // Encoded, or empty.
   std::string_view changes;  // End to end.
-  // From format 7 on, and only for a server's own list of lost writes.
-  RequestNumber call;
-  bool was_refused = false;  // That call failed, so it has only this piece, with no changes.
   LARCH_FIELDS(through, time, doubt, session, author, changes)
-  LARCH_ADDED_FIELDS(call, was_refused)
+  LARCH_ADDED_FIELDS()  // 0.9.0 wrote two, which are skipped.
 
   Place place_of(const NodeChange& change) const {
     return {through.place.entry, through.place.input, change.number};

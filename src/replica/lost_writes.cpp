@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 
+#include <functional>
+
 #include "admin/times.h"
 #include "base/log.h"
 #include "base/overloaded.h"
@@ -39,79 +41,58 @@ std::string words_for(const Update& update) {
       update);
 }
 
-// Which sessions have changed each node since the parting.
-class Writers {
- public:
-  void note(std::string_view key, SessionId session) {
-    if (by_key_.size() == kMostKeys) return;
-    const auto [found, is_new] = by_key_.emplace(key, session);
-    if (!is_new && found->second != session) found->second = {};
+// As far as the folder still has them. False if it lacks some.
+bool for_each_entry(storage::DataFolder& folder, Index after, Index through,
+                    const std::function<void(const consensus::Entry&)>& visit) {
+  bool has_all = true;
+  while (after < through) {
+    const std::vector<consensus::Entry> entries =
+        folder.log().read_with_kept(after + 1, through, kPieceBytes);
+    std::ranges::for_each(entries, visit);
+    has_all = has_all && !entries.empty();
+    if (entries.empty() && after >= folder.recovered().start.index) break;
+    after = entries.empty() ? folder.recovered().start.index : entries.back().index;
   }
-  // On, above or under that node. Beyond its room it says yes.
-  bool include_other_than(SessionId session, std::string_view key) const {
-    if (by_key_.size() == kMostKeys) return true;
-    for (size_t size = 1; size < key.size(); ++size) {
-      const auto above = by_key_.find(key.substr(0, size));
-      if (above != by_key_.end() && above->second != session) return true;
-    }
-    for (auto each = by_key_.lower_bound(key); each != by_key_.end() && each->first.starts_with(key);
-         ++each) {
-      if (each->second != session) return true;
-    }
-    return false;
-  }
+  return has_all;
+}
 
- private:
-  static constexpr size_t kMostKeys = 100'000;
-
-  std::map<std::string, SessionId, std::less<>> by_key_;  // Zero for several.
-};
+bool changes_the_cluster(const state::Act& act) {
+  const auto starts = [&](const char* words) { return act.what.starts_with(words); };
+  return act.kind == state::Act::Kind::order &&
+         std::ranges::any_of(std::array{"add server", "remove server", "give servers", "prefer", "raise"},
+                             starts);
+}
 
 class List {
  public:
-  List(const storage::Path& path, const Survivors& survivors)
-      : path_(path), file_(path, O_WRONLY | O_CREAT | O_TRUNC), survivors_(survivors) {}
+  // The server knew the entries up to `committed` to be so.
+  List(storage::DataFolder& folder, const consensus::Parting& parting, Index committed)
+      : path_(folder.lost_writes_file(parting.term())),
+        unfinished_(storage::Path(path_).replace_extension("unfinished")),
+        file_(unfinished_, O_WRONLY | O_CREAT | O_TRUNC),
+        cause_(parting.cause()),
+        committed_(committed) {
+    put(fmt::format("; What server {} had, and the {} that began epoch {} lost. Oldest first.",
+                    folder.server().value, cause_, parting.epoch));
+    if (!parting.is_exact) put("; Some may have survived, so look before you enter them again.");
+  }
   // Unless it has been renamed, it is of no use, and may have filled the disk.
   ~List() {
     std::error_code ignored;
-    fs::remove(path_, ignored);
+    fs::remove(unfinished_, ignored);
   }
 
-  // Before that entry's pieces are added.
-  void pass_over_survivors_in(const consensus::Entry& entry) {
-    feed::Place place{entry.index, 0};
-    for (const state::Input& input : server::contents_of(entry).inputs) {
-      ++place.input;
-      const wire::Request* request = request_in(input);
-      if (request != nullptr && survivors_.include(request->session.id, request->number))
-        survived_.emplace(place, !std::holds_alternative<Update>(request->command));
-    }
-  }
-  // Before format 7, only they say which call made a change.
-  void note_missing_entries() { lacks_entries_ = true; }
-  void warn_of_survivors() {
-    if (!std::exchange(has_warned_, true))
-      put("; The first few may have survived, so look before you enter them again.");
-  }
-  // The new history has a deposed leader's entries, where calls had an order of their own.
-  void note_reordering() { is_reordered_ = true; }
-  void warn_of_other_endings() {
-    if (std::exchange(has_warned_of_endings_, true)) return;
-    put("; Any calls marked CHECK are in both histories, but may have ended otherwise in the new one.");
-    if (!survivors_.last_calls) put("; So may an earlier try of each session's first transaction here.");
-  }
+  // A transaction has one heading.
   void add(const feed::Piece& piece) {
-    if (!piece.call || !survivors_.last_calls) {
-      add_unsettled(piece);
-    } else if (piece.was_refused) {
-      if (survivors_.last_calls->include_unconfirmed(piece.session, piece.call)) add_passed_refusal(piece);
-    } else if (!survivors_.include(piece.session, piece.call)) {
-      add_lost(piece);
-    } else if (survivors_.last_calls->include_unconfirmed(piece.session, piece.call)) {
-      add_if_order_matters(piece);
-    }
-    feed::for_each<feed::NodeChange>(
-        piece.changes, [&](const feed::NodeChange& change) { writers_.note(change.key, piece.session); });
+    for_each_change(piece, Key(), [&](const Change& change) {
+      if (const feed::Place end = piece.through.place.end_of_transaction();
+          std::exchange(transaction_, end) != end) {
+        set_apart_if_uncommitted(end.entry);
+        put_heading(piece);
+      }
+      put(change.what);
+      ++writes_;
+    });
   }
   void add_gap(Index after, Index through) {
     put(
@@ -124,10 +105,9 @@ class List {
   void add_requests_in(const consensus::Entry& entry) {
     for (const state::Input& input : server::contents_of(entry).inputs) {
       const wire::Request* request = request_in(input);
-      if (request == nullptr || !is_valid(request->command) ||
-          survivors_.include(request->session.id, request->number))
-        continue;
+      if (request == nullptr || !is_valid(request->command)) continue;
       const auto add = [&](const std::string& words) {
+        set_apart_if_uncommitted(entry.index);
         if (!std::exchange(has_requests_, true))
           put("\n; These were asked for, and may have been refused. A call that is repeated counts once.");
         put(fmt::format("; entry {}, session {}, call {}: {}", entry.index.value, request->session.id.value,
@@ -140,19 +120,40 @@ class List {
                         format_reference(merge->source)));
     }
   }
+  void add_actions_in(const consensus::Entry& entry) {
+    for (const state::Input& input : server::contents_of(entry).inputs) {
+      const auto* note = std::get_if<state::Note>(&input.what);
+      if (const auto* change = std::get_if<state::SetRights>(note))
+        add_rights(change->certificate, change->rights);
+      if (const auto* revoke = std::get_if<state::Revoke>(note)) add_action("revoke " + revoke->certificate);
+      if (const auto* act = std::get_if<state::Act>(note); act != nullptr && changes_the_cluster(*act))
+        add_action(act->what);
+    }
+  }
+  // The log no longer shows which of them are recent.
+  void add_all_rights(const state::Standing& standing) {
+    if (standing.rights->empty() && standing.revoked.empty()) return;
+    put("\n; This server can't tell which of these rights were lost, so compare them with `larch rights`.");
+    for (const auto& [certificate, rights] : *standing.rights) add_rights(certificate, rights);
+    for (const std::string& certificate : standing.revoked) add_action("revoke " + certificate);
+  }
+  // An empty list leaves no file.
+  void finish() {
+    if (writes_ == 0 && actions_ == 0 && !has_gap_) return;
+    put(fmt::format("\n; {} lost writes{}{}", writes_,
+                    actions_ > 0 ? fmt::format(", and {} operators' actions", actions_) : "",
+                    has_gap_ ? ", but the list is INCOMPLETE" : ""));
+    write();
+    file_.sync();
+    storage::rename_durably(unfinished_, path_);
+    log::warning("{} lists the writes that the {} lost", path_.string(), cause_);
+  }
+
+ private:
   void put(const std::string& line) {
     unwritten_.append(line).push_back('\n');
     if (unwritten_.size() >= kPieceBytes) write();
   }
-  void finish() {
-    put(fmt::format("\n; {} lost writes{}{}", writes_, has_doubts_ ? ", and some to CHECK" : "",
-                    has_gap_ ? ", but the list is INCOMPLETE" : ""));
-    write();
-    file_.sync();
-  }
-  bool is_empty() const { return writes_ == 0 && !has_gap_ && !has_doubts_; }
-
- private:
   void put_heading(const feed::Piece& piece) {
     const wire::Owner owner = codec::decode<feed::Author>(piece.author).owner;
     put(fmt::format("\n; {} entry {}, session {}: user {}, program {}, process {} on {}",
@@ -160,71 +161,35 @@ class List {
                     piece.session.value, format_literal(owner.user), format_literal(owner.program),
                     owner.process, format_literal(owner.machine)));
   }
-  // A transaction has one heading.
-  void add_lost(const feed::Piece& piece) {
-    for_each_change(piece, Key(), [&](const Change& change) {
-      if (const feed::Place end = piece.through.place.end_of_transaction();
-          std::exchange(transaction_, end) != end) {
-        put_heading(piece);
-        if (may_retry_.contains(piece.session))
-          put("; CHECK: if this is a retry of the session's refused call above, it may have survived.");
-      }
-      put(change.what);
-      ++writes_;
-    });
+  void set_apart_if_uncommitted(Index entry) {
+    if (entry <= committed_ || std::exchange(has_uncommitted_, true)) return;
+    put("\n; UNCONFIRMED: this server never heard that the rest were committed. Their programs may have been "
+        "told\n"
+        "; that they succeeded, that they failed, or nothing. Prefer a list that has them before such a "
+        "line.");
   }
-  // A retry is a call of its own, and only the application knows that it is one.
-  void add_passed_refusal(const feed::Piece& piece) {
-    put_heading(piece);
-    put("; CHECK: its program was told that this call failed, but in the new history it succeeded.");
-    may_retry_.insert(piece.session);
-    has_doubts_ = true;
+  void add_rights(const std::string& certificate, const std::string& rights) {
+    add_action(fmt::format("give {} the rights: {}", certificate, rights.empty() ? "everything" : rights));
   }
-  // It succeeded in both histories, but perhaps at another place among the calls that were under way.
-  void add_if_order_matters(feed::Piece piece) {
-    std::string changes;
-    feed::for_each<feed::NodeChange>(piece.changes, [&](const feed::NodeChange& change) {
-      if (change.cause == feed::Cause::merge || writers_.include_other_than(piece.session, change.key))
-        codec::Encoder(changes).put(change);
-    });
-    piece.changes = changes;
-    add_doubts(piece);
-  }
-  // Before format 7 the new history shows only that it has a call, and not how that ended.
-  void add_unsettled(const feed::Piece& piece) {
-    const auto survivor = survived_.find(piece.through.place.end_of_transaction());
-    if (survivor == survived_.end()) {
-      if (lacks_entries_ && !piece.changes.empty()) warn_of_survivors();
-      add_lost(piece);
-    } else if (const bool may_have_conditions = survivor->second; may_have_conditions || is_reordered_) {
-      add_doubts(piece);
-    }
-  }
-  void add_doubts(const feed::Piece& piece) {
-    for_each_change(piece, Key(), [&](const Change& change) {
-      warn_of_other_endings();
-      put(fmt::format("; CHECK entry {}, session {}: {}", change.entry.value, change.session.value,
-                      change.what));
-      has_doubts_ = true;
-    });
+  void add_action(const std::string& words) {
+    if (std::exchange(last_action_, words) == words) return;  // A command asks until it is done.
+    put("; An operator asked to " + format_literal(words));
+    ++actions_;
   }
   void write() { file_.write(file_.size(), std::exchange(unwritten_, {})); }
 
   const storage::Path path_;
+  const storage::Path unfinished_;
   storage::File file_;
-  const Survivors& survivors_;
-  std::map<feed::Place, bool> survived_;  // And whether it is more than a single update.
-  std::set<SessionId> may_retry_;
-  Writers writers_;
+  const std::string_view cause_;
+  const Index committed_;
   std::string unwritten_;
+  std::string last_action_;
   feed::Place transaction_;
   uint64_t writes_ = 0;
-  bool lacks_entries_ = false;
-  bool has_warned_ = false;
-  bool has_warned_of_endings_ = false;
+  uint64_t actions_ = 0;
+  bool has_uncommitted_ = false;
   bool has_gap_ = false;
-  bool is_reordered_ = false;
-  bool has_doubts_ = false;
   bool has_requests_ = false;
 };
 
@@ -249,18 +214,17 @@ void list_stored(storage::DataFolder& folder, Index after, Index through, List& 
   }
 }
 
-// As the old site's next leader would have logged them.
-std::optional<consensus::Entry> entry_of_deposits(const consensus::Recovered& disk,
-                                                  const consensus::Parting& parting) {
-  if (!parting.loses_deposits || disk.deposits.kept.empty()) return std::nullopt;
-  return consensus::Entry{std::max(disk.last(), disk.store.index) + 1,
-                          std::max(disk.hard_state.term, disk.store.term) + 1,
-                          server::recovery_of_deposits({}).join(disk.deposits.kept)};
+// As the lost history's next leader would have logged them.
+std::optional<consensus::Entry> entry_of(const std::vector<consensus::Deposit>& deposits, Index last,
+                                         Term term) {
+  if (deposits.empty()) return std::nullopt;
+  return consensus::Entry{last + 1, term + 1, server::recovery_of_deposits({}).join(deposits)};
 }
 
-// On a checkpoint, since the store itself may yet be spared a copy.
-void list_unstored(storage::DataFolder& folder, Index after, Index last,
-                   const std::optional<consensus::Entry>& deposits, List& list) {
+// On a checkpoint, since the store itself may yet be spared a copy. Returns what the lost history ended with.
+std::shared_ptr<const state::Standing> list_unstored(storage::DataFolder& folder, Index after, Index last,
+                                                     const std::optional<consensus::Entry>& deposits,
+                                                     List& list) {
   const storage::Path scratch = folder.checkpoints_folder() / "lost";
   storage::make_folder(folder.checkpoints_folder());
   folder.store()->checkpoint(scratch);
@@ -275,9 +239,29 @@ void list_unstored(storage::DataFolder& folder, Index after, Index last,
       if (piece.through.place.entry > after) list.add(piece);
     });
   });
-  while (applier.position().index < last)
-    applier.apply(folder.log().read(applier.position().index + 1, last, kPieceBytes));
-  if (deposits) applier.apply({*deposits});
+  for_each_entry(folder, applier.position().index, last, [&](const consensus::Entry& entry) {
+    if (entry.index == applier.position().index + 1) applier.apply({entry});
+  });
+  if (applier.position().index < last) list.add_gap(std::max(after, applier.position().index), last);
+  if (deposits) applier.apply({{applier.position().index + 1, deposits->term, deposits->payload}});
+  return machine.standing();
+}
+
+// The store has the entries up to `stored`.
+void fill(List& list, storage::DataFolder& folder, Index after, Index stored, Index last,
+          const std::optional<consensus::Entry>& deposits) {
+  std::shared_ptr<const state::Standing> standing;
+  if (folder.has_lost_store()) {
+    list_stored(folder, after, last, list);
+    if (deposits) list.add_requests_in(*deposits);
+  } else {
+    list_stored(folder, after, std::min(last, stored), list);
+    standing = list_unstored(folder, after, last, deposits, list);
+  }
+  const bool has_log =
+      for_each_entry(folder, after, last, [&](const consensus::Entry& entry) { list.add_actions_in(entry); });
+  if (!has_log && standing) list.add_all_rights(*standing);
+  list.finish();
 }
 
 // A log that was taken back, or whose server was no member, still has what it has listed.
@@ -288,60 +272,25 @@ std::optional<Index> listed_after(const storage::DataFolder& folder) {
   return listed->after;
 }
 
-void write_list(storage::DataFolder& folder, const consensus::Parting& parting, const Survivors& survivors,
-                const storage::Path& path) {
-  const storage::Path unfinished = storage::Path(path).replace_extension("unfinished");
-  List list(unfinished, survivors);
-  list.put(fmt::format("; What server {} had, and the {} that began epoch {} lost. Oldest first.",
-                       folder.server().value, parting.cause(), parting.epoch));
-  list.put("; The last few may never have been acknowledged.");
-  if (!survivors.are_all) list.warn_of_survivors();
+void write_list(storage::DataFolder& folder, const consensus::Parting& parting) {
   const consensus::Recovered& disk = folder.recovered();
   const std::optional<Index> listed = listed_after(folder);
   const Index last = std::min(std::max(disk.last(), disk.store.index), listed.value_or(Index{UINT64_MAX}));
-  const Index after = std::min(parting.kept, last);
-  const std::optional<consensus::Entry> deposits = listed ? std::nullopt : entry_of_deposits(disk, parting);
-  if (after < std::min(parting.follows, last)) list.note_reordering();
-  if (!survivors.last_calls && !parting.is_exact) list.warn_of_other_endings();
-  uint64_t entries = 0;
-  for_each_entry(folder, after, last, [&](const consensus::Entry& entry) {
-    list.pass_over_survivors_in(entry);
-    ++entries;
-  });
-  if (!parting.is_exact && entries < last - after) list.note_missing_entries();
-  if (deposits) list.pass_over_survivors_in(*deposits);
-  list_stored(folder, after, folder.has_lost_store() ? last : std::min(last, disk.store.index), list);
-  if (!folder.has_lost_store()) {
-    list_unstored(folder, after, last, deposits, list);
-  } else if (deposits) {
-    list.add_requests_in(*deposits);
-  }
-  list.finish();
-  if (list.is_empty()) return;
-  storage::rename_durably(unfinished, path);
-  log::warning("{} lists the writes that the {} lost", path.string(), parting.cause());
+  List list(folder, parting, std::max(parting.committed, disk.store.index));
+  fill(list, folder, std::min(parting.kept, last), disk.store.index, last,
+       listed || !parting.loses_deposits
+           ? std::nullopt
+           : entry_of(disk.deposits.kept, last, std::max(disk.hard_state.term, disk.store.term)));
 }
 
 }  // namespace
 
-void give_up_lost_writes(storage::DataFolder& folder, std::shared_ptr<net::Tls> tls) {
-  if (const std::optional<consensus::Parting> parting = folder.parting())
-    give_up_lost_writes(folder, *ask_the_cluster(*parting, std::move(tls), folder.server()));
-}
-
-void give_up_lost_writes(storage::DataFolder& folder, NewHistory& theirs) {
-  std::optional<consensus::Parting> parting = folder.parting();
+void give_up_lost_writes(storage::DataFolder& folder) {
+  const std::optional<consensus::Parting> parting = folder.parting();
   if (!parting) return;
-  Survivors survivors;
   try {
-    survivors = find_survivors(folder, *parting, theirs);
-  } catch (const OutOfReach&) {
-    return folder.put_off(*parting);
-  }
-  parting->kept = survivors.kept;
-  const storage::Path path = folder.lost_writes_file(parting->term());
-  try {
-    if (folder.tries_of(*parting) == 0 && !fs::exists(path)) write_list(folder, *parting, survivors, path);
+    if (folder.tries_of(*parting) == 0 && !fs::exists(folder.lost_writes_file(parting->term())))
+      write_list(folder, *parting);
   } catch (const std::system_error&) {
     folder.log().trim_kept(0);  // The next try may need its room.
     throw;
@@ -352,6 +301,14 @@ void give_up_lost_writes(storage::DataFolder& folder, NewHistory& theirs) {
   if (parting->is_removed) return folder.put_off(*parting);  // Nobody would give it another copy.
   if (fs::exists(folder.changes_folder())) feed::Files(folder.changes_folder()).begin_after({parting->kept});
   folder.give_up(*parting);
+}
+
+void list_tail(storage::DataFolder& folder, const consensus::Tail& tail) {
+  const consensus::Parting& parting = tail.parting;
+  if (fs::exists(folder.lost_writes_file(parting.term()))) return;
+  List list(folder, parting, parting.committed);
+  fill(list, folder, parting.kept, parting.kept, tail.last,
+       entry_of(tail.deposits, tail.last, parting.term()));
 }
 
 }  // namespace larch::replica

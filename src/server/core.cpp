@@ -140,8 +140,6 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
   } else if (peer == wire::Role::agent && is_one_of<wire::Alive>(message)) {
     transport_.send(connection, message);
   } else if (peer == wire::Role::server && !is_one_of<wire::RaftFrame, wire::PeerHello>(message) &&
-             (call == nullptr ||
-              call->verb != "last_calls") &&  // A removed server lists its lost writes too.
              !gatekeeper_.is_member(gatekeeper_.server_of(connection))) {
     turn_away(now, connection, gatekeeper_.certificate_of(connection) + " is not a member");
   } else if (peer == wire::Role::server &&

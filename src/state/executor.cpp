@@ -37,13 +37,6 @@ bool is_deferred(const Command& command) {
                            : std::holds_alternative<Batch>(command);
 }
 
-// A Commit counts even with no updates, since the leader takes those out of one that it refuses.
-bool is_one_write(const Command& command) {
-  return std::holds_alternative<Update>(command) || std::holds_alternative<Commit>(command) ||
-         std::holds_alternative<Atomic>(command) || std::holds_alternative<Batch>(command) ||
-         std::holds_alternative<Merge>(command);
-}
-
 bool is_too_long(const wire::Owner& owner) {
   return std::max({owner.machine.size(), owner.user.size(), owner.program.size(), owner.release.size()}) >
          wire::kMaxOwnerText;
@@ -76,7 +69,7 @@ void Executor::handle(AttachmentId attachment, wire::Request&& request, std::opt
   const auto refuse = [&](Result why) { reply(caller, request.session.id, request.number, std::move(why)); };
   Session* session = tables_.sessions.find(request.session);
   if (session == nullptr) return refuse(Result::failure(Status::unknown_session, "no such session"));
-  // What a deposit confirms may have been heard in a history that this one has lost. See LastCalls. A
+  // What a deposit confirms may have been heard in a history that this one has lost. A
   // request with no number is the leader's own, and only confirms.
   if (!advice.is_deposit || !request.number || tables_.ledger.format() < kFormat7)
     tables_.sessions.confirm(*session, request.confirmed);
@@ -108,7 +101,6 @@ void Executor::handle(AttachmentId attachment, wire::Request&& request, std::opt
   const bool is_batch = is_deferred(request.command);
   const bool is_part = std::holds_alternative<CommitPart>(request.command);
   const auto* commit = std::get_if<Commit>(&request.command);
-  const bool is_write = is_one_write(request.command);
   const bool ends_parts = commit != nullptr && commit->parts > 0;
   // A full disk must not end a session, so deferred writes wait for room.
   if (is_batch && verdict) verdict->status = Status::retry;
@@ -124,8 +116,6 @@ void Executor::handle(AttachmentId attachment, wire::Request&& request, std::opt
     const bool is_fatal = is_batch && !result->ok() && !planted(Bug::outlive_failed_batch);
     tables_.merges.end_wait(session->id);
     if (!is_part || !result->ok()) tables_.parts.drop(session->id);
-    if (is_write && !result->ok())
-      tables_.tree.recorder().add_refusal(session->id, request.number, session->identity.owner);
     conclude(caller, *session, std::move(*result));
     if (is_fatal) doom(*session);
   }

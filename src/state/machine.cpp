@@ -168,7 +168,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
     recorder.begin_input(entry, position);
     const wire::Request* asked = request_in(input);
     if (const Session* session = asked == nullptr ? nullptr : tables.sessions.find(asked->session.id)) {
-      recorder.set_author(session->id, asked->number, session->identity.owner);
+      recorder.set_author(session->id, session->identity.owner);
       const InputNumber number = entry.follows.input + (entry.starts_term ? 0 : position + 1);
       tables.tree.writes().set_author({{entry.follows.term, number}, session->id, asked->number});
     }
@@ -207,7 +207,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
   }
   // After the inputs, which are acknowledged writes that the keepers had.
   if (entry.forced_at) {
-    if (format() >= kFormat7) tables.sessions.note_last_calls(bookmark.index);
+    if (format() == kFormat7) tables.sessions.note_last_calls(bookmark.index);
     skip_lost_numbers(tables, *entry.forced_at);
     executor.handle(RaiseFormat{kFormat5});  // The forced store may be older, but no older program forced so.
     executor.doom_all();
@@ -255,10 +255,6 @@ std::vector<TakenLock> Machine::find_taken(SessionId session, const std::vector<
 }
 
 uint32_t Machine::format() const { return parts_->tables.ledger.format(); }
-
-std::shared_ptr<const LastCalls> Machine::last_calls(Index entry) const {
-  return parts_->tables.sessions.last_calls(entry);
-}
 
 std::vector<OpenSession> Machine::open_sessions() const {
   std::vector<OpenSession> all;

@@ -14,7 +14,6 @@
 #include "state/data/writes.h"
 #include "state/entry.h"
 #include "state/options.h"
-#include "state/sessions/last_calls.h"
 #include "state/sessions/secret.h"
 #include "state/store.h"
 #include "wire/message.h"
@@ -197,7 +196,6 @@ class Machine {
   void check_invariants() const;
   std::shared_ptr<const Standing> standing() const;
   std::vector<Act> acts() const;
-  std::shared_ptr<const LastCalls> last_calls(Index entry) const;  // Null unless it began a recent epoch.
 
   // Any thread's calls.
   // Checks and answers one read, on the live tree or on one of this session's views.

@@ -60,7 +60,7 @@ struct HardState {
   Term term;
   ServerId vote;
   bool known_bad = false;   // This disk lost data and has not caught up since.
-  EntryId committed;        // Only a replica notes it.
+  EntryId committed;        // As far as the server knew.
   Term promotion;           // The latest that this server has heard of.
   Term unused;              // Formats 6 and 7 may have one.
   bool is_removed = false;  // As in Raft's Report.
@@ -126,20 +126,27 @@ struct Forcing {
 struct Parting {
   Term promotion;  // The latest that the server has heard of.
   uint64_t epoch = 0;
-  Index kept;  // Both have the entries up to here.
-  // Else some later requests may be in that history too, in its entries up to the one after `follows`.
-  bool is_exact = false;
+  Index kept;                   // Both have the entries up to here.
+  bool is_exact = false;        // That history has none of the server's later writes.
   bool loses_deposits = false;  // Those of this server did not go with a vote.
   Term forced;                  // Of that election, if it was no promotion.
-  Index follows;                // As in the first epoch that the server lacks.
-  ServerId leader;
-  std::string leaders_address;
-  bool is_removed = false;  // The server is no member, and `leader` is whoever told it so.
-  LARCH_OPEN_FIELDS(promotion, epoch, kept, is_exact, loses_deposits, forced, follows, leader,
-                    leaders_address, is_removed)
+  Index committed;              // As far as the server knew.
+  ServerId unused_leader;       // 0.9.0 wrote these two.
+  std::string unused_address;
+  bool is_removed = false;  // The server is no member.
+  LARCH_OPEN_FIELDS(promotion, epoch, kept, is_exact, loses_deposits, forced, committed, unused_leader,
+                    unused_address, is_removed)
 
   Term term() const { return forced ? forced : promotion; }
   std::string_view cause() const { return forced ? "forced election" : "promotion"; }
+};
+
+// What a server that elected an epoch's first leader holds beyond the entry at which the epoch begins. It
+// can't restart to list that, since its vote would then be lost.
+struct Tail {
+  Parting parting;
+  Index last;
+  std::vector<Deposit> deposits;
 };
 
 // What a disk held when its server last answered for it.
@@ -178,7 +185,8 @@ struct Witness {
 // The disk takes batches in order, and the steps of each in the order of these fields. Several batches may
 // share one sync. A crash may keep any prefix of the steps, but never a later step without an earlier one.
 struct WriteBatch {
-  uint64_t sequence = 0;  // Rises by one. Raft::on_written takes it once every step is done and synced.
+  uint64_t sequence = 0;     // Rises by one. Raft::on_written takes it once every step is done and synced.
+  std::optional<Tail> tail;  // To be listed. The entries are in earlier batches.
   std::optional<Roster> roster;  // An arbiter's, which has no store to take the place of dropped entries.
   std::optional<HardState> hard_state;
   std::optional<Deposits> deposits;  // In place of the earlier ones.

@@ -60,6 +60,12 @@ void WriteQueue::drop_deposits(const std::function<bool(const Deposit&)>& is_set
   });
 }
 
+void WriteQueue::list_tail(const Parting& parting, Index last) {
+  open().tail = Tail{parting, last, deposits_.kept};
+  tail_sequence_ = last_sequence_;
+  drop_deposits([](const Deposit& /*any*/) { return true; });
+}
+
 void WriteQueue::append(const Entry& entry) { open().entries.push_back(entry); }
 
 void WriteQueue::discard_through(EntryId id) { open().discard_through = id; }

@@ -31,6 +31,10 @@ class WriteQueue {
   uint64_t written() const { return written_; }
 
   void set_roster(const SnapshotPosition& position) { open().roster = Roster{position}; }
+  // Has the tail listed, with the deposits, which it then drops.
+  void list_tail(const Parting& parting, Index last);
+  bool is_listing() const { return written_ < tail_sequence_; }
+  bool has_new_entries() const { return open_ && !open_->entries.empty(); }
   void append(const Entry& entry);
   void discard_through(EntryId id);
   // The log now ends with `kept`, and the next entry appended replaces what followed it.
@@ -84,6 +88,7 @@ class WriteQueue {
   Admission admission_;
   Roll roll_;
   uint64_t roll_sequence_ = 0;
+  uint64_t tail_sequence_ = 0;
   Forcing forcing_;
   std::optional<WriteBatch> open_;
   // Each of these lowers the witness, and must be written before any later batch begins.

@@ -21,6 +21,9 @@ struct Epoch {
   Index committed;  // Every history that it left behind has its entries up to here.
   LARCH_OPEN_FIELDS(number, cause, follows, term, time, follows_term, committed)
   bool operator==(const Epoch&) const = default;
+
+  // Then it has no request that is not in those entries. Else it has a whole log, and the keepers' deposits.
+  bool begins_at_commit() const { return follows && committed == follows; }
 };
 constexpr Epoch::Cause last_value(Epoch::Cause /*tag*/) { return Epoch::Cause::promotion; }
 

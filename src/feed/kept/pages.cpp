@@ -39,7 +39,6 @@ class Selection {
     });
     passed_ = changes_.empty() ? std::optional(piece.through) : std::nullopt;
     piece.changes = changes_;
-    piece.call = {};  // Only this server's list of lost writes needs it.
     if (authors_ == Pages::Authors::hidden) piece.author = {};
     if (!passed_) codec::Encoder(page_.body).put(piece);
     page_.has_more =

@@ -25,7 +25,7 @@ Found search(const feed::Segment& segment, feed::Place after, feed::Place throug
   uint64_t offset = 0;
   found.reached = segment.read(after, offset, [&](const feed::Piece& piece) {
     if (piece.through.place > through) return false;
-    bool is_wanted = piece.was_refused;
+    bool is_wanted = false;
     feed::for_each<feed::NodeChange>(piece.changes, [&](const feed::NodeChange& change) {
       is_wanted = is_wanted ||
                   std::ranges::any_of(roots, [&](const Key& root) { return change.is_related_to(root); });

@@ -89,7 +89,7 @@ bool AdminService::permits(wire::Role role, const std::string& verb) {
   if (verb == "record") return role == wire::Role::server;
   return role == wire::Role::admin ||
          (role == wire::Role::server &&
-          (verb == "status" || verb == "log_read" || verb == "last_calls" || verb.starts_with("files_")));
+          (verb == "status" || verb == "log_read" || verb.starts_with("files_")));
 }
 
 void AdminService::on_call(Instant now, wire::ConnectionId connection, wire::AdminCall&& call,

@@ -33,7 +33,6 @@ struct PinnedSource {
 void Recorder::begin_entry(const Entry& entry, Index index, uint32_t format) {
   piece_ = {{entry.epoch, {index}}};
   dated_inputs_ = 0;
-  names_calls_ = format >= kFormat7;
   if (!batch_.first) batch_.first = index;
   batch_.last = index;
   if (entry.is_rafts) return;
@@ -45,7 +44,6 @@ void Recorder::begin_entry(const Entry& entry, Index index, uint32_t format) {
 
 void Recorder::begin_input(const Entry& entry, size_t position) {
   piece_.through.place.input = position + 1;
-  piece_.call = {};
   if (!is_on_ || position < dated_inputs_) return;
   while (dated_inputs_ < entry.inputs.size()) {
     const Stamp* stamp = stamp_in(entry.inputs[dated_inputs_++]);
@@ -61,16 +59,10 @@ void Recorder::end_entry() {
   if (is_on_) codec::Encoder(batch_.pieces).put(feed::Piece{piece_.through});
 }
 
-void Recorder::set_author(SessionId session, RequestNumber call, const wire::Owner& owner) {
+void Recorder::set_author(SessionId session, const wire::Owner& owner) {
   piece_.session = session;
-  if (names_calls_) piece_.call = call;
   owner_ = &owner;
   bytes_before_ = batch_.pieces.size();
-}
-
-void Recorder::add_refusal(SessionId session, RequestNumber call, const wire::Owner& owner) {
-  set_author(session, call, owner);
-  piece_.was_refused = is_on_ && names_calls_;
 }
 
 void Recorder::drop_changes() {
@@ -80,9 +72,7 @@ void Recorder::drop_changes() {
 }
 
 void Recorder::end_input() {
-  if (std::exchange(last_number_, 0) != 0 || piece_.was_refused)
-    write_piece(feed::Place::kAllChanges, batch_.pieces);
-  piece_.was_refused = false;
+  if (std::exchange(last_number_, 0) != 0) write_piece(feed::Place::kAllChanges, batch_.pieces);
   source_.bytes.clear();
 }
 

@@ -22,7 +22,7 @@ class Recorder {
   const feed::Position& position() const { return piece_.through; }
 
   // For the current input. Its author comes before any change.
-  void set_author(SessionId session, RequestNumber call, const wire::Owner& owner);
+  void set_author(SessionId session, const wire::Owner& owner);
   void drop_changes();  // No merge is among them.
   void add(feed::Cause cause, std::string_view key, std::string_view value = {});
   void add_merge(const Merge& merge, const std::vector<std::pair<std::string, std::string>>& source);
@@ -30,7 +30,6 @@ class Recorder {
   void add_large_merge(const Merge& merge, const Overlay& pending);
   void add_purge(const std::shared_ptr<const KillSet>& kills);
   // In place of all that, for a write that has failed.
-  void add_refusal(SessionId session, RequestNumber call, const wire::Owner& owner);
 
   feed::Batch take();
 
@@ -41,7 +40,6 @@ class Recorder {
 
   Store& store_;
   bool is_on_ = false;
-  bool names_calls_ = false;
   feed::Batch batch_;
   feed::Piece piece_;
   size_t dated_inputs_ = 0;  // Of this entry, those up to the stamp that `piece_` has.

@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/planted.h"
+#include "state/sessions/last_calls.h"
 
 namespace larch::state {
 namespace {
@@ -41,9 +42,8 @@ OpenSession Session::summary() const {
 
 SessionTable::SessionTable(const Options& options, Ledger& ledger, const Rows& rows)
     : options_(options), ledger_(ledger), counters_(rows.only<Counters>(Table::session_counters)) {
-  rows.for_each<Index, LastCalls>(Table::last_calls, [this](Index entry, LastCalls calls) {
-    last_calls_[entry] = std::make_shared<LastCalls>(std::move(calls));
-  });
+  rows.for_each<Index, LastCalls>(
+      Table::last_calls, [this](Index entry, const LastCalls& /*calls*/) { last_calls_.insert(entry); });
   for (const Table table : {Table::plain_identities, Table::identities}) {
     rows.for_each<SessionId, Session::Identity>(
         table, [&](SessionId id, Session::Identity identity) { add(id, std::move(identity), table); });
@@ -104,25 +104,20 @@ void SessionTable::await_date() {
 
 void SessionTable::note_last_calls(Index entry) {
   constexpr size_t kMostEpochs = 16;
-  const auto calls = std::make_shared<LastCalls>(LastCalls{counters_.last_id});
+  LastCalls calls{counters_.last_id};
   for (const auto& [id, session] : sessions_) {
     const Session::Progress& progress = session->progress;
     if (progress.phase == Phase::closed && progress.used <= progress.confirmed + 1) continue;
-    LastCalls::Line& line = calls->lines.emplace_back(LastCalls::Line{id, progress.used, progress.confirmed});
+    LastCalls::Line& line = calls.lines.emplace_back(LastCalls::Line{id, progress.used, progress.confirmed});
     for (const auto& [number, reply] : session->replies) {
       if (!reply.ok()) line.failed.push_back(number);
     }
   }
-  std::ranges::sort(calls->lines, {}, &LastCalls::Line::session);
-  ledger_.put(Table::last_calls, entry, *calls);
-  last_calls_[entry] = calls;
+  std::ranges::sort(calls.lines, {}, &LastCalls::Line::session);
+  ledger_.put(Table::last_calls, entry, calls);
+  last_calls_.insert(entry);
   if (last_calls_.size() > kMostEpochs)
-    ledger_.erase(Table::last_calls, last_calls_.extract(last_calls_.begin()).key());
-}
-
-std::shared_ptr<const LastCalls> SessionTable::last_calls(Index entry) const {
-  const auto found = last_calls_.find(entry);
-  return found == last_calls_.end() ? nullptr : found->second;
+    ledger_.erase(Table::last_calls, last_calls_.extract(last_calls_.begin()).value());
 }
 
 void SessionTable::use_ids_through(SessionId id) {

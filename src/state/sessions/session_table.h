@@ -8,6 +8,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -96,7 +97,6 @@ class SessionTable {
   void use_ids_through(SessionId id);
   // At an entry that begins an epoch. Only the latest few are kept.
   void note_last_calls(Index entry);
-  std::shared_ptr<const LastCalls> last_calls(Index entry) const;
   Session& open(const wire::Open& open, ClusterTime now);
   void renew(Session& session, ClusterTime now);
   // Lengthens the short leases that can still be renewed. Their agents may not have reached the last leader.
@@ -155,7 +155,7 @@ class SessionTable {
   absl::btree_map<SessionId, const Session*> live_;
   EndedQueue expired_;
   EndedQueue closed_;
-  std::map<Index, std::shared_ptr<const LastCalls>> last_calls_;
+  std::set<Index> last_calls_;
   std::vector<Session*> changed_;
   absl::btree_set<SessionId> large_replies_changed_;
 };

@@ -198,6 +198,8 @@ Duration ServerProcess::work_time(Duration longest, Time stalled_until) {
 }
 
 void ServerProcess::write_to_disk(const consensus::WriteBatch& batch, size_t steps) {
+  if (batch.tail && !list_) timeline().fail("{} cuts its log, though no write may be lost", name());
+  if (batch.tail && list_ && list_(*batch.tail)) folder_.listed_for = batch.tail->parting.term();
   if (batch.roster) {
     folder_.roster = batch.roster->position;
     folder_.is_arbiters = true;

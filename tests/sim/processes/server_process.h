@@ -75,6 +75,7 @@ class ServerProcess final : public Process, private server::Host {
   }
   uint64_t snapshots() const { return snapshots_; }
   // That deals with the folder as a start does, and says whether it has listed any writes.
+  void list_by(std::function<bool(const consensus::Tail&)> list) { list_ = std::move(list); }
   void part_by(std::function<bool(const consensus::Parting&)> part) { part_ = std::move(part); }
 
   bool leads() const { return running() && raft_->is_leader(); }
@@ -147,6 +148,7 @@ class ServerProcess final : public Process, private server::Host {
   bool withholds_revocations_ = false;
   uint64_t snapshots_ = 0;
   std::function<bool(const consensus::Parting&)> part_;
+  std::function<bool(const consensus::Tail&)> list_;
   uint64_t early_grants_ = 0;
 
   std::unique_ptr<state::Machine> machine_;

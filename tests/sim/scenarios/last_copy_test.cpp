@@ -329,7 +329,7 @@ TEST_P(LastCopy, AServerThatMissedTheLastTermListsNothing) {
   EXPECT_FALSE(first.folder().listed);
 }
 
-TEST_P(LastCopy, ACallThatSucceededUnderTwoLeadersIsNotListed) {
+TEST_P(LastCopy, ACallThatTwoLeadersLoggedIsLostAndListed) {
   begin(laid_out("vvv|vv|t"));
   Writer& writer = add_writer(0);
   write(writer);
@@ -343,52 +343,67 @@ TEST_P(LastCopy, ACallThatSucceededUnderTwoLeadersIsNotListed) {
   go_on_without_the_second_site();
   ASSERT_TRUE(succeeds(writer));
   promote_the_second_site();
-  EXPECT_TRUE(lists("; 1 lost writes\n"));
+  EXPECT_TRUE(lists("; 2 lost writes, and"));
 }
 
 TEST_P(LastCopy, CallsThatTwoLeadersEndedDifferentlyAreListed) {
   EXPECT_TRUE(lists("\nset " + format_reference(book_in_two_orders(kNewestFormat))));
-  EXPECT_TRUE(lists("it may have survived.\nset ^W(6)"));
 }
 
-TEST_P(LastCopy, TheLastOfTwoSetsThatTwoLeadersOrderedIsMarked) {
-  call_in_two_orders(sending(Update(Set{Key::of("DOSE"), "low"})),
-                     sending(Update(Set{Key::of("DOSE"), "high"})));
+TEST_P(LastCopy, TwoSetsThatTwoLeadersOrderedAreBothListed) {
+  call_in_two_orders(sending(Update(Set{Key::of("W", "dose"), "low"})),
+                     sending(Update(Set{Key::of("W", "dose"), "high"})));
   promote_the_second_site();
-  EXPECT_TRUE(lists(": set ^DOSE=\"low\""));
+  EXPECT_FALSE(kept().contains(Key::of("W", "dose")));
+  EXPECT_TRUE(lists("\nset ^W(\"dose\")=\"low\""));
+  EXPECT_TRUE(lists("\nset ^W(\"dose\")=\"high\""));
 }
 
-TEST_P(LastCopy, AMergeThatTwoLeadersOrderedIsMarked) {
-  call_in_two_orders(sending(Merge{Key::of("CHART"), Key::of("DRAFT")}),
-                     sending(Update(Set{Key::of("DRAFT", 1), "x"})));
-  promote_the_second_site();
-  EXPECT_TRUE(lists(": set ^CHART(1)=\"x\" ; by merge"));
-}
-
-TEST_P(LastCopy, KnownIssueSoIsOneThatCopiedNothingAtTheMainSite) {
+TEST_P(LastCopy, AMergeThatCopiedNothingAtTheMainSiteCopiesNothingAtThePromotedOne) {
   const Key chart = Key::of("W", "chart");
-  Writer& first =
-      call_in_two_orders(sending(Merge{chart, Key::of("DRAFT")}), sending(Update(Kill{Key::of("DRAFT")})),
-                         kNewestFormat, sending(Update(Set{Key::of("DRAFT", 1), "x"})));
-  write(first);  // It is lost, so that there is a list.
-  ASSERT_TRUE(succeeds(first));
+  call_in_two_orders(sending(Merge{chart, Key::of("DRAFT")}), sending(Update(Kill{Key::of("DRAFT")})),
+                     kNewestFormat, sending(Update(Set{Key::of("DRAFT", 1), "x"})));
   ASSERT_FALSE(kept().contains(chart.child(1)));
   promote_the_second_site();
-  ASSERT_TRUE(lists("lost writes"));
-  ASSERT_TRUE(kept().contains(chart.child(1)));
-  expect_broken(lists("CHECK"));
+  EXPECT_FALSE(kept().contains(chart.child(1)));
+  EXPECT_TRUE(lists("\nkill ^DRAFT"));
 }
 
-TEST_P(LastCopy, ABookingWhoseDepositFailsAtThePromotedSiteIsListed) {
+TEST_P(LastCopy, ABookingThatTheHeirsHaveOnlyAsADepositIsListed) {
   EXPECT_TRUE(lists("\nset " + format_reference(book_by_a_deposit(kNewestFormat, false))));
 }
 
-TEST_P(LastCopy, ARefusedBookingWhoseDepositSucceedsAtThePromotedSiteIsNamed) {
-  book_by_a_deposit(kNewestFormat, true);
-  EXPECT_TRUE(lists("in the new history it succeeded"));
+TEST_P(LastCopy, ARefusedBookingIsNotReplayedFromItsDeposit) {
+  const Key booking = book_by_a_deposit(kNewestFormat, true);
+  EXPECT_FALSE(kept().contains(booking));
 }
 
-TEST_P(LastCopy, ACallWhoseSessionExpiredIsNamedIfItsDepositSucceedsAtThePromotedSite) {
+TEST_P(LastCopy, TheHeirsListWhatTheyGiveUpThoughTheOldSiteNeverReturns) {
+  begin(laid_out("vvv|vv|t"));
+  hand_the_lead_to(1);
+  Writer& writer = write_until_escrow_is_open();
+  write(writer);
+  ASSERT_TRUE(succeeds(writer));
+  lose("main");
+  for (const uint64_t id : {1, 2, 3}) server(id).swap_folder({});
+  ASSERT_TRUE(promote("standby"));
+  EXPECT_TRUE(lists("UNCONFIRMED"));
+}
+
+TEST_P(LastCopy, HeirsThatHaveRebootedStillKnowWhatWasCommitted) {
+  begin(laid_out("vvv|vv|t"));
+  Writer& writer = add_writer(0);
+  const Key key = write(writer);
+  ASSERT_TRUE(succeeds(writer));
+  run(500ms);
+  lose("main");
+  lose("standby");
+  revive("standby");
+  ASSERT_TRUE(promote("standby"));
+  EXPECT_TRUE(kept().contains(key));
+}
+
+TEST_P(LastCopy, ACallWhoseSessionExpiredIsNotReplayedFromItsDeposit) {
   begin(laid_out("vvv|vv|t"));
   hand_the_lead_to(1);
   Writer& clerk = write_until_escrow_is_open(1);
@@ -403,23 +418,15 @@ TEST_P(LastCopy, ACallWhoseSessionExpiredIsNamedIfItsDepositSucceedsAtThePromote
   ASSERT_EQ(clerk.last, Status::expired);
   promote_the_second_site();
   ASSERT_TRUE(lists("lost writes"));
-  ASSERT_TRUE(kept().contains(dose));
-  expect_broken(lists("CHECK"));  // The main site never saw that call.
+  EXPECT_FALSE(kept().contains(dose));
 }
 
-// These three are known issues. That format has no record of how calls ended, and its changes name no call.
 TEST_P(LastCopy, CallsThatTwoLeadersEndedDifferentlyAreListedBeforeAnUpgradeIsConfirmed) {
-  known_flaws_.to_check = {book_in_two_orders(kBaseFormat)};
+  EXPECT_TRUE(lists("\nset " + format_reference(book_in_two_orders(state::kFormat7))));
 }
 
-TEST_P(LastCopy, ABookingWhoseDepositFailsIsListedBeforeAnUpgradeIsConfirmed) {
-  known_flaws_.to_check = {book_by_a_deposit(kBaseFormat, false)};
-}
-
-TEST_P(LastCopy, AServerThatHasDroppedItsLogListsNoSurvivorBeforeAnUpgradeIsConfirmed) {
-  begin_with_a_majority_that_went_on(kBaseFormat);
-  ASSERT_TRUE(promote("standby"));
-  known_flaws_.listed_though_kept = {deposited_};
+TEST_P(LastCopy, ABookingThatIsOnlyADepositIsListedBeforeAnUpgradeIsConfirmed) {
+  EXPECT_TRUE(lists("\nset " + format_reference(book_by_a_deposit(state::kFormat7, false))));
 }
 
 TEST_P(LastCopy, AServerThatHasDroppedItsLogListsNoSurvivor) {

@@ -32,27 +32,21 @@ sim::Setup PromotionStory::laid_out(std::string_view layout) {
 void PromotionStory::begin(const sim::Setup& setup) {
   Scenario::begin(setup);
   allows_last_resort_ = setup.format < consensus::kFormatOfTiebreakers;
-  for (ServerProcess& each : world().servers())
-    each.part_by(std::bind_front(&PromotionStory::part, this, std::ref(each)));
+  for (ServerProcess& each : world().servers()) {
+    each.part_by([this, &each](const consensus::Parting& parting) {
+      return take_list(part_on_a_real_disk(each, parting), parting.promotion);
+    });
+    each.list_by([this, &each](const consensus::Tail& tail) {
+      return take_list(list_on_a_real_disk(each, tail), tail.parting.promotion);
+    });
+  }
   watch();
 }
 
-bool PromotionStory::part(ServerProcess& server, const consensus::Parting& parting) {
-  // Before format 7, only the leader's log shows what survived.
-  const bool has_dropped_log = timeline().random().one_in(3) && world().setup().format != kBaseFormat;
-  const std::string list = part_on_a_real_disk(world(), server, parting, has_dropped_log);
-  const std::regex write(R"((; CHECK [^:]*: )?set \^W\((\d+)\))");
-  for (std::sregex_iterator found(list.begin(), list.end(), write), end; found != end; ++found) {
-    const Key key = Key::of("W", std::stol((*found)[2]));
-    if ((*found)[1].matched) {
-      to_check_.insert(key);
-    } else {
-      listed_.emplace(key, parting.promotion);
-    }
-  }
-  const std::regex refusal(R"(session (\d+): .*\n; CHECK: its program was told)");
-  for (std::sregex_iterator found(list.begin(), list.end(), refusal), end; found != end; ++found)
-    wrongly_refused_.insert({std::stoul((*found)[1])});
+bool PromotionStory::take_list(const std::string& list, Term promotion) {
+  const std::regex write(R"(set \^W\((\d+)\))");
+  for (std::sregex_iterator found(list.begin(), list.end(), write), end; found != end; ++found)
+    listed_.emplace(Key::of("W", std::stol((*found)[1])), promotion);
   lists_ += list;
   if (!list.empty()) timeline().trace("{}", list);
   return !list.empty();
@@ -117,8 +111,7 @@ Key PromotionStory::write_with(Writer& writer, Commit commit) {
   Key key = Key::of("W", ++last_key_);
   commit.updates.emplace_back(Set{key, "x"});
   execute(
-      writer, commit, [this, key] { acknowledged_[key] = now(); },
-      [this, key, &writer] { refused_[key] = writer.session->id(); });
+      writer, commit, [this, key] { acknowledged_[key] = now(); }, [this, key] { refused_.insert(key); });
   return key;
 }
 
@@ -301,7 +294,7 @@ bool PromotionStory::is_whole() {
 void PromotionStory::check_lists() {
   const std::map<Key, Time> acknowledged = acknowledged_;
   const std::set<Key> keys = kept();
-  Flaws found{.to_check = to_check_};
+  Flaws found;
   // A later promotion may bring back what an earlier one lost, and warns of that.
   for (const auto& [key, promotion] : listed_) {
     if (promotion == served_ && keys.contains(key)) found.listed_though_kept.insert(key);
@@ -309,7 +302,7 @@ void PromotionStory::check_lists() {
   for (const auto& [key, when] : acknowledged) {
     if (keys.contains(key)) continue;
     timeline().tally("writes lost");
-    if (!listed_.contains(key) && !to_check_.contains(key)) found.unlisted.insert(key);
+    if (!listed_.contains(key)) found.unlisted.insert(key);
   }
   const auto compare = [&](std::set<Key> Flaws::*flaw, std::string_view what, std::string_view admission) {
     for (const Key& key : found.*flaw) {
@@ -321,15 +314,9 @@ void PromotionStory::check_lists() {
   };
   compare(&Flaws::unlisted, "neither kept nor listed", "INCOMPLETE");
   compare(&Flaws::listed_though_kept, "both kept and listed", "may have survived");
-  compare(&Flaws::to_check, "only marked for checking", "some to CHECK");
-
-  std::set<SessionId> wrongly_refused;
-  for (const auto& [key, session] : refused_) {
-    if (keys.contains(key)) wrongly_refused.insert(session);
+  for (const Key& key : refused_) {
+    if (keys.contains(key)) timeline().fail("{} was refused, and is kept", format_reference(key));
   }
-  timeline().tally("refused writes kept", wrongly_refused.size());
-  if (known_flaws_.to_check.empty() && wrongly_refused != wrongly_refused_)
-    timeline().fail("the lists name other sessions than those whose refused writes are kept");
 }
 
 void PromotionStory::TearDown() {

@@ -9,8 +9,7 @@ namespace larch::sim {
 
 // A promotion loses writes, which the History would never allow. So these stories have checks of their own:
 // no site serves after a later one has, no lock has two holders, no session outlives its epoch, and each
-// acknowledged write is either kept or listed by some server, and never both. A list names the session of
-// each refused write that is kept all the same, and asks for no other check.
+// acknowledged write is either kept or listed by some server, and never both. No refused write is kept.
 class PromotionStory : public Scenario {
  protected:
   using Orders = std::vector<admin::Promotion::Order>;
@@ -62,11 +61,10 @@ class PromotionStory : public Scenario {
   // Of the lost writes that were acknowledged between those times, how long before the second the first was.
   Duration span_lost(Time since, Time time);
 
-  // For known issues. The lists must have just these flaws, and own up to each.
+  // For what no list can know. They must have just these flaws, and own up to each.
   struct Flaws {
     std::set<Key> unlisted;
     std::set<Key> listed_though_kept;
-    std::set<Key> to_check;
   };
 
   std::string lists_;  // All of them, end to end.
@@ -76,7 +74,7 @@ class PromotionStory : public Scenario {
 
  private:
   void watch();
-  bool part(ServerProcess& server, const consensus::Parting& parting);
+  bool take_list(const std::string& list, Term promotion);
   void execute(Writer& writer, const Command& command, const Task& on_success, const Task& on_refusal = {});
   Key write_with(Writer& writer, Commit commit);
   bool passes_check_once_fenced(Term promotion);
@@ -89,9 +87,7 @@ class PromotionStory : public Scenario {
   std::list<Writer> writers_;
   std::map<Key, Time> acknowledged_;
   std::multimap<Key, Term> listed_;  // And for which promotion.
-  std::map<Key, SessionId> refused_;
-  std::set<Key> to_check_;
-  std::set<SessionId> wrongly_refused_;  // By the lists.
+  std::set<Key> refused_;
   int64_t last_key_ = 0;
   Term served_;  // The latest promotion whose site has.
   bool is_ending_ = false;

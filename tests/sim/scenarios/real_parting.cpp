@@ -7,27 +7,6 @@
 namespace larch::sim {
 namespace {
 
-// The leader's disk, as it is.
-class LeadersHistory : public replica::NewHistory {
- public:
-  LeadersHistory(ServerProcess& leader, bool has_dropped_log)
-      : leader_(leader), has_dropped_log_(has_dropped_log) {}
-
-  std::vector<consensus::Entry> read_from(Index first) override {
-    if (has_dropped_log_) return {};
-    return leader_.folder().log.read_with_kept(first, first + 20);
-  }
-  std::optional<state::LastCalls> last_calls(Index entry) override {
-    if (!leader_.running() || leader_.folder().store.bookmark().index < entry) throw replica::OutOfReach();
-    const auto calls = leader_.machine().last_calls(entry);
-    return calls ? std::optional(*calls) : std::nullopt;
-  }
-
- private:
-  ServerProcess& leader_;
-  const bool has_dropped_log_;
-};
-
 void copy_to(storage::DataFolder& real, Folder& folder) {
   state::Changes all{.bookmark = folder.store.bookmark()};
   const auto cursor = folder.store.cursor({"", "\xff"});
@@ -57,26 +36,42 @@ void copy_to(storage::DataFolder& real, Folder& folder) {
   }
 }
 
+storage::DataFolder open_in(const storage::Scratch& scratch, const ServerProcess& server) {
+  return storage::DataFolder(scratch / "data", {"simulated", server.id()},
+                             {.witness_folder = scratch.path(), .log = {.segment_bytes = 1 << 20}});
+}
+
+std::string list_in(const storage::DataFolder& real, const consensus::Parting& parting) {
+  const storage::Path list = real.lost_writes_file(parting.term());
+  return exists(list) ? read_file(list) : "";
+}
+
 }  // namespace
 
-std::string part_on_a_real_disk(World& world, ServerProcess& server, const consensus::Parting& parting,
-                                bool leader_has_dropped_log) {
+std::string list_on_a_real_disk(ServerProcess& server, const consensus::Tail& tail) {
+  const storage::Scratch scratch;
+  {
+    Folder copy = server.folder();
+    storage::DataFolder real = open_in(scratch, server);
+    copy_to(real, copy);
+  }
+  storage::DataFolder real = open_in(scratch, server);
+  replica::list_tail(real, tail);
+  return list_in(real, tail.parting);
+}
+
+std::string part_on_a_real_disk(ServerProcess& server, const consensus::Parting& parting) {
   Folder& folder = server.folder();
   const storage::Scratch scratch;
-  const auto open = [&] {
-    return storage::DataFolder(scratch / "data", {"simulated", server.id()},
-                               {.witness_folder = scratch.path(), .log = {.segment_bytes = 1 << 20}});
-  };
   {
-    storage::DataFolder real = open();
+    storage::DataFolder real = open_in(scratch, server);
     copy_to(real, folder);
     if (folder.listed) real.note_listed(*folder.listed);
     real.note_parting(parting);
   }
-  storage::DataFolder real = open();
+  storage::DataFolder real = open_in(scratch, server);
   LARCH_CHECK(real.has_lost_store() || real.recovered().store.index == folder.store.bookmark().index);
-  LeadersHistory theirs(world.server(parting.leader), leader_has_dropped_log);
-  replica::give_up_lost_writes(real, theirs);
+  replica::give_up_lost_writes(real);
 
   const consensus::Recovered& left = real.recovered();
   const std::vector<consensus::Entry> entries = real.log().read(left.start.index + 1, left.last());
@@ -91,8 +86,7 @@ std::string part_on_a_real_disk(World& world, ServerProcess& server, const conse
     folder.log.kept.clear();
     folder.changes.clear();
   }
-  const storage::Path list = real.lost_writes_file(parting.term());
-  return exists(list) ? read_file(list) : "";
+  return list_in(real, parting);
 }
 
 }  // namespace larch::sim

@@ -13,7 +13,6 @@
 #include "net/network.h"
 #include "replica/log/follow.h"
 #include "replica/log/log_source.h"
-#include "replica/survivors.h"
 #include "replica/verify.h"
 #include "unit/storage/scratch.h"
 
@@ -104,13 +103,6 @@ class Tools : public testing::Test {
 };
 
 // The first reply is lost, and server 3 restarts before the second try.
-TEST_F(Tools, AReturningServerAsksAnEarlierReleaseForNoLastCalls) {
-  serve([](ServerId /*id*/, const wire::AdminCall& /*call*/) { return Line{Status::unavailable}; });
-  const auto theirs = ask_the_cluster({.leader = {1}, .leaders_address = config_.server({1}).address},
-                                      std::make_shared<net::Tls>(config_.server_tls({2})), {2});
-  EXPECT_FALSE(theirs->last_calls({5}));
-}
-
 TEST_F(Tools, VerifyComparesOneEntryThoughItsMarkWasLoggedTwice) {
   serve([marks = std::make_shared<std::vector<std::string>>()](ServerId id, const wire::AdminCall& call) {
     if (call.verb == "verify_mark") {

@@ -112,22 +112,5 @@ TEST_F(FullLockTable, FreedLocksOnlyDelayThem) {
   EXPECT_EQ(driver.status(holder, outliving), Status::ok);
 }
 
-TEST(LastCalls, NameAFailedDepositThoughTheNextConfirmsIt) {
-  Driver driver;
-  driver.apply({{{}, RaiseFormat{kNewestFormat}}});
-  Client client = driver.open();
-  const Key slot = Key::of("SLOT");
-  Entry first{.starts_term = true, .forced_at = std::chrono::sys_days(std::chrono::year(2026) / 1 / 1)};
-  first.inputs.push_back({{}, client.request(Atomic{{{slot, larch::Test::exists}}, {Kill{slot}}})});
-  ++client.answered;
-  first.inputs.push_back({{}, client.request(Update(Set{slot, "x"}))});
-  driver.apply_entry(std::move(first));
-  driver.restart();
-  const auto calls = driver.machine().last_calls({3});
-  ASSERT_TRUE(calls);
-  EXPECT_FALSE(calls->include(client.id(), {1}));
-  EXPECT_TRUE(calls->include(client.id(), {2}));
-}
-
 }  // namespace
 }  // namespace larch::state
