@@ -120,12 +120,22 @@ class ProgramCheck {
   void check_unsent(Steps unit) {
     StandingWrites writes;
     for (const Trace::Step& step : unit) writes.add(step);
-    if (!writes.all().empty()) fail("lost a write: it {}", describe(writes.all().front()->deed));
+    if (!writes.all().empty()) {
+      const Deed& write = writes.all().front()->deed;
+      const auto* merge = std::get_if<Merge>(&std::get<Command>(write));
+      if (merge == nullptr) return fail("lost a write: it {}", describe(write));
+      // A run needn't send one that copies nothing.
+      const Trace::Step found_nothing{Observation{Data{merge->source}}, unit.front().time};
+      return find_instant({&found_nothing, 1});
+    }
     // As on a file, a handler may read a later instant.
     const auto is_handler = [](const Trace::Step& step) {
       return std::holds_alternative<Handler>(step.deed);
     };
-    unit = {unit.begin(), std::ranges::find_if(unit, is_handler)};
+    find_instant({unit.begin(), std::ranges::find_if(unit, is_handler)});
+  }
+
+  void find_instant(Steps unit) {
     const Trace::Step* latest_fault = nullptr;
     for (Version version = seen_; version < history_.versions(); ++version) {
       Replay replay(history_.tree_at(version));
