@@ -1,5 +1,7 @@
 #include "sim/replay.h"
 
+#include <utility>
+
 #include "sim/describe.h"
 
 namespace larch::sim {

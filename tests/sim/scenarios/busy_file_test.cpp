@@ -67,6 +67,7 @@ class BusyFile : public RunStory {
       in_transaction(m, [&] {
         const int64_t number = add_record(m, file, 200us);
         m.set(file.child(number, 1), std::to_string(m.clock(resolution).count()));
+        m.compute(resolution / 2);  // So the clock often ticks before those ahead of it are logged.
       });
     }};
     std::vector<Caller*> watchers;
