@@ -4,6 +4,33 @@ One entry for each key decision: the problem, the options with their numbers, wh
 An entry is of its time, so some describe code that a later one replaced. [The manual](../README.md#documentation) has today's product.
 [bugs/](bugs) has a short note on each bug, which says so if it is still open.
 
+## Start here
+
+These twenty decisions shape the rest.
+
+| To learn why | Read |
+|---|---|
+| A chart's wait is the number that counts | [The job](job-and-target.md) |
+| The tree has no shards | [One replicated group](one-replicated-group.md) |
+| Raft is not a library's | [Our own Raft](own-raft.md) |
+| A rebooted server may not vote at once | [Doubtful disks](doubtful-disks.md) |
+| A write can be answered before it commits | [Escrow](escrow.md) |
+| A standby needs a third place | [The tiebreaker](tiebreaker.md) |
+| A promotion gives up what was under way | [Epochs](epochs.md) |
+| Calls apply once, and in order | [A session's order](session-order.md) |
+| Leases outlast failovers | [Leases at a new leader](leases-at-a-new-leader.md) |
+| Locks live in one tree | [The lock table](lock-table.md) |
+| Transactions are optimistic | [One transaction](transactions.md) |
+| A cached read is never stale | [The cache's leases](cache-leases.md) |
+| Reads stay on the program's machine | [Shared memory](shared-memory.md) |
+| Followers answer reads | [Stewards](stewards.md) |
+| The store has no log of its own | [RocksDB](storage-engine.md) |
+| M programs need no edit | [The session inside GT.M](inside-gtm.md) |
+| An M process can be rewound | [Rewinding](rewinding.md) |
+| M waits about once for each output | [Runs](runs-and-claims.md) |
+| An upgrade stops nothing | [Rolling upgrades](rolling-upgrades.md) |
+| The core touches no socket, disk or clock | [The simulator](simulator.md) |
+
 ## The job and the shape
 
 - [The job, and the number that counts](job-and-target.md)
@@ -28,6 +55,7 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [One server is dead, and another reboots](vouching.md)
 - [Epochs](epochs.md)
 - [Promoting a standby](promotion.md)
+- [A site serves only while two of three places agree](tiebreaker.md)
 - [A day of log, outside Raft](kept-log.md)
 
 ## Transactions and deferred writes
@@ -36,6 +64,7 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [One transaction, checked by spans](transactions.md)
 - [What 0.8.0 costs plain work](cost-of-0.8.0.md)
 - [A turn that outlasts a wait for a lock](turns-and-locks.md)
+- [A write takes effect when it is logged](reads-wait-for-logged-writes.md)
 - [The client's transaction](client-transaction.md)
 - [Python's blocks](python-blocks.md)
 - [Deferred writes](deferred-writes.md)
@@ -49,6 +78,7 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [Many locks at once](many-locks.md)
 - [Handing over a hot lock](hot-lock.md)
 - [A grant brings what its holders read](what-a-grant-brings.md)
+- [A new leader gives every lease 5 s](leases-at-a-new-leader.md)
 
 ## Merges and walks
 
@@ -113,10 +143,12 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 
 - [Rebuilds and backups copy RocksDB's files](copying-files.md)
 - [Going back to any moment](log-archive.md)
+- [A time needs readings that agree, and numbers follow one clock](clock-steps.md)
 - [One record of what changed, for the feed and for history](feed-of-changes.md)
 - [Telling a header from data](imports.md)
 - [Moving in by building tables](building-tables.md)
 - [Moving in while the site works](moving-in-live.md)
+- [What a move does with a database's definitions](definitions-in-a-move.md)
 - [Reading all of a large store](verify-and-extract.md)
 - [Metrics, certificates and the install page](operations.md)
 - [Who is busy](who-is-busy.md)
@@ -127,6 +159,8 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [The C API and the Python package](language-bindings.md)
 - [The client's loop runs none of the program's code](client-loop.md)
 - [What a session's queue knows of its program](queue-without-threads.md)
+- [Python's `lock` raises at its timeout](lock-timeouts-raise.md)
+- [Threads and tasks that share a session exclude each other](shared-sessions.md)
 
 ## M
 
@@ -137,13 +171,16 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [Two ways in which an M `LOCK` lied](stray-lock-timer.md)
 - [What the ports still got wrong in 0.7.0](ports-next-steps.md)
 - [Removing the GNP port, and what OMI assumes](no-gnp-port.md)
+- [An OMI program lives as long as its connection](omi-connections.md)
 - [Naming the cluster in `larch.gld`, and a quick login](cluster-id.md)
 - [Hosts that load the engine, and YottaDB's C API](hosts-and-apis.md)
 - [One error for Ctrl-C in a wait](events-in-waits.md)
 - [Taking M's references before they become messages](m-references.md)
 - [Scratch globals without a local file](scratch-globals.md)
 - [`TSTART` in an unmodified engine](m-transactions.md)
+- [An M commit takes no lock](commits-take-no-lock.md)
 - [Real FileMan](fileman.md)
+- [Jobs across machines](jobs-across-machines.md)
 
 ## Runs
 
@@ -162,6 +199,7 @@ An entry is of its time, so some describe code that a later one replaced. [The m
 - [The simulator: how to check, and how far to trust it](simulator.md)
 - [The fault rig and its checker](fault-rig.md)
 - [The soak](soak.md)
+- [Building in batches, and overlapping CI](build-and-ci-time.md)
 - [The last check of 0.8.0's promises](last-check.md)
 - [A newcomer's trial of the manual](manual-trial.md)
 - [Second readings of the tests that 0.9.0 changed](second-readings.md)
