@@ -197,6 +197,7 @@ These twenty decisions shape the rest.
 ## Tests
 
 - [The simulator: how to check, and how far to trust it](simulator.md)
+- [Simulating the M library](simulating-the-m-library.md)
 - [The fault rig and its checker](fault-rig.md)
 - [The soak](soak.md)
 - [Building in batches, and overlapping CI](build-and-ci-time.md)

@@ -1,4 +1,4 @@
-"""Expected failures, for the bugs under "Known issues" in the README."""
+"""Expected failures, for the README's "Known issues" and the assumptions of docs/promises.md."""
 
 import pytest
 
