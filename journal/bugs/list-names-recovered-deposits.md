@@ -9,7 +9,9 @@
 **Fix.** Where a call may be in both histories, `find_survivors` reads the new log from the parting through that entry.
 The list leaves out those calls, by session and number.
 
-**Tests.** `test_writes_that_are_recovered_from_escrow_are_not_listed`.
+**Since then,** [a promotion replays no deposit](../committed-epochs.md), so those writes are lost, and rightly listed.
+
+**Tests.** `test_promoted_voters_list_what_they_give_up_without_the_old_site`.
 
 **Cost.** The list waits for a leader's answer.
 

@@ -8,8 +8,4 @@
 
 **Fix.** A parting is not exact if the members have changed since. The list then warns.
 
-**Open.** It still names them. Format 6 has no note of the last calls, and its changes name no call, so only the two logs can tell, and here one is gone or closed to a removed server. Matching by value would pass over a second, equal dose. Confirming the upgrade ends this.
-
-**Test.** `LastCopy.AServerThatHasDroppedItsLogListsNoSurvivorBeforeAnUpgradeIsConfirmed` demands the warning, and expects the survivor.
-
-**Cost.** None.
+It still named them, since format 6 has no note of the last calls. [An epoch now begins at a committed entry](../committed-epochs.md), in any format, so there are no such survivors.

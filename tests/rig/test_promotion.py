@@ -290,7 +290,7 @@ def test_a_list_is_whole_after_a_start_on_a_disk_that_is_nearly_full(ward):
     assert "\nset ^DOSE=1" in text and "INCOMPLETE" not in text
 
 
-def test_writes_that_are_recovered_from_escrow_are_not_listed(tmp_path_factory):
+def test_promoted_voters_list_what_they_give_up_without_the_old_site(tmp_path_factory):
     with busy_ward(tmp_path_factory.mktemp("rig"), "vvv|vv|t") as ward:
         bed = ward.bed
         wait_for(lambda: any(server["counters"]["deposits_total"] for server in bed.status()["servers"][3:]))
@@ -298,9 +298,14 @@ def test_writes_that_are_recovered_from_escrow_are_not_listed(tmp_path_factory):
             wait_for(lambda: not any(server["sound"] for server in bed.status()["servers"][3:5]))
             cut_power(ward.main)
             bed.admin("promote", "--yes", "--site", "standby")
+            ward.await_orders(bed.agents[1])
+            # Whatever was acknowledged had reached this site.
+            listed = orders_in("".join(ward.lists()))
+            assert ward.lost() == listed & set(ward.acknowledged)
+            with client().connect(bed.agents[1].socket) as db:
+                assert listed and all(db.get(("ORD", order)) is None for order in listed)
         start(ward.main)
         ward.check_old_site_is_the_standby()
-        assert not ward.lost()
 
 
 @pytest.mark.parametrize("is_interrupted", [False, True])

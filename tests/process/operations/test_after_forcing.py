@@ -7,12 +7,10 @@ import re
 import shutil
 import subprocess
 import sys
-import time
 from pathlib import Path
 
 import pytest
 from cluster import LARCH, Process, larch, wait_for
-from known_issues import known_issue, promised
 from relay import Relay
 from test_last_resort import reboot
 
@@ -129,7 +127,6 @@ def test_fences_and_session_ids_rise_beyond_those_that_a_forcing_lost(cluster):
     assert fence > lost_fence and session > lost_id
 
 
-@known_issue("the voter can't list its lost writes until the leader commits, which needs that voter")
 def test_a_forcing_works_though_one_of_its_two_voters_has_entries_that_an_earlier_one_lost(cluster):
     one, two, three = cluster.servers.values()
     cluster.agents[0].stop()
@@ -144,19 +141,15 @@ def test_a_forcing_works_though_one_of_its_two_voters_has_entries_that_an_earlie
 
     power_cut(cluster)
     force(cluster, one, three)
-    time.sleep(10)
-    tries = (cluster.folder / "server-3.log").read_text().count("has lost this server's entries")
-    if tries == 0:
-        pytest.skip("the third server logged nothing alone")
-    status = cluster.status()
-    has_caught_up = status["leader"] and status["servers"][2].get("verified")
-    promised(tries == 1 and has_caught_up, f"it has started again {tries} times")
+    cluster.await_sound()
+    assert cluster.status()["servers"][2]["verified"]
+    cluster.agents[0].start()
+    assert cluster.client("incr", "^N") == "1"
 
 
 def test_a_forcing_takes_a_term_beyond_that_of_a_forcing_that_it_missed(cluster):
     one, two, three = cluster.servers.values()
     cluster.agents[0].stop()
-    cluster.admin("member", "transfer", one.id)  # Else the third may log entries alone: the issue above.
     cluster.admin("verify")
     power_cut(cluster)
     force(cluster, one, two)

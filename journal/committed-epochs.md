@@ -1,0 +1,48 @@
+# An epoch begins at a committed entry
+
+## The problem
+
+A promotion or a forced election kept the best heir's whole log, and replayed the heirs' deposits, as an ordinary
+election does. That is right only when the electors include one of every quorum. Here they don't, so the old site may
+have ended those same calls otherwise, and told their programs so.
+
+A list of lost writes then had to compare two histories. It asked the new leader which calls had survived, and marked
+doubtful ones `CHECK`. Lists have 21 files in `bugs/`, and most fixes exposed the next case. These were open in 0.9.0:
+
+| Case | Harm |
+|---|---|
+| [A deposed leader's merge](bugs/empty-merge-overwrites-unmarked.md) | A discarded draft's 50 mg lay over 5 mg, unlisted. |
+| [A call that was told `expired`](bugs/expired-call-survives-unmarked.md) | It applied, and its re-entry was listed: two doses. |
+| A booking that was refused | It applied. Following the list gave one bed to two patients. |
+| [A dead caller's deposit](bugs/dead-callers-deposit-hides-a-set.md) | It replaced an acknowledged dose, with no list. |
+| A lost change of rights | A withdrawn right came back, unlisted. |
+| [A second forced election](bugs/forcing-waits-for-a-voter-that-waits-for-it.md) | A voter waited to ask a leader that needed it. |
+
+## The rule
+
+The winner cuts its log back to the highest commit that any of its voters knows, and replays no deposit. The new history
+is then a prefix of the old one. So each server can list the rest from its own disk, and asks nobody.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Mark more cases `CHECK` | Not built. Each of the first four cases needs a new kind of mark, and a person must still compare the histories. |
+| Keep the log, and drop only the deposits | In a rough trial, and also with escrow off, the merge and the booking still failed. A deposed leader's entries are in the log. |
+| Send replicas only committed entries | Not built. Promoted voters need the cut anyway, and the cut covers replicas. |
+| Each heir cuts to its own commit, and restarts, before it votes | Not built. An heir that knows less than the winner would list writes that survive. A forcing that is dropped would leave a voter without entries that it had acknowledged. And a restart ends a forcing. |
+| **Votes carry the known commit, and the winner cuts** | Voting is unchanged, and nothing is given up until someone has won. Heirs list their tail on the log's thread, before they cut it, with no restart. |
+
+A reboot used to make a voter forget its commit, which would now cost writes. So the commit goes into the log's frames
+beside the entries, which needs no further sync.
+
+A forced election whose missing disks could not have acknowledged anything keeps its log, since cutting would turn no
+loss into a loss.
+
+## What it costs
+
+Voters that take over give up the last round trip's acknowledged writes, which 0.9.0 kept. They list them, but can't tell
+them from calls that failed, so those stand apart as `UNCONFIRMED`.
+
+A server that lacks the epoch's last kept entry can't tell whether a later leader committed its deposits or retries. Its
+list says that some may have survived.
