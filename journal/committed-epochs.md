@@ -34,10 +34,18 @@ is then a prefix of the old one. So each server can list the rest from its own d
 | **Votes carry the known commit, and the winner cuts** | Voting is unchanged, and nothing is given up until someone has won. Heirs list their tail on the log's thread, before they cut it, with no restart. |
 
 A reboot used to make a voter forget its commit, which would now cost writes. So the commit goes into the log's frames
-beside the entries, which needs no further sync.
+beside the entries, which needs no further sync. The last entry's commit is stored only with the next, but a session's
+ping or close soon follows any write.
 
 A forced election whose missing disks could not have acknowledged anything keeps its log, since cutting would turn no
-loss into a loss.
+loss into a loss. So do heirs that are a quorum.
+
+## What failed
+
+The first version had a voter list its tail only if the epoch that it had just voted for began at a commit. A server that
+had missed a forcing that lost its writes, and then voted in one that kept its log, dropped them with no list.
+`test_a_server_that_missed_a_lossy_forcing_lists_its_writes_though_it_votes_in_the_next` showed that. It now lists
+whenever it has missed an epoch.
 
 ## What it costs
 

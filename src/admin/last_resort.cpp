@@ -62,7 +62,8 @@ std::string risk(const ServerStatus& best, const std::vector<uint64_t>& gone, bo
   if (were_enough) {
     return fmt::format(
         "Any write acknowledged after entry {} is LOST: servers {} were enough to acknowledge it, and their "
-        "data is not here.\n",
+        "data is not here. Only what the servers here know to be committed is kept, and each lists the "
+        "rest.\n",
         sure.value, fmt::join(gone, ", "));
   }
   return fmt::format(

@@ -85,7 +85,8 @@ std::string account_of(const Promotion& plan, const ClusterStatus& cluster) {
   const ServerStatus& best = *cluster.find(plan.best);
   std::string text = fmt::format(
       "Site {} would serve, with the voters {}, from the log of server {}. Every session would end.\n"
-      "Any write acknowledged after entry {} is LOST. The old servers list those when they return.\n",
+      "Any write acknowledged after entry {} is LOST, and any that this site doesn't know to be committed "
+      "may be. The servers list those.\n",
       plan.site, fmt::join(numbers_of(plan.heirs), ", "), best.id.value, best.last_index.value);
   if (has_begun(best, cluster)) {
     text +=

@@ -67,7 +67,7 @@ void RaftImpl::list_tail(const Epoch& epoch, Index kept, bool is_exact) {
                      .kept = kept,
                      .is_exact = is_exact,
                      .forced = epoch.cause == Epoch::Cause::promotion ? Term{} : epoch.term,
-                     .committed = kept},
+                     .committed = std::max(kept, known_commit())},
                     log_.last().index);
 }
 
@@ -117,8 +117,9 @@ bool RaftImpl::has_parted_with_lost(const Append& append) {
     effects_.parting = parting;
     return false;
   }
-  // Its deposits went with its vote.
-  if (parting && epoch.begins_at_commit()) list_tail(epoch, parting->kept, parting->is_exact);
+  // An epoch that kept a whole log has this server's calls too, unless an earlier one had lost them.
+  if (parting && (epoch.begins_at_commit() || append.epochs->first_beyond(log_.membership().epochs) != epoch))
+    list_tail(epoch, parting->kept, parting->is_exact);
   parted_in_ = term();
   return !writes_.is_listing();
 }

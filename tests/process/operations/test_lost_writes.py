@@ -6,7 +6,7 @@ import sys
 import time
 
 from cluster import wait_for
-from test_after_forcing import python_environment
+from test_after_forcing import force, python_environment
 from test_last_resort import reboot
 from test_sites import at, cut_power
 
@@ -85,3 +85,19 @@ def test_an_idle_clusters_last_write_outlasts_a_reboot_and_a_forcing(cluster):
     cluster.admin("member", "force-verified", "--yes")
     cluster.agents[0].start()
     assert cluster.client("get", "^LAST") == "1" and not list_of(kept)
+
+
+def test_a_server_that_missed_a_lossy_forcing_lists_its_writes_though_it_votes_in_the_next(cluster):
+    away, (behind, wiped) = cluster.leader(), cluster.followers()
+    cluster.admin("verify")
+    cut_power(cluster, behind)
+    cluster.client("set", "^LOST", 1)
+    cut_power(cluster, away, wiped)
+    shutil.rmtree(wiped.data)
+    force(cluster, behind, wiped)
+    cluster.await_sound()
+
+    wiped.kill()
+    force(cluster, behind, away)
+    assert cluster.client("data", "^LOST") == "0"
+    assert "\nset ^LOST=1\n" in list_of(away)
