@@ -16,7 +16,7 @@ These twenty decisions shape the rest.
 | A rebooted server may not vote at once | [Doubtful disks](doubtful-disks.md) |
 | A write can be answered before it commits | [Escrow](escrow.md) |
 | A standby needs a third place | [The tiebreaker](tiebreaker.md) |
-| A promotion gives up what was under way | [Epochs](epochs.md) |
+| A promotion gives up what was under way | [Committed epochs](committed-epochs.md) |
 | Calls apply once, and in order | [A session's order](session-order.md) |
 | Leases outlast failovers | [Leases at a new leader](leases-at-a-new-leader.md) |
 | Locks live in one tree | [The lock table](lock-table.md) |
@@ -54,6 +54,7 @@ These twenty decisions shape the rest.
 - [Roles and sites](sites.md)
 - [One server is dead, and another reboots](vouching.md)
 - [Epochs](epochs.md)
+- [An epoch begins at a committed entry](committed-epochs.md)
 - [Promoting a standby](promotion.md)
 - [A site serves only while two of three places agree](tiebreaker.md)
 - [A day of log, outside Raft](kept-log.md)
