@@ -582,10 +582,12 @@ TEST_P(RandomPromotion, GetsOutOfAMoveWhoseLinkHasBroken) {
   run(random().between(0ms, 500ms));
   split();
   run(2s);
+  EXPECT_TRUE(run_until([this] { return !serving_site().empty(); }, 3s)) << world().survey();
   if (!run_until([this] { return serving_site() == "standby"; }, 3s)) {
     lose("main");
-    run(1s);
-    EXPECT_TRUE(promote()) << world().survey();
+    // The standby may have most of the votes by now.
+    EXPECT_TRUE(run_until([this] { return serving_site() == "standby"; }, 2s) || promote())
+        << world().survey();
   }
   EXPECT_TRUE(writes(1, 10s));
   revive("main");
