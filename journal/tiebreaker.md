@@ -61,7 +61,9 @@ For one round trip of a swap, each site has half of the votes.
 
 - The last resort rests on the operator's word. After it, a fence from an earlier promotion that never finished can still
   stop the site, until `larch promote --site` is run for it.
+- No copy of a store goes through the tiebreaker. So a swap can still stop, if a new voter falls behind the kept log just as
+  the link breaks. One of 200 seeds did that, with no log kept at all.
 - Two places that both lose their disks, or get old ones, can forget a promotion.
 
 The older scripts for sites were run from copies that add a tiebreaker to each layout with two sites, and use
-`promote --site main` in place of `site resume`.
+`promote --site main` in place of `site resume`. One promotes a server that was removed, which now needs `--last-resort`.

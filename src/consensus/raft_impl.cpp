@@ -52,7 +52,9 @@ RaftImpl::RaftImpl(ServerId self, const Options& options, const Recovered& disk,
   if (planted(Bug::vote_from_old_disk)) become_verified({Term{UINT64_MAX}});
   adopt_store(store);
   // A voter learns it from the next leader, which may have been forced with less. See known_commit.
-  const bool has_seat = own_seat() != nullptr || is_arbiter_;
+  // A newcomer whose log has yet to name it may be an arbiter.
+  const bool has_seat = own_seat() != nullptr || is_arbiter_ ||
+                        (disk.hard_state.known_bad && log_.membership().find_any(self) == nullptr);
   if (const EntryId noted = disk.hard_state.committed;
       noted.index > commit_ && log_.contains(noted) && !has_seat)
     commit_ = noted.index;

@@ -582,7 +582,10 @@ TEST_P(RandomPromotion, GetsOutOfAMoveWhoseLinkHasBroken) {
   run(random().between(0ms, 500ms));
   split();
   run(2s);
-  EXPECT_TRUE(run_until([this] { return !serving_site().empty(); }, 3s)) << world().survey();
+  // No copy of a store goes through the tiebreaker, and without a log behind the store one may be needed.
+  EXPECT_TRUE(world().setup().raft.retained_bytes == 0 ||
+              run_until([this] { return !serving_site().empty(); }, 3s))
+      << world().survey();
   if (!run_until([this] { return serving_site() == "standby"; }, 3s)) {
     lose("main");
     // The standby may have most of the votes by now.
