@@ -57,8 +57,13 @@ bool takes_part(const ServerStatus& server, const ClusterStatus& cluster) {
 
 // `gone` are the members whose data takes no part. Past the last commit, the log may be a deposed leader's,
 // and the lost history may have other writes at those numbers.
-std::string risk(const ServerStatus& best, const std::vector<uint64_t>& gone, bool were_enough) {
-  const Index sure = std::max(best.applied_index, best.commit_index);
+std::string risk(const ServerStatus& best, const ClusterStatus& cluster, const std::vector<uint64_t>& gone,
+                 bool were_enough) {
+  Index sure = std::max(best.applied_index, best.commit_index);
+  for (const ServerStatus& server : cluster.servers) {
+    if (server.last_term == best.last_term)
+      sure = std::max(sure, std::min(server.commit_index, best.last_index));
+  }
   if (were_enough) {
     return fmt::format(
         "Any write acknowledged after entry {} is LOST: servers {} were enough to acknowledge it, and their "
@@ -198,7 +203,7 @@ LastResort plan_last_resort(const ClusterStatus& cluster, const std::vector<wire
   }
   plan.account +=
       fmt::format("The cluster would go on from the log of server {}. {}Every open session would end.\n",
-                  best.id.value, risk(best, gone, were_enough));
+                  best.id.value, risk(best, cluster, gone, were_enough));
   return plan;
 }
 

@@ -81,13 +81,25 @@ bool has_begun(const ServerStatus& best, const ClusterStatus& cluster) {
   return best.is_fenced() || best.promotion < cluster.latest_promotion();
 }
 
+// As in RaftImpl::begin_epoch.
+Index last_kept_by(const Promotion& plan, const ClusterStatus& cluster) {
+  const ServerStatus& best = *cluster.find(plan.best);
+  const auto is_real = [&](const consensus::Member& member) {
+    return std::ranges::count(plan.heirs, member.id) > 0 && !cluster.find(member.id)->lost_data;
+  };
+  if (are_enough(consensus::Enough::to_agree, best.membership, is_real)) return best.last_index;
+  Index committed;
+  for (const ServerId heir : plan.heirs) committed = std::max(committed, cluster.find(heir)->commit_index);
+  return committed;
+}
+
 std::string account_of(const Promotion& plan, const ClusterStatus& cluster) {
   const ServerStatus& best = *cluster.find(plan.best);
   std::string text = fmt::format(
       "Site {} would serve, with the voters {}, from the log of server {}. Every session would end.\n"
-      "Any write acknowledged after entry {} is LOST, and any that this site doesn't know to be committed "
-      "may be. The servers list those.\n",
-      plan.site, fmt::join(numbers_of(plan.heirs), ", "), best.id.value, best.last_index.value);
+      "Any write acknowledged after entry {} is LOST. The servers list those, the old ones when they "
+      "return.\n",
+      plan.site, fmt::join(numbers_of(plan.heirs), ", "), best.id.value, last_kept_by(plan, cluster).value);
   if (has_begun(best, cluster)) {
     text +=
         "An earlier promotion has begun. If it made another site serve, all writes since are LOST too.\n"

@@ -75,6 +75,7 @@ void RaftImpl::end_polling() {
   poll_.reset();
   polls_since_ = kNever;
   others_hold_.clear();
+  others_commit_ = {};
   failed_elections_ = 0;
   is_removed_ = false;
 }
@@ -130,6 +131,7 @@ void RaftImpl::on(const Message& message, const VoteRequest& request) {
   const bool willing = !bound && !behind && (verified() || now_ >= forgotten_votes_end_);
   VoteReply reply{request.ballot, request.term, message.nonce};
   reply.holds = own_seat() != nullptr ? log_.last() : log_.id_at(commit_);
+  reply.committed = log_.id_at(known_commit());
 
   if (request.ballot == Ballot::poll) {
     reply.granted = willing && request.term > term() && writes_.state_synced();
@@ -148,7 +150,6 @@ void RaftImpl::on(const Message& message, const VoteRequest& request) {
     writes_.set_state({term(), message.from, trust_ == Trust::known_bad});
     note_heir(message.from, message.forced);
     reply.since_leases = shortened_for_drift(std::max(now_ - leases_end_, Duration{}));
-    reply.committed = log_.id_at(known_commit());
     reply.deposits = deposits_for(request.ballot, request.last);
     follower->vote = envelope(message.from, std::move(reply));
     poll_.reset();
@@ -161,13 +162,17 @@ void RaftImpl::on(const Message& message, const VoteRequest& request) {
 void RaftImpl::on(const Message& message, const VoteReply& reply) {
   if (reply.candidate != nonce_ || log_.membership().find_any(message.from) == nullptr) return;
   note_log_of(message.from, reply.holds);
+  if (log_.contains(reply.committed) && reply.committed.index > others_commit_.index)
+    others_commit_ = reply.committed;
   if (!reply.granted) return;
   const Tally::Vote vote{message.from, message.nonce, message.trust, message.admission, message.forced};
   if (reply.ballot == Ballot::poll) {
     if (!poll_ || reply.term != term() + 1) return;
     poll_->add(vote);
     const bool trusted = has_trusted_quorum(*poll_);
-    const bool anew = may_admit_anew(*poll_) && (writes_.forcing().term || has_heard_everyone_out());
+    // A replica may know of a later commit, so a forced election that would cut the log hears it out too.
+    const bool may_hurry = writes_.forcing().term && (is_fenced() || !must_begin_at_commit(*poll_));
+    const bool anew = may_admit_anew(*poll_) && (may_hurry || has_heard_everyone_out());
     if ((trusted || anew) && may_stand() && !silent_founder()) start_election(Ballot::election, !trusted);
   } else if (auto* candidate = std::get_if<Candidate>(&role_); candidate != nullptr && reply.term == term()) {
     // A slow disk makes any vote late. Only a start that is younger than the election may have forgotten it.
@@ -177,8 +182,6 @@ void RaftImpl::on(const Message& message, const VoteReply& reply) {
     candidate->tally.add(vote);
     candidate->leases_ended = std::max(candidate->leases_ended, now_ - reply.since_leases);
     candidate->deposits[message.from] = reply.deposits;
-    if (log_.contains(reply.committed))
-      candidate->committed = std::max(candidate->committed, reply.committed.index);
     conclude(*candidate);
   }
 }

@@ -14,7 +14,8 @@ namespace larch::consensus {
 
 Index RaftImpl::known_commit() const {
   const EntryId noted = writes_.state().committed;
-  return std::max(commit_, log_.contains(noted) ? noted.index : Index{});
+  return std::max({commit_, std::min(writes_.committed(), log_.last().index),
+                   log_.contains(noted) ? noted.index : Index{}});
 }
 
 // Otherwise the best log and the deposits lack nothing, as in any election. A site that is no quorum can't
@@ -38,8 +39,9 @@ std::optional<Membership> RaftImpl::begin_epoch(const Candidate& winner) {
       is_fenced() ? promoted(log_.membership(), writes_.forcing().present) : log_.membership().reinstated();
   next.promotion = promotion();
 
+  const Index heard = log_.contains(others_commit_) ? others_commit_.index : Index{};
   // The first entry has the founders.
-  const Index committed = std::max({known_commit(), winner.committed, before.committed, Index{1}});
+  const Index committed = std::max({known_commit(), heard, before.committed, Index{1}});
   const bool cuts = must_begin_at_commit(winner.tally);
   const bool keeps_all = !cuts || planted(Bug::keep_uncommitted_in_epoch);
   const EntryId follows = keeps_all ? log_.last() : log_.id_at(std::min(committed, log_.last().index));

@@ -123,7 +123,6 @@ struct Candidate {
   bool own_vote_synced = false;
   Instant leases_ended;                   // As far as the voters know.
   std::map<ServerId, Deposits> deposits;  // By voter.
-  Index committed;                        // As far as the voters know.
 };
 
 class RaftImpl {
@@ -405,6 +404,7 @@ class RaftImpl {
   Instant forgotten_votes_end_;              // An election that an earlier start voted in may run until then.
   bool is_as_formed_ = false;                // It has neither voted nor followed since its folder was formed.
   std::map<ServerId, EntryId> others_hold_;  // By their polls and answers, since there was last a leader.
+  EntryId others_commit_;                    // The last that any has named since there was a leader.
   Instant polls_since_ = kNever;
 
   bool missed_no_promotion_ = false;  // As in a Report.

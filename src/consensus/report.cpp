@@ -25,7 +25,7 @@ Report RaftImpl::report(Instant now) const {
                 .first_index = log_.start().index + 1,
                 .last_index = log_.last().index,
                 .last_term = log_.last().term,
-                .commit_index = commit_,
+                .commit_index = known_commit(),
                 .verified = verified(),
                 .known_bad = trust_ == Trust::known_bad,
                 .store = store_health(),

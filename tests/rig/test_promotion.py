@@ -46,7 +46,7 @@ def test_a_site_that_was_cut_off_and_then_lost_serves_nothing_and_lists_its_writ
         assert not ward.sessions_served(near, disaster)
     ward.await_orders()
     ward.check_old_site_is_the_standby()
-    assert len(ward.lost()) > 10 and len(ward.lists()) == 3
+    assert len(ward.lost()) > 10 and len(ward.lists(ward.main)) == 3
     assert str(lists_of(ward.main[0])[0]) in bed.admin("status").stdout
     assert [(server.data / "damaged").exists() for server in ward.main] == [True, False, False]
     # A write that was under way, and has survived, may still get its stored reply.
@@ -261,7 +261,7 @@ def test_a_list_that_fills_the_disk_waits_for_room_and_one_with_a_gap_says_so(wa
         wait_for(lambda: cramped.check_alive() or cramped.disk_stops >= 2, what="the disk to fill twice")
         disk.unlink()
         wait_for(lambda: cramped.check_alive() or ward.roles()[:2] == ["replica"] * 2, what="both to join")
-    whole, partial = ward.lists()
+    whole, partial = ward.lists(ward.main)
     assert whole.count("\nset ^SCAN(") == 60 and whole.count("INCOMPLETE") == 0
     assert "INCOMPLETE" in partial.splitlines()[-1]
 
@@ -286,7 +286,7 @@ def test_a_list_is_whole_after_a_start_on_a_disk_that_is_nearly_full(ward):
     wait_for(lambda: "unreachable" not in ward.roles()[3:], what="the standby")
     bed.admin("promote", "--yes")
     cramped.start()
-    (text,) = wait_for(ward.lists, what="a list")
+    (text,) = wait_for(lambda: ward.lists(ward.main), what="a list")
     assert "\nset ^DOSE=1" in text and "INCOMPLETE" not in text
 
 
@@ -329,8 +329,9 @@ def test_a_promoted_site_outlasts_a_power_cut_without_the_old_sites_arbiter(tmp_
         ward.await_orders()
 
         ward.main[2].start()
-        wait_for(lambda: "Enter the writes" in bed.admin("status", check=False).stdout, what="the advice")
-        assert "set ^DOSE=1" in "".join(ward.lists())
+        advice = f"Enter the writes in {ward.main[2].data}"
+        wait_for(lambda: advice in bed.admin("status", check=False).stdout, what="the advice")
+        assert "set ^DOSE=1" in "".join(ward.lists(ward.main))
         lists_of(ward.main[2])[0].unlink()
         bed.admin("member", "add", 3, "--role", "arbiter")
         assert not ward.lists()
@@ -360,6 +361,26 @@ def test_a_copy_that_was_set_aside_is_listed_against_a_second_promotion(tmp_path
         wait_for(lambda: "unreachable" not in ward.roles()[5:], what="the third site")
         bed.admin("promote", "--yes", "--site", "third", "--last-resort")
         disk.unlink()
-        wait_for(lambda: "set ^DOSE=1" in "".join(ward.lists()), what="the second list")
-        first, second = ward.lists()
+        wait_for(lambda: "set ^DOSE=1" in "".join(ward.lists([old])), what="the second list")
+        first, second = ward.lists([old])
         assert "INCOMPLETE" not in first + second and not orders_in(first) & orders_in(second)
+
+
+def test_a_forced_election_keeps_what_the_replicas_know_to_be_committed(ward):
+    bed, (away, kept, wiped) = ward.bed, ward.main
+    bed.admin("member", "transfer", away.id)
+    ward.is_closed.set()
+    with client().connect(bed.agents[0].socket) as db:
+        bed.admin("verify")
+        db.set(("DOSE",), 1)  # The log's last entry, whose commit no voter has stored.
+        written = bed.status()["servers"][0]["last_index"]
+        wait_for(lambda: all(server["commit_index"] >= written for server in bed.status()["servers"][:6]))
+        cut_power(ward.main)
+        shutil.rmtree(wiped.data)
+        start([kept, wiped])
+        wait_for(lambda: "unreachable" not in ward.roles()[1:], what="two voters")
+        said = bed.admin("member", "force-verified", "--yes").stdout
+    assert int(re.search(r"after entry (\d+) is LOST", said)[1]) >= written
+    assert larch("get", "^DOSE", "--agent", bed.agents[0].socket).stdout.strip() == "1"
+    wait_for(lambda: all(server["sound"] for server in bed.status()["servers"][1:]), what="the replicas")
+    assert not ward.lost()

@@ -51,8 +51,8 @@ class Ward:
         with client().connect(self.bed.agents[1].socket) as db:
             return {number for number in acknowledged if db.get(("ORD", number)) is None}
 
-    def lists(self):
-        return [path.read_text() for server in self.bed.servers for path in lists_of(server)]
+    def lists(self, servers=None):
+        return [path.read_text() for server in servers or self.bed.servers for path in lists_of(server)]
 
     def roles(self):
         return [server["role"] for server in self.bed.status()["servers"]]

@@ -20,6 +20,9 @@ WriteBatch cut_for(const Parting& parting, const Recovered& disk, std::vector<En
   if (disk.last() <= parting.kept) return cut;
   cut.hard_state->known_bad = true;
   if (last_kept.empty()) cut.restart_after = disk.start;
+  // The commit that it has noted may be cut off, and it may yet have to begin an epoch.
+  if (!last_kept.empty() && (parting.is_exact || parting.committed >= parting.kept))
+    cut.hard_state->committed = last_kept.back().id();
   cut.entries = std::move(last_kept);  // Writing an entry voids those after it.
   return cut;
 }
