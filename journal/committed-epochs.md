@@ -47,6 +47,13 @@ had missed a forcing that lost its writes, and then voted in one that kept its l
 `test_a_server_that_missed_a_lossy_forcing_lists_its_writes_though_it_votes_in_the_next` showed that. It now lists
 whenever it has missed an epoch.
 
+Only the voters' commits counted at first. A running replica nearly always knows more than a rebooted voter, so a forced
+election gave up writes within reach, and every replica stopped with code 65. Every answer to a poll now names its
+server's commit, and a server that knows of a later one lists and follows.
+
+A server that gave up entries forgot its commit, since the entry that it had noted was gone. When the rig then promoted
+it, 153 more orders were given up. The cut now notes the last entry that it keeps.
+
 ## What it costs
 
 Voters that take over give up the last round trip's acknowledged writes, which 0.9.0 kept. They list them, but can't tell

@@ -11,6 +11,6 @@ Like a unanimous election, it [bars every earlier process](repointed-name-two-le
 
 A fixed leap is too little: two forcings from the same stale disk would meet in one term. So the term also came from the clock, at first in seconds, which were [too coarse](third-forcing-reuses-term.md).
 
-**Tests.** `Forcing.*`, `LastResort.*`, `test_a_server_that_returns_with_the_lost_writes_stops_and_the_rest_go_on`.
+**Tests.** `Forcing.*`, `LastResort.*`, `test_a_server_that_returns_with_the_lost_writes_lists_them_and_joins`.
 
 **Cost.** Terms are long afterwards. If a server that answered dies before the election, the tool must be run again. The `force_verified` call has two arguments.

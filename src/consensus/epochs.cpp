@@ -91,11 +91,12 @@ std::optional<Parting> RaftImpl::parting_from(const Epochs& epochs) const {
                   .kept = std::min(nearest.index, theirs.follows),
                   .forced = is_fenced() ? Term{} : theirs.term,
                   .committed = known_commit()};
-  // If a forced election has lost what this server saw committed, it stops instead, with its disk as it is.
-  if (!is_fenced() && (!theirs.follows_term || std::max(commit_, writes_.committed()) > parting.kept))
+  // A forced election that kept a quorum's log and deposits loses nothing, unless one of those disks was old.
+  // A server that has seen that for itself stops, with its disk as it is.
+  if (!is_fenced() && !theirs.begins_at_commit() &&
+      (!theirs.follows_term || parting.committed <= parting.kept ||
+       std::max(commit_, writes_.committed()) > parting.kept))
     return std::nullopt;
-  // It kept a quorum's log and deposits, and nothing here shows that one of those disks was old.
-  if (!is_fenced() && !theirs.begins_at_commit() && parting.committed <= parting.kept) return std::nullopt;
   if (nearest.term != theirs.follows_term)
     parting.kept =
         std::min({parting.kept, theirs.committed, own.first_beyond(epochs).value_or(theirs).committed});
@@ -115,7 +116,8 @@ bool RaftImpl::has_parted_with_lost(const Append& append) {
   if (!append.epochs) return false;
   const Epoch epoch = append.epochs->current();
   const std::optional<Parting> parting = parting_from(*append.epochs);
-  if (parting && (writes_.forcing().term != epoch.term || commit_ > parting->kept)) {
+  if (parting &&
+      (writes_.forcing().term != epoch.term || std::max(commit_, writes_.committed()) > parting->kept)) {
     effects_.parting = parting;
     return false;
   }

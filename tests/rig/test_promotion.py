@@ -334,7 +334,7 @@ def test_a_promoted_site_outlasts_a_power_cut_without_the_old_sites_arbiter(tmp_
         assert "set ^DOSE=1" in "".join(ward.lists(ward.main))
         lists_of(ward.main[2])[0].unlink()
         bed.admin("member", "add", 3, "--role", "arbiter")
-        assert not ward.lists()
+        assert not ward.lists(ward.main)
 
 
 def test_a_copy_that_was_set_aside_is_listed_against_a_second_promotion(tmp_path_factory):

@@ -66,7 +66,7 @@ def test_a_stand_in_at_another_address_is_not_counted(cluster):
         assert f"looks for server 1 at {old}" in said
 
 
-def test_a_server_that_returns_with_the_lost_writes_stops_and_the_rest_go_on(cluster):
+def test_a_server_that_returns_with_the_lost_writes_lists_them_and_joins(cluster):
     behind = cluster.leader()
     cluster.admin("verify")
     behind.kill()
@@ -87,6 +87,7 @@ def test_a_server_that_returns_with_the_lost_writes_stops_and_the_rest_go_on(clu
     assert cluster.status()["servers"][behind.id - 1]["term"] > 1_000_000
 
     away.start()
-    wait_for(lambda: not away.running, what="its exit")
-    assert "the cluster has lost acknowledged writes" in away.log.read_text()
+    cluster.admin("status", "--wait", 60, "--all")
+    assert '\nset ^A="lost"\n' in "".join(path.read_text() for path in away.data.glob("lost-writes-*.txt"))
+    cluster.admin("verify")
     assert cluster.client("get", "^A") == "after the forcing"
