@@ -19,9 +19,9 @@ constexpr Duration kBetweenTriesOfTheSilent = 60s;
 // NOLINTNEXTLINE(performance-unnecessary-value-param): the role that it came from ends here.
 void RaftImpl::become_leader(Candidate winner) {
   const Tally& tally = winner.tally;
-  end_polling();
   note_heir(self_, winner.admits_anew ? writes_.forcing().term : Term{});
   const std::optional<Membership> forced = winner.admits_anew ? begin_epoch(winner) : std::nullopt;
+  end_polling();
   const bool replays =
       !forced || !forced->epochs.current().begins_at_commit() || planted(Bug::replay_into_epoch);
   Payload recovered = replays ? recover_deposits(winner) : Payload();

@@ -383,4 +383,4 @@ def test_a_forced_election_keeps_what_the_replicas_know_to_be_committed(ward):
     assert int(re.search(r"after entry (\d+) is LOST", said)[1]) >= written
     assert larch("get", "^DOSE", "--agent", bed.agents[0].socket).stdout.strip() == "1"
     wait_for(lambda: all(server["sound"] for server in bed.status()["servers"][1:]), what="the replicas")
-    assert not ward.lost()
+    assert not ward.lost() and not ward.lists()
