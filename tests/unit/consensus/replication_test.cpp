@@ -181,14 +181,14 @@ void write_without_first(Story& story, int tail) {
   story.kill(3);
 }
 
-void expect_third_to_stop_and_rejoin_empty(Story& story) {
+void expect_third_to_part_and_rejoin_empty(Story& story) {
   story.start(3);
-  ASSERT_TRUE(story.run_until([&] { return story.server(3).contradicted; }));
+  ASSERT_TRUE(story.run_until([&] { return story.server(3).parting.has_value(); }));
+  EXPECT_LT(story.server(3).parting->kept, story.raft(3).commit_index());
   story.run(1s);
   EXPECT_EQ(story.server(3).snapshots, 0);
   EXPECT_TRUE(story.has(3, "lost"));
   story.reboot(3, Story::Folder{});
-  story.server(3).contradicted = false;
   EXPECT_TRUE(story.run_until([&] { return story.has(3, "forced") && story.raft(3).verified(); }));
   EXPECT_FALSE(story.server(3).contradicted);
 }
@@ -198,14 +198,14 @@ TEST(Snapshots, NoneReplacesAStoreThatAForcingPassedBy) {
   write_without_first(story, 0);
   force_and_leave_third_behind(story);
   write_many(story, 200, "a");
-  expect_third_to_stop_and_rejoin_empty(story);
+  expect_third_to_part_and_rejoin_empty(story);
 }
 
 TEST(Snapshots, NoneReplacesAStoreFromALaterTerm) {
   Story story(3, small_log());
   write_without_first(story, 200);
   force_and_leave_third_behind(story);
-  expect_third_to_stop_and_rejoin_empty(story);
+  expect_third_to_part_and_rejoin_empty(story);
 }
 
 TEST(Snapshots, AServerThatOnlyLaggedThroughAForcingCatchesUpWhileTheLogShowsThat) {

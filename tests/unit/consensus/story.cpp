@@ -97,6 +97,7 @@ void Story::serve(Server& server) {
 
   Effects effects = server.raft->poll(now_);
   if (effects.contradicted) server.contradicted = true;
+  if (effects.parting) server.parting = effects.parting;
   if (effects.write) server.writes.push_back(*effects.write);
   for (const Message& message : effects.messages) {
     if (server.raft->address_of(message.to).empty() || (drop && drop(message))) continue;

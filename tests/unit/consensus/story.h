@@ -32,6 +32,7 @@ class Story {
     std::optional<Folder> copy;  // Taken when the fetch began.
     bool copying_stalled = false;
     bool contradicted = false;
+    std::optional<Parting> parting;
     int snapshots = 0;
     int loads = 0;
   };
