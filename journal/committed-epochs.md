@@ -54,10 +54,13 @@ server's commit, and a server that knows of a later one lists and follows.
 A server that gave up entries forgot its commit, since the entry that it had noted was gone. When the rig then promoted
 it, 153 more orders were given up. The cut now notes the last entry that it keeps.
 
+An heir that was behind listed its deposits, and in one trial all 19 changes had survived. The winner now lists every
+voter's deposits, since its log shows which were committed.
+
 ## What it costs
 
 Voters that take over give up the last round trip's acknowledged writes, which 0.9.0 kept. They list them, but can't tell
 them from calls that failed, so those stand apart as `UNCONFIRMED`.
 
-A server that lacks the epoch's last kept entry can't tell whether a later leader committed its deposits or retries. Its
+A returning server that lacks the epoch's last kept entry can't tell whether a later leader committed its deposits or retries. Its
 list says that some may have survived.

@@ -52,7 +52,7 @@ std::optional<Membership> RaftImpl::begin_epoch(const Candidate& winner) {
   LARCH_CHECK(follows.index >= commit_ && epoch.begins_at_commit() == cuts);
   if (!cuts) return next;
 
-  list_tail(epoch, follows.index, /*is_exact=*/true);
+  list_tail(epoch, follows.index, /*is_exact=*/true, recover_deposits(winner));
   if (follows.index < log_.last().index) {
     log_.cut_from(follows.index + 1);
     writes_.cut_after(follows);
@@ -60,17 +60,16 @@ std::optional<Membership> RaftImpl::begin_epoch(const Candidate& winner) {
   return next;
 }
 
-void RaftImpl::list_tail(const Epoch& epoch, Index kept, bool is_exact) {
+void RaftImpl::list_tail(const Epoch& epoch, Index kept, bool is_exact, std::vector<Deposit> deposits) {
   LARCH_CHECK(delivered_ <= kept);
-  if ((kept == log_.last().index && writes_.deposits().kept.empty()) || planted(Bug::cut_without_listing))
-    return;
+  if ((kept == log_.last().index && deposits.empty()) || planted(Bug::cut_without_listing)) return;
   writes_.list_tail({.promotion = promotion(),
                      .epoch = epoch.number,
                      .kept = kept,
                      .is_exact = is_exact,
                      .forced = epoch.cause == Epoch::Cause::promotion ? Term{} : epoch.term,
                      .committed = std::max(kept, known_commit())},
-                    log_.last().index);
+                    log_.last().index, std::move(deposits));
 }
 
 // A forced election shows as a leap in the terms.
@@ -121,9 +120,12 @@ bool RaftImpl::has_parted_with_lost(const Append& append) {
     effects_.parting = parting;
     return false;
   }
-  // An epoch that kept a whole log has this server's calls too, unless an earlier one had lost them.
-  if (parting && (epoch.begins_at_commit() || append.epochs->first_beyond(log_.membership().epochs) != epoch))
-    list_tail(epoch, parting->kept, parting->is_exact);
+  // Its deposits went with its vote, and the winner has listed or replayed them. A keeper that is behind
+  // couldn't tell which survived. An epoch that it has missed is another matter.
+  const bool has_missed_one = append.epochs->first_beyond(log_.membership().epochs) != epoch;
+  if (parting && (has_missed_one ||
+                  (epoch.begins_at_commit() && (parting->is_exact || parting->kept < log_.last().index))))
+    list_tail(epoch, parting->kept, parting->is_exact, writes_.deposits().kept);
   parted_in_ = term();
   return !writes_.is_listing();
 }

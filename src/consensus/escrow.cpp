@@ -116,14 +116,14 @@ Deposits RaftImpl::deposits_for(Ballot ballot, EntryId candidates_last) const {
 
 // Any one sound keeper's list has every request that was called safe, in an order that its callers could
 // have seen. The others are there in case that one came from an old disk.
-Payload RaftImpl::recover_deposits(const Candidate& candidate) const {
+std::vector<Deposit> RaftImpl::recover_deposits(const Candidate& candidate) const {
   EscrowId newest;
   for (const auto& [keeper, deposits] : candidate.deposits) newest = std::max(newest, deposits.last.escrow);
   std::vector<Deposit> all;
   for (const auto& [keeper, deposits] : candidate.deposits) {
     if (deposits.last.escrow == newest) all.insert(all.end(), deposits.kept.begin(), deposits.kept.end());
   }
-  return all.empty() ? Payload() : recovery_.join(all);
+  return all;
 }
 
 }  // namespace larch::consensus

@@ -24,7 +24,8 @@ void RaftImpl::become_leader(Candidate winner) {
   end_polling();
   const bool replays =
       !forced || !forced->epochs.current().begins_at_commit() || planted(Bug::replay_into_epoch);
-  Payload recovered = replays ? recover_deposits(winner) : Payload();
+  const std::vector<Deposit> deposits = recover_deposits(winner);
+  Payload recovered = replays && !deposits.empty() ? recovery_.join(deposits) : Payload();
   Leader& leader = role_.emplace<Leader>(Leader{.term_start = log_.last().index + 1,
                                                 .elected = now_,
                                                 .earlier_leases_ended = winner.leases_ended,

@@ -264,7 +264,7 @@ class RaftImpl {
   Index known_commit() const;
   bool must_begin_at_commit(const Tally& tally) const;
   std::optional<Membership> begin_epoch(const Candidate& winner);
-  void list_tail(const Epoch& epoch, Index kept, bool is_exact);
+  void list_tail(const Epoch& epoch, Index kept, bool is_exact, std::vector<Deposit> deposits);
   bool may_hold_lost_writes() const;
   std::optional<Parting> parting_from(const Epochs& epochs) const;
   bool has_parted_with_lost(const Append& append);
@@ -369,7 +369,7 @@ class RaftImpl {
   void close_escrow(Leader& leader);
   void tell_keepers_of_commit(Leader& leader) const;
   Deposits deposits_for(Ballot ballot, EntryId candidates_last) const;
-  Payload recover_deposits(const Candidate& candidate) const;
+  std::vector<Deposit> recover_deposits(const Candidate& candidate) const;
 
   // delivery.cpp
   void keep_commit();

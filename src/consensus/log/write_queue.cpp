@@ -60,8 +60,8 @@ void WriteQueue::drop_deposits(const std::function<bool(const Deposit&)>& is_set
   });
 }
 
-void WriteQueue::list_tail(const Parting& parting, Index last) {
-  open().tail = Tail{parting, last, deposits_.kept};
+void WriteQueue::list_tail(const Parting& parting, Index last, std::vector<Deposit> deposits) {
+  open().tail = Tail{parting, last, std::move(deposits)};
   tail_sequence_ = last_sequence_;
   drop_deposits([](const Deposit& /*any*/) { return true; });
 }

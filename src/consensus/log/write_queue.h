@@ -31,8 +31,8 @@ class WriteQueue {
   uint64_t written() const { return written_; }
 
   void set_roster(const SnapshotPosition& position) { open().roster = Roster{position}; }
-  // Has the tail listed, with the deposits, which it then drops.
-  void list_tail(const Parting& parting, Index last);
+  // Has the tail listed, with those deposits, and then drops this server's own.
+  void list_tail(const Parting& parting, Index last, std::vector<Deposit> deposits);
   bool is_listing() const { return written_ < tail_sequence_; }
   bool has_new_entries() const { return open_ && !open_->entries.empty(); }
   void append(const Entry& entry);
