@@ -88,6 +88,11 @@ LEFT_TO_THE_SIMULATOR += ["write_under_purge", "keep_outdated_sums"]
 LEFT_TO_THE_SIMULATOR += ["relock_past_waiter", "unlock_though_refused", "swallow_warning", "lock_past_claim",
                           "clock_ignores_locks", "clock_ignores_guesses", "clock_ignores_unlock_all",
                           "clock_ignores_overlap", "read_past_logged_write", "reading_lasts_for_ever"]
+# These are in the M library, which the rig's clients don't use.
+LEFT_TO_THE_SIMULATOR += ["clock_passes_transaction", "clock_passes_writes", "give_up_sent_writes",
+                          "keep_given_up_locks", "keep_locks_in_advance", "keep_rewound_output",
+                          "keep_rolled_back_locks", "read_across_instants", "renew_changed_reads",
+                          "unlock_before_commit"]
 LEFT_TO_TRANSACTIONS = {  # Each with the faults that bring it out.
     "restamp_recalled": [], "stamp_answer_late": [], "judge_before_recalls": [], "ignore_removals": [],
     "trust_guesses": [], "write_past_claim": [], "trust_other_term": ["transfer"],

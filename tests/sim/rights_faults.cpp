@@ -20,6 +20,12 @@ void Faults::change_rights() {
       for (Actor& actor : client.actors()) actor.hurry(200ms);
     }
   }
+  // A client refuses what it knows to be forbidden, so only a batch that is on its way is denied.
+  if (!rights.empty() && random_.one_in(2)) {
+    for (ClientProcess& client : world_.clients()) {
+      for (Actor& actor : client.actors()) actor.hurry_with_deferred_writes(500ms);
+    }
+  }
   if (random_.one_in(3)) stall_store();
   if (random_.one_in(2)) return;
   later(random_.between(1ms, 200ms), [this] {

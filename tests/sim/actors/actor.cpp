@@ -28,6 +28,11 @@ void Actor::rest() {
   });
 }
 
+void Actor::hurry_with_deferred_writes(Duration span) {
+  if (workload_.write_odds != 0) defers_until_ = timeline_.now() + span;
+  hurry(span);
+}
+
 void Actor::hurry(Duration span) {
   if (workload_.write_odds == 0) return;
   hurried_until_ = timeline_.now() + span;
@@ -54,7 +59,9 @@ void Actor::act() {
     caller_ = std::make_unique<Caller>(timeline_, history_, core_, process_.name(), options);
   }
   const Callback begun = counted();
-  if (random_.one_in(workload_.run_odds)) {
+  if (timeline_.now() < defers_until_) {
+    defer_calls({}, 12, [] {});
+  } else if (random_.one_in(workload_.run_odds)) {
     run_program();
   } else if (random_.one_in(workload_.transaction_odds)) {
     transact();

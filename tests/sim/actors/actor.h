@@ -23,6 +23,7 @@ class Actor {
   bool retired() const { return retired_; }
   // For this long it hardly rests, and mostly writes and locks.
   void hurry(Duration span);
+  void hurry_with_deferred_writes(Duration span);
 
  private:
   struct Plan;  // Of a transaction.
@@ -85,6 +86,7 @@ class Actor {
   Time hurried_until_{};
   bool retiring_ = false;
   bool retired_ = false;
+  Time defers_until_{};
 };
 
 }  // namespace larch::sim
