@@ -11,6 +11,11 @@
 // and replays no deposit. So all that it has is also in the history that it leaves, with the same outcome,
 // and what any server holds beyond that entry is lost. Each lists that before it gives it up.
 namespace larch::consensus {
+namespace {
+
+constexpr uint32_t kFormatOfCommittedEpochs = 8;
+
+}  // namespace
 
 Index RaftImpl::known_commit() const {
   const EntryId noted = writes_.state().committed;
@@ -92,9 +97,11 @@ std::optional<Parting> RaftImpl::parting_from(const Epochs& epochs) const {
                   .committed = known_commit()};
   // A forced election that kept a quorum's log and deposits loses nothing, unless one of those disks was old.
   // A server that has seen that for itself stops, with its disk as it is.
+  // Before format 8, the last release may have begun that epoch, and kept a log that lacked writes.
+  const bool lost_nothing =
+      parting.committed <= parting.kept && log_.membership().format >= kFormatOfCommittedEpochs;
   if (!is_fenced() && !theirs.begins_at_commit() &&
-      (!theirs.follows_term || parting.committed <= parting.kept ||
-       std::max(commit_, writes_.committed()) > parting.kept))
+      (!theirs.follows_term || lost_nothing || std::max(commit_, writes_.committed()) > parting.kept))
     return std::nullopt;
   if (nearest.term != theirs.follows_term)
     parting.kept =
