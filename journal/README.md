@@ -205,6 +205,7 @@ These twenty decisions shape the rest.
 - [The last check of 0.8.0's promises](last-check.md)
 - [A newcomer's trial of the manual](manual-trial.md)
 - [Second readings of the tests that 0.9.0 changed](second-readings.md)
+- [Second readings of the tests that 0.10.0 changed](second-readings-0.10.0.md)
 - Where 0.8.0's documents [promised less](weaker-promises.md), and [contradicted each other](contradictions.md)
 - [Checking transactions in the fault rig](checking-transactions.md)
 - [Four of the finders' scripts that the fixes outdated](scripts-that-the-fixes-outdated.md)
