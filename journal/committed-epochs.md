@@ -64,3 +64,9 @@ them from calls that failed, so those stand apart as `UNCONFIRMED`.
 
 A returning server that lacks the epoch's last kept entry can't tell whether a later leader committed its deposits or retries. Its
 list says that some may have survived.
+
+## A planted bug that went
+
+`part_by_index` had a returning server trust the heirs' log by its length. Its story gave the standby a deposed leader's
+entries, which the heirs now cut off, so no story tells it from the right code. `keep_uncommitted_in_epoch` plants that
+fault at its source. The comparison of terms still matters where an epoch keeps a whole log, and has no planted bug there.

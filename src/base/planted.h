@@ -74,7 +74,6 @@ enum class Bug {
   keep_uncommitted_in_epoch,
   replay_into_epoch,
   cut_without_listing,
-  part_by_index,
   part_without_deposits,
   rewind_allows_any_growth,
   rewind_beneath_call_out,

@@ -108,7 +108,6 @@ std::optional<Parting> RaftImpl::parting_from(const Epochs& epochs) const {
         std::min({parting.kept, theirs.committed, own.first_beyond(epochs).value_or(theirs).committed});
   // A keeper that is behind can't tell which of its deposits are in the entries that it lacks.
   parting.is_exact = theirs.begins_at_commit() && parting.kept == theirs.follows;
-  if (planted(Bug::part_by_index)) parting.kept = std::min(log_.last().index, theirs.follows);
   parting.loses_deposits = !writes_.deposits().kept.empty() &&
                            writes_.deposits().last.escrow.term >= theirs.follows_term &&
                            !planted(Bug::part_without_deposits);

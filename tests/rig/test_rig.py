@@ -73,7 +73,7 @@ LEFT_TO_THE_SIMULATOR += ["promote_at_once", "promote_too_few", "promote_within_
                           "promote_the_removed", "promote_by_a_forgetful_tiebreaker", "hear_the_unfenced",
                           "forget_fence", "serve_without_site_lease", "vouch_without_site_lease",
                           "trust_a_forgetful_site", "trust_a_forgetful_tiebreaker", "drop_grantors_unheard",
-                          "part_by_index", "part_without_deposits"]
+                          "part_without_deposits"]
 LEFT_TO_THE_SIMULATOR += ["keep_uncommitted_in_epoch", "replay_into_epoch", "cut_without_listing"]
 # These need a flood that outruns the leader's window, a keeper's race, or a lock that a commit takes.
 LEFT_TO_THE_SIMULATOR += ["forget_window", "keeper_ignores_reads", "tell_behind_unlogged",

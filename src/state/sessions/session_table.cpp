@@ -148,7 +148,8 @@ void SessionTable::renew(Session& session, ClusterTime now) {
 
 void SessionTable::begin_term(ClusterTime now) {
   if (planted(Bug::keep_short_leases)) return;
-  const ClusterTime least = now + std::chrono::ceil<ClusterTime>(kLeaseFromNewLeader);
+  const ClusterTime least =
+      now + std::min(std::chrono::ceil<ClusterTime>(kLeaseFromNewLeader), lease_length());
   std::list<Session*> lengthened;
   auto next = leases_.begin();
   while (next != leases_.end() && (*next)->progress.deadline < least) {
