@@ -70,3 +70,10 @@ list says that some may have survived.
 `part_by_index` had a returning server trust the heirs' log by its length. Its story gave the standby a deposed leader's
 entries, which the heirs now cut off, so no story tells it from the right code. `keep_uncommitted_in_epoch` plants that
 fault at its source. The comparison of terms still matters where an epoch keeps a whole log, and has no planted bug there.
+
+## Still open
+
+- With two rival promotions, the loser's heir can lead for a few milliseconds, and list a write that the winner keeps. The
+  list has no warning, since it is written before the epoch commits. Writing it later would risk losing it with the tail.
+- Two voters that are promoted beside an arbiter cut off their last acknowledged write, though the arbiter shows that
+  the other site never went on alone. It is listed, but 0.9.0 kept it. The arbiter takes no part in that election.
