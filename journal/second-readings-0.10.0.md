@@ -49,3 +49,7 @@ Each port was compared with its original, and accepted.
 | `batch_drops_held_lock`, `old_address_leader`, `relayed_pings_wait`, `seven_second_cut_far_agent`, `small_writes_starve_pings`, `k21_failed_batch_ends_locks`, `idle-omi-program-loses-lock`, `failed-transaction-keeps-lock`, `failed-transaction-loses-earlier-lock`, `other-stop-ends-omi-lease`, `own-read-expires-sessions`, `readded_id_never_dialled`, `repointed_name_two_leaders`, `unlock_dropped_at_give_up`, `reader-can-fill-lock-table`, `waiter-gets-lock-without-right`, `old-majority-serves-again`, `heir_passed_in_mass_expiry` | They test a lock's result, so `lock` became `try_lock`. |
 | `one-lock-call-freezes-cluster` | The private call that it makes has two more arguments. |
 | `stopped-omi-program-keeps-lock`, `dead-lock-outlasts-failovers` | Retired. Each shows a lock that now lasts longer on purpose, so that no live holder's is taken. |
+| `init-id-serves-empty-database` | Its cluster has a tiebreaker. |
+| `rebuild-fires-expiry-alert`, `full-disk-jams-session-for-good` | `lock` became `try_lock`. The reader ported these, and only the first has had a second reading. |
+
+The control of `promote-drops-arbiters-log` can now fail. With two voters at each site and an arbiter, the main site is destroyed as the other loses power. The heirs never heard that the last write was committed, so a promotion gives it up, though it was acknowledged. They list it as `UNCONFIRMED`. That is the price of [beginning at a committed entry](committed-epochs.md).
