@@ -59,3 +59,9 @@ That is 700, before the changes to the garbage collector and the fuzzers, which 
 ## Failures by chance
 
 The pytest suite ran twice, and the planted, sanitized and upgrade tests once, at those loads. No test failed by chance. The revocation test of [the second readings](second-readings.md#with-no-second-reader) already waits for the mark that raced with it.
+
+## All checks at once starve the main tests
+
+With each stage's checks starting as soon as it was built, a whole run took 23.5 minutes from a partly warm cache. From a
+fully warm one they all ran together, and a server took 61 s to catch up on 900 MB of log, where its test allows 60. The
+test stays as it is. The other checks now wait for the main tests. That order has not been timed.
