@@ -19,6 +19,7 @@ from typing import Any, Iterable
 from gtm_files import Environment
 from hospital import check, trips
 from hospital.actions import Log
+from hospital.breakdown import breakdown
 from hospital.data import Size, initial_nodes
 from hospital.figures import Figures, Measures, table
 from hospital.nodes import read_zwr, time_of_zwr, write_zwr
@@ -54,9 +55,9 @@ async def run_workloads(given: argparse.Namespace, environments: list[Environmen
 
 
 def checked_figures(log: Log, extract: Path, skew_s: float = 0, ended: bool = True) -> Figures:
-    database = read_zwr(extract)
-    if problems := check.problems(log, database, skew_s):
-        if not ended and (signs := list(check.signs_of_load(log, database, time_of_zwr(extract), skew_s))):
+    if problems := check.problems(log, read_zwr(extract), skew_s):
+        signs = list(check.signs_of_load(log, read_zwr(extract), time_of_zwr(extract), skew_s))
+        if signs and not ended:
             raise BenchError(f"the extract seems to be from before the run's end: {', and '.join(signs)}. "
                              "Extract again once every part has ended, and check that with --ended")
         raise BenchError("\n".join([f"{len(problems)} checks failed", *problems[:PROBLEMS_SHOWN]]))
@@ -82,6 +83,8 @@ def compare(given: argparse.Namespace) -> None:
             os.sched_setaffinity(0, everywhere)
             database.extract(folder / "end.zwr")
             columns[way] = checked_figures(log, folder / "end.zwr")
+            if given.breakdown:
+                print(f"{way}:\n\n{breakdown(log, [])}\n", file=sys.stderr)
             if given.each:
                 for entry, (ms, count) in Measures(log).each_of_thirty().items():
                     columns[way] |= {f"{entry}: ms": ms, f"{entry}: trips": count}
@@ -93,9 +96,8 @@ def run_part(given: argparse.Namespace) -> None:
         raise BenchError("gtm_dist and gtmgbldir must name the database, as they do after `larch gtm-env`")
     if not 0 <= given.part < given.parts:
         raise BenchError("--part must be from 0 to one less than --parts")
-    if (given.parts > 1
-            or given.start_at) and not (given.start_at and given.workloads in ([name] for name in IN_PARTS)):
-        raise BenchError(f"a run in parts needs --start-at, and one of the workloads {' or '.join(IN_PARTS)}")
+    if given.parts > 1 and not set(given.workloads) <= set(IN_PARTS):
+        raise BenchError(f"a run in parts can have only the workloads {' and '.join(IN_PARTS)}")
     with tempfile.TemporaryDirectory() as folder:
         data = write_data(given, Path(folder) / "data.zwr")
         asyncio.run(run_workloads(given, [dict(os.environ)], given.trip, data)).save(given.log)
@@ -105,6 +107,8 @@ def check_parts(given: argparse.Namespace) -> None:
     log = Log.merged(given.logs)
     figures = checked_figures(log, given.extract, given.skew_ms / 1000 if log.parts > 1 else 0, given.ended)
     print(json.dumps(figures) if given.json else table({"Passed": figures}))
+    if any(action.spent and action.phase == "mix" for action in log.actions):
+        print(f"\n{breakdown(log, given.usage)}", file=sys.stderr)
 
 
 def positive(kind: type) -> Any:
@@ -139,6 +143,7 @@ def make_parser() -> argparse.ArgumentParser:
     load.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=list(WORKLOADS))
     load.add_argument("--transactions", action="store_true",
                       help="cancel appointments under TSTART, which GT.CM and Larch 0.7.0 refuse")
+    load.add_argument("--breakdown", action="store_true", help="also say where the mix's time goes")
     output.add_argument("--json", action="store_true")
 
     parser = argparse.ArgumentParser(description=__doc__)
@@ -163,7 +168,6 @@ def make_parser() -> argparse.ArgumentParser:
     command.add_argument("log", type=Path)
     command.add_argument("--part", type=int, default=0, help="this machine's, from 0")
     command.add_argument("--parts", type=positive(int), default=1)
-    command.add_argument("--start-at", type=float, default=0, help="the Unix time at which all parts begin")
     command.add_argument("--trip", action="append", default=[], metavar="HOST:PORT", help="a trip server")
 
     command = commands.add_parser("check", parents=[output], help="check all the runs on one database")
@@ -172,6 +176,8 @@ def make_parser() -> argparse.ArgumentParser:
     command.add_argument("logs", type=Path, nargs="+")
     command.add_argument("--skew-ms", type=float, default=10,
                          help="the most by which the parts' clocks differ")
+    command.add_argument("--usage", type=Path, nargs="+", default=[], metavar="FILE",
+                         help="of machine_usage.py, for a run with --breakdown")
     command.add_argument("--ended", action="store_true",
                          help="your word that every part ended before the extract began")
     return parser

@@ -77,7 +77,7 @@ def main() -> None:
     sums: dict[str, str] = {}
     for way in given.ways:
         with started(way, Network(BUILD, given.link_ms, len(SHAPES), given.link_kbit)) as database:
-            write_zwr(nodes, database.cluster.folder / "data.zwr")
+            write_zwr(nodes.items(), database.cluster.folder / "data.zwr")
             database.load(database.cluster.folder / "data.zwr")
             for (shape, code), environment in zip(SHAPES.items(), database.environments):
                 if not re.search(given.only, shape):

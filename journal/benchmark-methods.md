@@ -151,9 +151,13 @@ A failed check or an M error exits 1.
 bench/m_hospital.py data --patients 100000 data.zwr && larch load data.zwr
 # On each machine, after `larch gtm-env`, with I from 0:
 bench/m_hospital.py run "part-$I.json" --patients 100000 --terminals 6000 --rate 130 --seconds 300 \
-    --part "$I" --parts 300 --start-at "$UNIX_TIME" --trip db1:7500 --trip db2:7500 --workloads mix
-larch extract > end.zwr && bench/m_hospital.py check end.zwr part-*.json
+    --part "$I" --parts 300 --trip db1:7500 --trip db2:7500 --workloads mix --breakdown
+larch extract > end.zwr && bench/m_hospital.py check end.zwr part-*.json --usage server-* client-*
 ```
 
+The parts wait for each other before they sign on, warm up, work and sign off. They meet in `^ZMEET` and `^ZMEETAT`.
+`--breakdown` says where each kind of action's time went, from the kernel's counts and `LARCH_RUN_LOG`. A process spins briefly as it waits, so the columns can overlap a little.
+The files after `--usage` are from `bench/machine_usage.py FILE`, run on each machine. They add the machines' processors, threads, packets and disks.
+
 The data is in globals that begin with `^ZH`, which must be empty at first. Each workload can run once on it, and `check` needs the logs of all of them.
-Both keep the log and a few copies of the data in memory, at 17 kB a patient for each. `check` allows the machines' clocks to differ by `--skew-ms`, which is 10.
+Both keep the log in memory, and `check` also the fields of patients, orders and new records. `check` allows the machines' clocks to differ by `--skew-ms`, which is 10.

@@ -8,13 +8,13 @@ A screen begins with a checksum of the answers that no other user can change. Th
     address PATIENT VALUE    orders PATIENT NAME:STATUS...
 """
 
-import dataclasses
 import json
 from collections import defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from hospital.data import Size
+from hospital.spending import Spent
 
 
 @dataclass
@@ -27,6 +27,8 @@ class Action:
     screen: str
     alone: str | None = None  # Its fixed part when it was replayed on a local file, if it was.
     own_seconds: float = 0  # Its time then.
+    part: int = 0
+    spent: Spent = field(default_factory=dict)
 
     @property
     def entry(self) -> str:
@@ -66,7 +68,7 @@ class Log:
     digests: dict[str, str] = field(default_factory=dict)  # Of each new record after the replay, by name.
 
     def save(self, path: Path) -> None:
-        path.write_text(json.dumps(dataclasses.asdict(self)))
+        path.write_text(json.dumps(self, default=vars))
 
     @staticmethod
     def merged(paths: list[Path]) -> "Log":

@@ -3,27 +3,27 @@
 import itertools
 import math
 from collections import defaultdict
-from typing import Iterator
+from typing import Iterable, Iterator
 
-from hospital.actions import Action, Log, statements_of
+from hospital.actions import Action, Log
 from hospital.check_database import DatabaseCheck
 from hospital.files import field_of
-from hospital.nodes import Nodes
+from hospital.nodes import Node
 
 ORDERS_SHOWN = 5
 
 
-def problems(log: Log, database: Nodes, skew_s: float = 0) -> list[str]:
+def problems(log: Log, extract: Iterable[Node], skew_s: float = 0) -> list[str]:
     """`skew_s` is the most by which the clocks of the run's machines differed."""
-    check = DatabaseCheck(log, statements_of(log.actions), dict(database), math.ceil(skew_s))
-    return [*check.problems(), *ScreenCheck(check, skew_s).problems()]
+    check = DatabaseCheck(log, math.ceil(skew_s))
+    return [*check.problems(extract), *ScreenCheck(check, skew_s).problems()]
 
 
-def signs_of_load(log: Log, database: Nodes, extracted_at: float, skew_s: float) -> Iterator[str]:
+def signs_of_load(log: Log, extract: Iterable[Node], extracted_at: float, skew_s: float) -> Iterator[str]:
     """That the extract was made before the run had ended."""
     if late := sum(action.answered > extracted_at + 1 + skew_s for action in log.actions):
         yield f"{late} actions were answered after its time"
-    if users := len({key[1] for key in database if key[0] == "ZHJOB"}):
+    if users := len({key[1] for key, _ in extract if key[0] == "ZHJOB"}):
         yield f"{users} users are still signed on"
 
 

@@ -2,14 +2,14 @@
 
 import itertools
 from collections import Counter, defaultdict
-from dataclasses import dataclass, field
-from typing import Iterator
+from dataclasses import dataclass
+from typing import Iterable, Iterator
 
-from hospital.actions import Log, Statements
-from hospital.data import SAVED_VARIABLES, initial_nodes
+from hospital.actions import Log, statements_of
+from hospital.check_records import RecordCheck
+from hospital.data import SAVED_VARIABLES, initial_record, initial_tables
 from hospital.files import FIELDS, FILES, field_of
-from hospital.nodes import Key, Nodes, key_of, reference_to
-from hospital.records import digest, take_records
+from hospital.nodes import Key, Node, Nodes, difference, key_of, reference_to
 
 Field = tuple[str, str, str]  # A file, a record's number and a label.
 
@@ -21,58 +21,32 @@ class Edit:
     time: int
 
 
-@dataclass
 class DatabaseCheck:
-    log: Log
-    said: Statements
-    found: Nodes  # Loses its records.
-    slack_s: int  # By which times that different machines stored may be out of order.
-    histories: dict[Field,
-                    list[str]] = field(default_factory=dict)  # The values of each audited field, in order.
+    def __init__(self, log: Log, slack_s: int):
+        self.log = log
+        self.said = statements_of(log.actions)
+        self.slack_s = slack_s  # By which times that different machines stored may be out of order.
+        self.histories: dict[Field, list[str]] = {}  # The values of each audited field, in order.
+        self._files = RecordCheck(log, self.said)
+        self.records, self.found = self._files.records, self._files.others
+        self._expected = initial_tables(log.size)
 
-    def __post_init__(self) -> None:
-        self._expected = initial_nodes(self.log.size)
-        self.old_records = take_records(self._expected)
-        self.records = take_records(self.found)
-
-    def problems(self) -> Iterator[str]:
-        yield from self._records()
+    def problems(self, extract: Iterable[Node]) -> Iterator[str]:
+        yield from self._files.problems(extract)
         yield from self._stamps()
         yield from self._audits()
         yield from self._counters()
         yield from self._tasks()
-        self._expect_headers_and_indexes()
+        self._expect_headers()
         for key in self._expected | self.found:  # What is missing or wrong comes before what is extra.
             if (found := self.found.get(key)) != (expected := self._expected.get(key)):
-                yield f"{reference_to(key)} is {found!r}, and should be {expected!r}"
-
-    def _records(self) -> Iterator[str]:
-        deleted = {name for _, (name, ) in self.said["deleted"]}
-        added = {(file, number): (name, patient)
-                 for _, (file, number, name, patient) in self.said["added"] if name not in deleted}
-        if len(added) + len(deleted) != len(self.said["added"]):
-            yield "a record's number was given twice"
-        for file, number in added.keys() | self.old_records.keys() | self.records.keys():
-            record, old = self.records.get((file, number)), self.old_records.get((file, number))
-            if record is None:
-                yield f"{file} {number} is lost"
-            elif old is not None:
-                if record[("0", )] != old[("0", )] or digest(file, record) != digest(file, old):
-                    yield f"{file} {number} has changed"
-            elif (file, number) not in added:
-                yield f"{file} {number} is doubled, or nobody added it"
-            else:
-                name, patient = added[file, number]
-                if digest(file, record) != self.log.digests.get(name):
-                    yield f"{file} {number} isn't what {name} makes on a local file"
-                if "PATIENT" in FILES[file].labels and field_of(record, "PATIENT") != patient:
-                    yield f"{file} {number} is in the wrong chart"
+                yield difference(key, found, expected)
 
     def _stamps(self) -> Iterator[str]:
         """Each was read from the clock under its header's lock."""
         stamps = sorted((file, int(field_of(record, "SERIAL") or 0), int(field_of(record, "WHEN") or 0))
                         for (file, number), record in self.records.items()
-                        if (file, number) not in self.old_records)
+                        if not self._files.is_old(file, number))
         for (file, serial, time), (next_file, next_serial, next_time) in itertools.pairwise(stamps):
             if file == next_file and (serial == next_serial or next_time < time - self.slack_s):
                 yield f"{file}'s stamps are out of order after the serial number {serial}"
@@ -100,7 +74,7 @@ class DatabaseCheck:
     def _history(self, edited: Field, edits: list[Edit], record: Nodes) -> Iterator[str]:
         """Each edit must have replaced the value of the one before."""
         file, number, label = edited
-        values, time = [field_of(self.old_records.get((file, number), {}), label)], 0
+        values, time = [field_of(initial_record(self.log.size, file, number), label)], 0
         following = {edit.old: edit for edit in edits}
         while edit := following.pop(values[-1], None):
             if edit.time < time - self.slack_s:
@@ -152,16 +126,11 @@ class DatabaseCheck:
         if ran != sum(int(count) for _, (count, ) in self.said["ran"]):
             yield f"{ran} tasks are gone, but the workers ran another number"
 
-    def _expect_headers_and_indexes(self) -> None:
+    def _expect_headers(self) -> None:
         for _, (file, number, *_) in self.said["added"]:
             header = (*FILES[file].root, "0")
             last, count = map(int, self._expected[header].split("^"))
             self._expected[header] = f"{max(last, int(number))}^{count + 1}"
-        for (file, number), record in self.old_records.items():
-            for key in FILES[file].index_entries(number, record):
-                del self._expected[key]
-        for (file, number), record in self.records.items():
-            self._expected |= dict.fromkeys(FILES[file].index_entries(number, record), "")
 
     def _accept(self, *keys: Key) -> None:
         """They must exist, with any value."""

@@ -1,10 +1,13 @@
 """The database before a run, which follows from a seed."""
 
+import hashlib
 import random
+import struct
 from dataclasses import dataclass
+from typing import Iterator
 
-from hospital.files import FIELDS, FILES, INDEXES, POINTERS, set_field
-from hospital.nodes import Nodes, reference_to
+from hospital.files import FIELDS, FILES, INDEXES, POINTERS
+from hospital.nodes import Node, Nodes, reference_to
 
 ITEMS = 1000
 PARAMETERS = 300
@@ -30,16 +33,38 @@ class Size:
     backlog: int = 2000  # Tasks that wait for the workload `tasks`.
     lock_seconds: int = 3  # After which a program asks for a lock again. GT.CM can hang when one runs out.
 
+    def count_of(self, file: str) -> int:
+        patients = {"USER": 1, "PATIENT": 1, "ORDER": 6, "VITAL": 3}.get(file, 0) * self.patients
+        return patients or {"ITEM": ITEMS, "HISTORY": self.records, "RESULT": 200 * self.records}.get(file, 0)
 
-def initial_nodes(size: Size) -> Nodes:
+
+def initial_nodes(size: Size) -> Iterator[Node]:
+    yield from initial_tables(size).items()
+    for name, file in FILES.items():
+        for number in map(str, range(1, size.count_of(name) + 1)):
+            record = initial_record(size, name, number)
+            yield from (((*file.root, number, *key), value) for key, value in record.items())
+            yield from ((key, "") for key in file.index_entries(number, record))
+
+
+def initial_tables(size: Size) -> Nodes:
+    """All but the files' records and indexes."""
     chance = random.Random(size.seed)
-    return {
-        **_dictionary(size),
-        **_parameters(chance),
-        **_events(chance),
-        **_records(chance, size),
-        **_backlog(size)
-    }
+    headers = {(*file.root, "0"): "{0}^{0}".format(size.count_of(name)) for name, file in FILES.items()}
+    return {**_dictionary(size), **_parameters(chance), **_events(chance), **headers, **_backlog(size)}
+
+
+def initial_record(size: Size, file: str, number: str) -> Nodes:
+    """Each follows from its number, so that nobody need keep them all. It is empty if there is none."""
+    if not 0 < int(number) <= size.count_of(file):
+        return {}
+    noise = hashlib.shake_128(f"{size.seed} {file} {number}".encode()).digest(106 if file == "RESULT" else 28)
+    when, patient, user, item = struct.unpack_from("<4I", noise)
+    when = LONG_AGO + (when % 10**8 if file == "RESULT" else 60 * int(number))
+    whose = "" if "PATIENT" in FILES[file].lacks else patient % size.patients + 1
+    author = user % size.patients + 1
+    fields = [file.lower() + number, when, number, whose, author, "signed", item % ITEMS + 1]
+    return {("0", ): "^".join(map(str, fields)), ("1", ): "x" + noise[16:].hex()}
 
 
 def _dictionary(size: Size) -> Nodes:
@@ -88,34 +113,6 @@ def _events(chance: random.Random) -> Nodes:
         nodes["ZHEVENT", "B", name, str(event)] = ""
         for place, subscriber in enumerate(chance.sample(range(1, SUBSCRIBERS + 1), count), 1):
             nodes["ZHEVENT", str(event), "TO", str(place), "0"] = str(subscriber)
-    return nodes
-
-
-def _records(chance: random.Random, size: Size) -> Nodes:
-    counts = {
-        "USER": size.patients, "ITEM": ITEMS, "PATIENT": size.patients, "ORDER": 6 * size.patients,
-        "VITAL": 3 * size.patients, "HISTORY": size.records, "RESULT": 200 * size.records,
-    }
-    nodes: Nodes = {}
-    for name, file in FILES.items():
-        count = counts.get(name, 0)
-        nodes[(*file.root, "0")] = f"{count}^{count}"
-        for number in range(1, count + 1):
-            values = {
-                "NAME": f"{name.lower()}{number}",
-                "WHEN": LONG_AGO + (chance.randrange(10**8) if name == "RESULT" else 60 * number),
-                "SERIAL": number,
-                "PATIENT": chance.randint(1, size.patients),
-                "USER": chance.randint(1, size.patients),
-                "STATUS": "signed",
-                "ITEM": chance.randint(1, ITEMS),
-                "TEXT1": "x" + chance.randbytes(90 if name == "RESULT" else 12).hex(),
-            }
-            record: Nodes = {}
-            for label, value in values.items():
-                set_field(record, label, "" if label in file.lacks else value)
-            nodes.update({(*file.root, str(number), *key): value for key, value in record.items()})
-            nodes.update(dict.fromkeys(file.index_entries(str(number), record), ""))
     return nodes
 
 

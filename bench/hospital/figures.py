@@ -20,6 +20,13 @@ def wait(action: Action) -> float:
     return action.answered - action.typed
 
 
+def kinds_of(actions: list[Action]) -> dict[str, list[Action]]:
+    kinds: dict[str, list[Action]] = {"view": [], "open": [], "save": []}
+    for action in actions:
+        kinds[{"lookup": "view", "open": "open"}.get(action.entry, "save")].append(action)
+    return kinds
+
+
 class Measures:
     def __init__(self, log: Log):
         self._log = log
@@ -88,9 +95,7 @@ class Measures:
 
     def _mix(self) -> Figures:
         figures = self._rate("The mix: actions a second", "mix")
-        kinds = {"lookup": "view", "open": "open"}
-        for kind in ("view", "open", "save"):
-            actions = [action for action in self._phases["mix"] if kinds.get(action.entry, "save") == kind]
+        for kind, actions in kinds_of(self._phases["mix"]).items():
             figures |= self._waits(f"The mix, {kind}", actions)
         return figures
 

@@ -1,9 +1,11 @@
-"""A database as a dictionary, and as ZWR text. No subscript or value here needs escapes, but for quotes."""
+"""Nodes, and their ZWR text. No subscript or value here needs escapes, but for quotes."""
 
 from datetime import datetime
 from pathlib import Path
+from typing import Iterable, Iterator
 
 Key = tuple[str, ...]  # A global's name, and its subscripts.
+Node = tuple[Key, str]
 Nodes = dict[Key, str]
 
 
@@ -16,11 +18,15 @@ def reference_to(key: Key) -> str:
     return f"^{key[0]}({subscripts})" if subscripts else f"^{key[0]}"
 
 
-def write_zwr(nodes: Nodes, path: Path) -> None:
+def difference(key: Key, found: str | None, expected: str | None) -> str:
+    return f"{reference_to(key)} is {found!r}, and should be {expected!r}"
+
+
+def write_zwr(nodes: Iterable[Node], path: Path) -> None:
     with open(path, "w") as file:
         file.write("The hospital\n01-JAN-2020  00:00:00 ZWR\n")
         file.writelines('{}="{}"\n'.format(reference_to(key), value.replace('"', '""'))
-                        for key, value in nodes.items())
+                        for key, value in nodes)
 
 
 def time_of_zwr(path: Path) -> float:
@@ -30,11 +36,9 @@ def time_of_zwr(path: Path) -> float:
         return datetime.strptime(" ".join(file.readline().split()[-3:-1]), "%d-%b-%Y %H:%M:%S").timestamp()
 
 
-def read_zwr(path: Path) -> Nodes:
+def read_zwr(path: Path) -> Iterator[Node]:
     """Leaves out other programs' globals."""
     with open(path, encoding="latin-1") as file:
         lines = (line.rstrip("\n").partition("=") for line in file if line.startswith("^ZH"))
-        return {
-            key_of(reference): value[1:-1].replace('""', '"') if value.startswith('"') else value
-            for reference, _, value in lines
-        }
+        for reference, _, value in lines:
+            yield key_of(reference), value[1:-1].replace('""', '"') if value.startswith('"') else value

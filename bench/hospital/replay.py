@@ -8,7 +8,7 @@ from gtm_files import LocalFile
 from hospital.actions import Log
 from hospital.files import field_of
 from hospital.nodes import read_zwr
-from hospital.records import digest, take_records
+from hospital.records import by_record, digest, gathered
 from hospital.terminal import switched_on
 
 
@@ -25,6 +25,8 @@ async def replay(log: Log, data: Path, routines: Path, folder: Path) -> None:
                 action.alone, action.own_seconds = again.fixed_part, again.answered - again.typed
                 names.add(action.token)
     file.extract(folder / "replayed.zwr")
-    for (kind, _), record in take_records(read_zwr(folder / "replayed.zwr")).items():
-        if field_of(record, "NAME").partition(".")[0] in names:
-            log.digests[field_of(record, "NAME")] = digest(kind, record)
+    for found, nodes in by_record(read_zwr(folder / "replayed.zwr")):
+        if found and int(found[1]) > log.size.count_of(found[0]):
+            record = gathered(found[0], nodes)
+            if field_of(record, "NAME").partition(".")[0] in names:
+                log.digests[field_of(record, "NAME")] = digest(found[0], record)

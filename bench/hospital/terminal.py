@@ -12,6 +12,7 @@ from typing import AsyncIterator, Callable
 
 from gtm_files import Environment, gtm_folder
 from hospital.actions import Action
+from hospital.spending import Spending
 from machines import BenchError, run
 
 PATIENCE_S = 600  # For one line.
@@ -25,13 +26,16 @@ def compile_routines(folder: Path) -> None:
 
 class Terminal:
     def __init__(self, name: str, process: asyncio.subprocess.Process, screen: asyncio.StreamReader,
-                 keyboard: Callable[[bytes], object]):
+                 keyboard: Callable[[bytes], object], spending: Spending | None):
         self.name = name
         self.actions: list[Action] = []
         self._process, self._screen, self._keyboard = process, screen, keyboard
+        self._spending = spending
 
     async def type(self, call: str, phase: str = "", token: str = "") -> Action:
         token = token or f"{self.name}-{len(self.actions) + 1}"
+        if self._spending:
+            self._spending.begin()
         typed, output = time.time(), b""
         self._keyboard(f"{token} {call}\n".encode())
         while True:
@@ -48,10 +52,13 @@ class Terminal:
                 output += line
         answered = time.time()
         self.actions.append(
-            Action(token, call, phase, typed, answered, f"{zlib.crc32(output)}{line.decode()[:-1]}"))
+            Action(token, call, phase, typed, answered, f"{zlib.crc32(output)}{line.decode()[:-1]}",
+                   spent=self._spending.end() if self._spending else {}))
         return self.actions[-1]
 
     def switch_off(self) -> None:
+        if self._spending:
+            self._spending.settle()
         self._keyboard(b"\n")
 
     def memory_kb(self) -> int:
@@ -67,9 +74,10 @@ class Terminal:
 
 @contextlib.asynccontextmanager
 async def switched_on(name: str, environment: Environment, routines: Path,
-                      is_tty: bool = False) -> AsyncIterator[Terminal]:
+                      is_tty: bool = False, is_accounted: bool = False) -> AsyncIterator[Terminal]:
     """On pipes, as under a broker, or on a pseudo-terminal."""
     with contextlib.ExitStack() as stack:
+        run_log = routines / f"{name}.runs"
         ours, its = os.openpty() if is_tty else (-1, asyncio.subprocess.PIPE)
         if is_tty:
             tty.setraw(its)
@@ -77,18 +85,19 @@ async def switched_on(name: str, environment: Environment, routines: Path,
             f"{environment['gtm_dist']}/mumps", "-run", "ZHTERM", stdin=its, stdout=its,
             stderr=asyncio.subprocess.STDOUT, cwd=routines,
             env={**environment, "gtmroutines": str(routines), "ydb_routines": str(routines), "TZ": "UTC",
-                 "TERM": "dumb"})
+                 "TERM": "dumb", **({"LARCH_RUN_LOG": str(run_log)} if is_accounted else {})})
+        spending = Spending(process.pid, run_log) if is_accounted else None
         if is_tty:
             os.close(its)
             screen, device = asyncio.StreamReader(), open(ours, "r+b", buffering=0)
             reading, _ = await asyncio.get_running_loop().connect_read_pipe(
                 lambda: asyncio.StreamReaderProtocol(screen), device)
             stack.callback(reading.close)
-            terminal = Terminal(name, process, screen, device.write)
+            terminal = Terminal(name, process, screen, device.write, spending)
         else:
             assert process.stdin and process.stdout
             stack.callback(process.stdin.close)
-            terminal = Terminal(name, process, process.stdout, process.stdin.write)
+            terminal = Terminal(name, process, process.stdout, process.stdin.write, spending)
         try:
             yield terminal
             terminal.switch_off()

@@ -4,7 +4,6 @@ import asyncio
 import contextlib
 import math
 import random
-import sys
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -37,6 +36,7 @@ WORKERS = 16
 CONTENDERS = 32
 NODES_A_RECORD = 10  # In an import.
 SCREENS = 25  # For each user.
+MEETING_S = 1  # In which every part hears that the last has arrived.
 MOST_REPEATS = 3000  # In one part, so that the replay of a quick database stays short.
 
 
@@ -52,7 +52,7 @@ class Options:
     transactions: bool = False
     part: int = 0
     parts: int = 1
-    start_at: float = 0
+    breakdown: bool = False
 
 
 class User:
@@ -87,9 +87,7 @@ class User:
 class Window:
     """The time for which a steady load is measured. It closes early once it has `most` actions."""
     def __init__(self, phase: str, options: Options, warm_up_s: float, most: float = math.inf):
-        self.start = max(options.start_at, time.time())
-        if options.start_at and self.start > options.start_at:
-            print(f"this part begins {self.start - options.start_at:.1f} s after --start-at", file=sys.stderr)
+        self.start = time.time()
         self._from = self.start + min(warm_up_s, options.seconds / 4)
         self._end = self._from + options.seconds
         self._phase, self._most, self._count = phase, most, 0
@@ -127,17 +125,31 @@ class Run:
             for place, number in enumerate(range(self.options.part % parts, count, parts)):
                 environment = self.environments[place // sharing % len(self.environments)]
                 terminal = await stack.enter_async_context(
-                    switched_on(f"{name}{number}", environment, self.routines, is_tty))
+                    switched_on(f"{name}{number}", environment, self.routines, is_tty,
+                                self.options.breakdown))
                 users.append(User(terminal, number, self))
             yield users
-            self.log.actions += (action for user in users for action in user.terminal.actions)
+            for action in (action for user in users for action in user.terminal.actions):
+                action.part = self.options.part
+                self.log.actions.append(action)
+
+    async def meet(self, step: str) -> None:
+        """Returns in all parts at once."""
+        if self.options.parts > 1:
+            async with switched_on("meeting", self.environments[0], self.routines) as terminal:
+                await terminal.type("ready^ZHTERM")
+                met = await terminal.type(f'meet^ZHMEET("{step}",{self.options.parts},{time.time():.3f})')
+                await asyncio.sleep(float(met.screen.split()[-1]) + MEETING_S - time.time())
 
     @contextlib.asynccontextmanager
     async def signed_on(self, name: str, count: int, sharing: int = 1) -> AsyncIterator[list[User]]:
         async with self.users(name, count, self.options.parts, sharing) as users:
-            await together(user.do("signon") for user in users)
+            await together(user.terminal.type("ready^ZHTERM") for user in users)
+            await self.meet(f"{name}-on")
+            await together(user.do("signon", f"{name}-on") for user in users)
             yield users
-            await together(user.do("signoff") for user in users)
+            await self.meet(f"{name}-off")
+            await together(user.do("signoff", f"{name}-off") for user in users)
 
     @contextlib.asynccontextmanager
     async def task_queue(self, queue: str, phase: str = "") -> AsyncIterator["asyncio.Future[None]"]:
@@ -196,8 +208,10 @@ async def mix(run: Run) -> None:
             await stack.enter_async_context(run.task_queue("LIVE"))
         users = await stack.enter_async_context(
             run.signed_on("mix", run.options.terminals, TERMINALS_A_MACHINE))
+        await run.meet("mix-warm")
         for _ in range(3):
-            await together(user.do("lookup") for user in users)
+            await together(user.do("lookup", "mix-warm") for user in users)
+        await run.meet("mix")
         window = Window("mix", run.options, warm_up_s=5 * STEP_S)
         await together(work(user, window) for user in users)
         run.log.rates["mix"] = window.rate()
@@ -206,6 +220,7 @@ async def mix(run: Run) -> None:
 
 async def repeat(run: Run, users: list[User], entry: str, phase: str, rate: float | None = None) -> float:
     """At random times, or flat out. Returns the rate that they reached."""
+    await run.meet(phase)
     window = Window(phase, run.options, warm_up_s=1, most=MOST_REPEATS)
 
     async def work(user: User) -> None:

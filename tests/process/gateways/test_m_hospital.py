@@ -5,7 +5,6 @@ import re
 import socket
 import subprocess
 import sys
-import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -69,7 +68,7 @@ def test_every_workload_passes_on_larch_and_gives_its_figure(loaded, gtm, folder
 def test_two_machines_lose_nothing_when_the_leader_is_killed(loaded, make_directory, folder):
     machines, logs = [make_directory(agent=part) for part in range(2)], [folder / "0.log", folder / "1.log"]
     mix = [*SIZE, "--workloads", "mix", "--seconds", 4, "--terminals", 16, "--rate", 50, "--transactions",
-           "--parts", 2, "--start-at", time.time() + 2]
+           "--parts", 2, "--breakdown"]
     with ThreadPoolExecutor() as pool:
         parts = [
             pool.submit(hospital, "run", logs[part], *mix, "--part", part, env=machines[part].environment)
@@ -80,6 +79,8 @@ def test_two_machines_lose_nothing_when_the_leader_is_killed(loaded, make_direct
         for part in parts:
             part.result()
     assert "The mix: actions a second" in figures(loaded, *logs)
+    shown = hospital("check", loaded.folder / "end.zwr", *logs).stderr
+    assert float(re.search(r"Commits and claims, count \| ([\d.]+)", shown)[1]) >= 1  # For a sign-on.
     assert "doubled, or nobody added it" in hospital("check", loaded.folder / "end.zwr", logs[0],
                                                      check=False).stderr
     assert "given twice" in hospital("check", loaded.folder / "end.zwr", *logs, logs[0], check=False).stderr
@@ -154,7 +155,7 @@ def test_an_extract_from_before_the_end_shows_no_loss(sound_run, folder, pattern
 
 
 @pytest.mark.parametrize("options, complaint", [
-    (["--parts", 2], "needs --start-at"),
+    (["--parts", 2], "only the workloads"),
     (["--part", 1], "--part must be"),
     (["--rate", 0], "must be above 0"),
 ])
