@@ -91,6 +91,8 @@ LEFT_TO_THE_SIMULATOR += ["relock_past_waiter", "unlock_though_refused", "swallo
 # These are in the M library, which the rig's clients don't use.
 LEFT_TO_THE_SIMULATOR += ["clock_passes_transaction", "clock_passes_writes", "give_up_sent_writes",
                           "keep_given_up_locks", "keep_locks_in_advance", "keep_rewound_output",
+                          "output_passes_commit", "write_passes_output", "sum_passes_output",
+                          "lock_passes_output",
                           "keep_rolled_back_locks", "read_across_instants", "renew_changed_reads",
                           "unlock_before_commit"]
 LEFT_TO_TRANSACTIONS = {  # Each with the faults that bring it out.

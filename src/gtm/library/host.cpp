@@ -15,9 +15,13 @@
 namespace larch::gtm {
 namespace {
 
-bool has_room(int descriptor, int milliseconds) {
-  pollfd wish{.fd = descriptor, .events = POLLOUT};
+bool has_room(int descriptor, int milliseconds, short unless = 0) {
+  pollfd wish{.fd = descriptor, .events = static_cast<short>(POLLOUT | unless)};
   return ::poll(&wish, 1, milliseconds) == 1 && wish.revents == POLLOUT;
+}
+
+bool is_link(int descriptor, const struct stat& status) {
+  return S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode) || ::isatty(descriptor) == 1;
 }
 
 }  // namespace
@@ -46,8 +50,17 @@ bool can_hold_output(int descriptor) {
   if (S_ISREG(status.st_mode))
     return descriptor <= STDERR_FILENO &&
            ::fallocate(descriptor, FALLOC_FL_KEEP_SIZE, status.st_size, PIPE_BUF) == 0;
-  return (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode) || ::isatty(descriptor) == 1) &&
-         has_room(descriptor, 0);
+  return is_link(descriptor, status) && has_room(descriptor, 0);
+}
+
+// A program must hear that a device which doesn't block is full.
+size_t room_in_link(int descriptor) {
+  constexpr size_t kMostInLink = 64 << 10;
+  struct stat status {};
+  if (::fstat(descriptor, &status) != 0 || !is_link(descriptor, status) ||
+      !has_room(descriptor, 0, POLLRDHUP))
+    return 0;
+  return (::fcntl(descriptor, F_GETFL) & O_NONBLOCK) != 0 ? PIPE_BUF : kMostInLink;
 }
 
 bool is_terminal(int descriptor) { return ::isatty(descriptor) == 1; }

@@ -59,7 +59,7 @@ Mumps::Program Actor::draw_block_of_lines(std::vector<Lock>& locked, size_t dept
 // NOLINTEND(misc-no-recursion)
 
 Mumps::Program Actor::draw_line(std::vector<Lock>& locked) {
-  switch (random_.below(20)) {
+  switch (random_.below(23)) {
     case 0:
     case 1:
     case 2:
@@ -95,6 +95,14 @@ Mumps::Program Actor::draw_line(std::vector<Lock>& locked) {
     case 15:
       if (random_.one_in(8)) return [](Mumps& m) { m.kill(Key::of("R")); };
       return [](Mumps& m) { add_record(m, Key::of("R")); };
+    case 16:
+    case 17:
+      return [key = draw_key(), value = draw_value(), way = random_.below(4)](Mumps& m) {
+        const Key own = Key::of(key.name()).child(m.job());
+        m.print(m.get(own) + ";");
+        if (way == 0) return m.kill(own);
+        way == 1 ? void(m.update(Increment{own.child(1)})) : m.set(own, value.substr(0, 8));
+      };
     default:
       return [read = draw_read()](Mumps& m) { m.ask(read); };
   }

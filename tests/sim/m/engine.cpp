@@ -196,6 +196,7 @@ void SimulatedEngine::go_back() {
   deadline = kNever;
   outcomes_.resize(checkpoint->commands);
   trace.rewind();
+  held_steps.clear();
   if (shown.size() > memory.printed.size()) timeline.fail("job {} was rewound past its output", job);
   for (gtm::rewind::State* state : kept) state->restore();
   is_rewound_ = true;
@@ -257,7 +258,30 @@ Attempt SimulatedEngine::attempt_of(const Command& request, const Caller& sender
     carrier = write;
     attempt.calls.emplace_back(*writing);
   }
+  if (commit->is_of_run) check_what_passes_output(attempt.calls);
   return attempt;
+}
+
+// The process may die after this commit, and before its output leaves.
+void SimulatedEngine::check_what_passes_output(const std::vector<Deed>& run) {
+  const auto is_output = [](const Deed& deed) { return std::holds_alternative<Output>(deed); };
+  const auto is_own = [this](const Key& key) { return std::ranges::count(key.subscripts(), job) > 0; };
+  for (const Deed& deed : std::ranges::subrange(std::ranges::find_if(run, is_output), run.end())) {
+    const auto* command = std::get_if<Command>(&deed);
+    if (command == nullptr) continue;
+    const auto* update = std::get_if<Update>(command);
+    const auto* merge = std::get_if<Merge>(command);
+    if ((update != nullptr && is_own(key_of(*update))) || (merge != nullptr && is_own(merge->destination))) {
+      timeline.tally("scratch writes that passed output");
+    } else if (!std::holds_alternative<Unlock>(*command) || had_locks_at_output) {
+      timeline.fail("job {} passed its output: it {}", job, describe(deed));
+    }
+  }
+}
+
+void SimulatedEngine::show(std::string_view bytes) {
+  shown += bytes;
+  for (const size_t step : std::exchange(held_steps, {})) trace.steps.at(step).time = timeline.now();
 }
 
 // The program is outside any transaction, and waits for input.

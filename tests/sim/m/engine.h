@@ -87,6 +87,7 @@ struct SimulatedEngine {
   void record(Deed deed);
   // What a request that is about to be sent stands for.
   Attempt attempt_of(const Command& request, const Caller& sender);
+  void show(std::string_view bytes);
   void check_while_idle();
 
   Timeline& timeline;
@@ -112,6 +113,8 @@ struct SimulatedEngine {
   Duration processor_time{};
   std::string shown;  // What has reached its devices.
   std::optional<std::string> with_courier;
+  std::vector<size_t> held_steps;    // A run's outputs, whose time is when they leave.
+  bool had_locks_at_output = false;  // If not, an unlock does nothing.
 
   std::optional<Command> writing;  // The present command, until it is a deed.
   std::optional<size_t> carrier;   // Of that.
@@ -133,6 +136,7 @@ struct SimulatedEngine {
   Result run(const Task& program);
   void resume_after(Duration delay);
   std::vector<Hold> holds() const;
+  void check_what_passes_output(const std::vector<Deed>& run);
 
   Fiber fiber_;
   std::vector<Outcome> outcomes_;  // Of the program's commands so far.

@@ -181,9 +181,10 @@ void sleep_for(Duration span) {
 
 // Output, to pipes that always have room.
 bool can_hold_output(int /*descriptor*/) { return true; }
+size_t room_in_link(int /*descriptor*/) { return 32; }  // So that runs fill it.
 bool is_terminal(int /*descriptor*/) { return false; }
 bool is_full(int /*descriptor*/) { return false; }
-void write_fully(int /*descriptor*/, std::string_view bytes) { engine().shown += bytes; }
+void write_fully(int /*descriptor*/, std::string_view bytes) { engine().show(bytes); }
 
 OutputMayBlock::OutputMayBlock() { std::abort(); }
 OutputMayBlock::~OutputMayBlock() { std::abort(); }

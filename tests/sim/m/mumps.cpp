@@ -145,7 +145,7 @@ void Mumps::merge(const Merge& merge) {
   engine.command([&](bool is_resumed) {
     engine.or_raise(is_resumed, [&] {
       engine.writing = merge;
-      engine.runs->want();
+      engine.runs->want(engine.process->has_own_job(merge.destination.bytes));
       return or_throw(engine.runs->merge(merge));
     });
     engine.record(Command(merge));
@@ -283,7 +283,10 @@ void Mumps::print(const std::string& text, Device device) {
   SimulatedEngine& engine = *engine_;
   engine.command([&](bool /*is_resumed*/) {
     if (engine.options.runs && engine.runs->holds(static_cast<int>(device), text)) {
-      engine.timeline.tally("outputs that M held back");
+      engine.timeline.tally(engine.runs->is_open() ? "outputs that joined a run"
+                                                   : "outputs that M held back");
+      if (engine.runs->is_open()) engine.held_steps.push_back(engine.trace.steps.size());
+      engine.had_locks_at_output = !engine.memory.locks.empty();
     } else {
       rewind::barrier("write");
       engine.shown += text;

@@ -119,13 +119,14 @@ Result Merging::read_start() {
 Result Merging::set(Set set) {
   if (transactions_.is_open()) return transactions_.update(std::move(set));
   Runs& runs = transactions_.runs();
-  if (source_) runs.want();
-  if (std::optional<Key> source = std::exchange(source_, std::nullopt)) {
-    const size_t below = last_read_.bytes.size() - source->bytes.size();
+  if (source_) {
+    const size_t below = last_read_.bytes.size() - source_->bytes.size();
     Key destination{set.key.bytes.substr(0, set.key.bytes.size() - below)};
+    runs.want(process_.has_own_job(destination.bytes));
     is_read_ = true;
-    return or_throw(runs.merge({std::move(destination), std::move(*source)}));
+    return or_throw(runs.merge({std::move(destination), *std::exchange(source_, std::nullopt)}));
   }
+  is_scratch_ = is_scratch_ && process_.has_own_job(set.key.bytes);
   groups_.add(std::move(set));
   return {};
 }
@@ -133,7 +134,7 @@ Result Merging::set(Set set) {
 // A run takes only the last group, so it is never cut in one.
 void Merging::end() {
   if (groups_.empty()) return;
-  transactions_.runs().want();
+  transactions_.runs().want(is_scratch_);
   or_throw(transactions_.runs().apply(groups_.take()));
 }
 

@@ -32,6 +32,7 @@ class Merging {
   std::vector<Result> ahead_;    // The answers to a transaction's next queries, the last first.
   std::optional<Result> first_;  // The source's first node as $DATA found it, until the engine has read it.
   bool is_read_ = false;
+  bool is_scratch_ = true;  // All that it has put in groups.
   Groups groups_;
 };
 

@@ -5,6 +5,7 @@
 #include <climits>
 #include <utility>
 
+#include "base/check.h"
 #include "gtm/library/host.h"
 #include "gtm/library/runs/courier.h"
 
@@ -17,6 +18,17 @@ constexpr Duration kLongestWithoutWait = 2s;
 constexpr Duration kLatestFlush = 1s;
 
 }  // namespace
+
+bool HeldOutput::join_run(int descriptor, std::string_view bytes) {
+  LARCH_CHECK(since_ == kNever && !has_courier_);
+  if (bytes_.empty()) {
+    descriptor_ = descriptor;
+    room_ = courier::are_any_at_work() ? 0 : room_in_link(descriptor);
+  }
+  if (descriptor != descriptor_ || bytes.empty() || bytes_.size() + bytes.size() > room_) return false;
+  bytes_ += bytes;
+  return true;
+}
 
 bool HeldOutput::take(int descriptor, std::string_view bytes) {
   if (bytes_.size() + bytes.size() > PIPE_BUF || has_courier_) return false;

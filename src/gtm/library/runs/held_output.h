@@ -7,9 +7,15 @@
 
 namespace larch::gtm {
 
-// A little output that waits for its transaction's commit, as if it were slow to arrive.
+// Output for one device that waits for a commit, as if it were slow to arrive.
 class HeldOutput {
  public:
+  bool empty() const { return bytes_.empty(); }
+  // For a run. False unless it goes to a terminal, a pipe or a socket. Its flush blocks, as the write would
+  // have.
+  bool join_run(int descriptor, std::string_view bytes);
+
+  // From here on they are for an awaited transaction, whose later writes and locks pass its output.
   // False unless it goes to a terminal, a pipe, a socket or the standard output, with room for it.
   bool take(int descriptor, std::string_view bytes);
   void on_wait() { last_wait_ = BootClock::now(); }  // For the cluster.
@@ -24,14 +30,16 @@ class HeldOutput {
   bool is_stuck(bool holds_flush);
   // For the engine's own flush, if the hold has made it meet a pause. False if it is to be written as usual.
   bool take_late(int descriptor, std::string_view bytes);
+
   void discard();
-  void flush();  // It doesn't wait for a paused screen.
+  void flush();  // A transaction's doesn't wait for a paused screen.
 
  private:
   bool would_block() const;  // If it were let out now.
 
   int descriptor_ = -1;
   std::string bytes_;
+  size_t room_ = 0;  // For a run's.
   Instant since_ = kNever;
   Instant last_wait_;
   bool has_courier_ = false;

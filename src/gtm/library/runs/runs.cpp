@@ -55,13 +55,30 @@ void Runs::enable(std::function<bool()> is_in_transaction) {
 
 void Runs::before_lock() {
   rewind::safe_point();
+  let_output_out_before_lock();
   if (pays() && should_begin()) begin(Mode::trying);
 }
 
 // An interrupt that is served in the wait would have the names worked out again.
 void Runs::before_lock_names() {
   rewind::safe_point();
+  let_output_out_before_lock();
   if (is_open() && ++try_.lock_commands == cut_before_names_) rewind::barrier("lock");
+}
+
+bool Runs::join_run(int descriptor, std::string_view bytes) {
+  if (!output_.join_run(descriptor, bytes)) return false;
+  if (try_.has_locked || run_.lost_tries() > 0) lulls_.on_output();  // Else it holds nobody up.
+  set_deadline();
+  return true;
+}
+
+void Runs::let_output_out_before_lock() {
+  if (has_output() && !planted(Bug::lock_passes_output)) rewind::barrier("write");
+}
+
+void Runs::let_output_out() {
+  if (has_output()) cut("write");
 }
 
 // For each call that would otherwise be awaited.
@@ -93,8 +110,9 @@ bool Runs::can_checkpoint(int held_signal) {
   return !is_told_to_stop() && process_.has_lasting_session();
 }
 
-void Runs::want() {
+void Runs::want(bool is_scratch) {
   check_failure();
+  if (!is_scratch && !planted(Bug::write_passes_output)) let_output_out();
   pays() ? want_even_if_unpaid() : count_call();
 }
 
@@ -125,7 +143,7 @@ void Runs::pay() {
 
 void Runs::begin(Mode mode) {
   LARCH_CHECK(mode_ == Mode::idle && owed_ == Owed::nothing && !run_.is_open());
-  LARCH_CHECK(!is_in_transaction_() && !claim_);
+  LARCH_CHECK(!is_in_transaction_() && !claim_ && output_.empty());
   LARCH_CHECK(mode == Mode::trying || !advance_.has_any());
   mode_ = mode;
   cut_before_ = cut_before_names_ = 0;
@@ -172,7 +190,7 @@ void Runs::begin_try() {
   has_met_write_ = false;
   tally_.on_rewound();
   if (!is_open()) return;
-  lulls_.on_call();
+  lulls_.begin_try();
   ledger_.begin_try();
   counters_.begin_try();
   drill_.begin_try();
@@ -278,6 +296,7 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
   if (last) ledger_.on_spared_wait();
   const bool is_at_lull = BootClock::now() >= lull();
   if (cause == "deadline" && !is_at_lull) run_.fall_due();
+  if (planted(Bug::output_passes_commit)) output_.flush();
   Run::Next next = run_.end(std::move(last));
   while (next.step == Step::ask) {
     const Instant sent = BootClock::now();

@@ -19,7 +19,8 @@
 namespace larch::gtm {
 
 // Lets the program go on past its writes and locks without waiting, and commits each such run as one
-// transaction. If that is refused, the process is rewound.
+// transaction. If that is refused, the process is rewound. Output waits in the run, and leaves after its
+// commit. The process may die in between, so only writes under its own $JOB may follow output in one run.
 // Outside a run, each call is awaited. Call it with signals postponed.
 class Runs final : rewind::Owner, Speculation {
  public:
@@ -53,14 +54,16 @@ class Runs final : rewind::Owner, Speculation {
   bool unlock(const std::vector<Key>& names);
   void give_back(const std::vector<Key>& names);  // As Process::give_back. It throws nothing.
 
-  void want();  // Begins a run if it can. These two need that first, before their caller changes anything.
+  // Begins a run if it can. These two need that first, before their caller changes anything.
+  void want(bool is_scratch);
   Result merge(Merge merge);
   Result apply(Atomic group);  // Of sets.
 
   // A transaction that can be no part of a run is *guarded*: its calls are awaited, but it has a checkpoint
   // until its first barrier. So a conflict can still be hidden.
   // If it can't restart, a conflict after a barrier is an error. So some of its output is held back.
-  // A run holds none, since it could neither show nor drop that if its outcome were unknown.
+  // A run holds none of a transaction's, since it could neither show nor drop that if its outcome were
+  // unknown.
   void before_transaction(bool can_restart);
   void note_time_limit();    // As its TSTART is about to read it.
   void after_transaction();  // Of a run.
@@ -124,6 +127,10 @@ class Runs final : rewind::Owner, Speculation {
   bool pays();
   bool can_checkpoint(int held_signal = 0);
   void want_even_if_unpaid();
+  bool has_output() const { return is_open() && !output_.empty(); }
+  bool join_run(int descriptor, std::string_view bytes);
+  void let_output_out();
+  void let_output_out_before_lock();
   void pay();
   void begin(Mode mode);
   void begin_try();
@@ -132,7 +139,7 @@ class Runs final : rewind::Owner, Speculation {
   void after_spared_wait();
   void set_deadline();
   void order_input();
-  bool is_free() const { return try_.kept.empty() && !is_in_transaction_(); }
+  bool is_free() const { return (try_.kept.empty() || has_output()) && !is_in_transaction_(); }
   Instant lull() const { return is_free() ? lulls_.due(ledger_.trip(), try_.answers) : kNever; }
 
   Result read_uncached(const Read& read, bool may_begin);

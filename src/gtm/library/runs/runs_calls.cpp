@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/planted.h"
 #include "gtm/library/guards/interrupts.h"
 #include "gtm/library/runs/runs.h"
 
@@ -45,11 +46,13 @@ Result Runs::read_in_run(const Read& read) {
 
 Result Runs::update(Update update) {
   auto* const sum = std::get_if<Increment>(&update);
-  if (sum != nullptr && is_enabled() && !is_in_transaction_() &&
-      !counters_.take_if_quiet(
-          sum->key, process_.has_own_job(sum->key.bytes) || (is_open() && process_.try_read(Get{sum->key}))))
-    return increment(std::move(*sum));
-  want();
+  const bool is_scratch = (sum != nullptr || has_output()) && process_.has_own_job(key_of(update).bytes);
+  if (sum != nullptr && is_enabled() && !is_in_transaction_()) {
+    if (!is_scratch && !planted(Bug::sum_passes_output)) let_output_out();
+    if (!counters_.take_if_quiet(sum->key, is_scratch || (is_open() && process_.try_read(Get{sum->key}))))
+      return increment(std::move(*sum));
+  }
+  want(is_scratch);
   if (!is_open()) return process_.execute(std::move(update));
   Result result = run_.write(update);
   if (!result.ok()) {
@@ -105,6 +108,7 @@ Result Runs::apply(Atomic group) {
 
 std::optional<Status> Runs::lock(const std::vector<Key>& names, Duration timeout) {
   check_failure();
+  if (!planted(Bug::lock_passes_output)) let_output_out();  // Its names may have printed.
   if (!is_open()) return std::nullopt;
   Lock lacking{.names = names, .timeout = timeout > 0s ? Timeout() : Timeout(0ms)};
   std::erase_if(lacking.names, [this](const Key& name) { return advance_.has(name); });
@@ -147,6 +151,7 @@ std::optional<Status> Runs::lock(const std::vector<Key>& names, Duration timeout
 
 bool Runs::unlock(const std::vector<Key>& names) {
   check_failure();
+  if (!planted(Bug::lock_passes_output)) let_output_out();
   if (!is_open()) return false;
   Unlock due{names};
   std::erase_if(due.names,

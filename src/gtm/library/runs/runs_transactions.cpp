@@ -37,6 +37,7 @@ void Runs::before_transaction(bool can_restart) {
   } else if (!try_.overdue.empty()) {
     cut(try_.overdue);
   }
+  let_output_out();
   // An awaited transaction would meet the same conflicts.
   if (fallbacks_ < kFallbacksOfTransaction) awaited_ = 0;
   // A handler that ran now would leave its interrupt to be served inside the transaction.
@@ -66,7 +67,7 @@ void Runs::note_time_limit() {
 }
 
 void Runs::after_transaction() {
-  LARCH_CHECK(is_open() && run_.level() == 0);
+  LARCH_CHECK(is_open() && run_.level() == 0 && output_.empty());
   lulls_.on_call();
   if (!planted(Bug::clock_passes_transaction)) order_input();
   set_deadline();
@@ -110,7 +111,8 @@ bool Runs::can_put_off(Cause cause) {
 bool Runs::holds(int descriptor, std::string_view bytes) {
   const SignalsPostponed postponed;
   if (mode_ == Mode::idle) return output_.take_late(descriptor, bytes);
-  if (!is_guarding() || !holds_output_ || !is_in_transaction_()) return false;
+  if (is_open()) return !is_in_transaction_() && join_run(descriptor, bytes);
+  if (!holds_output_ || !is_in_transaction_()) return false;
   await_screen([&] { return output_.lacks_room(descriptor); });
   if (!is_guarding() || !output_.take(descriptor, bytes)) return false;
   rewind::set_deadline(output_.due());

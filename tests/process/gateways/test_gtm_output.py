@@ -1,0 +1,134 @@
+"""Output waits in its run, as on a slow link, and only writes under the process's own $JOB pass it."""
+
+import contextlib
+import os
+import re
+import signal
+import socket
+import time
+from collections.abc import Callable, Iterator
+
+import pytest
+
+from agent_faults import outage
+from cluster import Cluster, wait_for
+from gtm import Directory, Mumps
+from gtm_runs import drill, outcomes, with_runs
+from test_gtm_terminals import FORCEDHALT, Clerk, await_wait_for_larch, is_writing
+
+MakeDirectory = Callable[..., Directory]
+REPORT = 'for i=1:1:500 set ^TMP($job,i)=i write "line ",^TMP($job,i),!'
+QUOTED_REPORT = '"' + REPORT.replace('"', '""') + '"'
+LINES = "".join(f"line {i}\n" for i in range(1, 501))
+
+
+@contextlib.contextmanager
+def connected(m: Mumps) -> Iterator[socket.socket]:
+    """The other end of its device "s"."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+        m.run(f'open "s":(connect="127.0.0.1:{port}:TCP":delimiter=$char(10)):60:"socket"')
+        with listener.accept()[0] as link:
+            link.settimeout(60)
+            yield link
+
+
+def waits_for_output(gtm: Directory) -> int:
+    return len(re.findall(r" cause=(write|send|fwrite) ", (gtm.folder / "runs.log").read_text()))
+
+
+def all_output(m: Mumps, code: str) -> str:
+    return m.process.communicate(code.encode() + b"\n", timeout=120)[0].decode()
+
+
+def test_a_report_to_a_pipe_takes_no_trip_for_each_line(make_directory: MakeDirectory) -> None:
+    gtm = with_runs(make_directory)
+    assert all_output(gtm.mumps(), REPORT) == LINES + "\n"
+    assert waits_for_output(gtm) == 0
+
+
+def test_nor_does_one_to_a_socket(make_directory: MakeDirectory) -> None:
+    gtm = with_runs(make_directory)
+    m = gtm.mumps()
+    with connected(m) as link:
+        m.run(f'use "s" xecute {QUOTED_REPORT} close "s"')
+        assert link.makefile().read() == LINES
+    assert waits_for_output(gtm) == 0
+
+
+def test_nor_does_one_to_a_terminal(make_directory: MakeDirectory) -> None:
+    gtm = with_runs(make_directory)
+    clerk = Clerk(gtm, "report", "", [REPORT, 'write "end" read line'])
+    clerk.type("\r")
+    clerk.expect("end")
+    clerk.process.kill()
+    clerk.process.wait()
+    clerk.keyboard.close()
+    assert re.findall(r"line \d+", clerk.screen) == LINES.splitlines()
+    assert waits_for_output(gtm) == 0
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_a_rewound_run_shows_each_line_once(make_directory: MakeDirectory, seed: int) -> None:
+    gtm = with_runs(make_directory, **drill(seed))
+    assert all_output(gtm.mumps(), REPORT) == LINES + "\n"
+    assert outcomes(gtm)["drilled"] > 0
+
+
+def test_more_than_a_link_holds_leaves_whole_and_in_order(gtm: Directory) -> None:
+    code = 'for i=1:1:300 set ^TMP($job,i)=i write $justify(i,i*17#5000+3),!'
+    lines = "".join(f"{i:>{i * 17 % 5000 + 3}}\n" for i in range(1, 301))
+    assert all_output(gtm.mumps(), code) == lines + "\n"
+
+
+CHANGES = ["set ^SENT=1", "set x=$increment(^SENT)", "set a(1)=1 merge ^SENT=a", "merge ^SENT=^BEGUN",
+           "tstart () set ^SENT=1 tcommit", "lock -^L set ^SENT=1"]
+
+
+@pytest.mark.parametrize("change", CHANGES)
+def test_a_process_that_dies_in_a_commit_has_recorded_nothing_that_it_never_sent(
+        cluster: Cluster, gtm: Directory, change: str) -> None:
+    m = gtm.mumps()
+    m.run("lock +^L set x=$data(^SENT)")
+    with outage(cluster):
+        m.start(f'kill ^BEGUN set ^BEGUN=1 write "order",! {change}')
+        await_wait_for_larch(m.process)
+        time.sleep(1)
+        m.process.send_signal(signal.SIGSTOP)  # So that the commit applies, and it never hears.
+        os.waitpid(m.process.pid, os.WUNTRACED)
+    wait_for(lambda: cluster.client("data", "^BEGUN", agent=1) == "1")
+    assert cluster.listing("locks", "^L")
+    m.process.kill()
+    assert m.process.stdout.read() == b""
+    assert cluster.client("data", "^SENT", agent=1) == "0"
+
+
+def test_output_is_not_held_while_the_program_polls(gtm: Directory) -> None:
+    m, other = gtm.mumps(), gtm.mumps()
+    assert m.run('set ^TMP($job)=1 write "waiting",! for  quit:$data(^GO)') == "waiting"
+    other.run("set ^GO=1")
+    assert m.result() == ""
+
+
+def test_output_to_a_file_is_not_held(make_directory: MakeDirectory) -> None:
+    gtm = with_runs(make_directory)
+    gtm.mumps().run(f'open "report":newversion use "report" xecute {QUOTED_REPORT} use $p')
+    assert (gtm.folder / "report").read_text() == LINES
+    assert waits_for_output(gtm) > 0
+
+
+def test_a_write_to_a_reader_that_has_gone_is_an_error(gtm: Directory) -> None:
+    m = gtm.mumps()
+    with connected(m):
+        pass
+    assert "SOCKWRITE" in m.run('use "s":ioerror="trap" new $etrap set $etrap="use $p do failed^driver" '
+                                'for i=1:1:100 set ^TMP($job,i)=i write i,!')
+
+
+def test_a_process_can_be_stopped_while_its_reader_takes_nothing(gtm: Directory) -> None:
+    m = gtm.mumps()
+    m.start('for i=1:1 set ^TMP($job)=i write $justify(i,999),!')
+    wait_for(lambda: is_writing(m.process))
+    m.process.terminate()
+    m.process.stdout.close()
+    assert m.process.wait(60) == FORCEDHALT
