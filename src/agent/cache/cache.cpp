@@ -138,7 +138,7 @@ void Cache::on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t 
   entry.unread_refills = 0;
   if (!std::exchange(entry.was_read, true)) {
     if (entry.refilled) lapsed_.on_refill_read();
-    if (entry.wide && !entry.refilled) policy_.on_piece_read(entry.place);
+    if (entry.is_extra) policy_.on_piece_read(entry.place);
   }
   entry.viewed = entry.viewed || streak > 1;
   const size_t bytes = entry.range->bytes();

@@ -261,7 +261,7 @@ std::optional<wire::Reply> Fetcher::on_answers(Instant now, wire::Answers& answe
   if (fetch->asked_at) window_.on_round_trip(now - *fetch->asked_at);
   const bool is_ahead = fetch->bytes_ahead > 0;
   if (fetch->asked_at && fill && !is_ahead && !fetch->stale)
-    policy_.on_fill(fetch->place, fetch->plan, fill->packed.size(), now - *fetch->asked_at);
+    policy_.on_fill(fetch->plan, fill->packed.size(), now - *fetch->asked_at);
   if (is_ahead) {
     records_ahead_.erase(fetch->place.record);
     window_.on_answered(now, fetch->bytes_ahead,
@@ -312,6 +312,7 @@ void Fetcher::install(Instant now, Fetch& fetch, const wire::Fill& fill) {
   }
   holding.id = fill.id;
   for (const Span& piece : fill::pieces_of(fill)) {
+    holding.is_extra = fetch.plan.wide && !fetch.stale && !fetch.miss.position().within(piece);
     holdings_.add(part_of(whole, piece), holding);
     ++holding.id;
   }

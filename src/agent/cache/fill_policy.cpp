@@ -28,14 +28,16 @@ constexpr uint32_t kMostLocksRead = 16;
 // One action misses several records of a dictionary, and only one of a file of charts.
 constexpr Duration kScatterGap = 20ms;
 constexpr uint32_t kScatteredMisses = 3;
-constexpr uint32_t kWideFillsEarned = 8;
 constexpr int kStepsOfSweep = 8;  // Random reads go one way for so long once in 180,000 times.
 
-// Far from the servers a wide fill costs less than half a trip. It is then a good bet in any file of small
-// records, for as long as other pieces of such fills get read.
+// A view's few orders scatter too. So one wide fill is a sample of the file, and more follow only while
+// reads land in such fills about once for every sixteen that miss them.
+constexpr int kPieceReadWorth = 16;  // In misses.
+constexpr int kWideFillCost = 4;
+constexpr int kMostPromise = 64;
+constexpr int kLeastPromise = -24;
+constexpr uint32_t kScatteredPerSample = 16;  // In one unbroken run.
 constexpr Duration kLeastWideDelay = 3ms;
-constexpr size_t kSmallFill = 2 << 10;
-constexpr uint32_t kMostBetsLost = 16;
 
 // What a file may fetch before it is asked for: 250 pieces a second, of which four seconds' may be saved up.
 constexpr Duration kAllowancePerPiece = 4ms;
@@ -118,20 +120,21 @@ bool FillPolicy::is_worth_a_fill(const Miss& miss) {
 
 FillPolicy::Plan FillPolicy::plan(Instant now, const Miss& miss) {
   Account& file = account(miss.place.file);
-  if (is_scattering(now, miss)) {
-    if (!miss.in_record) return {.wide = true, .budget = kWideBudget};  // A scan will read it all.
-    file.wide_fills_left = kWideFillsEarned;
-  }
-  if (miss.is_blind && file.wide_fills_left == 0 && is_worth_a_bet(file)) {
-    file.bets_lost += 2;
-    file.wide_fills_left = 1;
-  }
+  Streak& run = streak(miss.session, miss.place);
+  const bool scatters = is_scattering(now, miss);
+  if (scatters && !miss.in_record) return {.wide = true, .budget = kWideBudget};  // A scan will read it all.
+  file.suspicion += scatters ? int{kScatteredMisses} : miss.is_blind && is_far() ? 1 : 0;
+  const bool is_sample =
+      file.suspicion >= int{kScatteredMisses} || (scatters && run.scattered % kScatteredPerSample == 0);
   // A job that sweeps through a file and writes there would keep its allowance spent for ever.
-  int& trend = streak(miss.session, miss.place).trend;
-  if (file.credit > 0 && file.wide_fills_left > 0 &&
-      (may_fetch_ahead(now, miss.place, kPiecesInWideFill) || std::abs(trend) == kStepsOfSweep)) {
-    trend = 0;
-    --account(miss.place.file).wide_fills_left;
+  const bool is_wide =
+      file.credit > 0 && (is_sample || file.promise > 0) &&
+      (may_fetch_ahead(now, miss.place, kPiecesInWideFill) || std::abs(run.trend) == kStepsOfSweep);
+  if (file.is_sampled) file.promise = std::max(file.promise - (is_wide ? kWideFillCost : 1), kLeastPromise);
+  if (is_wide) {
+    run.trend = 0;
+    file.is_sampled = true;
+    file.suspicion = -int{kProbePeriod};
     return {.wide = true, .budget = kWideBudget};
   }
   return {.wide = !miss.in_record, .budget = miss.in_record ? kRecordBudget : kStepBudget};
@@ -171,19 +174,15 @@ bool FillPolicy::is_scattering(Instant now, const Miss& miss) {
   return run.scattered >= kScatteredMisses;
 }
 
-bool FillPolicy::is_worth_a_bet(const Account& file) const {
-  return quickest_ > 2 * kLeastWideDelay && trip_ > 2 * wide_delay_ &&
-         file.small_records + 1 >= kScatteredMisses && file.bets_lost < kMostBetsLost;
-}
+// A wide fill then costs less than half a trip.
+bool FillPolicy::is_far() const { return quickest_ > 2 * kLeastWideDelay && trip_ > 2 * wide_delay_; }
 
-void FillPolicy::on_fill(Place place, const Plan& plan, size_t packed_bytes, Duration took) {
+void FillPolicy::on_fill(const Plan& plan, size_t packed_bytes, Duration took) {
   if (!trip_) trip_ = took;
   quickest_ = std::min(quickest_, took);
   if (plan.budget == kWideBudget && packed_bytes > kWideBudget / 16) {
     wide_delay_ += (took - *trip_ - wide_delay_) / 8;
   } else if (!plan.wide) {
-    uint32_t& small = account(place.file).small_records;
-    small = packed_bytes < kSmallFill ? std::min(small + 1, kScatteredMisses) : 0;
     *trip_ += took < *trip_ ? (took - *trip_) / 2 : std::min(took - *trip_, *trip_) / 8;
     wide_delay_ -= wide_delay_ / 32;  // So that one is tried again.
   }
@@ -191,17 +190,15 @@ void FillPolicy::on_fill(Place place, const Plan& plan, size_t packed_bytes, Dur
 }
 
 void FillPolicy::on_piece_read(Place place) {
-  if (uint32_t& lost = account(place.file).bets_lost; lost > 0) --lost;
+  Account& file = account(place.file);
+  if (file.is_sampled) file.promise = std::min(file.promise + kPieceReadWorth, kMostPromise);
 }
 
 void FillPolicy::on_hit(Place place, size_t bytes) { earn(place, 1 + units(bytes)); }
 
 void FillPolicy::on_copy(Place place, size_t bytes) { earn(place, kCopyWorth + units(bytes)); }
 
-void FillPolicy::on_loss(Place place, size_t bytes) {
-  earn(place, -kLossCost - units(bytes));
-  if (uint32_t& lost = account(place.file).bets_lost; lost < 2 * kMostBetsLost) ++lost;
-}
+void FillPolicy::on_loss(Place place, size_t bytes) { earn(place, -kLossCost - units(bytes)); }
 
 FillPolicy::Account& FillPolicy::account(uint64_t file) {
   if (files_.size() == kMaxFiles && !files_.contains(file)) files_.clear();

@@ -58,7 +58,7 @@ class FillPolicy {
   // Such a record has held up a writer before anybody read it, as when several machines serve one queue.
   void on_spoilt(Instant now, Place place);
 
-  void on_fill(Place place, const Plan& plan, size_t packed_bytes, Duration took);
+  void on_fill(const Plan& plan, size_t packed_bytes, Duration took);
   void on_piece_read(Place place);  // For the first time since a wide fill brought it.
   void on_hit(Place place, size_t bytes);
   // Hits on a client's copy aren't seen here, so the reads that earned the copy stand for them.
@@ -73,9 +73,9 @@ class FillPolicy {
     int64_t credit;
     uint32_t misses = 0;
     uint64_t last_filled_in_debt = 0;  // A record.
-    uint32_t wide_fills_left = 0;
-    uint32_t small_records = 0;  // In a row.
-    uint32_t bets_lost = 0;  // A wide fill counts two and a loss one, less one for each piece that is read.
+    int suspicion = 0;                 // Misses that suggest a dictionary raise it, until a sample is due.
+    bool is_sampled = false;
+    int promise = 0;  // While it is above zero, the file is taken for a dictionary.
     Instant allowance_spent_until;
     Instant spoilt_until;
     uint32_t locks_read = 0;  // Falls with each lock, and rises faster if its session reads on under it.
@@ -94,7 +94,7 @@ class FillPolicy {
   Account& account(uint64_t file);
   Streak& streak(SessionId session, Place place);
   bool is_scattering(Instant now, const Miss& miss);
-  bool is_worth_a_bet(const Account& file) const;
+  bool is_far() const;
   void earn(Place place, int64_t amount);
 
   absl::flat_hash_map<uint64_t, Account> files_;

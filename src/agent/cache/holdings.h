@@ -21,6 +21,7 @@ struct Holding {
   bool borrowed = false;  // For one turn under a lock, whose next holder would have to recall it.
   bool refilled = false;  // It has taken the place of a stale range.
   bool ahead = false;     // It was fetched along a trail.
+  bool is_extra = false;  // A piece that came along with the one that was missed.
   bool lapsed = false;    // It is stale, and among the LapsedRanges.
   int unread_refills = 0;
   Instant since;

@@ -33,20 +33,29 @@ class FillReader {
   };
 
   FillReader(Reader& tree, const wire::FillRequest& request)
-      : request_(request),
-        cursor_(tree.cursor(request.bounds)),
-        budget_(std::min<size_t>(request.budget, kMaxFillBytes)) {}
+      : request_(request), cursor_(tree.cursor(request.bounds)) {}
 
   Contents read() {
-    fill_.span = request_.bounds;
+    // A record nearly always fits, and a seek backwards costs more than all the rest.
+    if (!request_.in_pieces && request_.position != request_.bounds.begin) {
+      start();
+      read_forward(request_.bounds.begin);
+      if (fill_.span == request_.bounds) return std::move(fill_);
+    }
+    start();
     if (request_.reverse) read_backward();
-    read_forward();
+    read_forward(request_.position);
     if (!request_.reverse) read_backward();
     if (!earlier_starts_.empty()) put_earlier_first();
     return std::move(fill_);
   }
 
  private:
+  void start() {
+    fill_ = {request_.bounds};
+    budget_ = std::min<size_t>(request_.budget, kMaxFillBytes);
+  }
+
   bool take(Nodes& into) {
     const size_t size = cursor_->key().size() + cursor_->value().size();
     if (size > budget_) return false;
@@ -55,9 +64,9 @@ class FillReader {
     return true;
   }
 
-  void read_forward() {
-    if (request_.position == request_.bounds.end) return;
-    bool found = cursor_->seek(request_.position);
+  void read_forward(const std::string& position) {
+    if (position == request_.bounds.end) return;
+    bool found = cursor_->seek(position);
     while (found && take(fill_.nodes)) found = cursor_->next();
     if (found) fill_.span.end = cursor_->key();
   }
@@ -84,7 +93,7 @@ class FillReader {
 
   const wire::FillRequest& request_;
   std::unique_ptr<Cursor> cursor_;
-  size_t budget_;
+  size_t budget_ = 0;
   Contents fill_;
   Nodes earlier_;  // In falling order.
   std::vector<size_t> earlier_starts_;

@@ -1,5 +1,6 @@
 #include <fmt/core.h>
 
+#include <random>
 #include <set>
 
 #include "fill/pieces.h"
@@ -333,6 +334,24 @@ TEST_F(AgentCache, SmallChartsReadOneAtATimeAreNotTakenForADictionary) {
     run(50ms);
     ASSERT_FALSE(is_cached(Key::of("SMALL", patient, 0)));
   }
+}
+
+TEST_F(AgentCache, AViewsFewOrdersInALargeFileAreNotTakenForADictionary) {
+  constexpr int kOrders = 200'000;
+  for (int order = 0; order < kOrders; ++order)
+    tree_[Key::of("ORDER", order, 0).bytes] = std::string(100, 'o');
+  start(64 << 20);
+  std::minstd_rand chance(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
+  for (int view = 0; view < 200; ++view) {
+    run(100ms);
+    renew();
+    for (int order = 0; order < 5; ++order) {
+      const Key record = Key::of("ORDER", chance() % kOrders);
+      read(Data{record});
+      read(Get{record.child(0)});
+    }
+  }
+  EXPECT_LT(core_->counters().cache_bytes, 1500 << 10);
 }
 
 class AgentDictionary : public AgentCache {
