@@ -1,10 +1,13 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+#include <endian.h>
+
 #include <algorithm>
+#include <array>
+#include <cstring>
 #include <memory>
 #include <random>
-#include <tuple>
-#include <vector>
 
 #include "base/check.h"
 #include "tree/key.h"
@@ -19,37 +22,67 @@ class SpanIndex {
   bool empty() const { return root_ == nullptr; }
 
   // Returns the index's own copy of the span, which stays in place until that pair is erased.
-  const Span& insert(const Span& span, Value value) { return insert(root_, span, std::move(value)); }
+  const Span& insert(const Span& span, Value value) {
+    Node& node = insert(root_, span, Bounds(span));
+    node.values.push_back(std::move(value));
+    return node.span;
+  }
   // The pair must be present.
-  void erase(const Span& span, const Value& value) { erase(root_, span, value); }
+  void erase(const Span& span, const Value& value) { erase(root_, Bounds(span), value); }
 
   // Calls visit(span, value), which must not change the index.
   template <class Visit>
   void for_overlapping(const Span& span, const Visit& visit) const {
-    search(root_.get(), span, visit);
+    if (root_) search(root_.get(), Bounds(span), visit);
   }
 
  private:
+  // Its first bytes, as a number, decide most comparisons with no call and no further cache miss.
+  struct Bound {
+    explicit Bound(const std::string& of) : bytes(&of) {
+      std::array<uint64_t, 2> words{};
+      std::memcpy(words.data(), of.data(), std::min(of.size(), sizeof words));
+      high = be64toh(words[0]);
+      low = be64toh(words[1]);
+    }
+    std::strong_ordering operator<=>(const Bound& other) const {
+      if (high != other.high) return high <=> other.high;
+      if (low != other.low) return low <=> other.low;
+      return bytes == other.bytes ? std::strong_ordering::equal : *bytes <=> *other.bytes;
+    }
+
+    uint64_t high = 0;
+    uint64_t low = 0;
+    const std::string* bytes;
+  };
+  struct Bounds {
+    explicit Bounds(const Span& span) : begin(span.begin), end(span.end) {}
+    std::strong_ordering operator<=>(const Bounds& other) const {
+      const auto order = begin <=> other.begin;
+      return order != 0 ? order : end <=> other.end;
+    }
+
+    Bound begin;
+    Bound end;
+  };
   struct Node;
   using Link = std::unique_ptr<Node>;
   struct Node {
-    Span span;
-    std::vector<Value> values;  // Many agents cache the very same span.
-    uint64_t priority = 0;
-    const std::string* furthest_end = nullptr;
+    Node(Span filed, uint64_t drawn) : span(std::move(filed)), priority(drawn) {}
+
+    const Span span;
+    absl::InlinedVector<Value, 1> values;  // Many agents cache the very same span.
+    const Bounds bounds{span};
+    Bound furthest_end = bounds.end;
+    const uint64_t priority;
     Link left;
     Link right;
   };
 
-  static auto compare(const Span& one, const Span& other) {
-    return std::tie(one.begin, one.end) <=> std::tie(other.begin, other.end);
-  }
-
   static void refresh(Node& node) {
-    node.furthest_end = &node.span.end;
+    node.furthest_end = node.bounds.end;
     for (const Node* child : {node.left.get(), node.right.get()}) {
-      if (child != nullptr && *child->furthest_end > *node.furthest_end)
-        node.furthest_end = child->furthest_end;
+      if (child != nullptr && child->furthest_end > node.furthest_end) node.furthest_end = child->furthest_end;
     }
   }
 
@@ -62,24 +95,18 @@ class SpanIndex {
     parent = std::move(child);
   }
 
-  const Span& insert(Link& at, const Span& span, Value&& value) {
-    if (!at) {
-      at = std::make_unique<Node>(Node{.span = span, .priority = priorities_()});
-      refresh(*at);
-    }
-    const auto order = compare(span, at->span);
-    if (order == 0) {
-      at->values.push_back(std::move(value));
-      return at->span;
-    }
+  Node& insert(Link& at, const Span& span, const Bounds& bounds) {
+    if (!at) return *(at = std::make_unique<Node>(span, priorities_()));
+    const auto order = bounds <=> at->bounds;
+    if (order == 0) return *at;
     const auto near = order < 0 ? &Node::left : &Node::right;
     const auto far = order < 0 ? &Node::right : &Node::left;
-    const Span& kept = insert((*at).*near, span, std::move(value));
+    Node& kept = insert((*at).*near, span, bounds);
     if (((*at).*near)->priority > at->priority) {
       rotate(at, near, far);
       refresh(*at);
-    } else if (kept.end > *at->furthest_end) {  // This spares a visit to the other child.
-      at->furthest_end = &kept.end;
+    } else if (kept.bounds.end > at->furthest_end) {  // This spares a visit to the other child.
+      at->furthest_end = kept.bounds.end;
     }
     return kept;
   }
@@ -98,12 +125,12 @@ class SpanIndex {
   }
 
   // Returns the node, if it has left the tree.
-  static Link erase(Link& at, const Span& span, const Value& value) {
+  static Link erase(Link& at, const Bounds& bounds, const Value& value) {
     LARCH_CHECK(at != nullptr);
-    const auto order = &span == &at->span ? std::strong_ordering::equal : compare(span, at->span);
+    const auto order = bounds <=> at->bounds;
     if (order != 0) {
-      Link gone = erase(order < 0 ? at->left : at->right, span, value);
-      if (gone && at->furthest_end == &gone->span.end) refresh(*at);
+      Link gone = erase(order < 0 ? at->left : at->right, bounds, value);
+      if (gone && at->furthest_end.bytes == &gone->span.end) refresh(*at);
       return gone;
     }
     const auto found = std::find(at->values.begin(), at->values.end(), value);
@@ -117,11 +144,11 @@ class SpanIndex {
   }
 
   template <class Visit>
-  static void search(const Node* node, const Span& span, const Visit& visit) {
-    for (; node != nullptr && *node->furthest_end > span.begin; node = node->right.get()) {
+  static void search(const Node* node, const Bounds& span, const Visit& visit) {
+    for (; node != nullptr && node->furthest_end > span.begin; node = node->right.get()) {
       search(node->left.get(), span, visit);
-      if (node->span.begin >= span.end) return;
-      if (node->span.end <= span.begin) continue;
+      if (node->bounds.begin >= span.end) return;
+      if (node->bounds.end <= span.begin) continue;
       for (const Value& value : node->values) visit(node->span, value);
     }
   }

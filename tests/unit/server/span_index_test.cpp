@@ -9,7 +9,8 @@ namespace larch::server {
 namespace {
 
 Key random_key(std::mt19937& random) {
-  Key key = Key::of(random() % 2 == 0 ? "a" : "ab");
+  // The index compares the first 16 bytes apart from the rest.
+  Key key = Key::of(std::array{"a", "ab", "thirteenbytes", "morethansixteenbytes"}.at(random() % 4));
   for (size_t depth = random() % 4; depth > 0; --depth) key.append(static_cast<int>(random() % 6));
   return key;
 }
