@@ -24,6 +24,8 @@ constexpr Duration kReadPatience = 500us;
 constexpr size_t kWalkerThreads = 8;
 constexpr size_t kScoutThreads = 8;
 constexpr Duration kWarmingAfterDiskRead = 10s;
+constexpr Duration kStoreFallsBehind = 5ms;  // Without a batch.
+constexpr size_t kMostEntriesAhead = 16;
 constexpr size_t kChoreThreads = 3;
 constexpr size_t kDigesterThreads = 3;
 constexpr size_t kFileSenderThreads = 4;
@@ -140,15 +142,17 @@ void DiskHost::apply(std::vector<consensus::Entry> entries) {
   applier_.submit(std::move(entries));
 }
 
-// The leader warmed these keys in its own store, if at all. So once reads reach the disk, every server makes
-// its applier's reads ahead of it, many at once.
+// Once reads reach the disk, every server makes its applier's reads ahead of it, many at once. The leader has
+// mostly done so before it logged them, so it waits to see its store fall behind.
 Instant DiskHost::poll(Instant now) {
   while (!unwarmed_.empty() && unwarmed_.front().index <= stored_.load()) unwarmed_.pop_front();
-  if (!unwarmed_.empty() && reads_disk(now)) {
-    entry_reader_.submit(
-        [this, entries = Entries(unwarmed_.begin(), unwarmed_.end())] { warm_entries(entries); });
-    unwarmed_.clear();
-  }
+  if (unwarmed_.empty() || !reads_disk(now)) return readers_.poll(now);
+  const Instant due = last_stored_.load() + kStoreFallsBehind;
+  const bool keeps_up = unwarmed_.size() <= kMostEntriesAhead && now < due;
+  if (core_->leads() && keeps_up) return std::min(due, readers_.poll(now));
+  entry_reader_.submit(
+      [this, entries = Entries(unwarmed_.begin(), unwarmed_.end())] { warm_entries(entries); });
+  unwarmed_.clear();
   return readers_.poll(now);
 }
 
@@ -166,23 +170,31 @@ void DiskHost::warm_entries(const Entries& entries) {
 
 void DiskHost::warm_for_entry(Index index, std::vector<state::Touch>&& touches) {
   if (touches.empty()) return;
-  warmers_.warm_in_order(std::move(touches), [this, index, current = replica()](const state::Touch& touch) {
-    if (index > stored_.load()) current->warm(touch);
-  });
+  warmers_.warm_in_order(std::move(touches),
+                         [this, index, current = replica()](const state::Touch& touch, size_t /*position*/) {
+                           if (index > stored_.load()) current->warm(touch);
+                         });
 }
 
-void DiskHost::warm_keys(Term term, Scouting::OfKeys keys) {
-  warmers_.warm_in_turns(
-      std::move(keys.touches), [current = replica()](const state::Touch& touch) { current->warm(touch); },
-      [this, term, session = keys.session, place = keys.place](Warmers::Touches&& touches) {
-        report({term, Scouting::OfKeys{session, place, std::move(touches)}});
-      });
+// While no read reaches the disk, only one touch in so many is made. A list with cold keys then most likely
+// shows that before more of them have been passed over than a short request may have.
+void DiskHost::warm_and_scout(Scouting&& scouting) {
+  const auto make = [this, current = replica()](const state::Touch& touch, size_t position) {
+    if (position % std::max<size_t>(options_.few_touches, 1) == 0 || reads_disk(BootClock::now()))
+      current->warm(touch);
+  };
+  const auto job = std::make_shared<Scouting>(std::move(scouting));
+  warmers_.warm_in_turns(std::move(job->touches), make, [this, job](Warmers::Touches&& touches) {
+    job->touches = std::move(touches);
+    scout_now(std::move(*job));
+  });
 }
 
 Applied DiskHost::apply_now(const Entries& entries) {
   Applied applied = replica_->applier.apply(entries);
   // A batch's kills are read as it is written, which may last until the next has applied.
   stored_ = std::exchange(applied_, applied.index);
+  last_stored_ = BootClock::now();
   keep_roster();
   if (standing_ != applied.outcome.standing) {
     standing_ = applied.outcome.standing;
@@ -228,20 +240,17 @@ void DiskHost::preview(Preview preview) {
 }
 
 void DiskHost::scout(Scouting scouting) {
-  if (auto* keys = std::get_if<Scouting::OfKeys>(&scouting.what))
-    return warm_keys(scouting.term, std::move(*keys));
-  scouts_.submit([this, scouting = std::move(scouting)]() mutable {
-    const Instant began = BootClock::now();
-    const Duration earlier_effort = thread_effort();
-    scouting.run(replica()->machine);
-    scouting.took = BootClock::now() - began;
-    if (auto* request = std::get_if<Scouting::OfRequest>(&scouting.what))
-      request->effort = thread_effort() - earlier_effort;
-    report(std::move(scouting));
-  });
+  if (!scouting.touches.empty()) return warm_and_scout(std::move(scouting));
+  scouts_.submit([this, scouting = std::move(scouting)]() mutable { scout_now(std::move(scouting)); });
 }
 
-void DiskHost::report(Scouting scouting) {
+void DiskHost::scout_now(Scouting&& scouting) {
+  const Instant began = BootClock::now();
+  const Duration earlier_effort = thread_effort();
+  scouting.run(replica()->machine);
+  scouting.took = BootClock::now() - began;
+  if (auto* request = std::get_if<Scouting::OfRequest>(&scouting.what))
+    request->effort = thread_effort() - earlier_effort;
   loop_.post(
       [this, done = std::move(scouting)]() mutable { core_->on_scouted(BootClock::now(), std::move(done)); });
 }

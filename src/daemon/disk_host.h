@@ -98,10 +98,10 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void apply_jobs(std::vector<ApplyJob>& jobs);
   void read_jobs(std::vector<ReadJobPtr>& jobs);
   void walk(std::vector<ReadJobPtr>& jobs);
-  void warm_keys(Term term, Scouting::OfKeys keys);
+  void warm_and_scout(Scouting&& scouting);
+  void scout_now(Scouting&& scouting);
   void warm_entries(const Entries& entries);
   void warm_for_entry(Index index, std::vector<state::Touch>&& touches);
-  void report(Scouting scouting);
   void write_revocations(const std::set<std::string>& certificates);
   void keep_roster();
   bool catch_up(replica::Fetch& fetch, const std::stop_token& stop);
@@ -128,6 +128,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   std::map<wire::ConnectionId, std::stop_source> verifiers_;  // The loop's.
   std::deque<consensus::Entry> unwarmed_;                     // The loop's. They are with the applier.
   std::atomic<Index> stored_;  // No read is still to be made for this entry, or an earlier one.
+  std::atomic<Instant> last_stored_;
   // The applying thread's.
   CommitSize commit_size_;
   Index applied_;

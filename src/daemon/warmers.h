@@ -17,7 +17,7 @@ class Warmers {
   static constexpr size_t kThreads = 64;
 
   using Touches = std::vector<state::Touch>;
-  using Make = std::function<void(const state::Touch&)>;
+  using Make = std::function<void(const state::Touch&, size_t position)>;
 
   Warmers();
   // Such lists take turns, so a short one never waits for a long one. `on_done` runs on one of the threads.
@@ -36,10 +36,12 @@ class Warmers {
     std::function<void(Touches&&)> on_done;  // None, if it takes no turns.
     std::atomic<size_t> begun = 0;
     std::atomic<size_t> ended = 0;
+    std::atomic<bool> is_slow = false;  // One of its touches has taken a whole turn.
   };
 
   void take_turn(const std::shared_ptr<List>& list);
 
+  std::atomic<bool> last_was_slow_ = true;  // Of the lists that have ended.
   Workers<std::shared_ptr<List>> threads_;
 };
 

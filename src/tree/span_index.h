@@ -82,7 +82,8 @@ class SpanIndex {
   static void refresh(Node& node) {
     node.furthest_end = node.bounds.end;
     for (const Node* child : {node.left.get(), node.right.get()}) {
-      if (child != nullptr && child->furthest_end > node.furthest_end) node.furthest_end = child->furthest_end;
+      if (child != nullptr && child->furthest_end > node.furthest_end)
+        node.furthest_end = child->furthest_end;
     }
   }
 

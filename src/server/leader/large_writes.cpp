@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/codec.h"
 
 namespace larch::server {
@@ -51,6 +52,15 @@ size_t reads_in(const Command& command) {
          conditions_in(command) * kIncrementsPerCondition;
 }
 
+// The leader takes out what a commit read, after a check that is far quicker than applying as many bytes.
+size_t logged_of(size_t bytes, const Command& command) {
+  constexpr size_t kCheckedPerByteApplied = 16;
+  const auto* commit = std::get_if<Commit>(&command);
+  if (commit == nullptr) return bytes;
+  const size_t of_reads = commit->reads.packed.size() + commit->proof.reads.size();
+  return bytes - of_reads + of_reads / kCheckedPerByteApplied;
+}
+
 // A part's updates are short, but each is staged in the store, and one that reads its node is worked out.
 size_t weight_of_part(const Command& command) {
   constexpr size_t kOfUpdate = kWeightOfMicrosecond;
@@ -69,21 +79,40 @@ void LargeWrites::submit(Instant now, AttachmentId attachment, wire::Message&& m
   const SessionId session = request->session.id;
   const size_t bytes = codec::size_of(*request);
   const size_t weight = weight_of_part(request->command);
-  if (weight == 0 && !held_.contains(session) && !must_await_term(request->command) &&
-      !needs_scout(now, request->command) &&
-      ((bytes <= parts_.options.large_write && !is_paced(request->command)) ||
+  const size_t logged = logged_of(bytes, request->command);
+  std::vector<state::Touch> cold = warming_.cold_touches(now, request->command);
+  const bool is_next = !held_.contains(session) && !must_await_term(request->command);
+  const bool is_for_scout = is_next && needs_scout(now, request->command);
+  if (is_next && !is_for_scout && weight == 0 && cold.empty() &&
+      ((logged <= parts_.options.large_write && !is_paced(request->command)) ||
        (!is_turn_awaited() && !is_shut(now))))
-    return pass(now, {attachment, std::move(message), bytes});
+    return pass(now, {attachment, std::move(message), bytes, logged});
   if (!has_room_for(session, bytes)) {
     ++parts_.counters.refusals;
     return parts_.attachments.send(
         attachment, wire::Reply{request->route, session, request->number, false, {Status::retry}});
   }
   std::list<Held>& queue = held_[session];
-  queue.push_back({attachment, std::move(message), bytes});
+  queue.push_back({attachment, std::move(message), bytes, logged});
   queue.back().weight = weight;
   held_bytes_like(bytes) += bytes + sizeof(Held);
+  if (!cold.empty()) ++parts_.counters.requests_warmed;
+  if (is_for_scout) return send_scout(session, kHeavy, std::move(cold));  // One errand does both.
+  if (!cold.empty()) {
+    queue.back().is_warm = false;
+    cold_[++last_serial_] = &queue.back();
+    parts_.host.scout({parts_.proposer.logged().term, Scouting::OfKeys{last_serial_}, std::move(cold)});
+  }
   if (queue.size() == 1) advance(now, session);
+}
+
+void LargeWrites::on_warmed(Instant now, uint64_t serial) {
+  const auto warmed = cold_.extract(serial);
+  LARCH_CHECK(warmed && !warmed.mapped()->is_warm);
+  Held& held = *warmed.mapped();
+  held.is_warm = true;
+  const SessionId session = request_of(held.message).session.id;
+  if (&held == &held_.at(session).front()) advance(now, session);
 }
 
 size_t& LargeWrites::held_bytes_like(size_t bytes) {
@@ -123,21 +152,28 @@ bool LargeWrites::needs_scout(Instant now, const Command& command) const {
 }
 
 bool LargeWrites::takes_turns(const Held& held) const {
-  return held.bytes > parts_.options.large_write || held.weight > kHeavy ||
+  return held.logged_bytes > parts_.options.large_write || held.weight > kHeavy ||
          is_paced(request_of(held.message).command) ||
          (std::max(held.weight, held.timed_weight) > 0 &&
           unapplied_.total().light >= parts_.options.light_work_window);
 }
 
-void LargeWrites::send_scout(SessionId session, size_t patience) {
-  const Command& command = request_in(held_.at(session).front().message)->command;
+void LargeWrites::send_scout(SessionId session, size_t patience, std::vector<state::Touch> touches) {
+  Command& command = request_in(held_.at(session).front().message)->command;
   const std::list<Merge>& starting = unapplied_.large_merges();
-  scout_({session, {command, {starting.begin(), starting.end()}, patience}});
+  state::Errand errand{std::move(command), {starting.begin(), starting.end()}, patience};
+  parts_.host.scout(
+      {parts_.proposer.logged().term, Scouting::OfRequest{session, std::move(errand)}, std::move(touches)});
 }
 
-void LargeWrites::on_scouted(Instant now, const Scouting::OfRequest& scouted, Duration took) {
+void LargeWrites::on_scouted(Instant now, Scouting&& scouting) {
+  warming_.on_warmed(now, scouting.touches);
+  if (const auto* keys = std::get_if<Scouting::OfKeys>(&scouting.what)) return on_warmed(now, keys->serial);
+  auto& scouted = std::get<Scouting::OfRequest>(scouting.what);
   if (scouted.errand.patience == SIZE_MAX) --long_scouts_;
   Held& first = held_.at(scouted.session).front();
+  LARCH_CHECK(first.is_warm);
+  request_in(first.message)->command = std::move(scouted.errand.command);
   first.had_long_scout = scouted.errand.patience == SIZE_MAX;
   const bool is_slow = scouted.report.of_conditions > 0 && scouted.effort > kLongestConditions;
   if (scouted.report.gave_up || (is_slow && !std::exchange(first.was_slow, true))) {
@@ -147,7 +183,7 @@ void LargeWrites::on_scouted(Instant now, const Scouting::OfRequest& scouted, Du
     return awaiting_long_scout_.push_back(scouted.session);
   }
   if (is_slow) request_in(first.message)->command = Commit{.refusal = Refusal{Refusal::Cause::too_slow}};
-  weigh(now, first, is_slow ? state::Report{} : scouted.report, took);
+  weigh(now, first, is_slow ? state::Report{} : scouted.report, scouting.took);
   advance(now, scouted.session);
 }
 
@@ -167,6 +203,7 @@ void LargeWrites::advance(Instant now, SessionId session) {
   for (std::list<Held>& queue = held_.at(session); !queue.empty(); pass_first(now, queue)) {
     Held& first = queue.front();
     const Command& command = request_in(first.message)->command;
+    if (!first.is_warm) return;
     if (!parts_.attachments.attached(first.attachment)) continue;
     if (must_await_term(command)) return awaiting_term_.push_back(session);
     if (!first.is_scouted && needs_scout(now, command)) return send_scout(session, kHeavy);
@@ -182,6 +219,7 @@ void LargeWrites::advance(Instant now, SessionId session) {
 }
 
 void LargeWrites::pass_first(Instant now, std::list<Held>& queue) {
+  LARCH_CHECK(queue.front().is_warm);
   held_bytes_like(queue.front().bytes) -= queue.front().bytes + sizeof(Held);
   // What came by an attachment that has ended will be sent again.
   if (parts_.attachments.attached(queue.front().attachment)) pass(now, std::move(queue.front()));
@@ -195,14 +233,14 @@ void LargeWrites::pass(Instant now, Held&& held) {
   if (held.is_large_merge) large_merge = std::get<Merge>(request.command);
   if (held.is_huge_merge) unlisted_.push_back({std::get<Merge>(request.command)});
   if (room_in_feed_ && takes_turns(held)) {
-    const Duration cost = kTimeForRoom * static_cast<int64_t>(held.bytes) /
+    const Duration cost = kTimeForRoom * static_cast<int64_t>(held.logged_bytes) /
                           static_cast<int64_t>(std::max(*room_in_feed_, kLeastRoom));
     paced_until_ = std::min(std::max(paced_until_, now - kMostCredit) + cost, now + kMostDebt);
   }
   UnappliedWork::Work work{.unweighed = held.is_scouted ? 0 : reads_in(request.command)};
   const size_t weight = std::max(held.weight, held.timed_weight);
   if (takes_turns(held)) {
-    work.heavy = held.bytes + std::min(weight, parts_.options.large_write_window);
+    work.heavy = held.logged_bytes + std::min(weight, parts_.options.large_write_window);
     next_trickle_ = now + static_cast<int64_t>(work.heavy) * kTrickleTimePerByte;
   } else {
     work.light = weight;
@@ -216,7 +254,7 @@ SessionId LargeWrites::take_next_turn() {
   const bool is_group = turns_.empty() || (owed_to_writes_ == 0 && !turns_of_conditions_.empty());
   const SessionId session = take_first(is_group ? turns_of_conditions_ : turns_);
   const Held& held = held_.at(session).front();
-  const size_t work = held.bytes + held.weight;
+  const size_t work = held.logged_bytes + held.weight;
   if (is_group) {
     owed_to_writes_ = std::min(work, kMostWindowsOwed * parts_.options.large_write_window);
   } else {

@@ -10,32 +10,32 @@
 #include "server/leader/attachments.h"
 #include "server/leader/scouting.h"
 #include "server/leader/unapplied_work.h"
+#include "server/leader/warming.h"
 
 namespace larch::server {
 
 // The log is one queue, so a small call waits for every large write that is ahead of it. Large writes
 // therefore wait here instead, taking turns by session, with their sessions' later requests behind them. So
-// does a request whose size says nothing of its work, until it has been scouted. To the rest of the leader
-// that is only a slower network.
+// does a request whose size says nothing of its work, until it has been scouted, and one whose keys may be on
+// the disk, until they are warm. To the rest of the leader that is only a slower network.
 class LargeWrites {
  public:
   struct Parts {
+    Host& host;
     Attachments& attachments;
     const Proposer& proposer;
     const WriteGate& gate;
     const Options& options;
     Counters& counters;
   };
-  using Scout = std::function<void(Scouting::OfRequest)>;
   using OnTurn = std::function<void(Instant, AttachmentId, wire::Message&&)>;
 
-  LargeWrites(const Parts& parts, Scout scout, OnTurn on_turn)
-      : parts_(parts), scout_(std::move(scout)), on_turn_(std::move(on_turn)) {}
+  LargeWrites(const Parts& parts, OnTurn on_turn) : parts_(parts), on_turn_(std::move(on_turn)) {}
 
   // Any message of an agent's has its turn now or later, unless it is a request that finds no room.
   void submit(Instant now, AttachmentId attachment, wire::Message&& message);
   void on_applied(const state::Outcome& outcome) { merging_ = outcome.merging; }
-  void on_scouted(Instant now, const Scouting::OfRequest& scouted, Duration took);
+  void on_scouted(Instant now, Scouting&& scouting);
   // While followers lag, large writes only trickle. Only a few huge merges may be unlisted in the feed, and
   // once that is short of room, no large merge begins and all writes take turns, ever more slowly.
   void poll(Instant now, bool followers_lag, const FeedLag& feed);
@@ -47,6 +47,8 @@ class LargeWrites {
     AttachmentId attachment;
     wire::Message message;
     size_t bytes = 0;
+    size_t logged_bytes = 0;  // Of those, about so many will reach the log.
+    bool is_warm = true;
     // What a scout has found.
     bool is_scouted = false;
     bool is_large_merge = false;
@@ -74,22 +76,25 @@ class LargeWrites {
   bool is_turn_awaited() const { return !turns_.empty() || !turns_of_conditions_.empty(); }
   SessionId take_next_turn();
   void pass_holders(Instant now);
-  void send_scout(SessionId session, size_t patience);
+  void send_scout(SessionId session, size_t patience, std::vector<state::Touch> touches = {});
+  void on_warmed(Instant now, uint64_t serial);
   void weigh(Instant now, Held& held, const state::Report& report, Duration took);
   void advance(Instant now, SessionId session);
   void pass_first(Instant now, std::list<Held>& queue);
   void pass(Instant now, Held&& held);
 
   const Parts parts_;
-  const Scout scout_;
   const OnTurn on_turn_;
+  Warming warming_{parts_.host, parts_.options};
   std::vector<Span> merging_;
   UnappliedWork unapplied_{parts_.proposer, parts_.gate};
 
   absl::flat_hash_map<SessionId, std::list<Held>> held_;
   size_t large_bytes_ = 0;
   size_t small_bytes_ = 0;
-  // Each of those sessions is in one of these, unless its scout is out.
+  absl::flat_hash_map<uint64_t, Held*> cold_;  // A session's later requests are warmed while they wait.
+  uint64_t last_serial_ = 0;
+  // Each of those sessions is in one of these, unless its first request is cold or with a scout.
   std::deque<SessionId> awaiting_term_;
   std::deque<SessionId> awaiting_long_scout_;
   std::deque<SessionId> awaiting_room_in_feed_;

@@ -37,7 +37,7 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
 void LeaderTerm::on_message(Instant now, Path path, wire::Message&& message) {
   if (const auto* attach = std::get_if<wire::Attach>(&message)) return on_attach(now, path, *attach);
   if (const AttachmentId attachment = attachments_.find(path))
-    warming_.submit(now, attachment, std::move(message));
+    large_writes_.submit(now, attachment, std::move(message));
 }
 
 void LeaderTerm::dispatch(Instant now, AttachmentId attachment, wire::Message&& message) {
@@ -202,8 +202,7 @@ void LeaderTerm::send_outcome(Instant now, state::Outgoing& outgoing) {
 void LeaderTerm::on_scouted(Instant now, Scouting&& scouting) {
   if (auto* steps = std::get_if<Scouting::OfSteps>(&scouting.what))
     return merges_.on_scouted(std::move(*steps), scouting.took);
-  if (const auto* keys = std::get_if<Scouting::OfKeys>(&scouting.what)) return warming_.on_warmed(now, *keys);
-  large_writes_.on_scouted(now, std::get<Scouting::OfRequest>(scouting.what), scouting.took);
+  large_writes_.on_scouted(now, std::move(scouting));
 }
 
 void LeaderTerm::on_read(ReadJobPtr job) {

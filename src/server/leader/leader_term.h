@@ -12,7 +12,6 @@
 #include "server/leader/leadership_transfer.h"
 #include "server/leader/merge_driver.h"
 #include "server/leader/request_intake.h"
-#include "server/leader/warming.h"
 #include "server/locks/grant_fills.h"
 #include "server/reads/read_service.h"
 #include "server/relay/agent_router.h"
@@ -142,12 +141,8 @@ class LeaderTerm {
   RequestIntake intake_;
   ReadService reads_;
   AgentRouter router_;
-  LargeWrites large_writes_{{attachments_, proposer_, gate_, parts_.options, parts_.counters},
-                            std::bind_front(&LeaderTerm::scout, this),
+  LargeWrites large_writes_{{parts_.host, attachments_, proposer_, gate_, parts_.options, parts_.counters},
                             std::bind_front(&LeaderTerm::dispatch, this)};
-  Warming warming_{{parts_.host, attachments_, parts_.options, parts_.counters},
-                   term_,
-                   std::bind_front(&LargeWrites::submit, &large_writes_)};
 
   Index applied_;
   bool has_doubted_waits_ = false;

@@ -12,7 +12,7 @@ namespace larch::server {
 struct Scouting {
   struct OfRequest {
     SessionId session;
-    state::Errand errand;
+    state::Errand errand;  // It borrows the request's command.
     state::Report report;
     Duration effort{};  // What of the time taken was the request's own fault.
   };
@@ -20,11 +20,9 @@ struct Scouting {
     state::Front front;
     std::string reached;
   };
-  // See Warming. A host with threads should share the touches out.
+  // Only the touches, of the request that LargeWrites has given this number.
   struct OfKeys {
-    SessionId session;
-    uint64_t place = 0;
-    std::vector<state::Touch> touches;
+    uint64_t serial = 0;
   };
   using What = std::variant<OfRequest, OfSteps, OfKeys>;
 
@@ -34,16 +32,15 @@ struct Scouting {
 
   Term term;
   What what;
+  std::vector<state::Touch>
+      touches;      // See Warming. They come first, and a host with threads shares them out.
   Duration took{};  // Of run(), as the host timed it.
 
   void run(const state::Machine& machine) {
     if (auto* steps = std::get_if<OfSteps>(&what)) {
       steps->reached = machine.scout(steps->front.unread, kSteps);
-    } else if (const auto* keys = std::get_if<OfKeys>(&what)) {
-      for (const state::Touch& touch : keys->touches) machine.warm(touch);
-    } else {
-      auto& request = std::get<OfRequest>(what);
-      request.report = machine.scout(request.errand, kSteps);
+    } else if (auto* request = std::get_if<OfRequest>(&what)) {
+      request->report = machine.scout(request->errand, kSteps);
     }
   }
 };

@@ -284,6 +284,7 @@ void ServerProcess::scout(server::Scouting scouting) {
   job->took = work_time(setup_.store_time, scouts_stalled_until_);
   if (auto* request = std::get_if<server::Scouting::OfRequest>(&job->what)) request->effort = job->took;
   after(job->took, [this, job] {
+    for (const state::Touch& touch : job->touches) machine_->warm(touch);
     job->run(*machine_);
     after(work_time(setup_.store_time), [this, job] { core_->on_scouted(now(), std::move(*job)); });
   });
