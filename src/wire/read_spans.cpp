@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "tree/status.h"
+#include "wire/flat_spans.h"
 
 namespace larch {
 namespace {
@@ -50,35 +51,6 @@ std::string pack_both(const DatedSpans& keys, const DatedSpans& occupied) {
   return packed;
 }
 
-void require(bool holds) {
-  if (!holds) throw codec::Malformed("out of order or over a limit");
-}
-
-void get_bound(codec::Decoder& decoder, std::string_view last, std::string& bound) {
-  const auto shared = decoder.next<size_t>();
-  require(shared <= last.size());
-  bound.assign(last.substr(0, shared)).append(decoder.next<std::string_view>());
-}
-
-DatedSpans get(codec::Decoder& decoder, SpanBudget most) {
-  const auto count = decoder.next<size_t>();
-  require(count <= most.count);
-  DatedSpans dated{std::vector<Span>(count), std::vector<InputNumber>(count)};
-  std::string_view last;
-  InputNumber input;
-  size_t bytes = 0;
-  for (size_t position = 0; position < count; ++position) {
-    Span& span = dated.spans[position];
-    get_bound(decoder, last, span.begin);
-    get_bound(decoder, span.begin, span.end);
-    bytes += span.begin.size() + span.end.size();
-    require(span.begin >= last && span.is_sound() && bytes <= most.bytes);
-    last = span.end;
-    dated.as_of[position] = input = input + static_cast<uint64_t>(decoder.next<int64_t>());
-  }
-  return dated;
-}
-
 }  // namespace
 
 bool DatedSpans::fit(SpanBudget most) const {
@@ -108,16 +80,20 @@ LogPoint ReadSpans::place_of(InputNumber date) const {
 }
 
 ReadSpans::Unpacked ReadSpans::unpack() const {
-  if (empty()) return {};
-  try {
-    codec::Decoder decoder(finer.value.empty() ? packed : finer.value);
-    const SpanBudget most = finer.value.empty() ? kMostPacked : kMostFiner;
-    Unpacked reads{get(decoder, most), get(decoder, most)};
-    require(decoder.done());
-    return reads;
-  } catch (const codec::Malformed&) {
-    throw Error(Status::invalid, "the spans that a transaction read are malformed");
-  }
+  const FlatReads flat = FlatReads::of(*this);
+  return {flat.keys.unflattened(), flat.occupied.unflattened()};
+}
+
+FlatReads FlatReads::of(const ReadSpans& spans) try {
+  if (spans.empty()) return {};
+  const bool is_finer = !spans.finer.value.empty();
+  codec::Decoder decoder(is_finer ? spans.finer.value : spans.packed);
+  const SpanBudget most = is_finer ? kMostFiner : kMostPacked;
+  FlatReads reads{{decoder, most}, {decoder, most}};
+  if (!decoder.done()) throw codec::Malformed("bytes are left over");
+  return reads;
+} catch (const codec::Malformed&) {
+  throw Error(Status::invalid, "the spans that a transaction read are malformed");
 }
 
 }  // namespace larch

@@ -6,16 +6,19 @@
 
 #include "server/escrow/receipt_wish.h"
 #include "server/leader/proposer.h"
+#include "wire/flat_spans.h"
 
 namespace larch::server {
 
 // What a transaction read, and how far that has been checked.
 struct Reading {
-  ReadSpans::Unpacked reads;  // With the dates of AppliedWrites.
-  InputNumber applied;        // The date through which writes had applied, at the last look.
-  InputNumber logged;         // The last write that had been logged then.
-  InputNumber awaited;        // Through this one, those may write what it read, or not.
+  FlatReads reads;      // With the dates of AppliedWrites.
+  InputNumber applied;  // The date through which writes had applied, at the last look.
+  InputNumber logged;   // The last write that had been logged then.
+  InputNumber awaited;  // Through this one, those may write what it read, or not.
   bool has_waited = false;
+  bool is_of_this_term = true;
+  bool is_touched = false;       // A write through `logged` may overlap it.
   std::optional<Refusal> doubt;  // The history can't tell, so only its proof can.
   std::optional<Refusal> loss;
 };

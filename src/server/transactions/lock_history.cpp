@@ -33,12 +33,12 @@ void LockHistory::on_logged(InputNumber input, const wire::Request& request,
 
 std::optional<Refusal> LockHistory::find_use(SessionId session, const DatedSpans& names,
                                              std::span<const InputNumber> excused) {
-  const auto found = window_.check({.keys = names}, {session}, {}, excused);
+  const auto found = window_.check({FlatSpans(names), {}}, {session}, {}, excused);
   return found ? std::optional(found->refusal) : std::nullopt;
 }
 
 bool LockHistory::may_be_kept(SessionId session, const DatedSpans& names) {
-  return window_.check({.occupied = names}, {session}, {}).has_value();
+  return window_.check({{}, FlatSpans(names)}, {session}, {}).has_value();
 }
 
 }  // namespace larch::server

@@ -28,13 +28,20 @@ std::vector<Span> spans_removed(const Command& command) {
 }  // namespace
 
 Reading ReadChecks::reading_of(const ReadSpans& spans) const {
-  Reading reading{spans.unpack()};
-  for (DatedSpans* dated : {&reading.reads.keys, &reading.reads.occupied}) {
-    for (InputNumber& as_of : dated->as_of) {
-      LogPoint place = spans.place_of(as_of);
-      if (planted(Bug::trust_other_term)) place.term = proposer_.logged().term;
-      if (!applied_.has_all_after(place)) reading.doubt = Refusal{Refusal::Cause::other_leader};
-      as_of = applied_.date_of(place);
+  Reading reading{FlatReads::of(spans)};
+  const Term term = proposer_.logged().term;
+  std::optional<InputNumber> last;  // Most have the date of the one before.
+  InputNumber date;
+  for (FlatSpans* kind : {&reading.reads.keys, &reading.reads.occupied}) {
+    for (FlatSpans::Read& read : kind->reads) {
+      if (std::exchange(last, read.as_of) != read.as_of) {
+        LogPoint place = spans.place_of(read.as_of);
+        if (planted(Bug::trust_other_term)) place.term = term;
+        if (!applied_.has_all_after(place)) reading.doubt = Refusal{Refusal::Cause::other_leader};
+        date = applied_.date_of(place);
+        reading.is_of_this_term = reading.is_of_this_term && place.term == term;
+      }
+      read.as_of = date;
     }
   }
   return reading;
@@ -45,11 +52,10 @@ void ReadChecks::begin(Submission& submission) {
   look(submission);
 }
 
-// A merge takes just one place among the logged writes, so those may reach further back than the applied.
-bool ReadChecks::is_untouched(const ReadSpans::Unpacked& reads, WriteWindow::Writer reader) {
-  const auto is_of_this_term = [start = date_of({})](InputNumber date) { return date >= start; };
-  return std::ranges::all_of(reads.keys.as_of, is_of_this_term) &&
-         std::ranges::all_of(reads.occupied.as_of, is_of_this_term) && !logged_.check(reads, reader, {});
+// The logged writes include all that have applied in this term. They may even reach further back, since a
+// merge takes just one place among them.
+bool ReadChecks::is_untouched(const Reading& reading, WriteWindow::Writer reader, InputNumber checked) {
+  return reading.is_of_this_term && !logged_.check(reading.reads, reader, checked);
 }
 
 void ReadChecks::look(const Submission& submission) {
@@ -59,11 +65,15 @@ void ReadChecks::look(const Submission& submission) {
   const InputNumber applied = date_of(proposer_.last_applied());
   if (reading.loss || (reading.applied == applied && reading.logged == last_write_)) return;
 
-  auto found = applied_.window().check(reading.reads, reader, std::exchange(reading.applied, applied));
-  reading.logged = last_write_;
+  const InputNumber checked = std::exchange(reading.applied, applied);
+  const InputNumber logged = date_of(std::exchange(reading.logged, last_write_));
   reading.awaited = {};
+  reading.is_touched = reading.is_touched || reading.doubt || !is_untouched(reading, reader, logged);
+  if (!reading.is_touched) return;
+
+  auto found = applied_.window().check(reading.reads, reader, checked);
   if (found && found->is_sure) reading.loss = found->refusal;
-  if (found && !found->is_sure && !is_untouched(reading.reads, reader)) reading.doubt = found->refusal;
+  if (found && !found->is_sure && !is_untouched(reading, reader, {})) reading.doubt = found->refusal;
   if (!reading.loss && !proposer_.has_applied(last_write_)) {
     found = logged_.check(reading.reads, reader, applied);
     if (found && commit.is_of_run) {  // It is rewound unseen, which is quicker.
@@ -99,8 +109,9 @@ bool ReadChecks::holds_back(const Submission& submission) {
 std::optional<InputNumber> ReadChecks::guard_against(const Submission& submission) const {
   if (guards_.empty() || submission.writes.empty()) return std::nullopt;
   const std::vector<Span> removed = spans_removed(request_of(submission).command);
-  const auto meet = [](const std::vector<Span>& writes, const DatedSpans& reads) {
-    return std::ranges::any_of(writes, [&](const Span& span) { return overlaps_any(reads.spans, span); });
+  const auto meet = [](const std::vector<Span>& writes, const FlatSpans& reads) {
+    return std::ranges::any_of(
+        writes, [&](const Span& span) { return !reads.overlapping(span.begin, span.end).empty(); });
   };
   for (const auto& [session, guard] : guards_) {
     if (meet(submission.writes, guard.reads->keys) || meet(removed, guard.reads->occupied))

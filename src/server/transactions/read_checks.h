@@ -34,13 +34,13 @@ class ReadChecks {
  private:
   // Holds back further writes of what a waiting commit has read, or a stream of failing ones would starve it.
   struct Guard {
-    const ReadSpans::Unpacked* reads = nullptr;
+    const FlatReads* reads = nullptr;
     InputNumber awaited;
   };
 
   InputNumber date_of(InputNumber input) const { return applied_.date_of(proposer_.point_of(input)); }
   Reading reading_of(const ReadSpans& spans) const;
-  bool is_untouched(const ReadSpans::Unpacked& reads, WriteWindow::Writer reader);
+  bool is_untouched(const Reading& reading, WriteWindow::Writer reader, InputNumber checked);
   void look(const Submission& submission);
   std::optional<InputNumber> guard_against(const Submission& submission) const;
   bool has_room_for_proof();

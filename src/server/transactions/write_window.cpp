@@ -4,6 +4,7 @@
 #include <bit>
 #include <utility>
 
+#include "base/check.h"
 #include "base/planted.h"
 #include "base/prefetch.h"
 
@@ -19,48 +20,65 @@ constexpr size_t kMostChunksDated = 1 << 16;
 // About 20 ms of the core thread. A check that needs more counts as too old.
 constexpr size_t kMostSteps = 1 << 18;
 
-bool is_one_node(const Span& span) {
-  return span.end.size() == span.begin.size() + 1 && span.end.back() == '\0' &&
-         span.end.starts_with(span.begin);
-}
-
 enum class Overlap { none, part, whole };
 
 // With the spans that were read before that input.
-Overlap overlap_with(const DatedSpans& reads, std::string_view begin, std::string_view end,
+Overlap overlap_with(const FlatSpans& spans, std::string_view begin, std::string_view end,
                      InputNumber input) {
-  const std::vector<Span>& spans = reads.spans;
-  auto position = static_cast<size_t>(
-      std::ranges::partition_point(spans, [&](const Span& span) { return span.end <= begin; }) -
-      spans.begin());
   Overlap found = Overlap::none;
-  for (; position < spans.size() && spans[position].begin < end; ++position) {
-    if (reads.as_of[position] >= input) continue;
-    if (begin <= spans[position].begin && spans[position].end <= end) return Overlap::whole;
+  for (const FlatSpans::Read& read : spans.overlapping(begin, end)) {
+    if (read.as_of >= input) continue;
+    if (begin <= spans.begin_of(read) && spans.end_of(read) <= end) return Overlap::whole;
     found = Overlap::part;
   }
   return found;
 }
 
-}  // namespace
+// The bounds of a span that is not empty, which start with `common` bytes alike.
+struct Bounds {
+  std::string_view begin;
+  std::string_view end;
+  size_t common = 0;
 
-// The roots of the subtrees that hold all of a span, from its global down.
-struct WriteWindow::Place {
-  std::array<std::string_view, kDepths> roots;
-  size_t depths = 0;
-
-  std::string_view deepest() const { return depths == 0 ? "" : roots.at(depths - 1); }
+  bool is_one_node() const {
+    return common == begin.size() && end.size() == common + 1 && end.back() == '\0';
+  }
+  // In the subtree of the key that is so many bytes of `begin`.
+  bool lies_within(size_t root) const {
+    return root <= common || (root == common + 1 && end.size() == root && end.back() == '\1');
+  }
 };
 
-WriteWindow::Place WriteWindow::place_of(const Span& span) {
-  Place place;
-  for (; place.depths < kDepths; ++place.depths) {
-    const std::string_view root = span.enclosing(place.depths);
-    if (root.empty()) break;
-    place.roots.at(place.depths) = root;
+}  // namespace
+
+// The first bytes of a key, hashed as they are passed.
+struct WriteWindow::Root {
+  size_t size = 0;
+  uint64_t hash = 0xcbf29ce484222325;
+
+  // Goes on through the next name or subscript. False if the key ends first.
+  bool descend(std::string_view key) {
+    while (size < key.size()) {
+      const auto byte = static_cast<uint8_t>(key[size++]);
+      hash = (hash ^ byte) * 0x9e3779b97f4a7c15;
+      if (byte == 0) return true;
+    }
+    return false;
   }
-  return place;
-}
+  Root whole(std::string_view key) const {
+    Root root = *this;
+    while (root.descend(key)) {
+    }
+    return root;
+  }
+};
+
+// A subtree that holds the start of a read, and most likely that of the next too.
+struct WriteWindow::Level {
+  Root root;
+  Head within;
+  InputNumber ranges_since{UINT64_MAX};  // Its chain of wider writes has been added from there on.
+};
 
 WriteWindow::WriteWindow(size_t most_writes)
     : most_writes_(std::max<size_t>(most_writes, 1)),
@@ -68,12 +86,14 @@ WriteWindow::WriteWindow(size_t most_writes)
       slots_(std::bit_ceil(most_writes / kWritesPerSlot + 1)),
       last_((kRangeTable + 1) * slots_) {}
 
-size_t WriteWindow::slot(size_t table, std::string_view key) const {
-  return table * slots_ + (std::hash<std::string_view>()(key) & (slots_ - 1));
+size_t WriteWindow::slot(size_t table, const Root& root) const {
+  return table * slots_ + ((root.hash >> 32) & (slots_ - 1));
 }
 
 void WriteWindow::add(InputNumber input, Writer writer, const Span& span, bool may_remove, bool is_sure) {
   if (!span.is_sound()) return;  // Its request is invalid.
+  LARCH_CHECK(input >= last_input_);
+  last_input_ = input;
   if (chunks_.empty() || chunks_.back().writes.size() == chunk_writes_) begin_chunk();
   prefetch(chunks_.back().writes.data() + std::min(chunks_.back().writes.size() + 4, chunk_writes_ - 1),
            sizeof(Write));
@@ -91,10 +111,13 @@ void WriteWindow::add(InputNumber input, Writer writer, const Span& span, bool m
   ++next_;
   Slots& slots = unlinked_.emplace_back();
   slots.fill(kNoSlot);
-  const Place place = place_of(span);
-  for (size_t depth = 0; depth < place.depths; ++depth) slots.at(depth) = slot(depth, place.roots.at(depth));
-  const bool is_node = place.depths > 0 && is_one_node(span);
-  slots.back() = is_node ? slot(kNodeTable, span.begin) : slot(kRangeTable, place.deepest());
+  const Bounds bounds{span.begin, span.end, shared_bytes(span.begin, span.end)};
+  Root deepest;
+  size_t depth = 0;
+  for (Root root; depth < kDepths && root.descend(span.begin) && bounds.lies_within(root.size); ++depth)
+    slots.at(depth) = slot(depth, deepest = root);
+  slots.back() = depth > 0 && bounds.is_one_node() ? slot(kNodeTable, deepest.whole(span.begin))
+                                                   : slot(kRangeTable, deepest);
   if (unlinked_.size() == kLinkedAtOnce) link();
 }
 
@@ -112,14 +135,15 @@ void WriteWindow::take_back(InputNumber input) {
 void WriteWindow::link() {
   for (const Slots& slots : unlinked_) {
     for (const size_t to : slots) {
-      if (to != kNoSlot) prefetch(&last_[to], sizeof(Serial));
+      if (to != kNoSlot) prefetch(&last_[to], sizeof(Head));
     }
   }
   Serial serial = next_ - unlinked_.size();
   for (const Slots& slots : unlinked_) {
     Write& write = chunks_.back().writes[(serial - first_) % chunk_writes_];
     for (size_t link = 0; link < kLinks; ++link) {
-      const Serial before = slots.at(link) == kNoSlot ? 0 : std::exchange(last_[slots.at(link)], serial);
+      if (slots.at(link) == kNoSlot) continue;
+      const Serial before = std::exchange(last_[slots.at(link)], {serial, write.input}).serial;
       if (before != 0)
         write.back.at(link) = static_cast<uint32_t>(std::min<Serial>(serial - before, UINT32_MAX));
     }
@@ -154,38 +178,47 @@ bool WriteWindow::may_follow(Serial serial, InputNumber input) const {
   return forgotten_[forgotten_.size() - 1 - chunks_back] > input && !planted(Bug::forget_window);
 }
 
-void WriteWindow::add_chains(const Span& span, InputNumber since, std::vector<Chain>& chains) const {
-  const auto add = [&](Serial last, size_t link) {
-    if (!may_follow(last, since)) return;
-    if (chains.empty() || chains.back().last != last || chains.back().link != link ||
+void WriteWindow::add_chains(const FlatSpans& spans, InputNumber checked, std::vector<Chain>& chains) const {
+  const auto add = [&](const Head& last, size_t link, InputNumber since) {
+    if (last.input <= since) return;
+    if (chains.empty() || chains.back().last != last.serial || chains.back().link != link ||
         chains.back().since > since)
-      chains.push_back({last, link, since});
+      chains.push_back({last.serial, link, since});
   };
-  const Place place = place_of(span);
-  if (place.depths == 0) return add(next_ - 1, kEveryWrite);
-  add(last_[slot(kRangeTable, "")], kDepths);
-  const bool is_node = is_one_node(span);
-  for (size_t depth = 0; depth < place.depths; ++depth) {
-    const std::string_view root = place.roots.at(depth);
-    const Serial within = last_[slot(depth, root)];
-    if (!may_follow(within, since)) return;
-    if (!is_node && depth + 1 == place.depths) return add(within, depth);
-    add(last_[slot(kRangeTable, root)], kDepths);
+  const auto add_ranges = [&](Level& level, InputNumber since) {
+    if (since < level.ranges_since)
+      add(last_[slot(kRangeTable, level.root)], kDepths, level.ranges_since = since);
+  };
+  std::array<Level, kDepths + 1> levels{{{.within = {next_ - 1, last_input_}}}};  // From the whole tree down.
+  size_t known = 0;
+  for (const FlatSpans::Read& read : spans.reads) {
+    while (levels.at(known).root.size > read.kept) --known;
+    const InputNumber since = std::max(read.as_of, checked);
+    const Bounds bounds{spans.begin_of(read), spans.end_of(read), read.common};
+    size_t depth = 0;
+    for (; levels.at(depth).within.input > since; ++depth) {
+      add_ranges(levels.at(depth), since);
+      if (Root root = levels.at(depth).root; depth == known && depth < kDepths && root.descend(bounds.begin))
+        levels.at(++known) = {root, last_[slot(depth, root)]};
+      if (depth == known || !bounds.lies_within(levels.at(depth + 1).root.size)) break;
+    }
+    const Level& deepest = levels.at(depth);
+    if (deepest.within.input <= since) continue;
+    if (depth > 0 && bounds.is_one_node()) {
+      add(last_[slot(kNodeTable, deepest.root.whole(bounds.begin))], kDepths, since);
+    } else {
+      add(deepest.within, depth == 0 ? kEveryWrite : depth - 1, since);
+    }
   }
-  add(last_[slot(kNodeTable, span.begin)], kDepths);
 }
 
-std::optional<WriteWindow::Finding> WriteWindow::check(const ReadSpans::Unpacked& reads, Writer reader,
+std::optional<WriteWindow::Finding> WriteWindow::check(const FlatReads& reads, Writer reader,
                                                        InputNumber checked,
                                                        std::span<const InputNumber> excused) {
   link();
   std::vector<Chain> chains;
-  for (const DatedSpans* dated : {&reads.keys, &reads.occupied}) {
-    for (size_t position = 0; position < dated->spans.size(); ++position) {
-      const InputNumber since = std::max(dated->as_of[position], checked);
-      if (may_follow(next_ - 1, since)) add_chains(dated->spans[position], since, chains);
-    }
-  }
+  add_chains(reads.keys, checked, chains);
+  add_chains(reads.occupied, checked, chains);
   const auto name = [](const Chain& chain) { return std::pair(chain.last, chain.link); };
   std::ranges::sort(chains, {}, [&](const Chain& chain) { return std::pair(name(chain), chain.since); });
   const auto are_one = [&](const Chain& one, const Chain& other) { return name(one) == name(other); };

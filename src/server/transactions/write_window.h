@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "wire/commands.h"
+#include "wire/flat_spans.h"
 
 namespace larch::server {
 
@@ -37,7 +38,7 @@ class WriteWindow {
   // Writes up to `checked`, and `excused` ones, which are in order, are passed over. So are the reader's own:
   // if an earlier copy of its request has applied then this one is a repeat, and if not then that wrote
   // nothing.
-  std::optional<Finding> check(const ReadSpans::Unpacked& reads, Writer reader, InputNumber checked,
+  std::optional<Finding> check(const FlatReads& reads, Writer reader, InputNumber checked,
                                std::span<const InputNumber> excused = {});
 
  private:
@@ -68,27 +69,33 @@ class WriteWindow {
     size_t link = 0;
     InputNumber since;
   };
-  struct Place;
+  // The last write of a chain.
+  struct Head {
+    Serial serial = 0;
+    InputNumber input;
+  };
+  struct Root;
+  struct Level;
   using Slots = std::array<size_t, kLinks>;
 
-  static Place place_of(const Span& span);
-  size_t slot(size_t table, std::string_view key) const;
+  size_t slot(size_t table, const Root& root) const;
   void begin_chunk();
   void link();
   const Chunk& chunk_of(Serial serial) const { return chunks_[(serial - first_) / chunk_writes_]; }
   const Write& at(Serial serial) const { return chunk_of(serial).writes[(serial - first_) % chunk_writes_]; }
   bool may_follow(Serial serial, InputNumber input) const;
-  void add_chains(const Span& span, InputNumber since, std::vector<Chain>& chains) const;
+  void add_chains(const FlatSpans& spans, InputNumber checked, std::vector<Chain>& chains) const;
 
   size_t most_writes_;
   size_t chunk_writes_;
   size_t slots_;
-  std::vector<Serial> last_;  // In each slot of each table.
+  std::vector<Head> last_;  // In each slot of each table.
   std::deque<Chunk> chunks_;
   std::vector<Slots> unlinked_;  // Of the last writes, which are all in the last chunk.
   size_t bytes_ = 0;
   Serial first_ = 1;
   Serial next_ = 1;
+  InputNumber last_input_;
   std::deque<InputNumber> forgotten_;  // The last input of each of the chunks before.
 };
 

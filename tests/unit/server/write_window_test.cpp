@@ -55,15 +55,14 @@ TEST(WriteWindow, FindsJustWhatAListOfAllWritesDoesOrSaysThatItHasForgotten) {
 
       client::DatedReads keys;
       client::DatedReads occupied;
-      for (uint64_t count = draws.below(4); count > 0; --count)
+      for (uint64_t count = draws.below(seed % 3 == 0 ? 30 : 4); count > 0; --count)
         (draws.below(4) == 0 ? occupied : keys)
             .add(draws.span(), input - std::min(input.value, draws.below(20)), 0);
-      const ReadSpans::Unpacked reads =
-          ReadSpans::pack({}, {keys.within(kMostReadSpans), occupied.within(kMostReadSpans)}).unpack();
+      const ReadSpans::Unpacked reads{keys.within(kMostReadSpans), occupied.within(kMostReadSpans)};
       const bool conflicts = std::ranges::any_of(all, [&](const Written& each) {
         return overtakes(each, reads.keys) || (each.removes && overtakes(each, reads.occupied));
       });
-      const auto found = window.check(reads, {SessionId{2}}, {});
+      const auto found = window.check(FlatReads::of(ReadSpans::pack({}, reads)), {SessionId{2}}, {});
       ++verdicts[found ? std::optional(found->refusal.cause) : std::nullopt];
       if (forgets && found && found->refusal.cause == Refusal::Cause::too_old) continue;
       ASSERT_EQ(found.has_value(), conflicts) << "seed " << seed << ", input " << input.value;
@@ -79,8 +78,8 @@ TEST(WriteWindow, AQuietGlobalNeedsNoHistory) {
   for (InputNumber input{2}; input.value < 10'000; ++input)
     window.add(input, {}, Span::node(Key::of("BUSY", input.value)), false);
   const WriteWindow::Writer reader{SessionId{1}};
-  EXPECT_FALSE(window.check({{{quiet}, {InputNumber{100}}}}, reader, {}));
-  EXPECT_TRUE(window.check({{{quiet}, {InputNumber{0}}}}, reader, {}));
+  EXPECT_FALSE(window.check({FlatSpans({{quiet}, {InputNumber{100}}})}, reader, {}));
+  EXPECT_TRUE(window.check({FlatSpans({{quiet}, {InputNumber{0}}})}, reader, {}));
 }
 
 TEST(WriteWindow, AnEarlierCopyOfTheSameRequestIsNoConflict) {
@@ -88,7 +87,7 @@ TEST(WriteWindow, AnEarlierCopyOfTheSameRequestIsNoConflict) {
   const Span node = Span::node(Key::of("A"));
   const WriteWindow::Writer writer{SessionId{1}, RequestNumber{7}};
   window.add(InputNumber{5}, writer, node, false);
-  const ReadSpans::Unpacked reads{{{node}, {InputNumber{4}}}};
+  const FlatReads reads{FlatSpans({{node}, {InputNumber{4}}})};
   EXPECT_FALSE(window.check(reads, writer, {}));
   EXPECT_TRUE(window.check(reads, {SessionId{1}, RequestNumber{8}}, {}));
 }
