@@ -6,12 +6,14 @@
 
 **Cause.** The line was held in the process until the commit's outcome was known.
 
-**Fix.** Before such a commit, the library clones a *courier*, which shares its memory and runs no M. That writes the line when it is told to, or when the process dies. After a conflict it is killed. As on a file, a killed process may thus show output of a transaction that never applied.
+**Fix.** Before such a commit, the library starts a *courier*, which runs no M. That writes the line when it is told to, or when the process dies. After a conflict it is killed. As on a file, a killed process may thus show output of a transaction that never applied.
 
 **Tests.** `test_a_kill_in_a_commit_loses_nothing_that_was_held_for_the_principal_device`, which was an expected failure.
 
-**Cost.** A `clone` for each commit that holds output. Not measured.
+**Cost.** A `vfork` and an `exec` for each commit that holds output. Not measured.
 
 **Weighed.** Letting the line out first would make `TRESTNOT` ordinary for every program that prints.
 
-**Left.** Whatever kills both loses the line: the end of their container, or of memory. So does a kill when no process can be made. Linux ends all that share the memory of a process that it kills for want of memory. A courier with its own would cost each such commit a fork, and was not tried.
+**A second loss.** Linux ends all that share the memory of a process that it kills for want of memory, so the courier died too. It now runs a program of its own, of 5 KB, which the library carries and starts from a `memfd`. A socket replaces the shared words and signals: its end releases the courier, whether the parent shuts it or dies. A fork would cost time in proportion to the process, and its child would be the next victim. The test's `kill_for_want_of_memory` fails without this.
+
+**Left.** The end of their container kills both, and loses the line. So does a kill when no process can be made.

@@ -6,6 +6,7 @@ import signal
 import socket
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
@@ -313,7 +314,17 @@ def test_a_stop_in_a_commit_lets_out_what_was_held_for_the_principal_device(clus
         assert m.result() == "order"
 
 
-def test_a_kill_in_a_commit_loses_nothing_that_was_held_for_the_principal_device(cluster, gtm, other):
+def kill_for_want_of_memory(process):
+    """As Linux does, with every child that shares its memory."""
+    proc = Path(f"/proc/{process.pid}")
+    for child in (proc / f"task/{process.pid}/children").read_text().split():
+        if Path(f"/proc/{child}/maps").read_text() == (proc / "maps").read_text():
+            os.kill(int(child), signal.SIGKILL)
+    process.kill()
+
+
+@pytest.mark.parametrize("kill", [subprocess.Popen.kill, kill_for_want_of_memory])
+def test_a_kill_in_a_commit_loses_nothing_that_was_held_for_the_principal_device(cluster, gtm, other, kill):
     m = gtm.mumps()
     m.run("set ^A=0")
     with outage(cluster):
@@ -324,5 +335,5 @@ def test_a_kill_in_a_commit_loses_nothing_that_was_held_for_the_principal_device
         m.process.send_signal(signal.SIGSTOP)  # So that the commit applies, and it never hears.
         os.waitpid(m.process.pid, os.WUNTRACED)
     wait_for(lambda: other.run("write $data(^SENT)") == "1")
-    m.process.kill()
+    kill(m.process)
     assert m.process.stdout.read() == b"order\n"

@@ -2,7 +2,7 @@
 
 #include <string_view>
 
-// A courier is a short-lived child that shares this process's memory, and writes up to PIPE_BUF bytes for it.
+// A courier is a short-lived child that writes up to PIPE_BUF bytes for this process.
 // So they leave though this process is killed, and this process needn't block with them.
 // The engine never sees it. All but await_all() need signals postponed, and may be called in a handler.
 namespace larch::gtm::courier {
