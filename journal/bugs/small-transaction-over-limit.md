@@ -10,4 +10,4 @@
 
 **Tests.** `test_set_pieces_fit_however_much_they_would_copy` and `test_conditions_may_be_on_more_than_one_request_holds`.
 
-**Cost.** Each look takes a trip, unless it is cached. What becomes a read can conflict. The servers' limit can still be met by an agent that may not read the node, or if others enlarge the values before the commit.
+**Cost.** At first each look took a trip, so 500 set pieces took 1.59 s where 500 sets took 0.02. Now the looks travel together and only the commit waits for them: 0.05 s. Looking only after the servers had said `limit` would need no trip, but the unlocks travel with the commit, so it can't be sent again. What becomes a read can conflict. The servers' limit can still be met by an agent that may not read the node, or if others enlarge the values before the commit.

@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/overloaded.h"
@@ -150,6 +151,7 @@ void Block::execute(Command command, Callback done, Enqueue enqueue) {
   if (auto* commit = std::get_if<Commit>(&command);
       commit != nullptr && is_one_brief_lock(*commit) && is_open_)
     return hold(std::move(std::get<BriefLock>(commit->locks.front()).lock), std::move(done), enqueue);
+  may_splice_ = may_splice_ || std::ranges::any_of(updates_of(command), client::BlindSplices::is_splice);
   std::optional<Read> likely;
   if (const Increment* increment = increment_in(command)) likely = Get{increment->key};
   run(Kind::write, work_of(std::move(command)), std::move(done), std::move(likely));
@@ -208,8 +210,29 @@ Result Block::answer(const Read& read, Database database) {
   return transaction_.read(read, database, [this](const Query& query) { return session_.edge_of(query); });
 }
 
+Result Block::splice(const Update& update, Database database) {
+  Result result = splices_.write(update, transaction_, database);
+  for (const Key& key : splices_.take_looks()) {
+    const auto on_look = [weak = weak_from_this(), key](const Result& look) {
+      if (const auto self = weak.lock()) self->splices_.on_look(key, look);
+    };
+    try {
+      session_.read(Get{key}, on_look);
+    } catch (const Error& no_room) {
+      on_look(Result::failure(no_room.status(), no_room.what()));
+    }
+  }
+  return result;
+}
+
+void Block::settle_splices() {
+  if (splices_.is_settled() && !(std::exchange(may_splice_, false) && unanswered_ > 0)) return;
+  run(
+      Kind::write, [this](Database database) { return splices_.settle(transaction_, database); }, nullptr);
+}
+
 Result Block::write(Update update, Database database) {
-  if (client::BlindSplices::is_splice(update)) return splices_.write(update, transaction_, database);
+  if (client::BlindSplices::is_splice(update)) return splice(update, database);
   std::optional<Key> counter;
   if (const auto* increment = std::get_if<Increment>(&update)) counter = increment->key;
   Result result = transaction_.write(std::move(update), database);

@@ -88,6 +88,8 @@ class Block : public std::enable_shared_from_this<Block> {
   Callback unless_silenced(Callback done);
   Result answer(const Read& read, Transaction::Database database);
   Result write(Update update, Transaction::Database database);
+  Result splice(const Update& update, Transaction::Database database);
+  void settle_splices();
   Result require(const Condition& condition, bool sees_writes, Transaction::Database database);
   Work work_of(Command command);
   void lock(Lock lock, Callback done, Enqueue enqueue);
@@ -121,6 +123,7 @@ class Block : public std::enable_shared_from_this<Block> {
   WalkId next_walk_ = 0;
   uint64_t steps_ = 0;
   size_t unanswered_ = 0;
+  bool may_splice_ = false;       // In a call that had to wait for its turn.
   uint64_t writes_at_retry_ = 0;  // The session's.
 
   // As of those that have had their turn.

@@ -100,7 +100,10 @@ void Block::take(BlockStep step, Callback done, Enqueue enqueue) {
   }
   if (!is_open_ && step != BlockStep::check && step != BlockStep::retry)
     return unless_silenced(std::move(done))(has_ended());
-  if (step == BlockStep::commit) is_open_ = false;
+  if (step == BlockStep::commit) {
+    settle_splices();
+    is_open_ = false;
+  }
   if (step == BlockStep::retry) {
     is_open_ = true;
     writes_at_retry_ = session_.writes_made();

@@ -62,6 +62,16 @@ class BlockEndings : public ClientTest {
   bool warns_ = false;
 };
 
+TEST_F(BlockEndings, OnlyTheCommitWaitsForTheSizesOfSplicedValues) {
+  for (int64_t order = 0; order < 500; ++order) {
+    Command splice = Update(SetExtract{.key = Key::of("ORD", order), .value = "x"});
+    const std::optional<Result> result = block_->try_execute(splice);
+    ASSERT_TRUE(result && result->ok()) << order;
+  }
+  take(BlockStep::commit);
+  EXPECT_THAT(sent<wire::Request>(), ElementsAre());
+}
+
 TEST_F(BlockEndings, ACommitsUnlockComesBeforeLaterCalls) {
   lock();
   block_->execute(Set{key_, ""}, nullptr);
