@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/time.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <climits>
 #include <thread>
@@ -53,14 +56,23 @@ bool can_hold_output(int descriptor) {
   return is_link(descriptor, status) && has_room(descriptor, 0);
 }
 
-// A program must hear that a device which doesn't block is full.
+// Any more might have blocked the program's write, and then failed it. A device that has room takes PIPE_BUF.
 size_t room_in_link(int descriptor) {
-  constexpr size_t kMostInLink = 64 << 10;
+  constexpr int kMostInLink = 64 << 10;
   struct stat status {};
   if (::fstat(descriptor, &status) != 0 || !is_link(descriptor, status) ||
       !has_room(descriptor, 0, POLLRDHUP))
     return 0;
-  return (::fcntl(descriptor, F_GETFL) & O_NONBLOCK) != 0 ? PIPE_BUF : kMostInLink;
+  int bytes = 0;
+  socklen_t size = sizeof bytes;
+  // A third of such a socket's buffer is free, and some of that goes on headers.
+  if (S_ISSOCK(status.st_mode))
+    return ::getsockopt(descriptor, SOL_SOCKET, SO_SNDBUF, &bytes, &size) == 0
+               ? std::min(bytes / 4, kMostInLink)
+               : 0;
+  const bool is_empty_pipe =
+      S_ISFIFO(status.st_mode) && ::ioctl(descriptor, FIONREAD, &bytes) == 0 && bytes == 0;
+  return is_empty_pipe ? std::clamp(::fcntl(descriptor, F_GETPIPE_SZ), 0, kMostInLink) : PIPE_BUF;
 }
 
 bool is_terminal(int descriptor) { return ::isatty(descriptor) == 1; }
@@ -75,6 +87,7 @@ void write_fully(int descriptor, std::string_view bytes) {
   while (!bytes.empty()) {
     if (const ssize_t count = ::write(descriptor, bytes.data(), bytes.size()); count > 0) {
       bytes.remove_prefix(count);
+      if (is_told_to_stop() && is_full(descriptor)) break;
     } else if ((errno != EINTR && errno != EAGAIN) || is_told_to_stop()) {
       break;
     } else {

@@ -21,7 +21,7 @@ Duration time_to_alarm();     // Zero if none is set.
 void sleep_for(Duration span);
 
 bool can_hold_output(int descriptor);  // Whether a little that is written later will surely fit.
-// How much a link that is slow would take: none for a file, or if the reader has gone or is behind.
+// How much a write could now give it without a wait. None for a file, or if the reader has gone.
 size_t room_in_link(int descriptor);
 bool is_terminal(int descriptor);
 bool is_full(int descriptor);

@@ -132,3 +132,13 @@ def test_a_process_can_be_stopped_while_its_reader_takes_nothing(gtm: Directory)
     m.process.terminate()
     m.process.stdout.close()
     assert m.process.wait(60) == FORCEDHALT
+
+
+def test_a_write_that_blocks_and_then_fails_is_not_recorded(cluster: Cluster, gtm: Directory) -> None:
+    m = gtm.mumps()
+    m.start('write $justify("",30000),! hang .1 set ^A=1 write $justify("",60000),! set ^SENT=1')
+    wait_for(lambda: cluster.client("data", "^A") == "1" and is_writing(m.process))
+    m.process.stdout.close()
+    m.process.stdin.close()
+    m.process.wait(60)
+    assert cluster.client("data", "^SENT") == "0"
