@@ -91,6 +91,7 @@ void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role pe
 }
 
 void Core::on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) {
+  now_ = now;
   if (const auto client = clients_.find(connection); client != clients_.end()) {
     on_client_message(now, client->second, message);
   } else if (auto* page = std::get_if<wire::ChangesPage>(&message)) {
@@ -133,11 +134,11 @@ void Core::reassure_clients(Instant now) {
   }
 }
 
-void Core::end_wait(wire::Route route, const wire::Message& answer) {
+void Core::end_wait(wire::Route route, wire::Message& answer) {
   const auto client = clients_.find(connection_of(route));
   if (client == clients_.end()) return;
   client->second.waits_since = kNever;
-  transport_.send(client->first, answer);
+  send_to(route, answer);
 }
 
 // They can wait, so they share a packet with something that can't.
@@ -200,6 +201,7 @@ void Core::on_new_rights() {
 void Core::on_detached() {
   if (cache_) cache_->on_detached();
   escrow_.on_detached();
+  leader_clock_ = {};
 }
 
 void Core::on_lease(Instant end) {
@@ -208,23 +210,25 @@ void Core::on_lease(Instant end) {
 
 void Core::on_server_message(Instant now, wire::Message&& message) {
   if (cache_) cache_->advance_to(logged_by(message));
-  std::visit(Overloaded{[&](const wire::Reply& /*reply*/) { on_leaders_reply(now, message); },
-                        [&](const wire::Receipt& receipt) { on_receipt(receipt); },
-                        [&](const wire::Escrow& escrow) { escrow_.on_escrow(escrow); },
-                        [&](const wire::Answers& /*answers*/) { on_answers(now, message); },
-                        [&](const wire::Bringing& bringing) {
-                          if (cache_) cache_->turns().on_bringing(bringing);
-                        },
-                        [&](const wire::Brought& brought) { on_brought(brought); },
-                        [&](const wire::Tips& tips) {
-                          if (cache_) cache_->guesser().on_tips(tips);
-                        },
-                        [&](const wire::Opened& opened) { end_wait(opened.route, message); },
-                        [&](const wire::Soon& soon) { wake_ahead(soon.route); },
-                        [&](const wire::Pong& pong) { end_wait(pong.route, message); },
-                        [&](const wire::Recall& recall) { on_recall(now, recall); },
-                        [](const auto& /*not for agents*/) {}},
-             message);
+  std::visit(
+      Overloaded{[&](const wire::Reply& /*reply*/) { on_leaders_reply(now, message); },
+                 [&](const wire::Receipt& receipt) { on_receipt(receipt); },
+                 [&](const wire::Escrow& escrow) { escrow_.on_escrow(escrow); },
+                 [&](const wire::Answers& /*answers*/) { on_answers(now, message); },
+                 [&](const wire::Bringing& bringing) {
+                   if (cache_) cache_->turns().on_bringing(bringing);
+                 },
+                 [&](const wire::Brought& brought) { on_brought(brought); },
+                 [&](const wire::Tips& tips) {
+                   if (cache_) cache_->guesser().on_tips(tips);
+                 },
+                 [&](const wire::Opened& opened) { end_wait(opened.route, message); },
+                 [&](const wire::HeartbeatReply& reply) { leader_clock_.on_stamp(now, reply.stamp.value); },
+                 [&](const wire::Soon& soon) { wake_ahead(soon.route); },
+                 [&](const wire::Pong& pong) { end_wait(pong.route, message); },
+                 [&](const wire::Recall& recall) { on_recall(now, recall); },
+                 [](const auto& /*not for agents*/) {}},
+      message);
 }
 
 void Core::on_recall(Instant now, const wire::Recall& recall) {
@@ -495,8 +499,10 @@ void Core::forward(Client& client, const wire::Message& message) {
   client.spell_bytes += std::max(uplink_.backlog(), before) - before;
 }
 
-void Core::send_to(wire::Route route, const wire::Message& message) {
-  if (clients_.contains(connection_of(route))) transport_.send(connection_of(route), message);
+void Core::send_to(wire::Route route, wire::Message& message) {
+  if (!clients_.contains(connection_of(route))) return;
+  if (ClockStamp* stamp = wire::stamp_in(message)) *stamp = leader_clock_.stamp(now_);
+  transport_.send(connection_of(route), message);
 }
 
 void Core::dismiss(const Client& client, const std::string& reason) {

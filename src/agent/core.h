@@ -75,7 +75,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void send_releases();
   void send_watches();
   void reassure_clients(Instant now);
-  void end_wait(wire::Route route, const wire::Message& answer);
+  void end_wait(wire::Route route, wire::Message& answer);
   void fetch_ahead(Instant now, const wire::Credentials& session);
   void fill_holes(Instant now, const wire::Credentials& session);
   void on_recall(Instant now, const wire::Recall& recall);
@@ -97,7 +97,8 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   bool admits(Client& client);
   bool admits_reads(Client& client, const wire::Reads& reads);
   void forward(Client& client, const wire::Message& message);
-  void send_to(wire::Route route, const wire::Message& message);
+  void send_to(wire::Route route, wire::Message& message);
+  void send_to(wire::Route route, wire::Message&& message) { send_to(route, message); }
   void dismiss(const Client& client, const std::string& reason);
 
   wire::Transport& transport_;
@@ -114,6 +115,8 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   std::map<wire::ConnectionId, Client> clients_;
   Instant distrust_until_;  // A lease that ends by then may have been asked for before a pause.
   Instant heard_at_;        // From the leader, or of it.
+  LeaderClock leader_clock_;
+  Instant now_;  // Of the last message.
   Instant next_reassurance_;
   uint64_t spell_ = 0;
   wire::ReadsId last_fetch_for_guess_{1ULL << 62};  // Apart from the tags of the cache's own.

@@ -95,6 +95,8 @@ void Session::set_routine(std::string_view name) {
 
 bool Session::is_limited() const { return link_->driver().core().is_limited(); }
 
+Instant Session::stamped_at() const { return link_->driver().core().stamped_at(); }
+
 bool Session::foresees_refusal(const Command& command) const {
   const Driver::Guard guard = link_->driver().guard();
   return link_->driver().core().foresees_refusal(command);

@@ -183,6 +183,7 @@ class Session {
   bool foresees_refusal(const Command& command) const;
   bool foresees_refusal(const Read& read) const;
   Key edge_of(const Query& query) const;  // As AsyncSession::edge_of.
+  Instant stamped_at() const;             // As RunSource::stamped_at.
 
   // Waits for the earlier calls and frees every lock. Later calls fail as `expired`.
   // Throws as barrier() does if deferred writes were lost.

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 
 #include "base/release.h"
 #include "base/time.h"
@@ -14,9 +15,8 @@ struct Options {
 
   // Microseconds since 1970. It only dates log entries, for the archive; without it they have no dates.
   std::chrono::microseconds (*wall_clock)() = nullptr;
-  // Read only beside it, to compare it with other servers'. The time at which a turn began is too old for
-  // that.
-  Instant (*steady_clock)() = BootClock::now;
+  // For where the time at which a turn began is too old: beside that one, and for a commit's deadline.
+  std::function<Instant()> steady_clock = BootClock::now;
 
   Duration tick = 100ms;  // The longest time without a log entry.
 

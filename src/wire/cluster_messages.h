@@ -87,9 +87,10 @@ struct Heartbeat {
 };
 struct HeartbeatReply {
   HeartbeatId tag;
-  Duration lease{};  // From the sending of the Heartbeat, already shortened for drift. May be zero.
-  LogPoint logged;   // See Fill::logged.
-  LARCH_OPEN_FIELDS(tag, lease, logged)
+  Duration lease{};            // From the sending of the Heartbeat, already shortened for drift. May be zero.
+  LogPoint logged;             // See Fill::logged.
+  Since<8, ClockStamp> stamp;  // Only once every later leader is sure to heed deadlines too.
+  LARCH_OPEN_FIELDS(tag, lease, logged, stamp)
 };
 
 // The agent must stop answering from these ranges and then send Recalled, even if it knows none of them.

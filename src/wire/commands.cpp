@@ -143,8 +143,7 @@ std::vector<Command> in_parts(Commit&& commit) {
     commit.cover = coarsened(united(std::move(spans)), {kMaxCoverSpans, kBytesInPart});
   }
   // These only spare it needless conflicts.
-  for (std::string* extra : {&commit.proof.long_reads.value, &commit.reads.finer.value,
-                             &commit.clock.unwritten.finer.value, &commit.clock.unfreed.finer.value}) {
+  for (std::string* extra : {&commit.proof.long_reads.value, &commit.reads.finer.value}) {
     if (!extra->empty() && codec::size_of(commit) > kMaxRequestBytes) extra->clear();
   }
   check_commit(commit);

@@ -10,6 +10,7 @@
 #include "tree/operations.h"
 #include "tree/transaction/read_list.h"
 #include "wire/job_commands.h"
+#include "wire/leader_clock.h"
 #include "wire/read_spans.h"
 
 // What a session sends through the log. Each comment names the fields of Result that are set.
@@ -105,7 +106,8 @@ struct BriefLock {
 using LockStep = std::variant<Lock, Unlock, UnlockAll, BriefLock>;
 // The `number` of a conflict whose `key` is a lock's name.
 inline constexpr uint64_t kLockIsTaken = 1;
-inline constexpr uint64_t kLockWasFreed = 2;  // See ClockTest.
+inline constexpr uint64_t kLockWasFreed = 2;  // It was in use while the run went on.
+inline constexpr uint64_t kRanLate = 3;       // That of one with no `key`, which missed its deadline.
 inline constexpr size_t kMostFreedSpans = 16;
 
 // Why the leader has turned a request down. `too_slow` is for conditions, and is told as `limit`.
@@ -118,9 +120,10 @@ struct Refusal {
     lock_freed,
     may_not_read,
     may_not_write,
-    may_not_lock
+    may_not_lock,
+    late  // From format 8 on.
   };
-  friend constexpr Cause last_value(Cause /*any*/) { return Cause::may_not_lock; }
+  friend constexpr Cause last_value(Cause /*any*/) { return Cause::late; }
 
   Cause cause = Cause::written;
   Key key;                    // Where the write began. Not always a well-formed key.
@@ -133,17 +136,13 @@ struct Refusal {
 std::string attempt_of(const Refusal& refusal);
 Result denial(const Refusal& refusal);
 
-// What a run had assumed when it read the clock, each dated by a point that came before that reading.
+// Only from the runs of 0.9.0, which are refused unless it is trivial, and then await their calls.
 struct ClockTest {
-  ReadSpans unfreed;    // Lock names that no other session may have freed since.
-  ReadSpans unwritten;  // What it had guessed.
-  // Runs whose turns overlap compare these instead, which are times since 1970 as their programs saw them.
-  Duration first_reading{};  // Of those that came after an assumption.
-  Duration last_reading{};   // Of those that came before a write or an unlock.
-  // For how long from the start of its turn those first ones stayed true, if there were any. It is never
-  // logged, so it needs no new format.
-  Since<6, Duration> readings_last;
-  LARCH_OPEN_FIELDS(unfreed, unwritten, first_reading, last_reading, readings_last)
+  ReadSpans unfreed;
+  ReadSpans unwritten;
+  Duration first_reading{};
+  Duration last_reading{};
+  LARCH_OPEN_FIELDS(unfreed, unwritten, first_reading, last_reading)
 
   bool is_trivial() const { return unfreed.empty() && unwritten.empty(); }
 };
@@ -170,7 +169,7 @@ struct Commit {
 
   std::optional<Refusal> refusal;  // From the leader, in place of all the rest.
 
-  ClockTest clock;         // The leader takes it out if it holds.
+  ClockTest clock;
   bool is_of_run = false;  // So no program sees its conflict.
   // It only checks reads in mid-try, so its session's claim goes on. The leader takes this out, and unset it
   // has no byte, so it needs no new format.
@@ -183,8 +182,13 @@ struct Commit {
   Since<7, std::vector<Key>> covered_locks;
   // Its program can't hear of a dead holder. So a warning refuses no Lock, and stays for the next holder.
   Since<7, bool> leaves_warnings;
+  // It must be logged before this, which the leader takes out. The session works it out from `due`.
+  Since<8, LeaderTime> deadline;
   LARCH_OPEN_FIELDS(conditions, updates, locks, reads, proof, guesses, parts, cover, refusal, clock,
-                    is_of_run, keeps_turn, forbidden, rights, covered_locks, leaves_warnings)
+                    is_of_run, keeps_turn, forbidden, rights, covered_locks, leaves_warnings, deadline)
+
+  // Not encoded: when the client's time of day will first differ from what the run has read.
+  Instant due = kNever;
 };
 // Changes nothing by itself. The updates are kept for a Commit that comes right after the last part.
 struct CommitPart {

@@ -7,12 +7,14 @@
 
 #include "base/codec.h"
 #include "base/overloaded.h"
+#include "base/planted.h"
 
 namespace larch::wire {
 namespace {
 
-// A replay can test its reads only by their proof, and can't tell who has freed a lock.
+// A replay can test its reads only by their proof, and can't tell whether it was logged in time.
 std::optional<size_t> steps_in(const Commit& commit) {
+  if (commit.deadline.value && !planted(Bug::deadline_in_escrow)) return std::nullopt;
   if (commit.parts > 0 || commit.refusal || !commit.clock.is_trivial() ||
       (!commit.reads.empty() && commit.proof.empty()))
     return std::nullopt;

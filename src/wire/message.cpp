@@ -18,6 +18,14 @@ uint64_t checksum_of(const Nodes& nodes) { return XXH3_64bits(nodes.packed.data(
 
 size_t weight_of(const Reads& reads) { return codec::size_of(reads) + reads.reads.size() * sizeof(Read); }
 
+ClockStamp* stamp_in(Message& message) {
+  if (auto* reply = std::get_if<Reply>(&message)) return &reply->stamp.value;
+  if (auto* answers = std::get_if<Answers>(&message)) return &answers->stamp.value;
+  if (auto* pong = std::get_if<Pong>(&message)) return &pong->stamp.value;
+  auto* opened = std::get_if<Opened>(&message);
+  return opened != nullptr ? &opened->stamp.value : nullptr;
+}
+
 std::string encode(const Message& message) { return codec::encode(message); }
 
 Message decode(std::string_view bytes) { return codec::decode<Message>(bytes); }

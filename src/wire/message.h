@@ -36,6 +36,8 @@ using Message = OutOfLine<
 
 // The memory that it takes, roughly.
 size_t weight_of(const Reads& reads);
+// Where an agent stamps it for a client, if it is of such a kind.
+ClockStamp* stamp_in(Message& message);
 
 std::string encode(const Message& message);
 // Throws codec::Malformed.

@@ -82,7 +82,8 @@ struct Opened {
   uint64_t nonce = 0;
   Status status = Status::ok;
   SessionId session;
-  LARCH_OPEN_FIELDS(route, nonce, status, session)
+  Since<8, ClockStamp> stamp;  // As in a Reply.
+  LARCH_OPEN_FIELDS(route, nonce, status, session, stamp)
 };
 
 // Gets exactly one Reply, unless the way to the leader breaks. After `retry` its number is still unused,
@@ -110,8 +111,9 @@ struct Reply {
   RequestNumber number;
   bool repeat = false;  // The stored reply of a request that applied earlier.
   Result result;
-  LogPoint logged;  // See Fill::logged.
-  LARCH_OPEN_FIELDS(route, session, number, repeat, result, logged)
+  LogPoint logged;             // See Fill::logged.
+  Since<8, ClockStamp> stamp;  // From agents only, and only from those that pass deadlines on.
+  LARCH_OPEN_FIELDS(route, session, number, repeat, result, logged, stamp)
 };
 // Its session is alive, and still at work in its turn, which is to last for that much longer. No answer.
 struct KeepTurn {
@@ -189,10 +191,11 @@ struct Answers {
   Status status = Status::ok;  // Or `retry`, or `expired` for any session that is not open.
   bool cached = false;
   std::vector<Result> results;
-  std::optional<Fill> fill;  // To agents only.
-  LogPoint as_of;            // The results show every input up to this one.
-  bool guessed = false;      // From agents only, for a Guess.
-  LARCH_OPEN_FIELDS(route, session, tag, status, cached, results, fill, as_of, guessed)
+  std::optional<Fill> fill;    // To agents only.
+  LogPoint as_of;              // The results show every input up to this one.
+  bool guessed = false;        // From agents only, for a Guess.
+  Since<8, ClockStamp> stamp;  // As in a Reply.
+  LARCH_OPEN_FIELDS(route, session, tag, status, cached, results, fill, as_of, guessed, stamp)
 };
 // The answers to the first of a Claim's questions.
 struct Claimed {
@@ -225,7 +228,8 @@ struct Pong {
   std::vector<SessionId> ending;  // Not renewed, by an operator's order. They live until their leases end.
   std::vector<SessionId> ended;
   std::vector<Signals> signals;  // Of those that have had any.
-  LARCH_OPEN_FIELDS(route, tag, ending, ended, signals)
+  Since<8, ClockStamp> stamp;    // As in a Reply.
+  LARCH_OPEN_FIELDS(route, tag, ending, ended, signals, stamp)
 };
 
 // An agent's first message to each client.

@@ -86,8 +86,11 @@ LEFT_TO_THE_SIMULATOR += ["unlock_in_failed_try", "keep_undone_writes"]
 LEFT_TO_THE_SIMULATOR += ["write_under_purge", "keep_outdated_sums"]
 # Each needs one exact order of a run and a lock call.
 LEFT_TO_THE_SIMULATOR += ["relock_past_waiter", "unlock_though_refused", "swallow_warning", "lock_past_claim",
-                          "clock_ignores_locks", "clock_ignores_guesses", "clock_ignores_unlock_all",
-                          "clock_ignores_overlap", "read_past_logged_write", "reading_lasts_for_ever"]
+                          "read_past_logged_write"]
+# Only the M library's commits have deadlines.
+LEFT_TO_THE_SIMULATOR += ["clock_ignores_assumptions", "log_past_deadline", "deadline_before_recalls",
+                          "deadline_in_escrow", "resend_without_deadline", "only_writes_have_deadlines",
+                          "stamp_ignores_drift"]
 # These are in the M library, which the rig's clients don't use.
 LEFT_TO_THE_SIMULATOR += ["clock_passes_transaction", "clock_passes_writes", "give_up_sent_writes",
                           "keep_given_up_locks", "keep_locks_in_advance", "keep_rewound_output",

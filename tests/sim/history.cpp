@@ -76,7 +76,7 @@ std::string identity_of(Command command) {
   if (auto* commit = std::get_if<Commit>(&command)) {
     commit->reads = {};
     commit->proof = {};
-    commit->clock = {};
+    commit->deadline = {};
     commit->keeps_turn = {};
     commit->forbidden = {};
     commit->rights = {};

@@ -83,12 +83,14 @@ class History {
   const Model& latest() const { return *versions_.back().tree; }
   const std::deque<Diary>& diaries() const { return diaries_; }
 
- private:
   // The end of a call.
   struct Check {
     std::function<bool()> settle;  // False: the log may yet bear it out.
     std::function<std::string()> complaint;
   };
+  void add_check(Check check);
+
+ private:
   using Escrowed = std::tuple<Term, SessionId, RequestNumber>;
   struct Receipt {
     size_t place = 0;  // In the order given.
@@ -100,7 +102,6 @@ class History {
   };
 
   Moment moment() const { return floors_.size() - 1 + unchecked_.size(); }
-  void add_check(Check check);
   void run_checks();
   bool has_unapplied_small_write(Moment began_by) const;
   void check_fences_rise(const state::Outcome& outcome);

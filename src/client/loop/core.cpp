@@ -66,6 +66,10 @@ void Core::on_open(Instant now, wire::ConnectionId connection, wire::Role /*peer
 
 void Core::on_message(Instant /*earlier*/, wire::ConnectionId /*connection*/, wire::Message&& message) {
   const Instant now = this->now();
+  if (const ClockStamp* stamp = wire::stamp_in(message)) {
+    leader_clock_.on_stamp(now, *stamp);
+    stamped_at_.store(leader_clock_.stamped_at(), std::memory_order_relaxed);
+  }
   std::visit(Overloaded{[&](wire::Reply& reply) {
                           if (Session* session = find(reply.session))
                             session->on_reply(now, std::move(reply));
@@ -253,6 +257,9 @@ void Core::disconnect(Instant now) {
 }
 
 void Core::resend_everything(Instant now) {
+  // The new way may be through an agent that would drop a deadline.
+  leader_clock_ = {};
+  stamped_at_ = kNever;
   pings_.clear();
   ping_at_ = now;
   pings_in_step_ = true;

@@ -57,6 +57,8 @@ class Core final : public wire::Endpoint {
 
   bool is_closing_sessions() const;  // That their programs have let go.
   bool is_limited() const { return is_limited_.load(std::memory_order_relaxed); }  // Any thread may ask.
+  // When the stamp came by which a commit's deadline is worked out, or kNever. Any thread may ask.
+  Instant stamped_at() const { return stamped_at_.load(std::memory_order_relaxed); }
   bool foresees_refusal(const auto& call) const { return rights_ && rights_->refusal_of(call); }
 
   // A turn moves few bytes, so slow turns would keep a ping or its answer behind large messages for a lease.
@@ -123,6 +125,8 @@ class Core final : public wire::Endpoint {
   std::string cluster_;  // From the last Greeting.
   RightsPtr rights_;     // The agent's.
   std::atomic<bool> is_limited_ = false;
+  LeaderClock leader_clock_;
+  std::atomic<Instant> stamped_at_ = kNever;
   Instant dial_at_;
   Backoff dial_backoff_{4ms, 250ms};
   Instant unheard_since_ = kNever;  // The oldest Ping or Open since the cluster was last heard.

@@ -33,7 +33,6 @@ class ReadSet {
   // Then the reads must be checked before the program is shown any outcome, even a rollback.
   bool saw_uncommitted() const { return !try_.guesses.empty(); }
   const std::vector<Condition>& guesses() const { return try_.guesses; }
-  const Seen& seen_by_guess(size_t position) const { return try_.seen_by_guesses.at(position); }
   bool can_be_checked() const { return !try_.has_guessed_page; }
   // Whether each answer was true when it was given.
   bool are_plain() const {

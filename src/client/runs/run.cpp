@@ -4,9 +4,9 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/planted.h"
 #include "cache/lookup.h"
 #include "client/runs/busy_locks.h"
-#include "client/runs/clock_readings.h"
 #include "client/runs/forecasts.h"
 #include "client/runs/guessing.h"
 
@@ -27,6 +27,9 @@ constexpr size_t kMostUpdates = kMaxAtomicSteps * 3 / 4;
 constexpr size_t kMostBytes = kMaxAtomicBytes / 4;
 constexpr size_t kRepeatsOfPoll = 256;
 constexpr int kMostTurnsAlone = 16;
+// After so many tries that missed their deadlines, as behind a slow recall, a reading ends the run instead.
+constexpr int kMostLateTries = 2;
+constexpr Duration kLeastMargin = 1ms;
 
 bool ends_session(Status status) {
   return status == Status::expired || status == Status::unknown_session || status == Status::outcome_unknown;
@@ -38,10 +41,11 @@ struct Run::State {
   enum class Stage : uint8_t { closed, running, committing, incrementing, claiming };
   struct Try {
     client::AssumedLocks locks;
-    client::ClockReadings clock;
     Instant began;
     Instant due;
     Instant ended;
+    Instant deadline = kNever;   // The end of the first tick that it has read.
+    Instant last_call = kNever;  // If it ends by then, it should make that.
     Key busy_lock;
     std::vector<Forecast> forecasts;  // Once it has ended.
     std::string last_read;
@@ -53,8 +57,8 @@ struct Run::State {
   // What lasts through all the tries of one run.
   struct Tries {
     int lost = 0;
+    int late = 0;  // These are not counted as lost.
     bool has_turn = false;
-    LogPoint turn_began;
     bool is_early = false;  // Its turn overlaps an earlier one.
   };
 
@@ -78,9 +82,13 @@ struct Run::State {
   bool opens_record(const Read& read) const;
   bool assume(const Lock& lock);
   bool is_probably_lost() const;
+  Duration travel() const { return quickest_commit == Duration::max() ? Duration() : quickest_commit; }
+  Duration margin_before(Instant deadline);
+  Next on_late(Result cause);
   Next commit();
   Next on_applied(Result verdict);
   Next lose(Result cause);
+  Next claim(Result cause);
   void note_repeat(const Read& read);
   Claim claim_for_next_try();
   bool blame_lock(const Result& cause);
@@ -116,7 +124,6 @@ void Run::State::excuse(Duration waited) {
 }
 
 void Run::State::note_change() {
-  if (now.clock.has_unused_reading()) now.clock.on_use(source.wall_clock());
   const client::Writes& writes = transaction.writes();
   if (writes.count() >= kMostUpdates || writes.bytes() >= kMostBytes)
     now.due = std::min(now.due, source.now());
@@ -158,23 +165,51 @@ bool Run::State::assume(const Lock& lock) {
 }
 
 bool Run::State::is_probably_lost() const {
-  if (!now.clock.can_be_checked() || !transaction.reads().can_be_checked()) return true;
+  if (!transaction.reads().can_be_checked()) return true;
   return !tries.has_turn && !(guessing.doubted().empty() && now.busy_lock.empty());
+}
+
+// The leader's clock is known only from a stamp, which was on its way for a time, and then drifts.
+Duration Run::State::margin_before(Instant deadline) {
+  const Instant stamped = source.stamped_at();
+  if (stamped == kNever) return Duration::max() / 4;
+  const Duration age = std::max(deadline - stamped, Duration());
+  return kLeastMargin + travel() + (age - shortened_for_drift(age));
+}
+
+// Its turn, if it has one still, goes on. Only a run that had met others needs another.
+Run::Next Run::State::on_late(Result cause) {
+  ++tries.late;
+  if (tries.lost > 0 && !tries.has_turn) return claim(std::move(cause));
+  if (tries.has_turn) {
+    transaction.start_over();
+  } else {
+    transaction = {};
+  }
+  begin_try();
+  return {Step::try_again, {}, std::move(cause)};
 }
 
 Run::Next Run::State::commit() {
   const client::ReadSet& reads = transaction.reads();
   if (!transaction.has_writes() && now.locks.empty() && reads.are_plain() && reads.holds_here(restamp()))
     return on_applied({});
+  if (now.deadline != kNever && now.ended >= now.last_call + (kLeastMargin + travel()) / 2)
+    return on_late({.status = Status::conflict, .value = "the run is too late", .number = kRanLate});
+  const bool is_timed =
+      now.deadline != kNever && (transaction.has_writes() || !planted(Bug::only_writes_have_deadlines));
   // The leader hands the lock on at once if the unlock can't be refused.
   if (auto unlock = now.locks.as_one_unlock();
-      unlock && reads.empty() && !transaction.has_writes() && !now.last && !tries.has_turn) {
+      unlock && reads.empty() && !transaction.has_writes() && !now.last && !tries.has_turn && !is_timed) {
     stage = Stage::committing;
     return {Step::ask, {*std::move(unlock)}};
   }
   Commit commit{.updates = transaction.writes().updates(), .locks = now.locks.steps()};
   transaction.reads().describe(commit, restamp());
-  commit.clock = now.clock.test();
+  if (is_timed) {
+    commit.due = now.deadline;
+    commit.proof = {};  // It serves only escrow and a new leader, and neither takes this commit.
+  }
   commit.is_of_run = true;
   commit.leaves_warnings = {!commit.locks.empty() && !source.shows_warnings()};
   // Before format 7, a commit in parts gives no sums.
@@ -242,18 +277,16 @@ std::vector<ClaimedLock> Run::State::locks_to_claim() {
 }
 
 Claim Run::State::claim_for_next_try() {
-  const Duration travel = quickest_commit == Duration::max() ? Duration() : quickest_commit;
   std::vector<ClaimedLock> locks = locks_to_claim();
   const auto is_awaited = [this](const ClaimedLock& lock) { return busy_locks.is_awaited(lock.name); };
   const bool will_end_elsewhere = (now.ended >= now.due && batch_losses > 0) ||
                                   std::ranges::any_of(transaction.reads().locks(), is_awaited);
-  Claim claim = transaction.restart(now.ended - now.began + travel, restamp());
+  Claim claim = transaction.restart(now.ended - now.began + travel(), restamp());
   claim.locks = std::move(locks);
   if (!claim.takes_uncommitted || will_end_elsewhere) return claim;
 
   claim.is_of_run = true;
-  claim.starts_early =
-      tries.lost == 1 && !now.clock.is_fine() && (turns_alone = std::max(turns_alone - 1, 0)) == 0;
+  claim.starts_early = tries.lost == 1 && (turns_alone = std::max(turns_alone - 1, 0)) == 0;
   claim.forecasts = std::move(now.forecasts);
   for (const Forecast& forecast : claim.forecasts) std::erase(claim.writes, Span::node(forecast.key));
   const auto is_of_new_record = [&records = guessing.new_records()](const Span& span) {
@@ -278,6 +311,10 @@ Run::Next Run::State::lose(Result cause) {
     begin_try();
     return {Step::try_again, {}, std::move(cause)};
   }
+  return claim(std::move(cause));
+}
+
+Run::Next Run::State::claim(Result cause) {
   stage = Stage::claiming;
   tries.has_turn = true;
   return {Step::try_again, {Read(claim_for_next_try())}, std::move(cause)};
@@ -355,12 +392,12 @@ bool Run::lock(const Lock& lock, bool is_hopeful) {
 }
 
 std::optional<Command> Run::look_at(const Lock& lock) {
+  // Like any input, it is of no use unless what the try has assumed is true by then.
+  if (is_ahead_of_facts()) return std::nullopt;
   // The lock table would let a holder of those pass its queue.
   const auto is_near_own = [this](const Key& name) { return state_->now.locks.keeps_near(name); };
   Command test = Commit{.locks = {BriefLock{lock}}, .keeps_turn = {true}, .leaves_warnings = {true}};
   if (!is_valid(test) || std::ranges::any_of(lock.names, is_near_own)) return std::nullopt;
-  // Like any input, it is of no use unless what the try has assumed was true by then.
-  before_clock(client::ClockReadings::kShowsNoTime);
   return test;
 }
 
@@ -385,21 +422,41 @@ bool Run::unlock_all() {
   return true;
 }
 
-void Run::before_clock(Duration resolution) {
+bool Run::take_reading(Duration tick) {
   State& state = *state_;
-  if (state.stage != State::Stage::running) return;
-  client::ClockReadings& clock = state.now.clock;
-  if (const client::ReadSet& reads = state.transaction.reads(); clock.has_news(reads))
-    clock.date(reads, std::max(state.tries.turn_began, state.source.restamp(kRestsOnNothing)));
-  const Duration since_start = state.source.now() - state.now.began;  // First, so that it errs early.
-  clock.before_reading(since_start, state.source.wall_clock(), resolution);
+  LARCH_CHECK(state.stage == State::Stage::running && tick > 0s);
+  // The steady clock first, so that a pause between the two makes the deadline early.
+  const auto end_of_tick = [&] {
+    const Instant steady = state.source.now();
+    return steady + tick - state.source.wall_clock() % tick;
+  };
+  Instant end = end_of_tick();
+  if (state.tries.late >= kMostLateTries || 2 * state.margin_before(end) >= tick) return false;
+  if (end >= state.now.deadline) return true;
+  // That is quicker than a rewind, and than a trip.
+  if (const Duration left = end - state.source.now();
+      left < state.margin_before(end) && state.now.deadline == kNever) {
+    state.source.sleep(lengthened_for_drift(left) + 1us);
+    end = end_of_tick();
+  }
+  state.now.deadline = end;
+  state.now.last_call = end - state.margin_before(end);
+  return true;
 }
 
 bool Run::has_assumed() const {
   return !state_->transaction.reads().locks().empty() || !state_->transaction.reads().are_plain();
 }
 
-Instant Run::due() const { return state_->now.due + (state_->now.locks.keeps_any() ? kGraceUnderLock : 0ms); }
+bool Run::is_ahead_of_facts() const {
+  const client::ReadSet& reads = state_->transaction.reads();
+  return !reads.locks().empty() || reads.saw_uncommitted() || !reads.can_be_checked();
+}
+
+Instant Run::due() const {
+  const State::Try& now = state_->now;
+  return std::min(now.due, now.last_call) + (now.locks.keeps_any() ? kGraceUnderLock : 0ms);
+}
 
 void Run::fall_due() { state_->now.due = std::min(state_->now.due, state_->source.now()); }
 
@@ -422,6 +479,7 @@ Run::Next Run::on_answer(Result answer) {
   LARCH_CHECK(state.stage == State::Stage::committing);
   state.quickest_commit = std::min(state.quickest_commit, state.source.now() - state.now.ended);
   if (answer.ok()) return state.on_applied(std::move(answer));
+  if (answer.status == Status::conflict && answer.number == kRanLate) return state.on_late(std::move(answer));
   if (answer.status == Status::conflict) return state.lose(std::move(answer));
   const Step step = ends_session(answer.status) ? Step::fail : Step::await_calls;
   return state.close(step, std::move(answer));
@@ -432,7 +490,6 @@ void Run::on_claimed(const Result& answer) {
   LARCH_CHECK(state.stage == State::Stage::claiming);
   const wire::Claimed turn = state.transaction.on_claimed(answer);
   state.guessing.on_claimed();
-  state.tries.turn_began = turn.logged;
   state.tries.is_early = turn.is_early;
   for (const Key& name : turn.taken) state.busy_locks.on_taken(name);
   state.begin_try();

@@ -22,6 +22,9 @@ class RunSource {
   virtual bool shows_warnings() { return true; }               // As in SessionOptions.
   virtual Instant now() = 0;
   virtual Duration wall_clock() { return std::chrono::system_clock::now().time_since_epoch(); }
+  // When this process last learnt the leader's time. With kNever, no commit can have a deadline.
+  virtual Instant stamped_at() { return kNever; }
+  virtual void sleep(Duration /*span*/) {}
 };
 
 // A stretch of one session's calls that applies at one instant, for a program that can be rewound. Locks are
@@ -36,8 +39,7 @@ class Run {
       ask,    // Make `calls` back to back, and give the last one's result to on_answer().
       go_on,  // The run has applied. `result` is that of its last increment, which may have failed.
       // Rewind, and make the same calls again, with no begin(). `calls` has any claim, which may travel
-      // during the rewind. Give its result to on_claimed() before any other call, and before the clock is
-      // read.
+      // during the rewind. Give its result to on_claimed() before any other call.
       try_again,
       // Nothing has applied. Rewind, and await each call up to where this try ended, so that an error is
       // raised in its place.
@@ -88,11 +90,14 @@ class Run {
   [[nodiscard]] bool unlock(const Unlock& unlock);
   [[nodiscard]] bool unlock_all();
 
-  // Call it before each reading of the wall clock, which the program sees to within so much. It never waits.
-  void before_clock(Duration resolution = 1us);
+  // For a reading of the wall clock that follows a write, a lock call or a guess, and that shows only whole
+  // ticks. True: the run will apply within this tick or not at all. It may first sleep through the tick's
+  // last moments. False: end the run before the reading.
+  [[nodiscard]] bool take_reading(Duration tick);
 
   // Whether anything that the program has been told may be false.
   bool has_assumed() const;
+  bool is_ahead_of_facts() const;  // Whether any of that may have yet to become true.
   // From then on, end it at the first place where it may be cut: it is full, or holds others up. Any call
   // may move this.
   Instant due() const;

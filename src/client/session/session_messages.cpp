@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/planted.h"
 #include "client/loop/core.h"
 #include "client/session/session.h"
 #include "tree/move_position.h"
@@ -116,6 +117,14 @@ void Session::send_request(Instant now, Call& call) {
   auto& command = std::get<Command>(call.work);
   if (!call.resent) meter_.on_sent(now, command);
   if (call.is<CloseSession>()) core_.report_usage(now, this);
+  if (auto* commit = std::get_if<Commit>(&command); commit != nullptr && commit->due != kNever) {
+    commit->deadline = {core_.leader_clock_.at(commit->due)};
+    // Only the log can say whether an earlier copy has applied, so this takes its place there.
+    if (!commit->deadline.value && !planted(Bug::resend_without_deadline)) {
+      const Commit refused{.refusal = Refusal{Refusal::Cause::other_leader}};
+      return core_.send(wire::Request{{}, credentials_, call.number, confirmed_, refused});
+    }
+  }
   // The command is lent to the message, to save a copy.
   wire::Message message =
       wire::Request{{}, credentials_, call.number, confirmed_, std::move(command), call.frees};

@@ -105,6 +105,7 @@ class Process {
     return is_limited() && session_->foresees_refusal(command);
   }
   Key edge_of(const Query& query) const { return is_limited() ? session_->edge_of(query) : Key{}; }
+  Instant stamped_at() const { return session_->stamped_at(); }
   void note_routine_if_due() {
     if (session_ && session_->wants_routine()) note_routine();
   }

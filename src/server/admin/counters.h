@@ -40,6 +40,7 @@ struct Counters {
   uint64_t transactions = 0;
   uint64_t conflicts = 0;
   uint64_t transactions_too_old = 0;
+  uint64_t late_runs = 0;
   uint64_t claims = 0;
   uint64_t claims_expired = 0;
   uint64_t writes_behind_claims = 0;

@@ -58,6 +58,7 @@ std::vector<Health::Figure> Health::figures() const {
       {"conflicts_total", "Transactions refused since what they read was written.", counters.conflicts},
       {"transactions_too_old_total", "Transactions refused since their reads could not be checked.",
        counters.transactions_too_old},
+      {"late_runs_total", "M runs refused since the second that they had read was over.", counters.late_runs},
       {"claims_total", "Turns given to transactions that had lost.", counters.claims},
       {"claims_expired_total", "Transactions' turns that ran out unused.", counters.claims_expired},
       {"writes_behind_claims_total", "Writes that waited for a transaction's turn to end.",

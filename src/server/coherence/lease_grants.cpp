@@ -26,9 +26,9 @@ void LeaseGrants::answer(Instant now, AttachmentId attachment, const wire::Heart
     lease = std::min(options_.cache_lease, raft_.lease_until() - now + options_.cache_grace);
     leases_.renew(attachment, now + lease);
   }
-  attachments_.send(now, attachment,
-                    wire::HeartbeatReply{heartbeat.tag, shortened_for_drift(lease), proposer_.logged()},
-                    wire::Patience::unawaited);
+  wire::HeartbeatReply reply{heartbeat.tag, shortened_for_drift(lease), proposer_.logged()};
+  if (format_ >= state::kFormat8) reply.stamp.value.time = {reply.logged.term, now.time_since_epoch()};
+  attachments_.send(now, attachment, reply, wire::Patience::unawaited);
 }
 
 Instant LeaseGrants::poll(Instant now) {

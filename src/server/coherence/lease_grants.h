@@ -10,9 +10,11 @@ namespace larch::server {
 // Answers agents' heartbeats, and renews with each the one lease that covers all of that agent's ranges.
 class LeaseGrants {
  public:
-  LeaseGrants(const consensus::Raft& raft, const Proposer& proposer, Attachments& attachments,
-              RangeLeases& leases, const Options& options, Counters& counters)
+  // `format` follows the state's.
+  LeaseGrants(const consensus::Raft& raft, const uint32_t& format, const Proposer& proposer,
+              Attachments& attachments, RangeLeases& leases, const Options& options, Counters& counters)
       : raft_(raft),
+        format_(format),
         proposer_(proposer),
         attachments_(attachments),
         leases_(leases),
@@ -34,6 +36,7 @@ class LeaseGrants {
   void answer(Instant now, AttachmentId attachment, const wire::Heartbeat& heartbeat);
 
   const consensus::Raft& raft_;
+  const uint32_t& format_;
   const Proposer& proposer_;
   Attachments& attachments_;
   RangeLeases& leases_;

@@ -15,7 +15,7 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
       attachments_(parts.outbox, term_),
       proposer_(parts.raft, parts.options, parts.counters, parts.clocks, now),
       leases_(attachments_, parts.options, parts.counters),
-      lease_grants_(parts.raft, proposer_, attachments_, leases_, parts.options, parts.counters),
+      lease_grants_(parts.raft, format_, proposer_, attachments_, leases_, parts.options, parts.counters),
       gate_(attachments_, leases_, stewards_, history_, claims_, read_checks_, parts.options,
             end_of_detached_leases_,
             [this](Instant at, Submission&& passed) { intake_.log(at, std::move(passed)); }),

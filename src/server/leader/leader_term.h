@@ -127,7 +127,7 @@ class LeaderTerm {
   WriteGate gate_;
   EarlyRecalls early_recalls_{leases_};
   // Transactions.
-  Resolver resolver_{proposer_, read_checks_, lock_history_, overlaps_, parts_.counters};
+  Resolver resolver_{proposer_, read_checks_, lock_history_, overlaps_, parts_.options, parts_.counters};
   UncommittedValues uncommitted_{proposer_};
   Tipster tipster_{attachments_, history_, parts_.options};
   // Answers ahead of the commit.

@@ -31,8 +31,7 @@ struct Submission {
   Haste haste = Haste::at_once;
   std::optional<ReceiptWish> wish;
   std::unique_ptr<Reading> reading;
-  InputNumber assumptions_checked;         // A run's guesses and clock.
-  Duration last_reading{};                 // Taken out of its ClockTest.
+  InputNumber guesses_checked;
   std::optional<std::vector<Span>> frees;  // Taken out of its wire::Request.
   wire::NoticeId notice;                   // Once the stewards have been told of it.
 };

@@ -38,12 +38,9 @@ bool narrow(const Rights& rights, Commit& commit, uint32_t format) {
     commit = {.refusal = Refusal{Refusal::Cause::written, guess.key}};
     return false;
   }
-  bool is_same = true;
-  for (ReadSpans* spans : {&commit.reads, &commit.clock.unfreed, &commit.clock.unwritten}) {
-    const std::string before = codec::encode(*spans);
-    narrow(rights, *spans);
-    is_same &= codec::encode(*spans) == before;
-  }
+  const std::string before = codec::encode(commit.reads);
+  narrow(rights, commit.reads);
+  const bool is_same = codec::encode(commit.reads) == before;
   try {
     std::set<Key> fences;
     for (const Read& read : ReadList::unpack(commit.proof.list(), kMaxProofReads)) {

@@ -637,7 +637,7 @@ Claims::Turn Claims::begin_turn(Instant now, Ticket ticket, Entry& entry,
   hold(ticket, entry);
   Turn& turn = entry.turn;
   return {turn.attachment, std::move(turn.reads), std::move(turn.taken), !ahead.empty(),
-          overlaps_.begin(now, entry.session, std::move(entry.firm), ahead)};
+          overlaps_.begin(entry.session, std::move(entry.firm), ahead)};
 }
 
 void Claims::expire(Instant now) {

@@ -2,7 +2,6 @@
 
 #include "base/overloaded.h"
 #include "base/parts.h"
-#include "base/planted.h"
 
 namespace larch::server {
 
@@ -25,16 +24,14 @@ void LockHistory::on_logged(InputNumber input, const wire::Request& request,
   } else {
     for_each_part<Lock>(command, [&](const Lock& lock) { add(lock.names, true); });
   }
-  if (!frees_every_lock(command) || planted(Bug::clock_ignores_unlock_all)) return;
+  if (!frees_every_lock(command)) return;
   if (!frees || frees->size() > kMostFreedSpans)
     return window_.add(input, session, {{kLocalLockMark}, Span::subtree({}).end}, false);
   for (const Span& span : *frees) window_.add(input, session, span, false);
 }
 
-std::optional<Refusal> LockHistory::find_use(SessionId session, const DatedSpans& names,
-                                             std::span<const InputNumber> excused) {
-  const auto found = window_.check({FlatSpans(names), {}}, {session}, {}, excused);
-  return found ? std::optional(found->refusal) : std::nullopt;
+bool LockHistory::may_be_used(SessionId session, const DatedSpans& names) {
+  return window_.check({FlatSpans(names), {}}, {session}, {}).has_value();
 }
 
 bool LockHistory::may_be_kept(SessionId session, const DatedSpans& names) {

@@ -16,8 +16,7 @@ class LockHistory {
   void take_back(InputNumber input) { window_.take_back(input); }  // A commit that has failed.
 
   // Each looks for another session's request after the names' dates. If it can't tell, it finds one.
-  std::optional<Refusal> find_use(SessionId session, const DatedSpans& names,
-                                  std::span<const InputNumber> excused = {});
+  bool may_be_used(SessionId session, const DatedSpans& names);
   bool may_be_kept(SessionId session, const DatedSpans& names);  // Only one that leaves a name locked.
 
  private:

@@ -62,7 +62,7 @@ LockProbes::Finding LockProbes::look(Instant now, SessionId session) {
   awaited.ready_by = watch.ready_by;
   if (watch.unanswered != 0) return awaited;
   const bool is_current = watch.taken.empty() ? !history_.may_be_kept(session, watch.names)
-                                              : !history_.find_use(session, watch.names);
+                                              : !history_.may_be_used(session, watch.names);
   if (is_current && awaited.names.empty()) return ready;
   // One that has freed the lock since must not pass the line with its next call.
   if (is_current) awaited.holder = holder;

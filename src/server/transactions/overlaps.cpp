@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/planted.h"
-
 namespace larch::server {
 namespace {
 
@@ -17,7 +15,7 @@ bool is_made_by(const Commit& commit, const Update& foreseen) {
 
 }  // namespace
 
-std::vector<Update> Overlaps::begin(Instant now, SessionId session, std::vector<Span> firm,
+std::vector<Update> Overlaps::begin(SessionId session, std::vector<Span> firm,
                                     const std::vector<SessionId>& ahead) {
   std::vector<Update> updates;
   for (const SessionId other : ahead) {
@@ -25,7 +23,7 @@ std::vector<Update> Overlaps::begin(Instant now, SessionId session, std::vector<
     earlier.behind.push_back(session);
     std::ranges::copy(earlier.foreseen.value(), std::back_inserter(updates));
   }
-  turns_[session] = {now, std::move(firm), ahead};
+  turns_[session] = {std::move(firm), ahead};
   return updates;
 }
 
@@ -34,15 +32,12 @@ void Overlaps::on_foreseen(SessionId session, std::vector<Update> updates) {
     turn->second.foreseen = std::move(updates);
 }
 
-void Overlaps::on_logged(Instant now, SessionId session, InputNumber input, const Commit& commit,
-                         Duration last_reading) {
+void Overlaps::on_logged(SessionId session, const Commit& commit) {
   const auto found = turns_.find(session);
   if (found == turns_.end() || found->second.behind.empty()) return;
   Turn& turn = found->second;
   turn.has_come_true = std::ranges::all_of(turn.foreseen.value(),
                                            [&](const Update& update) { return is_made_by(commit, update); });
-  for (const SessionId later : turn.behind)
-    turns_.at(later).logged_ahead.push_back({input, now, last_reading});
 }
 
 void Overlaps::end(SessionId session) {
@@ -80,19 +75,6 @@ const std::vector<SessionId>& Overlaps::still_ahead_of(SessionId session) const 
   static const std::vector<SessionId> kNone;
   const auto turn = turns_.find(session);
   return turn == turns_.end() ? kNone : turn->second.ahead;
-}
-
-std::vector<InputNumber> Overlaps::earlier_by_clock(SessionId session, const ClockTest& clock) const {
-  std::vector<InputNumber> inputs;
-  const auto turn = turns_.find(session);
-  if (turn == turns_.end()) return inputs;
-  const Duration lasts = planted(Bug::reading_lasts_for_ever) ? Duration() : clock.readings_last.value;
-  for (const auto& [input, when, last_reading] : turn->second.logged_ahead) {
-    const bool is_in_time = lasts == 0s || when - turn->second.began < lasts;
-    if ((is_in_time && last_reading <= clock.first_reading) || planted(Bug::clock_ignores_overlap))
-      inputs.push_back(input);
-  }
-  return inputs;
 }
 
 }  // namespace larch::server

@@ -16,34 +16,22 @@ class Overlaps {
   static constexpr size_t kMostAhead = 7;  // One wrong forecast wastes so many tries.
 
   // `firm` are the writes that it can't forecast. Returns what those ahead will leave, in order.
-  std::vector<Update> begin(Instant now, SessionId session, std::vector<Span> firm,
-                            const std::vector<SessionId>& ahead);
+  std::vector<Update> begin(SessionId session, std::vector<Span> firm, const std::vector<SessionId>& ahead);
   // From now on it may be overlapped.
   void on_foreseen(SessionId session, std::vector<Update> updates);
-  void on_logged(Instant now, SessionId session, InputNumber input, const Commit& commit,
-                 Duration last_reading);
+  void on_logged(SessionId session, const Commit& commit);
   void end(SessionId session);
   void doubt_all();  // A logged write has failed, and any turn may rest on it.
 
   bool may_overlap(SessionId holder, const std::vector<Span>& reads) const;
   const std::vector<SessionId>& still_ahead_of(SessionId session) const;
-  // The commits that its turn overlapped, and that came before its readings of the clock for all that those
-  // show.
-  std::vector<InputNumber> earlier_by_clock(SessionId session, const ClockTest& clock) const;
 
  private:
-  struct Logged {
-    InputNumber input;
-    Instant when;
-    Duration last_reading;
-  };
   struct Turn {
-    Instant began;
     std::vector<Span> firm;
     std::vector<SessionId> ahead;
     std::vector<SessionId> behind;
     std::optional<std::vector<Update>> foreseen;
-    std::vector<Logged> logged_ahead;
     bool is_misled = false;
     bool has_come_true = false;
   };

@@ -154,20 +154,13 @@ void ReadChecks::on_logged(InputNumber input, const Submission& submission) {
     logged_.add(date, {submission.session, request.number}, span, overlaps_any(removed, span));
 }
 
-std::optional<Refusal> ReadChecks::find_write(const ReadSpans& spans, WriteWindow::Writer reader,
-                                              std::vector<InputNumber> excused) {
-  const Reading reading = reading_of(spans);
-  for (InputNumber& input : excused) input = date_of(input);
-  auto found = applied_.window().check(reading.reads, reader, {}, excused);
-  if (!found) found = logged_.check(reading.reads, reader, date_of(proposer_.last_applied()), excused);
-  return found ? found->refusal : reading.doubt;
-}
-
 bool ReadChecks::is_surely_unwritten(const std::vector<Span>& spans, LogPoint since) try {
   DatedSpans dated{coarsened(united(spans), kMostReadSpans)};
   dated.as_of.assign(dated.spans.size(), since.input);
-  return since.term == proposer_.logged().term &&
-         !find_write(ReadSpans::pack(since.term, {dated, {}}), {}, {});
+  if (since.term != proposer_.logged().term) return false;
+  const Reading reading = reading_of(ReadSpans::pack(since.term, {dated, {}}));
+  return !reading.doubt && !applied_.window().check(reading.reads, {}, {}) &&
+         !logged_.check(reading.reads, {}, date_of(proposer_.last_applied()));
 } catch (const Error&) {
   return false;
 }

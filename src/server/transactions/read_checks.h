@@ -26,9 +26,7 @@ class ReadChecks {
   std::vector<SessionId> take_woken();
   void on_logged(InputNumber input, const Submission& submission);
 
-  // Of reads in this term, and whether or not the write will apply. `excused` inputs are in order.
-  std::optional<Refusal> find_write(const ReadSpans& spans, WriteWindow::Writer reader,
-                                    std::vector<InputNumber> excused);
+  // In this term, and whether or not the write will apply.
   bool is_surely_unwritten(const std::vector<Span>& spans, LogPoint since);
 
  private:

@@ -27,8 +27,9 @@ void Resolver::on_arrival(Instant now, Submission& submission) {
   const Commit* commit = commit_in(submission);
   if (commit == nullptr) return;
   ++counters_.transactions;
+  if (is_late(*commit)) return refuse(submission, {Refusal::Cause::late});
   // Its guesses may have yet to come true.
-  if (overlaps_.still_ahead_of(submission.session).empty()) check_assumptions(now, submission);
+  if (overlaps_.still_ahead_of(submission.session).empty()) check_guesses(now, submission);
   commit = commit_in(submission);
   if (commit->reads.empty()) return;
   try {
@@ -39,39 +40,28 @@ void Resolver::on_arrival(Instant now, Submission& submission) {
   if (submission.reading->loss) refuse(submission, *submission.reading->loss);
 }
 
-void Resolver::check_assumptions(Instant now, Submission& submission) {
+void Resolver::check_guesses(Instant now, Submission& submission) {
   const Commit& commit = *commit_in(submission);
-  submission.assumptions_checked = proposer_.last_added();
+  submission.guesses_checked = proposer_.last_added();
   // It may take a right guess for wrong, which no program must see.
   if (const Condition* wrong =
           commit.is_of_run ? values_.first_wrong(now, submission.session, commit.guesses) : nullptr)
-    return refuse(submission, {Refusal::Cause::written, wrong->key});
-  if (commit.clock.is_trivial()) return;
-  if (auto refusal = check_clock(request_of(submission), commit.clock))
-    refuse(submission, *std::move(refusal));
+    refuse(submission, {Refusal::Cause::written, wrong->key});
 }
 
-std::optional<Refusal> Resolver::check_clock(const wire::Request& request, const ClockTest& clock) try {
-  const SessionId session = request.session.id;
-  const std::vector<InputNumber> excused = overlaps_.earlier_by_clock(session, clock);
-  for (const ReadSpans* spans : {&clock.unwritten, &clock.unfreed}) {
-    if (!spans->empty() && spans->term != proposer_.logged().term)
-      return Refusal{Refusal::Cause::other_leader};
-  }
-  if (!planted(Bug::clock_ignores_guesses)) {
-    if (auto write = reads_.find_write(clock.unwritten, {session, request.number}, excused)) return write;
-  }
-  std::optional<Refusal> use = locks_.find_use(session, clock.unfreed.unpack().keys, excused);
-  if (!use || planted(Bug::clock_ignores_locks)) return std::nullopt;
-  return Refusal{Refusal::Cause::lock_freed, std::move(use->key)};
-} catch (const Error&) {
-  return Refusal{Refusal::Cause::too_old};  // What is malformed can't be checked.
+// The clock is read anew, since this thread may have stood still since its turn began. From here until the
+// commit is logged it answers nobody, so whoever asks at or after the deadline finds the commit's writes.
+bool Resolver::is_late(const Commit& commit) const {
+  const auto [term, time] = commit.deadline.value;
+  if (!term || planted(Bug::log_past_deadline)) return false;
+  return term != proposer_.logged().term || options_.steady_clock().time_since_epoch() >= time;
 }
 
 void Resolver::refuse(Submission& submission, Refusal refusal) {
   const bool is_conflict =
       refusal.cause == Refusal::Cause::written || refusal.cause == Refusal::Cause::lock_freed;
-  ++(is_conflict ? counters_.conflicts : counters_.transactions_too_old);
+  const bool is_late = refusal.cause == Refusal::Cause::late;
+  ++(is_conflict ? counters_.conflicts : is_late ? counters_.late_runs : counters_.transactions_too_old);
   request_of(submission).command = Commit{.refusal = std::move(refusal)};
   submission.reading.reset();
   submission.writes.clear();
@@ -81,8 +71,13 @@ void Resolver::refuse(Submission& submission, Refusal refusal) {
 
 void Resolver::decide(Instant now, Submission& submission) {
   if (commit_in(submission) == nullptr) return;
-  if (submission.assumptions_checked != proposer_.last_added()) check_assumptions(now, submission);
-  submission.last_reading = std::exchange(commit_in(submission)->clock, {}).last_reading;
+  if (submission.guesses_checked != proposer_.last_added()) check_guesses(now, submission);
+  if (!planted(Bug::deadline_before_recalls) && is_late(*commit_in(submission)))
+    return refuse(submission, {Refusal::Cause::late});
+  commit_in(submission)->deadline = {};
+  // No conflict, so that its program awaits its calls at once.
+  if (!std::exchange(commit_in(submission)->clock, {}).is_trivial())
+    return refuse(submission, {Refusal::Cause::too_slow});
   if (!submission.reading) return;
   if (submission.reading->loss) return refuse(submission, *submission.reading->loss);
   Commit& commit = *commit_in(submission);
@@ -98,8 +93,7 @@ void Resolver::on_logged(Instant now, InputNumber input, const Submission& submi
   const wire::Request& request = *state::request_in(submission.input);
   locks_.on_logged(input, request, submission.frees);
   const auto* commit = std::get_if<Commit>(&request.command);
-  if (commit != nullptr)
-    overlaps_.on_logged(now, submission.session, input, *commit, submission.last_reading);
+  if (commit != nullptr) overlaps_.on_logged(submission.session, *commit);
   while (!tentative_.empty() && proposer_.has_applied(tentative_.front().input)) tentative_.pop_front();
   if (is_conditional(request.command)) tentative_.push_back({input, {request.session.id, request.number}});
   reads_.on_logged(input, submission);

@@ -15,8 +15,13 @@ namespace larch::server {
 class Resolver {
  public:
   Resolver(const Proposer& proposer, ReadChecks& reads, LockHistory& locks, Overlaps& overlaps,
-           Counters& counters)
-      : proposer_(proposer), reads_(reads), locks_(locks), overlaps_(overlaps), counters_(counters) {}
+           const Options& options, Counters& counters)
+      : proposer_(proposer),
+        reads_(reads),
+        locks_(locks),
+        overlaps_(overlaps),
+        options_(options),
+        counters_(counters) {}
 
   // For every request, as it arrives. One that has lost already then waits for no recall and no claim.
   void on_arrival(Instant now, Submission& submission);
@@ -32,14 +37,15 @@ class Resolver {
     WriteWindow::Writer writer;
   };
 
-  void check_assumptions(Instant now, Submission& submission);
-  std::optional<Refusal> check_clock(const wire::Request& request, const ClockTest& clock);
+  void check_guesses(Instant now, Submission& submission);
+  bool is_late(const Commit& commit) const;
   void refuse(Submission& submission, Refusal refusal);
 
   const Proposer& proposer_;
   ReadChecks& reads_;
   LockHistory& locks_;
   Overlaps& overlaps_;
+  const Options& options_;
   Counters& counters_;
   RecentValues values_;
   std::deque<Tentative> tentative_;

@@ -213,8 +213,7 @@ void WriteWindow::add_chains(const FlatSpans& spans, InputNumber checked, std::v
 }
 
 std::optional<WriteWindow::Finding> WriteWindow::check(const FlatReads& reads, Writer reader,
-                                                       InputNumber checked,
-                                                       std::span<const InputNumber> excused) {
+                                                       InputNumber checked) {
   link();
   std::vector<Chain> chains;
   add_chains(reads.keys, checked, chains);
@@ -241,8 +240,7 @@ std::optional<WriteWindow::Finding> WriteWindow::check(const FlatReads& reads, W
       const Overlap emptied = removes ? overlap_with(reads.occupied, begin, end, write.input) : Overlap::none;
       // A subtree that has lost only a part may well be occupied still.
       const bool is_sure = write.is_sure && (was_read || emptied == Overlap::whole);
-      if (write.writer != reader && (was_read || emptied != Overlap::none) && (is_sure || !found) &&
-          !std::ranges::binary_search(excused, write.input)) {
+      if (write.writer != reader && (was_read || emptied != Overlap::none) && (is_sure || !found)) {
         found = Finding{{Refusal::Cause::written, {std::string(begin)}}, is_sure, write.input};
         if (is_sure) return found;
       }

@@ -35,11 +35,9 @@ class WriteWindow {
   // Inputs' numbers must not fall.
   void add(InputNumber input, Writer writer, const Span& span, bool may_remove, bool is_sure = true);
   void take_back(InputNumber input);  // It has turned out to write nothing.
-  // Writes up to `checked`, and `excused` ones, which are in order, are passed over. So are the reader's own:
-  // if an earlier copy of its request has applied then this one is a repeat, and if not then that wrote
-  // nothing.
-  std::optional<Finding> check(const FlatReads& reads, Writer reader, InputNumber checked,
-                               std::span<const InputNumber> excused = {});
+  // Writes up to `checked` are passed over. So are the reader's own: if an earlier copy of its request has
+  // applied then this one is a repeat, and if not then that wrote nothing.
+  std::optional<Finding> check(const FlatReads& reads, Writer reader, InputNumber checked);
 
  private:
   static constexpr size_t kDepths = 4;  // A global, and three subscripts.

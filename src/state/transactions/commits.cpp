@@ -21,7 +21,7 @@ Result conflict(const char* why, Key key = {}, uint64_t kind = 0) {
 }
 
 constexpr const char* kChanged = "what the transaction read has changed";
-constexpr const char* kFreed = "another session has held a lock since the run read the clock";
+constexpr const char* kFreed = "another session has been using a lock that the run takes";
 
 Result result_of(const Refusal& found) {
   if (found.is_for_rights()) return denial(found);
@@ -30,6 +30,8 @@ Result result_of(const Refusal& found) {
                            "the conditions take too long to test; make them reads of a transaction");
   if (found.cause == Refusal::Cause::written) return conflict(kChanged, found.key);
   if (found.cause == Refusal::Cause::lock_freed) return conflict(kFreed, found.key, kLockWasFreed);
+  if (found.cause == Refusal::Cause::late)
+    return conflict("the time that the run read from the clock had passed", {}, kRanLate);
   return conflict(found.cause == Refusal::Cause::too_old
                       ? "the transaction ran for too long beside other writes for its reads to be checked"
                       : "the leader changed while the transaction ran");

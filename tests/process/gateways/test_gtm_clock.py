@@ -23,6 +23,29 @@ def test_a_call_has_applied_by_any_time_that_is_read_after_it(cluster, make_dire
     assert int(m.run("write t")) > unapplied * 1e6
 
 
+@pytest.mark.parametrize("line", [
+    "set ^A=1,t=$horolog", "lock -^OWN set t=$horolog", "lock +^A set t=$horolog",
+    "tstart  lock +^A set (^B,t)=$horolog tcommit"])
+def test_a_call_has_applied_within_any_second_that_is_read_after_it(cluster, make_directory, line):
+    m = make_directory(TZ="UTC").mumps()
+    m.run("set ^A=0 lock +^OWN hang .5 set ^A=0")
+    with outage(cluster):
+        m.start(line)
+        assert not m.finished(within=1.5)
+        unapplied = time.time()
+    assert m.result() == ""
+    assert int(m.run("write t-47117*86400+$piece(t,\",\",2)")) >= int(unapplied)
+
+
+def test_a_stamp_under_a_lock_ends_no_run(make_directory):
+    gtm = with_runs(make_directory)
+    m = gtm.mumps()
+    m.run("set ^A=0 hang .5")
+    for _ in range(10):
+        m.run("lock +^A set ^A(1)=$horolog,^A(2)=$horolog lock -^A")
+    assert outcomes(gtm)["applied"] < 15
+
+
 def test_a_timer_does_not_count_the_wait_for_an_earlier_write(cluster, gtm):
     m = gtm.mumps()
     m.run("set ^A=0")

@@ -168,7 +168,7 @@ def test_contending_programs_replay_on_a_file(cluster, make_directory):
 @pytest.mark.parametrize("bug, symptom", [
     ("trust_guesses", "two had one turn|Utorn|Ubackwards|GVUNDEF|time went back"),
     ("rewind_hides_clock", "time went back|Ubackwards"),
-    ("clock_ignores_locks", "time went back|Ubackwards")])
+    ("clock_ignores_assumptions", "time went back|Ubackwards")])
 def test_a_planted_bug_is_caught(request, monkeypatch, bug, symptom):
     monkeypatch.setenv("LARCH_PLANT", bug)
     cluster, make_directory = map(request.getfixturevalue, ["cluster", "make_directory"])

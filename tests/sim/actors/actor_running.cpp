@@ -80,7 +80,7 @@ Mumps::Program Actor::draw_line(std::vector<Lock>& locked) {
       return [key = draw_key()](Mumps& m) { m.update(Increment{key}); };
     case 9:
     case 10:
-      return [resolution = random_.one_of<Duration>({1us, 1s})](Mumps& m) { m.clock(resolution); };
+      return [resolution = random_.one_of<Duration>({1us, 50ms, 1s})](Mumps& m) { m.clock(resolution); };
     case 11:
       return [span = random_.spread(100us, 80ms)](Mumps& m) { m.compute(span); };
     case 12:

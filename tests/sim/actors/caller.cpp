@@ -33,12 +33,11 @@ bool Caller::ended() const {
 
 // The library does that only for a write that stands refused unheard: if a later request has applied, or if
 // it was refused again while the caller was trying to free its locks.
-bool Caller::may_be_ended_by_library(const Result& result) const {
-  if (result.value.value_or("").find("for want of disk space") == std::string::npos) return false;
-  for (size_t i = 0; i < diary_.writes.size(); ++i) {
-    const Diary::Write& write = diary_.writes[i];
+static bool may_be_ended_by_library(const Diary& diary, size_t writes_before_letting_go) {
+  for (size_t i = 0; i < diary.writes.size(); ++i) {
+    const Diary::Write& write = diary.writes[i];
     if (!write.unknown || !write.no_room) continue;
-    if (write.no_room < diary_.last_not_refused || (write.refusals > 1 && i < writes_before_letting_go_))
+    if (write.no_room < diary.last_not_refused || (write.refusals > 1 && i < writes_before_letting_go))
       return true;
   }
   return false;
@@ -46,9 +45,17 @@ bool Caller::may_be_ended_by_library(const Result& result) const {
 
 void Caller::check_status(const Result& result) {
   const bool false_expiry = result.status == Status::expired && diary_.expired == Time::max() &&
-                            !may_be_ended_by_library(result) && session_->state() != SessionState::closed;
-  if (false_expiry || result.status == Status::retry || result.status == Status::invalid ||
-      result.status == Status::unknown_session) {
+                            session_->state() != SessionState::closed;
+  if (false_expiry && result.value.value_or("").find("for want of disk space") != std::string::npos) {
+    // That later request may be a lock call which was granted ahead of the log.
+    history_.add_check({[&diary = diary_, writes = writes_before_letting_go_] {
+                          return may_be_ended_by_library(diary, writes);
+                        },
+                        [number = diary_.number, result] {
+                          return fmt::format("session #{} was told {}", number, describe(result));
+                        }});
+  } else if (false_expiry || result.status == Status::retry || result.status == Status::invalid ||
+             result.status == Status::unknown_session) {
     timeline_.fail("session #{} was told {}", diary_.number, describe(result));
   }
 }

@@ -37,7 +37,6 @@ class Caller {
   bool ended() const;
 
  private:
-  bool may_be_ended_by_library(const Result& result) const;
   void check_status(const Result& result);
   void send(const Command& command, Deferral deferral, const Callback& done);
   void on_accepted(const Command& command);

@@ -48,6 +48,7 @@ class Session {
   SessionState state() const;
   bool holds_all(const std::vector<Key>& names) const;
 
+  Instant stamped_at() const;
   bool is_limited() const;
   bool foresees_refusal(const Command& command) const;
   bool foresees_refusal(const Read& read) const;

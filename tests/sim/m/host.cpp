@@ -59,6 +59,8 @@ void barrier(std::string_view what) {
   engine().owner->after_barrier();
 }
 
+void shut_out_routines() {}
+
 void shut_out_input() {
   if (auto& checkpoint = engine().checkpoint) checkpoint->shuts_out_input = true;
 }

@@ -269,8 +269,8 @@ Time Mumps::clock(Duration resolution) {
   SimulatedEngine& engine = *engine_;
   const auto work = [&](bool /*is_resumed*/) {
     engine.resolution = resolution;
-    if (engine.checkpoint && engine.checkpoint->shuts_out_input) rewind::barrier("clock");
-    if (engine.checkpoint) engine.owner->before_clock();
+    if (engine.checkpoint && !engine.owner->allows_clock(engine.checkpoint->shuts_out_input))
+      rewind::barrier("clock");
     const Time now = engine.timeline.now();
     const Time seen = now - now % resolution;
     engine.record(Reading{now, seen, seen + resolution});

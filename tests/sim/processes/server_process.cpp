@@ -105,7 +105,7 @@ void ServerProcess::on_start() {
   // Every time of day is right. A thread runs one world at a time.
   static thread_local const Timeline* current = nullptr;
   current = &timeline();
-  options.steady_clock = [] { return Instant(current->now()); };
+  options.steady_clock = [this] { return now(); };
   options.wall_clock = [] {
     return std::chrono::floor<state::WallTime>(
         (consensus::kForcedTermsBegin + 24h + current->now()).time_since_epoch());

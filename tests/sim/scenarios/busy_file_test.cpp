@@ -67,7 +67,7 @@ class BusyFile : public RunStory {
       in_transaction(m, [&] {
         const int64_t number = add_record(m, file, 200us);
         m.set(file.child(number, 1), std::to_string(m.clock(resolution).count()));
-        m.compute(resolution / 2);  // So the clock often ticks before those ahead of it are logged.
+        m.compute(5ms);  // So a quick clock often ticks before those ahead of it are logged.
       });
     }};
     std::vector<Caller*> watchers;
@@ -121,10 +121,11 @@ TEST_P(BusyFile, AlsoIfEachRecordHasItsTime) {
     m.set(file.child(number, 1), std::to_string(m.clock(1s).count()));
   }};
   measure({&crowd});
-  EXPECT_GT(crowd.rate(), 350U);
+  EXPECT_GT(crowd.rate(), 2000U);
 }
 
-TEST_P(BusyFile, TimeRisesThoughTurnsOverlap) {
+// It ends a run, so these transactions await their calls.
+TEST_P(BusyFile, AFineClockRisesUnderALock) {
   Crowd crowd{.program = [this](Mumps& m) {
     in_transaction(m, [&] {
       m.lock({file.child(0)});
@@ -134,17 +135,15 @@ TEST_P(BusyFile, TimeRisesThoughTurnsOverlap) {
     });
   }};
   measure({&crowd});
-  EXPECT_GT(crowd.rate(), 300U);
-  EXPECT_EQ(crowd.counts.awaited, 0);
+  EXPECT_GT(crowd.rate(), 40U);
 }
 
-// A finer clock keeps turns from overlapping.
 TEST_P(BusyFile, TimeRisesThoughTurnsOverlapAcrossItsTicks) {
   Crowd crowd{.program = [this](Mumps& m) {
     in_transaction(m, [&] {
       m.lock({file.child(0)});
       const int64_t number = add_record(m, file, 200us);
-      m.set(file.child(number, 1), std::to_string(m.clock(2ms).count()));
+      m.set(file.child(number, 1), std::to_string(m.clock(50ms).count()));
       m.unlock({file.child(0)});
     });
   }};
@@ -162,9 +161,9 @@ class WatchedFile : public BusyFile {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, WatchedFile, one_seed());
 
-TEST_P(WatchedFile, NobodyReadsAnOlderValueThanARunWasHanded) { stamp_records_beside_watchers(1us); }
+TEST_P(WatchedFile, NobodyReadsAnOlderValueThanARunWasHanded) { stamp_records_beside_watchers(1s); }
 
-TEST_P(WatchedFile, NorThanWasForecastOnceTheClockHasTicked) { stamp_records_beside_watchers(10ms); }
+TEST_P(WatchedFile, NorThanWasForecastOnceTheClockHasTicked) { stamp_records_beside_watchers(40ms); }
 
 TEST_P(BusyFile, LongActionsComputeAtTheSameTime) {
   Crowd crowd{.program = [this](Mumps& m) { add_record(m, file, 20ms); }};

@@ -24,7 +24,6 @@ class RunStory : public TransactionStory {
     run_until([&] { return job.state() == SessionState::live; }, 5s);
     return job;
   }
-  // Only there does a run go on past a reading of the clock that follows a lock or a write.
   static void in_transaction(Mumps& m, const Task& body) {
     m.transaction(Mumps::Restarts::as_needed, [&] {
       body();

@@ -14,10 +14,10 @@ class Runs : public RunStory {
     ASSERT_TRUE(call(*clerk, Atomic{.updates = {set(a, "0"), set(b, "0")}}).ok());
     run(1s);
   }
-  void stamp(Mumps& m, Duration computing = {}) const {
+  void stamp(Mumps& m, Duration computing = {}, Duration tick = 1s) const {
     in_transaction(m, [&] {
       m.lock({name});
-      m.set(a, std::to_string(m.clock().count()));
+      m.set(a, std::to_string(m.clock(tick).count()));
       m.compute(computing);
       m.unlock({name});
     });
@@ -38,7 +38,7 @@ class Runs : public RunStory {
   void expect_time_to_rise_past(const Command& release) {
     ASSERT_TRUE(call(*clerk, Lock{{name}}).ok());
     finish(*one, [this](Mumps& m) { m.set(b, "so its agent knows a later point"); });
-    const Pending slow = launch(*one, [this](Mumps& m) { stamp(m, 45ms); });
+    const Pending slow = launch(*one, [this](Mumps& m) { stamp(m, 45ms, 1us); });
     run(1ms);
     const Time later = now();
     ASSERT_TRUE(call(*clerk, release).ok());

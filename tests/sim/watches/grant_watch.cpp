@@ -109,7 +109,7 @@ void GrantWatch::on_run(const Diary& diary, const Attempt& attempt) {
 void GrantWatch::check_clock(const Diary& diary, const Hold& hold, const Reading& reading) const {
   timeline_.tally("readings of the clock under assumed locks");
   const auto is_later = [&](const Reading& other) {
-    return other.when > reading.when && other.seen > reading.seen;
+    return other.when > reading.when && other.seen >= reading.until;
   };
   for (const auto& [number, other] : sessions_) {
     for (const auto& [freed, readings] : other.freed) {

@@ -9,7 +9,6 @@
 #include "base/planted.h"
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/rewind/routine_files.h"
-#include "gtm/library/rewind/segments.h"
 #include "gtm/library/rewind/settle.h"
 
 namespace larch::gtm::rewind {
@@ -55,16 +54,18 @@ Hook hook_for(std::string_view name) {
 }
 
 decltype(&::clock_gettime) next_read_clock = nullptr;
-decltype(&::time) next_time = nullptr;
 
 int read_clock(clockid_t clock, timespec* time) noexcept {
   if (clock == CLOCK_REALTIME) before_clock();
   return next_read_clock(clock, time);
 }
 
+// The real one may still show the last second for some milliseconds, and a run's deadline would not be its
+// end.
 time_t read_seconds(time_t* time) noexcept {
-  before_clock();
-  return next_time(time);
+  timespec now{};
+  read_clock(CLOCK_REALTIME, &now);
+  return time != nullptr ? *time = now.tv_sec : now.tv_sec;
 }
 
 // Else a try that drew a number which led to a conflict would be replaced by one that drew another.
@@ -86,12 +87,8 @@ void raise_barriers(const Interpreter& interpreter) {
   engine->redirect("srand48", seed_random);
   engine->redirect("drand48", draw_random);
   next_read_clock = engine->redirect("clock_gettime", read_clock);
-  next_time = engine->redirect("time", read_seconds);
+  engine->redirect("time", read_seconds);
   engine->before_each_import(hook_for);
-  // Auto-relink looks for a new version by a load, which may follow the answer to any LOCK unseen.
-  engine->before("recv", [](Call&) {
-    if (has_segments()) before_unseen_look();
-  });
   // A timer that rang in a barrier would be missed by the wait that follows it, or be taken for its end.
   const auto stop_at = [&](Operation operation) {
     interpreter.before(operation,

@@ -49,8 +49,9 @@ class Prover final : public Owner {
     if (doomed_-- > 0) undo();
     drop();
   }
-  void before_clock() override {
+  bool allows_clock(bool /*is_input_shut_out*/) override {
     if (!told_.ends_with("clock")) note("clock");
+    return true;
   }
 
   void note(std::string_view what) { told_.append(told_.empty() ? "" : " ").append(what); }

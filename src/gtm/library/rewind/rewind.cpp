@@ -37,6 +37,7 @@ struct Checkpoint {
   std::vector<uint8_t> stack;
   int error_number = 0;
   bool shuts_out_input = false;
+  bool shuts_out_routines = false;
 };
 
 // The engine runs on after static objects have been destroyed.
@@ -180,7 +181,7 @@ void go_back() {
     report_survivors();
   });
   has_gone_back = true;
-  saved.shuts_out_input = false;
+  saved.shuts_out_input = saved.shuts_out_routines = false;
 
   // The stack can't be written over while it is in use.
   static std::array<uint8_t, 16 << 10> side_stack;
@@ -197,7 +198,7 @@ void drop() {
   LARCH_CHECK(are_signals_postponed());
   if (!has_checkpoint()) return;
   saved.exists = false;
-  saved.shuts_out_input = false;
+  saved.shuts_out_input = saved.shuts_out_routines = false;
   or_exit([] {
     for (State* state : states()) state->drop();
   });
@@ -232,7 +233,12 @@ void barrier(std::string_view what) {
 }
 
 void shut_out_input() {
-  if (has_checkpoint() && !std::exchange(saved.shuts_out_input, true)) or_exit(hide_routine_versions);
+  saved.shuts_out_input = has_checkpoint();
+  shut_out_routines();
+}
+
+void shut_out_routines() {
+  if (has_checkpoint() && !std::exchange(saved.shuts_out_routines, true)) or_exit(hide_routine_versions);
 }
 
 void before_timer() {
@@ -241,19 +247,15 @@ void before_timer() {
 
 void before_clock() {
   if (planted(Bug::rewind_hides_clock)) return;
-  before_timer();
-  const SignalsPostponed postponed;
-  if (has_checkpoint()) owner->before_clock();
+  const auto is_allowed = [] {
+    const SignalsPostponed postponed;
+    return !has_checkpoint() || owner->allows_clock(saved.shuts_out_input);
+  };
+  if (!is_allowed()) barrier("clock");
 }
 
 void before_routines() {
-  if (saved.shuts_out_input) barrier("routine");
-  before_unseen_look();
-}
-
-void before_unseen_look() {
-  const SignalsPostponed postponed;
-  if (has_checkpoint()) owner->before_routines();
+  if (saved.shuts_out_routines) barrier("routine");
 }
 
 }  // namespace larch::gtm::rewind

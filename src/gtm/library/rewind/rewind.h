@@ -30,10 +30,9 @@ class Owner {
   // A signal or the deadline is told only where the engine's own code was running and signals were not
   // postponed. The others are told even if it is the library that has called the engine.
   virtual void must_settle(Cause cause, std::string_view what) = 0;
-  // The engine is about to read the time of day, and there is a checkpoint. Signals are postponed.
-  virtual void before_clock() {}
-  // The same for a look at routines, which a lock's holder may be changing.
-  virtual void before_routines() {}
+  // The engine is about to read the time of day, and there is a checkpoint. Signals are postponed. Unless
+  // this allows it, that is a barrier.
+  virtual bool allows_clock(bool is_input_shut_out) { return !is_input_shut_out; }
   // The engine is going past a barrier, whether or not there was a checkpoint. It may be in a signal handler,
   // so this should only set a flag.
   virtual void after_barrier() {}
@@ -69,6 +68,7 @@ void barrier(std::string_view what);
 // The program believes that it has done something which others can see. So until the checkpoint is dropped or
 // gone back to, a look at the clock or at routines is a barrier too, which is named by one of these words.
 void shut_out_input();
+void shut_out_routines();  // Only those, which the real holder of an assumed lock may be changing.
 inline constexpr std::array<std::string_view, 3> kInputs{"clock", "routine", "relink"};
 void before_timer();  // That the program sets or reads. It is a clock too.
 

@@ -128,8 +128,6 @@ void note_opening(std::string_view path) {
 
 void hide_routine_versions() { guard.hide(); }
 
-bool has_segments() { return !segments.empty(); }
-
 bool is_in_guarded_segment(const void* address) {
   return std::ranges::any_of(segments, [&](const Segment& each) { return contains(each.memory, address); });
 }

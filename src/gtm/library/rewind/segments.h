@@ -11,7 +11,6 @@ namespace larch::gtm::rewind {
 void watch_segments(const Engine& engine);
 // Until the checkpoint is dropped or gone back to, a look for a routine's new version faults too.
 void hide_routine_versions();
-bool has_segments();
 bool is_in_guarded_segment(const void* address);
 // Even a load from one of its segments is input, and they are too large to protect for each checkpoint.
 bool has_database_file();

@@ -9,7 +9,6 @@ namespace larch::gtm::rewind {
 void settle(Cause cause, std::string_view what);
 void before_clock();
 void before_routines();
-void before_unseen_look();  // At routines. It may never come, so this is no barrier.
 // No checkpoint may be taken from now on, for this constant reason.
 void forbid(std::string_view reason);
 

@@ -5,7 +5,6 @@
 
 #include "base/check.h"
 #include "base/planted.h"
-#include "client/runs/clock_readings.h"
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/locks/lock_commands.h"
 
@@ -206,6 +205,7 @@ void Runs::become_idle() {
 
 void Runs::after_call() {
   ++try_.answers;
+  if (run_.is_ahead_of_facts()) rewind::shut_out_routines();
   set_deadline();
 }
 
@@ -216,8 +216,7 @@ void Runs::after_spared_wait() {
   after_call();
 }
 
-// What the program has done must apply before it looks outside. An open transaction has yet to do its writes,
-// and the leader checks that its locks were free from such a look on.
+// What the program has done must apply before it looks outside. An open transaction has yet to do its writes.
 void Runs::order_input() {
   if (try_.has_acted && !is_in_transaction_()) rewind::shut_out_input();
 }
@@ -252,12 +251,14 @@ bool Runs::must_end_before_names(Cause cause) const {
          is_among_lock_names() && !is_in_transaction_() && !drill_.dooms_try();
 }
 
-void Runs::before_routines() {
-  if (is_open()) run_.before_clock(client::ClockReadings::kShowsNoTime);
-}
-
-void Runs::before_clock() {
-  if (is_open()) run_.before_clock(clock_resolution());
+// The run applies later. So a reading that follows what it has done or assumed must still be true then.
+bool Runs::allows_clock(bool is_input_shut_out) {
+  if (!is_open()) return true;
+  if (!is_input_shut_out && (!run_.is_ahead_of_facts() || planted(Bug::clock_ignores_assumptions)))
+    return true;
+  if (owed_ != Owed::nothing || !run_.take_reading(clock_resolution())) return false;
+  set_deadline();
+  return true;
 }
 
 void Runs::after_barrier() {
@@ -327,6 +328,10 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
     if (try_.transactions > 0) advance_.forget_wants();
     become_idle();
     return std::move(next.result);
+  }
+  if (next.step == Step::try_again && next.result.number == kRanLate) {
+    lose(Owed::next_try, Outcome::late, cause);
+    return std::nullopt;
   }
   lulls_.on_refused(is_at_lull ? try_.answers : 0);
   counters_.on_lost(next.result.key);

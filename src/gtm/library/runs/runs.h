@@ -91,6 +91,8 @@ class Runs final : rewind::Owner, Speculation {
     bool shows_warnings() override { return false; }
     Instant now() override { return BootClock::now(); }
     Duration wall_clock() override { return gtm::wall_clock(); }
+    Instant stamped_at() override { return process.stamped_at(); }
+    void sleep(Duration span) override { sleep_for(span); }
 
     Runs& runs;
     Process& process;
@@ -116,8 +118,7 @@ class Runs final : rewind::Owner, Speculation {
   };
 
   void must_settle(rewind::Cause cause, std::string_view what) override;
-  void before_clock() override;
-  void before_routines() override;
+  bool allows_clock(bool is_input_shut_out) override;
   void after_barrier() override;
   void before_awaited_call() override;
   void while_waiting() override;

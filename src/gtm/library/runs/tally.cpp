@@ -14,7 +14,7 @@
 namespace larch::gtm {
 namespace {
 
-constexpr std::array kOutcomes{"applied", "refused", "uncuttable", "fell_back", "failed", "drilled"};
+constexpr std::array kOutcomes{"applied", "refused", "uncuttable", "fell_back", "failed", "drilled", "late"};
 // An answer doesn't say whether the agent had to ask for it.
 constexpr Duration kShortestTrip = 1ms;
 

@@ -19,6 +19,7 @@ class Tally {
     fell_back,
     failed,
     drilled,
+    late,
   };
 
   // One wait for the agent or the cluster, for as long as it exists.
