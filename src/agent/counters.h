@@ -28,6 +28,7 @@ struct Counters {
   uint64_t refills_unasked = 0;
   uint64_t fetches_with_locks = 0;
   uint64_t fetches_ahead = 0;
+  uint64_t records_followed = 0;
   uint64_t ranges_brought = 0;
   uint64_t wakings_ahead = 0;
   uint64_t revalidations = 0;
@@ -69,6 +70,8 @@ inline constexpr std::array kTotals = {
     Metric{"ranges_brought", &Counters::ranges_brought, "Ranges that came with a grant, for that turn."},
     Metric{"fetches_with_locks", &Counters::fetches_with_locks, "Ranges asked for along with a lock call."},
     Metric{"fetches_ahead", &Counters::fetches_ahead, "Records asked for before a session read them."},
+    Metric{"records_followed", &Counters::records_followed,
+           "Records that came because a pointer led to them."},
     Metric{"wakings_ahead", &Counters::wakings_ahead, "Times that a client was told that its reply is near."},
     Metric{"revalidations", &Counters::revalidations, "Ranges kept across a change of attachment."},
     Metric{"recalls", &Counters::recalls, "Ranges given up for another agent's write."},

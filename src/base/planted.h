@@ -22,6 +22,8 @@ enum class Bug {
   clear_before_recalls,
   forget_unsettled,
   lease_what_is_unsettled,
+  bring_what_is_written,
+  pursue_past_rights,
   pass_bulletins,
   time_out_heir,
   pass_heir,

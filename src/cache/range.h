@@ -38,6 +38,7 @@ class Range {
     return start_of(lower_bound(part.end)) - start_of(lower_bound(part.begin));
   }
 
+  SortedNodes sorted() const { return {packed_, starts_}; }
   // The position of the first node at or after the key.
   size_t lower_bound(std::string_view key) const { return sorted().lower_bound(key); }
   std::string_view key(size_t position) const { return sorted().key(position); }
@@ -59,7 +60,6 @@ class Range {
   void append(const Range& other, size_t first, size_t last);
   void append(const Nodes& one_or_none);
   void finish(const Range& other, size_t first);  // With the rest of the other.
-  SortedNodes sorted() const { return {packed_, starts_}; }
   size_t start_of(size_t position) const { return position < size() ? starts_[position] : packed_.size(); }
 
   Span span_;

@@ -57,7 +57,8 @@ std::vector<Span> pieces_of(const wire::Fill& fill) {
 }
 
 std::vector<wire::RangeId> ranges_of(const wire::Fill& fill) {
-  std::vector<wire::RangeId> ids(pieces_of(fill).size());
+  std::vector<wire::RangeId> ids(pieces_of(fill).size() + fill.records.size() -
+                                 std::ranges::count(fill.records, Key{}));
   for (size_t piece = 0; piece < ids.size(); ++piece) ids[piece] = fill.id + piece;
   return ids;
 }

@@ -143,7 +143,8 @@ struct FillRequest {
   bool in_pieces = false;    // A fill that runs out of budget comes in pieces anyway.
   uint32_t piece_bytes = 0;  // The least in each but the last.
   uint32_t file_depth = 0;   // Subscripts above the records, between which pieces are best cut.
-  LARCH_OPEN_FIELDS(bounds, position, reverse, budget, checksum, in_pieces, piece_bytes, file_depth)
+  std::string pursuit;       // An encoded fill::Pursuit, or nothing. With one, the bounds may be empty.
+  LARCH_OPEN_FIELDS(bounds, position, reverse, budget, checksum, in_pieces, piece_bytes, file_depth, pursuit)
 };
 // Every node in `span`. It stays true until a Recall names it, but for the agent's own Requests.
 struct Fill {
@@ -159,7 +160,10 @@ struct Fill {
   // The leader's last input when it sent this. The recalls for all up to that came earlier, in the same lane,
   // so whatever the agent answers from its ranges from now on is as of this point or later.
   LogPoint logged;
-  LARCH_OPEN_FIELDS(id, span, unchanged, packed, cuts, left_out, logged)
+  // Whole subtrees that the pursuit led to, each a range with the next id. An empty one was being written.
+  std::vector<Key> records;
+  std::string findings;  // An encoded fill::Findings, which has their nodes.
+  LARCH_OPEN_FIELDS(id, span, unchanged, packed, cuts, left_out, logged, records, findings)
 };
 uint64_t checksum_of(const Nodes& nodes);
 

@@ -79,6 +79,8 @@ SYMPTOMS = {
 STORIES = {
     "keep_short_leases": ("ALeaseThatIsNearlyOverLastsFiveSecondsUnderANewLeader", "ms after its term began"),
     "pass_bulletins": ("NoNoticePassesALargeRange", "stale or wrong read"),
+    "bring_what_is_written": ("NoRecordIsBroughtPastAWrite", "stale or wrong read|can hide a logged write"),
+    "pursue_past_rights": ("NoneIsBroughtFromBeyondTheRights", "a hidden record was brought"),
     "forget_lost_steward": ("OneThatIsCutOffWithItsAgents", "stale or wrong read"),
     "steward_outlives_lease": ("OneThatIsCutOffWithItsAgents", "stale or wrong read"),
     "arbiter_drops_early": ("AVoterGetsWhatOnlyTheArbiterHas", "the other site did not take over"),
@@ -155,7 +157,7 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
                  "orders done: site_prefer",
                  "agents: refusals", "agents: reads_cached", "agents: revalidations",
                  "agents: keys_left_out", "agents: refills", "agents: ranges_brought",
-                 "agents: refills_unasked",
+                 "agents: refills_unasked", "agents: records_followed",
                  "writes refused for want of disk space", "writes that were refused unheard, and sent again",
                  "agents: fetches_with_locks", "locks handed over", "grants told before their commit",
                  "early grants that a new leader inherited", "early grants that the log numbered otherwise",

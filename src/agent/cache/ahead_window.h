@@ -15,6 +15,7 @@ class AheadWindow {
   // The bytes are only expected. A fetch brings at most so many times as much, and leaves the rest to a miss.
   static constexpr size_t kMostOverrun = 4;
 
+  size_t size() const { return size_; }
   bool has_room(size_t bytes) const { return in_flight_ == 0 || in_flight_ + bytes <= size_; }
   void on_asked(size_t bytes) { in_flight_ += bytes; }
   // Of any fetch, so that a queue which these have made is not taken for distance.

@@ -23,8 +23,6 @@ constexpr uint32_t kHitsBeforeCopy = 4;
 constexpr size_t kMaxCopiesInAnswer = 4;
 constexpr uint32_t kMaxUnreadPatches = 64;
 constexpr size_t kMaxPatchedBytes = 512 << 10;
-constexpr size_t kMaxScouts = 2048;
-constexpr Duration kSweepPeriod = 2s;
 
 // How many of the first updates lie in the span, each wholly beyond the last.
 size_t rising_within(Span room, std::span<const Update> updates) {
@@ -42,7 +40,7 @@ size_t rising_within(Span room, std::span<const Update> updates) {
 Cache::Cache(size_t max_bytes, uint32_t piece_bytes, cache::LeaseTable table, Counters& counters)
     : counters_(counters),
       holdings_(max_bytes, std::move(table)),
-      fetcher_(holdings_, policy_, counters, piece_bytes),
+      fetcher_(holdings_, policy_, guide_, counters, piece_bytes),
       guesser_(max_bytes) {}
 
 Cache::Served Cache::serve(Instant now, const wire::Reads& reads, size_t largest_copy) {
@@ -83,14 +81,13 @@ std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& 
   const auto place = policy_.place_of(key.bytes);
   const uint32_t streak = policy_.on_read(session, place, key);
   auto* miss = std::get_if<cache::Miss>(&outcome);
-  const bool walks = !std::holds_alternative<Get>(read) && !std::holds_alternative<Data>(read);
-  Scout* const scout = is_miss || !used.empty() ? scout_for(now, session, is_miss || walks) : nullptr;
-  if (scout != nullptr) {
-    const auto reached = is_miss ? miss->position() : cache::Position{used.back()->range->span().begin};
-    scout->on_read(now, holdings_, {key, place, walks, is_miss, reached});
+  if (is_miss || !used.empty()) {
+    guide_.on_read(now, session, ancestor_or_self(key.bytes, place.depth + 1),
+                   is_miss ? miss->position() : cache::Position{used.back()->range->span().begin},
+                   !std::holds_alternative<Get>(read) && !std::holds_alternative<Data>(read));
   }
   if (is_miss) {
-    missed_ = {std::move(*miss), place, streak, scout != nullptr && scout->is_on_trail()};
+    missed_ = {std::move(*miss), place, streak};
     return std::nullopt;
   }
   if (now >= holdings_.lease_end() || is_being_written(touched)) return std::nullopt;
@@ -98,37 +95,14 @@ std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& 
   auto& result = std::get<Result>(outcome);
   if (is_borrowed) return std::move(result);
   policy_.on_hit(place, result.nodes.packed.size());
-  for (Holdings::Entry* entry : used) on_hit(now, *entry, streak, largest_copy, copies);
-  if (scout != nullptr && !copies.empty()) {
-    scout->hand_over([&](const Key& record) {
-      const auto next = holdings_.ranges().find({record.bytes});
-      if (next == holdings_.ranges().end() || !next->second.id || !next->second.ahead ||
-          !copy(now, next->second, largest_copy, copies))
-        return false;
-      return next->second.was_read = true;
-    });
+  for (Holdings::Entry* entry : used) {
+    if (entry->origin && !entry->was_read) {
+      guide_.on_first_read(session, *entry);
+      if (entry->origin->step == 0) policy_.on_followed(now, session, place);
+    }
+    on_hit(now, *entry, streak, largest_copy, copies);
   }
   return std::move(result);
-}
-
-Scout* Cache::scout_for(Instant now, SessionId session, bool starts) {
-  if (const auto found = scouts_.find(session); found != scouts_.end()) return &found->second;
-  if (!starts) return nullptr;
-  if (now > scouts_swept_at_ + kSweepPeriod) {
-    scouts_swept_at_ = now;
-    absl::erase_if(scouts_, [&](const auto& each) { return each.second.is_idle(now); });
-  }
-  return scouts_.size() < kMaxScouts ? &scouts_[session] : nullptr;
-}
-
-std::vector<wire::Reads> Cache::fetch_ahead(Instant now, const wire::Credentials& session) {
-  std::vector<wire::Reads> asks;
-  if (Scout* scout = scout_for(now, session.id, false)) {
-    scout->fetch_ahead(holdings_, [&](const Key& record, size_t bytes) {
-      return fetcher_.fetch_ahead(now, session, record, bytes, asks);
-    });
-  }
-  return asks;
 }
 
 void Cache::on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t largest_copy,

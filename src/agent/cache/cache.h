@@ -6,7 +6,6 @@
 
 #include "agent/cache/fetcher.h"
 #include "agent/cache/lapsed_ranges.h"
-#include "agent/cache/scout.h"
 #include "agent/cache/turns.h"
 #include "agent/counters.h"
 #include "agent/guesser.h"
@@ -31,7 +30,9 @@ class Cache {
   // For reads that serve() could not answer, as they are forwarded. May add a FillRequest.
   void before_forwarding(Instant now, wire::Reads& reads);
   // Fetches of the records that the session is expected to read next, after a serve().
-  std::vector<wire::Reads> fetch_ahead(Instant now, const wire::Credentials& session);
+  std::vector<wire::Reads> fetch_ahead(Instant now, const wire::Credentials& session) {
+    return fetcher_.fetch_ahead(now, session);
+  }
   // Takes the Fill out, if there is one. Returns the grant that was kept for it.
   std::optional<wire::Reply> on_answers(Instant now, wire::Answers& answers) {
     return fetcher_.on_answers(now, answers);
@@ -79,7 +80,6 @@ class Cache {
   void on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t largest_copy,
               std::vector<wire::Copy>& copies);
   bool copy(Instant now, Holdings::Entry& entry, size_t largest_copy, std::vector<wire::Copy>& copies);
-  Scout* scout_for(Instant now, SessionId session, bool starts);
   void make_all_stale();
   bool is_being_written(const Span& span) const;
   size_t patch(std::span<const Update> updates);  // With the first few. Returns how many.
@@ -87,13 +87,12 @@ class Cache {
   Counters& counters_;
   Holdings holdings_;
   FillPolicy policy_;
+  Guide guide_{holdings_, policy_};
   Fetcher fetcher_;
   LapsedRanges lapsed_;
   Turns turns_{holdings_, counters_};
   Guesser guesser_;
   absl::flat_hash_map<Exchange, Write> writes_;  // Every Request in flight.
-  absl::flat_hash_map<SessionId, Scout> scouts_;
-  Instant scouts_swept_at_;
   SpanIndex<Exchange> being_written_;
   std::optional<Fetcher::Missed> missed_;  // By the last serve().
 };

@@ -10,9 +10,11 @@ namespace larch::agent {
 namespace {
 
 constexpr size_t kMaxFetches = 256;
-constexpr size_t kMaxFetchesAhead = 1024;
-constexpr size_t kBytesPerFetch = 128;  // Beside its nodes.
-constexpr Duration kLongestLead = 2s;   // A record that is unread by then has been passed over.
+constexpr uint32_t kMostRecordsForMiss = 64;
+constexpr size_t kBytesPerRecord = 32;  // Beside its nodes.
+constexpr size_t kLargestLead = 128 << 10;
+constexpr int kSpoiltRecordCost = 16;
+constexpr Duration kLongestLead = 2s;  // A record that is unread by then has been passed over.
 constexpr size_t kMaxHoles = 128;
 constexpr int kMostUnreadRefills = 16;  // A hole then waits for a miss.
 // A shorter one has only held up a writer. One may be chance, but two in a row are a counter.
@@ -67,10 +69,23 @@ const Key& subject_of(const Read& read) {
 
 void Fetcher::on_miss(Instant now, Missed missed, wire::Reads& reads) {
   Fetch fetch{.miss = std::move(missed.miss), .place = missed.place, .asked_at = now};
-  if (records_ahead_.contains(missed.place.record)) return;
-  if (can_fetch(fetch.miss.position()) && choose_bounds(now, reads, missed, fetch)) {
-    fetches_.push_back(ask(std::move(fetch), reads));
-  }
+  const Key record{std::string(ancestor_of(subject_of(reads.reads.front()).bytes, missed.place.depth + 1))};
+  if (!can_fetch(fetch.miss.position())) return;
+  const bool is_in_record = !record.empty() && fetch.miss.position().within(Span::subtree(record));
+  fill::Pursuit pursuit =
+      is_in_record ? guide_.on_miss(reads.session.id, record, missed.place) : fill::Pursuit{record};
+  if (guide_.on_their_way().contains(record.bytes) ||
+      !choose_bounds(now, reads, missed, pursuit.step != 0, fetch))
+    return;
+  fetches_.push_back(ask(std::move(fetch), reads));
+  pursue(pursuit, reads);
+}
+
+// The miss's own answer waits for these records, so on a thin link they are few.
+void Fetcher::pursue(fill::Pursuit& pursuit, wire::Reads& reads) {
+  pursuit.most_records = kMostRecordsForMiss;
+  pursuit.budget = static_cast<uint32_t>(std::min(window_.size(), holdings_.largest_range()));
+  if (guide_.equip(pursuit)) reads.fill.value().pursuit = codec::encode(pursuit);
 }
 
 bool Fetcher::can_fetch(cache::Position position) const {
@@ -78,7 +93,8 @@ bool Fetcher::can_fetch(cache::Position position) const {
   return fetches_.size() < kMaxFetches && std::none_of(fetches_.begin(), fetches_.end(), is_fetching);
 }
 
-bool Fetcher::choose_bounds(Instant now, const wire::Reads& reads, const Missed& missed, Fetch& fetch) {
+bool Fetcher::choose_bounds(Instant now, const wire::Reads& reads, const Missed& missed, bool is_on_walk,
+                            Fetch& fetch) {
   const uint32_t streak = missed.streak;
   const cache::Position position = fetch.miss.position();
   const Key& key = subject_of(reads.reads.front());
@@ -93,7 +109,7 @@ bool Fetcher::choose_bounds(Instant now, const wire::Reads& reads, const Missed&
                               streak,
                               position.within(record) && !reads_on,
                               records_named(policy_, reads.reads, fetch.place),
-                              reads.route && !missed.is_on_trail};
+                              reads.route && !is_on_walk};
   if (!policy_.is_worth_a_fill(miss)) return false;
   if (const auto stale = holdings_.ranges().find(position); stale != holdings_.ranges().end()) {
     bound_by_stale(stale, fetch);
@@ -136,6 +152,8 @@ std::optional<wire::Reads> Fetcher::fetch_for_lock(const wire::Request& request,
   wire::Reads reads = own_reads(request.session, tag, name);
   reads.for_lock = request.number;
   fetch = ask(std::move(fetch), reads);
+  fill::Pursuit pursuit{{std::string(ancestor_of(name.bytes, place.depth + 1))}};
+  pursue(pursuit, reads);
   for_locks_.emplace(Exchange(fetch.exchange), std::move(fetch));
   return reads;
 }
@@ -148,25 +166,26 @@ void Fetcher::bound_by_record(const Key& key, const FillPolicy::Plan& plan, Fetc
   follow(plan, fetch);
 }
 
-Trail::Outcome Fetcher::fetch_ahead(Instant now, const wire::Credentials& session, const Key& record,
-                                    size_t bytes, std::vector<wire::Reads>& asks) {
-  if (record.bytes.size() >= kMaxKeyBytes || holdings_.holds({record.bytes})) return Trail::Outcome::needless;
-  const auto place = policy_.place_of(record.bytes);
-  if (place.record == place.file || records_ahead_.contains(place.record)) return Trail::Outcome::needless;
-  const auto plan = policy_.plan_for_trail(now, place);
-  bytes += kBytesPerFetch;
-  if (!plan || ahead_.size() == kMaxFetchesAhead || !window_.has_room(bytes)) return Trail::Outcome::no_room;
-
-  Fetch fetch{.miss = {record.bytes}, .place = place, .asked_at = now, .bytes_ahead = bytes};
-  bound_by_record(record, *plan, fetch);
-  fetch.plan.budget =
-      static_cast<uint32_t>(std::min<size_t>(fetch.plan.budget, AheadWindow::kMostOverrun * bytes));
-  fetch = ask(std::move(fetch), asks.emplace_back(own_reads(session, ++last_tag_, record)));
-  ahead_.emplace(Exchange(fetch.exchange), std::move(fetch));
-  records_ahead_.insert(place.record);
-  window_.on_asked(bytes);
-  ++counters_.fetches_ahead;
-  return Trail::Outcome::asked;
+std::vector<wire::Reads> Fetcher::fetch_ahead(Instant now, const wire::Credentials& session) {
+  std::vector<wire::Reads> asks;
+  guide_.walk_on(session.id, [&](fill::Pursuit& pursuit, const PointerRules::Learnt& along) {
+    const size_t bytes = pursuit.leads.size() * along.bytes_a_lead;
+    if (ahead_.size() == kMaxFetches || !window_.has_room(bytes)) return false;
+    pursuit.most_records = fill::kMaxRecords;
+    pursuit.budget =
+        static_cast<uint32_t>(std::min(AheadWindow::kMostOverrun * bytes, holdings_.largest_range()));
+    guide_.equip(pursuit);
+    wire::Reads& reads = asks.emplace_back(own_reads(session, ++last_tag_, pursuit.leads.front().record));
+    Fetch fetch = ask({.asked_at = now, .bytes_ahead = bytes, .rule = along.rule.id}, reads);
+    reads.fill.value().pursuit = codec::encode(pursuit);
+    for (const fill::Lead& lead : pursuit.leads) guide_.on_their_way().insert(lead.record.bytes);
+    counters_.fetches_ahead += pursuit.leads.size();
+    fetch.leads = std::move(pursuit.leads);
+    ahead_.emplace(Exchange(fetch.exchange), std::move(fetch));
+    window_.on_asked(bytes);
+    return true;
+  });
+  return asks;
 }
 
 bool Fetcher::keep_grant(wire::Reply& reply) {
@@ -258,22 +277,28 @@ std::optional<wire::Reply> Fetcher::on_answers(Instant now, wire::Answers& answe
     if (fill) on_unasked(now, *fill);
     return {};
   }
-  if (fetch->asked_at) window_.on_round_trip(now - *fetch->asked_at);
-  const bool is_ahead = fetch->bytes_ahead > 0;
-  if (fetch->asked_at && fill && !is_ahead && !fetch->stale)
-    policy_.on_fill(fetch->plan, fill->packed.size(), now - *fetch->asked_at);
-  if (is_ahead) {
-    records_ahead_.erase(fetch->place.record);
-    window_.on_answered(now, fetch->bytes_ahead,
-                        fill ? now - fetch->asked_at.value_or(now) : Duration::max());
-  }
-  if (fill && is_ahead && (fill->span.empty() || holdings_.holds(fetch->miss.position()))) {
-    release(*fill);  // Or it would take the place of a wider range that has come meanwhile.
-  } else if (fill) {
+  const Duration took = now - fetch->asked_at.value_or(now);
+  if (fetch->asked_at) window_.on_round_trip(took);
+  if (fill && !fill->span.empty()) {
+    if (fetch->asked_at && !fetch->stale) policy_.on_fill(fetch->plan, fill->packed.size(), took);
     install(now, *fetch, *fill);
-  } else if (answers.status == Status::ok) {
+  } else if (answers.status == Status::ok && fetch->leads.empty()) {
     ++counters_.fills_declined;
     if (!fetch->stale) policy_.on_loss(fetch->place, 0);
+  }
+  const size_t bytes = fill ? install_records(now, *fill) : 0;
+  if (!fetch->leads.empty()) {
+    for (const fill::Lead& lead : fetch->leads) guide_.on_their_way().erase(lead.record.bytes);
+    window_.on_answered(now, fetch->bytes_ahead, fill ? took : Duration::max());
+    // Without a fill, not one of them may have fitted.
+    const size_t most = AheadWindow::kMostOverrun * fetch->bytes_ahead;
+    if (PointerRules::Learnt* along = guide_.rules().find(fetch->rule))
+      along->bytes_a_lead =
+          std::clamp((along->bytes_a_lead + (fill ? std::min(bytes, most) : most) / fetch->leads.size()) / 2,
+                     kBytesPerRecord, kLargestLead);
+  } else if (bytes > 0 && fetch->asked_at) {
+    window_.on_asked(bytes);
+    window_.on_answered(now, bytes, took);
   }
   return std::move(fetch->grant);
 }
@@ -292,18 +317,18 @@ void Fetcher::install(Instant now, Fetch& fetch, const wire::Fill& fill) {
   counters_.fill_bytes += fill.packed.size();
   std::optional<Nodes> nodes = revalidated ? std::move(fetch.stale) : fill::unpack(fill.packed);
   const auto whole = nodes ? cache::Range::make(fill.span, std::move(*nodes)) : nullptr;
-  if (!whole || fill.unchanged != revalidated) return release(fill);
+  if (!whole || fill.unchanged != revalidated) {
+    for (size_t piece = 0; piece < fill::pieces_of(fill).size(); ++piece) holdings_.release(fill.id + piece);
+    return;
+  }
 
-  const bool overflowed =
-      fill.span != fetch.bounds && !fetch.plan.wide && !fetch.stale && fetch.bytes_ahead == 0;
+  const bool overflowed = fill.span != fetch.bounds && !fetch.plan.wide && !fetch.stale;
   if (overflowed) policy_.on_overflow(fetch.place, fill.span);
   Holding holding{.place = overflowed ? policy_.place_of(fetch.miss.key) : fetch.place,
                   .wide = fetch.plan.wide || overflowed,
                   .refilled = fetch.stale.has_value(),
-                  .ahead = fetch.bytes_ahead > 0,
                   .unread_refills = fetch.unread_refills,
-                  .since = now,
-                  .viewed = fetch.bytes_ahead > 0};
+                  .since = now};
   for (const Span& hole : fill.left_out) {
     ++counters_.keys_left_out;
     if (!holding.wide) continue;
@@ -319,13 +344,55 @@ void Fetcher::install(Instant now, Fetch& fetch, const wire::Fill& fill) {
   holdings_.evict_to_fit(policy_);
 }
 
+// Returns their bytes, or the window's size if it has cut them short.
+size_t Fetcher::install_records(Instant now, const wire::Fill& fill) {
+  if (fill.findings.empty()) return 0;
+  counters_.fill_bytes += fill.findings.size();
+  const auto findings = codec::decode<fill::Findings>(fill.findings);
+  std::optional<Nodes> nodes = fill::unpack(findings.packed);
+  if (!nodes || findings.origins.size() != fill.records.size()) throw codec::Malformed("a fill's records");
+  const auto all = cache::Range::make({}, *std::move(nodes));
+  std::vector<Holding*> kept(fill.records.size());
+  wire::RangeId id = fill.id + fill::pieces_of(fill).size();
+  for (size_t at = 0; at < kept.size(); ++at) {
+    const Key& record = fill.records[at];
+    const fill::Origin& origin = findings.origins[at];
+    // A rule is to blame only if the program has read the record that it was followed from.
+    if (const size_t source = size_t{origin.source} - fill::Origin::kFirstFound;
+        source < at && kept[source] != nullptr) {
+      kept[source]->named.push_back(origin);
+    } else if (origin.source != fill::Origin::kAgent) {
+      guide_.rules().charge(origin);
+    }
+    if (record.empty()) continue;
+    if (guide_.lacks(record)) {
+      ++counters_.records_followed;
+      kept[at] = &holdings_.add(part_of(all, Span::subtree(record)), {.id = id,
+                                                                      .place = policy_.place_of(record.bytes),
+                                                                      .origin = origin,
+                                                                      .since = now,
+                                                                      .viewed = true});
+    } else {
+      holdings_.release(id);
+    }
+    ++id;
+  }
+  holdings_.evict_to_fit(policy_);
+  const size_t bytes = all->packed().size() + kBytesPerRecord * kept.size();
+  return findings.is_cut ? std::max(bytes, window_.size()) : bytes;
+}
+
 void Fetcher::release(const wire::Fill& fill) {
   for (const wire::RangeId id : fill::ranges_of(fill)) holdings_.release(id);
 }
 
 void Fetcher::on_recall(Instant now, Holdings::Iterator range, bool runs_guess) {
   Holdings::Entry& entry = range->second;
-  if (entry.ahead && !entry.was_read && now < entry.since + kLongestLead) policy_.on_spoilt(now, entry.place);
+  if (entry.origin && !entry.was_read) {
+    // It has held up a writer for nothing, as when several machines serve one queue.
+    if (now < entry.since + kLongestLead) guide_.rules().charge(*entry.origin, kSpoiltRecordCost);
+    return holdings_.forget(range);
+  }
   const bool is_churning = now < entry.since + kShortestUsefulLease;
   if (!entry.wide || !entry.refilled || is_churning) policy_.on_loss(entry.place, entry.range->bytes());
   if (!entry.wide) return holdings_.forget(range);
@@ -372,7 +439,7 @@ void Fetcher::clear() {
   fetches_.clear();
   for_locks_.clear();
   ahead_.clear();
-  records_ahead_.clear();
+  guide_.on_their_way().clear();
   window_ = {};
   holes_.clear();
 }

@@ -1,15 +1,13 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <optional>
 #include <tuple>
 #include <vector>
 
 #include "agent/cache/ahead_window.h"
-#include "agent/cache/holdings.h"
-#include "agent/cache/trail.h"
+#include "agent/cache/guide.h"
 #include "agent/counters.h"
 #include "cache/lookup.h"
 
@@ -22,11 +20,10 @@ class Fetcher {
     cache::Miss miss;
     FillPolicy::Place place;
     uint32_t streak = 0;
-    bool is_on_trail = false;
   };
 
-  Fetcher(Holdings& holdings, FillPolicy& policy, Counters& counters, uint32_t piece_bytes)
-      : holdings_(holdings), policy_(policy), counters_(counters), piece_bytes_(piece_bytes) {}
+  Fetcher(Holdings& holdings, FillPolicy& policy, Guide& guide, Counters& counters, uint32_t piece_bytes)
+      : holdings_(holdings), policy_(policy), guide_(guide), counters_(counters), piece_bytes_(piece_bytes) {}
 
   // Adds a FillRequest to reads whose first missed, if that is worth one.
   void on_miss(Instant now, Missed missed, wire::Reads& reads);
@@ -45,9 +42,8 @@ class Fetcher {
   // only sessions, so they borrow the caller's.
   std::vector<wire::Reads> fill_holes(Instant now, const wire::Credentials& session);
 
-  // Adds to `asks` a fetch of a record of about that size, which the session is expected to read.
-  Trail::Outcome fetch_ahead(Instant now, const wire::Credentials& session, const Key& record, size_t bytes,
-                             std::vector<wire::Reads>& asks);
+  // Fetches of the records that the session's walks come to next.
+  std::vector<wire::Reads> fetch_ahead(Instant now, const wire::Credentials& session);
 
   bool busy() const { return !fetches_.empty() || !for_locks_.empty() || !ahead_.empty(); }
   void clear();
@@ -64,32 +60,38 @@ class Fetcher {
     int unread_refills = 0;
     std::optional<wire::Reply> grant;
     std::optional<Instant> asked_at;  // If the leader answers it at once.
-    size_t bytes_ahead = 0;           // Its share of the window, if it is along a trail.
+    // If it is along a walk.
+    size_t bytes_ahead = 0;  // Its share of the window.
+    uint32_t rule = 0;
+    std::vector<fill::Lead> leads;
   };
 
   bool can_fetch(cache::Position position) const;
-  bool choose_bounds(Instant now, const wire::Reads& reads, const Missed& missed, Fetch& fetch);
+  bool choose_bounds(Instant now, const wire::Reads& reads, const Missed& missed, bool is_on_walk,
+                     Fetch& fetch);
   void bound_by_record(const Key& key, const FillPolicy::Plan& plan, Fetch& fetch);
   void bound_by_stale(Holdings::Iterator stale, Fetch& fetch);
   void follow(const FillPolicy::Plan& plan, Fetch& fetch) const;
   void narrow(Fetch& fetch);
   Fetch ask(Fetch fetch, wire::Reads& reads) const;
+  void pursue(fill::Pursuit& pursuit, wire::Reads& reads);
   std::optional<Fetch> take(const Exchange& exchange);
   std::optional<Fetch> plan_refill(Instant now, const std::string& begin, Holdings::Iterator found);
   void on_unasked(Instant now, const wire::Fill& fill);
   void install(Instant now, Fetch& fetch, const wire::Fill& fill);
+  size_t install_records(Instant now, const wire::Fill& fill);
   void release(const wire::Fill& fill);
 
   Holdings& holdings_;
   FillPolicy& policy_;
+  Guide& guide_;
   Counters& counters_;
   const uint32_t piece_bytes_;
   std::vector<Fetch> fetches_;
   // These may last as long as a lock is waited for, so they stand in the way of no other.
   absl::flat_hash_map<Exchange, Fetch> for_locks_;
-  // Nor do these, which are many, but for a miss of the same record.
+  // Nor do these, which are along walks.
   absl::flat_hash_map<Exchange, Fetch> ahead_;
-  absl::flat_hash_set<uint64_t> records_ahead_;
   AheadWindow window_;
   std::vector<std::string> holes_;  // Where those begin that are to be filled before they are missed.
   wire::ReadsId last_tag_;

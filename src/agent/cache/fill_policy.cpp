@@ -44,8 +44,6 @@ constexpr Duration kAllowancePerPiece = 4ms;
 constexpr Duration kMostAllowance = 4s;
 constexpr int kPiecesInWideFill = 40;
 
-constexpr Duration kSpoiltFor = 2s;
-
 constexpr size_t kMaxFiles = 1 << 14;
 constexpr size_t kStreaks = 1 << 14;
 
@@ -156,13 +154,10 @@ bool FillPolicy::may_fetch_ahead(Instant now, Place place, int pieces) {
   return true;
 }
 
-std::optional<FillPolicy::Plan> FillPolicy::plan_for_trail(Instant now, Place place) {
-  const Account& file = account(place.file);
-  if (file.credit <= 0 || now < file.spoilt_until) return std::nullopt;
-  return Plan{.budget = kRecordBudget};
+bool FillPolicy::is_in_debt(uint64_t file) const {
+  const auto found = files_.find(file);
+  return found != files_.end() && found->second.credit <= 0;
 }
-
-void FillPolicy::on_spoilt(Instant now, Place place) { account(place.file).spoilt_until = now + kSpoiltFor; }
 
 bool FillPolicy::is_scattering(Instant now, const Miss& miss) {
   Streak& run = streak(miss.session, miss.place);
@@ -192,6 +187,11 @@ void FillPolicy::on_fill(const Plan& plan, size_t packed_bytes, Duration took) {
 void FillPolicy::on_piece_read(Place place) {
   Account& file = account(place.file);
   if (file.is_sampled) file.promise = std::min(file.promise + kPieceReadWorth, kMostPromise);
+}
+
+void FillPolicy::on_followed(Instant now, SessionId session, Place place) {
+  int& suspicion = account(place.file).suspicion;
+  if (is_scattering(now, {session, place})) suspicion = std::min(suspicion + 1, int{kScatteredMisses});
 }
 
 void FillPolicy::on_hit(Place place, size_t bytes) { earn(place, 1 + units(bytes)); }

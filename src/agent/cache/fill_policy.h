@@ -30,7 +30,7 @@ class FillPolicy {
     uint32_t streak = 0;
     bool in_record = true;  // False if the read steps from one record to another.
     uint32_t records = 1;   // Of this file, that the reads of its batch name.
-    bool is_blind = true;   // No guess has answered it, and no trail says what comes next.
+    bool is_blind = true;   // No guess has answered it, and no walk says what comes next.
   };
   struct Plan {
     bool wide = false;  // Bounded by the file, not the record.
@@ -53,13 +53,12 @@ class FillPolicy {
   std::optional<Plan> plan_for_lock(SessionId session, Place place);
   // Takes so many pieces, which no read has asked for, from the file's allowance.
   bool may_fetch_ahead(Instant now, Place place, int pieces = 1);
-  // For a record that a session is expected to read. None in a file that is in debt, or lately spoilt.
-  std::optional<Plan> plan_for_trail(Instant now, Place place);
-  // Such a record has held up a writer before anybody read it, as when several machines serve one queue.
-  void on_spoilt(Instant now, Place place);
+  bool is_in_debt(uint64_t file) const;
 
   void on_fill(const Plan& plan, size_t packed_bytes, Duration took);
   void on_piece_read(Place place);  // For the first time since a wide fill brought it.
+  // Of a record that a pointer has brought. It would have been a miss.
+  void on_followed(Instant now, SessionId session, Place place);
   void on_hit(Place place, size_t bytes);
   // Hits on a client's copy aren't seen here, so the reads that earned the copy stand for them.
   void on_copy(Place place, size_t bytes);
@@ -77,7 +76,6 @@ class FillPolicy {
     bool is_sampled = false;
     int promise = 0;  // While it is above zero, the file is taken for a dictionary.
     Instant allowance_spent_until;
-    Instant spoilt_until;
     uint32_t locks_read = 0;  // Falls with each lock, and rises faster if its session reads on under it.
   };
   struct Streak {

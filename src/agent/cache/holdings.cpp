@@ -9,7 +9,7 @@ Holdings::Iterator Holdings::find(wire::RangeId id) {
   return found == by_id_.end() ? ranges_.end() : found->second;
 }
 
-void Holdings::add(std::shared_ptr<const cache::Range> range, const Holding& holding) {
+Holdings::Entry& Holdings::add(std::shared_ptr<const cache::Range> range, const Holding& holding) {
   uint64_t arrival = ++last_arrival_;
   ranges_.for_overlapping(range->span(), [&](Iterator at) {
     arrival = std::min(arrival, at->second.arrival);
@@ -19,6 +19,7 @@ void Holdings::add(std::shared_ptr<const cache::Range> range, const Holding& hol
   at->second.arrival = arrival;
   at->second.held_before = last_generation_ + 1;
   if (holding.id) by_id_[holding.id] = at;
+  return at->second;
 }
 
 void Holdings::replace(Iterator at, std::shared_ptr<const cache::Range> range) {
@@ -36,7 +37,8 @@ void Holdings::evict_to_fit(FillPolicy& policy) {
       revoke_copies(coldest->second);
       coldest->second.used = true;
     } else {
-      if (!coldest->second.was_read) policy.on_loss(coldest->second.place, coldest->second.range->bytes());
+      if (!coldest->second.was_read && !coldest->second.origin)
+        policy.on_loss(coldest->second.place, coldest->second.range->bytes());
       release(coldest);
     }
   }

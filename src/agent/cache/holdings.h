@@ -9,6 +9,7 @@
 #include "cache/lease_table.h"
 #include "cache/range_map.h"
 #include "cache/shared_ranges.h"
+#include "fill/pointers.h"
 #include "wire/session_messages.h"
 
 namespace larch::agent {
@@ -20,9 +21,10 @@ struct Holding {
   bool wide = false;      // A piece of something larger than a record.
   bool borrowed = false;  // For one turn under a lock, whose next holder would have to recall it.
   bool refilled = false;  // It has taken the place of a stale range.
-  bool ahead = false;     // It was fetched along a trail.
   bool is_extra = false;  // A piece that came along with the one that was missed.
   bool lapsed = false;    // It is stale, and among the LapsedRanges.
+  std::optional<fill::Origin> origin;  // If a pointer has led to it, and no read.
+  std::vector<fill::Origin> named;     // The records that came by its own pointers, until it is read.
   int unread_refills = 0;
   Instant since;
   uint64_t arrival = 0;  // Counts up. A range inherits it from those whose place it takes.
@@ -52,7 +54,7 @@ class Holdings {
   }
 
   // It takes the place of any that it overlaps.
-  void add(std::shared_ptr<const cache::Range> range, const Holding& holding);
+  Entry& add(std::shared_ptr<const cache::Range> range, const Holding& holding);
   void replace(Iterator at, std::shared_ptr<const cache::Range> range);
   // Shows the policy those that nobody has read.
   void evict_to_fit(FillPolicy& policy);

@@ -14,7 +14,7 @@ constexpr size_t kMostLooks = 4 * kMostRefills;
 
 bool is_likely_to_be_read(const Holdings::Entry& entry) {
   const bool was_missed_twice = entry.refilled && !entry.wide && entry.unread_refills == 0;
-  return (entry.was_read || was_missed_twice) && !entry.borrowed && !entry.ahead &&
+  return (entry.was_read || was_missed_twice) && !entry.borrowed && !entry.origin &&
          entry.range->bytes() <= kLargestRange;
 }
 

@@ -55,6 +55,10 @@ wire::RangeId RangeLeases::grant(AttachmentId attachment, const wire::Fill& fill
     const wire::RangeId id = grant(attachment, piece, leaves_holes);
     if (!first) first = id;
   }
+  for (const Key& record : fill.records) {
+    const wire::RangeId id = record.empty() ? first : grant(attachment, Span::subtree(record));
+    if (!first) first = id;
+  }
   return first;
 }
 

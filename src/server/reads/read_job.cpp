@@ -2,8 +2,10 @@
 
 #include <utility>
 
+#include "base/planted.h"
 #include "fill/packing.h"
 #include "fill/pieces.h"
+#include "server/reads/pursuit.h"
 #include "server/reads/read_set.h"
 #include "server/rights/reading.h"
 #include "state/data/overlay.h"
@@ -183,12 +185,11 @@ bool answer_all(const state::Machine& machine, ReadJob& job, Kills passed) {
   return true;
 }
 
-}  // namespace
-
-wire::Fill read_fill(Reader& tree, const wire::FillRequest& request) {
+wire::Fill read_fill(Reader& tree, const wire::FillRequest& request, Nodes& nodes) {
   if (!well_formed(request) || request.bounds.empty()) return {};
-  auto [span, nodes] = FillReader(tree, request).read();
-  wire::Fill fill{.span = std::move(span)};
+  FillReader::Contents contents = FillReader(tree, request).read();
+  nodes = std::move(contents.nodes);
+  wire::Fill fill{.span = std::move(contents.span)};
   if (request.in_pieces || fill.span != request.bounds)
     fill.cuts = fill::cuts_in(nodes, request.piece_bytes, std::min<size_t>(request.file_depth, kMaxKeyBytes));
   fill.unchanged =
@@ -197,10 +198,30 @@ wire::Fill read_fill(Reader& tree, const wire::FillRequest& request) {
   return fill;
 }
 
-bool is_worth_leasing(const wire::Fill& fill) {
+}  // namespace
+
+wire::Fill read_fill(Reader& tree, const wire::FillRequest& request) {
+  Nodes nodes;
+  return read_fill(tree, request, nodes);
+}
+
+void add_fill(Reader& tree, const wire::Reads& reads, wire::Answers& answers) {
+  Nodes nodes;
+  wire::Fill& fill = answers.fill.emplace(read_fill(tree, narrowed(reads.rights, reads.fill.value()), nodes));
+  if (reads.fill->pursuit.empty()) return;
+  pursue(tree, reads.rights, *reads.fill, nodes, answers.results.empty() ? Key{} : answers.results[0].key,
+         fill);
+}
+
+bool trim_to_lease(wire::Fill& fill, absl::FunctionRef<std::vector<Span>(const Span&)> writes_over) {
   constexpr size_t kMostLeftOut = 16;  // A range with more writes under way would be recalled at once.
-  return !fill.span.empty() && fill.left_out.size() <= kMostLeftOut &&
-         (fill.left_out.empty() || fill.left_out.front() != fill.span);
+  if (!fill.span.empty()) fill::leave_out(fill, writes_over(fill.span));
+  if (fill.span.empty() || fill.left_out.size() > kMostLeftOut || fill.left_out == std::vector{fill.span})
+    fill = {.records = std::move(fill.records), .findings = std::move(fill.findings)};
+  for (Key& record : fill.records) {
+    if (!writes_over(Span::subtree(record)).empty() && !planted(Bug::bring_what_is_written)) record = {};
+  }
+  return !fill.span.empty() || !std::ranges::all_of(fill.records, &Key::empty);
 }
 
 ViewId view_walked_by(const wire::Reads& reads) {
@@ -225,7 +246,7 @@ void run(const state::Machine& machine, ReadJob& job) {
     return result.value && result.value->size() > reads.fill->budget;
   };
   if (reads.fill && std::ranges::none_of(job.answers.results, outgrows_fill))
-    try_fill([&](Reader& tree) { job.answers.fill = read_fill(tree, narrowed(reads.rights, *reads.fill)); });
+    try_fill([&](Reader& tree) { add_fill(tree, reads, job.answers); });
   for (const Span& hole : job.holes) {
     try_fill([&](Reader& tree) {
       wire::Fill refill = read_fill(tree, {.bounds = hole, .position = hole.begin, .budget = kRefillBudget});

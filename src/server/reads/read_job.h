@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 
 #include "base/codec.h"
@@ -51,8 +53,10 @@ void run(const state::Machine& machine, ReadJob& job);
 // The nodes of one global around the request's position. Its span is empty if the request is malformed, or if
 // the first node is larger than the budget.
 wire::Fill read_fill(Reader& tree, const wire::FillRequest& request);
+// The same for those reads, within their rights, and with the records that their pursuit leads to.
+void add_fill(Reader& tree, const wire::Reads& reads, wire::Answers& answers);
 
-// Once what is being written has been left out.
-bool is_worth_leasing(const wire::Fill& fill);
+// Leaves out what writes have touched, and says whether the rest is worth leasing.
+bool trim_to_lease(wire::Fill& fill, absl::FunctionRef<std::vector<Span>(const Span&)> writes_over);
 
 }  // namespace larch::server

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/planted.h"
-#include "fill/pieces.h"
 #include "server/reads/read_set.h"
 
 namespace larch::server {
@@ -245,21 +244,21 @@ void ReadService::send_refills(Instant now, ReadJob& job) {
 // The range is registered after it was read, so it leaves out what writes have touched since.
 // From here on the Answers are ahead of any Recall, on the same ordered stream.
 bool ReadService::grant(const ReadJob& job, wire::Fill& fill, bool in_pieces) {
-  if (!may_lease(job.attachment, fill)) return false;
-  if (!planted(Bug::lease_what_is_written))
-    fill::leave_out(fill, parts_.history.unfit_to_lease(fill.span, job.last_applied));
-  if (!is_worth_leasing(fill)) return false;
+  const auto unfit = [&](const Span& span) {
+    return planted(Bug::lease_what_is_written) ? std::vector<Span>()
+                                               : parts_.history.unfit_to_lease(span, job.last_applied);
+  };
+  if (!may_lease(job.attachment) || !trim_to_lease(fill, unfit)) return false;
   // An agent behind a follower has its holes filled there, which spares this server.
   fill.id = lease(job.attachment, fill, in_pieces && !parts_.attachments.relayed(job.attachment));
   fill.logged = parts_.proposer.logged();
-  parts_.counters.fill_bytes += fill.packed.size();
+  parts_.counters.fill_bytes += fill.packed.size() + fill.findings.size();
   return true;
 }
 
 // All that is for an agent waits behind its ranges, so a link that is behind gets only the answers.
-bool ReadService::may_lease(AttachmentId attachment, const wire::Fill& fill) const {
-  return fills_allowed_ && parts_.leases.has_room(attachment) && !fill.span.empty() &&
-         !parts_.attachments.is_congested(attachment);
+bool ReadService::may_lease(AttachmentId attachment) const {
+  return fills_allowed_ && parts_.leases.has_room(attachment) && !parts_.attachments.is_congested(attachment);
 }
 
 wire::RangeId ReadService::lease(AttachmentId attachment, const wire::Fill& fill, bool leaves_holes) {

@@ -68,7 +68,7 @@ class ReadService {
   void answer(Instant now, ReadJob& job);
   void send_refills(Instant now, ReadJob& job);
   bool grant(const ReadJob& job, wire::Fill& fill, bool in_pieces);
-  bool may_lease(AttachmentId attachment, const wire::Fill& fill) const;
+  bool may_lease(AttachmentId attachment) const;
   wire::RangeId lease(AttachmentId attachment, const wire::Fill& fill, bool leaves_holes = false);
   void refuse(AttachmentId attachment, const wire::Reads& reads, Status status);
 

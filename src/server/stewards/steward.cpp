@@ -5,7 +5,6 @@
 #include "base/codec.h"
 #include "base/overloaded.h"
 #include "base/planted.h"
-#include "fill/pieces.h"
 
 namespace larch::server {
 namespace {
@@ -227,11 +226,13 @@ void Steward::answer(AttachmentId ward, wire::Answers&& answers, Index applied) 
   if (!answers.route) answers.results.clear();
   if (answers.fill) {
     wire::Fill& fill = *answers.fill;
-    fill.logged = logged_;
-    if (!planted(Bug::lease_what_is_unsettled)) fill::leave_out(fill, unsettled_.over(fill.span, applied));
-    if (is_worth_leasing(fill) && lease(ward, fill)) {
+    const auto unsettled = [&](const Span& span) {
+      return planted(Bug::lease_what_is_unsettled) ? std::vector<Span>() : unsettled_.over(span, applied);
+    };
+    if (trim_to_lease(fill, unsettled) && lease(ward, fill)) {
+      fill.logged = logged_;
       ++counters.fills;
-      counters.fill_bytes += fill.packed.size();
+      counters.fill_bytes += fill.packed.size() + fill.findings.size();
     } else {
       ++counters.fills_declined;
       answers.fill.reset();

@@ -42,10 +42,15 @@ class AgentCache : public AgentTest {
       wire::Answers answers{
           reads.route, reads.session.id, reads.tag, Status::ok, false, {evaluate(reader, reads.reads.at(0))}};
       if (reads.fill) {
-        answers.fill = server::read_fill(reader, *reads.fill);
-        fill::leave_out(*answers.fill, being_written_);
+        server::add_fill(reader, reads, answers);
+        const auto written = [&](const Span& span) {
+          std::vector<Span> spans = being_written_;
+          std::erase_if(spans, [&](const Span& each) { return !each.overlaps(span); });
+          return spans;
+        };
+        server::trim_to_lease(*answers.fill, written);
         answers.fill->id = last_range_ + 1;
-        last_range_ = last_range_ + fill::pieces_of(*answers.fill).size();
+        last_range_ = last_range_ + fill::ranges_of(*answers.fill).size();
       }
       receive(uplink_, answers);
     }
@@ -644,32 +649,96 @@ TEST_F(AgentAhead, RecordsThatOutgrowTheFirstOnesStayWithinTheLimitAndAreThenExp
   EXPECT_LT(waits_, 20);
 }
 
-TEST_F(AgentAhead, AReaderWhoSkipsNothingGetsTheNextRecordsWithEachAnswer) {
-  receive(client_, wire::WantCopies{1 << 20});
-  std::set<std::string> copied;
-  int calls = 0;
-  for (int n = 0; n < 1000; ++n) {
-    if (copied.contains(Key::of("ORDER", order_at(n)).bytes)) continue;
-    ++calls;
-    list(n);
-    for (const wire::Copy& copy : sent<wire::Copy>(client_)) copied.insert(copy.span.begin);
-  }
-  EXPECT_LT(calls, 1000 / 8);
-  EXPECT_LT(waits_, 20);
-}
-
 TEST_F(AgentAhead, ARecallEndsWhatWasFetchedAheadAndPausesTheFetching) {
-  for (int n = 0; n < 2; ++n) list(n);
+  list(0);
   const wire::RangeId before = last_range_;
-  list(2);
+  list(1);
   for (wire::RangeId id = before + 1; id <= last_range_; ++id)
     receive(uplink_, wire::Recall{++last_recall_, false, {id}});
   tree_[Key::of("ORDER", order_at(4), 0).bytes] = "changed";
   const uint64_t until_then = asked();
-  for (int n = 3; n < 20; ++n) list(n);
+  for (int n = 2; n < 17; ++n) list(n);
   EXPECT_EQ(asked(), until_then);
-  for (int n = 20; n < 400; ++n) list(n);
+  for (int n = 17; n < 400; ++n) list(n);
   EXPECT_LT(waits_, 120);
+}
+
+// Its files are too large to be taken for dictionaries.
+class AgentViews : public AgentCache {
+ protected:
+  static constexpr int kCharts = 40'000;
+
+  void SetUp() override { start(64 << 20); }
+  static int scrambled(int number, int salt) { return 1000 + (number * 7919 + salt * 613) % kCharts; }
+  void put(const Key& key, const std::string& value = "") {
+    tree_[key.bytes] = value + "^" + std::string(90, 'x');
+  }
+  std::string piece(const Key& key, const std::string& delimiter, int number) {
+    std::string value = read(Get{key}).value.value_or("");
+    EXPECT_EQ(value, tree_[key.bytes]);
+    while (--number > 0) value.erase(0, value.find(delimiter) + 1);
+    return value.substr(0, value.find(delimiter));
+  }
+  // Round trips beyond one for each view, after the first few.
+  int second_trips_of(const std::function<void(int)>& view, int views = 100) {
+    int extra = 0;
+    for (int number = 0; number < views; ++number) {
+      run(100ms);
+      renew();
+      const int before = round_trips_;
+      view(number * number * 31 % kCharts);
+      if (number >= 3) extra += std::max(round_trips_ - before - 1, 0);
+    }
+    return extra;
+  }
+};
+
+TEST_F(AgentViews, OneFetchFollowsANameANumberAPieceAndACode) {
+  for (int n = 0; n < kCharts; ++n) {
+    put(Key::of("NAME", fmt::format("DOE,JO {}", n), scrambled(n, 1)));
+    put(Key::of("PAT", scrambled(n, 1), 0));
+    put(Key::of("LAB", scrambled(n, 1), "LAST"), fmt::format("a^{};TEST(", scrambled(n, 2)));
+    put(Key::of("TEST", scrambled(n, 2), 0), fmt::format("a|b|LOINC {}|c", scrambled(n, 3)));
+    put(Key::of("CODE", fmt::format("LOINC {}", scrambled(n, 3))));
+  }
+  const auto view = [&](int n) {
+    const std::string patient =
+        read(Order{Key::of("NAME", fmt::format("DOE,JO {}", n), "")}).key.last_subscript();
+    piece(Key::of("PAT", patient, 0), "^", 1);
+    const int test = std::stoi(piece(Key::of("LAB", patient, "LAST"), "^", 2));
+    piece(Key::of("CODE", piece(Key::of("TEST", test, 0), "|", 3)), "^", 1);
+  };
+  EXPECT_EQ(second_trips_of(view), 0);
+}
+
+TEST_F(AgentViews, OnlyTheEndOfAListThatIsReadIsFollowed) {
+  for (int n = 0; n < kCharts; ++n) {
+    put(Key::of("ORDER", 1000 + n, 0));
+    put(Key::of("PAT", n % 1000, "ORDERS", scrambled(n, 1)));
+  }
+  const auto view = [&](int n) {
+    Key entry = Key::of("PAT", (n + n / 1000) % 1000, "ORDERS", "");
+    for (int shown = 0; shown < 5; ++shown) {
+      entry = read(Order{entry, true}).key;
+      piece(Key::of("ORDER", entry.last_subscript(), 0), "^", 1);
+    }
+  };
+  EXPECT_LE(second_trips_of(view, 200), 1);  // For the order at the edge of the sample.
+  EXPECT_LT(core_->counters().records_followed, 200 * 6);
+}
+
+TEST_F(AgentViews, ARuleRestsOnceItsRecordsGoUnreadAndReturnsWhenTheyAreMissed) {
+  for (int n = 0; n < kCharts; ++n) {
+    put(Key::of("PAT", 1000 + n, 0), std::to_string(scrambled(n, 1)));
+    put(Key::of("KIN", 1000 + n, 0));
+  }
+  int next = 0;
+  const auto name = [&](int /*any*/) { return piece(Key::of("PAT", scrambled(++next, 2), 0), "^", 1); };
+  const auto with_kin = [&](int any) { piece(Key::of("KIN", name(any), 0), "^", 1); };
+  EXPECT_EQ(second_trips_of(with_kin, 10), 0);
+  second_trips_of(name, 1000);
+  EXPECT_LT(core_->counters().records_followed, 100);
+  EXPECT_EQ(second_trips_of(with_kin), 0);
 }
 
 }  // namespace

@@ -1,0 +1,90 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "tree/sorted_nodes.h"
+
+// How one node names a record elsewhere, as an index entry or a pointer field does. An agent learns such
+// rules, and a server follows them. They only choose which records are fetched, so no rule is wrong.
+namespace larch::fill {
+
+// Where a record's subscript stands in a text.
+struct Slot {
+  uint8_t delimiter = 0;  // With none, the text is one piece.
+  uint32_t piece = 0;     // From 0.
+  bool is_word = false;   // It is only the piece's first word, as in "12;DRUG(".
+  LARCH_FIELDS(delimiter, piece, is_word)
+
+  static std::optional<Slot> of(std::string_view name, std::string_view text);
+  std::string_view in(std::string_view text) const;
+  bool operator==(const Slot&) const = default;
+};
+
+struct Rule {
+  // `pointer` is as much of the node's key as the rule matches.
+  using Visit = absl::FunctionRef<bool(std::string_view pointer, Key&& record)>;
+
+  uint32_t id = 0;
+  std::vector<std::string> parts;  // The name and subscripts, as in a key. An empty one stands for any.
+  bool in_value = false;           // Or else in the last of those, whatever lies beneath it.
+  Slot slot;
+  Key file;              // Whose record it names.
+  uint32_t most = 0;     // Pointers to follow out of one record,
+  bool reverse = false;  // counted from its end.
+  LARCH_OPEN_FIELDS(id, parts, in_value, slot, file, most, reverse)
+
+  std::string_view match(std::string_view key) const;  // The pointer, or nothing.
+  // Holds every pointer under `root`, and is empty if there can be none.
+  Span span_under(const Key& root) const;
+  // Visits the pointers in the span while `visit` accepts them, and says whether it accepted all.
+  bool scan(const SortedNodes& nodes, const Span& span, bool backwards, Visit visit) const;
+  // Visits the first `most` records that this one names. Its own number needs no node.
+  void follow(const Key& record, const SortedNodes& nodes,
+              absl::FunctionRef<void(Key&& named, uint32_t rank)> visit) const;
+};
+
+// Why a record is fetched.
+struct Origin {
+  static constexpr uint32_t kAgent = 0;  // The agent named it.
+  static constexpr uint32_t kRoot = 1;
+  static constexpr uint32_t kFirstFound = 2;
+
+  uint32_t rule = 0;
+  uint32_t rank = 0;         // Among the pointers of its source.
+  uint32_t source = kAgent;  // Or kFirstFound and its position in Fill::records.
+  uint64_t step = 0;         // Of a walk, if any. A record hands it down to those that it names.
+  LARCH_FIELDS(rule, rank, source, step)
+};
+struct Lead {
+  Key record;
+  Origin origin;
+  LARCH_FIELDS(record, origin)
+};
+
+inline constexpr size_t kMaxRules = 48;     // In a Pursuit.
+inline constexpr size_t kMaxRecords = 256;  // In a Fill.
+
+// FillRequest::pursuit. The server keeps none of it.
+struct Pursuit {
+  Key root;  // The record that was missed, if any. One that the answer lands in takes its place.
+  uint64_t step = 0;
+  std::vector<Lead> leads;  // Records that the agent's own nodes name.
+  std::vector<Rule> rules;
+  uint32_t most_records = 0;
+  uint32_t budget = 0;  // Bytes of nodes.
+  LARCH_OPEN_FIELDS(root, step, leads, rules, most_records, budget)
+};
+
+// Fill::findings.
+struct Findings {
+  std::vector<Origin> origins;  // Of each of Fill::records.
+  std::string packed;           // All their nodes, by pack().
+  bool is_cut = false;          // By the budget.
+  LARCH_OPEN_FIELDS(origins, packed, is_cut)
+};
+
+}  // namespace larch::fill
