@@ -199,7 +199,7 @@ void lone_runs(Clients& clients, bool reads_clock) {
   const auto work = [&](Run& run) {
     timed(calls, [&] {
       for (int64_t file = 0; file < 3; ++file) LARCH_CHECK(add_record(run, Key::of("Quiet", file), 18));
-      if (reads_clock) run.before_clock();
+      if (reads_clock) std::ignore = run.take_reading(1s);
       for (const Read& read : reads) LARCH_CHECK(run.read(read).ok());
     });
     return true;

@@ -30,6 +30,7 @@ class WholeRuns : RunSource {
   std::optional<Result> try_read(const Read& read) override { return session_.try_read(read); }
   Result read(const Read& read) override { return session_.read(read); }
   LogPoint restamp(const Provenance& provenance) override { return session_.restamp(provenance); }
+  Instant stamped_at() override { return session_.stamped_at(); }
   Instant now() override { return BootClock::now(); }
   Result await(std::vector<Call> calls) {
     return calls.empty() ? Result() : session_.pipeline(std::move(calls)).back();

@@ -65,7 +65,7 @@ bool try_step(Run& run, const std::string& line, std::vector<std::string>& answe
     if (verb == "nap") {
       std::this_thread::sleep_for(std::chrono::duration<double>(std::stod(word)));
     } else if (verb == "clock") {
-      run.before_clock();
+      std::ignore = run.take_reading(1s);  // It gives the commit a deadline, if it can have one.
     } else if (verb == "lock" || verb == "unlock") {
       if (!(verb == "lock" ? run.lock({{key}}) : run.unlock({{key}}))) return false;
     } else {
