@@ -10,6 +10,11 @@ namespace larch::log {
 enum class Level { debug, info, warning, error };
 
 void set_level(Level least);
+// From now on a thread does the writing, so a log that nobody reads stops nothing. Not for a process that
+// forks.
+void write_in_background();
+// Waits a second at most for what has been logged. Errors and `exit` do so by themselves.
+void flush();
 void write(Level level, fmt::string_view format, fmt::format_args args);
 
 template <class... Args>

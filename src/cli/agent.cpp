@@ -1,6 +1,7 @@
 #include <optional>
 
 #include "agent/run_agent.h"
+#include "base/log.h"
 #include "cli/cluster_options.h"
 #include "cli/subcommand.h"
 
@@ -31,6 +32,7 @@ void add_agent(CLI::App& larch) {
       .add_option("--database", overrides->databases, "Another name that those programs have for the tree")
       ->type_name("NAME");
   command.callback([cluster, overrides] {
+    log::write_in_background();
     config::Config config = cluster->load();
     if (overrides->socket) config.agent.socket = *overrides->socket;
     if (overrides->cache) config.agent.cache_bytes = config::parse_size(*overrides->cache);

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "admin/client.h"
+#include "base/log.h"
 #include "cli/archive_options.h"
 #include "cli/cluster_options.h"
 #include "cli/size_option.h"
@@ -71,7 +72,10 @@ void add_backup(CLI::App& larch) {
     options.bytes_per_second = arguments->rate.value_or(options.bytes_per_second);
     options.patience = std::chrono::seconds(arguments->patience);
     if (options.bytes_per_second == 0) throw CLI::ValidationError("--rate", "must be more than zero");
-    if (arguments->follow) replica::follow_log(cluster->load(), replica::Archive(arguments->folder), options);
+    if (arguments->follow) {
+      log::write_in_background();
+      replica::follow_log(cluster->load(), replica::Archive(arguments->folder), options);
+    }
     const auto report = replica::take_backup(cluster->load(), replica::Archive(arguments->folder), options);
     fmt::print("{}, of which {} were copied\n", describe(report.backup), report.bytes_copied);
     if (!report.parted) return;

@@ -1,3 +1,4 @@
+#include "base/log.h"
 #include "cli/cluster_options.h"
 #include "cli/subcommand.h"
 #include "daemon/run_server.h"
@@ -10,7 +11,10 @@ const Subcommands kServer([](CLI::App& larch) {
   const auto cluster = ClusterOptions::add_to(command);
   const auto id = std::make_shared<uint64_t>();
   command.add_option("--id", *id, "Which of the configuration's servers this is")->required();
-  command.callback([=] { server::run_server(cluster->load(), {*id}); });
+  command.callback([=] {
+    log::write_in_background();
+    server::run_server(cluster->load(), {*id});
+  });
 });
 
 }  // namespace

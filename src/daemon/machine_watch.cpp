@@ -22,6 +22,7 @@ constexpr int kRestartFailedExitCode = 75;  // EX_TEMPFAIL
 
 void start_again(std::string_view why) {
   log::warning("{}: starting again", why);
+  log::flush();
   std::vector<std::string> words;
   std::ifstream command_line("/proc/self/cmdline");
   for (std::string word; std::getline(command_line, word, '\0');) words.push_back(word);

@@ -329,7 +329,7 @@ void Archive::add(Backup& backup) const {
   storage::write_sealed(manifest_path(backup.number), manifest.dump(1) + '\n');
 }
 
-void Archive::keep_newest(const std::string& cluster, size_t count) const {
+void Archive::keep_newest(const std::string& cluster, size_t count, const Listing& coming) const {
   const std::vector<Backup> own = backups_of(cluster);
   const uint64_t last_taken = std::ranges::max(own, {}, &Backup::number).number;
   Index oldest = own.back().listing.index;
@@ -342,7 +342,7 @@ void Archive::keep_newest(const std::string& cluster, size_t count) const {
     }
   }
   storage::sync_folder(folder_);
-  drop_unneeded_files();
+  drop_unneeded_files(coming);
   drop_log_before(log_folder(cluster), oldest);
   feed::Files(changes_in(log_folder(cluster))).drop_before({oldest});
 }

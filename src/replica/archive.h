@@ -69,8 +69,8 @@ class Archive {
   // Gives the backup its number. Its files must be in place and synced.
   void add(Backup& backup) const;
   // Deletes all but that cluster's newest `count` backups and the last taken, its log before them, and every
-  // file that no backup needs.
-  void keep_newest(const std::string& cluster, size_t count) const;
+  // file that neither a backup nor `coming` needs.
+  void keep_newest(const std::string& cluster, size_t count, const Listing& coming = {}) const;
   // Deletes the files that neither a backup nor `coming` names.
   void drop_unneeded_files(const Listing& coming = {}) const;
 

@@ -193,11 +193,13 @@ std::unique_ptr<Download> open_on(Callers& callers, Source source, const FetchOp
 // A server may look sound, and yet be cut off from the others, or be copying the leader's store. And only the
 // last source's files may fit.
 std::unique_ptr<Download> open_first(Callers& callers, std::span<const Source> sources,
-                                     const FetchOptions& options, const Archive& archive, Backup& backup) {
+                                     const FetchOptions& options, const Archive& archive, Backup& backup,
+                                     const std::function<void()>& make_room) {
   const auto open_next = [&] {
     backup.fingerprint.reset();
     std::unique_ptr<Download> download = open_on(callers, sources.front(), options, backup);
     drop_leftovers(archive, backup.listing);
+    make_room();
     check_room(archive, backup.listing.files);
     return download;
   };
@@ -214,9 +216,10 @@ std::unique_ptr<Download> open_first(Callers& callers, std::span<const Source> s
 
 // Returns the bytes received from the source that served. A bad block shows only once it has been copied.
 uint64_t copy_first_sound(Callers& callers, std::vector<Source> sources, const FetchOptions& options,
-                          const Archive& archive, Backup& backup) {
+                          const Archive& archive, Backup& backup, const std::function<void()>& make_room) {
   for (;;) {
-    const std::unique_ptr<Download> download = open_first(callers, sources, options, archive, backup);
+    const std::unique_ptr<Download> download =
+        open_first(callers, sources, options, archive, backup, make_room);
     archive.note_source(backup);
     const auto try_next = [&]<class Failure>(const Failure& failure) {
       sources.erase(sources.begin(), std::next(std::ranges::find(sources, backup.source, &Source::id)));
@@ -306,14 +309,24 @@ BackupReport take_backup(const config::Config& config, const Archive& archive, c
                            .allow_stale = options.allow_stale,
                            .stop = options.stop};
   Callers callers(client, config);
-  const uint64_t received = copy_first_sound(
-      callers, sources_among(answers, last_source(archive, backup.cluster), options), fetch, archive, backup);
-  archive.add(backup);
   std::optional<std::string> parted;
-  if (options.keep) {
-    parted = holder_of_lost_writes(callers, archive, backup, std::move(holdings), admin::summarize(answers));
-    if (!parted) archive.keep_newest(backup.cluster, *options.keep);
-  }
+  const auto prune = [&] {
+    parted = holder_of_lost_writes(callers, archive, backup, holdings, admin::summarize(answers));
+    if (!parted) archive.keep_newest(backup.cluster, *options.keep, backup.listing);
+  };
+  // Those that would go even if this one failed go first, or a full disk could never be freed.
+  const auto make_room = [&] {
+    try {
+      if (options.keep && archive.backups_of(backup.cluster).size() > *options.keep) prune();
+    } catch (const std::runtime_error& error) {
+      log::warning("{}", error.what());
+    }
+  };
+  const uint64_t received =
+      copy_first_sound(callers, sources_among(answers, last_source(archive, backup.cluster), options), fetch,
+                       archive, backup, make_room);
+  archive.add(backup);
+  if (options.keep) prune();
   try {
     if (!options.allow_stale)
       client.call_leader("backed_up", fmt::format(R"({{"time":{}}})", began / 1us), 3s);

@@ -75,6 +75,20 @@ def test_a_history_says_so_if_it_begins_later_than_was_asked(cluster, folder):
         assert ("no write before" in said) == is_short
 
 
+def test_a_lower_keep_frees_a_folder_that_has_no_room_for_another_backup(cluster, folder):
+    backups = folder / "backups"
+    for number in range(3):
+        cluster.client("set", f"^DAY({number})", "x")
+        cluster.admin("backup", backups)
+    cluster.client("set", "^DAY(3)", "x")
+    full = larch("-f", "-o", folder / "calls", "-e", "trace=pwrite64", "-e", "inject=pwrite64:error=ENOSPC",
+                 LARCH, "backup", backups, "--keep", 1, "--dir", cluster.folder,
+                 program="strace", check=False)
+    assert "No space" in full.stderr
+    assert [path.name for path in backups.glob("backup-*")] == ["backup-000003"]
+    larch("restore", backups, "--check")
+
+
 def test_an_unreadable_old_manifest_does_not_block_retention(cluster, folder):
     backups = folder / "backups"
     for _ in range(2):
