@@ -34,15 +34,22 @@ bool Upgrades::admits(Instant now, const wire::RaftFrame& frame, const consensus
     std::erase_if(members_, [&](const auto& each) { return raft_.membership().find(each.first) == nullptr; });
   members_[message.from] = {frame.newest_format, frame.folder_format, now};
   if (message.from == raft_.leader()) close_folder(frame.folder_format);
-  // The raise may never have committed. An old leader then needs the sender's replies to overwrite it.
-  if (frame.format <= newest_format_ || is_reply(message)) return true;
-  const bool is_news = refused_at_ < now - kRefusalsLast;
-  refused_format_ = frame.format;
-  refused_at_ = now;
-  if (is_news) {
-    log::warning("server {} is in format {}, and this release reads up to format {}: install the newer one",
-                 message.from.value, frame.format, newest_format_);
+  const uint32_t format = std::max(frame.format, raft_.membership().format);
+  if (frame.newest_format < std::min(newest_format_, kNewestFormat) && format < kNewestFormat - 1) {
+    refusal_ = fmt::format(
+        "The cluster is in format {}, and this release runs beside an older one only from format {}. Go "
+        "back, "
+        "and confirm the release before this one first. Or stop all the servers, and upgrade them together.",
+        format, kNewestFormat - 1);
+  } else if (frame.format > newest_format_ && !is_reply(message)) {
+    // The raise may never have committed. An old leader then needs the sender's replies to overwrite it.
+    refusal_ = fmt::format(
+        "The cluster is in format {}, which this release can't read. Install the newer one.", frame.format);
+  } else {
+    return true;
   }
+  if (std::exchange(refused_at_, now) < now - kRefusalsLast)
+    log::warning("ignoring server {}. {}", message.from.value, refusal_);
   return false;
 }
 
@@ -53,9 +60,7 @@ void Upgrades::close_folder(uint32_t format) {
 }
 
 std::string Upgrades::advice(Instant now) const {
-  if (refused_at_ < now - kRefusalsLast || raft_.leader()) return "";
-  return fmt::format("The cluster is in format {}, which this release can't read. Install the newer one.",
-                     refused_format_);
+  return refused_at_ < now - kRefusalsLast || raft_.leader() ? "" : refusal_;
 }
 
 // A leader and its keepers reach a new format at different times, so neither vouches for a request that it

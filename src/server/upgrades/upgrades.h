@@ -23,6 +23,7 @@ class Upgrades {
   void on_close(wire::ConnectionId connection) { guests_.erase(connection); }
 
   // Whether Raft may have a member's message. No server follows or elects one whose log it could not read.
+  // Nor does it work with an older release unless the last upgrade was confirmed, since nothing tests that.
   bool admits(Instant now, const wire::RaftFrame& frame, const consensus::Message& message);
   std::string advice(Instant now) const;  // Empty unless this server is shut out so.
 
@@ -59,7 +60,7 @@ class Upgrades {
   uint32_t asked_of_folder_ = host_.folder_format();
   std::map<wire::ConnectionId, Guest> guests_;
   std::map<ServerId, Heard> members_;
-  uint32_t refused_format_ = 0;
+  std::string refusal_;
   Instant refused_at_ = Instant::min();
 };
 

@@ -59,6 +59,20 @@ TEST_P(Upgrade, TheFormatWaitsForTheOperatorAndForEveryKindOfMember) {
   EXPECT_EQ(call(open(1), lock_now(Key::of("Held"))).status, Status::lock_timeout);
 }
 
+TEST_P(Upgrade, AClusterWhoseLastUpgradeIsUnconfirmedGoesOnlyAllAtOnce) {
+  begin_with("vvv");
+  for (const uint64_t id : {1, 2, 3}) restart(server(id), kNewestFormat - 1);
+  Caller& writer = open(0);
+  roll(3, kNewestFormat);
+  keep_writing(writer, 1s);
+  EXPECT_FALSE(server(3).raft().leader());
+  EXPECT_NE(server(3).core().health(server(3).now()).raft.advice.find("Go back"), std::string::npos);
+
+  for (const uint64_t id : {1, 2}) restart(server(id), kNewestFormat);
+  keep_writing(writer, 2s);
+  EXPECT_TRUE(server(3).raft().leader());
+}
+
 TEST_P(Upgrade, AnOldServerOnAnEmptyDiskTakesNothingFromAConfirmedCluster) {
   begin_with("vvv");
   Caller& writer = open(0);
