@@ -62,8 +62,24 @@ voter's deposits, since its log shows which were committed.
 Voters that take over give up the last round trip's acknowledged writes, which 0.9.0 kept. They list them, but can't tell
 them from calls that failed, so those stand apart as `UNCONFIRMED`.
 
-A returning server that lacks the epoch's last kept entry can't tell whether a later leader committed its deposits or retries. Its
-list says that some may have survived.
+## Survivors in lists
+
+Lists still named survivors in three ways. In each, the server judged its writes against something other than the point at
+which the history that serves left its own. So that is the rule.
+
+| Case | Cure | Not chosen |
+|---|---|---|
+| A keeper died shortly before its site, holding deposits that were then committed. In a fire that is the usual order. | It catches up from the others' logs to exactly the epoch's last kept entry, and replays its deposits there. Sessions' numbers drop the survivors. | Listing nothing, since it may have the only copy of a write. Asking the leader which calls applied, since it forgets in an hour, and that design had 21 bugs. |
+| An heir listed its tail, and a rival promotion kept it. | The list says what it was made from. A server that applies the winner's epoch strikes out what that kept. | Listing only once the epoch commits, since a committed epoch can be overtaken too. |
+| A majority was promoted with its whole log, and the other site listed the calls under way. | The epoch says whether its voters could have won an ordinary election. Then nothing is listed. | Never listing there, since one old disk would then lose a write unlisted. |
+
+The stories' check had passed over every list of an overtaken promotion. It now passes over only those that warn.
+`ABookingThatTheHeirsHaveOnlyAsADepositIsListed` failed for 5 of 25 seeds before any of this, since the tiebreaker carried the
+entries that its standby was meant to lack. The story now cuts that way too.
+
+A warning is left where the entries are gone, and where a whole log was kept without that proof. The second could be made
+exact by replaying the epoch's first entry without ending the sessions. That needs a promotion of a majority with voters at
+both sites, and a reboot, so I didn't build it.
 
 ## A planted bug that went
 
@@ -73,7 +89,5 @@ fault at its source. The comparison of terms still matters where an epoch keeps 
 
 ## Still open
 
-- With two rival promotions, the loser's heir can lead for a few milliseconds, and list a write that the winner keeps. The
-  list has no warning, since it is written before the epoch commits. Writing it later would risk losing it with the tail.
 - Two voters that are promoted beside an arbiter cut off their last acknowledged write, though the arbiter shows that
   the other site never went on alone. It is listed, but 0.9.0 kept it. The arbiter takes no part in that election.

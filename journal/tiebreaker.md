@@ -44,8 +44,22 @@ site does drop the old one, which has missed the promotion anyway.
 
 Deriving them from the members failed on paper: a leader within its last lease could remove the standby, need nobody, and
 serve beside it. So they are a field of the membership, and change in two entries. That field also makes the upgrade free.
-Until a tiebreaker has caught up it is empty, a leader needs no lease, and a promotion needs the old site or the last
-resort.
+Until a tiebreaker has caught up it is empty, and a promotion needs the old site or the last resort.
+
+## Without a tiebreaker
+
+At first a leader without grantors needed nobody. So just after an upgrade, an old site that restarted alone after the last
+resort served beside the new one, which 0.9.0 had prevented.
+
+| Option | Verdict |
+|---|---|
+| Confirming format 8 demands a tiebreaker | 0.9.0 can't read that role, so none can be added earlier. And the hole stays open until the confirmation, and after a last resort has dropped the grantors. |
+| Refuse the last resort without a tiebreaker | A fire during the upgrade would need a restore. |
+| A lease from the standby alone | Its loss would stop the main site, and servers of 0.9.0 grant none. |
+| **One answer from the standby, unless some server has run all along** | A promotion fences each server, or finds it off. So one that has run since a leader served has missed none. It stores nothing, and holds in both formats. |
+
+The witness can't carry that flag, since "off" may mean only that the process was stopped. An heir that has lost its disk
+doesn't count. `NoTiebreaker.*` has the stories, and `restart_without_standby` is the planted bug.
 
 ## A swap whose link breaks
 

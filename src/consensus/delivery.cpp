@@ -106,9 +106,9 @@ bool RaftImpl::may_fetch(const Append& append) const {
 }
 
 // A copy can take hours. A flawed store goes on applying meanwhile, so that it can still take over.
-void RaftImpl::start_fetch(ServerId from, Index at_least) {
+void RaftImpl::start_fetch(ServerId from, Index at_least, bool ends_there) {
   fetch_ = at_least > commit_ ? Fetch::in_place_of_delivery : Fetch::beside_delivery;
-  effects_.fetch = FetchSnapshot{from, address_of(from), at_least};
+  effects_.fetch = FetchSnapshot{from, address_of(from), at_least, ends_there};
 }
 
 Index RaftImpl::stop_delivery() {
@@ -120,7 +120,7 @@ Index RaftImpl::stop_delivery() {
 void RaftImpl::on_snapshot_installed(const SnapshotPosition& position) {
   LARCH_CHECK(fetch_ == Fetch::in_place_of_delivery && position.index >= delivered_);
   fetch_ = Fetch::none;
-  failed_fetches_ = 0;
+  failed_fetches_ = tries_to_reach_epoch_ = 0;
   store_lost_ = store_flawed_ = false;
   // A leader's host would never see the entries that the copy has passed.
   if (!std::holds_alternative<Follower>(role_)) step_down();

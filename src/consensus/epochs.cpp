@@ -14,6 +14,7 @@ namespace larch::consensus {
 namespace {
 
 constexpr uint32_t kFormatOfCommittedEpochs = 8;
+constexpr unsigned kMostTriesToReachEpoch = 3;
 
 }  // namespace
 
@@ -55,9 +56,28 @@ std::optional<Membership> RaftImpl::begin_epoch(const Candidate& winner) {
   epoch.follows_term = follows.term;
   epoch.committed = cuts ? follows.index : std::min(commit_, follows.index - 1);
   LARCH_CHECK(follows.index >= commit_ && epoch.begins_at_commit() == cuts);
+  // The election itself has barred every process, so only the poll shows who was verified.
+  const auto was_verified = [&](const Member& member) {
+    return std::ranges::any_of(winner.polled.votes(), [&](const Tally::Vote& polled) {
+      return polled.voter == member.id && polled.trust == Trust::verified &&
+             std::ranges::count(winner.tally.votes(), polled.nonce, &Tally::Vote::nonce) > 0;
+    });
+  };
+  epoch.lost_nothing = {!cuts && next.format >= kFormatOfCommittedEpochs &&
+                        (winner.tally.unanimous(log_.membership()) ||
+                         are_enough(Enough::to_agree, log_.membership(), was_verified))};
   if (!cuts) return next;
 
-  list_tail(epoch, follows.index, /*is_exact=*/true, recover_deposits(winner));
+  list_tail({.promotion = promotion(),
+             .epoch = epoch.number,
+             .kept = follows.index,
+             .is_exact = true,
+             .forced = is_fenced() ? Term{} : forced,
+             .committed = follows.index,
+             .own_epoch = before.term,
+             .next_epoch = forced,
+             .last_term = last_term_held()},
+            recover_deposits(winner));
   if (follows.index < log_.last().index) {
     log_.cut_from(follows.index + 1);
     writes_.cut_after(follows);
@@ -65,16 +85,15 @@ std::optional<Membership> RaftImpl::begin_epoch(const Candidate& winner) {
   return next;
 }
 
-void RaftImpl::list_tail(const Epoch& epoch, Index kept, bool is_exact, std::vector<Deposit> deposits) {
-  LARCH_CHECK(delivered_ <= kept);
-  if ((kept == log_.last().index && deposits.empty()) || planted(Bug::cut_without_listing)) return;
-  writes_.list_tail({.promotion = promotion(),
-                     .epoch = epoch.number,
-                     .kept = kept,
-                     .is_exact = is_exact,
-                     .forced = epoch.cause == Epoch::Cause::promotion ? Term{} : epoch.term,
-                     .committed = std::max(kept, known_commit())},
-                    log_.last().index, std::move(deposits));
+void RaftImpl::list_tail(const Parting& parting, std::vector<Deposit> deposits) {
+  LARCH_CHECK(delivered_ <= parting.kept && parting.kept <= log_.last().index);
+  if ((parting.kept == log_.last().index && deposits.empty()) || planted(Bug::cut_without_listing)) return;
+  writes_.list_tail(parting, log_.last().index, std::move(deposits));
+}
+
+Term RaftImpl::last_term_held() const {
+  const Deposits& deposits = writes_.deposits();
+  return std::max(log_.last().term, deposits.kept.empty() ? Term{} : deposits.last.escrow.term);
 }
 
 // A forced election shows as a leap in the terms.
@@ -87,14 +106,20 @@ std::optional<Parting> RaftImpl::parting_from(const Epochs& epochs) const {
   const Epochs& own = log_.membership().epochs;
   const Epoch theirs = epochs.first_beyond(own).value_or(Epoch{});
   // The leader of a later term had all that was acknowledged in ours.
-  if (log_.last().term < theirs.follows_term) return std::nullopt;
+  if ((theirs.begins_at_commit() ? last_term_held() : log_.last().term) < theirs.follows_term)
+    return std::nullopt;
+  const std::optional<Epoch> overtaken = own.first_beyond(epochs);
+  if (theirs.lost_nothing.value && !overtaken && known_commit() <= theirs.follows) return std::nullopt;
   // Entries of one term are of one log. Otherwise only what was committed then is sure to be shared.
   const EntryId nearest = log_.last_within({theirs.follows, theirs.follows_term});
   Parting parting{.promotion = promotion(),
                   .epoch = epochs.current().number,
                   .kept = std::min(nearest.index, theirs.follows),
                   .forced = is_fenced() ? Term{} : theirs.term,
-                  .committed = known_commit()};
+                  .committed = known_commit(),
+                  .own_epoch = own.current().term,
+                  .next_epoch = theirs.term,
+                  .last_term = last_term_held()};
   // A forced election that kept a quorum's log and deposits loses nothing, unless one of those disks was old.
   // A server that has seen that for itself stops, with its disk as it is.
   // Before format 8, the last release may have begun that epoch, and kept a log that lacked writes.
@@ -104,10 +129,11 @@ std::optional<Parting> RaftImpl::parting_from(const Epochs& epochs) const {
       (!theirs.follows_term || lost_nothing || std::max(commit_, writes_.committed()) > parting.kept))
     return std::nullopt;
   if (nearest.term != theirs.follows_term)
-    parting.kept =
-        std::min({parting.kept, theirs.committed, own.first_beyond(epochs).value_or(theirs).committed});
-  // A keeper that is behind can't tell which of its deposits are in the entries that it lacks.
-  parting.is_exact = theirs.begins_at_commit() && parting.kept == theirs.follows;
+    parting.kept = std::min({parting.kept, theirs.committed, overtaken.value_or(theirs).committed});
+  // A keeper that is behind can't tell which of its deposits are in the entries that it lacks. But no other
+  // history has a write of an epoch that it overtook.
+  parting.is_exact = (theirs.begins_at_commit() && parting.kept == theirs.follows) ||
+                     (overtaken && overtaken->begins_at_commit() && parting.kept == overtaken->follows);
   parting.loses_deposits = !writes_.deposits().kept.empty() &&
                            writes_.deposits().last.escrow.term >= theirs.follows_term &&
                            !planted(Bug::part_without_deposits);
@@ -115,23 +141,44 @@ std::optional<Parting> RaftImpl::parting_from(const Epochs& epochs) const {
   return parting;
 }
 
+// Only the state at which an epoch began shows which deposits had applied by then. So a keeper that is behind
+// first brings its store just that far. True too if it can't, as when nobody has those entries any more.
+bool RaftImpl::has_reached_start_of(const Epochs& epochs, ServerId leader) {
+  const Epochs& own = log_.membership().epochs;
+  const Epoch next = epochs.first_beyond(own).value_or(Epoch{});
+  if (!parting_from(epochs) || own.first_beyond(epochs) || last_term_held() != next.follows_term ||
+      freshness(log_.last()) >= freshness({next.follows, next.follows_term}) || has_damaged_store() ||
+      planted(Bug::list_deposits_from_behind))
+    return true;
+  if (fetch_ != Fetch::none) return false;
+  if (tries_to_reach_epoch_ == kMostTriesToReachEpoch) return true;
+  commit_ = std::max(commit_, Index{1});  // An empty store can only be copied.
+  if (!delivered_ || now_ < fetch_again_at_) return false;
+  ++tries_to_reach_epoch_;
+  start_fetch(leader, next.follows, /*ends_there=*/true);
+  return false;
+}
+
 // False until this server holds nothing that the leader's history has lost, or has listed it.
-bool RaftImpl::has_parted_with_lost(const Append& append) {
+bool RaftImpl::has_parted_with_lost(ServerId leader, const Append& append) {
   if (!may_hold_lost_writes()) return !writes_.is_listing();
   if (!append.epochs) return false;
   const Epoch epoch = append.epochs->current();
-  const std::optional<Parting> parting = parting_from(*append.epochs);
-  if (parting &&
-      (writes_.forcing().term != epoch.term || std::max(commit_, writes_.committed()) > parting->kept)) {
+  const bool has_voted = writes_.forcing().term == epoch.term;
+  const bool has_missed_one = append.epochs->first_beyond(log_.membership().epochs) != epoch;
+  if ((!has_voted || has_missed_one) && !has_reached_start_of(*append.epochs, leader)) return false;
+  std::optional<Parting> parting = parting_from(*append.epochs);
+  if (parting && (!has_voted || std::max(commit_, writes_.committed()) > parting->kept)) {
     effects_.parting = parting;
     return false;
   }
   // Its deposits went with its vote, and the winner has listed or replayed them. A keeper that is behind
   // couldn't tell which survived. An epoch that it has missed is another matter.
-  const bool has_missed_one = append.epochs->first_beyond(log_.membership().epochs) != epoch;
   if (parting && (has_missed_one ||
-                  (epoch.begins_at_commit() && (parting->is_exact || parting->kept < log_.last().index))))
-    list_tail(epoch, parting->kept, parting->is_exact, writes_.deposits().kept);
+                  (epoch.begins_at_commit() && (parting->is_exact || parting->kept < log_.last().index)))) {
+    parting->forced = epoch.cause == Epoch::Cause::promotion ? Term{} : epoch.term;
+    list_tail(*parting, writes_.deposits().kept);
+  }
   parted_in_ = term();
   return !writes_.is_listing();
 }

@@ -54,7 +54,7 @@ void RaftImpl::on(const Message& message, const Append& append) {
   if (append.role != Role::replica) note_missed_founding();
   is_as_formed_ = false;
 
-  if (!has_parted_with_lost(append)) {
+  if (!has_parted_with_lost(message.from, append)) {
     follower.reply_due = now_;
     return;
   }
@@ -64,6 +64,7 @@ void RaftImpl::on(const Message& message, const Append& append) {
   follower.accepted = std::max(follower.accepted, append.previous.index + append.entries.size());
   writes_.note_committed(std::min(append.commit, follower.accepted));
   commit_ = std::max(commit_, std::min(append.commit, follower.accepted));
+  if (log_.id_at(commit_).term == term()) ran_since_serving_ = true;
   // The sync sends the reply to entries. If that is slow, the leader's lease still needs one.
   follower.reply_due =
       std::min(follower.reply_due, append.entries.empty() ? now_ : now_ + options_.heartbeat);
@@ -157,7 +158,8 @@ void RaftImpl::answer_leader(Follower& follower) {
                                     .is_fenced = may_hold_lost_writes(),
                                     .is_overfull = is_overfull(),
                                     .grants = writes_.state_synced(),
-                                    .missed_no_promotion = missed_no_promotion_});
+                                    .missed_no_promotion = missed_no_promotion_,
+                                    .ran_since_serving = ran_since_serving_});
   follower.reported_synced = on_disk;
   follower.reply_due = kNever;
 }

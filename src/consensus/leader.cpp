@@ -22,6 +22,7 @@ void RaftImpl::become_leader(Candidate winner) {
   note_heir(self_, winner.admits_anew ? writes_.forcing().term : Term{});
   const std::optional<Membership> forced = winner.admits_anew ? begin_epoch(winner) : std::nullopt;
   end_polling();
+  if (is_newborn()) ran_since_serving_ = true;  // Its standby may be waiting for a copy.
   const bool replays =
       !forced || !forced->epochs.current().begins_at_commit() || planted(Bug::replay_into_epoch);
   const std::vector<Deposit> deposits = recover_deposits(winner);
@@ -105,11 +106,13 @@ void RaftImpl::on(const Message& message, const AppendReply& reply) {
   }
   if (reply.mismatch) rewind(progress, *reply.mismatch);
 
+  progress.ran_since_serving = reply.ran_since_serving;
+  progress.grant.has_lost_data = message.trust == Trust::known_bad;
   if (reply.grants) {
-    progress.grant = {std::max(progress.grant.from, Instant(reply.sent)), reply.missed_no_promotion,
-                      message.trust == Trust::known_bad};
-    extend_site_lease(*leader);
+    progress.grant.from = std::max(progress.grant.from, Instant(reply.sent));
+    progress.grant.is_sure = reply.missed_no_promotion;
   }
+  extend_site_lease(*leader);
   if (message.trust == Trust::verified) {
     progress.verified = true;
     progress.admission = message.admission;

@@ -104,8 +104,9 @@ struct AppendReply {
   bool is_overfull = false;          // An arbiter, with log that no second site has.
   bool grants = false;               // Its term is on disk, so this counts towards a site lease.
   bool missed_no_promotion = false;  // As in a Report.
+  bool ran_since_serving = false;    // So no promotion has found it off.
   LARCH_OPEN_FIELDS(accepted, synced, sent, mismatch, short_of_space, applied, checksum, poller, disk_hangs,
-                    store, is_fenced, is_overfull, grants, missed_no_promotion)
+                    store, is_fenced, is_overfull, grants, missed_no_promotion, ran_since_serving)
 };
 
 // The leader asks the receiver to take over.

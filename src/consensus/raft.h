@@ -18,7 +18,8 @@ namespace larch::consensus {
 struct FetchSnapshot {
   ServerId from;
   std::string address;
-  Index at_least;  // A copy that stands before this is of no use.
+  Index at_least;           // A copy that stands before this is of no use.
+  bool ends_there = false;  // Then only the others' logs will do, and no entry beyond that may apply.
 };
 
 // All may be done at once and in any order: a message that depends on a write appears only after it.

@@ -53,6 +53,7 @@ struct Progress {
   Nonce nonce;  // All above and below is about this start of the follower.
   Instant first_heard = kNever;
   Grant grant;
+  bool ran_since_serving = false;
   bool is_tiebreaker = false;
   bool verified = false;
   Admission admission;               // While verified.
@@ -264,14 +265,17 @@ class RaftImpl {
   Index known_commit() const;
   bool must_begin_at_commit(const Tally& tally) const;
   std::optional<Membership> begin_epoch(const Candidate& winner);
-  void list_tail(const Epoch& epoch, Index kept, bool is_exact, std::vector<Deposit> deposits);
+  void list_tail(const Parting& parting, std::vector<Deposit> deposits);
   bool may_hold_lost_writes() const;
+  Term last_term_held() const;
   std::optional<Parting> parting_from(const Epochs& epochs) const;
-  bool has_parted_with_lost(const Append& append);
+  bool has_reached_start_of(const Epochs& epochs, ServerId leader);
+  bool has_parted_with_lost(ServerId leader, const Append& append);
 
   // site_lease.cpp
   Instant granted_by(const Grantors& grantors, const Leader& leader, Index through = {}) const;
   bool is_at_own_site(ServerId id) const;
+  bool missed_no_last_resort(const Leader& leader) const;
   void extend_site_lease(Leader& leader);
   Instant site_lease_until(const Leader& leader) const;
   bool has_site_lease(const Leader& leader, Instant now) const { return now < site_lease_until(leader); }
@@ -376,7 +380,7 @@ class RaftImpl {
   std::vector<Entry> read(Backfill& backfill, Index first, Index limit, size_t bytes);
   void load(Backfill& backfill, Index first, Index limit);
   bool may_fetch(const Append& append) const;
-  void start_fetch(ServerId from, Index at_least);
+  void start_fetch(ServerId from, Index at_least, bool ends_there = false);
   bool delivers() const { return !is_arbiter_ && !store_lost_ && fetch_ != Fetch::in_place_of_delivery; }
   bool has_damaged_store() const { return !is_arbiter_ && (store_lost_ || store_flawed_); }
 
@@ -408,6 +412,7 @@ class RaftImpl {
   Instant polls_since_ = kNever;
 
   bool missed_no_promotion_ = false;  // As in a Report.
+  bool ran_since_serving_ = false;    // This process has served, or followed a leader that had.
   bool is_removed_ = false;           // By a Dismissal.
   Term parted_in_;                    // It holds nothing that the history of this term's leader has lost.
   Instant promote_at_;
@@ -430,6 +435,7 @@ class RaftImpl {
   LoadId last_load_tag_;
   Fetch fetch_ = Fetch::none;
   unsigned failed_fetches_ = 0;
+  unsigned tries_to_reach_epoch_ = 0;
   bool is_arbiter_ = false;  // By the last leader's word, or at first by the log.
   bool store_lost_ = false;
   bool store_flawed_ = false;

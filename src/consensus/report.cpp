@@ -69,13 +69,15 @@ std::string RaftImpl::advice(Instant now) const {
   if (leading() != nullptr && !has_site_lease(*leading(), now)) {
     const Membership& membership = log_.membership();
     const ServerId former = membership.former_grantors.value.tiebreaker;
+    const ServerId tiebreaker = former ? former : membership.grantors.value.tiebreaker;
     return fmt::format(
-        "This server is elected, but serves nothing until a second place agrees. Reconnect the other site, "
-        "or "
-        "the tiebreaker, server {}, which can't agree alone after a reboot. If both are lost, and no other "
-        "site "
-        "was promoted, run `larch promote --last-resort`.",
-        (former ? former : membership.grantors.value.tiebreaker).value);
+        "This server is elected, but serves nothing until a second place agrees. Reconnect the other site{} "
+        "lost, and no other site was promoted, run `larch promote --last-resort`.",
+        tiebreaker
+            ? fmt::format(
+                  ", or the tiebreaker, server {}, which can't agree alone after a reboot. If both are",
+                  tiebreaker.value)
+            : ". If it is");
   }
   const bool misses_lease = leading() != nullptr && leading()->lease_missed_since < now - options_.lease;
   if (misses_lease ||

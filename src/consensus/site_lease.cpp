@@ -12,6 +12,9 @@
 //    granted a lease since it started. Heirs are fenced first, so no forgotten fence is missed that way.
 // 4. Grantors change in two entries. The former ones are needed too until they have stored the first, so a
 //    promotion that goes by them hears of the change.
+// 5. Without grantors, a promotion fences the old site's servers, or finds them off. So a leader needs a
+// server
+//    that has run ever since a leader served, or else one answer from half of every standby.
 namespace larch::consensus {
 
 // Counts only those that have the log up to `through`.
@@ -44,12 +47,27 @@ bool RaftImpl::is_at_own_site(ServerId id) const {
   return own != nullptr && other != nullptr && own->site == other->site;
 }
 
+bool RaftImpl::missed_no_last_resort(const Leader& leader) const {
+  const auto ran_all_along = [](const auto& each) { return each.second.ran_since_serving; };
+  if (ran_since_serving_ || std::ranges::any_of(leader.followers, ran_all_along)) return true;
+  // A fenced server's answer never gets this far, but one that has lost its disk has lost its fence too.
+  const auto first_heard = [&](ServerId id) {
+    const Progress& progress = leader.followers.at(id);
+    return progress.nonce && !progress.grant.has_lost_data ? progress.first_heard : kLongAgo;
+  };
+  return standbys_of(log_.membership(), self_).reached_by_sites(kNever, first_heard) != kLongAgo ||
+         planted(Bug::restart_without_standby);
+}
+
 void RaftImpl::extend_site_lease(Leader& leader) {
   const Membership& membership = log_.membership();
   const Instant from = std::min(granted_by(membership.grantors.value, leader),
                                 granted_by(membership.former_grantors.value, leader));
+  if (from == kNever && !missed_no_last_resort(leader)) return;
   if (from > paused_at_) leader.granted_from = std::max(leader.granted_from, from);
-  if (verified() && has_site_lease(leader, now_)) missed_no_promotion_ = true;
+  if (!has_site_lease(leader, now_)) return;
+  ran_since_serving_ = true;
+  if (verified()) missed_no_promotion_ = true;
 }
 
 Instant RaftImpl::site_lease_until(const Leader& leader) const {
@@ -114,6 +132,7 @@ Change RaftImpl::go_on_alone(Instant now) {
   if (leader == nullptr) return Change::not_leader;
   if (!membership_settled(*leader) || leader->transfer) return Change::pending;
   if (has_site_lease(*leader, now_)) return Change::ok;
+  ran_since_serving_ = true;  // By the operator's word.
   Membership next = log_.membership();
   next.grantors = next.former_grantors = {};
   append({}, std::move(next));

@@ -9,6 +9,7 @@
 #include "daemon/listings.h"
 #include "daemon/machine_watch.h"
 #include "replica/lost_writes.h"
+#include "replica/overtaken_lists.h"
 #include "storage/files/disk_reads.h"
 #include "storage/files/sealed.h"
 #include "storage/files/stop.h"
@@ -85,6 +86,7 @@ DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFol
       entry_reader_({.name = "entry-reader"}),
       scouts_({.name = "scout", .threads = kScoutThreads, .niceness = 3}) {
   keep_roster();
+  replica::correct_lists(folder_, replica_->applier.position().membership.epochs);
   loop_.add(*this);
 }
 
@@ -191,7 +193,10 @@ void DiskHost::warm_and_scout(Scouting&& scouting) {
 }
 
 Applied DiskHost::apply_now(const Entries& entries) {
+  const auto epochs = [this]() -> const auto& { return replica_->applier.position().membership.epochs; };
+  const Term epoch = epochs().current().term;
   Applied applied = replica_->applier.apply(entries);
+  if (epochs().current().term != epoch) replica::correct_lists(folder_, epochs());
   // A batch's kills are read as it is written, which may last until the next has applied.
   stored_ = std::exchange(applied_, applied.index);
   last_stored_ = BootClock::now();
@@ -287,7 +292,7 @@ void DiskHost::fetch_snapshot(const consensus::FetchSnapshot& fetch) {
   fetcher_ = std::jthread([this, fetch](const std::stop_token& stop) {
     adopt_thread({.name = "fetcher", .niceness = 5});
     try {
-      replica::Fetch attempt(folder_, {fetch.from, fetch.address}, tls_, fetch.at_least, fetch_memory_, stop);
+      replica::Fetch attempt(folder_, fetch, tls_, fetch_memory_, stop);
       if (catch_up(attempt, stop)) return;
       attempt.copy_store([&] { return stop_applying(stop); });
       applier_.submit(Task([this] { install_snapshot(); }));
@@ -361,6 +366,7 @@ void DiskHost::install_snapshot() {
     replica_.swap(other);
   }
   keep_roster();
+  replica::correct_lists(folder_, replica_->applier.position().membership.epochs);
   loop_.post([this, resumed = resumed()] { core_->on_snapshot_installed(BootClock::now(), resumed); });
   discard(std::move(other));  // Deleting the old store takes a while.
 }

@@ -11,6 +11,7 @@
 #include "base/parts.h"
 #include "replica/log/change_archive.h"
 #include "replica/log/history.h"
+#include "replica/overtaken_lists.h"
 #include "server/applier.h"
 #include "server/escrow/escrow_keeper.h"
 
@@ -65,8 +66,8 @@ bool changes_the_cluster(const state::Act& act) {
 
 class List {
  public:
-  // The server knew the entries up to `committed` to be so.
-  List(storage::DataFolder& folder, const consensus::Parting& parting, Index committed)
+  // The server knew the entries up to `committed` to be so. Its deposits come after `last`.
+  List(storage::DataFolder& folder, const consensus::Parting& parting, Index committed, Index last)
       : path_(folder.lost_writes_file(parting.term())),
         unfinished_(storage::Path(path_).replace_extension("unfinished")),
         file_(unfinished_, O_WRONLY | O_CREAT | O_TRUNC),
@@ -74,7 +75,8 @@ class List {
         committed_(committed) {
     put(fmt::format("; What server {} had, and the {} that began epoch {} lost. Oldest first.",
                     folder.server().value, cause_, parting.epoch));
-    if (!parting.is_exact) put("; Some may have survived, so look before you enter them again.");
+    put(ListBasis{{last, parting.last_term}, parting.own_epoch, parting.next_epoch}.to_line());
+    if (!parting.is_exact) put(std::string(kMayHaveSurvived));
   }
   // Unless it has been renamed, it is of no use, and may have filled the disk.
   ~List() {
@@ -140,9 +142,7 @@ class List {
   // An empty list leaves no file.
   void finish() {
     if (writes_ == 0 && actions_ == 0 && !has_gap_) return;
-    put(fmt::format("\n; {} lost writes{}{}", writes_,
-                    actions_ > 0 ? fmt::format(", and {} operators' actions", actions_) : "",
-                    has_gap_ ? ", but the list is INCOMPLETE" : ""));
+    put('\n' + last_line_of_list(writes_, actions_, has_gap_));
     write();
     file_.sync();
     storage::rename_durably(unfinished_, path_);
@@ -276,7 +276,7 @@ void write_list(storage::DataFolder& folder, const consensus::Parting& parting) 
   const consensus::Recovered& disk = folder.recovered();
   const std::optional<Index> listed = listed_after(folder);
   const Index last = std::min(std::max(disk.last(), disk.store.index), listed.value_or(Index{UINT64_MAX}));
-  List list(folder, parting, std::max(parting.committed, disk.store.index));
+  List list(folder, parting, std::max(parting.committed, disk.store.index), last);
   fill(list, folder, std::min(parting.kept, last), disk.store.index, last,
        listed || !parting.loses_deposits
            ? std::nullopt
@@ -306,7 +306,7 @@ void give_up_lost_writes(storage::DataFolder& folder) {
 void list_tail(storage::DataFolder& folder, const consensus::Tail& tail) {
   const consensus::Parting& parting = tail.parting;
   if (fs::exists(folder.lost_writes_file(parting.term()))) return;
-  List list(folder, parting, parting.committed);
+  List list(folder, parting, std::max(parting.kept, parting.committed), tail.last);
   fill(list, folder, parting.kept, parting.kept, tail.last,
        entry_of(tail.deposits, tail.last, parting.term()));
 }

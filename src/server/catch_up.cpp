@@ -1,5 +1,6 @@
 #include "server/catch_up.h"
 
+#include "base/check.h"
 #include "base/planted.h"
 
 namespace larch::server {
@@ -10,10 +11,11 @@ Index last_entry_to_give(const consensus::Raft& raft) {
   return std::min(raft.commit_index(), raft.synced_index());
 }
 
-CatchUp::CatchUp(Instant now, consensus::EntryId store, Index at_least, const std::vector<ServerId>& sources,
-                 Duration patience)
+CatchUp::CatchUp(Instant now, consensus::EntryId store, const consensus::FetchSnapshot& fetch,
+                 const std::vector<ServerId>& sources, Duration patience)
     : began_at_(store.index),
-      at_least_(at_least),
+      at_least_(fetch.at_least),
+      ends_there_(fetch.ends_there),
       patience_(patience),
       position_(store),
       progress_(now),
@@ -28,12 +30,15 @@ std::vector<consensus::Entry> CatchUp::on_entries(Instant now, std::vector<conse
     return {};
   }
   entries.erase(entries.begin());
+  if (ends_there_)
+    std::erase_if(entries, [&](const consensus::Entry& entry) { return entry.index > at_least_; });
+  LARCH_CHECK(!entries.empty());
   position_ = entries.back().id();
   progress_ = now;
   silences_ = 0;
   sources_.insert(sources_.end(), lacking_.begin(), lacking_.end());
   lacking_.clear();
-  if (!has_more && position() >= at_least_) sources_.clear();
+  if ((!has_more || ends_there_) && position() >= at_least_) sources_.clear();
   return entries;
 }
 
@@ -47,7 +52,7 @@ void CatchUp::on_silence(Instant now, Duration most_patience) {
 
 CatchUp::End CatchUp::end() const {
   if (position() >= (planted(Bug::hide_partial_catch_up) ? at_least_ : began_at_ + 1)) return End::install;
-  return lacking_.empty() ? End::give_up : End::copy;
+  return lacking_.empty() || ends_there_ ? End::give_up : End::copy;
 }
 
 }  // namespace larch::server

@@ -18,12 +18,12 @@ class CatchUp {
   enum class End {
     install,  // The store has moved, far enough or not. Flush it, and only then tell Raft.
     copy,     // Nobody has the next entry.
-    give_up,  // Nobody answers, which is no reason to copy everything.
+    give_up,  // Nobody answers, which is no reason to copy everything. Or a copy would go too far.
   };
 
   // The best source first. Those that are silent are waited for until `patience` has passed without progress.
-  CatchUp(Instant now, consensus::EntryId store, Index at_least, const std::vector<ServerId>& sources,
-          Duration patience);
+  CatchUp(Instant now, consensus::EntryId store, const consensus::FetchSnapshot& fetch,
+          const std::vector<ServerId>& sources, Duration patience);
 
   // Whom to ask for committed entries from position() on, that one included. None once it has ended.
   ServerId source() const { return sources_.empty() ? ServerId{} : sources_.front(); }
@@ -37,6 +37,7 @@ class CatchUp {
  private:
   const Index began_at_;
   const Index at_least_;
+  const bool ends_there_;
   const Duration patience_;
   consensus::EntryId position_;
   Instant progress_;

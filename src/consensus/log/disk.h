@@ -134,8 +134,11 @@ struct Parting {
   ServerId unused_leader;       // 0.9.0 wrote these two.
   std::string unused_address;
   bool is_removed = false;  // The server is no member.
+  Term own_epoch;           // These two name, by their terms, the server's epoch and the one that it lacks.
+  Term next_epoch;
+  Term last_term;  // Of its entries and deposits.
   LARCH_OPEN_FIELDS(promotion, epoch, kept, is_exact, loses_deposits, forced, committed, unused_leader,
-                    unused_address, is_removed)
+                    unused_address, is_removed, own_epoch, next_epoch, last_term)
 
   Term term() const { return forced ? forced : promotion; }
   std::string_view cause() const { return forced ? "forced election" : "promotion"; }

@@ -18,8 +18,9 @@ struct Epoch {
   Term term;      // No entry of this epoch has a lower one, and none that it took over has one as high.
   std::chrono::seconds time{};  // Since 1970. Before format 8, fences and session ids went by it.
   Term follows_term;
-  Index committed;  // Every history that it left behind has its entries up to here.
-  LARCH_OPEN_FIELDS(number, cause, follows, term, time, follows_term, committed)
+  Index committed;                // Every history that it left behind has its entries up to here.
+  Since<8, bool> lost_nothing{};  // Its voters could have won an ordinary election.
+  LARCH_OPEN_FIELDS(number, cause, follows, term, time, follows_term, committed, lost_nothing)
   bool operator==(const Epoch&) const = default;
 
   // Then it has no request that is not in those entries. Else it has a whole log, and the keepers' deposits.

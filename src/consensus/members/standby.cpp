@@ -56,6 +56,14 @@ Grantors grantors_of(const Membership& membership, ServerId tiebreaker) {
   return grantors.sites.empty() ? Grantors{} : grantors;
 }
 
+Grantors standbys_of(const Membership& membership, ServerId id) {
+  Grantors standbys = grantors_of(membership, {});
+  std::erase_if(standbys.sites, [&](const std::vector<ServerId>& site) {
+    return std::ranges::count(site, id) > 0 || !is_standby(membership, membership.find(site.front())->site);
+  });
+  return standbys;
+}
+
 std::string flaw_in_heirs(const Membership& membership, const std::string& site,
                           const std::vector<ServerId>& heirs) {
   if (stores_at(membership, site) < 2)

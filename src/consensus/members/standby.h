@@ -19,6 +19,9 @@ bool could_break_ties(const Membership& membership, const Member& member);
 // With every site at which two stores have caught up.
 Grantors grantors_of(const Membership& membership, ServerId tiebreaker);
 
+// The sites, apart from that server's, that could be promoted past it. There is no tiebreaker among them.
+Grantors standbys_of(const Membership& membership, ServerId id);
+
 // Why those servers are too few to be promoted. Empty if they are enough.
 std::string flaw_in_heirs(const Membership& membership, const std::string& site,
                           const std::vector<ServerId>& heirs);

@@ -50,13 +50,13 @@ Duration time_to_copy(const storage::Path& folder) {
 
 }  // namespace
 
-Fetch::Fetch(storage::DataFolder& folder, const wire::ServerAddress& leader, std::shared_ptr<net::Tls> tls,
-             Index at_least, Memory& memory, std::stop_token stop)
+Fetch::Fetch(storage::DataFolder& folder, const consensus::FetchSnapshot& wanted,
+             std::shared_ptr<net::Tls> tls, Memory& memory, std::stop_token stop)
     : folder_(folder),
-      at_least_(at_least),
+      wanted_(wanted),
       memory_(memory),
       stop_(std::move(stop)),
-      client_({leader}, std::move(tls)) {
+      client_({{wanted.from, wanted.address}}, std::move(tls)) {
   look_around();
 }
 
@@ -78,13 +78,13 @@ bool Fetch::is_in_a_hurry() const {
 bool Fetch::can_give(ServerId source) const {
   const admin::ServerStatus* status = cluster_.find(source);
   return source && status != nullptr && status->sound &&
-         source_of_store(cluster_, folder_.server(), at_least_, source, /*may_wait=*/true) == source;
+         source_of_store(cluster_, folder_.server(), wanted_.at_least, source, /*may_wait=*/true) == source;
 }
 
 server::CatchUp::End Fetch::catch_up(consensus::EntryId store, const Apply& apply) {
   if (store.index == memory_.log_left_at) return server::CatchUp::End::copy;
   const Instant began = BootClock::now();
-  server::CatchUp catch_up(began, store, at_least_, sources_of_log(cluster_, folder_.server()),
+  server::CatchUp catch_up(began, store, wanted_, sources_of_log(cluster_, folder_.server()),
                            time_to_copy(folder_.store()->folder()) - memory_.fruitless);
   uint64_t piece_bytes = kLeastPieceBytes;
   uint64_t received = 0;
@@ -124,14 +124,14 @@ server::CatchUp::End Fetch::catch_up(consensus::EntryId store, const Apply& appl
     if (entries.empty()) continue;
     if (now >= next_report) {
       log::info("catching up from the log of server {}: at entry {} of at least {}", source.value,
-                entries.front().index.value, at_least_.value);
+                entries.front().index.value, wanted_.at_least.value);
       next_report = now + kBetweenReports;
     }
     received += answer.body.size();
     apply(std::move(entries));
     const Index reached = catch_up.position();
-    if (reached < at_least_ && is_copy_quicker(folder_.store()->space().stored, received,
-                                               reached - store.index, at_least_ - reached)) {
+    if (reached < wanted_.at_least && is_copy_quicker(folder_.store()->space().stored, received,
+                                                      reached - store.index, wanted_.at_least - reached)) {
       log::info("the rest of the log is larger than the store, so this server copies a store instead");
       memory_.log_left_at = reached;
       break;
@@ -197,8 +197,8 @@ ServerId Fetch::choose_source() {
   for (const Instant deadline = BootClock::now() + patience;; look_around()) {
     const bool is_worth_a_wait = previous && BootClock::now() < deadline;
     const bool may_wait = is_worth_a_wait && !is_in_a_hurry();
-    if (const ServerId source =
-            source_of_store(cluster_, folder_.server(), at_least_, preferred, may_wait, memory_.failed)) {
+    if (const ServerId source = source_of_store(cluster_, folder_.server(), wanted_.at_least, preferred,
+                                                may_wait, memory_.failed)) {
       if (source == previous) return source;
       if (is_worth_a_wait && !may_wait) park_copy(previous);
       memory_.fruitful = memory_.fruitless = {};
@@ -223,7 +223,7 @@ void Fetch::copy_from(ServerId source, std::function<Index()> last_needed) {
     look_for_missed_source();
   };
   try {
-    copy_recent_checkpoint(ask_of(client_, source), at_least_,
+    copy_recent_checkpoint(ask_of(client_, source), wanted_.at_least,
                            {.keep_free = storage::kRoomToRun,
                             .patience = kPatienceOfOneTry,
                             .with_parity = true,
@@ -255,6 +255,7 @@ void Fetch::copy_from(ServerId source, std::function<Index()> last_needed) {
 }
 
 void Fetch::copy_store(std::function<Index()> last_needed) {
+  if (wanted_.ends_there) throw std::runtime_error("only the others' logs will do");
   copy_from(choose_source(), std::move(last_needed));
   const storage::Path incoming = folder_.incoming_folder();
   try {

@@ -27,8 +27,8 @@ class Fetch {
   };
 
   // Asks the leader who the members are.
-  Fetch(storage::DataFolder& folder, const wire::ServerAddress& leader, std::shared_ptr<net::Tls> tls,
-        Index at_least, Memory& memory, std::stop_token stop);
+  Fetch(storage::DataFolder& folder, const consensus::FetchSnapshot& wanted, std::shared_ptr<net::Tls> tls,
+        Memory& memory, std::stop_token stop);
 
   // From the log that the others have kept.
   server::CatchUp::End catch_up(consensus::EntryId store, const Apply& apply);
@@ -51,7 +51,7 @@ class Fetch {
   void copy_from(ServerId source, std::function<Index()> last_needed);
 
   storage::DataFolder& folder_;
-  const Index at_least_;
+  const consensus::FetchSnapshot wanted_;
   Memory& memory_;
   const std::stop_token stop_;
   admin::Client client_;

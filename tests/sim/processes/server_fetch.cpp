@@ -33,12 +33,14 @@ void ServerProcess::fetch_snapshot(const consensus::FetchSnapshot& fetch) {
     }
   }
   sources.push_back(fetch.from);
-  const Task copy = [=, this] { copy_store(with_store, fetch.at_least, false); };
+  const Task copy = [=, this] {
+    fetch.ends_there ? core_->on_snapshot_failed(now()) : copy_store(with_store, fetch.at_least, false);
+  };
   const consensus::SnapshotPosition& store = applier_->position();
   if (!store.index || folder_.store_is_flawed) return copy();
   core_->stop_applying();
-  catch_up(std::make_shared<server::CatchUp>(now(), consensus::EntryId{store.index, store.term},
-                                             fetch.at_least, sources, kPatience),
+  catch_up(std::make_shared<server::CatchUp>(now(), consensus::EntryId{store.index, store.term}, fetch,
+                                             sources, kPatience),
            copy);
 }
 

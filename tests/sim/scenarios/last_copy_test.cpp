@@ -107,6 +107,7 @@ class LastCopy : public PromotionStory {
     run(100ms);
     split_servers();
     cut_off("standby", agent(0));
+    cut_off_tiebreaker("main");  // It would carry the entries while the voters become replicas.
     is_free_at_first ? book(rival) : cancel_booking(rival);
     run(30ms);
     Key booking = book(clerk);
@@ -481,6 +482,64 @@ TEST_P(LastCopy, AKeeperWhoseLogIsShorterThanTheStandbysListsItsDeposits) {
   old.swap_folder({});
   run(1s);
   EXPECT_TRUE(promote());
+}
+
+// As in a fire, which takes one machine after another.
+TEST_P(LastCopy, AKeeperThatWasLostFirstListsNoDepositThatSurvived) {
+  begin(laid_out("vvv|rr|t"));
+  Writer& writer = write_until_escrow_is_open();
+  ServerProcess& keeper = world().server(leader().raft().escrow().keepers.front());
+  cut_both_ways(leader(), keeper);
+  write(writer);
+  ASSERT_TRUE(succeeds(writer));
+  ASSERT_FALSE(keeper.folder().log.deposits.kept.empty());
+  keeper.cut_power();
+  run(1s);
+  lose("main");
+  ASSERT_TRUE(promote());
+  EXPECT_TRUE(writes(1));
+}
+
+// The second site's keeper has a deposit, which the main site's log has too.
+TEST_P(LastCopy, NothingIsListedAfterThePromotionOfAMajorityThatNeverRebooted) {
+  begin(laid_out("vvv|vv|t"));
+  hand_the_lead_to(1);
+  Writer& writer = write_until_escrow_is_open();
+  split_servers();
+  write(writer);
+  ASSERT_TRUE(succeeds(writer));
+  lose("standby");
+  std::ranges::for_each(world().servers_at("main"), &Process::kill);
+  for (const uint64_t id : {1, 2, 3}) cut_both_ways(server(id), server(id % 3 + 1));
+  revive("main");
+  run(1s);
+  ASSERT_TRUE(give(plan("main"))) << refusal_;
+  world().heal();
+  EXPECT_TRUE(writes(0, 30s));
+  run(5s);
+  EXPECT_EQ(lists_, "");
+}
+
+// The standby has writes that it doesn't know to be committed. It lists them, and is lost before it serves.
+TEST_P(LastCopy, AListIsCorrectedOnceARivalPromotionHasKeptItsWrites) {
+  begin(laid_out("vvv|rr|t"));
+  Writer& writer = write_until_escrow_is_open();
+  write(writer);
+  const Index before = leader().raft().last_index();
+  ASSERT_TRUE(run_until([&] { return server(4).raft().synced_index() > before; }, 1s));
+  split_servers();
+  ASSERT_TRUE(succeeds(writer));
+  run(1s);
+  lose("main");
+  run(1s);
+  ASSERT_TRUE(give(plan()));
+  cut_off_tiebreaker("standby");
+  ASSERT_TRUE(lists("\nset ^W"));
+  lose("standby");
+  revive("main");
+  run(3s);
+  ASSERT_TRUE(promote("main")) << refusal_;
+  EXPECT_EQ(span_lost({}, now()), 0s);
 }
 
 }  // namespace

@@ -5,6 +5,7 @@
 
 #include "admin/last_resort.h"
 #include "consensus/members/standby.h"
+#include "replica/overtaken_lists.h"
 #include "server/admin/promotion.h"
 #include "sim/scenarios/real_parting.h"
 #include "support/known_issue.h"
@@ -44,9 +45,7 @@ void PromotionStory::begin(const sim::Setup& setup) {
 }
 
 bool PromotionStory::take_list(const std::string& list, Term promotion) {
-  const std::regex write(R"(set \^W\((\d+)\))");
-  for (std::sregex_iterator found(list.begin(), list.end(), write), end; found != end; ++found)
-    listed_.emplace(Key::of("W", std::stol((*found)[1])), promotion);
+  each_list_.emplace(promotion, list);
   lists_ += list;
   if (!list.empty()) timeline().trace("{}", list);
   return !list.empty();
@@ -295,14 +294,25 @@ void PromotionStory::check_lists() {
   const std::map<Key, Time> acknowledged = acknowledged_;
   const std::set<Key> keys = kept();
   Flaws found;
-  // A later promotion may bring back what an earlier one lost, and warns of that.
-  for (const auto& [key, promotion] : listed_) {
-    if (promotion == served_ && keys.contains(key)) found.listed_though_kept.insert(key);
+  std::set<Key> listed;
+  const std::regex write(R"(set \^W\((\d+)\))");
+  for (const auto& [promotion, as_written] : each_list_) {
+    const std::string list = replica::corrected(as_written, leader().raft().membership().epochs);
+    // A later promotion may bring back what an earlier one lost. Only a list that says so is excused.
+    const bool is_excused = promotion != served_ && list.find(replica::kMayHaveSurvived) != std::string::npos;
+    if (list != as_written) timeline().tally("lists corrected");
+    for (std::sregex_iterator match(list.begin(), list.end(), write), end; match != end; ++match) {
+      const Key key = Key::of("W", std::stol((*match)[1]));
+      listed.insert(key);
+      if (!keys.contains(key)) continue;
+      is_excused ? timeline().tally("survivors listed with a warning")
+                 : void(found.listed_though_kept.insert(key));
+    }
   }
   for (const auto& [key, when] : acknowledged) {
     if (keys.contains(key)) continue;
     timeline().tally("writes lost");
-    if (!listed_.contains(key)) found.unlisted.insert(key);
+    if (!listed.contains(key)) found.unlisted.insert(key);
   }
   const auto compare = [&](std::set<Key> Flaws::*flaw, std::string_view what, std::string_view admission) {
     for (const Key& key : found.*flaw) {
@@ -338,8 +348,8 @@ void PromotionStory::TearDown() {
       digests.insert(digest());
   }
   if (digests.size() != 1) timeline().fail("the stores differ");
-  for (const char* what :
-       {"writes lost", "refused writes kept", "stores given up", "stores kept through a parting"})
+  for (const char* what : {"writes lost", "lists corrected", "survivors listed with a warning",
+                           "refused writes kept", "stores given up", "stores kept through a parting"})
     RecordProperty(what, static_cast<int>(tally(what)));
   EXPECT_EQ(timeline().failure(), "");
 }

@@ -86,7 +86,7 @@ class PromotionStory : public Scenario {
   std::map<Term, admin::Promotion> plans_;
   std::list<Writer> writers_;
   std::map<Key, Time> acknowledged_;
-  std::multimap<Key, Term> listed_;  // And for which promotion.
+  std::multimap<Term, std::string> each_list_;  // By the promotion that it was made for.
   std::set<Key> refused_;
   int64_t last_key_ = 0;
   Term served_;  // The latest promotion whose site has.

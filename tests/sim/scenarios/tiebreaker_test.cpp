@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "consensus/members/standby.h"
 #include "sim/scenarios/promotion_story.h"
 
 // A site serves only while two of three places agree. Every story fails if two ever do.
@@ -269,6 +270,65 @@ TEST_P(Tiebreaker, TheLastResortPromotesTheStandbyAlone) {
   allows_last_resort_ = true;
   ASSERT_TRUE(promote());
   EXPECT_TRUE(writes(1));
+}
+
+// As after an upgrade from 0.9.0, before it is confirmed or after.
+class NoTiebreaker : public PromotionStory {
+ protected:
+  void SetUp() override {
+    sim::Setup setup = laid_out("vvv|rr");
+    setup.format = consensus::kFormatOfTiebreakers - GetParam() % 2;
+    begin(setup);
+    allows_last_resort_ = true;
+    ASSERT_TRUE(writes(0));
+    run(1s);
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, NoTiebreaker, some_seeds());
+
+TEST_P(NoTiebreaker, AnOldSiteThatRestartsAloneWaitsForTheStandby) {
+  split();
+  std::ranges::for_each(world().servers_at("main"), GetParam() < 3 ? &Process::kill : &Process::cut_power);
+  ASSERT_TRUE(promote());
+  revive("main");
+  EXPECT_FALSE(writes(0, 20s));
+  EXPECT_THAT(world().survey(), testing::HasSubstr("until a second place agrees"));
+}
+
+TEST_P(NoTiebreaker, NorDoesAnHeirWithAnEmptyDiskLetItServe) {
+  lose("main");
+  ASSERT_TRUE(promote());
+  run(1s);
+  const Folder whole = server(5).folder();
+  lose("standby");
+  server(5).swap_folder({});
+  server(5).start();
+  revive("main");
+  EXPECT_FALSE(writes(0, 20s));
+  server(5).cut_power();
+  server(5).swap_folder(whole);
+}
+
+TEST_P(NoTiebreaker, VotersThatRestartOneAtATimeNeedNoStandby) {
+  lose("standby");
+  for (int restarts = 0; restarts < 6; ++restarts) {
+    ServerProcess& first = leader();
+    first.kill();
+    first.start();
+    EXPECT_TRUE(writes(0, 2s));
+    run(1s);
+  }
+}
+
+TEST_P(NoTiebreaker, APowerCutNeedsTheStandbyOrTheLastResortAndLosesNothing) {
+  for (const char* site : {"main", "standby"}) lose(site);
+  for (const char* site : {"main", "standby"}) revive(site);
+  EXPECT_TRUE(writes(0, 10s));
+  for (const char* site : {"main", "standby"}) lose(site);
+  revive("main");
+  EXPECT_FALSE(writes(0, 10s));
+  ASSERT_TRUE(promote());
+  EXPECT_EQ(span_lost({}, now()), 0s);
 }
 
 class ArbiterAsTiebreaker : public PromotionStory {};

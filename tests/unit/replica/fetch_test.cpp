@@ -28,8 +28,11 @@ TEST(Fetch, WaitsForNoSourceWhileNoLeaderAnswers) {
       net::TlsFiles{.authority = authority.certificate, .identity = scratch / "own.pem"});
   storage::DataFolder folder(scratch / "data", {"cluster", {2}}, {.witness_folder = scratch.path()});
   Fetch::Memory memory;
-  EXPECT_THAT([&] { Fetch(folder, leader, tls, {9}, memory, {}).copy_store([] { return Index{}; }); },
-              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("no leader")));
+  EXPECT_THAT(
+      [&] {
+        Fetch(folder, {leader.id, leader.address, {9}}, tls, memory, {}).copy_store([] { return Index{}; });
+      },
+      testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("no leader")));
 }
 
 }  // namespace
