@@ -24,6 +24,7 @@ Holdings::Entry& Holdings::add(std::shared_ptr<const cache::Range> range, const 
 
 void Holdings::replace(Iterator at, std::shared_ptr<const cache::Range> range) {
   revoke_copies(at->second);
+  at->second.held_before = 0;
   at->second.hits = 0;
   at->second.viewed = false;
   ranges_.replace(at, std::move(range));
@@ -56,6 +57,7 @@ void Holdings::release(Iterator at) {
 
 void Holdings::make_stale(Iterator at) {
   revoke_copies(at->second);
+  at->second.held_before = 0;
   by_id_.erase(std::exchange(at->second.id, {}));
 }
 
@@ -98,7 +100,6 @@ wire::Copy Holdings::copy(Instant now, Entry& entry) {
 }
 
 void Holdings::revoke_copies(Entry& entry) {
-  entry.held_before = 0;
   if (!entry.slot) return;
   table_.set_generation(*entry.slot, 0);
   free_slots_.push_back(*entry.slot);

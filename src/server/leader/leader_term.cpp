@@ -106,8 +106,10 @@ void LeaderTerm::on_reads(Instant now, AttachmentId attachment, wire::Reads&& re
     const Claim& claim = std::get<Claim>(reads.reads.front());
     if (!claim.unwritten.empty()) {
       wire::Answers answers{reads.route, reads.session.id, reads.tag};
-      answers.results.push_back(
-          {.number = 1, .flag = read_checks_.is_surely_unwritten(claim.unwritten, claim.since)});
+      const std::optional<Refusal> doubt = read_checks_.doubt_of(claim.unwritten, claim.since);
+      // The agent may have no right to read where a wider write began.
+      const bool is_told = doubt && is_within_one(united(claim.unwritten), Span::node(doubt->key));
+      answers.results.push_back({.number = 1, .flag = !doubt, .key = is_told ? doubt->key : Key{}});
       return attachments_.send(attachment, answers);
     }
     for (const Forecast& forecast : claim.forecasts)

@@ -154,15 +154,16 @@ void ReadChecks::on_logged(InputNumber input, const Submission& submission) {
     logged_.add(date, {submission.session, request.number}, span, overlaps_any(removed, span));
 }
 
-bool ReadChecks::is_surely_unwritten(const std::vector<Span>& spans, LogPoint since) try {
+std::optional<Refusal> ReadChecks::doubt_of(const std::vector<Span>& spans, LogPoint since) try {
+  if (since.term != proposer_.logged().term) return Refusal{Refusal::Cause::other_leader};
   DatedSpans dated{coarsened(united(spans), kMostReadSpans)};
   dated.as_of.assign(dated.spans.size(), since.input);
-  if (since.term != proposer_.logged().term) return false;
   const Reading reading = reading_of(ReadSpans::pack(since.term, {dated, {}}));
-  return !reading.doubt && !applied_.window().check(reading.reads, {}, {}) &&
-         !logged_.check(reading.reads, {}, date_of(proposer_.last_applied()));
+  auto found = applied_.window().check(reading.reads, {}, {});
+  if (!found) found = logged_.check(reading.reads, {}, date_of(proposer_.last_applied()));
+  return found ? found->refusal : reading.doubt;
 } catch (const Error&) {
-  return false;
+  return Refusal{Refusal::Cause::too_old};
 }
 
 }  // namespace larch::server

@@ -26,8 +26,8 @@ class ReadChecks {
   std::vector<SessionId> take_woken();
   void on_logged(InputNumber input, const Submission& submission);
 
-  // In this term, and whether or not the write will apply.
-  bool is_surely_unwritten(const std::vector<Span>& spans, LogPoint since);
+  // None, if they are surely unwritten since then, in this term. A write counts whether or not it will apply.
+  std::optional<Refusal> doubt_of(const std::vector<Span>& spans, LogPoint since);
 
  private:
   // Holds back further writes of what a waiting commit has read, or a stream of failing ones would starve it.

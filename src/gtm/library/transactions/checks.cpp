@@ -8,19 +8,21 @@ Result Checks::verdict_on(std::vector<Command> check) {
   return check.empty() ? Result() : process_.execute_all(std::move(check));
 }
 
-bool Checks::are_plainly_unwritten(const std::vector<Span>& spans, LogPoint since, Term present) {
-  const std::optional<bool> answer = ask_leader(spans, since, present);
-  return answer ? *answer : ask_through_log(spans, since).ok();
+Result Checks::test_quickly(const std::vector<Span>& spans, LogPoint since, Term present) {
+  const std::optional<Result> answer = ask_leader(spans, since, present);
+  return answer ? *answer : ask_through_log(spans, since);
 }
 
 Result Checks::test_unwritten(const std::vector<Span>& spans, LogPoint since, Term present) {
-  return ask_leader(spans, since, present).value_or(false) ? Result() : ask_through_log(spans, since);
+  const std::optional<Result> answer = ask_leader(spans, since, present);
+  return answer && answer->ok() ? Result() : ask_through_log(spans, since);
 }
 
-std::optional<bool> Checks::ask_leader(const std::vector<Span>& spans, LogPoint since, Term present) {
+std::optional<Result> Checks::ask_leader(const std::vector<Span>& spans, LogPoint since, Term present) {
   if (!since || since.term != present || spans.empty() || spans.size() > kMaxClaimedSpans)
     return std::nullopt;
-  return or_throw(process_.read(Claim{.since = since, .unwritten = spans})).flag;
+  const Result answer = or_throw(process_.read(Claim{.since = since, .unwritten = spans}));
+  return answer.flag ? Result() : Result{.status = Status::conflict, .key = answer.key};
 }
 
 // It has no proof, since values can't show when they were written. And a node that it found may be new.

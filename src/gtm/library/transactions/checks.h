@@ -14,11 +14,11 @@ class Checks {
 
   Result verdict_on(std::vector<Command> check);
   // Only their yes is sure. The first skips the log where it can, and so says that less often.
-  bool are_plainly_unwritten(const std::vector<Span>& spans, LogPoint since, Term present);
+  Result test_quickly(const std::vector<Span>& spans, LogPoint since, Term present);
   Result test_unwritten(const std::vector<Span>& spans, LogPoint since, Term present);
 
  private:
-  std::optional<bool> ask_leader(const std::vector<Span>& spans, LogPoint since, Term present);
+  std::optional<Result> ask_leader(const std::vector<Span>& spans, LogPoint since, Term present);
   Result ask_through_log(const std::vector<Span>& spans, LogPoint since);
 
   Process& process_;

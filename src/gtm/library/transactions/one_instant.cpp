@@ -9,6 +9,7 @@ namespace larch::gtm {
 namespace {
 
 constexpr size_t kMostUnwritten = 64;
+constexpr size_t kMostWritten = 4096;
 // A check of all makes the new copies known, but costs about a quick check for each 16 reads.
 constexpr size_t kFewReads = 256;
 constexpr size_t kReadsPerTrip = 16;
@@ -41,22 +42,27 @@ bool OneInstant::is_known_unwritten(const Span& span, Vintage vintage) const {
 
 std::optional<Span> OneInstant::surroundings() const {
   if (try_.news.empty() || !try_.is_news_copied) return std::nullopt;
+  const std::string& news = try_.news.front().begin;
   Span wide = LostTries::global_at(try_.news.front());
   if (wide.empty()) return std::nullopt;
-  if (const auto more = try_.narrowing.find(wide.begin); more != try_.narrowing.end()) {
-    wide.begin = try_.news.front().begin.substr(0, wide.begin.size() + more->second);
-    wide.end = wide.begin + '\xff';
-  }
+  // Writes lie together, so this keeps clear of all keys that part from the news where a written one does.
+  const auto parting = [&](const std::string& key) { return key.substr(0, shared_bytes(key, news) + 1); };
+  const auto above = try_.written.upper_bound(news);
+  if (above != try_.written.end()) wide.end = std::min(wide.end, parting(*above));
+  if (above != try_.written.begin()) wide.begin = std::max(wide.begin, parting(*std::prev(above)) + '\xff');
   for (const Span& span : try_.news) wide = {std::min(wide.begin, span.begin), std::max(wide.end, span.end)};
   return wide;
 }
 
-// So they keep to about the widest that nobody writes.
-void OneInstant::on_surroundings(Span span, bool is_unwritten) {
-  const Span& news = try_.news.front();
-  size_t& narrowing = try_.narrowing[LostTries::global_at(news).begin];
-  narrowing = is_unwritten ? std::max<size_t>(narrowing, 1) - 1 : std::min(narrowing + 1, news.begin.size());
-  if (!is_unwritten) return;
+void OneInstant::on_written(const Key& key) {
+  if (try_.written.size() == kMostWritten) try_.written.clear();
+  // Without a culprit, only what is near is worth asking about.
+  const std::string& news = try_.news.front().begin;
+  try_.written.insert(key.empty() ? news : key.bytes);
+  if (key.empty()) try_.written.insert(news.substr(0, ancestor_or_self(news, 1).size() - 1) + '\1');
+}
+
+void OneInstant::on_unwritten(Span span) {
   if (try_.unwritten.size() == kMostUnwritten) try_.unwritten.pop_back();
   try_.unwritten.insert(try_.unwritten.begin(), {std::move(span), try_.newest_vintage});
 }

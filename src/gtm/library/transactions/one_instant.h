@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <set>
 
 #include "wire/commands.h"
 
@@ -28,7 +28,8 @@ class OneInstant {
   // If copies gave the news, a wide span around it. If all that is unwritten, the other copies that have come
   // for it so far need no check.
   std::optional<Span> surroundings() const;
-  void on_surroundings(Span span, bool is_unwritten);
+  void on_unwritten(Span span);
+  void on_written(const Key& key);  // Somewhere in them. It is empty if the leader can't say where.
 
   void on_news_passed(bool are_others_stale);
   void on_all_held(size_t reads);
@@ -48,8 +49,7 @@ class OneInstant {
     LogPoint date_of_news;
     bool is_news_copied = false;
     std::vector<Unwritten> unwritten;  // The latest first.
-    // By global, how many bytes of their subscripts the surroundings share with the news.
-    std::map<std::string, size_t> narrowing;
+    std::set<std::string> written;     // Since `point`. The surroundings lie between these.
     size_t asked = 0;
     std::optional<size_t> brought;  // As of the last check of all, which moved the instant.
     size_t checks_of_news = 0;      // Since then.

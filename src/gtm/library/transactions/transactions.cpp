@@ -232,9 +232,9 @@ bool Transactions::news_is_old() {
 bool Transactions::surroundings_are_old() {
   std::optional<Span> span = instant_.surroundings();
   if (!span) return false;
-  const bool are_old = checks_.are_plainly_unwritten({*span}, instant_.date_of_news(), instant_.term());
-  instant_.on_surroundings(*std::move(span), are_old);
-  return are_old;
+  const Result verdict = checks_.test_quickly({*span}, instant_.date_of_news(), instant_.term());
+  verdict.ok() ? instant_.on_unwritten(*std::move(span)) : instant_.on_written(verdict.key);
+  return verdict.ok();
 }
 
 Result Transactions::unless_error(Result verdict) const {
