@@ -45,7 +45,7 @@ class SpanIndex {
       high = be64toh(words[0]);
       low = be64toh(words[1]);
     }
-    std::strong_ordering operator<=>(const Bound& other) const {
+    [[gnu::always_inline]] std::strong_ordering operator<=>(const Bound& other) const {
       if (high != other.high) return high <=> other.high;
       if (low != other.low) return low <=> other.low;
       return bytes == other.bytes ? std::strong_ordering::equal : *bytes <=> *other.bytes;

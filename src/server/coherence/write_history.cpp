@@ -1,5 +1,6 @@
 #include "server/coherence/write_history.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace larch::server {
@@ -22,6 +23,24 @@ void WriteHistory::forget_unpinned() {
 
 bool WriteHistory::has_unapplied_write(const Span& span) const {
   return written_.may_touch(proposer_.last_applied(), span);
+}
+
+std::optional<std::vector<InputNumber>> WriteHistory::unapplied_writers_of(
+    const std::vector<Span>& spans) const {
+  constexpr InputNumber kAll{UINT64_MAX};
+  std::vector<InputNumber> inputs;
+  InputNumber needless = proposer_.last_applied();
+  size_t steps = 0;
+  for (const Span& span : spans) {
+    written_.for_each_input_after(needless, span, [&](InputNumber input, const Span& write) {
+      if (write.overlaps(span)) inputs.push_back(input);
+      if (++steps > RecentWrites::kMostSearched) needless = kAll;
+    });
+  }
+  if (needless == kAll) return std::nullopt;
+  std::ranges::sort(inputs);
+  inputs.erase(std::unique(inputs.begin(), inputs.end()), inputs.end());
+  return inputs;
 }
 
 std::vector<Span> WriteHistory::writes_over(const Span& span, InputNumber since) const {

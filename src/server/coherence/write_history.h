@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <variant>
 #include <vector>
 
@@ -39,6 +40,8 @@ class WriteHistory {
   // Those, and the reserved spans that overlap it.
   std::vector<Span> unfit_to_lease(const Span& span, InputNumber since) const;
   bool has_unapplied_write(const Span& span) const;
+  // In order. None, beside a flood.
+  std::optional<std::vector<InputNumber>> unapplied_writers_of(const std::vector<Span>& spans) const;
   // Whether a write that was logged since that pinned input touches it, or it takes more steps to tell.
   bool may_have_written(const Span& span, InputNumber since, size_t& steps_left) const {
     return written_.may_touch(since, span, steps_left);

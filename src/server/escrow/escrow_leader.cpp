@@ -12,10 +12,10 @@ constexpr size_t kMaxPending = 1024;  // With more, the log is stuck or receipts
 
 }  // namespace
 
-bool EscrowLeader::on_request(const wire::Request& request) {
+bool EscrowLeader::on_request(const wire::Request& request, bool has_wish) {
   if (!wire::checked_fits_escrow(request.command)) return false;
   policy_.count_request(wire::is_serial(request));
-  return parts_.raft.escrow().id && wire::suits_escrow(request);
+  return has_wish && parts_.raft.escrow().id && wire::suits_escrow(request);
 }
 
 void EscrowLeader::choose_escrow(Instant now, bool is_short_of_packets, bool deposits_are_heavy) {

@@ -35,7 +35,7 @@ class EscrowLeader {
     if (announced_) announce_to(now, attachment);
   }
   // For every request, whether or not it came with a ReceiptWish. True if it may have a Receipt.
-  bool on_request(const wire::Request& request);
+  bool on_request(const wire::Request& request, bool has_wish);
   // For every input of a session.
   void on_logged(InputNumber input, const Submission& submission);
   // It voids the deposits of keepers that have yet to apply it. So no later request is vouched for, until an

@@ -128,7 +128,7 @@ class LeaderTerm {
   EarlyRecalls early_recalls_{leases_};
   // Transactions.
   Resolver resolver_{proposer_, read_checks_, lock_history_, overlaps_, parts_.options, parts_.counters};
-  UncommittedValues uncommitted_{proposer_};
+  UncommittedValues uncommitted_{proposer_, history_};
   Tipster tipster_{attachments_, history_, parts_.options};
   // Answers ahead of the commit.
   EscrowLeader escrow_;

@@ -29,7 +29,7 @@ void RequestIntake::on_request(Instant now, AttachmentId attachment, wire::Reque
                                std::optional<ReceiptWish> wish) {
   ++parts_.counters.requests;
   const bool is_open = parts_.sessions.admits(request.session);
-  if (!parts_.escrow.on_request(request) || !is_open) wish.reset();
+  if (!parts_.escrow.on_request(request, wish.has_value()) || !is_open) wish.reset();
   const wire::Reply refusal{request.route, request.session.id, request.number, false, {Status::retry}};
   // Until then, an earlier leader's change of rights may be unknown here.
   if (parts_.proposer.first_entry_applied() && has_room_for(now, request)) {
@@ -140,25 +140,30 @@ void RequestIntake::log(Instant now, Submission&& submission) {
   if (submission.wish) fence_if_lock(submission);
   advise(submission, parts_.raft.has_room_to_grow());
   const InputNumber input = parts_.proposer.add(now, submission.input, submission.haste);
+  bool is_kept = false;
   if (const wire::Request* request = state::request_in(submission.input)) {
     parts_.fences.on_logged(input, request->command);
     parts_.resolver.on_logged(now, input, submission);
-    end_turn(input, submission, ends_try);
+    is_kept = end_turn(input, submission, ends_try);
     parts_.tipster.on_logged(now, input, submission);
   }
   parts_.escrow.on_logged(input, submission);
+  if (is_kept) parts_.uncommitted.on_logged(input, std::move(submission.input));
   for (Span& span : submission.writes)
     parts_.early_recalls.on_write(parts_.history.on_logged(std::move(span)));
 }
 
-void RequestIntake::end_turn(InputNumber input, const Submission& submission, bool ends_try) {
+bool RequestIntake::end_turn(InputNumber input, const Submission& submission, bool ends_try) {
   const bool writes = !submission.writes.empty();
   // A late copy of an earlier call writes nothing, and ends no turn.
   const wire::Request& request = *state::request_in(submission.input);
-  if (!parts_.claims.empty() && request.number <= parts_.sessions.used_by(submission.session)) return;
-  if (parts_.claims.empty()) return writes ? parts_.uncommitted.pass_over(input) : void();
-  if (writes) parts_.uncommitted.on_logged(input, submission);
+  if (!parts_.claims.empty() && request.number <= parts_.sessions.used_by(submission.session)) return false;
+  if (parts_.claims.empty()) {
+    if (writes) parts_.uncommitted.pass_over(input);
+    return false;
+  }
   if (writes || ends_try) parts_.claims.on_logged(request, submission.writes);
+  return writes;
 }
 
 void RequestIntake::refuse(AttachmentId attachment, const wire::Message& refusal) {

@@ -49,7 +49,8 @@ class RequestIntake {
   bool has_room_for(Instant now, const wire::Request& request);
   bool grant_early(Instant now, AttachmentId attachment, wire::Request& unlock,
                    const std::optional<ReceiptWish>& wish);
-  void end_turn(InputNumber input, const Submission& submission, bool ends_try);
+  // Says whether the next turns may want what it writes.
+  bool end_turn(InputNumber input, const Submission& submission, bool ends_try);
   void fence_if_lock(Submission& submission);
   void refuse(AttachmentId attachment, const wire::Message& refusal);
 
