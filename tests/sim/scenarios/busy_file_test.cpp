@@ -62,6 +62,14 @@ class BusyFile : public RunStory {
       if (busy_ > 0) world().clients().front().after(100us, [this, &caller] { watch_header(caller); });
     });
   }
+  void guess_wrongly(Caller& caller) {
+    const Key other = Key::of("OTHER");
+    const Commit commit{.updates = {Set{other.child(1), "1"}}, .guesses = {{other, larch::Test::has_value}}};
+    caller.execute(commit, [this, &caller](const Result& verdict) {
+      EXPECT_EQ(verdict.status, Status::conflict);
+      if (busy_ > 0) world().clients().front().after(100us, [this, &caller] { guess_wrongly(caller); });
+    });
+  }
   void stamp_records_beside_watchers(Duration resolution) {
     Crowd crowd{.program = [this, resolution](Mumps& m) {
       in_transaction(m, [&] {
@@ -181,6 +189,20 @@ TEST_P(BusyFile, WhatCannotBeForecastTakesATripATurn) {
   measure({&crowd});
   EXPECT_GT(crowd.rate(), 300U);
   EXPECT_EQ(crowd.counts.awaited, 0);
+}
+
+TEST_P(BusyFile, AlsoWhileGuessesAboutAnotherFileKeepFailing) {
+  Crowd crowd{.program = [this](Mumps& m) {
+    m.lock({a});
+    const int count = std::stoi(m.ask(Get{a}).value.value_or("0"));
+    m.set(a, std::to_string(count + 1 + count / 7 % 3));
+    m.unlock({a});
+  }};
+  const std::vector<Caller*> others{&open(0), &open(1), &open(2), &open(3)};
+  measure({&crowd}, [&] {
+    for (Caller* other : others) guess_wrongly(*other);
+  });
+  EXPECT_GT(crowd.rate(), 300U);
 }
 
 TEST_P(BusyFile, AlsoFarPastSaturation) {
