@@ -40,9 +40,10 @@ void RangeLeases::check(AttachmentId attachment, const Holder& holder, Invariant
     rules.require(range.recall || id > holder.last_retired, "ranges retire in the order of their grants");
     rules.require(!range.recall || range.recall > last_finished, "a range ends with its recall");
     size_t found = 0;
-    index_.for_overlapping(range.span,
-                           [&, held = Holding{attachment, id}](const Span& /*span*/, const Holding& each) {
-                             found += each == held ? 1 : 0;
+    index_.for_overlapping({range.entry->span},
+                           [&, held = Holding{attachment, id}](const RangeIndex::Entry& each) {
+                             found += each.holding == held ? 1 : 0;
+                             return true;
                            });
     rules.require(found == 1, "a write finds every range that it overlaps");
   }
@@ -54,7 +55,7 @@ bool RangeLeases::is_usable_elsewhere(Instant now, AttachmentId writer, const Sp
   for (const auto& [attachment, holder] : holders_) {
     if (attachment == writer || holder.lease_end <= now) continue;
     for (const auto& [id, range] : holder.ranges) {
-      if (!range.span.overlaps(span)) continue;
+      if (!range.entry->span.overlaps(span)) continue;
       const auto recall = std::ranges::find(holder.recalls, range.recall, &Recall::tag);
       if (recall == holder.recalls.end() || recall->deadline > now) return true;
     }

@@ -5,7 +5,6 @@
 #include "base/check.h"
 #include "base/planted.h"
 #include "fill/pieces.h"
-#include "server/coherence/write_index.h"
 
 namespace larch::server {
 namespace {
@@ -37,29 +36,31 @@ bool RangeLeases::has_room(AttachmentId attachment) const {
          (found == holders_.end() || found->second.ranges.size() < options_.max_ranges_per_agent);
 }
 
-wire::RangeId RangeLeases::grant(AttachmentId attachment, const Span& span, bool leaves_hole) {
-  if (attachments_.is_ward(attachment)) return {1};  // Its steward will file it, under another id.
-  Holder& holder = holders_[attachment];
-  const Span& kept = index_.insert(span, {attachment, ++holder.last_range});
-  holder.ranges.emplace_hint(holder.ranges.end(), holder.last_range, Range{kept, leaves_hole});
+void RangeLeases::file(AttachmentId attachment, Holder& holder, Span&& span, bool leaves_hole) {
+  auto entry = std::make_unique<RangeIndex::Entry>(
+      RangeIndex::Entry{std::move(span), {attachment, ++holder.last_range}});
+  index_.insert(*entry);
+  holder.ranges.emplace_hint(holder.ranges.end(), holder.last_range, Range{std::move(entry), leaves_hole});
   ++size_;
   ++unrecalled_;
   ++holder.unrecalled;
   needs_room_ = needs_room_ || is_crowded(holder);
-  return holder.last_range;
+}
+
+wire::RangeId RangeLeases::grant(AttachmentId attachment, Span span, bool leaves_hole) {
+  return grant(attachment, wire::Fill{.span = std::move(span)}, leaves_hole);
 }
 
 wire::RangeId RangeLeases::grant(AttachmentId attachment, const wire::Fill& fill, bool leaves_holes) {
-  wire::RangeId first;
-  for (const Span& piece : fill::pieces_of(fill)) {
-    const wire::RangeId id = grant(attachment, piece, leaves_holes);
-    if (!first) first = id;
-  }
+  if (attachments_.is_ward(attachment)) return {1};  // Its steward will file them, under other ids.
+  for (const Key& record : fill.records) index_.expect(record);
+  Holder& holder = holders_[attachment];
+  const wire::RangeId before = holder.last_range;
+  for (Span& piece : fill::pieces_of(fill)) file(attachment, holder, std::move(piece), leaves_holes);
   for (const Key& record : fill.records) {
-    const wire::RangeId id = record.empty() ? first : grant(attachment, Span::subtree(record));
-    if (!first) first = id;
+    if (!record.empty()) file(attachment, holder, Span::subtree(record), false);
   }
-  return first;
+  return holder.last_range == before ? wire::RangeId{} : before + 1;
 }
 
 Instant RangeLeases::lease_end(AttachmentId attachment) const {
@@ -74,7 +75,7 @@ void RangeLeases::renew(AttachmentId attachment, Instant until) {
 
 void RangeLeases::release(AttachmentId attachment, const std::vector<wire::RangeId>& ranges) {
   Holder& holder = holders_[attachment];
-  for (const wire::RangeId range : ranges) drop(attachment, holder, range);
+  for (const wire::RangeId range : ranges) drop(holder, range);
 }
 
 std::vector<Span> RangeLeases::take_holes(AttachmentId attachment) {
@@ -111,14 +112,9 @@ RangeLeases::Round RangeLeases::recall_others(Instant now, AttachmentId writer,
   // turns.
   std::vector<Holding> others;
   const auto enough = [&] { return others.size() >= options_.ranges_recalled_at_once; };
-  for_each_cluster(spans, [&](const Span& hull, std::span<const Span> cluster) {
-    index_.for_overlapping(
-        hull,
-        [&](const Span& held, const Holding& holding) {
-          const auto meets = [&](const Span& span) { return span.overlaps(held); };
-          if (holding.first != writer && std::ranges::any_of(cluster, meets)) others.push_back(holding);
-        },
-        enough);
+  index_.for_overlapping(spans, [&](const RangeIndex::Entry& held) {
+    if (held.holding.first != writer) others.push_back(held.holding);
+    return !enough();
   });
   const bool more = enough();
   std::sort(others.begin(), others.end());
@@ -190,8 +186,8 @@ void RangeLeases::take_lapsed(Instant now, AttachmentId attachment, Holder& hold
                               std::vector<wire::RangeId> ranges) {
   for (const wire::RangeId id : ranges) {
     const Range& range = holder.ranges.at(id);
-    if (range.leaves_hole && holder.holes.size() < kMaxHoles) holder.holes.push_back(range.span);
-    drop(attachment, holder, id);
+    if (range.leaves_hole && holder.holes.size() < kMaxHoles) holder.holes.push_back(range.entry->span);
+    drop(holder, id);
   }
   ++counters_.recalls;
   ++counters_.recalls_lapsed;
@@ -218,7 +214,7 @@ void RangeLeases::finish_recalls_through(AttachmentId attachment, wire::RecallId
 
 void RangeLeases::finish_first_recall(AttachmentId attachment, Holder& holder) {
   const Recall& recall = holder.recalls.front();
-  for (const wire::RangeId range : recall.ranges) drop(attachment, holder, range);
+  for (const wire::RangeId range : recall.ranges) drop(holder, range);
   if (recall.all) {
     // Dropping a million ranges would hold up the transfer, and without a lease they stop no write.
     holder.lease_end = {};
@@ -228,10 +224,10 @@ void RangeLeases::finish_first_recall(AttachmentId attachment, Holder& holder) {
   holder.recalls.pop_front();
 }
 
-void RangeLeases::drop(AttachmentId attachment, Holder& holder, wire::RangeId range) {
+void RangeLeases::drop(Holder& holder, wire::RangeId range) {
   const auto found = holder.ranges.find(range);
   if (found == holder.ranges.end()) return;
-  index_.erase(found->second.span, {attachment, range});
+  index_.erase(*found->second.entry);
   if (!found->second.recall) {
     --holder.unrecalled;
     --unrecalled_;
@@ -274,7 +270,7 @@ void RangeLeases::forget_detached() {
     if (!holder.recalls.empty()) continue;  // It comes here again when they end.
     for (; !holder.ranges.empty(); --budget) {
       if (budget == 0) return;
-      drop(attachment, holder, holder.ranges.rbegin()->first);
+      drop(holder, holder.ranges.rbegin()->first);
     }
     by_epoch_.erase(holder.epoch);
     holders_.erase(attachment);

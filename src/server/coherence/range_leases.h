@@ -5,13 +5,14 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <set>
 #include <utility>
 #include <vector>
 
 #include "base/invariants.h"
 #include "server/admin/counters.h"
-#include "server/coherence/subtree_index.h"
+#include "server/coherence/range_index.h"
 #include "server/leader/attachments.h"
 #include "server/options.h"
 
@@ -35,7 +36,7 @@ class RangeLeases {
 
   bool has_room(AttachmentId attachment) const;
   // If it `leaves_hole`, the agent will want it again after a recall.
-  wire::RangeId grant(AttachmentId attachment, const Span& span, bool leaves_hole = false);
+  wire::RangeId grant(AttachmentId attachment, Span span, bool leaves_hole = false);
   wire::RangeId grant(AttachmentId attachment, const wire::Fill& fill,
                       bool leaves_holes = false);  // The first.
   Instant lease_end(AttachmentId attachment) const;
@@ -76,7 +77,7 @@ class RangeLeases {
 
  private:
   struct Range {
-    const Span& span;  // In `index_`.
+    std::unique_ptr<RangeIndex::Entry> entry;
     bool leaves_hole = false;
     wire::RecallId recall;  // The tag, once recalled.
   };
@@ -98,7 +99,7 @@ class RangeLeases {
     std::deque<Recall> recalls;  // With consecutive tags.
     std::vector<Span> holes;
   };
-  using Holding = std::pair<AttachmentId, wire::RangeId>;
+  using Holding = RangeIndex::Holding;
 
   struct Round {
     Recall* awaited = nullptr;  // Null if no agent can still be using what was recalled.
@@ -106,6 +107,7 @@ class RangeLeases {
   };
 
   Round recall_others(Instant now, AttachmentId writer, const std::vector<Span>& spans);
+  void file(AttachmentId attachment, Holder& holder, Span&& span, bool leaves_hole);
   void mark_recalled(Holder& holder, Range& range);
   bool is_crowded(const Holder& holder) const;
   void retire_oldest(Instant now);
@@ -114,7 +116,7 @@ class RangeLeases {
   void take_lapsed(Instant now, AttachmentId attachment, Holder& holder, std::vector<wire::RangeId> ranges);
   void finish_recalls_through(AttachmentId attachment, wire::RecallId tag);
   void finish_first_recall(AttachmentId attachment, Holder& holder);
-  void drop(AttachmentId attachment, Holder& holder, wire::RangeId range);
+  void drop(Holder& holder, wire::RangeId range);
   void check(AttachmentId attachment, const Holder& holder, Invariants& rules) const;
   void forget_detached();
 
@@ -123,7 +125,7 @@ class RangeLeases {
   Counters& counters_;
   absl::flat_hash_map<AttachmentId, Holder> holders_;  // Nothing may depend on its order.
   std::map<wire::Epoch, AttachmentId> by_epoch_;
-  SubtreeIndex<Holding> index_;
+  RangeIndex index_;
   std::set<std::tuple<Instant, AttachmentId, wire::RecallId>> deadlines_;
   std::set<AttachmentId> detached_;  // Whose ranges are still to be dropped.
   std::vector<SessionId> woken_;

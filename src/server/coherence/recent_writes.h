@@ -5,7 +5,7 @@
 #include <utility>
 #include <vector>
 
-#include "server/coherence/subtree_index.h"
+#include "server/coherence/home.h"
 #include "tree/provenance.h"
 
 namespace larch::server {

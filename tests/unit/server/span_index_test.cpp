@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "server/coherence/subtree_index.h"
+#include "server/coherence/range_index.h"
 
 namespace larch::server {
 namespace {
@@ -23,15 +23,10 @@ Span random_span(std::mt19937& random) {
   return {std::min(key.bytes, other), std::max(key.bytes, other)};
 }
 
-template <class Index>
-class SpanIndexes : public testing::Test {};
-using Indexes = testing::Types<SpanIndex<int>, SubtreeIndex<int>>;
-TYPED_TEST_SUITE(SpanIndexes, Indexes);
-
-TYPED_TEST(SpanIndexes, FindExactlyWhatAScanFinds) {
+TEST(SpanIndex, FindsExactlyWhatAScanFinds) {
   for (unsigned seed = 1; seed <= 20; ++seed) {
     std::mt19937 random(seed);
-    TypeParam index;
+    SpanIndex<int> index;
     std::map<int, Span> model;
     for (int step = 0; step < 2000; ++step) {
       const int id = static_cast<int>(random() % 300);
@@ -52,19 +47,36 @@ TYPED_TEST(SpanIndexes, FindExactlyWhatAScanFinds) {
   }
 }
 
-// Else a seed of the simulator would not replay.
-TEST(SubtreeIndex, StopsAtTheSameSpansWhereverItIsInMemory) {
-  std::vector<SubtreeIndex<int>> twins(8);
-  std::set<std::vector<int>> answers;
-  for (SubtreeIndex<int>& index : twins) {
-    for (int record = 0; record < 1000; ++record) index.insert(Span::subtree(Key::of("a", record)), record);
-    std::vector<int> found;
-    index.for_overlapping(
-        Span::subtree(Key::of("a")), [&](const Span& /*span*/, int value) { found.push_back(value); },
-        [&] { return found.size() >= 10; });
-    answers.insert(found);
+TEST(RangeIndex, FindsExactlyWhatAScanFinds) {
+  for (unsigned seed = 1; seed <= 20; ++seed) {
+    std::mt19937 random(seed);
+    RangeIndex index;
+    std::map<uint64_t, RangeIndex::Entry> model;
+    for (int step = 0; step < 2000; ++step) {
+      const uint64_t id = random() % 600;
+      if (model.contains(id)) {
+        index.erase(model.extract(id).mapped());
+      } else {
+        index.insert(model[id] = {random_span(random), {{}, {id}}});
+      }
+      std::vector<Span> probes{random_span(random)};
+      if (step % 5 == 0) probes.push_back(random_span(random));
+      const Key parent = random_key(random);
+      for (int child = 0; child < step % 4; ++child) probes.push_back(Span::node(parent.child(2 * child)));
+      std::set<uint64_t> found;
+      std::set<uint64_t> expected;
+      index.for_overlapping(probes, [&](const RangeIndex::Entry& entry) {
+        found.insert(entry.holding.second.value);
+        return true;
+      });
+      for (const auto& [value, entry] : model) {
+        for (const Span& probe : probes) {
+          if (entry.span.overlaps(probe)) expected.insert(value);
+        }
+      }
+      ASSERT_EQ(found, expected) << "seed " << seed << ", step " << step;
+    }
   }
-  EXPECT_EQ(answers.size(), 1);
 }
 
 }  // namespace
