@@ -19,7 +19,7 @@ TICKS = os.sysconf("SC_CLK_TCK")
 
 def _name_and_seconds(task: Path) -> tuple[str, float]:
     name, _, fields = (task / "stat").read_text().partition("(")[2].rpartition(")")
-    return name.rstrip("-0123456789"), sum(map(int, fields.split()[11:13])) / TICKS
+    return name.partition("/")[0].rstrip("-0123456789"), sum(map(int, fields.split()[11:13])) / TICKS
 
 
 def _programs() -> Usage:
