@@ -14,7 +14,9 @@ bool is_in_word(char c) { return std::isalnum(static_cast<unsigned char>(c)) != 
 Key record_named(const Rule& rule, std::string_view pointer, std::string_view value) {
   const std::string last = rule.in_value ? "" : Key{std::string(pointer)}.last_subscript();
   const std::string_view name = rule.slot.in(rule.in_value ? value : last);
-  return name.empty() || name.size() > kMaxKeyBytes ? Key{} : rule.file.child(name);
+  const auto& [prefix, suffix] = rule.affixes;
+  if (name.empty() || prefix.size() + name.size() + suffix.size() > kMaxKeyBytes) return {};
+  return rule.file.child(prefix + std::string(name) + suffix);
 }
 
 }  // namespace

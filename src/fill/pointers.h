@@ -24,6 +24,14 @@ struct Slot {
   bool operator==(const Slot&) const = default;
 };
 
+// What a program puts around a number to make a subscript, as in 12_";DPT(".
+struct Affixes {
+  std::string prefix;
+  std::string suffix;
+  LARCH_FIELDS(prefix, suffix)
+  bool operator==(const Affixes&) const = default;
+};
+
 struct Rule {
   // `pointer` is as much of the node's key as the rule matches.
   using Visit = absl::FunctionRef<bool(std::string_view pointer, Key&& record)>;
@@ -35,7 +43,8 @@ struct Rule {
   Key file;              // Whose record it names.
   uint32_t most = 0;     // Pointers to follow out of one record,
   bool reverse = false;  // counted from its end.
-  LARCH_OPEN_FIELDS(id, parts, in_value, slot, file, most, reverse)
+  Affixes affixes;
+  LARCH_OPEN_FIELDS(id, parts, in_value, slot, file, most, reverse, affixes)
 
   std::string_view match(std::string_view key) const;  // The pointer, or nothing.
   // Holds every pointer under `root`, and is empty if there can be none.

@@ -94,24 +94,37 @@ fill::Pursuit Guide::on_miss(SessionId id, const Key& record, FillPolicy::Place 
   return pursuit;
 }
 
-// Those in the very records that the session has read come first, and then the newest.
+// By its subscript, or else by the first number within that.
 std::vector<Pointer> Guide::pointers_to(const Key& record, const Session& session) {
+  constexpr std::string_view kDigits = "0123456789";
+  const std::string name = record.last_subscript();
+  std::vector<Pointer> pointers = places_of(name, record, session);
+  const size_t begin = name.find_first_of(kDigits);
+  const size_t end = std::min(name.find_first_not_of(kDigits, begin), name.size());
+  if (!pointers.empty() || begin == std::string::npos || end - begin == name.size()) return pointers;
+  pointers = places_of(name.substr(begin, end - begin), record, session);
+  for (Pointer& pointer : pointers) pointer.affixes = {name.substr(0, begin), name.substr(end)};
+  return pointers;
+}
+
+// Those in the very records that the session has read come first, and then the newest.
+std::vector<Pointer> Guide::places_of(const std::string& name, const Key& record, const Session& session) {
   std::vector<Pointer> pointers;
   std::vector<const cache::Range*> searched;
-  const std::string name = record.last_subscript();
+  const std::string encoded = Key::of("", name).bytes;
   size_t bytes = 0;
   for (size_t age = 0; age < kReadsKept && pointers.size() < kMostPointers; ++age) {
     for (const std::deque<Seen>* kind : {&session.stepped, &session.read}) {
       if (age >= kind->size() || (*kind)[age].record == record.bytes) continue;
       const Seen& seen = (*kind)[age];
-      if (seen.record.ends_with(std::string_view(record.bytes).substr(record.parent_bytes().size() - 1)))
+      if (seen.record.find(encoded) != std::string::npos || seen.record.find(name) != std::string::npos)
         find_pointers_in_key(seen.record, name, pointers);
       const auto held = holdings_.ranges().find({seen.reached, seen.reverse});
       if (held == holdings_.ranges().end() || bytes > kMostBytesSearched) continue;
       const cache::Range& range = *held->second.range;
       if (std::ranges::count(searched, &range) > 0) continue;
       bytes += searched.emplace_back(&range)->packed().size();
-      find_pointers(range.sorted(), range.packed(), record, pointers);
+      find_pointers(range.sorted(), range.packed(), record, name, pointers);
     }
   }
   std::ranges::stable_partition(pointers, [&](const Pointer& pointer) {

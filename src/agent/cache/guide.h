@@ -57,6 +57,7 @@ class Guide {
   };
 
   std::vector<Pointer> pointers_to(const Key& record, const Session& session);
+  std::vector<Pointer> places_of(const std::string& name, const Key& record, const Session& session);
   uint64_t find_step(Session& session, const Key& record);
   uint64_t start_walk(Session& session, const PointerRules::Reason& reason, const Key& record);
   bool is_near(const fill::Rule& rule, const std::string& from, const std::string& to);

@@ -70,9 +70,8 @@ void find_pointers_in_key(std::string_view key, const std::string& name, std::ve
 }
 
 void find_pointers(const SortedNodes& nodes, std::string_view packed, const Key& record,
-                   std::vector<Pointer>& found) {
-  const std::string name = record.last_subscript();
-  const std::string_view encoded = std::string_view(record.bytes).substr(record.parent_bytes().size() - 1);
+                   const std::string& name, std::vector<Pointer>& found) {
+  const std::string encoded = Key::of("", name).bytes;
   if (name.empty() || (!has(packed, encoded) && !has(packed, name))) return;
   const size_t most = found.size() + kMostPointersInRange;
   for (size_t at = 0, parsed = 0; at < nodes.size() && found.size() < most && parsed < kMostNodesParsed;
@@ -130,7 +129,8 @@ PointerRules::Learnt* PointerRules::rule_like(const Pointer& pointer, uint64_t f
   for (auto& [id, learnt] : rules_) {
     const fill::Rule& rule = learnt.rule;
     if (learnt.file == file && rule.in_value == pointer.in_value && rule.slot == pointer.slot &&
-        rule.parts.size() == parts_in(pointer.key) && learnt.source_file == file_of(pointer)) {
+        rule.affixes == pointer.affixes && rule.parts.size() == parts_in(pointer.key) &&
+        learnt.source_file == file_of(pointer)) {
       return &learnt;
     }
   }
@@ -149,7 +149,8 @@ const Pointer* PointerRules::example_like(const Pointer& pointer, const Key& rec
     const Pointer* best = nullptr;
     for (const Pointer& other : example.pointers) {
       const bool is_like = other.in_value == pointer.in_value && other.slot == pointer.slot &&
-                           parts_in(other.key) == parts_in(pointer.key) && file_of(other) == file_of(pointer);
+                           other.affixes == pointer.affixes && parts_in(other.key) == parts_in(pointer.key) &&
+                           file_of(other) == file_of(pointer);
       if (is_like && (best == nullptr || likeness(other) > likeness(*best))) best = &other;
     }
     if (best != nullptr && example.record != record) return best;
@@ -159,7 +160,8 @@ const Pointer* PointerRules::example_like(const Pointer& pointer, const Key& rec
 
 PointerRules::Learnt& PointerRules::add(const Pointer& pointer, const Key& record, uint64_t file) {
   const FillPolicy::Place source = policy_.place_of(pointer.key);
-  fill::Rule rule{++last_id_, {}, pointer.in_value, pointer.slot, record.parent(), kFirstMost};
+  fill::Rule rule{++last_id_, {},    pointer.in_value, pointer.slot, record.parent(),
+                  kFirstMost, false, pointer.affixes};
   for (std::string_view rest = pointer.key; !rest.empty();) rule.parts.emplace_back(subscript::take(rest));
   // Both examples may be from one chart. But a name in that place is more likely an index's.
   if (source.depth + 1 < rule.parts.size()) {

@@ -16,12 +16,13 @@ struct Pointer {
   std::string key;
   bool in_value = false;
   fill::Slot slot;
+  fill::Affixes affixes;
 };
 
-// Adds the first few pointers to a record of that name. The key may lie above any node.
+// Each adds the first few places where the name stands. The record's own nodes are passed over.
 void find_pointers_in_key(std::string_view key, const std::string& name, std::vector<Pointer>& found);
 void find_pointers(const SortedNodes& nodes, std::string_view packed, const Key& record,
-                   std::vector<Pointer>& found);
+                   const std::string& name, std::vector<Pointer>& found);
 
 // The rules that an agent has learnt from all its sessions, each from two misses.
 //

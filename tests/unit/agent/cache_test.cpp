@@ -697,7 +697,8 @@ TEST_F(AgentViews, OneFetchFollowsANameANumberAPieceAndACode) {
   for (int n = 0; n < kCharts; ++n) {
     put(Key::of("NAME", fmt::format("DOE,JO {}", n), scrambled(n, 1)));
     put(Key::of("PAT", scrambled(n, 1), 0));
-    put(Key::of("LAB", scrambled(n, 1), "LAST"), fmt::format("a^{};TEST(", scrambled(n, 2)));
+    put(Key::of("LAB", fmt::format("{};PAT(", scrambled(n, 1)), "LAST"),
+        fmt::format("a^{};TEST(", scrambled(n, 2)));
     put(Key::of("TEST", scrambled(n, 2), 0), fmt::format("a|b|LOINC {}|c", scrambled(n, 3)));
     put(Key::of("CODE", fmt::format("LOINC {}", scrambled(n, 3))));
   }
@@ -705,7 +706,7 @@ TEST_F(AgentViews, OneFetchFollowsANameANumberAPieceAndACode) {
     const std::string patient =
         read(Order{Key::of("NAME", fmt::format("DOE,JO {}", n), "")}).key.last_subscript();
     piece(Key::of("PAT", patient, 0), "^", 1);
-    const int test = std::stoi(piece(Key::of("LAB", patient, "LAST"), "^", 2));
+    const int test = std::stoi(piece(Key::of("LAB", patient + ";PAT(", "LAST"), "^", 2));
     piece(Key::of("CODE", piece(Key::of("TEST", test, 0), "|", 3)), "^", 1);
   };
   EXPECT_EQ(second_trips_of(view), 0);
