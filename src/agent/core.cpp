@@ -428,11 +428,10 @@ void Core::on_reads(Instant now, Client& client, wire::Message& message) {
     cache_->guesser().on_forwarded(reads, guess.has_value());
     cache_->before_forwarding(now, reads);
   }
-  if (reads.allow_cached) {
-    fill_holes(now, reads.session);
-    fetch_ahead(now, reads.session);
-  }
+  if (reads.allow_cached) fill_holes(now, reads.session);
   forward(client, message);
+  // Behind the read, so that a leader with little room refuses these first.
+  if (reads.allow_cached) fetch_ahead(now, reads.session);
 }
 
 bool Core::answer_from_cache(Instant now, const Client& client, const wire::Reads& reads) {

@@ -74,6 +74,8 @@ fill::Pursuit Guide::on_miss(SessionId id, const Key& record, FillPolicy::Place 
   const auto found = sessions_.find(id);
   if (found == sessions_.end()) return pursuit;
   Session& session = found->second;
+  // A read that was refused comes again, and shows nothing new.
+  if (std::exchange(session.missed, record) == record) return pursuit;
   std::vector<PointerRules::Reason> reasons;
   if (!on_their_way_.contains(record.bytes) && rules_.is_worth_a_search(place.file))
     reasons = rules_.on_miss(record, place.file, pointers_to(record, session));

@@ -54,6 +54,7 @@ class Guide {
     std::deque<Seen> read;
     std::vector<Walk> walks;
     Instant read_at;
+    Key missed;  // Last.
   };
 
   std::vector<Pointer> pointers_to(const Key& record, const Session& session);

@@ -628,6 +628,20 @@ TEST_F(AgentAhead, AShortListWastesLittle) {
   EXPECT_EQ(core_->leftover(), "");
 }
 
+TEST_F(AgentAhead, AReadThatIsRefusedDoesNotCompeteWithItsOwnFetches) {
+  list(0);
+  const Get next{Key::of("ORDER", order_at(1), 0)};
+  for (int tries = 0; tries < 5; ++tries) {
+    receive(client_,
+            wire::Reads{.session = kSession, .tag = ++last_reads_, .allow_cached = true, .reads = {next}});
+    const std::vector<wire::Reads> packet = sent<wire::Reads>(uplink_);
+    EXPECT_TRUE(packet.at(0).route);
+    EXPECT_EQ(packet.size(), tries == 0 ? 2 : 1);
+    for (const wire::Reads& reads : packet)
+      receive(uplink_, wire::Answers{reads.route, reads.session.id, reads.tag, Status::retry});
+  }
+}
+
 TEST_F(AgentAhead, BuildsNoLongQueueOnAThinLink) {
   for (int n = 0; n < kRecords; ++n) tree_[Key::of("ORDER", order_at(n), 1).bytes] = std::string(2000, 'x');
   time_per_record_ = 4ms;
