@@ -30,7 +30,7 @@ In the last row every commit needs the slow disk, whoever leads. A set took 0.9 
 | Followers report their sync times | A new field, and so a new format, for what the leader already sees in its commits. |
 | **Compare the leader's sync of an entry with its commit** | Chosen. It needs no message, and can fire only if a quorum of followers is quick. |
 
-Only the last was built. Its handover took 2 to 3 ms in these runs. [Replication](../docs/internals/replication.md#a-slow-disk) has the rule.
+Only the last was built. Its handover took 2 to 3 ms in these runs. [One test of a leader](one-test-of-a-leader.md) has since replaced it.
 It also moves the lead in the first row, where that gains nothing yet: a sync says nothing of which reads will miss next.
 
 ## All the rules, as of 0.8.0

@@ -12,4 +12,4 @@
 
 **Cost.** If the only fed voter is nearly full or slow, the starved leader stays.
 
-**Open.** That test can't see whom the heir reaches, since followers send each other nothing while there is a leader. A cut-off heir then commits through the starved server, so calls wait much as they did before. A fix needs probes between followers, and a report of them. `Starvation.KnownIssueALeaderPassesOverAVoterThatIsCutOffFromTheOthers` is the expected failure.
+**Open then, and fixed by [one test of a leader](../one-test-of-a-leader.md).** That test can't see whom the heir reaches, since followers send each other nothing while there is a leader. A cut-off heir then commits through the starved server, so calls wait much as they did before. A fix needs probes between followers, and a report of them. `Starvation.KnownIssueALeaderPassesOverAVoterThatIsCutOffFromTheOthers` is the expected failure.

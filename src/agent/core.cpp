@@ -97,7 +97,8 @@ void Core::on_message(Instant now, wire::ConnectionId connection, wire::Message&
   } else if (auto* page = std::get_if<wire::ChangesPage>(&message)) {
     pass_on_page(transport_, std::move(*page));
   } else {
-    if (!std::holds_alternative<wire::Receipt>(message) && !std::holds_alternative<wire::Directory>(message))
+    if (!std::holds_alternative<wire::Receipt>(message) &&
+        !std::holds_alternative<wire::Directory>(message) && !std::holds_alternative<wire::Echo>(message))
       heard_at_ = now;
     uplink_.on_message(now, connection, std::move(message));
   }

@@ -12,6 +12,8 @@ enum class Bug {
   vote_from_old_disk,
   expire_early,
   keep_short_leases,
+  heed_one_agent,
+  forget_slow_leaders,
   lose_recall,
   stale_cache_lease,
   trust_follower,

@@ -7,7 +7,7 @@
 #include <variant>
 
 #include "base/random.h"
-#include "base/threads/starvation_probe.h"
+#include "base/threads/cores.h"
 #include "base/threads/workers.h"
 #include "config/config.h"
 #include "daemon/change_service.h"
@@ -40,7 +40,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void preview(Preview preview) override;
   void scout(Scouting scouting) override;
   bool reads_disk(Instant now) const override;
-  Duration time_starved() const override { return probe_.time_starved(); }
+  Duration time_computed() const override { return processor_time_of_thread(); }
   void read(std::vector<ReadJobPtr> jobs) override;
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
   void run_admin(wire::ConnectionId connection, wire::AdminCall call) override;
@@ -136,7 +136,6 @@ class DiskHost final : public Host, private net::Loop::Poller {
   std::set<std::string> revoked_ = DiskHost::kept_revocations();
 
   // Each stops before those above it, which it may hand work to.
-  StarvationProbe probe_;
   Chores chores_;
   Chores digesters_;  // Apart from the rest, as a digest can take hours.
   Chores file_senders_;

@@ -32,7 +32,9 @@ class SpinGate final : public wire::Endpoint {
     const auto* frame = std::get_if<wire::RaftFrame>(&message);
     return (frame != nullptr && !frame->in_log_order) || std::holds_alternative<wire::Ping>(message) ||
            std::holds_alternative<wire::Pong>(message) || std::holds_alternative<wire::Heartbeat>(message) ||
-           std::holds_alternative<wire::HeartbeatReply>(message);
+           std::holds_alternative<wire::HeartbeatReply>(message) ||
+           std::holds_alternative<wire::Probe>(message) || std::holds_alternative<wire::Echo>(message) ||
+           std::holds_alternative<wire::Timings>(message);
   }
 
   Loop& loop_;

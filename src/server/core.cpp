@@ -106,6 +106,16 @@ void Core::on_message(Instant now, wire::ConnectionId connection, wire::Message&
 void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer, wire::Message&& message) {
   if (auto* introduction = std::get_if<wire::Introduction>(&message))
     return upgrades_.on_introduction(connection, peer, std::move(*introduction));
+  if (auto* probe = std::get_if<wire::Probe>(&message))
+    return answer_probe(now, connection, peer, std::move(*probe));
+  if (auto* echo = std::get_if<wire::Echo>(&message); echo != nullptr && peer == wire::Role::server) {
+    const ServerId from = gatekeeper_.server_of(connection);
+    if (peers_.leads_to(connection, from)) meter_.on_echo(now, from, std::move(*echo));
+    return;
+  }
+  if (auto* timings = std::get_if<wire::Timings>(&message); timings != nullptr && peer == wire::Role::agent)
+    return leader_ ? lead_watch_.on_timings(now, std::move(*timings))
+                   : relay_.from_agent(now, connection, std::move(message));
   // Not in what is only relayed, since a follower may lag, and an arbiter applies no format at all.
   const bool may_be_logged = peer == wire::Role::agent && (leader_ || is_one_of<wire::Deposit>(message));
   if (may_be_logged && !upgrades_.fit(format_, message)) return;
@@ -206,8 +216,6 @@ void Core::on_raft_frame(Instant now, wire::ConnectionId connection, const wire:
   peers_.heard_from(now, from, frame);
   if (!upgrades_.admits(now, frame, message)) return;
   if (frame.clock) clocks_.on_reading(from, *frame.clock);
-  starvation_watch_.on_report(from, frame.could_lead);
-  if (leader_) leader_->note_starvation(from, frame.is_starved);
   // A voter can't hear the leader. Any other follower would find out why by relaying.
   if (raft_.is_arbiter() && raft_.leader() && !raft_.is_leader()) {
     const auto* request = std::get_if<consensus::VoteRequest>(&message.body);
@@ -230,6 +238,8 @@ void Core::on_relayed(Instant now, wire::ConnectionId connection, const wire::Re
     return;
   }
   wire::Message message = wire::decode(relayed.message);
+  if (auto* timings = std::get_if<wire::Timings>(&message))
+    return lead_watch_.on_timings(now, std::move(*timings));
   if (!upgrades_.fit(format_, message)) return;
   const auto* attach = std::get_if<wire::Attach>(&message);
   if (leader_ &&
@@ -258,6 +268,7 @@ void Core::on_unreachable(Instant now, wire::ConnectionId connection, const wire
 
 void Core::on_written(Instant now, uint64_t sequence) {
   raft_.on_written(now, sequence);
+  meter_.on_written(now, sequence);
   keeper_.on_written();
 }
 
@@ -265,7 +276,6 @@ void Core::on_applied(Instant now, Applied&& applied) {
   applied_ = applied.index;
   raft_.set_applied(applied_);
   applying_bytes_ -= applied.bytes;
-  apply_progress_ = now;
   if (leader_ && leader_->ready()) counters_.expiries += applied.outcome.counts.expiries - counts_.expiries;
   counts_ = applied.outcome.counts;
   format_ = applied.outcome.format;
@@ -324,7 +334,6 @@ void Core::follow_raft(Instant now) {
   if (!leader_ && raft_.is_leader() && !raft_.is_arbiter()) {
     log::info("leading term {}", raft_.term().value);
     ++counters_.terms_led;
-    disk_watch_.on_new_term();
     next_try_to_give_way_ = now;
     reach_watch_ = {};
     leader_ = std::make_unique<LeaderTerm>(
@@ -341,20 +350,16 @@ void Core::publish_directory(Instant now) {
 }
 
 void Core::feed_applier(Instant now) {
-  if (applying_bytes_ == 0) apply_progress_ = now;
   if (applying_bytes_ < options_.apply_batch_bytes) {
     std::vector<consensus::Entry> entries =
         raft_.take_committed(options_.apply_batch_bytes - applying_bytes_);
     for (const consensus::Entry& entry : entries) applying_bytes_ += weight_of(entry);
     if (!entries.empty()) {
-      last_given_to_applier_ = entries.back().index;
-      if (last_given_to_applier_ == raft_.commit_index() && entries.back().term == raft_.term())
+      if (entries.back().index == raft_.commit_index() && entries.back().term == raft_.term())
         clocks_.on_committed(entries.back());
       host_.apply(std::move(entries));
     }
   }
-  give_way_if_stalled(now);
-  give_way_if_behind(now);
   give_way_if_damaged(now);
 }
 
@@ -369,54 +374,37 @@ void Core::give_way_if_damaged(Instant now) {
   transfer_leadership(now, ready->id);
 }
 
-// Every server may be stuck in the same entry, and a new leader would then only add its own delay.
-void Core::give_way_if_stalled(Instant now) {
-  if (now - apply_progress_ <= options_.apply_stall / 2) stalled_within_ = last_given_to_applier_;
-  if (!leader_ || now - apply_progress_ <= options_.apply_stall) return;
-  const std::optional<consensus::Successor> ready = raft_.readiest_successor();
-  if (!ready || ready->applied < stalled_within_) return;
-  log::warning("the store has applied nothing for {} ms: handing over to server {}",
-               (now - apply_progress_) / 1ms, ready->id.value);
-  apply_progress_ = now;
-  transfer_leadership(now, ready->id);
-}
-
-// An election goes by the log alone, so its winner's store may be minutes behind another's.
-void Core::give_way_if_behind(Instant now) {
-  const auto ready = leader_ && applied_ < raft_.term_start() ? raft_.readiest_successor() : std::nullopt;
-  behind_since_ = ready && ready->applied >= raft_.term_start() ? std::min(behind_since_, now) : kNever;
-  if (!ready || behind_since_ > now - options_.longest_catching_up) return;
-  log::warning("this server's store is far behind its log: handing over to server {}", ready->id.value);
-  behind_since_ = kNever;
-  transfer_leadership(now, ready->id);
-}
-
-void Core::watch_disk(Instant now) {
-  if (!leader_) return;
-  if (disk_watch_.poll(
-          now, {raft_.last_index(), raft_.synced_index(), raft_.commit_index(), raft_.backlog_bytes()})) {
-    log::warning("this server's syncs are far slower than its followers': handing over. Check its disk");
-    transfer_leadership(now);
-  }
-}
-
 bool Core::keeps_up() const { return raft_.verified() && applied_ + kMostLagToRead >= raft_.commit_index(); }
 
-void Core::watch_processor(Instant now) {
-  starvation_watch_.measure(now, host_.time_starved());
-  const bool is_sound = keeps_up() && raft_.store_health() == consensus::StoreHealth::sound;
-  peers_.set_condition(starvation_watch_.is_starved(), starvation_watch_.is_well_fed() && is_sound);
-  const std::optional<ServerId> heir = leader_ ? starvation_watch_.choose_heir(now, raft_) : std::nullopt;
-  if (!heir) return;
-  log::warning("this server keeps waiting for a processor: handing over to server {}. Check its machine",
-               heir->value);
-  transfer_leadership(now, *heir);
+void Core::answer_probe(Instant now, wire::ConnectionId connection, wire::Role peer, wire::Probe&& probe) {
+  wire::Echo echo = peer == wire::Role::server ? meter_.own() : wire::Echo{};
+  echo.sent = probe.sent;
+  echo.agents = directory_.agents();
+  if (peer == wire::Role::server) {
+    echo.padding = std::move(probe.padding);
+    echo.as_leader = lead_watch_.as_leader(now);
+  }
+  transport_.send(connection, echo);
+}
+
+void Core::watch_lead(Instant now) {
+  commit_times_.note(now, raft_.commit_index());
+  if (now < meter_.next_round()) return;
+  meter_.measure(now, raft_.is_arbiter() ? Duration{} : commit_times_.lag_of(now, applied_),
+                 host_.time_computed());
+  for (const consensus::Member& member : raft_.membership().members) {
+    if (leader_) leader_->note_starvation(member.id, meter_.keeps_stalling(now, member.id));
+  }
+  const auto verdict = lead_watch_.judge(now, transport_.strain(), leader_ ? leader_->load().agents : 0);
+  if (!verdict || !leader_) return;
+  log::warning("{} Handing over", verdict->advice());
+  ++counters_.leads_given_up;
+  transfer_leadership(now, verdict->heir);
 }
 
 void Core::watch_sites(Instant now) {
-  commit_times_.note(now, raft_.commit_index());
   const std::optional<ServerId> heir = site_watch_.poll(now, raft_, applied_);
-  if (!heir) return;
+  if (!heir || lead_watch_.outdoes(now, *heir)) return;
   log::info("handing over to server {}, a voter at the preferred site", heir->value);
   transfer_leadership(now, *heir);
 }
@@ -454,6 +442,7 @@ Instant Core::carry_out(Instant now, consensus::Effects effects) {
     return kNever;
   }
   if (effects.write && effects.write->roster) effects.write->roster->origin = gatekeeper_.origin();
+  if (effects.write) meter_.on_write(now, effects.write->sequence);
   if (effects.write) host_.write_log(std::move(*effects.write));
   peers_.set_folder_format(host_.folder_format());
   for (const consensus::Message& message : effects.messages)
@@ -473,8 +462,7 @@ Instant Core::poll(Instant now) {
   Instant wake = scribe_.poll(now, leader_.get());
   if (leader_) wake = std::min(wake, leader_->poll(now));
   if (raft_.wants_password()) raft_.add_password(host_.draw_secret());
-  watch_disk(now);
-  watch_processor(now);
+  watch_lead(now);
   watch_sites(now);
   const Index committed = raft_.commit_index();
   const bool could_propose = raft_.can_propose();
@@ -489,13 +477,20 @@ Instant Core::poll(Instant now) {
   wake = std::min(wake, admin_.poll(now, leader_.get()));
   if (raft_.commit_index() != committed || leader_.get() != led_by || raft_.can_propose() != could_propose)
     wake = now;
-  return std::min({wake, peers_.poll(now), relay_.poll(now), directory_.poll(now), transport_.poll(now)});
+  wake = std::min({wake, meter_.next_round(), peers_.poll(now), relay_.poll(now), directory_.poll(now),
+                   transport_.poll(now)});
+  meter_.on_polled(now, wake);
+  return wake;
 }
 
 Health Core::health(Instant now) const {
   Health health{raft_.self(), raft_.report(now), applied_,
                 counters_,    counts_,           leader_ ? leader_->load() : LeaderTerm::Load{},
                 format_};
+  if (const auto& outdone = lead_watch_.outdone(); outdone && leader_) {
+    if (health.raft.advice.empty()) health.raft.advice = outdone->advice();
+    for (consensus::Report::Peer& peer : health.raft.members) peer.sound &= peer.member.id != raft_.self();
+  }
   if (const std::string foreign = gatekeeper_.advice(now); !foreign.empty()) health.raft.advice = foreign;
   if (const std::string too_old = upgrades_.advice(now); !too_old.empty()) health.raft.advice = too_old;
   const state::Standing& standing = gatekeeper_.standing();

@@ -5,9 +5,8 @@
 
 #include "server/admin/admin_service.h"
 #include "server/admin/commit_times.h"
-#include "server/admin/disk_watch.h"
+#include "server/admin/lead_watch.h"
 #include "server/admin/site_watch.h"
-#include "server/admin/starvation_watch.h"
 #include "server/directory_publisher.h"
 #include "server/escrow/escrow_keeper.h"
 #include "server/leader/leader_term.h"
@@ -71,11 +70,9 @@ class Core final : public wire::Endpoint {
   void follow_raft(Instant now);
   void publish_directory(Instant now);
   void feed_applier(Instant now);
-  void give_way_if_stalled(Instant now);
-  void give_way_if_behind(Instant now);
   void give_way_if_damaged(Instant now);
-  void watch_disk(Instant now);
-  void watch_processor(Instant now);
+  void answer_probe(Instant now, wire::ConnectionId connection, wire::Role peer, wire::Probe&& probe);
+  void watch_lead(Instant now);
   void watch_sites(Instant now);
   Instant carry_out(Instant now, consensus::Effects effects);
 
@@ -97,15 +94,13 @@ class Core final : public wire::Endpoint {
   AdminService admin_;
   EscrowKeeper keeper_{raft_, transport_, sessions_, counters_, clocks_};
   std::unique_ptr<LeaderTerm> leader_;
-  DiskWatch disk_watch_;
-  StarvationWatch starvation_watch_;
+  PaceMeter meter_{raft_, peers_, options_};
+  LeadWatch lead_watch_{raft_, meter_};
   ReachWatch reach_watch_;
   CommitTimes commit_times_;
   DirectoryPublisher directory_{raft_, transport_};
 
   Index applied_;
-  Index last_given_to_applier_;
-  Index stalled_within_;  // If the applier is stuck, it is at this entry or before it.
   state::Counts counts_;
   uint32_t format_ = 0;
   BulkReads bulk_reads_{scribe_};
@@ -114,8 +109,6 @@ class Core final : public wire::Endpoint {
   size_t applying_bytes_ = 0;
   Instant next_complaint_;
   Instant next_try_to_give_way_;
-  Instant behind_since_ = kNever;
-  Instant apply_progress_;  // When the applier last finished something, or was last idle.
 };
 
 }  // namespace larch::server

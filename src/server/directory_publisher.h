@@ -13,6 +13,7 @@ class DirectoryPublisher {
   DirectoryPublisher(const consensus::Raft& raft, wire::Transport& transport)
       : raft_(raft), transport_(transport), directory_{.self = raft.self(), .start = raft.nonce().value} {}
 
+  size_t agents() const { return agents_.size(); }
   void add(wire::ConnectionId agent);
   void remove(wire::ConnectionId agent) { agents_.erase(agent); }
   // Whenever Raft may have changed. True if it has.

@@ -31,8 +31,8 @@ class Host {
   virtual void scout(Scouting scouting) = 0;
   // Whether the store has lately had to wait for a disk.
   virtual bool reads_disk(Instant /*now*/) const { return false; }
-  // For how long, in all, the machine has denied this process a processor.
-  virtual Duration time_starved() const { return {}; }
+  // For how long, in all, the calling thread has had a processor.
+  virtual Duration time_computed() const { return {}; }
   // In any order, through run(). Core::on_read for each.
   virtual void read(std::vector<ReadJobPtr> jobs) = 0;
   // Calls Core::stop_applying once it has nearly all, and installs it after every earlier apply has been

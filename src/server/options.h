@@ -84,12 +84,11 @@ struct Options {
   Duration merge_pause = 2ms;       // Between the steps of a large merge, for the sake of other sessions.
   Duration transfer_patience = 1s;  // Then any follower will do.
   Duration longest_transfer = 5s;   // Then it begins no further try.
+  size_t large_probe = 9000;        // Fills a jumbo frame.
   Duration redial = 100ms;
   Duration peer_silence = 2s;  // A connection that brings no answers for this long is replaced.
 
   size_t apply_batch_bytes = 1 << 20;
-  Duration longest_catching_up = 700ms;  // Of a new leader, once a follower has applied its first entry.
-  Duration apply_stall = 2s;             // Then a leader hands over, if a follower has done better.
 
   // The store is flushed, so that the log can be cut, after this much log.
   size_t flush_after_bytes = 256 << 20;

@@ -194,9 +194,9 @@ void Peers::send(Instant now, const consensus::Message& message, uint64_t origin
   tell_passwords(message.to, peer);
 
   const bool appends = std::holds_alternative<consensus::Append>(message.body);
-  const wire::Message frame = wire::RaftFrame{
-      codec::encode(message), appends,        origin,      clock,      raft_.membership().format,
-      options_.newest_format, folder_format_, is_starved_, could_lead_};
+  const wire::Message frame =
+      wire::RaftFrame{codec::encode(message), appends,       origin, clock, raft_.membership().format,
+                      options_.newest_format, folder_format_};
   if (peer.heard_directly < now - kSilenceBeforeDetour)
     send_by_detour(now, message.to, std::get<wire::RaftFrame>(frame));
   if (!send(message.to, frame)) return;

@@ -33,11 +33,6 @@ class Peers {
   void set_revoked(const std::set<std::string>& certificates);
   void set_rights(const wire::RightsInForce& rights);
   void set_folder_format(uint32_t format) { folder_format_ = format; }  // Every frame says it.
-  // And these.
-  void set_condition(bool is_starved, bool could_lead) {
-    is_starved_ = is_starved;
-    could_lead_ = could_lead;
-  }
   // Dropped if there is no connection yet.
   void send(Instant now, const consensus::Message& message, uint64_t origin,
             std::optional<wire::ClockReading> clock);
@@ -92,8 +87,6 @@ class Peers {
   wire::RightsInForce rights_;
   ServerId leader_;  // As told in the hellos.
   uint32_t folder_format_ = 0;
-  bool is_starved_ = false;
-  bool could_lead_ = false;
   uint64_t last_call_ = raft_.nonce().value;
   Instant next_doubt_;
 };

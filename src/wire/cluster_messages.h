@@ -194,12 +194,12 @@ struct RaftFrame {
   uint32_t format = 0;         // Of the sender's log.
   uint32_t newest_format = 0;  // That the sender could use.
   uint32_t folder_format = 0;  // No release before this format will open the sender's data folder.
-  bool is_starved = false;     // Of a processor, for seconds.
-  bool could_lead = false;     // It has lately not been, and its store is sound and has kept up.
-  bool is_detour = false;      // It goes by way of the tiebreaker.
-  bool is_in_a_swap = false;   // By the sender's log. So it wants the answer to come that way too.
+  bool unused = false;         // Release 0.9.0 may set these two.
+  bool also_unused = false;
+  bool is_detour = false;     // It goes by way of the tiebreaker.
+  bool is_in_a_swap = false;  // By the sender's log. So it wants the answer to come that way too.
   LARCH_FIELDS(message, in_log_order, origin, clock)
-  LARCH_ADDED_FIELDS(format, newest_format, folder_format, is_starved, could_lead, is_detour, is_in_a_swap)
+  LARCH_ADDED_FIELDS(format, newest_format, folder_format, unused, also_unused, is_detour, is_in_a_swap)
 };
 // One message of an attachment, on a follower's relay connection to the leader.
 struct Relayed {

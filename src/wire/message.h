@@ -9,6 +9,7 @@
 #include "wire/cluster_messages.h"
 #include "wire/feed_messages.h"
 #include "wire/introduction.h"
+#include "wire/probes.h"
 #include "wire/run_counts.h"
 #include "wire/session_messages.h"
 #include "wire/turn_messages.h"
@@ -32,7 +33,7 @@ using Message = OutOfLine<
                  RaftFrame, Relayed, AdminCall, AdminReply, WantCopies, Copy, CopyHits, Reroute, Bulletin,
                  Clearance, Escrow, Escrowed, Deposit, Receipt, Bringing, Brought, TurnReport, Soon, Alive,
                  RevokedServers, Unreachable, Greeting, RunCounts, WantChanges, ChangesPage, Introduction,
-                 Limited, Usage, Promoted, Watch, Tips, KeepTurn, Obsolete, Unknown>>;
+                 Limited, Usage, Promoted, Watch, Tips, KeepTurn, Obsolete, Unknown, Probe, Echo, Timings>>;
 
 // The memory that it takes, roughly.
 size_t weight_of(const Reads& reads);

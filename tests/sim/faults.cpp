@@ -39,6 +39,7 @@ Faults::Faults(World& world)
                                    {"agent or client pauses", &Faults::pause_application, true},
                                    {"thin links", &Faults::thin_links},
                                    {"distant links", &Faults::lengthen_links},
+                                   {"bad ports", &Faults::spoil_port},
                                    {"cut agents", &Faults::cut_agent, true},
                                    {"stranded leaders", &Faults::strand_leader, true},
                                    {"partitions", &Faults::partition, true},
@@ -308,6 +309,21 @@ void Faults::thin_links() {
 void Faults::lengthen_links() {
   Process& agent = world_.agents()[random_.below(world_.agents().size())];
   spoil_links(random_.one_in(2) ? agent : some_server(), {.delay = random_.between(20ms, 250ms)});
+}
+
+// It loses some packets, or all large ones.
+void Faults::spoil_port() {
+  Process& server = some_server();
+  const auto give = [this, &server](const Shape& given) {
+    for (Process* other : world_.machines()) {
+      world_.network().shape(server, *other, given);
+      world_.network().shape(*other, server, given);
+    }
+  };
+  timeline_.trace("the port of {} goes bad", server.name());
+  give(random_.one_in(2) ? Shape{.loss_odds = random_.one_of<uint64_t>({5, 10, 50})}
+                         : Shape{.largest_frame = 300});
+  later(2 * outage(), [give] { give({}); });
 }
 
 void Faults::cut_agent() {

@@ -57,6 +57,7 @@ class Faults {
   void spoil_links(Process& process, const Shape& shape);
   void thin_links();
   void lengthen_links();
+  void spoil_port();
   void cut_agent();
   void partition();
   void reset_connections();

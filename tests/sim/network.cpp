@@ -12,6 +12,7 @@ namespace {
 constexpr Duration kConnectTimeout = 1s;
 constexpr Duration kDeadPeerTimeout = 10s;
 constexpr Duration kLocalLatency = 20us;
+constexpr Duration kResendTimeout = 200ms;
 constexpr size_t kShapedPacketBytes = 3000;
 constexpr size_t kSocketBuffer = 1024;  // Tiny, so that small runs see a backlog.
 
@@ -130,6 +131,7 @@ void Network::emit(wire::ConnectionId from, Kind kind, std::string bytes) {
     sent += part.size();
     busy_until = std::max(busy_until, timeline_.now());
     if (shape.bits_per_second > 0) busy_until += Duration(8s) * part.size() / shape.bits_per_second;
+    for (Duration wait = kResendTimeout; random.one_in(shape.loss_odds); wait *= 2) arrives += wait;
     queue_packet(to, {arrives + (busy_until - timeline_.now()) + shape.delay, kind, std::move(part)});
   } while (sent < bytes.size());
 }
@@ -146,6 +148,7 @@ void Network::pump(wire::ConnectionId to) {
   End& receiver = end(to);
   if (!reaches(*end(receiver.peer).owner, *receiver.owner)) return park(to);
   while (!receiver.inbound.empty() && receiver.inbound.front().arrives <= timeline_.now()) {
+    if (is_too_large(to)) return park(to);
     Packet packet = std::move(receiver.inbound.front());
     receiver.inbound.pop_front();
     receiver.inbound_bytes -= packet.bytes.size();
@@ -153,6 +156,12 @@ void Network::pump(wire::ConnectionId to) {
   }
   receiver.pumping = !receiver.inbound.empty();
   if (receiver.pumping) timeline_.at(receiver.inbound.front().arrives, [this, to] { pump(to); });
+}
+
+bool Network::is_too_large(wire::ConnectionId to) const {
+  const auto shaped = shaped_.find({end(end(to).peer).owner, end(to).owner});
+  const size_t largest = shaped != shaped_.end() ? shaped->second.shape.largest_frame : 0;
+  return largest != 0 && !end(to).inbound.empty() && end(to).inbound.front().bytes.size() > largest;
 }
 
 void Network::park(wire::ConnectionId to) {
@@ -169,7 +178,7 @@ void Network::park(wire::ConnectionId to) {
 void Network::unpark() {
   std::erase_if(parked_, [this](wire::ConnectionId to) {
     End& receiver = end(to);
-    if (!reaches(*end(receiver.peer).owner, *receiver.owner)) return false;
+    if (!reaches(*end(receiver.peer).owner, *receiver.owner) || is_too_large(to)) return false;
     const Duration outage = timeline_.now() - std::exchange(receiver.parked_since, Time::max());
     timeline_.after(timeline_.random().between(0s, outage / 2), [this, to] { pump(to); });
     return true;
@@ -241,6 +250,7 @@ void Network::mend(const Process& from, const Process& to) {
 
 void Network::shape(const Process& from, const Process& to, const Shape& shape) {
   shaped_[{&from, &to}].shape = shape;
+  unpark();
 }
 
 void Network::mend_all() {

@@ -28,7 +28,9 @@ struct Weather {
 struct Shape {
   uint64_t bits_per_second = 0;  // Zero is no limit.
   Duration delay{};
-  Duration handshake{};  // Added for a connection's first bytes, as TLS would.
+  Duration handshake{};      // Added for a connection's first bytes, as TLS would.
+  uint64_t loss_odds = 0;    // One packet in so many is lost, and TCP sends it again after a timeout.
+  size_t largest_frame = 0;  // Nothing larger passes, nor anything behind it. Zero is no limit.
 };
 
 // TCP between processes. A cut link holds its packets until it is mended or the connection times out.
@@ -104,6 +106,7 @@ class Network {
   void emit(wire::ConnectionId from, Kind kind, std::string bytes = {});
   void queue_packet(wire::ConnectionId to, Packet packet);
   void pump(wire::ConnectionId to);
+  bool is_too_large(wire::ConnectionId to) const;
   void park(wire::ConnectionId to);
   void unpark();
   void arrive(wire::ConnectionId to, Packet packet);

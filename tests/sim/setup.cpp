@@ -23,6 +23,7 @@ void vary_raft(Random& random, consensus::Options& raft) {
 }
 
 void vary_server(Random& random, server::Options& server) {
+  server.large_probe = 400;  // Beside the workload's messages.
   vary(random, server.cache_grace, {0ms, 50ms});
   vary(random, server.cache_lease, {250ms, 2s});
   vary(random, server.max_ranges_per_agent, {2, 4});

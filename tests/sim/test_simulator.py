@@ -77,6 +77,8 @@ SYMPTOMS = {
 }
 # Those that random seeds reach too seldom, and the scripted story that catches each.
 STORIES = {
+    "heed_one_agent": ("OneAgentOfTwoMovesNothing", "one agent moved the lead"),
+    "forget_slow_leaders": ("SlownessThatFollowsTheLeadMovesItOncePerServerInAMinute", "terms_led"),
     "keep_short_leases": ("ALeaseThatIsNearlyOverLastsFiveSecondsUnderANewLeader", "ms after its term began"),
     "pass_bulletins": ("NoNoticePassesALargeRange", "stale or wrong read"),
     "bring_what_is_written": ("NoRecordIsBroughtPastAWrite", "stale or wrong read|can hide a logged write"),

@@ -55,6 +55,7 @@ void Uplink::on_message(Instant now, wire::ConnectionId connection, wire::Messag
   // A keeper's comes from outside the attachment, and says nothing of the leader's health.
   if (std::holds_alternative<wire::Receipt>(message))
     return listener_.on_server_message(now, std::move(message));
+  if (const auto* echo = std::get_if<wire::Echo>(&message)) return juror_.on_echo(now, connection, *echo);
   if (std::holds_alternative<wire::Alive>(message)) servers_.on_alive(connection);
   if (!way_) return;
   if (connection != way_->connection) {
@@ -108,6 +109,7 @@ Instant Uplink::poll(Instant now) {
     if (is_repeated) servers_.probe();
   }
   if (!way_ && now >= attach_at_) attach(now);
+  if (juror_.poll(now) && pulse_) send_timings(now);
   const uint64_t packets = outbox_.packets();
   const Instant pings_due = outbox_.poll(now);
   if (outbox_.packets() != packets) company_ = std::max(company_, Pulse::Company::pings);
@@ -116,7 +118,8 @@ Instant Uplink::poll(Instant now) {
 
   const Instant next = !way_ ? attach_at_ : pulse_ ? pulse_->next_poll() : kNever;
   const wire::ConnectionId in_use = way_ ? way_->connection : wire::ConnectionId{};
-  return std::min({next, pings_due, silence_deadline(), servers_.poll(now, in_use, /*in_haste=*/!pulse_)});
+  return std::min({next, pings_due, silence_deadline(), juror_.next_poll(),
+                   servers_.poll(now, in_use, /*in_haste=*/!pulse_)});
 }
 
 void Uplink::leave(Instant now) {
@@ -143,6 +146,7 @@ void Uplink::attach(Instant now) {
     // Else writes would wait out a lease that is no longer used.
     send(wire::Attach{++epoch_, way_->term == attached_term_ ? attached_epoch_ : wire::Epoch{}});
     attach_sent_ = now;
+    send_timings(now);  // Before anything that the way may choke on.
     lost_since_ = kNever;
     return listener_.on_attaching(now);
   }
@@ -212,6 +216,19 @@ void Uplink::beat(Instant now) {
   const uint64_t hits = counters_.reads_cached + counters_.reads_on_copies;
   heartbeat->cache_hits = hits - std::exchange(hits_reported_, hits);
   send(*heartbeat);
+}
+
+void Uplink::send_timings(Instant now) {
+  std::optional<wire::Timings> timings = juror_.timings(now);
+  if (!timings) return;
+  // A way round may be as good.
+  if (pulse_ && !way_->direct()) {
+    const Duration trip = std::max(round_trip_, now - std::min(now, pulse_->unanswered_since()));
+    for (auto& [server, waits] : timings->servers) {
+      if (server == way_->leader) waits.now = std::min(waits.now, trip);
+    }
+  }
+  outbox_.send(way_->connection, *std::move(timings));
 }
 
 bool Uplink::is_choked(Instant now) const { return pulse_->unanswered_since() <= now - kChoked; }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "agent/counters.h"
+#include "agent/uplink/juror.h"
 #include "agent/uplink/pulse.h"
 #include "agent/uplink/servers.h"
 #include "wire/flow/outbox.h"
@@ -55,6 +56,7 @@ class Uplink {
   // agent's.
   void forward(const wire::Message& message) {
     company_ = Pulse::Company::call;
+    juror_.on_call();
     send(message);
   }
   bool should_end_lease(Instant now);  // Call at each recall.
@@ -69,6 +71,7 @@ class Uplink {
   void on_attached(Instant now);
   void on_reroute(Instant now, ServerId through);
   void beat(Instant now);
+  void send_timings(Instant now);
   Instant silence_deadline() const;
 
   wire::Outbox outbox_;  // With the last leader's budget.
@@ -76,6 +79,7 @@ class Uplink {
   Counters& counters_;
   std::mt19937_64 random_;
   Servers servers_;
+  Juror juror_{outbox_, servers_, random_()};
 
   std::optional<Way> way_;  // Of the attachment, or of the Attach that awaits its answer.
   wire::Epoch epoch_{random_() / 2};

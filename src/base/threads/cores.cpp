@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <ctime>
 #include <fstream>
 #include <string>
 
@@ -42,6 +43,12 @@ size_t usable_cores() {
   cpu_set_t cores;
   const size_t allowed = sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
   return std::min(allowed, kQuota.value_or(allowed));
+}
+
+Duration processor_time_of_thread() {
+  timespec time{};
+  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
 }
 
 Duration stolen_time(const std::filesystem::path& root) {

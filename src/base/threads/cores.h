@@ -16,6 +16,8 @@ size_t usable_cores();
 // `root` holds proc and sys.
 std::optional<size_t> cores_in_quota(const std::filesystem::path& root = "/");
 
+Duration processor_time_of_thread();  // The calling one.
+
 // How long this virtual machine's host has kept its cores waiting, in all.
 Duration stolen_time(const std::filesystem::path& root = "/");
 

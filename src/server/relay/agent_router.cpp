@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/log.h"
-#include "server/admin/starvation_watch.h"
+#include "server/admin/pace_meter.h"
 
 namespace larch::server {
 namespace {
@@ -171,8 +171,7 @@ std::vector<ServerId> AgentRouter::followers_that_keep_up(Instant now) {
   }
   for (const ServerId silent : parts_.raft.silent_followers(kFollowerSilence)) std::erase(followers, silent);
   // It looks sound between its stalls, so its agents would be sent and called back again and again.
-  std::erase_if(followers,
-                [&](ServerId each) { return is_starved_[each] && !shares_host(parts_.raft, each); });
+  std::erase_if(followers, [&](ServerId each) { return is_starved_[each]; });
   return followers;
 }
 

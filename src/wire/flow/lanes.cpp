@@ -18,7 +18,7 @@ bool carries(const Relayed& relayed) {
 // A call follows its channel's Attached, so it can't pass the Attach. The leader drops one that the channel's
 // end has passed, as if the connection had broken.
 Lane lane_in_relay(const Relayed& relayed) {
-  if (carries<Ping, Pong>(relayed)) return {Lane::Kind::renewals};
+  if (carries<Ping, Pong, Timings>(relayed)) return {Lane::Kind::renewals};
   if (relayed.is_for_ward) return {};
   const bool is_call = carries<Request, Escrowed, Cancel, Reads>(relayed);
   return {is_call ? Lane::Kind::channel_calls : Lane::Kind::channel, relayed.channel.value};
@@ -48,6 +48,9 @@ std::optional<Lane> lane_of(const Message& message) {
           [](const Ping& /*ping*/) -> Found { return Lane{Kind::renewals}; },
           [](const Pong& /*pong*/) -> Found { return Lane{Kind::renewals}; },
           [](const Directory& /*directory*/) -> Found { return Lane{Kind::renewals}; },
+          [](const Probe& /*probe*/) -> Found { return Lane{Kind::renewals}; },
+          [](const Echo& /*echo*/) -> Found { return Lane{Kind::renewals}; },
+          [](const Timings& /*timings*/) -> Found { return Lane{Kind::renewals}; },
           [](const RaftFrame& frame) -> Found { return Lane{frame.in_log_order ? Kind::log : Kind::common}; },
           [](const Relayed& relayed) -> Found { return lane_in_relay(relayed); },
           [](const ChangesPage& /*page*/) -> Found { return Lane{Kind::feed}; },

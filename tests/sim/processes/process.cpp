@@ -68,13 +68,12 @@ void Process::cut_power() {
 
 void Process::pause() {
   timeline_.trace("{} is paused", name_);
-  if (!std::exchange(paused_, running_)) paused_at_ = timeline_.now();
+  paused_ = running_;
 }
 
 void Process::resume() {
   if (!std::exchange(paused_, false)) return;
   timeline_.trace("{} resumes", name_);
-  time_paused_ += timeline_.now() - paused_at_;
   // A loop may have been stopped just before its poll, or just after.
   if (random().one_in(2)) poll();
   for (const Task& task : std::exchange(inbox_, {})) post(task);

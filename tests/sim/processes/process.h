@@ -55,7 +55,6 @@ class Process : public wire::Transport {
   Timeline& timeline() const { return timeline_; }
   Random& random() const { return timeline_.random(); }
   Network& network() const { return network_; }
-  Duration time_paused() const { return time_paused_; }
   void set_clock();
   void share_clock_with(const Process& neighbour);
 
@@ -76,8 +75,6 @@ class Process : public wire::Transport {
   bool powered_ = true;
   bool running_ = false;
   bool paused_ = false;
-  Time paused_at_{};
-  Duration time_paused_{};
   uint64_t life_ = 0;
   Duration clock_offset_{};
   int64_t drift_per_million_ = 0;

@@ -101,7 +101,6 @@ class ServerProcess final : public Process, private server::Host {
   void fetch_snapshot(const consensus::FetchSnapshot& fetch) override;
   void raise_folder_format(uint32_t format) override;
   uint32_t folder_format() const override { return folder_.format; }
-  Duration time_starved() const override { return time_paused(); }
   server::FeedLag feed_lag() const override { return feed_lag_; }
   uint64_t draw_secret() override { return random().next(); }
   void stop(const std::string& why) override { timeline().fail("{} stops: {}", name(), why); }

@@ -341,7 +341,8 @@ TEST_P(Sites, CommitsGoOnWhileAServerThatTheyNeedIsRebuilt) {
   const Pending write = start(writer, Update(Set{Key::of("A"), "1"}));
   expect_broken(await(write, 2s).ok());  // An empty disk catches up before it votes.
   ASSERT_EQ(tally("snapshots installed"), 0);
-  EXPECT_TRUE(await(write, 30s).ok());
+  ASSERT_TRUE(run_until([&] { return rebuilt.raft().verified(); }, 4 * setup.copy_time));
+  EXPECT_TRUE(await(write, 1s).ok());
 }
 
 TEST_P(Sites, ReplicasNeverElect) {

@@ -57,8 +57,8 @@ TEST_P(SlowDisk, ALeaderStaysIfNoQuorumOfFollowersIsFarQuicker) {
 TEST_P(SlowDisk, ALeaderStaysThroughSingleLongSyncs) {
   begin_writing();
   for (int stall = 0; stall < 20; ++stall) {
-    leader().stall_log(900ms);
-    keep_writing(*writer, 1200ms);
+    leader().stall_log(700ms);
+    keep_writing(*writer, 2s);
   }
   EXPECT_EQ(world().log().terms_led(), 1);
 }

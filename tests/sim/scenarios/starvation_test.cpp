@@ -1,7 +1,6 @@
 #include <set>
 
 #include "sim/scenarios/scenario.h"
-#include "support/known_issue.h"
 
 namespace larch::sim {
 namespace {
@@ -76,16 +75,30 @@ TEST_P(Starvation, ALeaderPassesOverAVoterWhoseDiskIsNearlyFull) {
   keep_writing(caller, 1s);
 }
 
-TEST_P(Starvation, KnownIssueALeaderPassesOverAVoterThatIsCutOffFromTheOthers) {
+TEST_P(Starvation, ALeaderPassesOverAVoterThatIsCutOffFromTheOthers) {
+  sim::Setup setup = quiet();
+  setup.servers = 5;
+  begin(setup);
+  Caller& caller = open(0);
+  ServerProcess& starving = leader();
+  ServerProcess& lonely = world().server(ServerId{starving.id().value == 1 ? 2U : 1U});
+  for (ServerProcess& other : world().servers()) {
+    if (&other != &starving && &other != &lonely) cut_both_ways(lonely, other);
+  }
+  starve(starving, 60ms);
+  EXPECT_LT(keep_writing(caller, 6s), 2s);
+  EXPECT_NE(&leader(), &starving);
+  EXPECT_NE(&leader(), &lonely);
+  EXPECT_EQ(world().log().terms_led(), 2);
+}
+
+TEST_P(Starvation, TheLeadMovesAtMostOnceIfEveryCommitNeedsTheStarvedServer) {
   begin();
   Caller& caller = open(0);
-  const ServerProcess& starving = leader();
-  const ServerProcess& sound = last_in_line();
   cut_both_ways(first_in_line(), last_in_line());
   starve(leader(), 60ms);
-  EXPECT_LT(keep_writing(caller, 6s), 2s);
-  ASSERT_NE(&leader(), &starving);
-  expect_broken(&leader() == &sound);
+  EXPECT_LT(keep_writing(caller, 20s), 2s);
+  EXPECT_LE(world().log().terms_led(), 2);
 }
 
 TEST_P(Starvation, WritesAreSoonPromptAgainIfOnlyTheLeaderStarves) {
