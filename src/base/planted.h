@@ -137,6 +137,7 @@ enum class Bug {
   write_passes_output,
   sum_passes_output,
   lock_passes_output,
+  memo_outlives_write,
   keep_rolled_back_locks,
   read_across_instants,
   renew_changed_reads,

@@ -24,6 +24,7 @@ class ReadSet {
 
   // A checked read of live data, and the ok answer that the session or brought() gave, unchanged.
   void add(const Read& read, const Result& answer);
+  void on_repeat() { try_.has_repeats = true; }  // The program has been given one of those answers again.
   bool empty() const { return try_.count == 0; }
   size_t count() const { return try_.count; }
   // The answer that came with this try's claim, or that it has guessed. Ask here before the session.
@@ -97,6 +98,7 @@ class ReadSet {
     std::vector<Key> taken;
     std::vector<Read> more_questions;
     bool has_guessed_page = false;
+    bool has_repeats = false;
     ReadList first_reads;
     std::vector<uint16_t> their_copies;
     uint64_t hash = 0;  // Of their answers.

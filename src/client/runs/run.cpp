@@ -100,6 +100,7 @@ struct Run::State {
   client::Guessing guessing{source, transaction};
   client::BusyLocks busy_locks;
   client::Forecasts forecasts;
+  client::Memo memo;     // Of level 0, so no rollback bears on it.
   int early_losses = 0;  // In a row. One may be another run's fault.
   int turns_alone = 0;
   int batch_losses = 0;  // Of late, among runs that have each fallen due.
@@ -115,6 +116,7 @@ void Run::State::begin_try() {
   now.due = now.began + (batch_losses >= kLossesOfContendedBatch ? kLongestContendedRun : kLongestRun);
   guessing.begin_try();
   forecasts.start_over();
+  memo.clear();
 }
 
 // Else a long link or a busy machine would cut each action in pieces, which hold their locks for trips.
@@ -361,11 +363,22 @@ Result Run::read(const Read& read) {
   state_->guessing.allow_putting_off(false);
   state_->now.was_put_off |= answer.status == Status::retry;
   state_->note_repeat(read);
+  if (answer.ok() && level() == 0) state_->memo.add(read, answer);
+  return answer;
+}
+
+std::optional<client::Memo::Answer> Run::recall(const Read& read) {
+  std::optional<client::Memo::Answer> answer = level() == 0 ? state_->memo.find(read) : std::nullopt;
+  if (!answer) return answer;
+  LARCH_CHECK(state_->stage == State::Stage::running);
+  state_->transaction.reads().on_repeat();
+  state_->note_repeat(read);
   return answer;
 }
 
 Result Run::write(Update update) {
   state_->now.repeats = 0;
+  state_->memo.on_write(key_of(update));
   if (const auto* set = std::get_if<Set>(&update)) state_->note_set(*set);
   Result result = state_->call(
       [&](Transaction::Database database) { return state_->transaction.write(std::move(update), database); });
@@ -374,6 +387,7 @@ Result Run::write(Update update) {
 }
 
 Result Run::merge(const Merge& merge) {
+  state_->memo.on_write(merge.destination);
   Result result = state_->call(
       [&](Transaction::Database database) { return state_->transaction.merge(merge, database); });
   state_->note_change();

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "client/async_client.h"
+#include "client/runs/memo.h"
 #include "client/transaction/transaction.h"
 
 namespace larch {
@@ -69,6 +70,7 @@ class Run {
 
   // As those of Transaction. After a failure, end the run before the program hears of it.
   Result read(const Read& read);
+  std::optional<client::Memo::Answer> recall(const Read& read);  // In its place, if this try has asked that.
   Result write(Update update);  // An Increment reads its node, so give a busy counter's to end().
   Result merge(const Merge& merge);
   // Levels, for transactions inside the run. They undo only writes, so unlock what a rollback drops.

@@ -32,8 +32,10 @@ Mumps::Program Actor::draw_block_of_lines(std::vector<Lock>& locked, size_t dept
         }
       };
     case 1:
-      return [body, key = draw_key()](Mumps& m) {
+      return [body, key = draw_key(), read = draw_read()](Mumps& m) {
+        m.ask(read);
         if (m.has(key)) body(m);
+        m.ask(read);
       };
     case 2:
       return [body, lock = draw_lock(), key = draw_key(), value = draw_value()](Mumps& m) {

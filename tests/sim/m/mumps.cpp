@@ -105,7 +105,12 @@ Result Mumps::ask(const Read& read) {
   return engine.command([&](bool is_resumed) {
     Result answer = engine.or_raise(is_resumed, [&] {
       engine.transactions->follow_engine();
-      return engine.transactions->read(read, /*may_begin_run=*/true);
+      const auto repeat = engine.runs->recall(read);
+      if (!repeat) return engine.transactions->read(read, /*may_begin_run=*/true);
+      engine.timeline.tally("reads that a run repeated");
+      return Result{.value = std::optional<std::string>(repeat->value),
+                    .number = repeat->number,
+                    .key = {std::string(repeat->key)}};
     });
     engine.record(Observation{read, answer});
     return answer;

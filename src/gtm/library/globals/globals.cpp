@@ -76,8 +76,10 @@ Answer Globals::read(const Reference& reference) {
   const Read* const read = read_for(reference);
   if (read == nullptr) return {};
   Merging* const merging = running_merge();
+  if (const auto repeat = merging != nullptr ? std::nullopt : transactions_.runs().recall(*read))
+    return *repeat;
   last_ = merging != nullptr ? merging->read(*read) : transactions_.read(*read, /*may_begin_run=*/true);
-  return {last_.key.bytes, last_.value, static_cast<int>(last_.number)};
+  return {last_.key.bytes, last_.value, static_cast<uint8_t>(last_.number)};
 }
 
 Answer Globals::update(const Reference& reference, std::string_view argument) {

@@ -12,12 +12,7 @@ struct Reference {
   size_t last_subscript;  // Its offset, or 0.
 };
 
-// Its text lasts until the next reference.
-struct Answer {
-  std::string_view key;  // That $ORDER or $QUERY found.
-  std::optional<std::string_view> value;
-  int number = 0;  // $DATA
-};
+using Answer = client::Memo::Answer;  // Its text lasts until the next reference.
 
 // The tree as this process sees it: Larch's nodes, and what its run or transaction has written.
 class Globals {

@@ -48,6 +48,7 @@ class Runs final : rewind::Owner, Speculation {
   void cut(std::string_view cause);  // Ends the run here, if there is one.
 
   Result read(const Read& read, bool may_begin);  // Only then does it throw Leave outside a run.
+  std::optional<client::Memo::Answer> recall(const Read& read);  // A quicker way, for most repeats in a run.
   Result update(Update update);
   // Each is false or none unless a run has taken the call. Then none is open.
   std::optional<Status> lock(const std::vector<Key>& names, Duration timeout);

@@ -22,6 +22,12 @@ Result Runs::read(const Read& read, bool may_begin) {
   return read_uncached(read, may_begin);
 }
 
+std::optional<client::Memo::Answer> Runs::recall(const Read& read) {
+  std::optional<client::Memo::Answer> answer = is_open() ? run_.recall(read) : std::nullopt;
+  if (answer) after_call();
+  return answer;
+}
+
 Result Runs::read_uncached(const Read& read, bool may_begin) {
   check_failure();
   if (may_begin && !ledger_.awaits_read(rewind::cost_of_checkpoint()) && should_begin()) {
