@@ -116,6 +116,7 @@ constexpr std::string_view kProgram = R"M(probe
  do &probe.next("job_exam call_out") set i=$zjobexam("/dev/null") do &probe.next("")
  do &probe.next("peek call_out") set i=$zpeek("GDRREG:DEFAULT",0,1,"U") do &probe.next("")
  do &probe.next("directory call_out") set i=$zgbldir do &probe.next("")
+ do &probe.next("device call_out") set i=$io do &probe.next("")
  set i=$view("GVSTAT","DEFAULT") for n=1:1:$length(i,",") set $piece(i,",",n)=$piece($piece(i,",",n),":")_":0"
  do &probe.counters(i),&probe.show zshow ""
  do &probe.next("get_special call_out") set i=$zlevel do &probe.next("")

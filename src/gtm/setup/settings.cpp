@@ -45,6 +45,7 @@ void for_each_number(auto& layout, const auto& visit) {
   visit(layout.in_interrupt_special);
   visit(layout.ecode_special);
   visit(layout.directory_special);
+  visit(layout.device_special);
   for (auto* offset : {&layout.transaction_level,
                        &layout.out_of_time,
                        &layout.event,

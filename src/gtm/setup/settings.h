@@ -120,6 +120,7 @@ struct Layout {
   int in_interrupt_special = 0;    // And $ZININTERRUPT.
   int ecode_special = 0;           // And $ECODE.
   int directory_special = 0;       // And $ZGBLDIR.
+  int device_special = 0;          // And $IO.
   size_t zshow_writer = 0;         // The function that takes each piece of ZSHOW's output.
   size_t zshow_line_end = 0;  // In that output, the place of a word that is 1 for a piece that ends a line.
   size_t api_handler = 0;     // The function that catches errors in YottaDB's C API.

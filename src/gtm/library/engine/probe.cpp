@@ -134,6 +134,7 @@ void on_operation(Probe& probe, size_t entry, Call& call) {
                                                       {"max_time", &Layout::max_time_special},
                                                       {"in_interrupt", &Layout::in_interrupt_special},
                                                       {"ecode", &Layout::ecode_special},
+                                                      {"device", &Layout::device_special},
                                                       {"directory", &Layout::directory_special}};
   if (specials.contains(name)) probe.found.*specials.at(name) = call.argument<int>(0);
   if (name == "-" || specials.contains(name)) return;

@@ -8,6 +8,7 @@
 
 #include "base/planted.h"
 #include "gtm/library/engine/signals.h"
+#include "gtm/library/rewind/file_reads.h"
 #include "gtm/library/rewind/routine_files.h"
 #include "gtm/library/rewind/settle.h"
 
@@ -83,6 +84,7 @@ double draw_random() noexcept { return ::erand48(random_state.data()); }
 void raise_barriers(const Interpreter& interpreter) {
   engine = &interpreter.engine();
   keep(routine_files());
+  watch_file_reads(interpreter);
   if (!planted(Bug::rewind_keeps_random)) keep_values(random_state);
   engine->redirect("srand48", seed_random);
   engine->redirect("drand48", draw_random);
@@ -91,8 +93,9 @@ void raise_barriers(const Interpreter& interpreter) {
   engine->before_each_import(hook_for);
   // A timer that rang in a barrier would be missed by the wait that follows it, or be taken for its end.
   const auto stop_at = [&](Operation operation) {
-    interpreter.before(operation,
-                       [operation](Call&) { barrier(kOperationNames[static_cast<size_t>(operation)]); });
+    interpreter.before(operation, [operation](Call& call) {
+      if (!is_file_read(operation, call)) barrier(kOperationNames[static_cast<size_t>(operation)]);
+    });
   };
   std::ranges::for_each(kWaits, stop_at);
   stop_at(Operation::call_out);
