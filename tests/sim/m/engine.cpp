@@ -192,7 +192,7 @@ void SimulatedEngine::take_checkpoint() {
 void SimulatedEngine::go_back() {
   ++counts.rewinds;
   memory = checkpoint.value().memory;
-  checkpoint->shuts_out_input = false;
+  checkpoint->shuts_out_input = checkpoint->shuts_out_routines = false;
   deadline = kNever;
   outcomes_.resize(checkpoint->commands);
   trace.rewind();

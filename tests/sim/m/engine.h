@@ -46,6 +46,7 @@ struct SimulatedEngine {
     size_t commands = 0;
     Time time{};
     bool shuts_out_input = false;
+    bool shuts_out_routines = false;
   };
   struct Restart {
     bool is_refused = false;

@@ -59,10 +59,13 @@ void barrier(std::string_view what) {
   engine().owner->after_barrier();
 }
 
-void shut_out_routines() {}
+void shut_out_routines() {
+  if (auto& checkpoint = engine().checkpoint) checkpoint->shuts_out_routines = true;
+}
 
 void shut_out_input() {
   if (auto& checkpoint = engine().checkpoint) checkpoint->shuts_out_input = true;
+  shut_out_routines();
 }
 
 void set_deadline(Instant deadline) {

@@ -284,6 +284,17 @@ Time Mumps::clock(Duration resolution) {
   return Time(engine.command(work).number);
 }
 
+Time Mumps::link() {
+  SimulatedEngine& engine = *engine_;
+  const auto work = [&](bool /*is_resumed*/) {
+    if (engine.checkpoint && engine.checkpoint->shuts_out_routines) rewind::barrier("routine");
+    const Time now = engine.timeline.now();
+    engine.record(Reading{now, now, now + 1us});
+    return Result{.number = static_cast<uint64_t>(now.count())};
+  };
+  return Time(engine.command(work).number);
+}
+
 void Mumps::print(const std::string& text, Device device) {
   SimulatedEngine& engine = *engine_;
   engine.command([&](bool /*is_resumed*/) {

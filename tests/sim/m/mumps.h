@@ -66,6 +66,7 @@ class Mumps {
   void restart();
   void raise();  // An error of the program's own.
   Time clock(Duration resolution = 1us);
+  Time link();  // Reads a routine, which here tells when that was.
   void print(const std::string& text, Device device = Device::principal);
   void compute(Duration span);
   void hang(Duration span);

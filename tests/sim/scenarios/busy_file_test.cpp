@@ -70,11 +70,12 @@ class BusyFile : public RunStory {
       if (busy_ > 0) world().clients().front().after(100us, [this, &caller] { guess_wrongly(caller); });
     });
   }
+  // With no resolution, the time is that of loading a routine.
   void stamp_records_beside_watchers(Duration resolution) {
     Crowd crowd{.program = [this, resolution](Mumps& m) {
       in_transaction(m, [&] {
         const int64_t number = add_record(m, file, 200us);
-        m.set(file.child(number, 1), std::to_string(m.clock(resolution).count()));
+        m.set(file.child(number, 1), std::to_string((resolution > 0s ? m.clock(resolution) : m.link()).count()));
         m.compute(5ms);  // So a quick clock often ticks before those ahead of it are logged.
       });
     }};
@@ -83,7 +84,9 @@ class BusyFile : public RunStory {
     measure({&crowd}, [&] {
       for (Caller* watcher : watchers) watch_header(*watcher);
     });
-    EXPECT_GT(tally("readings of the clock after guesses"), 100U);
+    if (resolution > 0s) {
+      EXPECT_GT(tally("readings of the clock after guesses"), 100U);
+    }
   }
 
   const Key file = Key::of("R");
@@ -172,6 +175,8 @@ INSTANTIATE_TEST_SUITE_P(Seeds, WatchedFile, one_seed());
 TEST_P(WatchedFile, NobodyReadsAnOlderValueThanARunWasHanded) { stamp_records_beside_watchers(1s); }
 
 TEST_P(WatchedFile, NorThanWasForecastOnceTheClockHasTicked) { stamp_records_beside_watchers(40ms); }
+
+TEST_P(WatchedFile, NorOnceARoutineHasBeenLoaded) { stamp_records_beside_watchers(0s); }
 
 TEST_P(BusyFile, LongActionsComputeAtTheSameTime) {
   Crowd crowd{.program = [this](Mumps& m) { add_record(m, file, 20ms); }};
