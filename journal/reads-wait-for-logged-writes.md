@@ -40,4 +40,4 @@ An uncached read that touches a write in flight waits for its commit, which is u
 
 **Checked by** `History::check_guess`, in every seed, and the planted bugs `read_past_logged_write` and `reading_lasts_for_ever`.
 
-**Left.** Loading a routine shows no time, so a run may do that on a forecast with no such limit. Programs of 0.9.0 send none either.
+**Routines.** Loading one shows no time, so a run could do that on a forecast with no such limit. Now a run that has guessed anything ends before it reads a routine. The planted bug `routine_ignores_assumptions` is the old behaviour.

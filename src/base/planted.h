@@ -138,6 +138,7 @@ enum class Bug {
   sum_passes_output,
   lock_passes_output,
   memo_outlives_write,
+  routine_ignores_assumptions,
   keep_rolled_back_locks,
   read_across_instants,
   renew_changed_reads,

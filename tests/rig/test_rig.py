@@ -95,7 +95,7 @@ LEFT_TO_THE_SIMULATOR += ["clock_ignores_assumptions", "log_past_deadline", "dea
 LEFT_TO_THE_SIMULATOR += ["clock_passes_transaction", "clock_passes_writes", "give_up_sent_writes",
                           "keep_given_up_locks", "keep_locks_in_advance", "keep_rewound_output",
                           "output_passes_commit", "write_passes_output", "sum_passes_output",
-                          "lock_passes_output", "memo_outlives_write",
+                          "lock_passes_output", "memo_outlives_write", "routine_ignores_assumptions",
                           "keep_rolled_back_locks", "read_across_instants", "renew_changed_reads",
                           "unlock_before_commit"]
 LEFT_TO_TRANSACTIONS = {  # Each with the faults that bring it out.

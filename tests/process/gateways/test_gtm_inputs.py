@@ -1,4 +1,4 @@
-"""Input that the process already has ends no run: the rest of a file's block, and a shared library's routines."""
+"""What a process already has ends no run: the rest of a file's block, and a shared library's routines."""
 
 import collections
 import os
@@ -26,13 +26,15 @@ def causes(gtm: Directory) -> collections.Counter[str]:
 
 @pytest.mark.parametrize("read", ["read x", "read x#3", "read *x"])
 @pytest.mark.parametrize("seed", [None, 1, 2])
-def test_an_import_waits_once_for_each_block(make_directory: MakeDirectory, read: str, seed: int | None) -> None:
+def test_an_import_waits_once_for_each_block(make_directory: MakeDirectory, read: str,
+                                             seed: int | None) -> None:
     runs, awaited = with_runs(make_directory, **(drill(seed) if seed else {})), make_directory("--no-runs")
     shown = []
     for gtm in runs, awaited:
         (gtm.folder / "in").write_text(NUMBERS)
         m = gtm.mumps()
-        assert m.run(f'kill ^A {OPEN} xecute "for n=1:1 {read} quit:$zeof  set:n#20=0 ^A(n)=x" close "in"') == ""
+        loop = f"for n=1:1 {read} quit:$zeof  set:n#20=0 ^A(n)=x"
+        assert m.run(f'kill ^A {OPEN} xecute "{loop}" close "in"') == ""
         shown.append(m.run(SHOW))
     assert shown[0] == shown[1] and shown[0].count(";") >= 250
     assert outcomes(runs)["drilled"] > 0 if seed else sum(

@@ -75,7 +75,8 @@ class BusyFile : public RunStory {
     Crowd crowd{.program = [this, resolution](Mumps& m) {
       in_transaction(m, [&] {
         const int64_t number = add_record(m, file, 200us);
-        m.set(file.child(number, 1), std::to_string((resolution > 0s ? m.clock(resolution) : m.link()).count()));
+        m.set(file.child(number, 1),
+              std::to_string((resolution > 0s ? m.clock(resolution) : m.link()).count()));
         m.compute(5ms);  // So a quick clock often ticks before those ahead of it are logged.
       });
     }};

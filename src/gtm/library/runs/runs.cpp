@@ -205,7 +205,7 @@ void Runs::become_idle() {
 
 void Runs::after_call() {
   ++try_.answers;
-  if (run_.is_ahead_of_facts()) rewind::shut_out_routines();
+  if (run_.is_ahead_of_facts() && !planted(Bug::routine_ignores_assumptions)) rewind::shut_out_routines();
   set_deadline();
 }
 
