@@ -208,7 +208,8 @@ struct Claimed {
   std::vector<Key> taken;             // The claim's locks that it has stopped waiting for.
   LogPoint logged;                    // The leader's last input when the turn began.
   bool is_early = false;              // It overlaps an earlier turn.
-  LARCH_OPEN_FIELDS(answers, uncommitted, taken, logged, is_early)
+  uint64_t place = 0;                 // For Claim::place.
+  LARCH_OPEN_FIELDS(answers, uncommitted, taken, logged, is_early, place)
 };
 
 // Permits one renewal of each session. The Pong says that it has been committed.

@@ -60,6 +60,7 @@ class ReadSet {
   // result, which covers all the tries so far, and pass the answer to on_claimed().
   // With `restamp`, it leaves out reads of copies that still hold, until the fourth try.
   Claim next_try(std::span<const Update> updates, Duration took, std::optional<Restamp> restamp = {});
+  void forgive_try() { lost_tries_ -= lost_tries_ > 0 ? 1 : 0; }  // The next claim is like the last.
   void also_ask(Read read) { try_.more_questions.push_back(std::move(read)); }  // In that claim.
   wire::Claimed on_claimed(const Result& answer);  // Returns all but the answers.
   // The same claim, to be read in the same way, unless this try has read anything.

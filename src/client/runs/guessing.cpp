@@ -169,6 +169,12 @@ void Guessing::on_lost(const Key& culprit, bool has_changed) {
   }
 }
 
+std::optional<Span> Guessing::tail_to_claim() const {
+  const Key& first = new_records_.first_to_probe();
+  if (first.empty() || !new_records_.its_header().empty()) return std::nullopt;
+  return Span{first.bytes, last_record_beside(first).key.bytes};
+}
+
 void Guessing::on_mistake(const Read& question) {
   if (const std::string name = name_of(question); name != blamed_)
     changing_.raise(name, std::min(changing_.count(name) + kDoubtPerMistake, kMostDoubt));

@@ -28,7 +28,9 @@ class Guessing {
 
   void begin_try();
   void on_lost(const Key& culprit, bool has_changed);  // Before the transaction restarts.
-  void on_claimed();                                   // After it has its claim's answers.
+  // Where the next try will look for a free record, if no header tells those who add there apart.
+  std::optional<Span> tail_to_claim() const;
+  void on_claimed();  // After it has its claim's answers.
   void on_applied(bool only_read, int lost_tries);
   NewRecords& new_records() { return new_records_; }
 

@@ -12,7 +12,7 @@ namespace {
 // A shorter number could be anywhere by chance, so it counts only beside the node that gave it.
 constexpr size_t kDigitsOfRareNumber = 3;
 constexpr size_t kMostNumbers = 32;
-constexpr uint64_t kMostUnstored = 16;
+constexpr uint64_t kMostUnstored = 64;
 constexpr size_t kMostPlaces = 1024;
 constexpr int kDistrustAfterMistake = 4;
 
@@ -70,7 +70,8 @@ void NewRecords::on_answer(const Read& read, const Result& answer) {
 void NewRecords::on_run_begun() {
   for (Source& source : sources_) source.place_in_run = 0;
   reads_in_run_ = reads_before_absent_ = 0;
-  to_probe_ = {};
+  to_probe_ = its_header_ = {};
+  added_.clear();
 }
 
 // This also finds those that the cache knew to be empty.
@@ -80,6 +81,7 @@ void NewRecords::on_set(const Key& key) {
   const size_t start = root.parent_bytes().size();
   const std::string before = number_before(root.bytes.substr(start, root.bytes.size() - start - 1));
   if (start == 0 || before.empty()) return;
+  if (added_.size() < kMaxForecasts) added_.push_back(root);
   const auto is_later_header = [&](const Source& source) {
     return source.place_in_run > reads_before_absent_ && root.parent_bytes() == file_of({source.key});
   };
@@ -93,6 +95,14 @@ void NewRecords::on_set(const Key& key) {
     its_header_ = {header->key};
   }
   on_empty({root, true});
+}
+
+void NewRecords::on_lost(const Key& culprit, std::span<const Forecast> forecasts) {
+  for (const Key& root : std::exchange(added_, {})) {
+    const auto is_its_header = [&](const Forecast& each) { return file_of(each.key) == root.parent_bytes(); };
+    if (root.contains(culprit) && its_header_.empty() && std::ranges::none_of(forecasts, is_its_header))
+      to_probe_ = root;
+  }
 }
 
 Key NewRecords::last_named_by(std::string_view header, Key last_stored) {

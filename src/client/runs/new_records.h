@@ -3,6 +3,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
@@ -24,7 +25,9 @@ class NewRecords {
   std::optional<std::string_view> stored_in(const Key& key) const;  // If one of the last reads found that.
   void on_run_begun();
   void on_set(const Key& key);
-  // The first record added whose number was read before the run. Each try will probe on from there.
+  void on_lost(const Key& culprit, std::span<const Forecast> forecasts);
+  // The first record added whose number was read before the run, or from no header. Each try will probe on
+  // from there.
   const Key& first_to_probe() const { return to_probe_; }
   const Key& its_header() const { return its_header_; }
   // A header that was foreseen names records that have yet to be written.
@@ -60,6 +63,7 @@ class NewRecords {
   std::array<size_t, 2> remembered_{};
   std::vector<NewNumber> numbers_;
   Key last_absent_;
+  std::vector<Key> added_;  // The first few records of this try.
   size_t reads_in_run_ = 0;
   size_t reads_before_absent_ = 0;
   Key to_probe_;

@@ -20,8 +20,12 @@ constexpr Duration kLongestRunWithWaits = 250ms;
 // A batch job that keeps losing would hold up other writers for a whole run each time.
 constexpr Duration kLongestContendedRun = 5ms;
 constexpr int kLossesOfContendedBatch = 3;
-// A run that is cut under a lock holds it for some trips, and its unlock is usually near.
-constexpr Duration kGraceUnderLock = 5ms;
+// A run that is cut under a lock holds it for some trips, and a whole line may wait for that. Its unlock is
+// usually near, though a busy machine may be slow to get there.
+constexpr Duration kGraceUnderLock = 200ms;
+constexpr Duration kShortGrace = 5ms;  // For one that is full, polls, or holds others up.
+// Losses that were others' doing count only beyond these, since a fallback would make the next loss likelier.
+constexpr int kMostForgiven = 8;
 // Short of what would travel in parts.
 constexpr size_t kMostUpdates = kMaxAtomicSteps * 3 / 4;
 constexpr size_t kMostBytes = kMaxAtomicBytes / 4;
@@ -35,6 +39,14 @@ bool ends_session(Status status) {
   return status == Status::expired || status == Status::unknown_session || status == Status::outcome_unknown;
 }
 
+// Each span costs the leader time. Rivals nearly always meet at a node that each reads and then writes.
+void narrow(Claim& claim, const Key& culprit) {
+  std::erase_if(claim.reads, [&](const Span& span) {
+    return !span.contains(culprit.bytes) && !overlaps_any(claim.writes, span);
+  });
+  std::erase_if(claim.writes, [&](const Span& span) { return !overlaps_any(claim.reads, span); });
+}
+
 }  // namespace
 
 struct Run::State {
@@ -43,6 +55,7 @@ struct Run::State {
     client::AssumedLocks locks;
     Instant began;
     Instant due;
+    Duration grace{};
     Instant ended;
     Instant deadline = kNever;   // The end of the first tick that it has read.
     Instant last_call = kNever;  // If it ends by then, it should make that.
@@ -57,7 +70,9 @@ struct Run::State {
   // What lasts through all the tries of one run.
   struct Tries {
     int lost = 0;
-    int late = 0;  // These are not counted as lost.
+    int late = 0;        // These are not counted as lost.
+    int forgiven = 0;    // Nor are these.
+    uint64_t place = 0;  // Of its last turn.
     bool has_turn = false;
     bool is_early = false;  // Its turn overlaps an earlier one.
   };
@@ -78,6 +93,7 @@ struct Run::State {
   void begin_try();
   void excuse(Duration waited);
   void note_change();
+  void fall_due();
   void note_set(const Set& set);
   bool opens_record(const Read& read) const;
   bool assume(const Lock& lock);
@@ -90,7 +106,7 @@ struct Run::State {
   Next lose(Result cause);
   Next claim(Result cause);
   void note_repeat(const Read& read);
-  Claim claim_for_next_try();
+  Claim claim_for_next_try(const Key& culprit);
   bool blame_lock(const Result& cause);
   std::vector<ClaimedLock> locks_to_claim();
   Next close(Step step, Result result);
@@ -113,7 +129,9 @@ struct Run::State {
 void Run::State::begin_try() {
   stage = Stage::running;
   now = {.began = source.now()};
-  now.due = now.began + (batch_losses >= kLossesOfContendedBatch ? kLongestContendedRun : kLongestRun);
+  const bool is_contended = batch_losses >= kLossesOfContendedBatch;
+  now.due = now.began + (is_contended ? kLongestContendedRun : kLongestRun);
+  now.grace = is_contended ? kShortGrace : kGraceUnderLock;
   guessing.begin_try();
   forecasts.start_over();
   memo.clear();
@@ -127,8 +145,12 @@ void Run::State::excuse(Duration waited) {
 
 void Run::State::note_change() {
   const client::Writes& writes = transaction.writes();
-  if (writes.count() >= kMostUpdates || writes.bytes() >= kMostBytes)
-    now.due = std::min(now.due, source.now());
+  if (writes.count() >= kMostUpdates || writes.bytes() >= kMostBytes) fall_due();
+}
+
+void Run::State::fall_due() {
+  now.due = std::min(now.due, source.now());
+  now.grace = kShortGrace;
 }
 
 void Run::State::note_set(const Set& set) {
@@ -145,7 +167,7 @@ void Run::State::note_repeat(const Read& read) {
     now.last_read = key;
     now.repeats = 0;
   } else if (++now.repeats == kRepeatsOfPoll) {
-    now.due = std::min(now.due, source.now());
+    fall_due();
   }
 }
 
@@ -182,7 +204,11 @@ Duration Run::State::margin_before(Instant deadline) {
 // Its turn, if it has one still, goes on. Only a run that had met others needs another.
 Run::Next Run::State::on_late(Result cause) {
   ++tries.late;
-  if (tries.lost > 0 && !tries.has_turn) return claim(std::move(cause));
+  if (tries.lost > 0 && !tries.has_turn) {
+    transaction.reads().forgive_try();
+    guessing.on_lost({}, false);
+    return claim(std::move(cause));
+  }
   if (tries.has_turn) {
     transaction.start_over();
   } else {
@@ -278,13 +304,14 @@ std::vector<ClaimedLock> Run::State::locks_to_claim() {
   return locks;
 }
 
-Claim Run::State::claim_for_next_try() {
+Claim Run::State::claim_for_next_try(const Key& culprit) {
   std::vector<ClaimedLock> locks = locks_to_claim();
   const auto is_awaited = [this](const ClaimedLock& lock) { return busy_locks.is_awaited(lock.name); };
   const bool will_end_elsewhere = (now.ended >= now.due && batch_losses > 0) ||
                                   std::ranges::any_of(transaction.reads().locks(), is_awaited);
   Claim claim = transaction.restart(now.ended - now.began + travel(), restamp());
   claim.locks = std::move(locks);
+  claim.place = {tries.place};
   if (!claim.takes_uncommitted || will_end_elsewhere) return claim;
 
   claim.is_of_run = true;
@@ -297,14 +324,32 @@ Claim Run::State::claim_for_next_try() {
   };
   std::erase_if(claim.reads, is_of_new_record);
   std::erase_if(claim.writes, is_of_new_record);
+  if (tries.lost == 1 && tries.forgiven == 0 && !culprit.empty()) narrow(claim, culprit);
+  if (const std::optional<Span> tail = guessing.tail_to_claim()) {
+    for (std::vector<Span>* spans : {&claim.reads, &claim.writes}) {
+      if (spans->size() < kMaxClaimedSpans) spans->push_back(*tail);
+      *spans = united(std::move(*spans));
+    }
+  }
   return claim;
 }
 
 Run::Next Run::State::lose(Result cause) {
   const bool is_for_lock = cause.number == kLockIsTaken || cause.number == kLockWasFreed;
   if (tries.is_early && ++early_losses > 1) turns_alone = std::min(early_losses, kMostTurnsAlone);
-  if (++tries.lost == kMostTries || (is_for_lock && !blame_lock(cause)))
+  // A turn ahead of it has failed, or somebody has locked the record that its turn was to add.
+  const bool is_blameless =
+      (tries.is_early && early_losses == 1) ||
+      (tries.place != 0 && is_for_lock && guessing.new_records().has_new_number(cause.key.bytes));
+  if (is_blameless && tries.forgiven < kMostForgiven) {
+    ++tries.forgiven;
+    transaction.reads().forgive_try();
+  } else {
+    ++tries.lost;
+  }
+  if (tries.lost == kMostTries || (is_for_lock && !blame_lock(cause)))
     return close(Step::await_calls, std::move(cause));
+  guessing.new_records().on_lost(cause.key, now.forecasts);
   guessing.on_lost(cause.key, stage == Stage::committing && !is_for_lock);
   // The next try will end before that lock. A wait for a turn would only put off the start of its timeout.
   const auto is_awaited = [this](const ClaimedLock& lock) { return busy_locks.is_awaited(lock.name); };
@@ -319,7 +364,7 @@ Run::Next Run::State::lose(Result cause) {
 Run::Next Run::State::claim(Result cause) {
   stage = Stage::claiming;
   tries.has_turn = true;
-  return {Step::try_again, {Read(claim_for_next_try())}, std::move(cause)};
+  return {Step::try_again, {Read(claim_for_next_try(cause.key))}, std::move(cause)};
 }
 
 Run::Next Run::State::close(Step step, Result result) {
@@ -469,10 +514,10 @@ bool Run::is_ahead_of_facts() const {
 
 Instant Run::due() const {
   const State::Try& now = state_->now;
-  return std::min(now.due, now.last_call) + (now.locks.keeps_any() ? kGraceUnderLock : 0ms);
+  return now.locks.keeps_any() ? now.due + now.grace : std::min(now.due, now.last_call);
 }
 
-void Run::fall_due() { state_->now.due = std::min(state_->now.due, state_->source.now()); }
+void Run::fall_due() { state_->fall_due(); }
 
 Run::Next Run::end(std::optional<Increment> last) {
   State& state = *state_;
@@ -505,6 +550,7 @@ void Run::on_claimed(const Result& answer) {
   const wire::Claimed turn = state.transaction.on_claimed(answer);
   state.guessing.on_claimed();
   state.tries.is_early = turn.is_early;
+  state.tries.place = turn.place;
   for (const Key& name : turn.taken) state.busy_locks.on_taken(name);
   state.begin_try();
 }

@@ -34,8 +34,10 @@ ReadJobPtr ReadService::admit(AttachmentId attachment, wire::Reads&& reads) {
 
 void ReadService::on_turn(Claims::Turn&& turn) {
   ReadJobPtr job = admit(turn.attachment, std::move(turn.reads));
-  job->claimed = {
-      .taken = std::move(turn.taken), .logged = parts_.proposer.logged(), .is_early = turn.is_early};
+  job->claimed = {.taken = std::move(turn.taken),
+                  .logged = parts_.proposer.logged(),
+                  .is_early = turn.is_early,
+                  .place = turn.place};
   job->uncommitted = std::move(turn.foreseen);
   const auto& claim = std::get<Claim>(job->reads.reads.front());
   const auto is_being_written = [this](const Span& span) {

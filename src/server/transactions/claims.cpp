@@ -66,10 +66,14 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
                            !committing_.contains(last->second);
   const Instant latest_end = keeps_place ? entries_.at(last->second).latest_end : kNever;
   const bool is_in_turn = keeps_place && entries_.at(last->second).stage != Stage::absent;
-  const Ticket ticket = keeps_place ? last->second : ++last_ticket_;
+  Ticket ticket = keeps_place ? last->second : Ticket{};
   end(session);
 
   const Claim& claim = claim_in(turn.reads);
+  // Whatever cost it that turn, such as a holder of the next record's lock, would cost the whole line theirs.
+  const Ticket place{claim.place.value};
+  const bool returns = place && place <= last_ticket_ && !entries_.contains(place);
+  if (!ticket) ticket = returns ? place : ++last_ticket_;
   if (claim.reads.empty() && claim.locks.empty() && claim.forecasts.empty()) return answer(turn, Status::ok);
   if (behind_merges_.contains(session)) return answer(turn, Status::retry);
   if (claims_.size() >= options_.max_claims || bytes_ >= options_.max_held_bytes) {
@@ -81,6 +85,7 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
   Entry entry{session, Stage::waiting, claim.reads, claim.writes, weight_of(turn.reads)};
   entry.firm = claim.writes;
   entry.starts_early = claim.starts_early;
+  entry.has_returned = ticket == place;
   entry.must_not_lose = claim.hold == kLongestClaim && !claim.is_of_run;
   for (const Forecast& forecast : claim.forecasts) {
     const Span& node = entry.forecast.emplace_back(Span::node(forecast.key));
@@ -92,6 +97,9 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
     entry.reads.push_back(span_of_lock(lock.name));
     if (!lock.is_shared) entry.writes.push_back(entry.reads.back());
     if (!lock.is_brief) entry.firm.push_back(entry.reads.back());
+    // Else those who await the next record's lock would take each later one just ahead of this claim too.
+    if (entry.has_returned && lock.is_brief && lock.name.depth() > 0)
+      entry.reads.back().end = span_of_lock(lock.name.parent()).end;
   }
   entry.reads = united(std::move(entry.reads));
   entry.writes = united(std::move(entry.writes));
@@ -507,7 +515,7 @@ bool Claims::is_in_way_of(Ticket other, Ticket ticket, SessionId session,
   if (awaited_holders_.contains(session))
     return entry.awaited_holder == session && !claims_.contains(session) &&
            std::ranges::find_first_of(entry.awaited, spans) != entry.awaited.end();
-  return entry.awaited.empty() ||
+  return entry.awaited.empty() || entry.has_returned ||
          std::ranges::any_of(entry.awaited, [&](const Span& name) { return overlaps_any(spans, name); });
 }
 
@@ -636,8 +644,12 @@ Claims::Turn Claims::begin_turn(Instant now, Ticket ticket, Entry& entry,
   }
   hold(ticket, entry);
   Turn& turn = entry.turn;
-  return {turn.attachment, std::move(turn.reads), std::move(turn.taken), !ahead.empty(),
-          overlaps_.begin(entry.session, std::move(entry.firm), ahead)};
+  return {turn.attachment,
+          std::move(turn.reads),
+          std::move(turn.taken),
+          !ahead.empty(),
+          overlaps_.begin(entry.session, std::move(entry.firm), ahead),
+          ticket.value};
 }
 
 void Claims::expire(Instant now) {

@@ -32,6 +32,7 @@ class Claims {
     std::vector<Key> taken;  // As in wire::Claimed.
     bool is_early = false;
     std::vector<Update> foreseen;  // What the turns that it overlaps will write.
+    uint64_t place = 0;
   };
   // Hears when a claim that forecasts a node comes and goes. A lease on that node would only be recalled.
   using OnForecast = std::function<void(const Span&, bool comes)>;
@@ -119,6 +120,7 @@ class Claims {
     std::vector<Span> forecast;
     std::vector<Span> firm;  // Its other writes, less its brief locks.
     bool starts_early = false;
+    bool has_returned = false;  // To the place of a turn that it lost.
     Duration hold{};
     Instant longest_turn_ends;
     Instant turn_began;

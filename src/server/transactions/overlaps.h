@@ -13,7 +13,7 @@ namespace larch::server {
 // compute and travel at the same time, and only their commits are in order.
 class Overlaps {
  public:
-  static constexpr size_t kMostAhead = 7;  // One wrong forecast wastes so many tries.
+  static constexpr size_t kMostAhead = 23;  // One wrong forecast wastes so many tries.
 
   // `firm` are the writes that it can't forecast. Returns what those ahead will leave, in order.
   std::vector<Update> begin(SessionId session, std::vector<Span> firm, const std::vector<SessionId>& ahead);

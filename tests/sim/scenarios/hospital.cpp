@@ -69,6 +69,17 @@ class Terminal {
         {"prefer", &Terminal::prefer},       {"signoff", &Terminal::signoff}};
     return all;
   }
+  // It is none of the thirty.
+  void arrive() {
+    for (int64_t place = m_.clock(1s) / 1s * 1'000'000;; ++place) {
+      const Key entry = Key::of("LOG", place);
+      lock(entry);
+      const bool is_free = !m_.has(entry);
+      if (is_free) m_.set(entry, "token");
+      m_.unlock({entry});
+      if (is_free) return signon();
+    }
+  }
 
  private:
   // ZHTERM
@@ -149,6 +160,7 @@ class Terminal {
     if (!hopes) lock(root.child(0));
     const int64_t number = desk_.last[file] = claim_after(root, hopes ? 3s : 0s);
     if (file == "PATIENT") desk_.patient = number;
+    if (desk_.times_its_adds) m_.clock(1us);
     if (hopes) lock(root.child(0));
     const int64_t highest = number_in(m_.get(root.child(0)));
     const std::string time = now();
@@ -457,7 +469,7 @@ Desk act(Mumps& m, Desk desk, const std::string& action) {
   Terminal terminal(m, desk);
   const auto found =
       std::ranges::find(Terminal::actions(), action, [](const auto& each) { return each.first; });
-  (terminal.*found->second)();
+  action == "arrive" ? terminal.arrive() : (terminal.*found->second)();
   m.print("+");
   return desk;
 }

@@ -13,6 +13,7 @@ struct Desk {
   std::map<std::string, int64_t> last;  // The record that it added to each file.
   bool is_ordering = false;
   bool uses_transactions = false;
+  bool times_its_adds = false;  // By a fine clock, which ends its run with the new record locked.
 };
 
 std::vector<Update> initial_nodes();

@@ -98,22 +98,13 @@ class Hospital : public RunStory {
 INSTANTIATE_TEST_SUITE_P(Seeds, Hospital, one_seed());
 
 TEST_P(Hospital, TheThirtyActionsWaitNoMoreOftenThanToday) {
-  // clang-format off
-  const std::map<std::string, double> today{
-      {"signon", 3},    {"register", 22},     {"lookup", 1},    {"address", 20},    {"phone", 5},
-      {"vital", 2.5},   {"visit", 5},         {"note", 3},      {"amend", 1},       {"notesign", 1},
-      {"order", 2.5},   {"ordersign", 1},     {"lab", 2.5},     {"labsign", 3},     {"consult", 2.5},
-      {"allergy", 3},   {"consultsign", 3},   {"book", 4},      {"cancel", 4},      {"reindex", 1},
-      {"add", 2.5},     {"delete", 1},        {"insert", 2.5},  {"task", 2},        {"mail", 3},
-      {"alert", 3},     {"message", 3},       {"send", 4},      {"prefer", 1},      {"signoff", 1}};
-  // clang-format on
-  double excess = 0;
+  double total = 0;
   for (const auto& [action, waits] : waits_of_thirty(/*uses_transactions=*/false)) {
     RecordProperty(action, fmt::format("{}", waits));
-    EXPECT_LE(waits, today.at(action) + kChance) << action;
-    excess += waits - today.at(action);
+    EXPECT_LE(waits, (action == "send" ? 4 : 2) + kChance) << action;  // That one has three counters.
+    total += waits;
   }
-  EXPECT_LE(excess, 4 * kChance);
+  EXPECT_LE(total, 38 + 4 * kChance);
 }
 
 TEST_P(Hospital, NorDoesOneThatIsATransaction) {
@@ -122,15 +113,15 @@ TEST_P(Hospital, NorDoesOneThatIsATransaction) {
 
 TEST_P(Hospital, NorDoContendedAddsThatStampUnderTheHeadersLock) {
   const Cost cost = cost_in_crowd("add");
-  EXPECT_LE(cost.waits, 4.2);
-  EXPECT_LE(cost.trips, 3.8);
+  EXPECT_LE(cost.waits, 2.2);
+  EXPECT_LE(cost.trips, 0.13);
   EXPECT_EQ(value_of(hospital::header_of("VITAL")), std::to_string(4 + kWarmUp + kCounted + kCrowd - 1));
 }
 
 TEST_P(Hospital, NorDoContendedTasksThatStampBeforeTheLock) {
   const Cost cost = cost_in_crowd("task");
   EXPECT_LE(cost.waits, 2.2);
-  EXPECT_LE(cost.trips, 0.13);
+  EXPECT_LE(cost.trips, 0.11);
 }
 
 }  // namespace
