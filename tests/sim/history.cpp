@@ -503,7 +503,11 @@ void History::take_effect(Diary& diary, const wire::Reply& reply, const Command&
   if (std::ranges::any_of(write.attempt.guards,
                           [&](const Hold& hold) { return grants_.is_held_by_another(diary, hold); }))
     timeline_.fail("{} of session #{} applied while another had its lock", describe(command), diary.number);
-  write.logged = proposed_;
+  const LogPoint place = conflicts_.first_place_of(reply.session, number);
+  const auto logged = logged_at_.lower_bound(place);
+  write.logged = logged != logged_at_.end() && logged->first.term == place.term
+                     ? std::min(logged->second, proposed_)
+                     : proposed_;
   auto tree = std::make_shared<Model>(latest());
   const auto* commit = std::get_if<Commit>(&command);
   if (commit != nullptr && !keeps_lock_steps(std::get<Commit>(write.command), *commit))

@@ -37,6 +37,8 @@ class History {
   History(Timeline& timeline, const state::Options& options, bool checks_tables);
 
   // From the log, in order.
+  // An input takes effect from then, though its entry may have to wait for room.
+  void on_logged(LogPoint last) { logged_at_.try_emplace(last, timeline_.now()); }
   void on_committed(const consensus::Entry& entry, Time proposed);
 
   // From leaders and keepers. These too only suggest an order: of the writes that the next leader recovers.
@@ -146,7 +148,8 @@ class History {
   std::deque<Check> unchecked_;
   std::map<Key, std::pair<Time, Result>> last_gets_;  // Of those that are checked, the latest to begin.
   std::vector<Time> ends_;                            // Of calls, by moment.
-  Time proposed_{};                                   // The latest entry.
+  std::map<LogPoint, Time> logged_at_;
+  Time proposed_{};  // The latest entry.
   std::deque<Trace> traces_;
   std::map<Escrowed, Receipt> receipts_;
   std::map<std::pair<Escrowed, ServerId>, size_t> deposits_;  // Each one's place among the receipts.

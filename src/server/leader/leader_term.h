@@ -81,6 +81,7 @@ class LeaderTerm {
   // `unapplied` are the inputs of this term's entries that have not applied.
   void check(Instant now, std::span<const state::Input> unapplied, Invariants& rules) const;
   Term term() const { return term_; }
+  LogPoint logged() const { return proposer_.logged(); }
   Load load() const {
     size_t wards = 0;
     stewards_.for_each([&](const Stewards::Standing& steward) { wards += steward.wards; });

@@ -181,6 +181,7 @@ void ServerProcess::after_event() {
     if (const std::string_view rule = invariants_.check(now(), *raft_, *core_); !rule.empty())
       timeline().fail("{} broke an invariant: {}", name(), rule);
   }
+  if (core_->leads()) watch_.on_logged(core_->leader()->logged());
   if (!raft_->is_leader()) return;
   watch_.on_leaders_membership(raft_->membership());
   const Instant lease = raft_->lease_until();

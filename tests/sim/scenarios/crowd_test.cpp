@@ -119,7 +119,7 @@ TEST_P(Crowds, AndBesideRunsThatEndWithTheNextRecordLocked) {
   add_users(4, /*awaits=*/false, {.times_its_adds = true});
   const Figures figures = measure("insert", 5);
   EXPECT_LT(figures.awaited, 0.1);
-  EXPECT_GT(figures.rate, 350U);
+  EXPECT_GT(figures.rate, 300U);
 }
 
 TEST_P(Crowds, OrWithTheHeaderLocked) {
@@ -127,7 +127,7 @@ TEST_P(Crowds, OrWithTheHeaderLocked) {
   add_users(4, /*awaits=*/false, {.times_its_adds = true});
   const Figures figures = measure("add", 5);
   EXPECT_LT(figures.awaited, 0.1);
-  EXPECT_GT(figures.rate, 600U);
+  EXPECT_GT(figures.rate, 500U);
 }
 
 TEST_P(Crowds, AlsoWhenThoseLockTheHeaderFirst) {
@@ -143,7 +143,7 @@ TEST_P(Crowds, AndBesideManyOfThem) {
   add_users(32, /*awaits=*/true);
   const Figures figures = measure("insert", 4);
   EXPECT_LT(figures.awaited, 0.1);
-  EXPECT_GT(figures.rate, 200U);
+  EXPECT_GT(figures.rate, 400U);
 }
 
 TEST_P(Crowds, AndWhileSomeAreStarved) {

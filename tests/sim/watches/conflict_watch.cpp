@@ -28,6 +28,7 @@ bool differ_in(const Span& span, const Model& one, const Model& other) {
 // The notes that have no number come last in an entry.
 void ConflictWatch::on_entry(Term term, const state::Entry& entry) {
   places_.clear();
+  first_places_.clear();
   if (entry.starts_term) place_ = {term};
   for (const state::Input& input : entry.inputs) {
     const auto* note = std::get_if<state::Note>(&input.what);
@@ -38,11 +39,17 @@ void ConflictWatch::on_entry(Term term, const state::Entry& entry) {
     const wire::Request* request = request_in(input);
     if (request == nullptr) continue;
     places_[{request->session.id, request->number}] = place_;
+    first_places_.try_emplace({request->session.id, request->number}, place_);
     const auto* commit = std::get_if<Commit>(&request->command);
     if (!rights_.empty() && commit != nullptr && commit->refusal &&
         commit->refusal->cause == Refusal::Cause::written && commit->refusal->key.empty())
       read_under_other_rights_.emplace(request->session.id, request->number);
   }
+}
+
+LogPoint ConflictWatch::first_place_of(SessionId session, RequestNumber number) const {
+  const auto found = first_places_.find({session, number});
+  return found != first_places_.end() ? found->second : LogPoint{};
 }
 
 void ConflictWatch::on_write(SessionId session, RequestNumber number, const Diary::Write& write,

@@ -20,6 +20,7 @@ class ConflictWatch {
 
   // From the log, in order: an entry, and then what its requests did.
   void on_entry(Term term, const state::Entry& entry);
+  LogPoint first_place_of(SessionId session, RequestNumber number) const;  // In that entry, or none.
   // The trees must outlast this watch's use.
   void on_write(SessionId session, RequestNumber number, const Diary::Write& write, const Model& before,
                 const Model& after);
@@ -52,7 +53,8 @@ class ConflictWatch {
   Timeline& timeline_;
   LogPoint place_;
   std::map<std::pair<SessionId, RequestNumber>, LogPoint> places_;  // Of this entry's requests.
-  std::vector<RightsPtr> rights_;                                   // All that have been given.
+  std::map<std::pair<SessionId, RequestNumber>, LogPoint> first_places_;
+  std::vector<RightsPtr> rights_;  // All that have been given.
   std::set<std::pair<SessionId, RequestNumber>> read_under_other_rights_;
   std::vector<Rival> rivals_;
   std::map<const Diary::Write*, Moment> answered_;

@@ -32,6 +32,7 @@ class LogWatch {
   void on_leaders_membership(const consensus::Membership& membership);
   bool was_confirmed() const { return !closed_.empty(); }
 
+  void on_logged(LogPoint last) { history_.on_logged(last); }
   void on_early_grant(ServerId leader) const {
     if (on_early_grant_) on_early_grant_(leader);
   }
