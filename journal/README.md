@@ -134,6 +134,7 @@ These twenty decisions shape the rest.
 - [Pacing bulk loads, and a session that was born expired](bulk-load-pace.md)
 - [Disks that fill together](full-disks.md)
 - [A log that nobody reads](unread-logs.md)
+- [The cluster mends itself](mending.md)
 - [One policy for the store's own compactions](compaction-policy.md)
 - [A flipped bit that hid half the database](damaged-blocks.md)
 - [A bad block must not cost a vote](damaged-stores.md)

@@ -74,6 +74,6 @@ The price is that a reboot stops three of five, or three of four, as in 0.7.0, u
 
 ## Left as it was
 
-- **A power cut while one is dead still needs that server,** or an empty one in its place. The steady mark would let the other two be unanimous alone. But two disks put back to the same old suspension would then outvote a sound third.
+- A power cut while one was dead needed that server, until [the two were let elect alone](mending.md).
 - **A bar on an old process is known to fewer.** If a server is replaced while its old process runs on, one of two may admit the new one. The old one then counts as a bad disk until it is stopped:
   with a second bad disk, which is more than three servers allow for, it could help to elect a leader that lacks writes.

@@ -1,11 +1,13 @@
 #include "admin/status.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <array>
 #include <nlohmann/json.hpp>
 
+#include "admin/last_resort.h"
+#include "admin/promotion.h"
 #include "admin/table.h"
 #include "consensus/members/standby.h"
 
@@ -76,20 +78,53 @@ ServerStatus read_status(const Answer& answer) {
   return server;
 }
 
+// Empty unless some server advises a command, and that would be accepted.
+std::string way_out_of(const ClusterStatus& cluster) {
+  const auto is_advised = [&](std::string_view words) {
+    return std::ranges::any_of(cluster.servers, [&](const ServerStatus& server) {
+      return server.advice.find(words) != std::string::npos;
+    });
+  };
+  std::vector<wire::ServerAddress> all;
+  std::vector<uint64_t> silent;
+  for (const ServerStatus& server : cluster.servers) {
+    all.push_back({server.id, server.address});
+    if (!server.reachable) silent.push_back(server.id.value);
+  }
+  std::string command;
+  if (is_advised("force-verified") && !plan_last_resort(cluster, all).forced.empty()) {
+    command = "member force-verified";
+  } else if (is_advised("larch promote") && is_settled(cluster)) {
+    try {
+      const Promotion plan = plan_promotion(cluster, "", "", /*allows_last_resort=*/true);
+      command = fmt::format("promote --site {}{}", plan.site, plan.is_last_resort ? " --last-resort" : "");
+    } catch (const std::runtime_error& refusal) {
+      return fmt::format("No site can be promoted yet: {}.\n", refusal.what());
+    }
+  }
+  if (command.empty()) return "";
+  const std::string first =
+      fmt::format("Start these servers if you can: {}. Otherwise", fmt::join(silent, ", "));
+  return fmt::format("{} run this, which says what it may lose, and asks first:\n  larch {}\n",
+                     silent.empty() ? "To go on," : first, command);
+}
+
 // A leader that can't be asked may still be serving.
 std::string verdict_without_leader(const ClusterStatus& cluster) {
   const auto answered = static_cast<size_t>(std::ranges::count_if(cluster.servers, &ServerStatus::reachable));
   if (answered == 0) return "No server answered, so the cluster's state is unknown.\n";
   if (std::ranges::any_of(cluster.servers, &ServerStatus::is_waiting))
-    return "No second place agrees that this site may serve, so requests wait.\n";
+    return "No second place agrees that this site may serve, so requests wait.\n" + way_out_of(cluster);
   for (const ServerStatus& server : cluster.servers) {
     const ServerStatus* followed = cluster.find(server.follows);
     if (followed == nullptr || followed->reachable) continue;
     return fmt::format("Server {} follows server {}, which did not answer. It may still lead.\n",
                        server.id.value, followed->id.value);
   }
-  if (2 * answered >= cluster.servers.size()) return "There is no leader, so requests wait.\n";
-  return "Most servers did not answer, and the rest know of no leader. If those are down, requests wait.\n";
+  if (2 * answered >= cluster.servers.size())
+    return "There is no leader, so requests wait.\n" + way_out_of(cluster);
+  return "Most servers did not answer, and the rest know of no leader. If those are down, requests wait.\n" +
+         way_out_of(cluster);
 }
 
 // Empty unless the loss of one more place would stop the cluster.

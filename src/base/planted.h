@@ -82,6 +82,8 @@ enum class Bug {
   list_deposits_from_behind,
   keep_overtaken_list,
   restart_without_standby,
+  elect_while_votes_change,
+  elect_beside_an_empty_disk,
   rewind_allows_any_growth,
   rewind_beneath_call_out,
   rewind_hides_clock,

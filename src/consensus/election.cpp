@@ -57,7 +57,8 @@ void RaftImpl::start_poll() {
 bool RaftImpl::has_heard_everyone_out() const {
   return polls_since_ <= now_ - options_.vote_window ||
          std::ranges::all_of(log_.membership().members, [this](const Member& member) {
-           return member.is_elector() || others_hold_.contains(member.id);
+           return (member.is_elector() && !log_.membership().may_elect_without(member)) ||
+                  others_hold_.contains(member.id);
          });
 }
 

@@ -297,6 +297,7 @@ void RaftImpl::lead(Leader& leader) {
   if (!stays_in_office(leader)) return step_down();
   if (commit_ < leader.term_start && due(leader.commits_from)) advance_commit(leader);
   finish_changes(leader);
+  replace_dead_voter(leader);
   relieve_arbiters(leader);
   if (is_arbiter_) pass_lead_on(leader);
   due(site_lease_until(leader)) ? close_escrow(leader) : tend_escrow(leader);

@@ -194,15 +194,50 @@ bool RaftImpl::can_spare(const Leader& leader, const Member& unseated) const {
          could_go_on_with(leader, current.with(unseated));
 }
 
-// When two of three are left, any reboot would stop them for good. Without this vote the quorum is as large,
-// but fewer can vouch.
-bool RaftImpl::is_worth_suspending(const Leader& leader, ServerId id) const {
-  if (id == self_) return false;
+// One that polls another is cut off from us alone, and will be needed if we are lost next.
+Instant RaftImpl::last_sign_of(const Leader& leader, ServerId id) const {
+  if (id == self_) return now_;
   const Progress& progress = leader.followers.at(id);
-  // One that polls another is cut off from us alone, and will be needed if we are lost next.
   Instant alive_at = std::max(progress.last_reply, leader.elected);
   for (const auto& [witness, polled_at] : progress.seen_polling) alive_at = std::max(alive_at, polled_at);
-  if (alive_at > now_ - options_.suspension) return false;
+  return alive_at;
+}
+
+// The two swap roles, so the layout stays what the operator chose. The vote then moves as in any such change.
+void RaftImpl::replace_dead_voter(const Leader& leader) {
+  const Membership& current = log_.membership();
+  const auto is_coming = [&](const Member& member) {  // Perhaps by `larch member replace`.
+    return member.role == Role::voter && !member.is_seated() &&
+           last_sign_of(leader, member.id) > now_ - options_.replacement;
+  };
+  for (const Member& heir : current.members) {
+    if (heir.role != Role::replica || heir.is_new || heir.is_seated()) continue;
+    const auto dead = std::ranges::find_if(current.members, [&](const Member& member) {
+      return member.role == Role::voter && !member.is_new && member.site == heir.site &&
+             last_sign_of(leader, member.id) <= now_ - options_.replacement;
+    });
+    if (dead == current.members.end() || heir.id == self_ || !is_sound(leader, heir.id) ||
+        std::ranges::any_of(current.members, is_coming))
+      continue;
+    const Membership wanted = with_place(with_place(current, dead->id, {Role::replica, dead->site}), heir.id,
+                                         {Role::voter, heir.site});
+    LARCH_CHECK(goal_of(wanted).voters() == goal_of(current).voters());
+    rearrange(wanted);
+    return;
+  }
+}
+
+void RaftImpl::note_resting(Instant now, ServerId id) {
+  if (auto* leader = std::get_if<Leader>(&role_); leader != nullptr && leader->followers.contains(id))
+    leader->followers.at(id).rested_at = now;
+}
+
+// When two of three are left, any reboot would stop them for good. Without this vote the quorum is as large,
+// but fewer can vouch. The price is that this server can't stand in, so one that still could keeps its vote.
+bool RaftImpl::is_worth_suspending(const Leader& leader, ServerId id) const {
+  if (id == self_ ||
+      std::max(last_sign_of(leader, id), leader.followers.at(id).rested_at) > now_ - options_.suspension)
+    return false;
   const Membership& current = log_.membership();
   const size_t sound = std::ranges::count_if(
       current.members, [&](const Member& member) { return member.voter && is_sound(leader, member.id); });

@@ -32,6 +32,8 @@ struct Options {
   // A voter that is silent for this long loses its vote, if that lets the rest outlast a reboot. From then on
   // it can't stand in for another that fails, until it is back. See journal/vouching.md.
   Duration suspension = 30s;
+  // A voter that is silent for this long swaps roles with a sound replica at its site.
+  Duration replacement = 60s;
   // From the sending of a message that the tiebreaker, or the other sites, answered. The same on all servers.
   Duration site_lease = 5s;
   // From the end of the old site's lease until a promoted one elects. It outlasts a session's lease, whose

@@ -125,6 +125,9 @@ class Raft {
   StoreHealth store_health() const;
   // While it is, this server keeps little log, and tells the leader.
   void set_short_of_space(bool is_short);
+  // That server was stopped on purpose, and its machine is up. So it can come back verified, and keeps its
+  // vote.
+  void note_resting(Instant now, ServerId id);
   void set_room_for_held_log(size_t bytes);  // For an archive or a follower that lags.
   // On the leader: false if a quorum needs a disk that is short of space.
   bool has_room_to_grow() const;

@@ -48,6 +48,7 @@ struct Progress {
   Instant beat_due = kLongAgo;               // Unless something recent is answered first.
   Instant unanswered_since = kNever;         // The first message after that reply.
   std::map<ServerId, Instant> seen_polling;  // By each other follower.
+  Instant rested_at = kLongAgo;              // See Raft::note_resting.
   AnswerTimer answers;
 
   Nonce nonce;  // All above and below is about this start of the follower.
@@ -174,6 +175,7 @@ class RaftImpl {
   Change add_member(ServerId id, const std::string& address, const Place& place);
   Change remove_member(ServerId id);
   Change rearrange(const Membership& wanted);
+  void note_resting(Instant now, ServerId id);
   bool wants_password() const;
   void add_password(uint64_t password);
 
@@ -342,6 +344,8 @@ class RaftImpl {
   std::optional<Member> next_step_of(const Leader& leader, const Member& member) const;
   bool has_caught_up(const Leader& leader, ServerId id) const;
   bool can_spare(const Leader& leader, const Member& unseated) const;
+  Instant last_sign_of(const Leader& leader, ServerId id) const;
+  void replace_dead_voter(const Leader& leader);
   bool is_worth_suspending(const Leader& leader, ServerId id) const;
 
   // arbiter.cpp

@@ -215,6 +215,7 @@ void run_server(const config::Config& config, ServerId id) {
 
   loop.on_signals({SIGINT, SIGTERM}, [&] {
     log::info("stopping");
+    core.announce_stop();
     // A server that has just handed over stays until its successor is elected, as its vote may be needed.
     const bool led = raft.is_leader();
     const Instant now = BootClock::now();

@@ -53,14 +53,14 @@ void Core::on_open(Instant now, wire::ConnectionId connection, wire::Role peer) 
   if (peer == wire::Role::agent) directory_.add(connection);
 }
 
-void Core::on_close(Instant now, wire::ConnectionId connection, const std::string& /*reason*/) {
+void Core::on_close(Instant now, wire::ConnectionId connection, const std::string& reason) {
   guests_.erase(connection);
   gatekeeper_.on_close(connection);
   scribe_.on_close(connection);
   upgrades_.on_close(connection);
   admin_.board().on_close(connection);
   directory_.remove(connection);
-  peers_.on_close(now, connection);
+  peers_.on_close(now, connection, reason);
   relay_.on_close(now, connection);
   host_.abandon_admin(connection);
   if (leader_) leader_->on_connection_closed(now, connection);

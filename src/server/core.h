@@ -51,6 +51,7 @@ class Core final : public wire::Endpoint {
 
   // If this server leads, it starts to pass the lead on.
   void transfer_leadership(Instant now, ServerId target = {});
+  void announce_stop() { peers_.announce_stop(); }
   bool leads() const { return leader_ != nullptr; }
   const LeaderTerm* leader() const { return leader_.get(); }
   const Counters& counters() const { return counters_; }

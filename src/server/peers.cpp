@@ -72,13 +72,14 @@ void Peers::tell_if_dismissed(ServerId id, Peer& peer) {
 void Peers::greet(const Peer& peer, wire::ConnectionId connection) {
   if (connection)
     transport_.send(connection, wire::PeerHello{raft_.self(), peer.own_call, revoked_, peer.passwords,
-                                                rights_, leader_, peer.dismissal});
+                                                rights_, leader_, peer.dismissal, is_stopping_});
 }
 
 void Peers::on_hello(Instant now, wire::ConnectionId connection, const wire::PeerHello& hello) {
   if (hello.from == raft_.self()) return;
   Peer& peer = peers_[hello.from];
   peer.leader = hello.leader;
+  peer.was_stopped = hello.is_stopping;
   if (connection == peer.dialled) {
     if (std::exchange(peer.their_call, hello.call) != hello.call && peer.accepted)
       transport_.close(std::exchange(peer.accepted, {}));
@@ -115,11 +116,18 @@ bool Peers::is_followed_by_a_member(ServerId id) const {
   });
 }
 
-void Peers::on_close(Instant now, wire::ConnectionId connection) {
+void Peers::announce_stop() {
+  is_stopping_ = true;
+  for (const auto& [id, peer] : peers_) greet_everywhere(peer);
+}
+
+void Peers::on_close(Instant now, wire::ConnectionId connection, const std::string& reason) {
   for (auto& [id, peer] : peers_) {
     if (peer.accepted == connection) peer.accepted = {};
     if (peer.caller.connection == connection) peer.caller = {};
     if (peer.dialled != connection) continue;
+    if (peer.was_stopped && reason == std::generic_category().message(ECONNREFUSED))
+      raft_.note_resting(now, id);
     peer.dialled = {};
     peer.dialled_open = false;
     peer.next_dial = now + options_.redial;

@@ -16,7 +16,7 @@ namespace larch::server {
 // certificate. So a connection that we accept is used only once the process that we dialled calls it its own.
 class Peers {
  public:
-  Peers(wire::Outbox& transport, const consensus::Raft& raft, const Options& options)
+  Peers(wire::Outbox& transport, consensus::Raft& raft, const Options& options)
       : transport_(transport), raft_(raft), options_(options) {}
 
   // If we dialled it and another server has answered, says so. It must then be closed.
@@ -24,7 +24,8 @@ class Peers {
   void on_hello(Instant now, wire::ConnectionId connection, const wire::PeerHello& hello);
   // Whether the connection is known to lead to the process at that server's address.
   bool leads_to(wire::ConnectionId connection, ServerId id) const;
-  void on_close(Instant now, wire::ConnectionId connection);
+  void on_close(Instant now, wire::ConnectionId connection, const std::string& reason);
+  void announce_stop();
   void heard_from(Instant now, ServerId id, const wire::RaftFrame& frame);
   // Dials it again, if not too often, in case its name now leads to another process.
   void doubt(Instant now, ServerId id);
@@ -56,6 +57,7 @@ class Peers {
     std::string dismissal;            // Likewise.
     wire::ConnectionId dialled;
     bool dialled_open = false;
+    bool was_stopped = false;  // By its last word.
     uint64_t own_call = 0;
     uint64_t their_call = 0;  // As the process at `address` has told us.
     wire::ConnectionId accepted;
@@ -80,12 +82,13 @@ class Peers {
   void on_call(Instant now, wire::ConnectionId connection, Peer& peer, uint64_t call);
 
   wire::Outbox& transport_;
-  const consensus::Raft& raft_;
+  consensus::Raft& raft_;
   const Options& options_;
   std::map<ServerId, Peer> peers_;
   std::vector<std::string> revoked_;
   wire::RightsInForce rights_;
   ServerId leader_;  // As told in the hellos.
+  bool is_stopping_ = false;
   uint32_t folder_format_ = 0;
   uint64_t last_call_ = raft_.nonce().value;
   Instant next_doubt_;

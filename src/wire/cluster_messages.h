@@ -172,7 +172,8 @@ struct PeerHello {
   RightsInForce rights;              // The latest that it has heard.
   ServerId leader;                   // The last that it has followed, if its log has a promotion.
   std::string dismissal;             // Raft's, encoded, if the receiver is no member.
-  LARCH_OPEN_FIELDS(from, call, revoked, passwords, rights, leader, dismissal)
+  bool is_stopping = false;          // On purpose.
+  LARCH_OPEN_FIELDS(from, call, revoked, passwords, rights, leader, dismissal, is_stopping)
 };
 // From a server to each agent and tool, if there are any: when it connects, and whenever there is one more.
 struct RevokedServers {

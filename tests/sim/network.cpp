@@ -198,7 +198,8 @@ void Network::arrive(wire::ConnectionId to, Packet packet) {
     End& self = end(to);
     if (self.state == State::closed) return;
     if (packet.kind == Kind::data) return receive(to, packet.bytes);
-    if (packet.kind == Kind::fin) return lose(to, "closed by the peer");
+    if (packet.kind == Kind::fin)
+      return lose(to, self.state == State::dialling ? "Connection refused" : "closed by the peer");
     if (packet.kind == Kind::syn) emit(to, Kind::accepted);
     if (packet.kind == Kind::accepted) self.dial_trip = timeline_.now() - self.dialled;
     accept(to);

@@ -20,6 +20,7 @@ void vary_raft(Random& random, consensus::Options& raft) {
   vary(random, raft.deposit_bytes, {100, 400});
   vary(random, raft.hold_grace, {1s});
   raft.suspension = random.one_of<Duration>({500ms, 1s, 30s, 30s});
+  raft.replacement = 2 * raft.suspension;
 }
 
 void vary_server(Random& random, server::Options& server) {
@@ -98,8 +99,9 @@ void add_hot_locks(Random& random, Setup& setup) {
 }
 
 void add_sites(Random& random, Setup& setup) {
-  setup.lay_out(random.one_of<std::string_view>({"vva", "vvvaa", "v|v|a", "vv|vv|a", "vv|vv|a", "vv|v",
-                                                 "vvv|vv", "vv|vv|v", "vvv|rr|t", "vva|rr|t", "vvr|vr"}));
+  setup.lay_out(
+      random.one_of<std::string_view>({"vva", "vvvaa", "v|v|a", "vv|vv|a", "vv|vv|a", "vv|v", "vvv|vv",
+                                       "vv|vv|v", "vvv|rr|t", "vva|rr|t", "vvr|vr", "vvvr"}));
   for (size_t spare = 0; spare < setup.spare_servers; ++spare)
     setup.places.push_back(random.one_of(setup.places));
   setup.between_sites = random.one_of<Duration>({0ms, 2ms, 10ms});

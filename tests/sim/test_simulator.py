@@ -108,6 +108,8 @@ STORIES = {
     "list_deposits_from_behind": ("AKeeperThatWasLostFirstListsNoDeposit", "both kept and listed"),
     "keep_overtaken_list": ("AListIsCorrectedOnceARivalPromotion", "both kept and listed"),
     "restart_without_standby": ("AnOldSiteThatRestartsAloneWaitsForTheStandby", "two sites serve"),
+    "elect_while_votes_change": ("TwoDoNotElectPastAThird", "two elected without the writes"),
+    "elect_beside_an_empty_disk": ("NorDoesAnOldDiskBesideAServer", "two elected without the writes"),
     "recover_at_once": ("ADepositThatNoLeaderSawWaitsOutTheCachesThatHideIt", "stale or wrong read"),
     "follow_other_history": ("IsNotAppliedToAStoreOfAnotherHistory", "two histories were joined"),
     "hide_partial_catch_up": ("AGapOnEveryServerCostsACopy", "behind Raft's back"),

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/planted.h"
 #include "consensus/members/quorums.h"
 
 namespace larch::consensus {
@@ -32,12 +33,17 @@ void Tally::add(const Vote& vote) {
 
 bool Tally::unanimous(const Membership& membership) const {
   std::vector<ServerId> bad;
+  bool lacks_one = false;
   for (const Member& member : membership.electors()) {
     const auto vote = std::ranges::find(votes_, member.id, &Vote::voter);
-    if (vote == votes_.end()) return false;
-    if (vote->trust == Trust::known_bad) bad.push_back(member.id);
+    const bool is_spared = membership.may_elect_without(member) || planted(Bug::elect_while_votes_change);
+    if (vote == votes_.end() && !is_spared) return false;
+    lacks_one = lacks_one || vote == votes_.end();
+    if (vote != votes_.end() && vote->trust == Trust::known_bad) bad.push_back(member.id);
   }
-  return !could_be_quorum(membership, bad);
+  // An empty server may have been removed long ago, and then the other's disk could be the one bad one.
+  return lacks_one && !planted(Bug::elect_beside_an_empty_disk) ? bad.empty()
+                                                                : !could_be_quorum(membership, bad);
 }
 
 bool Tally::has_trusted_quorum(const Membership& membership, const Roll& roll) const {

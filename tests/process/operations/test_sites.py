@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import time
 
 import pytest
 
@@ -215,14 +216,31 @@ def test_one_of_three_is_dead_and_the_others_reboot(cluster):
             cut_power(cluster, server)
             server.start()
             assert cluster.client("incr", "^N") == str(count)
+        cluster.await_sound()
+        for server in one, two:
+            cut_power(cluster, server)
+        for server in one, two:
+            server.start()
+        assert cluster.client("get", "^N") == "2"
         assert holds(cluster, session)
     # The price: it can't stand in for another without an operator.
     cluster.await_sound()
     one.kill()
     dead.start()
-    wait_for(lambda: "force-verified" in cluster.admin("status", check=False).stdout, what="the advice")
+    last_line = "\n  larch member force-verified\n"
+    wait_for(lambda: last_line in cluster.admin("status", check=False).stdout, what="the advice")
     cluster.admin("member", "force-verified", "--yes")
     assert cluster.client("incr", "^N") == "3"
+
+
+def test_a_stopped_server_keeps_its_vote_and_stands_in_for_one_that_dies(cluster):
+    resting, dying = cluster.followers()
+    resting.stop()
+    time.sleep(35)  # Beyond the wait for a silent one.
+    assert "was silent" not in cluster.admin("status", check=False).stdout
+    cut_power(cluster, dying)
+    resting.start()
+    assert cluster.client("incr", "^N") == "1"
 
 
 def test_a_restored_clusters_arbiter_starts_empty_and_outlasts_a_reboot(make_cluster, folder):

@@ -33,14 +33,14 @@ TEST(Peers, AnotherServerAtAMembersAddressIsAMistakeAndTheNameIsDialledAgain) {
   wire::Outbox outbox(transport);
   consensus::Recovered disk{.hard_state = {Term{1}}};
   disk.add(consensus::formation({{{{1}, "one:1"}, {{2}, "two:1"}}}).entries.front());
-  const consensus::Raft raft({1}, {}, disk, 1, start);
+  consensus::Raft raft({1}, {}, disk, 1, start);
   const Options options;
   Peers peers(outbox, raft, options);
   peers.poll(start);
   const wire::ConnectionId wrong = transport.dialled.at("two:1");
   transport.peers[wrong].name = "server-3";
   EXPECT_THAT(peers.on_open(wrong), testing::Optional(testing::HasSubstr("server-3 answers at two:1")));
-  peers.on_close(start, wrong);
+  peers.on_close(start, wrong, "");
   peers.poll(start + 1s);
   EXPECT_NE(transport.dialled.at("two:1"), wrong);
 }
