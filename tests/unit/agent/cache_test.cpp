@@ -245,6 +245,18 @@ TEST_F(AgentCache, AFailedWriteChangesNothing) {
   EXPECT_EQ(round_trips_, 1);
 }
 
+// Else a transaction's next try would have to ask the leader about every piece.
+TEST_F(AgentCache, OnlyAWriteThatAppliesMakesALaterCopyNews) {
+  const uint64_t first = take_copy(1).held_before;
+  ASSERT_NE(first, 0U);
+  request(client_, Commit{.updates = {Set{field(1, 2), "new"}}});
+  reply({Status::conflict});
+  EXPECT_EQ(take_copy(1).held_before, first);
+  request(client_, Commit{.updates = {Set{field(1, 2), "new"}}});
+  reply();
+  EXPECT_EQ(take_copy(1).held_before, 0U);
+}
+
 TEST_F(AgentCache, ARepeatedReplyOrAMergeDropsTheRange) {
   read(Get{field(1, 1)});
   request(client_, Increment{field(1, 1)});
