@@ -44,7 +44,7 @@ std::unique_ptr<Cursor> WriteBehind::scout(Span span) {
 }
 
 void WriteBehind::take(state::Changes&& changes) {
-  if (changes.nodes.size() + changes.cleared.size() < least_changes_) {
+  if (changes.nodes.size() < least_changes_ && changes.cleared.empty()) {
     wait_for(pending());
     return below_.write(changes);
   }

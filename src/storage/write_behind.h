@@ -13,7 +13,8 @@ namespace larch::storage {
 // Readers can't tell: a get looks in that batch first, and a cursor that overlaps it waits for it.
 class WriteBehind final : public state::Store {
  public:
-  // Batches of fewer changes than `least_changes` are not worth the hand-off.
+  // Batches of fewer changes than `least_changes` are not worth the hand-off, unless they have a kill,
+  // for which the store must seek.
   explicit WriteBehind(state::Store& below, size_t least_changes = 8);
   ~WriteBehind() override;
 
