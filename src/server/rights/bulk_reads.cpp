@@ -38,9 +38,15 @@ void BulkReads::count(Reader reader, size_t bytes) {
 void BulkReads::on_read(const ReadJob& job) {
   const wire::Reads& reads = job.reads;
   const Path path{{reads.came_by.first}, {reads.came_by.second}};
+  // Most of a job's reads are of one global, so they are added up first.
+  std::string_view global;
+  size_t plain_bytes = 0;
   const auto count_plain = [&](const Key& key, size_t bytes) {
-    count({path, reads.session.id, fmt::format("much of ^{}", global_of(key.bytes))},
-          bytes / kPlainBytesForOne);
+    const std::string_view next = global_of(key.bytes);
+    if (next != global && plain_bytes > 0)
+      count({path, reads.session.id, "much of ^" + std::string(global)}, std::exchange(plain_bytes, 0));
+    global = next;
+    plain_bytes += bytes / kPlainBytesForOne;
   };
   // A page or a fill that holds all that it was asked for is a plain read, such as of a chart.
   const std::optional<wire::Fill>& fill = job.answers.fill;
@@ -58,6 +64,7 @@ void BulkReads::on_read(const ReadJob& job) {
       count_plain(result.key, i == 0 && fills_part ? reads.fill->budget : result.key.bytes.size());
     }
   }
+  count_plain({}, 0);
 }
 
 void BulkReads::on_feed(Path path, const std::vector<Key>& roots) {
