@@ -227,6 +227,7 @@ std::vector<Span> spans_written(const Command& command) {
   if (const auto* merge = std::get_if<Merge>(&command)) return {Span::subtree(merge->destination)};
   std::vector<Span> spans;
   if (const auto* commit = std::get_if<Commit>(&command)) spans = commit->cover;
+  spans.reserve(spans.size() + updates_of(command).size());
   for (const Update& update : updates_of(command)) spans.push_back(span_of(update));
   // Or the leader would list each cached range of a global once for each step that kills it.
   return spans.size() > 1 ? united(std::move(spans)) : spans;

@@ -34,6 +34,7 @@ class FlatSpans {
   }
   std::span<const Read> overlapping(std::string_view begin, std::string_view end) const;
   DatedSpans unflattened() const;
+  size_t bytes() const { return bounds_.size() + reads.size() * sizeof(Read); }
 
   std::vector<Read> reads;  // Only their dates may be changed.
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -19,6 +20,8 @@ struct DatedSpans {
   bool fit(SpanBudget most) const;
 };
 
+struct FlatReads;
+
 // What a transaction has read, as it travels. See Seen for the two kinds.
 struct ReadSpans {
   struct Unpacked {
@@ -33,6 +36,7 @@ struct ReadSpans {
   // Long keys don't fit in `packed`, which then has gaps closed. This has them open.
   Since<7, std::string> finer;
   LARCH_OPEN_FIELDS(term, packed, terms, finer)
+  std::shared_ptr<FlatReads> flat;  // Not sent. The same, if it has been unpacked ahead.
 
   static constexpr size_t kMostTerms = 128;
   static InputNumber date_of(size_t position_of_term, InputNumber input);

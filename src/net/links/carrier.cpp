@@ -4,6 +4,7 @@
 #include <sys/eventfd.h>
 
 #include "base/threads/workers.h"
+#include "wire/unpack_ahead.h"
 
 namespace larch::net {
 namespace {
@@ -162,6 +163,7 @@ void Carrier::carry_out(Order& order) {
 Link::Deliver Carrier::delivery_from(wire::ConnectionId id) {
   return [this, id](wire::Message&& message, size_t bytes) {
     working_.assume_held();
+    wire::unpack_ahead(message);
     weight_given_ += kWeightOfEvent + bytes;
     events_.add(id, weight_given_, std::move(message));
   };

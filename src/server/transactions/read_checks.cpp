@@ -27,8 +27,9 @@ std::vector<Span> spans_removed(const Command& command) {
 
 }  // namespace
 
-Reading ReadChecks::reading_of(const ReadSpans& spans) const {
-  Reading reading{FlatReads::of(spans)};
+Reading ReadChecks::reading_of(ReadSpans& spans) const {
+  const std::shared_ptr<FlatReads> flat = std::exchange(spans.flat, nullptr);
+  Reading reading{flat.use_count() == 1 ? std::move(*flat) : FlatReads::of(spans)};
   const Term term = proposer_.logged().term;
   std::optional<InputNumber> last;  // Most have the date of the one before.
   InputNumber date;
@@ -48,7 +49,8 @@ Reading ReadChecks::reading_of(const ReadSpans& spans) const {
 }
 
 void ReadChecks::begin(Submission& submission) {
-  submission.reading = std::make_unique<Reading>(reading_of(commit_of(submission).reads));
+  auto& commit = std::get<Commit>(std::get<wire::Request>(submission.input.what).command);
+  submission.reading = std::make_unique<Reading>(reading_of(commit.reads));
   look(submission);
 }
 
@@ -158,7 +160,8 @@ std::optional<Refusal> ReadChecks::doubt_of(const std::vector<Span>& spans, LogP
   if (since.term != proposer_.logged().term) return Refusal{Refusal::Cause::other_leader};
   DatedSpans dated{coarsened(united(spans), kMostReadSpans)};
   dated.as_of.assign(dated.spans.size(), since.input);
-  const Reading reading = reading_of(ReadSpans::pack(since.term, {dated, {}}));
+  ReadSpans packed = ReadSpans::pack(since.term, {dated, {}});
+  const Reading reading = reading_of(packed);
   auto found = applied_.window().check(reading.reads, {}, {});
   if (!found) found = logged_.check(reading.reads, {}, date_of(proposer_.last_applied()));
   return found ? found->refusal : reading.doubt;

@@ -37,7 +37,7 @@ class ReadChecks {
   };
 
   InputNumber date_of(InputNumber input) const { return applied_.date_of(proposer_.point_of(input)); }
-  Reading reading_of(const ReadSpans& spans) const;
+  Reading reading_of(ReadSpans& spans) const;
   bool is_untouched(const Reading& reading, WriteWindow::Writer reader, InputNumber checked);
   void look(const Submission& submission);
   std::optional<InputNumber> guard_against(const Submission& submission) const;

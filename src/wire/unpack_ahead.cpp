@@ -1,0 +1,22 @@
+#include "wire/unpack_ahead.h"
+
+#include "wire/flat_spans.h"
+
+namespace larch::wire {
+
+void unpack_ahead(Message& message) {
+  auto* escrowed = std::get_if<Escrowed>(&message);
+  Request* request = escrowed != nullptr ? &escrowed->request : std::get_if<Request>(&message);
+  auto* commit = request != nullptr ? std::get_if<Commit>(&request->command) : nullptr;
+  // A few bytes may unpack to megabytes, and the queues count only the few.
+  constexpr size_t kMostGrowth = 16;
+  if (commit == nullptr || commit->reads.empty() || !commit->reads.finer.value.empty()) return;
+  try {
+    auto flat = std::make_shared<FlatReads>(FlatReads::of(commit->reads));
+    if (flat->keys.bytes() + flat->occupied.bytes() <= kMostGrowth * commit->reads.packed.size())
+      commit->reads.flat = std::move(flat);
+  } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the leader will meet it again.
+  }
+}
+
+}  // namespace larch::wire

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "wire/message.h"
+
+namespace larch::wire {
+
+// Unpacks what is packed within a message, on the thread that has decoded it, to spare the leader's core
+// thread. It changes nothing that is sent, and leaves whatever is malformed for the receiver to find.
+void unpack_ahead(Message& message);
+
+}  // namespace larch::wire
