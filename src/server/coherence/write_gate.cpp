@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/check.h"
 #include "base/codec.h"
 
 namespace larch::server {
@@ -89,6 +90,7 @@ size_t WriteGate::resume(Instant now, SessionId session) {
     stewards_.on_left_gate(notice);
   }
   held_.erase(found);
+  LARCH_CHECK(!held_.empty() || (held_count_ == 0 && held_bytes_ == 0));
   return spans;
 }
 

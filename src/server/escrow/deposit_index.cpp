@@ -1,5 +1,6 @@
 #include "server/escrow/deposit_index.h"
 
+#include "base/check.h"
 #include "wire/escrow.h"
 
 namespace larch::server {
@@ -49,6 +50,7 @@ void DepositIndex::add(const wire::Request& request, std::vector<Access> accesse
   if (!updates_of(request.command).empty())
     held.write = wire::mark_of_call(request.session.id, request.number);
   conditions_ += held.conditions;
+  LARCH_CHECK(conditions_ <= kMostConditions);
   for (const Access& access : held.accesses) spans_.insert(access.span, {&held, access.kind});
 }
 
@@ -60,6 +62,7 @@ void DepositIndex::drop(absl::FunctionRef<bool(SessionId, RequestNumber)> is_set
     conditions_ -= held.conditions;
     return true;
   });
+  LARCH_CHECK(!held_.empty() || (spans_.empty() && conditions_ == 0));
 }
 
 }  // namespace larch::server

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "base/check.h"
 #include "base/planted.h"
 #include "wire/escrow.h"
 
@@ -59,6 +60,7 @@ void EscrowKeeper::on_deposit(wire::ConnectionId agent, wire::Deposit&& deposit,
   ++counters_.deposits;
   index_.add(std::get<wire::Request>(input.what), std::move(accesses));
   if (planted(Bug::receipt_before_sync)) return transport_.send(agent, receipt);
+  LARCH_CHECK(unsynced_.empty() || unsynced_.back().batch <= *batch);
   unsynced_.push_back({*batch, agent, std::move(receipt)});
 }
 

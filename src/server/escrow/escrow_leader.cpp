@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "wire/escrow.h"
 #include "wire/urgency.h"
 
@@ -14,7 +15,8 @@ constexpr size_t kMaxPending = 1024;  // With more, the log is stuck or receipts
 
 bool EscrowLeader::on_request(const wire::Request& request, bool has_wish) {
   if (!wire::checked_fits_escrow(request.command)) return false;
-  policy_.count_request(wire::is_serial(request));
+  const auto* commit = std::get_if<Commit>(&request.command);
+  policy_.count_request(wire::is_serial(request), commit != nullptr ? commit->reads.packed.size() : 0);
   return has_wish && parts_.raft.escrow().id && wire::suits_escrow(request);
 }
 
@@ -37,6 +39,7 @@ void EscrowLeader::on_logged(InputNumber input, const Submission& submission) {
   const bool wants_receipt = submission.wish && !change_of_rights_ && pending_.size() < kMaxPending;
   const UnappliedAccesses::Conflicts conflicts = unapplied_.add(input, *request, wants_receipt);
   if (!wants_receipt) return;
+  LARCH_CHECK(conflicts.awaited < input && (pending_.empty() || pending_.rbegin()->first < input));
   Pending& pending = pending_[input] = {conflicts, submission.input.attachment, *submission.wish, *request};
   if (wire::needs_preview(request->command)) pending.stage = Pending::Stage::needs_preview;
   if (const auto* fenced = std::get_if<state::Fenced>(&submission.input.what)) pending.fence = fenced->fence;
@@ -68,6 +71,7 @@ bool EscrowLeader::advance(InputNumber input, Pending& pending, InputNumber sync
     return true;
   if (pending.stage == Pending::Stage::needs_preview) start_preview(input, pending);
   if (pending.stage != Pending::Stage::ready || proposer.unapplied_expiry()) return true;
+  LARCH_CHECK(input <= synced);
   if (!may_be_refused(pending.request.command)) give_receipt(input, pending);
   return false;
 }
@@ -95,6 +99,7 @@ void EscrowLeader::start_preview(InputNumber input, Pending& pending) {
 void EscrowLeader::on_preview(Preview&& preview) {
   const auto found = pending_.find(preview.input);
   if (found == pending_.end()) return;
+  LARCH_CHECK(found->second.stage == Pending::Stage::in_preview);
   // A large reply must count against its budget before its caller asks for the next.
   if (!preview.result || wire::is_large(*preview.result)) {
     pending_.erase(found);
@@ -118,7 +123,10 @@ bool EscrowLeader::may_be_refused(const Command& command) const {
 void EscrowLeader::give_receipt(InputNumber input, Pending& pending) {
   const wire::Request& request = pending.request;
   const Command& command = request.command;
+  LARCH_CHECK(pending.result.has_value() == wire::needs_preview(command));
+  LARCH_CHECK(pending.wish.escrow == parts_.raft.escrow().id);
   Told& told = told_[request.session.id];
+  LARCH_CHECK(told.latest < request.number && told.latest_input < input);
   told.latest = request.number;
   told.latest_input = input;
   if (wire::frees_any_lock(command)) told.last_unlock = input;

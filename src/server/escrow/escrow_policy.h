@@ -20,13 +20,17 @@ class EscrowPolicy {
 
   EscrowPolicy(const Options& options, Instant now) : options_(options), period_start_(now) {}
 
-  // One that suits escrow, whether or not it came that way. Pipelined ones share their packets.
-  void count_request(bool is_serial) { requests_ += is_serial ? 1 : kShareOfPipelined; }
+  // One that suits escrow, whether or not it came that way. Pipelined ones share their packets. A keeper
+  // files each span that a commit has read, on the thread that also answers Raft.
+  void count_request(bool is_serial, size_t bytes_of_reads = 0) {
+    requests_ += (is_serial ? 1 : kShareOfPipelined) + static_cast<double>(bytes_of_reads) / kReadBytesLikeRequest;
+  }
   // `strain` is wire::Transport's.
   bool poll(Instant now, const Log& log, bool is_short_of_packets, double strain);
 
  private:
   static constexpr double kShareOfPipelined = 0.125;
+  static constexpr double kReadBytesLikeRequest = 256;
 
   // One entry after another is timed, to this server's sync and to its commit.
   struct Timed {

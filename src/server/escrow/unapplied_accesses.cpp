@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/planted.h"
 
 namespace larch::server {
@@ -14,6 +15,7 @@ constexpr size_t kMostSharers = 64;
 
 UnappliedAccesses::Conflicts UnappliedAccesses::add(InputNumber input, const wire::Request& request,
                                                     bool wants_receipt) {
+  LARCH_CHECK(input > applied_ && (calls_.empty() || calls_.back().input < input));
   std::vector<Access> accesses = accesses_of(request.command);
   Conflicts conflicts{barrier_};
   // An earlier copy of this call decides its answer, and may have been logged as a refusal, with no accesses.
@@ -46,7 +48,9 @@ void UnappliedAccesses::find_conflicts(const wire::Request& request, const Acces
     index.for_each_input_after(needless, access.span, [&](InputNumber input, const Span& span) {
       ++looks_;
       if (!span.overlaps(access.span)) return;
-      const Call& call = *std::ranges::lower_bound(calls_, input, {}, &Call::input);
+      const auto at = std::ranges::lower_bound(calls_, input, {}, &Call::input);
+      LARCH_CHECK(at != calls_.end() && at->input == input);
+      const Call& call = *at;
       const bool is_anothers = call.session != request.session.id;
       // A session's calls keep their order. But a preview sees only what has applied.
       const bool is_in_the_way =
@@ -74,12 +78,14 @@ RecentWrites& UnappliedAccesses::index_of(Access::Kind kind) {
 
 // Keepers apply a little later, so a call is remembered until one that was logged after that has applied too.
 void UnappliedAccesses::on_applied(InputNumber applied) {
+  LARCH_CHECK(applied >= applied_);
   applied_ = applied;
   const auto unapplied = std::ranges::upper_bound(calls_, applied, {}, &Call::input);
   if (unapplied == calls_.begin()) return;
   forgotten_ = std::prev(unapplied)->applied_before;
   for (; calls_.front().input <= forgotten_; calls_.pop_front()) {
     const auto latest = latest_.find(calls_.front().session);
+    LARCH_CHECK(latest != latest_.end());
     if (latest->second.input == calls_.front().input) latest_.erase(latest);
   }
   for (RecentWrites* index : {&writes_, &shared_locks_, &exclusive_locks_}) index->forget_through(forgotten_);

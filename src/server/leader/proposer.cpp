@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/codec.h"
 
 namespace larch::server {
@@ -108,6 +109,7 @@ void Proposer::propose(Instant now, const Batch& batch) {
   proposed_.bytes += batch.encoded.size();
   proposed_.time += elapsed;
   proposed_.proposed_at = now;
+  LARCH_CHECK(proposed_.inputs <= added_.inputs && proposed_.bytes <= added_.bytes);
   unapplied_.push_back(proposed_);
   ++counters_.entries;
 }
@@ -143,6 +145,7 @@ void Proposer::on_applied(Instant now, Index index, std::optional<Duration> next
     ++counters_.entries_applied;
     counters_.entry_wait_us += (now - applied_.proposed_at) / 1us;
   }
+  LARCH_CHECK(!unapplied_.empty() || applied_.inputs == proposed_.inputs);
   next_timeout_ = after_applied(next_timeout);
   next_lapse_ = after_applied(next_lapse);
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/planted.h"
 
 namespace larch::server {
@@ -24,6 +25,7 @@ void AppliedWrites::add(const state::Writes& writes, LogPoint through) {
   writes.for_each([this](const state::Writes::Author& author, Kind kind, const Span& span) {
     if (!author.place) return;
     reach(author.place.term);
+    LARCH_CHECK(author.place.term == starts_.rbegin()->first);
     last_date_ = starts_.rbegin()->second + author.place.input.value;
     // One that was recovered from escrow may have been told, and read, at an earlier place.
     const bool is_sure = kind != Kind::some_sets && author.place.input;

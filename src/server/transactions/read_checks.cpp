@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/planted.h"
 
 namespace larch::server {
@@ -67,6 +68,7 @@ void ReadChecks::look(const Submission& submission) {
   const InputNumber applied = date_of(proposer_.last_applied());
   if (reading.loss || (reading.applied == applied && reading.logged == last_write_)) return;
 
+  LARCH_CHECK(reading.applied <= applied && reading.logged <= last_write_);
   const InputNumber checked = std::exchange(reading.applied, applied);
   const InputNumber logged = date_of(std::exchange(reading.logged, last_write_));
   reading.awaited = {};
@@ -101,6 +103,7 @@ bool ReadChecks::holds_back(const Submission& submission) {
   if (const auto awaited = had_guard ? std::nullopt : guard_against(submission))
     return wait(session, *awaited);
   if (reading == nullptr) return false;
+  LARCH_CHECK(!reading->awaited || !proposer_.has_applied(reading->awaited));
   if (reading->awaited) {
     if (std::exchange(reading->has_waited, true)) guards_[session] = {&reading->reads, reading->awaited};
     return wait(session, reading->awaited);
@@ -125,6 +128,7 @@ std::optional<InputNumber> ReadChecks::guard_against(const Submission& submissio
 bool ReadChecks::has_room_for_proof() {
   for (; !proofs_.empty() && proposer_.has_applied(proofs_.front().first); proofs_.pop_front())
     proof_bytes_ -= proofs_.front().second;
+  LARCH_CHECK(!proofs_.empty() || proof_bytes_ == 0);
   return proof_bytes_ < kMostUnappliedProofBytes;
 }
 
@@ -145,6 +149,13 @@ std::vector<SessionId> ReadChecks::take_woken() {
 }
 
 void ReadChecks::on_logged(InputNumber input, const Submission& submission) {
+  LARCH_CHECK(input > last_write_ && !guards_.contains(submission.session));
+  if (const Reading* reading = submission.reading.get()) {
+    // It has been judged against every write before it in the log.
+    LARCH_CHECK(reading->logged == last_write_ || planted(Bug::judge_before_recalls));
+    LARCH_CHECK(!reading->loss && !reading->awaited);
+    LARCH_CHECK(!reading->doubt || !commit_of(submission).proof.empty());
+  }
   if (submission.reading && submission.reading->doubt)
     proof_bytes_ += proofs_.emplace_back(input, commit_of(submission).proof.list().size()).second;
   if (submission.writes.empty()) return;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/planted.h"
 
 namespace larch::server {
@@ -93,6 +94,9 @@ void Resolver::on_logged(Instant now, InputNumber input, const Submission& submi
   const wire::Request& request = *state::request_in(submission.input);
   locks_.on_logged(input, request, submission.frees);
   const auto* commit = std::get_if<Commit>(&request.command);
+  // No keeper's copy may be replayed past a deadline, or in place of a verdict that only the log can give.
+  LARCH_CHECK(commit == nullptr || (!commit->deadline.value.term && (commit->reads.empty() || !submission.wish)));
+  LARCH_CHECK(tentative_.empty() || tentative_.back().input < input);
   if (commit != nullptr) overlaps_.on_logged(submission.session, *commit);
   while (!tentative_.empty() && proposer_.has_applied(tentative_.front().input)) tentative_.pop_front();
   if (is_conditional(request.command)) tentative_.push_back({input, {request.session.id, request.number}});

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/check.h"
 #include "server/coherence/write_history.h"
 #include "server/rights/reading.h"
 
@@ -93,6 +94,7 @@ void Tipster::on_reply(const wire::Reply& reply) {
 void Tipster::on_applied(InputNumber input) {
   for (; !unapplied_.empty() && unapplied_.front().input <= input; unapplied_.pop_front())
     unsent_ -= unapplied_.front().tips.size();
+  LARCH_CHECK(!unapplied_.empty() || unsent_ == 0);
 }
 
 bool Tipster::may_send(Instant now, AttachmentId agent) {
@@ -107,6 +109,7 @@ void Tipster::end(Serial serial) {
   const Span span = std::move(watches_.extract(serial).mapped().span);
   index_.erase(span, serial);
   bytes_ -= weight_of(span);
+  LARCH_CHECK(!watches_.empty() || (bytes_ == 0 && index_.empty()));
 }
 
 }  // namespace larch::server

@@ -144,6 +144,7 @@ void WriteWindow::link() {
     for (size_t link = 0; link < kLinks; ++link) {
       if (slots.at(link) == kNoSlot) continue;
       const Serial before = std::exchange(last_[slots.at(link)], {serial, write.input}).serial;
+      LARCH_CHECK(before < serial);
       if (before != 0)
         write.back.at(link) = static_cast<uint32_t>(std::min<Serial>(serial - before, UINT32_MAX));
     }
@@ -154,6 +155,7 @@ void WriteWindow::link() {
 
 void WriteWindow::begin_chunk() {
   link();
+  LARCH_CHECK(next_ - first_ == chunks_.size() * chunk_writes_);
   Chunk next;  // It takes over the memory of one that is forgotten.
   while (chunks_.size() * chunk_writes_ >= most_writes_ || bytes_ > kMostBytes) {
     next = std::move(chunks_.front());
@@ -245,6 +247,7 @@ std::optional<WriteWindow::Finding> WriteWindow::check(const FlatReads& reads, W
         if (is_sure) return found;
       }
       const uint32_t back = chain.link == kEveryWrite ? 1 : write.back.at(chain.link);
+      LARCH_CHECK(back <= serial);
       serial = back == 0 ? 0 : serial - back;
     }
   }
