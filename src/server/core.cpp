@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/log.h"
+#include "wire/unpack_ahead.h"
 
 namespace larch::server {
 namespace {
@@ -175,7 +176,7 @@ void Core::serve_changes(wire::ConnectionId connection, const wire::WantChanges&
 void Core::from_server(Instant now, wire::ConnectionId connection, wire::Message&& message) {
   if (const auto* frame = std::get_if<wire::RaftFrame>(&message)) {
     on_raft_frame(now, connection, *frame);
-  } else if (const auto* relayed = std::get_if<wire::Relayed>(&message)) {
+  } else if (auto* relayed = std::get_if<wire::Relayed>(&message)) {
     on_relayed(now, connection, *relayed);
   } else if (const auto* bulletin = std::get_if<wire::Bulletin>(&message)) {
     if (relay_.is_upstream(connection)) relay_.on_bulletin(now, *bulletin);
@@ -228,8 +229,8 @@ void Core::on_raft_frame(Instant now, wire::ConnectionId connection, const wire:
   follow_raft(now);
 }
 
-void Core::on_relayed(Instant now, wire::ConnectionId connection, const wire::Relayed& relayed) {
-  if (relay_.is_upstream(connection)) return relay_.from_leader(now, relayed);
+void Core::on_relayed(Instant now, wire::ConnectionId connection, wire::Relayed& relayed) {
+  if (relay_.is_upstream(connection)) return relay_.from_leader(now, std::move(relayed));
   const Path path{connection, relayed.channel};
   if (!path.channel) throw codec::Malformed("a relayed message without a channel");
   if (relayed.message.empty()) {
@@ -237,7 +238,7 @@ void Core::on_relayed(Instant now, wire::ConnectionId connection, const wire::Re
     if (leader_) leader_->on_path_closed(now, path);
     return;
   }
-  wire::Message message = wire::decode(relayed.message);
+  wire::Message message = wire::take_message(relayed);
   if (auto* timings = std::get_if<wire::Timings>(&message))
     return lead_watch_.on_timings(now, std::move(*timings));
   if (!upgrades_.fit(format_, message)) return;

@@ -63,7 +63,7 @@ class Core final : public wire::Endpoint {
   void from_server(Instant now, wire::ConnectionId connection, wire::Message&& message);
   void on_raft_frame(Instant now, wire::ConnectionId connection, const wire::RaftFrame& frame);
   void on_unreachable(Instant now, wire::ConnectionId connection, const wire::Unreachable& complaint);
-  void on_relayed(Instant now, wire::ConnectionId connection, const wire::Relayed& relayed);
+  void on_relayed(Instant now, wire::ConnectionId connection, wire::Relayed& relayed);
   void turn_away(Instant now, wire::ConnectionId connection, const std::string& reason);
   void turn_away_revoked(Instant now, wire::ConnectionId connection);
   void expel(Instant now, const std::vector<Path>& revoked_paths);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <any>
 #include <string>
 #include <vector>
 
@@ -210,6 +211,7 @@ struct Relayed {
   std::string rights;        // And the rights that it was made with.
   bool is_for_ward = false;  // It keeps its place among the bulletins.
   LARCH_OPEN_FIELDS(channel, message, certificate, rights, is_for_ward)
+  std::any unpacked;  // Not sent. That Message, if it has been decoded ahead.
 };
 
 // From a follower, on Raft's connection: it has failed to reach the leader of this term at its address.

@@ -3,8 +3,9 @@
 #include "wire/flat_spans.h"
 
 namespace larch::wire {
+namespace {
 
-void unpack_ahead(Message& message) {
+void unpack_reads(Message& message) {
   auto* escrowed = std::get_if<Escrowed>(&message);
   Request* request = escrowed != nullptr ? &escrowed->request : std::get_if<Request>(&message);
   auto* commit = request != nullptr ? std::get_if<Commit>(&request->command) : nullptr;
@@ -17,6 +18,23 @@ void unpack_ahead(Message& message) {
       commit->reads.flat = std::move(flat);
   } catch (const Error&) {  // NOLINT(bugprone-empty-catch): the leader will meet it again.
   }
+}
+
+}  // namespace
+
+void unpack_ahead(Message& message) {
+  auto* relayed = std::get_if<Relayed>(&message);
+  if (relayed == nullptr) return unpack_reads(message);
+  if (relayed->message.empty()) return;
+  try {
+    unpack_reads(relayed->unpacked.emplace<Message>(decode(relayed->message)));
+  } catch (const codec::Malformed&) {  // NOLINT(bugprone-empty-catch): take_message() will meet it again.
+  }
+}
+
+Message take_message(Relayed& relayed) {
+  auto* unpacked = std::any_cast<Message>(&relayed.unpacked);
+  return unpacked != nullptr ? std::move(*unpacked) : decode(relayed.message);
 }
 
 }  // namespace larch::wire

@@ -8,4 +8,7 @@ namespace larch::wire {
 // thread. It changes nothing that is sent, and leaves whatever is malformed for the receiver to find.
 void unpack_ahead(Message& message);
 
+// Once. Throws codec::Malformed.
+Message take_message(Relayed& relayed);
+
 }  // namespace larch::wire

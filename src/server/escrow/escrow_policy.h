@@ -23,7 +23,8 @@ class EscrowPolicy {
   // One that suits escrow, whether or not it came that way. Pipelined ones share their packets. A keeper
   // files each span that a commit has read, on the thread that also answers Raft.
   void count_request(bool is_serial, size_t bytes_of_reads = 0) {
-    requests_ += (is_serial ? 1 : kShareOfPipelined) + static_cast<double>(bytes_of_reads) / kReadBytesLikeRequest;
+    requests_ +=
+        (is_serial ? 1 : kShareOfPipelined) + static_cast<double>(bytes_of_reads) / kReadBytesLikeRequest;
   }
   // `strain` is wire::Transport's.
   bool poll(Instant now, const Log& log, bool is_short_of_packets, double strain);

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "fill/pieces.h"
+#include "wire/unpack_ahead.h"
 
 namespace larch::server {
 namespace {
@@ -88,13 +89,13 @@ void Relay::on_bulletin(Instant now, const wire::Bulletin& bulletin) {
   if (steward_) parts_.host.discard(std::move(steward_));
 }
 
-void Relay::from_leader(Instant now, const wire::Relayed& relayed) {
+void Relay::from_leader(Instant now, wire::Relayed relayed) {
   silent_since_ = kNever;
   const auto found = channels_.find(relayed.channel);
   if (found == channels_.end()) return;
   Channel& channel = found->second;
   const wire::ConnectionId agent = channel.agent;
-  wire::Message message = wire::decode(relayed.message);
+  wire::Message message = wire::take_message(relayed);
   if (channel.ward) steward_->to_ward(now, channel.ward, message);
   if (auto* answers = std::get_if<wire::Answers>(&message))
     return hand_down(relayed.channel, std::move(*answers));

@@ -30,7 +30,7 @@ class Relay {
   }
   size_t ranges() const { return steward_ ? steward_->ranges() : 0; }
   void from_agent(Instant now, wire::ConnectionId agent, wire::Message&& message);
-  void from_leader(Instant now, const wire::Relayed& relayed);
+  void from_leader(Instant now, wire::Relayed relayed);
   void on_bulletin(Instant now, const wire::Bulletin& bulletin);
   void on_open(wire::ConnectionId connection);
   void on_close(Instant now, wire::ConnectionId connection);

@@ -311,8 +311,8 @@ void Claims::on_lock_queued(Instant now, SessionId session, RequestNumber lock) 
   wake_behind(entry);
   // The lock's holder may be waiting in the line for another.
   if (paused_++ > 0) return;
-  for (const auto& [each, other] : entries_) {
-    if (other.stage == Stage::call) hurry(other.session);
+  for (const Ticket each : tickets()) {
+    if (const Entry& other = entries_.at(each); other.stage == Stage::call) hurry(other.session);
   }
 }
 
@@ -360,8 +360,8 @@ void Claims::on_long_turn(Entry& entry) {
     const Entry& its = entries_.at(other);
     if (its.stage == Stage::waiting && !claim_in(its.turn.reads).locks.empty()) runs.insert(other);
   };
-  for (const Span& span : entry.reads) writes_.for_overlapping(span, look);
-  for (const Span& span : entry.writes) reads_.for_overlapping(span, look);
+  writes_.for_overlapping(entry.reads, look);
+  reads_.for_overlapping(entry.writes, look);
   for (const Ticket run : runs) {
     std::vector<Key> names;
     for (const ClaimedLock& lock : claim_in(entries_.at(run).turn.reads).locks) names.push_back(lock.name);
@@ -380,8 +380,17 @@ void Claims::on_detached(AttachmentId attachment) {
   for (const auto& [ticket, entry] : entries_) {
     if (entry.turn.attachment == attachment) gone.push_back(ticket);
   }
+  std::ranges::sort(gone);
   for (const Ticket ticket : gone) remove(ticket);
   std::erase_if(answers_, [&](const Turn& turn) { return turn.attachment == attachment; });
+}
+
+std::vector<Claims::Ticket> Claims::tickets() const {
+  std::vector<Ticket> all;
+  all.reserve(entries_.size());
+  for (const auto& [ticket, entry] : entries_) all.push_back(ticket);
+  std::ranges::sort(all);
+  return all;
 }
 
 bool Claims::is_holder(SessionId session) const {
@@ -459,28 +468,24 @@ Claims::Ticket Claims::obstacle_of_request(Ticket ticket, SessionId session, Sta
   const Ticket own = is_holder(session) ? claims_.at(session) : last_ticket_ + 1;
   Ticket latest;
   bool is_in_use = false;
-  for (const Span& span : spans) {
-    (stage == Stage::call ? reads_ : held_).for_overlapping(span, [&](const Span& /*span*/, Ticket other) {
-      if (other >= own || (other <= latest && is_in_use)) return;
-      if (has_timed_out && long_turns_.contains(other)) return;
-      const Stage its = entries_.at(other).stage;
-      if (its == Stage::paused || !is_in_way_of(other, ticket, session, spans)) return;
-      latest = std::max(latest, other);
-      is_in_use =
-          is_in_use || its == Stage::holding || awaiting_locks_.contains(other) || unsettled_.contains(other);
-    });
-  }
+  (stage == Stage::call ? reads_ : held_).for_overlapping(spans, [&](const Span& /*span*/, Ticket other) {
+    if (other >= own || (other <= latest && is_in_use)) return;
+    if (has_timed_out && long_turns_.contains(other)) return;
+    const Stage its = entries_.at(other).stage;
+    if (its == Stage::paused || !is_in_way_of(other, ticket, session, spans)) return;
+    latest = std::max(latest, other);
+    is_in_use =
+        is_in_use || its == Stage::holding || awaiting_locks_.contains(other) || unsettled_.contains(other);
+  });
   // Claims that queue for something else must not keep a free lock idle.
   return !latest || is_in_use ? latest : last_call_before(ticket, spans);
 }
 
 Claims::Ticket Claims::last_call_before(Ticket ticket, const std::vector<Span>& spans) const {
   Ticket latest;
-  for (const Span& span : spans) {
-    writes_.for_overlapping(span, [&](const Span& /*span*/, Ticket other) {
-      if (other > latest && other < ticket && entries_.at(other).stage == Stage::call) latest = other;
-    });
-  }
+  writes_.for_overlapping(spans, [&](const Span& /*span*/, Ticket other) {
+    if (other > latest && other < ticket && entries_.at(other).stage == Stage::call) latest = other;
+  });
   return latest;
 }
 
@@ -537,8 +542,8 @@ Claims::Ticket Claims::obstacle_of(Ticket ticket, const Entry& entry, std::set<T
       latest = other;
     }
   };
-  for (const Span& span : entry.reads) writes_.for_overlapping(span, consider);
-  for (const Span& span : entry.writes) reads_.for_overlapping(span, consider);
+  writes_.for_overlapping(entry.reads, consider);
+  reads_.for_overlapping(entry.writes, consider);
   if (passed.size() > kMostPassed) latest = std::max(latest, *passed.rbegin());
   return latest || overlapped.size() <= Overlaps::kMostAhead ? latest : *overlapped.begin();
 }
@@ -580,11 +585,9 @@ void Claims::await_holder(Entry& entry, SessionId holder) {
 // counts as writing what those writes do, and such claims wait for it.
 void Claims::adopt_held_writes(Ticket ticket, Entry& entry) {
   std::set<Ticket> held;
-  for (const Span& read : entry.reads) {
-    writes_.for_overlapping(read, [&](const Span& /*span*/, Ticket other) {
-      if (entries_.at(other).stage == Stage::write) held.insert(other);
-    });
-  }
+  writes_.for_overlapping(entry.reads, [&](const Span& /*span*/, Ticket other) {
+    if (entries_.at(other).stage == Stage::write) held.insert(other);
+  });
   std::vector<Span> more;
   for (const Ticket write : held) {
     std::ranges::copy_if(entries_.at(write).writes, std::back_inserter(more),
@@ -684,7 +687,8 @@ void Claims::expire(Instant now) {
 void Claims::call_the_roll(Instant now) {
   const bool includes_lobbies = now >= next_roll_of_lobbies_;
   if (includes_lobbies) next_roll_of_lobbies_ = now + kBetweenRollsOfLobbies;
-  for (auto& [ticket, entry] : entries_) {
+  for (const Ticket ticket : tickets()) {
+    Entry& entry = entries_.at(ticket);
     if (entry.stage != Stage::waiting || (entry.door && !includes_lobbies)) continue;
     step_out(ticket, entry);
     entry.stage = Stage::absent;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include <map>
 #include <optional>
@@ -144,6 +145,7 @@ class Claims {
   void on_long_turn(Entry& entry);
   void hold(Ticket ticket, Entry& entry);
   void remove(Ticket ticket);
+  std::vector<Ticket> tickets() const;  // In order.
   void set_deadline(Ticket ticket, Entry& entry, Instant deadline);
   void wake_behind(Entry& entry);
   bool is_in_way_of(Ticket other, Ticket ticket, SessionId session, const std::vector<Span>& spans) const;
@@ -171,7 +173,7 @@ class Claims {
   Ticket last_ticket_;
   Ticket last_without_pause_;  // It and earlier claims end if they wait for a lock.
   size_t paused_ = 0;
-  std::map<Ticket, Entry> entries_;
+  absl::node_hash_map<Ticket, Entry> entries_;  // Nothing may depend on its order.
   size_t bytes_ = 0;
   absl::flat_hash_map<SessionId, Ticket> claims_;
   absl::flat_hash_map<SessionId, Ticket> held_requests_;

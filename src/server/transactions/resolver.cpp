@@ -95,7 +95,8 @@ void Resolver::on_logged(Instant now, InputNumber input, const Submission& submi
   locks_.on_logged(input, request, submission.frees);
   const auto* commit = std::get_if<Commit>(&request.command);
   // No keeper's copy may be replayed past a deadline, or in place of a verdict that only the log can give.
-  LARCH_CHECK(commit == nullptr || (!commit->deadline.value.term && (commit->reads.empty() || !submission.wish)));
+  LARCH_CHECK(commit == nullptr ||
+              (!commit->deadline.value.term && (commit->reads.empty() || !submission.wish)));
   LARCH_CHECK(tentative_.empty() || tentative_.back().input < input);
   if (commit != nullptr) overlaps_.on_logged(submission.session, *commit);
   while (!tentative_.empty() && proposer_.has_applied(tentative_.front().input)) tentative_.pop_front();
