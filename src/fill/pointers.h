@@ -44,7 +44,8 @@ struct Rule {
   uint32_t most = 0;     // Pointers to follow out of one record,
   bool reverse = false;  // counted from its end.
   Affixes affixes;
-  LARCH_OPEN_FIELDS(id, parts, in_value, slot, file, most, reverse, affixes)
+  uint32_t head_bytes = 0;  // Unless zero, a record ends with the node that passes so many bytes.
+  LARCH_OPEN_FIELDS(id, parts, in_value, slot, file, most, reverse, affixes, head_bytes)
 
   std::string_view match(std::string_view key) const;  // The pointer, or nothing.
   // Holds every pointer under `root`, and is empty if there can be none.
@@ -66,7 +67,8 @@ struct Origin {
   uint32_t rank = 0;         // Among the pointers of its source.
   uint32_t source = kAgent;  // Or kFirstFound and its position in Fill::records.
   uint64_t step = 0;         // Of a walk, if any. A record hands it down to those that it names.
-  LARCH_FIELDS(rule, rank, source, step)
+  uint32_t head_bytes = 0;   // As in its rule.
+  LARCH_FIELDS(rule, rank, source, step, head_bytes)
 };
 struct Lead {
   Key record;
@@ -90,10 +92,16 @@ struct Pursuit {
 
 // Fill::findings.
 struct Findings {
-  std::vector<Origin> origins;  // Of each of Fill::records.
+  struct Record {
+    Origin origin;
+    std::string end;  // If only its head has come. The lease covers all of it.
+    LARCH_FIELDS(origin, end)
+  };
+
+  std::vector<Record> records;  // As in the Fill.
   std::string packed;           // All their nodes, by pack().
   bool is_cut = false;          // By the budget.
-  LARCH_OPEN_FIELDS(origins, packed, is_cut)
+  LARCH_OPEN_FIELDS(records, packed, is_cut)
 };
 
 }  // namespace larch::fill

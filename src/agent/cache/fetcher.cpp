@@ -168,23 +168,24 @@ void Fetcher::bound_by_record(const Key& key, const FillPolicy::Plan& plan, Fetc
 
 std::vector<wire::Reads> Fetcher::fetch_ahead(Instant now, const wire::Credentials& session) {
   std::vector<wire::Reads> asks;
-  guide_.walk_on(session.id, [&](fill::Pursuit& pursuit, const PointerRules::Learnt& along) {
-    const size_t bytes = pursuit.leads.size() * along.bytes_a_lead;
-    if (ahead_.size() == kMaxFetches || !window_.has_room(bytes)) return false;
-    pursuit.most_records = fill::kMaxRecords;
-    pursuit.budget =
-        static_cast<uint32_t>(std::min(AheadWindow::kMostOverrun * bytes, holdings_.largest_range()));
-    guide_.equip(pursuit);
-    wire::Reads& reads = asks.emplace_back(own_reads(session, ++last_tag_, pursuit.leads.front().record));
-    Fetch fetch = ask({.asked_at = now, .bytes_ahead = bytes, .rule = along.rule.id}, reads);
-    reads.fill.value().pursuit = codec::encode(pursuit);
-    for (const fill::Lead& lead : pursuit.leads) guide_.on_their_way().insert(lead.record.bytes);
-    counters_.fetches_ahead += pursuit.leads.size();
-    fetch.leads = std::move(pursuit.leads);
-    ahead_.emplace(Exchange(fetch.exchange), std::move(fetch));
-    window_.on_asked(bytes);
-    return true;
-  });
+  guide_.walk_on(
+      session.id, 2 * window_.size(), [&](fill::Pursuit& pursuit, const PointerRules::Learnt& along) {
+        const size_t bytes = pursuit.leads.size() * along.bytes_a_lead;
+        if (ahead_.size() == kMaxFetches || !window_.has_room(bytes)) return false;
+        pursuit.most_records = fill::kMaxRecords;
+        pursuit.budget =
+            static_cast<uint32_t>(std::min(AheadWindow::kMostOverrun * bytes, holdings_.largest_range()));
+        guide_.equip(pursuit);
+        wire::Reads& reads = asks.emplace_back(own_reads(session, ++last_tag_, pursuit.leads.front().record));
+        Fetch fetch = ask({.asked_at = now, .bytes_ahead = bytes, .rule = along.rule.id}, reads);
+        reads.fill.value().pursuit = codec::encode(pursuit);
+        for (const fill::Lead& lead : pursuit.leads) guide_.on_their_way().insert(lead.record.bytes);
+        counters_.fetches_ahead += pursuit.leads.size();
+        fetch.leads = std::move(pursuit.leads);
+        ahead_.emplace(Exchange(fetch.exchange), std::move(fetch));
+        window_.on_asked(bytes);
+        return true;
+      });
   return asks;
 }
 
@@ -350,13 +351,14 @@ size_t Fetcher::install_records(Instant now, const wire::Fill& fill) {
   counters_.fill_bytes += fill.findings.size();
   const auto findings = codec::decode<fill::Findings>(fill.findings);
   std::optional<Nodes> nodes = fill::unpack(findings.packed);
-  if (!nodes || findings.origins.size() != fill.records.size()) throw codec::Malformed("a fill's records");
+  if (!nodes || findings.records.size() != fill.records.size()) throw codec::Malformed("a fill's records");
   const auto all = cache::Range::make({}, *std::move(nodes));
   std::vector<Holding*> kept(fill.records.size());
   wire::RangeId id = fill.id + fill::pieces_of(fill).size();
   for (size_t at = 0; at < kept.size(); ++at) {
     const Key& record = fill.records[at];
-    const fill::Origin& origin = findings.origins[at];
+    auto [origin, end] = findings.records[at];
+    if (end.empty()) origin.head_bytes = 0;
     // A rule is to blame only if the program has read the record that it was followed from.
     if (const size_t source = size_t{origin.source} - fill::Origin::kFirstFound;
         source < at && kept[source] != nullptr) {
@@ -367,11 +369,12 @@ size_t Fetcher::install_records(Instant now, const wire::Fill& fill) {
     if (record.empty()) continue;
     if (guide_.lacks(record)) {
       ++counters_.records_followed;
-      kept[at] = &holdings_.add(part_of(all, Span::subtree(record)), {.id = id,
-                                                                      .place = policy_.place_of(record.bytes),
-                                                                      .origin = origin,
-                                                                      .since = now,
-                                                                      .viewed = true});
+      kept[at] = &holdings_.add(part_of(all, end.empty() ? Span::subtree(record) : Span{record.bytes, end}),
+                                {.id = id,
+                                 .place = policy_.place_of(record.bytes),
+                                 .origin = origin,
+                                 .since = now,
+                                 .viewed = true});
     } else {
       holdings_.release(id);
     }

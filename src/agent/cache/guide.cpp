@@ -70,6 +70,9 @@ void Guide::on_first_read(SessionId id, Holding& brought) {
 }
 
 fill::Pursuit Guide::on_miss(SessionId id, const Key& record, FillPolicy::Place place) {
+  if (const auto head = holdings_.ranges().find({record.bytes});
+      head != holdings_.ranges().end() && head->second.origin)
+    rules_.on_head_outgrown(*head->second.origin);
   fill::Pursuit pursuit{.root = record};
   const auto found = sessions_.find(id);
   if (found == sessions_.end()) return pursuit;
@@ -212,12 +215,13 @@ uint32_t Guide::rank_of(const PointerRules::Reason& reason, const Key& source) {
   return rule.reverse ? after : before;
 }
 
-void Guide::walk_on(SessionId id, Fetch fetch) {
+void Guide::walk_on(SessionId id, size_t most_bytes_ahead, Fetch fetch) {
   const auto session = sessions_.find(id);
   if (session == sessions_.end()) return;
   for (Walk& walk : session->second.walks) {
     PointerRules::Learnt* learnt = walk.lead == 0 ? nullptr : rules_.find(walk.rule);
     if (learnt == nullptr) continue;
+    walk.lead = std::min(walk.lead, std::max(most_bytes_ahead / learnt->bytes_a_lead, kFirstLead / 2));
     extend(walk, *learnt);
     if (walk.asked == walk.steps.size() || rules_.allowance(*learnt, true) == 0) continue;
     const std::vector<fill::Rule> rules = rules_.reachable_from({learnt->rule.file}, true);
@@ -226,8 +230,10 @@ void Guide::walk_on(SessionId id, Fetch fetch) {
       fill::Pursuit pursuit;
       const size_t room = std::min<size_t>(most, rules_.allowance(*learnt, true));
       size_t asked = walk.asked;
-      for (; asked < walk.steps.size() && pursuit.leads.size() < room; ++asked)
+      for (; asked < walk.steps.size() && pursuit.leads.size() < room; ++asked) {
+        walk.steps[asked].origin.head_bytes = learnt->rule.head_bytes;
         gather(walk.steps[asked], rules, pursuit.leads);
+      }
       std::erase_if(pursuit.leads,
                     [&](const fill::Lead& lead) { return on_their_way_.contains(lead.record.bytes); });
       pursuit.step = walk.steps[walk.asked].origin.step;
@@ -265,7 +271,8 @@ void Guide::gather(const fill::Lead& from, const std::vector<fill::Rule>& rules,
         if (leads.size() == kMostGathered) return;
         rule.follow(lead.record, held->second.range->sorted(), [&](Key&& named, uint32_t rank) {
           if (leads.size() < kMostGathered && std::ranges::count(leads, named, &fill::Lead::record) == 0)
-            leads.push_back({std::move(named), {rule.id, rank, fill::Origin::kAgent, from.origin.step}});
+            leads.push_back(
+                {std::move(named), {rule.id, rank, fill::Origin::kAgent, from.origin.step, rule.head_bytes}});
         });
       }
     });
@@ -301,7 +308,8 @@ bool Guide::lacks(const Key& record) {
   auto at = holdings_.ranges().find({span.begin});
   if (at == holdings_.ranges().end()) at = holdings_.ranges().after({span.begin});
   for (; at != holdings_.ranges().end() && at->first < span.end; ++at) {
-    if (at->second.id || at->second.wide) return false;
+    const Holding& held = at->second;
+    if ((held.id && !(held.origin && rules_.is_head_outgrown(*held.origin))) || held.wide) return false;
   }
   return true;
 }

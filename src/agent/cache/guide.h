@@ -24,11 +24,11 @@ class Guide {
   void on_read(Instant now, SessionId session, std::string_view record, cache::Position reached, bool steps);
   void on_first_read(SessionId session, Holding& brought);
   fill::Pursuit on_miss(SessionId session, const Key& record, FillPolicy::Place place);
-  void walk_on(SessionId session, Fetch fetch);
+  void walk_on(SessionId session, size_t most_bytes_ahead, Fetch fetch);
   // Adds its rules, and charges for its leads. Says whether it could bring anything.
   bool equip(fill::Pursuit& pursuit);
 
-  // False if it is held, or lies in a wide range that is better fetched again whole.
+  // False if enough of it is held, or if it lies in a wide range that is better fetched again whole.
   bool lacks(const Key& record);
   PointerRules& rules() { return rules_; }
   absl::flat_hash_set<std::string>& on_their_way() { return on_their_way_; }

@@ -24,6 +24,8 @@ constexpr int kMostRuleCredit = 1024;
 constexpr int kMostRuleDebt = 64;
 constexpr int kNeedWorth = 4;
 constexpr uint32_t kFirstMost = 8;
+constexpr uint32_t kFirstHeadBytes = 2 << 10;
+constexpr uint32_t kGreatestHeadBytes = 256 << 10;
 constexpr uint32_t kGreatestMost = 64;
 constexpr uint32_t kUsesBeforeTrimming = 64;
 
@@ -160,8 +162,8 @@ const Pointer* PointerRules::example_like(const Pointer& pointer, const Key& rec
 
 PointerRules::Learnt& PointerRules::add(const Pointer& pointer, const Key& record, uint64_t file) {
   const FillPolicy::Place source = policy_.place_of(pointer.key);
-  fill::Rule rule{++last_id_, {},    pointer.in_value, pointer.slot, record.parent(),
-                  kFirstMost, false, pointer.affixes};
+  fill::Rule rule{++last_id_, {},    pointer.in_value, pointer.slot,   record.parent(),
+                  kFirstMost, false, pointer.affixes,  kFirstHeadBytes};
   for (std::string_view rest = pointer.key; !rest.empty();) rule.parts.emplace_back(subscript::take(rest));
   // Both examples may be from one chart. But a name in that place is more likely an index's.
   if (source.depth + 1 < rule.parts.size()) {
@@ -194,6 +196,16 @@ void PointerRules::on_needed(const fill::Origin& origin) {
   if (++learnt->uses % kUsesBeforeTrimming == 0) most = std::exchange(learnt->deepest, 0) + 1;
 }
 
+void PointerRules::on_head_outgrown(const fill::Origin& origin) {
+  if (Learnt* learnt = find(origin.rule); learnt != nullptr && origin.head_bytes < kGreatestHeadBytes)
+    learnt->rule.head_bytes = std::clamp(4 * origin.head_bytes, learnt->rule.head_bytes, kGreatestHeadBytes);
+}
+
+bool PointerRules::is_head_outgrown(const fill::Origin& origin) const {
+  const auto found = origin.head_bytes == 0 ? rules_.end() : rules_.find(origin.rule);
+  return found != rules_.end() && found->second.rule.head_bytes > origin.head_bytes;
+}
+
 int PointerRules::allowance(const Learnt& learnt, bool in_walk) const {
   return policy_.is_in_debt(learnt.file) ? 0 : std::max(learnt.credit.at(in_walk ? 1 : 0), 0);
 }
@@ -209,6 +221,7 @@ std::vector<fill::Rule> PointerRules::reachable_from(std::vector<Key> files, boo
       }
       fill::Rule& rule = rules.emplace_back(learnt.rule);
       rule.most = std::min<uint32_t>(rule.most, allowance(learnt, in_walk));
+      if (!in_walk) rule.head_bytes = 0;
       if (std::ranges::count(files, rule.file) == 0) files.push_back(rule.file);
     }
   }

@@ -58,6 +58,10 @@ class PointerRules {
   Learnt* find(uint32_t id);
   void charge(const fill::Origin& origin, int records = 1);
   void on_needed(const fill::Origin& origin);
+  // A report often wants only a name from each chart. So walks fetch heads, which grow once that is too
+  // little.
+  void on_head_outgrown(const fill::Origin& origin);
+  bool is_head_outgrown(const fill::Origin& origin) const;
   // How many more records it may bring.
   int allowance(const Learnt& learnt, bool in_walk) const;
   // Those that may be followed from records of these files, and from the records that they lead to.

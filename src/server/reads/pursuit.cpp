@@ -56,12 +56,13 @@ class Pursuer {
       Span span = Span::subtree(lead.record);
       if (span.overlaps(fill.span) || overlaps_found(span)) continue;
       if (!is_readable(rights, span) && !planted(Bug::pursue_past_rights)) continue;
-      std::optional<Nodes> nodes = read(std::move(span));
+      fill::Findings::Record found{lead.origin};
+      std::optional<Nodes> nodes = read(std::move(span), found);
       if (!nodes) continue;
       const auto source = static_cast<uint32_t>(fill::Origin::kFirstFound + records.size());
       follow(lead.record, *nodes, {.source = source, .step = lead.origin.step});
       found_.emplace(lead.record.bytes, *std::move(nodes));
-      findings_.origins.push_back(lead.origin);
+      findings_.records.push_back(std::move(found));
       records.push_back(std::move(lead.record));
     }
     if (records.empty() && !findings_.is_cut) return;
@@ -80,11 +81,15 @@ class Pursuer {
   }
 
   // One that is too large halves the budget, so that at most twice that is ever read.
-  std::optional<Nodes> read(Span span) {
+  std::optional<Nodes> read(Span span, fill::Findings::Record& record) {
     Nodes nodes;
     const std::string begin = span.begin;
     const std::unique_ptr<Cursor> cursor = tree_.cursor(std::move(span));
     for (bool found = cursor->seek(begin); found; found = cursor->next()) {
+      if (record.origin.head_bytes != 0 && nodes.packed.size() >= record.origin.head_bytes) {
+        record.end = cursor->key();
+        break;
+      }
       if (nodes.packed.size() + cursor->key().size() + cursor->value().size() > budget_) {
         budget_ /= 2;
         findings_.is_cut = true;
@@ -105,6 +110,7 @@ class Pursuer {
       rule.follow(record, {nodes.packed, starts_}, [&](Key&& named, uint32_t rank) {
         origin.rule = rule.id;
         origin.rank = rank;
+        origin.head_bytes = rule.head_bytes;
         if (pursuit_.leads.size() < kMostLeads) pursuit_.leads.push_back({std::move(named), origin});
       });
     }

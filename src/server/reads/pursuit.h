@@ -6,9 +6,9 @@
 
 namespace larch::server {
 
-// Adds to the fill the records that its request's pursuit leads to, nearest first. Each is whole and within
-// the rights, and overlaps neither another nor the fill's span. `nodes` are the fill's own, and `landing` is
-// the key that the missed read found, if any. A malformed pursuit brings nothing.
+// Adds to the fill the records that its request's pursuit leads to, nearest first. Each is within the rights,
+// and overlaps neither another nor the fill's span. `nodes` are the fill's own, and `landing` is the key that
+// the missed read found, if any. A malformed pursuit brings nothing.
 void pursue(Reader& tree, const RightsPtr& rights, const wire::FillRequest& request, const Nodes& nodes,
             const Key& landing, wire::Fill& fill);
 

@@ -675,6 +675,22 @@ TEST_F(AgentAhead, RecordsThatOutgrowTheFirstOnesStayWithinTheLimitAndAreThenExp
   EXPECT_LT(waits_, 20);
 }
 
+TEST_F(AgentAhead, OnlyTheHeadsOfLargeRecordsComeUntilMoreOfThemIsRead) {
+  for (int n = 0; n < 1200; ++n) {
+    for (int node = 1; node <= 100; ++node)
+      tree_[Key::of("ORDER", order_at(n), node).bytes] = std::string(200, 'x');
+  }
+  for (int n = 0; n < 400; ++n) list(n);
+  EXPECT_LT(waits_, 20);
+  EXPECT_LT(core_->counters().cache_bytes, 400 * 20'000 / 2);
+  waits_ = 0;
+  for (int n = 400; n < 1200; ++n) {
+    list(n);
+    EXPECT_EQ(read_far(Get{Key::of("ORDER", order_at(n), 100)}).value, std::string(200, 'x'));
+  }
+  EXPECT_LT(waits_, 800 / 10);
+}
+
 TEST_F(AgentAhead, ARecallEndsWhatWasFetchedAheadAndPausesTheFetching) {
   list(0);
   const wire::RangeId before = last_range_;
