@@ -14,7 +14,9 @@ constexpr size_t kReadsKept = 40;
 constexpr size_t kStepsKept = 16;
 
 // These bound the work of one miss.
-constexpr size_t kMostBytesSearched = 512 << 10;
+constexpr size_t kNearReads =
+    3;  // These are searched whatever their size, and so many beyond a likely pointer.
+constexpr size_t kMostBytesSearched = 96 << 10;
 constexpr size_t kMostPointers = 32;
 constexpr size_t kMostRangesScanned = 16;
 constexpr size_t kMostGathered = 64;
@@ -103,6 +105,7 @@ fill::Pursuit Guide::on_miss(SessionId id, const Key& record, FillPolicy::Place 
 std::vector<Pointer> Guide::pointers_to(const Key& record, const Session& session) {
   constexpr std::string_view kDigits = "0123456789";
   const std::string name = record.last_subscript();
+  if (name == "0") return {};  // A header, and a word of nearly every record.
   std::vector<Pointer> pointers = places_of(name, record, session);
   const size_t begin = name.find_first_of(kDigits);
   const size_t end = std::min(name.find_first_not_of(kDigits, begin), name.size());
@@ -117,25 +120,30 @@ std::vector<Pointer> Guide::places_of(const std::string& name, const Key& record
   std::vector<Pointer> pointers;
   std::vector<const cache::Range*> searched;
   const std::string encoded = Key::of("", name).bytes;
+  const auto is_in_read_record = [&](const Pointer& pointer) {
+    const auto holds_it = [&](const Seen& seen) { return pointer.key.starts_with(seen.record); };
+    return std::ranges::any_of(session.read, holds_it) || std::ranges::any_of(session.stepped, holds_it);
+  };
   size_t bytes = 0;
-  for (size_t age = 0; age < kReadsKept && pointers.size() < kMostPointers; ++age) {
+  for (size_t age = 0, oldest = kReadsKept; age < oldest && pointers.size() < kMostPointers; ++age) {
+    const auto known = static_cast<ptrdiff_t>(pointers.size());
     for (const std::deque<Seen>* kind : {&session.stepped, &session.read}) {
       if (age >= kind->size() || (*kind)[age].record == record.bytes) continue;
       const Seen& seen = (*kind)[age];
       if (seen.record.find(encoded) != std::string::npos || seen.record.find(name) != std::string::npos)
         find_pointers_in_key(seen.record, name, pointers);
       const auto held = holdings_.ranges().find({seen.reached, seen.reverse});
-      if (held == holdings_.ranges().end() || bytes > kMostBytesSearched) continue;
+      if (held == holdings_.ranges().end()) continue;
       const cache::Range& range = *held->second.range;
-      if (std::ranges::count(searched, &range) > 0) continue;
+      const bool fits = age < kNearReads || bytes + range.packed().size() <= kMostBytesSearched;
+      if (!fits || std::ranges::count(searched, &range) > 0) continue;
       bytes += searched.emplace_back(&range)->packed().size();
       find_pointers(range.sorted(), range.packed(), record, name, pointers);
     }
+    if (std::any_of(pointers.begin() + known, pointers.end(), is_in_read_record))
+      oldest = std::min(oldest, age + kNearReads);
   }
-  std::ranges::stable_partition(pointers, [&](const Pointer& pointer) {
-    const auto holds_it = [&](const Seen& seen) { return pointer.key.starts_with(seen.record); };
-    return std::ranges::any_of(session.read, holds_it) || std::ranges::any_of(session.stepped, holds_it);
-  });
+  std::ranges::stable_partition(pointers, is_in_read_record);
   return pointers;
 }
 
