@@ -21,7 +21,6 @@
 #include "gtm/library/rewind/rivals.h"
 #include "gtm/library/rewind/segments.h"
 #include "gtm/library/rewind/settle.h"
-#include "gtm/library/rewind/spare_blocks.h"
 #include "gtm/library/rewind/survivors.h"
 #include "gtm/library/rewind/watchdog.h"
 
@@ -69,7 +68,6 @@ void forbid_after(const std::system_error& error) {
 void open() {
   const SignalsPostponed postponed;
   is_open = true;
-  renew_spare_blocks();
   try {
     image->open();
     open_watchdog();
@@ -211,7 +209,6 @@ void shed_memory() {
   if (!is_open || !forbidden.empty() || has_checkpoint() || BootClock::now() < next) return;
   next = BootClock::now() + 1s;
   or_exit([] { image->shed(); });
-  renew_spare_blocks();
   ::malloc_trim(0);
   if (!is_on_first_stack()) return;
   // The kernel maps nothing else so near below the stack.
