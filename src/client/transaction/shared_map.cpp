@@ -1,7 +1,6 @@
 #include "client/transaction/shared_map.h"
 
 #include <algorithm>
-#include <atomic>
 #include <iterator>
 
 namespace larch::client {
@@ -59,20 +58,10 @@ SharedMap::Node& SharedMap::unshared(Tree& node) {
 }
 
 size_t SharedMap::Node::rank(std::string_view position, bool counts_equal) const {
-  const auto is_counted = [&, most = counts_equal ? 0 : -1](const Entry& each) {
-    return each.key.compare(position) <= most;
-  };
-  const std::atomic_ref hint(last_rank);
-  const auto last = at(entries, std::min<size_t>(hint.load(std::memory_order_relaxed), entries.size()));
-  auto found = last;
-  if (last != entries.end() && is_counted(*last)) {
-    const bool is_next = ++found == entries.end() || !is_counted(*found);
-    if (!is_next) found = std::partition_point(found + 1, entries.end(), is_counted);
-  } else if (last != entries.begin() && !is_counted(last[-1])) {
-    found = std::partition_point(entries.begin(), last - 1, is_counted);
-  }
-  hint.store(static_cast<uint8_t>(found - entries.begin()), std::memory_order_relaxed);
-  return found - entries.begin();
+  const int most = counts_equal ? 0 : -1;
+  return std::ranges::partition_point(entries,
+                                      [&](const Entry& each) { return each.key.compare(position) <= most; }) -
+         entries.begin();
 }
 
 const SharedMap::Entry* SharedMap::Node::from(std::string_view position) const {

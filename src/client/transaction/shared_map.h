@@ -54,7 +54,6 @@ class SharedMap {
     std::vector<Tree> children;
     size_t size = 0;
     size_t bytes = 0;
-    mutable uint8_t last_rank = 0;  // Most calls are about the same place as the one before.
   };
 
   template <class Visit>
