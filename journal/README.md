@@ -196,6 +196,9 @@ These twenty decisions shape the rest.
 - [What an M process does in a run](m-runs.md)
 - [When runs pay](when-runs-pay.md)
 - [The clock after a write](clock-after-a-write.md)
+- [Output waits in its run](output-in-runs.md)
+- [Files and routines that a run reads](inputs-of-runs.md)
+- [What an M process computes](m-computing.md)
 - [Checking runs](checking-runs.md)
 
 ## Tests

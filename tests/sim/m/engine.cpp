@@ -266,7 +266,7 @@ Attempt SimulatedEngine::attempt_of(const Command& request, const Caller& sender
 void SimulatedEngine::check_what_passes_output(const std::vector<Deed>& run) {
   const auto is_output = [](const Deed& deed) { return std::holds_alternative<Output>(deed); };
   const auto is_own = [this](const Key& key) { return std::ranges::count(key.subscripts(), job) > 0; };
-  for (const Deed& deed : std::ranges::subrange(std::ranges::find_if(run, is_output), run.end())) {
+  for (const Deed& deed : std::span(std::ranges::find_if(run, is_output), run.end())) {
     const auto* command = std::get_if<Command>(&deed);
     if (command == nullptr) continue;
     const auto* update = std::get_if<Update>(command);

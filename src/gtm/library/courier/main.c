@@ -22,7 +22,7 @@ int main(void) {
     const ssize_t count = write(kDevice, bytes + done, size - done);
     if (count > 0) {
       // From this echo the parent knows what is left, if this one is killed.
-      [[maybe_unused]] const ssize_t echoed = write(kParent, bytes + done, count);
+      (void)!write(kParent, bytes + done, count);
       done += count;
     } else if (errno == EAGAIN) {
       poll(&(struct pollfd){.fd = kDevice, .events = POLLOUT}, 1, -1);
