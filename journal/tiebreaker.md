@@ -71,6 +71,9 @@ For one round trip of a swap, each site has half of the votes.
 | A promotion by itself | It ends every session, and takes 16 s. |
 | **Raft's messages go through the tiebreaker** | Raft already bears repeats and reordering, so no rule changes. It lasts only while a log is in a swap and the direct link is silent. |
 
+At first an arbiter carried nothing, for no reason but that the code asked for the role. With the link cut at four or five votes,
+10 of 20 swaps stayed unfinished. None does now.
+
 ## What is left
 
 - The last resort rests on the operator's word. After it, a fence from an earlier promotion that never finished can still

@@ -202,13 +202,13 @@ void Core::on_raft_frame(Instant now, wire::ConnectionId connection, const wire:
   auto message = codec::decode<consensus::Message>(frame.message);
   const ServerId from = message.from;
   const ServerId sender = gatekeeper_.server_of(connection);
-  if (frame.is_detour && raft_.membership().is_tiebreaker(raft_.self()) && message.to != raft_.self()) {
+  if (frame.is_detour && raft_.membership().is_arbiter(raft_.self()) && message.to != raft_.self()) {
     if (from == sender && peers_.leads_to(connection, from) && gatekeeper_.is_member(message.to))
       peers_.send(message.to, frame);
     return;
   }
   if (message.to != raft_.self()) return turn_away(now, connection, "that server is not at this address");
-  if (frame.is_detour && !raft_.membership().is_tiebreaker(sender)) return;
+  if (frame.is_detour && !raft_.membership().is_arbiter(sender)) return;
   if (from != sender && !frame.is_detour) return turn_away(now, connection, kImpostor);
   const bool is_heard =
       (!raft_.leader() && peers_.is_followed_by_a_member(from)) || gatekeeper_.hears_raft_from(now, from);

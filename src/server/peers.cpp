@@ -217,7 +217,7 @@ void Peers::send(Instant now, const consensus::Message& message, uint64_t origin
 void Peers::send_by_detour(Instant now, ServerId to, const wire::RaftFrame& direct) {
   const consensus::Membership& membership = raft_.membership();
   const ServerId tiebreaker = membership.grantors.value.tiebreaker;
-  if (!membership.is_tiebreaker(tiebreaker) || tiebreaker == to || tiebreaker == raft_.self()) return;
+  if (!tiebreaker || tiebreaker == to || tiebreaker == raft_.self()) return;
   const bool is_in_a_swap = membership.is_in_a_swap();
   if (!is_in_a_swap && peers_[to].asked_for_detour < now - kSilenceBeforeDetour) return;
   wire::RaftFrame frame = direct;

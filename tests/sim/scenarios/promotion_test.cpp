@@ -575,6 +575,19 @@ TEST_P(RandomPromotion, IsNotNeededWhereverTheLinkBreaksInAMove) {
   EXPECT_EQ(span_lost({}, now()), 0s);
 }
 
+TEST_P(Promotion, NorWhenAnArbiterIsTheThirdPlace) {
+  begin(laid_out("vv|rr|a"));
+  world().admin().give({.verb = "site_prefer", .subject = 1, .give_up_at = now() + 3s});
+  ASSERT_TRUE(run_until([this] { return server(1).raft().membership().voters() == 4 + GetParam() % 2; }, 3s));
+  split_servers();
+  run(4s);
+  EXPECT_TRUE(writes(0, 10s)) << world().survey();
+  run(10s);
+  EXPECT_FALSE(server(3).raft().membership().is_in_a_swap()) << world().survey();
+  EXPECT_EQ(serving_site(), "standby");
+  EXPECT_EQ(span_lost({}, now()), 0s);
+}
+
 TEST_P(RandomPromotion, GetsOutOfAMoveWhoseLinkHasBroken) {
   begin_busy(random().one_of({"vvv|rrr|t", "vvv|rr|t"}));
   world().admin().give({.verb = "site_prefer", .subject = 1, .give_up_at = now() + 3s});
