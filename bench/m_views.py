@@ -5,15 +5,19 @@ It needs: cmake --build build --target product peer-bench delay-relay
 """
 
 import argparse
+import json
 import random
 import re
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from gtm_files import Environment
 from hospital.figures import Figures, percentile, table
 from hospital.nodes import Nodes, write_zwr
-from m_databases import BUILD, WAYS_HELP, Network, enter_private_network, started
+from m_databases import BUILD, WAYS_HELP, Database, Network, enter_private_network, started
 from machines import LINK_MS, BenchError, run
+
+Views = list[tuple[str, float]]
 
 PATIENTS = 50_000
 # Each adds what it reads of patient `p` to `n`.
@@ -64,13 +68,28 @@ def data() -> Nodes:
     return nodes
 
 
-def view(environment: Environment, code: str, patients: list[int], pause_s: float) -> list[list[str]]:
-    """Gives each view's sum and microseconds."""
+def view(environment: Environment, code: str, patients: list[int], pause_s: float) -> Views:
+    """Gives each view's sum and milliseconds."""
     start = 'set n=$data(^None),all=$ztrnlnm("all"),code=$ztrnlnm("code"),pause=+$ztrnlnm("pause") '
     given = {"code": code, "all": " ".join(map(str, patients)), "pause": str(pause_s)}
     printed = run([environment["gtm_dist"] + "/mumps", "-run", "%XCMD", start + LOOP],
                   env=environment | given)
-    return [line.split() for line in printed.splitlines() if line]
+    return [(total, int(microseconds) / 1000) for total, microseconds in re.findall(r"(.+) (.+)", printed)]
+
+
+def on_all(database: Database, code: str, chance: random.Random, views: int, pause_s: float) -> list[Views]:
+    with ThreadPoolExecutor(len(database.environments)) as pool:
+        running = [pool.submit(view, environment, code, chance.sample(range(1, PATIENTS + 1), views), pause_s)
+                   for environment in database.environments]
+    return [each.result() for each in running]
+
+
+def leaders_counts(database: Database) -> Counter[str]:
+    if database.file:
+        return Counter()
+    cluster = database.cluster
+    status = json.loads(run([cluster.programs.larch, "status", "--config", cluster.config, "--json"]))
+    return Counter(status["servers"][status["leader"] - 1]["counters"])
 
 
 def main() -> None:
@@ -79,7 +98,7 @@ def main() -> None:
     parser.add_argument("--link-ms", type=int, default=LINK_MS, help="the clients' round trip")
     parser.add_argument("--agents", type=int, default=40)
     parser.add_argument("--views", type=int, default=30, help="of each shape, on each agent")
-    parser.add_argument("--first", type=int, default=3, help="of those, which are listed apart")
+    parser.add_argument("--first", type=int, default=3, help="views before those, which are listed apart")
     parser.add_argument("--pause", type=float, default=0.1, help="seconds between an agent's views")
     parser.add_argument("--only", default="", help="a pattern in the shapes' names")
     given = parser.parse_args()
@@ -95,19 +114,20 @@ def main() -> None:
                 if not re.search(given.only, shape):
                     continue
                 chance = random.Random(shape)
-                with ThreadPoolExecutor(given.agents) as pool:
-                    running = [pool.submit(view, environment, code,
-                                           chance.sample(range(1, PATIENTS + 1), given.views), given.pause)
-                               for environment in database.environments]
-                seen = [each.result() for each in running]
-                totals = [total for views in seen for total, _ in views]
+                first = on_all(database, code, chance, given.first, given.pause)
+                before = leaders_counts(database)
+                later = on_all(database, code, chance, given.views, given.pause)
+                counts = leaders_counts(database) - before
+                totals = [total for views in first + later for total, _ in views]
                 if sums.setdefault(shape, totals) != totals:
                     raise BenchError(f"{way} got another answer: {shape}")
-                ms = [[int(microseconds) / 1000 for _, microseconds in views] for views in seen]
-                for place, alike in enumerate(list(zip(*ms))[:given.first], 1):
-                    columns[way][f"{shape}: view {place}, p50 ms"] = percentile(list(alike), .5)
-                later = [took for each in ms for took in each[given.first:]]
-                columns[way] |= {f"{shape}: p{part} ms": percentile(later, part / 100) for part in (50, 99)}
+                figures = {f"view {place}, p50 ms": percentile([ms for _, ms in alike], .5)
+                           for place, alike in enumerate(zip(*first), 1)}
+                times = [ms for views in later for _, ms in views]
+                figures |= {"p50 ms": percentile(times, .5), "p99 ms": percentile(times, .99),
+                            "the leader's reads": counts["reads_total"] / len(times),
+                            "KB": counts["fill_bytes_total"] / 1000 / len(times)}
+                columns[way] |= {f"{shape}: {name}": figure for name, figure in figures.items()}
     print(table(columns))
 
 

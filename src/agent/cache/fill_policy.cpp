@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include <algorithm>
+#include <bit>
 
 namespace larch::agent {
 namespace {
@@ -36,7 +37,8 @@ constexpr int kPieceReadWorth = 16;  // In misses.
 constexpr int kWideFillCost = 4;
 constexpr int kMostPromise = 64;
 constexpr int kLeastPromise = -24;
-constexpr uint32_t kScatteredPerSample = 16;  // In one unbroken run.
+constexpr uint32_t kLongScatter =
+    8;  // Beyond that, an unbroken run takes another sample whenever it doubles.
 constexpr Duration kLeastWideDelay = 3ms;
 
 // What a file may fetch before it is asked for: 250 pieces a second, of which four seconds' may be saved up.
@@ -122,8 +124,8 @@ FillPolicy::Plan FillPolicy::plan(Instant now, const Miss& miss) {
   const bool scatters = is_scattering(now, miss);
   if (scatters && !miss.in_record) return {.wide = true, .budget = kWideBudget};  // A scan will read it all.
   file.suspicion += scatters ? int{kScatteredMisses} : miss.is_blind && is_far() ? 1 : 0;
-  const bool is_sample =
-      file.suspicion >= int{kScatteredMisses} || (scatters && run.scattered % kScatteredPerSample == 0);
+  const bool is_sample = file.suspicion >= int{kScatteredMisses} ||
+                         (scatters && run.scattered >= kLongScatter && std::has_single_bit(run.scattered));
   // A job that sweeps through a file and writes there would keep its allowance spent for ever.
   const bool is_wide =
       file.credit > 0 && (is_sample || file.promise > 0) &&
