@@ -8,7 +8,6 @@
 #include <cstring>
 #include <memory>
 #include <random>
-#include <span>
 #include <vector>
 
 #include "base/check.h"
@@ -35,16 +34,11 @@ class SpanIndex {
   // Calls visit(span, value), which must not change the index.
   template <class Visit>
   void for_overlapping(const Span& span, const Visit& visit) const {
-    const Bounds bounds(span);
-    search(root_.get(), {&bounds, 1}, visit);
+    if (root_) search(root_.get(), Bounds(span), visit);
   }
-  // The same for spans that are apart, in one descent. It visits a pair once, however many of them overlap
-  // it.
   template <class Visit>
   void for_overlapping(const std::vector<Span>& spans, const Visit& visit) const {
-    if (!root_) return;
-    const absl::InlinedVector<Bounds, 32> all(spans.begin(), spans.end());
-    search(root_.get(), std::span(all), visit);
+    for (const Span& span : spans) for_overlapping(span, visit);
   }
 
  private:
@@ -156,16 +150,11 @@ class SpanIndex {
   }
 
   template <class Visit>
-  static void search(const Node* node, std::span<const Bounds> spans, const Visit& visit) {
-    for (; node != nullptr; node = node->right.get()) {
-      const auto is_reached = [node](const Bounds& span) { return span.begin < node->furthest_end; };
-      spans = {spans.begin(), std::ranges::partition_point(spans, is_reached)};
-      if (spans.empty()) return;
-      search(node->left.get(), spans, visit);
-      const auto is_before = [node](const Bounds& span) { return span.end <= node->bounds.begin; };
-      spans = {std::ranges::partition_point(spans, is_before), spans.end()};
-      if (spans.empty()) return;
-      if (spans.front().begin >= node->bounds.end) continue;
+  static void search(const Node* node, const Bounds& span, const Visit& visit) {
+    for (; node != nullptr && node->furthest_end > span.begin; node = node->right.get()) {
+      search(node->left.get(), span, visit);
+      if (node->bounds.begin >= span.end) return;
+      if (node->bounds.end <= span.begin) continue;
       for (const Value& value : node->values) visit(node->span, value);
     }
   }

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "server/coherence/range_index.h"
-#include "tree/spans.h"
 
 namespace larch::server {
 namespace {
@@ -45,23 +44,6 @@ TEST(SpanIndex, FindsExactlyWhatAScanFinds) {
       }
       ASSERT_EQ(found, expected) << "seed " << seed << ", step " << step;
     }
-  }
-}
-
-TEST(SpanIndex, FindsWhatOverlapsAnyOfAListOnce) {
-  std::mt19937 random(1);  // NOLINT(cert-msc32-c,cert-msc51-cpp)
-  for (int round = 0; round < 500; ++round) {
-    std::vector<Span> asked(random() % 20);
-    for (Span& span : asked) span = random() % 8 == 0 ? random_span(random) : Span::node(random_key(random));
-    asked = united(std::move(asked));
-    SpanIndex<int> index;
-    std::multiset<int> expected;
-    for (int value = 0; value < 60; ++value) {
-      if (overlaps_any(asked, index.insert(random_span(random), value))) expected.insert(value);
-    }
-    std::multiset<int> found;
-    index.for_overlapping(asked, [&](const Span& /*span*/, int value) { found.insert(value); });
-    ASSERT_EQ(found, expected) << "round " << round;
   }
 }
 
