@@ -50,6 +50,26 @@ bool is_within_one(const std::vector<Span>& spans, const Span& span) {
   return first != spans.end() && first->begin <= span.begin && span.end <= first->end;
 }
 
+std::vector<Span> with_walks_joined(const std::vector<Span>& spans) {
+  // A step in order begins where the last node's subtree ends.
+  const auto goes_on = [](const Span& last, const Span& next) {
+    const std::string_view node = last.begin;
+    return last.end == next.begin ||
+           (node.ends_with('\0') && last.end.size() == node.size() + 1 && last.end.starts_with(node) &&
+            next.begin.size() == node.size() && next.begin.back() == '\1' &&
+            shared_bytes(node, next.begin) == node.size() - 1);
+  };
+  std::vector<Span> joined;
+  for (size_t position = 0; position < spans.size(); ++position) {
+    if (position > 0 && goes_on(spans[position - 1], spans[position])) {
+      joined.back().end = spans[position].end;
+    } else {
+      joined.push_back(spans[position]);
+    }
+  }
+  return joined;
+}
+
 std::vector<Span> coarsened(std::vector<Span> spans, SpanBudget most) {
   if (spans.size() > most.count) spans = with_gaps_closed(std::move(spans), most.count);
   while (spans.size() > 1 && bytes_in(spans) > most.bytes) {

@@ -14,6 +14,9 @@ bool are_apart(const std::vector<Span>& spans);  // Whether they are so already.
 bool overlaps_any(const std::vector<Span>& spans, const Span& span);
 bool is_within_one(const std::vector<Span>& spans, const Span& span);
 
+// Makes one span of each walk through nodes and their values. It then also holds those nodes' descendants.
+std::vector<Span> with_walks_joined(const std::vector<Span>& spans);
+
 struct SpanBudget {
   size_t count = 0;
   size_t bytes = 0;  // Of their bounds. One span may pass this.

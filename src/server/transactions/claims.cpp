@@ -82,7 +82,7 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
   }
   claims_[session] = ticket;
   probes_.begin(session, claim);
-  Entry entry{session, Stage::waiting, claim.reads, claim.writes, weight_of(turn.reads)};
+  Entry entry{session, Stage::waiting, with_walks_joined(claim.reads), claim.writes, weight_of(turn.reads)};
   entry.firm = claim.writes;
   entry.starts_early = claim.starts_early;
   entry.has_returned = ticket == place;
