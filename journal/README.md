@@ -120,6 +120,7 @@ These twenty decisions shape the rest.
 - [Which of the leader's speed mechanisms pay](cutting-mechanisms.md)
 - [Carriers: sockets and TLS leave the core thread, but only under load](carriers.md)
 - [What limits the leader once its networking has moved](leader-roofline.md)
+- [What a hospital action costs the leader](cost-of-an-action.md)
 - [Stewards: followers own their agents' ranges](stewards.md)
 
 ## Storage

@@ -1,0 +1,86 @@
+# What a hospital action costs the leader
+
+**Problem.** A large site makes 8,000 actions a second, so the core thread has 124 µs for each, and should take under 60.
+It took about 500. **The goal is missed:** it now takes about 400 at the rates that we could reach, and the rest is flat.
+
+**Method.** The mix of `bench/m_hospital.py` with short pauses: 120 terminals, 6 agents, 5,000 patients, 2 ms links.
+`perf record -g -e cpu-clock:u` on the leader, which must run outside the benchmark's user namespace. The machine had no
+instruction counters, and a load of 25 to 60 on 32 cores. So it carried only 220 to 660 actions a second, and a part that
+nobody changed varies by a third between runs. Each figure is from one run, in µs of user time an action, without spinning.
+
+## The roofline
+
+An action makes 1.5 commits, a quarter of them refused, 0.4 claims and 3.5 reads. A commit has 19 updates, 4 guesses and 235
+spans that it read, in 3.7 KB. Its proof was 4.9 KB more, which a commit with a deadline no longer has.
+
+| Core thread | Before | After | What is left |
+|---|--:|--:|---|
+| Checking reads | 110 | 14 | A cache miss for each subtree of a written global |
+| Unpacking them | 34 | 2 | It is the carriers' now |
+| Claims | 107 | 76 | Filing spans, and looks at full lines |
+| Logging | 69 | 54 | Each write's span is made once, and filed in three places |
+| Leases and reads | 55 | 88 | A miss now brings more records. Stewards take this away. |
+| Escrow | 32 | 28 | It closes under load |
+| Raft | 25 | 30 | By the entry, so it should fall as entries grow |
+| Queues, polls, applied writes, sockets, the heap | 103 | 129 | |
+| **All** | **535** | **421** | |
+
+The kernel adds 150 to 300, most of it to wake other threads. On separate machines, at 1,300 actions a second and before the
+unpacking had moved, the thread took about 480 in all. A tenth was to wake readers and scouts, and a twentieth the carriers.
+
+| Other threads | Before | After | At 8,000 a second |
+|---|--:|--:|---|
+| Applier | 95 | 87 | 0.7 of its core, and less without escrow's previews, which are a fifth |
+| Store's writer | 60 | 56 | Half of its core |
+| Carriers | 161 | 154 | 1.2 cores of 10 |
+| Warmers and scouts | 76 | 32 | |
+| Readers | 666 | 834 | **7 cores.** Most is the seeks of fills. |
+
+So by these figures one core thread carries about 2,500 actions a second. No part is over a fifth, and small changes won't
+gain a factor of seven. Claims, leases and the gate would each need a thread, or an action would need fewer of them.
+
+## Each change
+
+| Change | Its gain |
+|---|---|
+| A span hashes only the bytes in which it differs from the last. A chain's head has its date. A commit that no logged write comes near skips the window of applied writes. | Checking 104 → 11 |
+| Reads unpack into one buffer | 34 → 17 |
+| Carriers do that, and decode what followers relay | 17 → 2. Relayed messages were not measured. |
+| The span index compares 16 bytes as numbers | In a loop over made-up claims: searching 9.4 → 4.6 a claim, filing 28.5 → 23.4 |
+| A claim's walk through values is one span | The task manager's claims had up to 256 spans, and were most of all that was filed. Not timed. |
+| One queue holds a request while it is warmed and scouted, and one errand does both, with no copy | One hop between threads in place of two, for the 44% of commits that guess about a range |
+| While no read reaches the disk, a long list is sampled | A re-index's warmers: 39 → 6 and 10 a record |
+| A commit's reads don't make it a large write | The mean commit was over the 8 KB at which it took turns. Not timed. |
+| Uncommitted values are found through the history | No copy of each write, which took 6. It also removes two cliffs, below. |
+| Escrow counts a commit by its spans, since a keeper files them all | By arithmetic it closes near 1,400 such commits a second, and not 20,000. Not timed. |
+
+**Two cliffs, found by reading.** No turn began on uncommitted values while over 2,048 updates were unapplied, which is 9 ms of a
+large site's writes. And one failed guess anywhere did the same to every file, for a commit's time. A failure now casts
+doubt only on what it wrote. `Overlaps::doubt_all` is still global.
+
+## A commit beyond its hops
+
+Timestamps in the servers and the agent, for the mix at 40 actions a second with escrow closed. Medians of 315 commits, in µs:
+
+| Four hops, beyond 1 ms each | To the log | Follower, around its sync | Its sync | To the applier and back | Applying | A scout, if any |
+|--:|--:|--:|--:|--:|--:|--:|
+| 770 | 160 | 100 | 920 | 160 | 190 | 310 |
+
+So the 0.9 ms is many small steps on cold caches, and **we did not remove it.** Applying included the seeks of a small batch's
+kills, which the store's writer now makes after the reply. That was not timed. To scout during the commit would save the
+last column, but one session's tombstones could then stop the applier. And a database that is larger than memory pays that
+hop anyway, to be warmed.
+
+## What failed
+
+- **One descent of the index for a whole list of spans** (8a29fafe, reverted). It took 4.3 µs a claim against 4.6, and
+  a single span's search 7.8. Filing costs five times as much as searching, which I should have measured first.
+- **I took claims for large.** Their mean is 49 spans, but their median 7.
+- **Warmers are no cheaper once reads reach the disk:** 98 a record against 75, where the store's writer takes 20. Each touch opens its own
+  cursor. One cursor for a run of touches would be cheaper, but a clerk's cold key would wait for that run.
+
+## Next
+
+- A lobby is looked at whenever any claim leaves any line, which took 7% at saturation. Only its own line matters.
+- A run could send one span for each cached piece that has never been recalled. Most of the 235 lie in dictionaries.
+- The history, the window of logged writes and escrow's accesses each file the same spans. One could serve all three.
