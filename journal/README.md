@@ -95,6 +95,7 @@ These twenty decisions shape the rest.
 - [What grows with time](lease-table-over-time.md)
 - [How much to read ahead, and when to stop leasing](read-ahead.md)
 - [Fetching ahead along an index](fetching-ahead.md)
+- [The server follows pointers](following-pointers.md)
 - [The record as the unit of caching, and holes](records-and-holes.md)
 - [Reads of hot records, after the cuts](hot-records.md)
 - [Copies of hot subtrees on the server](hot-store.md)

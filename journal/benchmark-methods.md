@@ -132,7 +132,7 @@ With `--transactions` a cancellation uses `TSTART`, which GT.CM and 0.7.0 refuse
 
 [The journal](hospital.md) says how those were counted, and where the two differ.
 
-Two smaller benchmarks take the same `--ways`. `bench/m_reports.py` times cold reports of other shapes, and `bench/m_shapes.py` small actions that are chosen to be bad for runs.
+Three smaller benchmarks take the same `--ways`. `bench/m_reports.py` times cold reports of other shapes, `bench/m_views.py` cold views, and `bench/m_shapes.py` small actions that are chosen to be bad for runs.
 
 ### Waits and checks
 

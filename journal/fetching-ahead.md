@@ -1,5 +1,7 @@
 # Fetching ahead along an index
 
+[Rules that the server follows](following-pointers.md) have since replaced these trails.
+
 ## The problem
 
 A report walks an index and reads the record that each entry names. The index comes in wide fills, but its records lie all over a large file, so each

@@ -95,12 +95,18 @@ std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& 
   auto& result = std::get<Result>(outcome);
   if (is_borrowed) return std::move(result);
   policy_.on_hit(place, result.nodes.packed.size());
+  std::optional<uint64_t> step;
   for (Holdings::Entry* entry : used) {
     if (entry->origin && !entry->was_read) {
+      step = entry->origin->step;
       guide_.on_first_read(session, *entry);
-      if (entry->origin->step == 0) policy_.on_followed(now, session, place);
+      if (step == 0) policy_.on_followed(now, session, place);
     }
     on_hit(now, *entry, streak, largest_copy, copies);
+  }
+  if (step && !copies.empty()) {
+    guide_.hand_over(now, session, *step,
+                     [&](Holdings::Entry& next) { return copy(now, next, largest_copy, copies); });
   }
   return std::move(result);
 }

@@ -287,7 +287,7 @@ std::optional<wire::Reply> Fetcher::on_answers(Instant now, wire::Answers& answe
     ++counters_.fills_declined;
     if (!fetch->stale) policy_.on_loss(fetch->place, 0);
   }
-  const size_t bytes = fill ? install_records(now, *fill) : 0;
+  const size_t bytes = fill ? install_records(now, answers.session, *fill) : 0;
   if (!fetch->leads.empty()) {
     for (const fill::Lead& lead : fetch->leads) guide_.on_their_way().erase(lead.record.bytes);
     window_.on_answered(now, fetch->bytes_ahead, fill ? took : Duration::max());
@@ -346,7 +346,7 @@ void Fetcher::install(Instant now, Fetch& fetch, const wire::Fill& fill) {
 }
 
 // Returns their bytes, or the window's size if it has cut them short.
-size_t Fetcher::install_records(Instant now, const wire::Fill& fill) {
+size_t Fetcher::install_records(Instant now, SessionId session, const wire::Fill& fill) {
   if (fill.findings.empty()) return 0;
   counters_.fill_bytes += fill.findings.size();
   const auto findings = codec::decode<fill::Findings>(fill.findings);
@@ -369,6 +369,7 @@ size_t Fetcher::install_records(Instant now, const wire::Fill& fill) {
     if (record.empty()) continue;
     if (guide_.lacks(record)) {
       ++counters_.records_followed;
+      guide_.on_brought(session, origin.step, record);
       kept[at] = &holdings_.add(part_of(all, end.empty() ? Span::subtree(record) : Span{record.bytes, end}),
                                 {.id = id,
                                  .place = policy_.place_of(record.bytes),

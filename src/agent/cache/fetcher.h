@@ -79,7 +79,7 @@ class Fetcher {
   std::optional<Fetch> plan_refill(Instant now, const std::string& begin, Holdings::Iterator found);
   void on_unasked(Instant now, const wire::Fill& fill);
   void install(Instant now, Fetch& fetch, const wire::Fill& fill);
-  size_t install_records(Instant now, const wire::Fill& fill);
+  size_t install_records(Instant now, SessionId session, const wire::Fill& fill);
   void release(const wire::Fill& fill);
 
   Holdings& holdings_;

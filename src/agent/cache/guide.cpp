@@ -32,6 +32,9 @@ constexpr size_t kBytesInFetch = 16 << 10;
 // Between two misses of a walk. If more pointers lie there, wide fills are serving the reader well.
 constexpr size_t kMostPointersPassed = 64;
 constexpr size_t kMostPointersSkipped = 4;
+constexpr size_t kMostHandedOver = 24;
+constexpr int kCreditToHandOver = 256;   // What it keeps pays for the next fetches.
+constexpr size_t kHandedOverForOne = 4;  // They cost as much as one unread record.
 constexpr int kMostLean = 3;
 
 std::string beyond(const std::string& pointer, const fill::Rule& rule) {
@@ -65,9 +68,43 @@ void Guide::on_first_read(SessionId id, Holding& brought) {
     const auto at = std::ranges::lower_bound(walk.steps, step, {},
                                              [](const fill::Lead& each) { return each.origin.step; });
     if (at == walk.steps.end() || at == walk.steps.begin() || at->origin.step != step) continue;
-    walk.lead = std::min(walk.lead + kLeadPerRead, kFarthestAhead);
+    walk.lead = std::min(walk.lead + kLeadPerRead * (at - walk.steps.begin()), kFarthestAhead);
     walk.asked -= std::min<size_t>(walk.asked, at - walk.steps.begin());
     walk.steps.erase(walk.steps.begin(), at);
+  }
+}
+
+void Guide::on_brought(SessionId id, uint64_t step, const Key& record) {
+  const auto session = sessions_.find(id);
+  if (session == sessions_.end()) return;
+  auto& brought = session->second.brought;
+  if (brought.size() == 4 * kFarthestAhead) brought.erase(brought.begin());
+  brought.emplace(step, record);
+}
+
+// Reads of a copy aren't seen here, and earn nothing. So a rule spends only its surplus on this, and enough
+// of its records still show whether they get read.
+void Guide::hand_over(Instant now, SessionId id, uint64_t step,
+                      absl::FunctionRef<bool(Holdings::Entry&)> copy) {
+  const auto session = sessions_.find(id);
+  if (session == sessions_.end()) return;
+  auto& brought = session->second.brought;
+  brought.erase(brought.begin(), brought.lower_bound(step));
+  // A walk goes on only when its reader is seen.
+  size_t left = std::min(kMostHandedOver, step == 0 ? brought.count(0) : brought.size() / 2);
+  for (; left > 0; --left) {
+    const Key record = std::move(brought.extract(brought.begin()).mapped());
+    const auto held = holdings_.ranges().find({record.bytes});
+    if (held == holdings_.ranges().end()) continue;
+    Holdings::Entry& entry = held->second;
+    const auto* learnt =
+        entry.id && entry.origin && !entry.was_read ? rules_.find(entry.origin->rule) : nullptr;
+    if (learnt == nullptr || rules_.allowance(*learnt, step != 0) < kCreditToHandOver || !copy(entry))
+      continue;
+    entry.was_read = true;
+    if (++handed_over_ % kHandedOverForOne != 0) rules_.charge(*entry.origin, -1);
+    for (const fill::Origin& named : std::exchange(entry.named, {})) rules_.charge(named);
+    if (step == 0) on_read(now, id, record.bytes, {record.bytes}, false);
   }
 }
 
@@ -81,6 +118,7 @@ fill::Pursuit Guide::on_miss(SessionId id, const Key& record, FillPolicy::Place 
   Session& session = found->second;
   // A read that was refused comes again, and shows nothing new.
   if (std::exchange(session.missed, record) == record) return pursuit;
+  session.brought.erase(0);
   std::vector<PointerRules::Reason> reasons;
   if (!on_their_way_.contains(record.bytes) && rules_.is_worth_a_search(place.file))
     reasons = rules_.on_miss(record, place.file, pointers_to(record, session));
@@ -143,7 +181,7 @@ std::vector<Pointer> Guide::places_of(const std::string& name, const Key& record
     if (std::any_of(pointers.begin() + known, pointers.end(), is_in_read_record))
       oldest = std::min(oldest, age + kNearReads);
   }
-  std::ranges::stable_partition(pointers, is_in_read_record);
+  std::stable_partition(pointers.begin(), pointers.end(), is_in_read_record);
   return pointers;
 }
 
@@ -231,6 +269,7 @@ void Guide::walk_on(SessionId id, size_t most_bytes_ahead, Fetch fetch) {
     if (learnt == nullptr) continue;
     walk.lead = std::min(walk.lead, std::max(most_bytes_ahead / learnt->bytes_a_lead, kFirstLead / 2));
     extend(walk, *learnt);
+    LARCH_CHECK(walk.asked <= walk.steps.size() && walk.steps.size() <= kFarthestAhead + 1);
     if (walk.asked == walk.steps.size() || rules_.allowance(*learnt, true) == 0) continue;
     const std::vector<fill::Rule> rules = rules_.reachable_from({learnt->rule.file}, true);
     const size_t most = std::clamp<size_t>(kBytesInFetch / learnt->bytes_a_lead, 1, kLeadsInFetch);

@@ -23,6 +23,10 @@ class Guide {
   // `reached` is in the last range that the read needed. It `steps` if it asks for whatever key comes next.
   void on_read(Instant now, SessionId session, std::string_view record, cache::Position reached, bool steps);
   void on_first_read(SessionId session, Holding& brought);
+  void on_brought(SessionId session, uint64_t step, const Key& record);
+  // Offers what was brought for the session from that step on, so that it need not ask for each record.
+  void hand_over(Instant now, SessionId session, uint64_t step,
+                 absl::FunctionRef<bool(Holdings::Entry&)> copy);
   fill::Pursuit on_miss(SessionId session, const Key& record, FillPolicy::Place place);
   void walk_on(SessionId session, size_t most_bytes_ahead, Fetch fetch);
   // Adds its rules, and charges for its leads. Says whether it could bring anything.
@@ -53,6 +57,7 @@ class Guide {
     std::deque<Seen> stepped;
     std::deque<Seen> read;
     std::vector<Walk> walks;
+    std::multimap<uint64_t, Key> brought;  // By step, until handed over.
     Instant read_at;
     Key missed;  // Last.
   };
@@ -75,6 +80,7 @@ class Guide {
   absl::flat_hash_set<std::string> on_their_way_;  // Records of walks.
   Instant swept_at_;
   uint64_t last_step_ = 0;
+  uint64_t handed_over_ = 0;
 };
 
 }  // namespace larch::agent

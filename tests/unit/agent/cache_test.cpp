@@ -675,6 +675,20 @@ TEST_F(AgentAhead, RecordsThatOutgrowTheFirstOnesStayWithinTheLimitAndAreThenExp
   EXPECT_LT(waits_, 20);
 }
 
+TEST_F(AgentAhead, AReaderWhoSkipsNothingGetsMostRecordsWithoutAsking) {
+  receive(client_, wire::WantCopies{1 << 20});
+  std::set<std::string> copied;
+  int calls = 0;
+  for (int n = 0; n < 4000; ++n) {
+    if (copied.contains(Key::of("ORDER", order_at(n)).bytes)) continue;
+    ++calls;
+    list(n);
+    for (const wire::Copy& copy : sent<wire::Copy>(client_)) copied.insert(copy.span.begin);
+  }
+  EXPECT_LT(calls, 4000 / 6);
+  EXPECT_LT(waits_, 40);
+}
+
 TEST_F(AgentAhead, OnlyTheHeadsOfLargeRecordsComeUntilMoreOfThemIsRead) {
   for (int n = 0; n < 1200; ++n) {
     for (int node = 1; node <= 100; ++node)
