@@ -55,6 +55,20 @@ def test_a_timer_does_not_count_the_wait_for_an_earlier_write(cluster, gtm):
     assert m.result() == ""
 
 
+@pytest.mark.parametrize("has_met_lock", [False, True])
+@pytest.mark.parametrize("tell, is_told", [("set ^WANT=1", "quit:$data(^WANT)"),
+                                           ("lock -^A", "lock +^A:0 quit:$test")])
+def test_nor_does_the_timeout_of_a_lock(cluster, make_directory, tell, is_told, has_met_lock):
+    asker, holder = (make_directory(agent=agent).mumps() for agent in (0, 1))
+    holder.run("lock +^X")
+    asker.run("lock +^A" + " lock +^X:.01" * 3 * has_met_lock)
+    holder.start(f'xecute "for  hang .01 {is_told}" hang .1 lock')
+    with outage(cluster):
+        asker.start(f"{tell} lock +^X:3 write $test")
+        assert not asker.finished(within=3.5)
+    assert asker.result() == "1"
+
+
 @pytest.mark.parametrize("look, relinks",
                          [("$$^part", False), ('$piece($text(+1^part)," ",3)', False), ("$$^part", True)])
 def test_a_write_has_applied_before_a_routine_is_read(cluster, gtm, look, relinks):

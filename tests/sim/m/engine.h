@@ -29,6 +29,7 @@ struct SimulatedEngine {
     bool is_refused = false;
     bool is_unanswered = false;
     bool owes_event = false;
+    Duration timeout{};
     Instant deadline = kNever;
   };
   // All that a rewind takes back.

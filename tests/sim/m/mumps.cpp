@@ -53,6 +53,7 @@ void begin_lock_command(SimulatedEngine& engine, Frame type, bool is_resumed,
   engine.memory.variables.out_of_time = 0;
   engine.memory.command = {.number = engine.memory.command.number + 1,
                            .is_running = true,
+                           .timeout = timeout.value_or(0s),
                            .deadline = timeout ? engine.host.now() + *timeout : kNever};
 }
 

@@ -357,6 +357,8 @@ void on_lock_refused() { running.is_refused = true; }
 
 bool make_lock_again() { return running.is_unanswered = is_in_command; }
 
+void restart_lock_timeout() { running.began = BootClock::now(); }
+
 // The engine would drop its record of that name, and so the only way to free it.
 void on_failure_after_local_wait() {
   running.may_keep_local_name = true;

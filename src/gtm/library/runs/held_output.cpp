@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/planted.h"
 #include "gtm/library/host.h"
 #include "gtm/library/runs/courier.h"
 
@@ -21,6 +22,7 @@ constexpr Duration kLatestFlush = 1s;
 
 bool HeldOutput::join_run(int descriptor, std::string_view bytes) {
   LARCH_CHECK(since_ == kNever && !has_courier_);
+  if (planted(Bug::rewind_passes_output)) return false;
   if (bytes_.empty()) {
     descriptor_ = descriptor;
     room_ = courier::are_any_at_work() ? 0 : room_in_link(descriptor);

@@ -44,6 +44,7 @@ class Runs final : rewind::Owner, Speculation {
   }
 
   bool is_open() const { return mode_ == Mode::trying; }
+  bool has_acted() const { return is_open() && try_.has_acted; }
   Run& run() { return run_; }        // For its levels.
   void cut(std::string_view cause);  // Ends the run here, if there is one.
 

@@ -397,6 +397,8 @@ Result Transactions::update(Update update) {
 
 Result Transactions::lock(const std::vector<Key>& names, const LockWait& wait) {
   const Duration timeout = lock_time_left();
+  const bool is_timed = timeout > 0s && timeout != Duration::max();
+  const bool had_acted = runs_.has_acted();
   const auto end_timeout = [this] {
     process_.cancel_lock_timer();
     process_.interpreter().out_of_time() = 1;
@@ -406,9 +408,13 @@ Result Transactions::lock(const std::vector<Key>& names, const LockWait& wait) {
     if (status == Status::lock_timeout) end_timeout();
     return {*status};
   }
+  // The holder may have been waiting for what that run has only now applied.
+  if (is_timed && had_acted && !runs_.is_open() && make_lock_again()) {
+    restart_lock_timeout();
+    return {Status::lock_timeout};
+  }
   if (!is_open()) return process_.lock(names, LockMode::exclusive, wait);
   const Instant asked = BootClock::now();
-  const bool is_timed = timeout > 0s && timeout != Duration::max();
   if (is_timed && lost_.has_waited_for(names)) end_timeout();
   Result result = unseen_locks_.lock(names, wait);
   shared_.reads().forget_brought();  // Those answers may be from the middle of the last holder's work.
