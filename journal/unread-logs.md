@@ -14,6 +14,10 @@ no thread in a program that may fork. Little of spdlog was left in use, so it we
 
 In the script that showed the freeze, 209 edits were then saved in the 12 s after a hand-over.
 
+**What it broke.** Growing the table of descriptors takes 20 to 75 ms once a process has a second thread. An agent did that between
+deleting its old socket and making the new one, so programs that started just then failed. It now grows the table first, and renames the
+new socket over the old.
+
 **A full disk of backups** was the same kind of trap: `--keep` deleted only after a backup had succeeded. It now deletes down
 to that number first, once the new backup's checkpoint has shown that the folder holds no lost writes. It never deletes more to
 make room, since a failed backup would then leave fewer than were asked for.

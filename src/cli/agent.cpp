@@ -4,6 +4,7 @@
 #include "base/log.h"
 #include "cli/cluster_options.h"
 #include "cli/subcommand.h"
+#include "net/descriptor.h"
 
 namespace larch::cli {
 namespace {
@@ -32,6 +33,7 @@ void add_agent(CLI::App& larch) {
       .add_option("--database", overrides->databases, "Another name that those programs have for the tree")
       ->type_name("NAME");
   command.callback([cluster, overrides] {
+    net::raise_descriptor_limit();  // It is slow once there are threads.
     log::write_in_background();
     config::Config config = cluster->load();
     if (overrides->socket) config.agent.socket = *overrides->socket;

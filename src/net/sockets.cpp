@@ -47,11 +47,11 @@ asio::error_code try_connecting(const std::string& path) {
   return error;
 }
 
-void remove_dead_socket(const std::string& path) {
-  if (!std::filesystem::is_socket(path)) return;
+bool is_dead_socket(const std::string& path) {
+  if (!std::filesystem::is_socket(path)) return false;
   const asio::error_code error = try_connecting(path);
   if (!error) throw std::runtime_error("another process is serving it");
-  if (error == asio::error::connection_refused) std::filesystem::remove(path);
+  return error == asio::error::connection_refused;
 }
 
 // One message of bytes, with room for one descriptor.
@@ -82,9 +82,16 @@ Acceptor bind_unix(asio::io_context& context, const UnixListener& listener) try 
     throw std::runtime_error("a socket's path can be at most 107 bytes long");
   }
   fs::create_directories(fs::absolute(listener.path).parent_path());
-  remove_dead_socket(listener.path);
-  return open_acceptor(context, asio::local::stream_protocol::endpoint(listener.path),
-                       [&] { fs::permissions(listener.path, static_cast<fs::perms>(listener.mode)); });
+  // A program waits for a dead socket, but fails if there is none. So the name is never let go.
+  std::string bound = listener.path;
+  if (is_dead_socket(bound)) {
+    if (bound.size() + 1 < sizeof(sockaddr_un::sun_path)) bound += '~';
+    if (is_dead_socket(bound)) fs::remove(bound);
+  }
+  return open_acceptor(context, asio::local::stream_protocol::endpoint(bound), [&] {
+    fs::permissions(bound, static_cast<fs::perms>(listener.mode));
+    fs::rename(bound, listener.path);
+  });
 } catch (const std::exception& error) {
   throw std::runtime_error(fmt::format("can't listen on {}: {}", listener.path, error.what()));
 }

@@ -1,8 +1,10 @@
 """Planned work under load costs clients no error, session or lock."""
 
+import re
+
 import pytest
 
-from cluster import larch, wait_for
+from cluster import Process, larch, wait_for
 from load import clinic_load, lock_holder
 
 
@@ -93,3 +95,15 @@ def test_certificates_are_renewed_with_no_restart(cluster):
         # The cluster is still the one that the data folders name.
         cluster.leader().restart()
         cluster.await_sound()
+
+
+def test_a_restarting_agent_never_lets_go_of_its_sockets_name(cluster, folder):
+    agent, calls = cluster.agents[0], folder / "calls"
+    agent.stop()
+    traced = Process(["strace", "-D", "-f", "-o", calls, "-e", "trace=%file", *agent.argv], agent.log).start()
+    try:
+        assert cluster.client("incr", "^N") == "1"
+    finally:
+        traced.kill()
+    assert str(agent.socket) in calls.read_text()
+    assert not re.search(rf'unlink.*"{agent.socket}"', calls.read_text())
