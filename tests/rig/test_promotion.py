@@ -308,6 +308,30 @@ def test_promoted_voters_list_what_they_give_up_without_the_old_site(tmp_path_fa
         ward.check_old_site_is_the_standby()
 
 
+def test_a_keeper_that_died_before_its_site_lists_no_deposit_that_survived(tmp_path_factory):
+    with busy_ward(tmp_path_factory.mktemp("rig"), "vvv|vv|t") as ward:
+        bed = ward.bed
+        bed.admin("member", "transfer", ward.main[0].id)
+
+        def deposits():
+            return [server["counters"]["deposits_total"] for server in bed.status()["servers"][:3]]
+
+        def keepers():
+            return [one for one, before, after in zip(ward.main, deposits(), deposits()) if after > before]
+        keeper = wait_for(keepers, what="a keeper")[0]
+        with bed.proxies.cut(both_ways([keeper], [one for one in ward.main if one is not keeper])):
+            time.sleep(0.1)
+            cut_power([keeper])
+        ward.await_orders()
+        bed.admin("verify", check=False)
+        cut_power([one for one in ward.main if one is not keeper])
+        wait_for(lambda: "leader" not in ward.roles(), what="no leader")
+        bed.admin("promote", "--yes", "--site", "standby")
+        start(ward.main)
+        ward.check_old_site_is_the_standby()
+        assert "survived" not in "".join(ward.lists())
+
+
 @pytest.mark.parametrize("is_interrupted", [False, True])
 def test_a_promoted_site_outlasts_a_power_cut_without_the_old_sites_arbiter(tmp_path_factory, is_interrupted):
     with busy_ward(tmp_path_factory.mktemp("rig"), "vva|rr|t") as ward:
