@@ -95,6 +95,7 @@ void Session::set_routine(std::string_view name) {
 
 bool Session::is_limited() const { return link_->driver().core().is_limited(); }
 
+Duration Session::in_recalls() const { return link_->driver().core().in_recalls(); }
 Instant Session::stamped_at() const { return link_->driver().core().stamped_at(); }
 
 bool Session::foresees_refusal(const Command& command) const {

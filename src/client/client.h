@@ -184,6 +184,7 @@ class Session {
   bool foresees_refusal(const Read& read) const;
   Key edge_of(const Query& query) const;  // As AsyncSession::edge_of.
   Instant stamped_at() const;             // As RunSource::stamped_at.
+  Duration in_recalls() const;  // How long this process's writes have waited for others' caches, in all.
 
   // Waits for the earlier calls and frees every lock. Later calls fail as `expired`.
   // Throws as barrier() does if deferred writes were lost.

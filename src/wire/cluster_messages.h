@@ -141,7 +141,8 @@ struct Receipt {
   // Only for a write, as CallMarks. It may be told if the first has all of the second.
   std::vector<uint32_t> calls_logged;  // From the leader.
   std::vector<uint32_t> writes_ahead;  // From a keeper: other sessions', which a replay would put first.
-  LARCH_OPEN_FIELDS(route, session, number, tag, result, logged, calls_logged, writes_ahead)
+  Since<8, Duration> in_recalls;       // From the leader, as in a Reply.
+  LARCH_OPEN_FIELDS(route, session, number, tag, result, logged, calls_logged, writes_ahead, in_recalls)
 };
 inline Receipt receipt_for(const Escrowed& escrowed) {
   return {escrowed.request.route, escrowed.request.session.id, escrowed.request.number, escrowed.tag};

@@ -111,9 +111,10 @@ struct Reply {
   RequestNumber number;
   bool repeat = false;  // The stored reply of a request that applied earlier.
   Result result;
-  LogPoint logged;             // See Fill::logged.
-  Since<8, ClockStamp> stamp;  // From agents only, and only from those that pass deadlines on.
-  LARCH_OPEN_FIELDS(route, session, number, repeat, result, logged, stamp)
+  LogPoint logged;                // See Fill::logged.
+  Since<8, ClockStamp> stamp;     // From agents only, and only from those that pass deadlines on.
+  Since<8, Duration> in_recalls;  // How long it waited for caches. Only for the log of runs.
+  LARCH_OPEN_FIELDS(route, session, number, repeat, result, logged, stamp, in_recalls)
 };
 // Its session is alive, and still at work in its turn, which is to last for that much longer. No answer.
 struct KeepTurn {

@@ -53,6 +53,7 @@ bool EscrowClient::on_receipt(const wire::Receipt& receipt) {
     return false;
   Awaited& awaited = found->second;
   --awaited.receipts;
+  awaited.in_recalls += receipt.in_recalls.value;
   if (receipt.result) awaited.result = *receipt.result;
   std::ranges::copy(receipt.calls_logged, std::back_inserter(awaited.calls_logged));
   std::ranges::copy(receipt.writes_ahead, std::back_inserter(awaited.writes_ahead));
@@ -63,7 +64,8 @@ bool EscrowClient::on_receipt(const wire::Receipt& receipt) {
     });
   }
   if (!awaited.is_answered()) return awaited.has_turn && awaited.receipts == 1;
-  replies_.push_back({receipt.route, receipt.session, receipt.number, false, awaited.result});
+  replies_.push_back(
+      {receipt.route, receipt.session, receipt.number, false, awaited.result, {}, {}, {awaited.in_recalls}});
   give_turn_after(call);
   return false;
 }

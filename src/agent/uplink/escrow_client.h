@@ -46,6 +46,7 @@ class EscrowClient {
     bool writes = false;
     bool has_turn = false;  // The call before it has been answered.
     Result result;
+    Duration in_recalls{};
     // As in the receipts. With the last, those ahead that the leader has logged are taken out.
     std::vector<wire::CallMark> calls_logged;
     std::vector<wire::CallMark> writes_ahead;

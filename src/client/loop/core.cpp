@@ -71,6 +71,7 @@ void Core::on_message(Instant /*earlier*/, wire::ConnectionId /*connection*/, wi
     stamped_at_.store(leader_clock_.stamped_at(), std::memory_order_relaxed);
   }
   std::visit(Overloaded{[&](wire::Reply& reply) {
+                          in_recalls_ = in_recalls() + reply.in_recalls.value;
                           if (Session* session = find(reply.session))
                             session->on_reply(now, std::move(reply));
                         },

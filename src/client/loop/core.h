@@ -59,6 +59,9 @@ class Core final : public wire::Endpoint {
   bool is_limited() const { return is_limited_.load(std::memory_order_relaxed); }  // Any thread may ask.
   // When the stamp came by which a commit's deadline is worked out, or kNever. Any thread may ask.
   Instant stamped_at() const { return stamped_at_.load(std::memory_order_relaxed); }
+  Duration in_recalls() const {
+    return in_recalls_.load(std::memory_order_relaxed);
+  }  // Of all requests so far.
   bool foresees_refusal(const auto& call) const { return rights_ && rights_->refusal_of(call); }
 
   // A turn moves few bytes, so slow turns would keep a ping or its answer behind large messages for a lease.
@@ -127,6 +130,7 @@ class Core final : public wire::Endpoint {
   std::atomic<bool> is_limited_ = false;
   LeaderClock leader_clock_;
   std::atomic<Instant> stamped_at_ = kNever;
+  std::atomic<Duration> in_recalls_{};
   Instant dial_at_;
   Backoff dial_backoff_{4ms, 250ms};
   Instant unheard_since_ = kNever;  // The oldest Ping or Open since the cluster was last heard.

@@ -34,6 +34,7 @@ constexpr int kMostTurnsAlone = 16;
 // After so many tries that missed their deadlines, as behind a slow recall, a reading ends the run instead.
 constexpr int kMostLateTries = 2;
 constexpr Duration kLeastMargin = 1ms;
+constexpr Duration kMostSlack = 16ms;
 
 bool ends_session(Status status) {
   return status == Status::expired || status == Status::unknown_session || status == Status::outcome_unknown;
@@ -121,6 +122,7 @@ struct Run::State {
   int turns_alone = 0;
   int batch_losses = 0;  // Of late, among runs that have each fallen due.
   Duration quickest_commit = Duration::max();
+  Duration slack{};  // Learnt from commits that came late all the same, as behind recalls.
   Stage stage = Stage::closed;
   Try now;
   Tries tries;
@@ -198,7 +200,7 @@ Duration Run::State::margin_before(Instant deadline) {
   const Instant stamped = source.stamped_at();
   if (stamped == kNever) return Duration::max() / 4;
   const Duration age = std::max(deadline - stamped, Duration());
-  return kLeastMargin + travel() + (age - shortened_for_drift(age));
+  return kLeastMargin + travel() + slack + (age - shortened_for_drift(age));
 }
 
 // Its turn, if it has one still, goes on. Only a run that had met others needs another.
@@ -259,6 +261,7 @@ Run::Next Run::State::commit() {
 Run::Next Run::State::on_applied(Result verdict) {
   if (stage != Stage::incrementing) {
     if (tries.is_early) early_losses = 0;
+    slack -= slack / 128;
     batch_losses += tries.lost > 0 ? 1 : -1;
     batch_losses = now.ended < now.due ? 0 : std::clamp(batch_losses, 0, 4 * kLossesOfContendedBatch);
     guessing.on_applied(!transaction.has_writes() && now.locks.empty(), tries.lost);
@@ -538,7 +541,10 @@ Run::Next Run::on_answer(Result answer) {
   LARCH_CHECK(state.stage == State::Stage::committing);
   state.quickest_commit = std::min(state.quickest_commit, state.source.now() - state.now.ended);
   if (answer.ok()) return state.on_applied(std::move(answer));
-  if (answer.status == Status::conflict && answer.number == kRanLate) return state.on_late(std::move(answer));
+  if (answer.status == Status::conflict && answer.number == kRanLate) {
+    state.slack = std::min(2 * state.slack + kMostSlack / 4, kMostSlack);
+    return state.on_late(std::move(answer));
+  }
   if (answer.status == Status::conflict) return state.lose(std::move(answer));
   const Step step = ends_session(answer.status) ? Step::fail : Step::await_calls;
   return state.close(step, std::move(answer));

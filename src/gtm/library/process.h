@@ -106,6 +106,7 @@ class Process {
   }
   Key edge_of(const Query& query) const { return is_limited() ? session_->edge_of(query) : Key{}; }
   Instant stamped_at() const { return session_->stamped_at(); }
+  Duration in_recalls() const { return session_ && !forked_ ? session_->in_recalls() : Duration(); }
   void note_routine_if_due() {
     if (session_ && session_->wants_routine()) note_routine();
   }

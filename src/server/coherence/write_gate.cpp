@@ -46,7 +46,7 @@ bool WriteGate::may_be_awaited(SessionId session) const {
   return claims_.is_holder(session) && !holds(session);
 }
 
-bool WriteGate::may_pass(Instant now, const Submission& submission) {
+bool WriteGate::may_pass(Instant now, Submission& submission) {
   if (reads_.holds_back(submission)) return false;
   const std::vector<Span> none;
   const std::vector<Span>& writes = submission.reading && submission.reading->loss ? none : submission.writes;
@@ -61,8 +61,16 @@ bool WriteGate::may_pass(Instant now, const Submission& submission) {
     stopped_.push_back(submission.session);
     return false;
   }
-  return leases_.clear_for_write(now, submission.input.attachment, submission.session, writes) &&
-         stewards_.have_cleared(submission) && is_unclaimed();
+  if (!leases_.clear_for_write(now, submission.input.attachment, submission.session, writes) ||
+      !stewards_.have_cleared(submission))
+    return false;
+  submission.recalled = std::min(submission.recalled, now);
+  return is_unclaimed();
+}
+
+Duration WriteGate::take_recall_time(SessionId session) {
+  const auto time = recall_times_.extract(session);
+  return time ? time.mapped() : Duration();
 }
 
 size_t WriteGate::resume(Instant now, SessionId session) {
@@ -83,6 +91,10 @@ size_t WriteGate::resume(Instant now, SessionId session) {
     claims_.on_request_gone(session);
     reads_.on_request_gone(session);
     shorten_timeout(first, now - queue.front().since);
+    if (wanted && first.recalled != kNever) {
+      const Duration waited = recall_times_[session] = first.recalled - queue.front().since;
+      if (first.wish) first.wish->in_recalls = waited;
+    }
     --held_count_;
     held_bytes_ -= queue.front().bytes;
     const wire::NoticeId notice = first.notice;

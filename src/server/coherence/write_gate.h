@@ -49,6 +49,7 @@ class WriteGate {
   bool may_be_awaited(SessionId session) const;  // By what is here: it has a turn, and nothing here itself.
   size_t held() const { return held_count_; }
   void check(Invariants& rules) const;
+  Duration take_recall_time(SessionId session);  // For the reply to its last commit.
 
  private:
   struct Held {
@@ -58,7 +59,7 @@ class WriteGate {
   };
 
   // If not, the session will be woken.
-  bool may_pass(Instant now, const Submission& submission);
+  bool may_pass(Instant now, Submission& submission);
   // Returns how many spans it looked at.
   size_t resume(Instant now, SessionId session);
 
@@ -75,7 +76,8 @@ class WriteGate {
   bool open_ = false;
   std::vector<SessionId> stopped_;  // By the closed gate.
   bool retry_stopped_ = false;
-  std::deque<SessionId> woken_;  // And not yet resumed.
+  std::deque<SessionId> woken_;                            // And not yet resumed.
+  absl::flat_hash_map<SessionId, Duration> recall_times_;  // Until those replies.
 
   absl::flat_hash_map<SessionId, std::list<Held>> held_;
   size_t held_count_ = 0;

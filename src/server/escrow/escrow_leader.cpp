@@ -136,9 +136,15 @@ void EscrowLeader::give_receipt(InputNumber input, Pending& pending) {
   ++parts_.counters.receipts;
   parts_.attachments.send(
       pending.attachment,
-      wire::Receipt{request.route, request.session.id, request.number, pending.wish.tag,
-                    std::move(pending.result), parts_.proposer.logged(),
-                    updates_of(command).empty() ? std::vector<wire::CallMark>() : logged_.all()});
+      wire::Receipt{request.route,
+                    request.session.id,
+                    request.number,
+                    pending.wish.tag,
+                    std::move(pending.result),
+                    parts_.proposer.logged(),
+                    updates_of(command).empty() ? std::vector<wire::CallMark>() : logged_.all(),
+                    {},
+                    {pending.wish.in_recalls}});
 }
 
 bool EscrowLeader::follows_told_writes(const wire::Request& request) const {

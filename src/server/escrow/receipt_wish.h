@@ -8,6 +8,7 @@ namespace larch::server {
 struct ReceiptWish {
   EscrowId escrow;
   wire::ReceiptId tag;
+  Duration in_recalls{};
 };
 
 }  // namespace larch::server

@@ -188,6 +188,7 @@ void LeaderTerm::send_outcome(Instant now, state::Outgoing& outgoing) {
     claims_.on_reply(*reply);
     resolver_.on_reply(*reply);
     reply->logged = proposer_.logged();
+    reply->in_recalls = {gate_.take_recall_time(reply->session)};
     tipster_.on_reply(*reply);
     if (!reply->result.ok() && uncommitted_.on_failed(*reply)) overlaps_.doubt_all();
     if (early_grants_.on_reply(outgoing.attachment, *reply)) return;

@@ -49,6 +49,7 @@ class Session {
   bool holds_all(const std::vector<Key>& names) const;
 
   Instant stamped_at() const;
+  Duration in_recalls() const;
   bool is_limited() const;
   bool foresees_refusal(const Command& command) const;
   bool foresees_refusal(const Read& read) const;

@@ -50,6 +50,7 @@ void Tally::begin_try() {
   began_ = BootClock::now();
   rewinding_ = waiting_ = {};
   trips_ = reads_ = 0;
+  earlier_recalls_ = process_.in_recalls();
 }
 
 void Tally::on_rewound() { rewinding_ = BootClock::now() - began_ - waiting_; }
@@ -60,9 +61,10 @@ void Tally::end_try(Outcome outcome, std::string_view cause, const Key& culprit,
   if (!log_file_.empty()) {
     log(
         fmt::format("{} pid={} cause={} calls={} asked={} trips={} us={} waiting_us={} "
-                    "rewinding_us={} name={}\n",
+                    "recalls_us={} rewinding_us={} name={}\n",
                     word, ::getpid(), cause, calls, reads_, trips_, microseconds(BootClock::now() - began_),
-                    microseconds(waiting_), microseconds(rewinding_), format_reference(culprit)));
+                    microseconds(waiting_), microseconds(process_.in_recalls() - earlier_recalls_),
+                    microseconds(rewinding_), format_reference(culprit)));
   }
   begin_try();
 }

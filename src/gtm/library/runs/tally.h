@@ -52,6 +52,7 @@ class Tally {
   std::string log_file_;
   Instant began_;
   Duration rewinding_{};
+  Duration earlier_recalls_{};
   Duration waiting_{};
   size_t trips_ = 0;  // For its claim and its verdict.
   size_t reads_ = 0;  // That this process's own copies didn't answer.
