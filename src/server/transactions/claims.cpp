@@ -327,9 +327,8 @@ void Claims::on_reply(const wire::Reply& reply) {
 }
 
 void Claims::on_foreseen(SessionId session, std::vector<Update> updates) {
-  if (!is_holder(session)) return;
-  overlaps_.on_foreseen(session, std::move(updates));
-  wake_behind(entries_.at(claims_.at(session)));
+  if (is_holder(session) && overlaps_.on_foreseen(session, std::move(updates)))
+    wake_behind(entries_.at(claims_.at(session)));
 }
 
 void Claims::on_read(Instant now, SessionId session) {
@@ -646,13 +645,16 @@ Claims::Turn Claims::begin_turn(Instant now, Ticket ticket, Entry& entry,
     entry.end_of_turn = std::max(entry.end_of_turn, entries_.at(earlier).end_of_turn);
   }
   hold(ticket, entry);
-  Turn& turn = entry.turn;
-  return {turn.attachment,
-          std::move(turn.reads),
-          std::move(turn.taken),
-          !ahead.empty(),
-          overlaps_.begin(entry.session, std::move(entry.firm), ahead),
-          ticket.value};
+  Turn turn = std::move(entry.turn);
+  turn.is_early = !ahead.empty();
+  turn.foreseen = overlaps_.begin(entry.session, std::move(entry.firm), ahead);
+  turn.place = ticket.value;
+  // Else the next turn would wait until a reading thread had been through this one.
+  const Claim& claim = claim_in(turn.reads);
+  if (auto own =
+          turn.is_early && claim.is_of_run ? Overlaps::foresee(claim.forecasts, turn.foreseen) : std::nullopt)
+    on_foreseen(entry.session, *std::move(own));
+  return turn;
 }
 
 void Claims::expire(Instant now) {

@@ -27,9 +27,24 @@ std::vector<Update> Overlaps::begin(SessionId session, std::vector<Span> firm,
   return updates;
 }
 
-void Overlaps::on_foreseen(SessionId session, std::vector<Update> updates) {
-  if (const auto turn = turns_.find(session); turn != turns_.end())
-    turn->second.foreseen = std::move(updates);
+std::optional<std::vector<Update>> Overlaps::foresee(const std::vector<Forecast>& forecasts,
+                                                     const std::vector<Update>& ahead) {
+  std::vector<Update> updates;
+  for (const Forecast& forecast : forecasts) {
+    const auto last = std::find_if(ahead.rbegin(), ahead.rend(),
+                                   [&](const Update& each) { return key_of(each) == forecast.key; });
+    auto value = last != ahead.rend() ? forecast.applied_to(std::get<Set>(*last).value) : std::nullopt;
+    if (!value) return std::nullopt;
+    updates.emplace_back(Set{forecast.key, *std::move(value)});
+  }
+  return updates;
+}
+
+bool Overlaps::on_foreseen(SessionId session, std::vector<Update> updates) {
+  const auto turn = turns_.find(session);
+  if (turn == turns_.end() || turn->second.foreseen) return false;
+  turn->second.foreseen = std::move(updates);
+  return true;
 }
 
 void Overlaps::on_logged(SessionId session, const Commit& commit) {

@@ -17,8 +17,11 @@ class Overlaps {
 
   // `firm` are the writes that it can't forecast. Returns what those ahead will leave, in order.
   std::vector<Update> begin(SessionId session, std::vector<Span> firm, const std::vector<SessionId>& ahead);
-  // From now on it may be overlapped.
-  void on_foreseen(SessionId session, std::vector<Update> updates);
+  // What those forecasts will write, if `ahead` has all the values that they start from.
+  static std::optional<std::vector<Update>> foresee(const std::vector<Forecast>& forecasts,
+                                                    const std::vector<Update>& ahead);
+  // From now on it may be overlapped. False if that was so already.
+  bool on_foreseen(SessionId session, std::vector<Update> updates);
   void on_logged(SessionId session, const Commit& commit);
   void end(SessionId session);
   void doubt_all();  // A logged write has failed, and any turn may rest on it.
