@@ -117,7 +117,7 @@ struct Claim {
   // sure that nobody has written there since. `number`: 1, unless 0.8.0 has taken it for an empty claim.
   LogPoint since;
   std::vector<Span> unwritten;
-  // That of its run's last turn, which was lost. It goes back there, and nobody passes it.
+  // That of its run's last turn, which was lost. It goes back there.
   Since<6, uint64_t> place;
   LARCH_OPEN_FIELDS(reads, writes, questions, hold, takes_uncommitted, locks, is_of_run, starts_early,
                     forecasts, since, unwritten, place)

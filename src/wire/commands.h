@@ -184,8 +184,13 @@ struct Commit {
   Since<7, bool> leaves_warnings;
   // It must be logged before this, which the leader takes out. The session works it out from `due`.
   Since<8, LeaderTime> deadline;
+  // Lock names that its run has found busy, and that nobody may have freed since that point. They need a
+  // deadline, and the leader takes them out too.
+  Since<8, std::vector<Span>> still_busy;
+  Since<8, LogPoint> busy_since;
   LARCH_OPEN_FIELDS(conditions, updates, locks, reads, proof, guesses, parts, cover, refusal, clock,
-                    is_of_run, keeps_turn, forbidden, rights, covered_locks, leaves_warnings, deadline)
+                    is_of_run, keeps_turn, forbidden, rights, covered_locks, leaves_warnings, deadline,
+                    still_busy, busy_since)
 
   // Not encoded: when the client's time of day will first differ from what the run has read.
   Instant due = kNever;

@@ -77,8 +77,11 @@ std::string identity_of(Command command) {
     commit->reads = {};
     commit->proof = {};
     commit->deadline = {};
+    commit->still_busy = {};
+    commit->busy_since = {};
     commit->keeps_turn = {};
     commit->forbidden = {};
+    commit->covered_locks = {};
     commit->rights = {};
     commit->leaves_warnings = {};
     commit->locks = {};

@@ -56,7 +56,9 @@ void BusyLocks::on_refused(const ClaimedLock& lock, const AssumedLocks& calls, b
   if (is_kept && !lock.waits) {
     polled_.raise(name.depth() > 0 ? name.parent_bytes() : name.bytes, kCallsUntilNextLook);
   } else if (is_kept) {
-    awaited_.raise(name.bytes, kCallsUntilNextLook);
+    // Once, it may only have been cut short under a header's lock.
+    if (suspected_.has(name.bytes)) awaited_.raise(name.bytes, kCallsUntilNextLook);
+    suspected_.raise(name.bytes, kCallsUnderSuspicion);
   } else {
     suspect(name);
   }

@@ -23,7 +23,8 @@ constexpr int kLossesOfContendedBatch = 3;
 // A run that is cut under a lock holds it for some trips, and a whole line may wait for that. Its unlock is
 // usually near, though a busy machine may be slow to get there.
 constexpr Duration kGraceUnderLock = 200ms;
-constexpr Duration kShortGrace = 5ms;  // For one that is full, polls, or holds others up.
+constexpr Duration kLongestGrace = 2s;  // With its waits for reads.
+constexpr Duration kShortGrace = 5ms;   // For one that is full, polls, or holds others up.
 // Losses that were others' doing count only beyond these, since a fallback would make the next loss likelier.
 constexpr int kMostForgiven = 8;
 // Short of what would travel in parts.
@@ -31,8 +32,10 @@ constexpr size_t kMostUpdates = kMaxAtomicSteps * 3 / 4;
 constexpr size_t kMostBytes = kMaxAtomicBytes / 4;
 constexpr size_t kRepeatsOfPoll = 256;
 constexpr int kMostTurnsAlone = 16;
-// After so many tries that missed their deadlines, as behind a slow recall, a reading ends the run instead.
-constexpr int kMostLateTries = 2;
+// After two tries that missed their deadlines, as behind a slow recall, a reading ends the run instead. One
+// that mostly waited for reads counts for less, since the next will find those cached.
+constexpr int kLatenessOfTry = 3;
+constexpr int kMostLateness = 2 * kLatenessOfTry;
 constexpr Duration kLeastMargin = 1ms;
 constexpr Duration kMostSlack = 16ms;
 
@@ -57,10 +60,13 @@ struct Run::State {
     Instant began;
     Instant due;
     Duration grace{};
+    Duration waited{};  // For reads.
     Instant ended;
     Instant deadline = kNever;   // The end of the first tick that it has read.
     Instant last_call = kNever;  // If it ends by then, it should make that.
     Key busy_lock;
+    LogPoint first_look;  // Before any at a lock that came after an assumption.
+    std::vector<Span> found_busy;
     std::vector<Forecast> forecasts;  // Once it has ended.
     std::string last_read;
     size_t repeats = 0;
@@ -141,6 +147,8 @@ void Run::State::begin_try() {
 
 // Else a long link or a busy machine would cut each action in pieces, which hold their locks for trips.
 void Run::State::excuse(Duration waited) {
+  now.waited += waited;
+  if (now.grace != kShortGrace) now.grace = std::min(kGraceUnderLock + now.waited, kLongestGrace);
   if (batch_losses < kLossesOfContendedBatch && source.now() - waited < now.due)
     now.due = std::min(now.due + waited, now.began + kLongestRunWithWaits);
 }
@@ -205,7 +213,7 @@ Duration Run::State::margin_before(Instant deadline) {
 
 // Its turn, if it has one still, goes on. Only a run that had met others needs another.
 Run::Next Run::State::on_late(Result cause) {
-  ++tries.late;
+  tries.late += 2 * now.waited > now.ended - now.began ? 1 : kLatenessOfTry;
   if (tries.lost > 0 && !tries.has_turn) {
     transaction.reads().forgive_try();
     guessing.on_lost({}, false);
@@ -229,8 +237,9 @@ Run::Next Run::State::commit() {
   const bool is_timed =
       now.deadline != kNever && (transaction.has_writes() || !planted(Bug::only_writes_have_deadlines));
   // The leader hands the lock on at once if the unlock can't be refused.
-  if (auto unlock = now.locks.as_one_unlock();
-      unlock && reads.empty() && !transaction.has_writes() && !now.last && !tries.has_turn && !is_timed) {
+  if (auto unlock = now.locks.as_one_unlock(); unlock && reads.empty() && !transaction.has_writes() &&
+                                               !now.last && !tries.has_turn && !is_timed &&
+                                               now.found_busy.empty()) {
     stage = Stage::committing;
     return {Step::ask, {*std::move(unlock)}};
   }
@@ -239,6 +248,11 @@ Run::Next Run::State::commit() {
   if (is_timed) {
     commit.due = now.deadline;
     commit.proof = {};  // It serves only escrow and a new leader, and neither takes this commit.
+  }
+  if (!now.found_busy.empty()) {
+    commit.still_busy = {coarsened(united(now.found_busy), kMostReadSpans)};
+    commit.busy_since = {now.first_look};
+    commit.due = std::min(commit.due, now.ended + kLongestClaim);  // So that no old agent or escrow has it.
   }
   commit.is_of_run = true;
   commit.leaves_warnings = {!commit.locks.empty() && !source.shows_warnings()};
@@ -454,8 +468,11 @@ bool Run::lock(const Lock& lock, bool is_hopeful) {
 }
 
 std::optional<Command> Run::look_at(const Lock& lock) {
-  // Like any input, it is of no use unless what the try has assumed is true by then.
-  if (is_ahead_of_facts()) return std::nullopt;
+  // What the try has assumed need be true only at its commit, so the name must then be busy still.
+  if (State::Try& now = state_->now; is_ahead_of_facts()) {
+    if (!now.first_look) now.first_look = state_->source.restamp(kRestsOnNothing);
+    if (!now.first_look || state_->source.stamped_at() == kNever) return std::nullopt;
+  }
   // The lock table would let a holder of those pass its queue.
   const auto is_near_own = [this](const Key& name) { return state_->now.locks.keeps_near(name); };
   Command test = Commit{.locks = {BriefLock{lock}}, .keeps_turn = {true}, .leaves_warnings = {true}};
@@ -466,6 +483,8 @@ std::optional<Command> Run::look_at(const Lock& lock) {
 Run::Look Run::on_looked(const Lock& lock, const Result& result) {
   if (result.status == Status::conflict && result.number == kLockIsTaken && result.flag) {
     state_->busy_locks.on_seen_busy(lock.names.front());
+    if (state_->now.first_look)
+      std::ranges::transform(lock.names, std::back_inserter(state_->now.found_busy), &Span::subtree);
     return Look::busy;
   }
   if (!result.ok()) return Look::unclear;
@@ -493,7 +512,7 @@ bool Run::take_reading(Duration tick) {
     return steady + tick - state.source.wall_clock() % tick;
   };
   Instant end = end_of_tick();
-  if (state.tries.late >= kMostLateTries || 2 * state.margin_before(end) >= tick) return false;
+  if (state.tries.late >= kMostLateness || 2 * state.margin_before(end) >= tick) return false;
   if (end >= state.now.deadline) return true;
   // That is quicker than a rewind, and than a trip.
   if (const Duration left = end - state.source.now();

@@ -38,6 +38,11 @@ bool narrow(const Rights& rights, Commit& commit, uint32_t format) {
     commit = {.refusal = Refusal{Refusal::Cause::written, guess.key}};
     return false;
   }
+  for (const Span& name : commit.still_busy.value) {
+    if (name.is_sound() && rights.readable_parts(name) == std::vector{name}) continue;
+    commit = {.refusal = Refusal{Refusal::Cause::too_old}};
+    return false;
+  }
   const std::string before = codec::encode(commit.reads);
   narrow(rights, commit.reads);
   const bool is_same = codec::encode(commit.reads) == before;

@@ -85,7 +85,6 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
   Entry entry{session, Stage::waiting, with_walks_joined(claim.reads), claim.writes, weight_of(turn.reads)};
   entry.firm = claim.writes;
   entry.starts_early = claim.starts_early;
-  entry.has_returned = ticket == place;
   entry.must_not_lose = claim.hold == kLongestClaim && !claim.is_of_run;
   for (const Forecast& forecast : claim.forecasts) {
     const Span& node = entry.forecast.emplace_back(Span::node(forecast.key));
@@ -98,8 +97,11 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
     if (!lock.is_shared) entry.writes.push_back(entry.reads.back());
     if (!lock.is_brief) entry.firm.push_back(entry.reads.back());
     // Else those who await the next record's lock would take each later one just ahead of this claim too.
-    if (entry.has_returned && lock.is_brief && lock.name.depth() > 0)
-      entry.reads.back().end = span_of_lock(lock.name.parent()).end;
+    if (ticket != place || !lock.is_brief || lock.name.depth() == 0) continue;
+    entry.reads.back().end = span_of_lock(lock.name.parent()).end;
+    entry.holds_line |= std::ranges::any_of(claim.forecasts, [&](const Forecast& header) {
+      return header.key != lock.name && header.key.parent_bytes() == lock.name.parent_bytes();
+    });
   }
   entry.reads = united(std::move(entry.reads));
   entry.writes = united(std::move(entry.writes));
@@ -519,7 +521,7 @@ bool Claims::is_in_way_of(Ticket other, Ticket ticket, SessionId session,
   if (awaited_holders_.contains(session))
     return entry.awaited_holder == session && !claims_.contains(session) &&
            std::ranges::find_first_of(entry.awaited, spans) != entry.awaited.end();
-  return entry.awaited.empty() || entry.has_returned ||
+  return entry.awaited.empty() || entry.holds_line ||
          std::ranges::any_of(entry.awaited, [&](const Span& name) { return overlaps_any(spans, name); });
 }
 
@@ -555,7 +557,7 @@ bool Claims::is_far_from_turn(const Entry& entry) const {
 }
 
 bool Claims::has_its_locks(Instant now, Ticket ticket, Entry& entry) {
-  LockProbes::Finding finding = probes_.look(now, entry.session);
+  LockProbes::Finding finding = probes_.look(now, entry.session, !lobbies_.empty());
   await_holder(entry, finding.holder);
   if (finding.is_ready) {
     entry.turn.taken = std::move(finding.names);
@@ -615,7 +617,7 @@ std::vector<Claims::Turn> Claims::grant(Instant now) {
     if (has_its_locks(now, ticket, entry)) turns.push_back(begin_turn(now, ticket, entry, overlapped));
   }
   for (size_t each = turns.size(); each-- > 0;) {
-    for (auto& [other, name] : probes_.as_hopeless_as(turns[each].reads.session.id))
+    for (auto& [other, name] : probes_.as_hopeless_as(now, turns[each].reads.session.id, !lobbies_.empty()))
       turn_away(other, {std::move(name)}, turns);
   }
   return turns;

@@ -121,7 +121,7 @@ class Claims {
     std::vector<Span> forecast;
     std::vector<Span> firm;  // Its other writes, less its brief locks.
     bool starts_early = false;
-    bool has_returned = false;  // To the place of a turn that it lost.
+    bool holds_line = false;  // It has lost a turn to the holder of a new record, as all behind it would.
     Duration hold{};
     Instant longest_turn_ends;
     Instant turn_began;

@@ -1,6 +1,5 @@
 #include "server/transactions/lock_history.h"
 
-#include "base/overloaded.h"
 #include "base/parts.h"
 
 namespace larch::server {
@@ -16,10 +15,8 @@ void LockHistory::on_logged(InputNumber input, const wire::Request& request,
   for_each_part<Unlock>(command, [&](const Unlock& unlock) { add(unlock.names, false); });
   if (const auto* commit = std::get_if<Commit>(&command)) {
     for (const LockStep& step : commit->locks) {
-      std::visit(Overloaded{[&](const Lock& lock) { add(lock.names, true); },
-                            [&](const BriefLock& brief) { add(brief.lock.names, false); },
-                            [](const auto& /*unlock*/) {}},
-                 step);
+      if (const auto* lock = std::get_if<Lock>(&step))
+        add(lock->names, true);  // A brief one changes nothing.
     }
   } else {
     for_each_part<Lock>(command, [&](const Lock& lock) { add(lock.names, true); });

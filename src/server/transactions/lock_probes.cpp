@@ -6,6 +6,8 @@ namespace larch::server {
 namespace {
 
 constexpr Duration kLongestPatience = 300ms;
+constexpr Duration kPatienceOfCrowd = 2s;
+constexpr Duration kLongestWaitOfCrowd = 10s;  // For a queue that moves. Its calls time out meanwhile.
 
 }  // namespace
 
@@ -39,7 +41,7 @@ void LockProbes::on_probed(LockProbe&& probe) {
 }
 
 // Each holder gets the same patience, so a queue of them is awaited for as long as it moves.
-LockProbes::Finding LockProbes::look(Instant now, SessionId session) {
+LockProbes::Finding LockProbes::look(Instant now, SessionId session, bool is_crowded) {
   const auto found = watches_.find(session);
   if (found == watches_.end()) return {.is_ready = true};
   Watch& watch = found->second;
@@ -52,11 +54,14 @@ LockProbes::Finding LockProbes::look(Instant now, SessionId session) {
   for (const state::TakenLock& taken : watch.taken) {
     const ClaimedLock& lock = watch.locks.at(taken.position);
     ready.names.push_back(lock.name);
-    const Instant end = watch.probed_at + (watch.patience - std::min(taken.held_for, watch.patience));
+    const bool is_patient = is_crowded && watch.is_of_run && lock.is_brief;
+    const Duration patience = is_patient ? kPatienceOfCrowd : watch.patience;
+    const Instant end = watch.probed_at + (patience - std::min(taken.held_for, patience));
     if (!lock.waits || now >= end) continue;
     awaited.names.push_back(lock.name);
     if (!holder) holder = taken.holder;
-    watch.ready_by = std::max(watch.ready_by, std::min(end, watch.first_look + kLongestClaim));
+    watch.ready_by = std::max(
+        watch.ready_by, std::min(end, watch.first_look + (is_patient ? kLongestWaitOfCrowd : kLongestClaim)));
   }
   if (now >= watch.ready_by) return ready;
   awaited.ready_by = watch.ready_by;
@@ -70,11 +75,14 @@ LockProbes::Finding LockProbes::look(Instant now, SessionId session) {
   return awaited;
 }
 
-std::vector<std::pair<SessionId, Key>> LockProbes::as_hopeless_as(SessionId session) const {
+std::vector<std::pair<SessionId, Key>> LockProbes::as_hopeless_as(Instant now, SessionId session,
+                                                                  bool is_crowded) const {
   const auto found = watches_.find(session);
   if (found == watches_.end()) return {};
-  const auto taken = std::ranges::find_if(found->second.taken, [](const state::TakenLock& each) {
-    return each.holder && each.held_for >= kLongestPatience;
+  const auto taken = std::ranges::find_if(found->second.taken, [&](const state::TakenLock& each) {
+    const Duration since = now - std::min(now, found->second.probed_at);
+    const bool is_patient = is_crowded && found->second.locks.at(each.position).is_brief;
+    return each.holder && each.held_for >= (is_patient ? kPatienceOfCrowd - since : kLongestPatience);
   });
   if (taken == found->second.taken.end()) return {};
   const ClaimedLock& lock = found->second.locks.at(taken->position);

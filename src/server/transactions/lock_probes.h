@@ -28,9 +28,12 @@ class LockProbes {
   void on_applied(InputNumber input) { applied_ = input; }
   void on_probed(LockProbe&& probe);
   // For a claim that nothing else holds up. Ask again after either of the two above.
-  Finding look(Instant now, SessionId session);
+  // A run in a crowd is more patient, since all who gave up would queue for the lock, and each hold it for
+  // trips.
+  Finding look(Instant now, SessionId session, bool is_crowded);
   // The other claims that name a lock which this one has found to be held for longer than any would wait.
-  std::vector<std::pair<SessionId, Key>> as_hopeless_as(SessionId session) const;
+  std::vector<std::pair<SessionId, Key>> as_hopeless_as(Instant now, SessionId session,
+                                                        bool is_crowded) const;
 
  private:
   struct Watch {

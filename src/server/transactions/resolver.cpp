@@ -58,6 +58,16 @@ bool Resolver::is_late(const Commit& commit) const {
   return term != proposer_.logged().term || options_.steady_clock().time_since_epoch() >= time;
 }
 
+bool Resolver::take_still_busy(SessionId session, Commit& commit) {
+  const LogPoint since = std::exchange(commit.busy_since, {}).value;
+  DatedSpans names{std::exchange(commit.still_busy, {}).value};
+  if (names.spans.empty()) return true;
+  names.as_of.assign(names.spans.size(), since.input);
+  return since.term == proposer_.logged().term && names.fit(kMostReadSpans) &&
+         std::ranges::all_of(names.spans, &Span::is_sound) && are_apart(names.spans) &&
+         !locks_.may_be_used(session, names);
+}
+
 void Resolver::refuse(Submission& submission, Refusal refusal) {
   const bool is_conflict =
       refusal.cause == Refusal::Cause::written || refusal.cause == Refusal::Cause::lock_freed;
@@ -76,6 +86,8 @@ void Resolver::decide(Instant now, Submission& submission) {
   if (!planted(Bug::deadline_before_recalls) && is_late(*commit_in(submission)))
     return refuse(submission, {Refusal::Cause::late});
   commit_in(submission)->deadline = {};
+  if (!take_still_busy(submission.session, *commit_in(submission)))
+    return refuse(submission, {Refusal::Cause::too_old});
   // No conflict, so that its program awaits its calls at once.
   if (!std::exchange(commit_in(submission)->clock, {}).is_trivial())
     return refuse(submission, {Refusal::Cause::too_slow});

@@ -38,6 +38,7 @@ class Resolver {
   };
 
   void check_guesses(Instant now, Submission& submission);
+  bool take_still_busy(SessionId session, Commit& commit);  // Whether they are.
   bool is_late(const Commit& commit) const;
   void refuse(Submission& submission, Refusal refusal);
 

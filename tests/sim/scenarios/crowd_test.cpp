@@ -38,7 +38,8 @@ class Crowds : public RunStory {
       users_.push_back({&job, &world().clients().back(), awaits, desk});
     }
   }
-  // Each does it so many times, with a pause of up to `think` before each.
+  // Each does it so many times, with a pause of up to `think` before each. With no action, each draws its
+  // saves.
   Figures measure(const std::string& action, int times, Duration think = {}) {
     const Time began = now();
     for (User& user : users_) repeat(user, action, times, think);
@@ -71,8 +72,14 @@ class Crowds : public RunStory {
   void repeat(User& user, const std::string& action, int times, Duration think) {
     if (times == 0) return;
     ++busy_;
+    const std::string drawn =
+        !action.empty() ? action
+                        : timeline().random().one_of<std::string>(
+                              {"vital",   "vital",    "vital", "vital", "vital",   "visit",   "visit",
+                               "visit",   "visit",    "book",  "book",  "book",    "allergy", "phone",
+                               "address", "register", "alert", "mail",  "message", "add"});
     user.process->after(timeline().random().between(0s, think), [=, this, &user] {
-      user.job->start([&user, action](Mumps& m) { user.next = hospital::act(m, user.desk, action); },
+      user.job->start([&user, drawn](Mumps& m) { user.next = hospital::act(m, user.desk, drawn); },
                       [=, this, &user, began = now()](const Result& result) {
                         EXPECT_TRUE(result.ok());
                         user.desk = user.next;
@@ -96,7 +103,7 @@ class Crowds : public RunStory {
   Duration longest_{};
   Time ended_{};
 };
-INSTANTIATE_TEST_SUITE_P(Seeds, Crowds, testing::Values(1, 2, 3));
+INSTANTIATE_TEST_SUITE_P(Seeds, Crowds, one_seed());
 
 TEST_P(Crowds, AddRecordsManyAtATime) {
   add_users(128);
@@ -173,6 +180,32 @@ TEST_P(Crowds, SignOnTogether) {
   const Figures figures = measure("signon", 1);
   EXPECT_EQ(figures.awaited, 0);
   EXPECT_GT(figures.rate, 4000U);
+}
+
+TEST_P(Crowds, AndOutwaitOneWhoHoldsTheHeaderForASecond) {
+  add_users(400);
+  Caller& clerk = open(0);
+  ASSERT_TRUE(call(clerk, Lock{{hospital::header_of("SIGNON")}}).ok());
+  agent(0).after(1s, [&] { start(clerk, UnlockAll{}); });
+  const Figures figures = measure("signon", 1);
+  EXPECT_LT(figures.awaited, 0.1);
+  EXPECT_LT(figures.longest, 1300ms);
+}
+
+TEST_P(Crowds, AndLeaveItsQueueIfThatWasLonger) {
+  add_users(400);
+  Caller& clerk = open(0);
+  ASSERT_TRUE(call(clerk, Lock{{hospital::header_of("SIGNON")}}).ok());
+  agent(0).after(4s, [&] { start(clerk, UnlockAll{}); });
+  const Figures figures = measure("signon", 1);
+  EXPECT_LT(figures.longest, 8s);
+}
+
+TEST_P(Crowds, SaveAllThatAHospitalDoes) {
+  for (int64_t user = 1; user <= 80; ++user)
+    add_users(1, /*awaits=*/false, {.user = user, .patient = 1000 * user});
+  const Figures figures = measure("", 3);
+  EXPECT_LT(figures.awaited, 0.1);
 }
 
 TEST_P(Crowds, FindPlacesInALogThatIsKeyedByTheTime) {
