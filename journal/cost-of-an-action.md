@@ -1,12 +1,14 @@
 # What a hospital action costs the leader
 
 **Problem.** A large site makes 8,000 actions a second, so the core thread has 124 µs for each, and should take under 60.
-It took about 500. **The goal is missed:** it now takes about 400 at the rates that we could reach, and the rest is flat.
+It took about 700. **The goal is missed:** it now takes 335, at the rates that we could reach, and the rest is flat.
 
-**Method.** The mix of `bench/m_hospital.py` with short pauses: 120 terminals, 6 agents, 5,000 patients, 2 ms links.
-`perf record -g -e cpu-clock:u` on the leader, which must run outside the benchmark's user namespace. The machine had no
-instruction counters, and a load of 25 to 60 on 32 cores. So it carried only 220 to 660 actions a second, and a part that
-nobody changed varies by a third between runs. Each figure is from one run, in µs of user time an action, without spinning.
+**Method.** The mix of `bench/m_hospital.py` with short pauses: 160 terminals, 8 agents, 5,000 patients, 2 ms links. `$HOROLOG`
+was replaced by a constant, so that the older code could carry a load too. Figures are µs of user time an action, without spinning,
+from `perf record -g -e cpu-clock:u` on the leader. That must run outside the benchmark's user namespace. No machine had instruction counters.
+
+The next two tables are medians of three alternate runs of 71f6df1d and 2ba73146, on a 32-core EPYC that ran nothing else. Offered
+2,500 actions a second, they carried 703 to 837, and 1,070 to 1,435. Work on the agent, fills and claims also lies between the two.
 
 ## The roofline
 
@@ -15,31 +17,33 @@ spans that it read, in 3.7 KB. Its proof was 4.9 KB more, which a commit with a 
 
 | Core thread | Before | After | What is left |
 |---|--:|--:|---|
-| Checking reads | 110 | 14 | A cache miss for each subtree of a written global |
-| Unpacking them | 34 | 2 | It is the carriers' now |
-| Claims | 107 | 76 | Filing spans, and looks at full lines |
-| Logging | 69 | 54 | Each write's span is made once, and filed in three places |
-| Leases and reads | 55 | 88 | A miss now brings more records. Stewards take this away. |
-| Escrow | 32 | 28 | It closes under load |
-| Raft | 25 | 30 | By the entry, so it should fall as entries grow |
-| Queues, polls, applied writes, sockets, the heap | 103 | 129 | |
-| **All** | **535** | **421** | |
+| Checking reads | 159 | 24 | A cache miss for each subtree of a written global |
+| Unpacking them | 51 | 0 | It is the carriers' now |
+| Claims | 152 | 63 | Filing spans, and looks at full lines |
+| Logging | 71 | 52 | Each write's span is filed in three places |
+| Leases and reads | 81 | 84 | Stewards take this away |
+| Escrow | 39 | 11 | It gave 1.03 receipts an action, and now 0.14 to 0.4 |
+| Raft | 31 | 26 | By the entry, so it should fall as entries grow |
+| Queues, polls, applied writes, sockets, the heap | 112 | 75 | |
+| **All** | **696** (677 to 732) | **335** (329 to 347) | |
 
-The kernel adds 150 to 300, most of it to wake other threads. On separate machines, at 1,300 actions a second and before the
-unpacking had moved, the thread took about 480 in all. A tenth was to wake readers and scouts, and a twentieth the carriers.
+With the kernel and spinning it took 1,022 to 1,166, and now 564 to 818. On separate machines, at 1,300 actions a second and before the
+unpacking had moved, it took about 480 with the kernel. A tenth was to wake readers and scouts, and a twentieth the carriers.
 
 | Other threads | Before | After | At 8,000 a second |
 |---|--:|--:|---|
-| Applier | 95 | 87 | 0.7 of its core, and less without escrow's previews, which are a fifth |
-| Store's writer | 60 | 56 | Half of its core |
-| Carriers | 161 | 154 | 1.2 cores of 10 |
-| Warmers and scouts | 76 | 32 | |
-| Readers | 666 | 834 | **7 cores.** Most is the seeks of fills. |
+| Applier | 125 | 93 | **0.75 of its core** |
+| Store's writer | 69 | 76 | 0.6 of its core |
+| Agents' carriers | 209 | 199 | 1.6 cores of 8 |
+| Scouts | 50 | 43 | |
+| Readers | 791 | 680 | **5 cores.** Most is the seeks of fills. |
 
-So by these figures one core thread carries about 2,500 actions a second. No part is over a fifth, and small changes won't
-gain a factor of seven. Claims, leases and the gate would each need a thread, or an action would need fewer of them.
+So by these figures one core thread carries at most 3,000 actions a second. No part is over a quarter, and small changes won't
+gain a factor of six. Claims, leases and the gate would each need a thread, or an action would need fewer of them.
 
 ## Each change
+
+These are single runs with 120 terminals, on a machine with a load of 25 to 60. There a part that nobody changed varied by a third.
 
 | Change | Its gain |
 |---|---|
