@@ -60,7 +60,8 @@ These are single runs with 120 terminals, on a machine with a load of 25 to 60. 
 
 **Two cliffs, found by reading.** No turn began on uncommitted values while over 2,048 updates were unapplied, which is 9 ms of a
 large site's writes. And one failed guess anywhere did the same to every file, for a commit's time. A failure now casts
-doubt only on what it wrote. `Overlaps::doubt_all` is still global.
+doubt only on what it wrote. In the simulator, beside such failures, a busy node has 450 turns a second, and 238 with the old rule.
+`Overlaps::doubt_all` is still global.
 
 ## A commit beyond its hops
 
