@@ -198,6 +198,8 @@ These twenty decisions shape the rest.
 - [What an M process does in a run](m-runs.md)
 - [When runs pay](when-runs-pay.md)
 - [The clock after a write](clock-after-a-write.md)
+- [The clock is a read](the-clock-is-a-read.md)
+- [A crowd keeps its runs](crowds-keep-their-runs.md)
 - [Output waits in its run](output-in-runs.md)
 - [Files and routines that a run reads](inputs-of-runs.md)
 - [What an M process computes](m-computing.md)

@@ -1,6 +1,6 @@
 # The clock after a write
 
-This is how 0.8.0 worked. Since 0.9.0, [such a reading waits](bugs/k7-time-precedes-write.md).
+This is how 0.8.0 worked. Since 0.9.0, [such a reading waits](bugs/k7-time-precedes-write.md). Since 0.10.0, `$HOROLOG` [has a deadline instead](the-clock-is-a-read.md).
 
 **Problem.** With awaited calls, `SET ^A=1,T=$ZUT` makes `^A` visible by `T`. In a run the write applies up to 250 ms later. So a reader who takes no lock can see the old `^A` after `T`, and tell a run from awaited calls.
 

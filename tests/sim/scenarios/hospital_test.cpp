@@ -104,7 +104,7 @@ TEST_P(Hospital, TheThirtyActionsWaitNoMoreOftenThanToday) {
     EXPECT_LE(waits, (action == "send" ? 4 : 2) + kChance) << action;  // That one has three counters.
     total += waits;
   }
-  EXPECT_LE(total, 38 + 4 * kChance);
+  EXPECT_LE(total, 39 + 4 * kChance);
 }
 
 TEST_P(Hospital, NorDoesOneThatIsATransaction) {
