@@ -98,6 +98,13 @@ LEFT_TO_THE_SIMULATOR += ["clock_passes_transaction", "clock_passes_writes", "gi
                           "lock_passes_output", "memo_outlives_write", "routine_ignores_assumptions",
                           "keep_rolled_back_locks", "read_across_instants", "renew_changed_reads",
                           "unlock_before_commit"]
+# These need agents that disagree about a slow leader, or slowness that follows the lead.
+LEFT_TO_THE_SIMULATOR += ["heed_one_agent", "forget_slow_leaders"]
+# The rig's records hold no pointers.
+LEFT_TO_THE_SIMULATOR += ["bring_what_is_written", "pursue_past_rights"]
+# Each needs servers to be lost, and to return, in one exact order.
+LEFT_TO_THE_SIMULATOR += ["list_deposits_from_behind", "keep_overtaken_list", "restart_without_standby",
+                          "elect_while_votes_change", "elect_beside_an_empty_disk"]
 LEFT_TO_TRANSACTIONS = {  # Each with the faults that bring it out.
     "restamp_recalled": [], "stamp_answer_late": [], "judge_before_recalls": [], "ignore_removals": [],
     "trust_guesses": [], "write_past_claim": [], "trust_other_term": ["transfer"],
