@@ -1,5 +1,6 @@
 """What a run has done applies before it looks outside, at the clock or at a routine."""
 
+import re
 import time
 
 import pytest
@@ -44,6 +45,19 @@ def test_a_stamp_under_a_lock_ends_no_run(make_directory):
     for _ in range(10):
         m.run("lock +^A set ^A(1)=$horolog,^A(2)=$horolog lock -^A")
     assert outcomes(gtm)["applied"] < 15
+
+
+@pytest.mark.parametrize("value", ["1", "$horolog"])  # One may use escrow.
+def test_the_log_of_runs_has_a_commits_wait_for_a_recall(cluster, make_directory, value):
+    gtm = with_runs(make_directory, agent=1)
+    m, reader = gtm.mumps(), make_directory().mumps()
+    m.run("set ^A=0")
+    for _ in range(3):
+        reader.run("if ^A hang .05")
+    with outage(cluster):
+        assert m.run(f"set ^B=1,^A={value}") == ""
+    waits = re.findall(r"recalls_us=(\d+)", (gtm.folder / "runs.log").read_text())
+    assert int(waits[0]) == 0 and max(map(int, waits)) > 0
 
 
 def test_a_timer_does_not_count_the_wait_for_an_earlier_write(cluster, gtm):

@@ -20,7 +20,7 @@ class Deadlines : public RunStory {
   Pending launch_into_frozen_agent(const Mumps::Program& program) {
     run_to(100ms);
     finish(*job, stamp);
-    const Pending pending = launch(*job, [program](Mumps& m) {
+    Pending pending = launch(*job, [program](Mumps& m) {
       program(m);
       m.compute(10ms);
     });
