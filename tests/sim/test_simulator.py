@@ -82,7 +82,7 @@ STORIES = {
     "forget_slow_leaders": ("SlownessThatFollowsTheLeadMovesItOncePerServerInAMinute", "terms_led"),
     "keep_short_leases": ("ALeaseThatIsNearlyOverLastsFiveSecondsUnderANewLeader", "ms after its term began"),
     "pass_bulletins": ("NoNoticePassesALargeRange", "stale or wrong read"),
-    "bring_what_is_written": ("NoRecordIsBroughtPastAWrite", "stale or wrong read|can hide a logged write"),
+    "bring_what_is_written": ("NoRecordIsBroughtPastAWrite", "stale or wrong read"),
     "pursue_past_rights": ("NoneIsBroughtFromBeyondTheRights", "a hidden record was brought"),
     "forget_lost_steward": ("OneThatIsCutOffWithItsAgents", "stale or wrong read"),
     "steward_outlives_lease": ("OneThatIsCutOffWithItsAgents", "stale or wrong read"),
