@@ -37,9 +37,39 @@ What comes is leased, trimmed and checked against the rights as any fill is, so 
 The agent follows the same rules through what it holds, and names the records beyond. So a view whose index is cached still makes one fetch.
 A session that takes neighbouring pointers is on a *walk*, and gets its next records in batches of 32, which several reading threads can share. That replaced scouts and trails.
 
-## Measurements
+## Times
 
-The machine had a load of 30 to 80, so these are counts. They are single runs, 2 ms from the servers.
+a7b0cba8 and 2ba73146 ran alternately on a quiet 32-core machine, 2 ms from the servers, where a trip takes about 2.8 ms. Other changes lie between them too.
+
+| `bench/m_views.py --only Four --views 25 --pause 0.15`: 40 agents, ms | Before | After |
+|---|---:|---:|
+| An agent's first view, p50 | 79, 80, 70 | 86, 96, 55 |
+| Its second | 64, 63, 48 | 6.5, 6.0, 6.1 |
+| From its fourth: p50 | 34, 38, 36 | 3.6, 3.6, 3.8 |
+| p99 | 107, 113, 122 | 8.5, 9.9, 8.8 |
+
+| `bench/m_reports.py`, ms | Before | After |
+|---|---:|---:|
+| Along a list, of 2,000 | 97, 92, 81 | 73, 78, 71 |
+| Backwards, by a piece of a subscript | 81, 94, 77 | 72, 82, 86 |
+| Two globals and a pointer | 163, 164, 175 | **439**, 138, 140 |
+| A file's own pointers | 115, 94, 92 | 88, 92, 93 |
+| Half of the entries | 86, 88, 86 | 73, 84, 61 |
+| A tenth of them | 495, 485, 488 | 387, 389, 380 |
+| A small file | 84, 81, 100 | 84, 83, 110 |
+| A small file of tiny records | 32, 28, 34 | 33, 35, 37 |
+| Counting | 268, 257, 290 | 249, 283, 282 |
+| Lists of five | 458, 456, 472 | 251, 281, 267 |
+| At random | 605, 600, 608 | **694, 703, 702** |
+| Records that grow | 34, 36, 40 | 21, 21, 21 |
+
+Random reads of a file of 20 MB lose 16%, since fewer wide fills happen to hold them.
+The 439 came back in 2 of 44 runs on a busy machine. In the one that we traced, the records that held the pointers had been handed over, so no search found them and the walk never asked again.
+Every miss is now tried against the session's walks, and it then came in none of 30.
+
+## Counts
+
+These are single runs on a machine with a load of 30 to 80, so trust the counts over the times.
 
 | The hospital: 50 agents, 41 actions a second | Before | Both changes |
 |---|---:|---:|

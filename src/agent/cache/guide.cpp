@@ -122,9 +122,9 @@ fill::Pursuit Guide::on_miss(SessionId id, const Key& record, FillPolicy::Place 
   std::vector<PointerRules::Reason> reasons;
   if (!on_their_way_.contains(record.bytes) && rules_.is_worth_a_search(place.file))
     reasons = rules_.on_miss(record, place.file, pointers_to(record, session));
-  if (reasons.empty() && !on_their_way_.contains(record.bytes)) return pursuit;
-
+  // Even with no reason, since its source may have been handed over, and so read unseen.
   pursuit.step = find_step(session, record);
+  if (pursuit.step != 0) return pursuit;
   for (const PointerRules::Reason& reason : reasons) {
     if (pursuit.step == 0) pursuit.step = start_walk(session, reason, record);
   }
@@ -190,11 +190,14 @@ std::vector<Pointer> Guide::places_of(const std::string& name, const Key& record
 uint64_t Guide::find_step(Session& session, const Key& record) {
   for (Walk& walk : session.walks) {
     if (walk.steps.empty()) continue;
-    const std::vector<fill::Rule> rules = rules_.reachable_from({walk.steps.front().record.parent()}, true);
+    const std::vector<fill::Rule> rules =
+        rules_.reachable_from({walk.steps.front().record.parent()}, true, true);
     for (size_t at = 0; at < std::min(walk.steps.size(), kMostStepsSearched); ++at) {
       std::vector<fill::Lead> lacked;
       gather(walk.steps[at], rules, lacked);
-      if (std::ranges::count(lacked, record, &fill::Lead::record) == 0) continue;
+      const auto lead = std::ranges::find(lacked, record, &fill::Lead::record);
+      if (lead == lacked.end()) continue;
+      rules_.on_needed(lead->origin);
       walk.steps.erase(walk.steps.begin(), walk.steps.begin() + static_cast<ptrdiff_t>(at));
       walk.lead = std::min(2 * walk.lead, kFarthestAhead);
       walk.asked = on_their_way_.contains(record.bytes) ? walk.asked - std::min(walk.asked, at) : 0;

@@ -210,17 +210,18 @@ int PointerRules::allowance(const Learnt& learnt, bool in_walk) const {
   return policy_.is_in_debt(learnt.file) ? 0 : std::max(learnt.credit.at(in_walk ? 1 : 0), 0);
 }
 
-std::vector<fill::Rule> PointerRules::reachable_from(std::vector<Key> files, bool in_walk) const {
+std::vector<fill::Rule> PointerRules::reachable_from(std::vector<Key> files, bool in_walk,
+                                                     bool even_resting) const {
   std::vector<fill::Rule> rules;
   for (size_t next = 0; next < files.size(); ++next) {
     for (const auto& [id, learnt] : rules_) {
       if (rules.size() == fill::kMaxRules) return rules;
-      if (learnt.rule.span_under(files[next]).empty() || allowance(learnt, in_walk) == 0 ||
+      if (learnt.rule.span_under(files[next]).empty() || (allowance(learnt, in_walk) == 0 && !even_resting) ||
           std::ranges::count(rules, id, &fill::Rule::id) > 0) {
         continue;
       }
       fill::Rule& rule = rules.emplace_back(learnt.rule);
-      rule.most = std::min<uint32_t>(rule.most, allowance(learnt, in_walk));
+      if (!even_resting) rule.most = std::min<uint32_t>(rule.most, allowance(learnt, in_walk));
       if (!in_walk) rule.head_bytes = 0;
       if (std::ranges::count(files, rule.file) == 0) files.push_back(rule.file);
     }

@@ -65,7 +65,8 @@ class PointerRules {
   // How many more records it may bring.
   int allowance(const Learnt& learnt, bool in_walk) const;
   // Those that may be followed from records of these files, and from the records that they lead to.
-  std::vector<fill::Rule> reachable_from(std::vector<Key> files, bool in_walk) const;
+  std::vector<fill::Rule> reachable_from(std::vector<Key> files, bool in_walk,
+                                         bool even_resting = false) const;
 
  private:
   struct Example {

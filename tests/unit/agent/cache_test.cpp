@@ -689,6 +689,27 @@ TEST_F(AgentAhead, AReaderWhoSkipsNothingGetsMostRecordsWithoutAsking) {
   EXPECT_LT(waits_, 40);
 }
 
+TEST_F(AgentAhead, AWalkFetchesAgainWhatWasLeftOutThoughItsSourcesAreReadUnseen) {
+  receive(client_, wire::WantCopies{1 << 20});
+  std::set<std::string> copied;
+  const auto get = [&](const Key& key) {
+    if (!copied.contains(std::string(ancestor_of(key.bytes, 1)))) read_far(Get{key});
+    for (const wire::Copy& copy : sent<wire::Copy>(client_)) copied.insert(copy.span.begin);
+  };
+  for (int n = 0; n < 3000; ++n) {
+    if (n < 3 || n % 50 == 0) read_far(Order{Key::of("INDEX", n + 100'000 - 1)});
+    get(Key::of("ORDER", order_at(n), 0));
+    get(Key::of("DRUG", drug_of(order_at(n))));
+    if (n != 1000) continue;
+    being_written_ = {Span::subtree(Key::of("DRUG"))};
+    while (asked() == answered_) get(Key::of("ORDER", order_at(++n), 0));
+    wait();
+    being_written_.clear();
+    waits_ = 0;
+  }
+  EXPECT_LT(waits_, 45);
+}
+
 TEST_F(AgentAhead, OnlyTheHeadsOfLargeRecordsComeUntilMoreOfThemIsRead) {
   for (int n = 0; n < 1200; ++n) {
     for (int node = 1; node <= 100; ++node)
