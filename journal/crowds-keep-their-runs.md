@@ -36,7 +36,7 @@ The simulator's, with a round trip of 2 ms and 8 agents, over three seeds unless
 | 128 add, and one is paused for 70 ms every 5 ms | 295 to 365 | 573 to 735 | 3, 6 |
 | The longest of 120 sign-ons to a log keyed by the time, ms | 83 to 165 | 55 to 58 | 8 |
 
-With rule 4, 400 sign-ons behind a header that is held for 1 s all end by 1.06 s, and await no call. If it is held for 4 s, they join its queue, and end by 6.5 s.
+With rule 4, 400 sign-ons behind a header that is held for 1 s all end by 1.06 s, and await no call. If it is held for 4 s, they join its queue.
 
 Real M on a quiet machine, in three alternate runs of 2 s. The second column has rules 1 to 3 and 6 to 8, and other changes of the same hour.
 
@@ -48,6 +48,22 @@ Real M on a quiet machine, in three alternate runs of 2 s. The second column has
 
 Adds and sign-ons both came to about 0.7 to 1 ms a turn, though 24 could overlap. That is what led to rule 9, whose gain the simulator can't show, since its threads wake at once. Rules 4, 5 and 9 have not been timed with real M.
 
+## The way back
+
+With all nine rules, 20,000 sign-ons on 20 machines still ended in the header's queue, at 24 to 40 a second. One holder stood still for 5 s, so all gave up on their claims. Each then waited three times for 3 s before it claimed again, and the queue was never empty.
+
+In the simulator, 2,000 sign on while the header is held for 4 s. The floor is 5.3 s: the crowd's patience, one timeout, and their turns.
+
+| Each row adds to the last | The last one ends, s |
+|---|---:|
+| The nine rules | 13.5 |
+| Whoever times out in a briefly held lock's queue goes straight back to the claims | 10.3 |
+| A turn that ended early for want of its lock no longer discredits its forecast. That had kept all the later turns from overlapping. | 5.3 |
+
+We guessed that the 10.3 came from each claim asking about the lock only at the line's front. Asking for all at once gained nothing, so that was dropped.
+
+Two more changes follow from the large run's logs, but gained nothing in the simulator. The leader no longer takes others' requests for a lock as a sign that its holder may have changed, since 6,000 of those a second would keep it from ever letting that holder pass. And a claim that keeps its lock no longer turns away a crowd that doesn't. None of this section has been tried at full size.
+
 ## The floor
 
 32 users can't make more than 32 adds in the time of one. That is a stale try and a real one, of about 2 ms each, a claim's round trip, and a commit's two: 11 ms, or 2,900 a second. A larger crowd is bounded by 24 turns in a round trip and a try, or 6,000.
@@ -56,6 +72,7 @@ Adds and sign-ons both came to about 0.7 to 1 ms a turn, though 24 could overlap
 
 - Commits are in the order of their turns, so one starved process holds up the line until its turn runs out, after 100 ms or more.
 - A routine's first call ends a run. Under a header's lock that is a real hold, and among 20,000 processes most actions are somebody's first. A shared library of routines avoids it.
+- A log whose places are tried with `LOCK +name:0` was still slow on a loaded machine: the last of 120 sign-ons took 2.9 s. We haven't found out why.
 - Task workers all want the head of one queue, which can't be forecast. A turn's run does dozens of tasks, and the others' tries are wasted.
 - An `$INCREMENT` of a shared counter still waits, since the program needs the sum. `send` has three.
 - A user that awaits its calls can chase a saturated file's next record for as long as the crowd lasts.

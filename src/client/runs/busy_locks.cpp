@@ -65,9 +65,9 @@ void BusyLocks::on_refused(const ClaimedLock& lock, const AssumedLocks& calls, b
   (is_hopeless || is_kept ? taken_ : refused_).push_back(name);
 }
 
-void BusyLocks::on_taken(const Key& name) {
+void BusyLocks::on_taken(const Key& name, bool is_awaited_once) {
   taken_.push_back(name);
-  on_seen_busy(name);
+  if (!is_awaited_once) on_seen_busy(name);
 }
 
 void BusyLocks::on_seen_busy(const Key& name) {

@@ -17,7 +17,7 @@ class BusyLocks {
   void on_freed_meanwhile(const ClaimedLock& lock, const AssumedLocks& calls, bool is_new);
   // `is_new`: its name has a new record's number, so the next try will ask for another.
   void on_refused(const ClaimedLock& lock, const AssumedLocks& calls, bool is_new);
-  void on_taken(const Key& name);  // As a claim has found.
+  void on_taken(const Key& name, bool is_awaited_once);  // As a claim has found.
   void on_seen_busy(const Key& name);
   void on_seen_free(const Key& name) { std::erase(taken_, name); }
 

@@ -80,8 +80,12 @@ struct Run::State {
     int late = 0;        // These are not counted as lost.
     int forgiven = 0;    // Nor are these.
     uint64_t place = 0;  // Of its last turn.
+    // Claimed locks that it waits for and frees again. Whoever times out in such a lock's queue must come
+    // back to the claims, or a crowd would keep that queue full for ever.
+    std::vector<Key> brief_waits;
     bool has_turn = false;
-    bool is_early = false;  // Its turn overlaps an earlier one.
+    bool lacks_lock = false;  // So its turn ends early, and says nothing about its forecasts.
+    bool is_early = false;    // Its turn overlaps an earlier one.
   };
 
   explicit State(RunSource& from) : source(from) {}
@@ -311,11 +315,13 @@ bool Run::State::blame_lock(const Result& cause) {
 // The next try gets other record numbers, and whoever got these may keep them locked for long.
 std::vector<ClaimedLock> Run::State::locks_to_claim() {
   std::vector<ClaimedLock> locks;
+  tries.brief_waits.clear();
   for (const ClaimedLock& lock : transaction.reads().locks()) {
     if (locks.size() == kMaxClaimedLocks || busy_locks.is_awaited(lock.name)) break;
     if (!busy_locks.is_busy(lock.name) && guessing.new_records().has_new_number(lock.name.bytes)) continue;
     // Or one awaited holder would make the whole line await it, and each of those the next.
     const bool is_brief = !now.locks.keeps(lock.name);
+    if (is_brief && lock.waits) tries.brief_waits.push_back(lock.name);
     locks.push_back({lock.name, lock.is_shared, lock.waits || is_brief, is_brief});
   }
   return locks;
@@ -546,7 +552,7 @@ Run::Next Run::end(std::optional<Increment> last) {
   LARCH_CHECK(state.stage == State::Stage::running && level() == 0);
   state.now.ended = state.source.now();
   state.now.last = std::move(last);
-  state.now.forecasts = state.forecasts.end_try(state.tries.has_turn);
+  state.now.forecasts = state.forecasts.end_try(state.tries.has_turn && !state.tries.lacks_lock);
   if (!state.is_probably_lost()) return state.commit();
   return state.lose(
       {.status = Status::conflict,
@@ -576,7 +582,9 @@ void Run::on_claimed(const Result& answer) {
   state.guessing.on_claimed();
   state.tries.is_early = turn.is_early;
   state.tries.place = turn.place;
-  for (const Key& name : turn.taken) state.busy_locks.on_taken(name);
+  state.tries.lacks_lock = !turn.taken.empty();
+  for (const Key& name : turn.taken)
+    state.busy_locks.on_taken(name, std::ranges::count(state.tries.brief_waits, name) > 0);
   state.begin_try();
 }
 

@@ -9,7 +9,7 @@ void LockHistory::on_logged(InputNumber input, const wire::Request& request,
   const WriteWindow::Writer session{request.session.id};
   const auto add = [&](const std::vector<Key>& names, bool is_kept) {
     if (names.size() > kMaxLockNames) return;
-    for (const Key& name : names) window_.add(input, session, Span::subtree(name), is_kept);
+    for (const Key& name : names) (is_kept ? kept_ : freed_).add(input, session, Span::subtree(name), false);
   };
   const Command& command = request.command;
   for_each_part<Unlock>(command, [&](const Unlock& unlock) { add(unlock.names, false); });
@@ -23,16 +23,21 @@ void LockHistory::on_logged(InputNumber input, const wire::Request& request,
   }
   if (!frees_every_lock(command)) return;
   if (!frees || frees->size() > kMostFreedSpans)
-    return window_.add(input, session, {{kLocalLockMark}, Span::subtree({}).end}, false);
-  for (const Span& span : *frees) window_.add(input, session, span, false);
+    return freed_.add(input, session, {{kLocalLockMark}, Span::subtree({}).end}, false);
+  for (const Span& span : *frees) freed_.add(input, session, span, false);
 }
 
-bool LockHistory::may_be_used(SessionId session, const DatedSpans& names) {
-  return window_.check({FlatSpans(names), {}}, {session}, {}).has_value();
+void LockHistory::take_back(InputNumber input) {
+  freed_.take_back(input);
+  kept_.take_back(input);
+}
+
+bool LockHistory::may_be_freed(SessionId session, const DatedSpans& names) {
+  return freed_.check({FlatSpans(names), {}}, {session}, {}).has_value();
 }
 
 bool LockHistory::may_be_kept(SessionId session, const DatedSpans& names) {
-  return window_.check({{}, FlatSpans(names)}, {session}, {}).has_value();
+  return kept_.check({FlatSpans(names), {}}, {session}, {}).has_value();
 }
 
 }  // namespace larch::server

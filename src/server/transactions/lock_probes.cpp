@@ -67,7 +67,7 @@ LockProbes::Finding LockProbes::look(Instant now, SessionId session, bool is_cro
   awaited.ready_by = watch.ready_by;
   if (watch.unanswered != 0) return awaited;
   const bool is_current = watch.taken.empty() ? !history_.may_be_kept(session, watch.names)
-                                              : !history_.may_be_used(session, watch.names);
+                                              : !history_.may_be_freed(session, watch.names);
   if (is_current && awaited.names.empty()) return ready;
   // One that has freed the lock since must not pass the line with its next call.
   if (is_current) awaited.holder = holder;
@@ -79,15 +79,17 @@ std::vector<std::pair<SessionId, Key>> LockProbes::as_hopeless_as(Instant now, S
                                                                   bool is_crowded) const {
   const auto found = watches_.find(session);
   if (found == watches_.end()) return {};
+  const Duration since = now - std::min(now, found->second.probed_at);
+  const auto is_hopeless = [&](const state::TakenLock& taken, const ClaimedLock& lock) {
+    return taken.held_for >= (is_crowded && lock.is_brief ? kPatienceOfCrowd - since : kLongestPatience);
+  };
   const auto taken = std::ranges::find_if(found->second.taken, [&](const state::TakenLock& each) {
-    const Duration since = now - std::min(now, found->second.probed_at);
-    const bool is_patient = is_crowded && found->second.locks.at(each.position).is_brief;
-    return each.holder && each.held_for >= (is_patient ? kPatienceOfCrowd - since : kLongestPatience);
+    return each.holder && is_hopeless(each, found->second.locks.at(each.position));
   });
   if (taken == found->second.taken.end()) return {};
   const ClaimedLock& lock = found->second.locks.at(taken->position);
   const auto is_alike = [&](const ClaimedLock& other) {
-    return other.name == lock.name && other.is_shared == lock.is_shared;
+    return other.name == lock.name && other.is_shared == lock.is_shared && is_hopeless(*taken, other);
   };
   std::vector<std::pair<SessionId, Key>> others;
   for (const auto& [other, watch] : watches_) {

@@ -65,7 +65,7 @@ bool Resolver::take_still_busy(SessionId session, Commit& commit) {
   names.as_of.assign(names.spans.size(), since.input);
   return since.term == proposer_.logged().term && names.fit(kMostReadSpans) &&
          std::ranges::all_of(names.spans, &Span::is_sound) && are_apart(names.spans) &&
-         !locks_.may_be_used(session, names);
+         !locks_.may_be_freed(session, names);
 }
 
 void Resolver::refuse(Submission& submission, Refusal refusal) {

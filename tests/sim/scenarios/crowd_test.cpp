@@ -198,7 +198,7 @@ TEST_P(Crowds, AndLeaveItsQueueIfThatWasLonger) {
   ASSERT_TRUE(call(clerk, Lock{{hospital::header_of("SIGNON")}}).ok());
   agent(0).after(4s, [&] { start(clerk, UnlockAll{}); });
   const Figures figures = measure("signon", 1);
-  EXPECT_LT(figures.longest, 8s);
+  EXPECT_LT(figures.longest, 5500ms);
 }
 
 TEST_P(Crowds, SaveAllThatAHospitalDoes) {
