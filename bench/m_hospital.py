@@ -43,7 +43,7 @@ async def run_workloads(given: argparse.Namespace, environments: list[Environmen
                         data: Path) -> Log:
     options = chosen(Options, given)
     run = Run(options, environments, data.parent / "routines", Log(chosen(Size, given), options.parts))
-    compile_routines(run.routines)
+    compile_routines(run.routines, given.library)
     probing = asyncio.create_task(trips.probe(trip_servers, options.parts, run.log.trips))
     for name in dict.fromkeys(given.workloads):
         await WORKLOADS[name](run)
@@ -143,6 +143,7 @@ def make_parser() -> argparse.ArgumentParser:
     load.add_argument("--workloads", nargs="+", choices=WORKLOADS, default=list(WORKLOADS))
     load.add_argument("--transactions", action="store_true",
                       help="cancel appointments under TSTART, which GT.CM and Larch 0.7.0 refuse")
+    load.add_argument("--library", action="store_true", help="link the routines into a shared library")
     load.add_argument("--breakdown", action="store_true", help="also say where the mix's time goes")
     output.add_argument("--json", action="store_true")
 

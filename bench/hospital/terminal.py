@@ -16,12 +16,15 @@ from hospital.spending import Spending
 from machines import BenchError, run
 
 PATIENCE_S = 600  # For one line.
+LIBRARY = "routines.so"
 
 
-def compile_routines(folder: Path) -> None:
+def compile_routines(folder: Path, as_library: bool) -> None:
     folder.mkdir()
     sources = sorted(Path(__file__).parent.glob("routines/*.m"))
     run([gtm_folder() / "mumps", *sources], cwd=folder, env={"gtm_dist": str(gtm_folder())})
+    if as_library:
+        run(["ld", "-shared", "-o", LIBRARY, *folder.glob("*.o")], cwd=folder)
 
 
 class Terminal:
@@ -77,6 +80,7 @@ async def switched_on(name: str, environment: Environment, routines: Path,
                       is_tty: bool = False, is_accounted: bool = False) -> AsyncIterator[Terminal]:
     """On pipes, as under a broker, or on a pseudo-terminal."""
     with contextlib.ExitStack() as stack:
+        objects = str(routines / LIBRARY if (routines / LIBRARY).exists() else routines)
         run_log = routines / f"{name}.runs"
         ours, its = os.openpty() if is_tty else (-1, asyncio.subprocess.PIPE)
         if is_tty:
@@ -84,7 +88,7 @@ async def switched_on(name: str, environment: Environment, routines: Path,
         process = await asyncio.create_subprocess_exec(
             f"{environment['gtm_dist']}/mumps", "-run", "ZHTERM", stdin=its, stdout=its,
             stderr=asyncio.subprocess.STDOUT, cwd=routines,
-            env={**environment, "gtmroutines": str(routines), "ydb_routines": str(routines), "TZ": "UTC",
+            env={**environment, "gtmroutines": objects, "ydb_routines": objects, "TZ": "UTC",
                  "TERM": "dumb", **({"LARCH_RUN_LOG": str(run_log)} if is_accounted else {})})
         spending = Spending(process.pid, run_log) if is_accounted else None
         if is_tty:
