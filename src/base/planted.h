@@ -13,6 +13,7 @@ enum class Bug {
   expire_early,
   keep_short_leases,
   heed_one_agent,
+  let_jobs_rush,
   forget_slow_leaders,
   lose_recall,
   stale_cache_lease,

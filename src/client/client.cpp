@@ -96,6 +96,7 @@ void Session::set_routine(std::string_view name) {
 bool Session::is_limited() const { return link_->driver().core().is_limited(); }
 
 Duration Session::in_recalls() const { return link_->driver().core().in_recalls(); }
+uint32_t Session::grain() const { return link_->driver().core().grain(); }
 Instant Session::stamped_at() const { return link_->driver().core().stamped_at(); }
 
 bool Session::foresees_refusal(const Command& command) const {

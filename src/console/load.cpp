@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "console/submit.h"
+#include "wire/grain.h"
 
 namespace larch::console {
 namespace {
@@ -23,7 +24,9 @@ class BatchWriter {
     batch_bytes_ += node.key.bytes.size() + node.value.size();
     batch_.updates.emplace_back(std::move(node));
     last_line_ = line;
-    if (batch_.updates.size() == kBatchNodes || batch_bytes_ >= kBatchBytes) send();
+    if (batch_.updates.size() == kBatchNodes || batch_bytes_ >= kBatchBytes ||
+        !wire::fits(session_.grain(), batch_.updates.size(), batch_bytes_))
+      send();
   }
 
   // Returns the count of nodes once all that were added are stored.

@@ -215,10 +215,11 @@ void DiskHost::apply_jobs(std::vector<ApplyJob>& jobs) {
     if (joined.empty()) return;
     const Instant began = BootClock::now();
     Applied applied = apply_now(joined);
+    applied.took = BootClock::now() - began;
+    commit_size_.learn(bytes, applied.took);
     loop_.post([this, applied = std::move(applied)]() mutable {
       core_->on_applied(BootClock::now(), std::move(applied));
     });
-    commit_size_.learn(bytes, BootClock::now() - began);
     joined.clear();
     bytes = 0;
   };

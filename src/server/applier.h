@@ -27,6 +27,7 @@ struct Applied {
   // Of the last input, as its leader numbered it. None, if the store has not counted them since the term
   // began.
   LogPoint place;
+  Duration took{};  // As the host timed it.
 };
 
 inline size_t weight_of(const consensus::Entry& entry) { return entry.payload.size() + sizeof entry; }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "wire/commands.h"
+#include "wire/grain.h"
 
 namespace larch {
 class Rights;
@@ -114,7 +115,8 @@ struct Reply {
   LogPoint logged;                // See Fill::logged.
   Since<8, ClockStamp> stamp;     // From agents only, and only from those that pass deadlines on.
   Since<8, Duration> in_recalls;  // How long it waited for caches. Only for the log of runs.
-  LARCH_OPEN_FIELDS(route, session, number, repeat, result, logged, stamp, in_recalls)
+  Since<8, Grain> grain;
+  LARCH_OPEN_FIELDS(route, session, number, repeat, result, logged, stamp, in_recalls, grain)
 };
 // Its session is alive, and still at work in its turn, which is to last for that much longer. No answer.
 struct KeepTurn {

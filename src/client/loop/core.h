@@ -58,6 +58,7 @@ class Core final : public wire::Endpoint {
   bool is_closing_sessions() const;  // That their programs have let go.
   bool is_limited() const { return is_limited_.load(std::memory_order_relaxed); }  // Any thread may ask.
   // When the stamp came by which a commit's deadline is worked out, or kNever. Any thread may ask.
+  wire::Grain grain() const { return grain_.load(std::memory_order_relaxed); }  // Of the last Reply.
   Instant stamped_at() const { return stamped_at_.load(std::memory_order_relaxed); }
   Duration in_recalls() const {
     return in_recalls_.load(std::memory_order_relaxed);
@@ -129,6 +130,7 @@ class Core final : public wire::Endpoint {
   RightsPtr rights_;     // The agent's.
   std::atomic<bool> is_limited_ = false;
   LeaderClock leader_clock_;
+  std::atomic<wire::Grain> grain_ = 0;
   std::atomic<Instant> stamped_at_ = kNever;
   std::atomic<Duration> in_recalls_{};
   Instant dial_at_;

@@ -9,6 +9,7 @@
 #include "client/runs/busy_locks.h"
 #include "client/runs/forecasts.h"
 #include "client/runs/guessing.h"
+#include "wire/grain.h"
 
 namespace larch {
 namespace {
@@ -130,7 +131,8 @@ struct Run::State {
   client::Memo memo;     // Of level 0, so no rollback bears on it.
   int early_losses = 0;  // In a row. One may be another run's fault.
   int turns_alone = 0;
-  int batch_losses = 0;  // Of late, among runs that have each fallen due.
+  int batch_losses = 0;   // Of late, among runs that have each fallen due.
+  bool is_batch = false;  // The last run had to be ended, so the next has no action to keep whole.
   Duration quickest_commit = Duration::max();
   Duration slack{};  // Learnt from commits that came late all the same, as behind recalls.
   Stage stage = Stage::closed;
@@ -159,7 +161,9 @@ void Run::State::excuse(Duration waited) {
 
 void Run::State::note_change() {
   const client::Writes& writes = transaction.writes();
-  if (writes.count() >= kMostUpdates || writes.bytes() >= kMostBytes) fall_due();
+  if (writes.count() >= kMostUpdates || writes.bytes() >= kMostBytes ||
+      !wire::fits(is_batch ? source.grain() : 0, writes.count(), writes.bytes()))
+    fall_due();
 }
 
 void Run::State::fall_due() {
@@ -551,6 +555,7 @@ Run::Next Run::end(std::optional<Increment> last) {
   State& state = *state_;
   LARCH_CHECK(state.stage == State::Stage::running && level() == 0);
   state.now.ended = state.source.now();
+  state.is_batch = state.now.ended >= state.now.due;
   state.now.last = std::move(last);
   state.now.forecasts = state.forecasts.end_try(state.tries.has_turn && !state.tries.lacks_lock);
   if (!state.is_probably_lost()) return state.commit();

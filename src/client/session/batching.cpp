@@ -31,8 +31,9 @@ Load Load::of(const Batch& batch) {
   return load;
 }
 
-bool Load::fits_one_batch() const {
-  return steps <= kFullBatch.steps && bytes <= kFullBatch.bytes && splices <= kFullBatch.splices;
+bool Load::fits_one_batch(wire::Grain grain) const {
+  return wire::fits(grain, steps, bytes) && steps <= kFullBatch.steps && bytes <= kFullBatch.bytes &&
+         splices <= kFullBatch.splices;
 }
 
 bool Load::may_be_unacknowledged() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "wire/commands.h"
+#include "wire/grain.h"
 
 // How deferred writes are gathered into batches.
 namespace larch::client {
@@ -18,7 +19,7 @@ struct Load {
   Load operator-(const Load& other) const {
     return {steps - other.steps, bytes - other.bytes, splices - other.splices};
   }
-  bool fits_one_batch() const;
+  bool fits_one_batch(wire::Grain grain) const;
   bool may_be_unacknowledged() const;
 };
 

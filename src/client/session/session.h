@@ -253,6 +253,7 @@ class Session {
   RequestNumber last_number_;
   RequestNumber confirmed_;
 
+  wire::Grain grain_ = 0;
   mutable usage::Meter meter_{nonce_};
   HeldLocks locks_;
   FailedLocks failed_locks_;

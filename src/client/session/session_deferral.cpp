@@ -68,7 +68,7 @@ void Session::accept(Instant now, Batch&& batch) {
   unacknowledged_ = unacknowledged_ + load;
   Call* last = calls_.empty() || calls_.back().number ? nullptr : &calls_.back();
   Batch* open = last == nullptr ? nullptr : &std::get<Batch>(std::get<Command>(last->work));
-  if (open != nullptr && (last->load + load).fits_one_batch() && may_append(*open, batch)) {
+  if (open != nullptr && (last->load + load).fits_one_batch(grain_) && may_append(*open, batch)) {
     append(*open, std::move(batch));
     last->load = last->load + load;
   } else {

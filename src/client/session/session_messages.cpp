@@ -174,6 +174,7 @@ void Session::on_reply(Instant now, wire::Reply&& reply) {
   const bool caught_up = &call == &calls_.back();
   window_ = std::min<double>(window_ + (caught_up ? window_ : 1 / window_), wire::kRequestWindow);
   backoff_.reset();
+  core_.grain_.store(grain_ = reply.grain.value, std::memory_order_relaxed);
   meter_.on_reply(now, std::get<Command>(call.work), reply.result);
   call.result = std::move(reply.result);
   call.needs_room = status == Status::unavailable && call.is_orphan && !call.is<CommitPart>();

@@ -105,6 +105,7 @@ class Process {
     return is_limited() && session_->foresees_refusal(command);
   }
   Key edge_of(const Query& query) const { return is_limited() ? session_->edge_of(query) : Key{}; }
+  uint32_t grain() const { return session_->grain(); }
   Instant stamped_at() const { return session_->stamped_at(); }
   Duration in_recalls() const { return session_ && !forked_ ? session_->in_recalls() : Duration(); }
   void note_routine_if_due() {

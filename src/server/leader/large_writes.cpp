@@ -9,8 +9,6 @@
 namespace larch::server {
 namespace {
 
-// A quarter of the least pace of a store (storage/compaction/write_pace.h).
-constexpr Duration kTrickleTimePerByte = 1us;
 // About a millisecond to apply. An ordinary save must not have to take turns with large writes.
 constexpr size_t kHeavy = 256 << 10;
 constexpr size_t kWeightOfMicrosecond = kHeavy / 1000;
@@ -21,6 +19,7 @@ constexpr Duration kLongestConditions = 200ms;
 constexpr size_t kMostLongScouts = 4;
 // An increment leaves a short value, so a long one is read only once unless it fails.
 constexpr size_t kIncrementsPerCondition = 16;
+constexpr size_t kWorkThatNeverYields = 2 << 10;  // Such as an unlock's. It is under the least grain.
 constexpr Duration kWariness = 1s;
 // Of other writes, between two groups with heavy conditions.
 constexpr size_t kMostWindowsOwed = 2;
@@ -52,6 +51,11 @@ size_t reads_in(const Command& command) {
          conditions_in(command) * kIncrementsPerCondition;
 }
 
+size_t updates_in(const Command& command) {
+  const auto* part = std::get_if<CommitPart>(&command);
+  return part != nullptr ? part->updates.size() : updates_of(command).size();
+}
+
 // The leader takes out what a commit read, after a check that is far quicker than applying as many bytes.
 size_t logged_of(size_t bytes, const Command& command) {
   constexpr size_t kCheckedPerByteApplied = 16;
@@ -80,20 +84,23 @@ void LargeWrites::submit(Instant now, AttachmentId attachment, wire::Message&& m
   const size_t bytes = codec::size_of(*request);
   const size_t weight = weight_of_part(request->command);
   const size_t logged = logged_of(bytes, request->command);
+  const size_t updates = updates_in(request->command);
+  const size_t work = updates > 0 ? wire::work_of(updates, logged) : 0;
+  const bool is_of_job = work > 0 && pace_.on_request(now, session, work) && work > kWorkThatNeverYields;
   std::vector<state::Touch> cold = warming_.cold_touches(now, request->command);
   const bool is_next = !held_.contains(session) && !must_await_term(request->command);
   const bool is_for_scout = is_next && needs_scout(now, request->command);
-  if (is_next && !is_for_scout && weight == 0 && cold.empty() &&
+  if (is_next && !is_for_scout && weight == 0 && cold.empty() && (!is_of_job || !pace_.is_holding_back()) &&
       ((logged <= parts_.options.large_write && !is_paced(request->command)) ||
        (!is_turn_awaited() && !is_shut(now))))
-    return pass(now, {attachment, std::move(message), bytes, logged});
+    return pass(now, {attachment, std::move(message), bytes, logged, work, is_of_job});
   if (!has_room_for(session, bytes)) {
     ++parts_.counters.refusals;
     return parts_.attachments.send(
         attachment, wire::Reply{request->route, session, request->number, false, {Status::retry}});
   }
   std::list<Held>& queue = held_[session];
-  queue.push_back({attachment, std::move(message), bytes, logged});
+  queue.push_back({attachment, std::move(message), bytes, logged, work, is_of_job});
   queue.back().weight = weight;
   held_bytes_like(bytes) += bytes + sizeof(Held);
   if (!cold.empty()) ++parts_.counters.requests_warmed;
@@ -129,7 +136,7 @@ bool LargeWrites::has_room_for(SessionId session, size_t bytes) const {
 
 bool LargeWrites::is_shut(Instant now, size_t ignored_work) const {
   return unapplied_.total().heavy - ignored_work >= parts_.options.large_write_window ||
-         (followers_lag_ && now < next_trickle_) || (room_in_feed_ && now < paced_until_);
+         (room_in_feed_ && now < paced_until_);
 }
 
 // Until earlier terms have applied, the store can't tell what it will meet.
@@ -210,10 +217,14 @@ void LargeWrites::advance(Instant now, SessionId session) {
     if (first.is_large_merge && room_in_feed_) return awaiting_room_in_feed_.push_back(session);
     if (first.is_huge_merge && (unlisted_.size() >= kMostUnlistedMerges || !awaiting_listing_.empty()))
       return (first.had_long_scout ? awaiting_listing_ : awaiting_long_scout_).push_back(session);
-    if (!takes_turns(first)) continue;
+    const bool yields = first.is_of_job && (pace_.is_holding_back() || takes_turns(first));
+    if (!yields && !takes_turns(first)) continue;
     if (first.weight > kHeavy && is_shut(now) && std::holds_alternative<wire::Escrowed>(first.message))
       deposits_heavy_until_ = now + kWariness;
-    return (first.has_heavy_conditions ? turns_of_conditions_ : turns_).push_back(session);
+    return (first.has_heavy_conditions ? turns_of_conditions_
+            : yields                   ? turns_of_jobs_
+                                       : turns_)
+        .push_back(session);
   }
   held_.erase(session);
 }
@@ -241,18 +252,29 @@ void LargeWrites::pass(Instant now, Held&& held) {
   const size_t weight = std::max(held.weight, held.timed_weight);
   if (takes_turns(held)) {
     work.heavy = held.logged_bytes + std::min(weight, parts_.options.large_write_window);
-    next_trickle_ = now + static_cast<int64_t>(work.heavy) * kTrickleTimePerByte;
   } else {
     work.light = weight;
+  }
+  if (held.work > 0) pace_.on_passed(now, session, held.work);
+  if (held.is_of_job && pace_.is_holding_back()) {
+    work.of_jobs = held.work;
+    // Only a Reply can tell the job its grain.
+    if (auto* escrowed = std::get_if<wire::Escrowed>(&held.message))
+      held.message = wire::Request(std::move(escrowed->request));
   }
   on_turn_(now, held.attachment, std::move(held.message));
   unapplied_.add(session, work, std::move(large_merge));
 }
 
 // One group with heavy conditions may fill the window. In a single line, a write would wait for them all.
-SessionId LargeWrites::take_next_turn() {
-  const bool is_group = turns_.empty() || (owed_to_writes_ == 0 && !turns_of_conditions_.empty());
-  const SessionId session = take_first(is_group ? turns_of_conditions_ : turns_);
+SessionId LargeWrites::take_next_turn(Instant now) {
+  const bool has_writes = !turns_.empty() || !turns_of_jobs_.empty();
+  const bool is_group = !has_writes || (owed_to_writes_ == 0 && !turns_of_conditions_.empty());
+  const bool jobs_may_go = !turns_of_jobs_.empty() && pace_.is_open(now, unapplied_.total().of_jobs);
+  if (!is_group) job_went_last_ = jobs_may_go && (turns_.empty() || !job_went_last_);
+  std::deque<SessionId>& line = is_group ? turns_of_conditions_ : job_went_last_ ? turns_of_jobs_ : turns_;
+  if (line.empty()) return {};
+  const SessionId session = take_first(line);
   const Held& held = held_.at(session).front();
   const size_t work = held.logged_bytes + held.weight;
   if (is_group) {
@@ -273,8 +295,8 @@ void LargeWrites::forget_listed(const FeedLag& feed) {
   std::erase_if(unlisted_, [&](const HugeMerge& huge) { return huge.number <= feed.merges_listed; });
 }
 
-void LargeWrites::poll(Instant now, bool followers_lag, const FeedLag& feed) {
-  followers_lag_ = followers_lag;
+Instant LargeWrites::poll(Instant now, bool followers_lag, const FeedLag& feed) {
+  pace_.poll(now, followers_lag);
   room_in_feed_ = feed.room;
   unapplied_.forget_applied();
   forget_listed(feed);
@@ -297,18 +319,20 @@ void LargeWrites::poll(Instant now, bool followers_lag, const FeedLag& feed) {
     }
   }
   for (; is_turn_awaited() && !is_shut(now); unapplied_.forget_applied()) {
-    const SessionId session = take_next_turn();
+    const SessionId session = take_next_turn(now);
+    if (!session) break;
     pass_first(now, held_.at(session));
     advance(now, session);
   }
   pass_holders(now);
+  return turns_of_jobs_.empty() ? kNever : pace_.next_opening(now);
 }
 
 // What fills the window may be at the gate, waiting for the end of a claim. So that doesn't count for its
 // holder.
 void LargeWrites::pass_holders(Instant now) {
   const auto is_holder = [this](SessionId session) { return parts_.gate.may_be_awaited(session); };
-  for (std::deque<SessionId>* line : {&turns_, &turns_of_conditions_}) {
+  for (std::deque<SessionId>* line : {&turns_, &turns_of_conditions_, &turns_of_jobs_}) {
     while (!is_shut(now, unapplied_.heavy_at_gate())) {
       const auto holder = std::ranges::find_if(*line, is_holder);
       if (holder == line->end()) break;

@@ -8,6 +8,7 @@
 
 #include "server/feed_lag.h"
 #include "server/leader/attachments.h"
+#include "server/leader/bulk_pace.h"
 #include "server/leader/scouting.h"
 #include "server/leader/unapplied_work.h"
 #include "server/leader/warming.h"
@@ -17,7 +18,8 @@ namespace larch::server {
 // The log is one queue, so a small call waits for every large write that is ahead of it. Large writes
 // therefore wait here instead, taking turns by session, with their sessions' later requests behind them. So
 // does a request whose size says nothing of its work, until it has been scouted, and one whose keys may be on
-// the disk, until they are warm. To the rest of the leader that is only a slower network.
+// the disk, until they are warm. Batch jobs wait here for the store to have time for them. To the rest of the
+// leader that is only a slower network.
 class LargeWrites {
  public:
   struct Parts {
@@ -34,11 +36,15 @@ class LargeWrites {
 
   // Any message of an agent's has its turn now or later, unless it is a request that finds no room.
   void submit(Instant now, AttachmentId attachment, wire::Message&& message);
-  void on_applied(const state::Outcome& outcome) { merging_ = outcome.merging; }
+  void on_applied(Instant now, const state::Outcome& outcome, Duration took) {
+    merging_ = outcome.merging;
+    pace_.on_applied(now, took);
+  }
+  wire::Grain grain_for(SessionId session) const { return pace_.grain_for(session); }
   void on_scouted(Instant now, Scouting&& scouting);
-  // While followers lag, large writes only trickle. Only a few huge merges may be unlisted in the feed, and
+  // While followers lag, jobs only trickle. Only a few huge merges may be unlisted in the feed, and
   // once that is short of room, no large merge begins and all writes take turns, ever more slowly.
-  void poll(Instant now, bool followers_lag, const FeedLag& feed);
+  Instant poll(Instant now, bool followers_lag, const FeedLag& feed);
   // Keepers have taken heavy requests that are kept waiting here. A new leader would apply them all at once.
   bool holds_heavy_deposits(Instant now) const { return now < deposits_heavy_until_; }
 
@@ -48,6 +54,8 @@ class LargeWrites {
     wire::Message message;
     size_t bytes = 0;
     size_t logged_bytes = 0;  // Of those, about so many will reach the log.
+    size_t work = 0;          // Of its writes.
+    bool is_of_job = false;
     bool is_warm = true;
     // What a scout has found.
     bool is_scouted = false;
@@ -73,8 +81,10 @@ class LargeWrites {
   bool must_await_term(const Command& command) const;
   bool needs_scout(Instant now, const Command& command) const;
   bool takes_turns(const Held& held) const;
-  bool is_turn_awaited() const { return !turns_.empty() || !turns_of_conditions_.empty(); }
-  SessionId take_next_turn();
+  bool is_turn_awaited() const {
+    return !turns_.empty() || !turns_of_conditions_.empty() || !turns_of_jobs_.empty();
+  }
+  SessionId take_next_turn(Instant now);  // None, if only jobs wait, and must go on waiting.
   void pass_holders(Instant now);
   void send_scout(SessionId session, size_t patience, std::vector<state::Touch> touches = {});
   void on_warmed(Instant now, uint64_t serial);
@@ -101,14 +111,15 @@ class LargeWrites {
   std::deque<SessionId> awaiting_listing_;
   std::deque<SessionId> turns_;
   std::deque<SessionId> turns_of_conditions_;
+  std::deque<SessionId> turns_of_jobs_;  // However many they are, they get every other turn at most.
+  bool job_went_last_ = false;
   size_t long_scouts_ = 0;
   size_t owed_to_writes_ = 0;  // The work that `turns_` may pass before the other line's next turn.
 
-  bool followers_lag_ = false;
+  BulkPace pace_;
   std::optional<uint64_t> room_in_feed_;
   std::vector<HugeMerge> unlisted_;
   Instant paced_until_ = Instant::min();
-  Instant next_trickle_;
   Instant wary_until_ = Instant::min();  // No read goes unweighed until then.
   Instant deposits_heavy_until_ = Instant::min();
 };

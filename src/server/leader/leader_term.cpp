@@ -156,7 +156,7 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
     for (state::Ruling& ruling : outcome.rulings) proposer_.add(now, {{}, std::move(ruling)});
   }
   merges_.on_applied(now, outcome);
-  large_writes_.on_applied(outcome);
+  large_writes_.on_applied(now, outcome, applied.took);
   claims_.on_merging(now, outcome.merging);
   if (applied.index >= parts_.raft.term_start() && applied.inherited_clear_caches) gate_.open_early(now);
   // Before the replies, among which the same call's may be.
@@ -189,6 +189,7 @@ void LeaderTerm::send_outcome(Instant now, state::Outgoing& outgoing) {
     resolver_.on_reply(*reply);
     reply->logged = proposer_.logged();
     reply->in_recalls = {gate_.take_recall_time(reply->session)};
+    reply->grain.value = large_writes_.grain_for(reply->session);
     tipster_.on_reply(*reply);
     if (!reply->result.ok() && uncommitted_.on_failed(*reply)) overlaps_.doubt_all();
     if (early_grants_.on_reply(outgoing.attachment, *reply)) return;
@@ -261,10 +262,10 @@ Instant LeaderTerm::poll(Instant now) {
   // Then all that may add inputs, or want an entry.
   const FeedLag feed_lag = parts_.host.feed_lag();
   const bool followers_lag = follower_lag_.poll(now, parts_.raft);
-  large_writes_.poll(now, followers_lag, feed_lag);
+  const Instant jobs_due = large_writes_.poll(now, followers_lag, feed_lag);
   claims_.expire(now);
   Instant wake =
-      std::min({lease_grants_.poll(now), gate_.poll(now),
+      std::min({jobs_due, lease_grants_.poll(now), gate_.poll(now),
                 merges_.poll(now, parts_.raft.has_room_to_grow() && !followers_lag && !feed_lag.room)});
   for (LockPrefetch::Fetch& fetch : lock_prefetch_.take_due()) {
     const wire::Reads& reads = fetch.reads;

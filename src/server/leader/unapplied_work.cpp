@@ -2,10 +2,12 @@
 
 #include <utility>
 
+#include "base/check.h"
+
 namespace larch::server {
 
 void UnappliedWork::add(SessionId session, Work work, std::optional<Merge> large_merge) {
-  if (work.heavy == 0 && work.light == 0 && work.unweighed == 0 && !large_merge) return;
+  if (work.heavy == 0 && work.light == 0 && work.unweighed == 0 && work.of_jobs == 0 && !large_merge) return;
   Share& share =
       gate_.holds(session) ? at_gate_[session] : logged_.emplace_back(proposer_.last_added(), Share{}).second;
   if (gate_.holds(session)) heavy_at_gate_ += work.heavy;
@@ -13,6 +15,7 @@ void UnappliedWork::add(SessionId session, Work work, std::optional<Merge> large
     sum->heavy += work.heavy;
     sum->light += work.light;
     sum->unweighed += work.unweighed;
+    sum->of_jobs += work.of_jobs;
   }
   if (large_merge)
     share.large_merges.push_back(large_merges_.insert(large_merges_.end(), *std::move(large_merge)));
@@ -31,6 +34,8 @@ void UnappliedWork::forget_applied() {
     total_.heavy -= share.work.heavy;
     total_.light -= share.work.light;
     total_.unweighed -= share.work.unweighed;
+    LARCH_CHECK(total_.of_jobs >= share.work.of_jobs);
+    total_.of_jobs -= share.work.of_jobs;
     for (const auto merge : share.large_merges) large_merges_.erase(merge);
   }
 }

@@ -19,6 +19,7 @@ class UnappliedWork {
     size_t heavy = 0;      // The weight of those that take turns.
     size_t light = 0;      // That which scouts found in the others.
     size_t unweighed = 0;  // Reads that no scout has made.
+    size_t of_jobs = 0;    // As BulkPace counts it.
   };
 
   UnappliedWork(const Proposer& proposer, const WriteGate& gate) : proposer_(proposer), gate_(gate) {}

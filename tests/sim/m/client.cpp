@@ -116,6 +116,7 @@ bool Session::holds_all(const std::vector<Key>& names) const {
 
 // NOLINTBEGIN(readability-convert-member-functions-to-static): the library calls them on objects.
 Duration Session::in_recalls() const { return engine().core.in_recalls(); }
+uint32_t Session::grain() const { return engine().core.grain(); }
 Instant Session::stamped_at() const { return engine().core.stamped_at(); }
 bool Session::is_limited() const { return engine().core.is_limited(); }
 bool Session::foresees_refusal(const Command& command) const {

@@ -259,10 +259,12 @@ void ServerProcess::apply(std::vector<consensus::Entry> entries) {
 // Readers see the changes some time before the core hears of them.
 void ServerProcess::start_apply() {
   applying_ = true;
-  after(disk_delay_ + work_time(setup_.store_time, store_stalled_until_), [this] {
+  after(disk_delay_ + work_time(setup_.store_time, store_stalled_until_), [this, began = now()] {
     auto applied = std::make_shared<server::Applied>(applier_->apply(std::exchange(unapplied_, {})));
     keep_roster();
-    after(work_time(setup_.store_time), [this, applied] {
+    const Duration of_bytes = byte_delay_ * static_cast<int64_t>(applied->bytes);
+    after(of_bytes + work_time(setup_.store_time), [this, applied, began] {
+      applied->took = now() - began;
       applying_ = false;
       if (!unapplied_.empty()) start_apply();
       invariants_.on_applied(applied->index);

@@ -69,6 +69,7 @@ class ServerProcess final : public Process, private server::Host {
   // Each sync, and each turn of the applier, takes this much longer.
   void slow_disk(Duration delay) { disk_delay_ = delay; }
   void slow_syncs(Duration delay) { sync_delay_ = delay; }  // Those alone.
+  void slow_bytes(Duration delay) { byte_delay_ = delay; }  // The applier takes so long over each.
   // Until its next start.
   void set_short_of_space(bool is_short) {
     if (running()) post([this, is_short] { raft_->set_short_of_space(is_short); });
@@ -144,6 +145,7 @@ class ServerProcess final : public Process, private server::Host {
   server::FeedLag feed_lag_;
   Duration disk_delay_{};
   Duration sync_delay_{};
+  Duration byte_delay_{};
   bool withholds_revocations_ = false;
   uint64_t snapshots_ = 0;
   std::function<bool(const consensus::Parting&)> part_;

@@ -93,6 +93,7 @@ class Runs final : rewind::Owner, Speculation {
     bool shows_warnings() override { return false; }
     Instant now() override { return BootClock::now(); }
     Duration wall_clock() override { return gtm::wall_clock(); }
+    uint32_t grain() override { return process.grain(); }
     Instant stamped_at() override { return process.stamped_at(); }
     void sleep(Duration span) override { sleep_for(span); }
 
