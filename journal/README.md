@@ -47,6 +47,7 @@ These twenty decisions shape the rest.
 - [The seconds after a power cut everywhere](power-cut.md)
 - [A leader with a slow disk](slow-disk.md)
 - [One test of a leader](one-test-of-a-leader.md)
+- [A quicker failover, with the same timers](quick-failover.md)
 - [Batch jobs yield to people](batch-jobs.md)
 - [When a server's host starves it](busy-hosts.md)
 - [Escrow: taking a round trip out of a serial write](escrow.md)
