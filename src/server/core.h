@@ -62,7 +62,6 @@ class Core final : public wire::Endpoint {
   void serve_changes(wire::ConnectionId connection, const wire::WantChanges& wish);
   void from_server(Instant now, wire::ConnectionId connection, wire::Message&& message);
   void on_raft_frame(Instant now, wire::ConnectionId connection, const wire::RaftFrame& frame);
-  void on_attach(Instant now, wire::Epoch epoch);
   void on_unreachable(Instant now, wire::ConnectionId connection, const wire::Unreachable& complaint);
   void on_relayed(Instant now, wire::ConnectionId connection, wire::Relayed& relayed);
   void turn_away(Instant now, wire::ConnectionId connection, const std::string& reason);
@@ -75,7 +74,6 @@ class Core final : public wire::Endpoint {
   void give_way_if_damaged(Instant now);
   void answer_probe(Instant now, wire::ConnectionId connection, wire::Role peer, wire::Probe&& probe);
   void watch_lead(Instant now);
-  void tell_lease_holders(Instant now);
   void watch_sites(Instant now);
   Instant carry_out(Instant now, consensus::Effects effects);
 
@@ -100,7 +98,6 @@ class Core final : public wire::Endpoint {
   PaceMeter meter_{raft_, peers_, options_};
   LeadWatch lead_watch_{raft_, meter_};
   ReachWatch reach_watch_;
-  InheritedHolders inherited_;
   CommitTimes commit_times_;
   DirectoryPublisher directory_{raft_, transport_};
 

@@ -78,8 +78,6 @@ SYMPTOMS = {
 }
 # Those that random seeds reach too seldom, and the scripted story that catches each.
 STORIES = {
-    "lease_unlisted": ("AnAgentThatTheFollowersKnowNothingOfGetsNoLease", "stale or wrong read"),
-    "await_one_holder": ("ALeaseIsWaitedOutIfItsHolderHearsOfNoNewLeader", "a lease was not waited out"),
     "let_jobs_rush": ("YieldToAPersonAndStillGoOn", "a person waited for the jobs"),
     "heed_one_agent": ("OneAgentOfTwoMovesNothing", "one agent moved the lead"),
     "forget_slow_leaders": ("SlownessThatFollowsTheLeadMovesItOncePerServerInAMinute", "terms_led"),

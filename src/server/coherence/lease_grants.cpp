@@ -9,21 +9,20 @@ void LeaseGrants::on_heartbeat(Instant now, AttachmentId attachment, const wire:
   ++counters_.heartbeats;
   // An agent that is refused asks again at once. A thousand of those fill the network, and so keep our own
   // lease from coming back.
-  if (heartbeat.wants_lease && !can_grant(now, attachment)) {
+  if (heartbeat.wants_lease && !can_grant(now)) {
     held_.push_back({attachment, heartbeat, now + options_.longest_wait_for_lease});
   } else {
     answer(now, attachment, heartbeat);
   }
 }
 
-bool LeaseGrants::can_grant(Instant now, AttachmentId attachment) const {
-  return !stopped_ && proposer_.first_entry_applied() && raft_.lease_until() > now &&
-         holders_.may_lease(attachment, raft_.commit_index());
+bool LeaseGrants::can_grant(Instant now) const {
+  return !stopped_ && proposer_.first_entry_applied() && raft_.lease_until() > now;
 }
 
 void LeaseGrants::answer(Instant now, AttachmentId attachment, const wire::Heartbeat& heartbeat) {
   Duration lease{};
-  if (heartbeat.wants_lease && can_grant(now, attachment)) {
+  if (heartbeat.wants_lease && can_grant(now)) {
     lease = std::min(options_.cache_lease, raft_.lease_until() - now + options_.cache_grace);
     leases_.renew(attachment, now + lease);
   }
@@ -35,9 +34,8 @@ void LeaseGrants::answer(Instant now, AttachmentId attachment, const wire::Heart
 Instant LeaseGrants::poll(Instant now) {
   for (; !held_.empty(); held_.pop_front()) {
     const Held& held = held_.front();
-    if (!attachments_.attached(held.attachment)) continue;
-    if (now < held.until && !can_grant(now, held.attachment)) return held.until;
-    answer(now, held.attachment, held.heartbeat);
+    if (now < held.until && !can_grant(now)) return held.until;
+    if (attachments_.attached(held.attachment)) answer(now, held.attachment, held.heartbeat);
   }
   return kNever;
 }

@@ -2,7 +2,6 @@
 
 #include <deque>
 
-#include "server/coherence/holder_lists.h"
 #include "server/coherence/range_leases.h"
 #include "server/leader/proposer.h"
 
@@ -13,14 +12,12 @@ class LeaseGrants {
  public:
   // `format` follows the state's.
   LeaseGrants(const consensus::Raft& raft, const uint32_t& format, const Proposer& proposer,
-              Attachments& attachments, RangeLeases& leases, const HolderList& holders,
-              const Options& options, Counters& counters)
+              Attachments& attachments, RangeLeases& leases, const Options& options, Counters& counters)
       : raft_(raft),
         format_(format),
         proposer_(proposer),
         attachments_(attachments),
         leases_(leases),
-        holders_(holders),
         options_(options),
         counters_(counters) {}
 
@@ -35,7 +32,7 @@ class LeaseGrants {
     Instant until;
   };
 
-  bool can_grant(Instant now, AttachmentId attachment) const;
+  bool can_grant(Instant now) const;
   void answer(Instant now, AttachmentId attachment, const wire::Heartbeat& heartbeat);
 
   const consensus::Raft& raft_;
@@ -43,7 +40,6 @@ class LeaseGrants {
   const Proposer& proposer_;
   Attachments& attachments_;
   RangeLeases& leases_;
-  const HolderList& holders_;
   const Options& options_;
   Counters& counters_;
   bool stopped_ = false;
