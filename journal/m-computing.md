@@ -21,7 +21,7 @@ Spinning depends on how idle the machine is. On a quiet one, in three alternate 
 |---|---|
 | The clock's deadline | Fewer runs, and so fewer waits and checkpoints |
 | **A memo** answers a try's repeated read, until it writes in that global. It is off inside `TSTART`, so no rollback bears on it. | Searching and noting fell from 34 to 19, and it costs 4. |
-| **Flat reads:** the bounds of all that a try has read are in one string. | About 7, in noting and in `malloc` |
+| Flat reads: the bounds of all that a try has read are in one string (4bb78841, reverted) | About 7, in noting and in `malloc`. But a cold read of a 3 MB dictionary then grew the heap by up to 2.1 MB, where it had by 0.7, which a test forbids. This page's last figures were taken with it. |
 | A `new` that keeps small freed blocks (08786714, reverted) | None. `malloc` fell by 10, and its callers rose by as much. |
 | Each search of the writes starts where the last ended (5839d1fc, reverted) | About 1 here, and 2% of the re-index's computing |
 

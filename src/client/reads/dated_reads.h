@@ -21,31 +21,21 @@ class DatedReads {
   // Calls visit(span, copy) for each.
   template <class Visit>
   void for_each(const Visit& visit) const {
-    for (const Entry& entry : entries_)
-      visit(Span{std::string(begin_of(entry)), std::string(end_of(entry))}, entry.copy);
+    for (const Entry& entry : entries_) visit(entry.span, entry.copy);
   }
 
  private:
   struct Entry {
+    Span span;
     InputNumber as_of;
     uint32_t copy = 0;
-    uint32_t start = 0;  // Of its two bounds.
-    uint32_t begin_size = 0;
-    uint32_t end_size = 0;
-  };
-  struct View {
-    std::string_view begin;
-    std::string_view end;
-    InputNumber as_of;
   };
 
-  std::string_view begin_of(const Entry& entry) const { return {&bounds_[entry.start], entry.begin_size}; }
-  std::string_view end_of(const Entry& entry) const { return {begin_of(entry).end(), entry.end_size}; }
-  std::vector<View> in_order() const;
-  static DatedSpans joined(const std::vector<View>& sorted, SpanBudget most);
+  std::vector<const Entry*> in_order() const;
+  static DatedSpans joined(const std::vector<const Entry*>& sorted, SpanBudget most);
 
   std::vector<Entry> entries_;
-  std::string bounds_;  // Together, since a run would otherwise scatter thousands over the heap.
+  size_t bytes_ = 0;
   bool has_joined_ = false;
   // Positions of some entries, by a hash. Most of a program's reads repeat a few nodes of its dictionary.
   std::array<uint16_t, 512> recent_{};
