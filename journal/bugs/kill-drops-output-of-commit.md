@@ -10,7 +10,7 @@
 
 **Tests.** `test_a_kill_in_a_commit_loses_nothing_that_was_held_for_the_principal_device`, which was an expected failure.
 
-**Cost.** A `vfork` and an `exec` for each commit that holds output. Not measured.
+**Cost.** A `clone` and an `exec` for each commit that holds output. Not measured. It was a `vfork` at first, but a courier that was stopped before its `exec` then froze the process for ever, in 2 of 6 aimed tries.
 
 **Weighed.** Letting the line out first would make `TRESTNOT` ordinary for every program that prints.
 

@@ -283,6 +283,18 @@ def test_no_signal_to_a_courier_loses_or_holds_up_its_output(cluster, gtm, stray
     assert m.process.communicate(timeout=60)[0] == b"order\n\n"  # The driver ends each answer too.
 
 
+def test_nor_does_a_stop_before_the_courier_has_its_own_program(cluster, gtm):
+    for _ in range(10):  # Only some of them hit that moment.
+        m = gtm.mumps()
+        m.run("set ^A=0")
+        with open(f"/proc/{m.process.pid}/task/{m.process.pid}/children") as children, outage(cluster):
+            m.start('tstart  write "order",! set ^SENT=1 tcommit')
+            while not (child := os.pread(children.fileno(), 100, 0)):
+                assert m.process.poll() is None
+            os.kill(int(child), signal.SIGSTOP)
+        assert m.process.communicate(timeout=60)[0] == b"order\n\n"
+
+
 @pytest.mark.parametrize("signals", [[signal.SIGUSR1], [signal.SIGSTOP, signal.SIGCONT]])
 def test_an_interrupt_or_a_freeze_in_a_wait_shows_no_conflict_to_a_bare_tstart(gtm, signals):
     m, *writers = (gtm.mumps() for _ in range(3))

@@ -1,6 +1,8 @@
 #include "gtm/library/runs/courier.h"
 
+#include <fcntl.h>
 #include <poll.h>
+#include <sched.h>
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
@@ -58,28 +60,45 @@ bool is_stuck(const Errand& errand) {
   return (is_told_to_stop() || ::isatty(wish.fd) == 1) && ::poll(&wish, 1, 0) == 0;
 }
 
+struct Launch {
+  int program;
+  int link;
+  int device;
+  int earlier;
+};
+
+// It shares the parent's memory, so it only asks the kernel.
+int become_courier(void* argument) {
+  const Launch& launch = *static_cast<const Launch*>(argument);
+  std::array<char*, 2> arguments{const_cast<char*>("larch-courier")};
+  ::setpgid(0, 0);  // A shell kills a whole group.
+  ::dup2(launch.device, STDOUT_FILENO);
+  ::dup2(launch.link, STDIN_FILENO);
+  launch.earlier < 0 ? ::close(STDERR_FILENO) : ::dup2(launch.earlier, STDERR_FILENO);
+  ::fexecve(launch.program, arguments.data(), &arguments.back());
+  return EXIT_FAILURE;
+}
+
 // Linux ends all that share the memory of a process that it kills for want of memory. A fork's cost would
 // grow with the process, so the child runs a program of its own. Zero if there is no child.
 pid_t start(int link, int device, int earlier) {
+  alignas(16) static std::array<char, 64 << 10> stack;
   const net::Descriptor program(::memfd_create("larch-courier", MFD_CLOEXEC));
   const ssize_t size = larch_courier_program_end - larch_courier_program;
-  if (::write(program.get(), larch_courier_program, size) != size) return 0;
-  std::array<char*, 2> arguments{const_cast<char*>("larch-courier")};
+  std::array<int, 2> ends{};  // The child's closes once it has memory of its own.
+  if (::write(program.get(), larch_courier_program, size) != size || ::pipe2(ends.data(), O_CLOEXEC) != 0)
+    return 0;
+  const net::Descriptor watched(ends[0]);
+  Launch launch{program.get(), link, device, earlier};
   sigset_t all;
   sigset_t before;
   sigfillset(&all);
   ::pthread_sigmask(SIG_SETMASK, &all, &before);
-  const pid_t child = ::vfork();  // NOLINT(clang-analyzer-security.insecureAPI.vfork)
-  if (child == 0) {
-    // NOLINTBEGIN(clang-analyzer-unix.Vfork): these only ask the kernel.
-    ::setpgid(0, 0);  // A shell kills a whole group.
-    ::dup2(device, STDOUT_FILENO);
-    ::dup2(link, STDIN_FILENO);
-    earlier < 0 ? ::close(STDERR_FILENO) : ::dup2(earlier, STDERR_FILENO);
-    ::fexecve(program.get(), arguments.data(), &arguments.back());
-    ::_exit(EXIT_FAILURE);
-    // NOLINTEND(clang-analyzer-unix.Vfork)
-  }
+  // A vfork would never return if the child were stopped.
+  const pid_t child = ::clone(become_courier, stack.end(), CLONE_VM | SIGCHLD, &launch);
+  ::close(ends[1]);
+  for (pollfd wish{.fd = watched.get()}; child > 0 && ::poll(&wish, 1, kNextLookMs) <= 0;)
+    ::kill(child, SIGCONT);
   ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
   return std::max(child, 0);
 }
