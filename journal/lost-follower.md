@@ -52,3 +52,5 @@ We expected a killed follower's connections to close at once, as they do in the 
 silence too. On real processes the median stall went from 301 or 349 to 87 ms for a kill, and from 933 to 81 for a freeze.
 
 The first measurements also showed little, because a follower chosen by chance seldom carried one of the four timed agents. `stalls.py` now waits for one that does.
+
+**A stall that the loss did not cause.** `OneThatIsKilledStallsNoCallFor50ms` failed for 2 of 30 seeds, with stalls of 50 and 71 ms about a second after the kill. The leader had given a receipt, and so let its reply wait up to 60 ms for company. But the keeper's receipt was missing, or named a write ahead, so the caller did await that reply. Such replies now wait 30 ms at most, and 60 seeds pass. That changes nothing at budgets over 6,667 packets a second. Its cost in packets below that was not measured. It would be better if the agent asked for the reply when its receipts fall short.

@@ -82,7 +82,7 @@ Fetching a dictionary widely at its second miss and not its third might save one
 | What waits | For at most | At 20,000 |
 |---|---|---|
 | Entries for followers, who take turns, and what a follower passes on for its agents | The time of 20 packets for each turn, or 2 ms | 1 ms |
-| A reply that no caller awaits, such as a heartbeat's | The time of 200 packets, or 60 ms | 10 ms |
+| A reply that no caller awaits, such as a heartbeat's | The time of 200 packets, or 30 ms | 10 ms |
 | A write's recalls, beyond the first 64 agents | The time of 5 packets for each, or 1 ms; 0.5 s in all | 0.25 ms each |
 | A client's ping, on an agent whose round trip to the leader is under 250 ms | 0.5 s | |
 | What matters only once an agent sends, such as a recall from one whose lease has lapsed | Until the reply to its next heartbeat | |

@@ -16,7 +16,7 @@ struct Wait {
   Duration under(uint32_t budget) const { return std::min(Duration(1s) * packets / budget, longest); }
 };
 constexpr Wait kBetweenBatches{20, 2ms};
-constexpr Wait kUnawaited{200, 60ms};
+constexpr Wait kUnawaited{200, 30ms};  // A caller whose receipts fall short waits for one after all.
 constexpr Wait kBetweenSpread{5, 1ms};
 constexpr int kBurst = 100;               // Packets.
 constexpr Duration kRenewalWait = 500ms;  // Also the longest for a spread.
