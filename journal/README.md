@@ -236,6 +236,7 @@ These twenty decisions shape the rest.
 - [The clinic's peak did not fall in 0.4.0](clinic-peak.md)
 - [What the runs on many machines taught](many-machines.md)
 - [Release 0.8.0 on many machines](machines-0.8.0.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - [The goals for 2 TB, and what 0.8.0 reached](goals-at-two-terabytes.md)
 - [Why long runs slowed down](slow-hosts.md)
 - [The stalls that 0.5.0 measured](stalls-of-0.5.0.md)

@@ -65,3 +65,61 @@ The large site has only 2,000 processes because 20,000 could not sign on. After 
 The large site was offered 2,000 actions a second, and began at about half of that. **It had not drained after three minutes,** so we stopped it, and have no table or check of it.
 One agent's processes had by then made 22,942 awaited calls, against 2,034 ordinary runs. They were adding vitals, which locks the hoped-for record before the header, so each loser walks on to the next record and waits again.
 The leader had also called a steward, which adds a trip to each turn at a header.
+
+## After: cbfa1706, and 560fd66d for the large site
+
+This code also has held output, cheaper commits and pacing, and crowds keep their place in line. The large site's routines were in a shared library (`--library`), and Larkfield's were not.
+
+| | Larkfield | A large site |
+|---|---:|---:|
+| Machines, and M processes | 300, and 6,000 | 20, and 6,000 |
+| Actions a second: offered, and carried | 130, 132 | 1,000, 986 |
+| A trip, ms | **7.9** | 3.9 |
+| **All sign on:** the limit, s | 0.86 | 1.5 |
+| Half of the machines had finished; 90%; the last | 75; 84; 87 | 5.3; 6.9; 7.0 |
+| **Three cold views each:** the limit | 0.08 | 0.12 |
+| Half; 90%; the last | 5.2; 5.7; 6.9 | 1.8; 2.4; 3.0 |
+| **All sign off:** the limit | 0.02 | 0.02 |
+| Half; 90%; the last | 2.0; 3.0; 3.4 | 0.9; 0.9; 1.0 |
+| **A view:** p50 and p99, ms (their limits) | 29, 197 (11, 44) | 17, 92 (4.8, 14) |
+| An open | 16, 78 (11, 44) | 9.4, 38 (4.2, 14) |
+| A save | 59, 490 (14, 46) | 41, 587 (6.8, 18) |
+| **The quickest 90% of views,** mean ms: computing; missed reads; commits; the rest | 3; 9; 10; 7 | 4; 6; 4; 3 |
+| Of saves | 9; 11; 38; 2 | 11; 5; 29; 0 |
+| **The slowest 1% of views** | 8; 57; 36; 169 | 7; 97; 5; 6 |
+| Of saves | 31; 96; 210; 606 | 29; 242; 475; 3 |
+| Those saves' commits and claims; lost tries; awaited calls | 3.7; 1.0; 34 | 3.9; 1.1; 0 |
+| **The median client in the mix:** share of its cores busy | 3% | 12% |
+| **The leader:** cores busy, of 8; withheld by its host | 2.9; 0.8 | 5.5; 0.5 |
+| Its packets and MB sent a second | 8,000; 3.2 | 9,000; 6.1 |
+| Its disk's busy time | 19% | 32% |
+
+**Larkfield's run is worse than that of 700a4ae2, and we can't say how much of that is the code.** Its hosts were far busier: the follower lost 2.3 cores against 0.07, the limit's p99 was 44 ms against 13, and the lead seems to have moved.
+In trips its p99s are 20, 7.8 and 49, against 12.5, 5.3 and 36 then, and 44, 13 and 193 before. Its slowest actions made many awaited calls, so some processes had given up on runs. We kept no run logs to show why.
+Only alternate runs on one cluster can settle it.
+
+These are the other runs of the large site. All had 100,000 patients, and were offered 2,000 actions a second.
+
+| Code | Processes | The last sign-on | Carried | p99 of a view, an open and a save, ms |
+|---|---:|---:|---:|---:|
+| a97c9d49 | 20,000 | 6,032 in 195 s, and stopped | | |
+| a97c9d49, with stewards switched off | 6,000 | 10.4 s | 1,281 | 473, 355, 26,913 |
+| 373dab12, library | 20,000 | 1,909 in 79 s, and stopped | | |
+| The same, with stewards switched off | 20,000 | 450 in about 25 s, and stopped | | |
+| 373dab12, library | 6,000 | 5.3 s | 1,891 | 91, 78, 1,285 |
+| The same, with stewards switched off | 6,000 | 6.5 s | 1,820 | 123, 76, 3,401 |
+| 560fd66d, library | 20,000 | 845 in about 43 s, and stopped | | |
+
+We had guessed that stewards caused the collapses, since they add a trip to every turn. Without them the crowd collapsed just the same, and the mix was no better. So their rule is unchanged.
+
+## What stands in the way
+
+No load that we tried holds a save's p99 within 100 ms. Medians are 1.5 to 6 times their limits, and the p99s up to 33 times. Clients are idle, so it is still coordination.
+
+1. **Turns at headers.** At 1,000 actions a second, 59% of quick saves lose a try, and commits and claims are two thirds of a save. The slowest are `visit` and `book`, which claim several headers, and so join those files' lines into one. Commits go in the order of turns, so one slow host or cold read stalls everybody behind it.
+2. **A crowd of 20,000 swings between the claims and the lock's queue.** One holder keeps the header for over 2 s while the leader answers everybody's first reads. All are then turned away into the queue, time out together, and come back together. Every 6 s or so the queue went from nearly empty to 19,000, and about 20 a second signed on. Turning away only the head of a line should end that.
+3. **[The leader's core thread](cost-of-an-action.md)** takes 335 µs an action, which allows about 3,000 a second. Its profile is flat.
+4. **An agent's one thread** took 1.3 ms an action with 400 processes, on a busy machine. That is enough for twenty machines of 400 actions a second, and not for a larger one. Its profile is flat too, but for waking the processes that ask it.
+5. **The hosts.** The limit's own p99 was 11 to 46 ms, so these clusters can hardly show a p99 of six median trips.
+
+Not run: 20,000 processes in the mix, 1,000 agents, five minutes, a failover at peak, and data larger than memory.

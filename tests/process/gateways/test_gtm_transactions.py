@@ -4,6 +4,7 @@ import pytest
 
 from agent_faults import outage
 from cluster import wait_for
+from known_issues import known_issue, promised
 
 
 @pytest.fixture(params=[[], ["--no-runs"]], ids=["runs", "awaited"])
@@ -301,6 +302,21 @@ def test_a_transaction_that_gave_a_name_back_comes_after_whoever_wrote_under_it(
     assert other.run("lock +^N set (mine,^N)=^N+1 lock -^N write mine") == "1"
     assert m.run("") == "2"
     assert other.run("lock +^N write ^N") == "2"
+
+
+@known_issue("As on a file, the next holder of a name that a transaction gave back can overwrite its commit")
+def test_a_counter_that_a_transaction_changed_under_a_lock_is_not_given_out_twice(pair):
+    m, other = pair
+    m.run("set ^N=0")
+    other.run("lock +^BUSY")
+    m.run("tstart () lock +^N set ^N=^N+1 lock -^N,+^BUSY:.1,+^BUSY:.1 write:'$trestart ! "
+          "read:'$trestart go tcommit")
+    other.run("lock +^N set mine=^N+1")
+    m.start("")
+    m.finished(within=5)
+    other.run("set ^N=mine lock -^N")
+    assert m.result() == ""
+    promised(other.run("lock +^N write ^N") == "2")
 
 
 @pytest.mark.parametrize("lock", ["lock +^B", "xecute \"for  lock +^B:0 quit:$test\""])
