@@ -100,6 +100,8 @@ LEFT_TO_THE_SIMULATOR += ["clock_passes_transaction", "clock_passes_writes", "gi
                           "unlock_before_commit"]
 # These need agents that disagree about a slow leader, or slowness that follows the lead.
 LEFT_TO_THE_SIMULATOR += ["heed_one_agent", "forget_slow_leaders"]
+# This one only makes people wait, and the rig sets no limit that tight.
+LEFT_TO_THE_SIMULATOR += ["let_jobs_rush"]
 # The rig's records hold no pointers.
 LEFT_TO_THE_SIMULATOR += ["bring_what_is_written", "pursue_past_rights"]
 # Each needs servers to be lost, and to return, in one exact order.
