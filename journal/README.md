@@ -229,6 +229,7 @@ These twenty decisions shape the rest.
 - [0.8.0 beside 0.7.0, the first version and the peers](side-by-side.md)
 - [What the fixes of 0.9.0 cost](cost-of-0.9.0.md)
 - [What 0.10.0 costs](cost-of-0.10.0.md)
+- [What fewer waits gain and cost](fewer-waits-timed.md)
 - [The clinic in M](m-clinic.md)
 - [A benchmark with the shape of VistA](hospital.md)
 - [Real VistA, by hand](real-vista.md)
