@@ -27,13 +27,14 @@ inline constexpr size_t kMaxFrameBytes = 16 << 20;
 inline constexpr size_t kMaxClientFrameBytes = 3 << 20;
 
 // A message's position here is its type on the wire, so new ones go last.
-using Message = OutOfLine<
-    std::variant<Goodbye, Open, Opened, Request, Reply, Cancel, Reads, Answers, Ping, Pong, Resend, Directory,
-                 Attach, Attached, Detached, Heartbeat, HeartbeatReply, Recall, Recalled, Release, PeerHello,
-                 RaftFrame, Relayed, AdminCall, AdminReply, WantCopies, Copy, CopyHits, Reroute, Bulletin,
-                 Clearance, Escrow, Escrowed, Deposit, Receipt, Bringing, Brought, TurnReport, Soon, Alive,
-                 RevokedServers, Unreachable, Greeting, RunCounts, WantChanges, ChangesPage, Introduction,
-                 Limited, Usage, Promoted, Watch, Tips, KeepTurn, Obsolete, Unknown, Probe, Echo, Timings>>;
+using Message =
+    OutOfLine<std::variant<Goodbye, Open, Opened, Request, Reply, Cancel, Reads, Answers, Ping, Pong, Resend,
+                           Directory, Attach, Attached, Detached, Heartbeat, HeartbeatReply, Recall, Recalled,
+                           Release, PeerHello, RaftFrame, Relayed, AdminCall, AdminReply, WantCopies, Copy,
+                           CopyHits, Reroute, Bulletin, Clearance, Escrow, Escrowed, Deposit, Receipt,
+                           Bringing, Brought, TurnReport, Soon, Alive, RevokedServers, Unreachable, Greeting,
+                           RunCounts, WantChanges, ChangesPage, Introduction, Limited, Usage, Promoted, Watch,
+                           Tips, KeepTurn, Obsolete, Unknown, Probe, Echo, Timings, CatchUp, CaughtUp>>;
 
 // The memory that it takes, roughly.
 size_t weight_of(const Reads& reads);

@@ -170,6 +170,24 @@ struct Fill {
 };
 uint64_t checksum_of(const Nodes& nodes);
 
+// How new an agent's copy must be for a client that takes no lease. See cache::LeaseTable.
+struct Floor {
+  uint64_t fresh =
+      0;           // The first of the agent's requests for a fresh position since the client's last input.
+  LogPoint point;  // The latest that a reply or an answer has shown the client.
+  LARCH_FIELDS(fresh, point)
+};
+// From a client to its agent: bring the copy up to this floor. Only the last that `wakes` is answered.
+struct CatchUp {
+  Floor floor;
+  bool wakes = false;
+  LARCH_OPEN_FIELDS(floor, wakes)
+};
+// The copy has reached that floor, or the agent has stopped following the log.
+struct CaughtUp {
+  LARCH_OPEN_FIELDS()
+};
+
 struct Reads {
   Route route;
   Credentials session;
@@ -181,7 +199,8 @@ struct Reads {
   // until that lock is about to be granted.
   RequestNumber for_lock;
   Since<6, bool> means_percent;  // Else ^% may be read only to learn whether the session lives, as by 0.8.0.
-  LARCH_OPEN_FIELDS(route, session, tag, allow_cached, reads, fill, for_lock, means_percent)
+  std::optional<Floor> floor;  // To an agent: the reads need no lease, and may be as of any point from here.
+  LARCH_OPEN_FIELDS(route, session, tag, allow_cached, reads, fill, for_lock, means_percent, floor)
 
   // Not encoded: each server's Warden sets these.
   std::shared_ptr<const Rights> rights;
@@ -202,7 +221,8 @@ struct Answers {
   LogPoint as_of;              // The results show every input up to this one.
   bool guessed = false;        // From agents only, for a Guess.
   Since<8, ClockStamp> stamp;  // As in a Reply.
-  LARCH_OPEN_FIELDS(route, session, tag, status, cached, results, fill, as_of, guessed, stamp)
+  bool is_unleased = false;    // From agents only. Later inputs than `as_of` may have been acknowledged.
+  LARCH_OPEN_FIELDS(route, session, tag, status, cached, results, fill, as_of, guessed, stamp, is_unleased)
 };
 // The answers to the first of a Claim's questions.
 struct Claimed {
@@ -267,7 +287,8 @@ struct Obsolete {
 struct WantCopies {
   uint64_t largest = 0;       // Bytes of one range.
   uint32_t range_layout = 0;  // Unless it is the agent's, each Copy brings its nodes.
-  LARCH_OPEN_FIELDS(largest, range_layout)
+  bool follows = false;       // Its reads mostly have a floor, so what it locks is fetched without a lease.
+  LARCH_OPEN_FIELDS(largest, range_layout, follows)
 };
 // Where a range lies in the memory that an agent shares with its clients.
 struct Extent {
@@ -286,7 +307,8 @@ struct Copy {
   Nodes nodes;
   std::optional<Extent> shared;  // Instead of `nodes`.
   uint64_t held_before = 0;      // If set, the agent had these nodes before it gave out that generation.
-  LARCH_OPEN_FIELDS(slot, generation, clock, span, nodes, shared, held_before)
+  bool follows = false;          // It is as of the table's position, and the lease says nothing of it.
+  LARCH_OPEN_FIELDS(slot, generation, clock, span, nodes, shared, held_before, follows)
 };
 
 // From client to agent, with its pings. For metrics only.
