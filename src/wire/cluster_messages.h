@@ -63,7 +63,8 @@ struct Attached {
   // far the steward's store must be to answer it.
   uint64_t ward = 0;
   Index applied;
-  LARCH_OPEN_FIELDS(epoch, packet_budget, rights, ward, applied)
+  bool offers_news = false;  // Every server understands a Subscribe, from now on.
+  LARCH_OPEN_FIELDS(epoch, packet_budget, rights, ward, applied, offers_news)
 };
 // From a server: it refuses or ends the attachment. From an agent: it has stopped using its ranges.
 struct Detached {
@@ -110,7 +111,8 @@ struct Recalled {
 // The agent has dropped these ranges of its own accord.
 struct Release {
   std::vector<RangeId> ranges;
-  LARCH_OPEN_FIELDS(ranges)
+  SubscriptionId subscription;  // None, if they were leased.
+  LARCH_OPEN_FIELDS(ranges, subscription)
 };
 
 // From the leader: a request is safe once this leader and all these followers give a Receipt for it.
@@ -142,7 +144,9 @@ struct Receipt {
   std::vector<uint32_t> calls_logged;  // From the leader.
   std::vector<uint32_t> writes_ahead;  // From a keeper: other sessions', which a replay would put first.
   Since<8, Duration> in_recalls;       // From the leader, as in a Reply.
-  LARCH_OPEN_FIELDS(route, session, number, tag, result, logged, calls_logged, writes_ahead, in_recalls)
+  LogPoint floor;                      // Likewise.
+  LARCH_OPEN_FIELDS(route, session, number, tag, result, logged, calls_logged, writes_ahead, in_recalls,
+                    floor)
 };
 inline Receipt receipt_for(const Escrowed& escrowed) {
   return {escrowed.request.route, escrowed.request.session.id, escrowed.request.number, escrowed.tag};

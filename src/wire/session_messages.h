@@ -30,6 +30,7 @@ inline constexpr size_t kLargeReplyBytes = 256;
 
 using Route = Id<struct RouteTag>;
 using RangeId = Id<struct RangeTag>;
+using SubscriptionId = Id<struct SubscriptionTag>;  // An agent's name for it. See news_messages.h.
 // The tags that pair a message with its answer.
 using ReadsId = Id<struct ReadsTag>;
 using PingId = Id<struct PingTag>;
@@ -116,7 +117,9 @@ struct Reply {
   Since<8, ClockStamp> stamp;     // From agents only, and only from those that pass deadlines on.
   Since<8, Duration> in_recalls;  // How long it waited for caches. Only for the log of runs.
   Since<8, Grain> grain;
-  LARCH_OPEN_FIELDS(route, session, number, repeat, result, logged, stamp, in_recalls, grain)
+  LogPoint
+      floor;  // Its caller may read nothing older from now on. No write that was logged before it is later.
+  LARCH_OPEN_FIELDS(route, session, number, repeat, result, logged, stamp, in_recalls, grain, floor)
 };
 // Its session is alive, and still at work in its turn, which is to last for that much longer. No answer.
 struct KeepTurn {
@@ -200,7 +203,12 @@ struct Reads {
   RequestNumber for_lock;
   Since<6, bool> means_percent;  // Else ^% may be read only to learn whether the session lives, as by 0.8.0.
   std::optional<Floor> floor;  // To an agent: the reads need no lease, and may be as of any point from here.
-  LARCH_OPEN_FIELDS(route, session, tag, allow_cached, reads, fill, for_lock, means_percent, floor)
+  // From agents only: its server answers, as of that point or later. The last is as in WantNews.
+  SubscriptionId subscription;
+  LogPoint at_least;
+  bool is_fresh = false;
+  LARCH_OPEN_FIELDS(route, session, tag, allow_cached, reads, fill, for_lock, means_percent, floor,
+                    subscription, at_least, is_fresh)
 
   // Not encoded: each server's Warden sets these.
   std::shared_ptr<const Rights> rights;
@@ -217,12 +225,15 @@ struct Answers {
   Status status = Status::ok;  // Or `retry`, or `expired` for any session that is not open.
   bool cached = false;
   std::vector<Result> results;
-  std::optional<Fill> fill;    // To agents only.
-  LogPoint as_of;              // The results show every input up to this one.
-  bool guessed = false;        // From agents only, for a Guess.
-  Since<8, ClockStamp> stamp;  // As in a Reply.
-  bool is_unleased = false;    // From agents only. Later inputs than `as_of` may have been acknowledged.
-  LARCH_OPEN_FIELDS(route, session, tag, status, cached, results, fill, as_of, guessed, stamp, is_unleased)
+  std::optional<Fill> fill;     // To agents only.
+  LogPoint as_of;               // The results show every input up to this one.
+  bool guessed = false;         // From agents only, for a Guess.
+  Since<8, ClockStamp> stamp;   // As in a Reply.
+  bool is_unleased = false;     // From agents only. Later inputs than `as_of` may have been acknowledged.
+  LogPoint floor;               // As in a Reply. The results show no input after this one.
+  SubscriptionId subscription;  // As in the Reads. With `unavailable`, the leader must be asked instead.
+  LARCH_OPEN_FIELDS(route, session, tag, status, cached, results, fill, as_of, guessed, stamp, is_unleased,
+                    floor, subscription)
 };
 // The answers to the first of a Claim's questions.
 struct Claimed {

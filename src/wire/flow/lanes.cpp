@@ -42,9 +42,19 @@ std::optional<Lane> lane_of(const Message& message) {
           [&](const Escrowed& escrowed) { return of(escrowed.request.session.id); },
           [&](const Deposit& deposit) { return of(deposit.copy.request.session.id); },
           [&](const Cancel& cancel) { return of(cancel.session.id); },
-          [&](const Reads& reads) { return of(reads.session.id); },
+          [&](const Reads& reads) { return reads.subscription ? Lane{Kind::news} : of(reads.session.id); },
           // A Recall that passed a range, or the Reply to a write that should patch it, would miss it.
-          [&](const Answers& answers) { return answers.fill ? Lane{} : of(answers.session); },
+          [&](const Answers& answers) -> Found {
+            if (answers.subscription) return Lane{Kind::news};
+            return answers.fill ? Lane{} : of(answers.session);
+          },
+          [](const Release& release) -> Found {
+            return Lane{release.subscription ? Kind::news : Kind::common};
+          },
+          [](const Subscribe& /*start*/) -> Found { return Lane{Kind::news}; },
+          [](const Unsubscribed& /*end*/) -> Found { return Lane{Kind::news}; },
+          [](const WantNews& /*wish*/) -> Found { return Lane{Kind::news}; },
+          [](const News& /*news*/) -> Found { return Lane{Kind::news}; },
           [](const Ping& /*ping*/) -> Found { return Lane{Kind::renewals}; },
           [](const Pong& /*pong*/) -> Found { return Lane{Kind::renewals}; },
           [](const Directory& /*directory*/) -> Found { return Lane{Kind::renewals}; },

@@ -17,6 +17,7 @@ struct Lane {
     channel,        // One relayed attachment,
     channel_calls,  // but for its sessions' calls.
     feed,
+    news,  // All of a subscription.
   };
 
   Kind kind = Kind::common;
@@ -26,7 +27,7 @@ struct Lane {
 
 // None for a message that keeps its place among all, as the start and the end of an attachment do.
 std::optional<Lane> lane_of(const Message& message);
-// Whether all that came before it on an agent's connection is void, but for the renewals' lane.
+// Whether all that came before it on an agent's connection is void, but for renewals and news.
 bool divides_attachments(const Message& message);
 
 }  // namespace larch::wire

@@ -54,7 +54,7 @@ bool is_metered(Lane lane) { return lane.kind != Lane::Kind::renewals && lane.ki
 void Multiplexer::send(const Message& message, std::string& out) {
   const std::optional<Lane> lane = lane_of(message);
   note_kind_of_link(message);
-  if (divides_attachments(message)) drop_all_but_renewals();
+  if (divides_attachments(message)) drop_attachments_messages();
   if (!lane) drain(out);
   const size_t start = out.size();
   append_frame(out, message);
@@ -99,8 +99,10 @@ void Multiplexer::note_kind_of_link(const Message& message) {
 }
 
 // As if the connection had broken: clients send their calls again, and ranges end with their attachment.
-void Multiplexer::drop_all_but_renewals() {
-  const auto is_void = [](Lane lane) { return lane.kind != Lane::Kind::renewals; };
+void Multiplexer::drop_attachments_messages() {
+  const auto is_void = [](Lane lane) {
+    return lane.kind != Lane::Kind::renewals && lane.kind != Lane::Kind::news;
+  };
   turns_.remove_if(is_void);
   small_turns_.remove_if(is_void);
   std::erase_if(queues_, [&](const auto& entry) {
@@ -126,8 +128,9 @@ void Multiplexer::line_up(Lane lane) {
   std::list<Lane>& turns = is_small ? small_turns_ : turns_;
   if (lane.kind == Lane::Kind::renewals || (is_small && !is_metered(lane))) {
     turns.push_front(lane);
-  } else if (is_small && lane.kind == Lane::Kind::common && !turns.empty()) {
-    // It serves all sessions, and has the heartbeats, so it gets every other turn.
+  } else if (is_small && (lane.kind == Lane::Kind::common || lane.kind == Lane::Kind::news) &&
+             !turns.empty()) {
+    // These serve all sessions, so they get every other turn.
     turns.insert(std::next(turns.begin()), lane);
   } else {
     turns.push_back(lane);

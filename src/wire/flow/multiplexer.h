@@ -51,7 +51,7 @@ class Multiplexer {
 
   bool is_large(std::string_view frame) const { return frame.size() > 2 * piece_bytes_; }
   void note_kind_of_link(const Message& message);
-  void drop_all_but_renewals();
+  void drop_attachments_messages();
   void count_small(Lane lane, size_t bytes, std::string& out);
   // Gives the lane its next turn, if it has anything left.
   void line_up(Lane lane);
