@@ -21,4 +21,12 @@ The last is chosen, since programs were written and tested against a file. It de
 
 Say the next holder reads a counter, the transaction commits, and the holder then writes. That update is lost, as on a file, and 0.9.0 prevented it. It needs all of these: the transaction waited after its unlock, and the holder's read and write are in no one transaction or run. The manual's assumptions say so, and say to unlock after `TCOMMIT`.
 
-The test of that counter now has the holder write before the commit, which must then restart.
+## Letting a brief holder finish
+
+We had misjudged "as on a file". There a holder's read and write are microseconds apart, and here a round trip, so a tester lost that update in 3 of about 20 rounds with no fault at all.
+
+So the commit now tests those names, and is sent again for up to 2 s while one is busy. After that it goes ahead. It still takes no lock, and raises no error that a file couldn't: if the holder has written what it read, that is an ordinary conflict.
+What is left is a holder that spends over 2 s between its read and its write, whose update a file loses too. The price is a pause of 2 s for a commit whose next holder waits for it.
+Restarting instead would be legal M, but the new try would wait for ever for a holder that waits for the commit.
+
+The test of that counter has the holder write while the commit waits, which must then restart.

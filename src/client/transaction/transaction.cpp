@@ -192,8 +192,13 @@ void Transaction::roll_back(size_t level) {
   levels_.resize(level);
 }
 
-std::vector<Command> Transaction::commit_requests(Restamp restamp) {
-  return requests_for({expected_, writes_.updates()}, restamp);
+std::vector<Command> Transaction::commit_requests(Restamp restamp, std::vector<Key> free_names) {
+  Commit commit{expected_, writes_.updates()};
+  if (!free_names.empty()) {
+    commit.locks = {BriefLock{{std::move(free_names)}}};
+    commit.leaves_warnings = {true};
+  }
+  return requests_for(std::move(commit), restamp);
 }
 
 std::vector<Command> Transaction::check_requests(Restamp restamp, Turn turn) {
@@ -206,7 +211,7 @@ std::vector<Command> Transaction::requests_for(Commit commit, Restamp restamp) {
     return reads_.empty() || (reads_.holds_here(restamp) && restamp(first_read_));
   };
   if (commit.conditions.empty() && commit.updates.empty() && locks_.empty() && holds_here()) return {};
-  commit.locks = locks_;
+  commit.locks.insert(commit.locks.end(), locks_.begin(), locks_.end());
   reads_.describe(commit, restamp);
   return in_parts(std::move(commit));
 }

@@ -62,7 +62,8 @@ class Transaction {
   void roll_back(size_t level);  // Ends every deeper level, and undoes their writes.
 
   // Execute these back to back, and the last one's result is the verdict. With none, that is ok.
-  std::vector<Command> commit_requests(Restamp restamp);
+  // It meets a conflict if another session has any of the `free_names`.
+  std::vector<Command> commit_requests(Restamp restamp, std::vector<Key> free_names = {});
   // The same with no writes and no conditions: whether all that it has read is still so.
   // If it keeps the turn, then whatever the verdict, only a commit or another Claim ends that.
   enum class Turn { ended, kept };

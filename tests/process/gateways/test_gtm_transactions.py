@@ -4,7 +4,6 @@ import pytest
 
 from agent_faults import outage
 from cluster import wait_for
-from known_issues import known_issue, promised
 
 
 @pytest.fixture(params=[[], ["--no-runs"]], ids=["runs", "awaited"])
@@ -304,7 +303,6 @@ def test_a_transaction_that_gave_a_name_back_comes_after_whoever_wrote_under_it(
     assert other.run("lock +^N write ^N") == "2"
 
 
-@known_issue("As on a file, the next holder of a name that a transaction gave back can overwrite its commit")
 def test_a_counter_that_a_transaction_changed_under_a_lock_is_not_given_out_twice(pair):
     m, other = pair
     m.run("set ^N=0")
@@ -313,10 +311,9 @@ def test_a_counter_that_a_transaction_changed_under_a_lock_is_not_given_out_twic
           "read:'$trestart go tcommit")
     other.run("lock +^N set mine=^N+1")
     m.start("")
-    m.finished(within=5)
-    other.run("set ^N=mine lock -^N")
+    other.run("hang .2 set ^N=mine lock -^N")
     assert m.result() == ""
-    promised(other.run("lock +^N write ^N") == "2")
+    assert other.run("lock +^N write ^N") == "2"
 
 
 @pytest.mark.parametrize("lock", ["lock +^B", "xecute \"for  lock +^B:0 quit:$test\""])

@@ -5,6 +5,7 @@
 
 #include "base/check.h"
 #include "gtm/library/engine/errors.h"
+#include "gtm/library/host.h"
 #include "gtm/library/locks/lock_commands.h"
 #include "gtm/library/transactions/long_turn.h"
 #include "gtm/library/transactions/time_limit.h"
@@ -18,6 +19,8 @@ namespace {
 constexpr uint32_t kLastTry = 3;
 constexpr Duration kLongWait = 300ms;  // For a lock. It has ended any turn.
 constexpr int kMostRenewals = 4;
+constexpr Duration kPatienceWithHolder = 2s;
+constexpr Duration kLongestPause = 32ms;
 
 }  // namespace
 
@@ -245,10 +248,20 @@ Result Transactions::verdict_on(Step step) {
   if (step == Step::check)
     return unless_error(
         checks_.verdict_on(shared_.check_requests(process_.restamp(), Transaction::Turn::kept)));
-  std::vector<Command> requests = shared_.commit_requests(process_.restamp());
-  if (requests.empty()) return {};
-  has_turn_ = false;
-  return unless_error(process_.execute_all(std::move(requests)));
+  // A holder of a name that was given back may have read what this will replace. But it may also be waiting
+  // for this commit, so the wait has an end.
+  const Instant end = BootClock::now() + kPatienceWithHolder;
+  for (Duration pause = 1ms;; pause = std::min(2 * pause, kLongestPause)) {
+    const bool yields = shared_.has_writes() && BootClock::now() < end;
+    std::vector<Command> requests =
+        shared_.commit_requests(process_.restamp(), yields ? unseen_locks_.given_back() : std::vector<Key>());
+    if (requests.empty()) return {};
+    has_turn_ = false;
+    Result verdict = unless_error(process_.execute_all(std::move(requests)));
+    if (verdict.ok() || verdict.number != kLockIsTaken) return verdict;
+    LARCH_CHECK(yields);
+    sleep_for(pause);
+  }
 }
 
 bool Transactions::succeeds(Step step) {

@@ -42,11 +42,15 @@ void UnseenLocks::give_back() {
   first_wait_ = kNever;
   if (held_.empty() || process_.is_exiting()) return;
   const std::set<Key> names = std::exchange(held_, {});
+  for (const Key& name : names) {
+    if (given_back_.size() < kMaxLockNames) given_back_.insert(name);
+  }
   process_.give_back({names.begin(), names.end()});
 }
 
 void UnseenLocks::end_try() {
   give_back();
+  given_back_.clear();
   refused_.clear();
 }
 

@@ -10,7 +10,7 @@ namespace larch::gtm {
 // Names that a transaction holds, though its program has unlocked them after a write. The next holder must
 // see that write, so they last to the commit. A wait for a lock could then close a cycle that the program
 // would never have made, so they are given back first. They then stay so, as on a file: a commit takes no
-// lock.
+// lock. It only lets a brief holder finish first, who on a file would have been done in microseconds.
 class UnseenLocks {
  public:
   explicit UnseenLocks(Process& process) : process_(process) {}
@@ -25,10 +25,13 @@ class UnseenLocks {
   void before_waiting_again();  // In the engine's system call.
   void give_back();
   void end_try();
+  // What the commit should find free.
+  std::vector<Key> given_back() const { return {given_back_.begin(), given_back_.end()}; }
 
  private:
   Process& process_;
   std::set<Key> held_;
+  std::set<Key> given_back_;
   Instant first_wait_ = kNever;  // With those.
   std::set<Key> refused_;        // The first name of each command that was.
 };
