@@ -1,8 +1,10 @@
 #include "storage/gaps/trails.h"
 
 #include <algorithm>
-#include <array>
 #include <utility>
+
+#include "base/check.h"
+#include "storage/files/keys.h"
 
 namespace larch::storage {
 namespace {
@@ -29,23 +31,31 @@ void Trails::Watch::note(const state::Changes& changes) {
   }
 }
 
-void Trails::Watch::found_empty(Span run) {
+void Trails::Watch::found_empty(Span run, Ground ground) {
+  LARCH_CHECK(ground != Ground::untrodden);
   Runs dropped;  // Freed after the lock.
   const MutexLock lock(trails_.mutex_);
   if (trails_.fresh_.size() >= trails_.least_runs_) dropped = trails_.age();
-  for (auto key = set_.lower_bound(run.begin); key != set_.end() && *key < run.end; ++key)
-    trails_.add({std::exchange(run.begin, *key + '\0'), *key});
-  trails_.add(std::move(run));
+  for (auto key = set_.lower_bound(run.begin); key != set_.end() && *key < run.end; ++key) {
+    if (ground == Ground::bare) return;
+    trails_.add({std::exchange(run.begin, *key + '\0'), *key}, ground);
+  }
+  trails_.add(std::move(run), ground);
 }
 
-void Trails::add(Span span) {
+void Trails::add(Span span, Ground ground) {
   if (span.empty()) return;
   auto run = fresh_.upper_bound(span.begin);
   // A new edition would take it from the views that are using it.
-  if (run != fresh_.end() && run->second.begin <= span.begin && span.end <= run->first) return;
-  for (; run != fresh_.end() && run->second.begin < span.end; run = fresh_.erase(run))
+  if (run != fresh_.end() && run->second.begin <= span.begin && span.end <= run->first) {
+    run->second.ground = std::max(run->second.ground, ground);
+    return;
+  }
+  for (; run != fresh_.end() && run->second.begin < span.end; run = fresh_.erase(run)) {
     span = {std::min(span.begin, run->second.begin), std::max(span.end, run->first)};
-  fresh_.emplace(std::move(span.end), Run{std::move(span.begin), ++edition_});
+    ground = std::max(ground, run->second.ground);
+  }
+  fresh_.emplace(std::move(span.end), Run{std::move(span.begin), ++edition_, ground});
   any_ = true;
 }
 
@@ -55,33 +65,33 @@ Trails::Runs Trails::age() {
   return std::exchange(old_, std::exchange(fresh_, {}));
 }
 
-bool Trails::overlap(const Span& span) const {
-  if (!any_) return false;
+Trails::Stretch Trails::ahead_of(std::string_view position, uint64_t edition) const {
+  static const std::string kEnd = all_keys().end;
   const MutexLock lock(mutex_);
-  return std::ranges::any_of(std::array{&fresh_, &old_}, [&](const Runs* runs) {
-    const auto run = runs->upper_bound(span.begin);
-    return run != runs->end() && run->second.begin < span.end;
-  });
+  const std::string* edge = &kEnd;
+  for (const Runs* runs : {&fresh_, &old_}) {
+    const auto found = runs->upper_bound(lookup(position));
+    if (found == runs->end()) continue;
+    const auto& [end, run] = *found;
+    if (run.begin <= position && run.edition <= edition) return {run.ground, end};
+    edge = &std::min(*edge, run.begin <= position ? end : run.begin);
+  }
+  return {Ground::untrodden, *edge};
 }
 
-std::optional<std::string> Trails::end_of_run_at(std::string_view position, uint64_t edition) const {
+Trails::Stretch Trails::behind(std::string_view position, uint64_t edition) const {
   const MutexLock lock(mutex_);
+  std::string_view edge;
   for (const Runs* runs : {&fresh_, &old_}) {
-    const auto run = runs->upper_bound(lookup(position));
-    if (run != runs->end() && run->second.begin <= position && run->second.edition <= edition)
-      return run->first;
+    const auto found = runs->lower_bound(lookup(position));
+    if (found != runs->end() && found->second.begin < position) {
+      if (found->second.edition <= edition) return {found->second.ground, found->second.begin};
+      edge = std::max<std::string_view>(edge, found->second.begin);
+    } else if (found != runs->begin()) {
+      edge = std::max<std::string_view>(edge, std::prev(found)->first);
+    }
   }
-  return std::nullopt;
-}
-
-std::optional<std::string> Trails::start_of_run_before(std::string_view position, uint64_t edition) const {
-  const MutexLock lock(mutex_);
-  for (const Runs* runs : {&fresh_, &old_}) {
-    const auto run = runs->lower_bound(lookup(position));
-    if (run != runs->end() && run->second.begin < position && run->second.edition <= edition)
-      return run->second.begin;
-  }
-  return std::nullopt;
+  return {Ground::untrodden, std::string(edge)};
 }
 
 void Trails::begin_write(Instant now, const state::Changes& changes) {
@@ -109,7 +119,9 @@ void Trails::cut(Runs& runs, const state::Changes& changes) {
       node = changes.nodes.lower_bound(run->second.begin);
       continue;
     }
-    if (const auto& [key, value] = *node; value) {
+    if (node->second && run->second.ground == Ground::bare) {
+      runs.erase(run);
+    } else if (const auto& [key, value] = *node; value) {
       Run lower{std::exchange(run->second.begin, key + '\0'), run->second.edition};
       if (run->second.begin == run->first) runs.erase(run);
       if (lower.begin < key) runs.emplace(key, std::move(lower));

@@ -4,11 +4,18 @@
 #include <mutex>
 #include <utility>
 
+#include "base/check.h"
 #include "storage/files/give_way.h"
 #include "storage/files/scan_pace.h"
 
 namespace larch::storage {
 namespace {
+
+using Ground = Trails::Ground;
+
+bool is_worth_a_jump(const Trails::Stretch& stretch, bool ends_search) {
+  return stretch.ground == Ground::deleted || (stretch.ground == Ground::bare && ends_search);
+}
 
 Span within_all_keys(Span span) {
   static const Span kAll = all_keys();
@@ -169,11 +176,14 @@ class ScoutingCursor final : public Cursor {
   }
   // To learn that a span has ended, a cursor unpacks what lies beyond it, which may be a long value.
   bool went_forward(bool found) {
-    if (crossed_a_run() || !found) watch_.found_empty({from_, found ? std::string(key()) : span_.end});
+    const Ground ground = crossed_a_run() ? Ground::deleted : Ground::bare;
+    if (ground == Ground::deleted || !found)
+      watch_.found_empty({from_, found ? std::string(key()) : span_.end}, ground);
     return found;
   }
   bool went_backward(bool found) {
-    if (crossed_a_run()) watch_.found_empty({found ? std::string(key()) + '\0' : span_.begin, from_});
+    if (crossed_a_run())
+      watch_.found_empty({found ? std::string(key()) + '\0' : span_.begin, from_}, Ground::deleted);
     return found;
   }
 
@@ -192,7 +202,7 @@ Seeker::Seeker(Engine& engine, const View& view, Span span, Purpose purpose)
       gaps_(*view.gaps),
       span_(std::move(span)),
       purpose_(purpose),
-      trails_edition_(engine.trails().overlap(span_) ? view.trails_edition : 0) {}
+      trails_edition_(view.trails_edition) {}
 
 bool Seeker::seek(std::string_view position) {
   return start_forward(std::max<std::string_view>(position, span_.begin)) && finish_forward();
@@ -210,42 +220,43 @@ bool Seeker::enter(Span span) {
 
 bool Seeker::next() {
   origin_.assign(key()).push_back('\0');
-  if (trails_edition_ != 0 && jump_forward()) return start_forward(origin_) && finish_forward();
+  if (trails_edition_ != 0 && !untrodden_.contains(origin_) && jump_forward())
+    return start_forward(origin_) && finish_forward();
   iterator_.Next();
   return finish_forward();
 }
 
 bool Seeker::previous() {
   origin_.assign(key());
-  if (trails_edition_ != 0 && jump_backward()) return start_backward(origin_) && finish_backward();
+  if (trails_edition_ != 0 && !is_untrodden_behind() && jump_backward())
+    return start_backward(origin_) && finish_backward();
   iterator_.Prev();
   return finish_backward();
 }
 
 // Each moves the origin across the run of deleted keys in front of it, if one is known.
 bool Seeker::jump_forward() {
-  std::optional<std::string> end;
-  if (const Span* gap = gaps_.at(origin_)) {
-    end = gap->end;
-  } else if (trails_edition_ != 0) {
-    end = engine_.trails().end_of_run_at(origin_, trails_edition_);
-  }
-  if (!end) return false;
-  origin_ = *std::move(end);
-  ++deleted_runs_met_;
-  return true;
+  if (const Span* gap = gaps_.at(origin_)) return jump_to({Ground::deleted, gap->end});
+  if (trails_edition_ == 0 || untrodden_.contains(origin_) || origin_ >= span_.end) return false;
+  Trails::Stretch stretch = engine_.trails().ahead_of(origin_, trails_edition_);
+  if (is_worth_a_jump(stretch, stretch.edge >= span_.end)) return jump_to(std::move(stretch));
+  untrodden_ = {origin_, std::move(stretch.edge)};
+  return false;
 }
 
 bool Seeker::jump_backward() {
-  std::optional<std::string> begin;
-  if (const Span* gap = gaps_.before(origin_)) {
-    begin = gap->begin;
-  } else if (trails_edition_ != 0) {
-    begin = engine_.trails().start_of_run_before(origin_, trails_edition_);
-  }
-  if (!begin) return false;
-  origin_ = *std::move(begin);
-  ++deleted_runs_met_;
+  if (const Span* gap = gaps_.before(origin_)) return jump_to({Ground::deleted, gap->begin});
+  if (trails_edition_ == 0 || is_untrodden_behind() || origin_ <= span_.begin) return false;
+  Trails::Stretch stretch = engine_.trails().behind(origin_, trails_edition_);
+  if (is_worth_a_jump(stretch, stretch.edge <= span_.begin)) return jump_to(std::move(stretch));
+  untrodden_ = {std::move(stretch.edge), origin_};
+  return false;
+}
+
+bool Seeker::jump_to(Trails::Stretch&& run) {
+  LARCH_CHECK(run.edge != origin_);
+  origin_ = std::move(run.edge);
+  if (run.ground == Ground::deleted) ++deleted_runs_met_;
   return true;
 }
 

@@ -37,6 +37,8 @@ class Seeker final : public Cursor {
   std::optional<std::string> where_it_gave_up();
   bool jump_forward();
   bool jump_backward();
+  bool jump_to(Trails::Stretch&& run);
+  bool is_untrodden_behind() const { return untrodden_.begin < origin_ && origin_ <= untrodden_.end; }
   bool start_forward(std::string_view position);
   bool start_backward(std::string_view position);
 
@@ -45,7 +47,8 @@ class Seeker final : public Cursor {
   const Gaps& gaps_;
   Span span_;
   const Purpose purpose_;
-  const uint64_t trails_edition_;  // 0 if none lies in the span.
+  const uint64_t trails_edition_;
+  Span untrodden_;      // No trail lies here. To ask takes a lock that all threads share.
   std::string origin_;  // What the move looks for is at or after this; or, going backward, before it.
   bool at_first_from_origin_ = false;
   uint64_t deleted_runs_met_ = 0;

@@ -11,6 +11,8 @@ namespace larch::storage {
 namespace {
 
 using namespace std::string_literals;
+using enum Trails::Ground;
+using Stretch = Trails::Stretch;
 
 class TrailsTest : public testing::Test {
  protected:
@@ -18,9 +20,12 @@ class TrailsTest : public testing::Test {
     trails_.begin_write(Instant{at}, changes);
     trails_.end_write();
   }
-  void learn(const Span& span) { Trails::Watch(trails_, span).found_empty(span); }
+  void learn(const Span& span, Trails::Ground ground = deleted) {
+    Trails::Watch(trails_, span).found_empty(span, ground);
+  }
   std::string jump(std::string_view from) {
-    return trails_.end_of_run_at(from, trails_.edition()).value_or("none");
+    const Stretch stretch = trails_.ahead_of(from, trails_.edition());
+    return stretch.ground == untrodden ? "none" : stretch.edge;
   }
 
   Trails trails_{4};
@@ -33,8 +38,19 @@ TEST_F(TrailsTest, AWriteTakesFromARunOnlyTheKeysThatItSets) {
   EXPECT_EQ(jump("b\0"s), "f");
   EXPECT_EQ(jump("f\0"s), "t");
   EXPECT_EQ(jump("t\0"s), "y");
-  EXPECT_EQ(trails_.start_of_run_before("t", trails_.edition()), "f\0"s);
-  EXPECT_EQ(trails_.start_of_run_before("t\0"s, trails_.edition()), std::nullopt);
+  EXPECT_EQ(trails_.behind("t", trails_.edition()), (Stretch{deleted, "f\0"s}));
+  EXPECT_EQ(trails_.behind("t\0"s, trails_.edition()), (Stretch{untrodden, "t"}));
+}
+
+TEST_F(TrailsTest, ABareRunGoesWholeOnceAKeyIsSetInIt) {
+  learn({"b", "h"}, bare);
+  learn({"m", "p"}, bare);
+  learn({"s", "w"}, bare);
+  learn({"t", "u"}, deleted);
+  write({.nodes = {{"d", "set"}, {"n", std::nullopt}, {"v", "set"}}});
+  EXPECT_EQ(trails_.ahead_of("b", trails_.edition()), (Stretch{untrodden, "m"}));
+  EXPECT_EQ(jump("m"), "p");
+  EXPECT_EQ(jump("s"), "v");
 }
 
 TEST_F(TrailsTest, WhatIsSetWhileAScoutIsOutIsLeftOutOfItsRun) {
@@ -43,7 +59,7 @@ TEST_F(TrailsTest, WhatIsSetWhileAScoutIsOutIsLeftOutOfItsRun) {
   Trails::Watch watch(trails_, {"a", "z"});
   trails_.end_write();
   write({.nodes = {{"d", "set"}}});
-  watch.found_empty({"b", "y"});
+  watch.found_empty({"b", "y"}, deleted);
   EXPECT_EQ(jump("b"), "d");
   EXPECT_EQ(jump("e"), "t");
   EXPECT_EQ(jump("u"), "y");
@@ -54,8 +70,8 @@ TEST_F(TrailsTest, AViewKeepsTheRunsOfItsEditionAndGetsNoNewerOne) {
   const uint64_t older = trails_.edition();
   learn({"b", "d"});
   learn({"m", "p"});
-  EXPECT_EQ(trails_.end_of_run_at("b", older), "d");
-  EXPECT_EQ(trails_.end_of_run_at("m", older), std::nullopt);
+  EXPECT_EQ(trails_.ahead_of("b", older), (Stretch{deleted, "d"}));
+  EXPECT_EQ(trails_.ahead_of("m", older), (Stretch{untrodden, "p"}));
 }
 
 TEST_F(TrailsTest, OnlyTheNewestRunsAreKept) {
@@ -70,7 +86,29 @@ TEST_F(TrailsTest, ARunLastsItsLifeAndThenGoes) {
   write({}, Trails::kLeastLife - 1ms);
   EXPECT_EQ(jump("b"), "y");
   for (const int lives : {1, 2}) write({}, lives * Trails::kLeastLife);
-  EXPECT_FALSE(trails_.overlap({"a", "z"}));
+  EXPECT_EQ(trails_.edition(), 0);
+}
+
+// A run guesses that the record which it adds is absent, so a scout has found each new one empty.
+TEST(NewRecords, AreReadWithOneSeek) {
+  Scratch scratch;
+  RocksStore store(scratch / "store", {.create = true});
+  constexpr int64_t kRecords = 20;
+  constexpr int64_t kFields = 10;
+  for (int64_t record = 0; record < kRecords; ++record) {
+    ASSERT_FALSE(store.scout(Span::subtree(Key::of("VISIT", record)))->seek(""));
+    state::Changes added;
+    for (int64_t field = 0; field < kFields; ++field)
+      added.nodes[Key::of("VISIT", record, field).bytes] = "1";
+    store.write(added);
+  }
+  rocksdb::SetPerfLevel(rocksdb::PerfLevel::kEnableCount);
+  rocksdb::get_perf_context()->Reset();
+  const auto cursor = store.cursor(Span::subtree(Key::of("VISIT")));
+  int64_t nodes = 0;
+  for (bool found = cursor->seek(""); found; found = cursor->next()) ++nodes;
+  EXPECT_EQ(nodes, kRecords * kFields);
+  EXPECT_EQ(rocksdb::get_perf_context()->seek_on_memtable_count, 1);
 }
 
 // Each chart has one node, and then this many deleted ones: fewer or more than a seek gives up at.
