@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agent/feed_relay.h"
+#include "base/check.h"
 #include "base/log.h"
 #include "base/overloaded.h"
 #include "base/pause_watch.h"
@@ -47,10 +48,24 @@ LogPoint logged_by(const wire::Message& message) {
                     message);
 }
 
+LogPoint floor_of(const wire::Message& message) {
+  return std::visit(Overloaded{[](const wire::Answers& answers) { return answers.floor; },
+                               [](const wire::Reply& reply) { return reply.floor; },
+                               [](const wire::Receipt& receipt) { return receipt.floor; },
+                               [](const auto& /*other*/) { return LogPoint{}; }},
+                    message);
+}
+
+bool is_of_subscription(const wire::Message& message) {
+  const auto* answers = std::get_if<wire::Answers>(&message);
+  return (answers != nullptr && answers->subscription) || std::holds_alternative<wire::News>(message) ||
+         std::holds_alternative<wire::Unsubscribed>(message);
+}
+
 // What a server would close the connection for. That connection is every client's, so it is caught here.
 std::optional<std::string> fault_in(const wire::Message& message) {
   if (const auto* reads = std::get_if<wire::Reads>(&message)) {
-    if (reads->fill) return "only an agent may ask for a range";
+    if (reads->fill || reads->subscription) return "only an agent may ask for a range";
     if (reads->reads.empty() || reads->reads.size() > wire::kMaxReadsInMessage) {
       return fmt::format("a message holds from 1 to {} reads", wire::kMaxReadsInMessage);
     }
@@ -76,9 +91,15 @@ Core::Core(wire::Transport& transport, const Options& options)
       clients_spin_(options.clients_spin),
       ledger_(options.introduction ? options.introduction->machine : "",
               options.seed >> 32),  // Half, so that it gives away no epoch.
-      uplink_(transport, *this, counters_, options.servers, options.seed) {
-  if (options.cache_bytes > 0)
-    cache_.emplace(options.cache_bytes, options.piece_bytes, options.table, counters_);
+      uplink_(transport, *this, counters_, options.servers, options.seed),
+      guesser_(options.cache_bytes) {
+  if (options.cache_bytes == 0) return;
+  cache_.emplace(Upkeep::lease, options.cache_bytes, options.piece_bytes, shelf_, guesser_, counters_);
+  if (!table_) return;
+  copy_.emplace(Upkeep::news, options.cache_bytes, options.piece_bytes, shelf_, guesser_, counters_);
+  copy_->share_memory_with(*cache_);
+  cache_->share_memory_with(*copy_);
+  subscriber_.emplace(uplink_, *copy_, table_, counters_, ~options.seed);
 }
 
 void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role peer) {
@@ -96,6 +117,8 @@ void Core::on_message(Instant now, wire::ConnectionId connection, wire::Message&
     on_client_message(now, client->second, message);
   } else if (auto* page = std::get_if<wire::ChangesPage>(&message)) {
     pass_on_page(transport_, std::move(*page));
+  } else if (is_of_subscription(message)) {
+    if (subscriber_) on_subscribed_message(now, message);
   } else {
     if (!std::holds_alternative<wire::Receipt>(message) &&
         !std::holds_alternative<wire::Directory>(message) && !std::holds_alternative<wire::Echo>(message))
@@ -112,7 +135,13 @@ void Core::on_close(Instant now, wire::ConnectionId connection, const std::strin
 
 Instant Core::poll(Instant now) {
   if (stopping_) return kNever;
-  const Instant wake = uplink_.poll(now);
+  // Before the uplink, so that a heartbeat can share the packet, and after it, in case it has left a server.
+  if (subscriber_) poll_subscriber(now);
+  Instant wake = uplink_.poll(now);
+  if (subscriber_) wake = std::min(wake, poll_subscriber(now));
+  counters_.cache_ranges = counters_.cache_bytes = 0;
+  if (cache_) cache_->tidy();
+  if (copy_) copy_->tidy();
   if (cache_) cache_->turns().end_long_turns(now);
   if (uplink_.take_sent()) {
     if (auto report = uplink_.attached() ? ledger_.take_report(now) : std::nullopt)
@@ -151,14 +180,50 @@ void Core::send_releases() {
 
 // An action begins with a read or a lock call, so its holes are filled within a wait that it has anyway. That
 // also spreads out the refills of a range that was recalled from a thousand agents at once.
-void Core::fill_holes(Instant now, const wire::Credentials& session) {
-  if (!cache_) return;
-  for (wire::Reads& refill : cache_->fill_holes(now, session)) uplink_.send(std::move(refill));
+void Core::fill_holes(Instant now, Cache* cache, const wire::Credentials& session) {
+  if (!can_fetch(cache)) return;
+  for (wire::Reads& refill : cache->fill_holes(now, session)) fetch(*cache, std::move(refill));
 }
 
-void Core::fetch_ahead(Instant now, const wire::Credentials& session) {
-  if (!cache_ || uplink_.backlog() >= kShareBytes) return;
-  for (const wire::Reads& fetch : cache_->fetch_ahead(now, session)) uplink_.forward(fetch);
+void Core::fetch_ahead(Instant now, Cache* cache, const wire::Credentials& session) {
+  if (!can_fetch(cache) || uplink_.backlog() >= kShareBytes) return;
+  for (wire::Reads& reads : cache->fetch_ahead(now, session)) fetch(*cache, std::move(reads));
+}
+
+// A leased answer is above any floor, so it serves while there is no news.
+Cache* Core::cache_for(bool is_unleased) {
+  if (is_unleased && subscriber_ && subscriber_->follows()) return &*copy_;
+  return cache_ ? &*cache_ : nullptr;
+}
+
+bool Core::can_fetch(const Cache* cache) const {
+  return cache != nullptr && (!cache->follows() || subscriber_->is_open());
+}
+
+void Core::fetch(const Cache& cache, wire::Reads&& reads) {
+  cache.follows() ? subscriber_->send(std::move(reads)) : uplink_.forward(std::move(reads));
+}
+
+void Core::on_subscribed_message(Instant now, wire::Message& message) {
+  if (const auto* news = std::get_if<wire::News>(&message)) return subscriber_->on_news(now, *news);
+  if (const auto* end = std::get_if<wire::Unsubscribed>(&message))
+    return subscriber_->on_unsubscribed(now, *end);
+  if (subscriber_->on_answers(now, std::get<wire::Answers>(message))) pass_on_answers(now, message);
+}
+
+Instant Core::poll_subscriber(Instant now) {
+  const Instant wake = subscriber_->poll(now);
+  std::vector<wire::Reads> returned = subscriber_->take_returned();
+  for (wire::Reads& reads : returned) {
+    LARCH_CHECK(uplink_.attached() && !reads.fill && !reads.subscription);
+    const auto client = clients_.find(connection_of(reads.route));
+    if (client == clients_.end()) continue;
+    const bool was_parked = reads.floor.has_value();
+    if (was_parked) end_reading(client->second, reads.session.id);
+    wire::Message message = std::move(reads);
+    was_parked ? on_reads(now, client->second, message) : forward(client->second, message);
+  }
+  return returned.empty() ? wake : poll_subscriber(now);
 }
 
 void Core::on_pause(Instant now) {
@@ -196,11 +261,15 @@ void Core::on_new_rights() {
   log::info("this agent's rights: {}",
             limited_.rights.empty() ? "everything" : without_subscripts(limited_.rights));
   if (cache_) cache_->forget_all();
+  if (copy_) copy_->forget_all();
+  guesser_.forget_all();
   for (const auto& [connection, client] : clients_) transport_.send(connection, limited_);
 }
 
 void Core::on_detached() {
   if (cache_) cache_->on_detached();
+  if (subscriber_) subscriber_->on_detached();
+  guesser_.on_detached();
   escrow_.on_detached();
   leader_clock_ = {};
 }
@@ -211,6 +280,7 @@ void Core::on_lease(Instant end) {
 
 void Core::on_server_message(Instant now, wire::Message&& message) {
   if (cache_) cache_->advance_to(logged_by(message));
+  if (subscriber_) subscriber_->on_floor(floor_of(message));
   std::visit(
       Overloaded{[&](const wire::Reply& /*reply*/) { on_leaders_reply(now, message); },
                  [&](const wire::Receipt& receipt) { on_receipt(receipt); },
@@ -220,9 +290,7 @@ void Core::on_server_message(Instant now, wire::Message&& message) {
                    if (cache_) cache_->turns().on_bringing(bringing);
                  },
                  [&](const wire::Brought& brought) { on_brought(brought); },
-                 [&](const wire::Tips& tips) {
-                   if (cache_) cache_->guesser().on_tips(tips);
-                 },
+                 [&](const wire::Tips& tips) { guesser_.on_tips(tips); },
                  [&](const wire::Opened& opened) { end_wait(opened.route, message); },
                  [&](const wire::HeartbeatReply& reply) { leader_clock_.on_stamp(now, reply.stamp.value); },
                  [&](const wire::Soon& soon) { wake_ahead(soon.route); },
@@ -242,8 +310,7 @@ void Core::on_recall(Instant now, const wire::Recall& recall) {
 }
 
 void Core::send_watches() {
-  if (!cache_) return;
-  if (wire::Watch watch = cache_->guesser().watches().take_unsent(); !watch.spans.empty())
+  if (wire::Watch watch = guesser_.watches().take_unsent(); !watch.spans.empty())
     uplink_.send(std::move(watch));
 }
 
@@ -257,6 +324,7 @@ std::string_view Core::leftover() const {
   if (!std::ranges::all_of(clients_, [](const auto& client) { return client.second.reading.empty(); }))
     return "a read";
   if (escrow_.awaits_replies()) return "a deposit";
+  if (subscriber_ && !subscriber_->leftover().empty()) return subscriber_->leftover();
   return cache_ ? cache_->leftover() : "";
 }
 
@@ -293,6 +361,10 @@ void Core::on_reply(wire::Message& message) {
   auto& reply = std::get<wire::Reply>(message);
   if (cache_) cache_->on_reply(reply);
   const wire::Route route = reply.route;
+  // Its next read will need that.
+  if (const auto client = clients_.find(connection_of(route));
+      client != clients_.end() && client->second.follows && copy_ && copy_->holds_any())
+    subscriber_->reach({.point = reply.floor});
   if (cache_ && cache_->keep_grant(reply)) return wake_ahead(route);
   send_to(route, message);
 }
@@ -310,26 +382,34 @@ void Core::pass_on_grant(std::optional<wire::Reply> grant) {
 }
 
 void Core::on_answers(Instant now, wire::Message& message) {
+  std::optional<wire::Reply> grant =
+      cache_ ? cache_->on_answers(now, std::get<wire::Answers>(message)) : std::nullopt;
+  pass_on_answers(now, message);
+  pass_on_grant(std::move(grant));
+}
+
+void Core::pass_on_answers(Instant now, wire::Message& message) {
   auto& answers = std::get<wire::Answers>(message);
   const auto client = clients_.find(connection_of(answers.route));
-  if (client != clients_.end()) {
-    if (const auto done = client->second.reading.extract(answers.session))
-      client->second.reading_bytes -= done.mapped();
-  }
-  if (cache_) cache_->guesser().on_answers(now, answers);
-  std::optional<wire::Reply> grant = cache_ ? cache_->on_answers(now, answers) : std::nullopt;
+  if (client != clients_.end()) end_reading(client->second, answers.session);
+  guesser_.on_answers(now, answers);
   if (transport_.backlog(connection_of(answers.route)) > 2 * kMaxUnreadBytes) {
     answers.status = Status::retry;
     answers.results.clear();
   }
   send_to(answers.route, message);
-  pass_on_grant(std::move(grant));
 }
 
 void Core::on_client_message(Instant now, Client& client, wire::Message& message) {
   if (const auto* wish = std::get_if<wire::WantCopies>(&message)) {
     client.largest_copy = wish->largest;
     client.reads_room = wish->range_layout == cache::LeaseTable::kRangeLayout;
+    client.follows = wish->follows;
+    if (subscriber_ && wish->follows) subscriber_->on_wanted();
+    return;
+  }
+  if (const auto* wish = std::get_if<wire::CatchUp>(&message)) {
+    if (subscriber_ && subscriber_->follows()) subscriber_->reach(wish->floor);
     return;
   }
   if (std::holds_alternative<wire::Obsolete>(message)) return;
@@ -399,7 +479,8 @@ void Core::on_request(Instant now, Client& client, wire::Message& message) {
   }
   ++counters_.requests;
   send_watches();
-  if (std::holds_alternative<Lock>(request.command)) fill_holes(now, request.session);
+  Cache* const readers = cache_for(client.follows);
+  if (std::holds_alternative<Lock>(request.command)) fill_holes(now, readers, request.session);
   if (cache_) {
     cache_->on_request(now, request);
     for (wire::TurnReport& report : cache_->turns().on_request(request)) uplink_.send(std::move(report));
@@ -409,7 +490,8 @@ void Core::on_request(Instant now, Client& client, wire::Message& message) {
   } else {
     forward(client, message);
   }
-  if (auto ahead = cache_ ? cache_->fetch_for(request) : std::nullopt) forward(client, std::move(*ahead));
+  if (auto ahead = can_fetch(readers) ? readers->fetch_for(request) : std::nullopt)
+    fetch(*readers, *std::move(ahead));
 }
 
 void Core::on_reads(Instant now, Client& client, wire::Message& message) {
@@ -417,27 +499,38 @@ void Core::on_reads(Instant now, Client& client, wire::Message& message) {
   reads.route = client.route;
   const bool is_reading = transport_.backlog(connection_of(client.route)) <= kMaxUnreadBytes;
   const std::optional<Guess> guess = Guesser::unwrap(reads);
-  if (is_reading && answer_from_cache(now, client, reads)) return fetch_ahead(now, reads.session);
-  if (is_reading && guess && answer_by_guess(now, client, reads, *guess)) return;
+  Cache* const cache =
+      cache_for(reads.floor && reads.allow_cached && std::ranges::all_of(reads.reads, cache::is_cacheable));
+  if (is_reading && cache != nullptr) {
+    if (answer_from_cache(now, *cache, client, reads)) return fetch_ahead(now, cache, reads.session);
+    if (guess && answer_by_guess(now, *cache, reads, *guess)) return;
+  }
   if (!is_reading || !admits_reads(client, reads)) {
     send_to(client.route,
             wire::Answers{.session = reads.session.id, .tag = reads.tag, .status = Status::retry});
     return;
   }
   counters_.reads_forwarded += reads.reads.size();
-  if (cache_) {
-    cache_->guesser().on_forwarded(reads, guess.has_value());
-    cache_->before_forwarding(now, reads);
+  guesser_.on_forwarded(reads, guess.has_value());
+  if (can_fetch(cache)) cache->before_forwarding(now, reads);
+  if (reads.allow_cached) fill_holes(now, cache, reads.session);
+  if (can_fetch(cache) && cache->follows()) {
+    subscriber_->send(reads);
+  } else {
+    forward(client, message);
   }
-  if (reads.allow_cached) fill_holes(now, reads.session);
-  forward(client, message);
   // Behind the read, so that a leader with little room refuses these first.
-  if (reads.allow_cached) fetch_ahead(now, reads.session);
+  if (reads.allow_cached) fetch_ahead(now, cache, reads.session);
 }
 
-bool Core::answer_from_cache(Instant now, const Client& client, const wire::Reads& reads) {
-  if (!cache_) return false;
-  Cache::Served served = cache_->serve(now, reads, client.largest_copy);
+bool Core::answer_from_cache(Instant now, Cache& cache, Client& client, const wire::Reads& reads) {
+  const bool has_ended = cache.follows() && subscriber_->has_ended(reads.session.id);
+  const bool is_behind = cache.follows() && !subscriber_->reach(reads.floor.value());
+  Cache::Served served = cache.serve(now, reads, client.largest_copy, !is_behind && !has_ended);
+  if (is_behind && !has_ended && !cache.has_missed() && admits_reads(client, reads)) {
+    subscriber_->park(reads);
+    return true;
+  }
   if (served.results.empty()) return false;
   for (wire::Copy& copy : served.copies) {
     if (!client.reads_room) cache::bring_nodes(copy, table_);
@@ -447,28 +540,31 @@ bool Core::answer_from_cache(Instant now, const Client& client, const wire::Read
                                       .tag = reads.tag,
                                       .cached = true,
                                       .results = std::move(served.results),
-                                      .as_of = cache_->as_of()});
+                                      .as_of = cache.follows() ? subscriber_->position() : cache.as_of(),
+                                      .is_unleased = cache.follows(),
+                                      .floor = cache.follows() ? subscriber_->position() : LogPoint{}});
   return true;
 }
 
-bool Core::answer_by_guess(Instant now, Client& client, const wire::Reads& reads, const Guess& guess) {
-  if (!cache_) return false;
-  Guesser& guesser = cache_->guesser();
-  std::optional<Result> answer = guesser.answer(now, guess);
-  // Else a node that has changed once would be guessed for ever.
-  if (answer ? !guesser.watches().on_guess(subject_of(reads.reads.front())) && guess.wants_lease
-             : guess.can_be_put_off) {
+bool Core::answer_by_guess(Instant now, Cache& cache, const wire::Reads& reads, const Guess& guess) {
+  std::optional<Result> answer = guesser_.answer(now, guess);
+  // Else a node that has changed once would be guessed for ever. Only a lease holds up its next writer.
+  const auto is_worth_holding = [&] {
+    if (cache.follows()) return !guess.expects_nothing;
+    return !guesser_.watches().on_guess(subject_of(reads.reads.front())) && guess.wants_lease;
+  };
+  if (can_fetch(&cache) && (answer ? is_worth_holding() : guess.can_be_put_off)) {
     wire::Reads own{.session = reads.session, .tag = ++last_fetch_for_guess_, .reads = {reads.reads.front()}};
-    cache_->before_forwarding(now, own);
+    cache.before_forwarding(now, own);
     if (own.fill && !answer) answer = Result{.flag = true};
-    if (own.fill) forward(client, std::move(own));
+    if (own.fill) fetch(cache, std::move(own));
   }
   if (!answer) return false;
-  send_to(client.route, wire::Answers{.session = reads.session.id,
-                                      .tag = reads.tag,
-                                      .cached = true,
-                                      .results = {*std::move(answer)},
-                                      .guessed = true});
+  send_to(reads.route, wire::Answers{.session = reads.session.id,
+                                     .tag = reads.tag,
+                                     .cached = true,
+                                     .results = {*std::move(answer)},
+                                     .guessed = true});
   return true;
 }
 
@@ -491,6 +587,11 @@ bool Core::admits_reads(Client& client, const wire::Reads& reads) {
   }
   client.reading_bytes += bytes;
   return true;
+}
+
+void Core::end_reading(Client& client, SessionId session) {
+  if (const auto done = client.reading.extract(session)) client.reading_bytes -= done.mapped();
+  LARCH_CHECK(client.reading.empty() == (client.reading_bytes == 0));
 }
 
 void Core::forward(Client& client, const wire::Message& message) {

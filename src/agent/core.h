@@ -6,6 +6,7 @@
 
 #include "agent/cache/cache.h"
 #include "agent/counters.h"
+#include "agent/subscriber.h"
 #include "agent/uplink/escrow_client.h"
 #include "agent/uplink/uplink.h"
 #include "usage/ledger.h"
@@ -54,6 +55,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
     size_t spell_bytes = 0;
     size_t largest_copy = 0;
     bool reads_room = false;
+    bool follows = false;          // As in WantCopies.
     Instant waits_since = kNever;  // For a Pong or an Opened, with no word from here.
     // Its last since the last attachment, and when that came.
     std::optional<wire::Ping> ping;
@@ -76,8 +78,14 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void send_watches();
   void reassure_clients(Instant now);
   void end_wait(wire::Route route, wire::Message& answer);
-  void fetch_ahead(Instant now, const wire::Credentials& session);
-  void fill_holes(Instant now, const wire::Credentials& session);
+  Cache* cache_for(bool is_unleased);
+  bool can_fetch(const Cache* cache) const;
+  void fetch(const Cache& cache, wire::Reads&& reads);
+  void fetch_ahead(Instant now, Cache* cache, const wire::Credentials& session);
+  void fill_holes(Instant now, Cache* cache, const wire::Credentials& session);
+  void on_subscribed_message(Instant now, wire::Message& message);
+  Instant poll_subscriber(Instant now);
+  void pass_on_answers(Instant now, wire::Message& message);
   void on_recall(Instant now, const wire::Recall& recall);
   bool is_idle() const;
   void on_receipt(const wire::Receipt& receipt);
@@ -92,8 +100,9 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void on_ping_while_detached(Instant now, Client& client, wire::Ping&& ping);
   void on_request(Instant now, Client& client, wire::Message& message);
   void on_reads(Instant now, Client& client, wire::Message& message);
-  bool answer_from_cache(Instant now, const Client& client, const wire::Reads& reads);
-  bool answer_by_guess(Instant now, Client& client, const wire::Reads& reads, const Guess& guess);
+  bool answer_from_cache(Instant now, Cache& cache, Client& client, const wire::Reads& reads);
+  static void end_reading(Client& client, SessionId session);
+  bool answer_by_guess(Instant now, Cache& cache, const wire::Reads& reads, const Guess& guess);
   bool admits(Client& client);
   bool admits_reads(Client& client, const wire::Reads& reads);
   void forward(Client& client, const wire::Message& message);
@@ -110,7 +119,12 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   usage::Ledger ledger_;
   Uplink uplink_;
   EscrowClient escrow_{transport_, uplink_.servers()};
-  std::optional<Cache> cache_;
+  Shelf shelf_{table_};
+  Guesser guesser_;
+  std::optional<Cache> cache_;  // The leased one.
+  // These two need a table too.
+  std::optional<Cache> copy_;
+  std::optional<Subscriber> subscriber_;
   wire::Limited limited_;  // As the clients were told.
   std::map<wire::ConnectionId, Client> clients_;
   Instant distrust_until_;  // A lease that ends by then may have been asked for before a pause.

@@ -33,6 +33,13 @@ struct Counters {
   uint64_t wakings_ahead = 0;
   uint64_t revalidations = 0;
   uint64_t recalls = 0;
+  uint64_t subscriptions = 0;
+  uint64_t resumptions = 0;
+  uint64_t fresh_requests = 0;
+  uint64_t waits_for_news = 0;
+  uint64_t news = 0;
+  uint64_t news_updates = 0;
+  uint64_t ranges_dropped = 0;
   uint64_t copies = 0;
   uint64_t copy_bytes = 0;
   wire::RunCounts runs;
@@ -40,6 +47,7 @@ struct Counters {
   uint64_t clients = 0;
   uint64_t attached = 0;
   uint64_t relayed = 0;
+  uint64_t following = 0;
   uint64_t cache_ranges = 0;
   uint64_t cache_bytes = 0;
 };
@@ -55,7 +63,7 @@ inline constexpr std::array kTotals = {
     Metric{"deposits", &Counters::deposits, "Writes and lock calls that also went into escrow."},
     Metric{"early_replies", &Counters::early_replies, "Requests answered from receipts, before commit."},
     Metric{"contradictions", &Counters::contradictions, "Early replies that the commit then contradicted."},
-    Metric{"reads_forwarded", &Counters::reads_forwarded, "Reads sent to the leader."},
+    Metric{"reads_forwarded", &Counters::reads_forwarded, "Reads sent to a server."},
     Metric{"reads_cached", &Counters::reads_cached, "Reads answered from the agent's cache."},
     Metric{"reads_on_copies", &Counters::reads_on_copies, "Reads that clients answered from their copies."},
     Metric{"refusals", &Counters::refusals, "Messages refused as retryable, because of overload."},
@@ -75,6 +83,13 @@ inline constexpr std::array kTotals = {
     Metric{"wakings_ahead", &Counters::wakings_ahead, "Times that a client was told that its reply is near."},
     Metric{"revalidations", &Counters::revalidations, "Ranges kept across a change of attachment."},
     Metric{"recalls", &Counters::recalls, "Ranges given up for another agent's write."},
+    Metric{"subscriptions", &Counters::subscriptions, "Times that it asked a server to send it news."},
+    Metric{"resumptions", &Counters::resumptions, "Subscriptions that kept the last one's ranges."},
+    Metric{"fresh_requests", &Counters::fresh_requests, "Requests for news up to the present."},
+    Metric{"waits_for_news", &Counters::waits_for_news, "Times that a client waited for news."},
+    Metric{"news", &Counters::news, "Messages of news received."},
+    Metric{"news_updates", &Counters::news_updates, "Writes that news has brought."},
+    Metric{"ranges_dropped", &Counters::ranges_dropped, "Ranges lost to a write too large for news."},
     Metric{"copies", &Counters::copies, "Ranges copied to clients."},
     Metric{"copy_bytes", &Counters::copy_bytes, "Bytes of ranges copied to clients."},
 };
@@ -83,6 +98,7 @@ inline constexpr std::array kGauges = {
     Metric{"clients", &Counters::clients, "Connected client processes."},
     Metric{"attached", &Counters::attached, "1 while attached to a leader."},
     Metric{"relayed", &Counters::relayed, "1 while attached through a follower."},
+    Metric{"following", &Counters::following, "1 while M processes read without a lease."},
     Metric{"cache_ranges", &Counters::cache_ranges, "Ranges held."},
     Metric{"cache_bytes", &Counters::cache_bytes, "Memory that the ranges take."},
 };

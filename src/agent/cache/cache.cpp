@@ -1,4 +1,4 @@
-// Why cached answers are linearizable:
+// Why leased answers are linearizable (subscriber.cpp has the same for the others):
 // - The leader recalls a range before another agent's write to it. All of an agent's ranges hang on one
 //   lease, which bounds that wait. Recalls and renewals arrive in order, so a lapse loses no range.
 // - Until this agent's own write is answered, it forwards any read that the write could affect.
@@ -11,6 +11,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/planted.h"
 
 namespace larch::agent {
@@ -23,6 +24,7 @@ constexpr uint32_t kHitsBeforeCopy = 4;
 constexpr size_t kMaxCopiesInAnswer = 4;
 constexpr uint32_t kMaxUnreadPatches = 64;
 constexpr size_t kMaxPatchedBytes = 512 << 10;
+constexpr size_t kMaxListedBytes = 2 << 20;  // Of the spans in one message.
 
 // How many of the first updates lie in the span, each wholly beyond the last.
 size_t rising_within(Span room, std::span<const Update> updates) {
@@ -37,20 +39,23 @@ size_t rising_within(Span room, std::span<const Update> updates) {
 
 }  // namespace
 
-Cache::Cache(size_t max_bytes, uint32_t piece_bytes, cache::LeaseTable table, Counters& counters)
+Cache::Cache(Upkeep upkeep, size_t max_bytes, uint32_t piece_bytes, Shelf& shelf, Guesser& guesser,
+             Counters& counters)
     : counters_(counters),
-      holdings_(max_bytes, std::move(table)),
+      holdings_(upkeep, max_bytes, shelf),
       fetcher_(holdings_, policy_, guide_, counters, piece_bytes),
-      guesser_(max_bytes) {}
+      guesser_(guesser) {}
 
-Cache::Served Cache::serve(Instant now, const wire::Reads& reads, size_t largest_copy) {
+Cache::Served Cache::serve(Instant now, const wire::Reads& reads, size_t largest_copy, bool is_new_enough) {
+  const bool is_usable = is_new_enough && (follows() || now < holdings_.lease_end());
   Served served;
   missed_.reset();
   size_t bytes = 0;
   for (const Read& read : reads.reads) {
     if (!reads.allow_cached || bytes > kMaxServedBytes || !cache::is_cacheable(read)) break;
     const size_t copied = served.copies.size();
-    std::optional<Result> result = answer(now, reads.session.id, read, largest_copy, served.copies);
+    std::optional<Result> result =
+        answer(now, reads.session.id, read, is_usable, largest_copy, served.copies);
     if (!result) break;
     bytes += result->nodes.packed.size() + (result->value ? result->value->size() : 0);
     served.results.push_back(std::move(*result));
@@ -61,8 +66,8 @@ Cache::Served Cache::serve(Instant now, const wire::Reads& reads, size_t largest
   return served;
 }
 
-std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& read, size_t largest_copy,
-                                    std::vector<wire::Copy>& copies) {
+std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& read, bool is_usable,
+                                    size_t largest_copy, std::vector<wire::Copy>& copies) {
   absl::InlinedVector<Holdings::Entry*, 2> used;
   const auto find = [&](cache::Position position) -> const cache::Range* {
     const auto at = holdings_.ranges().find(position);
@@ -90,7 +95,7 @@ std::optional<Result> Cache::answer(Instant now, SessionId session, const Read& 
     missed_ = {std::move(*miss), place, streak};
     return std::nullopt;
   }
-  if (now >= holdings_.lease_end() || is_being_written(touched)) return std::nullopt;
+  if (!is_usable || is_being_written(touched)) return std::nullopt;
 
   auto& result = std::get<Result>(outcome);
   if (is_borrowed) return std::move(result);
@@ -130,13 +135,15 @@ void Cache::on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t 
 
 bool Cache::copy(Instant now, Holdings::Entry& entry, size_t largest_copy, std::vector<wire::Copy>& copies) {
   const auto is_of_entry = [&](const wire::Copy& made) { return made.slot == entry.slot; };
-  if (!holdings_.can_copy() || entry.range->bytes() > largest_copy || is_being_written(entry.range->span()) ||
+  if (entry.range->bytes() > largest_copy || is_being_written(entry.range->span()) ||
       std::ranges::any_of(copies, is_of_entry)) {
     return false;
   }
+  std::optional<wire::Copy> made = holdings_.copy(now, entry);
+  if (!made) return false;
   ++counters_.copies;
   if (!entry.range->extent()) counters_.copy_bytes += entry.range->bytes();
-  copies.push_back(holdings_.copy(now, entry));
+  copies.push_back(*std::move(made));
   return true;
 }
 
@@ -165,6 +172,7 @@ bool Cache::is_in_flight(const wire::Request& request) const {
 }
 
 void Cache::on_request(Instant now, const wire::Request& request) {
+  LARCH_CHECK(!follows());
   const Exchange exchange{request.route, request.session.id, request.number};
   Write& write = writes_[exchange];
   write.spans = spans_written(request.command);
@@ -202,7 +210,7 @@ void Cache::on_reply(const wire::Reply& reply) {
         holdings_.ranges().for_overlapping(span, [&](Holdings::Iterator at) { holdings_.release(at); });
       }
     } else {
-      for (auto rest = updates_of(write.command); !rest.empty();) rest = rest.subspan(patch(rest));
+      patch(updates_of(write.command));
     }
     holdings_.evict_to_fit(policy_);
     if (!reply.repeat) guesser_.on_applied(write.command);
@@ -210,8 +218,12 @@ void Cache::on_reply(const wire::Reply& reply) {
   writes_.erase(found);
 }
 
-// Replies arrive in the order that their requests applied, so doing the same here gives the same data.
-size_t Cache::patch(std::span<const Update> updates) {
+// Replies and news arrive in the order that the writes applied, so doing the same here gives the same data.
+void Cache::patch(std::span<const Update> updates) {
+  while (!updates.empty()) updates = updates.subspan(patch_one_range(updates));
+}
+
+size_t Cache::patch_one_range(std::span<const Update> updates) {
   size_t count = 1;
   holdings_.ranges().for_overlapping(span_of(updates.front()), [&](Holdings::Iterator at) {
     Holdings::Entry& entry = at->second;
@@ -230,11 +242,41 @@ size_t Cache::patch(std::span<const Update> updates) {
 }
 
 void Cache::on_recall(Instant now, const wire::Recall& recall) {
+  LARCH_CHECK(!follows());
   if (recall.all) make_all_stale();
-  for (const wire::RangeId id : recall.ranges) {
+  give_up(now, recall.ranges);
+}
+
+void Cache::on_news(Instant now, const wire::News& news) {
+  LARCH_CHECK(follows());
+  if (news.drops_all && !planted(Bug::keep_dropped_ranges)) make_all_stale();
+  if (!planted(Bug::keep_dropped_ranges)) give_up(now, news.dropped);
+  patch(news.updates);
+  holdings_.evict_to_fit(policy_);
+}
+
+std::vector<wire::HeldRange> Cache::held_ranges() {
+  std::vector<wire::HeldRange> held;
+  size_t bytes = 0;
+  for (auto next = holdings_.ranges().begin(); next != holdings_.ranges().end();) {
+    const auto at = next++;
+    if (!at->second.id) continue;
+    const Span& span = at->second.range->span();
+    bytes += span.begin.size() + span.end.size();
+    bytes <= kMaxListedBytes ? held.push_back({at->second.id, span}) : holdings_.release(at);
+  }
+  return held;
+}
+
+void Cache::revoke_all_copies() {
+  for (auto& [begin, entry] : holdings_.ranges()) holdings_.revoke_copies(entry);
+}
+
+void Cache::give_up(Instant now, const std::vector<wire::RangeId>& ranges) {
+  for (const wire::RangeId id : ranges) {
     const auto range = holdings_.find(id);
     if (range == holdings_.ranges().end()) continue;
-    ++counters_.recalls;
+    ++(follows() ? counters_.ranges_dropped : counters_.recalls);
     guesser_.on_recall(now, *range->second.range);
     range->second.borrowed ? holdings_.forget(range)
                            : fetcher_.on_recall(now, range, guesser_.guesses_in(now, range->first));
@@ -252,12 +294,10 @@ void Cache::on_detached() {
   being_written_ = {};
   fetcher_.clear();
   turns_.on_detached();
-  guesser_.on_detached();
 }
 
 void Cache::forget_all() {
-  while (holdings_.ranges().size() > 0) holdings_.forget(holdings_.ranges().begin());
-  guesser_.forget_all();
+  while (holdings_.ranges().size() > 0) holdings_.release(holdings_.ranges().begin());
 }
 
 void Cache::on_lease(Instant end) {
@@ -265,10 +305,10 @@ void Cache::on_lease(Instant end) {
   holdings_.set_lease_end(std::max(end, holdings_.lease_end()));
 }
 
-std::vector<wire::RangeId> Cache::take_released() {
-  counters_.cache_ranges = holdings_.ranges().size();
-  counters_.cache_bytes = holdings_.ranges().bytes();
-  return holdings_.take_released();
+void Cache::tidy() {
+  holdings_.evict_to_fit(policy_);
+  counters_.cache_ranges += holdings_.ranges().size();
+  counters_.cache_bytes += holdings_.ranges().bytes();
 }
 
 }  // namespace larch::agent

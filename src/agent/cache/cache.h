@@ -14,8 +14,9 @@
 
 namespace larch::agent {
 
-// The agent's coherent cache.
-// The leader recalls a range before any other agent's write to it. This agent's own writes are tracked here.
+// A cache of ranges. An agent has two, which differ in how they learn of writes.
+// - Under a lease, the leader recalls a range before another agent's write. Its own are tracked here.
+// - Without one, a Subscriber brings news of every write.
 class Cache {
  public:
   struct Served {
@@ -23,10 +24,17 @@ class Cache {
     std::vector<wire::Copy> copies;
   };
 
-  Cache(size_t max_bytes, uint32_t piece_bytes, cache::LeaseTable table, Counters& counters);
+  Cache(Upkeep upkeep, size_t max_bytes, uint32_t piece_bytes, Shelf& shelf, Guesser& guesser,
+        Counters& counters);
+
+  bool follows() const { return holdings_.follows(); }
+  void share_memory_with(const Cache& other) { holdings_.share_memory_with(other.holdings_); }
+  void tidy();  // Fits it into its share, and adds its size to the counters.
 
   // With no results the reads must be forwarded. Only ranges up to `largest_copy` bytes are copied.
-  Served serve(Instant now, const wire::Reads& reads, size_t largest_copy);
+  // Unless it `is_new_enough`, it only notes what they miss.
+  Served serve(Instant now, const wire::Reads& reads, size_t largest_copy, bool is_new_enough);
+  bool has_missed() const { return missed_.has_value(); }  // In the last serve().
   // For reads that serve() could not answer, as they are forwarded. May add a FillRequest.
   void before_forwarding(Instant now, wire::Reads& reads);
   // Fetches of the records that the session is expected to read next, after a serve().
@@ -49,7 +57,6 @@ class Cache {
   // If true, on_answers() gives it back.
   bool keep_grant(wire::Reply& reply) { return fetcher_.keep_grant(reply) || turns_.keep_grant(reply); }
   Turns& turns() { return turns_; }
-  Guesser& guesser() { return guesser_; }
 
   void on_recall(Instant now, const wire::Recall& recall);
   // What to send ahead of a read or a lock call that goes to the leader.
@@ -57,7 +64,7 @@ class Cache {
     return fetcher_.fill_holes(now, session);
   }
   void on_detached();
-  void forget_all();  // After that.
+  void forget_all();
   bool wants_lease() { return holdings_.ranges().size() > 0 || fetcher_.busy() || needs_lease(); }
   // A session is queued for a lock whose value comes with it. A lapse would cost the whole queue round trips.
   bool needs_lease() const { return turns_.needs_lease(); }
@@ -65,8 +72,13 @@ class Cache {
   LogPoint as_of() const { return holdings_.as_of(); }
   void advance_to(LogPoint logged) { holdings_.advance_to(logged); }
   void end_lease() { holdings_.set_lease_end({}); }
-  // What to send as a Release. Brings the counters up to date too.
-  std::vector<wire::RangeId> take_released();
+  std::vector<wire::RangeId> take_released() { return holdings_.take_released(); }  // For a Release.
+
+  void on_news(Instant now, const wire::News& news);
+  bool holds_any() const { return holdings_.holds_any(); }
+  std::vector<wire::HeldRange> held_ranges();
+  void forget_fetches() { fetcher_.clear(); }
+  void revoke_all_copies();
 
  private:
   using Exchange = std::tuple<wire::Route, SessionId, RequestNumber>;  // Names a Request and its Reply.
@@ -75,14 +87,16 @@ class Cache {
     std::vector<Span> spans;
   };
 
-  std::optional<Result> answer(Instant now, SessionId session, const Read& read, size_t largest_copy,
-                               std::vector<wire::Copy>& copies);
+  std::optional<Result> answer(Instant now, SessionId session, const Read& read, bool is_usable,
+                               size_t largest_copy, std::vector<wire::Copy>& copies);
   void on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t largest_copy,
               std::vector<wire::Copy>& copies);
   bool copy(Instant now, Holdings::Entry& entry, size_t largest_copy, std::vector<wire::Copy>& copies);
   void make_all_stale();
+  void give_up(Instant now, const std::vector<wire::RangeId>& ranges);
   bool is_being_written(const Span& span) const;
-  size_t patch(std::span<const Update> updates);  // With the first few. Returns how many.
+  void patch(std::span<const Update> updates);
+  size_t patch_one_range(std::span<const Update> updates);  // With the first few. Returns how many.
 
   Counters& counters_;
   Holdings holdings_;
@@ -91,7 +105,7 @@ class Cache {
   Fetcher fetcher_;
   LapsedRanges lapsed_;
   Turns turns_{holdings_, counters_};
-  Guesser guesser_;
+  Guesser& guesser_;
   absl::flat_hash_map<Exchange, Write> writes_;  // Every Request in flight.
   SpanIndex<Exchange> being_written_;
   std::optional<Fetcher::Missed> missed_;  // By the last serve().

@@ -150,11 +150,16 @@ std::optional<wire::Reads> Fetcher::fetch_for_lock(const wire::Request& request,
   if (!fetch.stale) narrow(fetch);
   ++counters_.fetches_with_locks;
   wire::Reads reads = own_reads(request.session, tag, name);
-  reads.for_lock = request.number;
   fetch = ask(std::move(fetch), reads);
   fill::Pursuit pursuit{{std::string(ancestor_of(name.bytes, place.depth + 1))}};
   pursue(pursuit, reads);
-  for_locks_.emplace(Exchange(fetch.exchange), std::move(fetch));
+  // News keeps it true while the lock is waited for, so it comes at once, as any other.
+  if (holdings_.follows()) {
+    fetches_.push_back(std::move(fetch));
+  } else {
+    reads.for_lock = request.number;
+    for_locks_.emplace(Exchange(fetch.exchange), std::move(fetch));
+  }
   return reads;
 }
 

@@ -1,6 +1,7 @@
 #include "agent/cache/holdings.h"
 
 #include "base/check.h"
+#include "base/planted.h"
 
 namespace larch::agent {
 
@@ -17,13 +18,15 @@ Holdings::Entry& Holdings::add(std::shared_ptr<const cache::Range> range, const 
   });
   const auto at = ranges_.insert(std::move(range), holding);
   at->second.arrival = arrival;
-  at->second.held_before = last_generation_ + 1;
-  if (holding.id) by_id_[holding.id] = at;
+  at->second.held_before = shelf_.last_generation() + 1;
+  const bool is_new = !holding.id || by_id_.emplace(holding.id, at).second;
+  LARCH_CHECK(is_new);
   return at->second;
 }
 
 void Holdings::replace(Iterator at, std::shared_ptr<const cache::Range> range) {
-  revoke_copies(at->second);
+  LARCH_CHECK(at->second.id && range->span() == at->second.range->span());
+  if (!follows() || !planted(Bug::patch_under_copies)) revoke_copies(at->second);
   at->second.held_before = 0;
   at->second.hits = 0;
   at->second.viewed = false;
@@ -31,7 +34,8 @@ void Holdings::replace(Iterator at, std::shared_ptr<const cache::Range> range) {
 }
 
 void Holdings::evict_to_fit(FillPolicy& policy) {
-  while (ranges_.bytes() > max_bytes_ || ranges_.size() > kMaxRanges) {
+  const size_t taken = neighbour_ == nullptr ? 0 : std::min(neighbour_->ranges_.bytes(), max_bytes_ / 2);
+  while (ranges_.bytes() > max_bytes_ - taken || ranges_.size() > kMaxRanges) {
     const auto coldest = ranges_.coldest();
     // Clients' hits on their copies aren't seen here. Those who still want it will now have to ask.
     if (coldest->second.slot) {
@@ -62,48 +66,44 @@ void Holdings::make_stale(Iterator at) {
 }
 
 void Holdings::make_all_stale() {
-  set_lease_end({});
+  if (!follows()) set_lease_end({});
   for (auto at = ranges_.begin(); at != ranges_.end(); ++at) make_stale(at);
+  LARCH_CHECK(by_id_.empty());
   released_.clear();
   as_of_ = {};
 }
 
 void Holdings::set_lease_end(Instant end) {
+  LARCH_CHECK(!follows());
   lease_end_ = end;
-  if (table_) table_.set_lease_end(end);
+  if (shelf_.table()) shelf_.table().set_lease_end(end);
 }
 
 void Holdings::advance_to(LogPoint logged) {
   if (logged <= as_of_) return;
   as_of_ = logged;
-  if (table_) table_.set_as_of(logged);
+  if (shelf_.table()) shelf_.table().set_as_of(logged);
 }
 
-wire::Copy Holdings::copy(Instant now, Entry& entry) {
-  if (!entry.slot) {
-    if (free_slots_.empty()) free_slots_.push_back(slots_ever_used_++);
-    LARCH_CHECK(slots_ever_used_ <= cache::LeaseTable::kSlots);
-    entry.slot = free_slots_.back();
-    free_slots_.pop_back();
-    table_.set_generation(*entry.slot, ++last_generation_);
-  }
+std::optional<wire::Copy> Holdings::copy(Instant now, Entry& entry) {
+  LARCH_CHECK(entry.id && !entry.borrowed);
+  if (!entry.slot) entry.slot = shelf_.take_slot();
+  if (!entry.slot) return std::nullopt;
   entry.hits = 0;
-  entry.range = shared_.share(std::move(entry.range));
+  entry.range = shelf_.share(std::move(entry.range));
   const cache::Range& range = *entry.range;
-  return {.slot = *entry.slot,
-          .generation = table_.generation(*entry.slot),
-          .clock = now.time_since_epoch(),
-          .span = range.span(),
-          .nodes = {std::string(range.extent() ? "" : range.packed())},
-          .shared = range.extent(),
-          .held_before = entry.held_before};
+  return wire::Copy{.slot = *entry.slot,
+                    .generation = shelf_.table().generation(*entry.slot),
+                    .clock = now.time_since_epoch(),
+                    .span = range.span(),
+                    .nodes = {std::string(range.extent() ? "" : range.packed())},
+                    .shared = range.extent(),
+                    .held_before = entry.held_before,
+                    .follows = follows()};
 }
 
 void Holdings::revoke_copies(Entry& entry) {
-  if (!entry.slot) return;
-  table_.set_generation(*entry.slot, 0);
-  free_slots_.push_back(*entry.slot);
-  entry.slot.reset();
+  if (const std::optional<uint32_t> slot = std::exchange(entry.slot, {})) shelf_.revoke(*slot);
 }
 
 }  // namespace larch::agent

@@ -6,9 +6,8 @@
 #include <vector>
 
 #include "agent/cache/fill_policy.h"
-#include "cache/lease_table.h"
+#include "agent/cache/shelf.h"
 #include "cache/range_map.h"
-#include "cache/shared_ranges.h"
 #include "fill/pointers.h"
 #include "wire/session_messages.h"
 
@@ -36,15 +35,23 @@ struct Holding {
   uint64_t held_before = 0;      // As in wire::Copy.
 };
 
-// The ranges that an agent holds, within its memory limit. Whatever ends or changes one revokes its copies.
+// What keeps a cache's answers right.
+enum class Upkeep { lease, news };
+
+// The ranges of one cache, within the agent's memory limit. Whatever ends or changes one revokes its copies.
 class Holdings {
  public:
   using Map = cache::RangeMap<Holding>;
   using Iterator = Map::Iterator;
   using Entry = Map::Entry;
 
-  Holdings(size_t max_bytes, cache::LeaseTable table) : max_bytes_(max_bytes), table_(std::move(table)) {}
+  Holdings(Upkeep upkeep, size_t max_bytes, Shelf& shelf)
+      : upkeep_(upkeep), max_bytes_(max_bytes), shelf_(shelf) {}
 
+  bool follows() const { return upkeep_ == Upkeep::news; }
+  // Each may then use whatever the other leaves of the limit, and half in any case.
+  void share_memory_with(const Holdings& other) { neighbour_ = &other; }
+  bool holds_any() const { return !by_id_.empty(); }
   Map& ranges() { return ranges_; }
   size_t largest_range() const { return max_bytes_ / 4; }
   Iterator find(wire::RangeId id);  // Or the end of the ranges.
@@ -71,27 +78,23 @@ class Holdings {
   LogPoint as_of() const { return as_of_; }
   void advance_to(LogPoint logged);  // See wire::Fill::logged.
 
-  bool can_copy() const { return static_cast<bool>(table_); }
-  wire::Copy copy(Instant now, Entry& entry);
+  std::optional<wire::Copy> copy(Instant now, Entry& entry);
   void revoke_copies(Entry& entry);
 
  private:
   // A server grants no more, and fills that are on their way need room too.
   static constexpr size_t kMaxRanges = cache::LeaseTable::kSlots - 4096;
 
+  const Upkeep upkeep_;
   const size_t max_bytes_;
+  Shelf& shelf_;
+  const Holdings* neighbour_ = nullptr;
   Map ranges_;
   absl::flat_hash_map<wire::RangeId, Iterator> by_id_;
   std::vector<wire::RangeId> released_;
   uint64_t last_arrival_ = 0;
   Instant lease_end_;
   LogPoint as_of_;
-
-  cache::LeaseTable table_;
-  cache::SharedRanges shared_{table_};
-  uint64_t last_generation_ = 0;
-  uint32_t slots_ever_used_ = 0;
-  std::vector<uint32_t> free_slots_;
 };
 
 }  // namespace larch::agent

@@ -54,6 +54,7 @@ bool EscrowClient::on_receipt(const wire::Receipt& receipt) {
   Awaited& awaited = found->second;
   --awaited.receipts;
   awaited.in_recalls += receipt.in_recalls.value;
+  awaited.floor = std::max(awaited.floor, receipt.floor);
   if (receipt.result) awaited.result = *receipt.result;
   std::ranges::copy(receipt.calls_logged, std::back_inserter(awaited.calls_logged));
   std::ranges::copy(receipt.writes_ahead, std::back_inserter(awaited.writes_ahead));
@@ -64,10 +65,19 @@ bool EscrowClient::on_receipt(const wire::Receipt& receipt) {
     });
   }
   if (!awaited.is_answered()) return awaited.has_turn && awaited.receipts == 1;
-  replies_.push_back(
-      {receipt.route, receipt.session, receipt.number, false, awaited.result, {}, {}, {awaited.in_recalls}});
+  reply_early(call, awaited);
   give_turn_after(call);
   return false;
+}
+
+void EscrowClient::reply_early(const Call& call, const Awaited& awaited) {
+  const auto [route, session, number] = call;
+  replies_.push_back({.route = route,
+                      .session = session,
+                      .number = number,
+                      .result = awaited.result,
+                      .in_recalls = {awaited.in_recalls},
+                      .floor = awaited.floor});
 }
 
 void EscrowClient::give_turn_after(Call call) {
@@ -76,7 +86,7 @@ void EscrowClient::give_turn_after(Call call) {
     const auto next = awaited_.find(call);
     if (next == awaited_.end() || std::exchange(next->second.has_turn, true) || !next->second.is_answered())
       return;
-    replies_.push_back({route, session, number, false, next->second.result});
+    reply_early(call, next->second);
   }
 }
 

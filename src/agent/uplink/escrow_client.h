@@ -47,6 +47,7 @@ class EscrowClient {
     bool has_turn = false;  // The call before it has been answered.
     Result result;
     Duration in_recalls{};
+    LogPoint floor;
     // As in the receipts. With the last, those ahead that the leader has logged are taken out.
     std::vector<wire::CallMark> calls_logged;
     std::vector<wire::CallMark> writes_ahead;
@@ -54,6 +55,7 @@ class EscrowClient {
     bool is_answered() const { return has_turn && receipts == 0 && writes_ahead.empty(); }
   };
 
+  void reply_early(const Call& call, const Awaited& awaited);
   void give_turn_after(Call call);
 
   wire::Transport& transport_;

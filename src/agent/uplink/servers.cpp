@@ -166,6 +166,10 @@ wire::ConnectionId Servers::connection_to(ServerId server) const {
   return {};
 }
 
+bool Servers::is_open(wire::ConnectionId connection) const {
+  return connection && std::ranges::count(links_, connection, &Link::connection) != 0;
+}
+
 std::vector<ServerId> Servers::for_readers() const {
   const wire::Directory* newest = newest_directory();
   std::vector<ServerId> ids;

@@ -71,6 +71,7 @@ void Uplink::on_message(Instant now, wire::ConnectionId connection, wire::Messag
     if (attached->epoch != epoch_ || pulse_) return;
     outbox_.set_budget(attached->packet_budget);
     rights_ = attached->rights;
+    offers_news_ = attached->offers_news;
     on_attached(now);
   } else if (const auto* detached = std::get_if<wire::Detached>(&message)) {
     if (detached->epoch != epoch_) return;
@@ -183,6 +184,17 @@ void Uplink::on_reroute(Instant now, ServerId through) {
 void Uplink::send(const wire::Message& message) {
   sent_ = true;
   outbox_.send(way_->connection, message);
+}
+
+wire::ConnectionId Uplink::source_of_news(wire::ConnectionId current) const {
+  if (!offers_news_) return {};
+  if (attached()) return way_->connection;
+  return servers_.is_open(current) ? current : wire::ConnectionId{};
+}
+
+void Uplink::send_on(wire::ConnectionId connection, const wire::Message& message) {
+  if (attached() && connection == way_->connection) return forward(message);
+  if (servers_.is_open(connection)) outbox_.send(connection, message);
 }
 
 // Without a lease, further recalls travel with the next renewal, and need no answer.

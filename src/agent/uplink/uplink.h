@@ -50,6 +50,11 @@ class Uplink {
   // Whether anything was sent since the last call. A heartbeat makes it so at least once a second.
   bool take_sent() { return std::exchange(sent_, false); }
 
+  // Where to subscribe, or nowhere. `current` is where the subscription is, if there is one.
+  wire::ConnectionId source_of_news(wire::ConnectionId current) const;
+  void send_on(wire::ConnectionId connection, const wire::Message& message);  // For a subscription.
+  Duration round_trip() const { return round_trip_; }
+
   // The rest only while attached.
   void send(const wire::Message& message);
   // For what a client sent. A heartbeat that went along with a recall's answer would be in step with every
@@ -90,6 +95,7 @@ class Uplink {
   Term attached_term_;  // These two of the last attachment.
   wire::Epoch attached_epoch_;
   std::string rights_;
+  bool offers_news_ = false;  // As the last leader said.
   Backoff attach_backoff_{4ms, 100ms};
   Instant lost_since_ = kNever;  // Since when no server has named a leader.
 
