@@ -139,13 +139,13 @@ Instant Core::poll(Instant now) {
   if (subscriber_) poll_subscriber(now);
   Instant wake = uplink_.poll(now);
   if (subscriber_) wake = std::min(wake, poll_subscriber(now));
-  counters_.cache_ranges = counters_.cache_bytes = 0;
-  if (cache_) cache_->tidy();
-  if (copy_) copy_->tidy();
   if (cache_) cache_->turns().end_long_turns(now);
   if (uplink_.take_sent()) {
     if (auto report = uplink_.attached() ? ledger_.take_report(now) : std::nullopt)
       uplink_.send(*std::move(report));
+    counters_.cache_ranges = counters_.cache_bytes = 0;
+    if (cache_) cache_->tidy();
+    if (copy_) copy_->tidy();
     if (cache_) send_releases();
   }
   reassure_clients(now);

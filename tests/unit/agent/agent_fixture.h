@@ -7,6 +7,8 @@
 
 namespace larch::agent {
 
+inline Key field(int patient, int number) { return Key::of("PAT", patient, number); }
+
 // An agent with one client, attached to server 1 of 3. The test plays the servers and the client.
 class AgentTest : public testing::Test {
  protected:
@@ -35,7 +37,8 @@ class AgentTest : public testing::Test {
   void accept_attach(uint64_t id) {
     uplink_ = server(id);
     epoch_ = sent<wire::Attach>(uplink_).at(0).epoch;
-    receive(uplink_, wire::Attached{epoch_, packet_budget_});
+    receive(uplink_,
+            wire::Attached{.epoch = epoch_, .packet_budget = packet_budget_, .offers_news = offers_news_});
   }
 
   // Polls when the core asks, for this long.
@@ -65,6 +68,7 @@ class AgentTest : public testing::Test {
   wire::ConnectionId uplink_;
   wire::Epoch epoch_;
   uint32_t packet_budget_ = 0;
+  bool offers_news_ = false;
   RequestNumber number_;
 };
 

@@ -14,8 +14,6 @@ namespace {
 using testing::IsEmpty;
 using testing::SizeIs;
 
-Key field(int patient, int number) { return Key::of("PAT", patient, number); }
-
 class AgentCache : public AgentTest {
  protected:
   void SetUp() override {
