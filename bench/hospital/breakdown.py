@@ -86,10 +86,17 @@ def _slowest(kind: str, actions: list[Action]) -> str:
     def most(counts: Counter[str]) -> str:
         return ", ".join(f"{name} {count / len(slowest):.0%}" for name, count in counts.most_common(4))
 
+    def waits(some: list[Action]) -> str:
+        sums = defaultdict[str, float](float)
+        for name, seconds in (item for action in some for item in action.spent.items() if " " in item[0]):
+            sums[name] += 1000 * seconds / len(some)
+        return ", ".join(f"{name}{sums[name]:.1f}" for name in sorted(sums, key=sums.__getitem__)[::-1][:8])
+
     start = min(action.typed for action in actions)
     return (f"The slowest 1% of {kind}s, by entry: {most(Counter(action.entry for action in slowest))}. "
             f"By machine: {most(Counter(f'#{action.part}' for action in slowest))}. "
-            f"By second: {most(Counter(f'#{action.typed - start:.0f}' for action in slowest))}.")
+            f"By second: {most(Counter(f'#{action.typed - start:.0f}' for action in slowest))}. "
+            f"Their longest waits, in mean ms: {waits(slowest)}. Those of all: {waits(actions)}.")
 
 
 def _machines(files: list[Path], actions: list[Action]) -> dict[str, Figures]:

@@ -4,10 +4,16 @@ import re
 from collections import defaultdict
 from pathlib import Path
 
-Spent = dict[str, float]  # Seconds and counts, by the names below.
+# Seconds and counts, by the names below. A name with a space is a kind of line in the log, with its seconds.
+Spent = dict[str, float]
 SECONDS = {"computing": "Computing", "fetching": "Reads that missed", "committing": "Commits and claims"}
 COUNTS = {"fetches": "Misses", "commits": "Commits and claims",
           "lost": "Lost tries", "awaited": "Awaited calls"}
+
+
+def _kind_of(line: str) -> str:
+    """Its outcome, cause and global, such as `refused write ^ORD`."""
+    return " ".join([line.split()[0], *re.findall(r"(?<= cause=)\S+|\^[%\w]+", line)[:2]]) + " "
 
 
 class Spending:
@@ -33,18 +39,23 @@ class Spending:
             lines = log.read()
             self._read = log.tell()
         spent: Spent = defaultdict(int)
+        fetching = 0  # In this try, whose wait includes that.
         for line in lines.decode("latin-1").splitlines():
             fields = re.findall(r" (\w+)=(\d+)", line.partition(" name=")[0])
             numbers = {name: int(value) for name, value in fields}
             if line.startswith("missed "):
                 spent["fetches"] += 1
                 spent["fetching"] += numbers["us"] / 1e6
+                spent[_kind_of(line)] += numbers["us"] / 1e6
+                fetching += numbers["us"]
             elif line.startswith("awaited "):
                 spent["awaited"] += 1
             elif "waiting_us" in numbers:
                 spent["lost"] += not line.startswith("applied ")
                 spent["commits"] += numbers["trips"]
                 spent["committing"] += numbers["waiting_us"] / 1e6
+                spent[_kind_of(line)] += max(numbers["waiting_us"] - fetching, 0) / 1e6
+                fetching = 0
         spent["committing"] = max(spent["committing"] - spent["fetching"], 0)  # A try's wait has both.
         self._spent |= {name: round(value, 6) for name, value in spent.items() if value}
         self._spent = {}
