@@ -50,6 +50,7 @@ class Spending:
                 fetching += numbers["us"]
             elif line.startswith("awaited "):
                 spent["awaited"] += 1
+                spent[_kind_of(line)] += 0.001  # Its time isn't logged.
             elif "waiting_us" in numbers:
                 spent["lost"] += not line.startswith("applied ")
                 spent["commits"] += numbers["trips"]

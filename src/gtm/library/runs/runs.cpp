@@ -269,7 +269,7 @@ void Runs::after_barrier() {
 void Runs::before_awaited_call() {
   cut("call");
   output_.on_wait();
-  tally_.on_awaited_call();
+  tally_.on_awaited_call(awaited_ > 0 ? "fell_back" : ledger_.awaits_read({}) ? "unpaid" : "call");
 }
 
 void Runs::cut(std::string_view cause) {

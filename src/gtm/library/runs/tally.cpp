@@ -69,8 +69,8 @@ void Tally::end_try(Outcome outcome, std::string_view cause, const Key& culprit,
   begin_try();
 }
 
-void Tally::on_awaited_call() const {
-  if (!log_file_.empty()) log(fmt::format("awaited pid={}\n", ::getpid()));
+void Tally::on_awaited_call(std::string_view cause) const {
+  if (!log_file_.empty()) log(fmt::format("awaited pid={} cause={}\n", ::getpid(), cause));
 }
 
 void Tally::on_obstacle(std::string_view obstacle) {

@@ -42,7 +42,7 @@ class Tally {
   void on_rewound();  // Or checkpointed.
   // The next one begins. `cause` is what ended it.
   void end_try(Outcome outcome, std::string_view cause, const Key& culprit = {}, size_t calls = 0);
-  void on_awaited_call() const;
+  void on_awaited_call(std::string_view cause) const;
   void on_obstacle(std::string_view obstacle);  // To a run that would have begun.
 
  private:
