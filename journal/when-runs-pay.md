@@ -67,6 +67,10 @@ A turn spared its job 47 trips, which the ledger takes for a gain once a commit 
 These are medians of three, on a 32-core machine that ran three such benchmarks and one more load at once.
 A job that keeps losing should have had turns of 5 ms. But these read `$ZUT`, whose deadline came just before the run's own, so no run counted as having fallen due. Now it does. At 6 ms, on a busy machine, the writers went from 94 a second to 168, where `--no-runs` made 205 (medians of three).
 
+**One slow turn paused a clerk.** On 300 machines the slowest saves made 34 awaited calls each. We found it again among 800 sign-ons on a starved host, once the log said why a call is awaited.
+A process's first commit took 500 ms, so that was its trip, and a turn that fell due was charged eight of them. That counted as hundreds of unpaid runs, and its next hundred calls were awaited, with real locks on headers.
+Now only processor time makes one turn count as several, and a pause needs at least two.
+
 ## Batch jobs
 
 A tight re-index's run of 3,072 updates took this much processor time, in ms on a busy machine: 13 in the process, 6.5 in the agent, 3.5 on the leader's core thread, 1.5 to apply and 4.5 to store. The link adds 3.

@@ -60,8 +60,9 @@ void Ledger::on_applied(bool held_up_others, bool fell_due) {
     unpaid_ = 0;
     if (++paid_ >= kFirstPause) pauses_ = 0;
   } else if (fell_due) {
-    // One long turn has held others up as much as many short ones.
-    unpaid_ += 1 + static_cast<size_t>(of_rivals / kLongTurn);
+    // One long turn has held others up as much as many short ones. Slow trips are no sign of a batch job.
+    const Duration work = run_.try_began - first_try_began + (held_up_others ? kHeldUp * last_try : 0s);
+    unpaid_ += std::min(1 + static_cast<size_t>(work / kLongTurn), kFirstPatience / 2);
     most_calls_ = calls_;
     longest_stretch_ = std::max(last_try / 2, kShortestStretch);
   } else if (calls_ <= kMostAwaitedCalls) {
