@@ -75,9 +75,8 @@ replica::Backup load(const Options& options, const replica::Archive& archive, Pr
   replica::Backup backup{.began = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr))),
                          .cluster = cluster_of(inputs)};
   net::raise_descriptor_limit();
-  storage::make_folder(archive.folder());
+  archive.create();
   const storage::AsOwner as_owner(archive.owned_folder());
-  storage::make_folder(archive.files_folder());
   const storage::File lock = storage::lock_folder(archive.folder());
   warn_of_others(archive, backup.cluster);
 

@@ -56,8 +56,7 @@ void Workshop::resume(std::span<const Input> inputs) {
     stock_.files.erase(recorded, stock_.files.end());
   }
   for (const Table* table : needed_tables()) {
-    std::error_code missing;
-    if (fs::file_size(path_of(*table), missing) != table->bytes)
+    if (storage::size_of_file(path_of(*table)) != table->bytes)
       throw storage::Damaged(path_of(*table).string() + " is missing or cut short");
     // It may go into the backup unread.
     if (storage::Checksum::of(storage::File(path_of(*table), O_RDONLY)) != table->checksum)

@@ -12,6 +12,9 @@
 
 namespace larch::cli {
 
+inline const CLI::Validator kNotEmpty([](const std::string& text) { return text.empty() ? "is empty" : ""; },
+                                      "");
+
 template <class Take>
 CLI::Option* add_time(CLI::App& command, const std::string& name, const std::string& description, Take take) {
   const auto parse = [name, take](const std::string& text) {
@@ -46,14 +49,26 @@ inline std::vector<replica::Stretch> followed(const replica::Archive& archive,
   return stretches;
 }
 
+inline CLI::Option* add_key_file(CLI::App& command, std::string& key_file) {
+  return command.add_option("--key-file", key_file, "The key of a folder of backups that is encrypted")
+      ->type_name("FILE")
+      ->envname("LARCH_KEY_FILE")
+      ->check(kNotEmpty);
+}
+
 // How a command finds a backup, and a moment after it.
 struct ArchiveOptions {
   std::string folder;
+  std::string key_file;
   uint64_t number = 0;
   std::string cluster;
   std::optional<replica::Moment> moment;
 
+  // Opened once, since the key may come through a pipe.
+  const replica::Archive& archive() const { return opened_ ? *opened_ : opened_.emplace(folder, key_file); }
+
   void add_choices(CLI::App& command) {
+    add_key_file(command, key_file);
     auto* one =
         command.add_option("--backup", number, "Start from this backup; with no moment, take it alone")
             ->check(CLI::PositiveNumber);
@@ -84,22 +99,20 @@ struct ArchiveOptions {
 
   // One cluster's, oldest first, and at least one.
   std::vector<replica::Backup> backups() const {
-    const replica::Archive archive(folder);
-    return number != 0 ? std::vector{archive.read(number)} : archive.backups_of_one(cluster);
+    return number != 0 ? std::vector{archive().read(number)} : archive().backups_of_one(cluster);
   }
 
   // With neither a backup nor a moment, it is all that the folder has.
   replica::Point point(replica::Search search = replica::Search::whole) const {
     const std::vector<replica::Backup> among = backups();
-    if (moment || !exists(replica::Archive(folder).log_folder(among.back().cluster)))
-      return point(among, moment, search);
+    if (moment || !exists(archive().log_folder(among.back().cluster))) return point(among, moment, search);
     if (number != 0) {
       log::warning("this is backup {} alone, without the archived log. `--at latest` adds that", number);
       return point(among, moment, search);
     }
     replica::check_that_newest_is_known(among);
     try {
-      replica::check_that_log_leads_to(replica::Archive(folder), among.back());
+      replica::check_that_log_leads_to(archive(), among.back());
       return point(among, replica::Latest{}, search);
     } catch (const std::runtime_error& error) {
       throw std::runtime_error(
@@ -116,10 +129,13 @@ struct ArchiveOptions {
       replica::check_that_newest_is_known(among);
       return replica::Point::of(among.back());
     }
-    replica::Point point = replica::find_point(replica::Archive(folder), among, *at, search);
+    replica::Point point = replica::find_point(archive(), among, *at, search);
     if (std::holds_alternative<state::WallTime>(*at)) replica::warn_of_setbacks(point);
     return point;
   }
+
+ private:
+  mutable std::optional<replica::Archive> opened_;
 };
 
 }  // namespace larch::cli

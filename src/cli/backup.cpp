@@ -26,6 +26,8 @@ constexpr int kExitDifferent = 3;
 void add_backup(CLI::App& larch) {
   struct Arguments {
     std::string folder;
+    std::string key_file;
+    std::string new_key_file;
     replica::BackupOptions options;
     std::optional<uint64_t> rate;
     uint32_t patience = options.patience.count();
@@ -37,6 +39,7 @@ void add_backup(CLI::App& larch) {
   const auto cluster = ClusterOptions::add_to(command);
   auto* folder =
       command.add_option("folder,--to", arguments->folder, "The folder of backups")->type_name("DIR");
+  CLI::Option* key = add_key_file(command, arguments->key_file);
   command.add_option("--server", arguments->options.source.value, "Copy this server; a follower by default");
   add_size(command, "--rate", arguments->rate, "Bytes a second; 100MiB by default");
   command
@@ -57,6 +60,11 @@ void add_backup(CLI::App& larch) {
       .add_flag("--unfollow", arguments->unfollow,
                 "Have the cluster forget every archive that no longer follows it")
       ->excludes(follow, folder);
+  command.add_option("--new-key-file", arguments->new_key_file, "Only change the folder's key to this one")
+      ->type_name("FILE")
+      ->check(kNotEmpty)
+      ->needs(key, folder)
+      ->excludes(follow, stale, "--keep");
   command.footer(
       "It holds every write acknowledged before it began, and copies only files that the folder lacks.");
   command.callback([arguments, cluster] {
@@ -68,15 +76,20 @@ void add_backup(CLI::App& larch) {
       return fmt::print("the servers keep the log only for the archives that follow it now\n");
     }
     if (arguments->folder.empty()) throw CLI::RequiredError("--to");
+    if (!arguments->new_key_file.empty()) {
+      replica::FolderKey(arguments->folder, arguments->key_file).change_to(arguments->new_key_file);
+      return fmt::print("{} now opens only with {}\n", arguments->folder, arguments->new_key_file);
+    }
+    const replica::Archive archive(arguments->folder, arguments->key_file);
     replica::BackupOptions& options = arguments->options;
     options.bytes_per_second = arguments->rate.value_or(options.bytes_per_second);
     options.patience = std::chrono::seconds(arguments->patience);
     if (options.bytes_per_second == 0) throw CLI::ValidationError("--rate", "must be more than zero");
     if (arguments->follow) {
       log::write_in_background();
-      replica::follow_log(cluster->load(), replica::Archive(arguments->folder), options);
+      replica::follow_log(cluster->load(), archive, options);
     }
-    const auto report = replica::take_backup(cluster->load(), replica::Archive(arguments->folder), options);
+    const auto report = replica::take_backup(cluster->load(), archive, options);
     fmt::print("{}, of which {} were copied\n", describe(report.backup), report.bytes_copied);
     if (!report.parted) return;
     throw std::runtime_error(
@@ -108,6 +121,7 @@ replica::KeptRights restore_local_cluster(const replica::Archive& archive, const
       !std::ranges::all_of(std::filesystem::directory_iterator(local.folder), launch::is_mark_of_a_run)) {
     throw std::runtime_error(local.folder.string() + " is not empty; a restore forms a new cluster");
   }
+  replica::check_outside_encrypted_folders(local.folder);
   storage::delete_at_a_stop(local.folder);
   try {
     const config::Config config = launch::write_local_config(local);
@@ -169,7 +183,7 @@ void check(const replica::Archive& archive, const RestoreArguments& arguments) {
 }
 
 void restore(const RestoreArguments& arguments) {
-  const replica::Archive archive(arguments.folder);
+  const replica::Archive& archive = arguments.archive();
   if (arguments.list) {
     list(archive, arguments.cluster);
   } else if (arguments.check) {

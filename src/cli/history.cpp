@@ -80,7 +80,7 @@ void show_acts(const HistoryArguments& arguments, const ClusterOptions& cluster)
          codec::decode<std::vector<state::Act>>(admin::Client(cluster.load()).call_leader("acts")))
       show(act);
   } else {
-    const replica::Archive archive(arguments.folder);
+    const replica::Archive& archive = arguments.archive();
     const std::vector<replica::Backup> backups = arguments.backups();
     const storage::Path log = archive.log_folder(backups.front().cluster);
     warn_if_parted(log);
@@ -95,7 +95,7 @@ void show_changes(const HistoryArguments& arguments) {
   if (arguments.reference.empty()) throw CLI::RequiredError("REF or --admin");
   if (arguments.folder.empty()) throw CLI::RequiredError("--from");
   const Key root = arguments.root();
-  const replica::Archive archive(arguments.folder);
+  const replica::Archive& archive = arguments.archive();
   const auto show = [&](const replica::Change& change) {
     if (arguments.since && change.when.latest() < *arguments.since) return;
     const std::string time = admin::format_time(change.when.time);
@@ -129,7 +129,7 @@ void recover(const HistoryArguments& arguments) {
   const Key root = arguments.root();
   const replica::Point point = arguments.skimmed_point();
   const Dialect dialect = arguments.charset == "M" ? Dialect::extract : Dialect::utf8_extract;
-  const uint64_t nodes = replica::write_extract(replica::Archive(arguments.folder), point,
+  const uint64_t nodes = replica::write_extract(arguments.archive(), point,
                                                 {{root}, dialect, arguments.scratch_folder()}, std::cout);
   std::cerr << fmt::format("recovered {} nodes from {}\n", nodes, describe(point));
 }

@@ -23,6 +23,7 @@ constexpr size_t kMostThreads = 256;
 
 struct LoadArguments {
   std::string folder;
+  std::string key_file;
   size_t threads = std::clamp<size_t>(usable_cores(), 1, kMostThreads);
   std::optional<uint64_t> memory_bytes;
 };
@@ -40,9 +41,10 @@ void load_to(const LoadArguments& arguments, bulk::Options options) {
   if (options.memory_bytes < kLeastMemoryOfAThread)
     throw CLI::ValidationError("--memory", "must be at least 16MiB");
   options.threads = std::min(arguments.threads, options.memory_bytes / kLeastMemoryOfAThread);
+  const replica::Archive archive(arguments.folder, arguments.key_file);
   bulk::Progress progress;
-  std::future<replica::Backup> backup = std::async(
-      std::launch::async, [&] { return bulk::load(options, replica::Archive(arguments.folder), progress); });
+  std::future<replica::Backup> backup =
+      std::async(std::launch::async, [&] { return bulk::load(options, archive, progress); });
   for (console::Progress line("load"); backup.wait_for(100ms) != std::future_status::ready;)
     line.show(progress.nodes, stage_of(progress));
   try {
@@ -65,10 +67,15 @@ void extract_from(const ExtractArguments& arguments, const std::vector<std::stri
                            arguments.scratch.empty() ? arguments.folder : arguments.scratch};
   console::Progress line("extract");
   if (isatty(STDOUT_FILENO) == 0) extract.on_progress = [&](uint64_t nodes) { line.show(nodes); };
-  replica::write_extract(replica::Archive(arguments.folder), arguments.skimmed_point(), extract, std::cout);
+  replica::write_extract(arguments.archive(), arguments.skimmed_point(), extract, std::cout);
 }
 
-const CLI::Validator kNotEmpty([](const std::string& text) { return text.empty() ? "is empty" : ""; }, "");
+// Else an extract could be taken for encrypted. CLI11's `needs` would also refuse the environment's key.
+void refuse_idle_key(const CLI::App& command, const std::string& folder, const std::string& needed) {
+  const CLI::Option& key = *command.get_option("--key-file");
+  if (folder.empty() && std::ranges::count(command.parse_order(), &key) > 0)
+    throw CLI::RequiresError("--key-file", needed);
+}
 
 }  // namespace
 
@@ -79,13 +86,15 @@ WithoutCluster add_load_to(CLI::App& load) {
           ->type_name("DIR")
           ->check(kNotEmpty)
           ->excludes("--missing-only", "--gentle");
+  add_key_file(load, arguments->key_file);
   load.add_option("--threads", arguments->threads, "For --to; one for each core by default")
       ->check(CLI::Range(size_t{1}, kMostThreads).description(""))
       ->needs(to);
   add_size(load, "--memory", arguments->memory_bytes,
            "For --to; up to a quarter of the machine's by default");
   load.get_option("--memory")->needs(to);
-  return [arguments](const std::vector<std::string>& files, const extract::Hints& hints) {
+  return [arguments, &load](const std::vector<std::string>& files, const extract::Hints& hints) {
+    refuse_idle_key(load, arguments->folder, "--to");
     if (!arguments->folder.empty()) load_to(*arguments, {files, hints});
     return !arguments->folder.empty();
   };
@@ -104,7 +113,8 @@ WithoutCluster add_extract_from(CLI::App& extract) {
       ->check(CLI::ExistingDirectory.description(""));
   for (const char* name : {"--backup", "--cluster", "--at", "--at-entry", "--scratch"})
     extract.get_option(name)->needs(from);
-  return [arguments](const std::vector<std::string>& references, const extract::Hints& hints) {
+  return [arguments, &extract](const std::vector<std::string>& references, const extract::Hints& hints) {
+    refuse_idle_key(extract, arguments->folder, "--from");
     if (!arguments->folder.empty())
       extract_from(*arguments, references, hints.dialect.value_or(Dialect::extract));
     return !arguments->folder.empty();

@@ -43,6 +43,9 @@ struct Config {
   bool page_cache = true;         // Whether the store also uses the kernel's cache.
   uint32_t packet_budget = 0;     // What a server may send a second. Zero is no limit.
   std::string preferred_site;     // At the founding. Empty means that of the first voter.
+  // Turn it on where the kernel encrypts, so that a missing mount leaks nothing. Elsewhere no server would
+  // start. See journal/encrypted-backups.md.
+  bool require_encryption = false;
   std::vector<Server> servers;
   Agent agent;
 

@@ -161,7 +161,7 @@ Agent read_agent(const fs::path& file, const toml::node& node) {
 Config read_config(const fs::path& file, const toml::table& table) {
   const Section section(file, table,
                         {"certificates", "witness", "memory", "page_cache", "packet_budget", "preferred_site",
-                         "server", "agent"});
+                         "require_encryption", "server", "agent"});
   Config config;
   config.certificates = section.required(&Section::path, "certificates");
   config.witness = section.path("witness").value_or(default_witness_folder());
@@ -169,6 +169,7 @@ Config read_config(const fs::path& file, const toml::table& table) {
   if (section.size("memory").value_or(kLeastMemory) < kLeastMemory)
     section.refuse("memory", "a server needs at least 32MiB");
   config.page_cache = section.flag("page_cache").value_or(config.page_cache);
+  config.require_encryption = section.flag("require_encryption").value_or(false);
   config.packet_budget = static_cast<uint32_t>(
       section.number("packet_budget", kLeastPacketBudget, kMostPacketBudget).value_or(0));
   config.preferred_site = section.site("preferred_site").value_or("");
@@ -234,6 +235,7 @@ std::string to_toml(const Config& config) {
                     {"agent", to_table(config.agent)}};
   if (config.memory_bytes != 0) table.insert("memory", size_text(config.memory_bytes));
   if (!config.preferred_site.empty()) table.insert("preferred_site", config.preferred_site);
+  if (config.require_encryption) table.insert("require_encryption", true);
   if (config.packet_budget != 0) table.insert("packet_budget", int64_t{config.packet_budget});
   if (!config.witness.empty() && config.witness != default_witness_folder()) {
     table.insert("witness", config.witness.string());

@@ -19,6 +19,7 @@
 #include "net/spin_gate.h"
 #include "replica/lost_writes.h"
 #include "state/clock_jump.h"
+#include "storage/files/encrypted_disk.h"
 #include "storage/files/sealed.h"
 #include "storage/files/stop.h"
 #include "storage/scrub/parity.h"
@@ -100,6 +101,7 @@ std::optional<storage::Path> make_folder_in_memory() {
 }
 
 storage::DataFolder open_data_folder(const config::Config& config, ServerId id) {
+  if (config.require_encryption) storage::check_kernel_encrypts(config.server(id).data);
   const bool witness_is_on_disk = !storage::is_in_memory(config.witness);
   return {config.server(id).data,
           {config.cluster_id(), id},

@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "consensus/members/layout.h"
 #include "storage/data_folder.h"
+#include "storage/files/encrypted_disk.h"
 
 namespace larch::launch {
 namespace {
@@ -69,6 +70,7 @@ void form_server(const config::Config& config, ServerId id) {
   consensus::Membership founders = founders_of(config);
   founders.first_format = founders.format - kBaseFormat;
   check_never_ran(config, id);
+  if (config.require_encryption) storage::check_kernel_encrypts(config.server(id).data);
   storage::DataFolder::form(config.server(id).data, {config.cluster_id(), id}, founders);
 }
 

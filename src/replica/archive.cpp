@@ -9,11 +9,13 @@
 #include <set>
 
 #include "admin/times.h"
+#include "base/check.h"
 #include "base/file.h"
 #include "base/log.h"
 #include "base/threads/in_order.h"
 #include "replica/log/change_archive.h"
 #include "replica/log/log_archive.h"
+#include "storage/files/as_owner.h"
 #include "storage/files/checksum.h"
 #include "storage/files/sealed.h"
 #include "storage/scrub/parity.h"
@@ -59,8 +61,12 @@ std::string read_manifest(const Path& path) {
   }
 }
 
-// By a manifest that is damaged. One that can't be read at all may name any.
+// By a manifest that is damaged. One that is encrypted, or can't be read at all, may name any.
 void spare_what_may_be_named(const Path& manifest, std::set<Path>& files) {
+  if (storage::is_under_a_key(manifest)) {
+    log::warning("no file is deleted while {} is there", manifest.string());
+    return files.clear();
+  }
   try {
     const std::string text = read_file(manifest);
     std::erase_if(files,
@@ -114,6 +120,24 @@ void warn_of_rivals(const std::vector<Backup>& backups) {
 }
 
 }  // namespace
+
+Archive::Archive(Path folder, const Path& key_file) : folder_(std::move(folder)) {
+  if (!key_file.empty()) {
+    key_.emplace(folder_, key_file);
+  } else if (is_encrypted(folder_)) {
+    throw std::runtime_error(folder_.string() +
+                             " is encrypted; give its key with --key-file or LARCH_KEY_FILE");
+  }
+}
+
+void Archive::create() const {
+  if (!key_) check_outside_encrypted_folders(folder_);
+  storage::make_folder(folder_);
+  const storage::AsOwner as_owner(owned_folder());
+  if (key_) key_->create();
+  storage::make_folder(files_folder());
+  LARCH_CHECK(storage::is_under_a_key(folder_) == key_.has_value());
+}
 
 void check_that_newest_is_known(const std::vector<Backup>& backups) {
   const Backup& last = backups.back();
@@ -266,6 +290,7 @@ void Archive::check_all(const std::vector<Backup>& backups) const {
            [&](std::string fault) { faults[(*checked++)->checksum] = std::move(fault); });
 
   std::vector<std::string> damage;
+  if (key_ && !key_->flaw().empty()) damage.push_back(key_->flaw());
   for (const uint64_t number : read_all().damaged)
     damage.push_back(damage_of(number, "its manifest can't be read"));
   for (const Backup& backup : backups) {
@@ -284,19 +309,23 @@ void Archive::check(const Backup& backup, const storage::CheckpointFile& file, c
     throw Damaged(damage_of(backup.number, fault));
 }
 
-std::string Archive::fault_of(const storage::CheckpointFile& file, const Path& copy_into) const {
+std::string Archive::fault_of(const storage::CheckpointFile& file, const Path& copy_into) const try {
   if (!fs::exists(place_of(file))) return place_of(file).string() + " is missing";
   const File stored(place_of(file), O_RDONLY);
   if (copy_into.empty()) stored.forget_cached();
   const std::string checksum =
       copy_into.empty() ? storage::Checksum::of(stored) : copy_and_checksum(stored, copy_into / file.name);
   return checksum == file.checksum ? "" : place_of(file).string() + " fails its checksum";
+} catch (const Damaged& damage) {
+  return damage.what();
 }
 
 void Archive::lend(const Backup& backup, const Path& folder) const {
+  LARCH_CHECK(storage::is_under_a_key(folder) == key_.has_value());
   for (const storage::CheckpointFile& file : backup.listing.files) {
-    std::error_code missing;
-    if (file.name.ends_with(".sst") && fs::file_size(place_of(file), missing) == file.size) {
+    if (file.name.ends_with(".sst") && storage::size_of_file(place_of(file)) == file.size) {
+      // It is another backup's table, or `load --to` wrote it before its checksum was known.
+      if (!File(place_of(file), O_RDONLY).may_have_label(file.checksum)) check(backup, file, {});
       fs::create_symlink(fs::absolute(place_of(file)), folder / file.name);
     } else {
       check(backup, file, folder);
@@ -316,6 +345,7 @@ void Archive::note_source(const Backup& begun) const {
 }
 
 void Archive::add(Backup& backup) const {
+  LARCH_CHECK(storage::is_under_a_key(folder_) == key_.has_value());
   const std::vector<uint64_t> earlier = numbers();
   backup.number = earlier.empty() ? 1 : earlier.back() + 1;
   nlohmann::json manifest = backup.listing;

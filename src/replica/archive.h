@@ -6,7 +6,7 @@
 
 #include "replica/copy/listing.h"
 #include "replica/fingerprint.h"
-#include "storage/files/file.h"
+#include "replica/folder_key.h"
 
 namespace larch::replica {
 
@@ -33,10 +33,16 @@ void check_that_newest_is_known(const std::vector<Backup>& backups);
 // It may hold those of several clusters, since a restore makes a new one.
 class Archive {
  public:
-  explicit Archive(storage::Path folder) : folder_(std::move(folder)) {}
+  // Throws std::runtime_error unless a key file is given for an encrypted folder, and none for a plain one.
+  explicit Archive(storage::Path folder, const storage::Path& key_file = {});
+
+  // Comes before any write. It makes the folder if there is none, an encrypted one if a key file was given.
+  void create() const;
 
   const storage::Path& folder() const { return folder_; }
-  storage::Path files_folder() const { return folder_ / "files"; }
+  storage::Path files_folder() const {
+    return folder_ / (key_ ? FolderKey::kEncryptedFiles : FolderKey::kPlainFiles);
+  }
   // Its owner is the backups'. A folder that several users share may belong to none of them.
   storage::Path owned_folder() const { return exists(files_folder()) ? files_folder() : folder_; }
   storage::Path place_of(const storage::CheckpointFile& file) const { return files_folder() / file.checksum; }
@@ -88,6 +94,7 @@ class Archive {
   std::string fault_of(const storage::CheckpointFile& file, const storage::Path& copy_into) const;
 
   storage::Path folder_;
+  std::optional<FolderKey> key_;
 };
 
 }  // namespace larch::replica

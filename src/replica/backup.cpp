@@ -22,6 +22,7 @@
 #include "state/restore.h"
 #include "storage/data_folder.h"
 #include "storage/files/as_owner.h"
+#include "storage/files/encrypted_disk.h"
 #include "storage/files/sealed.h"
 
 namespace larch::replica {
@@ -291,9 +292,8 @@ BackupReport take_backup(const config::Config& config, const Archive& archive, c
                 .cluster = config.cluster_id(),
                 .may_be_stale = options.allow_stale};
   admin::Client client(options.members.empty() ? config.addresses() : options.members, config.admin_tls());
-  storage::make_folder(archive.folder());
+  archive.create();
   const storage::AsOwner as_owner(archive.owned_folder());
-  storage::make_folder(archive.files_folder());
   const storage::File lock = storage::lock_folder(archive.folder());
   remove_abandoned_scratch(archive.folder());
 
@@ -349,6 +349,8 @@ KeptRights restore_server(const Archive& archive, const Point& point, const conf
         id.value));
   }
   launch::check_never_ran(config, id);
+  if (config.require_encryption) storage::check_kernel_encrypts(config.server(id).data);
+  check_outside_encrypted_folders(config.server(id).data);
   net::raise_descriptor_limit();
   const consensus::Membership founders = launch::founders_of(config);
   KeptRights kept;

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "base/check.h"
+#include "storage/files/cipher.h"
 
 namespace larch::feed {
 namespace fs = std::filesystem;
@@ -31,9 +32,14 @@ uint64_t checksum_of(std::string_view frame, Place after, uint64_t offset) {
   return XXH3_64bits_withSeed(frame.data(), frame.size(), after.entry.value ^ (offset << 32));
 }
 
-// None at the end, or at damage.
-std::optional<Header> read_frame(const storage::File& file, Place after, uint64_t offset,
-                                 std::string& frame) {
+// What a cipher vouches for besides the pieces.
+std::string context_of(const Header& header, uint64_t offset) {
+  return std::to_string(offset) + ' ' + std::to_string(header.expanded) + ' ' + codec::encode(header.through);
+}
+
+// None at the end, or at damage. It leaves the frame decrypted.
+std::optional<Header> read_frame(const storage::File& file, const std::optional<storage::Cipher>& cipher,
+                                 Place after, uint64_t offset, std::string& frame) {
   Header header;
   if (file.read_into(offset, {reinterpret_cast<char*>(&header), sizeof header}) < sizeof header ||
       std::max(header.stored, header.expanded) > kMostFrameBytes)
@@ -41,6 +47,11 @@ std::optional<Header> read_frame(const storage::File& file, Place after, uint64_
   frame.resize(sizeof header + header.stored);
   if (file.read_into(offset, frame) < frame.size() || checksum_of(frame, after, offset) != header.checksum)
     return std::nullopt;
+  if (!cipher) return header;
+  const auto clear =
+      cipher->decrypt(std::string_view(frame).substr(sizeof header), context_of(header, offset));
+  if (!clear) return std::nullopt;
+  frame.replace(sizeof header, header.stored, *clear);
   return header;
 }
 
@@ -54,19 +65,24 @@ auto* context_of_thread() {
 bool expand(const Header& header, std::string_view frame, std::string& pieces) {
   pieces.resize(header.expanded);
   return ZSTD_decompressDCtx(context_of_thread<ZSTD_createDCtx, ZSTD_freeDCtx>(), pieces.data(),
-                             pieces.size(), &frame[sizeof header], header.stored) == pieces.size();
+                             pieces.size(), &frame[sizeof header],
+                             frame.size() - sizeof header) == pieces.size();
 }
 
-std::string frame_of(std::string_view pieces, Place through, Place after, uint64_t offset) {
-  LARCH_CHECK(ZSTD_compressBound(pieces.size()) <= kMostFrameBytes);
+std::string frame_of(std::string_view pieces, Place through, Place after, uint64_t offset,
+                     const std::optional<storage::Cipher>& cipher) {
+  LARCH_CHECK(ZSTD_compressBound(pieces.size()) + storage::Cipher::kAddedBytes <= kMostFrameBytes);
   Header header{.expanded = static_cast<uint32_t>(pieces.size()), .through = through};
   std::string frame(sizeof header + ZSTD_compressBound(pieces.size()), '\0');
   const size_t stored =
       ZSTD_compressCCtx(context_of_thread<ZSTD_createCCtx, ZSTD_freeCCtx>(), &frame[sizeof header],
                         frame.size() - sizeof header, pieces.data(), pieces.size(), 1);
   LARCH_CHECK(ZSTD_isError(stored) == 0);
-  header.stored = static_cast<uint32_t>(stored);
   frame.resize(sizeof header + stored);
+  if (cipher)
+    frame.replace(sizeof header, stored,
+                  cipher->encrypt({&frame[sizeof header], stored}, context_of(header, offset)));
+  header.stored = static_cast<uint32_t>(frame.size() - sizeof header);
   std::memcpy(frame.data(), &header, sizeof header);
   header.checksum = checksum_of(frame, after, offset);
   std::memcpy(frame.data(), &header, sizeof header);
@@ -80,16 +96,17 @@ Place Segment::read(Place from, uint64_t& offset, const std::function<bool(const
   std::optional<storage::File> file;
   std::string frame;
   std::string pieces;
-  for (uint64_t at = offset;; at += frame.size()) {
+  const std::optional<storage::Cipher> cipher = storage::Cipher::of(path);
+  for (uint64_t at = offset;;) {
     std::optional<Header> header;
     try {
-      if (!file) file.emplace(path, O_RDONLY);
-      header = read_frame(*file, after, at, frame);
+      if (!file) file = storage::File::raw(path, O_RDONLY);
+      header = read_frame(*file, cipher, after, at, frame);
     } catch (const std::system_error& error) {
       if (error.code() != std::errc::no_such_file_or_directory && error.code() != std::errc::io_error) throw;
     }
     if (!header || (header->through >= from && !expand(*header, frame, pieces))) return reached;
-    offset = at;
+    offset = std::exchange(at, at + sizeof(Header) + header->stored);
     for (codec::Decoder decoder(pieces); !decoder.done();) {
       const auto piece = decoder.next<Piece>();
       if (next && piece.through.place > *next) return *next;
@@ -128,7 +145,8 @@ void Files::begin_after(Place place) {
   }
   lock.unlock();
   if (!fs::exists(folder_)) storage::make_folder(folder_);
-  auto file = std::make_shared<const storage::File>(path_of(place), O_WRONLY | O_CREAT | O_TRUNC);
+  auto file =
+      std::make_shared<const storage::File>(storage::File::raw(path_of(place), O_WRONLY | O_CREAT | O_TRUNC));
   storage::sync_folder(folder_);
   offset_ = expanded_ = 0;
   after_ = through_ = place;
@@ -154,10 +172,11 @@ void Files::add(const Piece& piece) {
 
 void Files::write() {
   if (unwritten_.empty()) return;
-  const std::string frame = frame_of(unwritten_, through_, after_, offset_);
   MutexLock lock(mutex_);
   const std::shared_ptr<const storage::File> file = file_;
   lock.unlock();
+  const std::string frame =
+      frame_of(unwritten_, through_, after_, offset_, storage::Cipher::of(file->path()));
   file->write(offset_, frame);
   offset_ += frame.size();
   expanded_ += unwritten_.size();

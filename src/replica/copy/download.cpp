@@ -75,7 +75,7 @@ void Download::copy(const CheckpointFile& file, const Path& path) {
     if (storage::checksum_in_parity(path) == file.checksum) return;
     if (fs::remove(storage::parity_path(path))) storage::sync_folder(path.parent_path());
   }
-  if ((!fs::exists(path) || fs::file_size(path) <= file.size) && complete(file, path, path)) return;
+  if (storage::size_of_file(path).value_or(0) <= file.size && complete(file, path, path)) return;
   // Either end may have the bad block, and the server can mend its own.
   const admin::Answer doubted =
       ask_("files_doubt", nlohmann::json{{"checkpoint", number_}, {"name", file.name}}.dump())();
@@ -105,8 +105,7 @@ void Download::check_room(std::span<const CheckpointFile> files,
                           const std::function<Path(const CheckpointFile&)>& place_of, uint64_t keep_free) {
   uint64_t needed = keep_free;
   for (const CheckpointFile& file : files) {
-    const Path path = place_of(file);
-    needed += file.size - (fs::exists(path) ? std::min<uint64_t>(fs::file_size(path), file.size) : 0);
+    needed += file.size - std::min(storage::size_of_file(place_of(file)).value_or(0), file.size);
   }
   const uint64_t free = fs::space(place_of(files.front()).parent_path()).available;
   if (free >= needed) return;
@@ -116,7 +115,7 @@ void Download::check_room(std::span<const CheckpointFile> files,
 
 // Appends what the file at `path` lacks. If the whole is then right, moves it to `place` and says so.
 bool Download::complete(const CheckpointFile& file, const Path& path, const Path& place) {
-  const storage::File local(path, O_RDWR | O_CREAT);
+  const storage::File local(path, O_RDWR | O_CREAT, /*label=*/file.checksum);
   local.forget_cached();
   storage::Checksum checksum;
   std::optional<storage::Parity> parity;
@@ -125,7 +124,7 @@ bool Download::complete(const CheckpointFile& file, const Path& path, const Path
   try {
     for (uint64_t offset = 0; offset < local.size(); offset += kMaxChunkBytes)
       add(local.read(offset, kMaxChunkBytes));
-  } catch (const std::system_error& error) {
+  } catch (const std::runtime_error& error) {
     log::warning("{}, so it is copied again", error.what());  // Blocks whose write failed may do this.
     return false;
   }

@@ -260,7 +260,7 @@ void follow_log(const config::Config& config, const Archive& archive, const Back
         archive.folder().string() +
         " is another user's, who could not read a log that root had archived; follow as that user");
   }
-  storage::make_folder(archive.folder());
+  archive.create();
   Follower(config, archive, options).run();
 }
 

@@ -236,8 +236,10 @@ void LogWriter::append(const std::vector<DatedEntry>& entries, Setbacks setbacks
     head.bytes = 0;
   }
   note_jumps(entries);
-  const std::string body = compressed(codec::encode(entries));
-  const File file(segment_path(folder_, head.segment), O_WRONLY | O_CREAT);
+  const File file = File::raw(segment_path(folder_, head.segment), O_WRONLY | O_CREAT);
+  std::string body = compressed(codec::encode(entries));
+  if (const auto cipher = storage::Cipher::of(file.path()))
+    body = cipher->encrypt(body, std::to_string(head.bytes));
   file.write(head.bytes, header_of(body) + body);
   file.sync();
   if (head.bytes == 0) storage::sync_folder(folder_);
@@ -287,9 +289,14 @@ void LogReader::read_frame() {
   if (!file_ || offset_ == file_->size()) open_segment();
   const std::string header = file_->read(offset_, kHeaderBytes);
   const uint64_t size = std::strtoull(header.substr(0, kSizeDigits).c_str(), nullptr, 16);
-  const std::string body = file_->read(offset_ + kHeaderBytes, std::min(size, file_->size()));
+  std::string body = file_->read(offset_ + kHeaderBytes, std::min(size, file_->size()));
   if (header != header_of(body))
     fail(fmt::format("{} fails its checksum at byte {}", file_->path().string(), offset_));
+  if (cipher_) {
+    std::optional<std::string> clear = cipher_->decrypt(body, std::to_string(offset_));
+    if (!clear) fail(fmt::format("{} fails its authentication at byte {}", file_->path().string(), offset_));
+    body = std::move(*clear);
+  }
   offset_ += kHeaderBytes + size;
   for (DatedEntry& dated : codec::decode<std::vector<DatedEntry>>(expanded(body))) {
     if (dated.entry.index >= next_) ready_.push_back(std::move(dated));
@@ -313,7 +320,8 @@ void LogReader::open_segment() {
                            file_ ? "at the end of " + file_->path().string() + " or in " : "in ",
                            file_ ? segment_path(folder_, next_).string() : folder_.string())));
   }
-  file_.emplace(std::prev(later)->second, O_RDONLY);
+  file_ = File::raw(std::prev(later)->second, O_RDONLY);
+  cipher_ = storage::Cipher::of(file_->path());
   offset_ = 0;
   segments_.erase(segments_.begin(), later);
 }

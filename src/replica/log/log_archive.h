@@ -8,7 +8,7 @@
 #include "consensus/log/disk.h"
 #include "replica/fingerprint.h"
 #include "replica/log/dating.h"
-#include "storage/files/file.h"
+#include "storage/files/cipher.h"
 
 // One cluster's committed log, in a folder of its own beside the backups.
 namespace larch::replica {
@@ -124,6 +124,7 @@ class LogReader {
   std::string head_trouble_;
   std::map<Index, storage::Path> segments_;  // Those not yet opened, by their first entries.
   std::optional<storage::File> file_;
+  std::optional<storage::Cipher> cipher_;
   uint64_t offset_ = 0;
   std::deque<DatedEntry> ready_;
 };

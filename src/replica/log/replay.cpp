@@ -62,6 +62,8 @@ void Replay::run_to(const Archive& archive, const Point& point) {
 
 ScratchStore::ScratchStore(const Archive& archive, const Backup& backup, const storage::Path& parent)
     : folder_(parent / fmt::format("{}{:016x}", kScratchPrefix, random_number())) {
+  if (!storage::is_under_a_key(archive.folder())) check_outside_encrypted_folders(parent);
+  storage::encrypt_like(folder_, archive.folder());
   remove_abandoned_scratch(parent);
   storage::make_folder(folder_);
   lock_ = storage::lock_folder(folder_);

@@ -3,8 +3,9 @@
 #include <fcntl.h>
 #include <rocksdb/db.h>
 
+#include <climits>
+
 #include "base/codec.h"
-#include "base/file.h"
 #include "storage/files/checksum.h"
 #include "storage/rocks/lazy_tables.h"
 #include "storage/rocks/rocks_options.h"
@@ -46,7 +47,7 @@ Checkpoint describe_checkpoint(const Path& folder, OnDiskError on_error) {
   for (const rocksdb::LiveFileMetaData& table : tables) {
     checkpoint.files.push_back({table.relative_filename, table.size, table.file_checksum});
   }
-  const std::string current = read_file(folder / "CURRENT");
+  const std::string current = File(folder / "CURRENT", O_RDONLY).read(0, NAME_MAX);
   for (const std::string& name : {current.substr(0, current.find('\n')), std::string("CURRENT")}) {
     const File file(folder / name, O_RDONLY);
     checkpoint.files.push_back({name, file.size(), Checksum::of(file)});

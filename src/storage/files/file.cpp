@@ -9,7 +9,8 @@
 #include <system_error>
 #include <utility>
 
-#include "base/file.h"
+#include "base/check.h"
+#include "storage/files/chunks.h"
 
 namespace larch::storage {
 namespace fs = std::filesystem;
@@ -19,15 +20,34 @@ Path parent_of(const Path& path) { return (fs::absolute(path) / "..").lexically_
 
 }  // namespace
 
-File::File(Path path, int flags)
-    : path_(std::move(path)), descriptor_(::open(path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR)) {
-  check(descriptor() >= 0, "open");
+File::File(Path path, int flags, std::string_view label) {
+  if ((flags & O_DIRECTORY) != 0 || !is_under_a_key(path)) {
+    *this = raw(std::move(path), flags);
+    return;
+  }
+  LARCH_CHECK((flags & O_APPEND) == 0);
+  const bool writes = (flags & O_ACCMODE) != O_RDONLY;
+  const int access = writes ? O_RDWR : O_RDONLY;
+  chunks_ = std::make_shared<Chunks>(raw(path, (flags & ~(O_ACCMODE | O_DIRECT)) | access), writes, label);
+  path_ = std::move(path);
 }
+
+File File::raw(Path path, int flags) {
+  File file;
+  file.path_ = std::move(path);
+  file.descriptor_ = net::Descriptor(::open(file.path_.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  file.check(file.descriptor() >= 0, "open");
+  return file;
+}
+
+bool File::may_have_label(std::string_view label) const { return !chunks_ || chunks_->label() == label; }
+
+int File::descriptor() const { return (chunks_ ? chunks_->raw() : *this).descriptor_.get(); }
 
 uint64_t File::size() const {
   struct stat status {};
   check(::fstat(descriptor(), &status) == 0, "examine");
-  return status.st_size;
+  return chunks_ ? Chunks::size_within(status.st_size) : status.st_size;
 }
 
 std::string File::read(uint64_t offset, size_t most) const {
@@ -39,6 +59,7 @@ std::string File::read(uint64_t offset, size_t most) const {
 // A read that fails partway gives a short count, and only the next call gives the error. None is made at the
 // end of the file, where O_DIRECT could refuse the offset.
 size_t File::read_into(uint64_t offset, std::span<char> buffer) const {
+  if (chunks_) return chunks_->read_into(offset, buffer);
   for (size_t filled = 0;;) {
     const ssize_t count = TEMP_FAILURE_RETRY(::pread(
         descriptor(), buffer.data() + filled, buffer.size() - filled, static_cast<off_t>(offset + filled)));
@@ -49,6 +70,7 @@ size_t File::read_into(uint64_t offset, std::span<char> buffer) const {
 }
 
 void File::write(uint64_t offset, std::string_view bytes) const {
+  if (chunks_) return chunks_->write(offset, bytes);
   while (!bytes.empty()) {
     const ssize_t count = ::pwrite(descriptor(), bytes.data(), bytes.size(), static_cast<off_t>(offset));
     check(count >= 0 || errno == EINTR, "write");
@@ -66,6 +88,7 @@ void File::forget_cached() const {
 }
 
 void File::start_writeback(uint64_t offset, uint64_t length) const {
+  if (chunks_) length = 0;  // To the end, since its bytes lie further on.
   const int result = ::sync_file_range(descriptor(), static_cast<off_t>(offset), static_cast<off_t>(length),
                                        SYNC_FILE_RANGE_WRITE);
   check(result == 0 || errno == ENOSYS, "write");
@@ -77,6 +100,13 @@ void File::check(bool succeeded, std::string_view action) const {
   const int error = errno == ENODATA || errno == EILSEQ || errno == EREMOTEIO ? EIO : errno;
   throw std::system_error(error, std::generic_category(),
                           fmt::format("cannot {} {}", action, path_.string()));
+}
+
+std::optional<uint64_t> size_of_file(const Path& path) {
+  std::error_code missing;
+  const uint64_t stored = fs::file_size(path, missing);
+  if (missing) return std::nullopt;
+  return is_under_a_key(path) ? Chunks::size_within(stored) : stored;
 }
 
 void sync_folder(const Path& folder) { File(folder, O_RDONLY | O_DIRECTORY).sync(); }

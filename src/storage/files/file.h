@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
+#include <optional>
 #include <span>
 #include <stdexcept>
 #include <string>
@@ -18,13 +20,23 @@ struct Damaged : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+class Chunks;
+
 // An open file. Here and below, a failed call throws std::system_error with the path in its message.
+// Under a folder's key (see cipher.h) it is encrypted. Then it can only be added to, a crash in that may tear
+// the 16 KiB before, and reading throws Damaged at any byte that has been changed.
 class File {
  public:
   File() = default;
-  File(Path path, int flags);  // The flags of open(2). New files are for their owner alone.
+  // The flags of open(2). New files are for their owner alone. A new encrypted one gets the label, if that is
+  // a checksum, and then none of its bytes can pass for those of a file with another.
+  File(Path path, int flags, std::string_view label = {});
+  // Never encrypted, for a log that must outlast a crash. Its writer puts each frame through
+  // Cipher::of(path).
+  static File raw(Path path, int flags);
 
-  int descriptor() const { return descriptor_.get(); }
+  bool may_have_label(std::string_view label) const;  // A plain one may have any.
+  int descriptor() const;
   const Path& path() const { return path_; }
   uint64_t size() const;
   std::string read(uint64_t offset, size_t most) const;  // Short only at the end of the file.
@@ -43,7 +55,11 @@ class File {
  private:
   Path path_;
   net::Descriptor descriptor_;
+  std::shared_ptr<const Chunks> chunks_;  // In place of the descriptor.
 };
+
+// As File::size() has it. None if there is no such file.
+std::optional<uint64_t> size_of_file(const Path& path);
 
 void sync_folder(const Path& folder);
 // Makes the folder and its parents, durably, for its owner alone.

@@ -6,6 +6,7 @@
 
 #include "net/descriptor.h"
 #include "storage/rocks/damage_watch.h"
+#include "storage/rocks/encrypting_file_system.h"
 
 namespace larch::storage {
 namespace {
@@ -28,7 +29,7 @@ std::string& last_opened() {
 
 class SparingFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  SparingFileSystem() : FileSystemWrapper(rocksdb::FileSystem::Default()) {}
+  SparingFileSystem() : FileSystemWrapper(encrypting_file_system()) {}
   const char* Name() const override { return "LarchSparingFileSystem"; }
 
   IOStatus NewRandomAccessFile(const std::string& name, const FileOptions& options, OpenFile* file,

@@ -4,6 +4,7 @@
 #include <rocksdb/sst_file_reader.h>
 #include <rocksdb/sst_file_writer.h>
 
+#include "storage/rocks/encrypting_file_system.h"
 #include "storage/rocks/rocks_options.h"
 
 namespace larch::storage {
@@ -13,7 +14,7 @@ const rocksdb::Options& options() {
   // Never destroyed: RocksDB's own threads outlive static destructors.
   static const auto* const kOptions = [] {
     auto* made = new rocksdb::Options(rocks_options(/*memory_bytes=*/32 << 20));
-    made->env = rocksdb::Env::Default();
+    made->env = rocksdb::NewCompositeEnv(encrypting_file_system()).release();
     return made;
   }();
   return *kOptions;

@@ -61,11 +61,13 @@ TEST(Config, WhatIsWrittenReadsBack) {
   Config config = parse(kSmallest, "/odd \"folder\"/larch.toml");
   config.memory_bytes = parse_size("3GiB");
   config.packet_budget = 20'000;
+  config.require_encryption = true;
   config.agent = {.socket = "/a'b", .socket_mode = 0600, .cache_bytes = 0, .omi_port = 7};
   const Config copy = parse(to_toml(config), "/elsewhere/larch.toml");
   EXPECT_EQ(copy.certificates, config.certificates);
   EXPECT_EQ(copy.memory_bytes, uint64_t{3} << 30);
   EXPECT_EQ(copy.packet_budget, 20'000);
+  EXPECT_TRUE(copy.require_encryption);
   EXPECT_EQ(copy.agent.omi_port, 7);
   EXPECT_EQ(to_toml(copy), to_toml(config));
 }

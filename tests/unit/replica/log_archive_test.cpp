@@ -39,6 +39,16 @@ class LogArchive : public testing::Test {
   const storage::Path folder_ = scratch_ / "log";
 };
 
+TEST_F(LogArchive, UnderAKeyAFrameWithASoundChecksumIsNotEnough) {
+  append(1, 4);
+  fs::rename(folder_, scratch_ / "plain");
+  storage::encrypt_under(folder_, storage::random_secret());
+  append(1, 8);
+  EXPECT_EQ(read_to_end(1), 8);
+  fs::copy(scratch_ / "plain" / file(1).filename(), file(1), fs::copy_options::overwrite_existing);
+  expect_damage(1, "fails its authentication");
+}
+
 TEST_F(LogArchive, IsReadFromAnyEntry) {
   append(1, 12);
   for (uint64_t first = 1; first <= 13; ++first) EXPECT_EQ(read_to_end(first), 12);
