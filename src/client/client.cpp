@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/check.h"
 #include "client/session_link.h"
 #include "client/transaction/block.h"
 
@@ -56,6 +57,33 @@ std::optional<Result> Session::try_read(const Read& read) {
   if (!block_) return link_->queue().read_unguarded(read);
   const Driver::Guard guard = link_->driver().guard();
   return answer_at_once(read);
+}
+
+client::Progress Session::progress() const { return link_->driver().core().progress(); }
+
+void Session::set_following(bool follows) {
+  const Driver::Guard guard = link_->driver().guard();
+  link_->driver().core().set_following(follows);
+}
+
+void Session::ask_for_news(const client::Floor& floor) {
+  const Driver::Guard guard = link_->driver().guard();
+  link_->driver().core().ask_for_news(floor);
+  link_->driver().hurry();
+}
+
+std::optional<Result> Session::try_read(const Read& read, const client::Floor& floor) {
+  return link_->queue().read_unguarded(read, &floor);
+}
+
+Ticket Session::start(Read read, const client::Floor& floor) {
+  LARCH_CHECK(!block_);
+  Ticket ticket(link_->driver(), link_->queue(), link_->shared_from_this());
+  const Driver::Guard guard = link_->driver().guard();
+  const uint64_t before = link_->queue().last_serial();
+  link_->queue().add(std::move(read), ticket.completion(), {.floor = floor});
+  ticket.set_receipt(link_->receipt(before));
+  return ticket;
 }
 
 LogPoint Session::restamp(const Provenance& provenance) {

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "client/async_client.h"
+#include "client/floor.h"
 #include "client/session/holder.h"
 #include "client/ticket.h"
 #include "client/transaction/block_step.h"
@@ -166,6 +167,12 @@ class Session {
   // Returns at once, with a ticket to wait on.
   Ticket start(Call call);
 
+  // For a binding that sees all its program's inputs, and so reads without a lease. Not in a block.
+  client::Progress progress() const;
+  void set_following(bool follows);  // Whether it mostly does.
+  void ask_for_news(const client::Floor& floor);
+  std::optional<Result> try_read(const Read& read, const client::Floor& floor);
+  Ticket start(Read read, const client::Floor& floor);
   // For a binding that makes runs: adds to the agent's metrics within a second, or, after hurry_counts(),
   // with the next call.
   void count(wire::RunCount count);

@@ -7,17 +7,22 @@
 
 namespace larch::client {
 
+void Copies::clear() {
+  for (Shelf* shelf : {&leased_, &following_}) {
+    shelf->last = nullptr;
+    shelf->ranges.clear();
+  }
+}
+
 void Copies::reset(cache::LeaseTable table) {
-  last_ = nullptr;
-  ranges_.clear();
+  clear();
   table_ = std::move(table);
   ++tables_;
   vintage_of_table_ = newest_vintage_;
 }
 
 void Copies::set_rights(RightsMark rights) {
-  last_ = nullptr;
-  ranges_.clear();
+  clear();
   rights_ = rights;
 }
 
@@ -25,58 +30,72 @@ void Copies::add(Instant now, wire::Copy&& copy) {
   // In a time namespace this process's clock may be behind the agent's, and then the lease can't be judged.
   if (now.time_since_epoch() < copy.clock) reset({});
   if (!table_ || copy.slot >= cache::LeaseTable::kSlots || copy.span.empty()) return;
+  Shelf& shelf = copy.follows ? following_ : leased_;
   // Sessions that missed together are each sent the range.
-  const auto held = ranges_.find({copy.span.begin});
-  if (held != ranges_.end() && held->second.generation == copy.generation) return;
+  const auto held = shelf.ranges.find({copy.span.begin});
+  if (held != shelf.ranges.end() && held->second.generation == copy.generation) return;
 
   auto range = copy.shared ? cache::Range::view(std::move(copy.span), table_.room(), *copy.shared)
                            : cache::Range::make(std::move(copy.span), std::move(copy.nodes));
-  last_ = nullptr;
+  shelf.last = nullptr;
   const Vintage vintage = vintage_of_table_ + (copy.held_before != 0 ? copy.held_before : copy.generation);
   newest_vintage_ = std::max(newest_vintage_, vintage);
-  if (range) ranges_.put(std::move(range), {copy.slot, copy.generation, vintage}, max_bytes_);
+  if (range) shelf.ranges.put(std::move(range), {copy.slot, copy.generation, vintage}, max_bytes_);
 }
 
-std::optional<Result> Copies::answer(Instant now, const Read& read) {
+std::optional<Result> Copies::answer(Instant now, const Read& read, const Floor* floor) {
   std::optional<Result> result;
-  if (!empty() && is_leased(now) && !answer_nearby(read, result.emplace())) result = answer_anywhere(read);
+  Shelf& shelf = floor != nullptr ? following_ : leased_;
+  if (shelf.ranges.size() == 0) return result;
+  const bool may_answer = floor == nullptr ? is_leased(now)
+                                           : now >= trusted_from_ && now < floor->until && table_.follows() &&
+                                                 table_.has_reached(floor->least);
+  if (may_answer && !answer_nearby(shelf, read, result.emplace())) result = answer_anywhere(shelf, read);
+  // The agent gives out a range only once the position covers it.
+  if (result && floor != nullptr) result->provenance.floor = result->provenance.as_of;
   return result;
 }
 
+Progress Copies::progress(uint32_t table) const {
+  if (!table_ || !table_.follows()) return {};
+  return {
+      .table = table, .asked = table_.asked(), .answered = table_.answered(), .position = table_.position()};
+}
+
 // As below, the answer counts only if the range still holds afterwards.
-bool Copies::answer_nearby(const Read& read, Result& result) try {
+bool Copies::answer_nearby(Shelf& shelf, const Read& read, Result& result) try {
   const cache::Position start{cache::nearby_start(read)};
   if (start.key.empty()) return false;
-  if (last_ == nullptr || !start.within(last_->range->span())) {
-    const auto at = ranges_.find(start);
-    if (at == ranges_.end()) return false;
-    last_ = &at->second;
-    last_place_ = 0;
+  if (shelf.last == nullptr || !start.within(shelf.last->range->span())) {
+    const auto at = shelf.ranges.find(start);
+    if (at == shelf.ranges.end()) return false;
+    shelf.last = &at->second;
+    shelf.last_place = 0;
   }
-  const LogPoint as_of = table_.as_of();
-  const auto holds = [this] { return table_.generation(last_->slot) == last_->generation; };
-  if (!holds() || !cache::look_up_nearby(*last_->range, read, last_place_, result)) return false;
+  const LogPoint point = as_of(shelf.follows);
+  const auto holds = [&] { return table_.generation(shelf.last->slot) == shelf.last->generation; };
+  if (!holds() || !cache::look_up_nearby(*shelf.last->range, read, shelf.last_place, result)) return false;
   std::atomic_thread_fence(std::memory_order_acquire);
   if (!holds()) return false;
-  last_->used = true;
+  shelf.last->used = true;
   ++hits_;
-  result.provenance = {.as_of = as_of,
-                       .copy = {tables_, last_->slot, last_->generation},
+  result.provenance = {.as_of = point,
+                       .copy = {tables_, shelf.last->slot, shelf.last->generation, shelf.follows},
                        .rights = rights_,
-                       .vintage = last_->vintage};
+                       .vintage = shelf.last->vintage};
   return true;
 } catch (const std::exception&) {
   return false;
 }
 
-std::optional<Result> Copies::answer_anywhere(const Read& read) {
+std::optional<Result> Copies::answer_anywhere(Shelf& shelf, const Read& read) {
   if (!cache::is_cacheable(read)) return std::nullopt;
-  const LogPoint as_of = table_.as_of();
+  const LogPoint point = as_of(shelf.follows);
   absl::InlinedVector<Stamp, 2> used;
   const auto holds = [this](const Stamp& stamp) { return table_.generation(stamp.slot) == stamp.generation; };
   const auto find = [&](cache::Position position) -> const cache::Range* {
-    const auto at = ranges_.find(position);
-    if (at == ranges_.end()) return nullptr;
+    const auto at = shelf.ranges.find(position);
+    if (at == shelf.ranges.end()) return nullptr;
     auto& entry = at->second;
     entry.used = holds(entry);
     used.push_back(entry);
@@ -90,13 +109,13 @@ std::optional<Result> Copies::answer_anywhere(const Read& read) {
     auto* result = std::get_if<Result>(&outcome);
     if (result == nullptr || !std::ranges::all_of(used, holds)) return std::nullopt;
     ++hits_;
-    result->provenance.as_of = as_of;
+    result->provenance.as_of = point;
     result->provenance.rights = rights_;
     for (const Stamp& stamp : used)
       result->provenance.vintage = std::max(result->provenance.vintage, stamp.vintage);
     const auto is_first = [&](const Stamp& stamp) { return stamp.generation == used.front().generation; };
     if (!used.empty() && std::ranges::all_of(used, is_first))
-      result->provenance.copy = {tables_, used.front().slot, used.front().generation};
+      result->provenance.copy = {tables_, used.front().slot, used.front().generation, shelf.follows};
     return std::move(*result);
   } catch (const std::exception&) {
     return std::nullopt;
@@ -105,10 +124,10 @@ std::optional<Result> Copies::answer_anywhere(const Read& read) {
 
 LogPoint Copies::restamp(Instant now, const Provenance& provenance) const {
   const CopyId& copy = provenance.copy;
-  if (copy == kRestsOnNothing.copy && table_) return table_.as_of();
-  if (!copy || copy.table != tables_ || !table_ || !is_leased(now)) return {};
-  const LogPoint as_of = table_.as_of();
-  return table_.generation(copy.slot) == copy.generation || planted(Bug::restamp_recalled) ? as_of
+  if (copy == kRestsOnNothing.copy && table_) return std::max(table_.as_of(), table_.position());
+  if (!copy || copy.table != tables_ || !table_ || (!copy.follows && !is_leased(now))) return {};
+  const LogPoint point = as_of(copy.follows);
+  return table_.generation(copy.slot) == copy.generation || planted(Bug::restamp_recalled) ? point
                                                                                            : LogPoint{};
 }
 

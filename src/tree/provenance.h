@@ -19,11 +19,12 @@ struct LogPoint {
   auto operator<=>(const LogPoint&) const = default;
 };
 
-// A client's name for one copy of a range, for as long as that stays unchanged and leased.
+// A client's name for one copy of a range, for as long as that stays unchanged and in force.
 struct CopyId {
   uint32_t table = 0;
   uint32_t slot = 0;
   uint64_t generation = 0;
+  bool follows = false;  // It has no lease.
 
   explicit operator bool() const { return generation != 0; }
   auto operator<=>(const CopyId&) const = default;
@@ -49,6 +50,7 @@ struct Provenance {
   bool is_guess = false;  // It may be false, so only its value can be checked.
   RightsMark rights = 0;  // Under others, the answer might have been another.
   Vintage vintage = 0;    // The highest, if copies gave it.
+  LogPoint floor;         // Its caller may read nothing older. None if a lease vouched for it.
 };
 // That of an answer which no write can change. So it holds as of the latest point that is known.
 inline constexpr Provenance kRestsOnNothing{.copy = {.generation = UINT64_MAX}};

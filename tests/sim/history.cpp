@@ -572,6 +572,32 @@ void History::end_read(Diary& diary, const Start& start, const Read& read, const
   end_reads(diary, start, {{read, result}});
 }
 
+void History::end_unleased_read(const Diary& diary, const Start& start, const Observation& observed) {
+  timeline_.tally("reads that took no lease");
+  if (start.time > diary.expired) timeline_.fail("session #{} read after it had expired", diary.number);
+  conflicts_.on_read(diary, 0, observed);
+  const auto complaint = [=, &diary] {
+    return fmt::format("wrong read: session #{} asked {} and got {}, which was never so", diary.number,
+                       describe(observed.read), describe(observed.answer));
+  };
+  const auto settle = [=, this, ended = moment()] {
+    const auto is_true = [&](Version version) { return answers(version, observed.read, observed.answer); };
+    for (Version above = floor_ + 1; above > 0; --above) {
+      if (is_true(above - 1)) return true;
+    }
+    Version version = floor_ + 1;
+    for (; version < versions_.size() && versions_[version].began <= ended; ++version) {
+      if (!is_true(version)) continue;
+      floor_ = version;
+      return true;
+    }
+    if (version == versions_.size() && has_unapplied_small_write(ended)) return false;
+    timeline_.fail("{}", complaint());
+    return true;
+  };
+  add_check({settle, complaint});
+}
+
 void History::end_reads(Diary& diary, const Start& start, const std::vector<Observation>& observed) {
   if (observed.empty()) return;
   const auto least = [this, &diary, start] { return std::max(floors_.at(start.moment), diary.seen); };

@@ -52,6 +52,8 @@ class History {
   Diary& open_diary();
   Start begin_read() const { return {moment(), timeline_.now()}; }
   void end_read(Diary& diary, const Start& start, const Read& read, const Result& result);
+  // It may be of any earlier version. Only its program can be wrong to rely on it.
+  void end_unleased_read(const Diary& diary, const Start& start, const Observation& observed);
   // They must all be of one instant.
   void end_reads(Diary& diary, const Start& start, const std::vector<Observation>& observed);
   size_t begin_write(Diary& diary, const Command& command) const;

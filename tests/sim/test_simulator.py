@@ -73,6 +73,14 @@ SYMPTOMS = {
     "sum_passes_output": "passed its output",
     "lock_passes_output": "passed its output",
     "memo_outlives_write": "not serial|an answer of no instant",
+    "ignore_input": "an answer of no instant",
+    "leased_read_is_no_input": "an answer of no instant",
+    "take_earlier_request": "an answer of no instant",
+    "answer_leaves_floor": "an answer of no instant",
+    "reply_leaves_floor": "an answer of no instant",
+    "read_before_unlock_is_heard": "an answer of no instant",
+    "early_reads_need_no_news": "an answer of no instant",
+    "early_reads_outlast_copies": "an answer of no instant",
     "read_across_instants": "an answer of no instant",
     "renew_changed_reads": "not serial|an answer of no instant",
     "unlock_before_commit": "applied while another had its lock",
@@ -83,6 +91,9 @@ SYMPTOMS = {
 }
 # Those that random seeds reach too seldom, and the scripted story that catches each.
 STORIES = {
+    "second_is_no_input": ("SoIsANewSecond", "a later second missed the write"),
+    "repeat_ignores_input": ("ARunThatRepeatsAReadAfterAnInput", "a repeated read was stale"),
+    "trust_for_ever": ("ALoopWithNoInputSeesAWriteSoon", "the loop missed the write"),
     "let_jobs_rush": ("YieldToAPersonAndStillGoOn", "a person waited for the jobs"),
     "heed_one_agent": ("OneAgentOfTwoMovesNothing", "one agent moved the lead"),
     "forget_slow_leaders": ("SlownessThatFollowsTheLeadMovesItOncePerServerInAMinute", "terms_led"),

@@ -59,9 +59,23 @@ void Core::on_open(Instant now, wire::ConnectionId connection, wire::Role /*peer
   close_reason_.clear();
   set_rights("");
   copies_.reset(host_.lease_table(connection));
-  if (copies_.largest_wanted() > 0)
-    send(wire::WantCopies{copies_.largest_wanted(), cache::LeaseTable::kRangeLayout});
+  must_want_copies_ = true;
+  send_wishes();
   resend_everything(now);
+}
+
+void Core::set_following(bool follows) { must_want_copies_ |= std::exchange(follows_, follows) != follows; }
+
+void Core::ask_for_news(const Floor& floor) {
+  wanted_news_ = floor;
+  if (!std::exchange(poll_due_, true)) host_.wake();
+}
+
+void Core::send_wishes() {
+  if (std::exchange(must_want_copies_, false) && copies_.largest_wanted() > 0)
+    send(wire::WantCopies{copies_.largest_wanted(), cache::LeaseTable::kRangeLayout, follows_});
+  if (const auto floor = std::exchange(wanted_news_, {}); floor && copies_.is_for_this_agent(*floor))
+    send(wire::CatchUp{floor->least});
 }
 
 void Core::on_message(Instant /*earlier*/, wire::ConnectionId /*connection*/, wire::Message&& message) {
@@ -109,6 +123,7 @@ Instant Core::poll(Instant /*earlier*/) {
   const Instant now = this->now();
   keep_connected(now);
   for (; resends_to_echo_ > 0; --resends_to_echo_) send(wire::Resend{});
+  if (connected_) send_wishes();
   if (connected_ && !run_counts_.counts.empty() && (std::exchange(counts_are_due_, false) || now >= ping_at_))
     send(std::exchange(run_counts_, {}));
   if (connected_ && now >= ping_at_) ping(now);

@@ -55,6 +55,11 @@ class Core final : public wire::Endpoint {
   void count(wire::RunCount count) { run_counts_.add(std::move(count)); }
   void hurry_counts() { counts_are_due_ = true; }
 
+  // For a program whose reads have floors. What it tells the agent goes with the next poll.
+  Progress progress() { return copies_.progress(); }  // Any thread may ask.
+  void set_following(bool follows);
+  void ask_for_news(const Floor& floor);
+
   bool is_closing_sessions() const;  // That their programs have let go.
   bool is_limited() const { return is_limited_.load(std::memory_order_relaxed); }  // Any thread may ask.
   // When the stamp came by which a commit's deadline is worked out, or kNever. Any thread may ask.
@@ -108,6 +113,7 @@ class Core final : public wire::Endpoint {
   Session* find(SessionId id);
   Session* find(uint64_t nonce);
 
+  void send_wishes();
   void keep_connected(Instant now);
   void disconnect(Instant now);
   void resend_everything(Instant now);
@@ -138,6 +144,9 @@ class Core final : public wire::Endpoint {
   Instant unheard_since_ = kNever;  // The oldest Ping or Open since the cluster was last heard.
   size_t resends_to_echo_ = 0;
   SharedCopies copies_;
+  bool follows_ = false;
+  bool must_want_copies_ = false;
+  std::optional<Floor> wanted_news_;
   wire::RunCounts run_counts_;
   bool counts_are_due_ = false;
 

@@ -24,21 +24,31 @@ SharedCopies::Hold SharedCopies::catch_up() {
   Hold hold = try_hold();
   if (!hold || !behind_) return hold;
   mutex_.assume_held();
-  if (auto table = std::exchange(next_table_, {})) copies_.reset(std::move(*table));
+  if (auto table = std::exchange(next_table_, {})) {
+    copies_.reset(std::move(*table));
+    table_ = tables_;
+  }
   if (const auto rights = std::exchange(next_rights_, {})) copies_.set_rights(*rights);
   if (const auto when = std::exchange(paused_at_, {})) copies_.on_pause(*when);
   behind_ = false;
   return hold;
 }
 
-std::optional<Result> SharedCopies::answer_until(Instant until, const Read& read) {
+std::optional<Result> SharedCopies::answer_until(Instant until, const Read& read, const Floor* floor) {
   const Hold hold = try_hold();
   if (!hold || behind_) return std::nullopt;
   mutex_.assume_held();
-  if (copies_.empty()) return std::nullopt;
+  if (copies_.empty() || (floor != nullptr && floor->table != table_)) return std::nullopt;
   const Instant now = BootClock::now();
   if (pauses_.check(now) > Duration::zero()) copies_.on_pause(now);
-  return now < until ? copies_.answer(now, read) : std::nullopt;
+  return now < until ? copies_.answer(now, read, floor) : std::nullopt;
+}
+
+Progress SharedCopies::progress() {
+  const Hold hold = try_hold();
+  if (!hold || behind_) return {};
+  mutex_.assume_held();
+  return copies_.progress(table_);
 }
 
 LogPoint SharedCopies::restamp_until(Instant until, const Provenance& provenance) {
@@ -59,6 +69,7 @@ void SharedCopies::set_rights(RightsMark rights) {
 void SharedCopies::reset(cache::LeaseTable table) {
   largest_wanted_ = table ? max_bytes_ / 4 : 0;
   next_table_ = std::move(table);
+  ++tables_;
   behind_ = true;
   catch_up();
 }
@@ -75,10 +86,11 @@ void SharedCopies::add(Instant now, wire::Copy&& copy) {
   if (hold) copies_.add(now, std::move(copy));
 }
 
-std::optional<Result> SharedCopies::answer(Instant now, const Read& read) {
+std::optional<Result> SharedCopies::answer(Instant now, const Read& read, const Floor* floor) {
   const Hold hold = catch_up();
   mutex_.assume_held();
-  return hold ? copies_.answer(now, read) : std::nullopt;
+  return hold && (floor == nullptr || floor->table == table_) ? copies_.answer(now, read, floor)
+                                                              : std::nullopt;
 }
 
 LogPoint SharedCopies::restamp(Instant now, const Provenance& provenance) {

@@ -17,7 +17,8 @@ class SharedCopies {
   explicit SharedCopies(size_t max_bytes) : max_bytes_(max_bytes), copies_(max_bytes) {}
 
   // For any thread. Answers only before `until`, by the real clock.
-  std::optional<Result> answer_until(Instant until, const Read& read);
+  std::optional<Result> answer_until(Instant until, const Read& read, const Floor* floor = nullptr);
+  Progress progress();
   LogPoint restamp_until(Instant until, const Provenance& provenance);
 
   // For the core. As in Copies.
@@ -26,7 +27,8 @@ class SharedCopies {
   size_t largest_wanted() const { return largest_wanted_; }
   void add(Instant now, wire::Copy&& copy);
   void on_pause(Instant now);
-  std::optional<Result> answer(Instant now, const Read& read);
+  std::optional<Result> answer(Instant now, const Read& read, const Floor* floor = nullptr);
+  bool is_for_this_agent(const Floor& floor) const { return floor.table == tables_; }
   LogPoint restamp(Instant now, const Provenance& provenance);
   uint64_t take_hits();
 
@@ -38,8 +40,9 @@ class SharedCopies {
   const size_t max_bytes_;
   Mutex mutex_;
   Copies copies_ ABSL_GUARDED_BY(mutex_);
-  PauseWatch pauses_ ABSL_GUARDED_BY(mutex_);  // The core's own may not have looked yet.
-  std::atomic<bool> stuck_ = false;            // The last wait for the mutex failed, so the next is no wait.
+  uint32_t table_ ABSL_GUARDED_BY(mutex_) = 0;  // As Floor::table.
+  PauseWatch pauses_ ABSL_GUARDED_BY(mutex_);   // The core's own may not have looked yet.
+  std::atomic<bool> stuck_ = false;             // The last wait for the mutex failed, so the next is no wait.
   std::atomic<bool> behind_ = false;  // The next three are yet to reach the copies, so none may answer.
 
   // Only the core touches these.
@@ -47,6 +50,7 @@ class SharedCopies {
   std::optional<RightsMark> next_rights_;
   std::optional<Instant> paused_at_;
   size_t largest_wanted_ = 0;
+  uint32_t tables_ = 0;
 };
 
 }  // namespace larch::client

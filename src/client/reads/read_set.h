@@ -53,6 +53,7 @@ class ReadSet {
 
   // Whether all the answers are known to have been true at one instant, without asking the cluster.
   bool holds_here(Restamp restamp) const;
+  bool copies_hold(Restamp restamp) const;  // Whether each came from a copy that is still in force.
   // Sets the commit's reads, proof and guesses. More reads may follow.
   void describe(Commit& commit, Restamp restamp);
 

@@ -539,6 +539,13 @@ bool Run::has_assumed() const {
   return !state_->transaction.reads().locks().empty() || !state_->transaction.reads().are_plain();
 }
 
+bool Run::has_only_read() const {
+  const Transaction& transaction = state_->transaction;
+  return !transaction.has_writes() && state_->now.locks.empty() && transaction.reads().are_plain();
+}
+
+bool Run::are_copies_in_force() const { return state_->transaction.reads().copies_hold(state_->restamp()); }
+
 bool Run::is_ahead_of_facts() const {
   const client::ReadSet& reads = state_->transaction.reads();
   return !reads.locks().empty() || reads.saw_uncommitted() || !reads.can_be_checked();

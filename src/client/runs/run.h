@@ -100,7 +100,9 @@ class Run {
 
   // Whether anything that the program has been told may be false.
   bool has_assumed() const;
-  bool is_ahead_of_facts() const;  // Whether any of that may have yet to become true.
+  bool has_only_read() const;        // And so needs no commit, if its copies are in force.
+  bool are_copies_in_force() const;  // And gave all its answers.
+  bool is_ahead_of_facts() const;    // Whether any of that may have yet to become true.
   // From then on, end it at the first place where it may be cut: it is full, or holds others up. Any call
   // may move this.
   Instant due() const;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/async_client.h"
+#include "client/floor.h"
 #include "client/session/batching.h"
 #include "client/session/holder.h"
 #include "client/session/missed_writes.h"
@@ -39,6 +40,7 @@ struct QueuedCall {
   bool stands_alone = false;  // As Place::last.
   bool lasting = false;       // Made on AsyncSession::lasting().
   Holder holder;
+  std::shared_ptr<const Floor> floor;  // Of a read that needs no lease.
 
   InScope scope = InScope::no;
   Load load;                 // If accepted.

@@ -93,6 +93,8 @@ void Session::add(Work work, Callback done, Terms terms) {
   call.stands_alone = terms.stands_alone;
   call.lasting = terms.lasting;
   call.holder = caller();
+  LARCH_CHECK(!terms.floor || call.is_read());
+  if (terms.floor) call.floor = std::make_shared<const Floor>(*terms.floor);
   if (call.is_write()) ++writes_made_;
   call.ticket = std::move(terms.ticket);
   if (terms.scope) join_scope(call, std::move(terms.scope));
@@ -141,14 +143,15 @@ void Session::ask_again_from(std::deque<Call>::iterator later) {
   }
 }
 
-std::optional<Result> Session::try_read(const Read& read) {
+std::optional<Result> Session::try_read(const Read& read, const Floor* floor) {
   if (!calls_.empty() || failed_locks_.remain() || is_caller_in_line()) return std::nullopt;
-  return read_copy(read);
+  return read_copy(read, floor);
 }
 
-std::optional<Result> Session::read_unguarded(const Read& read) const {
+std::optional<Result> Session::read_unguarded(const Read& read, const Floor* floor) const {
   const Instant until = idle_until_.load(std::memory_order_acquire);
-  std::optional<Result> result = until == Instant{} ? std::nullopt : core_.copies_.answer_until(until, read);
+  std::optional<Result> result =
+      until == Instant{} ? std::nullopt : core_.copies_.answer_until(until, read, floor);
   if (result) meter_.on_read(read);
   return result;
 }
@@ -168,10 +171,10 @@ bool Session::mark_runnable() {
   return !std::exchange(runnable_, true);
 }
 
-std::optional<Result> Session::read_copy(const Read& read) {
+std::optional<Result> Session::read_copy(const Read& read, const Floor* floor) {
   const Instant now = core_.now();
   std::optional<Result> result =
-      state_at(now) == SessionState::live ? core_.copies_.answer(now, read) : std::nullopt;
+      state_at(now) == SessionState::live ? core_.copies_.answer(now, read, floor) : std::nullopt;
   if (result) meter_.on_read(read);
   return result;
 }
@@ -410,7 +413,7 @@ void Session::answer_locally(Call& call) {
   } else if (is_held_by_another(call)) {
     call.result = refusal_to_wait(call);
   } else if (const auto* read = std::get_if<Read>(&call.work); read != nullptr && reads_in_flight_ == 0) {
-    call.result = read_copy(*read);
+    call.result = read_copy(*read, call.floor.get());
   } else if (call.scope != InScope::accepted) {
     answer_if_covered(call);
   }

@@ -43,6 +43,7 @@ class Session {
     bool stands_alone = false;      // As Place::last.
     bool lasting = false;           // Made on AsyncSession::lasting().
     std::optional<Result> refusal;  // It has failed already, and ends so in its turn.
+    std::optional<Floor> floor;     // Of a read that needs no lease.
   };
 
   Session(Core& core, SessionOptions options, uint64_t nonce, uint64_t secret);
@@ -54,11 +55,11 @@ class Session {
   void follow_up(Work work, Place place, Callback done, bool lasting);
   // Only from the callback of a read or a turn.
   void keep_place(Work work, std::optional<Result> refusal, Callback done, bool lasting);
-  std::optional<Result> try_read(const Read& read);
+  std::optional<Result> try_read(const Read& read, const Floor* floor = nullptr);
   LogPoint restamp(const Provenance& provenance) const;
   Key edge_of(const Query& query) const;
   // The one call that needs no guard. It reads the real clock.
-  std::optional<Result> read_unguarded(const Read& read) const;
+  std::optional<Result> read_unguarded(const Read& read, const Floor* floor = nullptr) const;
   LogPoint restamp_unguarded(const Provenance& provenance) const;
   static bool may_answer_at_once(const Command& command, Deferral deferral);
   std::optional<Result> try_execute(Command& command, Deferral deferral, const DeferredScope& scope = {});
@@ -169,7 +170,7 @@ class Session {
   Call take_front();
   void answer_locally(Call& call);
   void ask_again_from(std::deque<Call>::iterator later);
-  std::optional<Result> read_copy(const Read& read);
+  std::optional<Result> read_copy(const Read& read, const Floor* floor);
   void publish_idleness();
   bool passes_count_limit(const Call& call) const;
 

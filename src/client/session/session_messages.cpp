@@ -70,9 +70,13 @@ void Session::send_reads(Instant now) {
                     .tag = ++reads_tag_,
                     .allow_cached = state_at(now) == SessionState::live,
                     .means_percent = {true}};
+  const std::shared_ptr<const Floor>& floor = calls_.front().floor;
+  if (floor && core_.copies_.is_for_this_agent(*floor)) batch.floor = floor->least;
   for (const Call& call : calls_) {
     const auto* read = std::get_if<Read>(&call.work);
-    if (read == nullptr || call.result || batch.reads.size() == wire::kMaxReadsInMessage) break;
+    if (read == nullptr || call.result || call.floor != floor ||
+        batch.reads.size() == wire::kMaxReadsInMessage)
+      break;
     batch.reads.push_back(*read);
     if (const auto* claim = std::get_if<Claim>(read)) meter_.on_sent(now, *claim);
   }
@@ -177,6 +181,7 @@ void Session::on_reply(Instant now, wire::Reply&& reply) {
   core_.grain_.store(grain_ = reply.grain.value, std::memory_order_relaxed);
   meter_.on_reply(now, std::get<Command>(call.work), reply.result);
   call.result = std::move(reply.result);
+  call.result->provenance.floor = reply.floor;
   call.needs_room = status == Status::unavailable && call.is_orphan && !call.is<CommitPart>();
   if (status == Status::expired || status == Status::unknown_session) end(Phase::expired, expired());
   if (call.is<CloseSession>()) doomed_ = false;
@@ -207,7 +212,8 @@ void Session::on_answers(Instant now, wire::Answers&& answers) {
       meter_.on_answer(now, std::get<Read>(calls_[i].work));
       if (is_old_denial(std::get<Read>(calls_[i].work), answers.results[i])) answers.results[i] = {};
       calls_[i].result = std::move(answers.results[i]);
-      calls_[i].result->provenance = {.as_of = answers.as_of, .is_guess = answers.guessed};
+      calls_[i].result->provenance = {
+          .as_of = answers.as_of, .is_guess = answers.guessed, .floor = answers.floor};
       calls_[i].result->provenance.rights = mark_of(core_.rights_);
     }
   } else if (answers.status == Status::expired || answers.status == Status::unknown_session) {

@@ -75,6 +75,11 @@ size_t room_in_link(int descriptor) {
   return is_empty_pipe ? std::clamp(::fcntl(descriptor, F_GETPIPE_SZ), 0, kMostInLink) : PIPE_BUF;
 }
 
+bool is_link(int descriptor) {
+  struct stat status {};
+  return ::fstat(descriptor, &status) == 0 && is_link(descriptor, status);
+}
+
 bool is_terminal(int descriptor) { return ::isatty(descriptor) == 1; }
 
 bool is_full(int descriptor) {

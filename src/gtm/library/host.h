@@ -23,6 +23,7 @@ void sleep_for(Duration span);
 bool can_hold_output(int descriptor);  // Whether a little that is written later will surely fit.
 // How much a write could now give it without a wait. None for a file, or if the reader has gone.
 size_t room_in_link(int descriptor);
+bool is_link(int descriptor);  // A terminal, a pipe or a socket.
 bool is_terminal(int descriptor);
 bool is_full(int descriptor);
 void write_fully(int descriptor, std::string_view bytes);  // Unless it fails, or the process is told to stop.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
+#include "base/planted.h"
 #include "gateway/gnp/holds.h"
 #include "gtm/library/engine/routine_name.h"
 #include "gtm/library/engine/signals.h"
@@ -86,25 +87,77 @@ void Process::note_routine() {
 
 Result Process::read(const Read& read) {
   if (!abandoned_.empty() && !settle(ends_read())) return interrupted();
-  if (std::optional<Result> cached = session().try_read(read)) return std::move(*cached);
-  return await_read(session().start(read));
+  session();
+  if (std::optional<Result> cached = try_read(read)) return std::move(*cached);
+  return ask(read, ends_read(), When::at_floor);
 }
 
-Result Process::read(const Read& read, const Condition& gives_up) {
+Result Process::read(const Read& read, const Condition& gives_up, When when) {
   if (!settle(gives_up)) return interrupted();
-  Ticket ticket = start(read);
-  std::optional<Result> result = await_until(ticket, gives_up);
-  return result ? prefer_copy(read, std::move(*result)) : interrupted();
+  return prefer_copy(read, ask(read, gives_up, when), when);
 }
 
-Result Process::prefer_copy(const Read& read, Result answer) {
+Result Process::ask(const Read& read, const Condition& gives_up, When when) {
+  renew_floor_if_due();
+  const bool waits_for_news = when == When::at_floor && floor_.is_behind(*session_);
+  // Only the leader answers a claim.
+  const bool has_floor = floor_.follows() && !std::holds_alternative<Claim>(read);
+  Ticket ticket =
+      !has_floor ? start(read) : session_->start(read, when == When::early ? floor_.early() : floor_.whole());
+  std::optional<Result> answer = await_result(ticket, gives_up);
+  if (!answer) return interrupted();
+  floor_.on_answer(*answer);
+  if (waits_for_news && has_floor && answer->ok() && !answer->provenance.is_guess) floor_.on_wait_for_news();
+  return std::move(*answer);
+}
+
+std::optional<Result> Process::await_turn(Ticket& claim, const Condition& gives_up) {
+  std::optional<Result> turn = await_result(claim, gives_up);
+  if (turn) floor_.on_answer(*turn);
+  return turn;
+}
+
+void Process::renew_floor() {
+  floor_.renew(*session_, speculation_ != nullptr && has_lasting_session() && speculation_->can_follow());
+}
+
+bool Process::renew_floor_if_due() {
+  const bool is_due = floor_.is_due(BootClock::now());
+  if (is_due) renew_floor();
+  return is_due;
+}
+
+bool Process::is_behind() {
+  if (!session_) return false;
+  if (floor_.has_input()) renew_floor();
+  return floor_.is_behind(*session_);
+}
+
+void Process::begin_instant() {
+  if (session_ && floor_.has_input()) renew_floor();
+  floor_.begin_instant();
+}
+
+Result Process::prefer_copy(const Read& read, Result answer, When when) {
   if (!answer.ok() || answer.provenance.is_guess || answer.provenance.copy) return answer;
   const auto* guess = std::get_if<Guess>(&read);
-  return try_read(guess != nullptr ? question_of(*guess) : read).value_or(std::move(answer));
+  return try_read(guess != nullptr ? question_of(*guess) : read, when).value_or(std::move(answer));
 }
 
-std::optional<Result> Process::try_read(const Read& read) {
-  return session_ ? session_->try_read(read) : std::nullopt;
+std::optional<Result> Process::try_read(const Read& read, When when) {
+  if (!session_) return std::nullopt;
+  if (floor_.has_input()) renew_floor();
+  std::optional<Result> answer = read_copy(read, when);
+  if (!answer && floor_.follows() && renew_floor_if_due()) answer = read_copy(read, when);
+  if (answer) floor_.on_answer(*answer);
+  return answer;
+}
+
+std::optional<Result> Process::read_copy(const Read& read, When when) {
+  if (!floor_.follows()) return session_->try_read(read);
+  // Their replies have yet to raise the floor.
+  if (!abandoned_.empty() && !planted(Bug::read_before_unlock_is_heard)) return std::nullopt;
+  return session_->try_read(read, when == When::early ? floor_.early() : floor_.whole());
 }
 
 bool Process::has_lasting_session() const {
@@ -119,13 +172,18 @@ bool Process::is_ready() {
 }
 
 Result Process::read_page(Walk& walk) {
-  return settle(ends_read()) ? await_read(walk.start_next_page()) : interrupted();
+  if (!settle(ends_read())) return interrupted();
+  Ticket ticket = walk.start_next_page();
+  return await_until(ticket, ends_read()).value_or(interrupted());
 }
 
 Result Process::execute(Command command) {
   before_awaited_call();
   if (std::optional<Result> result = session().try_execute(command)) return std::move(*result);
-  return await(session().start(std::move(command)));
+  renew_floor_if_due();
+  Result reply = await(session_->start(std::move(command)));
+  floor_.on_fresh_reply(reply);
+  return reply;
 }
 
 Result Process::execute_all(std::vector<Command> commands) {
@@ -135,6 +193,7 @@ Result Process::execute_all(std::vector<Command> commands) {
 }
 
 std::optional<Result> Process::exchange(std::vector<larch::Call> calls, const Condition& gives_up) {
+  renew_floor_if_due();
   std::list<Ticket> tickets;
   for (larch::Call& call : calls) tickets.push_back(start(std::move(call)));
   std::optional<Result> result;
@@ -143,6 +202,7 @@ std::optional<Result> Process::exchange(std::vector<larch::Call> calls, const Co
     if (!result) break;
   }
   for (Ticket& ticket : tickets) abandon(std::move(ticket));
+  if (result) floor_.on_fresh_reply(*result);
   return result;
 }
 
@@ -187,6 +247,7 @@ Result Process::lock(std::vector<Key> names, LockMode mode, const LockWait& wait
     Command command = Lock{names, mode, over ? Timeout(0ms) : time_left(wait)};
     if (std::optional<Result> covered = session().try_execute(command)) return std::move(*covered);
     note_routine();
+    renew_floor_if_due();
     asking_.emplace(LockCall{session().start(std::move(command)), {names, mode}});
     const auto is_done = [&] {
       if (!asking_) return true;
@@ -201,7 +262,10 @@ Result Process::lock(std::vector<Key> names, LockMode mode, const LockWait& wait
       return interrupted();
     }
     asking_.reset();
+    floor_.on_reply(*result);
+    floor_.on_fresh_reply(*result);
     const Status status = result->status;
+    if (status != Status::ok) floor_.on_input();  // Its timeout is a clock.
     if (status != Status::deadlock && status != Status::cancelled && status != Status::lock_timeout)
       return std::move(*result);
     // The cluster may never have seen the call, and only it can say that the names are busy.
@@ -273,13 +337,10 @@ Result Process::await(Ticket ticket, const std::function<void()>& meanwhile) {
   });
 }
 
-Result Process::await_read(Ticket ticket) {
-  std::optional<Result> result = await_until(ticket, ends_read());
-  return result ? std::move(*result) : interrupted();
-}
-
 std::optional<Result> Process::await_until(Ticket& ticket, const Condition& gives_up) {
-  return await_dozing(ticket, gives_up, kNever, kNever);
+  std::optional<Result> result = await_result(ticket, gives_up);
+  if (result) floor_.on_reply(*result);
+  return result;
 }
 
 // It dozes only between those times, and only while the lease is sure, since an outage is told by the clock.

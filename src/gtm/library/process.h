@@ -7,6 +7,7 @@
 
 #include "client/client.h"
 #include "gtm/library/engine/interpreter.h"
+#include "gtm/library/floor.h"
 
 namespace larch::gtm {
 
@@ -26,6 +27,7 @@ class Speculation {
  public:
   virtual void before_awaited_call() = 0;  // Of those that change something. It may throw.
   virtual void while_waiting() = 0;        // Before postponed handlers are run.
+  virtual bool can_follow() = 0;           // As in Floor::renew.
 
  protected:
   ~Speculation() = default;
@@ -37,6 +39,7 @@ class Speculation {
 class Process {
  public:
   using Condition = std::function<bool()>;
+  enum class When : uint8_t { at_floor, early };  // Only a run may read early.
 
   Process(const Interpreter& interpreter, Settings settings)
       : interpreter_(interpreter), settings_(std::move(settings)) {}
@@ -60,10 +63,14 @@ class Process {
   SessionState state() { return (session_ ? *session_ : session()).state(); }
   // In an outage, Ctrl-C and $ZTIMEOUT end either as `cancelled`.
   Result read(const Read& read);
-  Result read(const Read& read, const Condition& gives_up);
-  std::optional<Result> try_read(const Read& read);  // Never waits.
+  Result read(const Read& read, const Condition& gives_up, When when = When::at_floor);
+  std::optional<Result> try_read(const Read& read, When when = When::at_floor);  // Never waits.
+  Floor& floor() { return floor_; }
+  bool is_behind();  // These three are as in Floor.
+  void ask_early() { floor_.ask_early(*session_); }
+  void begin_instant();
   // A copy often comes with an answer. This gives that copy's own, which is cheaper to check.
-  Result prefer_copy(const Read& read, Result answer);
+  Result prefer_copy(const Read& read, Result answer, When when = When::at_floor);
   Result read_page(Walk& walk);
   Result execute(Command command);
   // Sends them back to back, and gives the last one's result.
@@ -75,7 +82,9 @@ class Process {
   void keep_turn_until(Instant end) { session_->keep_turn_until(end); }  // It never waits.
   // For a transaction's requests.
   auto restamp() {
-    return [this](const Provenance& provenance) { return session_->restamp(provenance); };
+    return [this](const Provenance& provenance) {
+      return floor_.vouches_for(provenance.copy) ? session_->restamp(provenance) : LogPoint{};
+    };
   }
   // Waits until the lock is granted or the wait is over, and then ends as `lock_timeout`. Ctrl-C and
   // $ZTIMEOUT end it as `cancelled`, and so does a need to yield in an outage. A grant that comes after that
@@ -94,7 +103,7 @@ class Process {
   void give_back(const std::vector<Key>& names);
   // Lets the engine's signal handlers run while it waits, and calls `meanwhile` after them.
   Result await(Ticket ticket, const std::function<void()>& meanwhile = {});
-  std::optional<Result> await_until(Ticket& ticket, const Condition& gives_up);
+  std::optional<Result> await_turn(Ticket& claim, const Condition& gives_up);
 
   void count(wire::RunCount count) {
     if (session_ && !forked_) session_->count(std::move(count));
@@ -138,7 +147,15 @@ class Process {
   Condition breaks_off(const LockWait& wait);
   void abandon(Ticket ticket);
   bool settle(const Condition& gives_up);
-  Result await_read(Ticket ticket);
+  void renew_floor();
+  bool renew_floor_if_due();
+  std::optional<Result> read_copy(const Read& read, When when);
+  Result ask(const Read& read, const Condition& gives_up, When when);
+  std::optional<Result> await_until(Ticket& ticket, const Condition& gives_up);
+  // The caller must give it to the floor.
+  std::optional<Result> await_result(Ticket& ticket, const Condition& gives_up) {
+    return await_dozing(ticket, gives_up, kNever, kNever);
+  }
   std::optional<Result> await_dozing(Ticket& ticket, const Condition& gives_up, Instant from, Instant until);
 
   const Interpreter& interpreter_;
@@ -146,6 +163,7 @@ class Process {
   Speculation* speculation_ = nullptr;
   std::optional<Client> client_;
   std::optional<Session> session_;
+  Floor floor_;
   std::optional<LockCall> asking_;
   std::list<Ticket> abandoned_;     // Lock calls and their unlocks, for which the program didn't wait.
   Instant doubted_since_ = kNever;  // Its lease, with no answer since.

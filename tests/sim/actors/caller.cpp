@@ -72,6 +72,15 @@ Callback Caller::checking(const Read& read, const Callback& done, Place place) {
   };
 }
 
+Callback Caller::checking_unleased(const Read& read, const Callback& done) {
+  if (timeline_.tracing()) timeline_.trace("session #{} asks {}, unleased", diary_.number, describe(read));
+  return [this, start = history_.begin_read(), read, done](Result result) {
+    check_status(result);
+    if (result.ok() && !result.provenance.is_guess) history_.end_unleased_read(diary_, start, {read, result});
+    done(std::move(result));
+  };
+}
+
 void Caller::read(const Read& read, const Callback& done) {
   const Callback checked = checking(read, done);
   if (std::optional<Result> cached = session_->try_read(read)) {

@@ -26,6 +26,7 @@ class Caller {
   void barrier(const Callback& done);
   // For a call that is about to be made on the session itself. Each returns its callback.
   Callback checking(const Read& read, const Callback& done, Place place = Place::last);
+  Callback checking_unleased(const Read& read, const Callback& done);
   Callback checking(const Command& command, const Callback& done, Attempt attempt = {});
   Callback sending(const Command& command, Attempt attempt, const Callback& done);  // With its lock steps.
   void begin_unlock(const Command& command) { History::begin_unlock(diary_, command); }  // Before that.

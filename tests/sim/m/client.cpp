@@ -15,17 +15,25 @@ void count_wait_for(const Command& command) {
   ++(ends_run || std::holds_alternative<Commit>(command) ? counts.commits : counts.awaited);
 }
 
-Callback checking(sim::Caller& caller, const Read& read, const Callback& done) {
+std::optional<Result> perhaps_false(std::optional<Result> answer) {
+  if (answer && engine().runs->is_open() && engine().timeline.random().one_in(engine().options.lie_odds))
+    answer = {.provenance = {.is_guess = true}};
+  return answer;
+}
+
+// An unleased answer need be true only as the program sees it, so check_program() judges it.
+Callback checking(sim::Caller& caller, const Read& read, const Callback& done, bool has_floor) {
   sim::SimulatedEngine& own = engine();
   if (const auto* claim = std::get_if<Claim>(&read)) {
     own.counts.claims += codec::encode(*claim) != codec::encode(Claim{}) ? 1 : 0;
     return claim->unwritten.empty() ? done : caller.checking(read, done);
   }
-  return caller.checking(read, [&own, done, began = own.timeline.now()](Result answer) {
+  const Callback counting = [&own, done, began = own.timeline.now()](Result answer) {
     if (answer.provenance.is_guess) own.timeline.tally("guesses from agents");
     if (own.timeline.now() - began > 1ms) ++own.counts.slow_reads;
     done(std::move(answer));
-  });
+  };
+  return has_floor ? caller.checking_unleased(read, counting) : caller.checking(read, counting);
 }
 
 }  // namespace
@@ -65,14 +73,18 @@ std::optional<Result> Session::try_read(const Read& read) {
   std::optional<Result> answer = caller_->session().try_read(read);
   if (!answer) return answer;
   caller_->checking(read, [](const Result& /*checked*/) {})(*answer);
-  if (engine().runs->is_open() && engine().timeline.random().one_in(engine().options.lie_odds))
-    answer = {.provenance = {.is_guess = true}};
-  return answer;
+  return perhaps_false(std::move(answer));
+}
+
+std::optional<Result> Session::try_read(const Read& read, const client::Floor& floor) {
+  std::optional<Result> answer = caller_->queue().try_read(read, &floor);
+  if (answer) caller_->checking_unleased(read, [](const Result& /*checked*/) {})(*answer);
+  return perhaps_false(std::move(answer));
 }
 
 std::optional<Result> Session::try_execute(Command& command) { return caller_->try_execute(command); }
 
-Ticket Session::enqueue(larch::Call call, bool stands_alone) {
+Ticket Session::enqueue(larch::Call call, bool stands_alone, std::optional<client::Floor> floor) {
   Ticket ticket;
   ticket.caller_ = caller_;
   const auto state = ticket.state_ = std::make_shared<Ticket::State>();
@@ -89,7 +101,7 @@ Ticket Session::enqueue(larch::Call call, bool stands_alone) {
   client::Session& queue = caller_->queue();
   const uint64_t before = queue.last_serial();
   if (const auto* read = std::get_if<Read>(&call)) {
-    caller_->session().read(*read, checking(*caller_, *read, done));
+    queue.add(*read, checking(*caller_, *read, done, floor.has_value()), {.floor = floor});
   } else if (auto& command = std::get<Command>(call); std::optional<Result> result = try_execute(command)) {
     done(*std::move(result));
   } else {
@@ -115,6 +127,9 @@ bool Session::holds_all(const std::vector<Key>& names) const {
 }
 
 // NOLINTBEGIN(readability-convert-member-functions-to-static): the library calls them on objects.
+client::Progress Session::progress() const { return engine().core.progress(); }
+void Session::set_following(bool follows) { engine().core.set_following(follows); }
+void Session::ask_for_news(const client::Floor& floor) { engine().core.ask_for_news(floor); }
 Duration Session::in_recalls() const { return engine().core.in_recalls(); }
 uint32_t Session::grain() const { return engine().core.grain(); }
 Instant Session::stamped_at() const { return engine().core.stamped_at(); }

@@ -38,6 +38,11 @@ class Session {
   explicit Session(std::shared_ptr<sim::Caller> caller) : caller_(std::move(caller)) {}
 
   std::optional<Result> try_read(const Read& read);
+  std::optional<Result> try_read(const Read& read, const client::Floor& floor);
+  Ticket start(Read read, const client::Floor& floor) { return enqueue(std::move(read), false, floor); }
+  client::Progress progress() const;
+  void set_following(bool follows);
+  void ask_for_news(const client::Floor& floor);
   std::optional<Result> try_execute(Command& command);
   Ticket start(larch::Call call) { return enqueue(std::move(call), /*stands_alone=*/false); }
   Ticket give_back(Unlock unlock) { return enqueue(Command(std::move(unlock)), /*stands_alone=*/true); }
@@ -62,7 +67,7 @@ class Session {
   void set_routine(std::string_view /*name*/) {}
 
  private:
-  Ticket enqueue(larch::Call call, bool stands_alone);
+  Ticket enqueue(larch::Call call, bool stands_alone, std::optional<client::Floor> floor = {});
 
   std::shared_ptr<sim::Caller> caller_;
 };

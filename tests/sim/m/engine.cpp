@@ -225,6 +225,10 @@ std::vector<Hold> SimulatedEngine::holds() const {
   return all;
 }
 
+void SimulatedEngine::note_input() {
+  if (owner != nullptr) owner->on_input();
+}
+
 void SimulatedEngine::record(Deed deed) {
   if (timeline.tracing()) timeline.trace("job {} {}", job, describe(deed));
   const auto* command = std::get_if<Command>(&deed);

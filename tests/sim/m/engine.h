@@ -86,6 +86,7 @@ struct SimulatedEngine {
   void wait_until(Instant end);  // Or until it is woken.
   void wake();
 
+  void note_input();
   void record(Deed deed);
   // What a request that is about to be sent stands for.
   Attempt attempt_of(const Command& request, const Caller& sender);

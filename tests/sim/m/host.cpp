@@ -36,6 +36,7 @@ void settle(Cause cause, std::string_view what) {
 void set_owner(Owner& owner) { engine().owner = &owner; }
 void keep(State& state) { engine().kept.push_back(&state); }
 std::string_view why_impossible() { return {}; }
+bool sees_all_inputs() { return true; }
 bool has_checkpoint() { return engine().checkpoint.has_value(); }
 Duration cost_of_checkpoint() { return 100us; }
 void shed_memory() {}
@@ -54,6 +55,11 @@ void drop() {
 }
 
 void barrier(std::string_view what) {
+  output_barrier(what);
+  engine().note_input();
+}
+
+void output_barrier(std::string_view what) {
   if (engine().owner == nullptr) return;
   settle(Cause::barrier, what);
   engine().owner->after_barrier();
@@ -144,6 +150,7 @@ void run_postponed_handlers(int except) {
   uint8_t& event = engine().memory.variables.event;
   std::erase_if(engine().signals, [&](int signal) {
     if (signal != except && event != SIGINT) event = signal;
+    if (signal != except) engine().note_input();
     return signal != except;
   });
 }

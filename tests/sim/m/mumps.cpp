@@ -276,8 +276,9 @@ Time Mumps::clock(Duration resolution) {
   const auto work = [&](bool /*is_resumed*/) {
     engine.resolution = resolution;
     if (engine.checkpoint && !engine.owner->allows_clock(engine.checkpoint->shuts_out_input))
-      rewind::barrier("clock");
+      rewind::output_barrier("clock");
     const Time now = engine.timeline.now();
+    if (engine.owner != nullptr) engine.owner->after_clock(now / 1s);
     const Time seen = now - now % resolution;
     engine.record(Reading{now, seen, seen + resolution});
     return Result{.number = static_cast<uint64_t>(seen.count())};
@@ -289,6 +290,7 @@ Time Mumps::link() {
   SimulatedEngine& engine = *engine_;
   const auto work = [&](bool /*is_resumed*/) {
     if (engine.checkpoint && engine.checkpoint->shuts_out_routines) rewind::barrier("routine");
+    engine.note_input();
     const Time now = engine.timeline.now();
     engine.record(Reading{now, now, now + 1us});
     return Result{.number = static_cast<uint64_t>(now.count())};
@@ -305,7 +307,7 @@ void Mumps::print(const std::string& text, Device device) {
       if (engine.runs->is_open()) engine.held_steps.push_back(engine.trace.steps.size());
       engine.had_locks_at_output = !engine.memory.locks.empty();
     } else {
-      rewind::barrier("write");
+      rewind::output_barrier("write");
       engine.shown += text;
     }
     engine.memory.printed += text;

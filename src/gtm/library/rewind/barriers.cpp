@@ -1,13 +1,17 @@
 #include "gtm/library/rewind/barriers.h"
 
+#include <sys/socket.h>
+#include <unistd.h>
 #include <unwind.h>
 
 #include <algorithm>
 #include <cstdlib>
 #include <ctime>
+#include <utility>
 
 #include "base/planted.h"
 #include "gtm/library/engine/signals.h"
+#include "gtm/library/host.h"
 #include "gtm/library/rewind/file_reads.h"
 #include "gtm/library/rewind/routine_files.h"
 #include "gtm/library/rewind/settle.h"
@@ -21,11 +25,14 @@ constexpr std::string_view kPure =
     " __longjmp_chk __memcpy_chk __memmove_chk __memset_chk __sigsetjmp __snprintf_chk __strcat_chk"
     " __strcpy_chk __strncat_chk __strncpy_chk __vsnprintf_chk __xpg_basename _setjmp asctime asctime_r ctime"
     " ctime_r difftime dirname dlerror fabs floor getcwd getegid getenv geteuid getgid gethostname"
-    " getpagesize getpid getrlimit64 getrusage getuid gmtime localtime localtime_r longjmp memchr memcmp"
+    " getpagesize getpid getrlimit64 getuid gmtime localtime localtime_r longjmp memchr memcmp"
     " memcpy memmove memset mktime pow pthread_self sbrk sigaddset sigdelset sigemptyset sigfillset"
     " sigismember siglongjmp snprintf sqrt stpcpy stpncpy strcasecmp strcasestr strcat strchr strcmp strcpy"
     " strcspn strerror strftime strlen strncasecmp strncat strncmp strncpy strnlen strrchr strstr strtod"
-    " strtok_r strtol strtoll strtoul strtoull sysconf times vsnprintf ";
+    " strtok_r strtol strtoll strtoul strtoull sysconf vsnprintf ";
+
+// They change nothing, but tell that time has passed.
+constexpr std::string_view kTimers = " getrusage times ";
 
 // A rewind undoes them, or their hooks know when they are barriers.
 constexpr std::string_view kHandled =
@@ -44,6 +51,8 @@ const Engine* engine = nullptr;
 Hook hook_for(std::string_view name) {
   if (is_among(name, kPure) || is_among(name, kHandled)) return nullptr;
   if (planted(Bug::rewind_passes_output) && name == "write") return nullptr;
+  if (is_among(name, " write send ")) return [name](Call&) { output_barrier(name); };
+  if (is_among(name, kTimers)) return [](Call&) { note_input(); };
   if (Hook hook = hook_for_routine_files(name)) return hook;
   if (is_among(name, " exit _exit pthread_create ")) {
     return [name](Call&) {
@@ -57,8 +66,36 @@ Hook hook_for(std::string_view name) {
 decltype(&::clock_gettime) next_read_clock = nullptr;
 
 int read_clock(clockid_t clock, timespec* time) noexcept {
-  if (clock == CLOCK_REALTIME) before_clock();
-  return next_read_clock(clock, time);
+  if (clock != CLOCK_REALTIME) return next_read_clock(clock, time);
+  before_clock();
+  const int outcome = next_read_clock(clock, time);
+  after_clock(time->tv_sec);
+  return outcome;
+}
+
+// A write tells the program nothing if a link takes all of it at once, since a slower link would have too.
+// Others may find what is in a file, though, and the program may rely on that.
+template <class... More>
+auto watching_output(ssize_t (*next)(int, const void*, size_t, More...), int descriptor, const void* bytes,
+                     size_t size, More... more) {
+  constexpr Duration kAtOnce = 1ms;
+  const Instant began = BootClock::now();
+  const ssize_t written = next(descriptor, bytes, size, more...);
+  const SignalsPostponed keeps_errno;
+  if (std::cmp_not_equal(written, size) || BootClock::now() - began > kAtOnce || !is_link(descriptor))
+    note_input();
+  return written;
+}
+
+void watch_output() {
+  static decltype(&::write) const next_write = engine->redirect(
+      "write", +[](int descriptor, const void* bytes, size_t size) {
+        return watching_output(next_write, descriptor, bytes, size);
+      });
+  static decltype(&::send) const next_send = engine->redirect(
+      "send", +[](int descriptor, const void* bytes, size_t size, int flags) {
+        return watching_output(next_send, descriptor, bytes, size, flags);
+      });
 }
 
 // The real one may still show the last second for some milliseconds, and a run's deadline would not be its
@@ -90,6 +127,7 @@ void raise_barriers(const Interpreter& interpreter) {
   engine->redirect("drand48", draw_random);
   next_read_clock = engine->redirect("clock_gettime", read_clock);
   engine->redirect("time", read_seconds);
+  watch_output();
   engine->before_each_import(hook_for);
   // A timer that rang in a barrier would be missed by the wait that follows it, or be taken for its end.
   const auto stop_at = [&](Operation operation) {

@@ -110,9 +110,7 @@ void prepare(const Interpreter& this_interpreter, const Settings& settings, bool
   for (const std::string_view name : {"sendmsg", "recv"})
     engine.before(name, [name](Call&) { barrier(name); });
   // What a handler has interrupted may be past its barrier.
-  after_each_handler([](int /*signal*/) {
-    if (has_checkpoint()) barrier("handler");
-  });
+  after_each_handler([](int /*signal*/) { has_checkpoint() ? barrier("handler") : note_input(); });
   ::pthread_atfork([] { image->before_fork(); }, [] { image->after_fork(false); },
                    [] {
                      image->after_fork(true);
@@ -146,6 +144,9 @@ std::string_view why_impossible() {
   if (!is_on_first_stack()) return "M is running on another stack, or a very deep one";
   return find_rival(interpreter->engine());
 }
+
+// Memory that others write is read with no call.
+bool sees_all_inputs() { return !has_shared_memory() && why_impossible().empty(); }
 
 bool has_checkpoint() { return saved.exists.load(std::memory_order_relaxed); }
 
@@ -225,7 +226,16 @@ void settle(Cause cause, std::string_view what) {
   LARCH_CHECK(!has_checkpoint() || cause == Cause::signal || cause == Cause::deadline);
 }
 
+void note_input() {
+  if (owner != nullptr) owner->on_input();
+}
+
 void barrier(std::string_view what) {
+  output_barrier(what);
+  note_input();
+}
+
+void output_barrier(std::string_view what) {
   if (owner == nullptr) return;
   // A handler that was waiting may take another checkpoint.
   while (has_checkpoint()) settle(Cause::barrier, what);
@@ -241,9 +251,7 @@ void shut_out_routines() {
   if (has_checkpoint() && !std::exchange(saved.shuts_out_routines, true)) or_exit(hide_routine_versions);
 }
 
-void before_timer() {
-  if (saved.shuts_out_input) barrier("clock");
-}
+void before_timer() { saved.shuts_out_input ? barrier("clock") : note_input(); }
 
 void before_clock() {
   if (planted(Bug::rewind_hides_clock)) return;
@@ -251,11 +259,13 @@ void before_clock() {
     const SignalsPostponed postponed;
     return !has_checkpoint() || owner->allows_clock(saved.shuts_out_input);
   };
-  if (!is_allowed()) barrier("clock");
+  if (!is_allowed()) output_barrier("clock");
 }
 
-void before_routines() {
-  if (saved.shuts_out_routines) barrier("routine");
+void after_clock(int64_t second) {
+  if (owner != nullptr) owner->after_clock(second);
 }
+
+void before_routines() { saved.shuts_out_routines ? barrier("routine") : note_input(); }
 
 }  // namespace larch::gtm::rewind

@@ -36,6 +36,9 @@ class Owner {
   // The engine is going past a barrier, whether or not there was a checkpoint. It may be in a signal handler,
   // so this should only set a flag.
   virtual void after_barrier() {}
+  // The program may learn something from outside, before the library is next called. The same holds here.
+  virtual void on_input() {}
+  virtual void after_clock(int64_t /*second*/) {}  // The engine has read the time of day.
 
  protected:
   ~Owner() = default;
@@ -52,6 +55,9 @@ void set_owner(Owner& owner);
 // The first call opens a few descriptors.
 std::string_view why_impossible();
 
+// Whether on_input() and after_clock() tell of all that it can learn, until one of them is next called.
+bool sees_all_inputs();
+
 bool has_checkpoint();
 Duration cost_of_checkpoint();  // At about its worst, if one were taken now.
 
@@ -65,6 +71,7 @@ Duration cost_of_checkpoint();  // At about its worst, if one were taken now.
 void drop();
 // For what the library itself is about to do. It needs no postponing.
 void barrier(std::string_view what);
+void output_barrier(std::string_view what);  // The same, where the program learns nothing.
 // The program believes that it has done something which others can see. So until the checkpoint is dropped or
 // gone back to, a look at the clock or at routines is a barrier too, which is named by one of these words.
 void shut_out_input();

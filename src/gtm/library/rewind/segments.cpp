@@ -22,6 +22,7 @@ struct Segment {
 std::vector<Segment>& segments = *new std::vector<Segment>;
 // The engine takes a semaphore before it attaches a database's segment, and none for auto-relink.
 bool is_opening_database = false;
+bool has_shared = false;
 
 class Guard final : public State {
  public:
@@ -75,6 +76,7 @@ void remove(const void* start) {
 
 void* attach(int id, const void* place, int flags) noexcept {
   void* start = ::shmat(id, place, flags);
+  has_shared = true;
   if (start == MAP_FAILED || (flags & SHM_RDONLY) != 0) return start;
   shmid_ds status{};
   const bool is_measured = ::shmctl(id, IPC_STAT, &status) == 0;
@@ -92,6 +94,7 @@ int detach(const void* start) noexcept {
 void* map_segment(void* place, size_t size, int protection, int flags, int file, off_t offset) noexcept {
   barrier("mmap");
   void* start = ::mmap(place, size, protection, flags, file, offset);
+  has_shared |= (flags & MAP_SHARED) != 0;
   if (start != MAP_FAILED && (flags & MAP_SHARED) != 0 && (protection & PROT_WRITE) != 0)
     add({{static_cast<uint8_t*>(start), size}, is_opening_database, protection});
   return start;
@@ -131,6 +134,8 @@ void hide_routine_versions() { guard.hide(); }
 bool is_in_guarded_segment(const void* address) {
   return std::ranges::any_of(segments, [&](const Segment& each) { return contains(each.memory, address); });
 }
+
+bool has_shared_memory() { return has_shared; }
 
 bool has_database_file() { return std::ranges::any_of(segments, &Segment::is_database); }
 

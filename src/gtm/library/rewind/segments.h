@@ -13,6 +13,7 @@ void watch_segments(const Engine& engine);
 void hide_routine_versions();
 bool is_in_guarded_segment(const void* address);
 // Even a load from one of its segments is input, and they are too large to protect for each checkpoint.
+bool has_shared_memory();  // Or has ever had.
 bool has_database_file();
 void note_opening(std::string_view path);
 

@@ -22,21 +22,24 @@ constexpr Duration kOutage = 1s;
 constexpr size_t kAwaitedCalls = 64;
 constexpr size_t kMostDoublings = 12;
 
+}  // namespace
+
 // A long queue is no reason to give up: the awaited calls would only make it longer.
-Process::Condition in_outage(Process& process) {
-  return [&process, earliest = BootClock::now() + kOutage] {
+Process::Condition Runs::in_outage() {
+  return [this, earliest = BootClock::now() + kOutage] {
     return BootClock::now() >= earliest &&
-           (rewind::has_waiting_signal() || process.state() != SessionState::live);
+           (rewind::has_waiting_signal() || process_.state() != SessionState::live);
   };
 }
-
-}  // namespace
 
 Result Runs::Source::read(const Read& read) {
   const Tally::Wait wait(runs.tally_, &read);
   if (!rewind::has_checkpoint()) return process.read(read);
   const Instant began = BootClock::now();
-  Result answer = process.read(read, in_outage(process));
+  const Process::When when = runs.when_to_read();
+  if (when == Process::When::early) process.ask_early();
+  Result answer = process.read(read, runs.in_outage(), when);
+  if (when == Process::When::early && answer.ok()) runs.on_early_read(read, !!answer.provenance.copy);
   const Duration took = BootClock::now() - began;
   runs.try_.transaction_waited += took;
   runs.lulls_.on_wait(took);
@@ -62,7 +65,7 @@ void Runs::before_lock() {
 void Runs::before_lock_names() {
   rewind::safe_point();
   let_output_out_before_lock();
-  if (is_open() && ++try_.lock_commands == cut_before_names_) rewind::barrier("lock");
+  if (is_open() && ++try_.lock_commands == cut_before_names_) rewind::output_barrier("lock");
 }
 
 bool Runs::join_run(int descriptor, std::string_view bytes) {
@@ -73,7 +76,7 @@ bool Runs::join_run(int descriptor, std::string_view bytes) {
 }
 
 void Runs::let_output_out_before_lock() {
-  if (has_output() && !planted(Bug::lock_passes_output)) rewind::barrier("write");
+  if (has_output() && !planted(Bug::lock_passes_output)) rewind::output_barrier("write");
 }
 
 void Runs::let_output_out() {
@@ -169,7 +172,7 @@ void Runs::after_rewind() {
     claim_.reset();
     ledger_.on_claim();
     const Tally::Wait wait(tally_);
-    if (const auto turn = process_.await_until(*claim, in_outage(process_))) {
+    if (const auto turn = process_.await_turn(*claim, in_outage())) {
       run_.on_claimed(*turn);
     } else {
       tally_.end_try(Outcome::fell_back, "outage");
@@ -188,6 +191,7 @@ void Runs::begin_try() {
   deadline_ = kNever;
   has_met_write_ = false;
   tally_.on_rewound();
+  process_.begin_instant();
   if (!is_open()) return;
   lulls_.begin_try();
   ledger_.begin_try();
@@ -263,6 +267,7 @@ bool Runs::allows_clock(bool is_input_shut_out) {
 
 void Runs::after_barrier() {
   awaited_ = 0;  // A fallback may take a shorter path than its tries did.
+  waits_for_news_ = false;
   ledger_.on_barrier();
 }
 
@@ -294,6 +299,8 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
     return std::nullopt;
   }
   try_.has_changed |= last || !spare.empty();
+  const bool needs_no_commit = !try_.has_changed && has_only_read_early();
+  if (needs_no_commit && !early_reads_stand(cause)) return std::nullopt;
   if (last) ledger_.on_spared_wait();
   const bool is_at_lull = BootClock::now() >= lull();
   if (cause == "deadline" && !is_at_lull) run_.fall_due();
@@ -318,10 +325,11 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
   if (next.step == Step::go_on) {
     tally_.end_try(Outcome::applied, cause, {}, try_.calls);
     if (try_.answers > 0) fallbacks_ = 0;
+    waits_for_news_ = false;
     lulls_.on_applied();
     const bool fell_due = cause == "deadline";
     // A transaction takes a checkpoint in any case.
-    if (try_.transactions == 0 && !drill_.is_on())
+    if (try_.transactions == 0 && !drill_.is_on() && !needs_no_commit)
       ledger_.on_applied(run_.lost_tries() > 0 && (!try_.has_locked || (fell_due && !is_at_lull)), fell_due);
     advance_.on_handed_over();
     process_.check_holds({try_.kept.begin(), try_.kept.end()});
@@ -367,7 +375,7 @@ Run::Look Runs::look_at(const Lock& lock) {
   const Instant began = BootClock::now();
   const std::optional<Result> result = [&] {
     const Tally::Wait wait(tally_);
-    return process_.exchange({*std::move(test)}, in_outage(process_));
+    return process_.exchange({*std::move(test)}, in_outage());
   }();
   try_.transaction_waited += BootClock::now() - began;
   try_.overdue = "lock";  // The next transaction will probably have to be alone too.

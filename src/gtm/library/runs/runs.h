@@ -86,7 +86,7 @@ class Runs final : rewind::Owner, Speculation {
 
   struct Source final : RunSource {
     explicit Source(Runs& of) : runs(of), process(of.process_) {}
-    std::optional<Result> try_read(const Read& read) override { return process.try_read(read); }
+    std::optional<Result> try_read(const Read& read) override;
     Result read(const Read& read) override;
     LogPoint restamp(const Provenance& provenance) override { return process.restamp()(provenance); }
     Key edge_of(const Query& query) override { return process.edge_of(query); }
@@ -118,11 +118,17 @@ class Runs final : rewind::Owner, Speculation {
     std::vector<Key> only_tried;                  // By its LOCKs that would not.
     bool has_locked = false;
     bool has_acted = false;  // It has written, locked or unlocked.
+    // Of the reads that it made below the floor, the first that a copy answered, or else the first.
+    std::optional<Read> early_read;
+    bool has_early_copy = false;
   };
 
   void must_settle(rewind::Cause cause, std::string_view what) override;
   bool allows_clock(bool is_input_shut_out) override;
   void after_barrier() override;
+  void on_input() override { process_.floor().on_input(); }
+  void after_clock(int64_t second) override;
+  bool can_follow() override;
   void before_awaited_call() override;
   void while_waiting() override;
 
@@ -146,6 +152,12 @@ class Runs final : rewind::Owner, Speculation {
   bool is_free() const { return (try_.kept.empty() || has_output()) && !is_in_transaction_(); }
   Instant lull() const { return is_free() ? lulls_.due(ledger_.trip(), try_.answers) : kNever; }
 
+  // In runs_early.cpp.
+  Process::When when_to_read();
+  void on_early_read(const Read& read, bool is_from_copy);
+  bool has_only_read_early() const { return try_.early_read && !try_.has_acted && run_.has_only_read(); }
+  bool early_reads_stand(std::string_view cause);
+
   Result read_uncached(const Read& read, bool may_begin);
   Result read_in_run(const Read& read);
   Run::Look look_at(const Lock& lock);
@@ -163,6 +175,7 @@ class Runs final : rewind::Owner, Speculation {
   void check_failure();
   void fall_back(size_t calls, std::string_view cause, const Key& culprit = {});
   void send(std::vector<larch::Call> calls);
+  Process::Condition in_outage();
 
   Process& process_;
   Tally tally_{process_};
@@ -182,6 +195,7 @@ class Runs final : rewind::Owner, Speculation {
   bool holds_output_ = false;
   bool has_lost_guarded_ = false;
   bool has_met_write_ = false;
+  bool waits_for_news_ = false;     // Early reads have failed, and the program has got no further since.
   Instant interrupted_ = kNever;    // First since the checkpoint.
   Duration longest_transaction_{};  // $ZMAXTPTIME
   Instant deadline_ = kNever;

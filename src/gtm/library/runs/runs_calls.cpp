@@ -17,6 +17,9 @@ uint32_t most_merged_nodes(Duration trip) {
 }  // namespace
 
 Result Runs::read(const Read& read, bool may_begin) {
+  // The rest of a report then needs no check, and can't be refused.
+  if (is_open() && may_begin && has_only_read_early() && !is_in_transaction_() && !process_.is_behind())
+    cut("news");
   if (is_open()) return read_in_run(read);
   if (std::optional<Result> cached = process_.try_read(read)) return std::move(*cached);
   return read_uncached(read, may_begin);
@@ -24,14 +27,22 @@ Result Runs::read(const Read& read, bool may_begin) {
 
 std::optional<client::Memo::Answer> Runs::recall(const Read& read) {
   std::optional<client::Memo::Answer> answer = is_open() ? run_.recall(read) : std::nullopt;
-  if (answer) after_call();
+  if (!answer) return answer;
+  // It may have had input since it first asked.
+  if (process_.is_behind() && !planted(Bug::repeat_ignores_input)) {
+    if (when_to_read() != Process::When::early) return std::nullopt;
+    on_early_read(read, /*is_from_copy=*/false);
+  }
+  after_call();
   return answer;
 }
 
 Result Runs::read_uncached(const Read& read, bool may_begin) {
   check_failure();
   if (may_begin && !ledger_.awaits_read(rewind::cost_of_checkpoint()) && should_begin()) {
-    if (std::optional<Result> answer = run_.read_unless_guessed(read)) return std::move(*answer);
+    const bool reads_early = !waits_for_news_ && process_.is_behind();
+    if (std::optional<Result> answer = reads_early ? std::nullopt : run_.read_unless_guessed(read))
+      return std::move(*answer);
     owed_ = Owed::run;
     throw Leave();
   }
@@ -55,7 +66,8 @@ Result Runs::update(Update update) {
   const bool is_scratch = (sum != nullptr || has_output()) && process_.has_own_job(key_of(update).bytes);
   if (sum != nullptr && is_enabled() && !is_in_transaction_()) {
     if (!is_scratch && !planted(Bug::sum_passes_output)) let_output_out();
-    if (!counters_.take_if_quiet(sum->key, is_scratch || (is_open() && process_.try_read(Get{sum->key}))))
+    if (!counters_.take_if_quiet(
+            sum->key, is_scratch || (is_open() && process_.try_read(Get{sum->key}, Process::When::early))))
       return increment(std::move(*sum));
   }
   want(is_scratch);

@@ -14,7 +14,8 @@
 namespace larch::gtm {
 namespace {
 
-constexpr std::array kOutcomes{"applied", "refused", "uncuttable", "fell_back", "failed", "drilled", "late"};
+constexpr std::array kOutcomes{"applied", "refused", "uncuttable", "fell_back",
+                               "failed",  "drilled", "late",       "stale"};
 // An answer doesn't say whether the agent had to ask for it.
 constexpr Duration kShortestTrip = 1ms;
 

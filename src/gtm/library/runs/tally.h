@@ -20,6 +20,7 @@ class Tally {
     failed,
     drilled,
     late,
+    stale,  // It only read, and the news overtook that.
   };
 
   // One wait for the agent or the cluster, for as long as it exists.
