@@ -37,6 +37,7 @@ endif()
 
 larch_add_subdirectories(src)
 larch_add_subdirectories(bench)
+add_subdirectory(clients/postgres)
 add_subdirectory(packaging)
 if(LARCH_TESTS)
   enable_testing()

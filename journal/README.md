@@ -166,6 +166,7 @@ These twenty decisions shape the rest.
 ## Clients
 
 - [The C API and the Python package](language-bindings.md)
+- [SQL is PostgreSQL's, through a foreign data wrapper](sql.md)
 - [The client's loop runs none of the program's code](client-loop.md)
 - [What a session's queue knows of its program](queue-without-threads.md)
 - [Python's `lock` raises at its timeout](lock-timeouts-raise.md)

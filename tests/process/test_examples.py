@@ -8,11 +8,13 @@ Its fenced blocks run in order, by their language:
     python    a program; pycon is a doctest
     c, cpp    a whole program, which is compiled and run
     mumps     a routine, which GT.M runs
+    sql       a script for a real PostgreSQL, which `psql` then reaches too. Its agent is the cluster's
 
 A block in another language is not an example. One that can't run here has `<!-- not run: reason -->`
 on the line above it, and then only the subcommands and options of its `larch` lines are checked.
 """
 
+import contextlib
 import doctest
 import os
 import re
@@ -24,6 +26,7 @@ from pathlib import Path
 import pytest
 
 from cluster import LARCH, ROOT, larch
+from postgres import PROGRAMS, Postgres, open_to_postgres
 
 BUILD = Path(LARCH).parent
 BLOCK = re.compile(
@@ -41,6 +44,7 @@ LANGUAGES = {
     "c++": "cpp",
     "mumps": "mumps",
     "m": "mumps",
+    "sql": "sql",
 }
 
 
@@ -59,9 +63,12 @@ def pages_with_examples(runnable):
     return [page for page in pages if examples(page, runnable)]
 
 
-class Sandbox:
-    def __init__(self, folder, environment):
+class Sandbox(contextlib.ExitStack):
+    def __init__(self, folder, agent, environment):
+        super().__init__()
         self.folder = folder
+        self.agent = agent
+        self.postgres = None
         self.environment = environment
 
     def execute(self, *argv):
@@ -129,6 +136,13 @@ class Sandbox:
         )
         self.execute("./a.out")
 
+    def sql(self, text):
+        if not self.postgres:
+            self.postgres = self.enter_context(Postgres())
+            self.environment = {**self.postgres.environment, "PATH": f"{PROGRAMS}:{self.environment['PATH']}",
+                                "LARCH_AGENT": open_to_postgres(self.agent)}
+        self.postgres(text.replace("/run/larch/agent.sock", self.agent.socket))
+
     def mumps(self, text):
         self.save("example.m", text)
         self.sh(
@@ -144,6 +158,7 @@ def test_the_examples_run(page, make_cluster, folder):
     cluster = make_cluster()
     sandbox = Sandbox(
         folder,
+        cluster.agents[0],
         {
             **cluster.environment(),
             "LARCH_DIR": cluster.folder,
@@ -151,9 +166,10 @@ def test_the_examples_run(page, make_cluster, folder):
             "PYTHONPATH": BUILD / "python",
         },
     )
-    for language, text in examples(page, runnable=True):
-        print(text)  # Shown if it fails.
-        getattr(sandbox, language)(text)
+    with sandbox:
+        for language, text in examples(page, runnable=True):
+            print(text)  # Shown if it fails.
+            getattr(sandbox, language)(text)
 
 
 @pytest.mark.parametrize("page", pages_with_examples(runnable=False))

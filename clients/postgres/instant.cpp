@@ -1,0 +1,95 @@
+#include "instant.h"
+
+namespace larch_fdw {
+namespace {
+
+constexpr std::chrono::milliseconds kBetweenInterrupts{20};
+
+// Never destroyed, since a fatal error ends the process from the middle of any call.
+struct Backend {
+  std::map<Server, larch::Session> sessions;
+  std::shared_ptr<Instants> latest;
+  TimestampTz latest_statement = 0;
+};
+
+Backend& backend() {
+  static Backend* const kept = [] {
+    postgres([] {
+      RegisterXactCallback(
+          [](XactEvent event, void* /*none*/) {
+            if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT || event == XACT_EVENT_PREPARE)
+              backend().latest.reset();
+          },
+          nullptr);
+      on_proc_exit([](int /*status*/, Datum /*none*/) { backend().sessions.clear(); }, 0);
+    });
+    return new Backend;
+  }();
+  return *kept;
+}
+
+larch::Session session_on(const Server& server) {
+  auto& sessions = backend().sessions;
+  if (const auto found = sessions.find(server); found != sessions.end()) return found->second;
+  larch::Client client({.agents = larch::sockets_in(server.agents)});
+  return sessions.emplace(server, client.start_session({.give_up_after = server.timeout})).first->second;
+}
+
+}  // namespace
+
+larch::Result await(larch::Ticket& ticket) {
+  for (;;) {
+    check_for_interrupts();
+    if (auto result = ticket.take(kBetweenInterrupts)) return larch::or_throw(std::move(*result));
+  }
+}
+
+Instant::~Instant() {
+  try {
+    if (view_) session_->start(larch::CloseView{view_});
+  } catch (const larch::Error&) {
+    backend().sessions.erase(server_);  // A session's end closes its views.
+  }
+}
+
+void Instant::open() {
+  // A session that has lain idle may have expired in an outage, unknown to this process.
+  for (bool may_retry = backend().sessions.contains(server_); !view_; may_retry = false) {
+    try {
+      session_ = session_on(server_);
+      larch::Ticket opening = session_->start(larch::OpenView{});
+      view_ = larch::ViewId{await(opening).number};
+    } catch (const larch::Error& error) {
+      backend().sessions.erase(server_);
+      const bool has_ended =
+          error.status() == larch::Status::expired || error.status() == larch::Status::unknown_session;
+      if (!has_ended || !may_retry) throw;
+    } catch (const PostgresError&) {
+      backend().sessions.erase(server_);  // The view may yet open, and only the session's end would close it.
+      throw;
+    }
+  }
+  renewed_ = larch::BootClock::now();
+}
+
+larch::Ticket Instant::request(larch::Page page) {
+  if (!view_) open();
+  if (const auto now = larch::BootClock::now(); now - renewed_ >= larch::RenewView::kEvery) {
+    renewed_ = now;
+    session_->start(larch::RenewView{view_});  // If one fails, the next will do.
+  }
+  FDW_CHECK(view_ && !page.view);
+  page.view = view_;
+  return session_->start(larch::Read(std::move(page)));
+}
+
+std::shared_ptr<Instants> Instants::of_statement() {
+  Backend& own = backend();
+  const TimestampTz statement = GetCurrentStatementStartTimestamp();
+  if (!own.latest || (statement != own.latest_statement && !IsolationUsesXactSnapshot()))
+    own.latest = std::make_shared<Instants>();
+  own.latest_statement = statement;
+  return own.latest;
+}
+
+}  // namespace larch_fdw

@@ -1,0 +1,26 @@
+# SQL is PostgreSQL's, through a foreign data wrapper
+
+**Problem.** Analysts had no SQL, CSV, JDBC or ODBC. IRIS has its own SQL, and YottaDB has Octo, which doesn't start on Larch: it needs triggers and empty subscripts.
+
+| Option | Why, or why not |
+|---|---|
+| Make Octo work | About 2,200 lines for triggers and empty subscripts, and every indexed write would pay for them. Not built. |
+| Copy into PostgreSQL by the feed | A second copy of 2 TB, which is stale and outside Larch's rights. Not built. |
+| A wrapper over the C API's walks | Each walk opens its own view, so a join would see several instants. |
+| **A wrapper over the C++ client's pages and views** | Chosen. The servers don't change. It is a package of its own, with the client linked in. |
+
+**Invariants.** A seek may find too much, but never too little, and PostgreSQL tests each row again. Every page of a statement names one view.
+
+## Decisions
+
+- **What "a statement" is.** A view for each scan, or each plan, gives a function that runs once a row another instant each time. So a view lasts until the next statement or the transaction's end. Scans of one plan also share theirs, since a cursor may begin one in a later `FETCH`. It costs a logged `OpenView` for each statement, which is most of a small query's time.
+- **One mechanism for seeks.** Each level of subscripts has a list of spans, and conditions intersect those. So constants, headers, indexes beside records, `IN`, ranges, `LIKE` and conditions on later subscripts are all the same skip. Ranges of text are not sought, because M sorts `10` before `007`.
+- **Pages** start at 256 nodes, grow fourfold and are read ahead while they are used, and fall back after a long skip. So a record with 20,000 nodes in a multiple costs a scan one page.
+- **Errors.** PostgreSQL fails by `longjmp`, so calls to it are fenced, and become exceptions. A broken invariant fails the statement, where `LARCH_CHECK` would restart every connection.
+- **Estimates.** A foreign table has no statistics until `ANALYZE`, which reads all of it. The planner then gives a key 200 values. The wrapper tells it that the first subscript is unique, and an import takes the count from the file's header. I first left ranges alone, and a join from 100 records scanned a million: 729 ms. Counting a range's whole numbers made it seek.
+
+## A real dictionary
+
+VistA's whole `^DD` was not to be had, so 11,858 real field definitions were taken from WorldVistA's public builds and init routines, with 1.8 million nodes of its data. None of it is in this repository. `"all"` made 1,486 tables in 1.5 s. A separate Python program read the same nodes by the tables' options, and agreed on all 434,407 rows and 1,008,772 values. That checks the reading, and not the import's choice of options, which was compared with FileMan's manual only.
+
+Another 197 values, in 12 tables, didn't fit: pointers that hold names, a time of 13:60, and `1 DAY` as a number. So real sites need `misfit 'null'`. It is not the default, since a silent null is a wrong count. None of 8,285 values in `date` columns had a time. Dates with no month or day are legal, and so are not misfits.
