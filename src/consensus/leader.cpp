@@ -306,6 +306,11 @@ void RaftImpl::lead(Leader& leader) {
                                         : replicate(leader, id, progress);
 }
 
+void RaftImpl::hasten_commits(ServerId id, Instant until) {
+  auto* leader = std::get_if<Leader>(&role_);
+  if (leader != nullptr && leader->followers.contains(id)) leader->followers.at(id).hastened_until = until;
+}
+
 void RaftImpl::replicate(const Leader& leader, ServerId id, Progress& progress) {
   if (progress.next <= log_.start().index) {
     progress.next = log_.start().index + 1;
@@ -314,7 +319,8 @@ void RaftImpl::replicate(const Leader& leader, ServerId id, Progress& progress) 
   const Index last = log_.last().index;
   // No commit waits for a replica, so its entries can share a packet.
   const Member* member = log_.membership().find(id);
-  const bool gathers = member != nullptr && !member->is_elector() && progress.next <= last &&
+  const bool is_hastened = now_ < progress.hastened_until && !progress.probing;
+  const bool gathers = !is_hastened && member != nullptr && !member->is_elector() && progress.next <= last &&
                        log_.bytes_between(progress.next - 1, last) < options_.append_bytes &&
                        progress.heartbeat_due > now_ &&
                        !due(progress.heartbeat_due - options_.heartbeat + kGatheringForReplica);
@@ -325,7 +331,8 @@ void RaftImpl::replicate(const Leader& leader, ServerId id, Progress& progress) 
     send_append(leader, id, progress, std::move(entries));
     progress.answers.on_sent(now_, progress.next - 1);
   }
-  if (progress.heartbeat_due <= now_) send_append(leader, id, progress, {});
+  if (progress.heartbeat_due <= now_ || (is_hastened && progress.told_commit < commit_))
+    send_append(leader, id, progress, {});
   due(progress.heartbeat_due);
   if (due(std::max(progress.beat_due, leader.elected + 2 * options_.heartbeat))) {
     send(id, Beat{now_.time_since_epoch()});
@@ -352,6 +359,7 @@ void RaftImpl::send_append(const Leader& leader, ServerId id, Progress& progress
     append.epochs = log_.membership().epochs;
   append.voucher = voucher_for(leader, id);
   progress.next = progress.next + append.entries.size();
+  progress.told_commit = commit_;
   progress.heartbeat_due = now_ + options_.heartbeat;
   progress.unanswered_since = std::min(progress.unanswered_since, now_);
   send(id, std::move(append));

@@ -79,6 +79,7 @@ Index Raft::term_start() const { return is_leader() ? impl_->leading()->term_sta
 
 void Raft::set_recovery(Recovery recovery) { impl_->set_recovery(std::move(recovery)); }
 
+void Raft::hasten_commits(ServerId id, Instant until) { impl_->hasten_commits(id, until); }
 void Raft::require_of_keepers(Index applied) { impl_->require_of_keepers(applied); }
 
 void Raft::want_escrow(bool wanted) { impl_->want_escrow(wanted); }

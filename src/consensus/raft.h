@@ -149,6 +149,9 @@ class Raft {
   // On the leader: those that have said nothing since a message, while another has answered one that was sent
   // `patience` later. So neither our own pause nor a queue in our link makes any seem silent.
   std::vector<ServerId> silent_followers(Duration patience) const;
+  // On the leader: until then, that follower is told of each entry and commit at once, since it serves
+  // readers.
+  void hasten_commits(ServerId id, Instant until);
   // Bytes not yet both committed and on this server's disk. The host stops proposing when it is too much.
   size_t backlog_bytes() const;
   // The next committed entries, each once and in order, starting after the store's position: about

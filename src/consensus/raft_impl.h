@@ -44,6 +44,8 @@ struct Progress {
   Index window_start;  // Flow control counts the bytes from here to `next`.
   Backfill backfill;
   Instant heartbeat_due = kLongAgo;
+  Instant hastened_until = kLongAgo;
+  Index told_commit;
   Instant last_reply = kLongAgo;
   Instant beat_due = kLongAgo;               // Unless something recent is answered first.
   Instant unanswered_since = kNever;         // The first message after that reply.
@@ -182,6 +184,7 @@ class RaftImpl {
   // office.cpp
   Change transfer_leadership(Instant now, ServerId target);
   std::optional<Successor> preferred_successor() const;
+  void hasten_commits(ServerId id, Instant until);
   bool is_fit_to_lead(ServerId id) const;
   bool has_room_to_grow() const;
   std::optional<Successor> readiest_successor(StoreHealth at_worst) const;

@@ -1,6 +1,9 @@
 #include "server/applier.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
+#include <array>
 #include <utility>
 
 #include "base/check.h"
@@ -9,6 +12,13 @@
 #include "consensus/members/old_forcing.h"
 
 namespace larch::server {
+
+uint64_t history_of(const consensus::SnapshotPosition& position, const state::Standing& standing) {
+  const consensus::Epoch epoch = position.membership.epochs.current();
+  const std::array<uint64_t, 4> marks{standing.origin, epoch.number, epoch.term.value,
+                                      static_cast<uint64_t>(epoch.time.count())};
+  return XXH3_64bits(marks.data(), sizeof marks);
+}
 
 state::Entry contents_of(const consensus::Entry& entry) {
   auto contents = entry.payload.empty() ? state::Entry{.is_rafts = true}
@@ -91,7 +101,8 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
   const size_t barred = outcome.standing->revoked.size() + position_.membership.passwords.all.size();
   if (std::exchange(barred_, barred) != barred) store_.start_flush();
   pace_flushes(entries.size(), bytes);
-  return {position_.index, durable_, bytes, inherited_clear_caches_, std::move(outcome), place_};
+  const uint64_t history = history_of(position_, *outcome.standing);
+  return {position_.index, durable_, bytes, inherited_clear_caches_, std::move(outcome), place_, history};
 }
 
 bool Applier::flush() {

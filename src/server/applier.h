@@ -27,8 +27,12 @@ struct Applied {
   // Of the last input, as its leader numbered it. None, if the store has not counted them since the term
   // began.
   LogPoint place;
+  uint64_t history = 0;
   Duration took{};  // As the host timed it.
 };
+
+// Stands for the cluster and its epoch. Two logs with the same have the same entry at any place.
+uint64_t history_of(const consensus::SnapshotPosition& position, const state::Standing& standing);
 
 inline size_t weight_of(const consensus::Entry& entry) { return entry.payload.size() + sizeof entry; }
 

@@ -37,6 +37,7 @@ Core::Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const 
       relay_({transport_, host, sessions_, options_, counters_}),
       admin_(raft, transport_, host, sessions_, gatekeeper_, scribe_, site_watch_, upgrades_,
              [this](Instant now) { return health(now); }),
+      publisher_({raft, peers_, transport_, host, sessions_, options_, counters_}, resumed),
       applied_(resumed.position.index) {
   raft.set_recovery(recovery_of_deposits(options_.cache_grace));
   sessions_.reset(resumed.sessions);
@@ -63,6 +64,7 @@ void Core::on_close(Instant now, wire::ConnectionId connection, const std::strin
   directory_.remove(connection);
   peers_.on_close(now, connection, reason);
   relay_.on_close(now, connection);
+  publisher_.on_close(connection);
   host_.abandon_admin(connection);
   if (leader_) leader_->on_connection_closed(now, connection);
 }
@@ -117,6 +119,10 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
   if (auto* timings = std::get_if<wire::Timings>(&message); timings != nullptr && peer == wire::Role::agent)
     return leader_ ? lead_watch_.on_timings(now, std::move(*timings))
                    : relay_.from_agent(now, connection, std::move(message));
+  if (peer == wire::Role::agent && Publisher::is_for(message)) {
+    warden_.screen(now, {connection}, message, leader_.get());
+    return publisher_.from_agent(now, connection, gatekeeper_.rights_of({connection}), std::move(message));
+  }
   // Not in what is only relayed, since a follower may lag, and an arbiter applies no format at all.
   const bool may_be_logged = peer == wire::Role::agent && (leader_ || is_one_of<wire::Deposit>(message));
   if (may_be_logged && !upgrades_.fit(format_, message)) return;
@@ -155,7 +161,7 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
     turn_away(now, connection, gatekeeper_.certificate_of(connection) + " is not a member");
   } else if (peer == wire::Role::server &&
              is_one_of<wire::RaftFrame, wire::Relayed, wire::Bulletin, wire::Clearance, wire::PeerHello,
-                       wire::Unreachable>(message)) {
+                       wire::Unreachable, wire::WantHorizon, wire::Horizon>(message)) {
     from_server(now, connection, std::move(message));
   } else if (call != nullptr && AdminService::permits(peer, call->verb)) {
     admin_.on_call(now, connection, std::move(*call), leader_.get());
@@ -182,6 +188,10 @@ void Core::from_server(Instant now, wire::ConnectionId connection, wire::Message
     if (relay_.is_upstream(connection)) relay_.on_bulletin(now, *bulletin);
   } else if (const auto* clearance = std::get_if<wire::Clearance>(&message)) {
     if (leader_) leader_->on_clearance(connection, *clearance);
+  } else if (const auto* question = std::get_if<wire::WantHorizon>(&message)) {
+    publisher_.horizons().on_question(now, connection, gatekeeper_.server_of(connection), *question);
+  } else if (const auto* horizon = std::get_if<wire::Horizon>(&message)) {
+    publisher_.horizons().on_answer(*horizon);
   } else if (const auto* complaint = std::get_if<wire::Unreachable>(&message)) {
     on_unreachable(now, connection, *complaint);
   } else if (const auto& hello = std::get<wire::PeerHello>(message);
@@ -284,6 +294,7 @@ void Core::on_applied(Instant now, Applied&& applied) {
   writes_.add(applied.outcome.writes, applied.place);
   keeper_.on_applied(applied.outcome);
   expel(now, gatekeeper_.update(applied.outcome.standing));
+  publisher_.on_applied(applied);
   raft_.on_store_durable(applied.durable, gatekeeper_.standing().laggard().through);
   follow_raft(now);
   if (leader_) leader_->on_applied(now, std::move(applied));
@@ -299,6 +310,7 @@ void Core::on_scouted(Instant now, Scouting&& scouting) {
 
 void Core::on_read(ReadJobPtr job) {
   bulk_reads_.on_read(*job);
+  if (job->of_publisher != 0) return publisher_.on_read(std::move(job));
   if (job->of_steward != 0) return relay_.on_read(std::move(job));
   if (leader_) leader_->on_read(std::move(job));
 }
@@ -314,6 +326,7 @@ void Core::on_caught_up(Instant now, const Resumed& resumed) {
   format_ = resumed.format;
   sessions_.reset(resumed.sessions);
   writes_ = {options_.write_window, resumed.place};
+  publisher_.on_resumed(resumed);
   expel(now, gatekeeper_.update(resumed.standing));
   raft_.set_applied(applied_);
   raft_.on_snapshot_installed(resumed.position);
@@ -330,6 +343,7 @@ void Core::follow_raft(Instant now) {
     log::info("no longer the leader of term {}. {}", leader_->term().value, raft_.report(now).advice);
     publish_directory(now);
     leader_->detach_all();
+    publisher_.set_lead(nullptr);
     host_.discard(std::move(leader_));  // It may hold a million ranges.
   }
   if (!leader_ && raft_.is_leader() && !raft_.is_arbiter()) {
@@ -337,9 +351,10 @@ void Core::follow_raft(Instant now) {
     ++counters_.terms_led;
     next_try_to_give_way_ = now;
     reach_watch_ = {};
-    leader_ = std::make_unique<LeaderTerm>(
-        LeaderTerm::Parts{raft_, transport_, host_, sessions_, writes_, options_, counters_, clocks_},
-        format_, now);
+    leader_ = std::make_unique<LeaderTerm>(LeaderTerm::Parts{raft_, transport_, host_, sessions_, writes_,
+                                                             options_, counters_, clocks_, publisher_},
+                                           format_, now);
+    publisher_.set_lead(&leader_->history());
   }
   publish_directory(now);
 }
@@ -462,6 +477,8 @@ Instant Core::poll(Instant now) {
   bulk_reads_.poll(now, leader_.get());
   Instant wake = scribe_.poll(now, leader_.get());
   if (leader_) wake = std::min(wake, leader_->poll(now));
+  wake = std::min(wake,
+                  publisher_.poll(now, raft_.verified() && !raft_.is_arbiter() && (leader_ || keeps_up())));
   if (raft_.wants_password()) raft_.add_password(host_.draw_secret());
   watch_lead(now);
   watch_sites(now);
@@ -495,7 +512,8 @@ Health Core::health(Instant now) const {
   if (const std::string foreign = gatekeeper_.advice(now); !foreign.empty()) health.raft.advice = foreign;
   if (const std::string too_old = upgrades_.advice(now); !too_old.empty()) health.raft.advice = too_old;
   const state::Standing& standing = gatekeeper_.standing();
-  health.load.ranges += relay_.ranges();
+  health.load.ranges += relay_.ranges() + publisher_.ranges();
+  health.load.subscribers = publisher_.subscribers();
   health.is_arbiter = raft_.is_arbiter();
   for (const consensus::Report::Peer& peer : health.raft.members) {
     if (raft_.is_leader() && peer.member.role == consensus::Role::replica && !peer.member.is_new)

@@ -47,6 +47,7 @@ class Core final : public wire::Endpoint {
   void on_pause(Instant now) {
     raft_.on_pause(now);
     relay_.on_pause();
+    publisher_.horizons().on_pause();
   }
 
   // If this server leads, it starts to pass the lead on.
@@ -54,6 +55,7 @@ class Core final : public wire::Endpoint {
   void announce_stop() { peers_.announce_stop(); }
   bool leads() const { return leader_ != nullptr; }
   const LeaderTerm* leader() const { return leader_.get(); }
+  const Publisher& publisher() const { return publisher_; }
   const Counters& counters() const { return counters_; }
   Health health(Instant now) const;
 
@@ -94,6 +96,7 @@ class Core final : public wire::Endpoint {
   Upgrades upgrades_{raft_, host_, options_.newest_format};
   AdminService admin_;
   EscrowKeeper keeper_{raft_, transport_, sessions_, counters_, clocks_};
+  Publisher publisher_;
   std::unique_ptr<LeaderTerm> leader_;
   PaceMeter meter_{raft_, peers_, options_};
   LeadWatch lead_watch_{raft_, meter_};

@@ -29,6 +29,10 @@ struct Options {
   size_t max_ranges = 1 << 21;
   size_t ranges_recalled_at_once = 1 << 13;
 
+  size_t news_batch = 16 << 10;         // With less, news waits for the agent's next wish or answer.
+  size_t max_news_backlog = 256 << 10;  // Beyond this, a write drops the agent's range.
+  size_t back_issue_bytes = 16 << 20;   // Of the latest writes, for agents that change servers.
+
   size_t entry_bytes = 16 << 10;            // An entry ends with the input that passes this.
   size_t max_uncommitted_entries = 8;       // Beyond this, inputs gather into one larger entry.
   Duration longest_wait_for_company = 1ms;  // Of a lock call that will have to wait anyway.

@@ -110,7 +110,8 @@ class Machine::Parts {
   Parts(Store& store, const Options& options)
       : tables(store, options, Rows(store, options.newest_format)),
         executor(tables),
-        live(store, tables.merges.running()) {}
+        live(store, tables.merges.running()),
+        newest_visible(store.bookmark().index) {}
 
   void write_pending() {
     if (!unwritten) return;
@@ -123,6 +124,7 @@ class Machine::Parts {
     changes.bookmark = std::move(*unwritten);
     unwritten.reset();
     if (keep_changes) keep_changes(tables.tree.recorder().take());
+    newest_visible = changes.bookmark.index;
     live.write(std::move(changes), std::move(running));
   }
 
@@ -137,6 +139,7 @@ class Machine::Parts {
   Tables tables;
   Executor executor;
   LiveTree live;
+  std::atomic<Index> newest_visible;
   VerifyMarks marks;
   Referee referee;
   std::function<void(feed::Batch&&)> keep_changes;
@@ -318,6 +321,8 @@ Result Machine::read(SessionId session, const Read& read, Kills passed) const {
 std::shared_ptr<const Standing> Machine::standing() const { return parts_->tables.notebook.standing(); }
 
 std::vector<Act> Machine::acts() const { return parts_->tables.notebook.acts(); }
+
+Index Machine::newest_visible() const { return parts_->newest_visible; }
 
 void Machine::read_ahead(SessionId session, ViewId view) const {
   if (const auto contents = parts_->tables.views.find(session, view)) contents->read_ahead();

@@ -202,6 +202,8 @@ class Machine {
   // With `few`, one that would pass many of a purge's kills gets `retry`, and a scan's cursor throws that.
   enum class Kills : uint8_t { any, few };
   Result read(SessionId session, const Read& read, Kills passed = Kills::any) const;
+  // No read that has ended can have seen a later entry.
+  Index newest_visible() const;
   // Prepares the page that this view's walker will ask for next.
   void read_ahead(SessionId session, ViewId view) const;
   // Runs `scan` on the live tree.

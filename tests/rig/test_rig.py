@@ -61,6 +61,12 @@ LEFT_TO_THE_SIMULATOR += ["follow_other_history", "hide_partial_catch_up", "catc
 LEFT_TO_THE_SIMULATOR += ["steward_starts_early", "steward_outlives_lease", "pass_new_steward",
                           "forget_lost_steward", "clear_before_recalls", "forget_unsettled", "pass_bulletins",
                           "lease_what_is_unsettled"]
+# These need a subscriber that checks each position, and moves between servers at the wrong moment.
+LEFT_TO_THE_SIMULATOR += ["fresh_is_committed", "fresh_when_deposed", "fresh_by_follower",
+                          "fresh_by_earlier_question", "drop_range_untold", "news_passes_logged_write",
+                          "news_without_expiry", "news_across_rebuild", "fill_ahead_of_news",
+                          "fill_passes_applied_write", "fill_passes_logged_write", "resume_from_own_position",
+                          "resume_other_history", "resume_past_rights", "serve_out_of_touch"]
 # This needs a lease to be nearly over at a change of leader.
 LEFT_TO_THE_SIMULATOR += ["keep_short_leases"]
 # The rig moves no name.

@@ -140,6 +140,7 @@ void History::on_committed(const consensus::Entry& entry, Time proposed) {
     if (machine_.format() >= state::kFormat8) term_began_ = proposed;
   }
   note_inputs(decoded);
+  places_.on_entry(entry.term, decoded);
   conflicts_.on_entry(entry.term, decoded);
   for (const state::Input& input : decoded.inputs) {
     const wire::Request* request = request_in(input);
@@ -154,8 +155,12 @@ void History::on_committed(const consensus::Entry& entry, Time proposed) {
   if (checks_tables_ && !outcome.outgoing.empty()) machine_.check_invariants();
 
   note_expiries(outcome);
+  places_.on_outcome(outcome);
   for (const state::Outgoing& outgoing : outcome.outgoing) {
-    if (const auto* reply = std::get_if<wire::Reply>(&outgoing.message)) on_reply(*reply);
+    if (const auto* reply = std::get_if<wire::Reply>(&outgoing.message)) {
+      on_reply(*reply);
+      places_.on_reply(*reply, versions_.size() - 1);
+    }
     const auto* opened = std::get_if<wire::Opened>(&outgoing.message);
     if (opened != nullptr && opened->status == Status::ok) {
       by_id_[opened->session] = by_nonce_.at(opened->nonce);
@@ -191,6 +196,7 @@ void History::on_deposits(ServerId keeper, const consensus::Deposits& deposits) 
 void History::on_sent(const wire::Request& request, const std::string& agent) {
   Diary* diary = find(request.session.id);
   if (diary == nullptr) return;
+  last_sender_ = request.session;
   diary->agents.insert(agent);
   diary->confirmed = std::max(diary->confirmed, request.confirmed);
   if (request.number <= diary->last_sent) return;

@@ -12,6 +12,7 @@
 #include "sim/watches/conflict_watch.h"
 #include "sim/watches/feed_watch.h"
 #include "sim/watches/grant_watch.h"
+#include "sim/watches/place_watch.h"
 #include "sim/watches/program_watch.h"
 #include "sim/watches/rights_watch.h"
 #include "state/machine.h"
@@ -78,6 +79,12 @@ class History {
   Version seen_before(Time time) const;  // By any caller.
   bool may_exist_by(Version version, Time time) const;
 
+  // For subscribers.
+  const PlaceWatch& places() const { return places_; }
+  LogPoint last_logged() const { return logged_at_.empty() ? LogPoint{} : logged_at_.rbegin()->first; }
+  const wire::Credentials& some_session() const { return last_sender_; }
+  bool answers(Version version, const Read& read, const Result& result) const;
+
   // Empty once the log has borne out every answer.
   std::string unproven() const { return unchecked_.empty() ? "" : unchecked_.front().complaint(); }
   bool grants_settled() const { return grants_.settled(); }
@@ -129,7 +136,6 @@ class History {
   void on_ended(Diary& diary);
   void observe(Diary& diary, Version version);
   void believe(Diary& diary, const GrantWatch::Start& start, const Lock& lock);
-  bool answers(Version version, const Read& read, const Result& result) const;
   Diary* find(SessionId id);
 
   Timeline& timeline_;
@@ -142,6 +148,8 @@ class History {
   uint64_t highest_fence_ = 0;
   ConflictWatch conflicts_{timeline_};
   FeedWatch feed_{timeline_};
+  PlaceWatch places_;
+  wire::Credentials last_sender_;
   GrantWatch grants_{timeline_};
   RightsWatch rights_{timeline_};
   std::vector<Stage> versions_;

@@ -29,6 +29,9 @@ void vary_server(Random& random, server::Options& server) {
   vary(random, server.cache_lease, {250ms, 2s});
   vary(random, server.max_ranges_per_agent, {2, 4});
   vary(random, server.max_ranges, {3, 6});
+  vary(random, server.news_batch, {1, 200});
+  vary(random, server.max_news_backlog, {0, 200});
+  vary(random, server.back_issue_bytes, {0, 2000});
   server.few_touches = random.one_of<size_t>({0, 1, 16});
   vary(random, server.entry_bytes, {1, 100});
   vary(random, server.max_uncommitted_entries, {1, 2});
@@ -156,6 +159,7 @@ Setup draw_setup(Random& random) {
   vary_server(random, setup.server);
   vary_state(random, setup.state);
   setup.workload.run_odds = random.one_of({0, 0, 0, 1, 2, 5});
+  setup.has_subscriber = random.one_in(2);
   return setup;
 }
 

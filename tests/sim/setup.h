@@ -35,6 +35,7 @@ struct Setup {
   size_t agents = 2;
   size_t clients = 3;
   size_t sessions_per_client = 2;  // And one more that only reads, which a stuck write never silences.
+  bool has_subscriber = false;     // A SubscriberProcess.
   bool clients_know_two_agents = false;
 
   Weather weather;

@@ -52,6 +52,7 @@ World::World(Timeline& timeline, Setup setup)
   while (clients_.size() < setup_.clients)
     add_client(clients_.size() % setup_.agents, setup_.sessions_per_client);
   admin_.start();
+  if (setup_.has_subscriber) subscriber_.emplace(timeline, network_, history_, setup_).start();
 }
 
 World::~World() {
@@ -105,6 +106,7 @@ std::vector<Process*> World::machines() {
   std::vector<Process*> all{&admin_};
   for (Process& process : servers_) all.push_back(&process);
   for (Process& process : agents_) all.push_back(&process);
+  if (subscriber_) all.push_back(&*subscriber_);
   return all;
 }
 
@@ -183,6 +185,11 @@ void World::audit() {
   demand("an operator's yes never took effect", kRecovery, [this] { return orders_.unproven().empty(); });
   demand("a grant that was told never reached the log", kRecovery,
          [this] { return history_.grants_settled(); });
+  if (subscriber_) {
+    demand("no news was fresh", kRecovery,
+           [this, now = timeline_.now()] { return subscriber_->last_fresh() > now; });
+    subscriber_->retire();
+  }
   audit_tree();
   demand_proofs();  // The auditor's writes came after every answer.
   for (const Trace& trace : history_.traces()) {

@@ -6,6 +6,7 @@
 #include "sim/processes/client_process.h"
 #include "sim/processes/operator_process.h"
 #include "sim/processes/server_process.h"
+#include "sim/processes/subscriber_process.h"
 
 namespace larch::sim {
 
@@ -25,6 +26,7 @@ class World {
   std::deque<ServerProcess>& servers() { return servers_; }
   std::deque<AgentProcess>& agents() { return agents_; }
   std::deque<ClientProcess>& clients() { return clients_; }
+  SubscriberProcess& subscriber() { return subscriber_.value(); }
   OperatorProcess& admin() { return admin_; }
 
   ServerProcess& server(ServerId id);  // The one that its name leads to.
@@ -62,6 +64,7 @@ class World {
   std::deque<AgentProcess> agents_;
   std::deque<ClientProcess> clients_;
   OperatorProcess admin_;
+  std::optional<SubscriberProcess> subscriber_;
 };
 
 }  // namespace larch::sim

@@ -17,6 +17,13 @@ struct Counters {
   uint64_t fills = 0;
   uint64_t fills_declined = 0;
   uint64_t fill_bytes = 0;
+  uint64_t subscriptions = 0;
+  uint64_t ranges_resumed = 0;
+  uint64_t news = 0;
+  uint64_t news_updates = 0;
+  uint64_t news_drops = 0;
+  uint64_t news_answers = 0;
+  uint64_t news_reads_declined = 0;
   uint64_t steward_reads = 0;
   uint64_t steward_answers = 0;
   uint64_t steward_doubts = 0;

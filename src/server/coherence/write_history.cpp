@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "tree/transaction/reach.h"
+
 namespace larch::server {
 
 bool WriteHistory::is_expected(const Span& span, SessionId session) const {
@@ -23,6 +25,13 @@ void WriteHistory::forget_unpinned() {
 
 bool WriteHistory::has_unapplied_write(const Span& span) const {
   return written_.may_touch(proposer_.last_applied(), span);
+}
+
+bool WriteHistory::could_change(const std::vector<Read>& reads) const {
+  return last_write_ > proposer_.last_applied() && std::ranges::any_of(reads, [this](const Read& read) {
+           const Span span = span_within_reach(read);
+           return !span.empty() && has_unapplied_write(span);
+         });
 }
 
 std::optional<std::vector<InputNumber>> WriteHistory::unapplied_writers_of(

@@ -144,7 +144,8 @@ void EscrowLeader::give_receipt(InputNumber input, Pending& pending) {
                     parts_.proposer.logged(),
                     updates_of(command).empty() ? std::vector<wire::CallMark>() : logged_.all(),
                     {},
-                    {pending.wish.in_recalls}});
+                    {pending.wish.in_recalls},
+                    std::min(parts_.history.horizon(), parts_.proposer.point_of(input))});
 }
 
 bool EscrowLeader::follows_told_writes(const wire::Request& request) const {

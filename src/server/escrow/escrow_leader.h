@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "server/applied_sessions.h"
+#include "server/coherence/write_history.h"
 #include "server/escrow/escrow_policy.h"
 #include "server/escrow/logged_calls.h"
 #include "server/escrow/unapplied_accesses.h"
@@ -28,6 +29,7 @@ class EscrowLeader {
     Counters& counters;
     const Proposer& proposer;
     Attachments& attachments;
+    const WriteHistory& history;
   };
   EscrowLeader(const Parts& parts, Instant now) : parts_(parts), policy_(parts.options, now) {}
 

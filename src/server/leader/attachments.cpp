@@ -6,6 +6,16 @@
 #include "server/rights/reading.h"
 
 namespace larch::server {
+namespace {
+
+LogPoint floor_in(const wire::Message& message) {
+  if (const auto* reply = std::get_if<wire::Reply>(&message)) return reply->floor;
+  if (const auto* receipt = std::get_if<wire::Receipt>(&message)) return receipt->floor;
+  const auto* answers = std::get_if<wire::Answers>(&message);
+  return answers != nullptr ? answers->floor : LogPoint{};
+}
+
+}  // namespace
 
 AttachmentId Attachments::attach(Path path, wire::Epoch epoch, const RightsPtr& rights, Index ward_from) {
   adopt(++last_, path, epoch);
@@ -15,7 +25,8 @@ AttachmentId Attachments::attach(Path path, wire::Epoch epoch, const RightsPtr& 
                              .packet_budget = outbox_.budget(),
                              .rights = text_of(rights),
                              .ward = ward_from ? last_.value : 0,
-                             .applied = ward_from});
+                             .applied = ward_from,
+                             .offers_news = offers_news_});
   return last_;
 }
 
@@ -76,6 +87,8 @@ void Attachments::send(Instant now, AttachmentId attachment, wire::Message&& mes
   const auto found = attachments_.find(attachment);
   if (found == attachments_.end()) return;
   if (auto* reply = std::get_if<wire::Reply>(&message)) hide_unreadable(found->second.rights, *reply);
+  if (const LogPoint floor = floor_in(message); floor && on_floor_ && patience == wire::Patience::none)
+    on_floor_(found->second.path.connection, floor);
   server::send(outbox_, now, found->second.path, std::move(message), patience, found->second.is_ward);
 }
 

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <map>
 #include <vector>
 
@@ -17,7 +18,13 @@ using state::AttachmentId;
 // The agents that are attached to this leader in this term, or that are this steward's wards.
 class Attachments {
  public:
-  Attachments(wire::Outbox& outbox, Term term) : outbox_(outbox), last_{term.value << kCounterBits} {}
+  // Called just before a message with that floor leaves for an agent.
+  using OnFloor = std::function<void(wire::ConnectionId, LogPoint)>;
+
+  Attachments(wire::Outbox& outbox, Term term, OnFloor on_floor = {})
+      : outbox_(outbox), on_floor_(std::move(on_floor)), last_{term.value << kCounterBits} {}
+
+  void offer_news() { offers_news_ = true; }  // To those that attach from now on.
 
   // The path must not be attached already. With `ward_from`, the follower on the path is its steward.
   AttachmentId attach(Path path, wire::Epoch epoch, const RightsPtr& rights = {}, Index ward_from = {});
@@ -73,6 +80,8 @@ class Attachments {
   };
 
   wire::Outbox& outbox_;
+  const OnFloor on_floor_;
+  bool offers_news_ = false;
   AttachmentId last_;
   absl::flat_hash_map<AttachmentId, Attachment> attachments_;
   absl::flat_hash_map<wire::ConnectionId, AttachmentId> direct_;

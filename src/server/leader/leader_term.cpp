@@ -12,20 +12,20 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
       format_(format),
       end_of_detached_leases_(parts.raft.earlier_leases_ended() +
                               lengthened_for_drift(parts.options.cache_grace)),
-      attachments_(parts.outbox, term_),
+      attachments_(parts.outbox, term_, std::bind_front(&Publisher::precede, &parts.publisher)),
       proposer_(parts.raft, parts.options, parts.counters, parts.clocks, now),
       leases_(attachments_, parts.options, parts.counters),
       lease_grants_(parts.raft, format_, proposer_, attachments_, leases_, parts.options, parts.counters),
       gate_(attachments_, leases_, stewards_, history_, claims_, read_checks_, parts.options,
             end_of_detached_leases_,
             [this](Instant at, Submission&& passed) { intake_.log(at, std::move(passed)); }),
-      escrow_(
-          {parts.raft, parts.host, parts.sessions, parts.options, parts.counters, proposer_, attachments_},
-          now),
+      escrow_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, proposer_, attachments_,
+               history_},
+              now),
       grant_fills_({parts.raft, parts.host, parts.counters, attachments_, leases_, proposer_, history_}),
       intake_({parts.raft, parts.sessions, parts.options, parts.counters, attachments_, proposer_, gate_,
                history_, early_recalls_, escrow_, lock_prefetch_, early_grants_, fences_, resolver_, claims_,
-               uncommitted_, tipster_}),
+               uncommitted_, tipster_, parts.publisher}),
       reads_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, attachments_, leases_,
               proposer_, history_, claims_, uncommitted_}),
       router_({parts.raft, parts.outbox, attachments_, proposer_, stewards_, parts.options, parts.counters},
@@ -74,8 +74,10 @@ void LeaderTerm::dispatch(Instant now, AttachmentId attachment, wire::Message&& 
 InputNumber LeaderTerm::order(Instant now, const state::Input& input) {
   const InputNumber number = proposer_.add(now, input);
   const auto* note = std::get_if<state::Note>(&input.what);
-  if (std::get_if<state::SetRights>(note) != nullptr || std::get_if<state::Revoke>(note) != nullptr)
+  if (std::get_if<state::SetRights>(note) != nullptr || std::get_if<state::Revoke>(note) != nullptr) {
     escrow_.on_change_of_rights(number);
+    history_.on_order();
+  }
   return number;
 }
 
@@ -91,6 +93,7 @@ void LeaderTerm::on_attach(Instant now, Path path, const wire::Attach& attach) {
   const wire::Peer* follower = path.channel ? parts_.outbox.peer(path.connection) : nullptr;
   const ServerId through = follower != nullptr ? server_named(follower->name) : ServerId{};
   const Index applied = std::max(applied_, parts_.raft.term_start());
+  if (format_ >= state::kFormat8) attachments_.offer_news();
   const AttachmentId fresh =
       attachments_.attach(path, attach.epoch, attach.rights, router_.appoints(through) ? applied : Index{});
   if (attachments_.is_ward(fresh)) stewards_.on_attached(through, path.connection);
@@ -148,6 +151,10 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
   state::Outcome& outcome = applied.outcome;
   applied_ = applied.index;
   format_ = outcome.format;
+  // A follower that is cut off serves by the old rights for a moment.
+  const uint64_t changes = outcome.standing->rights_changes + outcome.standing->revoked.size();
+  if (std::exchange(changes_of_rights_, changes) != changes)
+    end_of_detached_leases_ = std::max(end_of_detached_leases_, now + kEndOfUnleasedReads);
   has_doubted_waits_ = outcome.counts.doubted_waits > 0;
   // First, since all the rest ask it what has applied.
   proposer_.on_applied(now, applied.index, outcome.next_entry(), outcome.next_lapse);
@@ -188,6 +195,7 @@ void LeaderTerm::send_outcome(Instant now, state::Outgoing& outgoing) {
     claims_.on_reply(*reply);
     resolver_.on_reply(*reply);
     reply->logged = proposer_.logged();
+    reply->floor = std::min(history_.horizon(), proposer_.point_of(proposer_.last_applied()));
     reply->in_recalls = {gate_.take_recall_time(reply->session)};
     reply->grain.value = large_writes_.grain_for(reply->session);
     tipster_.on_reply(*reply);

@@ -31,6 +31,7 @@ class LeaderTerm {
     const Options& options;
     Counters& counters;
     WallClocks& clocks;
+    Publisher& publisher;
   };
   struct Load {
     size_t agents = 0;
@@ -39,6 +40,7 @@ class LeaderTerm {
     size_t reads = 0;
     size_t relayed_agents = 0;
     size_t wards = 0;
+    size_t subscribers = 0;
   };
 
   // `format` is the state's, as far as it has applied.
@@ -82,6 +84,7 @@ class LeaderTerm {
   void check(Instant now, std::span<const state::Input> unapplied, Invariants& rules) const;
   Term term() const { return term_; }
   LogPoint logged() const { return proposer_.logged(); }
+  const WriteHistory& history() const { return history_; }
   Load load() const {
     size_t wards = 0;
     stewards_.for_each([&](const Stewards::Standing& steward) { wards += steward.wards; });
@@ -146,6 +149,7 @@ class LeaderTerm {
                             std::bind_front(&LeaderTerm::dispatch, this)};
 
   Index applied_;
+  uint64_t changes_of_rights_ = 0;
   bool has_doubted_waits_ = false;
   std::optional<LeadershipTransfer> transfer_;
 };

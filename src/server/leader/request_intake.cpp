@@ -79,7 +79,7 @@ bool RequestIntake::grant_early(Instant now, AttachmentId attachment, wire::Requ
                                 const std::optional<ReceiptWish>& wish) {
   if (!frees_locks(unlock.command) || now >= parts_.raft.lease_until() || !parts_.proposer.is_flowing())
     return false;
-  const std::optional<EarlyGrants::Grant> grant = parts_.early_grants.grant_for(unlock);
+  std::optional<EarlyGrants::Grant> grant = parts_.early_grants.grant_for(unlock);
   if (!grant) return false;
   ++parts_.counters.early_grants;
   std::optional<std::vector<Span>> frees = std::exchange(unlock.frees, {});
@@ -92,6 +92,7 @@ bool RequestIntake::grant_early(Instant now, AttachmentId attachment, wire::Requ
             .frees = std::move(frees)});
   parts_.lock_prefetch.on_reply(grant->reply);
   parts_.claims.on_reply(grant->reply);
+  grant->reply.floor = parts_.history.horizon();
   parts_.attachments.send(grant->attachment, grant->reply);
   return true;
 }
@@ -140,6 +141,7 @@ void RequestIntake::log(Instant now, Submission&& submission) {
   if (submission.wish) fence_if_lock(submission);
   advise(submission, parts_.raft.has_room_to_grow());
   const InputNumber input = parts_.proposer.add(now, submission.input, submission.haste);
+  parts_.publisher.on_logged(parts_.proposer.point_of(input), submission.writes);
   bool is_kept = false;
   if (const wire::Request* request = state::request_in(submission.input)) {
     parts_.fences.on_logged(input, request->command);

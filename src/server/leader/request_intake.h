@@ -4,6 +4,7 @@
 #include "server/coherence/write_gate.h"
 #include "server/locks/early_grants.h"
 #include "server/locks/lock_prefetch.h"
+#include "server/news/publisher.h"
 #include "server/transactions/resolver.h"
 #include "server/transactions/tipster.h"
 #include "server/transactions/uncommitted_values.h"
@@ -32,6 +33,7 @@ class RequestIntake {
     Claims& claims;
     UncommittedValues& uncommitted;
     Tipster& tipster;
+    Publisher& publisher;
   };
   explicit RequestIntake(const Parts& parts) : parts_(parts) {}
 

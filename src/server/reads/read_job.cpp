@@ -253,6 +253,7 @@ void run(const state::Machine& machine, ReadJob& job) {
       if (refill.span == hole && is_readable(reads.rights, hole)) job.refills.push_back(std::move(refill));
     });
   }
+  job.newest_seen = machine.newest_visible();
   if (job.of_steward != 0) job.seen = read_set(reads, job.answers);
 }
 

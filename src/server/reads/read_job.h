@@ -17,13 +17,15 @@ inline constexpr size_t kMaxFillBytes = 1 << 20;
 // One Reads message on its way through the reading threads.
 struct ReadJob {
   state::AttachmentId attachment;
-  uint64_t of_steward = 0;   // Its number there.
-  size_t bytes = 0;          // Of memory that `reads` takes, roughly.
-  InputNumber last_applied;  // Of this leader, when the job began.
-  bool queued = false;       // It has been through the PageQueue.
-  bool may_be_slow = false;  // It is the one job that may pass any number of a purge's kills.
-  bool met_purge = false;    // It met many of those. Unless it may be slow, it then has no results.
-  size_t answer_bytes = 0;   // Of the results, without the fill.
+  uint64_t of_steward = 0;    // Its number there.
+  uint64_t of_publisher = 0;  // Likewise.
+  size_t bytes = 0;           // Of memory that `reads` takes, roughly.
+  InputNumber last_applied;   // Of this leader, when the job began.
+  Index newest_seen;          // It has seen no later entry.
+  bool queued = false;        // It has been through the PageQueue.
+  bool may_be_slow = false;   // It is the one job that may pass any number of a purge's kills.
+  bool met_purge = false;     // It met many of those. Unless it may be slow, it then has no results.
+  size_t answer_bytes = 0;    // Of the results, without the fill.
   size_t most_bytes = kMaxAnswerBytes;
   wire::Reads reads;
   wire::Answers answers;

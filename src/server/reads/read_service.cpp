@@ -74,11 +74,7 @@ bool ReadService::could_miss_logged_write(const wire::Reads& reads) const {
   if (planted(Bug::read_past_receipt) || planted(Bug::read_past_logged_write)) return false;
   // The last holder's writes would cut the range short.
   if (wire::is_for_lock(reads) && parts_.history.has_unapplied_write(reads.fill->bounds)) return true;
-  return parts_.history.last_write() > parts_.proposer.last_applied() &&
-         std::ranges::any_of(reads.reads, [this](const Read& read) {
-           const Span span = span_within_reach(read);
-           return !span.empty() && parts_.history.has_unapplied_write(span);
-         });
+  return parts_.history.could_change(reads.reads);
 }
 
 void ReadService::line_up(ReadJobPtr job) {
@@ -218,6 +214,7 @@ void ReadService::answer(Instant now, ReadJob& job) {
     return refuse(job.attachment, job.reads, Status::retry);
   }
   send_refills(now, job);
+  job.answers.floor = parts_.history.horizon();
   job.answers.as_of = parts_.proposer.point_of(planted(Bug::stamp_answer_late) ? parts_.proposer.last_added()
                                                                                : job.last_applied);
   if (job.answers.fill && !(job.reads.fill && grant(job, *job.answers.fill, job.reads.fill->in_pieces))) {

@@ -22,7 +22,8 @@ void AppliedWrites::reach(Term term) {
 
 void AppliedWrites::add(const state::Writes& writes, LogPoint through) {
   using Kind = state::Writes::Kind;
-  writes.for_each([this](const state::Writes::Author& author, Kind kind, const Span& span) {
+  writes.for_each([this](const state::Writes::Write& write) {
+    const auto& [author, kind, span, result] = write;
     if (!author.place) return;
     reach(author.place.term);
     LARCH_CHECK(author.place.term == starts_.rbegin()->first);

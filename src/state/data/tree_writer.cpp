@@ -40,12 +40,17 @@ Sums TreeWriter::sums() const { return ledger_.format() >= kFormat4 ? Sums::drop
 
 Result TreeWriter::apply(Update&& update) {
   extents_.note(key_of(update).bytes);
-  const bool is_set = std::holds_alternative<Set>(update);  // Which can't fail.
-  if (is_set) writes_.add_node(Writes::Kind::set, key_of(update).bytes);
-  const Span span = is_set ? Span{} : span_of(update);
-  const auto kind = removes(update) ? Writes::Kind::removal : Writes::Kind::set;
+  const auto* set = std::get_if<Set>(&update);  // Which can't fail.
+  if (set != nullptr) writes_.add_result(set->key.bytes, set->value);
+  const Span span = set != nullptr ? Span{} : span_of(update);
+  const bool is_removal = removes(update);
   Result result{Status::ok, apply_to(pending_, std::move(update), sums(), &recorder_)};
-  if (!is_set) writes_.add(kind, span);
+  if (is_removal) {
+    writes_.add_removal(span);
+  } else if (set == nullptr) {
+    const std::optional<std::string> value = pending_.get(span.begin);
+    value ? writes_.add_result(span.begin, *value) : writes_.add(Writes::Kind::set, span);
+  }
   return result;
 }
 
@@ -102,7 +107,7 @@ Result TreeWriter::apply(Atomic&& atomic, Reader& tree, const Advice& advice, st
   std::move(on_failure).Cancel();
   Changes changes = staged.take();
   for (Span& span : changes.cleared) {
-    writes_.add(Writes::Kind::removal, span);
+    writes_.add_removal(span);
     for (const Span& kept : spared) {
       if (span.empty() || !kept.overlaps(span)) continue;
       if (span.begin < kept.begin) pending_.clear({span.begin, kept.begin});
@@ -111,7 +116,7 @@ Result TreeWriter::apply(Atomic&& atomic, Reader& tree, const Advice& advice, st
     if (!span.empty()) pending_.clear(std::move(span));
   }
   for (auto& [key, value] : changes.nodes) {
-    writes_.add_node(value ? Writes::Kind::set : Writes::Kind::removal, key);
+    writes_.add_result(key, value);
     put(key, std::move(value));
   }
   return result;

@@ -196,7 +196,7 @@ std::optional<Result> Merges::start(SessionId session, const Merge& merge, Clust
   } else {
     writer_.recorder().add_merge(merge, first.nodes);
     for (const auto& [key, value] : first.nodes)
-      writer_.writes().add_node(Writes::Kind::set, moved(key, merge.source, merge.destination));
+      writer_.writes().add_result(moved(key, merge.source, merge.destination), value);
     copy(merge, first);
   }
   return fits ? std::optional(Result{}) : std::nullopt;

@@ -81,7 +81,8 @@ Result StagedParts::add(SessionId session, RequestNumber number, CommitPart&& pa
   const bool is_by_kind = ledger_.format() >= kFormat7 && staged.contents.others.empty();
   const bool was_worked_ahead = staged.contents.blind.are_worked_ahead();
   for (Update& update : part.updates) {
-    if (staged.contents.sets && std::holds_alternative<Set>(update))
+    // An increment or an edit after a kill is staged as a set.
+    if (staged.contents.sets && !removes(update))
       staged.contents.sets->add_node(Writes::Kind::set, key_of(update).bytes);
     is_by_kind ? stage_by_kind(staged, std::move(update), row) : stage(staged, std::move(update), row);
     if (pending_.bytes() - written_before > options_.max_atomic_output)

@@ -24,7 +24,7 @@ class StagedParts {
     BlindUpdates blind;          // None is of a node that is killed. If worked ahead, they are in the merges.
     std::shared_ptr<KillSet> kills = std::make_shared<KillSet>();
     StagedMerges merges;
-    std::optional<Writes> sets;  // What the sets write. Not replicated, so a restart forgets it.
+    std::optional<Writes> sets;  // The nodes that get values. Not replicated, so a restart forgets it.
     UpdateRows rows;
 
     // What the commit's own entry applies.

@@ -39,6 +39,7 @@ std::string_view InvariantWatch::check(Instant now, const consensus::Raft& raft,
   rules.require(!before.leads || after.term > before.term || after.last >= before.last,
                 "a leader only appends");
 
+  core.publisher().check(rules);
   const server::LeaderTerm* leader = core.leader();
   if (leader != nullptr && leader->term() == logged_in_ && raft.is_leader() &&
       ++events_ % kEventsPerCheckOfLeader == 0)

@@ -21,6 +21,12 @@ bool RightsWatch::limits(const std::string& agent) const {
   return found != given_.end() && found->second.back().rights;
 }
 
+bool RightsWatch::hides(const std::string& agent, const Span& span, Time time) const {
+  if (!limits(agent)) return false;
+  const Given& last = given_.at(agent).back();
+  return last.told < time && last.rights->readable_parts(span) != std::vector{span};
+}
+
 void RightsWatch::on_yes(const std::string& agent, const std::string& rights) {
   const auto found = given_.find(agent);
   if (found == given_.end() || text_of(found->second.back().rights) != rights) return;

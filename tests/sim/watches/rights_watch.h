@@ -19,6 +19,8 @@ class RightsWatch {
   void on_yes(const std::string& agent, const std::string& rights);  // To the operator.
 
   bool limits(const std::string& agent) const;
+  // Whether the operator had been told before then that it may not read all of the span.
+  bool hides(const std::string& agent, const Span& span, Time time) const;
   void check_denied(const Diary& diary, const Command& command) const;
   void check_applied(const Diary& diary, RequestNumber number, const Command& command) const;
 
