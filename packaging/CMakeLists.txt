@@ -10,7 +10,7 @@ endforeach()
 
 install(TARGETS larch)
 install(FILES larch-server@.service larch-agent.service larch-archive.service DESTINATION lib/systemd/system)
-install(FILES larch.toml alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/larch)
+install(FILES larch.toml alerts.yml dashboard.json DESTINATION ${CMAKE_INSTALL_DATADIR}/larch)
 install(PROGRAMS debian/postinst DESTINATION ${CMAKE_INSTALL_DATADIR}/larch RENAME prepare-machine)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
 

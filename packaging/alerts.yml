@@ -54,6 +54,25 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down, or its /health says what is wrong."
 
+      # A few long reports would decide the p99 of a quiet night, so these two need a wait a second.
+      - alert: LarchUsersWait
+        expr: >
+          histogram_quantile(0.99, sum by (le) (rate(larch_input_wait_seconds_bucket[5m]))) > 1
+          and sum(rate(larch_input_wait_seconds_count[5m])) >= 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: One input of M users in a hundred waits over a second for its answer. `larch top` shows for what.
+
+      - alert: LarchCommitsSlow
+        expr: >
+          histogram_quantile(0.99, sum by (le) (rate(larch_commit_wait_seconds_bucket[5m]))) > 0.1
+          and sum(rate(larch_commit_wait_seconds_count[5m])) >= 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: One commit in a hundred takes over 100 ms. Run `larch status` and `larch top`.
+
       - alert: LarchLockHeldTooLong
         expr: larch_oldest_lock_ms > 30 * 60 * 1000 and larch_is_leader == 1
         labels: {severity: warning}

@@ -5,15 +5,13 @@
 #include <map>
 #include <thread>
 
-#include "bench/histogram.h"
+#include "base/histogram.h"
 #include "bench/random.h"
 #include "storage/log/log.h"
 #include "storage/rocks/rocks_store.h"
 
 namespace larch::storage {
 namespace {
-
-using bench::Histogram;
 
 template <class Work>
 void record(Histogram& waits, const Work& work) {

@@ -1,1 +1,1 @@
-larch_library(admin larch_config dep_absl_time)
+larch_library(admin larch_config larch_usage dep_absl_time)

@@ -71,6 +71,7 @@ Busiest fetch_busiest(Client& client, const std::vector<ServerId>& servers) {
     const wire::Usage& report = each.second;
     busiest.machines.push_back(
         {report.machine, each.first.certificate, in_a_minute(report.total, report.period)});
+    busiest.waits.add(report.waits);
     for (const wire::SessionEffort& row : report.sessions)
       busiest.sessions.push_back({row.session, in_a_minute(row.effort, report.period), m_name(row.routine)});
     for (const wire::GlobalEffort& row : report.globals)
@@ -78,6 +79,17 @@ Busiest fetch_busiest(Client& client, const std::vector<ServerId>& servers) {
   }
   for (const auto& [name, effort] : globals) busiest.globals.push_back({name, effort});
   return busiest;
+}
+
+std::string format_waits(const usage::Waits& waits) {
+  std::vector<Row> rows = {{"WAIT", "COUNT", "P50 MS", "P99 MS", "LONGEST MS"}};
+  for (const usage::WaitKind& kind : usage::kWaitKinds) {
+    const Histogram& all = waits.of(kind.wait);
+    Row& row = rows.emplace_back(Row{std::string(kind.name), std::to_string(all.count())});
+    for (const Duration wait : {all.percentile(50), all.percentile(99), all.longest()})
+      row.push_back(all.empty() ? "-" : fmt::format("{:.1f}", 1000 * seconds_in(wait)));
+  }
+  return format_table(std::move(rows));
 }
 
 std::string format_busiest(Client& client, ServerId leader, Busiest busiest, size_t most) {
@@ -119,7 +131,7 @@ std::string with_efforts(const std::string& sessions, std::vector<wire::SessionE
     found.mapped()["routine"] = each.routine;
     rows.push_back(std::move(found.mapped()));
   }
-  return rows.dump();
+  return rows.dump(-1, ' ', /*ensure_ascii=*/true);  // Or a label could steer the terminal.
 }
 
 }  // namespace larch::admin

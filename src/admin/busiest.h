@@ -5,6 +5,7 @@
 
 #include "admin/status.h"
 #include "admin/table.h"
+#include "usage/waits.h"
 #include "wire/usage.h"
 
 namespace larch::admin {
@@ -20,11 +21,13 @@ struct Busiest {
   std::vector<wire::SessionEffort> sessions;
   std::vector<Machine> machines;
   std::vector<wire::GlobalEffort> globals;
+  usage::Waits waits;  // Of the last four seconds.
 };
 
 // A server that doesn't answer adds nothing.
 Busiest fetch_busiest(Client& client, const std::vector<ServerId>& servers);
 
+std::string format_waits(const usage::Waits& waits);
 // Three tables, each of up to `most` rows.
 std::string format_busiest(Client& client, ServerId leader, Busiest busiest, size_t most);
 

@@ -25,7 +25,7 @@ const char* name_of(LockMode mode) { return mode == LockMode::shared ? "shared" 
 
 // JSON can't hold bytes that aren't UTF-8, and an owner's names may.
 std::string json_string(const std::string& text) {
-  return json(text).dump(-1, ' ', false, json::error_handler_t::replace);
+  return json(text).dump(-1, ' ', true, json::error_handler_t::replace);
 }
 
 }  // namespace
@@ -66,14 +66,14 @@ std::string format_locks(const Locks& locks, size_t most) {
   std::ranges::sort(order);
   order.resize(std::min(most, order.size()));
   std::vector<Row> rows = {
-      {"LOCK", "MODE", "STATE", "AGE", "SESSION", "MACHINE", "PROCESS", "USER", "PROGRAM"}};
+      {"LOCK", "MODE", "STATE", "AGE", "SESSION", "MACHINE", "PROCESS", "USER", "PROGRAM", "LABEL"}};
   for (const auto& place : order) {
     const auto& [name, mode, count, session, owner, age] = locks[place.second];
     std::string state = count == 0 ? "waiting" : "held";
     if (count > 1) state += " x" + std::to_string(count);
     rows.push_back({format_reference(name), name_of(mode), state, format_age(age / 1ms),
                     std::to_string(session.value), owner.machine, std::to_string(owner.process), owner.user,
-                    owner.program});
+                    owner.program, owner.label.value});
   }
   return format_table(std::move(rows));
 }
@@ -84,10 +84,11 @@ std::string locks_as_json(const Locks& locks) {
     if (text.size() > 1) text += ',';
     std::string reference;
     append_reference(name.bytes, reference, Dialect::utf8_listing);
-    text += fmt::format(R"({{"age_ms":{},"count":{},"machine":{},"mode":"{}","name":{},)"
+    text += fmt::format(R"({{"age_ms":{},"count":{},"label":{},"machine":{},"mode":"{}","name":{},)"
                         R"("process":{},"program":{},"session":{},"user":{}}})",
-                        age / 1ms, count, json_string(owner.machine), name_of(mode), json_string(reference),
-                        owner.process, json_string(owner.program), session.value, json_string(owner.user));
+                        age / 1ms, count, json_string(owner.label.value), json_string(owner.machine),
+                        name_of(mode), json_string(reference), owner.process, json_string(owner.program),
+                        session.value, json_string(owner.user));
   }
   return std::move(text) + "]\n";
 }
@@ -107,6 +108,7 @@ void add_rates(const json& rates, Row& row) {
 std::string format_sessions(const std::string& sessions, size_t most) {
   std::vector<Row> rows = {with_headings_of_rates({"SESSION", "STATE", "AGE", "LEASE", "LOCKS", "MACHINE",
                                                    "PROCESS", "USER", "PROGRAM", "JOB", "ROUTINE"})};
+  rows.front().emplace_back("LABEL");
   for (const json& session : json::parse(sessions)) {
     if (rows.size() > most) break;
     const std::string routine = session.value("routine", "");
@@ -117,6 +119,7 @@ std::string format_sessions(const std::string& sessions, size_t most) {
                     session.contains("job") ? session.at("job").dump() : "-",
                     routine.empty() ? "-" : routine});
     add_rates(session, rows.back());
+    rows.back().push_back(session.value("label", ""));
   }
   return format_table(rows);
 }

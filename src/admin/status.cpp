@@ -9,6 +9,7 @@
 #include "admin/last_resort.h"
 #include "admin/promotion.h"
 #include "admin/table.h"
+#include "admin/times.h"
 #include "consensus/members/standby.h"
 
 namespace larch::admin {
@@ -17,6 +18,7 @@ namespace {
 using nlohmann::json;
 
 constexpr uint64_t kSmallLag = 1000;
+constexpr int64_t kDaysToRenew = 30;  // As in the alerts.
 
 constexpr std::array kCauses = {"restore", "forced election", "promotion"};
 
@@ -75,6 +77,8 @@ ServerStatus read_status(const Answer& answer) {
   server.advice = status.at("advice");
   if (server.advice.empty()) server.advice = answer.detour;
   status.at("counters").get_to(server.counters);
+  if (const auto expiry = status.find("expiry"); expiry != status.end())
+    server.expiry = {std::chrono::seconds(expiry->at("time").get<int64_t>()), expiry->at("certificate")};
   return server;
 }
 
@@ -308,6 +312,35 @@ std::string ClusterStatus::to_text() const {
   return text + outlook_as_text();
 }
 
+std::optional<std::chrono::seconds> ClusterStatus::backed_up() const {
+  uint64_t latest = 0;
+  for (const ServerStatus& server : servers) {
+    if (const auto found = server.counters.find("backup_timestamp_seconds"); found != server.counters.end())
+      latest = std::max(latest, found->second);
+  }
+  return latest == 0 ? std::nullopt : std::optional(std::chrono::seconds(latest));
+}
+
+usage::Expiry ClusterStatus::nearest_expiry() const {
+  usage::Expiry nearest;
+  for (const ServerStatus& server : servers) nearest = std::min(nearest, server.expiry);
+  return nearest;
+}
+
+std::string ClusterStatus::upkeep_as_text(std::chrono::microseconds now) const {
+  if (!leader) return "";
+  const auto began = backed_up();
+  std::string text = !began ? "No backup has finished.\n"
+                            : fmt::format("The last backup began {} ago.\n",
+                                          format_age(std::max<int64_t>((now - *began) / 1ms, 0)));
+  const auto [ends, certificate] = nearest_expiry();
+  if (certificate.empty()) return text;
+  const int64_t days = (ends - std::chrono::floor<std::chrono::seconds>(now)) / 24h;
+  const std::string when = ends <= now ? "has expired" : fmt::format("has {} whole days left", days);
+  return text + fmt::format("The first certificate to expire is {}, which {}.{}\n", certificate, when,
+                            days < kDaysToRenew ? " Run `larch init --renew`." : "");
+}
+
 std::string ClusterStatus::outlook_as_text() const {
   if (outlook.empty()) return "";
   if (!leader || sound_voters() < voters())
@@ -322,7 +355,11 @@ std::string ClusterStatus::to_json() const {
   json status = {{"leader", leader ? json(leader.value) : json()},
                  {"preferred_site", preferred_site},
                  {"outlook", outlook},
+                 {"last_backup", backed_up() ? json(format_time(*backed_up())) : json()},
+                 {"nearest_expiry", json()},
                  {"servers", json::array()}};
+  if (const auto [ends, certificate] = nearest_expiry(); !certificate.empty())
+    status["nearest_expiry"] = {{"certificate", certificate}, {"time", format_time(ends)}};
   for (const ServerStatus& server : servers) {
     status["servers"].push_back({{"id", server.id.value},
                                  {"address", server.address},

@@ -7,6 +7,7 @@
 
 #include "admin/client.h"
 #include "consensus/members/membership.h"
+#include "usage/board.h"
 
 namespace larch::admin {
 
@@ -43,6 +44,7 @@ struct ServerStatus {
   std::optional<uint64_t> lag;  // Entries that the leader has committed and this server has not applied.
   std::string advice;           // Or why it is unreachable.
   std::map<std::string, uint64_t> counters;
+  usage::Expiry expiry;  // Of its own certificate or an agent's, whichever is nearer.
 
   bool has_role(consensus::Role wanted) const { return place && place->role == wanted; }
   bool is_fenced() const { return role == "fenced"; }
@@ -67,7 +69,11 @@ struct ClusterStatus {
   // The replicas come with the tiebreaker.
   bool whole(bool with_replicas = false) const;
 
+  std::optional<std::chrono::seconds> backed_up() const;  // When the last finished backup began.
+  usage::Expiry nearest_expiry() const;
+
   std::string to_text() const;
+  std::string upkeep_as_text(std::chrono::microseconds now) const;  // Of backups and certificates.
   std::string outlook_as_text() const;
   std::string to_json() const;
 };

@@ -4,15 +4,38 @@
 
 #include <algorithm>
 
+#include "tree/utf8.h"
+
 namespace larch::admin {
+namespace {
+
+// Controls would steer the terminal, and separators and marks of direction would let one cell pass for
+// others.
+bool is_shown(uint32_t code) {
+  const auto is_in = [code](uint32_t first, uint32_t last) { return code >= first && code <= last; };
+  return code >= ' ' && !is_in(0x7f, 0x9f) && !is_in(0x2028, 0x202e) && !is_in(0x2066, 0x2069) &&
+         code != 0xfffd;
+}
+
+std::string printable(std::string_view text) {
+  std::string shown;
+  while (!text.empty()) {
+    const std::optional<utf8::Character> first = utf8::first_character(text);
+    const size_t size = first ? first->size : 1;
+    shown += first && is_shown(first->code) ? text.substr(0, size) : "?";
+    text.remove_prefix(size);
+  }
+  return shown;
+}
+
+}  // namespace
 
 std::string format_table(std::vector<Row> rows) {
   std::vector<size_t> widths;
   for (Row& row : rows) {
     widths.resize(std::max(widths.size(), row.size()));
     for (size_t column = 0; column < row.size(); ++column) {
-      std::ranges::replace_if(
-          row[column], [](unsigned char byte) { return std::iscntrl(byte) != 0; }, '?');
+      row[column] = printable(row[column]);
       widths[column] = std::max(widths[column], row[column].size());
     }
   }

@@ -42,7 +42,9 @@ std::string Top::next_screen() {
     for (const ServerStatus& server : status.servers) {
       if (server.reachable) reachable.push_back(server.id);
     }
-    screen += format_busiest(client_, status.leader, fetch_busiest(client_, reachable), kBusiestShown);
+    Busiest busiest = fetch_busiest(client_, reachable);
+    screen += format_waits(busiest.waits) + '\n';
+    screen += format_busiest(client_, status.leader, std::move(busiest), kBusiestShown);
     screen += format_oldest_locks(client_, status.leader, kLocksShown);
   }
   previous_ = status;

@@ -41,6 +41,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   // Takes leave of the leader, before the process ends.
   void shut_down(Instant now);
   const Counters& counters() const { return counters_; }
+  usage::Ledger& ledger() { return ledger_; }
   // For tests, once all calls have ended. Each of these has a limit, so whatever is never forgotten uses it
   // up.
   std::string_view leftover() const;

@@ -19,8 +19,11 @@ std::unique_ptr<omi::Listener> serve_omi(const config::Agent& agent) {
   return std::make_unique<omi::Listener>(omi::PortSettings{*agent.omi_port, agent.socket, agent.databases});
 }
 
-metrics::Source metrics_of(const Counters& counters, std::shared_ptr<net::Tls> tls) {
-  const auto collect = [&counters](metrics::Page& page) {
+metrics::Source metrics_of(const Counters& counters, const usage::Waits& waits,
+                           std::shared_ptr<net::Tls> tls) {
+  const auto collect = [&counters, &waits](metrics::Page& page) {
+    for (const usage::WaitKind& kind : usage::kWaitKinds)
+      page.histogram(kind.metric, kind.help, waits.of(kind.wait));
     for (const Metric& total : kTotals) {
       page.counter(total.name, total.help, static_cast<double>(counters.*total.value));
     }
@@ -56,7 +59,11 @@ void run(const config::Config& config) {
   network.serve(gate);
   network.listen_unix({config.agent.socket, config.agent.socket_mode, descriptor.get()});
   const auto port = serve_omi(config.agent);
-  const metrics::Exporter exporter(loop, config.agent.metrics, metrics_of(core.counters(), tls));
+  const metrics::Exporter exporter(loop, config.agent.metrics,
+                                   metrics_of(core.counters(), core.ledger().waits(), tls));
+  const auto note_expiry = [&] { core.ledger().set_certificate_end(tls->expiry_in_seconds()); };
+  note_expiry();
+  loop.every(usage::kReportPeriod, note_expiry);
   loop.on_signals({SIGINT, SIGTERM}, [&] {
     core.shut_down(BootClock::now());
     loop.stop();

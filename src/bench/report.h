@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "bench/histogram.h"
+#include "base/histogram.h"
 
 namespace larch::bench {
 

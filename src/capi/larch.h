@@ -97,6 +97,9 @@ larch_state larch_session_state(const larch_session* session);
 uint64_t larch_session_id(const larch_session* session); /* 0 while opening. */
 /* Copies the cluster's id, which is empty while opening, as snprintf() would, and returns its length. */
 size_t larch_session_cluster(const larch_session* session, char* buffer, size_t size);
+/* Tells operators whom the session works for, from its next call on. It never waits. Gives LARCH_LIMIT for
+ * over 64 bytes, and LARCH_INVALID in a forked child. */
+larch_status larch_set_label(larch_session* session, larch_bytes label);
 
 /* ---- Requests. Each comment names the functions that give the answer. ---- */
 

@@ -69,6 +69,13 @@ size_t larch_session_cluster(const larch_session* session, char* buffer, size_t 
   return id.size();
 }
 
+larch_status larch_set_label(larch_session* session, larch_bytes label) {
+  if (session->origin.inherited() || (label.data == nullptr && label.size > 0)) return LARCH_INVALID;
+  if (label.size > larch::wire::kMaxLabelBytes) return LARCH_LIMIT;
+  session->session->set_label(std::string(label.data, label.size));
+  return LARCH_OK;
+}
+
 bool larch::capi::is_closing_sessions(const larch_client& client) {
   return !client.origin.inherited() && client.client.is_closing_sessions();
 }

@@ -10,6 +10,7 @@
 #include "admin/last_resort.h"
 #include "admin/listings.h"
 #include "admin/members.h"
+#include "admin/times.h"
 #include "admin/top.h"
 #include "cli/cluster_options.h"
 #include "cli/subcommand.h"
@@ -87,7 +88,8 @@ void status(Invocation& run) {
     std::this_thread::sleep_for(100ms);
     cluster = admin::summarize(run.client.survey());
   }
-  fmt::print("{}", run.arguments.json ? cluster.to_json() : cluster.to_text());
+  fmt::print("{}", run.arguments.json ? cluster.to_json()
+                                      : cluster.to_text() + cluster.upkeep_as_text(admin::wall_time()));
   if (!cluster.leader || (run.arguments.seconds > 0 && !cluster.whole(run.arguments.with_replicas)))
     throw CLI::RuntimeError(1);
 }

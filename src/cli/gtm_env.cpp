@@ -5,6 +5,8 @@
 #include "cli/subcommand.h"
 #include "client/async_client.h"
 #include "gtm/setup/directory.h"
+#include "tree/number.h"
+#include "tree/zwr.h"
 
 namespace larch::cli {
 namespace {
@@ -47,6 +49,14 @@ void add_gtm_env(CLI::App& larch) {
   command->add_flag("--restart-all", settings.restart_all,
                     "Take a TSTART with no list of variables for TSTART *, so that it can restart");
   command->add_flag("!--no-runs", settings.runs, "Await each call, in place of going on to the next output");
+  command
+      ->add_option("--label", settings.label, "The local variable that names a process's user, such as DUZ")
+      ->type_name("NAME")
+      ->check([](const std::string& name) {
+        const bool is_name = !name.empty() && name.size() <= kMaxNameLength && Scanner(name).word() == name &&
+                             !is_digit(name.front());
+        return is_name ? "" : "it takes the name of a local variable, with no subscripts";
+      });
   command->add_option("--gtm-dist", options->gtm_dist, "The folder of `mumps`; by default, Debian's")
       ->type_name("DIR")
       ->envname("gtm_dist");

@@ -46,6 +46,11 @@ struct HistoryArguments : ArchiveOptions {
   }
 };
 
+// As an M literal, so that it can't pass for a write.
+std::string label_in_words(const wire::Owner& owner) {
+  return owner.label.value.empty() ? "" : " for " + format_literal(owner.label.value);
+}
+
 void warn_if_parted(const storage::Path& log) {
   if (!replica::has_parted(log)) return;
   log::warning(
@@ -110,10 +115,11 @@ void show_changes(const HistoryArguments& arguments) {
          {"process", owner.process},
          {"user", owner.user},
          {"program", owner.program},
+         {"label", owner.label.value},
          {"what", change.what_in_utf8}},
         {latest == time ? time : fmt::format("{}..{}", time, latest),
          fmt::format("entry {}", change.entry.value), fmt::format("{}@{}", owner.user, owner.machine),
-         fmt::format("{}[{}]", owner.program, owner.process), change.what});
+         fmt::format("{}[{}]{}", owner.program, owner.process, label_in_words(owner)), change.what});
   };
   for (const replica::Point& point :
        replica::points_up_to(archive, stretches_asked_for(arguments, archive),

@@ -24,7 +24,7 @@ bool add_jobs(Session& session, ListJobs range, std::vector<admin::Row>& rows) {
       const auto [job, owner, age, locks, is_waiting] = codec::decode<wire::JobInfo>(node.value);
       rows.push_back({std::to_string(job), owner.machine, std::to_string(owner.process), owner.user,
                       admin::format_age(age / 1ms), std::to_string(locks), is_waiting ? "yes" : "no",
-                      owner.program});
+                      owner.program, owner.label.value});
       range.first = job + 1;
     }
     has_more = page.flag;
@@ -33,7 +33,8 @@ bool add_jobs(Session& session, ListJobs range, std::vector<admin::Row>& rows) {
 }
 
 bool show_jobs(Session& session, const std::vector<uint32_t>& jobs) {
-  std::vector<admin::Row> rows{{"JOB", "MACHINE", "PROCESS", "USER", "AGE", "LOCKS", "WAITING", "PROGRAM"}};
+  std::vector<admin::Row> rows{
+      {"JOB", "MACHINE", "PROCESS", "USER", "AGE", "LOCKS", "WAITING", "PROGRAM", "LABEL"}};
   bool found_all = true;
   if (jobs.empty()) add_jobs(session, {kFirstJob, kLastJob}, rows);
   for (const uint32_t job : jobs) found_all &= add_jobs(session, {job, job}, rows);

@@ -120,6 +120,8 @@ class AsyncSession {
   virtual SessionId id() const = 0;  // None while opening.
   // The id of the cluster that it is in, whichever agent leads there. Empty while opening.
   virtual std::string cluster() const { return {}; }
+  // Whom it works for, from the next call on, as operators see it. Throws `limit` beyond 64 bytes.
+  virtual void set_label(const std::string& /*label*/) {}
   virtual wire::Credentials credentials() const { return {id()}; }
   virtual SessionState state() const = 0;
 

@@ -97,6 +97,16 @@ void Session::count(wire::RunCount count) {
   link_->driver().core().count(std::move(count));
 }
 
+void Session::count_answer(Duration took) {
+  const Driver::Guard guard = link_->driver().guard();
+  link_->driver().core().count(usage::Wait::answer, took);
+}
+
+void Session::set_label(const std::string& label) {
+  const Driver::Guard guard = link_->driver().guard();
+  link_->handle().set_label(label);
+}
+
 void Session::hurry_counts() {
   const Driver::Guard guard = link_->driver().guard();
   link_->driver().core().hurry_counts();

@@ -173,6 +173,12 @@ class Session {
   void ask_for_news(const client::Floor& floor);
   std::optional<Result> try_read(const Read& read, const client::Floor& floor);
   Ticket start(Read read, const client::Floor& floor);
+
+  // As AsyncSession::set_label. It never waits.
+  void set_label(const std::string& label);
+
+  // For a binding that knows how long a user has waited for an answer.
+  void count_answer(Duration took);
   // For a binding that makes runs: adds to the agent's metrics within a second, or, after hurry_counts(),
   // with the next call.
   void count(wire::RunCount count);

@@ -45,6 +45,7 @@ class SessionCalls : public AsyncSession {
   }
   SessionId id() const override { return queue().id(); }
   std::string cluster() const override { return queue().cluster(); }
+  void set_label(const std::string& label) override { queue().set_label(label); }
   wire::Credentials credentials() const override { return queue().credentials(); }
   SessionState state() const override { return queue().state(); }
   AsyncSession& lasting() override { return queue().lasting_calls(); }

@@ -37,6 +37,7 @@ std::function<std::string()> list_sessions(const state::Machine& machine, const 
                               {"process", session.owner.process},
                               {"user", session.owner.user},
                               {"program", session.owner.program},
+                              {"label", session.owner.label.value},
                               {"release", session.owner.release},
                               {"age_ms", session.age / 1ms},
                               {"lease_left_ms", session.lease_left / 1ms},

@@ -169,6 +169,7 @@ void run_server(const config::Config& config, ServerId id) {
   or_stop_for_the_disk([&] { replica::give_up_lost_writes(folder); });
 
   Options options{.wall_clock = admin::wall_time,
+                  .certificate_ends = [tls] { return tls->expiry_in_seconds(); },
                   .packet_budget = config.packet_budget,
                   .forced_wards_percent = forced_wards_percent()};
   consensus::Options raft_options;

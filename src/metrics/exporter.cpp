@@ -88,7 +88,7 @@ class Exporter::Service : public std::enable_shared_from_this<Service> {
       source_.tls->reload();
       page.gauge("certificate_expiry_timestamp_seconds",
                  "When the certificate in use, or its authority, ends.",
-                 static_cast<double>(source_.tls->expiry().time_since_epoch() / 1s));
+                 static_cast<double>(source_.tls->expiry_in_seconds().count()));
     }
     return page.text();
   }

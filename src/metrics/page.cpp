@@ -3,10 +3,15 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <map>
 
 namespace larch::metrics {
 namespace {
+
+constexpr auto kBounds =
+    std::to_array<Duration>({250us, 500us, 1ms,   2ms,   3ms,   5ms, 7ms, 10ms, 15ms, 20ms,
+                             30ms,  50ms,  100ms, 200ms, 500ms, 1s,  2s,  5s,   10s,  60s});
 
 std::string sample(std::string_view name, std::string_view type, std::string_view help, double value) {
   return fmt::format("# HELP larch_{0} {1}\n# TYPE larch_{0} {2}\nlarch_{0} {3}\n", name, help, type, value);
@@ -41,6 +46,14 @@ void Page::counters(std::string_view name, std::string_view help, const std::vec
 
 void Page::gauge(std::string_view name, std::string_view help, double value) {
   text_ += sample(name, "gauge", help, value);
+}
+
+void Page::histogram(std::string_view name, std::string_view help, const Histogram& waits) {
+  text_ += fmt::format("# HELP larch_{0} {1}\n# TYPE larch_{0} histogram\n", name, help);
+  for (const Duration bound : kBounds)
+    text_ += fmt::format("larch_{}_bucket{{le=\"{}\"}} {}\n", name, seconds_in(bound), waits.count(bound));
+  text_ += fmt::format("larch_{0}_bucket{{le=\"+Inf\"}} {1}\nlarch_{0}_sum {2}\nlarch_{0}_count {1}\n", name,
+                       waits.count(), waits.seconds());
 }
 
 }  // namespace larch::metrics

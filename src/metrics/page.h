@@ -5,6 +5,8 @@
 #include <utility>
 #include <vector>
 
+#include "base/histogram.h"
+
 namespace larch::metrics {
 
 // One scrape, in Prometheus's text format. Every name gets the prefix larch_.
@@ -19,6 +21,7 @@ class Page {
   void counter(std::string_view name, std::string_view help, double value);
   void counters(std::string_view name, std::string_view help, const std::vector<Sample>& samples);
   void gauge(std::string_view name, std::string_view help, double value);
+  void histogram(std::string_view name, std::string_view help, const Histogram& waits);  // In seconds.
 
   const std::string& text() const { return text_; }
 

@@ -156,10 +156,11 @@ class List {
   }
   void put_heading(const feed::Piece& piece) {
     const wire::Owner owner = codec::decode<feed::Author>(piece.author).owner;
-    put(fmt::format("\n; {} entry {}, session {}: user {}, program {}, process {} on {}",
+    put(fmt::format("\n; {} entry {}, session {}: user {}, program {}, process {} on {}{}",
                     admin::format_time(state::WallTime(piece.time)), piece.through.place.entry.value,
                     piece.session.value, format_literal(owner.user), format_literal(owner.program),
-                    owner.process, format_literal(owner.machine)));
+                    owner.process, format_literal(owner.machine),
+                    owner.label.value.empty() ? "" : ", label " + format_literal(owner.label.value)));
   }
   void set_apart_if_uncommitted(Index entry) {
     if (entry <= committed_ || std::exchange(has_uncommitted_, true)) return;

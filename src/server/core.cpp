@@ -525,6 +525,11 @@ Health Core::health(Instant now) const {
   health.unreached = peers_.unreached();
   health.archives = standing.archives.size();
   health.backed_up = standing.backed_up;
+  health.expiry = admin_.board().nearest_expiry(now);
+  if (options_.certificate_ends) {
+    const usage::Expiry own{options_.certificate_ends(), fmt::format("server-{}", raft_.self().value)};
+    health.expiry = std::min(health.expiry, own);
+  }
   health.certificates_with_rights = standing.rights->size();
   if (health.archives > 0 && options_.wall_clock != nullptr)
     health.archive_age = std::max<Duration>(options_.wall_clock() - standing.laggard().time, 0s);

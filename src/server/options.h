@@ -15,6 +15,7 @@ struct Options {
 
   // Microseconds since 1970. It only dates log entries, for the archive; without it they have no dates.
   std::chrono::microseconds (*wall_clock)() = nullptr;
+  std::function<std::chrono::seconds()> certificate_ends;  // Since 1970. Only for `larch status`.
   // For where the time at which a turn began is too old: beside that one, and for a commit's deadline.
   std::function<Instant()> steady_clock = BootClock::now;
 

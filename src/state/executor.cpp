@@ -39,7 +39,8 @@ bool is_deferred(const Command& command) {
 
 bool is_too_long(const wire::Owner& owner) {
   return std::max({owner.machine.size(), owner.user.size(), owner.program.size(), owner.release.size()}) >
-         wire::kMaxOwnerText;
+             wire::kMaxOwnerText ||
+         owner.label.value.size() > wire::kMaxLabelBytes;
 }
 
 }  // namespace
@@ -88,6 +89,7 @@ void Executor::handle(AttachmentId attachment, wire::Request&& request, std::opt
     return refuse(Result::failure(Status::retry, "an earlier request comes first"));
   }
   if (is_skipped(attachment, *session, request.command)) return;
+  if (request.label.value) tables_.sessions.set_label(*session, *request.label.value);
   if (progress.waiting) {
     reply(*progress.waiting, session->id, request.number,
           Result::failure(Status::retry, "a later copy of the request is waiting"));
@@ -161,6 +163,12 @@ void Executor::handle(AttachmentId attachment, const wire::Ping& ping) {
     } else {
       tables_.sessions.renew(*session, tables_.now);
     }
+  }
+  for (const wire::Ping::Label& label : ping.labels.value) {
+    Session* session = tables_.sessions.find(label.session);
+    if (session != nullptr && !session->ended() && session->progress.used == label.after &&
+        !session->progress.waiting)
+      tables_.sessions.set_label(*session, label.text);
   }
   outcome_.outgoing.push_back({attachment, std::move(pong)});
 }

@@ -86,6 +86,7 @@ static_assert(wire::kMaxEscrowedSteps == 256);
 static_assert(wire::kMaxEscrowedDepth == 32);
 static_assert(wire::kRequestWindow == 64);
 static_assert(wire::kMaxOwnerText == 255);
+static_assert(wire::kMaxLabelBytes == 64);
 static_assert(kMaxTick == 250ms);
 static_assert(kFencesSkippedEachTerm == 1 << 24);
 

@@ -9,6 +9,7 @@ constexpr size_t kMostSessions = 16384;
 constexpr size_t kMostGlobals = 4096;
 constexpr size_t kRowsInReport = 32;
 constexpr Duration kClientsPeriod = 1s;
+constexpr unsigned kBitsDroppedFromWaits = 2;  // So `larch top` is high by an eighth at most.
 
 void halve(wire::Effort& effort) {
   for (const Measure measure : kMeasures) effort.*measure /= 2;
@@ -32,6 +33,8 @@ auto take_busiest(Rows& rows) {
 
 void Ledger::add(Instant now, const wire::Usage& clients) {
   if (since_ == kNever) since_ = now - kClientsPeriod;
+  waits_.add(clients.waits);
+  recent_waits_.add(clients.waits);
   for (const wire::SessionEffort& more : clients.sessions) {
     usage::add(sums_.total, more.effort);
     if (sessions_.size() == kMostSessions && !sessions_.contains(more.session)) continue;
@@ -51,7 +54,11 @@ void Ledger::add(Instant now, const wire::Usage& clients) {
 }
 
 std::optional<wire::Usage> Ledger::take_report(Instant now) {
-  if (since_ > now - kReportPeriod) return std::nullopt;
+  const bool is_idle = since_ == kNever;
+  if (is_idle ? sums_.certificate_ends == 0s || now < next_idle_report_ : since_ > now - kReportPeriod)
+    return std::nullopt;
+  next_idle_report_ = now + kIdleReportPeriod;
+  if (is_idle) return sums_;
   sums_.period += now - std::exchange(since_, now);
   wire::Usage report = sums_;
   // Else a load that has ended would hide live writers for most of a minute.
@@ -59,11 +66,15 @@ std::optional<wire::Usage> Ledger::take_report(Instant now) {
   heard_.clear();
   report.sessions = take_busiest(sessions_);
   report.globals = take_busiest(globals_);
+  earlier_waits_.add(recent_waits_);
+  report.waits = earlier_waits_.packed(kBitsDroppedFromWaits);
+  earlier_waits_ = std::exchange(recent_waits_, {});
   halve(sums_.total);
   sums_.period /= 2;
   if (sums_.total == wire::Effort{} && globals_.empty()) {
     since_ = kNever;
     sums_.period = {};
+    earlier_waits_ = {};
   }
   return report;
 }

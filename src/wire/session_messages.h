@@ -39,18 +39,21 @@ struct Credentials {
   SessionId id;
   uint64_t secret = 0;
   LARCH_FIELDS(id, secret)
+  bool operator==(const Credentials&) const = default;
 };
 
 // For operators only. Each text is at most kMaxOwnerText bytes.
 inline constexpr size_t kMaxOwnerText = 255;
+inline constexpr size_t kMaxLabelBytes = 64;
 struct Owner {
   std::string machine;
   uint32_t process = 0;
   std::string user;
   std::string program;
-  std::string release;  // Of the library, which fills it in.
+  std::string release;          // Of the library, which fills it in.
+  Since<8, std::string> label;  // Whom it works for now, in its program's words. Any bytes.
   LARCH_FIELDS(machine, process, user, program)
-  LARCH_ADDED_FIELDS(release)
+  LARCH_ADDED_FIELDS(release, label)
 };
 
 struct JobInfo {
@@ -98,8 +101,9 @@ struct Request {
   Command command;
   // If that frees every lock, these hold their names. Only for the leader, which takes none to mean any name.
   std::optional<std::vector<Span>> frees;
+  Since<8, std::optional<std::string>> label;  // The session's, from this request on.
   LARCH_FIELDS(route, session, number, confirmed, command)
-  LARCH_ADDED_FIELDS(frees)
+  LARCH_ADDED_FIELDS(frees, label)
 };
 // Only confirms. Number zero counts as used, so the command is never carried out and the Reply is `invalid`.
 inline Request confirmation(const Credentials& session, RequestNumber confirmed) {
@@ -248,12 +252,21 @@ struct Claimed {
 
 // Permits one renewal of each session. The Pong says that it has been committed.
 struct Ping {
+  struct Label {
+    Credentials session;
+    RequestNumber after;  // It is out of date once a later request has come.
+    std::string text;
+    LARCH_FIELDS(session, after, text)
+    bool operator==(const Label&) const = default;
+  };
+
   Route route;
   PingId tag;
   std::vector<Credentials> sessions;
   Since<8, bool> takes_signals;  // An agent that would drop them drops this too.
+  Since<8, std::vector<Label>> labels;
   LARCH_FIELDS(route, tag, sessions)
-  LARCH_ADDED_FIELDS(takes_signals)
+  LARCH_ADDED_FIELDS(takes_signals, labels)
 };
 struct Pong {
   struct Signals {

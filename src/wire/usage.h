@@ -43,7 +43,9 @@ struct Usage {
   std::vector<GlobalEffort> globals;
   std::string machine;
   uint64_t agent = 0;  // Random. One that has moved leaves its last report with another server.
-  LARCH_OPEN_FIELDS(period, total, sessions, globals, machine, agent)
+  std::vector<std::vector<uint64_t>> waits;  // A usage::Waits.
+  std::chrono::seconds certificate_ends{};   // The agent's, since 1970.
+  LARCH_OPEN_FIELDS(period, total, sessions, globals, machine, agent, waits, certificate_ends)
 };
 
 }  // namespace larch::wire

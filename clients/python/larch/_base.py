@@ -10,7 +10,7 @@ from ._exits import close_at_exit, kept_clients
 from ._seat import ABANDONED, Level, Route, Seat
 from ._types import ABSENT, EQUALS, EXISTS, NO_VALUE, WALK_CHILDREN, WALK_NO_VALUES, WALK_REVERSE
 from ._types import Call, Condition, Number, Ref, Subscript, Update, Value, milliseconds
-from .errors import Invalid, Unavailable
+from .errors import Invalid, LimitExceeded, Unavailable
 
 Socket = str | os.PathLike[str] | None
 State = Literal["opening", "live", "in_doubt", "expired", "closed"]
@@ -124,6 +124,11 @@ class BaseSession(BaseCalls):
     def state(self) -> State:
         """While it is "in_doubt", the lease may have run out, and the locks with it."""
         return _STATES[self._handle.state()]
+
+    def set_label(self, label: Value) -> None:
+        """Tell operators whom the session works for, from its next call on. It never waits."""
+        if not self._handle.set_label(label):
+            raise LimitExceeded("a label has at most 64 bytes")
 
     def _barrier(self) -> Call[None]:
         self._seat.refuse_in_block("a barrier")

@@ -192,6 +192,12 @@ Object cluster(PyObject* self, Args /*none*/) {
   return own(PyUnicode_FromString(id.c_str()));
 }
 
+Object set_label(PyObject* self, Args args) {
+  Arguments arguments;
+  return own(
+      PyBool_FromLong(larch_set_label(session_of(self), arguments.bytes(args[0])) != LARCH_LIMIT ? 1 : 0));
+}
+
 Object make_module() {
   static std::array<PyMethodDef, 5> functions = {
       function<5, open_feed>("open_feed"), function<1, open_client>("open_client"),
@@ -234,6 +240,7 @@ Object make_module() {
                              function<0, state>("state"),
                              function<0, id>("id"),
                              function<0, cluster>("cluster"),
+                             function<1, set_label>("set_label"),
                          });
   return module;
 }

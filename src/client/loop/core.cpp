@@ -295,6 +295,7 @@ void Core::ping(Instant now) {
       batches.push_back({.tag = ++last_ping_, .takes_signals = {takes_signals()}});
     }
     batches.back().sessions.push_back(session->credentials());
+    session->add_label_to(batches.back());
   }
   for (wire::Ping& batch : batches) {
     SentPing& sent = pings_[batch.tag] = {.sent = now};
@@ -318,7 +319,8 @@ void Core::report_usage(Instant now, Session* only) {
       if (usage.sessions.size() + usage.globals.size() >= kMostRows) send(std::exchange(usage, {}));
     }
   }
-  if (!usage.sessions.empty()) send(std::move(usage));
+  usage.waits = std::exchange(waits_, {}).packed();
+  if (!usage.sessions.empty() || !usage.waits.empty()) send(std::move(usage));
 }
 
 // Out of turn, since any number of sessions may be waiting to run.

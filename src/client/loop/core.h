@@ -13,6 +13,7 @@
 #include "client/loop/shared_copies.h"
 #include "client/session_handle.h"
 #include "rights/rights.h"
+#include "usage/waits.h"
 #include "wire/transport.h"
 
 namespace larch::client {
@@ -53,6 +54,7 @@ class Core final : public wire::Endpoint {
 
   // For the agent's metrics. It goes with the next ping, or after hurry_counts() with the next poll.
   void count(wire::RunCount count) { run_counts_.add(std::move(count)); }
+  void count(usage::Wait wait, Duration took) { waits_.record(wait, took); }
   void hurry_counts() { counts_are_due_ = true; }
 
   // For a program whose reads have floors. What it tells the agent goes with the next poll.
@@ -148,6 +150,7 @@ class Core final : public wire::Endpoint {
   bool must_want_copies_ = false;
   std::optional<Floor> wanted_news_;
   wire::RunCounts run_counts_;
+  usage::Waits waits_;  // Since the last report.
   bool counts_are_due_ = false;
 
   std::map<uint64_t, std::unique_ptr<Session>> sessions_;  // By nonce.

@@ -52,6 +52,8 @@ struct QueuedCall {
   bool resent = false;
   std::vector<LockStep> lock_steps;        // Of a settled Commit, as the program gave them.
   std::optional<std::vector<Span>> frees;  // For wire::Request.
+  std::optional<std::string> label;        // Likewise.
+  Instant sent_at = kNever;                // Its first copy.
 
   // Its caller has been told `outcome_unknown`. A number can't be taken back, so it is carried through.
   bool is_orphan = false;

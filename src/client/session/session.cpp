@@ -44,6 +44,8 @@ Session::Session(Core& core, SessionOptions options, uint64_t nonce, uint64_t se
     phase_ = Phase::open;
   }
   const wire::Owner& owner = *options_.owner;
+  // It goes as any later one does, since a repeated Open would not change it.
+  set_label(std::exchange(options_.owner->label.value, {}));
   if (std::max({owner.machine.size(), owner.user.size(), owner.program.size()}) > wire::kMaxOwnerText) {
     phase_ = Phase::expired;
     refusal_ = Result::failure(

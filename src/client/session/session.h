@@ -11,6 +11,7 @@
 #include "client/session/call.h"
 #include "client/session/failed_locks.h"
 #include "client/session/held_locks.h"
+#include "client/session/labels.h"
 #include "client/session/lease.h"
 #include "usage/meter.h"
 
@@ -105,6 +106,9 @@ class Session {
 
   usage::Meter& meter() { return meter_; }
   void report_usage(Instant now, wire::Usage& usage) { meter_.report(now, id(), !calls_.empty(), usage); }
+  void set_label(std::string label);  // Throws if it is too long.
+  const std::string& label() const { return labels_.current(); }
+  void add_label_to(wire::Ping& ping);
   bool mark_runnable();
   bool mark_congested() { return !std::exchange(congested_, true); }
   bool wants_renewal() const;
@@ -256,6 +260,7 @@ class Session {
 
   wire::Grain grain_ = 0;
   mutable usage::Meter meter_{nonce_};
+  Labels labels_;
   HeldLocks locks_;
   FailedLocks failed_locks_;
   // The lock calls that wait for other holders, by serial. Each is the last call of its own holder.

@@ -66,7 +66,9 @@ void Session::accept(Instant now, Batch&& batch) {
   const Load load = Load::of(batch);
   const bool frees = batch.unlock_all || !batch.unlocks.empty();
   unacknowledged_ = unacknowledged_ + load;
-  Call* last = calls_.empty() || calls_.back().number ? nullptr : &calls_.back();
+  const bool is_closed =
+      calls_.empty() || calls_.back().number || labels_.has_changed_since(calls_.back().serial);
+  Call* last = is_closed ? nullptr : &calls_.back();
   Batch* open = last == nullptr ? nullptr : &std::get<Batch>(std::get<Command>(last->work));
   if (open != nullptr && (last->load + load).fits_one_batch(grain_) && may_append(*open, batch)) {
     append(*open, std::move(batch));

@@ -1,4 +1,6 @@
 // What a session sends, and what it makes of the answers.
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "base/check.h"
@@ -19,7 +21,27 @@ bool is_old_denial(const Read& read, const Result& result) {
 // A Cancel can pass its Lock inside the server, so it is repeated until the Lock is answered.
 constexpr Duration kCancelPeriod = 100ms;
 
+std::optional<usage::Wait> wait_for(const QueuedCall& call) {
+  if (call.is<Lock>()) return usage::Wait::lock;
+  if (call.is<Update, Merge, Atomic, Batch, Commit>()) return usage::Wait::commit;
+  return std::nullopt;
+}
+
 }  // namespace
+
+void Session::set_label(std::string label) {
+  if (label.size() > wire::kMaxLabelBytes)
+    throw Error(Status::limit, fmt::format("a label has at most {} bytes", wire::kMaxLabelBytes));
+  const uint64_t first = calls_.empty() ? last_serial_ + 1 : calls_.front().serial;
+  // A call that has stepped aside is older than the queue's.
+  labels_.set(std::move(label), last_serial_, line_.empty() ? first : std::min(first, line_.begin()->first));
+}
+
+void Session::add_label_to(wire::Ping& ping) {
+  if (!calls_.empty()) return;
+  if (std::optional<std::string> label = labels_.take_for_ping())
+    ping.labels.value.push_back({credentials_, last_number_, *std::move(label)});
+}
 
 void Session::transmit(Instant now) {
   if (now < resume_at_) return;
@@ -72,12 +94,13 @@ void Session::send_reads(Instant now) {
                     .means_percent = {true}};
   const std::shared_ptr<const Floor>& floor = calls_.front().floor;
   if (floor && core_.copies_.is_for_this_agent(*floor)) batch.floor = floor->least;
-  for (const Call& call : calls_) {
+  for (Call& call : calls_) {
     const auto* read = std::get_if<Read>(&call.work);
     if (read == nullptr || call.result || call.floor != floor ||
         batch.reads.size() == wire::kMaxReadsInMessage)
       break;
     batch.reads.push_back(*read);
+    call.sent_at = std::min(call.sent_at, now);
     if (const auto* claim = std::get_if<Claim>(read)) meter_.on_sent(now, *claim);
   }
   reads_in_flight_ = batch.reads.size();
@@ -115,7 +138,11 @@ void Session::send_requests(Instant now) {
 void Session::send_request(Instant now, Call& call) {
   settle(call);
   call.resent = static_cast<bool>(call.number);
-  if (!call.number) call.number = ++last_number_;
+  if (!call.number) {
+    call.number = ++last_number_;
+    call.label = labels_.take_for_request(call.serial);
+    call.sent_at = now;
+  }
   call.in_flight = true;
   confirm_at_ = kNever;
   auto& command = std::get<Command>(call.work);
@@ -126,12 +153,12 @@ void Session::send_request(Instant now, Call& call) {
     // Only the log can say whether an earlier copy has applied, so this takes its place there.
     if (!commit->deadline.value && !planted(Bug::resend_without_deadline)) {
       const Commit refused{.refusal = Refusal{Refusal::Cause::other_leader}};
-      return core_.send(wire::Request{{}, credentials_, call.number, confirmed_, refused});
+      return core_.send(wire::Request{{}, credentials_, call.number, confirmed_, refused, {}, {call.label}});
     }
   }
   // The command is lent to the message, to save a copy.
   wire::Message message =
-      wire::Request{{}, credentials_, call.number, confirmed_, std::move(command), call.frees};
+      wire::Request{{}, credentials_, call.number, confirmed_, std::move(command), call.frees, {call.label}};
   core_.send(message);
   command = std::move(std::get<wire::Request>(message).command);
 }
@@ -180,6 +207,7 @@ void Session::on_reply(Instant now, wire::Reply&& reply) {
   backoff_.reset();
   core_.grain_.store(grain_ = reply.grain.value, std::memory_order_relaxed);
   meter_.on_reply(now, std::get<Command>(call.work), reply.result);
+  if (const auto wait = wait_for(call)) core_.count(*wait, now - call.sent_at);
   call.result = std::move(reply.result);
   call.result->provenance.floor = reply.floor;
   call.needs_room = status == Status::unavailable && call.is_orphan && !call.is<CommitPart>();
@@ -210,6 +238,9 @@ void Session::on_answers(Instant now, wire::Answers&& answers) {
     for (size_t i = 0; i < std::min(asked, answers.results.size()); ++i) {
       LARCH_CHECK(calls_[i].is_read());
       meter_.on_answer(now, std::get<Read>(calls_[i].work));
+      const bool is_claim = std::holds_alternative<Claim>(std::get<Read>(calls_[i].work));
+      if (!answers.cached)
+        core_.count(is_claim ? usage::Wait::lock : usage::Wait::cold_read, now - calls_[i].sent_at);
       if (is_old_denial(std::get<Read>(calls_[i].work), answers.results[i])) answers.results[i] = {};
       calls_[i].result = std::move(answers.results[i]);
       calls_[i].result->provenance = {

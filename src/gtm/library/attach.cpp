@@ -19,6 +19,7 @@
 #include "gtm/library/guards/statistics.h"
 #include "gtm/library/guards/views.h"
 #include "gtm/library/guards/zshow.h"
+#include "gtm/library/insight/insight.h"
 #include "gtm/library/jobs/jobs.h"
 #include "gtm/library/jobs/listing_commands.h"
 #include "gtm/library/locks/lock_commands.h"
@@ -77,6 +78,7 @@ extern "C" void larch_attach(int is_mumps) try {
   const Interpreter& interpreter = *new Interpreter(settings.layout);
   guard_api_errors(interpreter);
   intercept_signal_handlers(interpreter.engine());
+  insight::time_inputs(interpreter);
   rewind::prepare(interpreter, settings, is_mumps != 0);
   guard_interrupts(interpreter);
   guard_lock_commands(interpreter);
@@ -103,6 +105,7 @@ extern "C" void larch_attach(int is_mumps) try {
   guard_zshow(interpreter, transactions->locks().holds, has_host);
   guard_peek(interpreter);
   enable_call_outs(*process);
+  insight::attach(*process);
   runs.enable([] { return transactions->is_open(); });
   runs.intercept_commands([] { return !transactions->locks().holds.empty(); });
   rewind::enclose();

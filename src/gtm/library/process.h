@@ -60,7 +60,8 @@ class Process {
   void on_exit() { exiting_ = true; }
 
   Session& session();  // Opened at first use. It waits for the outcome of any abandoned lock call.
-  SessionState state() { return (session_ ? *session_ : session()).state(); }
+  Session& unsettled_session() { return session_ ? *session_ : session(); }  // This never waits.
+  SessionState state() { return unsettled_session().state(); }
   // In an outage, Ctrl-C and $ZTIMEOUT end either as `cancelled`.
   Result read(const Read& read);
   Result read(const Read& read, const Condition& gives_up, When when = When::at_floor);

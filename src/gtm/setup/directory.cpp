@@ -141,6 +141,8 @@ std::string write_global_directory(DirectoryOptions options) {
 
   const std::string directory = directory_for(gtm, shared, settings);
   settings.layout = layout_of(gtm, shared);
+  if (!settings.label.empty() && settings.layout.symbols == 0)
+    throw std::runtime_error("this GT.M keeps its local variables in an unknown way, so leave out --label");
   settings.has_failed_proof = settings.runs && !can_rewind(gtm, shared, settings.layout);
   Environment environment = prepare_library(shared, settings);
   environment.insert({{"gtm_dist", gtm.folder()}, {"GTCM_0", std::string(kInProcessAddress)}});

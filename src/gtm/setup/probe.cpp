@@ -22,6 +22,7 @@ used: void larch_probe_used(I:gtm_long_t)
 changed: void larch_probe_changed(I:gtm_long_t)
 trapped: void larch_probe_trapped(I:gtm_long_t)
 ordered: void larch_probe_ordered(I:gtm_long_t,I:gtm_long_t)
+symbol: void larch_probe_symbol(I:gtm_long_t)
 region: void larch_probe_region(I:gtm_char_t*)
 next: void larch_probe_next(I:gtm_char_t*)
 restart: void larch_probe_restart()
@@ -76,6 +77,9 @@ constexpr std::string_view kProgram = R"M(probe
  . lock  do &probe.held(0)
  . zallocate (a,b,c,d,e):$$names(5) do &probe.names(0),&probe.held(1)
  . zdeallocate  do &probe.held(0)
+ set probed=7000 do &probe.symbol(probed)
+ for i=7001,7002 do
+ . new (i) set probed=i do &probe.symbol(probed)
  set ^A(1)=1,^A(3)=1,^A(5)=1,a(1)=1
  for i=2,4 if $order(^A(i)) do &probe.ordered(i,i+1)
  for i=1:1:2 kill ^R do &probe.region("REMOTE") if ^A(1) do &probe.region("DEFAULT")

@@ -61,6 +61,8 @@ void for_each_number(auto& layout, const auto& visit) {
                        &layout.key,
                        &layout.found_key,
                        &layout.region,
+                       &layout.symbols,
+                       &layout.symbol_table,
                        &layout.api_handler,
                        &layout.error_code,
                        &layout.error_frame,
@@ -119,6 +121,7 @@ Environment Settings::environment() const {
           {"larch_gtm_cluster", cluster},
           {"larch_gtm_layout", layout.text()},
           {"larch_gtm_databases", joined(databases)},
+          {"larch_gtm_label", label},
           {"larch_gtm_restarts", restart_all ? "all" : "listed"},
           {"larch_gtm_runs", !runs              ? "off"
                              : has_failed_proof ? "unproven"
@@ -134,7 +137,8 @@ Settings Settings::from_environment() {
           .databases = split(variable("larch_gtm_databases")),
           .restart_all = variable("larch_gtm_restarts") == "all",
           .runs = runs == "on" || runs == "unproven",
-          .has_failed_proof = runs == "unproven"};
+          .has_failed_proof = runs == "unproven",
+          .label = variable("larch_gtm_label")};
 }
 
 }  // namespace larch::gtm

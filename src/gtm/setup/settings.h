@@ -133,6 +133,8 @@ struct Layout {
   size_t key = 0;           // Points to the key of the present reference.
   size_t found_key = 0;     // And to the one that $ORDER or $QUERY has found.
   size_t region = 0;        // And to its region.
+  size_t symbols = 0;       // Points to the record of the present local variables. 0 if none was found.
+  size_t symbol_table = 0;  // The place of their hash table in that.
   std::array<size_t, kPeekedFields.size()> peeked_ends{};  // Where each ends in its block, or 0 if unknown.
   std::vector<size_t> reference_calls;  // Of the function that reads or writes a remote region.
   std::vector<size_t> opening_calls;    // And of the one that opens it.
@@ -157,6 +159,7 @@ struct Settings {
   bool restart_all = false;
   bool runs = true;               // If not, each call is awaited.
   bool has_failed_proof = false;  // This engine could not be shown to rewind.
+  std::string label;              // The local variable whose value labels the session, or none.
 
   // The file in larch.gld. It names the cluster, so that another's directory is not taken for this one's.
   std::string database_name() const;

@@ -35,6 +35,9 @@ class Tls {
   uint64_t changes_of_rights() const { return changes_of_rights_; }
   // The earlier end of this certificate and the authority's.
   std::chrono::system_clock::time_point expiry() const;
+  std::chrono::seconds expiry_in_seconds() const {
+    return std::chrono::floor<std::chrono::seconds>(expiry().time_since_epoch());
+  }
 
   std::shared_ptr<ssl_ctx_st> context() const;
   // Null in a server, which believes only its members about that.

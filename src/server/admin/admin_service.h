@@ -33,6 +33,7 @@ class AdminService {
   void on_call(Instant now, wire::ConnectionId connection, wire::AdminCall&& call, LeaderTerm* leader);
   Instant poll(Instant now, LeaderTerm* leader);
   usage::Board& board() { return board_; }
+  const usage::Board& board() const { return board_; }
 
  private:
   struct Awaited {

@@ -149,6 +149,7 @@ std::string Health::to_json() const {
       {"preferred_site", raft.preferred_site},
       {"outlook", raft.outlook},
       {"newest_format", state::kNewestFormat},
+      {"expiry", {{"time", expiry.time.count()}, {"certificate", expiry.certificate}}},
       {"members", nlohmann::json::array()}};
   for (const consensus::Report::Peer& peer : raft.members) {
     status["members"].push_back({{"id", peer.member.id.value},

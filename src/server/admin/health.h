@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "server/leader/leader_term.h"
+#include "usage/board.h"
 
 namespace larch::server {
 
@@ -31,6 +32,8 @@ struct Health {
   uint64_t certificates_with_rights = 0;
   std::string reminder;
   Term finished_promotion;  // The latest that is known to have elected a leader.
+  usage::Expiry
+      expiry;  // The nearest, of this server's certificate and those of the agents that report to it.
 
   std::vector<Figure> figures() const;
   std::string to_json() const;

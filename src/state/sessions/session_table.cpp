@@ -278,6 +278,14 @@ void SessionTable::save() {
   changed_.clear();
 }
 
+void SessionTable::set_label(Session& session, std::string_view label) {
+  LARCH_CHECK(!session.ended());
+  label = label.substr(0, wire::kMaxLabelBytes);
+  if (ledger_.format() < kFormat8 || session.identity.owner.label.value == label) return;
+  session.identity.owner.label.value = label;
+  ledger_.put(session.identity_table, session.id, session.identity);
+}
+
 void SessionTable::check_invariants() const {
   LARCH_CHECK(sessions_.size() == leases_.size() + expired_.size() + closed_.size());
   LARCH_CHECK(sessions_.size() == by_nonce_and_secret_.size());
@@ -287,6 +295,7 @@ void SessionTable::check_invariants() const {
     const Session::Progress& progress = session.progress;
     LARCH_CHECK(id == session.id && id <= counters_.last_id);
     LARCH_CHECK(progress.confirmed <= progress.used);
+    LARCH_CHECK(session.identity.owner.label.value.size() <= wire::kMaxLabelBytes);
     LARCH_CHECK(progress.used - progress.confirmed <= wire::kRequestWindow);
     LARCH_CHECK(session.ended() ? !progress.waiting : *session.lease == &session);
     for (const auto& reply : session.replies) {

@@ -9,7 +9,7 @@ import urllib.request
 
 import pytest
 
-from cluster import ROOT, free_ports, wait_for
+from cluster import ROOT, free_ports, larch, wait_for
 from load import clinic_load, lock_holder
 
 
@@ -78,7 +78,8 @@ def test_metrics_and_health_follow_the_cluster(make_cluster):
     assert metrics["larch_requests_total"] >= 1
     assert scrape(agent_port)["larch_attached"] == 1
     assert scrape(agent_port)["larch_certificate_expiry_timestamp_seconds"] > time.time()
-    assert set(re.findall(r"larch_\w+", (ROOT / "packaging" / "alerts.yml").read_text())) <= set(metrics)
+    names = {name.partition("{")[0] for name in [*metrics, *scrape(agent_port)]}
+    assert set(re.findall(r"larch_\w+", (ROOT / "packaging" / "alerts.yml").read_text())) <= names
     assert [fetch(leader_port, "/health")[0], fetch(agent_port, "/health")[0]] == [200, 200]
     assert fetch(leader_port, "/other")[0] == 404
     # A line of help is read without its neighbours.
@@ -108,3 +109,24 @@ def test_only_the_leader_of_the_time_counts_an_expiry(cluster):
         cluster.await_sound()
     wait_for(lambda: set(counted("expired_sessions").values()) == {1})
     assert sum(counted("expiries_total").values()) == 0
+
+
+def test_status_names_the_last_backup_and_the_first_certificate_to_expire(cluster, folder):
+    text = cluster.admin("status").stdout
+    assert "No backup has finished.\n" in text and "has 729 whole days left.\n" in text
+    assert cluster.status()["last_backup"] is None
+    cluster.admin("backup", "--to", folder / "backups")
+    assert re.search(r"The last backup began [\d.]+s ago", cluster.admin("status").stdout)
+    assert cluster.status()["last_backup"].endswith("Z")
+
+    def renew(days):
+        larch("init", "--config", cluster.folder / "larch.toml", "--renew", "--days", days)
+
+    old = {file: file.read_bytes() for file in (cluster.folder / "certs").glob("server-*.pem")}
+    renew(10)
+    wait_for(lambda: "has 9 whole days left. Run `larch init --renew`." in cluster.admin("status").stdout)
+    for file, contents in old.items():
+        file.write_bytes(contents)
+    wait_for(lambda: cluster.status()["nearest_expiry"]["certificate"] == "agent")
+    renew(100)
+    wait_for(lambda: "has 99 whole days left.\n" in cluster.admin("status").stdout)

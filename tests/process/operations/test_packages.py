@@ -34,7 +34,7 @@ def test_a_package_runs_the_clinic(generator, folder, make_cluster, monkeypatch)
         assert not [member.name for member in members
                     if member.uid or member.gid or (member.mode & 0o022 and not member.issym())]
     for shipped in ("lib/systemd/system/larch-server@.service", "lib/systemd/system/larch-agent.service",
-                    "include/larch.h", "share/larch/alerts.yml"):
+                    "include/larch.h", "share/larch/alerts.yml", "share/larch/dashboard.json"):
         assert (prefix / shipped).is_file()
 
     monkeypatch.setattr(harness, "LARCH", str(prefix / "bin" / "larch"))

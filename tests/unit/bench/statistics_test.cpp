@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "bench/histogram.h"
+#include "base/histogram.h"
 #include "bench/random.h"
 
 namespace larch::bench {

@@ -10,7 +10,7 @@ Interpreter::Interpreter(Layout layout) : layout_(std::move(layout)) {
       std::max({layout_.transaction_level, layout_.out_of_time, layout_.event, layout_.job,
                 layout_.local_names, layout_.local_locks, layout_.frame, layout_.error_code,
                 layout_.error_frame, layout_.restarts, layout_.tries, layout_.used_files, layout_.key,
-                layout_.found_key, layout_.region, std::ranges::max(layout_.operations)});
+                layout_.found_key, layout_.region, layout_.symbols, std::ranges::max(layout_.operations)});
   if (layout_.build != engine_.build() || last + sizeof(Value) >= engine_.variables().size())
     throw std::runtime_error("GT.M has changed since `larch gtm-env` ran: run that again");
   std::ranges::transform(layout_.operations, originals_.begin(),

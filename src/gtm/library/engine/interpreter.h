@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "gtm/library/engine/engine.h"
+#include "gtm/library/engine/local_variable.h"
 #include "gtm/library/engine/reference.h"
 #include "gtm/setup/settings.h"
 
@@ -36,6 +37,9 @@ class Interpreter {
   int level() const;                                                      // $ZLEVEL
   int error_code() const { return variable<int>(layout_.error_code); }
   Value& job() const { return variable<Value>(layout_.job); }
+  const SymbolTable& symbols() const {
+    return *reinterpret_cast<SymbolTable*>(variable<char*>(layout_.symbols) + layout_.symbol_table);
+  }
   uint16_t& local_names() const { return variable<uint16_t>(layout_.local_names); }
   void*& local_locks() const { return variable<void*>(layout_.local_locks); }
 

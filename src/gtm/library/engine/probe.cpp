@@ -75,7 +75,8 @@ struct Probe {
   Offsets tries;
   Offsets used_files;
   std::optional<std::vector<std::pair<size_t, size_t>>>
-      file_changes;  // Each list, with a place in its records.
+      file_changes;                                               // Each list, with a place in its records.
+  std::optional<std::vector<std::pair<size_t, size_t>>> symbols;  // As in Layout, with the table's place.
   Offsets error_frame;
   Offsets error_code;
   const uintptr_t* timers_name = nullptr;  // In the record that the engine will use for its next timer.
@@ -226,6 +227,8 @@ Layout layout_of(const Probe& probe) {
   if (probe.error_frame.empty()) throw std::runtime_error("no place holds the frame of an error");
   layout.error_frame = probe.error_frame.front();
   if (!probe.engine.is_yottadb()) layout.error_code = only(probe.error_code, "an error's code");
+  if (probe.symbols && !probe.symbols->empty())
+    std::tie(layout.symbols, layout.symbol_table) = probe.symbols->front();
   layout.commit_calls = calls_behind(probe.engine, probe.transaction_entries[1]);
   layout.roll_back_calls = calls_behind(probe.engine, probe.transaction_entries[2]);
   probe.remote.describe(layout);
@@ -341,6 +344,22 @@ extern "C" void larch_probe_trapped(int /*count*/, long is_in_trap) {
 
 extern "C" void larch_probe_ordered(int /*count*/, long from, long found) {
   take([&](Probe& probe) { probe.remote.after_order(Key::of("A", from).bytes, Key::of("A", found).bytes); });
+}
+
+extern "C" void larch_probe_symbol(int /*count*/, long number) {
+  take([&](Probe& probe) {
+    constexpr size_t kSearchedBytes = 64;
+    if (!probe.symbols) {
+      probe.symbols.emplace();
+      for (size_t at = 0; at + sizeof(void*) <= probe.variables.size(); at += sizeof(void*)) {
+        for (size_t place = 0; place < kSearchedBytes && probe.word_at(at) != 0; place += sizeof(void*))
+          probe.symbols->emplace_back(at, place);
+      }
+    }
+    std::erase_if(*probe.symbols, [&](const auto& each) {
+      return !is_table_with(probe.word_at(each.first) + each.second, "probed", static_cast<int>(number));
+    });
+  });
 }
 
 extern "C" void larch_probe_region(int /*count*/, const char* name) {

@@ -8,16 +8,12 @@
 #include "tree/zwr.h"
 
 namespace larch::gtm {
-namespace {
 
-// By the kernel, which fails at a bad address where a plain read would end the process.
 bool copy_from(uintptr_t address, void* into, size_t size) {
   const iovec here{into, size};
   const iovec there{reinterpret_cast<void*>(address), size};  // NOLINT(performance-no-int-to-ptr)
   return ::process_vm_readv(::getpid(), &here, 1, &there, 1, 0) == static_cast<ssize_t>(size);
 }
-
-}  // namespace
 
 // $ZPOSITION would do, but it may collect garbage, which the engine doesn't expect within a reference. The
 // header differs between releases, so this takes its first length and address that lead to an M name.

@@ -2,6 +2,7 @@
 
 #include "gateway/gnp/positions.h"
 #include "gtm/library/globals/merges.h"
+#include "gtm/library/insight/insight.h"
 
 namespace larch::gtm {
 namespace {
@@ -53,6 +54,7 @@ Read* with_key(std::array<Read, 4>& reads, std::string_view key) {
 Answer Globals::serve(const Reference& reference, std::string_view argument) {
   transactions_.follow_engine();
   transactions_.process().note_routine_if_due();
+  insight::on_reference();
   return is_update(reference.access) ? update(reference, argument) : read(reference);
 }
 

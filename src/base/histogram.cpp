@@ -1,19 +1,34 @@
-#include "bench/histogram.h"
+#include "base/histogram.h"
 
 #include <cmath>
-#include <numeric>
 #include <stdexcept>
 
-namespace larch::bench {
+#include "base/check.h"
+
+namespace larch {
 
 void Histogram::merge(const Histogram& other) {
   for (size_t bucket = other.counts_.size(); bucket-- > 0;) add(bucket, other.counts_[bucket]);
   longest_ = std::max(longest_, other.longest_);
 }
 
-uint64_t Histogram::count() const { return std::accumulate(counts_.begin(), counts_.end(), uint64_t{0}); }
+uint64_t Histogram::count(Duration most) const {
+  uint64_t count = 0;
+  for (size_t bucket = 0; bucket < counts_.size() && end_of(bucket) <= most; ++bucket)
+    count += counts_[bucket];
+  return count;
+}
+
+double Histogram::seconds() const {
+  double sum = 0;
+  for (size_t bucket = 1; bucket < counts_.size(); ++bucket)
+    sum += static_cast<double>(counts_[bucket]) *
+           (seconds_in(end_of(bucket - 1)) + seconds_in(end_of(bucket))) / 2;
+  return sum;
+}
 
 Duration Histogram::end_of(size_t bucket) {
+  LARCH_CHECK(bucket <= bucket_of(INT64_MAX));
   const size_t shift = std::max<size_t>(bucket >> kFractionBits, 1) - 1;
   return Duration(((bucket - (shift << kFractionBits) + 1) << shift) - 1);
 }
@@ -28,10 +43,14 @@ Duration Histogram::percentile(double percent) const {
   return longest_;
 }
 
-std::vector<uint64_t> Histogram::packed() const {
+std::vector<uint64_t> Histogram::packed(unsigned dropped_bits) const {
+  LARCH_CHECK(dropped_bits <= kFractionBits);
   std::vector<uint64_t> packed{static_cast<uint64_t>(longest_.count())};
   for (size_t bucket = 0; bucket < counts_.size(); ++bucket) {
-    if (counts_[bucket] > 0) packed.insert(packed.end(), {bucket, counts_[bucket]});
+    if (counts_[bucket] == 0) continue;
+    const uint64_t wider = bucket | ((1U << dropped_bits) - 1);
+    if (packed.size() == 1 || packed[packed.size() - 2] != wider) packed.insert(packed.end(), {wider, 0});
+    packed.back() += counts_[bucket];
   }
   return packed;
 }
@@ -47,4 +66,4 @@ Histogram Histogram::unpack(const std::vector<uint64_t>& packed) {
   return histogram;
 }
 
-}  // namespace larch::bench
+}  // namespace larch

@@ -7,7 +7,7 @@
 
 #include "base/time.h"
 
-namespace larch::bench {
+namespace larch {
 
 // Counts waits in buckets at most 1/32 as wide as their values. Merging loses nothing.
 class Histogram {
@@ -18,14 +18,18 @@ class Histogram {
   }
   void merge(const Histogram& other);
 
-  uint64_t count() const;
+  bool empty() const { return counts_.empty(); }
+  // Without those that share a bucket with a longer wait than `most`.
+  uint64_t count(Duration most = Duration::max()) const;
+  double seconds() const;  // Of all waits together, as if each were in the middle of its bucket.
   Duration longest() const { return longest_; }
   // Rounded up to the end of its bucket. Zero if nothing was recorded.
   Duration percentile(double percent) const;
 
-  // The longest wait in nanoseconds, then each bucket in use followed by its count.
-  std::vector<uint64_t> packed() const;
-  static Histogram unpack(const std::vector<uint64_t>& packed);
+  // The longest wait in nanoseconds, then each bucket in use followed by its count. Each dropped bit doubles
+  // the buckets' width, and rounds waits up.
+  std::vector<uint64_t> packed(unsigned dropped_bits = 0) const;
+  static Histogram unpack(const std::vector<uint64_t>& packed);  // Throws std::runtime_error.
 
  private:
   static constexpr unsigned kFractionBits = 5;
@@ -44,4 +48,4 @@ class Histogram {
   Duration longest_{};
 };
 
-}  // namespace larch::bench
+}  // namespace larch
