@@ -328,6 +328,14 @@ std::string_view Core::leftover() const {
   return cache_ ? cache_->leftover() : "";
 }
 
+LogPoint Core::show_copy(std::vector<std::shared_ptr<const cache::Range>>& ranges) {
+  if (!subscriber_) return {};
+  for (const auto& [begin, entry] : copy_->ranges()) {
+    if (entry.id) ranges.push_back(entry.range);
+  }
+  return subscriber_->position();
+}
+
 void Core::on_receipt(const wire::Receipt& receipt) {
   if (escrow_.on_receipt(receipt)) wake_ahead(receipt.route);
   pass_on_early_replies();

@@ -45,6 +45,8 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   // For tests, once all calls have ended. Each of these has a limit, so whatever is never forgotten uses it
   // up.
   std::string_view leftover() const;
+  // For tests too: the ranges that it holds without a lease, and their position.
+  LogPoint show_copy(std::vector<std::shared_ptr<const cache::Range>>& ranges);
 
  private:
   struct Client {

@@ -48,7 +48,7 @@ World::World(Timeline& timeline, Setup setup)
     server(founder.id).start();
   }
   while (agents_.size() < setup_.agents)
-    agents_.emplace_back(timeline, network_, agents_.size(), setup_.agent).start();
+    agents_.emplace_back(timeline, network_, agents_.size(), setup_.agent, history_).start();
   while (clients_.size() < setup_.clients)
     add_client(clients_.size() % setup_.agents, setup_.sessions_per_client);
   admin_.start();

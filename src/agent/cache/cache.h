@@ -76,6 +76,7 @@ class Cache {
 
   void on_news(Instant now, const wire::News& news);
   bool holds_any() const { return holdings_.holds_any(); }
+  Holdings::Map& ranges() { return holdings_.ranges(); }
   std::vector<wire::HeldRange> held_ranges();
   void forget_fetches() { fetcher_.clear(); }
   void revoke_all_copies();

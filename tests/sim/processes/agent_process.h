@@ -4,15 +4,18 @@
 
 #include "agent/core.h"
 #include "sim/processes/process.h"
+#include "sim/watches/copy_watch.h"
 
 namespace larch::sim {
 
 // The shipped agent core.
 class AgentProcess final : public Process {
  public:
-  AgentProcess(Timeline& timeline, Network& network, size_t number, agent::Options options)
+  AgentProcess(Timeline& timeline, Network& network, size_t number, agent::Options options,
+               const History& history)
       : Process(timeline, network, fmt::format("agent{}", number), wire::Role::agent),
-        options_(std::move(options)) {}
+        options_(std::move(options)),
+        copies_(timeline, history) {}
 
   const cache::LeaseTable& lease_table() const { return options_.table; }
   const agent::Counters& counters() const { return core_->counters(); }
@@ -31,6 +34,7 @@ class AgentProcess final : public Process {
   }
   void after_event() override {
     if (counters().contradictions > 0) timeline().fail("wrong reply: a commit contradicted its receipts");
+    copies_.after_event(name(), *core_);
   }
   void on_death() override {
     for (const agent::Metric& metric : agent::kTotals) {
@@ -41,6 +45,7 @@ class AgentProcess final : public Process {
   }
 
   agent::Options options_;
+  CopyWatch copies_;
   std::unique_ptr<agent::Core> core_;
 };
 
