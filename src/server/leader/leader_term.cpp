@@ -152,9 +152,11 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
   applied_ = applied.index;
   format_ = outcome.format;
   // A follower that is cut off serves by the old rights for a moment.
-  const uint64_t changes = outcome.standing->rights_changes + outcome.standing->revoked.size();
-  if (std::exchange(changes_of_rights_, changes) != changes)
-    end_of_detached_leases_ = std::max(end_of_detached_leases_, now + kEndOfUnleasedReads);
+  if (standing_ != outcome.standing) {
+    const auto before = std::exchange(standing_, outcome.standing);
+    if (!before || before->revoked != standing_->revoked || *before->rights != *standing_->rights)
+      end_of_detached_leases_ = std::max(end_of_detached_leases_, now + kEndOfUnleasedReads);
+  }
   has_doubted_waits_ = outcome.counts.doubted_waits > 0;
   // First, since all the rest ask it what has applied.
   proposer_.on_applied(now, applied.index, outcome.next_entry(), outcome.next_lapse);

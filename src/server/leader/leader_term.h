@@ -149,7 +149,7 @@ class LeaderTerm {
                             std::bind_front(&LeaderTerm::dispatch, this)};
 
   Index applied_;
-  uint64_t changes_of_rights_ = 0;
+  std::shared_ptr<const state::Standing> standing_;
   bool has_doubted_waits_ = false;
   std::optional<LeadershipTransfer> transfer_;
 };
