@@ -14,7 +14,7 @@ import resource
 import sys
 import tempfile
 from pathlib import Path
-from typing import Any, Iterable
+from typing import Any, Iterable, Sequence
 
 from gtm_files import Environment
 from hospital import check, trips
@@ -40,9 +40,10 @@ def chosen(kind: Any, given: argparse.Namespace) -> Any:
 
 
 async def run_workloads(given: argparse.Namespace, environments: list[Environment], trip_servers: list[str],
-                        data: Path) -> Log:
+                        data: Path, agents: Sequence[int] = ()) -> Log:
     options = chosen(Options, given)
-    run = Run(options, environments, data.parent / "routines", Log(chosen(Size, given), options.parts))
+    run = Run(options, environments, data.parent / "routines", Log(chosen(Size, given), options.parts),
+              agents)
     compile_routines(run.routines, given.library)
     probing = asyncio.create_task(trips.probe(trip_servers, options.parts, run.log.trips))
     for name in dict.fromkeys(given.workloads):
@@ -79,10 +80,15 @@ def compare(given: argparse.Namespace) -> None:
             database.load(data)
             servers = [option.removeprefix("--trip=") for option in database.cluster.trip_servers]
             os.sched_setaffinity(0, database.cluster.machines.cores.clients)
-            log = asyncio.run(run_workloads(given, database.environments, servers, data))
+            agents = [] if database.file else database.cluster.agent_processes()
+            before = database.cluster.costs() if given.costs and agents else {}
+            log = asyncio.run(run_workloads(given, database.environments, servers, data, agents))
+            after = database.cluster.costs() if before else {}
             os.sched_setaffinity(0, everywhere)
             database.extract(folder / "end.zwr")
             columns[way] = checked_figures(log, folder / "end.zwr")
+            columns[way] |= {f"An action's {name}": (after[name] - before[name]) / len(log.actions)
+                             for name in after}
             if given.breakdown:
                 print(f"{way}:\n\n{breakdown(log, [])}\n", file=sys.stderr)
             if given.each:
@@ -135,6 +141,7 @@ def make_parser() -> argparse.ArgumentParser:
         ("lock_seconds", int, "GT.CM needs 600")])
     add_numbers(load, Options(), [("seconds", float, "for which each steady load is measured"),
                                   ("terminals", int, "in the mix, over all parts"),
+                                  ("sharing", int, "of the mix's terminals on one machine"),
                                   ("rate", float, "the mix's actions a second, over all parts"),
                                   ("crowd", int, "of users who save flat out"),
                                   ("shift", int, "of users who sign on together"),
@@ -157,6 +164,9 @@ def make_parser() -> argparse.ArgumentParser:
     command.add_argument("--link-ms", type=positive(int), default=LINK_MS, help="the clients' round trip")
     command.add_argument("--machines", type=positive(int), default=CONTENDERS, help="each with an agent")
     command.add_argument("--gtm-option", action="append", default=[], help="for `larch gtm-env`")
+    command.add_argument("--freeze", type=positive(float), default=0, metavar="SECONDS",
+                         help="keep stopping one agent of the mix for that long, and time only the others")
+    command.add_argument("--costs", action="store_true", help="also give what servers and agents spent")
     command.add_argument("--each", action="store_true", help="also give each of the thirty")
 
     command = commands.add_parser("data", parents=[size], help="write the initial data, to be loaded")

@@ -114,6 +114,20 @@ class Larch(System):
         servers = json.loads(run(self._command("status", "--json")))["servers"]
         return sum(int(server["counters"]["fill_bytes_total"]) for server in servers)
 
+    def agent_processes(self) -> list[int]:
+        return [self.machines.processes[f"agent-{agent}"].pid for agent in self.agents]
+
+    def costs(self) -> dict[str, float]:
+        """So far, of all servers or agents together."""
+        servers = json.loads(run(self._command("status", "--json")))["servers"]
+        seconds = self.machines.cpu_seconds()
+        return {
+            **{name: sum(server["counters"].get(f"{name}_total", 0) for server in servers)
+               for name in ("requests", "reads", "fills", "recalls", "news", "news_updates")},
+            **{f"ms in {kind}s": 1000 * sum(spent for name, spent in seconds.items() if name.startswith(kind))
+               for kind in ("server", "agent")},
+        }
+
     def generator(self, workload: str, light: bool) -> Argv:
         return [
             self.programs.larch, "bench", workload,

@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import math
+import os
 import random
+import signal
 import time
 from dataclasses import dataclass
 from pathlib import Path
-from typing import AsyncIterator, Awaitable, Callable, Iterable
+from typing import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 
 from gtm_files import Environment
 from hospital.actions import Log
@@ -30,7 +32,6 @@ VISITS = {
 SAVES = ["vital", "visit", "phone"]  # One header; three and a task; the audit file and a counter.
 DEVICES = ["pipe", "terminal"]
 STEP_S = 1  # The mean pause within a visit.
-TERMINALS_A_MACHINE = 20
 CLINICS = 40
 WORKERS = 16
 CONTENDERS = 32
@@ -44,6 +45,8 @@ MOST_REPEATS = 3000  # In one part, so that the replay of a quick database stays
 class Options:
     seconds: float = 20  # For which a steady load is measured.
     terminals: int = 150
+    sharing: int = 20  # Terminals of the mix on each machine.
+    freeze: float = 0  # For which the mix's last machine loses its agent, in each four times that.
     rate: float = 50  # Actions a second.
     crowd: int = 256  # Who all save flat out, far beyond what the files can take.
     shift: int = 120  # Who sign on together.
@@ -115,6 +118,7 @@ class Run:
     environments: list[Environment]  # Terminals are dealt out to these in turn.
     routines: Path
     log: Log
+    agents: Sequence[int] = ()  # The process of each environment's, if it is known.
 
     @contextlib.asynccontextmanager
     async def users(self, name: str, count: int, parts: int = 1,
@@ -189,31 +193,51 @@ async def thirty(run: Run) -> None:
                 await user.do(entry, "thirty", patient=0)
 
 
+async def keep_freezing(agent: int, seconds: float) -> None:
+    while True:
+        await asyncio.sleep(3 * seconds)
+        os.kill(agent, signal.SIGSTOP)
+        try:
+            await asyncio.sleep(seconds)
+        finally:
+            os.kill(agent, signal.SIGCONT)
+
+
 async def mix(run: Run) -> None:
     """A working day. Some terminals are much busier than others."""
     chance = random.Random(run.log.size.seed)
     weights = [chance.lognormvariate(0, 0.7) for _ in range(run.options.terminals)]
     steps = sum(len(visit.split()) * share for visit, share in VISITS.items()) / sum(VISITS.values())
 
+    def machine_of(number: int) -> int:
+        return number // run.options.sharing % len(run.environments)
+
+    frozen = machine_of(run.options.terminals - 1) if run.options.freeze and run.agents else None
+
     async def work(user: User, window: Window) -> None:
         due, rate = window.start, run.options.rate / steps * weights[user.number] / sum(weights)
         while await window.reaches(due := due + user.chance.expovariate(rate)):
             for step, entry in enumerate(user.chance.choices(list(VISITS), list(VISITS.values()))[0].split()):
                 await window.reaches(time.time() + bool(step) * user.chance.expovariate(1 / STEP_S))
-                if "|refused" in await user.do(entry, window.phase_of_next()):
+                phase = "" if machine_of(user.number) == frozen else window.phase_of_next()
+                if "|refused" in await user.do(entry, phase):
                     break
 
     async with contextlib.AsyncExitStack() as stack:
         if run.options.part == 0:
             await stack.enter_async_context(run.task_queue("LIVE"))
         users = await stack.enter_async_context(
-            run.signed_on("mix", run.options.terminals, TERMINALS_A_MACHINE))
+            run.signed_on("mix", run.options.terminals, run.options.sharing))
         await run.meet("mix-warm")
         for _ in range(3):
             await together(user.do("lookup", "mix-warm") for user in users)
         await run.meet("mix")
         window = Window("mix", run.options, warm_up_s=5 * STEP_S)
-        await together(work(user, window) for user in users)
+        with contextlib.ExitStack() as faults:
+            if frozen is not None:
+                faults.callback(
+                    asyncio.create_task(keep_freezing(run.agents[frozen], run.options.freeze)).cancel)
+            await together(work(user, window) for user in users)
         run.log.rates["mix"] = window.rate()
         run.log.memory_kb += (user.terminal.memory_kb() for user in users)
 
