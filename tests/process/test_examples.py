@@ -7,6 +7,7 @@ Its fenced blocks run in order, by their language:
     console   each line after `$ ` runs, and the whole output must match; `...` matches anything
     python    a program; pycon is a doctest
     c, cpp    a whole program, which is compiled and run
+    java, js  saved as Example.java or example.js, for a later block to run
     mumps     a routine, which GT.M runs
     sql       a script for a real PostgreSQL, which `psql` then reaches too. Its agent is the cluster's
 
@@ -45,6 +46,8 @@ LANGUAGES = {
     "mumps": "mumps",
     "m": "mumps",
     "sql": "sql",
+    "java": "java",
+    "js": "js",
 }
 
 
@@ -135,6 +138,16 @@ class Sandbox(contextlib.ExitStack):
             "-lcrypto",
         )
         self.execute("./a.out")
+
+    def java(self, text):
+        self.save("Example.java", text)
+        self.environment["LD_LIBRARY_PATH"] = BUILD
+
+    def js(self, text):
+        self.save("example.js", text)
+        # So only a machine's first run asks the registry.
+        self.environment |= {"npm_config_prefer_offline": "true", "npm_config_audit": "false",
+                             "npm_config_update_notifier": "false"}
 
     def sql(self, text):
         if not self.postgres:
