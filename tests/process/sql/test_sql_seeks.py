@@ -72,6 +72,16 @@ def test_any_conditions_give_what_they_give_on_a_local_copy(sql, order):
     assert sum(not answer.startswith("0|") for answer in sought) > 100
 
 
+def test_a_range_begins_with_the_value_of_its_first_node(sql):
+    sql.load(*(f"^N({number})=1" for number in NUMBERS), *(f'^W("{word}")=1' for word in WORDS))
+    sql("""CREATE FOREIGN TABLE n (n numeric, v int) SERVER larch OPTIONS (global '^N(n)');
+           CREATE FOREIGN TABLE w (w text, v int) SERVER larch OPTIONS (global '^W(w)')""")
+    assert sql("".join(f"SELECT sum(v) FROM n WHERE n >= {number};" for number in NUMBERS)) == [
+        str(left) for left in range(len(NUMBERS), 0, -1)]
+    assert sql("".join(f"SELECT sum(v) FROM w WHERE w ^@ '{word}';" for word in WORDS)) == [
+        str(sum(other.startswith(word) for other in WORDS)) for word in WORDS]
+
+
 def test_conditions_and_joins_read_little_of_large_tables(sql):
     count = 20000
     records = range(1, count + 1)
