@@ -151,6 +151,7 @@ These twenty decisions shape the rest.
 
 - [Rebuilds and backups copy RocksDB's files](copying-files.md)
 - [Going back to any moment](log-archive.md)
+- [A clone borrows a server's tables](clones.md)
 - [A folder of backups is encrypted beneath the code that uses it](encrypted-backups.md)
 - [A time needs readings that agree, and numbers follow one clock](clock-steps.md)
 - [One record of what changed, for the feed and for history](feed-of-changes.md)

@@ -8,7 +8,7 @@
 
 #include "admin/times.h"
 #include "base/log.h"
-#include "replica/log/moment.h"
+#include "replica/restore.h"
 
 namespace larch::cli {
 
@@ -38,6 +38,12 @@ inline std::string describe(const replica::Point& point) {
   return fmt::format("backup {} (entry {}, began {}) and the log through {}entry {}, made at {}",
                      point.backup.number, point.backup.listing.index.value, point.backup.began,
                      point.inputs ? "part of " : "", point.last.value, admin::format_time(*point.time));
+}
+
+inline void print(const replica::KeptRights& kept) {
+  for (const auto& [name, rights] : kept)
+    fmt::print("{} may do at most {}, as larch rights had set\n", name,
+               rights.substr(rights.find_first_not_of(' ')));
 }
 
 // At least one.

@@ -107,35 +107,6 @@ struct RestoreArguments : ArchiveOptions {
   std::vector<uint64_t> ids;
 };
 
-void print(const replica::KeptRights& kept) {
-  for (const auto& [name, rights] : kept)
-    fmt::print("{} may do at most {}, as larch rights had set\n", name,
-               rights.substr(rights.find_first_not_of(' ')));
-}
-
-// A folder with a configuration but no data would start as a cluster of empty servers, so a failure leaves
-// none.
-replica::KeptRights restore_local_cluster(const replica::Archive& archive, const replica::Point& point,
-                                          const launch::LocalCluster& local) {
-  if (exists(local.folder) &&
-      !std::ranges::all_of(std::filesystem::directory_iterator(local.folder), launch::is_mark_of_a_run)) {
-    throw std::runtime_error(local.folder.string() + " is not empty; a restore forms a new cluster");
-  }
-  replica::check_outside_encrypted_folders(local.folder);
-  storage::delete_at_a_stop(local.folder);
-  try {
-    const config::Config config = launch::write_local_config(local);
-    replica::KeptRights kept;
-    for (const config::Server& server : config.servers)
-      kept = replica::restore_server(archive, point, config, server.id);
-    return kept;
-  } catch (const std::exception&) {
-    std::error_code ignored;
-    remove_all(canonical(local.folder, ignored), ignored);
-    throw;
-  }
-}
-
 void list(const replica::Archive& archive, const std::string& cluster) {
   const std::vector<replica::Backup> backups = archive.backups_of(cluster);
   if (backups.empty()) throw std::runtime_error(archive.folder().string() + " holds no backup");
@@ -190,7 +161,12 @@ void restore(const RestoreArguments& arguments) {
     check(archive, arguments);
   } else if (!arguments.local.folder.empty()) {
     const replica::Point point = arguments.point();
-    print(restore_local_cluster(archive, point, arguments.local));
+    replica::KeptRights kept;
+    launch::form_local_cluster(arguments.local, [&](const config::Config& config) {
+      for (const config::Server& server : config.servers)
+        kept = replica::restore_server(archive, point, config, server.id);
+    });
+    print(kept);
     fmt::print("restored {}\nstart it with: larch up --dir {}\n", describe(point),
                arguments.local.folder.string());
   } else if (!arguments.ids.empty()) {

@@ -45,12 +45,12 @@ class RightsOptions {
     return Rights::parse(fmt::to_string(fmt::join(clauses, "; ")))->text();
   }
 
- private:
   static std::string list_of(std::vector<std::string> references) {
     for (std::string& each : references) each = format_reference(parse_lock_name(each));
     return fmt::to_string(fmt::join(references, ","));
   }
 
+ private:
   bool read_only_ = false;
   bool watch_ = false;
   bool backup_ = false;

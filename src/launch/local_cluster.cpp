@@ -17,6 +17,7 @@
 #include "launch/setup.h"
 #include "net/address.h"
 #include "net/sockets.h"
+#include "storage/files/stop.h"
 
 namespace larch::launch {
 namespace {
@@ -135,8 +136,7 @@ config::Config set_up(const LocalCluster& cluster, bool form) {
   make_certificates(config);
   if (form) {
     // A port is for good once the cluster is formed, so each must be free now.
-    asio::io_context context;
-    for (const config::Server& server : config.servers) net::bind_tcp(context, server.address);
+    check_ports_are_free(config);
     for (const config::Server& server : config.servers) form_server(config, server.id);
   }
   replace_file(config_file(cluster), text);
@@ -247,8 +247,25 @@ LocalCluster with_real_folder(LocalCluster cluster) {
 
 }  // namespace
 
-config::Config write_local_config(const LocalCluster& cluster) {
-  return set_up(with_real_folder(cluster), /*form=*/false);
+// A folder with a configuration but no data would start as a cluster of empty servers, so a failure leaves
+// none.
+void form_local_cluster(const LocalCluster& cluster, const std::function<void(const config::Config&)>& form) {
+  if (exists(cluster.folder) &&
+      !std::ranges::all_of(fs::directory_iterator(cluster.folder), is_mark_of_a_run))
+    throw std::runtime_error(cluster.folder.string() + " is not empty; this forms a new cluster");
+  storage::delete_at_a_stop(cluster.folder);
+  try {
+    form(set_up(with_real_folder(cluster), /*form=*/false));
+  } catch (const std::exception&) {
+    std::error_code ignored;
+    remove_all(canonical(cluster.folder, ignored), ignored);
+    throw;
+  }
+}
+
+void check_ports_are_free(const config::Config& config) {
+  asio::io_context context;
+  for (const config::Server& server : config.servers) net::bind_tcp(context, server.address);
 }
 
 void run_local_cluster(LocalCluster cluster) {
@@ -256,6 +273,8 @@ void run_local_cluster(LocalCluster cluster) {
   const net::Descriptor lock = claim(cluster.folder);
   Supervisor supervisor;
   const config::Config config = set_up(cluster, /*form=*/!exists(config_file(cluster)));
+  if (const fs::path note = cluster.folder / kNoteOfClone; exists(note))
+    std::fputs(read_file(note).c_str(), stderr);
   supervisor.start(cluster, config);
   if (!supervisor.await_ready(config)) return;
   if (cluster.agents > 0) log::info("clients connect with LARCH_AGENT={}", config.agent.socket.string());

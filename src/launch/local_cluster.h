@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 
 #include "config/config.h"
@@ -27,8 +28,13 @@ struct LocalCluster {
   std::optional<uint16_t> metrics_port;
 };
 
-// Writes the folder's larch.toml and certificates, and forms no server. Returns the configuration.
-config::Config write_local_config(const LocalCluster& cluster);
+// In a clone's folder. It says how old that is, and is shown at each start.
+inline constexpr const char* kNoteOfClone = "clone.txt";
+
+// Writes larch.toml and the certificates in an empty folder, and has `form` form the servers.
+void form_local_cluster(const LocalCluster& cluster, const std::function<void(const config::Config&)>& form);
+
+void check_ports_are_free(const config::Config& config);
 
 // Forms the cluster if the folder is new, starts it, prints `ready`, and stops it on SIGINT or SIGTERM.
 // Call it before any thread starts.

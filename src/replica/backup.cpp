@@ -2,27 +2,17 @@
 
 #include <fmt/chrono.h>
 
-#include <xxhash.h>
-
 #include <nlohmann/json.hpp>
 
 #include "admin/status.h"
-#include "base/codec.h"
 #include "base/log.h"
-#include "config/memory.h"
 #include "consensus/members/standby.h"
-#include "launch/setup.h"
-#include "net/descriptor.h"
-#include "net/tls/authority.h"
 #include "replica/copy/download.h"
 #include "replica/log/log_source.h"
 #include "replica/log/replay.h"
 #include "replica/parting.h"
 #include "state/ledger.h"
-#include "state/restore.h"
-#include "storage/data_folder.h"
 #include "storage/files/as_owner.h"
-#include "storage/files/encrypted_disk.h"
 #include "storage/files/sealed.h"
 
 namespace larch::replica {
@@ -279,11 +269,6 @@ std::optional<std::string> holder_of_lost_writes(Callers& callers, const Archive
   return holder;
 }
 
-// The new authority's date is a time on which all founders agree.
-std::chrono::sys_seconds founding_time(const config::Config& config) {
-  return std::chrono::floor<std::chrono::seconds>(net::issue_time_of(config.admin_tls().authority));
-}
-
 }  // namespace
 
 BackupReport take_backup(const config::Config& config, const Archive& archive, const BackupOptions& options) {
@@ -334,53 +319,6 @@ BackupReport take_backup(const config::Config& config, const Archive& archive, c
     log::warning("the backup is sound, but the cluster's metrics don't show it: {}", error.what());
   }
   return {backup, received, parted};
-}
-
-KeptRights restore_server(const Archive& archive, const Point& point, const config::Config& config,
-                          ServerId id) {
-  if (config.cluster_id() == point.backup.cluster) {
-    throw std::runtime_error(
-        "these are the certificates of the cluster that was backed up, whose servers could then join the new "
-        "one; make new certificates in an empty folder with `larch init`");
-  }
-  if (!has_store(config.server(id).place.role)) {
-    throw std::runtime_error(fmt::format(
-        "server {} is an arbiter or a tiebreaker, and needs no data: just start it on an empty folder",
-        id.value));
-  }
-  launch::check_never_ran(config, id);
-  if (config.require_encryption) storage::check_kernel_encrypts(config.server(id).data);
-  check_outside_encrypted_folders(config.server(id).data);
-  net::raise_descriptor_limit();
-  const consensus::Membership founders = launch::founders_of(config);
-  KeptRights kept;
-  storage::DataFolder::form_from(
-      config.server(id).data, {config.cluster_id(), id}, [&](const storage::Path& into) {
-        archive.check(point.backup, into);
-        storage::RocksStore store(into, {.memory_bytes = memory_of(config, id)});
-        Replay(store).run_to(archive, point);
-        consensus::SnapshotPosition position = storage::position_of(store.bookmark());
-        const uint32_t format = position.membership.format;  // A restore confirms no upgrade.
-        consensus::Epochs epochs = std::exchange(position.membership, founders).epochs;
-        position.membership.format = format;
-        if (format < consensus::kFormatOfTiebreakers) {
-          std::erase_if(position.membership.members,
-                        [](const auto& member) { return member.role == consensus::Role::tiebreaker; });
-        }
-        epochs.begin(consensus::Epoch::Cause::restore, position.index, position.term + 1,
-                     founding_time(config));
-        position.membership.epochs = std::move(epochs);
-        // Cluster time is the sum of every entry's microseconds, so two histories differ in it.
-        const auto clock = state::Rows(store).only<state::ClusterTime>(state::Table::clock);
-        const std::string origin = fmt::format("{} {} {} {} {}", point.backup.cluster, position.index.value,
-                                               point.inputs.value_or(0), position.term.value, clock.count());
-        state::begin_anew(store, {position.index, codec::encode(position)},
-                          XXH3_64bits(origin.data(), origin.size()));
-        state::Rows(store).for_each<std::string, std::string>(
-            state::Table::rights,
-            [&](std::string name, std::string text) { kept[std::move(name)] = std::move(text); });
-      });
-  return kept;
 }
 
 }  // namespace larch::replica

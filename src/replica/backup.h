@@ -32,11 +32,4 @@ struct BackupReport {
 // keeps the files that arrived.
 BackupReport take_backup(const config::Config& config, const Archive& archive, const BackupOptions& options);
 
-using KeptRights = std::map<std::string, std::string>;  // What `larch rights` had set, by certificate.
-
-// Forms one founder of a new cluster as of the point, without its sessions and locks. Founders that were
-// formed from different points refuse each other. Throws std::runtime_error, and then has formed nothing.
-KeptRights restore_server(const Archive& archive, const Point& point, const config::Config& config,
-                          ServerId id);
-
 }  // namespace larch::replica

@@ -73,8 +73,8 @@ std::vector<Path> server_data_in(const Path& folder) {
   return found;
 }
 
-// Returns the latest of the cluster's formats that the folder may hold.
-uint32_t check_identity(const Path& folder, const Identity& expected) {
+// With the latest of the cluster's formats that the folder may hold.
+std::pair<Identity, uint32_t> read_identity(const Path& folder) {
   if (!fs::exists(folder / kIdentity)) throw Damaged(fmt::format("it has no file named {}", kIdentity));
   std::istringstream text(read_sealed(folder / kIdentity));
   std::string label;
@@ -86,12 +86,17 @@ uint32_t check_identity(const Path& folder, const Identity& expected) {
         "{} is in disk format {}, and this version of Larch reads up to format {}: install the newer release",
         folder.string(), format, kNewestFormat - kDiskFormatLag));
   }
+  return {found, format + kDiskFormatLag};
+}
+
+uint32_t check_identity(const Path& folder, const Identity& expected) {
+  const auto [found, format] = read_identity(folder);
   if (found.cluster != expected.cluster || found.server != expected.server) {
     throw std::runtime_error(fmt::format("{} belongs to server {} of cluster {}, not server {} of cluster {}",
                                          folder.string(), found.server.value, found.cluster,
                                          expected.server.value, expected.cluster));
   }
-  return format + kDiskFormatLag;
+  return format;
 }
 
 void create_empty_store(const Path& folder) {
@@ -197,6 +202,10 @@ void make_room_to_open(const Path& folder, const Path& checkpoints) {
 }
 
 }  // namespace
+
+bool DataFolder::is_one(const Path& folder) { return fs::exists(folder / kIdentity); }
+
+Identity DataFolder::identity_in(const Path& folder) { return read_identity(folder).first; }
 
 void DataFolder::form(const Path& folder, const Identity& identity, const consensus::Membership& founders) {
   const File lock = claim_for_forming(folder);

@@ -29,6 +29,9 @@ struct FolderOptions {
 // All that one server keeps on disk. Calls throw std::runtime_error with a message for the operator.
 class DataFolder {
  public:
+  static bool is_one(const Path& folder);
+  static Identity identity_in(const Path& folder);  // Refuses a later release's.
+
   // Makes `folder` that of a founder of a new cluster. Refuses one that holds a server's data.
   static void form(const Path& folder, const Identity& identity, const consensus::Membership& founders);
   // The same, but the founder starts from a store that `fill` puts in an empty folder, synced and closed.

@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "base/file.h"
+#include "storage/borrowing.h"
 #include "storage/checkpoint/checkpoint.h"
 #include "storage/checkpoint/mending.h"
 #include "storage/files/sealed.h"
@@ -446,6 +447,22 @@ TEST(DataFolderDeathTest, OpensAStoreThatItMayUseButDoesNotOwn) {
     std::_Exit(0);
   };
   EXPECT_EXIT(open_as_another(), testing::ExitedWithCode(0), "stays open to other users");
+}
+
+TEST_F(DataFolderTest, AnOpenStoreLendsItsTablesButNoneThatIsUnfinished) {
+  form();
+  DataFolder folder = open();
+  folder.store()->write(changes_at(1));
+  folder.store()->checkpoint(scratch_ / "flushed");
+  const Path table = folder.store()->folder() / folder.store()->tables().at(0).name;
+  const Path unfinished = folder.store()->folder() / "000999.sst";
+  replace_file(unfinished, "its first block");
+
+  const Borrowed borrowed = borrow(path(), scratch_ / "borrowed");
+  EXPECT_TRUE(fs::equivalent(table, borrowed.store / table.filename()));
+  EXPECT_EQ(fs::hard_link_count(unfinished), 1U);
+  EXPECT_EQ(borrowed.committed, Index{1});
+  EXPECT_EQ(RocksStore(borrowed.store, {}).get("key"), "1");
 }
 
 TEST_F(DataFolderTest, AStoreOlderThanItsLogIsDamage) {
