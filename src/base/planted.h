@@ -126,6 +126,7 @@ enum class Bug {
   trust_other_term,
   trust_missed_writes,
   forget_window,
+  forget_finer_writes,
   ignore_removals,
   trust_guesses,
   replay_unproven,

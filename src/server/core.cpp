@@ -291,7 +291,7 @@ void Core::on_applied(Instant now, Applied&& applied) {
   counts_ = applied.outcome.counts;
   format_ = applied.outcome.format;
   sessions_.update(applied.outcome);
-  writes_.add(applied.outcome.writes, applied.place);
+  writes_.on_applied(applied.outcome.writes, applied.place);
   keeper_.on_applied(applied.outcome);
   expel(now, gatekeeper_.update(applied.outcome.standing));
   publisher_.on_applied(applied);

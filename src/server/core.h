@@ -90,7 +90,7 @@ class Core final : public wire::Endpoint {
   Gatekeeper gatekeeper_;
   Scribe scribe_{raft_, peers_, host_, gatekeeper_, clocks_};
   AppliedSessions sessions_;
-  AppliedWrites writes_;
+  LatestWrites writes_;
   Relay relay_;
   SiteWatch site_watch_;
   Upgrades upgrades_{raft_, host_, options_.newest_format};

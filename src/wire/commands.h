@@ -147,6 +147,8 @@ struct ClockTest {
   bool is_trivial() const { return unfreed.empty() && unwritten.empty(); }
 };
 
+struct WriteSet;
+
 // A transaction, which applies at one instant or not at all. It fails as `conflict` unless its reads and
 // guesses hold and each Lock can be granted at once, with no warning.
 // `nodes`: the sums of the increments in `updates`, or in its parts, with no keys if worked out ahead.
@@ -194,6 +196,7 @@ struct Commit {
 
   // Not encoded: when the client's time of day will first differ from what the run has read.
   Instant due = kNever;
+  std::shared_ptr<WriteSet> write_set;  // Nor is this. A server may work it out ahead of its core thread.
 };
 // Changes nothing by itself. The updates are kept for a Commit that comes right after the last part.
 struct CommitPart {

@@ -86,6 +86,8 @@ LEFT_TO_THE_SIMULATOR += ["forget_window", "keeper_ignores_reads", "tell_behind_
                           "commit_past_holder"]
 # This needs a server to restart and lead within one transaction.
 LEFT_TO_THE_SIMULATOR += ["trust_missed_writes"]
+# This needs a merge into what a transaction has read.
+LEFT_TO_THE_SIMULATOR += ["forget_finer_writes"]
 # The simulator has a model of each block's levels and locks.
 LEFT_TO_THE_SIMULATOR += ["unlock_in_failed_try", "keep_undone_writes"]
 # The rig's transactions are too small.

@@ -71,6 +71,7 @@ SYMPTOMS = {
     "judge_before_recalls": "not serial",
     "trust_other_term": "not serial",
     "forget_window": "not serial",
+    "forget_finer_writes": "not serial",
     "replay_unproven": "not serial",
     "refuse_replay": "it never applied",
     "commit_past_holder": "under another's lock",

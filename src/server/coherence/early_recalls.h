@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "server/coherence/range_leases.h"
+#include "tree/lineage.h"
 
 namespace larch::server {
 
@@ -20,20 +21,20 @@ class EarlyRecalls {
   void on_locking(Instant now, AttachmentId attachment, const Lock& lock) {
     if (lock.mode != LockMode::exclusive || lock.names.empty()) return;
     const Span span = Span::subtree(lock.names.front());
-    const Home home = Home::of(span);
-    if (home.subtree == 0) return;
-    locked_.set(slot(home.subtree, locked_));
-    uint8_t& credit = credits_[slot(home.global, credits_)];
+    const Lineage lineage = Lineage::of(span);
+    if (lineage.depth < 2) return;
+    locked_.set(lineage.subtrees[1] % locked_.size());
+    uint8_t& credit = credit_of(lineage);
     if (credit == 0) return;
     --credit;
     leases_.recall_ahead(now, attachment, span);
   }
 
-  void on_write(const Home& home) {
-    const size_t subtree = slot(home.subtree, locked_);
-    if (home.subtree == 0 || !locked_.test(subtree)) return;
+  void on_write(const Lineage& lineage) {
+    const size_t subtree = lineage.subtrees[1] % locked_.size();
+    if (lineage.depth < 2 || !locked_.test(subtree)) return;
     locked_.reset(subtree);
-    uint8_t& credit = credits_[slot(home.global, credits_)];
+    uint8_t& credit = credit_of(lineage);
     credit = std::min(credit + kEditWorth, kMostCredit);
   }
 
@@ -41,8 +42,7 @@ class EarlyRecalls {
   static constexpr int kEditWorth = 2;  // So one lock in two must lead to a write.
   static constexpr int kMostCredit = 64;
 
-  // A Home's hashes are odd.
-  static size_t slot(size_t hash, const auto& table) { return (hash >> 1) % table.size(); }
+  uint8_t& credit_of(const Lineage& lineage) { return credits_[lineage.subtrees[0] % credits_.size()]; }
 
   RangeLeases& leases_;
   std::bitset<1 << 20> locked_;  // And not written since.

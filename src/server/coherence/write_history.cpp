@@ -3,9 +3,15 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "tree/transaction/reach.h"
 
 namespace larch::server {
+namespace {
+
+constexpr size_t kMostSearched = 2048;  // A read must not pay for each write of a flood.
+
+}  // namespace
 
 bool WriteHistory::is_expected(const Span& span, SessionId session) const {
   bool found = false;
@@ -15,16 +21,32 @@ bool WriteHistory::is_expected(const Span& span, SessionId session) const {
   return found;
 }
 
-void WriteHistory::unpin(InputNumber input) {
-  if (--pins_.at(input) == 0) pins_.erase(input);
+void WriteHistory::on_logged(const wire::Request& request, const std::vector<Span>& spans,
+                             const std::vector<WriteSet::Mark>& marks) {
+  LARCH_CHECK(!spans.empty() && last_write_ < proposer_.last_added() && proposer_.first_entry_applied());
+  last_write_ = proposer_.last_added();
+  const auto* commit = std::get_if<Commit>(&request.command);
+  const bool is_rough =
+      commit != nullptr ? !commit->cover.empty() : std::holds_alternative<Merge>(request.command);
+  written_.on_logged(proposer_.logged(), {request.session.id, request.number}, spans, marks, is_rough);
 }
 
-void WriteHistory::forget_unpinned() {
-  written_.forget_through(pins_.empty() ? proposer_.last_applied() : pins_.begin()->first);
+std::vector<Span> WriteHistory::logged_over(const Span& span, InputNumber since) const {
+  std::vector<Span> found;
+  size_t steps_left = kMostSearched;
+  const bool is_whole =
+      written_.search(span, proposer_.logged().term, since, steps_left, [&](const auto& write) {
+        found.push_back({std::string(write.begin), std::string(write.end)});
+      });
+  return is_whole ? found : std::vector{span};
 }
 
 bool WriteHistory::has_unapplied_write(const Span& span) const {
-  return written_.may_touch(proposer_.last_applied(), span);
+  InputNumber needless = proposer_.last_applied();
+  size_t steps_left = kMostSearched;
+  return !written_.search(span, proposer_.logged().term, needless, steps_left, [&](const auto& /*write*/) {
+    needless = WriteWindow::kEnd;
+  }) || needless == WriteWindow::kEnd;
 }
 
 bool WriteHistory::could_change(const std::vector<Read>& reads) const {
@@ -36,24 +58,20 @@ bool WriteHistory::could_change(const std::vector<Read>& reads) const {
 
 std::optional<std::vector<InputNumber>> WriteHistory::unapplied_writers_of(
     const std::vector<Span>& spans) const {
-  constexpr InputNumber kAll{UINT64_MAX};
   std::vector<InputNumber> inputs;
-  InputNumber needless = proposer_.last_applied();
-  size_t steps = 0;
+  size_t steps_left = kMostSearched;
   for (const Span& span : spans) {
-    written_.for_each_input_after(needless, span, [&](InputNumber input, const Span& write) {
-      if (write.overlaps(span)) inputs.push_back(input);
-      if (++steps > RecentWrites::kMostSearched) needless = kAll;
-    });
+    if (!written_.search(span, proposer_.logged().term, proposer_.last_applied(), steps_left,
+                         [&](const auto& write) { inputs.push_back(write.input); }))
+      return std::nullopt;
   }
-  if (needless == kAll) return std::nullopt;
   std::ranges::sort(inputs);
   inputs.erase(std::unique(inputs.begin(), inputs.end()), inputs.end());
   return inputs;
 }
 
 std::vector<Span> WriteHistory::writes_over(const Span& span, InputNumber since) const {
-  std::vector<Span> writes = written_.covering(since, span);
+  std::vector<Span> writes = logged_over(span, since);
   expected_.for_overlapping(span, [&](const Span& write, SessionId /*session*/) { writes.push_back(write); });
   return writes;
 }

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <variant>
 #include <vector>
 
-#include "server/coherence/recent_writes.h"
 #include "server/coherence/write_index.h"
 #include "server/leader/proposer.h"
+#include "server/transactions/latest_writes.h"
 
 namespace larch::server {
 
@@ -15,10 +14,11 @@ namespace larch::server {
 // older than it, and ask here whether what they saw is still true.
 class WriteHistory {
  public:
-  explicit WriteHistory(const Proposer& proposer) : proposer_(proposer) {}
+  WriteHistory(const Proposer& proposer, LatestWrites& written) : proposer_(proposer), written_(written) {}
 
-  // The proposer's last input writes this span.
-  Home on_logged(Span span) { return written_.add(last_write_ = proposer_.last_added(), std::move(span)); }
+  // It is the proposer's last input, and writes these spans.
+  void on_logged(const wire::Request& request, const std::vector<Span>& spans,
+                 const std::vector<WriteSet::Mark>& marks);
   InputNumber last_write() const { return last_write_; }
   // Or it changes who may read what.
   void on_order() { last_order_ = proposer_.last_added(); }
@@ -34,12 +34,7 @@ class WriteHistory {
   void unreserve(const Span& span) { reserved_.erase(span, {}); }
   bool is_reserved(const std::string& key) const;
 
-  // Writes after a pinned input are remembered even when they have applied.
-  void pin(InputNumber input) { ++pins_[input]; }
-  void unpin(InputNumber input);
-  void forget_unpinned();
-
-  // The writes that have touched the span since that pinned input, or are about to. Beside a flood of
+  // The writes that have touched the span since that input, or are about to. Beside a flood of
   // writes, all of these take the whole span for written.
   std::vector<Span> writes_over(const Span& span, InputNumber since) const;
   // Those, and the reserved spans that overlap it.
@@ -47,23 +42,20 @@ class WriteHistory {
   bool has_unapplied_write(const Span& span) const;
   bool could_change(const std::vector<Read>& reads) const;  // Whether such a write could.
   std::vector<Span> unapplied_writes_over(const Span& span) const {
-    return written_.covering(proposer_.last_applied(), span);
+    return logged_over(span, proposer_.last_applied());
   }
   // In order. None, beside a flood.
   std::optional<std::vector<InputNumber>> unapplied_writers_of(const std::vector<Span>& spans) const;
-  // Whether a write that was logged since that pinned input touches it, or it takes more steps to tell.
-  bool may_have_written(const Span& span, InputNumber since, size_t& steps_left) const {
-    return written_.may_touch(since, span, steps_left);
-  }
 
  private:
+  std::vector<Span> logged_over(const Span& span, InputNumber since) const;
+
   const Proposer& proposer_;
-  RecentWrites written_;
+  LatestWrites& written_;
   InputNumber last_write_;
   InputNumber last_order_;
   WriteIndex<SessionId> expected_;
   SpanIndex<std::monostate> reserved_;
-  std::map<InputNumber, size_t> pins_;
 };
 
 }  // namespace larch::server

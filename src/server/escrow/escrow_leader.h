@@ -30,6 +30,7 @@ class EscrowLeader {
     const Proposer& proposer;
     Attachments& attachments;
     const WriteHistory& history;
+    LatestWrites& writes;
   };
   EscrowLeader(const Parts& parts, Instant now) : parts_(parts), policy_(parts.options, now) {}
 
@@ -90,7 +91,7 @@ class EscrowLeader {
   const Parts parts_;
   EscrowPolicy policy_;
   EscrowId announced_;
-  UnappliedAccesses unapplied_;
+  UnappliedAccesses unapplied_{parts_.writes, parts_.raft.term()};
   LoggedCalls logged_;
   std::vector<Span> merging_;
   std::map<InputNumber, Pending> pending_;

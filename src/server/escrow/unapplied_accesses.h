@@ -4,8 +4,8 @@
 
 #include <deque>
 
-#include "server/coherence/recent_writes.h"
 #include "server/escrow/access.h"
+#include "server/transactions/latest_writes.h"
 #include "wire/session_messages.h"
 
 namespace larch::server {
@@ -21,7 +21,9 @@ class UnappliedAccesses {
     bool is_contested = false;
   };
 
-  // Inputs' numbers must rise.
+  UnappliedAccesses(LatestWrites& writes, Term term);
+
+  // Inputs' numbers must rise. Their writes are in LatestWrites already.
   Conflicts add(InputNumber input, const wire::Request& request, bool wants_receipt);
   // For an input that all later ones must wait for, as its accesses are not known here.
   void add_barrier(InputNumber input) { barrier_ = input; }
@@ -42,18 +44,20 @@ class UnappliedAccesses {
     RequestNumber highest;  // Of all its session's.
   };
 
-  void find_conflicts(const wire::Request& request, const Access& access, Conflicts& found) const;
-  RecentWrites& index_of(Access::Kind kind);
+  void find_conflicts(InputNumber input, SessionId session, const Access& access, Conflicts& found);
+  bool may_wait(InputNumber input) const;
 
+  LatestWrites& writes_;
+  const Term term_;
   InputNumber applied_;
   InputNumber forgotten_;
   InputNumber barrier_;
   std::deque<Call> calls_;
   absl::flat_hash_map<SessionId, Latest> latest_;  // Of those.
-  RecentWrites writes_;
-  RecentWrites shared_locks_;
-  RecentWrites exclusive_locks_;
-  mutable uint64_t looks_ = 0;
+  WriteWindow merged_;                             // Where a merge may have a kill or a group refused.
+  WriteWindow shared_locks_;
+  WriteWindow exclusive_locks_;
+  uint64_t looks_ = 0;
 };
 
 }  // namespace larch::server

@@ -20,7 +20,7 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
             end_of_detached_leases_,
             [this](Instant at, Submission&& passed) { intake_.log(at, std::move(passed)); }),
       escrow_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, proposer_, attachments_,
-               history_},
+               history_, parts.writes},
               now),
       grant_fills_({parts.raft, parts.host, parts.counters, attachments_, leases_, proposer_, history_}),
       intake_({parts.raft, parts.sessions, parts.options, parts.counters, attachments_, proposer_, gate_,
@@ -293,7 +293,6 @@ Instant LeaderTerm::poll(Instant now) {
   wake = std::min(wake, claims_.next_due(now));
   grant_fills_.poll(now);
   reads_.poll(now, applied_);
-  history_.forget_unpinned();
   // Then the entry that holds them.
   wake = std::min(wake, proposer_.poll(now));
   // Then those that time that entry.

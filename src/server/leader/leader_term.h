@@ -27,7 +27,7 @@ class LeaderTerm {
     wire::Outbox& outbox;
     Host& host;
     const AppliedSessions& sessions;
-    AppliedWrites& writes;
+    LatestWrites& writes;
     const Options& options;
     Counters& counters;
     WallClocks& clocks;
@@ -113,7 +113,7 @@ class LeaderTerm {
   RangeLeases leases_;
   LeaseGrants lease_grants_;
   Stewards stewards_{parts_.outbox, proposer_, leases_, parts_.counters};
-  WriteHistory history_{proposer_};
+  WriteHistory history_{proposer_, parts_.writes};
   LockHistory lock_history_{parts_.options.write_window / 8};
   LockProbes lock_probes_{lock_history_, [this](Preview&& probe) {
                             probe.term = term_;
@@ -127,7 +127,7 @@ class LeaderTerm {
       [this](const Span& span, bool is_busy) { is_busy ? history_.reserve(span) : history_.unreserve(span); },
       parts_.options,
       parts_.counters};
-  ReadChecks read_checks_{proposer_, parts_.writes, parts_.options};
+  ReadChecks read_checks_{proposer_, parts_.writes};
   WriteGate gate_;
   EarlyRecalls early_recalls_{leases_};
   // Transactions.

@@ -54,9 +54,8 @@ Submission RequestIntake::submission_of(AttachmentId attachment, wire::Request&&
   const SessionId session = request.session.id;
   if (!parts_.raft.has_room_to_grow() && may_grow(request.command))
     return {session, {attachment, refuse_growth(std::move(request))}};
-  std::vector<Span> writes = spans_written(request.command);
-  std::erase_if(writes, [](const Span& span) { return span.empty(); });
-  return {session, {attachment, std::move(request)}, std::move(writes), haste, wish};
+  auto [writes, marks] = WriteSet::take(request.command);
+  return {session, {attachment, std::move(request)}, std::move(writes), haste, wish, std::move(marks)};
 }
 
 bool RequestIntake::has_room_for(Instant now, const wire::Request& request) {
@@ -144,6 +143,10 @@ void RequestIntake::log(Instant now, Submission&& submission) {
   parts_.publisher.on_logged(parts_.proposer.point_of(input), submission.writes);
   bool is_kept = false;
   if (const wire::Request* request = state::request_in(submission.input)) {
+    if (!submission.writes.empty()) {
+      parts_.history.on_logged(*request, submission.writes, submission.marks);
+      for (const WriteSet::Mark& mark : submission.marks) parts_.early_recalls.on_write(mark.lineage);
+    }
     parts_.fences.on_logged(input, request->command);
     parts_.resolver.on_logged(now, input, submission);
     is_kept = end_turn(input, submission, ends_try);
@@ -151,8 +154,6 @@ void RequestIntake::log(Instant now, Submission&& submission) {
   }
   parts_.escrow.on_logged(input, submission);
   if (is_kept) parts_.uncommitted.on_logged(input, std::move(submission.input));
-  for (Span& span : submission.writes)
-    parts_.early_recalls.on_write(parts_.history.on_logged(std::move(span)));
 }
 
 bool RequestIntake::end_turn(InputNumber input, const Submission& submission, bool ends_try) {

@@ -31,7 +31,6 @@ void GrantFills::poll(Instant now) {
                              .last_applied = parts_.proposer.last_applied(),
                              .habits = order.habits,
                              .brought = wire::Brought{order.session, order.lock}}));
-    parts_.history.pin(jobs.back()->last_applied);
     return true;
   });
   running_ += jobs.size();
@@ -65,7 +64,6 @@ void GrantFills::answer(Instant now, ReadJob& job) {
   }
   std::erase_if(brought.fills, [](const wire::Fill& fill) { return !fill.id; });
   parts_.attachments.send(job.attachment, std::move(brought));
-  parts_.history.unpin(job.last_applied);
   --running_;
 }
 

@@ -6,11 +6,7 @@
 #include "server/reads/read_set.h"
 
 namespace larch::server {
-namespace {
-
-bool has_fills(const ReadJob& job) { return job.reads.fill || !job.holes.empty(); }
-
-}  // namespace
+namespace {}  // namespace
 
 void ReadService::submit(AttachmentId attachment, wire::Reads&& reads) {
   if (outstanding_ >= parts_.options.max_reads || outstanding_bytes_ >= parts_.options.max_read_bytes ||
@@ -108,7 +104,6 @@ void ReadService::start_jobs() {
     if (job.reads.fill && parts_.history.is_reserved(job.reads.fill->position)) job.reads.fill->bounds = {};
     if (job.reads.allow_cached || wire::is_for_lock(job.reads))
       job.holes = parts_.leases.take_holes(job.attachment);
-    if (has_fills(job)) parts_.history.pin(job.last_applied);
     parts_.counters.reads += job.reads.reads.size();
     jobs.push_back(std::move(arrived_.front()));
   }
@@ -179,7 +174,6 @@ void ReadService::answer_finished(Instant now, Index applied) {
       answer(now, job);
       sent += std::max(parts_.attachments.backlog(job.attachment), before) - before;
     }
-    if (has_fills(job)) parts_.history.unpin(job.last_applied);
     if (job.queued) pages_.on_answered(job.attachment);
     --outstanding_;
     outstanding_bytes_ -= job.bytes;
@@ -197,7 +191,6 @@ bool ReadService::is_large_and_out_of_turn(const ReadJob& job) const {
 }
 
 ReadJobPtr ReadService::anew(ReadJob& job) {
-  if (has_fills(job)) parts_.history.unpin(job.last_applied);
   return make_job({.attachment = job.attachment,
                    .bytes = job.bytes,
                    .reads = std::move(job.reads),

@@ -33,11 +33,11 @@ void LockHistory::take_back(InputNumber input) {
 }
 
 bool LockHistory::may_be_freed(SessionId session, const DatedSpans& names) {
-  return freed_.check({FlatSpans(names), {}}, {session}, {}).has_value();
+  return freed_.check({FlatSpans(names), {}}, {session}, {}).settled.has_value();
 }
 
 bool LockHistory::may_be_kept(SessionId session, const DatedSpans& names) {
-  return kept_.check({FlatSpans(names), {}}, {session}, {}).has_value();
+  return kept_.check({FlatSpans(names), {}}, {session}, {}).settled.has_value();
 }
 
 }  // namespace larch::server

@@ -17,33 +17,24 @@ const Commit& commit_of(const Submission& submission) {
   return std::get<Commit>(request_of(submission).command);
 }
 
-std::vector<Span> spans_removed(const Command& command) {
-  std::vector<Span> spans;
-  if (const auto* commit = std::get_if<Commit>(&command)) spans = commit->cover;
-  for (const Update& update : updates_of(command)) {
-    if (removes(update)) spans.push_back(span_of(update));
-  }
-  return united(std::move(spans));
-}
-
 }  // namespace
 
 Reading ReadChecks::reading_of(ReadSpans& spans) const {
   const std::shared_ptr<FlatReads> flat = std::exchange(spans.flat, nullptr);
   Reading reading{flat.use_count() == 1 ? std::move(*flat) : FlatReads::of(spans)};
-  const Term term = proposer_.logged().term;
-  std::optional<InputNumber> last;  // Most have the date of the one before.
-  InputNumber date;
+  const LogPoint logged = proposer_.logged();
+  const auto date_of_place = [&](InputNumber as_of) {
+    LogPoint place = spans.place_of(as_of);
+    if (planted(Bug::trust_other_term)) place.term = logged.term;
+    if (!writes_.has_all_after(place)) reading.doubt = Refusal{Refusal::Cause::other_leader};
+    return writes_.date_of(place);
+  };
   for (FlatSpans* kind : {&reading.reads.keys, &reading.reads.occupied}) {
-    for (FlatSpans::Read& read : kind->reads) {
-      if (std::exchange(last, read.as_of) != read.as_of) {
-        LogPoint place = spans.place_of(read.as_of);
-        if (planted(Bug::trust_other_term)) place.term = term;
-        if (!applied_.has_all_after(place)) reading.doubt = Refusal{Refusal::Cause::other_leader};
-        date = applied_.date_of(place);
-        reading.is_of_this_term = reading.is_of_this_term && place.term == term;
-      }
-      read.as_of = date;
+    // Nearly always so, and then no read need be touched.
+    if (spans.term == logged.term && kind->latest() <= logged.input && writes_.has_all_after({logged.term})) {
+      kind->count_dates_from(date_of({}));
+    } else {
+      kind->change_dates(date_of_place);
     }
   }
   return reading;
@@ -55,39 +46,29 @@ void ReadChecks::begin(Submission& submission) {
   look(submission);
 }
 
-// The logged writes include all that have applied in this term. They may even reach further back, since a
-// merge takes just one place among them.
-bool ReadChecks::is_untouched(const Reading& reading, WriteWindow::Writer reader, InputNumber checked) {
-  return reading.is_of_this_term && !logged_.check(reading.reads, reader, checked);
-}
-
 void ReadChecks::look(const Submission& submission) {
   const Commit& commit = commit_of(submission);
-  const WriteWindow::Writer reader{submission.session, request_of(submission).number};
   Reading& reading = *submission.reading;
-  const InputNumber applied = date_of(proposer_.last_applied());
+  const InputNumber applied = proposer_.last_applied();
   if (reading.loss || (reading.applied == applied && reading.logged == last_write_)) return;
-
-  LARCH_CHECK(reading.applied <= applied && reading.logged <= last_write_);
-  const InputNumber checked = std::exchange(reading.applied, applied);
-  const InputNumber logged = date_of(std::exchange(reading.logged, last_write_));
+  LARCH_CHECK(reading.applied.value_or(applied) <= applied && reading.logged <= last_write_);
+  reading.applied = applied;
+  reading.logged = last_write_;
   reading.awaited = {};
-  reading.is_touched = reading.is_touched || reading.doubt || !is_untouched(reading, reader, logged);
-  if (!reading.is_touched) return;
 
-  auto found = applied_.window().check(reading.reads, reader, checked);
-  if (found && found->is_sure) reading.loss = found->refusal;
-  if (found && !found->is_sure && !is_untouched(reading, reader, {})) reading.doubt = found->refusal;
-  if (!reading.loss && !proposer_.has_applied(last_write_)) {
-    found = logged_.check(reading.reads, reader, applied);
-    if (found && commit.is_of_run) {  // It is rewound unseen, which is quicker.
-      reading.loss = found->refusal;
-    } else if (found && !found->is_sure && reading.has_waited) {  // The flood may never end.
-      reading.doubt = found->refusal;
-    } else if (found) {
-      reading.awaited = found->is_sure && !reading.has_waited
-                            ? proposer_.last_applied() + (found->input - applied)
-                            : last_write_;
+  const auto [settled, pending, _] =
+      writes_.check(reading.reads, {submission.session, request_of(submission).number}, reading.checked);
+  if (settled) (settled->is_sure ? reading.loss : reading.doubt) = settled->refusal;
+  if (!pending) reading.checked = date_of(std::max(applied, last_write_));
+  if (pending && !reading.loss) {
+    const InputNumber input{pending->input - date_of({})};
+    LARCH_CHECK(applied < input && input <= last_write_);
+    if (commit.is_of_run) {  // It is rewound unseen, which is quicker.
+      reading.loss = pending->refusal;
+    } else if (!pending->is_sure && reading.has_waited) {  // The flood may never end.
+      reading.doubt = pending->refusal;
+    } else {
+      reading.awaited = pending->is_sure && !reading.has_waited ? input : last_write_;
     }
   }
   if (!reading.loss && commit.proof.empty()) reading.loss = reading.doubt;
@@ -112,15 +93,13 @@ bool ReadChecks::holds_back(const Submission& submission) {
 }
 
 std::optional<InputNumber> ReadChecks::guard_against(const Submission& submission) const {
-  if (guards_.empty() || submission.writes.empty()) return std::nullopt;
-  const std::vector<Span> removed = spans_removed(request_of(submission).command);
-  const auto meet = [](const std::vector<Span>& writes, const FlatSpans& reads) {
-    return std::ranges::any_of(
-        writes, [&](const Span& span) { return !reads.overlapping(span.begin, span.end).empty(); });
-  };
   for (const auto& [session, guard] : guards_) {
-    if (meet(submission.writes, guard.reads->keys) || meet(removed, guard.reads->occupied))
-      return guard.awaited;
+    for (size_t at = 0; at < submission.writes.size(); ++at) {
+      const auto& [begin, end] = submission.writes[at];
+      if (!guard.reads->keys.overlapping(begin, end).empty() ||
+          (submission.marks.at(at).may_remove && !guard.reads->occupied.overlapping(begin, end).empty()))
+        return guard.awaited;
+    }
   }
   return std::nullopt;
 }
@@ -158,13 +137,7 @@ void ReadChecks::on_logged(InputNumber input, const Submission& submission) {
   }
   if (submission.reading && submission.reading->doubt)
     proof_bytes_ += proofs_.emplace_back(input, commit_of(submission).proof.list().size()).second;
-  if (submission.writes.empty()) return;
-  last_write_ = input;
-  const wire::Request& request = request_of(submission);
-  const std::vector<Span> removed = spans_removed(request.command);
-  const InputNumber date = date_of(input);
-  for (const Span& span : submission.writes)
-    logged_.add(date, {submission.session, request.number}, span, overlaps_any(removed, span));
+  if (!submission.writes.empty()) last_write_ = input;
 }
 
 std::optional<Refusal> ReadChecks::doubt_of(const std::vector<Span>& spans, LogPoint since) try {
@@ -173,9 +146,8 @@ std::optional<Refusal> ReadChecks::doubt_of(const std::vector<Span>& spans, LogP
   dated.as_of.assign(dated.spans.size(), since.input);
   ReadSpans packed = ReadSpans::pack(since.term, {dated, {}});
   const Reading reading = reading_of(packed);
-  auto found = applied_.window().check(reading.reads, {}, {});
-  if (!found) found = logged_.check(reading.reads, {}, date_of(proposer_.last_applied()));
-  return found ? found->refusal : reading.doubt;
+  const auto [settled, pending, _] = writes_.check(reading.reads, {}, {});
+  return settled ? settled->refusal : pending ? pending->refusal : reading.doubt;
 } catch (const Error&) {
   return Refusal{Refusal::Cause::too_old};
 }

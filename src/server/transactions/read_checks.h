@@ -4,7 +4,7 @@
 #include <map>
 
 #include "server/leader/submission.h"
-#include "server/transactions/applied_writes.h"
+#include "server/transactions/latest_writes.h"
 
 namespace larch::server {
 
@@ -13,8 +13,7 @@ namespace larch::server {
 // gate. Where the history can't tell, the commit waits there for room to be tested by value.
 class ReadChecks {
  public:
-  ReadChecks(const Proposer& proposer, AppliedWrites& applied, const Options& options)
-      : proposer_(proposer), applied_(applied), logged_(options.write_window) {}
+  ReadChecks(const Proposer& proposer, LatestWrites& writes) : proposer_(proposer), writes_(writes) {}
 
   // Gives a commit its Reading. Throws Error if its reads are malformed.
   void begin(Submission& submission);
@@ -36,17 +35,15 @@ class ReadChecks {
     InputNumber awaited;
   };
 
-  InputNumber date_of(InputNumber input) const { return applied_.date_of(proposer_.point_of(input)); }
+  InputNumber date_of(InputNumber input) const { return writes_.date_of(proposer_.point_of(input)); }
   Reading reading_of(ReadSpans& spans) const;
-  bool is_untouched(const Reading& reading, WriteWindow::Writer reader, InputNumber checked);
   void look(const Submission& submission);
   std::optional<InputNumber> guard_against(const Submission& submission) const;
   bool has_room_for_proof();
   bool wait(SessionId session, InputNumber awaited);
 
   const Proposer& proposer_;
-  AppliedWrites& applied_;
-  WriteWindow logged_;  // In this term, whether or not they wrote.
+  LatestWrites& writes_;
   InputNumber last_write_;
   std::multimap<InputNumber, SessionId> waits_;
   std::map<SessionId, Guard> guards_;

@@ -69,10 +69,16 @@ class Writes {
 
   template <class Visit>
   void for_each(const Visit& visit) const {
+    for_each(visit, [](const Author& /*any*/) { return true; });
+  }
+  // It asks once about each author that wrote.
+  template <class Visit, class IsWanted>
+  void for_each(const Visit& visit, const IsWanted& is_wanted) const {
     Write write;
     Span& span = write.span;
     for (size_t at = 0; at < authors_.size(); ++at) {
       const size_t end = at + 1 < authors_.size() ? authors_[at + 1].offset : packed_.size();
+      if ((end == authors_[at].offset && !authors_[at].kills) || !is_wanted(authors_[at].author)) continue;
       codec::Decoder decoder(std::string_view(packed_).substr(0, end).substr(authors_[at].offset));
       write.author = authors_[at].author;
       while (!decoder.done()) {

@@ -31,7 +31,8 @@ class Tips : public testing::Test {
   consensus::Raft raft{{1}, {}, {}, 1, now};
   WallClocks clocks{{1}, options};
   const Proposer proposer{raft, options, counters, clocks, now};
-  WriteHistory history{proposer};
+  LatestWrites writes{16, {}};
+  WriteHistory history{proposer, writes};
   Tipster tipster{attachments, history, options};
   const wire::ConnectionId connection = transport.accept();
   const AttachmentId watcher = attachments.attach({connection}, wire::Epoch{1}, Rights::parse("read ^R"));

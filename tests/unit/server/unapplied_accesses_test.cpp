@@ -11,6 +11,8 @@ class UnappliedAccessesTest : public testing::Test {
     ++last;
     const wire::Request request{
         .session = {{session}}, .number = {last.value}, .command = Increment{Key::of(counter), "1"}};
+    const auto [spans, marks] = WriteSet::of(request.command);
+    writes.on_logged({kTerm, last}, {request.session.id, request.number}, spans, marks, false);
     return accesses.add(last, request, true).is_contested;
   }
   // In a new session. Returns the input that it awaits.
@@ -19,7 +21,9 @@ class UnappliedAccessesTest : public testing::Test {
     return accesses.add(last, {.session = {{last.value}}, .number = {1}, .command = lock}, true).awaited;
   }
 
-  UnappliedAccesses accesses;
+  static constexpr Term kTerm{1};
+  LatestWrites writes{64, {kTerm}};
+  UnappliedAccesses accesses{writes, kTerm};
   InputNumber last;
 };
 

@@ -19,15 +19,15 @@ TEST(WriteGate, LetsAFloodOfGroupsPassOverSeveralPollsAndInOrder) {
   consensus::Raft raft{{1}, {}, {}, 1, start};
   WallClocks clocks{{1}, options};
   const Proposer proposer{raft, options, counters, clocks, start};
-  WriteHistory history{proposer};
+  LatestWrites writes{16, {}};
+  WriteHistory history{proposer, writes};
   std::vector<SessionId> passed;
   LockHistory locks{16};
   LockProbes probes{locks, nullptr};
   Overlaps overlaps;
   Claims claims{attachments, probes, overlaps, nullptr, options, counters};
   Stewards stewards{outbox, proposer, leases, counters};
-  AppliedWrites applied{16, {}};
-  ReadChecks reads{proposer, applied, options};
+  ReadChecks reads{proposer, writes};
   WriteGate gate(attachments, leases, stewards, history, claims, reads, options, opening,
                  [&](Instant /*now*/, Submission&& submission) { passed.push_back(submission.session); });
 

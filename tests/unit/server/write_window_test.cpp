@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
 
 #include "client/reads/dated_reads.h"
 
@@ -62,13 +63,53 @@ TEST(WriteWindow, FindsJustWhatAListOfAllWritesDoesOrSaysThatItHasForgotten) {
       const bool conflicts = std::ranges::any_of(all, [&](const Written& each) {
         return overtakes(each, reads.keys) || (each.removes && overtakes(each, reads.occupied));
       });
-      const auto found = window.check(FlatReads::of(ReadSpans::pack({}, reads)), {SessionId{2}}, {});
+      const auto found = window.check(FlatReads::of(ReadSpans::pack({}, reads)), {SessionId{2}}, {}).settled;
       ++verdicts[found ? std::optional(found->refusal.cause) : std::nullopt];
       if (forgets && found && found->refusal.cause == Refusal::Cause::too_old) continue;
       ASSERT_EQ(found.has_value(), conflicts) << "seed " << seed << ", input " << input.value;
     }
   }
   EXPECT_EQ(verdicts.size(), 3U);
+}
+
+TEST(WriteWindow, ASearchFindsEachOverlappingWriteAndNeverMissesAPendingOne) {
+  size_t incomplete = 0;
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    Draws draws(seed);
+    WriteWindow window(seed % 2 == 0 ? 8 : 1024);
+    std::vector<Span> all(1);
+    for (InputNumber input{1}; input.value < 200; ++input) {
+      const InputNumber settled = input - std::min<uint64_t>(input.value, 12);
+      window.settle_through(settled);
+      window.add(input, {}, all.emplace_back(draws.span()), false);
+      const Span read = draws.span();
+      const InputNumber since = input - std::min(input.value, draws.below(30));
+      std::set<InputNumber> found;
+      size_t steps = SIZE_MAX;
+      const bool is_whole =
+          window.search(read, since, steps, [&](const auto& seen) { found.insert(seen.input); });
+      ASSERT_TRUE(is_whole || since < settled);
+      incomplete += is_whole ? 0 : 1;
+      for (InputNumber each{1}; each <= input; ++each) {
+        if (!is_whole && each <= settled) continue;
+        ASSERT_EQ(found.contains(each), each > since && all[each.value].overlaps(read)) << "seed " << seed;
+      }
+    }
+  }
+  EXPECT_GT(incomplete, 0U);
+}
+
+TEST(WriteWindow, ASearchPassesFewOfTheWritesToOtherChartsAndGivesUpInAFlood) {
+  WriteWindow window(1 << 16);
+  for (InputNumber patient{1}; patient.value <= 10'000; ++patient)
+    window.add(patient, {}, Span::node(Key::of("PAT", patient.value, 0)), false);
+  const auto is_quick = [&](const Key& root) {
+    size_t steps = 10;
+    return window.search(Span::subtree(root), {}, steps, [](const auto& /*seen*/) {});
+  };
+  EXPECT_TRUE(is_quick(Key::of("PAT", 7)));
+  EXPECT_TRUE(is_quick(Key::of("DD")));
+  EXPECT_FALSE(is_quick(Key::of("PAT")));
 }
 
 TEST(WriteWindow, AQuietGlobalNeedsNoHistory) {
@@ -78,8 +119,8 @@ TEST(WriteWindow, AQuietGlobalNeedsNoHistory) {
   for (InputNumber input{2}; input.value < 10'000; ++input)
     window.add(input, {}, Span::node(Key::of("BUSY", input.value)), false);
   const WriteWindow::Writer reader{SessionId{1}};
-  EXPECT_FALSE(window.check({FlatSpans({{quiet}, {InputNumber{100}}})}, reader, {}));
-  EXPECT_TRUE(window.check({FlatSpans({{quiet}, {InputNumber{0}}})}, reader, {}));
+  EXPECT_FALSE(window.check({FlatSpans({{quiet}, {InputNumber{100}}})}, reader, {}).settled);
+  EXPECT_TRUE(window.check({FlatSpans({{quiet}, {InputNumber{0}}})}, reader, {}).settled);
 }
 
 TEST(WriteWindow, AnEarlierCopyOfTheSameRequestIsNoConflict) {
@@ -88,8 +129,8 @@ TEST(WriteWindow, AnEarlierCopyOfTheSameRequestIsNoConflict) {
   const WriteWindow::Writer writer{SessionId{1}, RequestNumber{7}};
   window.add(InputNumber{5}, writer, node, false);
   const FlatReads reads{FlatSpans({{node}, {InputNumber{4}}})};
-  EXPECT_FALSE(window.check(reads, writer, {}));
-  EXPECT_TRUE(window.check(reads, {SessionId{1}, RequestNumber{8}}, {}));
+  EXPECT_FALSE(window.check(reads, writer, {}).settled);
+  EXPECT_TRUE(window.check(reads, {SessionId{1}, RequestNumber{8}}, {}).settled);
 }
 
 TEST(DatedReads, WhereTheyOverlapEachKeyHasTheDateOfItsOwnFirstRead) {
