@@ -49,6 +49,7 @@ void DepositIndex::add(const wire::Request& request, std::vector<Access> accesse
                    ->second;
   if (!updates_of(request.command).empty())
     held.write = wire::mark_of_call(request.session.id, request.number);
+  LARCH_CHECK(!held.write || !held.accesses.empty());
   conditions_ += held.conditions;
   LARCH_CHECK(conditions_ <= kMostConditions);
   for (const Access& access : held.accesses) spans_.insert(access.span, {&held, access.kind});
@@ -59,6 +60,7 @@ void DepositIndex::drop(absl::FunctionRef<bool(SessionId, RequestNumber)> is_set
     const auto& [call, held] = each;
     if (!is_settled(call.first, call.second)) return false;
     for (const Access& access : held.accesses) spans_.erase(access.span, {&held, access.kind});
+    LARCH_CHECK(conditions_ >= held.conditions);
     conditions_ -= held.conditions;
     return true;
   });

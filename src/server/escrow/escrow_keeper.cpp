@@ -17,6 +17,7 @@ consensus::Payload entry_of(const std::vector<consensus::Deposit>& deposits) {
     inputs += deposit.input.view();
     for (codec::Decoder decoder(deposit.input.view()); !decoder.done(); ++count) decoder.next<state::Input>();
   }
+  LARCH_CHECK(count >= deposits.size());
   return consensus::Payload(state::Entry::encode({}, false, count, inputs));
 }
 
@@ -57,6 +58,7 @@ void EscrowKeeper::on_deposit(wire::ConnectionId agent, wire::Deposit&& deposit,
     ++counters_.deposits_refused;
     return;
   }
+  LARCH_CHECK(raft_.escrow_of_deposits() == escrow && *batch > raft_.written());
   ++counters_.deposits;
   index_.add(std::get<wire::Request>(input.what), std::move(accesses));
   if (planted(Bug::receipt_before_sync)) return transport_.send(agent, receipt);

@@ -227,6 +227,7 @@ void LargeWrites::advance(Instant now, SessionId session) {
         .push_back(session);
   }
   held_.erase(session);
+  LARCH_CHECK(!held_.empty() || (large_bytes_ == 0 && small_bytes_ == 0 && long_scouts_ == 0));
 }
 
 void LargeWrites::pass_first(Instant now, std::list<Held>& queue) {

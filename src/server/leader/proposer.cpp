@@ -141,6 +141,7 @@ bool Proposer::pipe_has_room() const {
 void Proposer::on_applied(Instant now, Index index, std::optional<Duration> next_timeout,
                           std::optional<Duration> next_lapse) {
   for (; !unapplied_.empty() && unapplied_.front().index <= index; unapplied_.pop_front()) {
+    LARCH_CHECK(applied_.index < unapplied_.front().index && applied_.time <= unapplied_.front().time);
     applied_ = unapplied_.front();
     ++counters_.entries_applied;
     counters_.entry_wait_us += (now - applied_.proposed_at) / 1us;

@@ -1,5 +1,6 @@
 #include "server/leader/reply_budget.h"
 
+#include "base/check.h"
 #include "state/transactions/blind_updates.h"
 #include "tree/number.h"
 
@@ -29,6 +30,7 @@ void ReplyBudget::update(const state::Outcome& outcome) {
   for (const state::LargeReplies& now : outcome.large_replies) {
     if (const auto kept = kept_.extract(now.session)) {
       const state::LargeReplies& before = kept.mapped();
+      LARCH_CHECK(before.bytes <= bytes_of(before.client) && bytes_of(before.client) <= bytes_);
       bytes_ -= before.bytes;
       if ((bytes_of_client_[before.client] -= before.bytes) == 0) bytes_of_client_.erase(before.client);
     }

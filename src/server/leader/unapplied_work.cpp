@@ -25,6 +25,7 @@ void UnappliedWork::forget_applied() {
   for (auto at = at_gate_.begin(); at != at_gate_.end();) {
     const auto each = at++;
     if (gate_.holds(each->first)) continue;
+    LARCH_CHECK(heavy_at_gate_ >= each->second.work.heavy);
     heavy_at_gate_ -= each->second.work.heavy;
     logged_.emplace_back(proposer_.last_added(), std::move(each->second));
     at_gate_.erase(each);
@@ -38,6 +39,9 @@ void UnappliedWork::forget_applied() {
     total_.of_jobs -= share.work.of_jobs;
     for (const auto merge : share.large_merges) large_merges_.erase(merge);
   }
+  // Whatever leaked here would hold large writes back for the rest of the term.
+  LARCH_CHECK(!logged_.empty() || !at_gate_.empty() ||
+              (total_.heavy == 0 && total_.light == 0 && total_.unweighed == 0 && large_merges_.empty()));
 }
 
 }  // namespace larch::server

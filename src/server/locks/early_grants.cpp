@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace larch::server {
 namespace {
 
@@ -33,6 +35,7 @@ const state::Heir* EarlyGrants::heir_after(const wire::Request& request) const {
 std::optional<EarlyGrants::Grant> EarlyGrants::grant_for(const wire::Request& request) {
   const state::Heir* heir = heir_after(request);
   if (heir == nullptr) return std::nullopt;
+  LARCH_CHECK(heir->session != request.session.id && proposer_.is_flowing());
   const std::optional<Fence> fence = fences_.reserve();
   if (!fence) return std::nullopt;
 

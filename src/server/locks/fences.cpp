@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/planted.h"
 
 namespace larch::server {
@@ -14,6 +15,7 @@ std::optional<Fence> Fences::reserve() {
 }
 
 void Fences::on_logged(InputNumber input, const Command& command) {
+  LARCH_CHECK(unapplied_locks_.empty() || unapplied_locks_.back() < input);
   unapplied_locks_.insert(unapplied_locks_.end(), std::min(grants_in(command), 2 * kMaxLockNames), input);
 }
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/planted.h"
 #include "server/rights/reading.h"
 
@@ -45,6 +46,7 @@ bool GrantFills::is_ready(const Waiting& waiting) const {
 }
 
 void GrantFills::answer(Instant now, ReadJob& job) {
+  LARCH_CHECK(running_ > 0 && parts_.proposer.has_applied(job.last_applied));
   wire::Brought& brought = job.brought.value();
   const bool may_lease = !stopped_ && now < parts_.raft.lease_until() &&
                          parts_.attachments.attached(job.attachment) &&

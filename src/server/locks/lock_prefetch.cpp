@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "wire/turns.h"
 
 namespace larch::server {
@@ -89,8 +90,9 @@ bool LockPrefetch::keeps(const wire::Reads& reads) {
 }
 
 void LockPrefetch::keep(Fetch fetch) {
-  Claim& claim = *find(fetch.reads.session.id, fetch.reads.for_lock);
-  claim.fetch = std::make_unique<Fetch>(std::move(fetch));
+  Claim* const claim = find(fetch.reads.session.id, fetch.reads.for_lock);
+  LARCH_CHECK(claim != nullptr && !claim->has_begun && !claim->fetch);  // Or it would never be answered.
+  claim->fetch = std::make_unique<Fetch>(std::move(fetch));
 }
 
 LockPrefetch::Claim* LockPrefetch::find(SessionId session, RequestNumber lock) {
@@ -120,6 +122,7 @@ void LockPrefetch::note_writes(Claim& claim, const Command& command) {
 }
 
 void LockPrefetch::begin_turn(SessionId session, Claim& claim) {
+  LARCH_CHECK(!claim.has_begun);
   claim.has_begun = true;
   Line& line = claim.line->second;
   const state::AttachmentId before = std::exchange(line.last_holders_agent, claim.attachment);
@@ -151,6 +154,7 @@ void LockPrefetch::drop_claims(SessionId session, absl::FunctionRef<bool(const C
 void LockPrefetch::leave(Claim& claim) {
   let_go(claim);
   Line& line = claim.line->second;
+  LARCH_CHECK(line.claims > 0);
   --line.claims;
   if (claim.has_begun) {
     reserve_writes(line, false);
@@ -161,6 +165,7 @@ void LockPrefetch::leave(Claim& claim) {
   if (line.claims > 0) return;
   line.place_while_idle = idle_.insert(idle_.end(), claim.line);
   if (idle_.size() <= kMostIdleLines) return;
+  LARCH_CHECK(idle_.front()->second.claims == 0 && !idle_.front()->second.writes_are_reserved);
   lines_.erase(lines_.find(idle_.front()->first));
   idle_.pop_front();
 }
