@@ -76,6 +76,7 @@ void Subscriber::send(wire::Reads reads) {
 bool Subscriber::on_answers(Instant now, wire::Answers& answers) {
   if (!is_open() || answers.subscription != id_) return false;
   on_floor(answers.floor);
+  owed_since_ = kNever;
   // A fill of another position would be patched twice, or miss a write.
   LARCH_CHECK(!answers.fill || (has_news_ && answers.fill->logged == position_));
   cache_.on_answers(now, answers);
@@ -117,6 +118,8 @@ void Subscriber::on_news(Instant now, const wire::News& news) {
   table_.set_answered(answered_);
   unpark();
 
+  if (was_asked_for || news.is_first) owed_since_ = kNever;
+  if (news.try_next) uplink_.news_source().on_advice(news.try_next);
   if (!was_asked_for) send_releases();
   if (news.is_first) give_up_at_ = kNever;
   if (!news.is_first) backoff_.reset();
@@ -133,6 +136,7 @@ void Subscriber::note_ended(const std::vector<SessionId>& sessions) {
 
 void Subscriber::on_unsubscribed(Instant now, const wire::Unsubscribed& end) {
   if (!is_open() || end.id != id_) return;
+  uplink_.news_source().shun(now, connection_);
   close();
   subscribe_at_ = now + backoff_.next(random_);
 }
@@ -148,18 +152,23 @@ void Subscriber::on_detached() {
 
 Instant Subscriber::poll(Instant now) {
   if (!is_wanted_) return kNever;
-  const wire::ConnectionId source = uplink_.source_of_news(connection_);
+  if (is_open() && now >= uplink_.end_of_patience(connection_, owed_since_))
+    uplink_.news_source().shun(now, connection_);
+  const wire::ConnectionId source = uplink_.source_of_news(now, connection_);
   if (is_open() && source != connection_) {
     uplink_.send_on(connection_, wire::Unsubscribed{id_});
     close();
   }
   if (!is_open() && source && now >= subscribe_at_) subscribe(source);
   if (is_open() && wishes_.size() < kMostWishes) send_wish();
+  const bool is_owed = is_open() && (!has_news_ || !wishes_.empty() || !reading_.empty());
+  owed_since_ = is_owed ? std::min(owed_since_, now) : kNever;
 
   if (follows_ && !has_news_ && uplink_.attached())
     give_up_at_ = std::min(give_up_at_, now + kPatience + 2 * uplink_.round_trip());
   if (now >= give_up_at_) stop_following();
-  return std::min(give_up_at_, !is_open() && source ? subscribe_at_ : kNever);
+  return std::min({give_up_at_, !is_open() && source ? subscribe_at_ : kNever,
+                   uplink_.end_of_patience(connection_, owed_since_)});
 }
 
 void Subscriber::subscribe(wire::ConnectionId connection) {
@@ -176,6 +185,7 @@ void Subscriber::subscribe(wire::ConnectionId connection) {
 void Subscriber::close() {
   connection_ = {};
   has_news_ = false;
+  owed_since_ = kNever;
   cache_.forget_fetches();
   for (auto& [reader, reads] : std::exchange(reading_, {})) returned_.push_back(std::move(reads));
   // A wish that has been lost is made up for by a later one.

@@ -67,7 +67,8 @@ class Subscriber {
   bool follows_ = false;
   wire::SubscriptionId id_;
   wire::ConnectionId connection_;
-  bool has_news_ = false;  // In this subscription.
+  bool has_news_ = false;        // In this subscription.
+  Instant owed_since_ = kNever;  // It has answered nothing since then, though asked.
   Instant subscribe_at_;
   Backoff backoff_{4ms, 1s};
   Instant give_up_at_ = kNever;  // It then falls back on leases.

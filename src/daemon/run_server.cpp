@@ -146,8 +146,8 @@ void once_led(net::Loop& loop, const consensus::Raft& raft, const std::function<
   loop.after(20ms, [&loop, &raft, task] { once_led(loop, raft, task); });
 }
 
-uint32_t forced_wards_percent() {
-  const char* percent = ::secure_getenv("LARCH_FORCED_WARDS_PERCENT");
+uint32_t percent_in(const char* variable) {
+  const char* percent = ::secure_getenv(variable);
   return percent == nullptr ? 0 : static_cast<uint32_t>(std::strtoul(percent, nullptr, 10));
 }
 
@@ -170,8 +170,10 @@ void run_server(const config::Config& config, ServerId id) {
 
   Options options{.wall_clock = admin::wall_time,
                   .certificate_ends = [tls] { return tls->expiry_in_seconds(); },
+                  .machine = wire::Introduction::of_this_process().machine,
+                  .forced_news_percent = percent_in("LARCH_FORCED_NEWS_PERCENT"),
                   .packet_budget = config.packet_budget,
-                  .forced_wards_percent = forced_wards_percent()};
+                  .forced_wards_percent = percent_in("LARCH_FORCED_WARDS_PERCENT")};
   consensus::Options raft_options;
   // Off, since long transactions would be refused. Only for a short soak, whose caches must be full within
   // seconds, so that a leak stands out. See journal/soak.md.

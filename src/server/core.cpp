@@ -37,7 +37,7 @@ Core::Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const 
       relay_({transport_, host, sessions_, options_, counters_}),
       admin_(raft, transport_, host, sessions_, gatekeeper_, scribe_, site_watch_, upgrades_,
              [this](Instant now) { return health(now); }),
-      publisher_({raft, peers_, transport_, host, sessions_, options_, counters_}, resumed),
+      publisher_({raft, peers_, meter_, transport_, host, sessions_, options_, counters_}, resumed),
       applied_(resumed.position.index) {
   raft.set_recovery(recovery_of_deposits(options_.cache_grace));
   sessions_.reset(resumed.sessions);
@@ -172,9 +172,7 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
 }
 
 void Core::serve_changes(wire::ConnectionId connection, const wire::WantChanges& wish) {
-  // It may else have a history that the cluster has left, or keep a reader far behind.
-  if (!raft_.verified() || raft_.is_arbiter() ||
-      (!leader_ && applied_ + kMostLagToRead < raft_.commit_index()))
+  if (!is_fit_to_read())
     return transport_.send(connection, refusal_of(wish, Status::retry, "it has not yet caught up"));
   host_.read_changes(connection, wish);
 }
@@ -390,7 +388,11 @@ void Core::give_way_if_damaged(Instant now) {
   transfer_leadership(now, ready->id);
 }
 
-bool Core::keeps_up() const { return raft_.verified() && applied_ + kMostLagToRead >= raft_.commit_index(); }
+// It may else have a history that the cluster has left, or keep a reader far behind.
+bool Core::is_fit_to_read() const {
+  return raft_.verified() && !raft_.is_arbiter() &&
+         (leader_ || applied_ + kMostLagToRead >= raft_.commit_index());
+}
 
 void Core::answer_probe(Instant now, wire::ConnectionId connection, wire::Role peer, wire::Probe&& probe) {
   wire::Echo echo = peer == wire::Role::server ? meter_.own() : wire::Echo{};
@@ -398,6 +400,7 @@ void Core::answer_probe(Instant now, wire::ConnectionId connection, wire::Role p
   echo.agents = directory_.agents();
   if (peer == wire::Role::server) {
     echo.padding = std::move(probe.padding);
+    if (is_fit_to_read()) echo.strain_percent = static_cast<uint32_t>(100 * transport_.strain());
     echo.as_leader = lead_watch_.as_leader(now);
   }
   transport_.send(connection, echo);
@@ -477,8 +480,7 @@ Instant Core::poll(Instant now) {
   bulk_reads_.poll(now, leader_.get());
   Instant wake = scribe_.poll(now, leader_.get());
   if (leader_) wake = std::min(wake, leader_->poll(now));
-  wake = std::min(wake,
-                  publisher_.poll(now, raft_.verified() && !raft_.is_arbiter() && (leader_ || keeps_up())));
+  wake = std::min(wake, publisher_.poll(now, is_fit_to_read()));
   if (raft_.wants_password()) raft_.add_password(host_.draw_secret());
   watch_lead(now);
   watch_sites(now);
@@ -487,7 +489,7 @@ Instant Core::poll(Instant now) {
   const LeaderTerm* const led_by = leader_.get();
   wake = std::min(wake, carry_out(now, raft_.poll(now)));
   follow_raft(now);
-  relay_.set_applied(keeps_up() ? applied_ : Index{});
+  relay_.set_applied(is_fit_to_read() ? applied_ : Index{});
   if (std::vector<wire::Epoch> misses = relay_.take_misses(); !misses.empty())
     peers_.send(raft_.leader(), wire::Unreachable{raft_.term(), std::move(misses)});
   if (leader_ && leader_->ready()) expel(now, gatekeeper_.proclaim_rights());

@@ -69,7 +69,7 @@ class Core final : public wire::Endpoint {
   void turn_away(Instant now, wire::ConnectionId connection, const std::string& reason);
   void turn_away_revoked(Instant now, wire::ConnectionId connection);
   void expel(Instant now, const std::vector<Path>& revoked_paths);
-  bool keeps_up() const;
+  bool is_fit_to_read() const;
   void follow_raft(Instant now);
   void publish_directory(Instant now);
   void feed_applier(Instant now);
@@ -96,13 +96,13 @@ class Core final : public wire::Endpoint {
   Upgrades upgrades_{raft_, host_, options_.newest_format};
   AdminService admin_;
   EscrowKeeper keeper_{raft_, transport_, sessions_, counters_, clocks_};
+  PaceMeter meter_{raft_, peers_, options_};
   Publisher publisher_;
   std::unique_ptr<LeaderTerm> leader_;
-  PaceMeter meter_{raft_, peers_, options_};
   LeadWatch lead_watch_{raft_, meter_};
   ReachWatch reach_watch_;
   CommitTimes commit_times_;
-  DirectoryPublisher directory_{raft_, transport_};
+  DirectoryPublisher directory_{raft_, transport_, options_.machine};
 
   Index applied_;
   state::Counts counts_;

@@ -19,7 +19,10 @@ bool DirectoryPublisher::update(Instant now) {
     return false;
   const bool is_urgent = directory_.leader == raft_.self() || directory_.promoted.term != raft_.promotion();
   members_ = raft_.membership();
-  directory_ = {raft_.self(), raft_.term(), raft_.serving_leader(), {}, raft_.nonce().value};
+  directory_.term = raft_.term();
+  directory_.leader = raft_.serving_leader();
+  directory_.servers.clear();
+  directory_.arbiters.clear();
   directory_.promoted = {raft_.promotion()};
   for (const consensus::Member& member : members_.members) {
     if (member.role == consensus::Role::tiebreaker) continue;

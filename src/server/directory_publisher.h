@@ -10,8 +10,10 @@ namespace larch::server {
 // Tells every connected agent who leads, and who the members are.
 class DirectoryPublisher {
  public:
-  DirectoryPublisher(const consensus::Raft& raft, wire::Transport& transport)
-      : raft_(raft), transport_(transport), directory_{.self = raft.self(), .start = raft.nonce().value} {}
+  DirectoryPublisher(const consensus::Raft& raft, wire::Transport& transport, const std::string& machine)
+      : raft_(raft),
+        transport_(transport),
+        directory_{.self = raft.self(), .start = raft.nonce().value, .machine = machine} {}
 
   size_t agents() const { return agents_.size(); }
   void add(wire::ConnectionId agent);

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <string>
 
 #include "base/release.h"
 #include "base/time.h"
@@ -19,6 +20,8 @@ struct Options {
   // For where the time at which a turn began is too old: beside that one, and for a commit's deadline.
   std::function<Instant()> steady_clock = BootClock::now;
 
+  std::string machine;  // Its name, so that an agent there can prefer this server.
+
   Duration tick = 100ms;  // The longest time without a log entry.
 
   // An agent's cache lease lasts `cache_lease`, but ends at most `cache_grace` after the leader's own lease.
@@ -33,6 +36,11 @@ struct Options {
   size_t news_batch = 16 << 10;         // With less, news waits for the agent's next wish or answer.
   size_t max_news_backlog = 256 << 10;  // Beyond this, a write drops the agent's range.
   size_t back_issue_bytes = 16 << 20;   // Of the latest writes, for agents that change servers.
+
+  // Off: it sends this share of the subscribers to followers whatever the load, which adds the wait for a
+  // commit to their fresh news. Only for tests, by LARCH_FORCED_NEWS_PERCENT. See
+  // journal/news-from-any-server.md.
+  uint32_t forced_news_percent = 0;
 
   size_t entry_bytes = 16 << 10;            // An entry ends with the input that passes this.
   size_t max_uncommitted_entries = 8;       // Beyond this, inputs gather into one larger entry.

@@ -38,7 +38,8 @@ struct Directory {
   uint64_t start = 0;  // Random, and new at each start: two processes may call themselves `self`.
   std::vector<ServerAddress> arbiters;  // They relay too, for an agent that has no other way.
   Promoted promoted;
-  LARCH_OPEN_FIELDS(self, term, leader, servers, start, arbiters, promoted)
+  std::string machine;  // As in an Introduction.
+  LARCH_OPEN_FIELDS(self, term, leader, servers, start, arbiters, promoted, machine)
   bool operator==(const Directory&) const = default;
 };
 

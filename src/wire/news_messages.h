@@ -9,6 +9,8 @@
 namespace larch::wire {
 
 inline constexpr size_t kMaxResumedRanges = 1 << 16;
+// For how long a process with no input may go on reading after it asked for the last fresh news that it got.
+inline constexpr Duration kLongestTrustInNews = 400ms;
 
 // An agent's name for one of its wishes for news. They rise.
 using WishId = Id<struct WishTag>;
@@ -31,8 +33,7 @@ struct Subscribe {
 // From a server: it refuses or ends the subscription. From an agent: it has left.
 struct Unsubscribed {
   SubscriptionId id;
-  ServerId try_next;
-  LARCH_OPEN_FIELDS(id, try_next)
+  LARCH_OPEN_FIELDS(id)
 };
 
 struct WantNews {
@@ -53,8 +54,10 @@ struct News {
   bool drops_all = false;
   bool is_first = false;
   uint64_t history =
-      0;  // Positions can be compared only within one. A promotion or a restore starts another.
-  LARCH_OPEN_FIELDS(subscription, position, answers, updates, dropped, ended, drops_all, is_first, history)
+      0;              // Positions can be compared only within one. A promotion or a restore starts another.
+  ServerId try_next;  // It has more room for this agent.
+  LARCH_OPEN_FIELDS(subscription, position, answers, updates, dropped, ended, drops_all, is_first, history,
+                    try_next)
 };
 
 // From a follower to the leader, which answers only under its lease.
@@ -65,7 +68,8 @@ struct WantHorizon {
 struct Horizon {
   WishId tag;
   LogPoint point;  // Of the last write that the leader has logged.
-  LARCH_OPEN_FIELDS(tag, point)
+  uint32_t strain_percent = 0;
+  LARCH_OPEN_FIELDS(tag, point, strain_percent)
 };
 
 }  // namespace larch::wire

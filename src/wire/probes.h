@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -41,7 +42,8 @@ struct Echo {
   Waits stall;  // Of its own thread.
   Duration
       as_leader{};  // What it cost a save when it gave up the lead, for as long as that is held against it.
-  LARCH_OPEN_FIELDS(sent, padding, agents, pace, sync, as_leader)
+  std::optional<uint32_t> strain_percent;  // If it could take subscribers.
+  LARCH_OPEN_FIELDS(sent, padding, agents, pace, sync, as_leader, strain_percent)
 };
 
 // From an agent, on its attachment: how long each server keeps it waiting.

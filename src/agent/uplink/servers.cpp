@@ -166,6 +166,13 @@ wire::ConnectionId Servers::connection_to(ServerId server) const {
   return {};
 }
 
+std::string_view Servers::machine_of(ServerId server) const {
+  for (const Link& link : links_) {
+    if (link.directory && link.directory->self == server) return link.directory->machine;
+  }
+  return {};
+}
+
 bool Servers::is_open(wire::ConnectionId connection) const {
   return connection && std::ranges::count(links_, connection, &Link::connection) != 0;
 }

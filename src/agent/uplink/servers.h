@@ -46,6 +46,7 @@ class Servers {
   // None, unless that very start of a server has answered on it.
   wire::ConnectionId connection_to(uint64_t start) const;
   wire::ConnectionId connection_to(ServerId server) const;
+  std::string_view machine_of(ServerId server) const;  // Empty if it has not said.
   bool is_open(wire::ConnectionId connection) const;
   const std::vector<wire::ServerAddress>& members() const { return members_; }  // Those with data.
   // The members with data: near ones first, and among those the leader last.

@@ -23,6 +23,7 @@ constexpr int kRoundTripsForAttach = 1;
 constexpr Duration kLongestRoundTrip = 500ms;  // That a link may have.
 // Beyond this, a new connection takes so long that no ping can spare the time to wait for company.
 constexpr Duration kFarRoundTrip = 250ms;
+constexpr Duration kSilenceOfNews = 100ms;  // A move costs only a round trip.
 constexpr Duration kChoked = 2s;
 constexpr Duration kFirstBeatWait = 50ms;  // For what the clients are about to send again.
 constexpr Duration kDetourWait = 500ms;
@@ -32,12 +33,13 @@ constexpr Duration kLeaderlessPatience = 3s;
 }  // namespace
 
 Uplink::Uplink(wire::Transport& transport, Listener& listener, Counters& counters,
-               const std::vector<wire::ServerAddress>& servers, uint64_t seed)
+               const std::vector<wire::ServerAddress>& servers, uint64_t seed, std::string machine)
     : outbox_(transport),
       listener_(listener),
       counters_(counters),
       random_(seed),
-      servers_(outbox_, servers, random_()) {}
+      servers_(outbox_, servers, random_()),
+      news_source_(servers_, std::move(machine)) {}
 
 void Uplink::on_message(Instant now, wire::ConnectionId connection, wire::Message&& message) {
   if (auto* directory = std::get_if<wire::Directory>(&message)) {
@@ -82,6 +84,8 @@ void Uplink::on_message(Instant now, wire::ConnectionId connection, wire::Messag
   } else if (const auto* reply = std::get_if<wire::HeartbeatReply>(&message)) {
     if (const std::optional<Instant> end = pulse_->on_reply(now, *reply)) listener_.on_lease(*end);
     round_trip_ = pulse_->round_trip();
+    offers_news_ |=
+        bool{reply->stamp.value.time.term};  // Both come with format 8, which may begin at any time.
     listener_.on_server_message(now, std::move(message));
   } else if (const auto* reroute = std::get_if<wire::Reroute>(&message)) {
     on_reroute(now, reroute->through);
@@ -186,10 +190,16 @@ void Uplink::send(const wire::Message& message) {
   outbox_.send(way_->connection, message);
 }
 
-wire::ConnectionId Uplink::source_of_news(wire::ConnectionId current) const {
+wire::ConnectionId Uplink::source_of_news(Instant now, wire::ConnectionId current) {
   if (!offers_news_) return {};
-  if (attached()) return way_->connection;
+  if (attached()) return news_source_.choose(now, *way_);
   return servers_.is_open(current) ? current : wire::ConnectionId{};
+}
+
+Instant Uplink::end_of_patience(wire::ConnectionId source, Instant owed_since) const {
+  if (owed_since == kNever || !attached() || source == way_->connection) return kNever;
+  return std::max(owed_since, outbox_.last_progress(source)) + kSilenceOfNews +
+         kRoundTripsOfSilence * round_trip_;
 }
 
 void Uplink::send_on(wire::ConnectionId connection, const wire::Message& message) {

@@ -5,6 +5,7 @@
 
 #include "agent/counters.h"
 #include "agent/uplink/juror.h"
+#include "agent/uplink/news_source.h"
 #include "agent/uplink/pulse.h"
 #include "agent/uplink/servers.h"
 #include "wire/flow/outbox.h"
@@ -29,7 +30,7 @@ class Uplink {
   };
 
   Uplink(wire::Transport& transport, Listener& listener, Counters& counters,
-         const std::vector<wire::ServerAddress>& servers, uint64_t seed);
+         const std::vector<wire::ServerAddress>& servers, uint64_t seed, std::string machine);
 
   void on_message(Instant now, wire::ConnectionId connection, wire::Message&& message);
   void on_close(Instant now, wire::ConnectionId connection, const std::string& reason);
@@ -51,7 +52,10 @@ class Uplink {
   bool take_sent() { return std::exchange(sent_, false); }
 
   // Where to subscribe, or nowhere. `current` is where the subscription is, if there is one.
-  wire::ConnectionId source_of_news(wire::ConnectionId current) const;
+  wire::ConnectionId source_of_news(Instant now, wire::ConnectionId current);
+  NewsSource& news_source() { return news_source_; }
+  // When to give up on that source, which has owed an answer since then. The attachment has its own limit.
+  Instant end_of_patience(wire::ConnectionId source, Instant owed_since) const;
   void send_on(wire::ConnectionId connection, const wire::Message& message);  // For a subscription.
   Duration round_trip() const { return round_trip_; }
 
@@ -84,6 +88,7 @@ class Uplink {
   Counters& counters_;
   std::mt19937_64 random_;
   Servers servers_;
+  NewsSource news_source_;
   Juror juror_{outbox_, servers_, random_()};
 
   std::optional<Way> way_;  // Of the attachment, or of the Attach that awaits its answer.

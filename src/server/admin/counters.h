@@ -18,6 +18,7 @@ struct Counters {
   uint64_t fills_declined = 0;
   uint64_t fill_bytes = 0;
   uint64_t subscriptions = 0;
+  uint64_t subscribers_sent_away = 0;
   uint64_t ranges_resumed = 0;
   uint64_t news = 0;
   uint64_t news_updates = 0;

@@ -115,7 +115,7 @@ void PaceMeter::send_probes(Instant now) {
   std::erase_if(others_, [&](const auto& other) { return membership.find(other.first) == nullptr; });
   if (!membership.is_voter(raft_.self())) return;
   for (const consensus::Member& member : membership.members) {
-    // The leader also wants to know who could be a steward.
+    // The leader also wants to know who could take agents.
     if (member.id == raft_.self() || !(member.is_seated() || (raft_.is_leader() && member.has_store())))
       continue;
     wire::TripGauge& trips = others_[member.id].trips;

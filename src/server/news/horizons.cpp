@@ -45,6 +45,7 @@ void Horizons::on_answer(const wire::Horizon& answer) {
   for (; question != questions_.end() && question->tag <= answer.tag; ++question)
     question->answer = answer.point;
   last_answered_ = answer.tag;
+  strain_of_leader_ = answer.strain_percent / 100.0;
   has_progress_ = true;
 }
 
@@ -67,7 +68,8 @@ Instant Horizons::poll(Instant now, const WriteHistory* lead, LogPoint applied, 
   if (lead != nullptr && (now < raft_.lease_until() || planted(Bug::fresh_when_deposed))) {
     const LogPoint horizon = planted(Bug::fresh_is_committed) ? applied : lead->horizon();
     for (const auto& [follower, tag] : std::exchange(unanswered_, {}))
-      transport_.send(follower, wire::Horizon{tag, horizon});
+      transport_.send(follower,
+                      wire::Horizon{tag, horizon, static_cast<uint32_t>(100 * transport_.strain())});
     if (is_wanted_ || last_answered_ < last_asked_) {
       pose(now);
       on_answer({last_asked_, horizon});

@@ -23,6 +23,8 @@ class Horizons {
   // Whether the store has all that the leader had logged a moment ago, changes of rights included.
   bool is_in_touch(Instant now) const;
 
+  double strain_of_leader() const { return strain_of_leader_; }  // By its last answer.
+
   void on_question(Instant now, wire::ConnectionId follower, ServerId id, const wire::WantHorizon& question);
   void on_answer(const wire::Horizon& answer);
   void on_close(wire::ConnectionId connection) { unanswered_.erase(connection); }
@@ -51,6 +53,7 @@ class Horizons {
   Instant asked_at_ = Instant::min();
   ServerId asked_of_;
   Instant in_touch_until_;
+  double strain_of_leader_ = 0;
   bool is_wanted_ = false;
   bool has_progress_ = false;
   std::map<wire::ConnectionId, wire::WishId> unanswered_;  // Followers' questions.
@@ -58,7 +61,8 @@ class Horizons {
 
 // How long a server answers from its store after a horizon was asked for, without another.
 inline constexpr Duration kInTouchFor = 200ms;
-// And then an M process asks for a fresh position within 50 ms.
-inline constexpr Duration kEndOfUnleasedReads = kInTouchFor + 100ms;
+// After a change of rights has applied on the leader, no server or copy answers by the old ones for longer.
+inline constexpr Duration kEndOfUnleasedReads =
+    lengthened_for_drift(std::max(kInTouchFor, wire::kLongestTrustInNews));
 
 }  // namespace larch::server

@@ -384,6 +384,53 @@ Instant Publisher::refresh_idle(Instant now) {
   return next_refresh_ = now + kRefreshPeriod / static_cast<int64_t>(subscribers_.size());
 }
 
+// Another server on this host would only take cores from it, and one at another site is far from the commits.
+std::vector<Spreader::Other> Publisher::possible_takers(Instant now) const {
+  const consensus::Raft& raft = parts_.raft;
+  std::vector<Spreader::Other> takers;
+  if (!raft.is_leader()) {
+    if (raft.leader() && horizons_.is_in_touch(now))
+      takers.push_back({raft.leader(), horizons_.strain_of_leader()});
+    return takers;
+  }
+  const consensus::Member* own = raft.membership().find(raft.self());
+  for (const consensus::Member& member : raft.membership().members) {
+    const wire::Echo* echo = parts_.meter.of(now, member.id);
+    if (own != nullptr && member.site == own->site && echo != nullptr && echo->strain_percent &&
+        !parts_.meter.keeps_stalling(now, member.id) &&
+        (parts_.options.forced_news_percent > 0 || !shares_host(raft, member.id)))
+      takers.push_back({member.id, *echo->strain_percent / 100.0});
+  }
+  return takers;
+}
+
+// It is only advice, since an agent may have no other way, or a server on its own machine.
+Instant Publisher::spread(Instant now) {
+  if (subscribers_.size() == 0) return kNever;
+  if (now < spread_at_ + Spreader::kPeriod) return spread_at_ + Spreader::kPeriod;
+  const uint64_t messages = parts_.counters.news + parts_.counters.news_answers;
+  const Spreader::Period period{parts_.transport.strain(),
+                                static_cast<double>(messages - std::exchange(messages_, messages)) /
+                                    seconds_in(now - std::exchange(spread_at_, now)),
+                                subscribers_.size(), parts_.raft.is_leader(), possible_takers(now)};
+  const std::vector<SubscriberId> all = subscribers_.all();
+  const auto advise = [this](SubscriberId id, ServerId to) {
+    if (starting_.contains(id)) return;
+    ++parts_.counters.subscribers_sent_away;
+    subscribers_.find(id)->next.try_next = to;
+    send_news(*subscribers_.find(id));
+  };
+  if (const uint32_t forced = parts_.options.forced_news_percent; forced == 0) {
+    for (const ServerId to : spreader_.end_period(period)) advise(all[++moves_ % all.size()], to);
+  } else if (period.leads && !period.others.empty()) {
+    for (const SubscriberId id : all) {
+      // The stride spreads consecutive numbers over the hundred.
+      if (id.value * 61 % 100 < forced) advise(id, period.others[++moves_ % period.others.size()].id);
+    }
+  }
+  return now + Spreader::kPeriod;
+}
+
 Instant Publisher::poll(Instant now, bool is_fit) {
   if (!is_fit && subscribers_.size() > 0) dismiss_all();
   Instant wake = horizons_.poll(now, lead(), place_, subscribers_.size() > 0);
@@ -398,7 +445,7 @@ Instant Publisher::poll(Instant now, bool is_fit) {
     if (subscriber != nullptr && subscriber->next_bytes > 0 && !starting_.contains(id))
       send_news(*subscriber);
   }
-  wake = std::min(wake, refresh_idle(now));
+  wake = std::min({wake, refresh_idle(now), spread(now)});
   return subscribers_.tidy() || has_moved_ ? now : wake;
 }
 

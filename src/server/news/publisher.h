@@ -3,9 +3,11 @@
 #include <deque>
 #include <map>
 
+#include "server/admin/pace_meter.h"
 #include "server/applied_sessions.h"
 #include "server/host.h"
 #include "server/news/horizons.h"
+#include "server/news/spreader.h"
 #include "server/news/subscribers.h"
 
 namespace larch::server {
@@ -20,6 +22,7 @@ class Publisher {
   struct Parts {
     consensus::Raft& raft;
     Peers& peers;
+    const PaceMeter& meter;
     wire::Transport& transport;
     Host& host;
     const AppliedSessions& sessions;
@@ -96,6 +99,8 @@ class Publisher {
   bool trim(wire::Fill& fill, Index read_after) const;
   void refuse(wire::ConnectionId connection, const wire::Reads& reads);
   Instant refresh_idle(Instant now);
+  std::vector<Spreader::Other> possible_takers(Instant now) const;
+  Instant spread(Instant now);
 
   const Parts parts_;
   Horizons horizons_{parts_.raft, parts_.peers, parts_.transport};
@@ -120,6 +125,10 @@ class Publisher {
   size_t reading_bytes_ = 0;
   std::vector<SubscriberId> to_refresh_;
   Instant next_refresh_;
+  Spreader spreader_;
+  Instant spread_at_;
+  uint64_t messages_ = 0;  // Sent by then.
+  size_t moves_ = 0;
 };
 
 }  // namespace larch::server
