@@ -91,7 +91,8 @@ Core::Core(wire::Transport& transport, const Options& options)
       clients_spin_(options.clients_spin),
       ledger_(options.introduction ? options.introduction->machine : "",
               options.seed >> 32),  // Half, so that it gives away no epoch.
-      uplink_(transport, *this, counters_, options.servers, options.seed),
+      uplink_(transport, *this, counters_, options.servers, options.seed,
+              options.introduction ? options.introduction->machine : ""),
       guesser_(options.cache_bytes) {
   if (options.cache_bytes == 0) return;
   cache_.emplace(Upkeep::lease, options.cache_bytes, options.piece_bytes, shelf_, guesser_, counters_);

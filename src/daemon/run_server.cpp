@@ -173,7 +173,7 @@ void run_server(const config::Config& config, ServerId id) {
                   .machine = wire::Introduction::of_this_process().machine,
                   .forced_news_percent = percent_in("LARCH_FORCED_NEWS_PERCENT"),
                   .packet_budget = config.packet_budget,
-                  .forced_wards_percent = percent_in("LARCH_FORCED_WARDS_PERCENT")};
+                  .forced_relay_percent = percent_in("LARCH_FORCED_RELAY_PERCENT")};
   consensus::Options raft_options;
   // Off, since long transactions would be refused. Only for a short soak, whose caches must be full within
   // seconds, so that a leak stands out. See journal/soak.md.

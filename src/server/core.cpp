@@ -34,7 +34,7 @@ Core::Core(consensus::Raft& raft, wire::Transport& transport, Host& host, const 
       peers_(transport_, raft, options_),
       gatekeeper_(raft, transport_, host, peers_, resumed.standing),
       writes_(options.write_window, resumed.place),
-      relay_({transport_, host, sessions_, options_, counters_}),
+      relay_(transport_, options_),
       admin_(raft, transport_, host, sessions_, gatekeeper_, scribe_, site_watch_, upgrades_,
              [this](Instant now) { return health(now); }),
       publisher_({raft, peers_, meter_, transport_, host, sessions_, options_, counters_}, resumed),
@@ -63,7 +63,7 @@ void Core::on_close(Instant now, wire::ConnectionId connection, const std::strin
   admin_.board().on_close(connection);
   directory_.remove(connection);
   peers_.on_close(now, connection, reason);
-  relay_.on_close(now, connection);
+  relay_.on_close(connection);
   publisher_.on_close(connection);
   host_.abandon_admin(connection);
   if (leader_) leader_->on_connection_closed(now, connection);
@@ -160,8 +160,8 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
              !gatekeeper_.is_member(gatekeeper_.server_of(connection))) {
     turn_away(now, connection, gatekeeper_.certificate_of(connection) + " is not a member");
   } else if (peer == wire::Role::server &&
-             is_one_of<wire::RaftFrame, wire::Relayed, wire::Bulletin, wire::Clearance, wire::PeerHello,
-                       wire::Unreachable, wire::WantHorizon, wire::Horizon>(message)) {
+             is_one_of<wire::RaftFrame, wire::Relayed, wire::Bulletin, wire::PeerHello, wire::Unreachable,
+                       wire::WantHorizon, wire::Horizon>(message)) {
     from_server(now, connection, std::move(message));
   } else if (call != nullptr && AdminService::permits(peer, call->verb)) {
     admin_.on_call(now, connection, std::move(*call), leader_.get());
@@ -183,9 +183,7 @@ void Core::from_server(Instant now, wire::ConnectionId connection, wire::Message
   } else if (auto* relayed = std::get_if<wire::Relayed>(&message)) {
     on_relayed(now, connection, *relayed);
   } else if (const auto* bulletin = std::get_if<wire::Bulletin>(&message)) {
-    if (relay_.is_upstream(connection)) relay_.on_bulletin(now, *bulletin);
-  } else if (const auto* clearance = std::get_if<wire::Clearance>(&message)) {
-    if (leader_) leader_->on_clearance(connection, *clearance);
+    if (relay_.is_upstream(connection)) relay_.on_bulletin(*bulletin);
   } else if (const auto* question = std::get_if<wire::WantHorizon>(&message)) {
     publisher_.horizons().on_question(now, connection, gatekeeper_.server_of(connection), *question);
   } else if (const auto* horizon = std::get_if<wire::Horizon>(&message)) {
@@ -309,7 +307,6 @@ void Core::on_scouted(Instant now, Scouting&& scouting) {
 void Core::on_read(ReadJobPtr job) {
   bulk_reads_.on_read(*job);
   if (job->of_publisher != 0) return publisher_.on_read(std::move(job));
-  if (job->of_steward != 0) return relay_.on_read(std::move(job));
   if (leader_) leader_->on_read(std::move(job));
 }
 
@@ -489,7 +486,6 @@ Instant Core::poll(Instant now) {
   const LeaderTerm* const led_by = leader_.get();
   wake = std::min(wake, carry_out(now, raft_.poll(now)));
   follow_raft(now);
-  relay_.set_applied(is_fit_to_read() ? applied_ : Index{});
   if (std::vector<wire::Epoch> misses = relay_.take_misses(); !misses.empty())
     peers_.send(raft_.leader(), wire::Unreachable{raft_.term(), std::move(misses)});
   if (leader_ && leader_->ready()) expel(now, gatekeeper_.proclaim_rights());
@@ -514,7 +510,7 @@ Health Core::health(Instant now) const {
   if (const std::string foreign = gatekeeper_.advice(now); !foreign.empty()) health.raft.advice = foreign;
   if (const std::string too_old = upgrades_.advice(now); !too_old.empty()) health.raft.advice = too_old;
   const state::Standing& standing = gatekeeper_.standing();
-  health.load.ranges += relay_.ranges() + publisher_.ranges();
+  health.load.ranges += publisher_.ranges();
   health.load.subscribers = publisher_.subscribers();
   health.is_arbiter = raft_.is_arbiter();
   for (const consensus::Report::Peer& peer : health.raft.members) {

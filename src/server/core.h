@@ -46,7 +46,6 @@ class Core final : public wire::Endpoint {
   // The clock may have missed some time.
   void on_pause(Instant now) {
     raft_.on_pause(now);
-    relay_.on_pause();
     publisher_.horizons().on_pause();
   }
 

@@ -85,14 +85,9 @@ struct Options {
   double most_escrowed_requests = 20'000;  // A second.
   Duration least_escrow_saving = 150us;    // Of a commit over the leader's own sync, beyond half a sync.
 
-  // Off: it sends this share of the agents to stewards whatever the load, which costs every write a round
-  // trip. Only for tests, by LARCH_FORCED_WARDS_PERCENT. See journal/stewards.md.
-  uint32_t forced_wards_percent = 0;
-  size_t max_steward_reads = 1 << 14;      // Any more go to the leader.
-  Duration steward_read_patience = 100ms;  // So do those that wait this long while none ends.
-  size_t max_settled_writes = 1 << 18;     // So do all, while a steward's store is further behind than this.
-  Duration steward_silence = 250ms;        // A steward that answers no bulletin for so long loses its wards,
-  Duration steward_rest = 10s;             // and gets none for this long.
+  // Off: it sends this share of the agents through followers whatever the load, which costs each call a round
+  // trip. Only for tests, by LARCH_FORCED_RELAY_PERCENT. See journal/outbox.md.
+  uint32_t forced_relay_percent = 0;
 
   Duration merge_pause = 2ms;       // Between the steps of a large merge, for the sake of other sessions.
   Duration transfer_patience = 1s;  // Then any follower will do.

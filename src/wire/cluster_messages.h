@@ -14,7 +14,6 @@ namespace larch::wire {
 using Epoch = Id<struct EpochTag>;
 // A follower's name for an attachment that it relays.
 using ChannelId = Id<struct ChannelTag>;
-// A leader's name for a write that it announces to its stewards. They rise by one.
 using NoticeId = Id<struct NoticeTag>;
 // The tags that pair a message with its answer.
 using HeartbeatId = Id<struct HeartbeatTag>;
@@ -60,8 +59,7 @@ struct Attached {
   Epoch epoch;
   uint32_t packet_budget = 0;  // The leader's. With one, the agent too trades short waits for fewer packets.
   std::string rights;          // The agent's, for as long as the attachment lasts.
-  // To the follower that relays it, if that is to be its steward: the attachment's name in notices, and how
-  // far the steward's store must be to answer it.
+  // From a leader of release 0.9.0, which then counts on the follower to keep track of the agent's ranges.
   uint64_t ward = 0;
   Index applied;
   bool offers_news = false;  // Every server understands a Subscribe, from now on.
@@ -106,7 +104,7 @@ struct Recall {
 struct Recalled {
   RecallId tag;             // Covers the earlier ones too.
   bool ends_lease = false;  // The agent has ended its lease, and awaits no renewal.
-  bool all = false;         // As in the Recall. Only the leader sends those, so a steward passes this on.
+  bool all = false;         // As in the Recall. A follower of release 0.9.0 goes by it.
   LARCH_OPEN_FIELDS(tag, ends_lease, all)
 };
 // The agent has dropped these ranges of its own accord.
@@ -212,11 +210,10 @@ struct RaftFrame {
 // One message of an attachment, on a follower's relay connection to the leader.
 struct Relayed {
   ChannelId channel;
-  std::string message;       // An encoded Message. Empty: the agent's connection has closed.
-  std::string certificate;   // With an Attach: the name in the agent's.
-  std::string rights;        // And the rights that it was made with.
-  bool is_for_ward = false;  // It keeps its place among the bulletins.
-  LARCH_OPEN_FIELDS(channel, message, certificate, rights, is_for_ward)
+  std::string message;      // An encoded Message. Empty: the agent's connection has closed.
+  std::string certificate;  // With an Attach: the name in the agent's.
+  std::string rights;       // And the rights that it was made with.
+  LARCH_OPEN_FIELDS(channel, message, certificate, rights)
   std::any unpacked;  // Not sent. That Message, if it has been decoded ahead.
 };
 
@@ -227,29 +224,19 @@ struct Unreachable {
   LARCH_OPEN_FIELDS(term, attachments)
 };
 
-// From the leader to a steward, on its relay connection.
+// From a leader of release 0.9.0, to a follower that it has made a steward: writes that await a Clearance.
 struct Bulletin {
-  // The writes that await its Clearance. Each is a NoticeId, the writer's attachment, a count and spans.
-  std::string notices;
-  std::vector<NoticeId> settled;  // Their writes were dropped, or are in the entries up to `applied`.
-  Index applied;                  // By the leader.
+  std::string notices;  // Each is a NoticeId, the writer's attachment, a count and spans.
+  std::vector<NoticeId> settled;
+  Index applied;
   LogPoint logged;
-  bool opens = false;    // Those entries also hold every write that it has had no notice of.
-  bool is_last = false;  // It has no wards left, and forgets all.
-  LARCH_OPEN_FIELDS(notices, settled, applied, logged, opens, is_last)
+  LARCH_OPEN_FIELDS(notices, settled, applied, logged)
 };
-
-// A steward's answer: no ward of its can hide the writes up to `seen`, but for those that it has delayed.
+// No agent of that follower can hide the writes up to `seen`.
 struct Clearance {
   Term term;
   NoticeId seen;
-  std::vector<NoticeId> delayed;   // Rising, and later than the last `seen`.
-  std::vector<NoticeId> finished;  // Of those that it had delayed before.
-  // Its work since the last, and how busy it is.
-  uint64_t reads = 0;
-  uint64_t recalls = 0;
-  uint32_t strain_percent = 0;
-  LARCH_OPEN_FIELDS(term, seen, delayed, finished, reads, recalls, strain_percent)
+  LARCH_OPEN_FIELDS(term, seen)
 };
 
 // A call by an operator's tool, or by a server that copies files.

@@ -52,12 +52,8 @@ void vary_server(Random& random, server::Options& server) {
   vary(random, server.answer_window, {1, 200});
   server.packet_budget = random.one_of<uint32_t>({0, 0, 0, 150, 300, 20'000});
   vary(random, server.agents_recalled_at_once, {0, 0, 1});
-  server.forced_wards_percent = random.one_of<uint32_t>({0, 0, 50, 100});
-  vary(random, server.max_steward_reads, {0, 1, 4});
-  vary(random, server.steward_read_patience, {2ms, 2s});
-  vary(random, server.max_settled_writes, {0, 2});
-  vary(random, server.steward_silence, {30ms});
-  server.steward_rest = random.one_of<Duration>({200ms, 1s, 10s});
+  server.forced_relay_percent = random.one_of<uint32_t>({0, 0, 0, 50, 100});
+  server.forced_news_percent = random.one_of<uint32_t>({0, 50, 100});
   vary(random, server.max_read_bytes, {300});
   server.escrow_period = random.one_of<Duration>({1ms, 20ms, 200ms});
   server.least_escrow_saving = random.one_of<Duration>({-10s, -10s, 150us});

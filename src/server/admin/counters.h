@@ -25,14 +25,6 @@ struct Counters {
   uint64_t news_drops = 0;
   uint64_t news_answers = 0;
   uint64_t news_reads_declined = 0;
-  uint64_t steward_reads = 0;
-  uint64_t steward_answers = 0;
-  uint64_t steward_doubts = 0;
-  uint64_t steward_reads_given_up = 0;
-  uint64_t reads_by_stewards = 0;
-  uint64_t recalls_by_stewards = 0;
-  uint64_t notices = 0;
-  uint64_t stewards_dismissed = 0;
   uint64_t heartbeats = 0;
   uint64_t recalls = 0;
   uint64_t recalls_lapsed = 0;

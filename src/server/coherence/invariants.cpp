@@ -79,8 +79,7 @@ void WriteGate::check(Invariants& rules) const {
     rules.require(!queue.empty() && (!queue.front().submission.writes.empty() || claims_.will_wake(session) ||
                                      reads_.will_wake(session)),
                   "only a write, a claim or a doubt keeps a session at the gate");
-    rules.require(leases_.will_wake(session) || stewards_.will_wake(queue.front().submission) ||
-                      claims_.will_wake(session) || reads_.will_wake(session) ||
+    rules.require(leases_.will_wake(session) || claims_.will_wake(session) || reads_.will_wake(session) ||
                       std::ranges::count(stopped_, session) > 0 || std::ranges::count(woken_, session) > 0,
                   "every held session will be woken");
     for (const Held& held : queue) {

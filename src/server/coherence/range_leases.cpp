@@ -52,7 +52,6 @@ wire::RangeId RangeLeases::grant(AttachmentId attachment, Span span, bool leaves
 }
 
 wire::RangeId RangeLeases::grant(AttachmentId attachment, const wire::Fill& fill, bool leaves_holes) {
-  if (attachments_.is_ward(attachment)) return {1};  // Its steward will file them, under other ids.
   for (const Key& record : fill.records) index_.expect(record);
   Holder& holder = holders_[attachment];
   const wire::RangeId before = holder.last_range;

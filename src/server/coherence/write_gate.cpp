@@ -35,7 +35,6 @@ bool WriteGate::submit(Instant now, Submission&& submission) {
   history_.expect(submission.writes, session);
   // Else a pipeline would wait for its writes' recalls one after another.
   if (is_behind_another) leases_.recall_each_ahead(now, submission.input.attachment, submission.writes);
-  stewards_.announce(submission);
   held_[session].push_back({std::move(submission), bytes, now});
   ++held_count_;
   held_bytes_ += bytes;
@@ -61,9 +60,7 @@ bool WriteGate::may_pass(Instant now, Submission& submission) {
     stopped_.push_back(submission.session);
     return false;
   }
-  if (!leases_.clear_for_write(now, submission.input.attachment, submission.session, writes) ||
-      !stewards_.have_cleared(submission))
-    return false;
+  if (!leases_.clear_for_write(now, submission.input.attachment, submission.session, writes)) return false;
   submission.recalled = std::min(submission.recalled, now);
   return is_unclaimed();
 }
@@ -83,10 +80,7 @@ size_t WriteGate::resume(Instant now, SessionId session) {
     spans += first.writes.size();
     // What came by an attachment that has ended will be sent again.
     const bool wanted = attachments_.attached(first.input.attachment);
-    if (wanted && !may_pass(now, first)) {
-      stewards_.announce(first);
-      return spans;
-    }
+    if (wanted && !may_pass(now, first)) return spans;
     history_.stop_expecting(first.writes);
     claims_.on_request_gone(session);
     reads_.on_request_gone(session);
@@ -97,9 +91,7 @@ size_t WriteGate::resume(Instant now, SessionId session) {
     }
     --held_count_;
     held_bytes_ -= queue.front().bytes;
-    const wire::NoticeId notice = first.notice;
     if (wanted) on_pass_(now, std::move(first));
-    stewards_.on_left_gate(notice);
   }
   held_.erase(found);
   LARCH_CHECK(!held_.empty() || (held_count_ == 0 && held_bytes_ == 0));
@@ -108,10 +100,8 @@ size_t WriteGate::resume(Instant now, SessionId session) {
 
 Instant WriteGate::poll(Instant now) {
   if (!open_ && now >= opens_at_) open_ = retry_stopped_ = true;
-  Instant next_recall_end = leases_.expire(now);
-  next_recall_end = std::min(next_recall_end, stewards_.expire(now));
+  const Instant next_recall_end = leases_.expire(now);
   std::vector<SessionId> woken = leases_.take_woken();
-  std::ranges::copy(stewards_.take_woken(), std::back_inserter(woken));
   if (std::exchange(retry_stopped_, false)) {
     woken.insert(woken.end(), stopped_.begin(), stopped_.end());
     stopped_.clear();

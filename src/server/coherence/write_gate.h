@@ -9,7 +9,6 @@
 #include "server/coherence/range_leases.h"
 #include "server/coherence/write_history.h"
 #include "server/leader/submission.h"
-#include "server/stewards/stewards.h"
 #include "server/transactions/claims.h"
 #include "server/transactions/read_checks.h"
 
@@ -28,11 +27,10 @@ class WriteGate {
   using OnPass = std::function<void(Instant, Submission&&)>;
 
   // Until `opens_at`, agents may hold leases from an earlier leader.
-  WriteGate(const Attachments& attachments, RangeLeases& leases, Stewards& stewards, WriteHistory& history,
-            Claims& claims, ReadChecks& reads, const Options& options, Instant opens_at, OnPass on_pass)
+  WriteGate(const Attachments& attachments, RangeLeases& leases, WriteHistory& history, Claims& claims,
+            ReadChecks& reads, const Options& options, Instant opens_at, OnPass on_pass)
       : attachments_(attachments),
         leases_(leases),
-        stewards_(stewards),
         history_(history),
         claims_(claims),
         reads_(reads),
@@ -65,7 +63,6 @@ class WriteGate {
 
   const Attachments& attachments_;
   RangeLeases& leases_;
-  Stewards& stewards_;
   WriteHistory& history_;
   Claims& claims_;
   ReadChecks& reads_;

@@ -17,31 +17,19 @@ LogPoint floor_in(const wire::Message& message) {
 
 }  // namespace
 
-AttachmentId Attachments::attach(Path path, wire::Epoch epoch, const RightsPtr& rights, Index ward_from) {
-  adopt(++last_, path, epoch);
-  attachments_.at(last_).rights = rights;
-  attachments_.at(last_).is_ward = bool{ward_from};
+AttachmentId Attachments::attach(Path path, wire::Epoch epoch, const RightsPtr& rights) {
+  LARCH_CHECK(!find(path));
+  (path.channel ? relayed_[path.connection][path.channel] : direct_[path.connection]) = ++last_;
+  attachments_.emplace(last_, Attachment{path, epoch, rights});
   send(last_, wire::Attached{.epoch = epoch,
                              .packet_budget = outbox_.budget(),
                              .rights = text_of(rights),
-                             .ward = ward_from ? last_.value : 0,
-                             .applied = ward_from,
                              .offers_news = offers_news_});
   return last_;
 }
 
-void Attachments::adopt(AttachmentId attachment, Path path, wire::Epoch epoch) {
-  LARCH_CHECK(!find(path));
-  (path.channel ? relayed_[path.connection][path.channel] : direct_[path.connection]) = attachment;
-  attachments_.emplace(attachment, Attachment{path, epoch});
-}
-
 void Attachments::detach(AttachmentId attachment) {
   send(attachment, wire::Detached{epoch(attachment)});
-  forget(attachment);
-}
-
-void Attachments::forget(AttachmentId attachment) {
   const auto [connection, channel] = path(attachment);
   if (!channel) {
     direct_.erase(connection);
@@ -89,7 +77,7 @@ void Attachments::send(Instant now, AttachmentId attachment, wire::Message&& mes
   if (auto* reply = std::get_if<wire::Reply>(&message)) hide_unreadable(found->second.rights, *reply);
   if (const LogPoint floor = floor_in(message); floor && on_floor_ && patience == wire::Patience::none)
     on_floor_(found->second.path.connection, floor);
-  server::send(outbox_, now, found->second.path, std::move(message), patience, found->second.is_ward);
+  server::send(outbox_, now, found->second.path, std::move(message), patience);
 }
 
 }  // namespace larch::server

@@ -15,7 +15,7 @@ namespace larch::server {
 
 using state::AttachmentId;
 
-// The agents that are attached to this leader in this term, or that are this steward's wards.
+// The agents that are attached to this leader in this term.
 class Attachments {
  public:
   // Called just before a message with that floor leaves for an agent.
@@ -26,13 +26,10 @@ class Attachments {
 
   void offer_news() { offers_news_ = true; }  // To those that attach from now on.
 
-  // The path must not be attached already. With `ward_from`, the follower on the path is its steward.
-  AttachmentId attach(Path path, wire::Epoch epoch, const RightsPtr& rights = {}, Index ward_from = {});
+  // The path must not be attached already.
+  AttachmentId attach(Path path, wire::Epoch epoch, const RightsPtr& rights = {});
   // Tells the agent, if it can still be reached.
   void detach(AttachmentId attachment);
-  // These two tell the agent nothing.
-  void adopt(AttachmentId attachment, Path path, wire::Epoch epoch);
-  void forget(AttachmentId attachment);
 
   AttachmentId find(Path path) const;
   std::vector<AttachmentId> on(wire::ConnectionId connection) const;
@@ -40,10 +37,6 @@ class Attachments {
   wire::Epoch epoch(AttachmentId attachment) const { return attachments_.at(attachment).epoch; }
   bool relayed(AttachmentId attachment) const {
     return static_cast<bool>(attachments_.at(attachment).path.channel);
-  }
-  bool is_ward(AttachmentId attachment) const {
-    const auto found = attachments_.find(attachment);
-    return found != attachments_.end() && found->second.is_ward;
   }
   Path path(AttachmentId attachment) const { return attachments_.at(attachment).path; }
   const RightsPtr& rights(AttachmentId attachment) const { return attachments_.at(attachment).rights; }
@@ -76,7 +69,6 @@ class Attachments {
     Path path;
     wire::Epoch epoch;
     RightsPtr rights;
-    bool is_ward = false;  // Another server keeps its ranges.
   };
 
   wire::Outbox& outbox_;

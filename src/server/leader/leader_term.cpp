@@ -2,7 +2,6 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
-#include "server/peers.h"
 
 namespace larch::server {
 
@@ -16,8 +15,7 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
       proposer_(parts.raft, parts.options, parts.counters, parts.clocks, now),
       leases_(attachments_, parts.options, parts.counters),
       lease_grants_(parts.raft, format_, proposer_, attachments_, leases_, parts.options, parts.counters),
-      gate_(attachments_, leases_, stewards_, history_, claims_, read_checks_, parts.options,
-            end_of_detached_leases_,
+      gate_(attachments_, leases_, history_, claims_, read_checks_, parts.options, end_of_detached_leases_,
             [this](Instant at, Submission&& passed) { intake_.log(at, std::move(passed)); }),
       escrow_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, proposer_, attachments_,
                history_, parts.writes},
@@ -28,8 +26,7 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
                uncommitted_, tipster_, parts.publisher}),
       reads_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, attachments_, leases_,
               proposer_, history_, claims_, uncommitted_}),
-      router_({parts.raft, parts.outbox, attachments_, proposer_, stewards_, parts.options, parts.counters},
-              now) {
+      router_({parts.raft, parts.outbox, attachments_, parts.options, parts.counters}, now) {
   // Every program that speaks this wire format knows that state format.
   if (format < kBaseFormat) proposer_.add(now, {{}, state::RaiseFormat{kBaseFormat}});
 }
@@ -90,14 +87,9 @@ InputNumber LeaderTerm::return_detached_waits(Instant now) {
 
 void LeaderTerm::on_attach(Instant now, Path path, const wire::Attach& attach) {
   on_path_closed(now, path);
-  const wire::Peer* follower = path.channel ? parts_.outbox.peer(path.connection) : nullptr;
-  const ServerId through = follower != nullptr ? server_named(follower->name) : ServerId{};
-  const Index applied = std::max(applied_, parts_.raft.term_start());
   if (format_ >= state::kFormat8) attachments_.offer_news();
-  const AttachmentId fresh =
-      attachments_.attach(path, attach.epoch, attach.rights, router_.appoints(through) ? applied : Index{});
-  if (attachments_.is_ward(fresh)) stewards_.on_attached(through, path.connection);
-  router_.forget(path.connection);
+  const AttachmentId fresh = attachments_.attach(path, attach.epoch, attach.rights);
+  router_.on_attached(path);
   leases_.on_attached(fresh);
   escrow_.on_attached(now, fresh);
   if (const AttachmentId old = leases_.attachment_of(attach.gives_up); old && old != fresh)
@@ -125,8 +117,6 @@ void LeaderTerm::on_reads(Instant now, AttachmentId attachment, wire::Reads&& re
 }
 
 void LeaderTerm::detach(Instant now, AttachmentId attachment, bool gave_up_ranges) {
-  if (attachments_.is_ward(attachment))
-    stewards_.on_detached(attachments_.path(attachment).connection, attachment);
   if (attachments_.attached(attachment)) attachments_.detach(attachment);
   end_of_detached_leases_ = std::max(end_of_detached_leases_, now + parts_.options.cache_lease);
   leases_.on_detached(now, attachment, gave_up_ranges);
@@ -144,7 +134,6 @@ void LeaderTerm::on_connection_closed(Instant now, wire::ConnectionId connection
 
 void LeaderTerm::detach_all() {
   for (const AttachmentId attachment : attachments_.all()) attachments_.detach(attachment);
-  stewards_.end_all();
 }
 
 void LeaderTerm::on_applied(Instant now, Applied&& applied) {
@@ -297,9 +286,7 @@ Instant LeaderTerm::poll(Instant now) {
   wake = std::min(wake, proposer_.poll(now));
   // Then those that time that entry.
   escrow_.choose_escrow(now, router_.is_short_of_packets(), large_writes_.holds_heavy_deposits(now));
-  stewards_.publish(now);
-  wake = std::min(wake, router_.poll(now));
-  for (const wire::ConnectionId steward : router_.take_dismissed()) on_connection_closed(now, steward);
+  router_.poll(now);
   // After the proposer, so that what waited for a failed transfer is logged before the next try stops the
   // log.
   if (transfer_) transfer_->poll(now);

@@ -39,7 +39,6 @@ class LeaderTerm {
     size_t held_requests = 0;
     size_t reads = 0;
     size_t relayed_agents = 0;
-    size_t wards = 0;
     size_t subscribers = 0;
   };
 
@@ -50,9 +49,6 @@ class LeaderTerm {
 
   // Anything that an agent may send. What comes by a path that is not attached is dropped.
   void on_message(Instant now, Path path, wire::Message&& message);
-  void on_clearance(wire::ConnectionId connection, const wire::Clearance& clearance) {
-    stewards_.on_clearance(connection, clearance);
-  }
   void note_starvation(ServerId server, bool is_starved) { router_.note_starvation(server, is_starved); }
   void on_path_closed(Instant now, Path path);
   void on_connection_closed(Instant now, wire::ConnectionId connection);
@@ -86,10 +82,8 @@ class LeaderTerm {
   LogPoint logged() const { return proposer_.logged(); }
   const WriteHistory& history() const { return history_; }
   Load load() const {
-    size_t wards = 0;
-    stewards_.for_each([&](const Stewards::Standing& steward) { wards += steward.wards; });
-    return {attachments_.size(),          leases_.size(), gate_.held(), reads_.outstanding(),
-            attachments_.relayed_count(), wards};
+    return {attachments_.size(), leases_.size(), gate_.held(), reads_.outstanding(),
+            attachments_.relayed_count()};
   }
 
  private:
@@ -112,7 +106,6 @@ class LeaderTerm {
   // Coherence of agents' caches.
   RangeLeases leases_;
   LeaseGrants lease_grants_;
-  Stewards stewards_{parts_.outbox, proposer_, leases_, parts_.counters};
   WriteHistory history_{proposer_, parts_.writes};
   LockHistory lock_history_{parts_.options.write_window / 8};
   LockProbes lock_probes_{lock_history_, [this](Preview&& probe) {

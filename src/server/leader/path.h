@@ -12,6 +12,6 @@ struct Path {
 };
 
 void send(wire::Outbox& outbox, Instant now, Path path, wire::Message&& message,
-          wire::Patience patience = wire::Patience::none, bool is_ward = false);
+          wire::Patience patience = wire::Patience::none);
 
 }  // namespace larch::server

@@ -35,7 +35,6 @@ struct Submission {
   InputNumber guesses_checked;
   Instant recalled = kNever;               // When no cache was first found to be in its way.
   std::optional<std::vector<Span>> frees;  // Taken out of its wire::Request.
-  wire::NoticeId notice;                   // Once the stewards have been told of it.
 };
 
 }  // namespace larch::server

@@ -6,7 +6,6 @@
 #include "fill/packing.h"
 #include "fill/pieces.h"
 #include "server/reads/pursuit.h"
-#include "server/reads/read_set.h"
 #include "server/rights/reading.h"
 #include "state/data/overlay.h"
 
@@ -254,7 +253,6 @@ void run(const state::Machine& machine, ReadJob& job) {
     });
   }
   job.newest_seen = machine.newest_visible();
-  if (job.of_steward != 0) job.seen = read_set(reads, job.answers);
 }
 
 }  // namespace larch::server

@@ -17,8 +17,7 @@ inline constexpr size_t kMaxFillBytes = 1 << 20;
 // One Reads message on its way through the reading threads.
 struct ReadJob {
   state::AttachmentId attachment;
-  uint64_t of_steward = 0;    // Its number there.
-  uint64_t of_publisher = 0;  // Likewise.
+  uint64_t of_publisher = 0;  // Its number there.
   size_t bytes = 0;           // Of memory that `reads` takes, roughly.
   InputNumber last_applied;   // Of this leader, when the job began.
   Index newest_seen;          // It has seen no later entry.
@@ -29,7 +28,6 @@ struct ReadJob {
   size_t most_bytes = kMaxAnswerBytes;
   wire::Reads reads;
   wire::Answers answers;
-  std::vector<Span> seen;  // For a steward.
   // Of the agent's cache. Their fills go ahead of the answers.
   std::vector<Span> holes;
   std::vector<wire::Fill> refills;

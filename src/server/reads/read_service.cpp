@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/planted.h"
-#include "server/reads/read_set.h"
+#include "tree/transaction/reach.h"
 
 namespace larch::server {
 namespace {}  // namespace
@@ -241,8 +241,7 @@ bool ReadService::grant(const ReadJob& job, wire::Fill& fill, bool in_pieces) {
                                                : parts_.history.unfit_to_lease(span, job.last_applied);
   };
   if (!may_lease(job.attachment) || !trim_to_lease(fill, unfit)) return false;
-  // An agent behind a follower has its holes filled there, which spares this server.
-  fill.id = lease(job.attachment, fill, in_pieces && !parts_.attachments.relayed(job.attachment));
+  fill.id = lease(job.attachment, fill, in_pieces);
   fill.logged = parts_.proposer.logged();
   parts_.counters.fill_bytes += fill.packed.size() + fill.findings.size();
   return true;

@@ -24,7 +24,6 @@ void Relay::set_leader(Term term, const std::string& address) {
 void Relay::end_all() {
   for (const auto& [id, channel] : channels_)
     outbox_.send(channel.agent, wire::Detached{channel.attach.epoch});
-  if (steward_) parts_.host.discard(std::move(steward_));  // It may hold a million ranges.
   channels_.clear();
   channel_of_.clear();
   upstream_ = {};
@@ -37,7 +36,7 @@ void Relay::end_all() {
 void Relay::miss_all_tries() { misses_.insert(misses_.end(), tries_.begin(), tries_.end()); }
 
 void Relay::attach(Instant now, wire::ConnectionId agent, const wire::Attach& request) {
-  end_channel_of(now, agent);
+  end_channel_of(agent);
   if (address_.empty()) return outbox_.send(agent, wire::Detached{request.epoch});
   channels_[++last_channel_] = {agent, request, now};
   channel_of_[agent] = last_channel_;
@@ -51,11 +50,10 @@ void Relay::attach(Instant now, wire::ConnectionId agent, const wire::Attach& re
   pass_on_attach(last_channel_, request);
 }
 
-void Relay::end_channel_of(Instant now, wire::ConnectionId agent, bool gave_up) {
+void Relay::end_channel_of(wire::ConnectionId agent) {
   const auto found = channel_of_.find(agent);
   if (found == channel_of_.end()) return;
   pass_on(found->second, {});
-  if (const AttachmentId ward = channels_.at(found->second).ward) steward_->on_detached(now, ward, gave_up);
   channels_.erase(found->second);
   channel_of_.erase(found);
 }
@@ -69,24 +67,32 @@ void Relay::from_agent(Instant now, wire::ConnectionId agent, wire::Message&& me
     channel.waits_since = std::min(channel.waits_since, now);
     silent_since_ = std::min(silent_since_, now);
   }
-  if (channel.ward && steward_->from_ward(now, channel.ward, message)) return;
   pass_on(found->second, wire::encode(message));
   const auto* detached = std::get_if<wire::Detached>(&message);
-  if (detached != nullptr && detached->epoch == channel.attach.epoch)
-    end_channel_of(now, agent, /*gave_up=*/true);
+  if (detached != nullptr && detached->epoch == channel.attach.epoch) end_channel_of(agent);
 }
 
-Steward& Relay::steward() {
-  if (!steward_) steward_ = std::make_unique<Steward>(parts_, upstream_, term_);
-  return *steward_;
-}
-
-void Relay::on_bulletin(Instant now, const wire::Bulletin& bulletin) {
-  if (!bulletin.is_last) return steward().on_bulletin(now, bulletin);
-  for (const auto& [id, channel] : channels_) {
-    if (channel.ward) throw codec::Malformed("a steward's office ended before its wards were detached");
+// No ward of this server has ranges.
+void Relay::on_bulletin(const wire::Bulletin& bulletin) {
+  wire::Clearance clearance{bulletin.logged.term};
+  for (codec::Decoder decoder(bulletin.notices); !decoder.done();) {
+    clearance.seen = decoder.next<wire::NoticeId>();
+    decoder.next<uint64_t>();
+    for (auto left = decoder.next<uint64_t>(); left > 0; --left) decoder.next<Span>();
   }
-  if (steward_) parts_.host.discard(std::move(steward_));
+  if (clearance.seen) outbox_.send(upstream_, clearance);
+}
+
+// A strained leader of release 0.9.0 sends agents here, to be answered. They do better where they were,
+// unless they come again since they have no other way.
+bool Relay::turns_back_ward(wire::ChannelId id) {
+  const auto [agent, attach, waits_since, is_ward] = channels_.at(id);
+  if (!attach.gives_up || std::exchange(turned_back_[agent], attach.gives_up) == attach.gives_up)
+    return false;
+  pass_on(id, wire::encode(wire::Detached{attach.epoch}));
+  outbox_.send(agent, wire::Detached{attach.epoch});
+  end_channel_of(agent);
+  return true;
 }
 
 void Relay::from_leader(Instant now, wire::Relayed relayed) {
@@ -96,21 +102,24 @@ void Relay::from_leader(Instant now, wire::Relayed relayed) {
   Channel& channel = found->second;
   const wire::ConnectionId agent = channel.agent;
   wire::Message message = wire::take_message(relayed);
-  if (channel.ward) steward_->to_ward(now, channel.ward, message);
-  if (auto* answers = std::get_if<wire::Answers>(&message))
+  if (auto* brought = std::get_if<wire::Brought>(&message); brought != nullptr && channel.is_ward)
+    brought->fills.clear();
+  if (auto* answers = std::get_if<wire::Answers>(&message)) {
+    if (channel.is_ward) answers->fill.reset();
     return hand_down(relayed.channel, std::move(*answers));
+  }
   const auto* attached = std::get_if<wire::Attached>(&message);
   if (attached != nullptr || std::holds_alternative<wire::HeartbeatReply>(message))
     channel.waits_since = kNever;
   if (attached != nullptr) upstream_leads_ = true;
   if (attached != nullptr && attached->ward != 0) {
-    steward().on_attached(agent, relayed.channel, *attached);
-    channel.ward = {attached->ward};
+    channel.is_ward = true;
+    if (turns_back_ward(relayed.channel)) return;
   }
   const bool is_detached = std::holds_alternative<wire::Detached>(message);
   outbox_.send(now, agent, std::move(message), wire::Patience::none);
   if (!is_detached) return;
-  end_channel_of(now, agent);
+  end_channel_of(agent);
   if (upstream_leads_) return;
   // The leader's name may have led elsewhere when we dialled.
   miss_all_tries();
@@ -125,7 +134,7 @@ void Relay::hand_down(wire::ChannelId channel, wire::Answers&& answers) {
     pass_on(channel, wire::encode(wire::Release{fill::ranges_of(*answers.fill)}));
     answers.fill.reset();
   }
-  if (answers.status == Status::ok && outbox_.backlog(agent) > parts_.options.max_answer_backlog) {
+  if (answers.status == Status::ok && outbox_.backlog(agent) > options_.max_answer_backlog) {
     answers.status = Status::retry;
     answers.results.clear();
   }
@@ -172,20 +181,16 @@ Instant Relay::close_if_silent(Instant now) {
 
 Instant Relay::poll(Instant now) {
   reassure_agents();
-  const Instant silence_deadline = close_if_silent(now);
-  if (!steward_) return silence_deadline;
-  const Instant wake = std::min(silence_deadline, steward_->poll(now));
-  for (Steward::ForLeader& left : steward_->take_for_leader())
-    pass_on(left.channel, wire::encode(std::move(left.reads)));
-  return wake;
+  return close_if_silent(now);
 }
 
-void Relay::on_close(Instant now, wire::ConnectionId connection) {
+void Relay::on_close(wire::ConnectionId connection) {
   if (is_upstream(connection)) {
     if (!upstream_leads_) miss_all_tries();
     end_all();
   } else {
-    end_channel_of(now, connection);
+    end_channel_of(connection);
+    turned_back_.erase(connection);
   }
 }
 

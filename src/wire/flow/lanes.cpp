@@ -19,7 +19,6 @@ bool carries(const Relayed& relayed) {
 // end has passed, as if the connection had broken.
 Lane lane_in_relay(const Relayed& relayed) {
   if (carries<Ping, Pong, Timings>(relayed)) return {Lane::Kind::renewals};
-  if (relayed.is_for_ward) return {};
   const bool is_call = carries<Request, Escrowed, Cancel, Reads>(relayed);
   return {is_call ? Lane::Kind::channel_calls : Lane::Kind::channel, relayed.channel.value};
 }

@@ -125,11 +125,6 @@ void ServerProcess::on_death() {
   timeline().tally("receipts of leaders", counters.receipts);
   timeline().tally("deposits refused", counters.deposits_refused);
   timeline().tally("reads behind receipts", counters.reads_behind_receipts);
-  timeline().tally("reads answered by stewards", counters.steward_answers);
-  timeline().tally("reads that stewards doubted", counters.steward_doubts);
-  timeline().tally("reads that stewards gave up", counters.steward_reads_given_up);
-  timeline().tally("recalls by stewards", counters.recalls_by_stewards);
-  timeline().tally("stewards dismissed", counters.stewards_dismissed);
   timeline().tally("agents called back from a silent follower", counters.rescues);
   timeline().tally("refusals for overload", counters.refusals);
   core_.reset();

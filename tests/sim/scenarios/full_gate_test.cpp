@@ -9,12 +9,13 @@ INSTANTIATE_TEST_SUITE_P(Seeds, FullGate, some_seeds());
 TEST_P(FullGate, AHoldersCommitGetsInThoughWritesThatWaitForItFillIt) {
   sim::Setup setup = quiet();
   setup.server.max_held_requests = 1;
-  setup.server.forced_wards_percent = 100;  // Only a write in the gate is announced to stewards.
   begin(setup);
   run(3s);
   Program& holder = program_at(0);
   Caller& clerk = open(0);
   ASSERT_TRUE(call(clerk, Atomic{.updates = {set(a, "0"), set(b, "0")}}).ok());
+  Caller& reader = open(1);  // Its lease makes the commit wait in the gate.
+  for (int reads = 0; reads < 3; ++reads) ASSERT_TRUE(call(reader, Get{b}).ok());
   const auto turn = std::make_shared<std::optional<Result>>();
   holder.caller.session().read(
       Claim{.reads = {Span::node(a)}, .writes = {Span::node(a)}, .hold = kLongestClaim}, into(turn));

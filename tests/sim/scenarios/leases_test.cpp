@@ -150,26 +150,16 @@ TEST_P(Leases, AHolderThatIsCutOffDoubtsItsLockBeforeAnotherGetsIt) {
   EXPECT_EQ(holder.session().id(), id);
 }
 
-TEST_P(Leases, NoFollowerAnswersASessionWhoseExpiryTheLeaderHasYetToApply) {
+TEST_P(Leases, NoReadIsAnsweredForASessionWhoseExpiryTheLeaderHasYetToApply) {
   sim::Setup setup = quiet();
   setup.agent.cache_bytes = 0;
-  setup.server.forced_wards_percent = 1;
   begin(setup);
   cut_both_ways(agent(0), leader());
   run(3s);
   Caller& reader = open(0);
   ASSERT_TRUE(call(reader, Get{patient}).ok());
-  run(400ms);  // For a heartbeat, which brings its steward a lease.
-  ASSERT_TRUE(call(reader, Get{patient}).ok());
-  ASSERT_EQ(total(&server::Counters::steward_answers), 1);
   world().admin().give({"session_end", reader.session().id().value});
   run(2s);
-  const auto answers_by = [&](Duration age) {
-    for (; now() < reader.diary().renewed + age; run(50ms)) call(reader, Get{patient});
-    return total(&server::Counters::steward_answers);
-  };
-  const uint64_t answered = answers_by(9200ms);
-  EXPECT_GT(answers_by(9800ms), answered) << "its steward answers until the session is in doubt";
   run(reader.diary().renewed + 9900ms - now());
   leader().stall_store(1s);
   ASSERT_TRUE(run_until([&] { return tally("sessions expired") == 1; }, 700ms));
@@ -179,7 +169,6 @@ TEST_P(Leases, NoFollowerAnswersASessionWhoseExpiryTheLeaderHasYetToApply) {
 TEST_P(Leases, NoReadWaitsForALockWaitThatIsTimingOut) {
   sim::Setup setup = quiet();
   setup.agent.cache_bytes = 0;
-  setup.server.forced_wards_percent = 1;
   begin(setup);
   cut_both_ways(agent(0), leader());
   run(3s);
@@ -191,43 +180,9 @@ TEST_P(Leases, NoReadWaitsForALockWaitThatIsTimingOut) {
   run(100ms);
   leader().stall_store(1s);
   run(300ms);
-  const uint64_t answered = total(&server::Counters::steward_answers);
   for (Caller* reader : {&relayed, &direct}) EXPECT_TRUE(await(start(*reader, Get{patient}), 100ms).ok());
-  EXPECT_EQ(total(&server::Counters::steward_answers), answered + 1);
-  EXPECT_EQ(total(&server::Counters::steward_doubts), 0);
   EXPECT_FALSE(waiter->has_value());
   EXPECT_EQ(await(waiter).status, Status::lock_timeout);
-}
-
-TEST_P(Leases, AFollowerWhoseStoreIsTwoSecondsBehindStillAnswersWhatNobodyWrote) {
-  sim::Setup setup = quiet();
-  setup.agent.cache_bytes = 0;
-  setup.server.forced_wards_percent = 1;
-  setup.weather.latency = 100us;
-  begin(setup);
-  cut_both_ways(agent(0), leader());
-  run(3s);
-  Caller& reader = open(0);
-  Caller& writer = open(1);
-  ASSERT_TRUE(call(reader, Get{patient}).ok());
-  run(400ms);  // For a heartbeat, which brings its steward a lease.
-  ASSERT_TRUE(call(reader, Get{patient}).ok());
-  for (const size_t which : {0, 1}) follower(which).stall_store(3s);
-  const Index stalled_at = leader().raft().commit_index();
-  const Time began = now();
-  const Increment count{Key::of("N")};
-  std::optional<std::string> sum;
-  for (int writes = 0; now() < began + 2s; run(10us)) {
-    sum = call(writer, count).value;
-    if (++writes % 50 == 0) call(reader, Get{patient});  // So the lease goes on.
-  }
-  const uint64_t answered = total(&server::Counters::steward_answers);
-  ASSERT_GT(leader().raft().commit_index() - stalled_at, 1000);
-
-  EXPECT_TRUE(call(reader, Get{patient}).ok());
-  EXPECT_EQ(call(reader, Get{count.key}).value, sum);
-  EXPECT_EQ(total(&server::Counters::steward_answers), answered + 1);
-  EXPECT_EQ(total(&server::Counters::steward_doubts), 1);
 }
 
 TEST_P(Leases, ADeadAgents400LocksComeFreeBetween10And11SecondsAfterTheirRenewal) {

@@ -12,11 +12,11 @@ class Starvation : public Scenario {
  protected:
   static constexpr size_t kAgents = 6;
 
-  void begin_with_stewards() {
+  void begin_with_relays() {
     sim::Setup setup = quiet();
     setup.lay_out("vvvr");
     setup.agents = kAgents;
-    setup.server.forced_wards_percent = 100;
+    setup.server.forced_relay_percent = 100;
     begin(setup);
     run(3s);
   }
@@ -41,7 +41,7 @@ class Starvation : public Scenario {
   // Of two followers. Other things being equal, the one with the lower id is the heir.
   ServerProcess& first_in_line() { return follower(follower(0).id() < follower(1).id() ? 0 : 1); }
   ServerProcess& last_in_line() { return follower(follower(0).id() < follower(1).id() ? 1 : 0); }
-  size_t wards() { return leader().core().health(leader().now()).load.wards; }
+  size_t relayed() { return leader().core().health(leader().now()).load.relayed_agents; }
 
   std::set<const ServerProcess*> starved;
 };
@@ -110,7 +110,7 @@ TEST_P(Starvation, WritesAreSoonPromptAgainIfOnlyTheLeaderStarves) {
 }
 
 TEST_P(Starvation, TheLeadStaysIfAllStarveAndWorkStillEnds) {
-  begin_with_stewards();
+  begin_with_relays();
   Caller& caller = open(0);
   const Term term = leader().raft().term();
   for (ServerProcess& server : world().servers()) starve(server, 100ms);
@@ -132,10 +132,10 @@ TEST_P(Starvation, TheLeadGoesRoundEverMoreSeldomIfTheStarvationComesWithIt) {
   EXPECT_LE(total(&Counters::terms_led), terms + 6);
 }
 
-TEST_P(Starvation, AgentsAreNotSentBackToStarvedStewardsUntilThoseAreFed) {
-  begin_with_stewards();
+TEST_P(Starvation, AgentsAreNotSentBackToStarvedFollowersUntilThoseAreFed) {
+  begin_with_relays();
   Caller& caller = open(0);
-  ASSERT_EQ(wards(), kAgents);
+  ASSERT_EQ(relayed(), kAgents);
   // It answers Raft, so that the others seem silent, but it can take no agent.
   ServerProcess& fed = follower(0);
   for (size_t number = 0; number < kAgents; ++number) cut_both_ways(agent(number), fed);
@@ -147,7 +147,7 @@ TEST_P(Starvation, AgentsAreNotSentBackToStarvedStewardsUntilThoseAreFed) {
   keep_writing(caller, 20s);
   EXPECT_EQ(total(&Counters::rescues), rescues);
   starved.clear();
-  EXPECT_TRUE(run_until([&] { return wards() == kAgents; }, 20s));
+  EXPECT_TRUE(run_until([&] { return relayed() == kAgents; }, 20s));
 }
 
 }  // namespace

@@ -9,31 +9,11 @@
 namespace larch::server {
 namespace {
 
-struct IdleHost final : Host {
-  void raise_folder_format(uint32_t /*format*/) override {}
-  uint32_t folder_format() const override { return kBaseFormat; }
-  bool has_listed(Term /*promotion*/) const override { return false; }
-  void write_log(consensus::WriteBatch /*batch*/) override {}
-  void load_entries(const consensus::Load& /*load*/) override {}
-  void apply(std::vector<consensus::Entry> /*entries*/) override {}
-  void scout(Scouting /*scouting*/) override {}
-  void read(std::vector<ReadJobPtr> /*jobs*/) override {}
-  void fetch_snapshot(const consensus::FetchSnapshot& /*fetch*/) override {}
-  uint64_t draw_secret() override { return 1; }
-  void preview(Preview /*preview*/) override {}
-  void run_admin(wire::ConnectionId /*connection*/, wire::AdminCall /*call*/) override {}
-  void stop(const std::string& /*why*/) override {}
-  void give_up(const consensus::Parting& /*parting*/) override {}
-};
-
 TEST(Relays, AnAgentThatAwaitsItsHeartbeatHearsThatTheLinkMoves) {
   ScriptedTransport transport;
-  IdleHost host;
   const Options options;
-  Counters counters;
   wire::Outbox outbox(transport);
-  const AppliedSessions sessions;
-  Relay relay({outbox, host, sessions, options, counters});
+  Relay relay(outbox, options);
   const wire::ConnectionId agent = transport.accept();
   const wire::ConnectionId upstream = agent + 1;
   const Instant began{1h};
@@ -56,12 +36,9 @@ TEST(Relays, AnAgentThatAwaitsItsHeartbeatHearsThatTheLinkMoves) {
 
 TEST(Relays, TheLeaderIsDialledAgainIfItsConnectionFallsSilent) {
   ScriptedTransport transport;
-  IdleHost host;
   const Options options;
-  Counters counters;
   wire::Outbox outbox(transport);
-  const AppliedSessions sessions;
-  Relay relay({outbox, host, sessions, options, counters});
+  Relay relay(outbox, options);
   const wire::ConnectionId agent = transport.accept();
   const wire::ConnectionId upstream = agent + 1;
   const Instant began{1h};
@@ -86,12 +63,9 @@ TEST(Relays, TheLeaderIsDialledAgainIfItsConnectionFallsSilent) {
 
 TEST(Relays, AnswersDoNotPileUpForASlowAgent) {
   ScriptedTransport transport;
-  IdleHost host;
   const Options options;
-  Counters counters;
   wire::Outbox outbox(transport);
-  const AppliedSessions sessions;
-  Relay relay({outbox, host, sessions, options, counters});
+  Relay relay(outbox, options);
   const wire::ConnectionId agent = transport.accept();
   relay.set_leader({1}, "leader:1");
   relay.from_agent({}, agent, wire::Attach{wire::Epoch{1}});
@@ -109,12 +83,9 @@ TEST(Relays, AnswersDoNotPileUpForASlowAgent) {
 
 TEST(Relays, TheLeadersNameIsDialledAgainIfItLedToAServerThatAttachesNobody) {
   ScriptedTransport transport;
-  IdleHost host;
   const Options options;
-  Counters counters;
   wire::Outbox outbox(transport);
-  const AppliedSessions sessions;
-  Relay relay({outbox, host, sessions, options, counters});
+  Relay relay(outbox, options);
   const wire::ConnectionId agent = transport.accept();
   relay.set_leader({1}, "leader:1");
   relay.from_agent({}, agent, wire::Attach{wire::Epoch{1}});
@@ -128,12 +99,9 @@ TEST(Relays, TheLeadersNameIsDialledAgainIfItLedToAServerThatAttachesNobody) {
 
 TEST(Relays, OnlyAConnectionThatNeverLedToTheLeaderIsAMiss) {
   ScriptedTransport transport;
-  IdleHost host;
   const Options options;
-  Counters counters;
   wire::Outbox outbox(transport);
-  const AppliedSessions sessions;
-  Relay relay({outbox, host, sessions, options, counters});
+  Relay relay(outbox, options);
   const wire::ConnectionId agent = transport.accept();
   const Instant began{1h};
   const auto misses_after = [&](Duration span) {
@@ -144,99 +112,67 @@ TEST(Relays, OnlyAConnectionThatNeverLedToTheLeaderIsAMiss) {
   EXPECT_FALSE(misses_after(0s));
   EXPECT_FALSE(misses_after(2s));
   EXPECT_TRUE(misses_after(3s));  // A hung process never ends its handshake.
-  relay.on_close({}, transport.dialled.at("leader:1"));
+  relay.on_close(transport.dialled.at("leader:1"));
   EXPECT_FALSE(relay.take_misses().empty());
 
   EXPECT_FALSE(misses_after(4s));
   relay.on_open(transport.dialled.at("leader:1"));
   relay.from_leader({}, {4, wire::encode(wire::Attached{})});
-  relay.on_close({}, transport.dialled.at("leader:1"));
+  relay.on_close(transport.dialled.at("leader:1"));
   EXPECT_TRUE(relay.take_misses().empty());
 }
 
-// A relay that is the steward of its one agent.
-class OneWard : public testing::Test {
+// A leader of release 0.9.0 takes this relay for a steward.
+class OldLeader : public testing::Test {
  protected:
-  OneWard() {
-    relay.set_leader({1}, "leader:1");
-    relay.from_agent(now, agent, wire::Attach{wire::Epoch{1}});
-    relay.on_open(upstream);
-    from_leader(wire::Attached{.epoch = {1}, .ward = 7, .applied = {1}});
-  }
+  OldLeader() { relay.set_leader({1}, "leader:1"); }
 
-  void from_leader(const wire::Message& message) { relay.from_leader(now, {1, wire::encode(message)}); }
+  void attach_as_ward(wire::Epoch epoch, wire::Epoch gives_up) {
+    relay.from_agent(now, agent, wire::Attach{epoch, gives_up});
+    if (!channel) relay.on_open(upstream);
+    ++channel;
+    from_leader(wire::Attached{.epoch = epoch, .ward = 7, .applied = {1}});
+  }
+  void from_leader(const wire::Message& message) { relay.from_leader(now, {channel, wire::encode(message)}); }
 
   ScriptedTransport transport;
-  IdleHost host;
   const Options options;
-  Counters counters;
   wire::Outbox outbox{transport};
-  AppliedSessions sessions;
-  Relay relay{{outbox, host, sessions, options, counters}};
+  Relay relay{outbox, options};
   const wire::ConnectionId agent = transport.accept();
   const wire::ConnectionId upstream = agent + 1;
   const Instant now{1h};
+  wire::ChannelId channel;
 };
 
-// A transfer was given up while its recall was still on its way.
-TEST_F(OneWard, ALateAnswerToARecallOfAllEndsNoLaterLease) {
-  const Span span = Span::node(Key::of("A"));
-  from_leader(wire::Recall{.tag = {1}, .all = true});
-  relay.from_agent(now, agent, wire::Heartbeat{.tag = {1}, .wants_lease = true});
-  from_leader(wire::HeartbeatReply{.tag = {1}, .lease = 400ms});
-  from_leader(wire::Answers{.fill = wire::Fill{.id = {1}, .span = span}});
-  relay.from_agent(now, agent, wire::Recalled{.tag = {1}, .all = true});
-
-  wire::Bulletin bulletin;
-  codec::Encoder notice(bulletin.notices);
-  notice.put(wire::NoticeId{1});
-  notice.put(AttachmentId{8});
-  notice.put(size_t{1});
-  notice.put(span);
-  relay.on_bulletin(now, bulletin);
-  relay.poll(now);
-  EXPECT_EQ(transport.take<wire::Clearance>(upstream).at(0).delayed, std::vector{wire::NoticeId{1}});
+TEST_F(OldLeader, AnAgentThatItHasSentAwayIsTurnedBackUnlessItComesAgain) {
+  attach_as_ward({2}, {1});
+  EXPECT_TRUE(transport.take<wire::Attached>(agent).empty());
+  EXPECT_EQ(transport.take<wire::Detached>(agent).size(), 1);
+  attach_as_ward({3}, {1});
+  EXPECT_EQ(transport.take<wire::Attached>(agent).size(), 1);
 }
 
-TEST_F(OneWard, OnlyTheFirstReadWaitsForAStalledDisk) {
-  const wire::Reads reads{.session = {SessionId{1}, 5}, .allow_cached = true, .reads = {Get{Key::of("A")}}};
-  sessions.reset({{reads.session.id, state::SecretCheck(state::digest_of(reads.session.secret))}});
-  relay.on_bulletin(now, {.applied = {1}, .logged = {.term = {1}}, .opens = true});
-  relay.set_applied({1});
-  relay.from_agent(now, agent, wire::Heartbeat{.tag = {1}, .wants_lease = true});
-  from_leader(wire::HeartbeatReply{.tag = {1}, .lease = 400ms});
-  transport.sent.clear();
-  const auto passed_on_with_read_at = [&](Duration later) {
-    relay.poll(now + later);
-    relay.from_agent(now + later, agent, reads);
-    relay.poll(now + later);
-    return transport.take<wire::Relayed>(upstream).size();
-  };
-  EXPECT_EQ(passed_on_with_read_at(0ms), 0);
-  EXPECT_EQ(passed_on_with_read_at(100ms), 2);
-  EXPECT_EQ(passed_on_with_read_at(101ms), 1);
-  relay.on_read(make_job({.of_steward = 1}));
-  EXPECT_EQ(passed_on_with_read_at(102ms), 0);
-}
+TEST_F(OldLeader, AWardGetsNoRangeAndSoEveryWriteIsClearedAtOnce) {
+  attach_as_ward({1}, {});
+  const wire::Fill fill{.id = {1}, .span = Span::node(Key::of("A"))};
+  from_leader(wire::Answers{.fill = fill});
+  EXPECT_FALSE(transport.take<wire::Answers>(agent).at(0).fill);
+  from_leader(wire::Brought{.fills = {fill}});
+  EXPECT_TRUE(transport.take<wire::Brought>(agent).at(0).fills.empty());
 
-TEST(UnsettledWrites, AStoreThatStandsStillKeepsOnlySoManyBytesOfThem) {
-  UnsettledWrites writes;
-  const Index stalled_at{1};
-  writes.open(stalled_at);
-  const auto add_megabyte = [&](uint64_t number) {
-    UnsettledWrites::Write write;
-    for (int node = 0; node < 500; ++node)
-      write.spans.push_back(Span::node(Key::of("A", node, std::string(1000, 'x'))));
-    writes.add({number}, std::move(write));
-    writes.settle({number}, stalled_at + number);
-    writes.forget(stalled_at, Options{}.max_settled_writes);
-  };
-  for (uint64_t number = 1; number <= 100; ++number) add_megabyte(number);
-  EXPECT_TRUE(writes.knows_all(stalled_at));
-  for (uint64_t number = 101; number <= 140; ++number) add_megabyte(number);
-  EXPECT_EQ(writes.find({1}), nullptr);
-  EXPECT_FALSE(writes.knows_all(stalled_at));
-  EXPECT_TRUE(writes.knows_all(stalled_at + 40));
+  wire::Bulletin bulletin{.logged = {{1}, {5}}};
+  codec::Encoder notices(bulletin.notices);
+  for (const uint64_t notice : {1, 2}) {
+    notices.put(wire::NoticeId{notice});
+    notices.put(uint64_t{8});
+    notices.put(size_t{1});
+    notices.put(fill.span);
+  }
+  relay.on_bulletin(bulletin);
+  const wire::Clearance clearance = transport.take<wire::Clearance>(upstream).at(0);
+  EXPECT_EQ(clearance.term, Term{1});
+  EXPECT_EQ(clearance.seen, wire::NoticeId{2});
 }
 
 TEST(ReachWatch, NoComplaintMovesTheLeadWhileTheAgentsFindTheirOwnWay) {

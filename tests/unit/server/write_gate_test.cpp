@@ -26,9 +26,8 @@ TEST(WriteGate, LetsAFloodOfGroupsPassOverSeveralPollsAndInOrder) {
   LockProbes probes{locks, nullptr};
   Overlaps overlaps;
   Claims claims{attachments, probes, overlaps, nullptr, options, counters};
-  Stewards stewards{outbox, proposer, leases, counters};
   ReadChecks reads{proposer, writes};
-  WriteGate gate(attachments, leases, stewards, history, claims, reads, options, opening,
+  WriteGate gate(attachments, leases, history, claims, reads, options, opening,
                  [&](Instant /*now*/, Submission&& submission) { passed.push_back(submission.session); });
 
   constexpr size_t kGroupsPerPoll = 32;
