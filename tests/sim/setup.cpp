@@ -123,6 +123,10 @@ void Setup::lay_out(std::string_view layout) {
   servers = places.size();
 }
 
+void Setup::put_agents_beside(ServerId id) {
+  agent.introduction = {std::string(this_release()), kNewestFormat + 1, fmt::format("server{}", id.value)};
+}
+
 Setup draw_setup(Random& random) {
   Setup setup;
   setup.servers = random.one_in(3) ? 5 : 3;
@@ -155,6 +159,7 @@ Setup draw_setup(Random& random) {
   vary_server(random, setup.server);
   vary_state(random, setup.state);
   setup.workload.run_odds = random.one_of({0, 0, 0, 1, 2, 5});
+  if (random.one_in(4)) setup.put_agents_beside({1 + random.below(setup.servers)});
   setup.has_subscriber = random.one_in(2);
   return setup;
 }

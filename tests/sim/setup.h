@@ -59,6 +59,7 @@ struct Setup {
   }
   // Such as "vv|vv|a": the roles of the founders at the sites main, standby and third.
   void lay_out(std::string_view layout);
+  void put_agents_beside(ServerId id);  // As far as they can tell.
 };
 
 // Shrinks a random share of the thresholds, so that small runs reach the rare paths.

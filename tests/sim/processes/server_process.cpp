@@ -111,6 +111,7 @@ void ServerProcess::on_start() {
         (consensus::kForcedTermsBegin + 24h + current->now()).time_since_epoch());
   };
   options.newest_format = installed_format_;
+  options.machine = name();
   core_ = std::make_unique<server::Core>(*raft_, *this, static_cast<server::Host&>(*this), options, resumed);
 }
 
@@ -126,6 +127,7 @@ void ServerProcess::on_death() {
   timeline().tally("deposits refused", counters.deposits_refused);
   timeline().tally("reads behind receipts", counters.reads_behind_receipts);
   timeline().tally("agents called back from a silent follower", counters.rescues);
+  timeline().tally("subscribers sent to another server", counters.subscribers_sent_away);
   timeline().tally("refusals for overload", counters.refusals);
   core_.reset();
   raft_.reset();
