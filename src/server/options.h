@@ -33,7 +33,8 @@ struct Options {
   size_t max_ranges = 1 << 21;
   size_t ranges_recalled_at_once = 1 << 13;
 
-  size_t news_batch = 16 << 10;         // With less, news waits for the agent's next wish or answer.
+  size_t news_batch = 16 << 10;         // With less, news waits for a wish, an answer or its turn.
+  Duration gap_of_pushes = 100us;       // Between those turns, of all subscribers.
   size_t max_news_backlog = 256 << 10;  // Beyond this, a write drops the agent's range.
   size_t back_issue_bytes = 16 << 20;   // Of the latest writes, for agents that change servers.
 

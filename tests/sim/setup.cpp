@@ -30,6 +30,7 @@ void vary_server(Random& random, server::Options& server) {
   vary(random, server.max_ranges_per_agent, {2, 4});
   vary(random, server.max_ranges, {3, 6});
   vary(random, server.news_batch, {1, 200});
+  vary(random, server.gap_of_pushes, {100ms, 10s});
   vary(random, server.max_news_backlog, {0, 200});
   vary(random, server.back_issue_bytes, {0, 2000});
   server.few_touches = random.one_of<size_t>({0, 1, 16});

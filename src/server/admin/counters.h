@@ -21,6 +21,7 @@ struct Counters {
   uint64_t subscribers_sent_away = 0;
   uint64_t ranges_resumed = 0;
   uint64_t news = 0;
+  uint64_t news_pushed = 0;
   uint64_t news_updates = 0;
   uint64_t news_drops = 0;
   uint64_t news_answers = 0;

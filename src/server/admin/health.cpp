@@ -36,6 +36,7 @@ std::vector<Health::Figure> Health::figures() const {
       {"ranges_resumed_total", "Ranges that agents kept when they came here for their news.",
        counters.ranges_resumed},
       {"news_total", "Messages of news sent to agents.", counters.news},
+      {"news_pushed_total", "Messages of news that were sent in no answer.", counters.news_pushed},
       {"news_updates_total", "Writes sent to agents as news.", counters.news_updates},
       {"news_drops_total", "Ranges that agents lost, since a write was too large or their link was behind.",
        counters.news_drops},

@@ -14,6 +14,9 @@ namespace {
 constexpr size_t kMostWishes = 256;  // Of one subscriber. Any more join the last.
 // So that an idle agent's position stays among the back issues, and it can tell that its server lives.
 constexpr Duration kRefreshPeriod = 1s;
+constexpr double kStrainToPush = 0.5;
+constexpr int kSlowerPushes = 10;
+constexpr int kPushesAtOnce = 32;
 constexpr uint64_t kLastRangeId = uint64_t{1} << 62;
 
 // Only the leader gives turns, and a server that has restarted lacks the views from before.
@@ -368,6 +371,28 @@ bool Publisher::trim(wire::Fill& fill, Index read_after) const {
   });
 }
 
+// A run reads early, from whatever its agent has, and is rewound if that was old. So news that nobody has
+// asked for is worth a packet, while this server has the time.
+Instant Publisher::push_news(Instant now) {
+  for (const SubscriberId id : subscribers_.take_full()) {
+    Subscriber* subscriber = subscribers_.find(id);
+    if (subscriber != nullptr && subscriber->next_bytes > 0 && !starting_.contains(id))
+      send_news(*subscriber);
+  }
+  if (!subscribers_.may_have_news()) return kNever;
+  const bool has_time = parts_.transport.strain() < kStrainToPush && parts_.options.packet_budget == 0;
+  const Duration gap = parts_.options.gap_of_pushes * (has_time ? 1 : kSlowerPushes);
+  pushes_paid_until_ = std::max(pushes_paid_until_, now - kPushesAtOnce * gap);
+  for (; pushes_paid_until_ <= now; pushes_paid_until_ += gap) {
+    Subscriber* subscriber = subscribers_.take_next_with_news();
+    if (subscriber == nullptr) return kNever;
+    if (starting_.contains(subscriber->id)) continue;
+    ++parts_.counters.news_pushed;
+    send_news(*subscriber);
+  }
+  return pushes_paid_until_ + kPushesAtOnce * gap / 4;
+}
+
 // One at a time, so that a thousand agents don't all get theirs at once.
 Instant Publisher::refresh_idle(Instant now) {
   if (subscribers_.size() == 0) return kNever;
@@ -440,12 +465,7 @@ Instant Publisher::poll(Instant now, bool is_fit) {
     grant_wishes();
     start_reads();
   }
-  for (const SubscriberId id : subscribers_.take_full()) {
-    Subscriber* subscriber = subscribers_.find(id);
-    if (subscriber != nullptr && subscriber->next_bytes > 0 && !starting_.contains(id))
-      send_news(*subscriber);
-  }
-  wake = std::min({wake, refresh_idle(now), spread(now)});
+  wake = std::min({wake, push_news(now), refresh_idle(now), spread(now)});
   return subscribers_.tidy() || has_moved_ ? now : wake;
 }
 

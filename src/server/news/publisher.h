@@ -98,6 +98,7 @@ class Publisher {
   void answer(Subscriber& subscriber, const Reading& reading);
   bool trim(wire::Fill& fill, Index read_after) const;
   void refuse(wire::ConnectionId connection, const wire::Reads& reads);
+  Instant push_news(Instant now);
   Instant refresh_idle(Instant now);
   std::vector<Spreader::Other> possible_takers(Instant now) const;
   Instant spread(Instant now);
@@ -125,6 +126,7 @@ class Publisher {
   size_t reading_bytes_ = 0;
   std::vector<SubscriberId> to_refresh_;
   Instant next_refresh_;
+  Instant pushes_paid_until_;
   Spreader spreader_;
   Instant spread_at_;
   uint64_t messages_ = 0;  // Sent by then.

@@ -105,6 +105,18 @@ void Subscribers::count(Subscriber& subscriber, size_t bytes) {
   const size_t before = std::exchange(subscriber.next_bytes, subscriber.next_bytes + bytes);
   if (before < options_.news_batch && subscriber.next_bytes >= options_.news_batch)
     full_.push_back(subscriber.id);
+  if (!std::exchange(subscriber.is_in_line, true)) with_news_.push_back(subscriber.id);
+}
+
+Subscriber* Subscribers::take_next_with_news() {
+  while (!with_news_.empty()) {
+    Subscriber* subscriber = find(with_news_.front());
+    with_news_.pop_front();
+    if (subscriber == nullptr) continue;
+    LARCH_CHECK(std::exchange(subscriber->is_in_line, false));
+    if (subscriber->next_bytes > 0) return subscriber;
+  }
+  return nullptr;
 }
 
 void Subscribers::on_logged(LogPoint place, const std::vector<Span>& writes) {

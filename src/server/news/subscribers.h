@@ -30,6 +30,7 @@ struct Subscriber {
   wire::News next;
   size_t next_bytes = 0;
   uint64_t last_write = 0;  // That it was given, so that it gets each once.
+  bool is_in_line = false;  // For news that it has not asked for.
   bool is_resuming = false;
   bool is_over = false;
 
@@ -63,6 +64,9 @@ class Subscribers {
   void deliver(const BackIssues::Batch& batch, bool is_back_issue);
   // Those whose news has grown too long to wait for a wish.
   std::vector<SubscriberId> take_full() { return std::exchange(full_, {}); }
+  // The one whose news has waited longest, or null.
+  Subscriber* take_next_with_news();
+  bool may_have_news() const { return !with_news_.empty(); }
   // Frees some of the ranges of those that have left. True if more remain.
   bool tidy();
   void check(Invariants& rules) const;
@@ -79,6 +83,7 @@ class Subscribers {
   absl::flat_hash_map<wire::ConnectionId, Subscriber*> by_connection_;
   std::vector<SubscriberId> left_;
   std::vector<SubscriberId> full_;
+  std::deque<SubscriberId> with_news_;
   RangeIndex index_;
   size_t ranges_ = 0;
   uint64_t writes_ = 0;

@@ -77,9 +77,9 @@ TEST(Wire, TheCountedSizeIsTheEncodedSize) {
 }
 
 TEST(Wire, ImpossibleCountsAreMalformed) {
-  std::string release = encode(Release{});
-  release.back() = '\x7f';
-  EXPECT_THROW(decode(release), codec::Malformed);
+  std::string servers = encode(RevokedServers{});
+  servers.back() = '\x7f';
+  EXPECT_THROW(decode(servers), codec::Malformed);
 }
 
 TEST(Wire, AnOversizedFrameIsRefusedBeforeItArrives) {
