@@ -136,12 +136,12 @@ def measure(cluster: Cluster, case: list[str], options: argparse.Namespace) -> N
     with subprocess.Popen([*(perf if options.perf else []), "sleep", str(span)]):
         time.sleep(span)
         took, spent = time.monotonic_ns() - began, cluster.nanoseconds(leader, generator) - spent
-    wards = cluster.leader()[1]["wards"]
+    subscribers = cluster.leader()[1]["subscribers"]
     cluster.finish(generator)
     counted = cluster.leader()[1] - counted
     if case[0] == "clinic":
         cluster.finish(cluster.bench(case, "check"))
-    print(f"{case[0]}: {describe(json.loads(result.read_text()))}; {wards} agents with stewards")
+    print(f"{case[0]}: {describe(json.loads(result.read_text()))}; {subscribers} subscribers at the leader")
     print("  cores:", ", ".join(f"{name} {n / took:.2f}" for name, n in sorted(spent.items())
                                 if n > took / 20))
     print("  thousands:", ", ".join(f"{name} {counted[name + '_total'] // 1000}" for name in options.count))
@@ -173,7 +173,7 @@ def main() -> None:
     parser.add_argument("--leader-cores", type=int, default=0, help="that nothing else may use")
     parser.add_argument("--server-cores", type=int, default=0, help="the same for every server")
     parser.add_argument("--apart", action="store_true",
-                        help="give each server its own loopback address, so that it may become a steward")
+                        help="give each server its own loopback address, so that it may take subscribers")
     parser.add_argument("--kill-leader", action="store_true", help="in a second run of the last case")
     parser.add_argument("--warm-up", type=float, default=3)
     parser.add_argument("--seconds", type=float, default=4)

@@ -103,7 +103,7 @@ class Model:
         packets, cpu = self.packets()[leader] - packets, cpu_seconds(self.servers[leader].pid) - cpu
         counters = json.loads(self.admin("status", "--json"))["servers"][leader - 1]["counters"]
         return (f"the leader has {packets / seconds:,.0f} packets/s, {cpu / seconds:.2f} cores, "
-                f"{counters['relayed_agents']} agents away, {counters['reads_by_stewards_total']} reads")
+                f"{counters['relayed_agents']} agents away")
 
 
 def measure(model: Model, options: argparse.Namespace) -> None:

@@ -23,7 +23,6 @@ class Load:
     """Starts again if it ends before the faults do, as it may on a slow machine."""
 
     def __init__(self, options, folder, spawn):
-        self.least_reads = options.least_reads
         self._start = lambda: spawn(LARCH, "bench", "mix", "--dir", folder, "--sessions", options.sessions,
                                     "--patients", options.patients, "--threads", 1,
                                     "--seconds", options.seconds + SPARE_SECONDS, "--json", "load.json")
@@ -42,23 +41,21 @@ def counter(cluster, name):
     return {server["id"]: server.get("counters", {}).get(name, 0) for server in cluster.status()["servers"]}
 
 
-def await_stewards(cluster, load):
-    """Waits until followers answer reads. Returns the busiest, and their rate."""
+def await_relays(cluster, load):
+    """Waits until a quarter of the agents go through followers, and returns how many."""
     def sample():
         load.keep_running()
-        before = counter(cluster, "steward_answers_total")
-        time.sleep(1)
-        rise = {server: count - before[server]
-                for server, count in counter(cluster, "steward_answers_total").items()}
-        busiest, rate = max(rise, key=rise.get), sum(rise.values())
-        return rate > load.least_reads and (cluster.servers[busiest], rate)
+        relayed = sum(counter(cluster, "relayed_agents").values())
+        return 4 * relayed >= len(cluster.agents) and relayed
     return wait_for(sample, what="the leader to send agents through followers")
 
 
 def make_fault(cluster, load, role, kind, seconds, journal):
-    follower, rate = await_stewards(cluster, load)
-    server = cluster.leader() if role == "leader" else follower
-    print(f"{kind} the {role}, server {server.id}, for {seconds} s, at {rate} stewards' reads/s", flush=True)
+    relayed = await_relays(cluster, load)
+    leader = cluster.leader()
+    followers = [server for server in cluster.servers.values() if server is not leader]
+    server = leader if role == "leader" else followers[relayed % len(followers)]
+    print(f"{kind} the {role}, server {server.id}, for {seconds} s, with {relayed} agents away", flush=True)
     began = time.time()
     server.kill() if kind == "kill" else server.pause()
     time.sleep(seconds)
@@ -110,7 +107,6 @@ def main():
     parser.add_argument("--seconds", type=int, default=150, help="of faults; each kind is made at least once")
     parser.add_argument("--recorders", type=int, default=8, help="more make the checker's search far longer")
     parser.add_argument("--patients", type=int, default=10000, help="of the load")
-    parser.add_argument("--least-reads", type=int, default=1000, help="a second by stewards, before a fault")
     options = parser.parse_args()
     with contextlib.ExitStack() as cleanup:
         cluster = Cluster(options.dir.resolve(), options.servers, options.agents,

@@ -305,8 +305,8 @@ def make_parser(description):
     parser.add_argument("--clients", nargs="+", choices=CLIENTS, default=CLIENTS, help="the kinds to record")
     parser.add_argument("--through-followers", action="store_true",
                         help="keep all agents but the first from the leader, in place of hide_leader")
-    parser.add_argument("--wards", type=int, default=0, metavar="PERCENT",
-                        help="of the agents, which the leader sends to stewards whatever its load")
+    parser.add_argument("--news-from-followers", type=int, default=0, metavar="PERCENT",
+                        help="of the agents, which the leader sends away for their news whatever its load")
     parser.add_argument("--crowded", action="store_true",
                         help="add 32 busy agents, and let the recorders of all but the first agent nap")
     parser.add_argument("--packet-budget", type=int, default=0, help="of the servers; --crowded sets one too")
@@ -326,8 +326,7 @@ def run(options, kinds, program=LARCH):
     folder = Path(tempfile.mkdtemp(prefix="rig-", dir=options.dir)).resolve()
     print(f"seed {options.seed}, in {folder}", flush=True)
     options.faults = [*options.faults, *options.also]
-    if wards := options.wards or int(options.through_followers):
-        os.environ["LARCH_FORCED_WARDS_PERCENT"] = str(wards)
+    os.environ["LARCH_FORCED_NEWS_PERCENT"] = str(options.news_from_followers)
     testbed = Testbed(folder, program, in_guests=any(name in options.faults for name in PAUSES))
     try:
         testbed.start(options.servers, options.agents, options.crowded, options.packet_budget)

@@ -38,7 +38,7 @@ def parse():
         ("sessions", 1000, "its M processes"),
         ("think", 2.0, "seconds between an open and its save"),
         ("gap", 15.0, "mean seconds between faults"),
-        ("wards", 50, "the percentage of agents that stewards answer"),
+        ("away", 50, "the percentage of agents that take their news from followers"),
         ("memory", "512MiB", "of each server"),
         ("cache", "256MiB", "of each agent"),
         ("room-mib", 256, "for each server's kept log"),

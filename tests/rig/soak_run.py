@@ -73,8 +73,8 @@ class SoakBed(Testbed):
         self._entries[server.id] += f'metrics = "127.0.0.1:{port}"\n'
         server.env.pop("LARCH_NETWORK_DRILL", None)
         server.env.update(self._variables)
-        if self._options.wards:
-            server.env["LARCH_FORCED_WARDS_PERCENT"] = str(self._options.wards)
+        if self._options.away:
+            server.env["LARCH_FORCED_NEWS_PERCENT"] = str(self._options.away)
         return server
 
 

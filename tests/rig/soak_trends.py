@@ -16,7 +16,7 @@ ONLY_PLOTTED = re.compile("|".join([".*_max_ms", *OF_THE_MACHINE]))
 WITH_THE_DATA = re.compile(r"store_(file_bytes|tables|memory_needed_bytes)|disk_reserve_bytes"
                            r"|(store|backups|copy|messages|whole)_disk_bytes")
 LEAST_RISE = 0.05
-MECHANISMS = ["run_tries", "conflicts", "claims", "receipts", "recalls", "steward_answers", "terms_led",
+MECHANISMS = ["run_tries", "conflicts", "claims", "receipts", "recalls", "news_updates", "terms_led",
               "snapshots", "expiries", "contradictions"]
 
 

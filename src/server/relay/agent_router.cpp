@@ -76,7 +76,11 @@ void AgentRouter::end_period(Instant now) {
     return true;
   });
 
-  std::vector<ServerId> followers = followers_that_keep_up(now);
+  for (const auto& [server, is_starved] : is_starved_) {
+    if (is_starved) call_back_from(now, server);
+  }
+
+  const std::vector<ServerId> followers = followers_that_keep_up(now);
   const size_t agents = parts_.attachments.size();
   const size_t direct = agents - parts_.attachments.relayed_count();
   const size_t step = agents / kStepsToMoveAll + 1;
