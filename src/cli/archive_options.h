@@ -56,6 +56,11 @@ inline std::vector<replica::Stretch> followed(const replica::Archive& archive,
 }
 
 inline CLI::Option* add_key_file(CLI::App& command, std::string& key_file) {
+  command.parse_complete_callback([&key_file] {
+    // The parser takes it for unset, and a new folder would then be plain.
+    if (std::getenv("LARCH_KEY_FILE") != nullptr && key_file.empty())  // NOLINT(concurrency-mt-unsafe)
+      throw CLI::ValidationError("LARCH_KEY_FILE", "is set, but empty");
+  });
   return command.add_option("--key-file", key_file, "The key of a folder of backups that is encrypted")
       ->type_name("FILE")
       ->envname("LARCH_KEY_FILE")

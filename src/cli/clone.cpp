@@ -8,6 +8,7 @@
 #include "cli/subcommand.h"
 #include "launch/certificates.h"
 #include "launch/local_cluster.h"
+#include "net/sockets.h"
 
 namespace larch::cli {
 namespace {
@@ -20,6 +21,7 @@ struct CloneArguments : ArchiveOptions {
   launch::LocalCluster local{
       .arbiter = true, .first_port = kDefaultPortOfClone, .memory_bytes = kDefaultMemoryOfClone};
   std::vector<std::string> writable;
+  std::filesystem::path socket;
 };
 
 std::string rights_of(std::vector<std::string> writable) {
@@ -53,6 +55,11 @@ void clone(const CloneArguments& arguments) {
   const std::string rights = rights_of(arguments.writable);
   launch::form_local_cluster(arguments.local, [&](const config::Config& config) {
     launch::check_ports_are_free(config);
+    if (!arguments.socket.empty()) {
+      if (net::is_served(arguments.socket))
+        throw std::runtime_error(arguments.socket.string() + " is another agent's; a clone needs its own");
+      create_symlink(absolute(arguments.socket), arguments.local.folder / launch::kLinkToSocket);
+    }
     launch::make_certificates(config, {.machines = {"clone"}, .rights = rights});
     rename(config.certificates / "agent-clone.pem", config.certificates / "agent.pem");
     replace_file(arguments.local.folder / launch::kNoteOfClone,
@@ -88,6 +95,8 @@ const Subcommands kClone([](CLI::App& larch) {
                   "Programs may write and lock this subtree, or `all`; may be repeated")
       ->type_name("REF")
       ->allow_extra_args(false);
+  command.add_option("--socket", arguments->socket, "Where programs connect; DIR/agent-1.sock by default")
+      ->type_name("FILE");
   arguments->add_choices(command);
   arguments->add_moment(command);
   command.add_option("--port", arguments->local.first_port, "The first of three ports; 7600 by default")

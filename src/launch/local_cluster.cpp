@@ -94,6 +94,8 @@ config::Config kept_config(const LocalCluster& cluster) {
 }
 
 fs::path socket_path(const LocalCluster& cluster, unsigned agent) {
+  if (const fs::path link = cluster.folder / kLinkToSocket; agent == 0 && is_symlink(link))
+    return read_symlink(link);
   fs::path path = cluster.folder / fmt::format("agent-{}.sock", agent + 1);
   if (path.native().size() < sizeof(sockaddr_un::sun_path)) return path;
   const fs::path short_folder = config::default_witness_folder();
@@ -265,7 +267,11 @@ void form_local_cluster(const LocalCluster& cluster, const std::function<void(co
 
 void check_ports_are_free(const config::Config& config) {
   asio::io_context context;
-  for (const config::Server& server : config.servers) net::bind_tcp(context, server.address);
+  try {
+    for (const config::Server& server : config.servers) net::bind_tcp(context, server.address);
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format("{}; choose others with --port", error.what()));
+  }
 }
 
 void run_local_cluster(LocalCluster cluster) {

@@ -31,6 +31,9 @@ struct LocalCluster {
 // In a clone's folder. It says how old that is, and is shown at each start.
 inline constexpr const char* kNoteOfClone = "clone.txt";
 
+// If the folder has this link, the first agent listens where it points.
+inline constexpr const char* kLinkToSocket = "socket";
+
 // Writes larch.toml and the certificates in an empty folder, and has `form` form the servers.
 void form_local_cluster(const LocalCluster& cluster, const std::function<void(const config::Config&)>& form);
 

@@ -45,7 +45,7 @@ def loaded(folder, key):
 
 
 def without_key():
-    return {**os.environ, "LARCH_KEY_FILE": ""}
+    return {name: value for name, value in os.environ.items() if name != "LARCH_KEY_FILE"}
 
 
 def contents(backups):
@@ -179,6 +179,11 @@ def test_a_key_is_refused_where_it_would_encrypt_nothing(cluster, folder, key):
     assert "requires --from" in refusal("extract", "--key-file", key, env=cluster.environment())
     assert "is empty" in refusal("backup", folder / "backups", "--dir", cluster.folder, "--key-file", "")
     larch("extract", env={**cluster.environment(), "LARCH_KEY_FILE": str(key)})
+
+
+def test_an_empty_variable_makes_no_plain_backup(cluster, folder):
+    refusal = cluster.admin("backup", folder / "new", check=False, env={**os.environ, "LARCH_KEY_FILE": ""})
+    assert refusal.returncode == 2 and "LARCH_KEY_FILE" in refusal.stderr and not (folder / "new").exists()
 
 
 def test_backups_stay_incremental_and_are_pruned(cluster, folder, key):

@@ -51,10 +51,10 @@ def test_m_views_charts_while_the_cluster_is_down_and_writes_only_what_was_named
     source = settled(cluster).data
     cluster.stop()
     before = {file: file.read_bytes() for file in source.rglob("*") if file.is_file()}
-    copy = clone(source, "--write", "^TMP", "--write", "^LOG")
+    copy = clone(source, "--write", "^TMP", "--write", "^LOG", "--socket", folder / "clone.sock")
     assert re.search(r"through entry \d+, made at 20\d\d-", copy.note())
     for _ in range(2):
-        directory = Directory(LARCH, ["--agent", copy.agents[0].socket], folder / "gtm")
+        directory = Directory(LARCH, ["--agent", folder / "clone.sock"], folder / "gtm")
         with contextlib.closing(directory) as gtm:
             m = gtm.mumps()
             assert m.run("lock +^LOG set ^LOG($job)=1,^TMP($job)=^PAT(7) lock  write ^TMP($job)") == "Ada"
@@ -120,6 +120,8 @@ def test_a_refusal_names_its_cause_and_leaves_nothing(cluster, folder):
     free = Cluster(folder / "clone").port
     for source, options, cause in [(cluster.servers[3].data, ["--port", free], "no store"),
                                    (cluster.servers[1].data, ["--port", cluster.port], "in use"),
+                                   (cluster.servers[1].data,
+                                    ["--port", free, "--socket", cluster.agents[0].socket], "another agent"),
                                    (cluster.servers[1].data, ["--port", free, "--at", "latest"], "backups"),
                                    (cluster.folder, ["--port", free], "no backup")]:
         refusal = larch("clone", "--from", source, "--dir", folder / "clone", *options, check=False)
