@@ -21,6 +21,11 @@ constexpr size_t kMostLongScouts = 4;
 constexpr size_t kIncrementsPerCondition = 16;
 constexpr size_t kWorkThatNeverYields = 2 << 10;  // Such as an unlock's. It is under the least grain.
 constexpr Duration kWariness = 1s;
+constexpr size_t kMostTrustedGuesses = 32;
+// Guesses may be to blame for such an apply. They are then scouted for so many times as long as it took.
+constexpr Duration kSuspectApply = 20ms;
+constexpr int kDoubtPerStall = 50;
+constexpr Duration kLongestDoubt = 60s;
 // Of other writes, between two groups with heavy conditions.
 constexpr size_t kMostWindowsOwed = 2;
 constexpr size_t kMostUnlistedMerges = 4;
@@ -146,9 +151,26 @@ bool LargeWrites::must_await_term(const Command& command) const {
           std::holds_alternative<Merge>(command));
 }
 
+// A run guesses where somebody has just read, so the store knows the way. Half of all saves do so, and a
+// scout would lengthen each one's turn at its header. See journal/cost-of-an-action.md.
+bool LargeWrites::trusts_guesses_of(Instant now, const Command& command) const {
+  const auto* commit = std::get_if<Commit>(&command);
+  return commit != nullptr && commit->is_of_run && commit->conditions.empty() &&
+         commit->guesses.size() <= kMostTrustedGuesses && now >= doubts_guesses_until_;
+}
+
+void LargeWrites::on_applied(Instant now, const state::Outcome& outcome, Duration took) {
+  merging_ = outcome.merging;
+  pace_.on_applied(now, took);
+  if (took > kSuspectApply)
+    doubts_guesses_until_ =
+        std::max(doubts_guesses_until_, now + std::min(took * kDoubtPerStall, kLongestDoubt));
+}
+
 // Most values are short, so a few reads at a time are spared the wait.
 bool LargeWrites::needs_scout(Instant now, const Command& command) const {
   if (state::needs_scout(command, merging_)) return true;
+  if (state::ranges_tested_by(command) > 0 && !trusts_guesses_of(now, command)) return true;
   if (const size_t reads = reads_in(command); reads > 0) {
     if (now < wary_until_ || unapplied_.total().unweighed + reads > parts_.options.max_unweighed_reads)
       return true;
@@ -201,7 +223,8 @@ void LargeWrites::weigh(Instant now, Held& held, const state::Report& report, Du
   held.has_heavy_conditions = report.of_conditions > kHeavy;
   held.weight = report.weight + report.of_conditions;
   if (report.of_conditions > 0) held.timed_weight = static_cast<size_t>(took / 1us) * kWeightOfMicrosecond;
-  if (held.weight > kHeavy && !state::needs_scout(request_in(held.message)->command, merging_))
+  const Command& command = request_in(held.message)->command;
+  if (held.weight > kHeavy && !state::needs_scout(command, merging_) && state::ranges_tested_by(command) == 0)
     wary_until_ = now + kWariness;
 }
 

@@ -36,10 +36,7 @@ class LargeWrites {
 
   // Any message of an agent's has its turn now or later, unless it is a request that finds no room.
   void submit(Instant now, AttachmentId attachment, wire::Message&& message);
-  void on_applied(Instant now, const state::Outcome& outcome, Duration took) {
-    merging_ = outcome.merging;
-    pace_.on_applied(now, took);
-  }
+  void on_applied(Instant now, const state::Outcome& outcome, Duration took);
   wire::Grain grain_for(SessionId session) const { return pace_.grain_for(session); }
   void on_scouted(Instant now, Scouting&& scouting);
   // While followers lag, jobs only trickle. Only a few huge merges may be unlisted in the feed, and
@@ -79,6 +76,7 @@ class LargeWrites {
   bool has_room_for(SessionId session, size_t bytes) const;
   bool is_shut(Instant now, size_t ignored_work = 0) const;
   bool must_await_term(const Command& command) const;
+  bool trusts_guesses_of(Instant now, const Command& command) const;
   bool needs_scout(Instant now, const Command& command) const;
   bool takes_turns(const Held& held) const;
   bool is_turn_awaited() const {
@@ -121,6 +119,7 @@ class LargeWrites {
   std::vector<HugeMerge> unlisted_;
   Instant paced_until_ = Instant::min();
   Instant wary_until_ = Instant::min();  // No read goes unweighed until then.
+  Instant doubts_guesses_until_ = Instant::min();
   Instant deposits_heavy_until_ = Instant::min();
 };
 

@@ -86,13 +86,16 @@ std::vector<Span> settled_by(const Command& command, const std::vector<RunningMe
 
 }  // namespace
 
+size_t ranges_tested_by(const Command& command) {
+  size_t count = 0;
+  for_each_part<Condition>(command,
+                           [&](const Condition& each) { count += tests_one_value(each.test) ? 0 : 1; });
+  return count;
+}
+
 bool needs_scout(const Command& command, const std::vector<Span>& merging) {
   if (std::holds_alternative<Merge>(command) || std::ranges::any_of(updates_of(command), changes_part))
     return true;
-  bool tests_range = false;
-  for_each_part<Condition>(
-      command, [&](const Condition& condition) { tests_range |= !tests_one_value(condition.test); });
-  if (tests_range) return true;
   return !merging.empty() && std::ranges::any_of(updates_of(command), [&](const Update& update) {
     const Span written = span_of(update);
     return std::ranges::any_of(merging, [&](const Span& span) { return span.overlaps(written); });

@@ -11,8 +11,9 @@
 // accepts unchecked commands. A *weight* is about how many bytes of plain writes would take as long to apply.
 namespace larch::state {
 
-// Whether the command's size says nothing of its work. It may step through a range of keys, and so over any
-// number of deleted ones, or rewrite or copy a value of any length. `merging` is Outcome::merging.
+// With either, the command's size says nothing of its work. A test of a range may step over any number of
+// deleted keys. The others may rewrite or copy a value of any length. `merging` is Outcome::merging.
+size_t ranges_tested_by(const Command& command);
 bool needs_scout(const Command& command, const std::vector<Span>& merging);
 
 struct Errand {

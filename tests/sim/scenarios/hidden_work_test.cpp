@@ -94,6 +94,23 @@ class HiddenWork : public Scenario {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, HiddenWork, some_seeds());
 
+TEST_P(HiddenWork, ARunsFewGuessesAwaitAScoutOnlyAfterASlowApply) {
+  const auto time_to_test = [&](int64_t guesses) {
+    leader().stall_scouts(200ms);
+    const Time began = now();
+    const Commit commit{.guesses = all_exist(guesses).conditions, .is_of_run = true};
+    EXPECT_EQ(call(*clerk, commit).status, Status::conflict);
+    return now() - began;
+  };
+  EXPECT_LT(time_to_test(2), 100ms);
+  EXPECT_GT(time_to_test(100), 100ms);
+  leader().stall_store(50ms);
+  time_to_test(2);
+  EXPECT_GT(time_to_test(2), 100ms);
+  run(5s);
+  EXPECT_LT(time_to_test(2), 100ms);
+}
+
 TEST_P(HiddenWork, GroupsThatPadMuchTakeTurns) {
   const auto pads = [](int64_t session) {
     Atomic group;
