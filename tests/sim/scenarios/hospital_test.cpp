@@ -9,6 +9,8 @@ namespace {
 
 class Hospital : public RunStory {
  protected:
+  using RunStory::RunStory;
+
   struct User {
     Mumps* job = nullptr;
     hospital::Desk desk;
@@ -97,14 +99,29 @@ class Hospital : public RunStory {
 };
 INSTANTIATE_TEST_SUITE_P(Seeds, Hospital, one_seed());
 
+// One seed's total varies by 2 each way with any change of timing, so the tighter bound is on a mean.
 TEST_P(Hospital, TheThirtyActionsWaitNoMoreOftenThanToday) {
-  double total = 0;
-  for (const auto& [action, waits] : waits_of_thirty(/*uses_transactions=*/false)) {
-    RecordProperty(action, fmt::format("{}", waits));
-    EXPECT_LE(waits, (action == "send" ? 4 : 2) + kChance) << action;  // That one has three counters.
-    total += waits;
+  struct Telling : Hospital {
+    explicit Telling(uint64_t seed) : Hospital(seed) {}
+    void TestBody() override {
+      for (const auto& [action, waits] : waits_of_thirty(/*uses_transactions=*/false)) {
+        RecordProperty(action, fmt::format("{}", waits));
+        EXPECT_LE(waits, (action == "send" ? 4 : 2) + kChance) << action;  // That one has three counters.
+        waits_in_all += waits;
+      }
+      TearDown();
+    }
+    double waits_in_all = 0;
+  };
+  constexpr uint64_t kSeeds = 4;
+  double sum = 0;
+  for (uint64_t seed = GetParam(); seed < GetParam() + kSeeds; ++seed) {
+    Telling telling(seed);
+    telling.TestBody();
+    EXPECT_LE(telling.waits_in_all, 42) << "seed " << seed;
+    sum += telling.waits_in_all;
   }
-  EXPECT_LE(total, 39 + 4 * kChance);
+  EXPECT_LE(sum / kSeeds, 40);
 }
 
 TEST_P(Hospital, NorDoesOneThatIsATransaction) {

@@ -7,6 +7,8 @@ namespace larch::sim {
 
 class RunStory : public TransactionStory {
  protected:
+  using TransactionStory::TransactionStory;
+
   // A round trip takes 2 ms on average.
   void begin_with(sim::Setup setup) {
     setup.weather.latency = 667us;

@@ -15,6 +15,9 @@ using Pending = std::shared_ptr<std::optional<Result>>;
 // with their audit. Each story is told with several seeds, which vary timing and clocks.
 class Scenario : public testing::TestWithParam<uint64_t> {
  protected:
+  explicit Scenario(uint64_t seed = GetParam())
+      : timeline_(seed, std::getenv("LARCH_SIM_TRACE") != nullptr) {}
+
   // Two agents and no clients.
   static sim::Setup quiet();
 
@@ -54,7 +57,7 @@ class Scenario : public testing::TestWithParam<uint64_t> {
   Duration keep_writing(Caller& caller, Duration span);
 
  private:
-  Timeline timeline_{GetParam(), std::getenv("LARCH_SIM_TRACE") != nullptr};
+  Timeline timeline_;
   std::unique_ptr<World> world_;
   bool ends_in_mid_call_ = false;
 };

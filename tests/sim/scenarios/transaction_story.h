@@ -9,6 +9,8 @@ namespace larch::sim {
 
 class TransactionStory : public Scenario {
  protected:
+  using Scenario::Scenario;
+
   // A session, and the transaction that it is running.
   struct Program {
     explicit Program(Caller& own) : caller(own), transactor(own) {}
