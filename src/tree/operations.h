@@ -95,7 +95,8 @@ struct ClaimedLock {
   bool is_shared = false;
   bool waits = true;      // Else its holder is no reason to put off the turn.
   bool is_brief = false;  // Its commit is expected to free it again.
-  LARCH_OPEN_FIELDS(name, is_shared, waits, is_brief)
+  Duration patience{};    // What is left of its timeout, if the run began there and so can count this wait.
+  LARCH_OPEN_FIELDS(name, is_shared, waits, is_brief, patience)
 };
 
 // Waits for a transaction's turn, and then keeps other sessions from writing in `reads` until this one
@@ -119,8 +120,9 @@ struct Claim {
   std::vector<Span> unwritten;
   // That of its run's last turn, which was lost. It goes back there.
   Since<6, uint64_t> place;
+  Duration expected{};  // The turn may be skipped once it has kept a finished one waiting for so long.
   LARCH_OPEN_FIELDS(reads, writes, questions, hold, takes_uncommitted, locks, is_of_run, starts_early,
-                    forecasts, since, unwritten, place)
+                    forecasts, since, unwritten, place, expected)
 };
 
 // A run's read. If the agent's cache can't answer it, a stale copy may, with `provenance.is_guess`.

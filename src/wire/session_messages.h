@@ -247,7 +247,8 @@ struct Claimed {
   LogPoint logged;                    // The leader's last input when the turn began.
   bool is_early = false;              // It overlaps an earlier turn.
   uint64_t place = 0;                 // For Claim::place.
-  LARCH_OPEN_FIELDS(answers, uncommitted, taken, logged, is_early, place)
+  bool is_crowded = false;            // Another run has just gone to queue for one of those locks.
+  LARCH_OPEN_FIELDS(answers, uncommitted, taken, logged, is_early, place, is_crowded)
 };
 
 // Permits one renewal of each session. The Pong says that it has been committed.

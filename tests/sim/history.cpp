@@ -654,6 +654,7 @@ bool History::may_exist_by(Version version, Time time) const {
 }
 
 void History::add_check(Check check) {
+  if (ignores_answers_) return;
   ends_.push_back(timeline_.now());
   unchecked_.push_back(std::move(check));
   if (unchecked_.size() == 1) run_checks();
@@ -670,6 +671,7 @@ size_t History::begin_write(Diary& diary, const Command& command) const {
 }
 
 void History::end_write(Diary& diary, size_t write, const Result& answer) {
+  if (ignores_answers_) return;
   Diary::Write& call = diary.writes[write];
   call.unknown = answer.status == Status::outcome_unknown;
   if (call.unknown) return timeline_.tally("outcomes unknown");
@@ -734,6 +736,7 @@ void History::end_unlock(Diary& diary) {
 
 void History::on_granted(Diary& diary, const GrantWatch::Start& start, const Lock& lock,
                          const Result& result) {
+  if (ignores_answers_) return;
   timeline_.tally("locks granted");
   add_check({[this, &diary, floor = grants_.on_told(diary, start, lock, result)] {
                const std::optional<Version> version = grants_.version_of(floor);
@@ -750,6 +753,7 @@ void History::on_granted(Diary& diary, const GrantWatch::Start& start, const Loc
 
 void History::on_covered(Diary& diary, const GrantWatch::Start& start, const Lock& lock,
                          const Result& result) {
+  if (ignores_answers_) return;
   timeline_.tally("covered locks");
   if (!diary.fences.contains(result.number))
     timeline_.fail("session #{} made up the fencing number {}", diary.number, result.number);

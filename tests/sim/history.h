@@ -50,6 +50,7 @@ class History {
   void on_sent(const wire::Request& request, const std::string& agent);
 
   // From callers.
+  void ignore_answers() { ignores_answers_ = true; }  // For a story whose log is not watched.
   Diary& open_diary();
   Start begin_read() const { return {moment(), timeline_.now()}; }
   void end_read(Diary& diary, const Start& start, const Read& read, const Result& result);
@@ -140,6 +141,7 @@ class History {
 
   Timeline& timeline_;
   const bool checks_tables_;
+  bool ignores_answers_ = false;
   // Only says which logged requests were carried out, and when sessions ended.
   state::MemoryStore store_;
   state::Machine machine_;

@@ -28,11 +28,12 @@ constexpr Duration kLongestGrace = 2s;  // With its waits for reads.
 constexpr Duration kShortGrace = 5ms;   // For one that is full, polls, or holds others up.
 // Losses that were others' doing count only beyond these, since a fallback would make the next loss likelier.
 constexpr int kMostForgiven = 8;
+constexpr int kMostDoomed = 16;
 // Short of what would travel in parts.
 constexpr size_t kMostUpdates = kMaxAtomicSteps * 3 / 4;
 constexpr size_t kMostBytes = kMaxAtomicBytes / 4;
 constexpr size_t kRepeatsOfPoll = 256;
-constexpr int kMostTurnsAlone = 16;
+constexpr int kTriesPerDoubling = 4;  // Of the time that a turn may keep others waiting.
 // After two tries that missed their deadlines, as behind a slow recall, a reading ends the run instead. One
 // that mostly waited for reads counts for less, since the next will find those cached.
 constexpr int kLatenessOfTry = 3;
@@ -73,20 +74,29 @@ struct Run::State {
     size_t repeats = 0;
     std::optional<Increment> last;
     bool has_sent_last = false;
+    bool had_turn = false;
+    std::vector<Key> first_names;  // Of the lock call that began the run, if it may wait.
+    Duration first_timeout{};
+    Duration shortest_timeout = Duration::max();
     bool was_put_off = false;  // It ended at a read, so that its lock and that record travel together.
   };
   // What lasts through all the tries of one run.
   struct Tries {
+    Instant began;
     int lost = 0;
-    int late = 0;        // These are not counted as lost.
-    int forgiven = 0;    // Nor are these.
+    int late = 0;      // These are not counted as lost.
+    int forgiven = 0;  // Nor are these.
+    int doomed = 0;
     uint64_t place = 0;  // Of its last turn.
     // Claimed locks that it waits for and frees again. Whoever times out in such a lock's queue must come
     // back to the claims, or a crowd would keep that queue full for ever.
     std::vector<Key> brief_waits;
     bool has_turn = false;
-    bool lacks_lock = false;  // So its turn ends early, and says nothing about its forecasts.
-    bool is_early = false;    // Its turn overlaps an earlier one.
+    bool lacks_lock = false;       // So its turn ends early, and says nothing about its forecasts.
+    bool lost_its_record = false;  // To its lock's holder, as all behind it would. So it holds the line.
+    Key culprit;                   // Of its first loss, until its claims are to name more than that.
+    std::vector<Key> crowded;
+    Key hoped_for;  // The new record at whose lock it began.
   };
 
   explicit State(RunSource& from) : source(from) {}
@@ -118,7 +128,8 @@ struct Run::State {
   Next lose(Result cause);
   Next claim(Result cause);
   void note_repeat(const Read& read);
-  Claim claim_for_next_try(const Key& culprit);
+  Claim claim_for_next_try();
+  bool is_by_forecast(const Key& culprit) const;
   bool blame_lock(const Result& cause);
   std::vector<ClaimedLock> locks_to_claim();
   Next close(Step step, Result result);
@@ -128,9 +139,7 @@ struct Run::State {
   client::Guessing guessing{source, transaction};
   client::BusyLocks busy_locks;
   client::Forecasts forecasts;
-  client::Memo memo;     // Of level 0, so no rollback bears on it.
-  int early_losses = 0;  // In a row. One may be another run's fault.
-  int turns_alone = 0;
+  client::Memo memo;      // Of level 0, so no rollback bears on it.
   int batch_losses = 0;   // Of late, among runs that have each fallen due.
   bool is_batch = false;  // The last run had to be ended, so the next has no action to keep whole.
   Duration quickest_commit = Duration::max();
@@ -142,7 +151,7 @@ struct Run::State {
 
 void Run::State::begin_try() {
   stage = Stage::running;
-  now = {.began = source.now()};
+  now = {.began = source.now(), .had_turn = tries.place != 0};
   const bool is_contended = batch_losses >= kLossesOfContendedBatch;
   now.due = now.began + (is_contended ? kLongestContendedRun : kLongestRun);
   now.grace = is_contended ? kShortGrace : kGraceUnderLock;
@@ -282,7 +291,6 @@ Run::Next Run::State::commit() {
 
 Run::Next Run::State::on_applied(Result verdict) {
   if (stage != Stage::incrementing) {
-    if (tries.is_early) early_losses = 0;
     slack -= slack / 128;
     batch_losses += tries.lost > 0 ? 1 : -1;
     batch_losses = now.ended < now.due ? 0 : std::clamp(batch_losses, 0, 4 * kLossesOfContendedBatch);
@@ -320,6 +328,12 @@ bool Run::State::blame_lock(const Result& cause) {
 std::vector<ClaimedLock> Run::State::locks_to_claim() {
   std::vector<ClaimedLock> locks;
   tries.brief_waits.clear();
+  // Whoever queues for the header holds the record that all hope for, so that is what the others wait for.
+  const bool hopes =
+      !now.first_names.empty() && guessing.new_records().has_new_number(now.first_names[0].bytes);
+  tries.hoped_for = hopes ? now.first_names[0] : Key{};
+  const Duration left =
+      std::min(hopes ? now.shortest_timeout : now.first_timeout, Duration(1h)) - (source.now() - tries.began);
   for (const ClaimedLock& lock : transaction.reads().locks()) {
     if (locks.size() == kMaxClaimedLocks || busy_locks.is_awaited(lock.name)) break;
     if (!busy_locks.is_busy(lock.name) && guessing.new_records().has_new_number(lock.name.bytes)) continue;
@@ -327,22 +341,27 @@ std::vector<ClaimedLock> Run::State::locks_to_claim() {
     const bool is_brief = !now.locks.keeps(lock.name);
     if (is_brief && lock.waits) tries.brief_waits.push_back(lock.name);
     locks.push_back({lock.name, lock.is_shared, lock.waits || is_brief, is_brief});
+    if (!is_brief || !lock.waits || (!hopes && std::ranges::count(now.first_names, lock.name) == 0)) continue;
+    locks.back().patience = std::max(left, Duration());
   }
   return locks;
 }
 
-Claim Run::State::claim_for_next_try(const Key& culprit) {
+Claim Run::State::claim_for_next_try() {
   std::vector<ClaimedLock> locks = locks_to_claim();
   const auto is_awaited = [this](const ClaimedLock& lock) { return busy_locks.is_awaited(lock.name); };
-  const bool will_end_elsewhere = (now.ended >= now.due && batch_losses > 0) ||
-                                  std::ranges::any_of(transaction.reads().locks(), is_awaited);
+  const bool will_keep_locks = std::ranges::any_of(transaction.reads().locks(), is_awaited);
   Claim claim = transaction.restart(now.ended - now.began + travel(), restamp());
   claim.locks = std::move(locks);
   claim.place = {tries.place};
-  if (!claim.takes_uncommitted || will_end_elsewhere) return claim;
+  if (!claim.takes_uncommitted || will_keep_locks) return claim;
 
   claim.is_of_run = true;
-  claim.starts_early = tries.lost == 1 && (turns_alone = std::max(turns_alone - 1, 0)) == 0;
+  claim.starts_early = !tries.lost_its_record;
+  // What a try without a turn has waited for is cached now, or comes with the turn.
+  claim.expected = (now.ended - now.began - (now.had_turn ? Duration() : now.waited) + travel()) *
+                   (1 << (tries.lost + tries.doomed) / kTriesPerDoubling);
+  if (now.ended >= now.due && batch_losses > 0) return claim;  // It will end elsewhere.
   claim.forecasts = std::move(now.forecasts);
   for (const Forecast& forecast : claim.forecasts) std::erase(claim.writes, Span::node(forecast.key));
   const auto is_of_new_record = [&records = guessing.new_records()](const Span& span) {
@@ -351,7 +370,7 @@ Claim Run::State::claim_for_next_try(const Key& culprit) {
   };
   std::erase_if(claim.reads, is_of_new_record);
   std::erase_if(claim.writes, is_of_new_record);
-  if (tries.lost == 1 && tries.forgiven == 0 && !culprit.empty()) narrow(claim, culprit);
+  if (!tries.culprit.empty()) narrow(claim, tries.culprit);
   if (const std::optional<Span> tail = guessing.tail_to_claim()) {
     for (std::vector<Span>* spans : {&claim.reads, &claim.writes}) {
       if (spans->size() < kMaxClaimedSpans) spans->push_back(*tail);
@@ -361,15 +380,22 @@ Claim Run::State::claim_for_next_try(const Key& culprit) {
   return claim;
 }
 
+// A turn ahead of it has failed, or its own was skipped.
+bool Run::State::is_by_forecast(const Key& culprit) const {
+  return now.had_turn && (std::ranges::count(now.forecasts, culprit, &Forecast::key) > 0 ||
+                          std::ranges::any_of(transaction.reads().guesses(), [&](const Condition& guess) {
+                            return guess.key == culprit && guess.test == Test::equals;
+                          }));
+}
+
 Run::Next Run::State::lose(Result cause) {
   const bool is_for_lock = cause.number == kLockIsTaken || cause.number == kLockWasFreed;
-  if (tries.is_early && ++early_losses > 1) turns_alone = std::min(early_losses, kMostTurnsAlone);
-  // A turn ahead of it has failed, or somebody has locked the record that its turn was to add.
-  const bool is_blameless =
-      (tries.is_early && early_losses == 1) ||
-      (tries.place != 0 && is_for_lock && guessing.new_records().has_new_number(cause.key.bytes));
-  if (is_blameless && tries.forgiven < kMostForgiven) {
-    ++tries.forgiven;
+  const bool was_doomed = !is_for_lock && is_by_forecast(cause.key);
+  tries.lost_its_record =
+      now.had_turn && is_for_lock && guessing.new_records().has_new_number(cause.key.bytes);
+  if (!was_doomed) tries.culprit = tries.lost + tries.forgiven == 0 ? cause.key : Key{};
+  if (was_doomed ? ++tries.doomed <= kMostDoomed
+                 : tries.lost_its_record && ++tries.forgiven <= kMostForgiven) {
     transaction.reads().forgive_try();
   } else {
     ++tries.lost;
@@ -391,7 +417,7 @@ Run::Next Run::State::lose(Result cause) {
 Run::Next Run::State::claim(Result cause) {
   stage = Stage::claiming;
   tries.has_turn = true;
-  return {Step::try_again, {Read(claim_for_next_try(cause.key))}, std::move(cause)};
+  return {Step::try_again, {Read(claim_for_next_try())}, std::move(cause)};
 }
 
 Run::Next Run::State::close(Step step, Result result) {
@@ -416,7 +442,7 @@ void Run::on_sum(const Key& counter, std::string_view sum) {
 
 void Run::begin() {
   LARCH_CHECK(!is_open());
-  state_->tries = {};
+  state_->tries = {.began = state_->source.now()};
   state_->busy_locks.begin_run();
   state_->guessing.new_records().on_run_begun();
   state_->begin_try();
@@ -475,6 +501,25 @@ bool Run::lock(const Lock& lock, bool is_hopeful) {
   State& state = *state_;
   LARCH_CHECK(state.stage == State::Stage::running);
   return !state.busy_locks.must_await(lock, is_hopeful) && state.assume(lock);
+}
+
+void Run::on_timeout(const Lock& lock, Duration timeout, bool is_first) {
+  LARCH_CHECK(timeout > 0s && state_->stage == State::Stage::running);
+  State::Try& now = state_->now;
+  now.shortest_timeout = std::min(now.shortest_timeout, timeout);
+  if (!is_first) return;
+  now.first_names = lock.names;
+  now.first_timeout = timeout;
+}
+
+Duration Run::age() const { return state_->source.now() - state_->tries.began; }
+
+bool Run::is_crowded(const Lock& lock) const {
+  return std::ranges::find_first_of(lock.names, state_->tries.crowded) != lock.names.end();
+}
+
+bool Run::is_new_record(const Key& name) const {
+  return state_->guessing.new_records().has_new_number(name.bytes);
 }
 
 std::optional<Command> Run::look_at(const Lock& lock) {
@@ -556,6 +601,7 @@ Instant Run::due() const {
   return now.locks.keeps_any() ? now.due + now.grace : std::min(now.due, now.last_call);
 }
 
+void Run::excuse(Duration idle) { state_->excuse(idle); }
 void Run::fall_due() { state_->fall_due(); }
 
 Run::Next Run::end(std::optional<Increment> last) {
@@ -592,11 +638,16 @@ void Run::on_claimed(const Result& answer) {
   LARCH_CHECK(state.stage == State::Stage::claiming);
   const wire::Claimed turn = state.transaction.on_claimed(answer);
   state.guessing.on_claimed();
-  state.tries.is_early = turn.is_early;
   state.tries.place = turn.place;
+  state.tries.crowded.clear();
   state.tries.lacks_lock = !turn.taken.empty();
-  for (const Key& name : turn.taken)
-    state.busy_locks.on_taken(name, std::ranges::count(state.tries.brief_waits, name) > 0);
+  for (const Key& name : turn.taken) {
+    const bool is_brief = std::ranges::count(state.tries.brief_waits, name) > 0;
+    state.busy_locks.on_taken(name, is_brief);
+    if (is_brief && turn.is_crowded) state.tries.crowded.push_back(name);
+  }
+  if (state.tries.lacks_lock && !state.tries.hoped_for.empty())
+    state.busy_locks.on_taken(state.tries.hoped_for, true);
   state.begin_try();
 }
 

@@ -84,6 +84,14 @@ class Run {
   // with its whole timeout, since an earlier try found it taken, or it is invalid, or the run has no room.
   // `is_hopeful`: only this run's own tries count.
   [[nodiscard]] bool lock(const Lock& lock, bool is_hopeful = false);
+  // After a call that was granted and would have waited. `is_first`: the run began at it, so its timeout has
+  // been running since, and the run's claims may use that up.
+  void on_timeout(const Lock& lock, Duration timeout, bool is_first);
+  Duration age() const;
+  // Whether a crowd waits for a lock that was not granted. Then begin another run at that call, in place of
+  // joining the lock's queue.
+  bool is_crowded(const Lock& lock) const;
+  bool is_new_record(const Key& name) const;
   // Or, for such a call that doesn't wait, when all that the try has yet to apply is an open transaction's.
   // Execute this, which takes nothing, and pass on its result. With `busy`, the call has failed in the run.
   enum class Look : uint8_t { granted, busy, unclear };
@@ -106,7 +114,8 @@ class Run {
   // From then on, end it at the first place where it may be cut: it is full, or holds others up. Any call
   // may move this.
   Instant due() const;
-  void fall_due();  // Before an end() at a deadline of the caller's own.
+  void excuse(Duration idle);  // The process has had no processor for so long.
+  void fall_due();             // Before an end() at a deadline of the caller's own.
 
   // At level 0. `last` applies after all the rest, reads nothing, and so meets no conflict.
   Next end(std::optional<Increment> last = {});

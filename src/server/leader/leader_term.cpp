@@ -190,7 +190,7 @@ void LeaderTerm::send_outcome(Instant now, state::Outgoing& outgoing) {
     reply->in_recalls = {gate_.take_recall_time(reply->session)};
     reply->grain.value = large_writes_.grain_for(reply->session);
     tipster_.on_reply(*reply);
-    if (!reply->result.ok() && uncommitted_.on_failed(*reply)) overlaps_.doubt_all();
+    if (!reply->result.ok()) claims_.on_failed(uncommitted_.on_failed(*reply));
     if (early_grants_.on_reply(outgoing.attachment, *reply)) return;
     lock_prefetch_.on_reply(*reply);
     // Most likely its caller has moved on, and it can share a packet with the next Receipt.

@@ -33,7 +33,8 @@ void ReadService::on_turn(Claims::Turn&& turn) {
   job->claimed = {.taken = std::move(turn.taken),
                   .logged = parts_.proposer.logged(),
                   .is_early = turn.is_early,
-                  .place = turn.place};
+                  .place = turn.place,
+                  .is_crowded = turn.is_crowded};
   job->uncommitted = std::move(turn.foreseen);
   const auto& claim = std::get<Claim>(job->reads.reads.front());
   const auto is_being_written = [this](const Span& span) {
@@ -123,7 +124,7 @@ void ReadService::on_read(ReadJobPtr job) {
     if (job->queued) pages_.on_answered(job->attachment);
     return across_purge_.push_back(anew(*job));
   }
-  if (job->foreseen) parts_.claims.on_foreseen(job->reads.session.id, *std::move(job->foreseen));
+  if (job->claimed.place != 0) parts_.claims.on_answered(job->reads.session.id, job->foreseen);
   // The store runs ahead of `sessions`, so the read may have seen what followed its session's expiry.
   finished_.push_back({std::move(job), parts_.proposer.unapplied_expiry()});
 }

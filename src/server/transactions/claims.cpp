@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/check.h"
 #include "base/parts.h"
 #include "base/planted.h"
 
@@ -21,6 +22,12 @@ constexpr Duration kNextLookOfCall = 50ms;
 constexpr size_t kMostCallsInLine = 256;  // Each looks at the others that often.
 // Else the crowd's answers could make the next holder late too. With one more turn, it is no more than 2 s.
 constexpr Duration kBetweenRollsOfLobbies = 400ms;
+constexpr Duration kRollOfOne = 200us;  // So that a large crowd's answers leave the leader most of its time.
+// These settle where one turn in fifty is skipped.
+constexpr Duration kLeastSlack = 2ms;
+constexpr Duration kMostSlack = 30ms;
+constexpr int kSlackPerSkip = 2;
+constexpr int kSlackPerTurn = 128;
 constexpr size_t kMostPassed = 4;
 constexpr Duration kLongestPlace = 2 * kLongestClaim;
 constexpr Duration kLongestWaitForMerges = 10s;  // New ones may keep coming.
@@ -81,28 +88,30 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
     return answer(turn, Status::retry);
   }
   claims_[session] = ticket;
-  probes_.begin(session, claim);
-  Entry entry{session, Stage::waiting, with_walks_joined(claim.reads), claim.writes, weight_of(turn.reads)};
-  entry.firm = claim.writes;
-  entry.starts_early = claim.starts_early;
+  probes_.begin(last_poll_, session, claim);
+  Entry entry{session, Stage::waiting,       with_walks_joined(claim.reads), claim.writes,
+              {},      weight_of(turn.reads)};
   entry.must_not_lose = claim.hold == kLongestClaim && !claim.is_of_run;
   for (const Forecast& forecast : claim.forecasts) {
     const Span& node = entry.forecast.emplace_back(Span::node(forecast.key));
     entry.reads.push_back(node);
-    entry.writes.push_back(node);
+    entry.soft.push_back(node);
     on_forecast_(node, true);
+    overlaps_.on_named(node, true);
   }
   for (const ClaimedLock& lock : claim.locks) {
     entry.reads.push_back(span_of_lock(lock.name));
-    if (!lock.is_shared) entry.writes.push_back(entry.reads.back());
-    if (!lock.is_brief) entry.firm.push_back(entry.reads.back());
-    // Else those who await the next record's lock would take each later one just ahead of this claim too.
-    if (ticket != place || !lock.is_brief || lock.name.depth() == 0) continue;
-    entry.reads.back().end = span_of_lock(lock.name.parent()).end;
+    if (!lock.is_shared) (lock.is_brief ? entry.soft : entry.writes).push_back(entry.reads.back());
+    if (ticket != place || claim.starts_early || !lock.is_brief || lock.name.depth() == 0) continue;
     entry.holds_line |= std::ranges::any_of(claim.forecasts, [&](const Forecast& header) {
       return header.key != lock.name && header.key.parent_bytes() == lock.name.parent_bytes();
     });
+    // Else those who await the next record's lock would take each later one just ahead of this claim too.
+    entry.reads.back().end = span_of_lock(lock.name.parent()).end;
   }
+  entry.flows = claim.is_of_run && claim.starts_early;
+  if (!entry.flows) std::ranges::move(std::exchange(entry.soft, {}), std::back_inserter(entry.writes));
+  entry.soft = united(std::move(entry.soft));
   entry.reads = united(std::move(entry.reads));
   entry.writes = united(std::move(entry.writes));
   entry.turn = std::move(turn);
@@ -112,6 +121,20 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
   add(ticket, std::move(entry), std::move(door));
 }
 
+// Those who write those reads, or read those writes.
+template <class Visit>
+void Claims::for_rivals(const std::vector<Span>& reads, const std::vector<Span>& writes,
+                        const Visit& visit) const {
+  writes_.for_overlapping(reads, visit);
+  reads_.for_overlapping(writes, visit);
+  flowing_.for_overlapping(writes, visit);
+  for (const Span& read : reads) {
+    flowing_.for_overlapping(read, [&](const Span& span, Ticket other) {
+      if (overlaps_any(entries_.at(other).soft, read)) visit(span, other);
+    });
+  }
+}
+
 void Claims::grow(Ticket ticket, Turn turn) {
   Entry& entry = entries_.at(ticket);
   const Claim& more = claim_in(turn.reads);
@@ -119,8 +142,7 @@ void Claims::grow(Ticket ticket, Turn turn) {
     const Stage its = entries_.at(other).stage;
     turn.is_early |= other != ticket && (its == Stage::holding || its == Stage::paused);
   };
-  for (const Span& span : more.reads) writes_.for_overlapping(span, look);
-  for (const Span& span : more.writes) reads_.for_overlapping(span, look);
+  for_rivals(more.reads, more.writes, look);
   const size_t spans = entry.reads.size() + entry.writes.size() + more.reads.size() + more.writes.size();
   turn.is_early |= spans > 4 * kMaxClaimedSpans || bytes_ >= options_.max_held_bytes;
   if (!turn.is_early) {
@@ -149,6 +171,7 @@ void Claims::wait_at(std::optional<Door> door, Ticket ticket, Entry& entry) {
   if (!door) return join_line(ticket, entry);
   step_out(ticket, entry);
   lobbies_[*door].insert(ticket);
+  lobbies_are_due_ = true;
   entry.door = std::move(door);
 }
 
@@ -157,8 +180,10 @@ void Claims::join_line(Ticket ticket, Entry& entry) {
   if (entry.is_in_line || entry.stage == Stage::absent) return;
   step_out(ticket, entry);
   entry.is_in_line = true;
-  for (const Span& span : entry.reads) reads_.insert(span, ticket);
+  for (const Span& span : entry.reads) (entry.flows ? flowing_ : reads_).insert(span, ticket);
   for (const Span& span : entry.writes) writes_.insert(span, ticket);
+  if (entry.stage != Stage::waiting) return;
+  for (const Span& node : entry.forecast) overlaps_.on_waiting(node, true);
 }
 
 void Claims::step_out(Ticket ticket, Entry& entry) {
@@ -166,10 +191,12 @@ void Claims::step_out(Ticket ticket, Entry& entry) {
   if (const auto door = std::exchange(entry.door, {})) lobbies_.at(*door).erase(ticket);
   if (!std::exchange(entry.is_in_line, false)) return;
   for (const Span& span : entry.reads) {
-    reads_.erase(span, ticket);
+    (entry.flows ? flowing_ : reads_).erase(span, ticket);
     if (entry.stage == Stage::holding) held_.erase(span, ticket);
   }
   for (const Span& span : entry.writes) writes_.erase(span, ticket);
+  if (entry.stage != Stage::waiting) return;
+  for (const Span& node : entry.forecast) overlaps_.on_waiting(node, false);
 }
 
 // What a full line of earlier claims have in common, if it overlaps that span. Later ones don't count, or a
@@ -188,7 +215,20 @@ std::optional<Span> Claims::full_line_in(const SpanIndex<Ticket>& index, const S
   return waiting == options_.longest_line ? std::optional(std::move(common)) : std::nullopt;
 }
 
+// One that has waited for room at one node passes the others, which might never all have room at once.
+std::optional<Claims::Door> Claims::full_chain_of(const Entry& entry, size_t most_waiting) const {
+  if (!entry.flows || entry.has_left_lobby) return std::nullopt;
+  for (const Span& node : entry.forecast) {
+    if (entry.door && entry.door->first != node.begin) continue;
+    if (!overlaps_.has_room(node, most_waiting)) return Door{node.begin, node.end};
+    if (Door door{node.begin, node.end}; !entry.door && !entry.is_in_line && lobbies_.contains(door))
+      return door;
+  }
+  return std::nullopt;
+}
+
 std::optional<Claims::Door> Claims::door_for(Ticket ticket, const Entry& entry) const {
+  if (std::optional<Door> door = full_chain_of(entry, options_.longest_line)) return door;
   if (claims_.size() <= options_.longest_line) return std::nullopt;
   std::optional<Span> full;
   for (auto read = entry.reads.begin(); !full && read != entry.reads.end(); ++read)
@@ -202,14 +242,16 @@ std::optional<Claims::Door> Claims::door_for(Ticket ticket, const Entry& entry) 
   return Door{full->begin, full->end};
 }
 
-void Claims::admit_from_lobbies() {
+void Claims::admit_from_lobbies(Instant now, std::vector<Turn>& turns) {
   for (const auto& [door, tickets] : lobbies_) {
     while (!tickets.empty()) {
       const Ticket first = *tickets.begin();
       Entry& entry = entries_.at(first);
       std::optional<Door> next = door_for(first, entry);
       if (next == door) break;
+      entry.has_left_lobby = true;
       wait_at(std::move(next), first, entry);
+      if (unsettled_.erase(first) > 0) look_at(now, first, turns);
     }
   }
   std::erase_if(lobbies_, [](const auto& lobby) { return lobby.second.empty(); });
@@ -228,14 +270,30 @@ void Claims::remove(Ticket ticket) {
   await_holder(entry, {});
   wake_behind(entry);
   if (entry.stage == Stage::paused) --paused_;
-  for (const Span& node : entry.forecast) on_forecast_(node, false);
+  std::vector<SessionId> doomed;
   if (entry.is_claim()) {
     probes_.end(entry.session);
-    overlaps_.end(entry.session);
+    doomed = overlaps_.end(entry.session);
   }
-  (entry.is_claim() ? claims_ : held_requests_).erase(entry.session);
+  for (const Span& node : entry.forecast) {
+    on_forecast_(node, false);
+    overlaps_.on_named(node, false);
+  }
+  LARCH_CHECK((entry.is_claim() ? claims_ : held_requests_).erase(entry.session) == 1);
   entries_.erase(ticket);
+  remove_doomed(doomed);
 }
+
+// New turns then start at once, on the true values.
+void Claims::remove_doomed(const std::vector<SessionId>& sessions) {
+  for (const SessionId session : sessions) {
+    LARCH_CHECK(entries_.at(claims_.at(session)).flows);
+    if (held_requests_.contains(session)) woken_.push_back(session);
+    remove(claims_.at(session));
+  }
+}
+
+void Claims::on_failed(const std::vector<Span>& writes) { remove_doomed(overlaps_.on_failed(writes)); }
 
 void Claims::wake_behind(Entry& entry) {
   for (const Ticket ticket : std::exchange(entry.behind, {})) {
@@ -252,6 +310,7 @@ void Claims::set_deadline(Ticket ticket, Entry& entry, Instant deadline) {
 }
 
 void Claims::end(SessionId session) {
+  overlaps_.forget(session);
   const auto found = claims_.find(session);
   if (found == claims_.end()) return;
   // Its agent lets a session have only one Reads unanswered.
@@ -265,6 +324,7 @@ void Claims::on_logged(const wire::Request& request, const std::vector<Span>& wr
   if (!is_holder(session)) return end(session);
   Entry& entry = entries_.at(claims_.at(session));
   if (entry.commit) return;
+  slack_ -= slack_ / kSlackPerTurn;
   const auto* commit = std::get_if<Commit>(&request.command);
   if (commit == nullptr && entry.must_not_lose) return;  // A program may write beside its transaction.
   if (commit == nullptr || writes.empty()) return end(session);
@@ -328,9 +388,30 @@ void Claims::on_reply(const wire::Reply& reply) {
   hold(found->second, entry);
 }
 
-void Claims::on_foreseen(SessionId session, std::vector<Update> updates) {
-  if (is_holder(session) && overlaps_.on_foreseen(session, std::move(updates)))
-    wake_behind(entries_.at(claims_.at(session)));
+void Claims::on_answered(SessionId session, const std::optional<std::vector<Update>>& foreseen) {
+  if (!is_holder(session)) return;
+  Entry& entry = entries_.at(claims_.at(session));
+  if (!entry.flows || std::exchange(entry.is_answered, true)) return;
+  if (foreseen) overlaps_.on_foreseen(session, *foreseen);
+  if (entry.skipped_at != kNever) entry.skipped_at = std::max(entry.skipped_at, last_poll_ + entry.expected);
+  on_read(last_poll_, session);
+  wake_behind(entry);
+  lobbies_are_due_ = lobbies_are_due_ || !lobbies_.empty();
+}
+
+// A finished turn waits for it, and so for all that it rests on. To skip one costs those about a turn more.
+void Claims::press(Instant now, Ticket ticket) {
+  for (std::vector<Ticket> pressed{ticket}; !pressed.empty();) {
+    const Ticket next = pressed.back();
+    pressed.pop_back();
+    Entry& entry = entries_.at(next);
+    if (entry.stage != Stage::holding || !entry.flows || std::exchange(entry.is_pressed, true)) continue;
+    for (const SessionId earlier : overlaps_.still_ahead_of(entry.session))
+      pressed.push_back(claims_.at(earlier));
+    if (entry.expected == 0s) continue;
+    entry.skipped_at = now + entry.expected + std::max(slack_, kLeastSlack);
+    set_deadline(next, entry, std::min(entry.end_of_turn, entry.skipped_at));
+  }
 }
 
 void Claims::on_read(Instant now, SessionId session) {
@@ -338,7 +419,7 @@ void Claims::on_read(Instant now, SessionId session) {
   const Ticket ticket = claims_.at(session);
   Entry& entry = entries_.at(ticket);
   entry.end_of_turn = std::max(entry.end_of_turn, std::min(entry.longest_turn_ends, now + entry.hold));
-  set_deadline(ticket, entry, entry.end_of_turn);
+  set_deadline(ticket, entry, std::min(entry.end_of_turn, entry.skipped_at));
 }
 
 void Claims::keep_turn(Instant now, SessionId session, Duration hold) {
@@ -361,12 +442,11 @@ void Claims::on_long_turn(Entry& entry) {
     const Entry& its = entries_.at(other);
     if (its.stage == Stage::waiting && !claim_in(its.turn.reads).locks.empty()) runs.insert(other);
   };
-  writes_.for_overlapping(entry.reads, look);
-  reads_.for_overlapping(entry.writes, look);
+  for_rivals(entry.reads, entry.writes, look);
   for (const Ticket run : runs) {
     std::vector<Key> names;
     for (const ClaimedLock& lock : claim_in(entries_.at(run).turn.reads).locks) names.push_back(lock.name);
-    turn_away(entries_.at(run).session, std::move(names), answers_);
+    turn_away(entries_.at(run).session, std::move(names), /*is_crowded=*/false, answers_);
   }
 }
 
@@ -382,7 +462,9 @@ void Claims::on_detached(AttachmentId attachment) {
     if (entry.turn.attachment == attachment) gone.push_back(ticket);
   }
   std::ranges::sort(gone);
-  for (const Ticket ticket : gone) remove(ticket);
+  for (const Ticket ticket : gone) {
+    if (entries_.contains(ticket)) remove(ticket);  // An earlier one may have doomed it.
+  }
   std::erase_if(answers_, [&](const Turn& turn) { return turn.attachment == attachment; });
 }
 
@@ -421,11 +503,28 @@ bool Claims::holds_back(Instant now, SessionId session, const Command& command,
                         const std::vector<Span>& writes) {
   if (empty() || planted(Bug::write_past_claim) || lock_behind_long_turn(session, command, writes))
     return false;
+  // One that has just unlocked must not pass, as to the next record. The next look will tell who holds what.
+  if (std::holds_alternative<Lock>(command) && awaited_holders_.contains(session)) {
+    for (const Ticket each : awaiting_locks_) {
+      Entry& entry = entries_.at(each);
+      if (entry.awaited_holder == session && probes_.may_be_freed(entry.session)) await_holder(entry, {});
+    }
+  }
+  const auto* commit = std::get_if<Commit>(&command);
+  if (commit != nullptr && overlaps_.doom_of(session, *commit)) return false;  // It will write nothing.
   std::vector<Span> with_locks;
-  for_each_part<Lock>(command, [&](const Lock& lock) {
+  const auto add_names = [&](const Lock& lock) {
     if (!planted(Bug::lock_past_claim))
       std::ranges::transform(lock.names, std::back_inserter(with_locks), span_of_lock);
-  });
+  };
+  if (commit == nullptr || !commit->is_of_run) {
+    for_each_part<Lock>(command, add_names);
+  } else {
+    // A brief one is only tested, which costs no turn anything.
+    for (const LockStep& step : commit->locks) {
+      if (const auto* kept = std::get_if<Lock>(&step)) add_names(*kept);
+    }
+  }
   if (!with_locks.empty()) {
     with_locks.insert(with_locks.end(), writes.begin(), writes.end());
     with_locks = united(std::move(with_locks));
@@ -441,21 +540,25 @@ bool Claims::holds_back(Instant now, SessionId session, const Command& command,
   Stage stage = timeout > 0ms && may_queue ? Stage::call : Stage::write;
   if (!is_new) stage = entries_.at(ticket).stage;
   const std::vector<SessionId>& ahead = overlaps_.still_ahead_of(session);
-  const bool is_early = !ahead.empty() && std::holds_alternative<Commit>(command);
+  const bool flows = commit != nullptr && is_holder(session) && entries_.at(claims_.at(session)).flows;
+  const bool is_early = flows && !ahead.empty();
   const bool has_timed_out =
       lock != nullptr && (is_new ? timeout == 0ms : now >= entries_.at(ticket).end_of_turn);
   Ticket obstacle =
       is_early ? claims_.at(ahead.back()) : obstacle_of_request(ticket, session, stage, spans, has_timed_out);
   if (!obstacle) obstacle = obstacle_of_merge(session, command, writes);
+  if (!obstacle && flows) obstacle = later_reader_of(session, writes);
   if (!obstacle) return false;
+  if (flows) press(now, obstacle);
+  if (flows && is_new) wake_behind(entries_.at(claims_.at(session)));  // Earlier turns no longer yield to it.
   entries_.at(obstacle).behind.push_back(ticket);
   if (is_new) {
     ++counters_.writes_behind_claims;
     held_requests_[session] = ++last_ticket_;
-    // Its own claim keeps an early commit's place.
+    // Its own claim keeps such a commit's place.
     add(ticket, {.session = session,
                  .stage = stage,
-                 .writes = is_early ? std::vector<Span>() : coarsened(spans, kMostOfOneWrite),
+                 .writes = flows ? std::vector<Span>() : coarsened(spans, kMostOfOneWrite),
                  .end_of_turn = timeout < kAsGoodAsEver ? now + timeout : kNever});
   }
   if (Entry& entry = entries_.at(ticket); stage == Stage::call)
@@ -463,21 +566,42 @@ bool Claims::holds_back(Instant now, SessionId session, const Command& command,
   return true;
 }
 
+// A turn that has begun since without waiting for this one, and would lose by those writes, as a queue's
+// reader by an append. It must wait for nobody itself.
+Claims::Ticket Claims::later_reader_of(SessionId session, const std::vector<Span>& writes) {
+  Entry& own = entries_.at(claims_.at(session));
+  if (own.yields_to == 0) own.yields_to = last_order_;
+  Ticket found;
+  for (const Span& write : writes) {
+    if (is_within_one(own.soft, write)) continue;  // Its readers rest on this turn.
+    held_.for_overlapping(write, [&](const Span& /*span*/, Ticket other) {
+      const Entry& its = entries_.at(other);
+      if (its.flows && its.order > own.order && its.order <= own.yields_to && !its.commit &&
+          overlaps_.still_ahead_of(its.session).empty() && !held_requests_.contains(its.session))
+        found = std::max(found, other);
+    });
+  }
+  return found;
+}
+
 // A holder passes those that came after it, so that no two wait for each other.
 Claims::Ticket Claims::obstacle_of_request(Ticket ticket, SessionId session, Stage stage,
                                            const std::vector<Span>& spans, bool has_timed_out) const {
-  const Ticket own = is_holder(session) ? claims_.at(session) : last_ticket_ + 1;
+  const uint64_t own = is_holder(session) ? entries_.at(claims_.at(session)).order : UINT64_MAX;
   Ticket latest;
   bool is_in_use = false;
-  (stage == Stage::call ? reads_ : held_).for_overlapping(spans, [&](const Span& /*span*/, Ticket other) {
-    if (other >= own || (other <= latest && is_in_use)) return;
+  const auto consider = [&](const Span& /*span*/, Ticket other) {
+    if (other <= latest && is_in_use) return;
     if (has_timed_out && long_turns_.contains(other)) return;
-    const Stage its = entries_.at(other).stage;
-    if (its == Stage::paused || !is_in_way_of(other, ticket, session, spans)) return;
+    const Entry& its = entries_.at(other);
+    if (its.order >= own || its.stage == Stage::paused || !is_in_way_of(other, ticket, session, spans))
+      return;
     latest = std::max(latest, other);
-    is_in_use =
-        is_in_use || its == Stage::holding || awaiting_locks_.contains(other) || unsettled_.contains(other);
-  });
+    is_in_use = is_in_use || its.stage == Stage::holding || awaiting_locks_.contains(other) ||
+                unsettled_.contains(other);
+  };
+  (stage == Stage::call ? reads_ : held_).for_overlapping(spans, consider);
+  if (stage == Stage::call) flowing_.for_overlapping(spans, consider);
   // Claims that queue for something else must not keep a free lock idle.
   return !latest || is_in_use ? latest : last_call_before(ticket, spans);
 }
@@ -516,37 +640,39 @@ bool Claims::is_in_way_of(Ticket other, Ticket ticket, SessionId session,
                           const std::vector<Span>& spans) const {
   const Entry& entry = entries_.at(other);
   if (entry.stage != Stage::waiting && entry.stage != Stage::call) return entry.stage != Stage::absent;
-  if (other > ticket) return false;
-  // A holder that asks for that very name has freed it.
-  if (awaited_holders_.contains(session))
-    return entry.awaited_holder == session && !claims_.contains(session) &&
-           std::ranges::find_first_of(entry.awaited, spans) != entry.awaited.end();
+  if (other > ticket || entry.is_outwaiting) return false;
+  if (awaited_holders_.contains(session)) return false;
   return entry.awaited.empty() || entry.holds_line ||
          std::ranges::any_of(entry.awaited, [&](const Span& name) { return overlaps_any(spans, name); });
 }
 
 // The latest, so that each in a line waits for the one just ahead.
-Claims::Ticket Claims::obstacle_of(Ticket ticket, const Entry& entry, std::set<Ticket>& overlapped) const {
+Claims::Ticket Claims::obstacle_of(Ticket ticket, const Entry& entry) const {
   Ticket latest;
   std::set<Ticket> passed;
   const auto consider = [&](const Span& /*span*/, Ticket other) {
-    if (other <= latest || other == ticket || overlapped.contains(other) ||
-        !is_in_way_of(other, ticket, entry.session, entry.reads))
+    if (other <= latest || other == ticket || !is_in_way_of(other, ticket, entry.session, entry.reads))
       return;
-    const Entry& earlier = entries_.at(other);
-    if (entry.starts_early && other < ticket && earlier.stage == Stage::holding &&
-        overlaps_.may_overlap(earlier.session, entry.reads)) {
-      overlapped.insert(other);
-    } else if (passed.size() <= kMostPassed && is_far_from_turn(earlier)) {
+    if (passed.size() <= kMostPassed && is_far_from_turn(entries_.at(other))) {
       passed.insert(other);
     } else {
       latest = other;
     }
   };
-  writes_.for_overlapping(entry.reads, consider);
-  reads_.for_overlapping(entry.writes, consider);
+  if (entry.flows) {
+    writes_.for_overlapping(entry.reads, consider);
+    reads_.for_overlapping(entry.writes, consider);
+    reads_.for_overlapping(entry.soft, consider);
+    // Only its commit need wait for a turn that reads there.
+    flowing_.for_overlapping(entry.writes, [&](const Span& span, Ticket other) {
+      if (entries_.at(other).stage == Stage::waiting) consider(span, other);
+    });
+  } else {
+    for_rivals(entry.reads, entry.writes, consider);
+  }
   if (passed.size() > kMostPassed) latest = std::max(latest, *passed.rbegin());
-  return latest || overlapped.size() <= Overlaps::kMostAhead ? latest : *overlapped.begin();
+  const SessionId unforeseen = entry.flows && !latest ? overlaps_.unforeseen_in(entry.reads) : SessionId{};
+  return unforeseen ? claims_.at(unforeseen) : latest;
 }
 
 // Such a claim may be passed, or one long line would hold up every file that any claim in it names.
@@ -556,19 +682,14 @@ bool Claims::is_far_from_turn(const Entry& entry) const {
          obstacle->second.stage == Stage::waiting;
 }
 
-bool Claims::has_its_locks(Instant now, Ticket ticket, Entry& entry) {
-  LockProbes::Finding finding = probes_.look(now, entry.session, !lobbies_.empty());
-  await_holder(entry, finding.holder);
-  if (finding.is_ready) {
-    entry.turn.taken = std::move(finding.names);
-    return true;
-  }
+void Claims::await_locks(Ticket ticket, Entry& entry, const LockProbes::Finding& finding) {
   std::vector<Span> awaited;
   std::ranges::transform(finding.names, std::back_inserter(awaited), span_of_lock);
-  if (std::exchange(entry.awaited, awaited) != awaited) wake_behind(entry);
+  const bool was_outwaiting = std::exchange(entry.is_outwaiting, finding.is_outwaiting);
+  if (std::exchange(entry.awaited, awaited) != awaited || was_outwaiting != entry.is_outwaiting)
+    wake_behind(entry);
   awaiting_locks_.insert(ticket);
   set_deadline(ticket, entry, finding.ready_by);
-  return false;
 }
 
 // That session may need a turn, or another lock, before it can unlock.
@@ -602,64 +723,94 @@ void Claims::adopt_held_writes(Ticket ticket, Entry& entry) {
 }
 
 std::vector<Claims::Turn> Claims::grant(Instant now) {
-  if (lobbies_are_due_) admit_from_lobbies();
+  last_poll_ = now;
   std::vector<Turn> turns = std::exchange(answers_, {});
   for (const Ticket ticket : std::exchange(unsettled_, {})) {
-    Entry& entry = entries_.at(ticket);
-    if (entry.stage != Stage::waiting || entry.door) continue;
-    std::set<Ticket> overlapped;
-    entry.obstacle = obstacle_of(ticket, entry, overlapped);
-    if (const Ticket obstacle = entry.obstacle) {
-      entries_.at(obstacle).behind.push_back(ticket);
-      if (entries_.at(obstacle).stage == Stage::write) adopt_held_writes(ticket, entry);
-      continue;
-    }
-    if (has_its_locks(now, ticket, entry)) turns.push_back(begin_turn(now, ticket, entry, overlapped));
+    if (entries_.contains(ticket)) look_at(now, ticket, turns);  // It may have been turned away.
   }
-  for (size_t each = turns.size(); each-- > 0;) {
-    for (auto& [other, name] : probes_.as_hopeless_as(now, turns[each].reads.session.id, !lobbies_.empty()))
-      turn_away(other, {std::move(name)}, turns);
-  }
+  if (lobbies_are_due_) admit_from_lobbies(now, turns);
   return turns;
+}
+
+void Claims::look_at(Instant now, Ticket ticket, std::vector<Turn>& turns) {
+  Entry& entry = entries_.at(ticket);
+  if (entry.stage != Stage::waiting || entry.door) return;
+  entry.obstacle = obstacle_of(ticket, entry);
+  if (const Ticket obstacle = entry.obstacle) {
+    entries_.at(obstacle).behind.push_back(ticket);
+    if (entries_.at(obstacle).stage == Stage::write) adopt_held_writes(ticket, entry);
+    return;
+  }
+  const SessionId session = entry.session;
+  LockProbes::Finding finding = probes_.look(now, session);
+  await_holder(entry, finding.holder);
+  if (!finding.is_ready) return await_locks(ticket, entry, finding);
+  if (entry.flows && !finding.names.empty()) {
+    turn_away(session, std::move(finding.names), finding.is_crowded, turns);  // Others would rest on it.
+  } else if (std::optional<Door> door = full_chain_of(entry, SIZE_MAX)) {
+    wake_behind(entry);
+    wait_at(std::move(door), ticket, entry);
+  } else {
+    entry.turn.taken = std::move(finding.names);
+    entry.turn.is_crowded = finding.is_crowded;
+    turns.push_back(begin_turn(now, ticket, entry));
+  }
+  for (auto& [other, names] : finding.hopeless)
+    turn_away(other, std::move(names), /*is_crowded=*/true, turns);
 }
 
 // A run would spend its turn only on learning that it must await that lock, whose timeout has yet to begin.
 // So it is told at once, and holds nobody back.
-void Claims::turn_away(SessionId session, std::vector<Key> taken, std::vector<Turn>& answers) {
+void Claims::turn_away(SessionId session, std::vector<Key> taken, bool is_crowded,
+                       std::vector<Turn>& answers) {
   const Ticket ticket = claims_.at(session);
   Entry& entry = entries_.at(ticket);
   if (entry.stage != Stage::waiting || !claim_in(entry.turn.reads).is_of_run) return;
-  answers.push_back({entry.turn.attachment, std::move(entry.turn.reads), std::move(taken)});
+  answers.push_back({entry.turn.attachment,
+                     std::move(entry.turn.reads),
+                     std::move(taken),
+                     /*is_early=*/false,
+                     {},
+                     0,
+                     is_crowded});
   remove(ticket);
 }
 
-Claims::Turn Claims::begin_turn(Instant now, Ticket ticket, Entry& entry,
-                                const std::set<Ticket>& overlapped) {
+Claims::Turn Claims::begin_turn(Instant now, Ticket ticket, Entry& entry) {
+  LARCH_CHECK(entry.stage == Stage::waiting && entry.is_in_line && !entry.door);
   ++counters_.claims;
+  for (const Span& node : entry.forecast) overlaps_.on_waiting(node, false);
+  Turn turn = std::move(entry.turn);
+  const Claim& claim = claim_in(turn.reads);
   entry.turn_began = now;
+  entry.order = ++last_order_;
+  entry.is_outwaiting = false;
   entry.latest_end = std::min(entry.latest_end, now + kLongestPlace);
-  entry.hold = claim_in(entry.turn.reads).hold;
+  entry.hold = claim.hold;
+  entry.expected = std::clamp<Duration>(claim.expected, 0s, claim.hold);
   entry.longest_turn_ends = std::min(entry.latest_end, now + kLongestClaim);
   entry.end_of_turn = std::min(entry.latest_end, now + entry.hold);
-  std::vector<SessionId> ahead;
-  for (const Ticket earlier : overlapped) {
-    ahead.push_back(entries_.at(earlier).session);
-    entry.end_of_turn = std::max(entry.end_of_turn, entries_.at(earlier).end_of_turn);
-  }
   hold(ticket, entry);
-  Turn turn = std::move(entry.turn);
-  turn.is_early = !ahead.empty();
-  turn.foreseen = overlaps_.begin(entry.session, std::move(entry.firm), ahead);
+  Overlaps::Start start = entry.flows ? overlaps_.begin(entry.session, entry.reads, claim.forecasts)
+                                      : overlaps_.begin(entry.session, {}, {});
+  turn.is_early = !start.ahead.empty();
+  turn.foreseen = std::move(start.foreseen);
   turn.place = ticket.value;
-  // Else the next turn would wait until a reading thread had been through this one.
-  const Claim& claim = claim_in(turn.reads);
-  if (auto own =
-          turn.is_early && claim.is_of_run ? Overlaps::foresee(claim.forecasts, turn.foreseen) : std::nullopt)
-    on_foreseen(entry.session, *std::move(own));
   return turn;
 }
 
+// A flowing turn isn't charged for its waits here, or a busy leader would waste all that it had done.
+bool Claims::is_out_of_time(Instant now, Entry& entry) {
+  const bool waits_here = !entry.is_answered || held_requests_.contains(entry.session);
+  if (!entry.flows || !waits_here || now >= entry.longest_turn_ends) return true;
+  if (entry.skipped_at != kNever) entry.skipped_at = entry.is_answered ? kNever : now + entry.expected;
+  on_read(now, entry.session);
+  LARCH_CHECK(entry.deadline > now || entry.hold == 0s);
+  return entry.deadline <= now;
+}
+
 void Claims::expire(Instant now) {
+  last_poll_ = now;
   bool has_lost_holder = false;
   while (!deadlines_.empty() && deadlines_.begin()->first <= now) {
     const Ticket ticket = deadlines_.begin()->second;
@@ -677,8 +828,11 @@ void Claims::expire(Instant now) {
     // The lock's holder may be in the line, and each claim ahead of it would wait as long.
     if (stage == Stage::paused) last_without_pause_ = last_ticket_;
     if (stage == Stage::holding) {
+      if (!is_out_of_time(now, entry)) continue;
       ++counters_.claims_expired;
-      has_lost_holder = true;
+      has_lost_holder |= now >= entry.end_of_turn;
+      if (now >= entry.skipped_at)
+        slack_ = std::min(std::max(slack_, kLeastSlack) * (kSlackPerSkip + 1) / kSlackPerSkip, kMostSlack);
     }
     if (std::vector<Span> merging = merges_in(entry.footprint); entry.must_not_lose && !merging.empty())
       behind_merges_[entry.session] = {std::move(merging), now + kLongestWaitForMerges};
@@ -694,6 +848,7 @@ void Claims::call_the_roll(Instant now) {
   for (const Ticket ticket : tickets()) {
     Entry& entry = entries_.at(ticket);
     if (entry.stage != Stage::waiting || (entry.door && !includes_lobbies)) continue;
+    if (entry.door && entry.flows) next_roll_of_lobbies_ += kRollOfOne;
     step_out(ticket, entry);
     entry.stage = Stage::absent;
     wake_behind(entry);

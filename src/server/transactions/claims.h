@@ -22,6 +22,9 @@ namespace larch::server {
 // A lock name is a node of another tree here, which an exclusive lock reads and writes. Whatever this
 // decides, the Resolver and the state machine keep histories serial.
 //
+// A run that can start on forecasts *flows*. Among such claims, forecast nodes and brief locks are in
+// nobody's way, so a turn goes to whoever is ready, and Overlaps orders the commits. A slow turn is skipped.
+//
 // A look at one claim visits all that it overlaps. So a crowd waits in a lobby, where no look sees it, and
 // joins the line by its tickets.
 class Claims {
@@ -34,6 +37,7 @@ class Claims {
     bool is_early = false;
     std::vector<Update> foreseen;  // What the turns that it overlaps will write.
     uint64_t place = 0;
+    bool is_crowded = false;
   };
   // Hears when a claim that forecasts a node comes and goes. A lease on that node would only be recalled.
   using OnForecast = std::function<void(const Span&, bool comes)>;
@@ -62,7 +66,9 @@ class Claims {
   // the claim holds back only other claims.
   void on_lock_queued(Instant now, SessionId session, RequestNumber lock);
   void on_reply(const wire::Reply& reply);
-  void on_foreseen(SessionId session, std::vector<Update> updates);  // As Overlaps::on_foreseen.
+  void on_failed(const std::vector<Span>& writes);  // They were logged.
+  // Its turn's reads are done, and its time starts. `foreseen` is what its forecasts will write.
+  void on_answered(SessionId session, const std::optional<std::vector<Update>>& foreseen);
   void on_read(Instant now, SessionId session);  // A holder whose cache is cold needs longer.
   void keep_turn(Instant now, SessionId session, Duration hold);  // As wire::KeepTurn.
   void on_news_of_locks() { unsettled_.merge(awaiting_locks_); }
@@ -105,6 +111,7 @@ class Claims {
     Stage stage = Stage::waiting;
     std::vector<Span> reads;
     std::vector<Span> writes;
+    std::vector<Span> soft;  // Further writes of one that flows: its forecast nodes, and brief locks.
     size_t bytes = 0;
     std::optional<Door> door;  // Of the lobby in which it waits.
     bool is_in_line = false;
@@ -119,12 +126,19 @@ class Claims {
     std::vector<Span> awaited;
     SessionId awaited_holder;
     std::vector<Span> forecast;
-    std::vector<Span> firm;  // Its other writes, less its brief locks.
-    bool starts_early = false;
+    bool is_outwaiting = false;  // A long hold of such a lock. All pass it.
+    bool flows = false;
+    bool has_left_lobby = false;
     bool holds_line = false;  // It has lost a turn to the holder of a new record, as all behind it would.
     Duration hold{};
     Instant longest_turn_ends;
     Instant turn_began;
+    uint64_t order = 0;      // Among turns, by their beginnings.
+    uint64_t yields_to = 0;  // The last turn that its commit may wait for.
+    bool is_answered = false;
+    Duration expected{};
+    Instant skipped_at = kNever;  // Once a finished turn waits for it.
+    bool is_pressed = false;
     bool must_not_lose = false;
     RequestNumber commit;         // Whose verdict it waits for.
     std::vector<Span> footprint;  // Where a merge may be in that one's way.
@@ -140,7 +154,14 @@ class Claims {
   void step_out(Ticket ticket, Entry& entry);  // Of the line or a lobby.
   std::optional<Span> full_line_in(const SpanIndex<Ticket>& index, const Span& span, Ticket ticket) const;
   std::optional<Door> door_for(Ticket ticket, const Entry& entry) const;
-  void admit_from_lobbies();
+  std::optional<Door> full_chain_of(const Entry& entry, size_t most_waiting) const;
+  void admit_from_lobbies(Instant now, std::vector<Turn>& turns);
+  template <class Visit>
+  void for_rivals(const std::vector<Span>& reads, const std::vector<Span>& writes, const Visit& visit) const;
+  void look_at(Instant now, Ticket ticket, std::vector<Turn>& turns);
+  void press(Instant now, Ticket ticket);
+  bool is_out_of_time(Instant now, Entry& entry);
+  void remove_doomed(const std::vector<SessionId>& sessions);
   void grow(Ticket ticket, Turn turn);
   void on_long_turn(Entry& entry);
   void hold(Ticket ticket, Entry& entry);
@@ -149,16 +170,17 @@ class Claims {
   void set_deadline(Ticket ticket, Entry& entry, Instant deadline);
   void wake_behind(Entry& entry);
   bool is_in_way_of(Ticket other, Ticket ticket, SessionId session, const std::vector<Span>& spans) const;
-  Ticket obstacle_of(Ticket ticket, const Entry& entry, std::set<Ticket>& overlapped) const;
+  Ticket obstacle_of(Ticket ticket, const Entry& entry) const;
   bool is_far_from_turn(const Entry& entry) const;
-  Turn begin_turn(Instant now, Ticket ticket, Entry& entry, const std::set<Ticket>& overlapped);
+  Turn begin_turn(Instant now, Ticket ticket, Entry& entry);
   Ticket obstacle_of_request(Ticket ticket, SessionId session, Stage stage, const std::vector<Span>& spans,
                              bool has_timed_out) const;
   Ticket obstacle_of_merge(SessionId session, const Command& command, const std::vector<Span>& spans) const;
   std::vector<Span> merges_in(const std::vector<Span>& spans) const;
   Ticket last_call_before(Ticket ticket, const std::vector<Span>& spans) const;
-  bool has_its_locks(Instant now, Ticket ticket, Entry& entry);
-  void turn_away(SessionId session, std::vector<Key> taken, std::vector<Turn>& answers);
+  Ticket later_reader_of(SessionId session, const std::vector<Span>& writes);
+  void await_locks(Ticket ticket, Entry& entry, const LockProbes::Finding& finding);
+  void turn_away(SessionId session, std::vector<Key> taken, bool is_crowded, std::vector<Turn>& answers);
   void await_holder(Entry& entry, SessionId holder);
   void adopt_held_writes(Ticket ticket, Entry& entry);
   void call_the_roll(Instant now);
@@ -173,13 +195,17 @@ class Claims {
   Ticket last_ticket_;
   Ticket last_without_pause_;  // It and earlier claims end if they wait for a lock.
   size_t paused_ = 0;
+  uint64_t last_order_ = 0;
+  Instant last_poll_;
+  Duration slack_{};  // Beyond a turn's expected time. It grows while many are skipped, as on busy machines.
   absl::node_hash_map<Ticket, Entry> entries_;  // Nothing may depend on its order.
   size_t bytes_ = 0;
   absl::flat_hash_map<SessionId, Ticket> claims_;
   absl::flat_hash_map<SessionId, Ticket> held_requests_;
   // Sessions for whose locks claims wait, and how many. They pass all that is waiting.
   absl::flat_hash_map<SessionId, size_t> awaited_holders_;
-  SpanIndex<Ticket> reads_;
+  SpanIndex<Ticket> reads_;    // Of those that don't flow.
+  SpanIndex<Ticket> flowing_;  // The reads of those that do.
   SpanIndex<Ticket> writes_;
   SpanIndex<Ticket> held_;  // The reads of holders.
   std::set<std::pair<Instant, Ticket>> deadlines_;

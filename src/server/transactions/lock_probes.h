@@ -18,22 +18,24 @@ class LockProbes {
     std::vector<Key> names;  // If so, those that it must do without. If not, those that it waits for.
     SessionId holder;        // Of one of those, if that is known.
     Instant ready_by;
+    bool is_outwaiting = false;  // It waits only because its LOCK's timeout runs meanwhile.
+    bool is_crowded = false;     // As in wire::Claimed.
+    // The other claims that need not wait to learn that those locks are held for long.
+    std::vector<std::pair<SessionId, std::vector<Key>>> hopeless;
   };
 
   LockProbes(LockHistory& history, std::function<void(Preview&&)> ask)
       : history_(history), ask_(std::move(ask)) {}
 
-  void begin(SessionId session, const Claim& claim);
+  void begin(Instant now, SessionId session, const Claim& claim);
   void end(SessionId session) { watches_.erase(session); }
   void on_applied(InputNumber input) { applied_ = input; }
   void on_probed(LockProbe&& probe);
   // For a claim that nothing else holds up. Ask again after either of the two above.
-  // A run in a crowd is more patient, since all who gave up would queue for the lock, and each hold it for
-  // trips.
-  Finding look(Instant now, SessionId session, bool is_crowded);
-  // The other claims that name a lock which this one has found to be held for longer than any would wait.
-  std::vector<std::pair<SessionId, Key>> as_hopeless_as(Instant now, SessionId session,
-                                                        bool is_crowded) const;
+  // All who give up on a holder would queue for the lock, and each then hold it for trips. So only one *head*
+  // at a time does, and the other runs spend their timeouts here.
+  Finding look(Instant now, SessionId session);
+  bool may_be_freed(SessionId session) { return history_.may_be_freed(session, watches_.at(session).names); }
 
  private:
   struct Watch {
@@ -41,6 +43,7 @@ class LockProbes {
     DatedSpans names;  // As of the last probe.
     Duration patience{};
     bool is_of_run = false;
+    Instant arrived;
     uint64_t unanswered = 0;  // That probe's serial.
     std::vector<state::TakenLock> taken;
     Instant probed_at = kNever;  // The first look at that.
@@ -49,10 +52,14 @@ class LockProbes {
   };
 
   void probe(SessionId session, Watch& watch);
+  Instant next_head_of(const Key& name) const;
+  Finding give_up(Instant now, SessionId session, const Watch& watch);
 
   LockHistory& history_;
   const std::function<void(Preview&&)> ask_;
   absl::flat_hash_map<SessionId, Watch> watches_;
+  absl::flat_hash_map<std::string, Instant> next_heads_;  // By name.
+  Instant next_purge_;
   InputNumber applied_;
   uint64_t last_serial_ = 0;
 };

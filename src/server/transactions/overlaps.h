@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -11,37 +13,67 @@ namespace larch::server {
 
 // Lets a run's turn begin before those ahead of it have ended, on the values that they have forecast. So they
 // compute and travel at the same time, and only their commits are in order.
+//
+// The turns that forecast one node form its chain. A turn rests only on the last of each chain that it reads.
+// One that ends without doing what it forecast dooms all that rest on it, and the chain goes on from before
+// it.
 class Overlaps {
  public:
-  static constexpr size_t kMostAhead = 23;  // One wrong forecast wastes so many tries.
+  struct Start {
+    std::vector<Update> foreseen;  // What it will find.
+    std::vector<SessionId> ahead;
+  };
 
-  // `firm` are the writes that it can't forecast. Returns what those ahead will leave, in order.
-  std::vector<Update> begin(SessionId session, std::vector<Span> firm, const std::vector<SessionId>& ahead);
-  // What those forecasts will write, if `ahead` has all the values that they start from.
-  static std::optional<std::vector<Update>> foresee(const std::vector<Forecast>& forecasts,
-                                                    const std::vector<Update>& ahead);
-  // From now on it may be overlapped. False if that was so already.
-  bool on_foreseen(SessionId session, std::vector<Update> updates);
+  // Each counts claims that forecast the node: all, and those that wait in the line.
+  void on_named(const Span& node, bool comes);
+  void on_waiting(const Span& node, bool comes);
+  // For one more such claim. The chain is kept short enough that less work is doomed than is done.
+  bool has_room(const Span& node, size_t most_waiting) const;
+  SessionId unforeseen_in(
+      const std::vector<Span>& reads) const;  // A turn whose forecast isn't worked out yet.
+
+  // `reads` has every forecast's node, and nothing that is unforeseen.
+  Start begin(SessionId session, const std::vector<Span>& reads, const std::vector<Forecast>& forecasts);
+  void on_foreseen(SessionId session, const std::vector<Update>& updates);
   void on_logged(SessionId session, const Commit& commit);
-  void end(SessionId session);
-  void doubt_all();  // A logged write has failed, and any turn may rest on it.
+  // Each gives the turns that it has doomed, which are then over too.
+  std::vector<SessionId> end(SessionId session);
+  std::vector<SessionId> on_failed(const std::vector<Span>& writes);  // They were logged.
+  void forget(SessionId session) { doomed_.erase(session); }
 
-  bool may_overlap(SessionId holder, const std::vector<Span>& reads) const;
+  // The node on which a run's commit is sure to fail: its turn was doomed, or it has none and others have.
+  std::optional<Key> doom_of(SessionId session, const Commit& commit) const;
   const std::vector<SessionId>& still_ahead_of(SessionId session) const;
 
  private:
+  static constexpr size_t kFirstWindow = 24;
+
+  struct Link {
+    SessionId session;
+    std::optional<std::string> value;
+  };
+  struct Node {
+    std::deque<Link> chain;
+    size_t claims = 0;
+    size_t waiting = 0;
+    double window = kFirstWindow;
+  };
   struct Turn {
-    std::vector<Span> firm;
+    std::vector<Set> forecast;  // The values are as in its links.
     std::vector<SessionId> ahead;
     std::vector<SessionId> behind;
-    std::optional<std::vector<Update>> foreseen;
-    bool is_misled = false;
+    Key basis;  // One of the nodes for which it rests on those.
     bool has_come_true = false;
   };
 
-  void mislead(Turn& turn);
+  template <class Visit>
+  void for_chains_in(const std::vector<Span>& spans, const Visit& visit) const;
+  Turn take(SessionId session);
+  std::vector<SessionId> doom(std::vector<SessionId> sessions);
 
+  std::map<std::string, Node> nodes_;
   absl::flat_hash_map<SessionId, Turn> turns_;
+  absl::flat_hash_map<SessionId, Key> doomed_;
 };
 
 }  // namespace larch::server

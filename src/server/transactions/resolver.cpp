@@ -29,6 +29,8 @@ void Resolver::on_arrival(Instant now, Submission& submission) {
   if (commit == nullptr) return;
   ++counters_.transactions;
   if (is_late(*commit)) return refuse(submission, {Refusal::Cause::late});
+  if (auto node = overlaps_.doom_of(submission.session, *commit))
+    return refuse(submission, {Refusal::Cause::written, *std::move(node)});
   // Its guesses may have yet to come true.
   if (overlaps_.still_ahead_of(submission.session).empty()) check_guesses(now, submission);
   commit = commit_in(submission);
@@ -82,6 +84,8 @@ void Resolver::refuse(Submission& submission, Refusal refusal) {
 
 void Resolver::decide(Instant now, Submission& submission) {
   if (commit_in(submission) == nullptr) return;
+  if (auto node = overlaps_.doom_of(submission.session, *commit_in(submission)))
+    return refuse(submission, {Refusal::Cause::written, *std::move(node)});
   if (submission.guesses_checked != proposer_.last_added()) check_guesses(now, submission);
   if (!planted(Bug::deadline_before_recalls) && is_late(*commit_in(submission)))
     return refuse(submission, {Refusal::Cause::late});

@@ -45,19 +45,19 @@ bool UncommittedValues::was_misled(const Turn& turn) const {
          });
 }
 
-bool UncommittedValues::on_failed(const wire::Reply& reply) {
+std::vector<Span> UncommittedValues::on_failed(const wire::Reply& reply) {
   const auto applied = std::ranges::upper_bound(writes_, proposer_.last_applied(), {}, &Write::number);
   const auto failed = std::find_if(writes_.begin(), applied, [&](const Write& write) {
-    return write.is_likely && write.request().session.id == reply.session &&
-           write.request().number == reply.number;
+    return write.request().session.id == reply.session && write.request().number == reply.number;
   });
-  if (failed == applied) return false;
-  failures_.push_back({spans_written(failed->request().command), proposer_.last_added()});
+  if (failed == applied) return {};
+  std::vector<Span> spans = spans_written(failed->request().command);
+  if (failed->is_likely) failures_.push_back({spans, proposer_.last_added()});
   if (failures_.size() > kMostFailures) {
     pass_over(std::max(last_passed_over_, last_forgotten_failure_ = failures_.front().logged));
     failures_.pop_front();
   }
-  return true;
+  return spans;
 }
 
 void UncommittedValues::forget_applied() {

@@ -22,8 +22,8 @@ class UncommittedValues {
   void on_logged(InputNumber number, state::Input&& input);
   void pass_over(InputNumber input) { last_passed_over_ = input; }
   // Each guess that rests on a failed write fails too, so that chain must be broken.
-  // Says whether it was such a write.
-  bool on_failed(const wire::Reply& reply);
+  // Gives what it would have written.
+  std::vector<Span> on_failed(const wire::Reply& reply);
   void forget_applied();
   void on_ended(SessionId session) { turns_.erase(session); }
 

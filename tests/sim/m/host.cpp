@@ -118,8 +118,8 @@ Duration lock_time_left() {
 }
 void on_lock_refused() { engine().memory.command.is_refused = true; }
 bool make_lock_again() { return engine().memory.command.is_unanswered = true; }
-void restart_lock_timeout() {
-  engine().memory.command.deadline = BootClock::now() + engine().memory.command.timeout;
+void restart_lock_timeout(Duration spent) {
+  engine().memory.command.deadline = BootClock::now() - spent + engine().memory.command.timeout;
 }
 void on_failure_after_local_wait() {}
 bool lock_must_yield() { return engine().memory.variables.event != 0; }

@@ -109,7 +109,7 @@ TEST_P(Crowds, AddRecordsManyAtATime) {
   add_users(128);
   const Figures figures = measure("insert", 5);
   EXPECT_EQ(figures.awaited, 0);
-  EXPECT_GT(figures.rate, 4500U);
+  EXPECT_GT(figures.rate, 6500U);
 }
 
 // Each of those really holds the next record's lock, while it waits for the header's.
@@ -118,7 +118,7 @@ TEST_P(Crowds, KeepTheirRunsBesideUsersThatAwaitTheirCalls) {
   add_users(4, /*awaits=*/true);
   const Figures figures = measure("insert", 5);
   EXPECT_LT(figures.awaited, 0.1);
-  EXPECT_GT(figures.rate, 600U);
+  EXPECT_GT(figures.rate, 1500U);
 }
 
 TEST_P(Crowds, AndBesideRunsThatEndWithTheNextRecordLocked) {
@@ -158,7 +158,7 @@ TEST_P(Crowds, AndWhileSomeAreStarved) {
   keep_starving(5ms, 70ms);
   const Figures figures = measure("insert", 5);
   EXPECT_LT(figures.awaited, 0.1);
-  EXPECT_GT(figures.rate, 350U);
+  EXPECT_GT(figures.rate, 450U);
 }
 
 TEST_P(Crowds, SaveToSeveralFilesForOnePatient) {
@@ -179,7 +179,7 @@ TEST_P(Crowds, SignOnTogether) {
   add_users(400);
   const Figures figures = measure("signon", 1);
   EXPECT_EQ(figures.awaited, 0);
-  EXPECT_GT(figures.rate, 4000U);
+  EXPECT_GT(figures.rate, 6500U);
 }
 
 TEST_P(Crowds, AndOutwaitOneWhoHoldsTheHeaderForASecond) {
@@ -192,13 +192,46 @@ TEST_P(Crowds, AndOutwaitOneWhoHoldsTheHeaderForASecond) {
   EXPECT_LT(figures.longest, 1300ms);
 }
 
-TEST_P(Crowds, AndLeaveItsQueueIfThatWasLonger) {
+TEST_P(Crowds, AndStayOutOfItsQueueIfThatWasLonger) {
   add_users(400);
   Caller& clerk = open(0);
   ASSERT_TRUE(call(clerk, Lock{{hospital::header_of("SIGNON")}}).ok());
   agent(0).after(4s, [&] { start(clerk, UnlockAll{}); });
   const Figures figures = measure("signon", 1);
-  EXPECT_LT(figures.longest, 5500ms);
+  EXPECT_LT(figures.longest, 4300ms);
+}
+
+TEST_P(Crowds, AlsoIfTheyHadWrittenBeforeThatLock) {
+  add_users(300);
+  Caller& clerk = open(0);
+  ASSERT_TRUE(call(clerk, Lock{{hospital::header_of("VITAL")}}).ok());
+  agent(0).after(1s, [&] { start(clerk, UnlockAll{}); });
+  const Figures figures = measure("add", 1);
+  EXPECT_LT(figures.awaited, 0.1);
+  EXPECT_LT(figures.longest, 1200ms);
+}
+
+TEST_P(Crowds, GiveUpOnAHolderWhenTheirTimeoutsEnd) {
+  const Key header = hospital::header_of("VITAL");
+  ASSERT_TRUE(call(open(0), Lock{{header}}).ok());
+  std::vector<Mumps*> jobs;
+  for (size_t user = 0; user < 200; ++user) jobs.push_back(&job_at(user % 8));
+  size_t ended = 0;
+  for (size_t user = 0; user < jobs.size(); ++user) {
+    const Duration timeout = user % 3 == 0 ? 1s : 3s;
+    const auto program = [=](Mumps& m) {
+      if (user % 2 == 0) m.set(Key::of("WAITING", m.job()), "");
+      if (!m.lock({header}, timeout)) return;
+      m.set(header, std::to_string(std::stoi(m.get(header)) + 1));
+      m.unlock({header});
+    };
+    jobs[user]->start(program, [=, this, &ended, began = now()](const Result& /*result*/) {
+      EXPECT_GE(now() - began, shortened_for_drift(timeout));
+      EXPECT_LT(now() - began, timeout + 700ms);
+      ++ended;
+    });
+  }
+  EXPECT_TRUE(run_until([&] { return ended == jobs.size(); }, 15s));
 }
 
 TEST_P(Crowds, SaveAllThatAHospitalDoes) {

@@ -80,6 +80,35 @@ class Terminal {
       if (is_free) return signon();
     }
   }
+  int manage(int most) {
+    const Key ready = Key::of("QUEUE", "READY");
+    int moved = 0;
+    for (; moved < most && m_.has(Key::of("QUEUE", "DUE")); ++moved) {
+      m_.set(Key::of("QUEUE", "ALIVE"), now());
+      const Key entry = take_task(Key::of("QUEUE", "DUE"));
+      advance(entry, "ready");
+      under(ready, [&] { m_.set(ready.child(entry.parent().last_subscript(), entry.last_subscript()), ""); });
+      lock(Key::of("QUEUE", "IDLE"));
+      m_.ask(Order{Key::of("QUEUE", "IDLE", "")});
+      m_.unlock_all();
+    }
+    return moved;
+  }
+  int work(int most) {
+    const Key idle = Key::of("QUEUE", "IDLE");
+    int ran = 0;
+    while (ran < most && m_.has(Key::of("QUEUE", "READY"))) {
+      const Key entry = take_task(Key::of("QUEUE", "READY"));
+      if (entry.empty()) continue;
+      under(idle, [&] { m_.kill(idle.child(m_.job())); });
+      advance(entry, "done");
+      m_.kill(Key::of("TASK", entry.last_subscript()));
+      m_.unlock_all();
+      under(idle, [&] { m_.set(idle.child(m_.job()), ""); });
+      ++ran;
+    }
+    return ran;
+  }
 
  private:
   // ZHTERM
@@ -227,6 +256,25 @@ class Terminal {
       m_.set(Key::of("TASK", task, "STATE"), "scheduled");
       under(Key::of("QUEUE", "DUE"), [&] { m_.set(Key::of("QUEUE", "DUE", time, task), ""); });
     });
+  }
+  // Removes a list's first entry, and leaves its task locked.
+  Key take_task(const Key& list) {
+    m_.compute(kStep);
+    Key entry;
+    under(list, [&] {
+      const Key time = m_.ask(Order{list.child("")}).key;
+      if (time.empty()) return;
+      entry = m_.ask(Order{time.child("")}).key;
+      if (entry.empty()) return;
+      lock(Key::of("TASK", entry.last_subscript()));
+      m_.kill(entry);
+    });
+    return entry;
+  }
+  void advance(const Key& entry, const std::string& step) {
+    m_.compute(2 * kStep);
+    const Key state = Key::of("TASK", entry.last_subscript(), "STATE");
+    m_.set(state, m_.get(state) + step);
   }
   void mail() {
     add("MESSAGE", 1);
@@ -470,8 +518,19 @@ Desk act(Mumps& m, Desk desk, const std::string& action) {
   const auto found =
       std::ranges::find(Terminal::actions(), action, [](const auto& each) { return each.first; });
   action == "arrive" ? terminal.arrive() : (terminal.*found->second)();
+  if (desk.last_computing > 0s) m.compute(desk.last_computing);
   m.print("+");
   return desk;
+}
+
+int manage_tasks(Mumps& m, int most) {
+  Desk desk;
+  return Terminal(m, desk).manage(most);
+}
+
+int run_tasks(Mumps& m, int most) {
+  Desk desk;
+  return Terminal(m, desk).work(most);
 }
 
 }  // namespace larch::sim::hospital

@@ -14,11 +14,16 @@ struct Desk {
   bool is_ordering = false;
   bool uses_transactions = false;
   bool times_its_adds = false;  // By a fine clock, which ends its run with the new record locked.
+  Duration last_computing{};    // At the end of each action.
 };
 
 std::vector<Update> initial_nodes();
 std::vector<std::string> thirty_actions();  // In an order in which a user can do them.
 Key header_of(const std::string& file);     // It counts the file's records.
 Desk act(Mumps& m, Desk desk, const std::string& action);
+
+// ZHTASK's manager, and a worker. Each goes on until it would pause, or has done so many, and says how many.
+int manage_tasks(Mumps& m, int most);
+int run_tasks(Mumps& m, int most);
 
 }  // namespace larch::sim::hospital

@@ -42,6 +42,7 @@ Result Runs::Source::read(const Read& read) {
   if (when == Process::When::early && answer.ok()) runs.on_early_read(read, !!answer.provenance.copy);
   const Duration took = BootClock::now() - began;
   runs.try_.transaction_waited += took;
+  runs.try_.excused += took;
   runs.lulls_.on_wait(took);
   runs.output_.on_wait();
   if (answer.provenance.is_guess) runs.ledger_.on_guess();
@@ -187,7 +188,8 @@ void Runs::after_rewind() {
 }
 
 void Runs::begin_try() {
-  try_ = {.transaction_began = BootClock::now()};
+  const Instant now = BootClock::now();
+  try_ = {.transaction_began = now, .began = now, .computed_before = processor_time()};
   deadline_ = kNever;
   has_met_write_ = false;
   tally_.on_rewound();
@@ -230,8 +232,23 @@ void Runs::set_deadline() {
   if (due != deadline_) rewind::set_deadline(deadline_ = due);
 }
 
+// Else a busy machine would cut runs under their locks, and each such holder would stop a crowd.
+bool Runs::excuse_idleness() {
+  const Instant now = BootClock::now();
+  const Duration idle = now - try_.began - (processor_time() - try_.computed_before) - try_.excused;
+  if (idle < kNextLook || drill_.is_on()) return false;
+  try_.excused += idle;
+  run_.excuse(idle);
+  lulls_.on_wait(idle);
+  const Instant due = std::min(run_.due(), lull());
+  if (due > now) rewind::set_deadline(deadline_ = due);
+  return due > now;
+}
+
 void Runs::must_settle(Cause cause, std::string_view what) {
   at_edge();
+  if (cause == Cause::deadline && is_open() && !has_output() && !is_in_transaction_() && excuse_idleness())
+    return;
   if (is_guarding()) {
     can_put_off(cause) ? rewind::set_deadline(output_.due()) : become_idle();
   } else if (cause == Cause::fault && !drill_.dooms_try()) {

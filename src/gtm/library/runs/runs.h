@@ -53,6 +53,8 @@ class Runs final : rewind::Owner, Speculation {
   Result update(Update update);
   // Each is false or none unless a run has taken the call. Then none is open.
   std::optional<Status> lock(const std::vector<Key>& names, Duration timeout);
+  // How much of that LOCK's timeout has gone on tries that began at it.
+  Duration take_time_at_lock() { return std::exchange(time_at_lock_, {}); }
   bool unlock(const std::vector<Key>& names);
   void give_back(const std::vector<Key>& names);  // As Process::give_back. It throws nothing.
 
@@ -107,6 +109,11 @@ class Runs final : rewind::Owner, Speculation {
     size_t transactions = 0;
     size_t lock_commands = 0;
     Instant transaction_began;
+    Instant began;
+    Duration computed_before{};  // The processor's time by then.
+    Duration excused{};          // Of the time since.
+    Key hoped_for;               // The new record that it has last locked, if that call could wait.
+    size_t hoped_at = 0;         // In lock commands.
     Duration transaction_waited{};
     Instant timeout_at_transaction;  // When $ZTIMEOUT was then to ring.
     bool is_alone = false;           // Nothing came before the last transaction.
@@ -148,6 +155,8 @@ class Runs final : rewind::Owner, Speculation {
   void after_call();
   void after_spared_wait();
   void set_deadline();
+  bool excuse_idleness();
+  void leave_for_crowd();
   void order_input();
   bool is_free() const { return (try_.kept.empty() || has_output()) && !is_in_transaction_(); }
   Instant lull() const { return is_free() ? lulls_.due(ledger_.trip(), try_.answers) : kNever; }
@@ -199,6 +208,7 @@ class Runs final : rewind::Owner, Speculation {
   Instant interrupted_ = kNever;    // First since the checkpoint.
   Duration longest_transaction_{};  // $ZMAXTPTIME
   Instant deadline_ = kNever;
+  Duration time_at_lock_{};
   size_t cut_before_ = 0;          // The transaction, from 1, that an earlier try could not get through.
   bool may_run_alone_ = false;     // If not, it is awaited.
   size_t cut_before_names_ = 0;    // The lock command, from 1, among whose names an earlier try had to end.

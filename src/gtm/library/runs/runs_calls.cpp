@@ -124,6 +124,16 @@ Result Runs::apply(Atomic group) {
   return process_.execute(std::move(group));
 }
 
+// The next try ends before that command, or before that of the record which it hopes to add. So a run begins
+// there, and can wait for its turn while the timeout runs.
+void Runs::leave_for_crowd() {
+  const size_t command = try_.kept.contains(try_.hoped_for) ? try_.hoped_at : try_.lock_commands;
+  if (is_first_call() || command == 0 || command == cut_before_names_ || owed_ != Owed::nothing) return;
+  cut_before_names_ = command;
+  lose(Owed::same_try, Tally::Outcome::uncuttable, "lock");
+  throw Leave();
+}
+
 std::optional<Status> Runs::lock(const std::vector<Key>& names, Duration timeout) {
   check_failure();
   if (!planted(Bug::lock_passes_output)) let_output_out();  // Its names may have printed.
@@ -152,8 +162,18 @@ std::optional<Status> Runs::lock(const std::vector<Key>& names, Duration timeout
           timeout > 0s ? may_wait_ahead && advance_.want(wanted, shortest, try_.only_tried) : !try_.is_alone;
       stop_before_transaction("lock", may_run_alone, names.front());
     }
+    if (timeout > 0s && run_.is_crowded(lacking)) leave_for_crowd();
+    const Duration spent = is_first_call() && run_.lost_tries() > 0 ? run_.age() : Duration();
     cut("lock");
+    time_at_lock_ = spent;
     return std::nullopt;
+  }
+  if (timeout > 0s && !is_in_transaction_() && !lacking.names.empty()) {
+    run_.on_timeout(lacking, timeout, is_first_call());
+    if (run_.is_new_record(names.front())) {
+      try_.hoped_for = names.front();
+      try_.hoped_at = try_.lock_commands;
+    }
   }
   try_.kept.insert(names.begin(), names.end());
   try_.has_locked = true;

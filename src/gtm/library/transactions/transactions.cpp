@@ -422,8 +422,10 @@ Result Transactions::lock(const std::vector<Key>& names, const LockWait& wait) {
     return {*status};
   }
   // The holder may have been waiting for what that run has only now applied.
-  if (is_timed && had_acted && !runs_.is_open() && make_lock_again()) {
-    restart_lock_timeout();
+  // Or this call's timeout has been running since before a rewind.
+  const Duration spent = runs_.take_time_at_lock();
+  if (is_timed && (had_acted || spent > 0s) && !runs_.is_open() && make_lock_again()) {
+    restart_lock_timeout(spent);
     return {Status::lock_timeout};
   }
   if (!is_open()) return process_.lock(names, LockMode::exclusive, wait);
