@@ -123,3 +123,13 @@ No load that we tried holds a save's p99 within 100 ms. Medians are 1.5 to 6 tim
 5. **The hosts.** The limit's own p99 was 11 to 46 ms, so these clusters can hardly show a p99 of six median trips.
 
 Not run: 20,000 processes in the mix, 1,000 agents, five minutes, a failover at peak, and data larger than memory.
+
+## With skipped turns, and caches that follow the log
+
+The simulator now carries the large site's saves, and 20,000 sign-ons. Only many machines can say whether real M does.
+
+| Question | The smallest cluster that answers it |
+|---|---|
+| Do 20,000 real processes now sign on, and what is the highest load that holds 100 ms? | Three 8-core servers, and twenty 8-core machines |
+| How does that grow with a replica, and what does the leader's death cost at that load? | The same |
+| Was Larkfield's last run slower because of the code or the hosts, and what does following the log gain on 300 caches? | Three 8-core servers and 300 one-core machines, with both builds in turn |
