@@ -62,7 +62,7 @@ struct Options {
   size_t max_unweighed_reads = 4096;   // With more unapplied, every request that reads a value is scouted.
   size_t max_reply_bytes = 256 << 20;  // Of large replies that their clients have not confirmed.
   size_t write_window = 1 << 19;       // Writes that transactions are checked against.
-  size_t max_claims = 1 << 14;
+  size_t max_claims = 1 << 16;
   size_t longest_line = 64;  // Of claims that write one node. Any more wait in its lobby.
   size_t max_reads = 1 << 17;
   size_t max_read_bytes = 64 << 20;

@@ -172,6 +172,7 @@ void Claims::wait_at(std::optional<Door> door, Ticket ticket, Entry& entry) {
   step_out(ticket, entry);
   lobbies_[*door].insert(ticket);
   lobbies_are_due_ = true;
+  if (entry.queued_at.empty()) entry.queued_at = door->first;
   entry.door = std::move(door);
 }
 
@@ -217,9 +218,9 @@ std::optional<Span> Claims::full_line_in(const SpanIndex<Ticket>& index, const S
 
 // One that has waited for room at one node passes the others, which might never all have room at once.
 std::optional<Claims::Door> Claims::full_chain_of(const Entry& entry, size_t most_waiting) const {
-  if (!entry.flows || entry.has_left_lobby) return std::nullopt;
+  if (!entry.flows) return std::nullopt;
   for (const Span& node : entry.forecast) {
-    if (entry.door && entry.door->first != node.begin) continue;
+    if (!entry.queued_at.empty() && entry.queued_at != node.begin) continue;
     if (!overlaps_.has_room(node, most_waiting)) return Door{node.begin, node.end};
     if (Door door{node.begin, node.end}; !entry.door && !entry.is_in_line && lobbies_.contains(door))
       return door;
@@ -249,7 +250,6 @@ void Claims::admit_from_lobbies(Instant now, std::vector<Turn>& turns) {
       Entry& entry = entries_.at(first);
       std::optional<Door> next = door_for(first, entry);
       if (next == door) break;
-      entry.has_left_lobby = true;
       wait_at(std::move(next), first, entry);
       if (unsettled_.erase(first) > 0) look_at(now, first, turns);
     }
