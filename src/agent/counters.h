@@ -25,7 +25,7 @@ struct Counters {
   uint64_t fills_declined = 0;
   uint64_t keys_left_out = 0;
   uint64_t refills = 0;
-  uint64_t refills_unasked = 0;
+  uint64_t mends = 0;
   uint64_t fetches_with_locks = 0;
   uint64_t fetches_ahead = 0;
   uint64_t records_followed = 0;
@@ -74,7 +74,7 @@ inline constexpr std::array kTotals = {
     Metric{"fills_declined", &Counters::fills_declined, "Fills that the leader refused."},
     Metric{"keys_left_out", &Counters::keys_left_out, "Parts of fills that were being written."},
     Metric{"refills", &Counters::refills, "Holes fetched again before a read missed them."},
-    Metric{"refills_unasked", &Counters::refills_unasked, "Holes that the leader filled as it told of them."},
+    Metric{"mends", &Counters::mends, "Recalled ranges that the leader mended with the writes."},
     Metric{"ranges_brought", &Counters::ranges_brought, "Ranges that came with a grant, for that turn."},
     Metric{"fetches_with_locks", &Counters::fetches_with_locks, "Ranges asked for along with a lock call."},
     Metric{"fetches_ahead", &Counters::fetches_ahead, "Records asked for before a session read them."},

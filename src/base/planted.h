@@ -55,6 +55,7 @@ enum class Bug {
   lease_what_is_written,
   use_ended_lease,
   refill_past_writes,
+  mend_with_some_writes,
   bring_past_writes,
   keep_returned_range,
   serve_below_floor,

@@ -290,6 +290,7 @@ void Core::on_applied(Instant now, Applied&& applied) {
   writes_.on_applied(applied.outcome.writes, applied.place);
   keeper_.on_applied(applied.outcome);
   expel(now, gatekeeper_.update(applied.outcome.standing));
+  if (leader_) leader_->on_written(applied.outcome.writes);
   publisher_.on_applied(applied);
   raft_.on_store_durable(applied.durable, gatekeeper_.standing().laggard().through);
   follow_raft(now);

@@ -173,7 +173,10 @@ struct Fill {
   // Whole subtrees that the pursuit led to, each a range with the next id. An empty one was being written.
   std::vector<Key> records;
   std::string findings;  // An encoded fill::Findings, which has their nodes.
-  LARCH_OPEN_FIELDS(id, span, unchanged, packed, cuts, left_out, logged, records, findings)
+  // Unasked, and with `unchanged`: the nodes are that recalled range's, after these writes.
+  RangeId mends;
+  std::vector<Update> updates;
+  LARCH_OPEN_FIELDS(id, span, unchanged, packed, cuts, left_out, logged, records, findings, mends, updates)
 };
 uint64_t checksum_of(const Nodes& nodes);
 

@@ -47,7 +47,7 @@ STOP_A_SERVER = ["vote_from_old_disk", "vouch_with_too_few"]
 # lease. Only the simulator can aim that well.
 LEFT_TO_THE_SIMULATOR = ["time_out_heir", "reuse_fence", "recover_at_once"]
 # The rig's agents are never idle between recalls.
-LEFT_TO_THE_SIMULATOR += ["use_ended_lease", "refill_past_writes"]
+LEFT_TO_THE_SIMULATOR += ["use_ended_lease", "refill_past_writes", "mend_with_some_writes"]
 # These need a race between the leader's and a keeper's view of the same calls, which it can aim at too.
 LEFT_TO_THE_SIMULATOR += ["keep_conflicts", "preview_past_lock", "fence_too_low", "replay_waiting_lock",
                           "answer_out_of_turn"]

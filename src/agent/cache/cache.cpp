@@ -228,6 +228,7 @@ size_t Cache::patch_one_range(std::span<const Update> updates) {
   holdings_.ranges().for_overlapping(span_of(updates.front()), [&](Holdings::Iterator at) {
     Holdings::Entry& entry = at->second;
     count = std::max(count, rising_within(entry.range->span(), updates));
+    entry.recalled = {};
     if (!entry.id) return;
     // Each patch copies the range, which is a waste for one that is written and no longer read.
     const bool is_read = ++entry.patches <= kMaxUnreadPatches;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/overloaded.h"
 #include "fill/packing.h"
 #include "fill/pieces.h"
@@ -309,12 +310,26 @@ std::optional<wire::Reply> Fetcher::on_answers(Instant now, wire::Answers& answe
   return std::move(fetch->grant);
 }
 
-// The leader fills the holes that it made while the lease had lapsed. Once one is released, it stops.
+// The leader mends the holes that its recalls have made. Once one is released, it stops.
 void Fetcher::on_unasked(Instant now, const wire::Fill& fill) {
-  std::optional<Fetch> fetch = plan_refill(now, fill.span.begin, holdings_.ranges().find({fill.span.begin}));
-  if (!fetch || fetch->bounds != fill.span || fill.unchanged) return release(fill);
-  ++counters_.refills_unasked;
-  install(now, *fetch, fill);
+  const auto hole = holdings_.ranges().find({fill.span.begin});
+  if (hole == holdings_.ranges().end() || !fill.mends || hole->second.recalled != fill.mends ||
+      hole->second.unread_refills >= kMostUnreadRefills)
+    return release(fill);
+  std::shared_ptr<const cache::Range> range = hole->second.range;
+  LARCH_CHECK(!holdings_.follows() && !hole->second.id && range->span() == fill.span);
+  for (const Update& update : fill.updates) {
+    range = range->updated({&update, 1});
+    if (!range) return release(fill);
+  }
+  ++counters_.mends;
+  holdings_.add(std::move(range), {.id = fill.id,
+                                   .place = hole->second.place,
+                                   .wide = true,
+                                   .refilled = true,
+                                   .unread_refills = hole->second.unread_refills + 1,
+                                   .since = now});
+  holdings_.evict_to_fit(policy_);
 }
 
 void Fetcher::install(Instant now, Fetch& fetch, const wire::Fill& fill) {
@@ -408,8 +423,10 @@ void Fetcher::on_recall(Instant now, Holdings::Iterator range, bool runs_guess) 
   if (is_churning) entry.unread_refills += kRefillsPerShortLease;
   if (runs_guess && entry.refilled && now < entry.since + kShortestLeaseBesideRuns)
     entry.unread_refills = kMostUnreadRefills;
+  const wire::RangeId id = entry.id;
   holdings_.make_stale(range);
-  note_hole(range->first);
+  if (holdings_.follows()) return note_hole(range->first);
+  entry.recalled = id;
 }
 
 void Fetcher::note_hole(const std::string& begin) {

@@ -62,6 +62,7 @@ void Holdings::release(Iterator at) {
 void Holdings::make_stale(Iterator at) {
   revoke_copies(at->second);
   at->second.held_before = 0;
+  at->second.recalled = {};
   by_id_.erase(std::exchange(at->second.id, {}));
 }
 

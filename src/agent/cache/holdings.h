@@ -16,6 +16,8 @@ namespace larch::agent {
 struct Holding {
   // None if it is stale: a hole, or held under an earlier attachment. It then only says what to fetch again.
   wire::RangeId id;
+  wire::RangeId
+      recalled;  // Its last, while it has every write up to that recall, and the leader may mend it.
   FillPolicy::Place place;
   bool wide = false;      // A piece of something larger than a record.
   bool borrowed = false;  // For one turn under a lock, whose next holder would have to recall it.

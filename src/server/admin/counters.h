@@ -16,6 +16,7 @@ struct Counters {
   uint64_t cache_hits = 0;
   uint64_t fills = 0;
   uint64_t fills_declined = 0;
+  uint64_t mends = 0;
   uint64_t fill_bytes = 0;
   uint64_t subscriptions = 0;
   uint64_t subscribers_sent_away = 0;

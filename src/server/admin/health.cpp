@@ -24,6 +24,7 @@ std::vector<Health::Figure> Health::figures() const {
       {"cache_hits_total", "Reads that agents report having answered themselves.", counters.cache_hits},
       {"fills_total", "Ranges given to agents.", counters.fills},
       {"fills_declined_total", "Ranges read but not given to an agent.", counters.fills_declined},
+      {"mends_total", "Recalled ranges given back as the writes since.", counters.mends},
       {"ranges_retired_total", "Old ranges recalled to make room for new ones.", counters.ranges_retired},
       {"requests_warmed_total", "Requests whose keys were read before they were logged.",
        counters.requests_warmed},

@@ -9,7 +9,6 @@
 namespace larch::server {
 namespace {
 
-constexpr size_t kMaxHoles = 64;  // Of one agent. It asks for any others itself.
 // This part of a limit is kept free for the grants that are made while a silent agent's lease runs out. An
 // agent's own evictions leave twice as much, and so come first.
 constexpr size_t kPartKeptFree = 32;
@@ -77,16 +76,6 @@ void RangeLeases::release(AttachmentId attachment, const std::vector<wire::Range
   for (const wire::RangeId range : ranges) drop(holder, range);
 }
 
-std::vector<Span> RangeLeases::take_holes(AttachmentId attachment) {
-  const auto found = holders_.find(attachment);
-  return found == holders_.end() ? std::vector<Span>{} : std::exchange(found->second.holes, {});
-}
-
-void RangeLeases::forget_holes(AttachmentId attachment, const Span& asked_for) {
-  if (const auto found = holders_.find(attachment); found != holders_.end())
-    std::erase_if(found->second.holes, [&](const Span& hole) { return hole.overlaps(asked_for); });
-}
-
 bool RangeLeases::clear_for_write(Instant now, AttachmentId writer, SessionId session,
                                   const std::vector<Span>& spans) {
   const auto [awaited, more] = recall_others(now, writer, spans);
@@ -132,6 +121,7 @@ RangeLeases::Round RangeLeases::recall_others(Instant now, AttachmentId writer,
       if (!range.recall) {
         mark_recalled(holder, range);
         fresh.push_back(at->second);
+        if (range.leaves_hole) holes_.add(attachment, at->second, range.entry->span);
       }
       latest = std::max(latest, range.recall);
     }
@@ -183,11 +173,7 @@ void RangeLeases::retire_oldest(Instant now) {
 // The agent can't use them before its next renewal, which takes this along.
 void RangeLeases::take_lapsed(Instant now, AttachmentId attachment, Holder& holder,
                               std::vector<wire::RangeId> ranges) {
-  for (const wire::RangeId id : ranges) {
-    const Range& range = holder.ranges.at(id);
-    if (range.leaves_hole && holder.holes.size() < kMaxHoles) holder.holes.push_back(range.entry->span);
-    drop(holder, id);
-  }
+  for (const wire::RangeId id : ranges) drop(holder, id);
   ++counters_.recalls;
   ++counters_.recalls_lapsed;
   if (planted(Bug::lose_lapsed_recall)) return;
@@ -272,6 +258,7 @@ void RangeLeases::forget_detached() {
       drop(holder, holder.ranges.rbegin()->first);
     }
     by_epoch_.erase(holder.epoch);
+    holes_.forget(attachment);
     holders_.erase(attachment);
   }
 }

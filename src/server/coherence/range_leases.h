@@ -12,7 +12,7 @@
 
 #include "base/invariants.h"
 #include "server/admin/counters.h"
-#include "server/coherence/range_index.h"
+#include "server/coherence/holes.h"
 #include "server/leader/attachments.h"
 #include "server/options.h"
 
@@ -43,9 +43,7 @@ class RangeLeases {
   void renew(AttachmentId attachment, Instant until);
   void release(AttachmentId attachment, const std::vector<wire::RangeId>& ranges);
 
-  // The holes that were made while the agent's lease had lapsed, which it may not have heard of yet.
-  std::vector<Span> take_holes(AttachmentId attachment);
-  void forget_holes(AttachmentId attachment, const Span& asked_for);
+  Holes& holes() { return holes_; }
 
   // Recalls what other agents hold of these spans. If any may still be using it, returns false, and later
   // take_woken() names the session, which must then ask again.
@@ -97,7 +95,6 @@ class RangeLeases {
     size_t unrecalled = 0;
     wire::RangeId last_retired;
     std::deque<Recall> recalls;  // With consecutive tags.
-    std::vector<Span> holes;
   };
   using Holding = RangeIndex::Holding;
 
@@ -126,6 +123,7 @@ class RangeLeases {
   absl::flat_hash_map<AttachmentId, Holder> holders_;  // Nothing may depend on its order.
   std::map<wire::Epoch, AttachmentId> by_epoch_;
   RangeIndex index_;
+  Holes holes_;
   std::set<std::tuple<Instant, AttachmentId, wire::RecallId>> deadlines_;
   std::set<AttachmentId> detached_;  // Whose ranges are still to be dropped.
   std::vector<SessionId> woken_;

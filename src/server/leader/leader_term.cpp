@@ -38,11 +38,14 @@ void LeaderTerm::on_message(Instant now, Path path, wire::Message&& message) {
 }
 
 void LeaderTerm::dispatch(Instant now, AttachmentId attachment, wire::Message&& message) {
+  const auto on_request = [&](wire::Request& request, std::optional<ReceiptWish> wish) {
+    if (std::holds_alternative<Lock>(request.command)) reads_.mend_holes(now, attachment);
+    intake_.on_request(now, attachment, std::move(request), wish);
+  };
   std::visit(Overloaded{
-                 [&](wire::Request& request) { intake_.on_request(now, attachment, std::move(request), {}); },
+                 [&](wire::Request& request) { on_request(request, {}); },
                  [&](wire::Escrowed& escrowed) {
-                   intake_.on_request(now, attachment, std::move(escrowed.request),
-                                      ReceiptWish{escrowed.escrow, escrowed.tag});
+                   on_request(escrowed.request, ReceiptWish{escrowed.escrow, escrowed.tag});
                  },
                  [&](wire::Open& open) { intake_.on_open(now, attachment, std::move(open)); },
                  [&](wire::Ping& ping) { intake_.on_ping(now, attachment, std::move(ping)); },

@@ -52,6 +52,7 @@ class LeaderTerm {
   void note_starvation(ServerId server, bool is_starved) { router_.note_starvation(server, is_starved); }
   void on_path_closed(Instant now, Path path);
   void on_connection_closed(Instant now, wire::ConnectionId connection);
+  void on_written(const state::Writes& writes) { leases_.holes().on_applied(writes); }  // Before the next.
   void on_applied(Instant now, Applied&& applied);
   void on_preview(Preview&& preview);
   void on_scouted(Instant now, Scouting&& scouting);

@@ -7,9 +7,7 @@
 #include "fill/pieces.h"
 
 namespace larch::server {
-namespace {
 
-// None unless one update says it all.
 std::optional<Update> update_for(const state::Writes::Write& write) {
   if (!write.result) return std::nullopt;
   Key key{write.span.begin};
@@ -18,8 +16,6 @@ std::optional<Update> update_for(const state::Writes::Write& write) {
   if (key.bytes.ends_with('\0') && write.span == Span::subtree(key)) return Kill{std::move(key)};
   return std::nullopt;
 }
-
-}  // namespace
 
 Subscriber& Subscribers::add(wire::ConnectionId connection, wire::SubscriptionId name, RightsPtr rights) {
   auto& added = by_id_[++last_] = std::make_unique<Subscriber>(Subscriber{.connection = connection});

@@ -14,6 +14,9 @@
 
 namespace larch::server {
 
+// None unless one update says it all.
+std::optional<Update> update_for(const state::Writes::Write& write);
+
 // This server's name for a subscription. Never reused.
 using SubscriberId = state::AttachmentId;
 

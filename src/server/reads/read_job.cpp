@@ -14,8 +14,6 @@ namespace {
 
 using Kills = state::Machine::Kills;
 
-constexpr uint32_t kRefillBudget = 16 << 10;  // Several times a piece.
-
 bool well_formed(const wire::FillRequest& request) {
   const Span& bounds = request.bounds;
   const Span globals = Span::subtree({});
@@ -246,12 +244,6 @@ void run(const state::Machine& machine, ReadJob& job) {
   };
   if (reads.fill && std::ranges::none_of(job.answers.results, outgrows_fill))
     try_fill([&](Reader& tree) { add_fill(tree, reads, job.answers); });
-  for (const Span& hole : job.holes) {
-    try_fill([&](Reader& tree) {
-      wire::Fill refill = read_fill(tree, {.bounds = hole, .position = hole.begin, .budget = kRefillBudget});
-      if (refill.span == hole && is_readable(reads.rights, hole)) job.refills.push_back(std::move(refill));
-    });
-  }
   job.newest_seen = machine.newest_visible();
 }
 

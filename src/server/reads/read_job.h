@@ -28,9 +28,6 @@ struct ReadJob {
   size_t most_bytes = kMaxAnswerBytes;
   wire::Reads reads;
   wire::Answers answers;
-  // Of the agent's cache. Their fills go ahead of the answers.
-  std::vector<Span> holes;
-  std::vector<wire::Fill> refills;
   // For a claim: all but its answers, and the unapplied writes that those must show.
   wire::Claimed claimed;
   std::vector<Update> uncommitted;
@@ -47,7 +44,7 @@ inline ReadJobPtr make_job(ReadJob&& job) { return std::make_unique<ReadJob>(std
 // The view of the last page among these reads that has one.
 ViewId view_walked_by(const wire::Reads& reads);
 
-// Sets job.answers and job.refills. Fills have no ids yet, and may already be out of date.
+// Sets job.answers. Fills have no ids yet, and may already be out of date.
 void run(const state::Machine& machine, ReadJob& job);
 
 // The nodes of one global around the request's position. Its span is empty if the request is malformed, or if

@@ -6,7 +6,6 @@
 #include "tree/transaction/reach.h"
 
 namespace larch::server {
-namespace {}  // namespace
 
 void ReadService::submit(AttachmentId attachment, wire::Reads&& reads) {
   if (outstanding_ >= parts_.options.max_reads || outstanding_bytes_ >= parts_.options.max_read_bytes ||
@@ -21,7 +20,7 @@ void ReadService::submit(AttachmentId attachment, wire::Reads&& reads) {
 }
 
 ReadJobPtr ReadService::admit(AttachmentId attachment, wire::Reads&& reads) {
-  if (reads.fill) parts_.leases.forget_holes(attachment, reads.fill->bounds);
+  if (reads.fill) parts_.leases.holes().forget(attachment, reads.fill->bounds);
   ++outstanding_;
   const size_t bytes = weight_of(reads);
   outstanding_bytes_ += bytes;
@@ -103,8 +102,6 @@ void ReadService::start_jobs() {
     job.last_applied = parts_.proposer.last_applied();
     // A fill would leave out the key that was missed, so each read of it would fetch all the rest again.
     if (job.reads.fill && parts_.history.is_reserved(job.reads.fill->position)) job.reads.fill->bounds = {};
-    if (job.reads.allow_cached || wire::is_for_lock(job.reads))
-      job.holes = parts_.leases.take_holes(job.attachment);
     parts_.counters.reads += job.reads.reads.size();
     jobs.push_back(std::move(arrived_.front()));
   }
@@ -207,7 +204,7 @@ void ReadService::answer(Instant now, ReadJob& job) {
     ++parts_.counters.refusals;
     return refuse(job.attachment, job.reads, Status::retry);
   }
-  send_refills(now, job);
+  if (job.reads.allow_cached || wire::is_for_lock(job.reads)) mend_holes(now, job.attachment);
   job.answers.floor = parts_.history.horizon();
   job.answers.as_of = parts_.proposer.point_of(planted(Bug::stamp_answer_late) ? parts_.proposer.last_added()
                                                                                : job.last_applied);
@@ -221,17 +218,21 @@ void ReadService::answer(Instant now, ReadJob& job) {
   parts_.attachments.send(job.attachment, std::move(job.answers));
 }
 
-// The agent hears of these holes only with this answer, and would need another round trip to ask for them.
-void ReadService::send_refills(Instant now, ReadJob& job) {
-  for (wire::Fill& refill : job.refills) {
-    if (planted(Bug::refill_past_writes)) {
-      refill.id = lease(job.attachment, refill, true);
-    } else if (!grant(job, refill, true)) {
-      continue;
-    }
-    parts_.attachments.send(now, job.attachment, wire::Answers{.fill = std::move(refill)},
+// An action begins with a read or a lock call, so this costs it no wait and seldom a packet. An idle agent's
+// pieces stay recalled, and hold up no further writer.
+void ReadService::mend_holes(Instant now, AttachmentId attachment) {
+  const InputNumber applied = parts_.proposer.last_applied();
+  parts_.leases.holes().offer(attachment, [&](wire::Fill& fill) {
+    const bool is_settled =
+        parts_.history.unfit_to_lease(fill.span, applied).empty() || planted(Bug::refill_past_writes);
+    if (!is_settled || !may_lease(attachment)) return false;
+    ++parts_.counters.mends;
+    fill.id = parts_.leases.grant(attachment, fill, true);
+    fill.logged = parts_.proposer.logged();
+    parts_.attachments.send(now, attachment, wire::Answers{.fill = std::move(fill)},
                             wire::Patience::unawaited);
-  }
+    return true;
+  });
 }
 
 // The range is registered after it was read, so it leaves out what writes have touched since.
@@ -242,7 +243,8 @@ bool ReadService::grant(const ReadJob& job, wire::Fill& fill, bool in_pieces) {
                                                : parts_.history.unfit_to_lease(span, job.last_applied);
   };
   if (!may_lease(job.attachment) || !trim_to_lease(fill, unfit)) return false;
-  fill.id = lease(job.attachment, fill, in_pieces);
+  ++parts_.counters.fills;
+  fill.id = parts_.leases.grant(job.attachment, fill, in_pieces);
   fill.logged = parts_.proposer.logged();
   parts_.counters.fill_bytes += fill.packed.size() + fill.findings.size();
   return true;
@@ -251,11 +253,6 @@ bool ReadService::grant(const ReadJob& job, wire::Fill& fill, bool in_pieces) {
 // All that is for an agent waits behind its ranges, so a link that is behind gets only the answers.
 bool ReadService::may_lease(AttachmentId attachment) const {
   return fills_allowed_ && parts_.leases.has_room(attachment) && !parts_.attachments.is_congested(attachment);
-}
-
-wire::RangeId ReadService::lease(AttachmentId attachment, const wire::Fill& fill, bool leaves_holes) {
-  ++parts_.counters.fills;
-  return parts_.leases.grant(attachment, fill, leaves_holes);
 }
 
 }  // namespace larch::server

@@ -35,6 +35,7 @@ class ReadService {
   void submit(AttachmentId attachment, wire::Reads&& reads);
   void on_turn(Claims::Turn&& turn);
   void on_read(ReadJobPtr job);
+  void mend_holes(Instant now, AttachmentId attachment);
   void allow_fills(bool allowed) { fills_allowed_ = allowed; }
   void poll(Instant now, Index applied);
   size_t outstanding() const { return outstanding_; }
@@ -66,10 +67,8 @@ class ReadService {
   ReadJobPtr anew(ReadJob& job);
   void end_slow_turn(const ReadJob& job);
   void answer(Instant now, ReadJob& job);
-  void send_refills(Instant now, ReadJob& job);
   bool grant(const ReadJob& job, wire::Fill& fill, bool in_pieces);
   bool may_lease(AttachmentId attachment) const;
-  wire::RangeId lease(AttachmentId attachment, const wire::Fill& fill, bool leaves_holes = false);
   void refuse(AttachmentId attachment, const wire::Reads& reads, Status status);
 
   const Parts parts_;

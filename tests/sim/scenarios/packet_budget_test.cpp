@@ -88,7 +88,7 @@ TEST_P(IdleDictionary, AHoleIsNotFilledOverAWriteThatHasYetToApply) {
   stop_commits();
   ASSERT_TRUE(is_told(*writer, Set{entry(50), "new"}));
   begin_action();
-  EXPECT_EQ(agent(0).counters().refills_unasked, 1);
+  EXPECT_EQ(agent(0).counters().mends, 0);
   const Pending read = start(*reader, Get{entry(50)});
   run(5ms);
   world().heal();

@@ -48,6 +48,8 @@ class AgentCache : public AgentTest {
         };
         server::trim_to_lease(*answers.fill, written);
         answers.fill->id = last_range_ + 1;
+        wire::RangeId id = last_range_;
+        for (const Span& piece : fill::pieces_of(*answers.fill)) spans_[++id] = piece;
         last_range_ = last_range_ + fill::ranges_of(*answers.fill).size();
       }
       receive(uplink_, answers);
@@ -106,6 +108,7 @@ class AgentCache : public AgentTest {
   wire::ReadsId last_reads_;
   wire::RecallId last_recall_;
   wire::RangeId last_range_;
+  std::map<wire::RangeId, Span> spans_;
   int round_trips_ = 0;
 };
 
@@ -386,34 +389,46 @@ class AgentDictionary : public AgentCache {
       EXPECT_EQ(read(Get{key(entry)}).value, tree_[key(entry).bytes]);
     return round_trips_ - before;
   }
-  void recall_every_third_piece() {
-    wire::Recall recall{.tag = ++last_recall_};
-    for (wire::RangeId id{1}; id <= last_range_; id = id + 3) recall.ranges.push_back(id);
-    receive(uplink_, recall);
+  // Recalls the piece that has that entry. Returns what the leader would mend it with, if nothing changed.
+  wire::Fill recall_piece_of(int entry) {
+    const auto holds_it = [&](const auto& each) { return each.second.contains(key(entry).bytes); };
+    const auto piece = std::find_if(spans_.rbegin(), spans_.rend(), holds_it);
+    receive(uplink_, wire::Recall{++last_recall_, false, {piece->first}});
+    return {.span = piece->second, .unchanged = true, .mends = piece->first};
+  }
+  bool is_taken(wire::Fill mend) {
+    spans_[mend.id = ++last_range_] = mend.span;
+    const uint64_t before = core_->counters().mends;
+    receive(uplink_, wire::Answers{.fill = std::move(mend)});
+    return core_->counters().mends > before;
   }
 };
 
-TEST_F(AgentDictionary, HolesAreFilledWithTheNextCallThatGoesToTheLeaderAndNotBefore) {
-  recall_every_third_piece();
-  run(100ms);
-  EXPECT_THAT(sent<wire::Reads>(uplink_), IsEmpty());
+TEST_F(AgentDictionary, ARecalledPieceIsMendedAndNotFetchedAgain) {
+  wire::Fill mend = recall_piece_of(500);
+  const uint64_t fills = core_->counters().fills;
   EXPECT_EQ(round_trips_of_view(1), 1);
+  EXPECT_EQ(core_->counters().fills, fills + 1);
+  mend.updates = {Set{key(500), "first"}, Set{key(500), "last"}};
+  tree_[key(500).bytes] = "last";
+  EXPECT_TRUE(is_taken(mend));
   EXPECT_EQ(read_all(), 0);
 }
 
-TEST_F(AgentDictionary, AFileThatThisAgentKeepsWritingIsNotFetchedAhead) {
-  for (int write = 0; write < 2000; ++write) {
-    request(client_, Set{key(0), tree_[key(0).bytes]});
-    reply();
-  }
-  recall_every_third_piece();
-  round_trips_of_view(1);
-  EXPECT_EQ(core_->counters().refills, 0);
+TEST_F(AgentDictionary, AKillInAMendSparesTheOtherPieces) {
+  wire::Fill mend = recall_piece_of(500);
+  mend.updates = {Kill{Key::of("DIC")}};
+  tree_.erase(tree_.lower_bound(mend.span.begin), tree_.lower_bound(mend.span.end));
+  EXPECT_TRUE(is_taken(mend));
+  EXPECT_EQ(read(Get{key(500)}).value, std::nullopt);
+  EXPECT_EQ(read(Get{key(0)}).value, tree_[key(0).bytes]);
 }
 
-TEST_F(AgentDictionary, AMissInOneHoleFillsThemAll) {
-  recall_every_third_piece();
-  EXPECT_EQ(read_all(), 1);
+TEST_F(AgentDictionary, APieceThatHasMissedTheAgentsOwnWriteIsNotMended) {
+  const wire::Fill mend = recall_piece_of(500);
+  request(client_, Set{key(500), "mine"});
+  reply();
+  EXPECT_FALSE(is_taken(mend));
 }
 
 TEST_F(AgentDictionary, AKeyThatIsBeingWrittenCostsOnlyItsOwnReadsAndLeavesNoFragments) {
@@ -435,49 +450,29 @@ TEST_F(AgentDictionary, AKeyThatIsBeingWrittenCostsOnlyItsOwnReadsAndLeavesNoFra
   EXPECT_LE(core_->counters().cache_ranges, ranges + 1);
 }
 
-TEST_F(AgentDictionary, APieceThatNobodyReadsOrThatIsTwiceRecalledAtOnceIsNoLongerRefilled) {
-  const auto refills_in_rounds = [&](Duration lease) {
-    const uint64_t before = core_->counters().refills;
-    for (int round = 0; round < 50; ++round) {
+TEST_F(AgentDictionary, APieceThatNobodyReadsOrThatIsTwiceRecalledAtOnceIsNoLongerMended) {
+  const auto mends_in_rounds = [&](Duration lease) {
+    int mends = 0;
+    for (; mends < 50; ++mends) {
       run(lease);
-      recall_latest();
-      receive(client_,
-              wire::Reads{.session = kSession, .tag = ++last_reads_, .allow_cached = true, .reads = {Get{}}});
-      answer_forwarded();
       renew();
+      if (!is_taken(recall_piece_of(500))) break;
     }
-    sent<wire::Answers>(client_);
-    return core_->counters().refills - before;
+    return mends;
   };
-  EXPECT_EQ(refills_in_rounds(30ms), 16);
+  EXPECT_EQ(mends_in_rounds(30ms), 16);
   read_all();
-  EXPECT_EQ(refills_in_rounds(1ms), 1);
+  EXPECT_EQ(mends_in_rounds(1ms), 1);
 }
 
-TEST_F(AgentDictionary, AFillThatNobodyAskedForIsKeptOnlyForAHoleThatIsStillWanted) {
-  const auto offer = [&](const Span& span) {
-    MapReader reader(tree_);
-    wire::Fill fill = server::read_fill(reader, {span, span.begin, false, 1 << 20});
-    fill.id = ++last_range_;
-    const uint64_t before = core_->counters().refills_unasked;
-    receive(uplink_, wire::Answers{.fill = fill});
-    return core_->counters().refills_unasked > before;
-  };
-  receive(client_, wire::WantCopies{1 << 20});
-  read(Get{key(500)});
-  const Span piece = sent<wire::Copy>(client_).at(0).span;
-  EXPECT_FALSE(offer(piece));
+TEST_F(AgentDictionary, AMendFitsOnlyTheRangeThatItNames) {
+  wire::Fill mend = recall_piece_of(500);
+  wire::Fill other = mend;
+  ++other.mends;
+  EXPECT_FALSE(is_taken(other));
   receive(uplink_, wire::Recall{.tag = ++last_recall_, .all = true});
-  EXPECT_FALSE(offer(Span::node(key(500))));
-  int kept = 0;
-  for (; kept < 50 && offer(piece); ++kept) {
-    run(30ms);
-    renew();
-    recall_latest();
-  }
-  EXPECT_EQ(kept, 16);
   sent<wire::Release>(uplink_);
-  EXPECT_FALSE(offer(piece));
+  EXPECT_FALSE(is_taken(mend));
   is_cached(field(1, 1));
   EXPECT_THAT(sent<wire::Release>(uplink_).at(0).ranges, testing::Contains(last_range_ - 1));
 }

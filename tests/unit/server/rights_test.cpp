@@ -61,14 +61,13 @@ std::vector<std::string> all_answers(uint64_t seed) {
         ReadJob job{
             .reads = {.reads = {Claim{.questions = question.packed()}, read},
                       .fill = wire::FillRequest{Span::subtree(Key::of(key.name())), key.bytes, reverse, 4096},
-                      .rights = ward()},
-            .holes = {Span::subtree(key)}};
+                      .rights = ward()}};
         if (const std::optional<Guess> guess = guess_at(read)) job.reads.reads.emplace_back(*guess);
         run(machine, job);
         if (std::holds_alternative<Get>(read)) {
           EXPECT_EQ(job.answers.results.at(1).value == "open", ward()->may_read(key));
         }
-        answers.push_back(codec::encode(job.answers) + codec::encode(job.refills));
+        answers.push_back(codec::encode(job.answers));
       }
     }
   }
