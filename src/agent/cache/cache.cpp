@@ -127,8 +127,10 @@ void Cache::on_hit(Instant now, Holdings::Entry& entry, uint32_t streak, size_t 
   }
   entry.viewed = entry.viewed || streak > 1;
   const size_t bytes = entry.range->bytes();
+  // Only by a copy can a client tell that an early read still stands.
+  const uint32_t hits_before_copy = follows() ? 1 : kHitsBeforeCopy;
   const bool wanted =
-      ++entry.hits >= kHitsBeforeCopy + bytes / kCopyBytesPerHit || entry.viewed || entry.wide;
+      ++entry.hits >= hits_before_copy + bytes / kCopyBytesPerHit || entry.viewed || entry.wide;
   if (wanted && copies.size() < kMaxCopiesInAnswer && copy(now, entry, largest_copy, copies))
     policy_.on_copy(entry.place, bytes);
 }
