@@ -162,6 +162,8 @@ These twenty decisions shape the rest.
 - [Reading all of a large store](verify-and-extract.md)
 - [Metrics, certificates and the install page](operations.md)
 - [Who is busy](who-is-busy.md)
+- [Programs time their own waits, and labels ride on requests](waits-and-labels.md)
+- [Who read this chart: notes ride on pings](record-of-access.md)
 - [Rights](rights.md)
 
 ## Clients

@@ -132,6 +132,13 @@ groups:
         annotations:
           summary: Nothing archives the log, so a mistake can be undone only as of a backup. Run `larch backup --follow`.
 
+      - alert: LarchReadsUnrecorded
+        expr: larch_audited_subtrees < scalar(max(larch_audited_subtrees))
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} notes fewer charts than another agent. Give it the same [audit], and restart it."
+
       - alert: LarchBackupOld
         expr: time() - max(larch_backup_timestamp_seconds) > 36 * 3600
         for: 1h

@@ -85,7 +85,7 @@ std::optional<std::string> fault_in(const wire::Message& message) {
 
 Core::Core(wire::Transport& transport, const Options& options)
     : transport_(transport),
-      cluster_(options.cluster),
+      greeting_{options.cluster, options.charts},
       introduction_(options.introduction),
       table_(options.table),
       clients_spin_(options.clients_spin),
@@ -107,7 +107,7 @@ void Core::on_open(Instant /*now*/, wire::ConnectionId connection, wire::Role pe
   if (peer == wire::Role::server && introduction_) transport_.send(connection, *introduction_);
   if (peer != wire::Role::local) return;
   clients_[connection].route = {connection.value};
-  if (!cluster_.empty()) transport_.send(connection, wire::Greeting{cluster_});
+  if (!greeting_.cluster.empty()) transport_.send(connection, greeting_);
   if (!limited_.rights.empty()) transport_.send(connection, limited_);
   counters_.clients = clients_.size();
 }

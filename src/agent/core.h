@@ -22,6 +22,7 @@ struct Options {
   bool clients_spin = false;       // Else one that is woken ahead of its reply would only sleep again.
   std::string cluster;             // Its id. Without one, clients get no Greeting.
   std::optional<wire::Introduction> introduction;
+  std::vector<Key> charts;  // As in the Greeting.
 };
 
 // The logic of an agent: it carries all its clients on one attachment to the leader. It queues no calls of
@@ -114,7 +115,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void dismiss(const Client& client, const std::string& reason);
 
   wire::Transport& transport_;
-  const std::string cluster_;
+  const wire::Greeting greeting_;
   const std::optional<wire::Introduction> introduction_;
   const cache::LeaseTable table_;
   const bool clients_spin_;

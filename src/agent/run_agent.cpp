@@ -19,9 +19,11 @@ std::unique_ptr<omi::Listener> serve_omi(const config::Agent& agent) {
   return std::make_unique<omi::Listener>(omi::PortSettings{*agent.omi_port, agent.socket, agent.databases});
 }
 
-metrics::Source metrics_of(const Counters& counters, const usage::Waits& waits,
+metrics::Source metrics_of(const Counters& counters, const usage::Waits& waits, size_t chart_roots,
                            std::shared_ptr<net::Tls> tls) {
-  const auto collect = [&counters, &waits](metrics::Page& page) {
+  const auto collect = [&counters, &waits, chart_roots](metrics::Page& page) {
+    page.gauge("audited_subtrees", "Subtrees whose charts' readers are noted.",
+               static_cast<double>(chart_roots));
     for (const usage::WaitKind& kind : usage::kWaitKinds)
       page.histogram(kind.metric, kind.help, waits.of(kind.wait));
     for (const Metric& total : kTotals) {
@@ -53,14 +55,16 @@ void run(const config::Config& config) {
                       .table = table,
                       .clients_spin = loop.may_spin(),
                       .cluster = config.cluster_id(),
-                      .introduction = wire::Introduction::of_this_process()});
+                      .introduction = wire::Introduction::of_this_process(),
+                      .charts = config.audit.charts});
   wire::PauseGuard guard(core, [&](Instant now) { core.on_pause(now); });
   net::SpinGate gate(loop, guard, Spinner::kLong);
   network.serve(gate);
   network.listen_unix({config.agent.socket, config.agent.socket_mode, descriptor.get()});
   const auto port = serve_omi(config.agent);
-  const metrics::Exporter exporter(loop, config.agent.metrics,
-                                   metrics_of(core.counters(), core.ledger().waits(), tls));
+  const metrics::Exporter exporter(
+      loop, config.agent.metrics,
+      metrics_of(core.counters(), core.ledger().waits(), config.audit.charts.size(), tls));
   const auto note_expiry = [&] { core.ledger().set_certificate_end(tls->expiry_in_seconds()); };
   note_expiry();
   loop.every(usage::kReportPeriod, note_expiry);

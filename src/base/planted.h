@@ -137,6 +137,7 @@ enum class Bug {
   deadline_before_recalls,
   deadline_in_escrow,
   resend_without_deadline,
+  send_visits_once,
   only_writes_have_deadlines,
   stamp_ignores_drift,
   read_past_logged_write,

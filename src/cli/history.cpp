@@ -13,12 +13,15 @@
 #include "cli/cluster_options.h"
 #include "cli/subcommand.h"
 #include "replica/extracting.h"
+#include "replica/log/access_record.h"
 #include "tree/zwr.h"
 
 namespace larch::cli {
 namespace {
 
 using nlohmann::json;
+
+constexpr int kRecordHasGap = 3;
 
 struct HistoryArguments : ArchiveOptions {
   std::string reference;
@@ -46,9 +49,10 @@ struct HistoryArguments : ArchiveOptions {
   }
 };
 
-// As an M literal, so that it can't pass for a write.
-std::string label_in_words(const wire::Owner& owner) {
-  return owner.label.value.empty() ? "" : " for " + format_literal(owner.label.value);
+// The label is an M literal, so that it can't pass for the rest of the line.
+std::string program_in_words(const wire::Owner& owner, const std::string& label) {
+  return fmt::format("{}[{}]{}", owner.program, owner.process,
+                     label.empty() ? "" : " for " + format_literal(label));
 }
 
 void warn_if_parted(const storage::Path& log) {
@@ -119,7 +123,7 @@ void show_changes(const HistoryArguments& arguments) {
          {"what", change.what_in_utf8}},
         {latest == time ? time : fmt::format("{}..{}", time, latest),
          fmt::format("entry {}", change.entry.value), fmt::format("{}@{}", owner.user, owner.machine),
-         fmt::format("{}[{}]{}", owner.program, owner.process, label_in_words(owner)), change.what});
+         program_in_words(owner, owner.label.value), change.what});
   };
   for (const replica::Point& point :
        replica::points_up_to(archive, stretches_asked_for(arguments, archive),
@@ -138,6 +142,101 @@ void recover(const HistoryArguments& arguments) {
   const uint64_t nodes = replica::write_extract(arguments.archive(), point,
                                                 {{root}, dialect, arguments.scratch_folder()}, std::cout);
   std::cerr << fmt::format("recovered {} nodes from {}\n", nodes, describe(point));
+}
+
+struct AccessArguments : HistoryArguments {
+  std::optional<state::WallTime> until;
+  std::optional<std::string> label;
+  std::optional<std::string> user;
+  bool check = false;
+  std::vector<std::string> seals;
+};
+
+void show_touch(const AccessArguments& arguments, const replica::Access& access, const usage::Touch& touch) {
+  const wire::Owner& owner = access.noted.owner;
+  const auto in_utf8 = [](const Key& key) {
+    std::string reference;
+    append_reference(key.bytes, reference, Dialect::utf8_listing);
+    return reference;
+  };
+  const std::string time = admin::format_time(access.to);
+  const char* verb = touch.is_write ? "wrote" : "read";
+  std::string what =
+      fmt::format("{} {}{}", verb, touch.is_vague ? "some of " : "", format_reference(touch.first));
+  if (!touch.last.empty()) what += " through " + format_reference(touch.last);
+  arguments.print(
+      {{"time", time},
+       {"earliest", admin::format_time(access.from)},
+       {"session", access.noted.session.value},
+       {"machine", owner.machine},
+       {"process", owner.process},
+       {"user", owner.user},
+       {"program", owner.program},
+       {"label", touch.label},
+       {"what", verb},
+       {"first", in_utf8(touch.first)},
+       {"last", in_utf8(touch.last.empty() ? touch.first : touch.last)},
+       {"exact", !touch.is_vague}},
+      {time, fmt::format("{}@{}", owner.user, owner.machine), program_in_words(owner, touch.label), what});
+}
+
+void show_accesses(const AccessArguments& arguments) {
+  const Span wanted = Span::subtree(arguments.reference.empty() ? Key() : arguments.root());
+  const auto show = [&](const replica::Access& access) {
+    if (arguments.check || (arguments.user && access.noted.owner.user != arguments.user)) return;
+    for (const usage::Touch& touch : access.noted.touches) {
+      // A vague one may have lost its label.
+      const bool is_theirs =
+          !arguments.label || touch.label == arguments.label || (touch.is_vague && touch.label.empty());
+      if (is_theirs && touch.span().overlaps(wanted)) show_touch(arguments, access, touch);
+    }
+  };
+  const std::vector<storage::Path> folders = arguments.archive().access_folders();
+  if (folders.empty())
+    throw std::runtime_error(
+        "that folder has no record of access. It needs [audit] in the configuration, and `larch backup "
+        "--follow`");
+  std::set<std::string> unfound(arguments.seals.begin(), arguments.seals.end());
+  size_t gaps = 0;
+  for (const storage::Path& folder : folders) {
+    const replica::AccessSummary summary =
+        replica::read_accesses(folder, {arguments.since, arguments.until, arguments.seals}, show);
+    if (summary.seal.empty()) continue;
+    (arguments.check ? std::cout : std::cerr) << fmt::format(
+        "the record runs from {} to {}{}\n", admin::format_time(summary.begins),
+        admin::format_time(summary.ends), arguments.check ? ", and has the seal " + summary.seal : "");
+    for (const std::string& seal : summary.seals_found) unfound.erase(seal);
+    gaps += summary.gaps;
+  }
+  if (!unfound.empty())
+    throw std::runtime_error(
+        fmt::format("the record lacks the seal {}. Unless that is older than it keeps, it has been changed",
+                    *unfound.begin()));
+  if (gaps > 0) throw CLI::RuntimeError(kRecordHasGap);
+}
+
+void add_access(CLI::App& larch) {
+  auto arguments = std::make_shared<AccessArguments>();
+  CLI::App& command =
+      *larch.add_subcommand("access", "List who read or wrote which charts, from the archive");
+  command.add_option("--from", arguments->folder, "The folder of backups")->type_name("DIR")->required();
+  add_key_file(command, arguments->key_file);
+  auto* check =
+      command.add_flag("--check", arguments->check, "Only check the whole record, and print its seal");
+  command.add_option("--seal", arguments->seals, "Fail unless it still has this earlier seal")->needs(check);
+  command.add_option("REF", arguments->reference, "A chart, such as '^PAT(7)'; by default, all")
+      ->excludes(check);
+  command.add_option("--label", arguments->label, "Only sessions with this label")->excludes(check);
+  command.add_option("--user", arguments->user, "Only sessions of this Unix user")->excludes(check);
+  add_time(command, "--since", "Leave out what is older", [arguments](state::WallTime time) {
+    arguments->since = time;
+  })->excludes(check);
+  add_time(command, "--until", "Leave out what is newer", [arguments](state::WallTime time) {
+    arguments->until = time;
+  })->excludes(check);
+  command.add_flag("--json", arguments->as_json, "Print one JSON object a line")->excludes(check);
+  command.footer("Exits 1 if what it reads has been changed, and 3 if it has a gap.");
+  command.callback([arguments] { show_accesses(*arguments); });
 }
 
 CLI::Option* add_common(CLI::App& command, HistoryArguments& arguments) {
@@ -186,6 +285,7 @@ void add_recover(CLI::App& larch) {
 
 const Subcommands kHistory([](CLI::App& larch) {
   add_history(larch);
+  add_access(larch);
   add_recover(larch);
 });
 

@@ -36,6 +36,11 @@ struct Agent {
   std::string metrics;
 };
 
+struct Audit {
+  std::vector<Key> charts;  // Each child of these is one.
+  std::optional<std::chrono::days> keep;
+};
+
 struct Config {
   std::filesystem::path certificates;
   std::filesystem::path witness;  // A folder; see prepare_witness_folder.
@@ -48,6 +53,7 @@ struct Config {
   bool require_encryption = false;
   std::vector<Server> servers;
   Agent agent;
+  Audit audit;
 
   // Throws std::runtime_error if there is none.
   const Server& server(ServerId id) const;

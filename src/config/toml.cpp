@@ -8,6 +8,7 @@
 #include "config/config.h"
 #include "config/memory.h"
 #include "net/address.h"
+#include "tree/zwr.h"
 
 namespace larch::config {
 namespace {
@@ -158,10 +159,28 @@ Agent read_agent(const fs::path& file, const toml::node& node) {
   return agent;
 }
 
+Audit read_audit(const fs::path& file, const toml::node& node) {
+  constexpr size_t kMostRoots = 64;
+  constexpr int64_t kMostDays = 36'500;
+  const Section section(file, node, {"charts", "keep_days"});
+  Audit audit;
+  for (const std::string& reference : section.texts("charts")) {
+    try {
+      check_node(audit.charts.emplace_back(parse_reference(reference)).bytes);
+    } catch (const Error& error) {
+      section.refuse("charts", fmt::format("expected references such as ^PAT: {}", error.what()));
+    }
+  }
+  if (audit.charts.size() > kMostRoots)
+    section.refuse("charts", fmt::format("it may name {} at most", kMostRoots));
+  if (const auto days = section.number("keep_days", 1, kMostDays)) audit.keep = std::chrono::days(*days);
+  return audit;
+}
+
 Config read_config(const fs::path& file, const toml::table& table) {
   const Section section(file, table,
                         {"certificates", "witness", "memory", "page_cache", "packet_budget", "preferred_site",
-                         "require_encryption", "server", "agent"});
+                         "require_encryption", "server", "agent", "audit"});
   Config config;
   config.certificates = section.required(&Section::path, "certificates");
   config.witness = section.path("witness").value_or(default_witness_folder());
@@ -184,6 +203,7 @@ Config read_config(const fs::path& file, const toml::table& table) {
     }
   }
   if (const toml::node* agent = table.get("agent")) config.agent = read_agent(file, *agent);
+  if (const toml::node* audit = table.get("audit")) config.audit = read_audit(file, *audit);
   return config;
 }
 

@@ -395,4 +395,13 @@ void Archive::drop_unneeded_files(const Listing& coming) const {
   }
 }
 
+std::vector<Path> Archive::access_folders() const {
+  std::vector<Path> folders;
+  for (const Path& each : fs::directory_iterator(folder_)) {
+    if (each.filename().string().starts_with("access-") && fs::is_directory(each)) folders.push_back(each);
+  }
+  std::ranges::sort(folders);
+  return folders;
+}
+
 }  // namespace larch::replica

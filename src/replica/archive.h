@@ -46,6 +46,8 @@ class Archive {
   // Its owner is the backups'. A folder that several users share may belong to none of them.
   storage::Path owned_folder() const { return exists(files_folder()) ? files_folder() : folder_; }
   storage::Path place_of(const storage::CheckpointFile& file) const { return files_folder() / file.checksum; }
+  storage::Path access_folder(const std::string& cluster) const { return folder_ / ("access-" + cluster); }
+  std::vector<storage::Path> access_folders() const;  // Of every cluster.
   storage::Path log_folder(const std::string& cluster) const { return folder_ / ("log-" + cluster); }
 
   std::vector<uint64_t> numbers() const;  // Rising.

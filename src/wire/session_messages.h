@@ -91,6 +91,13 @@ struct Opened {
   LARCH_OPEN_FIELDS(route, nonce, status, session, stamp)
 };
 
+// Which charts sessions have touched, each as a usage::Visit. Servers only log them, for the archive.
+struct Visits {
+  std::vector<std::string> encoded;
+  LARCH_FIELDS(encoded)
+  bool operator==(const Visits&) const = default;
+};
+
 // Gets exactly one Reply, unless the way to the leader breaks. After `retry` its number is still unused,
 // or its lock is still waiting for a later copy of it.
 struct Request {
@@ -102,8 +109,9 @@ struct Request {
   // If that frees every lock, these hold their names. Only for the leader, which takes none to mean any name.
   std::optional<std::vector<Span>> frees;
   Since<8, std::optional<std::string>> label;  // The session's, from this request on.
+  Since<8, Visits> visits;                     // Only with a CloseSession.
   LARCH_FIELDS(route, session, number, confirmed, command)
-  LARCH_ADDED_FIELDS(frees, label)
+  LARCH_ADDED_FIELDS(frees, label, visits)
 };
 // Only confirms. Number zero counts as used, so the command is never carried out and the Reply is `invalid`.
 inline Request confirmation(const Credentials& session, RequestNumber confirmed) {
@@ -269,8 +277,9 @@ struct Ping {
   std::vector<Credentials> sessions;
   Since<8, bool> takes_signals;  // An agent that would drop them drops this too.
   Since<8, std::vector<Label>> labels;
+  Since<8, Visits> visits;
   LARCH_FIELDS(route, tag, sessions)
-  LARCH_ADDED_FIELDS(takes_signals, labels)
+  LARCH_ADDED_FIELDS(takes_signals, labels, visits)
 };
 struct Pong {
   struct Signals {
@@ -290,8 +299,9 @@ struct Pong {
 
 // An agent's first message to each client.
 struct Greeting {
-  std::string cluster;  // Its id, from the authority's certificate.
-  LARCH_OPEN_FIELDS(cluster)
+  std::string cluster;      // Its id, from the authority's certificate.
+  std::vector<Key> charts;  // The client is to note which children of these its sessions touch.
+  LARCH_OPEN_FIELDS(cluster, charts)
 };
 
 // From agent to client: the way to the leader is new, so whatever is unanswered has been lost.

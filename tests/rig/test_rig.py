@@ -98,6 +98,8 @@ LEFT_TO_THE_SIMULATOR += ["relock_past_waiter", "unlock_though_refused", "swallo
 # Only the M library reads without a lease.
 LEFT_TO_THE_SIMULATOR += ["serve_below_floor", "miss_without_fresh", "share_earlier_wish",
                           "patch_under_copies", "keep_dropped_ranges"]
+# The rig names no charts.
+LEFT_TO_THE_SIMULATOR += ["send_visits_once"]
 # Only the M library's commits have deadlines.
 LEFT_TO_THE_SIMULATOR += ["clock_ignores_assumptions", "log_past_deadline", "deadline_before_recalls",
                           "deadline_in_escrow", "resend_without_deadline", "only_writes_have_deadlines",

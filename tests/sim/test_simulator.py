@@ -154,6 +154,7 @@ STORIES = {
     "keep_outdated_sums": ("IncrementsThatWereWorkedOutAheadLoseNoOthers", "the feed keeps is wrong"),
     "relock_past_waiter": ("ALoopOfUnlockAndRelockLetsAWaiterIn", "the waiter was passed"),
     "unlock_though_refused": ("ARefusedRunsUnlockGrantsNothing", "a refused run unlocked"),
+    "send_visits_once": ("TheLogGetsExactlyWhatSessionsTouched", "the record of access differs"),
     "swallow_warning": ("NoWarningIsSwallowed", "had no warning"),
     "routine_ignores_assumptions": ("NorOnceARoutineHasBeenLoaded/", "told too soon"),
     "clock_ignores_assumptions": ("TimeRisesUnderALockPastAnUnlock/", "time ran backwards"),

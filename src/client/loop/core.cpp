@@ -15,6 +15,7 @@ constexpr Duration kPingGrid = 50ms;
 constexpr Duration kAgentPatience = 2s;
 // Calls wait in their sessions while this much is unsent, so that pings never queue behind more.
 constexpr size_t kMaxBacklog = 1 << 20;
+constexpr size_t kVisitBytesInPing = 128 << 10;  // And one more session's.
 constexpr Duration kCongestionPause = 200us;
 // Between quicker turns, the most that an agent queues for a client passes in under 3 s.
 constexpr Duration kSlowTurn = 10ms;
@@ -95,7 +96,7 @@ void Core::on_message(Instant /*earlier*/, wire::ConnectionId /*connection*/, wi
                           }
                         },
                         [&](const wire::Opened& opened) { on_opened(now, opened); },
-                        [&](wire::Greeting& greeting) { cluster_ = std::move(greeting.cluster); },
+                        [&](wire::Greeting& greeting) { on_greeting(std::move(greeting)); },
                         [&](const wire::Limited& limited) { set_rights(limited.rights); },
                         [&](wire::Copy& copy) { copies_.add(now, std::move(copy)); },
                         [&](const wire::Pong& pong) { on_pong(pong); },
@@ -220,12 +221,22 @@ void Core::on_signals(const wire::Pong::Signals& sent) {
   pass_on(signals_[sent.session].stops, sent.counts.stops, JobSignal::stop);
 }
 
+void Core::on_greeting(wire::Greeting&& greeting) {
+  cluster_ = std::move(greeting.cluster);
+  auto known = std::ranges::find(all_charts_, greeting.charts);
+  if (known == all_charts_.end()) known = all_charts_.insert(known, std::move(greeting.charts));
+  charts_.store(known->empty() ? nullptr : &*known, std::memory_order_release);
+}
+
 void Core::on_pong(const wire::Pong& pong) {
   for (const wire::Pong::Signals& sent : pong.signals) on_signals(sent);
   const auto ping = pings_.extract(pong.tag);
   if (!ping) return;
   unheard_since_ = kNever;
   dial_backoff_.reset();
+  for (const auto& [id, number] : ping.mapped().visits) {
+    if (Session* session = find(id)) session->trail().on_logged(number);
+  }
   for (const SessionId id : pong.ended) {
     if (Session* session = find(id)) session->on_ended();
   }
@@ -289,16 +300,27 @@ void Core::ping(Instant now) {
   while (!pings_.empty() && pings_.begin()->second.sent + kSessionLease < now) pings_.erase(pings_.begin());
 
   std::vector<wire::Ping> batches;
+  size_t visit_bytes = 0;  // In the last.
   for (const auto& [nonce, session] : sessions_) {
-    if (!session->wants_renewal()) continue;
-    if (batches.empty() || batches.back().sessions.size() == wire::kMaxSessionsInPing) {
+    wire::Visits visits;
+    const uint64_t last_visit = session->send_visits(now, /*is_last=*/false, visits);
+    const bool is_renewed = session->wants_renewal();
+    if (!is_renewed && last_visit == 0) continue;
+    if (batches.empty() || batches.back().sessions.size() == wire::kMaxSessionsInPing ||
+        visit_bytes > kVisitBytesInPing) {
       batches.push_back({.tag = ++last_ping_, .takes_signals = {takes_signals()}});
+      pings_[last_ping_] = {.sent = now};
+      visit_bytes = 0;
     }
+    if (last_visit != 0) pings_[last_ping_].visits.emplace_back(session->id(), last_visit);
+    for (std::string& visit : visits.encoded)
+      visit_bytes += batches.back().visits.value.encoded.emplace_back(std::move(visit)).size();
+    if (!is_renewed) continue;
     batches.back().sessions.push_back(session->credentials());
     session->add_label_to(batches.back());
   }
   for (wire::Ping& batch : batches) {
-    SentPing& sent = pings_[batch.tag] = {.sent = now};
+    SentPing& sent = pings_.at(batch.tag);
     for (const wire::Credentials& session : batch.sessions) sent.sessions.push_back(session.id);
     send(std::move(batch));
     expect_to_hear(now);
@@ -352,6 +374,9 @@ void Core::run_sessions(Instant now) {
     Session* session = *next;
     session->run();
     if (session->finished()) {
+      // One that ends without a close has this one try.
+      if (wire::Ping last; connected_ && session->send_visits(now, /*is_last=*/true, last.visits.value) != 0)
+        send(std::move(last));
       if (find(session->id()) == session) by_id_.erase(session->id());
       sessions_.erase(session->nonce());
     }

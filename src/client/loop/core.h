@@ -2,6 +2,7 @@
 
 #include <unordered_map>
 
+#include <list>
 #include <map>
 #include <memory>
 #include <queue>
@@ -88,6 +89,7 @@ class Core final : public wire::Endpoint {
   struct SentPing {
     Instant sent;
     std::vector<SessionId> sessions;
+    std::vector<std::pair<SessionId, uint64_t>> visits;  // The number of the last that it has of each.
   };
   using Timer = std::pair<Instant, uint64_t>;  // When, and the session's nonce.
 
@@ -110,6 +112,7 @@ class Core final : public wire::Endpoint {
   }
   void note_any_pause(Instant now);
   void on_opened(Instant now, const wire::Opened& opened);
+  void on_greeting(wire::Greeting&& greeting);
   void on_pong(const wire::Pong& pong);
   void on_signals(const wire::Pong::Signals& sent);
   Session* find(SessionId id);
@@ -134,8 +137,10 @@ class Core final : public wire::Endpoint {
   wire::ConnectionId connection_;  // Open, or being dialled.
   bool connected_ = false;
   std::string close_reason_;
-  std::string cluster_;  // From the last Greeting.
-  RightsPtr rights_;     // The agent's.
+  std::string cluster_;                      // From the last Greeting.
+  std::list<usage::ChartRoots> all_charts_;  // Of each Greeting, since a reading thread may be using any.
+  std::atomic<const usage::ChartRoots*> charts_ = nullptr;
+  RightsPtr rights_;  // The agent's.
   std::atomic<bool> is_limited_ = false;
   LeaderClock leader_clock_;
   std::atomic<wire::Grain> grain_ = 0;

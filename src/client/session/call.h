@@ -53,6 +53,7 @@ struct QueuedCall {
   std::vector<LockStep> lock_steps;        // Of a settled Commit, as the program gave them.
   std::optional<std::vector<Span>> frees;  // For wire::Request.
   std::optional<std::string> label;        // Likewise.
+  uint64_t last_visit = 0;                 // That a CloseSession carries.
   Instant sent_at = kNever;                // Its first copy.
 
   // Its caller has been told `outcome_unknown`. A number can't be taken back, so it is carried through.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <deque>
 #include <optional>
 #include <string>
@@ -11,10 +12,10 @@ namespace larch::client {
 // do. Calls are named by their serials.
 class Labels {
  public:
-  const std::string& current() const { return current_; }
-  // For the calls after `last`. None before `first_queued` is left to send.
+  // For the calls after `last`. None before `first_queued` is left.
   void set(std::string label, uint64_t last, uint64_t first_queued);
-  bool has_changed_since(uint64_t call) const { return !unsent_.empty() && unsent_.back().after >= call; }
+  const std::string& of(uint64_t call) const;
+  bool has_changed_since(uint64_t call) const { return !changes_.empty() && changes_.back().after >= call; }
 
   // Once for each request, in order.
   std::optional<std::string> take_for_request(uint64_t call);
@@ -27,9 +28,10 @@ class Labels {
     std::string label;
   };
 
-  std::string current_;
-  std::deque<Change> unsent_;
-  std::optional<uint64_t> pings_;  // Since the last change, if there was one.
+  std::deque<Change> changes_;
+  std::optional<std::string> told_ =
+      "";               // What the cluster has after the last request, unless a ping may differ.
+  uint64_t pings_ = 0;  // Since the last change.
 };
 
 }  // namespace larch::client

@@ -38,7 +38,8 @@ Session::Session(Core& core, SessionOptions options, uint64_t nonce, uint64_t se
       lasting_calls_(std::make_unique<SessionCalls>(*this, /*lasting=*/true)),
       options_(std::move(options)),
       nonce_(nonce),
-      credentials_{.secret = secret} {
+      credentials_{.secret = secret},
+      trail_(core.charts_, core.host_.now()) {
   if (options_.watch) {
     credentials_ = *options_.watch;
     phase_ = Phase::open;
@@ -155,6 +156,7 @@ std::optional<Result> Session::read_unguarded(const Read& read, const Floor* flo
   std::optional<Result> result =
       until == Instant{} ? std::nullopt : core_.copies_.answer_until(until, read, floor);
   if (result) meter_.on_read(read);
+  if (result) trail_.on_read(read, *result);
   return result;
 }
 
@@ -173,11 +175,12 @@ bool Session::mark_runnable() {
   return !std::exchange(runnable_, true);
 }
 
-std::optional<Result> Session::read_copy(const Read& read, const Floor* floor) {
+std::optional<Result> Session::read_copy(const Read& read, const Floor* floor, const std::string* label) {
   const Instant now = core_.now();
   std::optional<Result> result =
       state_at(now) == SessionState::live ? core_.copies_.answer(now, read, floor) : std::nullopt;
   if (result) meter_.on_read(read);
+  if (result) trail_.on_read(read, *result, label);
   return result;
 }
 
@@ -415,7 +418,7 @@ void Session::answer_locally(Call& call) {
   } else if (is_held_by_another(call)) {
     call.result = refusal_to_wait(call);
   } else if (const auto* read = std::get_if<Read>(&call.work); read != nullptr && reads_in_flight_ == 0) {
-    call.result = read_copy(*read, call.floor.get());
+    call.result = read_copy(*read, call.floor.get(), &labels_.of(call.serial));
   } else if (call.scope != InScope::accepted) {
     answer_if_covered(call);
   }

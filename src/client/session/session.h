@@ -14,6 +14,7 @@
 #include "client/session/labels.h"
 #include "client/session/lease.h"
 #include "usage/meter.h"
+#include "usage/trail.h"
 
 namespace larch::client {
 
@@ -107,7 +108,10 @@ class Session {
   usage::Meter& meter() { return meter_; }
   void report_usage(Instant now, wire::Usage& usage) { meter_.report(now, id(), !calls_.empty(), usage); }
   void set_label(std::string label);  // Throws if it is too long.
-  const std::string& label() const { return labels_.current(); }
+  usage::Trail& trail() { return trail_; }
+  uint64_t send_visits(Instant now, bool is_last, wire::Visits& out) {
+    return trail_.send(now, id(), *options_.owner, is_last, out);
+  }
   void add_label_to(wire::Ping& ping);
   bool mark_runnable();
   bool mark_congested() { return !std::exchange(congested_, true); }
@@ -174,7 +178,7 @@ class Session {
   Call take_front();
   void answer_locally(Call& call);
   void ask_again_from(std::deque<Call>::iterator later);
-  std::optional<Result> read_copy(const Read& read, const Floor* floor);
+  std::optional<Result> read_copy(const Read& read, const Floor* floor, const std::string* label = nullptr);
   void publish_idleness();
   bool passes_count_limit(const Call& call) const;
 
@@ -261,6 +265,7 @@ class Session {
   wire::Grain grain_ = 0;
   mutable usage::Meter meter_{nonce_};
   Labels labels_;
+  usage::Trail trail_;
   HeldLocks locks_;
   FailedLocks failed_locks_;
   // The lock calls that wait for other holders, by serial. Each is the last call of its own holder.

@@ -32,7 +32,9 @@ std::optional<usage::Wait> wait_for(const QueuedCall& call) {
 void Session::set_label(std::string label) {
   if (label.size() > wire::kMaxLabelBytes)
     throw Error(Status::limit, fmt::format("a label has at most {} bytes", wire::kMaxLabelBytes));
-  const uint64_t first = calls_.empty() ? last_serial_ + 1 : calls_.front().serial;
+  uint64_t first = calls_.empty() ? last_serial_ + 1 : calls_.front().serial;
+  if (open_place_) first = std::min(first, open_place_->serial);
+  trail_.set_label(label);
   // A call that has stepped aside is older than the queue's.
   labels_.set(std::move(label), last_serial_, line_.empty() ? first : std::min(first, line_.begin()->first));
 }
@@ -159,6 +161,8 @@ void Session::send_request(Instant now, Call& call) {
   // The command is lent to the message, to save a copy.
   wire::Message message =
       wire::Request{{}, credentials_, call.number, confirmed_, std::move(command), call.frees, {call.label}};
+  if (auto& request = std::get<wire::Request>(message); std::holds_alternative<CloseSession>(request.command))
+    call.last_visit = send_visits(now, /*is_last=*/true, request.visits.value);
   core_.send(message);
   command = std::move(std::get<wire::Request>(message).command);
 }
@@ -207,6 +211,8 @@ void Session::on_reply(Instant now, wire::Reply&& reply) {
   backoff_.reset();
   core_.grain_.store(grain_ = reply.grain.value, std::memory_order_relaxed);
   meter_.on_reply(now, std::get<Command>(call.work), reply.result);
+  trail_.on_reply(std::get<Command>(call.work), reply.result, labels_.of(call.serial));
+  if (status == Status::ok) trail_.on_logged(call.last_visit);
   if (const auto wait = wait_for(call)) core_.count(*wait, now - call.sent_at);
   call.result = std::move(reply.result);
   call.result->provenance.floor = reply.floor;
@@ -238,6 +244,7 @@ void Session::on_answers(Instant now, wire::Answers&& answers) {
     for (size_t i = 0; i < std::min(asked, answers.results.size()); ++i) {
       LARCH_CHECK(calls_[i].is_read());
       meter_.on_answer(now, std::get<Read>(calls_[i].work));
+      trail_.on_read(std::get<Read>(calls_[i].work), answers.results[i], &labels_.of(calls_[i].serial));
       const bool is_claim = std::holds_alternative<Claim>(std::get<Read>(calls_[i].work));
       if (!answers.cached)
         core_.count(is_claim ? usage::Wait::lock : usage::Wait::cold_read, now - calls_[i].sent_at);
@@ -256,6 +263,7 @@ void Session::on_answers(Instant now, wire::Answers&& answers) {
 
 void Session::on_lost() {
   lease_.on_open_lost();
+  trail_.on_lost();
   reads_in_flight_ = 0;
   resume_at_ = {};
   backoff_.reset();

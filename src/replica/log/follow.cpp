@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/threads/mutex.h"
 #include "replica/copy/download.h"
+#include "replica/log/access_record.h"
 #include "replica/log/change_archive.h"
 #include "replica/log/log_archive.h"
 #include "replica/log/log_source.h"
@@ -29,13 +30,15 @@ constexpr Duration kPatienceBeforeGap = 60s;
 constexpr const char* kReady = "the log carries on from a backup, so restores can begin";
 
 // An entry without a stamp of its leader's, such as a term's first, is no older than the one before it.
-DatedEntry for_archive(consensus::Entry entry, state::WallTime previous, Setbacks& setbacks) {
+DatedEntry for_archive(consensus::Entry entry, state::WallTime previous, Setbacks& setbacks,
+                       AccessWriter& accesses) {
   DatedEntry dated{previous, std::move(entry)};
   if (dated.entry.payload.empty()) return dated;
   auto decoded = codec::decode<state::Entry>(dated.entry.payload.view());
   const DatedRun last = runs_of(decoded, previous).back();
   dated.time = last.recovered ? std::max(previous, last.stamp.time) : last.stamp.time;
   setbacks.add(dated.entry.index, last);
+  accesses.take(dated.entry.index, dated.time, decoded);
   mask_secrets(decoded);
   dated.entry.payload = consensus::Payload(codec::encode(decoded));
   return dated;
@@ -166,13 +169,16 @@ class Follower {
     std::vector<DatedEntry> dated;
     Setbacks setbacks = writer_.head().setbacks;
     for (const consensus::Entry& entry : entries)
-      dated.push_back(for_archive(entry, dated.empty() ? writer_.head().time : dated.back().time, setbacks));
+      dated.push_back(
+          for_archive(entry, dated.empty() ? writer_.head().time : dated.back().time, setbacks, accesses_));
     Fingerprint fingerprint =
         fingerprint_among(entries, entries.back().index).value_or(writer_.head().fingerprint);
     fingerprint.term = entries.back().term;
     const Fingerprint from = writer_.head().began ? writer_.head().fingerprint
                                                   : fingerprint_among(entries, entries.front().index).value();
     changes_.keep_up(from, fingerprint, entries.back().index);
+    // First, so that a crash repeats entries, and skips none.
+    accesses_.append(entries.front().index, entries.back().index, dated.back().time);
     writer_.append(dated, std::move(setbacks), fingerprint);
     const MutexLock lock(mutex_);
     reported_ = writer_.head();
@@ -245,6 +251,7 @@ class Follower {
   LogWriter writer_;
   LogSource source_;
   ChangeArchiver changes_{archive_.log_folder(cluster_), source_};
+  AccessWriter accesses_{archive_.access_folder(cluster_), !config_.audit.charts.empty(), config_.audit.keep};
   admin::Client reports_{config_};
   Mutex mutex_;
   LogHead reported_ ABSL_GUARDED_BY(mutex_);

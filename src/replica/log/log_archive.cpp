@@ -216,6 +216,7 @@ void LogWriter::note_jumps(const std::vector<DatedEntry>& entries) const {
   Term term = head_.last.term;
   state::WallTime before = head_.time;
   for (const auto& [time, entry] : entries) {
+    if (!entry.term) continue;  // A link of the record of access.
     const bool leaps = entry.term == term && time - before > Setback::kLeast;
     if (tells_of_jump(entry) || (leaps && time_counted_in(entry)))
       storage::write_sealed(folder_ / kJumped, codec::encode(entry.index));

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <map>
+#include <set>
+
+#include "base/threads/mutex.h"
+#include "wire/session_messages.h"
+
+namespace larch::usage {
+
+// Each child of these nodes is a *chart*.
+using ChartRoots = std::vector<Key>;
+
+// A session has read or written every chart from `first` through `last`. A root stands for all its charts.
+struct Touch {
+  std::string label;
+  bool is_write = false;
+  bool is_vague = false;  // It has touched only some of them, which were too many to note.
+  Key first;
+  Key last;  // It may be empty if it is the same.
+  LARCH_OPEN_FIELDS(label, is_write, is_vague, first, last)
+  auto operator<=>(const Touch&) const = default;
+
+  Span span() const { return {first.bytes, Span::subtree(last.empty() ? first : last).end}; }
+};
+
+// What a session has touched in one period, as in wire::Visits.
+struct Visit {
+  SessionId session;
+  uint64_t number = 0;  // Rising, in a session. One may be logged more than once.
+  wire::Owner owner;
+  Duration began_ago{};  // When it was sent.
+  Duration ended_ago{};
+  std::vector<Touch> touches;
+  LARCH_OPEN_FIELDS(session, number, owner, began_ago, ended_ago, touches)
+};
+
+// The charts that one session touches, until the log has them. It may widen a note, but never drops one.
+// Only on_read() may be called by several threads at once.
+class Trail {
+ public:
+  static constexpr size_t kExactBytes = 512 << 10;  // Of one visit's touches.
+  static constexpr Duration kPatience = 3s;         // Before a visit is sent again.
+
+  // What `roots` points to must never be freed. It is null if no chart is named.
+  Trail(const std::atomic<const ChartRoots*>& roots, Instant now) : roots_(roots), began_(now) {}
+
+  void set_label(const std::string& label);
+  // Without a label, it is for the present one.
+  void on_read(const Read& read, const Result& answer, const std::string* label = nullptr) const {
+    if (const ChartRoots* roots = roots_.load(std::memory_order_acquire); roots != nullptr && answer.ok())
+      note_read({*roots, label}, read, answer);
+  }
+  void on_reply(const Command& command, const Result& result, const std::string& label);
+
+  // Adds what is due to a ping, or with `is_last` all that is not logged. Gives the number of the last that
+  // it added, or 0.
+  uint64_t send(Instant now, SessionId session, const wire::Owner& owner, bool is_last, wire::Visits& out);
+  void on_logged(uint64_t number);
+  void on_lost() { resend_at_ = {}; }
+
+ private:
+  struct Terms {
+    const ChartRoots& roots;
+    const std::string* label = nullptr;
+    bool is_write = false;
+  };
+  struct Unlogged {
+    uint64_t number = 0;
+    Instant began;
+    Instant ended;
+    std::vector<Touch> touches;
+  };
+
+  void note_read(const Terms& terms, const Read& read, const Result& answer) const;
+  void note_node(const Terms& terms, std::string_view key, size_t least_beyond_chart = 0) const;
+  void note_subtree(const Terms& terms, const Key& key) const;
+  void note_page(const Terms& terms, const Page& page, const Nodes& nodes) const;
+  void note(const Terms& terms, const Key& root, std::string_view first, std::string_view last = {}) const
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex_);
+  void forget_recent() const;
+  void end_period(Instant now);
+
+  const std::atomic<const ChartRoots*>& roots_;
+  // Hashes of charts that `open_` has as read under the present label, so that most reads take no lock.
+  mutable std::array<std::atomic<size_t>, 16> recent_{};
+  mutable Mutex mutex_;
+  std::string label_ ABSL_GUARDED_BY(mutex_);
+  mutable std::set<Touch> open_ ABSL_GUARDED_BY(mutex_);
+  mutable std::map<std::tuple<const Key*, bool, std::string>, Touch> vague_ ABSL_GUARDED_BY(mutex_);
+  mutable size_t open_bytes_ ABSL_GUARDED_BY(mutex_) = 0;
+
+  Instant began_;
+  uint64_t last_number_ = 0;
+  std::vector<Unlogged> unlogged_;
+  Instant resend_at_;
+};
+
+}  // namespace larch::usage
