@@ -96,7 +96,12 @@ class Tools : public testing::Test {
   }
 
   const storage::Scratch scratch_;
-  config::Config config_ = launch::write_local_config({.folder = scratch_ / "cluster"});
+  config::Config config_ = [this] {
+    config::Config formed;
+    launch::form_local_cluster({.folder = scratch_ / "cluster"},
+                               [&](const config::Config& config) { formed = config; });
+    return formed;
+  }();
   net::Loop loop_;
   std::list<ScriptedServer> servers_;
   std::jthread thread_;
