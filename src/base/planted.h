@@ -166,6 +166,7 @@ enum class Bug {
   read_before_unlock_is_heard,
   early_reads_need_no_news,
   early_reads_outlast_copies,
+  date_early_read_by_claim,
   routine_ignores_assumptions,
   keep_rolled_back_locks,
   read_across_instants,

@@ -105,6 +105,7 @@ STORIES = {
     "second_is_no_input": ("SoIsANewSecond", "a later second missed the write"),
     "repeat_ignores_input": ("ARunThatRepeatsAReadAfterAnInput", "a repeated read was stale"),
     "trust_for_ever": ("ALoopWithNoInputSeesAWriteSoon", "the loop missed the write"),
+    "date_early_read_by_claim": ("ATurnDoesNotVouchForEarlyReads", "not serial"),
     "let_jobs_rush": ("YieldToAPersonAndStillGoOn", "a person waited for the jobs"),
     "heed_one_agent": ("OneAgentOfTwoMovesNothing", "one agent moved the lead"),
     "forget_slow_leaders": ("SlownessThatFollowsTheLeadMovesItOncePerServerInAMinute", "terms_led"),

@@ -65,7 +65,10 @@ void Core::on_open(Instant now, wire::ConnectionId connection, wire::Role /*peer
   resend_everything(now);
 }
 
-void Core::set_following(bool follows) { must_want_copies_ |= std::exchange(follows_, follows) != follows; }
+void Core::set_following(bool follows) {
+  must_want_copies_ |= std::exchange(follows_, follows) != follows;
+  if (!std::exchange(poll_due_, true)) host_.wake();
+}
 
 void Core::ask_for_news(const Floor& floor) {
   wanted_news_ = floor;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <unordered_set>
 
+#include "base/planted.h"
 #include "tree/transaction/guesses.h"
 
 namespace larch::client {
@@ -46,8 +47,11 @@ void ReadSet::add(const Read& read, const Result& answer) {
   if (terms.empty() || (term > terms.back() && terms.size() < ReadSpans::kMostTerms)) terms.push_back(term);
   try_.lacks_term |= !term || !std::ranges::binary_search(terms, term);
   if (copy != 0) ++try_.from_copies;
+  // Only a lease shows that an answer was true when it was given.
+  const bool follows_claim =
+      term == try_.claimed.term && (!provenance.floor || planted(Bug::date_early_read_by_claim));
   const InputNumber as_of =
-      date_of(term == try_.claimed.term ? std::max(provenance.as_of, try_.claimed) : provenance.as_of);
+      date_of(follows_claim ? std::max(provenance.as_of, try_.claimed) : provenance.as_of);
   const auto* page = std::get_if<Page>(&read);
   Seen seen = seen_by(read, answer);
   if (page == nullptr || !walk_) {

@@ -8,6 +8,7 @@ namespace larch::client {
 // Remembers, for some names, how many more times each must turn out well before it is trusted again.
 class Doubts {
  public:
+  bool empty() const { return counts_.empty(); }
   bool has(std::string_view name) const { return !counts_.empty() && counts_.contains(hash_of(name)); }
   int count(std::string_view name) const {
     const auto found = counts_.find(hash_of(name));

@@ -19,6 +19,7 @@ constexpr int kPlainReadsAfterFruitlessRun = 4;
 constexpr int kMostDoublings = 5;
 constexpr size_t kMostGuessesWithProbes = 2048;
 constexpr int64_t kBeyondRecords = 999'999'999'999'999'999;
+constexpr size_t kMostKeptUpdates = 256;
 constexpr size_t kMostCulprits = 256;
 constexpr size_t kMostReadLater = 8;
 constexpr size_t kGuessesThatPayForRun = 3;
@@ -39,12 +40,56 @@ Order last_record_beside(const Key& record) { return {record.parent().child(kBey
 }  // namespace
 
 Result Guessing::answer(const Read& read, int lost_tries) {
-  std::optional<Result> cached = source_.try_read(read);
-  if (cached) return *std::move(cached);
-  const Instant began = source_.now();
-  Result result = answer_miss(read, lost_tries);
-  waited_ += source_.now() - began;
-  return result;
+  std::optional<Result> result = source_.try_read(read);
+  if (!result || (lost_tries == 0 && is_too_new(read, *result))) {
+    const Instant began = source_.now();
+    if (lost_tries == 0) result = answer_from_last_run(read);
+    if (!result) result = answer_miss(read, lost_tries);
+    waited_ += source_.now() - began;
+  }
+  if (lost_tries == 0 && !changing_.empty()) doubt_if_changing(read, *result);
+  return *std::move(result);
+}
+
+bool Guessing::has_room_for_guess() const {
+  return transaction_.reads().guesses().size() < kMostGuesses + probes_ && guessed_bytes_ < kMostGuessedBytes;
+}
+
+// News may bring the record that follows a header which this try has read already. The try is lost then, and
+// if it went on to the next number, it would forecast a step that no turn makes.
+bool Guessing::is_too_new(const Read& read, const Result& answer) const {
+  const auto* data = std::get_if<Data>(&read);
+  if (data == nullptr || answer.number == 0 || !answer.provenance.floor) return false;
+  const std::optional<NewRecords::Candidate> candidate = new_records_.candidate_in(data->key.bytes);
+  const auto restamp = [this](const Provenance& provenance) { return source_.restamp(provenance); };
+  return candidate && candidate->is_likely && candidate->root == data->key &&
+         !transaction_.reads().copies_hold(restamp);
+}
+
+// A copy that follows the log is always a little behind, so for a busy node it is no better than a guess.
+void Guessing::doubt_if_changing(const Read& read, Result& answer) {
+  const auto* get = std::get_if<Get>(&read);
+  if (get == nullptr || !answer.provenance.floor || !answer.ok()) return;
+  const int doubt = changing_.count(name_of(read));
+  if (doubt == 0 || !has_room_for_guess()) return;
+  answer.provenance = {.is_guess = true};
+  guessed_bytes_ += Proof::bytes_of(answer);
+  if (doubt > kDoubtPerMistake && doubted_.empty()) doubted_ = get->key;
+}
+
+// So that a job which adds one record after another needn't wait for the news of its own header.
+std::optional<Result> Guessing::answer_from_last_run(const Read& read) {
+  if (last_writes_.count() == 0 || !will_commit() || !has_room_for_guess() || !source_.lacks_last_run(read) ||
+      !guess_at(read))
+    return std::nullopt;
+  Result answer = Transaction().read_as_of(
+      last_writes_, read, [this](const Read& stored) { return source_.read_before_last_run(stored); });
+  if (!answer.ok()) return answer;
+  answer.provenance = {.is_guess = true};
+  guessed_bytes_ += Proof::bytes_of(answer);
+  if (changing_.count(name_of(read)) > kDoubtPerMistake && doubted_.empty())
+    doubted_ = subject_of(guess_at(read).value());
+  return answer;
 }
 
 Result Guessing::answer_miss(const Read& read, int lost_tries) {
@@ -52,12 +97,11 @@ Result Guessing::answer_miss(const Read& read, int lost_tries) {
   if (lost_tries > 0 && lost_tries + 1 < Run::kMostTries && guesses < kMostGuessesWithProbes) {
     if (std::optional<Result> taken = answer_if_probe(read)) return *std::move(taken);
   }
-  if (lost_tries + 1 >= Run::kMostTries || guesses >= kMostGuesses + probes_ ||
-      guessed_bytes_ >= kMostGuessedBytes || !cache::is_cacheable(read))
+  if (lost_tries + 1 >= Run::kMostTries || !has_room_for_guess() || !cache::is_cacheable(read))
     return source_.read(read);
   const std::optional<NewRecords::Candidate> candidate = new_records_.candidate_in(scope_of(read));
   if (candidate && candidate->is_likely) {
-    if (std::optional<Result> known = answer_if_new(read, *candidate)) return *std::move(known);
+    if (std::optional<Result> known = answer_if_new(read, *candidate, lost_tries)) return *std::move(known);
   }
   Result answer = ask_agent(read, lost_tries);
   // Any record may lack some node, but few lack their first.
@@ -109,13 +153,15 @@ Result Guessing::ask_agent(const Read& read, int lost_tries) {
   return answer;
 }
 
-std::optional<Result> Guessing::answer_if_new(const Read& read, const NewRecords::Candidate& candidate) {
+std::optional<Result> Guessing::answer_if_new(const Read& read, const NewRecords::Candidate& candidate,
+                                              int lost_tries) {
   const Data whole{candidate.root};
   const auto* data = std::get_if<Data>(&read);
   const bool asks_the_same = data != nullptr && data->key == whole.key;
   const Result* brought = transaction_.reads().brought(whole);
   Result found = brought != nullptr ? *brought : source_.read(Guess{.read = whole, .expects_nothing = true});
   if (!found.ok()) return found;
+  if (lost_tries == 0 && is_too_new(whole, found)) found = {.provenance = {.is_guess = true}};
   if (found.number != 0) {
     // A stale header would have given another number this time.
     if (std::ranges::count(last_assumed_empty_, whole.key) > 0) new_records_.on_mistake(whole.key);
@@ -205,6 +251,9 @@ void Guessing::on_applied(bool only_read, int lost_tries) {
   for (const Condition& guess : transaction_.reads().guesses()) {
     if (lost_tries == 0) changing_.lessen(name_of(question_of(guess)));
   }
+  if (!only_read)
+    last_writes_ =
+        transaction_.writes().count() <= kMostKeptUpdates ? transaction_.snapshot() : Transaction::Snapshot();
   const bool was_fruitless = only_read && most_guesses_ < kGuessesThatPayForRun && !first_question_.empty();
   if (was_fruitless) fruitless_.raise(first_question_, kPlainReadsAfterFruitlessRun << fruitless_runs_);
   fruitless_runs_ = was_fruitless ? std::min(fruitless_runs_ + 1, kMostDoublings) : 0;

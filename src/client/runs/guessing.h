@@ -35,8 +35,14 @@ class Guessing {
   NewRecords& new_records() { return new_records_; }
 
  private:
+  bool will_commit() const { return transaction_.has_writes() || !transaction_.reads().locks().empty(); }
+  bool has_room_for_guess() const;
+  bool is_too_new(const Read& read, const Result& answer) const;
+  void doubt_if_changing(const Read& read, Result& answer);
+  std::optional<Result> answer_from_last_run(const Read& read);
   Result answer_miss(const Read& read, int lost_tries);
-  std::optional<Result> answer_if_new(const Read& read, const NewRecords::Candidate& candidate);
+  std::optional<Result> answer_if_new(const Read& read, const NewRecords::Candidate& candidate,
+                                      int lost_tries);
   std::optional<Result> answer_if_probe(const Read& read);
   Result ask_agent(const Read& read, int lost_tries);
   void on_mistake(const Read& question);
@@ -44,6 +50,7 @@ class Guessing {
   RunSource& source_;
   Transaction& transaction_;
   NewRecords new_records_;
+  Transaction::Snapshot last_writes_;
   Doubts changing_;         // Questions whose guesses have been wrong.
   Doubts fruitless_;        // Those that began a run which would have been quicker as plain reads.
   int fruitless_runs_ = 0;  // In a row.

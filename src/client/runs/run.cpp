@@ -78,6 +78,7 @@ struct Run::State {
     std::vector<Key> first_names;  // Of the lock call that began the run, if it may wait.
     Duration first_timeout{};
     Duration shortest_timeout = Duration::max();
+    bool has_read_early = false;
     bool was_put_off = false;  // It ended at a read, so that its lock and that record travel together.
   };
   // What lasts through all the tries of one run.
@@ -247,7 +248,8 @@ Run::Next Run::State::on_late(Result cause) {
 
 Run::Next Run::State::commit() {
   const client::ReadSet& reads = transaction.reads();
-  if (!transaction.has_writes() && now.locks.empty() && reads.are_plain() && reads.holds_here(restamp()))
+  if (!transaction.has_writes() && now.locks.empty() && reads.are_plain() && !now.has_read_early &&
+      reads.holds_here(restamp()))
     return on_applied({});
   if (now.deadline != kNever && now.ended >= now.last_call + (kLeastMargin + travel()) / 2)
     return on_late({.status = Status::conflict, .value = "the run is too late", .number = kRanLate});
@@ -589,7 +591,14 @@ bool Run::has_only_read() const {
   return !transaction.has_writes() && state_->now.locks.empty() && transaction.reads().are_plain();
 }
 
-bool Run::are_copies_in_force() const { return state_->transaction.reads().copies_hold(state_->restamp()); }
+void Run::on_early_read() { state_->now.has_read_early = true; }
+
+bool Run::early_reads_stand() {
+  LARCH_CHECK(state_->stage == State::Stage::running && state_->now.has_read_early && has_only_read());
+  state_->now.has_read_early = !state_->transaction.reads().copies_hold(state_->restamp()) &&
+                               !planted(Bug::early_reads_outlast_copies);
+  return !state_->now.has_read_early;
+}
 
 bool Run::is_ahead_of_facts() const {
   const client::ReadSet& reads = state_->transaction.reads();

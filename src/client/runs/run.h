@@ -19,8 +19,11 @@ class RunSource {
   // As Transaction::Database: it may wait, fail or throw.
   virtual Result read(const Read& read) = 0;
   virtual LogPoint restamp(const Provenance& provenance) = 0;  // As AsyncSession::restamp.
-  virtual Key edge_of(const Query& /*query*/) { return {}; }   // As AsyncSession::edge_of.
-  virtual bool shows_warnings() { return true; }               // As in SessionOptions.
+  // Whether its cache has yet to hear of the last run's writes there, and a read that doesn't wait for that.
+  virtual bool lacks_last_run(const Read& /*read*/) { return false; }
+  virtual Result read_before_last_run(const Read& read) { return this->read(read); }
+  virtual Key edge_of(const Query& /*query*/) { return {}; }  // As AsyncSession::edge_of.
+  virtual bool shows_warnings() { return true; }              // As in SessionOptions.
   virtual Instant now() = 0;
   virtual Duration wall_clock() { return std::chrono::system_clock::now().time_since_epoch(); }
   // When this process last learnt the leader's time. With kNever, no commit can have a deadline.
@@ -108,9 +111,12 @@ class Run {
 
   // Whether anything that the program has been told may be false.
   bool has_assumed() const;
-  bool has_only_read() const;        // And so needs no commit, if its copies are in force.
-  bool are_copies_in_force() const;  // And gave all its answers.
-  bool is_ahead_of_facts() const;    // Whether any of that may have yet to become true.
+  // An answer may be older than the program's last input. So the try ends with a commit, unless it has only
+  // read, and early_reads_stand() says so. Ask that once the copies have had fresh news.
+  void on_early_read();
+  bool has_only_read() const;
+  bool early_reads_stand();
+  bool is_ahead_of_facts() const;  // Whether any of that may have yet to become true.
   // From then on, end it at the first place where it may be cut: it is full, or holds others up. Any call
   // may move this.
   Instant due() const;

@@ -15,6 +15,7 @@ class Floor {
   void on_input() { has_input_.store(true, std::memory_order_relaxed); }
   void on_second(int64_t shown);  // A reading of the clock that shows no more than that.
 
+  void want_to_follow(Session& session, bool wants);
   // Then call renew() before any read or call.
   bool has_input() const { return has_input_.load(std::memory_order_relaxed); }
   bool is_due(Instant now) const { return has_input() || now >= floor_.until; }
@@ -23,17 +24,20 @@ class Floor {
 
   bool follows() const { return follows_; }
   const client::Floor& whole() const { return floor_; }
-  // For a read that will be checked. It sees the process's own writes, without which it would surely fail.
-  client::Floor early() const;
+  // For a read that will be checked. It is only as high as the read needs, to have a chance.
+  client::Floor early(const Read& read) const;
+  client::Floor before_own_writes() const;
+  bool lacks_own_write(const Read& read) const;  // Whether the news of one that it may meet could be due.
   // Whether an early read could be older than the whole floor allows.
   bool is_behind(const Session& session) { return follows_ && !is_reached_ && !look(session.progress()); }
   void ask_early(Session& session);  // So that the news travels while the run computes.
 
   void on_answer(Result& answer);
-  void on_reply(const Result& reply);
-  // To a request that left after the last renewal, or to a read that waited for the whole floor.
-  void on_fresh_reply(const Result& reply);
-  void on_wait_for_news();
+  void on_turn(Result& claimed);
+  // `written`: all that the request could have changed, if it has applied and waited for nobody.
+  void on_reply(const Result& reply, std::optional<std::vector<Span>> written = {});
+  void on_fresh_reply(const Result& reply,
+                      Instant sent);  // Next, if its request left after the last renewal.
 
   // Leased and unleased copies are of different instants, so a transaction that has both must be checked.
   void begin_instant() { is_mixed_ = false; }
@@ -57,7 +61,10 @@ class Floor {
   bool is_mixed_ = false;
 
   client::Floor floor_;
-  LogPoint own_point_;  // Of the last reply.
+  LogPoint early_point_;  // Early reads wait for this.
+  // A reply from escrow comes before the news of its write. Only early reads that it touches wait for that.
+  LogPoint own_point_;
+  std::vector<Span> own_writes_;
   bool is_reached_ = false;
 
   // Without input, news is asked for in the background, so that a loop sees others' writes.

@@ -53,6 +53,15 @@ Result not_granted(const LockWait& wait) {
              : Result::failure(Status::cancelled, "the wait for the lock was interrupted");
 }
 
+// Only a small write goes by escrow.
+std::optional<std::vector<Span>> spans_if_small(const Command& command) {
+  constexpr size_t kMostUpdates = 256;
+  const size_t updates = updates_of(command).size();
+  const auto* commit = std::get_if<Commit>(&command);
+  if (updates > kMostUpdates || (commit != nullptr ? commit->parts > 0 : updates == 0)) return std::nullopt;
+  return spans_written(command);
+}
+
 Timeout time_left(const LockWait& wait) {
   if (wait.deadline == kNever) return {};
   return std::max(std::chrono::ceil<std::chrono::milliseconds>(wait.deadline - BootClock::now()), 1ms);
@@ -75,7 +84,10 @@ Session& Process::session() {
   if (session_) return *session_;
   if (!client_)
     client_ = Client({.agents = {settings_.agent}, .cache_bytes = kCacheBytes, .on_signal = take_job_signal});
-  return session_.emplace(client_->start_session({.shows_warnings = false, .has_one_holder = true}));
+  session_.emplace(client_->start_session({.shows_warnings = false, .has_one_holder = true}));
+  // So that the agent has its first news by the first read.
+  floor_.want_to_follow(*session_, speculation_ != nullptr);
+  return *session_;
 }
 
 void Process::note_routine() {
@@ -99,32 +111,34 @@ Result Process::read(const Read& read, const Condition& gives_up, When when) {
 
 Result Process::ask(const Read& read, const Condition& gives_up, When when) {
   renew_floor_if_due();
-  const bool waits_for_news = when == When::at_floor && floor_.is_behind(*session_);
   // Only the leader answers a claim.
   const bool has_floor = floor_.follows() && !std::holds_alternative<Claim>(read);
-  Ticket ticket =
-      !has_floor ? start(read) : session_->start(read, when == When::early ? floor_.early() : floor_.whole());
+  Ticket ticket = !has_floor ? start(read) : session_->start(read, floor_for(read, when));
   std::optional<Result> answer = await_result(ticket, gives_up);
   if (!answer) return interrupted();
   floor_.on_answer(*answer);
-  if (waits_for_news && has_floor && answer->ok() && !answer->provenance.is_guess) floor_.on_wait_for_news();
   return std::move(*answer);
 }
 
 std::optional<Result> Process::await_turn(Ticket& claim, const Condition& gives_up) {
   std::optional<Result> turn = await_result(claim, gives_up);
-  if (turn) floor_.on_answer(*turn);
+  if (turn) floor_.on_turn(*turn);
   return turn;
 }
 
 void Process::renew_floor() {
-  floor_.renew(*session_, speculation_ != nullptr && has_lasting_session() && speculation_->can_follow());
+  floor_.renew(*session_, speculation_ != nullptr && !forked_ && !exiting_ && speculation_->can_follow());
 }
 
 bool Process::renew_floor_if_due() {
   const bool is_due = floor_.is_due(BootClock::now());
   if (is_due) renew_floor();
   return is_due;
+}
+
+Instant Process::before_request() {
+  renew_floor_if_due();
+  return BootClock::now();
 }
 
 bool Process::is_behind() {
@@ -153,11 +167,16 @@ std::optional<Result> Process::try_read(const Read& read, When when) {
   return answer;
 }
 
+client::Floor Process::floor_for(const Read& read, When when) const {
+  if (when == When::at_floor) return floor_.whole();
+  return when == When::early ? floor_.early(read) : floor_.before_own_writes();
+}
+
 std::optional<Result> Process::read_copy(const Read& read, When when) {
   if (!floor_.follows()) return session_->try_read(read);
   // Their replies have yet to raise the floor.
   if (!abandoned_.empty() && !planted(Bug::read_before_unlock_is_heard)) return std::nullopt;
-  return session_->try_read(read, when == When::early ? floor_.early() : floor_.whole());
+  return session_->try_read(read, floor_for(read, when));
 }
 
 bool Process::has_lasting_session() const {
@@ -180,9 +199,11 @@ Result Process::read_page(Walk& walk) {
 Result Process::execute(Command command) {
   before_awaited_call();
   if (std::optional<Result> result = session().try_execute(command)) return std::move(*result);
-  renew_floor_if_due();
-  Result reply = await(session_->start(std::move(command)));
-  floor_.on_fresh_reply(reply);
+  const Instant sent = before_request();
+  auto written = floor_.follows() ? spans_if_small(command) : std::nullopt;
+  Ticket ticket = session_->start(std::move(command));
+  Result reply = *await_until(ticket, {}, std::move(written));
+  floor_.on_fresh_reply(reply, sent);
   return reply;
 }
 
@@ -193,16 +214,18 @@ Result Process::execute_all(std::vector<Command> commands) {
 }
 
 std::optional<Result> Process::exchange(std::vector<larch::Call> calls, const Condition& gives_up) {
-  renew_floor_if_due();
+  const Instant sent = before_request();
+  const auto* only = floor_.follows() && calls.size() == 1 ? std::get_if<Command>(&calls.front()) : nullptr;
+  auto written = only != nullptr ? spans_if_small(*only) : std::nullopt;
   std::list<Ticket> tickets;
   for (larch::Call& call : calls) tickets.push_back(start(std::move(call)));
   std::optional<Result> result;
   for (; !tickets.empty(); tickets.pop_front()) {
-    result = await_until(tickets.front(), gives_up);
+    result = await_until(tickets.front(), gives_up, std::exchange(written, {}));
     if (!result) break;
   }
   for (Ticket& ticket : tickets) abandon(std::move(ticket));
-  if (result) floor_.on_fresh_reply(*result);
+  if (result) floor_.on_fresh_reply(*result, sent);
   return result;
 }
 
@@ -247,7 +270,7 @@ Result Process::lock(std::vector<Key> names, LockMode mode, const LockWait& wait
     Command command = Lock{names, mode, over ? Timeout(0ms) : time_left(wait)};
     if (std::optional<Result> covered = session().try_execute(command)) return std::move(*covered);
     note_routine();
-    renew_floor_if_due();
+    const Instant sent = before_request();
     asking_.emplace(LockCall{session().start(std::move(command)), {names, mode}});
     const auto is_done = [&] {
       if (!asking_) return true;
@@ -263,7 +286,7 @@ Result Process::lock(std::vector<Key> names, LockMode mode, const LockWait& wait
     }
     asking_.reset();
     floor_.on_reply(*result);
-    floor_.on_fresh_reply(*result);
+    floor_.on_fresh_reply(*result, sent);
     const Status status = result->status;
     if (status != Status::ok) floor_.on_input();  // Its timeout is a clock.
     if (status != Status::deadlock && status != Status::cancelled && status != Status::lock_timeout)
@@ -337,9 +360,10 @@ Result Process::await(Ticket ticket, const std::function<void()>& meanwhile) {
   });
 }
 
-std::optional<Result> Process::await_until(Ticket& ticket, const Condition& gives_up) {
+std::optional<Result> Process::await_until(Ticket& ticket, const Condition& gives_up,
+                                           std::optional<std::vector<Span>> written) {
   std::optional<Result> result = await_result(ticket, gives_up);
-  if (result) floor_.on_reply(*result);
+  if (result) floor_.on_reply(*result, std::move(written));
   return result;
 }
 

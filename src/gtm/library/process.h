@@ -39,7 +39,7 @@ class Speculation {
 class Process {
  public:
   using Condition = std::function<bool()>;
-  enum class When : uint8_t { at_floor, early };  // Only a run may read early.
+  enum class When : uint8_t { at_floor, early, before_own_writes };  // Only a run may read early.
 
   Process(const Interpreter& interpreter, Settings settings)
       : interpreter_(interpreter), settings_(std::move(settings)) {}
@@ -150,9 +150,12 @@ class Process {
   bool settle(const Condition& gives_up);
   void renew_floor();
   bool renew_floor_if_due();
+  Instant before_request();  // Returns the time.
+  client::Floor floor_for(const Read& read, When when) const;
   std::optional<Result> read_copy(const Read& read, When when);
   Result ask(const Read& read, const Condition& gives_up, When when);
-  std::optional<Result> await_until(Ticket& ticket, const Condition& gives_up);
+  std::optional<Result> await_until(Ticket& ticket, const Condition& gives_up,
+                                    std::optional<std::vector<Span>> written = {});
   // The caller must give it to the floor.
   std::optional<Result> await_result(Ticket& ticket, const Condition& gives_up) {
     return await_dozing(ticket, gives_up, kNever, kNever);

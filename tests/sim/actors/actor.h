@@ -48,6 +48,7 @@ class Actor {
   void commit_try(const std::shared_ptr<Plan>& plan);
   void use_block();
   BlockUser::Program draw_block(const std::vector<Lock>& locks);
+  Mumps::Program draw_review();
   void run_program();
   Mumps::Program draw_lines(std::vector<Lock>& locked, size_t depth);
   Mumps::Program draw_block_of_lines(std::vector<Lock>& locked, size_t depth);

@@ -110,6 +110,40 @@ Mumps::Program Actor::draw_line(std::vector<Lock>& locked) {
   }
 }
 
+// It reads the same few nodes after one input or another, so its copies have time to fall behind.
+Mumps::Program Actor::draw_review() {
+  const std::vector<Read> reads{draw_read(), Get{draw_key()}, draw_read()};
+  std::vector<Mumps::Program> lines;
+  for (uint64_t count = random_.between(4, 16); count > 0; --count) {
+    const Duration span = random_.spread(100us, 150ms);
+    const Mumps::Program look = [read = random_.one_of(reads)](Mumps& m) { m.ask(read); };
+    const Mumps::Program both = [=, other = random_.one_of(reads)](Mumps& m) {
+      look(m);
+      m.ask(other);
+    };
+    const auto restarts = random_.one_of({Mumps::Restarts::never, Mumps::Restarts::as_needed});
+    lines.push_back(random_.one_of<Mumps::Program>(
+        {[=](Mumps& m) { m.hang(span); }, [=](Mumps& m) { m.compute(span / 4); }, &Mumps::link,
+         [](Mumps& m) { m.clock(1s); }, [](Mumps& m) { m.print("line;"); },
+         [update = draw_update()](Mumps& m) { m.update(update); }, &Mumps::unlock_all,
+         [=, lock = draw_lock()](Mumps& m) {
+           if (!m.lock(lock.names, lock.timeout)) return;
+           both(m);
+           m.unlock(lock.names);
+         },
+         [=, commits = random_.one_in(2)](Mumps& m) {
+           m.transaction(restarts, [&] {
+             both(m);
+             return commits;
+           });
+         }}));
+    lines.push_back(random_.one_in(2) ? look : both);
+  }
+  return [lines](Mumps& m) {
+    for (const Mumps::Program& line : lines) line(m);
+  };
+}
+
 void Actor::run_program() {
   if (!mumps_ || mumps_->state() == SessionState::expired || mumps_->state() == SessionState::closed) {
     mumps_ = std::make_unique<Mumps>(
@@ -117,7 +151,7 @@ void Actor::run_program() {
         Mumps::Options{.runs = !random_.one_in(8), .lie_odds = random_.one_of<uint64_t>({0, 0, 10})});
   }
   std::vector<Lock> locked;
-  const Mumps::Program body = draw_lines(locked, 0);
+  const Mumps::Program body = random_.one_in(4) ? draw_review() : draw_lines(locked, 0);
   const Callback done = counted([this](const Result& result) {
     if (!result.ok()) mumps_.reset();
   });

@@ -97,7 +97,10 @@ TEST_P(Runs, ProbingOnFromANumberThatWasReadBeforeTheRunCostsNoTrips) {
 TEST_P(Runs, ReadingCachedDataCostsNoTripEvenOnceItHasChanged) {
   make_stale(a, "1");
   for (int round = 0; round < 12; ++round, run(100ms)) {
-    const int waits = finish(*one, [this](Mumps& m) { m.ask(Get{a}); }).waits();
+    const int waits = finish(*one, [this](Mumps& m) {
+                        m.ask(Get{a});
+                        m.compute(5ms);  // The news that its input calls for travels meanwhile.
+                      }).waits();
     EXPECT_TRUE(round < 6 || waits == 0) << round;
   }
 }

@@ -32,20 +32,23 @@ Process::Condition Runs::in_outage() {
   };
 }
 
-Result Runs::Source::read(const Read& read) {
+Result Runs::Source::read_at(const Read& read, Process::When when) {
   const Tally::Wait wait(runs.tally_, &read);
   if (!rewind::has_checkpoint()) return process.read(read);
   const Instant began = BootClock::now();
-  const Process::When when = runs.when_to_read();
-  if (when == Process::When::early) process.ask_early();
+  if (when != Process::When::at_floor) process.ask_early();
   Result answer = process.read(read, runs.in_outage(), when);
-  if (when == Process::When::early && answer.ok()) runs.on_early_read(read, !!answer.provenance.copy);
+  if (when != Process::When::at_floor && answer.ok()) runs.on_early_read(read, !!answer.provenance.copy);
   const Duration took = BootClock::now() - began;
   runs.try_.transaction_waited += took;
   runs.try_.excused += took;
   runs.lulls_.on_wait(took);
   runs.output_.on_wait();
-  if (answer.provenance.is_guess) runs.ledger_.on_guess();
+  // No leased cache would have held a node that is new, or that keeps changing.
+  const auto* guess = std::get_if<Guess>(&read);
+  if (answer.provenance.is_guess ||
+      (guess != nullptr && process.floor().follows() && (guess->expects_nothing || !guess->wants_lease)))
+    runs.ledger_.on_guess();
   return answer;
 }
 
@@ -290,6 +293,7 @@ void Runs::after_barrier() {
 
 void Runs::before_awaited_call() {
   cut("call");
+  follows_run_ = false;
   output_.on_wait();
   tally_.on_awaited_call(awaited_ > 0 ? "fell_back" : ledger_.awaits_read({}) ? "unpaid" : "call");
 }
@@ -316,12 +320,13 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
     return std::nullopt;
   }
   try_.has_changed |= last || !spare.empty();
-  const bool needs_no_commit = !try_.has_changed && has_only_read_early();
+  const bool needs_no_commit = !last && has_only_read_early();
   if (needs_no_commit && !early_reads_stand(cause)) return std::nullopt;
   if (last) ledger_.on_spared_wait();
   const bool is_at_lull = BootClock::now() >= lull();
   if (cause == "deadline" && !is_at_lull) run_.fall_due();
   if (planted(Bug::output_passes_commit)) output_.flush();
+  if (!needs_no_commit) follows_run_ = !last;
   Run::Next next = run_.end(std::move(last));
   while (next.step == Step::ask) {
     const Instant sent = BootClock::now();

@@ -89,7 +89,10 @@ class Runs final : rewind::Owner, Speculation {
   struct Source final : RunSource {
     explicit Source(Runs& of) : runs(of), process(of.process_) {}
     std::optional<Result> try_read(const Read& read) override;
-    Result read(const Read& read) override;
+    Result read(const Read& read) override { return read_at(read, runs.when_to_read()); }
+    bool lacks_last_run(const Read& read) override;
+    Result read_before_last_run(const Read& read) override;
+    Result read_at(const Read& read, Process::When when);
     LogPoint restamp(const Provenance& provenance) override { return process.restamp()(provenance); }
     Key edge_of(const Query& query) override { return process.edge_of(query); }
     bool shows_warnings() override { return false; }
@@ -164,7 +167,7 @@ class Runs final : rewind::Owner, Speculation {
   // In runs_early.cpp.
   Process::When when_to_read();
   void on_early_read(const Read& read, bool is_from_copy);
-  bool has_only_read_early() const { return try_.early_read && !try_.has_acted && run_.has_only_read(); }
+  bool has_only_read_early() const { return try_.early_read && run_.has_only_read(); }
   bool early_reads_stand(std::string_view cause);
 
   Result read_uncached(const Read& read, bool may_begin);
@@ -204,6 +207,7 @@ class Runs final : rewind::Owner, Speculation {
   bool holds_output_ = false;
   bool has_lost_guarded_ = false;
   bool has_met_write_ = false;
+  bool follows_run_ = false;        // No call has been awaited since.
   bool waits_for_news_ = false;     // Early reads have failed, and the program has got no further since.
   Instant interrupted_ = kNever;    // First since the checkpoint.
   Duration longest_transaction_{};  // $ZMAXTPTIME

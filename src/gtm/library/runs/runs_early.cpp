@@ -9,11 +9,9 @@ namespace larch::gtm {
 
 using When = Process::When;
 
-constexpr bool kFollows = false;  // Until agents and servers keep such copies.
-
 // Without a run, each input would cost a trip.
 bool Runs::can_follow() {
-  return kFollows && rewind::sees_all_inputs() && !ledger_.awaits_read(rewind::cost_of_checkpoint());
+  return rewind::sees_all_inputs() && !ledger_.awaits_read(rewind::cost_of_checkpoint());
 }
 
 void Runs::after_clock(int64_t second) {
@@ -31,8 +29,19 @@ std::optional<Result> Runs::Source::try_read(const Read& read) {
   return answer;
 }
 
+bool Runs::Source::lacks_last_run(const Read& read) {
+  return runs.follows_run_ && runs.when_to_read() == When::early && process.floor().lacks_own_write(read);
+}
+
+Result Runs::Source::read_before_last_run(const Read& read) {
+  LARCH_CHECK(runs.is_open());
+  std::optional<Result> cached = process.try_read(read, When::before_own_writes);
+  return cached ? *std::move(cached) : read_at(read, When::before_own_writes);
+}
+
 void Runs::on_early_read(const Read& read, bool is_from_copy) {
   LARCH_CHECK(is_open() && rewind::has_checkpoint());
+  run_.on_early_read();
   if (try_.has_early_copy || (try_.early_read && !is_from_copy)) return;
   if (!try_.early_read) ledger_.on_guess();
   const auto* guess = std::get_if<Guess>(&read);
@@ -43,8 +52,8 @@ void Runs::on_early_read(const Read& read, bool is_from_copy) {
 
 // For a try that sends no commit. If they don't, a rewind is owed.
 bool Runs::early_reads_stand(std::string_view cause) {
-  LARCH_CHECK(try_.early_read && owed_ == Owed::nothing && try_.kept.empty());
-  if (planted(Bug::early_reads_need_no_news)) return true;
+  LARCH_CHECK(try_.early_read && owed_ == Owed::nothing);
+  if (planted(Bug::early_reads_need_no_news) && run_.early_reads_stand()) return true;
   // The agent answers that read once its copy has reached the floor.
   if (process_.is_behind()) {
     const Tally::Wait wait(tally_);
@@ -53,8 +62,7 @@ bool Runs::early_reads_stand(std::string_view cause) {
       return false;
     }
   }
-  if (!process_.is_behind() && (run_.are_copies_in_force() || planted(Bug::early_reads_outlast_copies)))
-    return true;
+  if (!process_.is_behind() && run_.early_reads_stand()) return true;
   waits_for_news_ = true;
   lose(Owed::awaiting, Tally::Outcome::stale, cause);
   return false;
