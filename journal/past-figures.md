@@ -188,6 +188,24 @@ The saves are awaited, and a clinic is eight machines. The plot leaves out the c
 
 The recovery depends on the hosts that are left. On 1,000 machines a leader's loss cost no session, and the longest action took 1.76 s. But the p99, which had been 100 to 150 ms, stayed at 400 to 640 for the remaining 15 s, since the only follower's host was starving it.
 
+## A thousand agents, on 0.8.0
+
+Followers then granted leases of their own. [Every run](machines-0.8.0.md) is listed elsewhere.
+
+These rows have 20,000 sessions on 1,000 agents, which share forty 8-core machines. Eight replicas stand beside the two voters. One request in forty or fifty writes or locks (`--edit-share`), and C++ defers its writes.
+
+| Requests/s | Trip, ms | p99 of view, open, save: ms |
+|---|---:|---:|
+| 5.0 million from M, with `packet_budget = 20000` | 4.5 | 59, 73, 235 |
+| Without it, still catching up after a sudden start | 5.4 | 8,200, 8,200, 870 |
+| 2.0 million from C++ | 4.1 | 23, 33, 159 |
+| An untuned mix, whose views all write | 2.9 | 124, 60, 344 |
+| 0.8 million, with 50 hot edits a second | 3.3 | 38, 43, 120 |
+| 2.1 million from M, on only 20 agents, with seven replicas | 5.8 | 42, 61, 2,483 |
+
+Those 20 agents carried 4.3 million when offered 5. With no replicas, the two voters carried 1.5 million.
+After a leader was killed, the p99 was back in 2 s at 0.8 million, but 10 s at 2 million. No session was lost.
+
 ## Stalls of 0.6.0
 
 `tests/rig/stalls.py --trials 10` measures stalls on real processes on one machine: three servers and four agents under the clinic load, with warm caches. A trial's figure is the

@@ -141,7 +141,7 @@ Of 240 figures, 24 were still rising. At this rate the log reached its limit onl
 ## Two hours at the peak
 
 It ran 55a35f8c with the defaults and `--direct`, on twelve cores of a machine whose other twenty built and tested. It carried 95,576 requests/s through 403 faults, beside 84 rounds of the hospital, and lost no session.
-Every answer was right. The feed's copy of 45.8 million nodes, every server and a restore equalled the database. It needed 14.4 GB. [The plot](../docs/images/soak.png) is in the manual.
+Every answer was right. The feed's copy of 45.8 million nodes, every server and a restore equalled the database. It needed 14.4 GB. [The plot](../docs/images/soak.png) shows it.
 
 Of 240 figures, 28 were still rising, apart from those that follow the data. The servers' memory, the log, the kept changes and the tables of locks and sessions were level.
 

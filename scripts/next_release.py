@@ -2,7 +2,7 @@
 """Copies the sources into a folder, and edits them into a release that might follow this one.
 
 It has one more wire, state and shared-memory format, for tests/process/upgrade/test_rolling.py. The edits
-follow docs/contributing.md, so they are also its worked example.
+follow docs/internals/extending.md, so they are also its worked example.
 """
 
 import re
