@@ -222,7 +222,7 @@ Instant Core::poll_subscriber(Instant now) {
     const bool was_parked = reads.floor.has_value();
     if (was_parked) end_reading(client->second, reads.session.id);
     wire::Message message = std::move(reads);
-    was_parked ? on_reads(now, client->second, message) : forward(client->second, message);
+    was_parked ? on_reads(now, client->second, message, true) : forward(client->second, message);
   }
   return returned.empty() ? wake : poll_subscriber(now);
 }
@@ -503,7 +503,7 @@ void Core::on_request(Instant now, Client& client, wire::Message& message) {
     fetch(*readers, *std::move(ahead));
 }
 
-void Core::on_reads(Instant now, Client& client, wire::Message& message) {
+void Core::on_reads(Instant now, Client& client, wire::Message& message, bool has_waited) {
   auto& reads = std::get<wire::Reads>(message);
   reads.route = client.route;
   const bool is_reading = transport_.backlog(connection_of(client.route)) <= kMaxUnreadBytes;
@@ -519,6 +519,9 @@ void Core::on_reads(Instant now, Client& client, wire::Message& message) {
             wire::Answers{.session = reads.session.id, .tag = reads.tag, .status = Status::retry});
     return;
   }
+  // Its own answer would come behind that fetch. Once is enough, as a fill may leave out a busy key.
+  const cache::Miss* miss = can_fetch(cache) && cache->follows() ? cache->miss() : nullptr;
+  if (miss != nullptr && !has_waited && cache->awaits_record(*miss)) return subscriber_->park(reads, *miss);
   counters_.reads_forwarded += reads.reads.size();
   guesser_.on_forwarded(reads, guess.has_value());
   if (can_fetch(cache)) cache->before_forwarding(now, reads);
@@ -536,7 +539,7 @@ bool Core::answer_from_cache(Instant now, Cache& cache, Client& client, const wi
   const bool has_ended = cache.follows() && subscriber_->has_ended(reads.session.id);
   const bool is_behind = cache.follows() && !subscriber_->reach(reads.floor.value());
   Cache::Served served = cache.serve(now, reads, client.largest_copy, !is_behind && !has_ended);
-  if (is_behind && !has_ended && !cache.has_missed() && admits_reads(client, reads)) {
+  if (is_behind && !has_ended && cache.miss() == nullptr && admits_reads(client, reads)) {
     subscriber_->park(reads);
     return true;
   }

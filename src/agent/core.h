@@ -103,7 +103,7 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
   void on_client_message(Instant now, Client& client, wire::Message& message);
   void on_ping_while_detached(Instant now, Client& client, wire::Ping&& ping);
   void on_request(Instant now, Client& client, wire::Message& message);
-  void on_reads(Instant now, Client& client, wire::Message& message);
+  void on_reads(Instant now, Client& client, wire::Message& message, bool has_waited = false);
   bool answer_from_cache(Instant now, Cache& cache, Client& client, const wire::Reads& reads);
   static void end_reading(Client& client, SessionId session);
   bool answer_by_guess(Instant now, Cache& cache, const wire::Reads& reads, const Guess& guess);

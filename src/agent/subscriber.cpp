@@ -53,6 +53,21 @@ void Subscriber::park(wire::Reads reads) {
   parked_.push_back(std::move(reads));
 }
 
+void Subscriber::park(wire::Reads reads, const cache::Miss& miss) {
+  LARCH_CHECK(is_open() && reads.floor && cache_.awaits_record(miss));
+  behind_fetches_.emplace_back(std::move(reads), miss);
+}
+
+void Subscriber::on_fetches_ended() {
+  for (auto& [reads, miss] : std::exchange(behind_fetches_, {})) {
+    if (cache_.awaits_record(miss)) {
+      behind_fetches_.emplace_back(std::move(reads), std::move(miss));
+    } else {
+      returned_.push_back(std::move(reads));
+    }
+  }
+}
+
 void Subscriber::unpark() {
   for (wire::Reads& reads : std::exchange(parked_, {}))
     (follows_ && !has_reached(reads.floor.value()) ? parked_ : returned_).push_back(std::move(reads));
@@ -80,6 +95,7 @@ bool Subscriber::on_answers(Instant now, wire::Answers& answers) {
   // A fill of another position would be patched twice, or miss a write.
   LARCH_CHECK(!answers.fill || (has_news_ && answers.fill->logged == position_));
   cache_.on_answers(now, answers);
+  on_fetches_ended();
   const auto asked = reading_.find({answers.route, answers.session});
   if (asked == reading_.end() || asked->second.tag != answers.tag) return false;
   if (answers.status == Status::unavailable) returned_.push_back(std::move(asked->second));
@@ -145,6 +161,7 @@ void Subscriber::on_unsubscribed(Instant now, const wire::Unsubscribed& end) {
 void Subscriber::on_detached() {
   reading_.clear();
   parked_.clear();
+  behind_fetches_.clear();
   returned_.clear();
   highest_floor_ = {};
   give_up_at_ = kNever;
@@ -187,6 +204,7 @@ void Subscriber::close() {
   has_news_ = false;
   owed_since_ = kNever;
   cache_.forget_fetches();
+  on_fetches_ended();
   for (auto& [reader, reads] : std::exchange(reading_, {})) returned_.push_back(std::move(reads));
   // A wish that has been lost is made up for by a later one.
   if (answered_ < asked_) wanted_.fresh = asked_ + 1;
@@ -227,7 +245,7 @@ void Subscriber::send_releases() {
 }
 
 std::string_view Subscriber::leftover() const {
-  if (!parked_.empty()) return "a wait for news";
+  if (!parked_.empty() || !behind_fetches_.empty()) return "a wait for news";
   return reading_.empty() && returned_.empty() ? cache_.leftover() : "a read without a lease";
 }
 

@@ -24,7 +24,8 @@ class Subscriber {
 
   // Says whether the cache may answer that client now. If not, it starts to catch up.
   bool reach(const wire::Floor& floor);
-  void park(wire::Reads reads);  // Until it may.
+  void park(wire::Reads reads);                           // Until it may.
+  void park(wire::Reads reads, const cache::Miss& miss);  // Until the fetch that covers it has ended.
   bool has_ended(SessionId session) const { return ended_.contains(session); }
 
   // A client's, or the cache's own. Only while it is open.
@@ -56,6 +57,7 @@ class Subscriber {
   void send_releases();
   void note_ended(const std::vector<SessionId>& sessions);
   void unpark();
+  void on_fetches_ended();
 
   Uplink& uplink_;
   Cache& cache_;
@@ -86,6 +88,7 @@ class Subscriber {
 
   std::map<std::pair<wire::Route, SessionId>, wire::Reads> reading_;
   std::vector<wire::Reads> parked_;
+  std::vector<std::pair<wire::Reads, cache::Miss>> behind_fetches_;
   std::vector<wire::Reads> returned_;
   absl::flat_hash_set<SessionId> ended_;
   std::deque<SessionId> ended_in_order_;

@@ -34,7 +34,8 @@ class Cache {
   // With no results the reads must be forwarded. Only ranges up to `largest_copy` bytes are copied.
   // Unless it `is_new_enough`, it only notes what they miss.
   Served serve(Instant now, const wire::Reads& reads, size_t largest_copy, bool is_new_enough);
-  bool has_missed() const { return missed_.has_value(); }  // In the last serve().
+  const cache::Miss* miss() const { return missed_ ? &missed_->miss : nullptr; }  // Of the last serve().
+  bool awaits_record(const cache::Miss& miss) const { return fetcher_.awaits_record(miss.position()); }
   // For reads that serve() could not answer, as they are forwarded. May add a FillRequest.
   void before_forwarding(Instant now, wire::Reads& reads);
   // Fetches of the records that the session is expected to read next, after a serve().

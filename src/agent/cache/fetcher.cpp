@@ -89,6 +89,11 @@ void Fetcher::pursue(fill::Pursuit& pursuit, wire::Reads& reads) {
   if (guide_.equip(pursuit)) reads.fill.value().pursuit = codec::encode(pursuit);
 }
 
+bool Fetcher::awaits_record(cache::Position position) const {
+  return std::ranges::any_of(
+      fetches_, [&](const Fetch& each) { return !each.plan.wide && position.within(each.bounds); });
+}
+
 bool Fetcher::can_fetch(cache::Position position) const {
   const auto is_fetching = [&](const Fetch& other) { return position.within(other.bounds); };
   return fetches_.size() < kMaxFetches && std::none_of(fetches_.begin(), fetches_.end(), is_fetching);

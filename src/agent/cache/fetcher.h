@@ -45,6 +45,8 @@ class Fetcher {
   // Fetches of the records that the session's walks come to next.
   std::vector<wire::Reads> fetch_ahead(Instant now, const wire::Credentials& session);
 
+  // Whether a fetch that is on its way is likely to bring that position. A wide one may stop short of it.
+  bool awaits_record(cache::Position position) const;
   bool busy() const { return !fetches_.empty() || !for_locks_.empty() || !ahead_.empty(); }
   void clear();
 

@@ -183,6 +183,16 @@ TEST_F(Following, AMissDoesNotWaitForNewsFirst) {
   EXPECT_EQ(reads.at_least, position_);
 }
 
+TEST_F(Following, AMissWaitsForTheFetchThatIsOnItsWay) {
+  const wire::ConnectionId other = add_client();
+  ask(field(1, 1));
+  ask(field(1, 2), wire::Floor{}, other);
+  const std::vector<wire::Reads> forwarded = sent<wire::Reads>(uplink_);
+  ASSERT_THAT(forwarded, SizeIs(1));
+  answer(forwarded[0]);
+  EXPECT_TRUE(sent<wire::Answers>(other).at(0).cached);
+}
+
 TEST_F(Following, AFloorThatCanNeverBeReachedHoldsUpNobody) {
   take_copy(1);
   ask(field(1, 1), wire::Floor{UINT64_MAX, point(1, 99)});
