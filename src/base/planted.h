@@ -154,6 +154,8 @@ enum class Bug {
   write_passes_output,
   sum_passes_output,
   lock_passes_output,
+  time_lock_from_checkpoint,
+  await_slow_turn,
   memo_outlives_write,
   ignore_input,
   second_is_no_input,

@@ -106,6 +106,8 @@ STORIES = {
     "repeat_ignores_input": ("ARunThatRepeatsAReadAfterAnInput", "a repeated read was stale"),
     "trust_for_ever": ("ALoopWithNoInputSeesAWriteSoon", "the loop missed the write"),
     "date_early_read_by_claim": ("ATurnDoesNotVouchForEarlyReads", "not serial"),
+    "time_lock_from_checkpoint": ("GiveUpOnAHolderWhenTheirTimeoutsEnd", "began before its LOCK"),
+    "await_slow_turn": ("CarriesItsPeakThoughOneSaveInFiftyStalls", "figures.p99"),
     "let_jobs_rush": ("YieldToAPersonAndStillGoOn", "a person waited for the jobs"),
     "heed_one_agent": ("OneAgentOfTwoMovesNothing", "one agent moved the lead"),
     "forget_slow_leaders": ("SlownessThatFollowsTheLeadMovesItOncePerServerInAMinute", "terms_led"),

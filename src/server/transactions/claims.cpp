@@ -8,36 +8,19 @@
 #include <iterator>
 
 #include "base/check.h"
-#include "base/parts.h"
 #include "base/planted.h"
 
 namespace larch::server {
 namespace {
 
-constexpr Duration kLongestAbsence = 2s;
 // The lock's holder may be waiting for a turn, and the leader can't tell. With a frozen claimant's turn
 // after it, this must stay under 2 s.
 constexpr Duration kLongestPause = 300ms;
-constexpr Duration kNextLookOfCall = 50ms;
-constexpr size_t kMostCallsInLine = 256;  // Each looks at the others that often.
-// Else the crowd's answers could make the next holder late too. With one more turn, it is no more than 2 s.
-constexpr Duration kBetweenRollsOfLobbies = 400ms;
-constexpr Duration kRollOfOne = 200us;  // So that a large crowd's answers leave the leader most of its time.
-// These settle where one turn in fifty is skipped.
-constexpr Duration kLeastSlack = 2ms;
-constexpr Duration kMostSlack = 30ms;
-constexpr int kSlackPerSkip = 2;
-constexpr int kSlackPerTurn = 128;
 constexpr size_t kMostPassed = 4;
 constexpr Duration kLongestPlace = 2 * kLongestClaim;
 constexpr Duration kLongestWaitForMerges = 10s;  // New ones may keep coming.
-constexpr std::chrono::milliseconds kAsGoodAsEver = 1h;
-constexpr SpanBudget kMostOfOneWrite{kMaxClaimedSpans, 32 << 10};
 
 const Claim& claim_in(const wire::Reads& reads) { return std::get<Claim>(reads.reads.front()); }
-
-// It sorts before every node.
-Span span_of_lock(const Key& name) { return Span::subtree({'\1' + name.bytes}); }
 
 // A commit in parts is merged into the common ancestors of its sets.
 std::vector<Span> footprint_of(const Commit& commit, std::vector<Span> writes) {
@@ -200,64 +183,6 @@ void Claims::step_out(Ticket ticket, Entry& entry) {
   for (const Span& node : entry.forecast) overlaps_.on_waiting(node, false);
 }
 
-// What a full line of earlier claims have in common, if it overlaps that span. Later ones don't count, or a
-// crowd that comes in by another door could keep this one shut for ever.
-std::optional<Span> Claims::full_line_in(const SpanIndex<Ticket>& index, const Span& span,
-                                         Ticket ticket) const {
-  Span common;
-  size_t waiting = 0;
-  index.for_overlapping(span, [&](const Span& theirs, Ticket other) {
-    if (waiting == options_.longest_line || other >= ticket || entries_.at(other).stage != Stage::waiting)
-      return;
-    if (theirs.begin >= common.end) waiting = 0;  // They come in the order of their beginnings.
-    if (waiting++ == 0 || theirs.end < common.end) common.end = theirs.end;
-    common.begin = theirs.begin;
-  });
-  return waiting == options_.longest_line ? std::optional(std::move(common)) : std::nullopt;
-}
-
-// One that has waited for room at one node passes the others, which might never all have room at once.
-std::optional<Claims::Door> Claims::full_chain_of(const Entry& entry, size_t most_waiting) const {
-  if (!entry.flows) return std::nullopt;
-  for (const Span& node : entry.forecast) {
-    if (!entry.queued_at.empty() && entry.queued_at != node.begin) continue;
-    if (!overlaps_.has_room(node, most_waiting)) return Door{node.begin, node.end};
-    if (Door door{node.begin, node.end}; !entry.door && !entry.is_in_line && lobbies_.contains(door))
-      return door;
-  }
-  return std::nullopt;
-}
-
-std::optional<Claims::Door> Claims::door_for(Ticket ticket, const Entry& entry) const {
-  if (std::optional<Door> door = full_chain_of(entry, options_.longest_line)) return door;
-  if (claims_.size() <= options_.longest_line) return std::nullopt;
-  std::optional<Span> full;
-  for (auto read = entry.reads.begin(); !full && read != entry.reads.end(); ++read)
-    full = full_line_in(writes_, *read, ticket);
-  for (auto write = entry.writes.begin(); !full && write != entry.writes.end(); ++write)
-    full = full_line_in(reads_, *write, ticket);
-  if (!full) return std::nullopt;
-  for (const auto& [door, tickets] : lobbies_) {
-    if (door.first < full->end && full->begin < door.second) return door;
-  }
-  return Door{full->begin, full->end};
-}
-
-void Claims::admit_from_lobbies(Instant now, std::vector<Turn>& turns) {
-  for (const auto& [door, tickets] : lobbies_) {
-    while (!tickets.empty()) {
-      const Ticket first = *tickets.begin();
-      Entry& entry = entries_.at(first);
-      std::optional<Door> next = door_for(first, entry);
-      if (next == door) break;
-      wait_at(std::move(next), first, entry);
-      if (unsettled_.erase(first) > 0) look_at(now, first, turns);
-    }
-  }
-  std::erase_if(lobbies_, [](const auto& lobby) { return lobby.second.empty(); });
-  lobbies_are_due_ = false;
-}
-
 void Claims::remove(Ticket ticket) {
   Entry& entry = entries_.at(ticket);
   step_out(ticket, entry);
@@ -311,6 +236,7 @@ void Claims::set_deadline(Ticket ticket, Entry& entry, Instant deadline) {
 
 void Claims::end(SessionId session) {
   overlaps_.forget(session);
+  slack_.on_heard(last_poll_, session);
   const auto found = claims_.find(session);
   if (found == claims_.end()) return;
   // Its agent lets a session have only one Reads unanswered.
@@ -324,7 +250,7 @@ void Claims::on_logged(const wire::Request& request, const std::vector<Span>& wr
   if (!is_holder(session)) return end(session);
   Entry& entry = entries_.at(claims_.at(session));
   if (entry.commit) return;
-  slack_ -= slack_ / kSlackPerTurn;
+  slack_.on_commit();
   const auto* commit = std::get_if<Commit>(&request.command);
   if (commit == nullptr && entry.must_not_lose) return;  // A program may write beside its transaction.
   if (commit == nullptr || writes.empty()) return end(session);
@@ -346,20 +272,6 @@ std::vector<Span> Claims::merges_in(const std::vector<Span>& spans) const {
   std::ranges::copy_if(merging_, std::back_inserter(found),
                        [&](const Span& span) { return overlaps_any(spans, span); });
   return united(std::move(found));
-}
-
-// No new merge may get in the way of a commit that waits for its verdict.
-Claims::Ticket Claims::obstacle_of_merge(SessionId session, const Command& command,
-                                         const std::vector<Span>& spans) const {
-  const auto* commit = std::get_if<Commit>(&command);
-  if (!std::holds_alternative<Merge>(command) && (commit == nullptr || commit->parts == 0)) return {};
-  for (const Ticket other : committing_) {
-    if (is_holder(session) && other >= claims_.at(session)) break;
-    const std::vector<Span>& footprint = entries_.at(other).footprint;
-    if (std::ranges::any_of(spans, [&](const Span& span) { return overlaps_any(footprint, span); }))
-      return other;
-  }
-  return {};
 }
 
 void Claims::on_lock_queued(Instant now, SessionId session, RequestNumber lock) {
@@ -408,8 +320,8 @@ void Claims::press(Instant now, Ticket ticket) {
     if (entry.stage != Stage::holding || !entry.flows || std::exchange(entry.is_pressed, true)) continue;
     for (const SessionId earlier : overlaps_.still_ahead_of(entry.session))
       pressed.push_back(claims_.at(earlier));
-    if (entry.expected == 0s) continue;
-    entry.skipped_at = now + entry.expected + std::max(slack_, kLeastSlack);
+    if (entry.expected == 0s || planted(Bug::await_slow_turn)) continue;
+    entry.skipped_at = now + entry.expected + slack_.get();
     set_deadline(next, entry, std::min(entry.end_of_turn, entry.skipped_at));
   }
 }
@@ -479,160 +391,6 @@ std::vector<Claims::Ticket> Claims::tickets() const {
 bool Claims::is_holder(SessionId session) const {
   const auto found = claims_.find(session);
   return found != claims_.end() && entries_.at(found->second).stage == Stage::holding;
-}
-
-std::optional<Key> Claims::lock_behind_long_turn(SessionId session, const Command& command,
-                                                 const std::vector<Span>& writes) const {
-  const auto* commit = std::get_if<Commit>(&command);
-  if (long_turns_.empty() || commit == nullptr || !commit->is_of_run || is_holder(session))
-    return std::nullopt;
-  std::optional<Key> first;
-  std::vector<Span> spans = writes;
-  for_each_part<Lock>(command, [&](const Lock& lock) {
-    if (!first && !lock.names.empty()) first = lock.names.front();
-    std::ranges::transform(lock.names, std::back_inserter(spans), span_of_lock);
-  });
-  for (const Ticket turn : long_turns_) {
-    const auto is_held = [&](const Span& span) { return overlaps_any(entries_.at(turn).reads, span); };
-    if (std::ranges::any_of(spans, is_held)) return first;
-  }
-  return std::nullopt;
-}
-
-bool Claims::holds_back(Instant now, SessionId session, const Command& command,
-                        const std::vector<Span>& writes) {
-  if (empty() || planted(Bug::write_past_claim) || lock_behind_long_turn(session, command, writes))
-    return false;
-  // One that has just unlocked must not pass, as to the next record. The next look will tell who holds what.
-  if (std::holds_alternative<Lock>(command) && awaited_holders_.contains(session)) {
-    for (const Ticket each : awaiting_locks_) {
-      Entry& entry = entries_.at(each);
-      if (entry.awaited_holder == session && probes_.may_be_freed(entry.session)) await_holder(entry, {});
-    }
-  }
-  const auto* commit = std::get_if<Commit>(&command);
-  if (commit != nullptr && overlaps_.doom_of(session, *commit)) return false;  // It will write nothing.
-  std::vector<Span> with_locks;
-  const auto add_names = [&](const Lock& lock) {
-    if (!planted(Bug::lock_past_claim))
-      std::ranges::transform(lock.names, std::back_inserter(with_locks), span_of_lock);
-  };
-  if (commit == nullptr || !commit->is_of_run) {
-    for_each_part<Lock>(command, add_names);
-  } else {
-    // A brief one is only tested, which costs no turn anything.
-    for (const LockStep& step : commit->locks) {
-      if (const auto* kept = std::get_if<Lock>(&step)) add_names(*kept);
-    }
-  }
-  if (!with_locks.empty()) {
-    with_locks.insert(with_locks.end(), writes.begin(), writes.end());
-    with_locks = united(std::move(with_locks));
-  }
-  const std::vector<Span>& spans = with_locks.empty() ? writes : with_locks;
-
-  const auto held = held_requests_.find(session);
-  const bool is_new = held == held_requests_.end();
-  const Ticket ticket = is_new ? last_ticket_ + 1 : held->second;
-  const auto* lock = std::get_if<Lock>(&command);
-  const std::chrono::milliseconds timeout = lock != nullptr ? lock->timeout.value_or(kAsGoodAsEver) : 0ms;
-  const bool may_queue = paused_ == 0 && !is_holder(session) && held_requests_.size() < kMostCallsInLine;
-  Stage stage = timeout > 0ms && may_queue ? Stage::call : Stage::write;
-  if (!is_new) stage = entries_.at(ticket).stage;
-  const std::vector<SessionId>& ahead = overlaps_.still_ahead_of(session);
-  const bool flows = commit != nullptr && is_holder(session) && entries_.at(claims_.at(session)).flows;
-  const bool is_early = flows && !ahead.empty();
-  const bool has_timed_out =
-      lock != nullptr && (is_new ? timeout == 0ms : now >= entries_.at(ticket).end_of_turn);
-  Ticket obstacle =
-      is_early ? claims_.at(ahead.back()) : obstacle_of_request(ticket, session, stage, spans, has_timed_out);
-  if (!obstacle) obstacle = obstacle_of_merge(session, command, writes);
-  if (!obstacle && flows) obstacle = later_reader_of(session, writes);
-  if (!obstacle) return false;
-  if (flows) press(now, obstacle);
-  if (flows && is_new) wake_behind(entries_.at(claims_.at(session)));  // Earlier turns no longer yield to it.
-  entries_.at(obstacle).behind.push_back(ticket);
-  if (is_new) {
-    ++counters_.writes_behind_claims;
-    held_requests_[session] = ++last_ticket_;
-    // Its own claim keeps such a commit's place.
-    add(ticket, {.session = session,
-                 .stage = stage,
-                 .writes = flows ? std::vector<Span>() : coarsened(spans, kMostOfOneWrite),
-                 .end_of_turn = timeout < kAsGoodAsEver ? now + timeout : kNever});
-  }
-  if (Entry& entry = entries_.at(ticket); stage == Stage::call)
-    set_deadline(ticket, entry, std::min(entry.end_of_turn, now + kNextLookOfCall));
-  return true;
-}
-
-// A turn that has begun since without waiting for this one, and would lose by those writes, as a queue's
-// reader by an append. It must wait for nobody itself.
-Claims::Ticket Claims::later_reader_of(SessionId session, const std::vector<Span>& writes) {
-  Entry& own = entries_.at(claims_.at(session));
-  if (own.yields_to == 0) own.yields_to = last_order_;
-  Ticket found;
-  for (const Span& write : writes) {
-    if (is_within_one(own.soft, write)) continue;  // Its readers rest on this turn.
-    held_.for_overlapping(write, [&](const Span& /*span*/, Ticket other) {
-      const Entry& its = entries_.at(other);
-      if (its.flows && its.order > own.order && its.order <= own.yields_to && !its.commit &&
-          overlaps_.still_ahead_of(its.session).empty() && !held_requests_.contains(its.session))
-        found = std::max(found, other);
-    });
-  }
-  return found;
-}
-
-// A holder passes those that came after it, so that no two wait for each other.
-Claims::Ticket Claims::obstacle_of_request(Ticket ticket, SessionId session, Stage stage,
-                                           const std::vector<Span>& spans, bool has_timed_out) const {
-  const uint64_t own = is_holder(session) ? entries_.at(claims_.at(session)).order : UINT64_MAX;
-  Ticket latest;
-  bool is_in_use = false;
-  const auto consider = [&](const Span& /*span*/, Ticket other) {
-    if (other <= latest && is_in_use) return;
-    if (has_timed_out && long_turns_.contains(other)) return;
-    const Entry& its = entries_.at(other);
-    if (its.order >= own || its.stage == Stage::paused || !is_in_way_of(other, ticket, session, spans))
-      return;
-    latest = std::max(latest, other);
-    is_in_use = is_in_use || its.stage == Stage::holding || awaiting_locks_.contains(other) ||
-                unsettled_.contains(other);
-  };
-  (stage == Stage::call ? reads_ : held_).for_overlapping(spans, consider);
-  if (stage == Stage::call) flowing_.for_overlapping(spans, consider);
-  // Claims that queue for something else must not keep a free lock idle.
-  return !latest || is_in_use ? latest : last_call_before(ticket, spans);
-}
-
-Claims::Ticket Claims::last_call_before(Ticket ticket, const std::vector<Span>& spans) const {
-  Ticket latest;
-  writes_.for_overlapping(spans, [&](const Span& /*span*/, Ticket other) {
-    if (other > latest && other < ticket && entries_.at(other).stage == Stage::call) latest = other;
-  });
-  return latest;
-}
-
-void Claims::on_request_gone(SessionId session) {
-  if (const auto found = held_requests_.find(session); found != held_requests_.end()) remove(found->second);
-}
-
-void Claims::hurry(SessionId session) {
-  const auto held = held_requests_.find(session);
-  if (held == held_requests_.end()) return;
-  Entry& entry = entries_.at(held->second);
-  if (std::exchange(entry.stage, Stage::write) == Stage::write) return;
-  set_deadline(held->second, entry, kNever);
-  woken_.push_back(session);
-}
-
-bool Claims::will_wake(SessionId session) const {
-  const auto held = held_requests_.find(session);
-  return held != held_requests_.end() &&
-         (std::ranges::count(woken_, session) > 0 || std::ranges::any_of(entries_, [&](const auto& each) {
-            return std::ranges::count(each.second.behind, held->second) > 0;
-          }));
 }
 
 // For one that overlaps those spans.
@@ -831,30 +589,13 @@ void Claims::expire(Instant now) {
       if (!is_out_of_time(now, entry)) continue;
       ++counters_.claims_expired;
       has_lost_holder |= now >= entry.end_of_turn;
-      if (now >= entry.skipped_at)
-        slack_ = std::min(std::max(slack_, kLeastSlack) * (kSlackPerSkip + 1) / kSlackPerSkip, kMostSlack);
+      if (now >= entry.skipped_at) slack_.on_skipped(now, entry.session, entry.expected);
     }
     if (std::vector<Span> merging = merges_in(entry.footprint); entry.must_not_lose && !merging.empty())
       behind_merges_[entry.session] = {std::move(merging), now + kLongestWaitForMerges};
     remove(ticket);
   }
   if (has_lost_holder) call_the_roll(now);
-}
-
-// Whatever stopped that holder may have stopped others, and each of those would waste a whole turn.
-void Claims::call_the_roll(Instant now) {
-  const bool includes_lobbies = now >= next_roll_of_lobbies_;
-  if (includes_lobbies) next_roll_of_lobbies_ = now + kBetweenRollsOfLobbies;
-  for (const Ticket ticket : tickets()) {
-    Entry& entry = entries_.at(ticket);
-    if (entry.stage != Stage::waiting || (entry.door && !includes_lobbies)) continue;
-    if (entry.door && entry.flows) next_roll_of_lobbies_ += kRollOfOne;
-    step_out(ticket, entry);
-    entry.stage = Stage::absent;
-    wake_behind(entry);
-    set_deadline(ticket, entry, now + kLongestAbsence);
-    answer(entry.turn, Status::retry);
-  }
 }
 
 Instant Claims::next_due(Instant now) const {

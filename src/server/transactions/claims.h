@@ -13,6 +13,7 @@
 #include "server/options.h"
 #include "server/transactions/lock_probes.h"
 #include "server/transactions/overlaps.h"
+#include "server/transactions/slack.h"
 #include "tree/span_index.h"
 
 namespace larch::server {
@@ -148,6 +149,11 @@ class Claims {
     Instant until;
   };
 
+  static constexpr SpanBudget kMostOfOneWrite{kMaxClaimedSpans, 32 << 10};
+
+  static Span span_of_lock(const Key& name) {
+    return Span::subtree({'\1' + name.bytes});
+  }  // Before every node.
   void add(Ticket ticket, Entry&& entry, std::optional<Door> door = {});
   void wait_at(std::optional<Door> door, Ticket ticket, Entry& entry);  // Without one, in the line.
   void join_line(Ticket ticket, Entry& entry);
@@ -197,7 +203,7 @@ class Claims {
   size_t paused_ = 0;
   uint64_t last_order_ = 0;
   Instant last_poll_;
-  Duration slack_{};  // Beyond a turn's expected time. It grows while many are skipped, as on busy machines.
+  Slack slack_;
   absl::node_hash_map<Ticket, Entry> entries_;  // Nothing may depend on its order.
   size_t bytes_ = 0;
   absl::flat_hash_map<SessionId, Ticket> claims_;

@@ -48,6 +48,7 @@ void begin_lock_command(SimulatedEngine& engine, Frame type, bool is_resumed,
   const bool may_begin_run =
       engine.options.runs && (type == Frame::lock || !engine.transactions->locks().holds.empty());
   if (engine.options.runs && !is_resumed && type != Frame::release_all) engine.runs->before_lock_names();
+  if (!is_resumed) engine.memory.lock_began = engine.host.now();
   if (may_begin_run && !is_resumed) engine.runs->before_lock();
   if (may_begin_run) engine.runs->count_call();
   engine.memory.variables.out_of_time = 0;

@@ -163,7 +163,8 @@ std::optional<Status> Runs::lock(const std::vector<Key>& names, Duration timeout
       stop_before_transaction("lock", may_run_alone, names.front());
     }
     if (timeout > 0s && run_.is_crowded(lacking)) leave_for_crowd();
-    const Duration spent = is_first_call() && run_.lost_tries() > 0 ? run_.age() : Duration();
+    const bool began_here = is_first_call() || planted(Bug::time_lock_from_checkpoint);
+    const Duration spent = began_here && run_.lost_tries() > 0 ? run_.age() : Duration();
     cut("lock");
     time_at_lock_ = spent;
     return std::nullopt;
