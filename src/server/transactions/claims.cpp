@@ -502,8 +502,9 @@ void Claims::look_at(Instant now, Ticket ticket, std::vector<Turn>& turns) {
   const SessionId session = entry.session;
   LockProbes::Finding finding = probes_.look(now, session);
   await_holder(entry, finding.holder);
-  if (!finding.is_ready) return await_locks(ticket, entry, finding);
-  if (entry.flows && !finding.names.empty()) {
+  if (!finding.is_ready) {
+    await_locks(ticket, entry, finding);
+  } else if (entry.flows && !finding.names.empty()) {
     turn_away(session, std::move(finding.names), finding.is_crowded, turns);  // Others would rest on it.
   } else if (std::optional<Door> door = full_chain_of(entry, SIZE_MAX)) {
     wake_behind(entry);

@@ -48,17 +48,26 @@ class LockProbes {
     std::vector<state::TakenLock> taken;
     Instant probed_at = kNever;  // The first look at that.
     Instant first_look = kNever;
+    Instant outwaited;  // When it last waited only because its timeout runs.
     Instant ready_by;
   };
 
+  // A name that has kept claims waiting for long.
+  struct Jam {
+    Instant next_sweep;
+    Instant next_head;
+    Duration between_heads{};  // It doubles, so that they come more slowly than any holders leave.
+  };
+
   void probe(SessionId session, Watch& watch);
-  Instant next_head_of(const Key& name) const;
+  Jam* jam_at(Instant now, const Key& name);
   Finding give_up(Instant now, SessionId session, const Watch& watch);
+  void sweep(Instant now, SessionId session, const Watch& watch, Finding& finding);
 
   LockHistory& history_;
   const std::function<void(Preview&&)> ask_;
   absl::flat_hash_map<SessionId, Watch> watches_;
-  absl::flat_hash_map<std::string, Instant> next_heads_;  // By name.
+  absl::flat_hash_map<std::string, Jam> jams_;  // By name.
   Instant next_purge_;
   InputNumber applied_;
   uint64_t last_serial_ = 0;

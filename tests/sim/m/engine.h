@@ -36,7 +36,7 @@ struct SimulatedEngine {
   struct Memory {
     Variables variables;
     LockCommand command;
-    Instant lock_began;  // The latest such command, whatever rewinds have brought it back since.
+    Instant lock_began;              // The latest such command, whatever rewinds have brought it back since.
     LockCounts locks;                // As M defines them, whatever the library thinks.
     std::vector<LockCounts> levels;  // At each TSTART.
     bool can_restart = false;

@@ -14,6 +14,7 @@ class Crowds : public RunStory {
     bool awaits = false;
     hospital::Desk desk;
     hospital::Desk next;
+    int awaited = 0;
   };
   // Of the users that have runs.
   struct Figures {
@@ -63,6 +64,18 @@ class Crowds : public RunStory {
         agent(0).after(span, [&process] { process.resume(); });
       }
       keep_starving(every, span);
+    });
+  }
+  void keep_stalling_awaited_calls(Duration span) {
+    agent(0).after(1ms, [=, this] {
+      if (busy_ == 0) return;
+      for (User& user : users_) {
+        const int awaited = user.job->counts().awaited;
+        if (std::exchange(user.awaited, awaited) == awaited || user.process->paused()) continue;
+        user.process->pause();
+        agent(0).after(span, [&user] { user.process->resume(); });
+      }
+      keep_stalling_awaited_calls(span);
     });
   }
 
@@ -209,6 +222,16 @@ TEST_P(Crowds, AlsoIfTheyHadWrittenBeforeThatLock) {
   const Figures figures = measure("add", 1);
   EXPECT_LT(figures.awaited, 0.1);
   EXPECT_LT(figures.longest, 1200ms);
+}
+
+// Whoever really gets the lock is slow to free it, as on a starved machine. Its queue must not outlive them.
+TEST_P(Crowds, AndLeaveNoStreamOfSlowHoldersBehind) {
+  add_users(300, /*awaits=*/false, {.lock_timeout = 200ms});
+  Caller& clerk = open(0);
+  ASSERT_TRUE(call(clerk, Lock{{hospital::header_of("SIGNON")}}).ok());
+  agent(0).after(2s, [&] { start(clerk, UnlockAll{}); });
+  keep_stalling_awaited_calls(500ms);
+  EXPECT_LT(measure("signon", 1, 1s).longest, 3500ms);
 }
 
 TEST_P(Crowds, GiveUpOnAHolderWhenTheirTimeoutsEnd) {

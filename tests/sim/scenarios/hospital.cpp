@@ -113,7 +113,7 @@ class Terminal {
  private:
   // ZHTERM
   void lock(const Key& name) {
-    while (!m_.lock({name}, 3s)) continue;
+    while (!m_.lock({name}, desk_.lock_timeout)) continue;
   }
   void under(const Key& name, const Task& work) {
     lock(name);

@@ -14,7 +14,8 @@ struct Desk {
   bool is_ordering = false;
   bool uses_transactions = false;
   bool times_its_adds = false;  // By a fine clock, which ends its run with the new record locked.
-  Duration last_computing{};    // At the end of each action.
+  Duration lock_timeout = 3s;
+  Duration last_computing{};  // At the end of each action.
 };
 
 std::vector<Update> initial_nodes();

@@ -382,8 +382,7 @@ std::optional<Result> Runs::end(std::string_view cause, std::optional<Increment>
 std::optional<Result> Runs::exchange(std::vector<larch::Call> calls) {
   const Tally::Wait wait(tally_);
   if (try_.has_changed && !planted(Bug::give_up_sent_writes)) return process_.exchange(std::move(calls));
-  std::optional<Result> answer = process_.exchange(
-      std::move(calls), [last = BootClock::now() + kOutage] { return BootClock::now() >= last; });
+  std::optional<Result> answer = process_.exchange(std::move(calls), in_outage());
   // They may yet be granted.
   if (!answer && !try_.kept.empty() && !planted(Bug::keep_given_up_locks))
     process_.send(Command(Unlock{{try_.kept.begin(), try_.kept.end()}}));
@@ -402,7 +401,10 @@ Run::Look Runs::look_at(const Lock& lock) {
   try_.transaction_waited += BootClock::now() - began;
   try_.overdue = "lock";  // The next transaction will probably have to be alone too.
   if (!result) fall_back(1, "outage");
-  return result ? run_.on_looked(lock, *result) : Run::Look::unclear;
+  if (!result) return Run::Look::unclear;
+  // The next call for that name is to wait for a turn too.
+  const bool is_busy = result->status == Status::conflict && result->number == kLockIsTaken && result->flag;
+  return is_busy && !is_in_transaction_() ? Run::Look::busy : run_.on_looked(lock, *result);
 }
 
 void Runs::send(std::vector<larch::Call> calls) {

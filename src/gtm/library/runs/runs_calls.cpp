@@ -149,6 +149,15 @@ std::optional<Status> Runs::lock(const std::vector<Key>& names, Duration timeout
       lacking.names.empty() || run_.lock(lacking, is_hopeful) ? Run::Look::granted : Run::Look::unclear;
   if (look == Run::Look::unclear && timeout <= 0s && try_.is_alone && is_uncuttable())
     look = look_at(lacking);
+  const bool began_here = is_first_call() || planted(Bug::time_lock_from_checkpoint);
+  const Duration spent = began_here && run_.lost_tries() > 0 ? run_.age() : Duration();
+  // If a crowd asked for the lock as their timeouts ended, one of them would always get it, and not the
+  // claims.
+  if (look == Run::Look::unclear && timeout > 0s && spent >= timeout) {
+    look = look_at(lacking);
+    if (look == Run::Look::busy) cut("lock");
+    if (look == Run::Look::busy) time_at_lock_ = spent;
+  }
   if (look == Run::Look::busy) return Status::lock_timeout;
   if (look == Run::Look::unclear) {
     // A timer that the transaction has set wouldn't ring in a wait ahead of it.
@@ -163,8 +172,6 @@ std::optional<Status> Runs::lock(const std::vector<Key>& names, Duration timeout
       stop_before_transaction("lock", may_run_alone, names.front());
     }
     if (timeout > 0s && run_.is_crowded(lacking)) leave_for_crowd();
-    const bool began_here = is_first_call() || planted(Bug::time_lock_from_checkpoint);
-    const Duration spent = began_here && run_.lost_tries() > 0 ? run_.age() : Duration();
     cut("lock");
     time_at_lock_ = spent;
     return std::nullopt;

@@ -418,6 +418,7 @@ Result Transactions::lock(const std::vector<Key>& names, const LockWait& wait) {
   };
   if (const auto status =
           process_.foresees_refusal(Lock{names}) ? std::nullopt : runs_.lock(names, timeout)) {
+    if (const Duration spent = runs_.take_time_at_lock(); spent > 0s) restart_lock_timeout(spent);
     if (status == Status::lock_timeout) end_timeout();
     return {*status};
   }
