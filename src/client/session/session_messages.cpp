@@ -7,16 +7,9 @@
 #include "base/planted.h"
 #include "client/loop/core.h"
 #include "client/session/session.h"
-#include "tree/move_position.h"
 
 namespace larch::client {
 namespace {
-
-// Servers of 0.8.0 may deny the read by which a client learns that its session lives.
-bool is_old_denial(const Read& read, const Result& result) {
-  const auto* get = std::get_if<Get>(&read);
-  return result.status == Status::denied && get != nullptr && get->key == kPositionNode;
-}
 
 // A Cancel can pass its Lock inside the server, so it is repeated until the Lock is answered.
 constexpr Duration kCancelPeriod = 100ms;
@@ -248,7 +241,6 @@ void Session::on_answers(Instant now, wire::Answers&& answers) {
       const bool is_claim = std::holds_alternative<Claim>(std::get<Read>(calls_[i].work));
       if (!answers.cached)
         core_.count(is_claim ? usage::Wait::lock : usage::Wait::cold_read, now - calls_[i].sent_at);
-      if (is_old_denial(std::get<Read>(calls_[i].work), answers.results[i])) answers.results[i] = {};
       calls_[i].result = std::move(answers.results[i]);
       calls_[i].result->provenance = {
           .as_of = answers.as_of, .is_guess = answers.guessed, .floor = answers.floor};

@@ -4,18 +4,10 @@
 
 namespace larch::server {
 
-bool is_test_of_session(const wire::Reads& reads, const Read& read) {
-  if (reads.means_percent.value) return false;
-  const auto* get = std::get_if<Get>(&read);
-  const auto* data = std::get_if<Data>(&read);
-  return (get != nullptr && get->key == Key::of("%")) || (data != nullptr && data->key == Key::of("%"));
-}
-
 Result answer_within(const wire::Reads& reads, const Read& read, absl::FunctionRef<Result()> answer) {
   const RightsPtr& rights = reads.rights;
   if (!rights) return answer();
-  if (const std::optional<Refusal> refusal = rights->refusal_of(read))
-    return is_test_of_session(reads, read) ? Result{} : denial(*refusal);
+  if (const std::optional<Refusal> refusal = rights->refusal_of(read)) return denial(*refusal);
   const Key* fence = rights->fence_of(read);
   Result result = answer();
   if (fence != nullptr && result.ok() && !fence->contains(result.key)) return {};

@@ -8,9 +8,6 @@
 // Keeps from an agent what it may not read. Any thread may call these.
 namespace larch::server {
 
-// Programs of 0.8.0 read ^% to learn whether a session still lives, and can't connect if that is denied.
-bool is_test_of_session(const wire::Reads& reads, const Read& read);
-
 // The refusal of the read, or else what `answer` gives, as if the tree ended at the edge of the rights.
 Result answer_within(const wire::Reads& reads, const Read& read, absl::FunctionRef<Result()> answer);
 

@@ -128,8 +128,7 @@ void Warden::screen(Instant now, Path path, const RightsPtr& rights, wire::Reads
   const bool is_recorded = !path.channel && reads.route && !wire::is_for_lock(reads);
   for (Read& read : reads.reads) {
     if (auto* claim = std::get_if<Claim>(&read)) narrow(*rights, *claim);
-    if (const auto refusal =
-            is_recorded && !is_test_of_session(reads, read) ? rights->refusal_of(read) : std::nullopt)
+    if (const auto refusal = is_recorded ? rights->refusal_of(read) : std::nullopt)
       record(now, path, *refusal, leader);
   }
 }
