@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/planted.h"
 #include "consensus/raft_impl.h"
 
@@ -53,6 +54,7 @@ void RaftImpl::become_leader(Candidate winner) {
 }
 
 Index RaftImpl::append(Payload payload, std::optional<Membership> membership) {
+  LARCH_CHECK(leading() != nullptr && writes_.state().vote == self_);
   const bool has_new_grantors = membership && membership->grantors != log_.membership().grantors;
   const Entry entry{log_.last().index + 1, term(), std::move(payload), std::move(membership)};
   log_.append(entry);
@@ -156,6 +158,7 @@ void RaftImpl::advance_commit(Leader& leader) {
   leader.vouched = std::max(leader.vouched,
                             membership.vouchers() < membership.quorum() ? held_by(Enough::to_vouch) : agreed);
   if (committed > commit_ && has_site_lease(leader, now_)) {
+    LARCH_CHECK(log_.id_at(committed).term == term());  // Counting copies proves nothing of older entries.
     commit_ = committed;
     note_recovery_from_try();
     tell_keepers_of_commit(leader);

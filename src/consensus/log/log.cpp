@@ -89,11 +89,12 @@ const Membership& Log::membership_at(Index index) const {
 }
 
 void Log::add_slot(const Recovered::Summary& entry) {
+  LARCH_CHECK(entry.term >= last().term);
   slots_.push_back({entry.term, end_of(last().index) + entry.payload_bytes + kEntryOverhead, entry.checksum});
 }
 
 void Log::append(const Entry& entry) {
-  LARCH_CHECK(entry.index == last().index + 1 && entry.term >= last().term);
+  LARCH_CHECK(entry.index == last().index + 1);
   add_slot(Recovered::Summary::of(entry));
   payloads_.push_back(entry.payload);
   if (entry.membership) memberships_[entry.index] = *entry.membership;
@@ -101,6 +102,7 @@ void Log::append(const Entry& entry) {
 
 void Log::cut_from(Index index) {
   LARCH_CHECK(index > start_.index && index > memberships_.begin()->first);
+  LARCH_CHECK(index <= last().index + 1);
   const size_t count = last().index + 1 - index;
   slots_.resize(slots_.size() - count);
   payloads_.resize(payloads_.size() - std::min(count, payloads_.size()));

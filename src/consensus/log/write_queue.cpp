@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
+
 namespace larch::consensus {
 
 WriteQueue::WriteQueue(const HardState& state, Deposits deposits)
@@ -16,6 +18,7 @@ WriteBatch& WriteQueue::open() {
 }
 
 void WriteQueue::set_state(const HardState& state) {
+  LARCH_CHECK(state.term >= state_.term);
   state_.term = state.term;
   state_.vote = state.vote;
   state_.known_bad = state.known_bad;
@@ -54,6 +57,7 @@ uint64_t WriteQueue::deposit(EscrowId escrow, Deposit deposit) {
 void WriteQueue::drop_deposits(const std::function<bool(const Deposit&)>& is_settled) {
   std::erase_if(deposits_.kept, [&](const Deposit& deposit) {
     if (!is_settled(deposit)) return false;
+    LARCH_CHECK(deposited_bytes_ >= deposit.input.size());
     deposited_bytes_ -= deposit.input.size();
     deposits_changed_ = true;
     return true;
@@ -66,7 +70,11 @@ void WriteQueue::list_tail(const Parting& parting, Index last, std::vector<Depos
   drop_deposits([](const Deposit& /*any*/) { return true; });
 }
 
-void WriteQueue::append(const Entry& entry) { open().entries.push_back(entry); }
+void WriteQueue::append(const Entry& entry) {
+  std::vector<Entry>& entries = open().entries;
+  LARCH_CHECK(entries.empty() || entries.back().index + 1 == entry.index);
+  entries.push_back(entry);
+}
 
 void WriteQueue::discard_through(EntryId id) { open().discard_through = id; }
 
@@ -131,6 +139,7 @@ std::optional<WriteBatch> WriteQueue::take(Instant now, EntryId last) {
     barriers_.pop_front();
     awaited_barrier_ = next.batch.sequence;
   }
+  LARCH_CHECK(next.batch.sequence > (issued_.empty() ? written_ : issued_.back().sequence));
   issued_.push_back({next.batch.sequence, next.last, now});
   return std::move(next.batch);
 }

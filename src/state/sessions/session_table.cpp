@@ -130,6 +130,7 @@ Session& SessionTable::open(const wire::Open& open, ClusterTime now) {
   const Table table = ledger_.format() >= kFormat5 ? Table::identities : Table::plain_identities;
   const Session::Identity row{table == Table::identities ? digest_of(open.secret) : open.secret, open.nonce,
                               now, open.owner};
+  LARCH_CHECK(!sessions_.contains(counters_.last_id + 1));
   Session& session = add(++counters_.last_id, row, table);
   session.progress.deadline = now + lease_length();
   session.lease = leases_.insert(leases_.end(), &session);
@@ -167,6 +168,7 @@ void SessionTable::refuse_renewals(Session& session) {
 }
 
 void SessionTable::cut_lease(Session& session, ClusterTime now) {
+  LARCH_CHECK(!session.ended());
   refuse_renewals(session);
   change(session).deadline = std::min(now + ClusterTime(1), leases_.front()->progress.deadline);
   leases_.splice(leases_.begin(), leases_, session.lease);
@@ -174,6 +176,7 @@ void SessionTable::cut_lease(Session& session, ClusterTime now) {
 
 void SessionTable::end(Session& session, Phase how, ClusterTime now) {
   LARCH_CHECK(!session.ended());
+  LARCH_CHECK(how == Phase::expired || how == Phase::closed);
   leases_.erase(session.lease);
   live_.erase(session.id);
   Session::Progress& progress = change(session);
@@ -232,6 +235,7 @@ void SessionTable::store_reply(Session& session, const Result& result) {
   }
   if (result == Result{}) return;
   if (wire::is_large(result)) large_replies_changed_.insert(session.id);
+  LARCH_CHECK(session.replies.empty() || session.replies.rbegin()->first < progress.used);
   session.replies.emplace_hint(session.replies.end(), progress.used, result);
   ledger_.insert(Table::replies, ReplyKey{session.id, progress.used}, result);
 }
@@ -326,6 +330,7 @@ Session::Progress& SessionTable::change(Session& session) {
 void SessionTable::forget(Session& session) {
   const SessionId id = session.id;
   confirm(session, session.progress.used);
+  LARCH_CHECK(session.ended() && session.replies.empty());
   ledger_.erase(session.identity_table, id);
   ledger_.erase(Table::progress, id);
   by_nonce_and_secret_.erase({session.identity.nonce, session.identity.digest});

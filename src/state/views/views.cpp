@@ -5,6 +5,7 @@
 #include <bit>
 #include <iterator>
 
+#include "base/check.h"
 #include "state/entry.h"
 
 namespace larch::state {
@@ -42,6 +43,7 @@ Result Views::open(SessionId session, ClusterTime now, Store& store, const Overl
         Status::limit, fmt::format("at most {} views may be open, and {} in one session", most, most_own));
   }
   const ViewId id = ++last_id_;
+  LARCH_CHECK(!views_.contains(id));
   views_[id] = {session, now};
   by_age_.emplace(now, id);
   by_session_.emplace(session, id);
@@ -75,6 +77,7 @@ void Views::close(SessionId session, ViewId view) {
   by_age_.erase({views_.at(view).renewed, view});
   views_.erase(view);
   ledger_.erase(Table::views, view);
+  LARCH_CHECK(views_.size() == by_age_.size() && views_.size() == by_session_.size());
   drop_contents({session, view});
 }
 

@@ -172,6 +172,7 @@ void Log::write_frame() {
   {
     const MutexLock lock(mutex_);
     index_.add(frame_, current_->header().number, extent);
+    LARCH_CHECK(frame_.entries.empty() || index_.last() == frame_.entries.back().index);
   }
   frame_.restart = false;
   frame_.entries.clear();
@@ -204,6 +205,7 @@ void Log::roll_if_full() {
 void Log::retire_unneeded_segments() {
   const MutexLock lock(mutex_);
   const uint64_t needed = index_.first_segment().value_or(current_->header().number);
+  LARCH_CHECK(segments_.contains(needed));
   while (segments_.begin()->first < needed) {
     const std::shared_ptr<Segment> segment = segments_.extract(segments_.begin()).mapped();
     if (const std::optional<Passed> passed = index_.take_passed(segment->header().number)) {

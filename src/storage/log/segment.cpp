@@ -8,6 +8,7 @@
 #include <cstring>
 #include <thread>
 
+#include "base/check.h"
 #include "storage/files/bad_sectors.h"
 #include "storage/files/stop.h"
 
@@ -81,6 +82,7 @@ void Segment::resume(uint64_t end) {
 }
 
 Extent Segment::append_and_sync(const Frame& frame, SyncWriter& writer) {
+  LARCH_CHECK(round_down(end_) + last_block_.size() == end_);  // Else it would overwrite synced frames.
   const std::string bytes = encode_frame(frame, header_.salt, end_);
   write_blocks(writer, file_, round_down(end_), last_block_, bytes);
   const Extent extent{end_, bytes.size()};
