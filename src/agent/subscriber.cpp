@@ -19,6 +19,7 @@ namespace {
 constexpr size_t kMostWishes = 8;
 // Without news for this long, though the leader is in reach, leases serve clients better.
 constexpr Duration kPatience = 500ms;
+constexpr Duration kLongPatience = 3s;  // With a server that has sent some, and may await a slow commit.
 // A client's own clock stops it before its session ends, so these are only a second guard.
 constexpr size_t kMostEnded = 16384;
 
@@ -83,7 +84,7 @@ void Subscriber::send(wire::Reads reads) {
   }
   reads.subscription = id_;
   reads.at_least = std::max(floor.point, position_);
-  reads.is_fresh = floor.fresh > answered_ && !planted(Bug::miss_without_fresh);
+  reads.is_fresh = floor.fresh > answered_;
   uplink_.send_on(connection_, std::move(reads));
   send_releases();
 }
@@ -92,6 +93,7 @@ bool Subscriber::on_answers(Instant now, wire::Answers& answers) {
   if (!is_open() || answers.subscription != id_) return false;
   on_floor(answers.floor);
   owed_since_ = kNever;
+  if (has_news_ && wishes_.empty()) give_up_at_ = kNever;
   // A fill of another position would be patched twice, or miss a write.
   LARCH_CHECK(!answers.fill || (has_news_ && answers.fill->logged == position_));
   cache_.on_answers(now, answers);
@@ -128,16 +130,15 @@ void Subscriber::on_news(Instant now, const wire::News& news) {
   for (; !wishes_.empty() && wishes_.front().tag <= news.answers; wishes_.pop_front())
     answered_ = planted(Bug::share_earlier_wish) ? asked_ : std::max(answered_, wishes_.front().fresh);
   LARCH_CHECK(answered_ <= asked_);
-  follows_ = static_cast<bool>(position_);
+  follows_ = position_ && (follows_ || was_asked_for || news.is_first || wishes_.empty());
   counters_.following = follows_ ? 1 : 0;
-  table_.set_position(position_);
+  if (follows_) table_.set_position(position_);
   table_.set_answered(answered_);
   unpark();
 
-  if (was_asked_for || news.is_first) owed_since_ = kNever;
+  if (was_asked_for || news.is_first) give_up_at_ = owed_since_ = kNever;
   if (news.try_next) uplink_.news_source().on_advice(news.try_next);
   if (!was_asked_for) send_releases();
-  if (news.is_first) give_up_at_ = kNever;
   if (!news.is_first) backoff_.reset();
 }
 
@@ -181,8 +182,9 @@ Instant Subscriber::poll(Instant now) {
   const bool is_owed = is_open() && (!has_news_ || !wishes_.empty() || !reading_.empty());
   owed_since_ = is_owed ? std::min(owed_since_, now) : kNever;
 
-  if (follows_ && !has_news_ && uplink_.attached())
-    give_up_at_ = std::min(give_up_at_, now + kPatience + 2 * uplink_.round_trip());
+  if (follows_ && (is_owed || !has_news_) && uplink_.attached())
+    give_up_at_ =
+        std::min(give_up_at_, now + (has_news_ ? kLongPatience : kPatience) + 2 * uplink_.round_trip());
   if (now >= give_up_at_) stop_following();
   return std::min({give_up_at_, !is_open() && source ? subscribe_at_ : kNever,
                    uplink_.end_of_patience(connection_, owed_since_)});

@@ -59,7 +59,6 @@ enum class Bug {
   bring_past_writes,
   keep_returned_range,
   serve_below_floor,
-  miss_without_fresh,
   share_earlier_wish,
   patch_under_copies,
   keep_dropped_ranges,

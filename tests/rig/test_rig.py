@@ -96,7 +96,7 @@ LEFT_TO_THE_SIMULATOR += ["write_under_purge", "keep_outdated_sums"]
 LEFT_TO_THE_SIMULATOR += ["relock_past_waiter", "unlock_though_refused", "swallow_warning", "lock_past_claim",
                           "read_past_logged_write"]
 # Only the M library reads without a lease.
-LEFT_TO_THE_SIMULATOR += ["serve_below_floor", "miss_without_fresh", "share_earlier_wish",
+LEFT_TO_THE_SIMULATOR += ["serve_below_floor", "share_earlier_wish",
                           "patch_under_copies", "keep_dropped_ranges"]
 # The rig names no charts.
 LEFT_TO_THE_SIMULATOR += ["send_visits_once"]

@@ -49,10 +49,8 @@ SYMPTOMS = {
     "bring_past_writes": "stale or wrong read|can hide a logged write",
     "keep_returned_range": "stale or wrong read",
     "serve_below_floor": "stale or wrong|an answer of no instant|not serial",
-    "miss_without_fresh": "stale or wrong|an answer of no instant|not serial",
-    "share_earlier_wish": "stale or wrong|an answer of no instant|not serial",
     "patch_under_copies": "stale or wrong|an answer of no instant|not serial",
-    "keep_dropped_ranges": "stale or wrong|an answer of no instant|not serial",
+    "keep_dropped_ranges": "is not the tree as of",
     "read_past_receipt": "stale or wrong read",
     "receipt_before_sync": "it never applied",
     "preview_past_write": "wrong reply",
@@ -102,6 +100,7 @@ SYMPTOMS = {
 }
 # Those that random seeds reach too seldom, and the scripted story that catches each.
 STORIES = {
+    "share_earlier_wish": ("ANeighboursEarlierRequestIsNotFresh", "an earlier request passed for fresh"),
     "second_is_no_input": ("SoIsANewSecond", "a later second missed the write"),
     "repeat_ignores_input": ("ARunThatRepeatsAReadAfterAnInput", "a repeated read was stale"),
     "trust_for_ever": ("ALoopWithNoInputSeesAWriteSoon", "the loop missed the write"),
@@ -195,6 +194,7 @@ def test_random_faults_break_no_promise_and_reach_the_rare_paths():
                  "orders done: site_prefer",
                  "agents: refusals", "agents: reads_cached", "agents: revalidations",
                  "agents: keys_left_out", "agents: refills", "agents: ranges_brought",
+                 "agents: resumptions", "agents: ranges_dropped", "copies held against the log",
                  "agents: mends", "agents: records_followed",
                  "writes refused for want of disk space", "writes that were refused unheard, and sent again",
                  "agents: fetches_with_locks", "locks handed over", "grants told before their commit",

@@ -24,7 +24,9 @@ wire::ConnectionId NewsSource::choose(Instant now, const Way& way) {
       if (is_here(member.id) && usable(member.id)) return usable(member.id);
     }
   }
-  if (advised_ && !usable(advised_)) advised_ = {};
+  // One that has been removed gets no more of the log.
+  if (!usable(advised_) || std::ranges::count(servers_.members(), advised_, &wire::ServerAddress::id) == 0)
+    advised_ = {};
   return advised_ ? usable(advised_) : way.connection;
 }
 

@@ -276,6 +276,24 @@ TEST_F(Following, WithoutNewsItFallsBackOnLeases) {
   EXPECT_TRUE(table_.follows());
 }
 
+TEST_F(Following, SoItDoesIfTheOnlyServerFallsSilent) {
+  take_copy(1);
+  ask(field(1, 1), after_input());
+  for (int beats = 0; beats < 40; ++beats, run(100ms)) {
+    for (const wire::Heartbeat& beat : sent<wire::Heartbeat>(uplink_))
+      receive(uplink_, wire::HeartbeatReply{beat.tag});
+  }
+  EXPECT_FALSE(table_.follows() || sent<wire::Reads>(uplink_).at(0).subscription);
+}
+
+TEST_F(Following, ItLeavesAServerThatHasBeenRemoved) {
+  receive(uplink_,
+          wire::News{.subscription = subscription_, .position = position_, .history = 1, .try_next = {3}});
+  ASSERT_THAT(sent<wire::Subscribe>(server(3)), SizeIs(1));
+  receive(uplink_, wire::Directory{{1}, {1}, {1}, {members_[0], members_[1]}});
+  EXPECT_THAT(sent<wire::Subscribe>(uplink_), SizeIs(1));
+}
+
 TEST_F(AgentTest, UnderAnOldLeaderReadsWithAFloorAreLeased) {
   start();
   receive(client_, wire::WantCopies{.largest = 1 << 20, .follows = true});
