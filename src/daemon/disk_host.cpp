@@ -27,6 +27,7 @@ constexpr size_t kScoutThreads = 8;
 constexpr Duration kWarmingAfterDiskRead = 10s;
 constexpr Duration kStoreFallsBehind = 5ms;  // Without a batch.
 constexpr size_t kMostEntriesAhead = 16;
+constexpr size_t kMostUnawaitedLists = 256;
 constexpr size_t kChoreThreads = 3;
 constexpr size_t kDigesterThreads = 3;
 constexpr size_t kFileSenderThreads = 4;
@@ -180,13 +181,16 @@ void DiskHost::warm_for_entry(Index index, std::vector<state::Touch>&& touches) 
 
 // While no read reaches the disk, only one touch in so many is made. A list with cold keys then most likely
 // shows that before more of them have been passed over than a short request may have.
-void DiskHost::warm_and_scout(Scouting&& scouting) {
-  const auto make = [this, current = replica()](const state::Touch& touch, size_t position) {
+Warmers::Make DiskHost::toucher() {
+  return [this, current = replica()](const state::Touch& touch, size_t position) {
     if (position % std::max<size_t>(options_.few_touches, 1) == 0 || reads_disk(BootClock::now()))
       current->warm(touch);
   };
+}
+
+void DiskHost::warm_and_scout(Scouting&& scouting) {
   const auto job = std::make_shared<Scouting>(std::move(scouting));
-  warmers_.warm_in_turns(std::move(job->touches), make, [this, job](Warmers::Touches&& touches) {
+  warmers_.warm_in_turns(std::move(job->touches), toucher(), [this, job](Warmers::Touches&& touches) {
     job->touches = std::move(touches);
     scout_now(std::move(*job));
   });
@@ -245,9 +249,23 @@ void DiskHost::preview(Preview preview) {
   }));
 }
 
-void DiskHost::scout(Scouting scouting) {
-  if (!scouting.touches.empty()) return warm_and_scout(std::move(scouting));
-  scouts_.submit([this, scouting = std::move(scouting)]() mutable { scout_now(std::move(scouting)); });
+void DiskHost::warm(std::vector<state::Touch>&& touches) {
+  if (unawaited_lists_ < kMostUnawaitedLists)
+    std::ranges::move(touches, std::back_inserter(unawaited_touches_));
+}
+
+void DiskHost::flush() {
+  for (Scouting& scouting : std::exchange(scoutings_, {})) {
+    if (!scouting.touches.empty()) {
+      warm_and_scout(std::move(scouting));
+    } else {
+      scouts_.submit([this, scouting = std::move(scouting)]() mutable { scout_now(std::move(scouting)); });
+    }
+  }
+  if (unawaited_touches_.empty()) return;
+  ++unawaited_lists_;
+  warmers_.warm_in_turns(std::exchange(unawaited_touches_, {}), toucher(),
+                         [this](Warmers::Touches&& /*made*/) { --unawaited_lists_; });
 }
 
 void DiskHost::scout_now(Scouting&& scouting) {

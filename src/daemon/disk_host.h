@@ -38,7 +38,8 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void load_entries(const consensus::Load& load) override;
   void apply(std::vector<consensus::Entry> entries) override;
   void preview(Preview preview) override;
-  void scout(Scouting scouting) override;
+  void scout(Scouting scouting) override { scoutings_.push_back(std::move(scouting)); }
+  void warm(std::vector<state::Touch>&& touches) override;
   bool reads_disk(Instant now) const override;
   Duration time_computed() const override { return processor_time_of_thread(); }
   void read(std::vector<ReadJobPtr> jobs) override;
@@ -92,12 +93,14 @@ class DiskHost final : public Host, private net::Loop::Poller {
   using ApplyJob = std::variant<Entries, Task>;
 
   Instant poll(Instant now) override;
+  void flush() override;
   std::shared_ptr<Replica> replica();
   void write_batches(std::vector<consensus::WriteBatch>& batches);
   Applied apply_now(const Entries& entries);
   void apply_jobs(std::vector<ApplyJob>& jobs);
   void read_jobs(std::vector<ReadJobPtr>& jobs);
   void walk(std::vector<ReadJobPtr>& jobs);
+  Warmers::Make toucher();
   void warm_and_scout(Scouting&& scouting);
   void scout_now(Scouting&& scouting);
   void warm_entries(const Entries& entries);
@@ -126,8 +129,12 @@ class DiskHost final : public Host, private net::Loop::Poller {
   std::shared_ptr<Replica> replica_;
   std::atomic<size_t> admin_calls_ = 0;
   std::map<wire::ConnectionId, std::stop_source> verifiers_;  // The loop's.
-  std::deque<consensus::Entry> unwarmed_;                     // The loop's. They are with the applier.
-  std::atomic<Index> stored_;  // No read is still to be made for this entry, or an earlier one.
+  // The loop's. To wake a thread costs it as much as a commit does, so these are handed on once in each turn.
+  std::vector<Scouting> scoutings_;
+  std::vector<state::Touch> unawaited_touches_;
+  std::atomic<size_t> unawaited_lists_ = 0;
+  std::deque<consensus::Entry> unwarmed_;  // The loop's. They are with the applier.
+  std::atomic<Index> stored_;              // No read is still to be made for this entry, or an earlier one.
   std::atomic<Instant> last_stored_;
   // The applying thread's.
   CommitSize commit_size_;

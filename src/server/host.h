@@ -29,6 +29,8 @@ class Host {
   virtual void preview(Preview preview) = 0;
   // In any order, through Scouting::run. Core::on_scouted.
   virtual void scout(Scouting scouting) = 0;
+  // Makes these soon, unless it is far behind with others. Nothing follows.
+  virtual void warm(std::vector<state::Touch>&& /*touches*/) {}
   // Whether the store has lately had to wait for a disk.
   virtual bool reads_disk(Instant /*now*/) const { return false; }
   // For how long, in all, the calling thread has had a processor.

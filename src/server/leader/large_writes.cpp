@@ -22,7 +22,8 @@ constexpr size_t kIncrementsPerCondition = 16;
 constexpr size_t kWorkThatNeverYields = 2 << 10;  // Such as an unlock's. It is under the least grain.
 constexpr Duration kWariness = 1s;
 constexpr size_t kMostTrustedGuesses = 32;
-// Guesses may be to blame for such an apply. They are then scouted for so many times as long as it took.
+constexpr size_t kMostTrustedTouches = 64;
+// A run may be to blame for such an apply. None is then trusted for so many times as long as it took.
 constexpr Duration kSuspectApply = 20ms;
 constexpr int kDoubtPerStall = 50;
 constexpr Duration kLongestDoubt = 60s;
@@ -93,6 +94,11 @@ void LargeWrites::submit(Instant now, AttachmentId attachment, wire::Message&& m
   const size_t work = updates > 0 ? wire::work_of(updates, logged) : 0;
   const bool is_of_job = work > 0 && pace_.on_request(now, session, work) && work > kWorkThatNeverYields;
   std::vector<state::Touch> cold = warming_.cold_touches(now, request->command);
+  if (!cold.empty() && cold.size() <= kMostTrustedTouches && trusts_run(now, request->command)) {
+    // They are made while it commits, as on a follower.
+    warming_.on_warmed(now, cold);
+    parts_.host.warm(std::exchange(cold, {}));
+  }
   const bool is_next = !held_.contains(session) && !must_await_term(request->command);
   const bool is_for_scout = is_next && needs_scout(now, request->command);
   if (is_next && !is_for_scout && weight == 0 && cold.empty() && (!is_of_job || !pace_.is_holding_back()) &&
@@ -151,26 +157,26 @@ bool LargeWrites::must_await_term(const Command& command) const {
           std::holds_alternative<Merge>(command));
 }
 
-// A run guesses where somebody has just read, so the store knows the way. Half of all saves do so, and a
-// scout would lengthen each one's turn at its header. See journal/cost-of-an-action.md.
-bool LargeWrites::trusts_guesses_of(Instant now, const Command& command) const {
+// A run guesses and kills where somebody has just read, so the store mostly knows the way. Nearly every save
+// does one or the other, and to wait for another thread would lengthen its turn. See
+// journal/cost-of-an-action.md.
+bool LargeWrites::trusts_run(Instant now, const Command& command) const {
   const auto* commit = std::get_if<Commit>(&command);
   return commit != nullptr && commit->is_of_run && commit->conditions.empty() &&
-         commit->guesses.size() <= kMostTrustedGuesses && now >= doubts_guesses_until_;
+         commit->guesses.size() <= kMostTrustedGuesses && now >= doubts_runs_until_;
 }
 
 void LargeWrites::on_applied(Instant now, const state::Outcome& outcome, Duration took) {
   merging_ = outcome.merging;
   pace_.on_applied(now, took);
   if (took > kSuspectApply)
-    doubts_guesses_until_ =
-        std::max(doubts_guesses_until_, now + std::min(took * kDoubtPerStall, kLongestDoubt));
+    doubts_runs_until_ = std::max(doubts_runs_until_, now + std::min(took * kDoubtPerStall, kLongestDoubt));
 }
 
 // Most values are short, so a few reads at a time are spared the wait.
 bool LargeWrites::needs_scout(Instant now, const Command& command) const {
   if (state::needs_scout(command, merging_)) return true;
-  if (state::ranges_tested_by(command) > 0 && !trusts_guesses_of(now, command)) return true;
+  if (state::ranges_tested_by(command) > 0 && !trusts_run(now, command)) return true;
   if (const size_t reads = reads_in(command); reads > 0) {
     if (now < wary_until_ || unapplied_.total().unweighed + reads > parts_.options.max_unweighed_reads)
       return true;

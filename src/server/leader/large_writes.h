@@ -76,7 +76,7 @@ class LargeWrites {
   bool has_room_for(SessionId session, size_t bytes) const;
   bool is_shut(Instant now, size_t ignored_work = 0) const;
   bool must_await_term(const Command& command) const;
-  bool trusts_guesses_of(Instant now, const Command& command) const;
+  bool trusts_run(Instant now, const Command& command) const;
   bool needs_scout(Instant now, const Command& command) const;
   bool takes_turns(const Held& held) const;
   bool is_turn_awaited() const {
@@ -119,7 +119,7 @@ class LargeWrites {
   std::vector<HugeMerge> unlisted_;
   Instant paced_until_ = Instant::min();
   Instant wary_until_ = Instant::min();  // No read goes unweighed until then.
-  Instant doubts_guesses_until_ = Instant::min();
+  Instant doubts_runs_until_ = Instant::min();
   Instant deposits_heavy_until_ = Instant::min();
 };
 

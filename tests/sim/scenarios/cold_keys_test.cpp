@@ -42,6 +42,20 @@ TEST_P(ColdKeys, HoldUpOnlyTheirOwnSessionAndKeepItsOrder) {
   EXPECT_TRUE(await(group).ok());
 }
 
+TEST_P(ColdKeys, OfARunAreWarmedWhileItCommitsUntilAnApplyIsSlow) {
+  const auto is_quick = [&](int64_t chart) {
+    leader().stall_scouts(300ms);
+    const Time began = now();
+    const Commit commit{.guesses = {{Key::of("PAT", chart), larch::Test::has_value}}, .is_of_run = true};
+    EXPECT_EQ(call(*job, commit).status, Status::conflict);
+    return now() - began < 200ms;
+  };
+  EXPECT_TRUE(is_quick(1));
+  leader().stall_store(50ms);
+  EXPECT_TRUE(is_quick(2));
+  EXPECT_FALSE(is_quick(3));
+}
+
 TEST_P(ColdKeys, AreWarmedOnceForABusyCounter) {
   const uint64_t before = leader().core().counters().requests_warmed;
   ASSERT_TRUE(call(*job, dose(7)).ok());
