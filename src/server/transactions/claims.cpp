@@ -56,6 +56,7 @@ void Claims::submit(AttachmentId attachment, wire::Reads&& reads) {
                            !committing_.contains(last->second);
   const Instant latest_end = keeps_place ? entries_.at(last->second).latest_end : kNever;
   const bool is_in_turn = keeps_place && entries_.at(last->second).stage != Stage::absent;
+  if (keeps_place && !is_in_turn) on_answer_to_roll(last_poll_);
   Ticket ticket = keeps_place ? last->second : Ticket{};
   end(session);
 

@@ -190,6 +190,7 @@ class Claims {
   void await_holder(Entry& entry, SessionId holder);
   void adopt_held_writes(Ticket ticket, Entry& entry);
   void call_the_roll(Instant now);
+  void on_answer_to_roll(Instant now);
   void answer(const Turn& turn, Status status);
 
   Attachments& attachments_;
@@ -226,6 +227,10 @@ class Claims {
   std::map<Door, std::set<Ticket>> lobbies_;
   bool lobbies_are_due_ = false;
   Instant next_roll_of_lobbies_;
+  struct {
+    Instant called;
+    Instant heard;
+  } roll_;  // The last.
   std::set<Ticket>
       long_turns_;  // They have been kept beyond an ordinary one, and so delay no lock's timeout.
 };

@@ -9,7 +9,9 @@ namespace {
 constexpr Duration kLongestAbsence = 2s;
 // Else the crowd's answers could make the next holder late too. With one more turn, it is no more than 2 s.
 constexpr Duration kBetweenRollsOfLobbies = 400ms;
-constexpr Duration kRollOfOne = 200us;  // So that a large crowd's answers leave the leader most of its time.
+// Times as long as the answers took. On a slow leader each roll would else cause the next, for ever.
+constexpr int kRestAfterRoll = 8;
+constexpr Duration kStraggler = 250ms;  // After the answer before.
 
 }  // namespace
 
@@ -71,14 +73,19 @@ void Claims::admit_from_lobbies(Instant now, std::vector<Turn>& turns) {
   lobbies_are_due_ = false;
 }
 
+void Claims::on_answer_to_roll(Instant now) {
+  if (now < roll_.heard + kStraggler) roll_.heard = now;
+}
+
 // Whatever stopped that holder may have stopped others, and each of those would waste a whole turn.
 void Claims::call_the_roll(Instant now) {
+  if (now < roll_.heard + (roll_.heard - roll_.called) * kRestAfterRoll) return;
+  roll_ = {now, now};
   const bool includes_lobbies = now >= next_roll_of_lobbies_;
   if (includes_lobbies) next_roll_of_lobbies_ = now + kBetweenRollsOfLobbies;
   for (const Ticket ticket : tickets()) {
     Entry& entry = entries_.at(ticket);
     if (entry.stage != Stage::waiting || (entry.door && !includes_lobbies)) continue;
-    if (entry.door && entry.flows) next_roll_of_lobbies_ += kRollOfOne;
     step_out(ticket, entry);
     entry.stage = Stage::absent;
     wake_behind(entry);
