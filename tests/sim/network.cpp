@@ -224,7 +224,7 @@ void Network::receive(wire::ConnectionId connection, std::string_view bytes) {
     std::optional<wire::Message> message =
         self.local ? wire::take_frame(bytes) : self.multiplexer.take(process.now(), bytes, self.outbox);
     if (!message) break;
-    process.endpoint().on_message(process.now(), connection, std::move(*message));
+    process.deliver(connection, *std::move(message));
   }
   self.partial_frame = std::string(bytes);
   if (!self.outbox.empty() || self.multiplexer.waiting_bytes() > 0) process.flush_later(connection);

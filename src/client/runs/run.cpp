@@ -18,6 +18,9 @@ using Step = Run::Next::Step;
 
 constexpr Duration kLongestRun = 50ms;
 constexpr Duration kLongestRunWithWaits = 250ms;
+// So many end no run, however long they take. Or a slow cluster would get several commits for each action,
+// and so become slower still.
+constexpr int kFreeWaits = 64;
 // A batch job that keeps losing would hold up other writers for a whole run each time.
 constexpr Duration kLongestContendedRun = 5ms;
 constexpr int kLossesOfContendedBatch = 3;
@@ -63,6 +66,8 @@ struct Run::State {
     Instant due;
     Duration grace{};
     Duration waited{};  // For reads.
+    int waits = 0;
+    Duration waited_freely{};
     Instant ended;
     Instant deadline = kNever;   // The end of the first tick that it has read.
     Instant last_call = kNever;  // If it ends by then, it should make that.
@@ -164,9 +169,14 @@ void Run::State::begin_try() {
 // Else a long link or a busy machine would cut each action in pieces, which hold their locks for trips.
 void Run::State::excuse(Duration waited) {
   now.waited += waited;
-  if (now.grace != kShortGrace) now.grace = std::min(kGraceUnderLock + now.waited, kLongestGrace);
+  if (++now.waits <= kFreeWaits) now.waited_freely = now.waited;
+  if (now.grace != kShortGrace) {
+    now.grace =
+        kGraceUnderLock + std::max(now.waited_freely, std::min(now.waited, kLongestGrace - kGraceUnderLock));
+  }
   if (batch_losses < kLossesOfContendedBatch && source.now() - waited < now.due)
-    now.due = std::min(now.due + waited, now.began + kLongestRunWithWaits);
+    now.due = std::min(now.due + waited,
+                       now.began + std::max(kLongestRunWithWaits, kLongestRun + now.waited_freely));
 }
 
 void Run::State::note_change() {

@@ -51,6 +51,7 @@ void Process::die(bool silently) {
   running_ = paused_ = false;
   ++life_;
   inbox_.clear();
+  unread_.clear();
   unflushed_.clear();
   next_poll_ = next_timer_ = wanted_wake_ = Time::max();
   network_.drop_connections(*this, silently);
@@ -91,6 +92,26 @@ void Process::post(const Task& task) {
 void Process::after(Duration delay, Task task) {
   timeline_.after(delay, [this, life = life_, task = std::move(task)] {
     if (life == life_) post(task);
+  });
+}
+
+void Process::deliver(wire::ConnectionId connection, wire::Message&& message) {
+  if ((cost_of_message_ == 0s && unread_.empty()) || peer(connection)->role != wire::Role::agent)
+    return endpoint().on_message(now(), connection, std::move(message));
+  unread_.emplace_back(connection, std::move(message));
+  if (unread_.size() == 1) read_next();
+}
+
+void Process::read_next() {
+  const wire::Message& next = unread_.front().second;
+  const bool is_work = std::holds_alternative<wire::Request>(next) ||
+                       std::holds_alternative<wire::Escrowed>(next) ||
+                       std::holds_alternative<wire::Reads>(next);
+  after(is_work ? cost_of_message_ : Duration(), [this] {
+    auto [connection, message] = std::move(unread_.front());
+    unread_.pop_front();
+    if (!unread_.empty()) read_next();
+    if (peer(connection) != nullptr) endpoint().on_message(now(), connection, std::move(message));
   });
 }
 

@@ -25,6 +25,9 @@ class Process : public wire::Transport {
   void cut_power();
   void pause();
   void resume();
+  // It takes this long over each message from an agent, one after another. Others' don't wait behind those.
+  void set_cost_of_message(Duration cost) { cost_of_message_ = cost; }
+  void deliver(wire::ConnectionId connection, wire::Message&& message);
 
   Instant now() const;
   Time time_of(Instant instant) const;
@@ -65,6 +68,7 @@ class Process : public wire::Transport {
   virtual void after_event() {}
 
   void die(bool silently);
+  void read_next();
   void poll_at(Time when);
   void poll();
 
@@ -79,6 +83,8 @@ class Process : public wire::Transport {
   Duration clock_offset_{};
   int64_t drift_per_million_ = 0;
   std::deque<Task> inbox_;
+  Duration cost_of_message_{};
+  std::deque<std::pair<wire::ConnectionId, wire::Message>> unread_;
   Time next_poll_ = Time::max();
   Time next_timer_ = Time::max();
   Time wanted_wake_ = Time::max();
