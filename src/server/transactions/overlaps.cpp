@@ -9,7 +9,7 @@
 namespace larch::server {
 namespace {
 
-constexpr double kLeastWindow = 8;
+constexpr double kLeastWindow = 32;  // With fewer, a slow line on idle machines would never catch up.
 constexpr double kMostWindow = 64;
 // Doom takes at most a window of tries, and halves it. So as many succeed before it is that wide again.
 constexpr double kGrowthOfWindow = 0.5;

@@ -46,7 +46,7 @@ class Overlaps {
   const std::vector<SessionId>& still_ahead_of(SessionId session) const;
 
  private:
-  static constexpr size_t kFirstWindow = 24;
+  static constexpr size_t kFirstWindow = 32;
 
   struct Link {
     SessionId session;

@@ -11,7 +11,7 @@ namespace larch::server {
 
 // How long a slow turn is awaited beyond its expected time. A skip was a mistake if its commit then comes
 // sooner than those behind could be done again, as on machines that are merely busy. This settles where one
-// turn in a hundred is skipped by mistake.
+// turn in 400 is skipped by mistake.
 class Slack {
  public:
   Duration get() const { return slack_; }
@@ -29,7 +29,7 @@ class Slack {
  private:
   static constexpr Duration kLeast = 2ms;
   static constexpr Duration kMost = 1s;
-  static constexpr int kCommitsPerShrinking = 256;
+  static constexpr int kCommitsPerShrinking = 1024;
 
   Duration slack_ = kLeast;
   absl::flat_hash_map<SessionId, Instant> regrets_;

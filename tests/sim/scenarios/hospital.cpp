@@ -6,7 +6,6 @@ namespace larch::sim::hospital {
 namespace {
 
 constexpr int64_t kRecordsAtFirst = 4;
-constexpr Duration kStep = 100us;  // Of computing, for a field or a subscriber.
 
 struct File {
   Key root;
@@ -146,7 +145,7 @@ class Terminal {
     sets ? m_.set(entry, "") : m_.kill(entry);
   }
   void put(const std::string& file, char field, const std::string& value) {
-    m_.compute(kStep);
+    m_.compute(desk_.step);
     if (field == 'P') get("PATIENT", 'N');
     index(file, field, get(file, field), false);
     m_.set(record_in(file).child(std::string(1, field)), value);
@@ -234,7 +233,7 @@ class Terminal {
 
   // ZHKERN and ZHTASK
   void event(const std::string& file) {
-    m_.compute(kStep);
+    m_.compute(desk_.step);
     m_.set(scratch("EVENT").child(1),
            m_.get(Key::of("PAR", 1)) + m_.get(files().at("ITEM").root.child(1, "N")));
     m_.set(scratch("EVENT").child(2), get(file, 'P') + get(file, 'S'));
@@ -259,7 +258,7 @@ class Terminal {
   }
   // Removes a list's first entry, and leaves its task locked.
   Key take_task(const Key& list) {
-    m_.compute(kStep);
+    m_.compute(desk_.step);
     Key entry;
     under(list, [&] {
       const Key time = m_.ask(Order{list.child("")}).key;
@@ -272,7 +271,7 @@ class Terminal {
     return entry;
   }
   void advance(const Key& entry, const std::string& step) {
-    m_.compute(2 * kStep);
+    m_.compute(2 * desk_.step);
     const Key state = Key::of("TASK", entry.last_subscript(), "STATE");
     m_.set(state, m_.get(state) + step);
   }
@@ -518,7 +517,6 @@ Desk act(Mumps& m, Desk desk, const std::string& action) {
   const auto found =
       std::ranges::find(Terminal::actions(), action, [](const auto& each) { return each.first; });
   action == "arrive" ? terminal.arrive() : (terminal.*found->second)();
-  if (desk.last_computing > 0s) m.compute(desk.last_computing);
   m.print("+");
   return desk;
 }

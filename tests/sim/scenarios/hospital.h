@@ -15,7 +15,7 @@ struct Desk {
   bool uses_transactions = false;
   bool times_its_adds = false;  // By a fine clock, which ends its run with the new record locked.
   Duration lock_timeout = 3s;
-  Duration last_computing{};  // At the end of each action.
+  Duration step = 100us;  // Of computing, for a field or a subscriber.
 };
 
 std::vector<Update> initial_nodes();

@@ -112,8 +112,8 @@ class LargeSite : public RunStory {
     const std::string action = deck_.at(random.below(deck_.size()));
     // The busiest gets 2% of the saves, as among the benchmark's 100,000.
     user.desk.patient = patient_number(static_cast<int64_t>(std::pow(uniform(), 2) * (kPatients - 1)));
-    // With the steps' own computing, a median of 4 ms. One in a hundred takes over 14.
-    const Duration computing = duration_of(0.002 / std::pow(uniform(), 0.4));
+    // For each of 5 to 40 steps. One save in a hundred computes for six times as long.
+    const Duration computing = duration_of(0.0002 / std::pow(uniform(), 0.4));
     const bool stalls = random.one_in(load_.stall_odds);
     if (stalls) {
       agent(0).after(random.between(0ms, 20ms), [&user] { user.process->pause(); });
@@ -121,7 +121,7 @@ class LargeSite : public RunStory {
     }
     user.job->start(
         [=, desk = user.desk](Mumps& m) mutable {
-          desk.last_computing = std::min<Duration>(computing, 30ms);
+          desk.step = std::min<Duration>(computing, 1500us);
           hospital::act(m, desk, action);
         },
         [=, this, &user](const Result& result) {
