@@ -22,6 +22,19 @@ def test_a_transaction_that_only_tries_a_busy_lock_keeps_its_header_for_no_round
     assert outcomes(gtm)["awaited"] < 20, outcomes(gtm)
 
 
+def test_a_crowd_times_out_in_the_claims_though_its_timeout_is_read_from_a_node(make_directory):
+    gtm, holder = with_runs(make_directory), make_directory(agent=1).mumps()
+    holder.run("set ^WAIT=1,^FILE(0)=0 lock +^FILE(0)")
+    crowd = [gtm.mumps() for _ in range(24)]
+    for m in crowd:
+        m.start('set n=0 xecute "for  lock +^FILE(0):^WAIT quit:$test  set n=n+1" '
+                "set ^FILE(0)=^FILE(0)+1 lock -^FILE(0) write n>1")
+    holder.run("hang 5 lock")
+    assert [m.result() for m in crowd] == len(crowd) * ["1"]
+    assert holder.run("write ^FILE(0)") == str(len(crowd))
+    assert outcomes(gtm)["awaited"] < len(crowd), outcomes(gtm)
+
+
 def test_a_run_that_has_found_a_name_busy_gets_it_once_it_is_free(gtm):
     m, other = gtm.mumps(), gtm.mumps()
     for expected in "0101":

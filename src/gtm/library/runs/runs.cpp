@@ -62,6 +62,10 @@ void Runs::enable(std::function<bool()> is_in_transaction) {
 void Runs::before_lock() {
   rewind::safe_point();
   let_output_out_before_lock();
+  // Only here, since its arguments may have read nodes, and so begun a run.
+  const bool is_crowded = std::exchange(has_timed_out_in_crowd_, false) && !try_.has_acted;
+  if (is_open() && (++try_.lock_calls == cut_before_lock_ || is_crowded) && !is_in_transaction_())
+    rewind::output_barrier("lock");
   if (pays() && should_begin()) begin(Mode::trying);
 }
 
@@ -152,7 +156,7 @@ void Runs::begin(Mode mode) {
   LARCH_CHECK(!is_in_transaction_() && !claim_ && output_.empty());
   LARCH_CHECK(mode == Mode::trying || !advance_.has_any());
   mode_ = mode;
-  cut_before_ = cut_before_names_ = 0;
+  cut_before_ = cut_before_names_ = cut_before_lock_ = 0;
   has_lost_guarded_ = false;
   interrupted_ = kNever;
   tally_.begin_try();

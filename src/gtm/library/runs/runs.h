@@ -111,12 +111,13 @@ class Runs final : rewind::Owner, Speculation {
     size_t answers = 0;  // That the program has had, to any call.
     size_t transactions = 0;
     size_t lock_commands = 0;
+    size_t lock_calls = 0;  // The same, counted once they have their arguments.
     Instant transaction_began;
     Instant began;
     Duration computed_before{};  // The processor's time by then.
     Duration excused{};          // Of the time since.
     Key hoped_for;               // The new record that it has last locked, if that call could wait.
-    size_t hoped_at = 0;         // In lock commands.
+    size_t hoped_at = 0;         // In lock calls.
     Duration transaction_waited{};
     Instant timeout_at_transaction;  // When $ZTIMEOUT was then to ring.
     bool is_alone = false;           // Nothing came before the last transaction.
@@ -213,13 +214,15 @@ class Runs final : rewind::Owner, Speculation {
   Duration longest_transaction_{};  // $ZMAXTPTIME
   Instant deadline_ = kNever;
   Duration time_at_lock_{};
-  size_t cut_before_ = 0;          // The transaction, from 1, that an earlier try could not get through.
-  bool may_run_alone_ = false;     // If not, it is awaited.
-  size_t cut_before_names_ = 0;    // The lock command, from 1, among whose names an earlier try had to end.
-  std::optional<Ticket> claim_;    // For the next try.
-  size_t awaited_ = 0;             // How many more calls are to begin no run.
-  size_t fallbacks_ = 0;           // Since a run last applied.
-  std::optional<Result> failure_;  // Of a run that has been rewound. The next call gets it.
+  size_t cut_before_ = 0;        // The transaction, from 1, that an earlier try could not get through.
+  bool may_run_alone_ = false;   // If not, it is awaited.
+  size_t cut_before_names_ = 0;  // The lock command, from 1, among whose names an earlier try had to end.
+  size_t cut_before_lock_ = 0;   // The lock call, from 1, at which a crowd waits.
+  bool has_timed_out_in_crowd_ = false;  // So the next lock call is probably the same.
+  std::optional<Ticket> claim_;          // For the next try.
+  size_t awaited_ = 0;                   // How many more calls are to begin no run.
+  size_t fallbacks_ = 0;                 // Since a run last applied.
+  std::optional<Result> failure_;        // Of a run that has been rewound. The next call gets it.
 };
 
 }  // namespace larch::gtm

@@ -127,9 +127,9 @@ Result Runs::apply(Atomic group) {
 // The next try ends before that command, or before that of the record which it hopes to add. So a run begins
 // there, and can wait for its turn while the timeout runs.
 void Runs::leave_for_crowd() {
-  const size_t command = try_.kept.contains(try_.hoped_for) ? try_.hoped_at : try_.lock_commands;
-  if (is_first_call() || command == 0 || command == cut_before_names_ || owed_ != Owed::nothing) return;
-  cut_before_names_ = command;
+  const size_t command = try_.kept.contains(try_.hoped_for) ? try_.hoped_at : try_.lock_calls;
+  if (is_first_call() || command == 0 || command == cut_before_lock_ || owed_ != Owed::nothing) return;
+  cut_before_lock_ = command;
   lose(Owed::same_try, Tally::Outcome::uncuttable, "lock");
   throw Leave();
 }
@@ -155,8 +155,11 @@ std::optional<Status> Runs::lock(const std::vector<Key>& names, Duration timeout
   // claims.
   if (look == Run::Look::unclear && timeout > 0s && spent >= timeout) {
     look = look_at(lacking);
-    if (look == Run::Look::busy) cut("lock");
-    if (look == Run::Look::busy) time_at_lock_ = spent;
+    if (look == Run::Look::busy) {
+      cut("lock");
+      time_at_lock_ = spent;
+      has_timed_out_in_crowd_ = true;
+    }
   }
   if (look == Run::Look::busy) return Status::lock_timeout;
   if (look == Run::Look::unclear) {
@@ -180,7 +183,7 @@ std::optional<Status> Runs::lock(const std::vector<Key>& names, Duration timeout
     run_.on_timeout(lacking, timeout, is_first_call());
     if (run_.is_new_record(names.front())) {
       try_.hoped_for = names.front();
-      try_.hoped_at = try_.lock_commands;
+      try_.hoped_at = try_.lock_calls;
     }
   }
   try_.kept.insert(names.begin(), names.end());
