@@ -124,6 +124,8 @@ These twenty decisions shape the rest.
 - [Carriers: sockets and TLS leave the core thread, but only under load](carriers.md)
 - [What limits the leader once its networking has moved](leader-roofline.md)
 - [What a hospital action costs the leader](cost-of-an-action.md)
+- [One memory of writes, and no second thread in a commit's way](one-memory-of-writes.md)
+- [Why overload outlasted its cause](overload.md)
 - [Stewards: followers own their agents' ranges](stewards.md)
 
 ## Storage

@@ -1,7 +1,7 @@
 # What a hospital action costs the leader
 
 **Problem.** A large site makes 8,000 actions a second, so the core thread has 124 µs for each, and should take under 60.
-It took about 700. **The goal is missed:** it now takes 335, at the rates that we could reach, and the rest is flat.
+It took about 700. **The goal is missed:** it now takes 335, at the rates that we could reach, and the rest is flat. [A later redesign](one-memory-of-writes.md) goes on from here.
 
 **Method.** The mix of `bench/m_hospital.py` with short pauses: 160 terminals, 8 agents, 5,000 patients, 2 ms links. `$HOROLOG`
 was replaced by a constant, so that the older code could carry a load too. Figures are µs of user time an action, without spinning,

@@ -159,7 +159,7 @@ bool LargeWrites::must_await_term(const Command& command) const {
 
 // A run guesses and kills where somebody has just read, so the store mostly knows the way. Nearly every save
 // does one or the other, and to wait for another thread would lengthen its turn. See
-// journal/cost-of-an-action.md.
+// journal/one-memory-of-writes.md.
 bool LargeWrites::trusts_run(Instant now, const Command& command) const {
   const auto* commit = std::get_if<Commit>(&command);
   return commit != nullptr && commit->is_of_run && commit->conditions.empty() &&
