@@ -29,7 +29,6 @@ PLANTS = {
     "lose_lapsed_recall": ([], "linearizable"),
     "lease_what_is_written": ([], "linearizable"),
     "stale_cache_lease": (["cut_agent"], "linearizable"),
-    "trust_follower": (["hide_leader"], "linearizable"),
     "forget_deposits": (["strand_leader"], LOST_DEPOSIT),
     "receipt_before_sync": (["strand_in_blackout"], LOST_DEPOSIT),
     "read_past_receipt": ([], "linearizable"),
@@ -57,10 +56,6 @@ LEFT_TO_THE_SIMULATOR += ["keep_deadlock"]  # queues.py makes rings, but plants 
 # Its rounds write too little for any log to be cut.
 LEFT_TO_THE_SIMULATOR += ["follow_other_history", "hide_partial_catch_up", "catch_up_unflushed",
                           "serve_uncommitted_log"]
-# These need a steward to be appointed, lost or late within a commit of a write.
-LEFT_TO_THE_SIMULATOR += ["steward_starts_early", "steward_outlives_lease", "pass_new_steward",
-                          "forget_lost_steward", "clear_before_recalls", "forget_unsettled", "pass_bulletins",
-                          "lease_what_is_unsettled"]
 # These need a subscriber that checks each position, and moves between servers at the wrong moment.
 LEFT_TO_THE_SIMULATOR += ["fresh_is_committed", "fresh_when_deposed", "fresh_by_follower",
                           "fresh_by_earlier_question", "drop_range_untold", "news_passes_logged_write",
@@ -185,11 +180,11 @@ def test_m_programs_with_the_library_outlive_their_agents_and_bear_forks_and_int
     assert counts["crash_agent"] + counts["stop_agent"] and counts["gtm_jobs"] and counts["gtm_interrupts"]
 
 
-def test_reads_that_followers_answer_break_no_promise(folder):
+def test_calls_that_go_through_followers_break_no_promise(folder):
     counts = counts_of_a_good_run(folder, "--seed", 4, "--seconds", 20, "--pause", 15, "--clinic-rate", 0,
                                   "--through-followers", "--faults", "crash", "slow_disk", "transfer",
-                                  "cut_links", "bounce", "--until", "steward_answers", "steward_doubts")
-    assert counts["steward_answers"] and counts["steward_doubts"]
+                                  "cut_links", "bounce", "--until", "relayed_agents")
+    assert counts["relayed_agents"]
 
 
 def test_damaged_bytes_and_wrong_clocks_cost_only_connections(folder):
@@ -284,7 +279,7 @@ def test_every_planted_bug_has_its_faults_here():
 def assert_caught(folder, bug, faults, *words):
     words = ["--dir", folder, "--seed", 1, "--round", PLANTED_ROUND, "--clinic-rate", 0,
              "--far", "only" if bug in IN_ESCROW else "never", *["--crowded"] * (bug in IN_A_CROWD),
-             *["--hot-locks"] * (bug in AT_HOT_LOCKS), *["--wards", 100] * (bug == "trust_follower"), *words,
+             *["--hot-locks"] * (bug in AT_HOT_LOCKS), *words,
              "--faults", *faults]
     # A lost deposit may only stop its session. So would any hang, so that doesn't count as catching it.
     rig = run("rig.py", "--seconds", 240, *["--despite-stuck"] * (PLANTS[bug][1] == LOST_DEPOSIT), *words,
@@ -320,23 +315,13 @@ def test_the_calls_of_one_gateway_are_enough_to_catch_a_bug(folder, protocol, bu
     assert_caught(folder, bug, PLANTS[bug][0], "--clients", protocol)
 
 
-@pytest.mark.planted
-def test_agents_kept_from_the_leader_catch_it_trusting_its_followers(folder):
-    assert_caught(folder, "trust_follower", [], "--through-followers")
-
-
-def crowd(folder, plant="none"):
+def crowd(folder):
     return run("crowd.py", folder / "crowd", "--agents", 32, "--seconds", 5, "--patients", 300,
-               "--sessions", 128, "--recorders", 4, "--least-reads", 100, plant=plant)
+               "--sessions", 128, "--recorders", 4)
 
 
 def test_faults_of_a_crowded_leader_and_its_followers_break_no_promise(folder):
     assert crowd(folder).returncode == 0
-
-
-@pytest.mark.planted
-def test_a_crowd_catches_a_leader_that_trusts_its_followers(folder):
-    assert "BROKEN linearizable" in crowd(folder, plant="trust_follower").stdout
 
 
 def test_the_stalls_can_be_measured_and_a_dead_agents_locks_last_their_lease(folder):
