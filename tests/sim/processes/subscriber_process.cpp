@@ -46,6 +46,12 @@ void SubscriberProcess::stay_with(ServerId server) {
   request_poll();
 }
 
+void SubscriberProcess::come_from_another_history() {
+  move(now());
+  ++log_history_;
+  for (auto& [id, range] : ranges_) range.second[range.first.begin] = "lost";
+}
+
 void SubscriberProcess::move(Instant now) {
   if (connection_) close(connection_);
   is_open_ = false;
@@ -106,7 +112,7 @@ void SubscriberProcess::act() {
     send(connection_, wire::Release{{range->first}, subscription_});
     ranges_.erase(range);
   }
-  Asked asked = ask(random().one_in(2));
+  Asked asked = ask(wants_fresh_ && random().one_in(2));
   if (random().one_in(2)) {
     send(connection_, wire::WantNews{subscription_, ++last_wish_, asked.is_fresh});
     wishes_[last_wish_] = std::move(asked);

@@ -20,6 +20,8 @@ class SubscriberProcess final : public Process, private wire::Endpoint {
   // The last time that it asked for fresh news and got it, with all that it was told borne out.
   Time last_fresh() const { return unchecked_.empty() ? last_fresh_ : Time{}; }
   void stay_with(ServerId server);  // From now on.
+  void set_wants_fresh(bool wants) { wants_fresh_ = wants; }
+  void come_from_another_history();  // With writes that this one has lost.
   void retire() { is_retired_ = true; }
   wire::Endpoint& endpoint() override { return *this; }
 
@@ -57,6 +59,7 @@ class SubscriberProcess final : public Process, private wire::Endpoint {
   ServerId home_;
   wire::ConnectionId connection_;
   bool is_open_ = false;
+  bool wants_fresh_ = true;
   bool is_retired_ = false;
   Instant move_at_;
   Instant act_at_;
