@@ -339,7 +339,7 @@ void Core::follow_raft(Instant now) {
     log::info("no longer the leader of term {}. {}", leader_->term().value, raft_.report(now).advice);
     publish_directory(now);
     leader_->detach_all();
-    publisher_.set_lead(nullptr);
+    publisher_.set_lead(nullptr, nullptr);
     host_.discard(std::move(leader_));  // It may hold a million ranges.
   }
   if (!leader_ && raft_.is_leader() && !raft_.is_arbiter()) {
@@ -350,7 +350,7 @@ void Core::follow_raft(Instant now) {
     leader_ = std::make_unique<LeaderTerm>(LeaderTerm::Parts{raft_, transport_, host_, sessions_, writes_,
                                                              options_, counters_, clocks_, publisher_},
                                            format_, now);
-    publisher_.set_lead(&leader_->history());
+    publisher_.set_lead(&leader_->history(), &leader_->answer_window());
   }
   publish_directory(now);
 }
@@ -477,8 +477,8 @@ Instant Core::poll(Instant now) {
   feed_applier(now);
   bulk_reads_.poll(now, leader_.get());
   Instant wake = scribe_.poll(now, leader_.get());
-  if (leader_) wake = std::min(wake, leader_->poll(now));
   wake = std::min(wake, publisher_.poll(now, is_fit_to_read()));
+  if (leader_) wake = std::min(wake, leader_->poll(now));
   if (raft_.wants_password()) raft_.add_password(host_.draw_secret());
   watch_lead(now);
   watch_sites(now);

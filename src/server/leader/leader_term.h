@@ -82,6 +82,7 @@ class LeaderTerm {
   Term term() const { return term_; }
   LogPoint logged() const { return proposer_.logged(); }
   const WriteHistory& history() const { return history_; }
+  AnswerWindow& answer_window() { return reads_.window(); }
   Load load() const {
     return {attachments_.size(), leases_.size(), gate_.held(), reads_.outstanding(),
             attachments_.relayed_count()};

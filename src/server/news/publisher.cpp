@@ -317,6 +317,7 @@ void Publisher::finish_reads() {
     if (Subscriber* subscriber = subscribers_.find(reading.subscriber)) {
       if (reading.job->newest_seen > index_ && !planted(Bug::fill_ahead_of_news)) return false;
       if (subscriber->told > place_ && lead() == nullptr) return false;
+      if (window_ != nullptr && window_->is_full()) return false;
       answer(*subscriber, reading);
     }
     LARCH_CHECK(reading_bytes_ >= reading.job->bytes);
@@ -349,6 +350,7 @@ void Publisher::answer(Subscriber& subscriber, const Reading& reading) {
     ++parts_.counters.fills_declined;
   }
   ++parts_.counters.news_answers;
+  if (window_ != nullptr) window_->add(codec::size_of(answers));
   parts_.transport.give(connection, std::move(answers));
 }
 

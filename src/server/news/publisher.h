@@ -9,6 +9,7 @@
 #include "server/news/horizons.h"
 #include "server/news/spreader.h"
 #include "server/news/subscribers.h"
+#include "server/reads/answer_window.h"
 
 namespace larch::server {
 
@@ -44,7 +45,11 @@ class Publisher {
   Instant poll(Instant now, bool is_fit);
 
   // These three are for a leader.
-  void set_lead(const WriteHistory* history) { history_of_lead_ = history; }
+  void set_lead(const WriteHistory* history, AnswerWindow* window) {
+    history_of_lead_ = history;
+    window_ = window;
+    has_moved_ = true;
+  }
   void on_logged(LogPoint place, const std::vector<Span>& writes) { subscribers_.on_logged(place, writes); }
   // Before a message with that floor leaves, so that the news shares its packet.
   void precede(wire::ConnectionId connection, LogPoint floor);
@@ -108,6 +113,7 @@ class Publisher {
   Subscribers subscribers_{parts_.transport, parts_.options, parts_.counters};
   BackIssues back_issues_;
   const WriteHistory* history_of_lead_ = nullptr;
+  AnswerWindow* window_ = nullptr;
 
   // As of the last entry that has applied.
   Index index_;

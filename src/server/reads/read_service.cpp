@@ -127,10 +127,6 @@ void ReadService::on_read(ReadJobPtr job) {
 }
 
 void ReadService::poll(Instant now, Index applied) {
-  for (; !window_.empty() && window_.front().after < parts_.raft.commit_index(); window_.pop_front()) {
-    window_bytes_ -= window_.front().bytes;
-  }
-
   for (auto fresh = finished_.rbegin(); fresh != finished_.rend() && fresh->seen_at == kNever; ++fresh)
     fresh->seen_at = now;
   answer_finished(now, applied);
@@ -144,9 +140,6 @@ void ReadService::poll(Instant now, Index applied) {
     across_purge_.pop_front();
   }
   if (!arrived_.empty() && parts_.proposer.first_entry_applied()) start_jobs();
-  if (window_bytes_ > parts_.options.answer_window / 8 && window_.back().after == parts_.raft.last_index()) {
-    parts_.proposer.want_entry();
-  }
 }
 
 // No later leader had been elected when it ran, so it has missed no write that was acknowledged before it
@@ -156,10 +149,9 @@ bool ReadService::is_confirmed(const Finished& finished) const {
 }
 
 void ReadService::answer_finished(Instant now, Index applied) {
-  size_t sent = 0;
   for (; !finished_.empty() && finished_.front().awaited <= applied && is_confirmed(finished_.front());
        finished_.pop_front()) {
-    const bool window_full = window_bytes_ + sent >= parts_.options.answer_window;
+    const bool window_full = window_.is_full();
     ReadJob& job = *finished_.front().job;
     if (is_large_and_out_of_turn(job) && (window_full || !pages_.is_clear(job.attachment))) {
       // To keep the answer meanwhile would let every session hold a megabyte here.
@@ -170,17 +162,12 @@ void ReadService::answer_finished(Instant now, Index applied) {
     if (parts_.attachments.attached(job.attachment)) {
       const size_t before = parts_.attachments.backlog(job.attachment);
       answer(now, job);
-      sent += std::max(parts_.attachments.backlog(job.attachment), before) - before;
+      window_.add(std::max(parts_.attachments.backlog(job.attachment), before) - before);
     }
     if (job.queued) pages_.on_answered(job.attachment);
     --outstanding_;
     outstanding_bytes_ -= job.bytes;
   }
-  if (sent == 0) return;
-  if (window_.empty() || window_.back().after != parts_.raft.last_index())
-    window_.push_back({parts_.raft.last_index()});
-  window_.back().bytes += sent;
-  window_bytes_ += sent;
 }
 
 bool ReadService::is_large_and_out_of_turn(const ReadJob& job) const {

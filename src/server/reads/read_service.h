@@ -6,6 +6,7 @@
 #include "server/coherence/range_leases.h"
 #include "server/coherence/write_history.h"
 #include "server/host.h"
+#include "server/reads/answer_window.h"
 #include "server/reads/page_queue.h"
 #include "server/transactions/claims.h"
 #include "server/transactions/uncommitted_values.h"
@@ -38,6 +39,7 @@ class ReadService {
   void mend_holes(Instant now, AttachmentId attachment);
   void allow_fills(bool allowed) { fills_allowed_ = allowed; }
   void poll(Instant now, Index applied);
+  AnswerWindow& window() { return window_; }
   size_t outstanding() const { return outstanding_; }
 
  private:
@@ -50,11 +52,6 @@ class ReadService {
   struct Parked {
     ReadJobPtr job;
     InputNumber awaited_input;
-  };
-
-  struct Sent {
-    Index after;  // The log's last entry at the time.
-    size_t bytes = 0;
   };
 
   ReadJobPtr admit(AttachmentId attachment, wire::Reads&& reads);
@@ -79,8 +76,7 @@ class ReadService {
   std::deque<ReadJobPtr> across_purge_;
   bool has_slow_job_ = false;
   std::deque<Finished> finished_;
-  std::deque<Sent> window_;
-  size_t window_bytes_ = 0;
+  AnswerWindow window_{parts_.raft, parts_.proposer, parts_.options.answer_window};
   size_t outstanding_ = 0;
   size_t outstanding_bytes_ = 0;
   bool fills_allowed_ = true;

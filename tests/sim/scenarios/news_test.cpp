@@ -24,8 +24,11 @@ class News : public Scenario {
   void write(const std::string& value) { ASSERT_TRUE(call(*clerk, Set{Key::of("B", 1), value}).ok()); }
   void take_away_its_rights() {
     const std::string rights = "read ^D";
-    const auto on_done = [this, rights] { world().history().rights().on_yes(world().subscriber().name(), rights); };
-    world().admin().give({.verb = "rights_set", .subject = world().agents().size(), .on_done = on_done, .rights = rights});
+    const auto on_done = [this, rights] {
+      world().history().rights().on_yes(world().subscriber().name(), rights);
+    };
+    world().admin().give(
+        {.verb = "rights_set", .subject = world().agents().size(), .on_done = on_done, .rights = rights});
     ASSERT_TRUE(run_until([&] { return world().admin().idle(); }, 5s));
   }
 
@@ -101,7 +104,9 @@ class Sources : public RunStory {
     return longest;
   }
   ServerProcess& source() {
-    const auto has_it = [](ServerProcess& each) { return each.running() && each.core().publisher().subscribers() > 0; };
+    const auto has_it = [](ServerProcess& each) {
+      return each.running() && each.core().publisher().subscribers() > 0;
+    };
     return *std::ranges::find_if(world().servers(), has_it);
   }
 
