@@ -85,6 +85,7 @@ class Sources : public RunStory {
     job = &job_at(0);
     clerk = &open(1);
     work(2s);
+    ASSERT_GT(tally("reads that took no lease"), 0);
   }
   struct Longest {
     Duration view{};
@@ -92,7 +93,7 @@ class Sources : public RunStory {
   };
   Longest work(Duration span, bool writes = true) {
     Longest longest;
-    for (const Time end = now() + span; now() < end && !failed(); run(20ms)) {
+    for (const Time end = now() + span; now() < end && !failed(); run(200ms)) {
       Time began = now();
       if (writes) sum = call(*clerk, Increment{doses}).value.value_or("");
       longest.write = std::max(longest.write, now() - std::exchange(began, now()));
@@ -165,6 +166,7 @@ TEST_P(Sources, AHandoverStallsNoViewFor60msAndCostsNoRange) {
   const uint64_t fills = total(&Counters::fills);
   leader().core().transfer_leadership(leader().now());
   leader().request_poll();
+  run(timeline().random().between(0ms, 20ms));
   EXPECT_LT(work(1s, false).view, 60ms);
   EXPECT_GT(leader().raft().term(), term);
   EXPECT_GT(leader().core().counters().ranges_resumed, 0);
