@@ -13,6 +13,8 @@ enum class Bug {
   expire_early,
   keep_short_leases,
   heed_one_agent,
+  lease_unlisted,
+  await_one_holder,
   let_jobs_rush,
   forget_slow_leaders,
   lose_recall,

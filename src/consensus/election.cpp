@@ -21,6 +21,14 @@ void RaftImpl::postpone_standing() {
   }
 }
 
+// The jitter is there for a leader that is only late. Of two that poll at once, one gives way.
+void RaftImpl::on_hung_up(ServerId id) {
+  const Member* own = log_.membership().find(self_);
+  if (id == leader() && own != nullptr && own->site == log_.membership().preferred_site &&
+      !has_damaged_store() && !is_arbiter_)
+    stand_at_ = std::min(stand_at_, promised_until_ + options_.election_retry / 8);
+}
+
 // A learner, or a server whose removal may not be committed, can have the only log that all would vote for.
 const Member* RaftImpl::own_seat() const {
   if (is_fenced()) return is_heir() ? log_.membership().find(self_) : nullptr;

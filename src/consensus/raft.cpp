@@ -75,6 +75,10 @@ void Raft::on_pause(Instant now) { impl_->on_pause(now); }
 
 Instant Raft::earlier_leases_ended() const { return impl_->leading()->earlier_leases_ended; }
 
+void Raft::end_wait_for_leases(Instant now) { impl_->end_wait_for_leases(now); }
+
+void Raft::on_hung_up(ServerId id) { impl_->on_hung_up(id); }
+
 Index Raft::term_start() const { return is_leader() ? impl_->leading()->term_start : Index{}; }
 
 void Raft::set_recovery(Recovery recovery) { impl_->set_recovery(std::move(recovery)); }

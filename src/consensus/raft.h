@@ -168,6 +168,10 @@ class Raft {
   void on_pause(Instant now);
   // On the leader: no lease of an earlier term ran after this, unless its holder gave it up for a transfer.
   Instant earlier_leases_ended() const;
+  // On the leader: the host knows better, so recovered deposits need not wait.
+  void end_wait_for_leases(Instant now);
+  // That server has closed its connections. If it led, this one stands as soon as its promise allows.
+  void on_hung_up(ServerId id);
   // On the leader: the first entry of its term, which is empty or holds recovered deposits.
   Index term_start() const;
 

@@ -172,6 +172,13 @@ class RaftImpl {
   // leader.cpp
   Index append(Payload payload, std::optional<Membership> membership = std::nullopt);
   std::vector<ServerId> silent_followers(Duration patience) const;
+  void end_wait_for_leases(Instant now) {
+    auto& leader = std::get<Leader>(role_);
+    leader.commits_from = std::min(leader.commits_from, now);
+  }
+
+  // election.cpp
+  void on_hung_up(ServerId id);
 
   // members.cpp
   Change add_member(ServerId id, const std::string& address, const Place& place);

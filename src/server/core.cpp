@@ -130,8 +130,7 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
   if (peer == wire::Role::agent && agents_may_send(message)) {
     warden_.screen(now, {connection}, message, leader_.get());
     if (leader_) {
-      if (const auto* attach = std::get_if<wire::Attach>(&message))
-        reach_watch_.on_reached(now, attach->epoch);
+      if (const auto* attach = std::get_if<wire::Attach>(&message)) on_attach(now, attach->epoch);
       leader_->on_message(now, {connection}, std::move(message));
     } else {
       relay_.from_agent(now, connection, std::move(message));
@@ -161,7 +160,7 @@ void Core::dispatch(Instant now, wire::ConnectionId connection, wire::Role peer,
     turn_away(now, connection, gatekeeper_.certificate_of(connection) + " is not a member");
   } else if (peer == wire::Role::server &&
              is_one_of<wire::RaftFrame, wire::Relayed, wire::Bulletin, wire::PeerHello, wire::Unreachable,
-                       wire::WantHorizon, wire::Horizon>(message)) {
+                       wire::WantHorizon, wire::Horizon, wire::LeaseHolders>(message)) {
     from_server(now, connection, std::move(message));
   } else if (call != nullptr && AdminService::permits(peer, call->verb)) {
     admin_.on_call(now, connection, std::move(*call), leader_.get());
@@ -188,6 +187,9 @@ void Core::from_server(Instant now, wire::ConnectionId connection, wire::Message
     publisher_.horizons().on_question(now, connection, gatekeeper_.server_of(connection), *question);
   } else if (const auto* horizon = std::get_if<wire::Horizon>(&message)) {
     publisher_.horizons().on_answer(*horizon);
+  } else if (auto* holders = std::get_if<wire::LeaseHolders>(&message)) {
+    if (holders->term == raft_.term() && peers_.leads_to(connection, raft_.leader()))
+      inherited_.on_list(std::move(*holders));
   } else if (const auto* complaint = std::get_if<wire::Unreachable>(&message)) {
     on_unreachable(now, connection, *complaint);
   } else if (const auto& hello = std::get<wire::PeerHello>(message);
@@ -228,6 +230,8 @@ void Core::on_raft_frame(Instant now, wire::ConnectionId connection, const wire:
     const auto* request = std::get_if<consensus::VoteRequest>(&message.body);
     if (request != nullptr && request->ballot == consensus::Ballot::poll) peers_.doubt(now, raft_.leader());
   }
+  if (const auto* append = std::get_if<consensus::Append>(&message.body))
+    inherited_.on_append(message.term, frame.holders, append->previous.index + append->entries.size());
   const bool had_no_log = !raft_.last_index();
   raft_.on_message(now, std::move(message));
   if (had_no_log && raft_.last_index()) gatekeeper_.on_log_begun(frame.origin);
@@ -252,11 +256,16 @@ void Core::on_relayed(Instant now, wire::ConnectionId connection, wire::Relayed&
   if (leader_ &&
       (attach == nullptr || gatekeeper_.on_channel_opened(path, relayed.certificate, relayed.rights))) {
     warden_.screen(now, path, message, leader_.get());
-    if (attach != nullptr) reach_watch_.on_reached(now, attach->epoch);
+    if (attach != nullptr) on_attach(now, attach->epoch);
     leader_->on_message(now, path, std::move(message));
   } else if (attach != nullptr) {
     send(transport_, now, path, wire::Detached{attach->epoch});
   }
+}
+
+void Core::on_attach(Instant now, wire::Epoch epoch) {
+  reach_watch_.on_reached(now, epoch);
+  inherited_.on_attach(epoch);
 }
 
 void Core::on_unreachable(Instant now, wire::ConnectionId connection, const wire::Unreachable& complaint) {
@@ -347,6 +356,7 @@ void Core::follow_raft(Instant now) {
     ++counters_.terms_led;
     next_try_to_give_way_ = now;
     reach_watch_ = {};
+    inherited_.on_elected(raft_.term(), raft_.term_start() - 1);
     leader_ = std::make_unique<LeaderTerm>(LeaderTerm::Parts{raft_, transport_, host_, sessions_, writes_,
                                                              options_, counters_, clocks_, publisher_},
                                            format_, now);
@@ -419,6 +429,16 @@ void Core::watch_lead(Instant now) {
   transfer_leadership(now, verdict->heir);
 }
 
+// Before the turn's entries leave.
+void Core::tell_lease_holders(Instant now) {
+  const std::optional<wire::LeaseHolders> list = leader_ ? leader_->holders_to_tell(now) : std::nullopt;
+  peers_.set_holders_version(leader_ ? leader_->holders_version() : 0);
+  if (!list) return;
+  for (const consensus::Member& member : raft_.membership().members) {
+    if (member.id != raft_.self() && member.voter && member.has_store()) peers_.send(member.id, *list);
+  }
+}
+
 void Core::watch_sites(Instant now) {
   const std::optional<ServerId> heir = site_watch_.poll(now, raft_, applied_);
   if (!heir || lead_watch_.outdoes(now, *heir)) return;
@@ -477,8 +497,14 @@ Instant Core::poll(Instant now) {
   feed_applier(now);
   bulk_reads_.poll(now, leader_.get());
   Instant wake = scribe_.poll(now, leader_.get());
+  if (leader_ && inherited_.take_all_gone()) {
+    ++counters_.quick_starts;
+    raft_.end_wait_for_leases(now);
+    leader_->end_wait_for_leases(now);
+  }
   wake = std::min(wake, publisher_.poll(now, is_fit_to_read()));
   if (leader_) wake = std::min(wake, leader_->poll(now));
+  tell_lease_holders(now);
   if (raft_.wants_password()) raft_.add_password(host_.draw_secret());
   watch_lead(now);
   watch_sites(now);

@@ -63,6 +63,7 @@ class Core final : public wire::Endpoint {
   void serve_changes(wire::ConnectionId connection, const wire::WantChanges& wish);
   void from_server(Instant now, wire::ConnectionId connection, wire::Message&& message);
   void on_raft_frame(Instant now, wire::ConnectionId connection, const wire::RaftFrame& frame);
+  void on_attach(Instant now, wire::Epoch epoch);
   void on_unreachable(Instant now, wire::ConnectionId connection, const wire::Unreachable& complaint);
   void on_relayed(Instant now, wire::ConnectionId connection, wire::Relayed& relayed);
   void turn_away(Instant now, wire::ConnectionId connection, const std::string& reason);
@@ -75,6 +76,7 @@ class Core final : public wire::Endpoint {
   void give_way_if_damaged(Instant now);
   void answer_probe(Instant now, wire::ConnectionId connection, wire::Role peer, wire::Probe&& probe);
   void watch_lead(Instant now);
+  void tell_lease_holders(Instant now);
   void watch_sites(Instant now);
   Instant carry_out(Instant now, consensus::Effects effects);
 
@@ -100,6 +102,7 @@ class Core final : public wire::Endpoint {
   std::unique_ptr<LeaderTerm> leader_;
   LeadWatch lead_watch_{raft_, meter_};
   ReachWatch reach_watch_;
+  InheritedHolders inherited_;
   CommitTimes commit_times_;
   DirectoryPublisher directory_{raft_, transport_, options_.machine};
 

@@ -123,6 +123,10 @@ void Peers::announce_stop() {
 
 void Peers::on_close(Instant now, wire::ConnectionId connection, const std::string& reason) {
   for (auto& [id, peer] : peers_) {
+    // Its process has most likely died.
+    if (connection == peer.accepted ? !peer.dialled_open
+                                    : connection == peer.dialled && peer.dialled_open && !peer.accepted)
+      raft_.on_hung_up(id);
     if (peer.accepted == connection) peer.accepted = {};
     if (peer.caller.connection == connection) peer.caller = {};
     if (peer.dialled != connection) continue;
@@ -202,9 +206,14 @@ void Peers::send(Instant now, const consensus::Message& message, uint64_t origin
   tell_passwords(message.to, peer);
 
   const bool appends = std::holds_alternative<consensus::Append>(message.body);
-  const wire::Message frame =
-      wire::RaftFrame{codec::encode(message), appends,       origin, clock, raft_.membership().format,
-                      options_.newest_format, folder_format_};
+  const wire::Message frame = wire::RaftFrame{.message = codec::encode(message),
+                                              .in_log_order = appends,
+                                              .origin = origin,
+                                              .clock = clock,
+                                              .format = raft_.membership().format,
+                                              .newest_format = options_.newest_format,
+                                              .folder_format = folder_format_,
+                                              .holders = holders_version_};
   if (peer.heard_directly < now - kSilenceBeforeDetour)
     send_by_detour(now, message.to, std::get<wire::RaftFrame>(frame));
   if (!send(message.to, frame)) return;

@@ -33,7 +33,8 @@ class Peers {
   // Every hello names these, so a peer has them before any vote or entry of ours.
   void set_revoked(const std::set<std::string>& certificates);
   void set_rights(const wire::RightsInForce& rights);
-  void set_folder_format(uint32_t format) { folder_format_ = format; }  // Every frame says it.
+  void set_folder_format(uint32_t format) { folder_format_ = format; }        // Every frame says it.
+  void set_holders_version(uint64_t version) { holders_version_ = version; }  // And this.
   // Dropped if there is no connection yet.
   void send(Instant now, const consensus::Message& message, uint64_t origin,
             std::optional<wire::ClockReading> clock);
@@ -90,6 +91,7 @@ class Peers {
   ServerId leader_;  // As told in the hellos.
   bool is_stopping_ = false;
   uint32_t folder_format_ = 0;
+  uint64_t holders_version_ = 0;
   uint64_t last_call_ = raft_.nonce().value;
   Instant next_doubt_;
 };

@@ -204,8 +204,10 @@ struct RaftFrame {
   bool also_unused = false;
   bool is_detour = false;     // It goes by way of the tiebreaker.
   bool is_in_a_swap = false;  // By the sender's log. So it wants the answer to come that way too.
+  uint64_t holders = 0;       // From a leader: the version of its LeaseHolders.
   LARCH_FIELDS(message, in_log_order, origin, clock)
-  LARCH_ADDED_FIELDS(format, newest_format, folder_format, unused, also_unused, is_detour, is_in_a_swap)
+  LARCH_ADDED_FIELDS(format, newest_format, folder_format, unused, also_unused, is_detour, is_in_a_swap,
+                     holders)
 };
 // One message of an attachment, on a follower's relay connection to the leader.
 struct Relayed {

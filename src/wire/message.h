@@ -9,6 +9,7 @@
 #include "wire/cluster_messages.h"
 #include "wire/feed_messages.h"
 #include "wire/introduction.h"
+#include "wire/lease_holders.h"
 #include "wire/news_messages.h"
 #include "wire/probes.h"
 #include "wire/run_counts.h"
@@ -28,14 +29,15 @@ inline constexpr size_t kMaxFrameBytes = 16 << 20;
 inline constexpr size_t kMaxClientFrameBytes = 3 << 20;
 
 // A message's position here is its type on the wire, so new ones go last.
-using Message = OutOfLine<
-    std::variant<Goodbye, Open, Opened, Request, Reply, Cancel, Reads, Answers, Ping, Pong, Resend, Directory,
-                 Attach, Attached, Detached, Heartbeat, HeartbeatReply, Recall, Recalled, Release, PeerHello,
-                 RaftFrame, Relayed, AdminCall, AdminReply, WantCopies, Copy, CopyHits, Reroute, Bulletin,
-                 Clearance, Escrow, Escrowed, Deposit, Receipt, Bringing, Brought, TurnReport, Soon, Alive,
-                 RevokedServers, Unreachable, Greeting, RunCounts, WantChanges, ChangesPage, Introduction,
-                 Limited, Usage, Promoted, Watch, Tips, KeepTurn, Obsolete, Unknown, Probe, Echo, Timings,
-                 CatchUp, CaughtUp, Subscribe, Unsubscribed, WantNews, News, WantHorizon, Horizon>>;
+using Message =
+    OutOfLine<std::variant<Goodbye, Open, Opened, Request, Reply, Cancel, Reads, Answers, Ping, Pong, Resend,
+                           Directory, Attach, Attached, Detached, Heartbeat, HeartbeatReply, Recall, Recalled,
+                           Release, PeerHello, RaftFrame, Relayed, AdminCall, AdminReply, WantCopies, Copy,
+                           CopyHits, Reroute, Bulletin, Clearance, Escrow, Escrowed, Deposit, Receipt,
+                           Bringing, Brought, TurnReport, Soon, Alive, RevokedServers, Unreachable, Greeting,
+                           RunCounts, WantChanges, ChangesPage, Introduction, Limited, Usage, Promoted, Watch,
+                           Tips, KeepTurn, Obsolete, Unknown, Probe, Echo, Timings, CatchUp, CaughtUp,
+                           Subscribe, Unsubscribed, WantNews, News, WantHorizon, Horizon, LeaseHolders>>;
 
 // The memory that it takes, roughly.
 size_t weight_of(const Reads& reads);

@@ -103,6 +103,8 @@ STORIES = {
     "date_early_read_by_claim": ("ATurnDoesNotVouchForEarlyReads", "not serial"),
     "time_lock_from_checkpoint": ("GiveUpOnAHolderWhenTheirTimeoutsEnd", "began before its LOCK"),
     "await_slow_turn": ("CarriesItsPeakThoughOneSaveInFiftyStalls", "figures.p99"),
+    "lease_unlisted": ("AnAgentThatTheFollowersKnowNothingOfGetsNoLease", "stale or wrong read"),
+    "await_one_holder": ("ALeaseIsWaitedOutIfItsHolderHearsOfNoNewLeader", "a lease was not waited out"),
     "let_jobs_rush": ("YieldToAPersonAndStillGoOn", "a person waited for the jobs"),
     "heed_one_agent": ("OneAgentOfTwoMovesNothing", "one agent moved the lead"),
     "forget_slow_leaders": ("SlownessThatFollowsTheLeadMovesItOncePerServerInAMinute", "terms_led"),

@@ -47,6 +47,7 @@ struct Counters {
   uint64_t claims_expired = 0;
   uint64_t writes_behind_claims = 0;
   uint64_t terms_led = 0;
+  uint64_t quick_starts = 0;
   uint64_t leads_given_up = 0;
   uint64_t snapshots = 0;
   uint64_t expiries = 0;

@@ -35,6 +35,11 @@ bool RangeLeases::has_room(AttachmentId attachment) const {
          (found == holders_.end() || found->second.ranges.size() < options_.max_ranges_per_agent);
 }
 
+bool RangeLeases::holds_any(AttachmentId attachment) const {
+  const auto found = holders_.find(attachment);
+  return found != holders_.end() && !found->second.ranges.empty();
+}
+
 void RangeLeases::file(AttachmentId attachment, Holder& holder, Span&& span, bool leaves_hole) {
   auto entry = std::make_unique<RangeIndex::Entry>(
       RangeIndex::Entry{std::move(span), {attachment, ++holder.last_range}});

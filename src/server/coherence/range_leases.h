@@ -35,6 +35,7 @@ class RangeLeases {
   AttachmentId attachment_of(wire::Epoch epoch) const;
 
   bool has_room(AttachmentId attachment) const;
+  bool holds_any(AttachmentId attachment) const;
   // If it `leaves_hole`, the agent will want it again after a recall.
   wire::RangeId grant(AttachmentId attachment, Span span, bool leaves_hole = false);
   wire::RangeId grant(AttachmentId attachment, const wire::Fill& fill,

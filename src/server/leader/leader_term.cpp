@@ -14,7 +14,8 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
       attachments_(parts.outbox, term_, std::bind_front(&Publisher::precede, &parts.publisher)),
       proposer_(parts.raft, parts.options, parts.counters, parts.clocks, now),
       leases_(attachments_, parts.options, parts.counters),
-      lease_grants_(parts.raft, format_, proposer_, attachments_, leases_, parts.options, parts.counters),
+      lease_grants_(parts.raft, format_, proposer_, attachments_, leases_, holders_, parts.options,
+                    parts.counters),
       gate_(attachments_, leases_, history_, claims_, read_checks_, parts.options, end_of_detached_leases_,
             [this](Instant at, Submission&& passed) { intake_.log(at, std::move(passed)); }),
       escrow_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, proposer_, attachments_,
@@ -94,6 +95,7 @@ void LeaderTerm::on_attach(Instant now, Path path, const wire::Attach& attach) {
   const AttachmentId fresh = attachments_.attach(path, attach.epoch, attach.rights);
   router_.on_attached(path);
   leases_.on_attached(fresh);
+  lease_grants_.enlist(now, fresh);
   escrow_.on_attached(now, fresh);
   if (const AttachmentId old = leases_.attachment_of(attach.gives_up); old && old != fresh)
     detach(now, old, true);
@@ -123,6 +125,7 @@ void LeaderTerm::detach(Instant now, AttachmentId attachment, bool gave_up_range
   if (attachments_.attached(attachment)) attachments_.detach(attachment);
   end_of_detached_leases_ = std::max(end_of_detached_leases_, now + parts_.options.cache_lease);
   leases_.on_detached(now, attachment, gave_up_ranges);
+  holders_.remove(attachment, gave_up_ranges ? now : now + lengthened_for_drift(parts_.options.cache_lease));
   claims_.on_detached(attachment);
 }
 

@@ -70,6 +70,13 @@ class LeaderTerm {
   // any more.
   InputNumber return_detached_waits(Instant now);
 
+  // Every holder of an earlier leader's lease has given it up.
+  void end_wait_for_leases(Instant now) { gate_.open_early(now); }
+  std::optional<wire::LeaseHolders> holders_to_tell(Instant now) {
+    return holders_.poll(now, term_, gate_.is_open());
+  }
+  uint64_t holders_version() const { return holders_.version(); }
+
   // It can't be undone: if the target doesn't take over, another server will.
   void transfer_leadership(Instant now, ServerId target);
   // A transfer to anyone that is never given up, for a caller that won't ask again.
@@ -107,6 +114,7 @@ class LeaderTerm {
   MergeDriver merges_{proposer_, parts_.options, std::bind_front(&LeaderTerm::scout, this)};
   // Coherence of agents' caches.
   RangeLeases leases_;
+  HolderList holders_;
   LeaseGrants lease_grants_;
   WriteHistory history_{proposer_, parts_.writes};
   LockHistory lock_history_{parts_.options.write_window / 8};

@@ -163,10 +163,12 @@ TEST_P(Escrow, AgentsDoNotKeepAskingForALeaseWhileTheRecoveryWaits) {
   begin_with();
   for (int i = 0; i < 20; ++i, run(10ms)) call(*other, Get{elsewhere});
   write_without_commit();
+  agent(0).pause();  // So its lease must be waited out.
   leader().kill();
   ServerProcess& next = leader();
   ASSERT_TRUE(run_until([&] { return next.raft().commit_index() >= next.raft().term_start(); }, 1s));
   EXPECT_THAT(next.core().counters().heartbeats, testing::AllOf(testing::Ge(1), testing::Le(4)));
+  agent(0).resume();
 }
 
 TEST_P(Escrow, ASlowKeeperIsReplacedAndAQuickOneStays) {

@@ -24,11 +24,13 @@ TEST_P(Replication, WritesWaitForTheOldCacheLeasesAndNotAlsoForTheElection) {
   begin();
   Caller& writer = open(0);
   keep_writing(writer, 100ms);
+  agent(1).pause();  // So it doesn't give its lease up.
   leader().kill();
   const Duration stall = keep_writing(writer, 1s);
   const Duration leases = world().setup().raft.lease + world().setup().server.cache_grace;
   EXPECT_GT(stall, leases - 20ms);
   EXPECT_LT(stall, leases + 40ms);
+  agent(1).resume();
 }
 
 TEST_P(Replication, ALeaderThatWakesDeposedServesNoStaleRead) {
