@@ -21,6 +21,10 @@ Otherwise, or if a holder stays away, it waits as before. An agent of 0.9.0 need
 
 A follower whose leader closes both connections also stands as soon as its promise ends, without the random wait.
 
+An attachment that has had no lease and no leased range for 3 s leaves the list, and its next lease waits for a commit again. [Agents of M programs](news-from-any-server.md) seldom have either,
+and among a thousand machines one is always away. The first version listed every attachment, and was set aside for a while (`fabe713e`) until somebody else had tested it.
+Fresh positions depend only on the leader's own lease, whose timers are as they were.
+
 The planted bugs `lease_unlisted` and `await_one_holder` break the two halves.
 
 ## Measured
@@ -29,4 +33,4 @@ In the simulator, the longest write across a crash was about 570 ms, and is now 
 
 ## What stands
 
-The goal of 250 ms is missed, by the 300 ms of the promise. One dead agent that is still attached brings back the old wait. Every cached range still costs a trip at its next use.
+The goal of 250 ms is missed, by the 300 ms of the promise. One dead agent that holds leased ranges brings back the old wait. Every leased range still costs a trip at its next use.
