@@ -62,6 +62,8 @@ LEFT_TO_THE_SIMULATOR += ["fresh_is_committed", "fresh_when_deposed", "fresh_by_
                           "news_without_expiry", "news_across_rebuild", "fill_ahead_of_news",
                           "fill_passes_applied_write", "fill_passes_logged_write", "resume_from_own_position",
                           "resume_other_history", "resume_past_rights", "serve_out_of_touch"]
+# These need a holder of a lease to be cut off in the moment of a failover.
+LEFT_TO_THE_SIMULATOR += ["lease_unlisted", "await_one_holder"]
 # This needs a lease to be nearly over at a change of leader.
 LEFT_TO_THE_SIMULATOR += ["keep_short_leases"]
 # The rig moves no name.

@@ -24,7 +24,7 @@ FAULTS = [*LANES["servers"], *LANES["network"], *LANES["clients"], *ESCROW_FAULT
           *LINK_FAULTS, "bounce", "flood"]
 RUN_TELLER = Path(LARCH).with_name("rig_run_teller")
 COUNTERS = ["receipts", "conflicts", "claims", "claims_expired", "writes_behind_claims",
-            "transactions_too_old", "steward_answers"]
+            "transactions_too_old", "unleased_answers"]
 
 
 def m_command(bed, agent):
