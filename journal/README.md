@@ -23,7 +23,7 @@ These twenty decisions shape the rest.
 | Transactions are optimistic | [One transaction](transactions.md) |
 | A cached read is never stale | [The cache's leases](cache-leases.md) |
 | Reads stay on the program's machine | [Shared memory](shared-memory.md) |
-| Followers answer reads | [Stewards](stewards.md) |
+| Followers answer reads | [News from any server](news-from-any-server.md) |
 | The store has no log of its own | [RocksDB](storage-engine.md) |
 | M programs need no edit | [The session inside GT.M](inside-gtm.md) |
 | An M process can be rewound | [Rewinding](rewinding.md) |
@@ -126,7 +126,8 @@ These twenty decisions shape the rest.
 - [What a hospital action costs the leader](cost-of-an-action.md)
 - [One memory of writes, and no second thread in a commit's way](one-memory-of-writes.md)
 - [Why overload outlasted its cause](overload.md)
-- [Stewards: followers own their agents' ranges](stewards.md)
+- [A cache is a copy as of one position, from any server](news-from-any-server.md)
+- [Stewards: followers owned their agents' ranges](stewards.md)
 
 ## Storage
 

@@ -1,5 +1,7 @@
 # Stewards: followers own their agents' ranges
 
+Release 0.10.0 replaced them by [news from any server](news-from-any-server.md).
+
 **Problem.** With 1,000 agents the leader's core thread spent 24% of its time on recalls and 20% on reads and their ranges ([the profile](leader-roofline.md)).
 One edit of a dictionary cost it a thousand recalls, and each server that was added made it slower.
 
