@@ -88,7 +88,7 @@ class Overload : public RunStory {
   void act(User& user) {
     static const std::vector<std::string> kActions{"lookup", "lookup", "lookup", "lookup", "lookup",
                                                    "vital",  "add",    "mail",   "task",   "allergy"};
-    const std::string action = kActions.at(timeline().random().below(kActions.size()));
+    const std::string& action = kActions.at(timeline().random().below(kActions.size()));
     const hospital::Desk desk{.user = user.number, .patient = user.number};
     user.job->start(
         [=, chart = ++charts_](Mumps& m) {
