@@ -12,6 +12,7 @@
 #include "net/descriptor.h"
 #include "net/tls/authority.h"
 #include "replica/log/replay.h"
+#include "state/ledger.h"
 #include "state/restore.h"
 #include "storage/borrowing.h"
 #include "storage/files/encrypted_disk.h"
