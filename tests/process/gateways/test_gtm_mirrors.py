@@ -15,6 +15,7 @@ OUTLAST_A_REWIND = {
     "furthest",  # What rewound tries have spent of $ZMAXTPTIME.
     "next_writer",  # Set once, with a change to the engine's code, which no rewind undoes.
     "last_listing",  # By which ZSHOW knows that a rewind has left it the lines of another.
+    "has_used_cluster",  # Whether to time the answer to an input. A rewound try has used it too.
 }
 
 
