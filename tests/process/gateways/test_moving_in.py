@@ -115,11 +115,12 @@ def follow(cluster, site, *options, journals=None, until="--to-end"):
                  env=cluster.environment(), check=False)
 
 
-def await_progress(cluster, follower):
+def await_progress(cluster, follower, since=None):
+    """An idle site has only one position, which may be stored already. So give `since` then."""
     def position():
         assert follower.poll() is None, follower.stdout.read()
         return cluster.client("get", "--default", "", "^%larchFollow")
-    before = position()
+    before = position() if since is None else since
     wait_for(lambda: position() != before)
 
 
@@ -407,7 +408,7 @@ def test_a_global_of_another_collation_must_be_left_out(cluster, site):
 
 def test_a_kill_in_a_global_of_another_collation_is_not_dropped(cluster, site, start_following):
     follower = start_following()
-    await_progress(cluster, follower)
+    await_progress(cluster, follower, since="")
     site.run('if $$set^%GBLDEF("^A",1,0) set ^A(1)=1,^A(2)=2 kill ^A(1)')
     assert follower.wait(60) == 1 and 'global "A"' in follower.stdout.read()
 
@@ -436,7 +437,7 @@ def test_a_move_does_not_begin_until_every_trigger_is_named(cluster, site):
 
 def test_a_trigger_that_is_made_during_the_move_stops_it(cluster, site, start_following):
     follower = start_following()
-    await_progress(cluster, follower)
+    await_progress(cluster, follower, since="")
     change_triggers(site, f"+^A(:) {INDEX}")
     assert follower.wait(60) == 1 and '--drop-triggers "A#1"' in follower.stdout.read()
 
