@@ -37,12 +37,12 @@ void Floor::want_to_follow(Session& session, bool wants) {
   if (std::exchange(wants_to_follow_, wants) != wants) session.set_following(wants);
 }
 
-void Floor::renew(Session& session, bool can_follow) {
+void Floor::renew(Session& session, Follow follow) {
   const bool had_input = has_input_.exchange(false, std::memory_order_relaxed);
   const Instant now = BootClock::now();
   const int64_t second = wall_clock() / 1s;  // Before the agent's count is read.
   if (had_input) expects_commit_ = std::exchange(had_reply_, false);
-  const bool wants = !is_polling(now, had_input) && can_follow;
+  const bool wants = is_polling(now, had_input) ? follow == Follow::yes : follow != Follow::no;
   want_to_follow(session, wants);
 
   const client::Progress progress = wants ? session.progress() : client::Progress{};

@@ -19,8 +19,8 @@ class Floor {
   // Then call renew() before any read or call.
   bool has_input() const { return has_input_.load(std::memory_order_relaxed); }
   bool is_due(Instant now) const { return has_input() || now >= floor_.until; }
-  // `can_follow`: every input will be told, and a wait for news can be hidden in a run.
-  void renew(Session& session, bool can_follow);
+  enum class Follow : uint8_t { no, unless_polling, yes };  // Only if every input will be told.
+  void renew(Session& session, Follow follow);
 
   bool follows() const { return follows_; }
   const client::Floor& whole() const { return floor_; }

@@ -127,7 +127,8 @@ std::optional<Result> Process::await_turn(Ticket& claim, const Condition& gives_
 }
 
 void Process::renew_floor() {
-  floor_.renew(*session_, speculation_ != nullptr && !forked_ && !exiting_ && speculation_->can_follow());
+  const bool has_runs = speculation_ != nullptr && !forked_ && !exiting_;
+  floor_.renew(*session_, has_runs ? speculation_->should_follow() : Floor::Follow::no);
 }
 
 bool Process::renew_floor_if_due() {

@@ -27,7 +27,7 @@ class Speculation {
  public:
   virtual void before_awaited_call() = 0;  // Of those that change something. It may throw.
   virtual void while_waiting() = 0;        // Before postponed handlers are run.
-  virtual bool can_follow() = 0;           // As in Floor::renew.
+  virtual Floor::Follow should_follow() = 0;
 
  protected:
   ~Speculation() = default;

@@ -50,7 +50,7 @@ def test_a_stamp_under_a_lock_ends_no_run(make_directory):
 @pytest.mark.parametrize("value", ["1", "$horolog"])  # One may use escrow.
 def test_the_log_of_runs_has_a_commits_wait_for_a_recall(cluster, make_directory, value):
     gtm = with_runs(make_directory, agent=1)
-    m, reader = gtm.mumps(), make_directory().mumps()
+    m, reader = gtm.mumps(), make_directory("--no-runs").mumps()  # So it takes a lease.
     m.run("set ^A=0")
     for _ in range(3):
         reader.run("if ^A hang .05")

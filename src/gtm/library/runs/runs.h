@@ -139,7 +139,7 @@ class Runs final : rewind::Owner, Speculation {
   void after_barrier() override;
   void on_input() override { process_.floor().on_input(); }
   void after_clock(int64_t second) override;
-  bool can_follow() override;
+  Floor::Follow should_follow() override;
   void before_awaited_call() override;
   void while_waiting() override;
 

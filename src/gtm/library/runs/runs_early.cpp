@@ -9,9 +9,13 @@ namespace larch::gtm {
 
 using When = Process::When;
 
-// Without a run, each input would cost a trip.
-bool Runs::can_follow() {
-  return rewind::sees_all_inputs() && !ledger_.awaits_read(rewind::cost_of_checkpoint());
+Floor::Follow Runs::should_follow() {
+  using enum Floor::Follow;
+  if (!rewind::sees_all_inputs()) return no;
+  // After a change, a transaction would have to check each of its reads.
+  if (is_in_transaction_()) return process_.floor().follows() ? yes : no;
+  // Without a run, each input would cost a trip.
+  return ledger_.awaits_read(rewind::cost_of_checkpoint()) ? no : unless_polling;
 }
 
 void Runs::after_clock(int64_t second) {
