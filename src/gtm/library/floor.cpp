@@ -123,9 +123,10 @@ void Floor::on_answer(Result& answer) {
   if (is_mixed_) from.vintage = 0;
 }
 
-// What had applied when the turn began. The rest of its floor is earlier turns' work, which it overlaps.
+// A turn that has waited for others reads what they wrote. One that overlaps theirs has been told that.
 void Floor::on_turn(Result& claimed) {
   on_answer(claimed);
+  if (!follows_ || !claimed.ok() || !claimed.value || codec::decode<wire::Claimed>(*claimed.value).is_early) return;
   const Provenance& from = claimed.provenance;
   early_point_ = std::max(early_point_, std::min({from.as_of, from.floor, floor_.least.point}));
 }
