@@ -51,8 +51,6 @@ Result Guessing::answer(const Read& read, int lost_tries) {
   return *std::move(result);
 }
 
-bool Guessing::doubts(const Key& node) const { return changing_.has(name_of(Get{node})); }
-
 bool Guessing::has_room_for_guess() const {
   return transaction_.reads().guesses().size() < kMostGuesses + probes_ && guessed_bytes_ < kMostGuessedBytes;
 }

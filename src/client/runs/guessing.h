@@ -24,8 +24,6 @@ class Guessing {
   void hide_empty_subtrees();
   const Key& doubted() const { return doubted_; }  // The first node whose guess is probably wrong, if any.
 
-  bool doubts(const Key& node) const;  // Whether it has cost a try of late.
-
   Duration take_time_waited() { return std::exchange(waited_, {}); }
 
   void begin_try();

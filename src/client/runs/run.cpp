@@ -97,7 +97,6 @@ struct Run::State {
     // Claimed locks that it waits for and frees again. Whoever times out in such a lock's queue must come
     // back to the claims, or a crowd would keep that queue full for ever.
     std::vector<Key> brief_waits;
-    bool was_behind = false;
     bool has_turn = false;
     bool lacks_lock = false;       // So its turn ends early, and says nothing about its forecasts.
     bool lost_its_record = false;  // To its lock's holder, as all behind it would. So it holds the line.
@@ -403,14 +402,6 @@ bool Run::State::is_by_forecast(const Key& culprit) const {
 
 Run::Next Run::State::lose(Result cause) {
   const bool is_for_lock = cause.number == kLockIsTaken || cause.number == kLockWasFreed;
-  // Its copy was behind, which says little about rivals. The refusal has brought the news.
-  if (now.has_read_early && stage == Stage::committing && !is_for_lock && !now.had_turn && tries.lost == 0 &&
-      !guessing.doubts(cause.key) && !std::exchange(tries.was_behind, true)) {
-    guessing.on_lost(cause.key, true);
-    transaction = {};
-    begin_try();
-    return {Step::try_again, {}, std::move(cause)};
-  }
   const bool was_doomed = !is_for_lock && is_by_forecast(cause.key);
   tries.lost_its_record =
       now.had_turn && is_for_lock && guessing.new_records().has_new_number(cause.key.bytes);
