@@ -126,7 +126,8 @@ void Floor::on_answer(Result& answer) {
 // A turn that has waited for others reads what they wrote. One that overlaps theirs has been told that.
 void Floor::on_turn(Result& claimed) {
   on_answer(claimed);
-  if (!follows_ || !claimed.ok() || !claimed.value || codec::decode<wire::Claimed>(*claimed.value).is_early) return;
+  if (!follows_ || !claimed.ok() || !claimed.value || codec::decode<wire::Claimed>(*claimed.value).is_early)
+    return;
   const Provenance& from = claimed.provenance;
   early_point_ = std::max(early_point_, std::min({from.as_of, from.floor, floor_.least.point}));
 }

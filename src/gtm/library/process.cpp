@@ -112,11 +112,13 @@ Result Process::read(const Read& read, const Condition& gives_up, When when) {
 Result Process::ask(const Read& read, const Condition& gives_up, When when) {
   renew_floor_if_due();
   // Only the leader answers a claim.
-  const bool has_floor = floor_.follows() && !std::holds_alternative<Claim>(read);
+  const auto* claim = std::get_if<Claim>(&read);
+  const bool has_floor = floor_.follows() && claim == nullptr;
   Ticket ticket = !has_floor ? start(read) : session_->start(read, floor_for(read, when));
   std::optional<Result> answer = await_result(ticket, gives_up);
   if (!answer) return interrupted();
-  floor_.on_answer(*answer);
+  // That kind is only about answers that it has had already.
+  if (claim == nullptr || claim->unwritten.empty()) floor_.on_answer(*answer);
   return std::move(*answer);
 }
 
