@@ -42,7 +42,6 @@ LogPoint logged_by(const wire::Message& message) {
                                },
                                [](const wire::Reply& reply) { return reply.logged; },
                                [](const wire::Receipt& receipt) { return receipt.logged; },
-                               [](const wire::Tips& tips) { return tips.logged; },
                                [](const wire::HeartbeatReply& reply) { return reply.logged; },
                                [](const auto& /*other*/) { return LogPoint{}; }},
                     message);
@@ -291,7 +290,6 @@ void Core::on_server_message(Instant now, wire::Message&& message) {
                    if (cache_) cache_->turns().on_bringing(bringing);
                  },
                  [&](const wire::Brought& brought) { on_brought(brought); },
-                 [&](const wire::Tips& tips) { guesser_.on_tips(tips); },
                  [&](const wire::Opened& opened) { end_wait(opened.route, message); },
                  [&](const wire::HeartbeatReply& reply) { leader_clock_.on_stamp(now, reply.stamp.value); },
                  [&](const wire::Soon& soon) { wake_ahead(soon.route); },
@@ -305,14 +303,8 @@ void Core::on_recall(Instant now, const wire::Recall& recall) {
   if (cache_) cache_->on_recall(now, recall);
   const bool ends_lease = uplink_.should_end_lease(now) && cache_ && is_idle();
   if (!recall.tag) return;
-  send_watches();  // Ahead of the answer, so as to hear of the write that waits for it.
   if (ends_lease && !planted(Bug::use_ended_lease)) cache_->end_lease();
   uplink_.answer_recall({recall.tag, ends_lease, recall.all});
-}
-
-void Core::send_watches() {
-  if (wire::Watch watch = guesser_.watches().take_unsent(); !watch.spans.empty())
-    uplink_.send(std::move(watch));
 }
 
 // To end the lease within an action would cost it another round trip, in which the next recall may come.
@@ -487,7 +479,6 @@ void Core::on_request(Instant now, Client& client, wire::Message& message) {
     return;
   }
   ++counters_.requests;
-  send_watches();
   Cache* const readers = cache_for(client.follows);
   if (std::holds_alternative<Lock>(request.command)) fill_holes(now, readers, request.session);
   if (cache_) {
@@ -561,11 +552,8 @@ bool Core::answer_from_cache(Instant now, Cache& cache, Client& client, const wi
 bool Core::answer_by_guess(Instant now, Cache& cache, const wire::Reads& reads, const Guess& guess) {
   std::optional<Result> answer = guesser_.answer(now, guess);
   // Else a node that has changed once would be guessed for ever. Only a lease holds up its next writer.
-  const auto is_worth_holding = [&] {
-    if (cache.follows()) return !guess.expects_nothing;
-    return !guesser_.watches().on_guess(subject_of(reads.reads.front())) && guess.wants_lease;
-  };
-  if (can_fetch(&cache) && (answer ? is_worth_holding() : guess.can_be_put_off)) {
+  const bool is_worth_holding = cache.follows() ? !guess.expects_nothing : guess.wants_lease;
+  if (can_fetch(&cache) && (answer ? is_worth_holding : guess.can_be_put_off)) {
     wire::Reads own{.session = reads.session, .tag = ++last_fetch_for_guess_, .reads = {reads.reads.front()}};
     cache.before_forwarding(now, own);
     if (own.fill && !answer) answer = Result{.flag = true};

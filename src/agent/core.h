@@ -79,7 +79,6 @@ class Core final : public wire::Endpoint, private Uplink::Listener {
 
   void on_new_rights();
   void send_releases();
-  void send_watches();
   void reassure_clients(Instant now);
   void end_wait(wire::Route route, wire::Message& answer);
   Cache* cache_for(bool is_unleased);

@@ -39,12 +39,6 @@ std::optional<Result> Guesser::answer(Instant now, const Guess& guess) {
   return sketch_.guess(question_of(guess)).value_or(Result{.number = 1});
 }
 
-void Guesser::on_tips(const wire::Tips& tips) {
-  if (!std::ranges::all_of(tips.updates, [](const Update& update) { return is_valid(update); })) return;
-  for (const Update& update : tips.updates) sketch_.on_update(update);
-  watches_.on_written(tips.updates);
-}
-
 void Guesser::on_forwarded(const wire::Reads& reads, bool was_guess) {
   if (!is_in_use_) return;
   if (const auto* claim = std::get_if<Claim>(&reads.reads.front())) {
@@ -79,18 +73,17 @@ void Guesser::on_answers(Instant now, const wire::Answers& answers) {
   }
 }
 
-// If it was watched, the leader has had no tips to spare. A run that writes there would need its turn anyway.
-// But one that only reads, as in a dictionary, would have waited less for a read, and held up no writer.
+// A run that writes there would need its turn anyway. But one that only reads, as in a dictionary, would have
+// waited less for a read, and held up no writer.
 void Guesser::on_mistake(Instant now, const Asked& claim, const Span& span) {
   const std::string_view global = global_of(span.begin);
-  if (claim.written.contains(global) || !watches_.covers(span.begin)) return watches_.add(span);
+  if (claim.written.contains(global)) return;
   if (unguessed_.size() == kMostUnguessed) unguessed_.clear();
   unguessed_.insert_or_assign(std::string(global), now + kRestFromGuessing);
 }
 
 void Guesser::on_applied(const Command& command) {
   if (!is_in_use_) return;
-  watches_.on_written(updates_of(command));
   if (const auto* commit = std::get_if<Commit>(&command)) {
     for (const Condition& guess : commit->guesses) {
       if (guess.test == Test::absent) sketch_.on_update(Kill{guess.key});
@@ -104,9 +97,8 @@ void Guesser::on_applied(const Command& command) {
   }
 }
 
-void Guesser::on_recall(Instant now, const cache::Range& range) {
-  if (is_in_use_ && sketch_.on_recall(range) && guesses_in(now, range.span().begin))
-    watches_.add(range.span());
+void Guesser::on_recall(const cache::Range& range) {
+  if (is_in_use_) sketch_.on_recall(range);
 }
 
 }  // namespace larch::agent

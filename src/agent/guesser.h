@@ -7,7 +7,6 @@
 #include <optional>
 #include <set>
 
-#include "agent/watches.h"
 #include "cache/sketch.h"
 
 namespace larch::agent {
@@ -21,18 +20,13 @@ class Guesser {
   static std::optional<Guess> unwrap(wire::Reads& reads);
   std::optional<Result> answer(Instant now, const Guess& guess);
   bool guesses_in(Instant now, std::string_view key) const;  // In its global.
-  Watches& watches() { return watches_; }
 
-  void on_tips(const wire::Tips& tips);
   void on_forwarded(const wire::Reads& reads, bool was_guess);
   void on_answers(Instant now, const wire::Answers& answers);
   void on_applied(const Command& command);
   void forget_all() { sketch_ = cache::Sketch(most_bytes_); }
-  void on_recall(Instant now, const cache::Range& range);
-  void on_detached() {
-    asked_.clear();
-    watches_ = {};
-  }
+  void on_recall(const cache::Range& range);
+  void on_detached() { asked_.clear(); }
 
  private:
   struct Asked {
@@ -46,7 +40,6 @@ class Guesser {
   bool is_in_use_ = false;
   size_t most_bytes_;
   cache::Sketch sketch_{most_bytes_};
-  Watches watches_;
   std::map<std::string, Instant, std::less<>> unguessed_;  // Globals, and until when.
   absl::flat_hash_map<std::pair<wire::Route, SessionId>, Asked> asked_;
 };

@@ -94,14 +94,13 @@ void Sketch::on_update(const Update& update) {
   put(Span::node(key), Kind::some_value);
 }
 
-bool Sketch::on_recall(const Range& range) {
+void Sketch::on_recall(const Range& range) {
   const Span& span = range.span();
   recalled_.for_overlapping(span, [this](auto at) { recalled_.erase(at); });
-  if (range.content_bytes() > kLargestRange) return false;
+  if (range.content_bytes() > kLargestRange) return;
   forget(span);
   if (auto own = Range::make(span, {std::string(range.packed())}))
     recalled_.put(std::move(own), {}, max_bytes_ / 2);
-  return true;
 }
 
 bool Sketch::knows_of(const Span& span) {

@@ -18,8 +18,8 @@ class Sketch {
   std::optional<Result> guess(const Read& read);
   void on_answer(const Read& read, const Result& answer);
   void on_update(const Update& update);
-  bool on_recall(const Range& range);  // False if it is too large to keep.
-  bool knows_of(const Span& span);     // Of any part of it.
+  void on_recall(const Range& range);
+  bool knows_of(const Span& span);  // Of any part of it.
 
   size_t bytes() const { return bytes_ + recalled_.bytes(); }
 

@@ -15,21 +15,12 @@ struct Soon {
   Route route;
   LARCH_OPEN_FIELDS(route)
 };
-// From an agent whose runs guess from its stale copies of these spans. It asks for Tips about the next so
-// many requests that write in each.
+// An agent of 0.9.0 may ask for tips about others' writes. It gets none.
 struct Watch {
-  static constexpr int kRequests = 64;
-  static constexpr size_t kMostSpans = 64;
-
-  std::vector<Span> spans;
-  LARCH_OPEN_FIELDS(spans)
+  LARCH_OPEN_FIELDS()
 };
-// What another agent's request has written there. Any may be left out, so they are good only
-// for guesses.
 struct Tips {
-  std::vector<Update> updates;
-  LogPoint logged;  // As in Fill.
-  LARCH_OPEN_FIELDS(updates, logged)
+  LARCH_OPEN_FIELDS()
 };
 // Ahead of the grant of that lock call, which the agent keeps back until the Brought that always follows.
 struct Bringing {

@@ -280,7 +280,7 @@ void Cache::give_up(Instant now, const std::vector<wire::RangeId>& ranges) {
     const auto range = holdings_.find(id);
     if (range == holdings_.ranges().end()) continue;
     ++(follows() ? counters_.ranges_dropped : counters_.recalls);
-    guesser_.on_recall(now, *range->second.range);
+    guesser_.on_recall(*range->second.range);
     range->second.borrowed ? holdings_.forget(range)
                            : fetcher_.on_recall(now, range, guesser_.guesses_in(now, range->first));
   }

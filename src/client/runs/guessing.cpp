@@ -12,7 +12,7 @@ namespace {
 constexpr size_t kMostGuesses = kMaxClaimedReads * 3 / 4;
 constexpr size_t kMostGuessedBytes = 12 << 10;
 // A wrong guess costs two trips more than a right one, and a needless claim only one.
-// Each right one lessens a doubt by one. A lone mistake is forgiven, since the agent then asks for tips.
+// Each right one lessens a doubt by one. A lone mistake is forgiven, since the agent then fetches the range.
 constexpr int kDoubtPerMistake = 2;
 constexpr int kMostDoubt = 5;
 constexpr int kPlainReadsAfterFruitlessRun = 4;

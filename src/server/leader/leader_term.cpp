@@ -24,7 +24,7 @@ LeaderTerm::LeaderTerm(const Parts& parts, uint32_t format, Instant now)
       grant_fills_({parts.raft, parts.host, parts.counters, attachments_, leases_, proposer_, history_}),
       intake_({parts.raft, parts.sessions, parts.options, parts.counters, attachments_, proposer_, gate_,
                history_, early_recalls_, escrow_, lock_prefetch_, early_grants_, fences_, resolver_, claims_,
-               uncommitted_, tipster_, parts.publisher}),
+               uncommitted_, parts.publisher}),
       reads_({parts.raft, parts.host, parts.sessions, parts.options, parts.counters, attachments_, leases_,
               proposer_, history_, claims_, uncommitted_}),
       router_({parts.raft, parts.outbox, attachments_, parts.options, parts.counters}, now) {
@@ -56,7 +56,6 @@ void LeaderTerm::dispatch(Instant now, AttachmentId attachment, wire::Message&& 
                    if (parts_.sessions.admits(keep.session))
                      claims_.keep_turn(now, keep.session.id, keep.hold);
                  },
-                 [&](wire::Watch& watch) { tipster_.on_watch(attachment, watch); },
                  [&](wire::TurnReport& report) { lock_prefetch_.on_report(report); },
                  [&](wire::Heartbeat& heartbeat) { lease_grants_.on_heartbeat(now, attachment, heartbeat); },
                  [&](wire::Recalled& recalled) {
@@ -176,7 +175,6 @@ void LeaderTerm::on_applied(Instant now, Applied&& applied) {
     uncommitted_.on_ended(session);
   }
   uncommitted_.forget_applied();
-  tipster_.on_applied(proposer_.last_applied());
   lock_probes_.on_applied(proposer_.last_applied());
   claims_.on_news_of_locks();
 }
@@ -195,7 +193,6 @@ void LeaderTerm::send_outcome(Instant now, state::Outgoing& outgoing) {
     reply->floor = std::min(history_.horizon(), proposer_.point_of(proposer_.last_applied()));
     reply->in_recalls = {gate_.take_recall_time(reply->session)};
     reply->grain.value = large_writes_.grain_for(reply->session);
-    tipster_.on_reply(*reply);
     if (!reply->result.ok()) claims_.on_failed(uncommitted_.on_failed(*reply));
     if (early_grants_.on_reply(outgoing.attachment, *reply)) return;
     lock_prefetch_.on_reply(*reply);

@@ -136,7 +136,6 @@ class LeaderTerm {
   // Transactions.
   Resolver resolver_{proposer_, read_checks_, lock_history_, overlaps_, parts_.options, parts_.counters};
   UncommittedValues uncommitted_{proposer_, history_};
-  Tipster tipster_{attachments_, history_, parts_.options};
   // Answers ahead of the commit.
   EscrowLeader escrow_;
   Fences fences_;

@@ -150,7 +150,6 @@ void RequestIntake::log(Instant now, Submission&& submission) {
     parts_.fences.on_logged(input, request->command);
     parts_.resolver.on_logged(now, input, submission);
     is_kept = end_turn(input, submission, ends_try);
-    parts_.tipster.on_logged(now, input, submission);
   }
   parts_.escrow.on_logged(input, submission);
   if (is_kept) parts_.uncommitted.on_logged(input, std::move(submission.input));

@@ -6,7 +6,6 @@
 #include "server/locks/lock_prefetch.h"
 #include "server/news/publisher.h"
 #include "server/transactions/resolver.h"
-#include "server/transactions/tipster.h"
 #include "server/transactions/uncommitted_values.h"
 
 namespace larch::server {
@@ -32,7 +31,6 @@ class RequestIntake {
     Resolver& resolver;
     Claims& claims;
     UncommittedValues& uncommitted;
-    Tipster& tipster;
     Publisher& publisher;
   };
   explicit RequestIntake(const Parts& parts) : parts_(parts) {}

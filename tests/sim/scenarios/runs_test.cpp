@@ -25,15 +25,15 @@ class Runs : public RunStory {
   void hold(Mumps& job, const Key& key) {
     finish(job, [&](Mumps& m) { m.lock({key}); });
   }
-  // Its agent then has a stale copy with that value, and gets neither recalls nor tips.
+  // Its agent then has a stale copy with that value, and holds no range there.
   void make_stale(const Key& key, const std::string& value) {
     ASSERT_TRUE(call(*clerk, set(key, value)).ok());
     finish(*one, [&](Mumps& m) {
       m.set(Key::of("G"), "x");
       m.ask(Get{key});
     });
-    for (int times = 0; times < wire::Watch::kRequests; ++times)
-      ASSERT_TRUE(call(*clerk, set(key, value)).ok());
+    // An agent gives up a range after fewer writes that nobody reads.
+    for (int times = 0; times < 80; ++times) ASSERT_TRUE(call(*clerk, set(key, value)).ok());
   }
   void expect_time_to_rise_past(const Command& release) {
     ASSERT_TRUE(call(*clerk, Lock{{name}}).ok());

@@ -11,7 +11,7 @@ class Guesses : public testing::Test {
  protected:
   void SetUp() override {
     EXPECT_FALSE(guess(definition_));
-    guesser_.on_tips({{Set{definition_, "0"}, Set{header_, "0"}}});
+    guesser_.on_applied(Atomic{.updates = {Set{definition_, "0"}, Set{header_, "0"}}});
   }
   std::optional<Result> guess(const Key& key) { return guesser_.answer(now_, {Get{key}}); }
   // A run that adds to the header has lost, and its turn shows that this key has changed.
@@ -32,15 +32,13 @@ class Guesses : public testing::Test {
   int changes_ = 0;
 };
 
-TEST_F(Guesses, StopForAMinuteInAGlobalThatIsOnlyReadOnceTipsHaveFailed) {
-  lose_on(definition_);
-  EXPECT_EQ(guess(definition_).value().value, "1") << "tips had yet to be tried";
+TEST_F(Guesses, StopForAMinuteInAGlobalThatIsOnlyReadOnceOneWasWrong) {
   lose_on(definition_);
   EXPECT_FALSE(guess(definition_));
   EXPECT_FALSE(guesser_.guesses_in(now_, Key::of("DD", 9).bytes));
   EXPECT_TRUE(guess(header_));
   now_ += 60s;
-  EXPECT_EQ(guess(definition_).value().value, "2");
+  EXPECT_EQ(guess(definition_).value().value, "1");
 }
 
 TEST_F(Guesses, GoOnInAGlobalThatTheLosersWrite) {
