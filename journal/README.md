@@ -209,6 +209,7 @@ These twenty decisions shape the rest.
 - [When runs pay](when-runs-pay.md)
 - [The clock after a write](clock-after-a-write.md)
 - [The clock is a read](the-clock-is-a-read.md)
+- [An M process keeps a floor, and takes no lease](inputs-and-floors.md)
 - [A crowd keeps its runs](crowds-keep-their-runs.md)
 - [Output waits in its run](output-in-runs.md)
 - [Files and routines that a run reads](inputs-of-runs.md)
