@@ -133,3 +133,77 @@ The simulator now carries the large site's saves, and 20,000 sign-ons. Only many
 | Do 20,000 real processes now sign on, and what is the highest load that holds 100 ms? | Three 8-core servers, and twenty 8-core machines |
 | How does that grow with a replica, and what does the leader's death cost at that load? | The same |
 | Was Larkfield's last run slower because of the code or the hosts, and what does following the log gain on 300 caches? | Three 8-core servers and 300 one-core machines, with both builds in turn |
+
+All these runs had the routines in a shared library. Each column is one run, so treat differences of under a half as noise.
+
+### Larkfield
+
+Both builds ran on one cluster, the newer first, with 20,000 patients and 132 actions a second for 60 s. Both passed their checks.
+
+| | f22bb7cf, with leases | 84fb055c |
+|---|---:|---:|
+| A trip, ms | 4.3 | 3.6 |
+| **All sign on:** the limit, s | 0.77 | 0.78 |
+| Half of the machines had finished; 90%; the last | 10; 33; 34 | 8.0; 13; 15 |
+| **Three cold views each** | 2.7; 3.2; 3.8 | 2.2; 2.4; 3.0 |
+| **All sign off** | 1.0; 1.5; 1.7 | 0.4; 0.5; 0.5 |
+| **A view:** p50 and p99, ms (their limits) | 15, 70 (4.8, 13) | 11, 32 (4.3, 12) |
+| An open | 6.5, 28 (4.2, 13) | 5.9, 19 (3.7, 12) |
+| A save | 37, 142 (6.9, 18) | 26, 111 (6.2, 17) |
+| The three p99s, in trips | 18, 7.0, 35 | 9.3, 5.6, 31 |
+| **The slowest 1% of views,** mean ms: computing; missed reads; commits; the rest | 8; 63; 14; 6 | 5; 20; 12; 9 |
+| Of saves | 30; 59; 48; 59 | 32; 51; 32; 22 |
+| Those saves' misses; commits and claims; awaited calls | 8.9; 2.9; 13 | 8.7; 2.7; 0 |
+| The leader's cores busy, of 8; its packets a second | 3.0; 8,300 | 2.4; 8,500 |
+
+The older build's sign-on took 34 s here and 87 s before, and its p99s were 2.8 to 3.5 times shorter. So most of that run's loss was the hosts, or the want of a shared library.
+Its awaited calls were the code's: [one slow turn paused a process's runs](when-runs-pay.md#the-causes).
+
+**A slow save is now a cold one.** Each machine sees about 26 actions in the run, so most saves are the first of their kind there, and read nine headers, parameters and dictionary entries one after another.
+They also compute for 32 ms, where a file's slowest take at most 13. That alone is nine trips, so the goal of ten needs cheaper computing as well as fewer misses. A longer run would show how much of this is only the start.
+
+### The large site
+
+All had 100,000 patients.
+
+| Code | Processes | Offered | What happened |
+|---|---:|---:|---|
+| 54a438bb, with leases | 20,000 | | 1,933 signed on in about 5 s, and then 2 a second. Stopped. |
+| The same | 6,000 | 3,000 | The leader's core thread was full at under 2,000 a second, and 30 s of load took 86 s. The lead moved for no fault. Not checked. |
+| 84fb055c | 20,000 | | 652 signed on in about 40 s. Stopped. |
+| The same | 5,000 | 2,000 | The first column below |
+| 4121b7a1 | 20,000 | | 246 signed on in about 45 s. Stopped. |
+| The same, with all three servers up until the leader is killed | 5,000 | 2,000 | The second column |
+
+| | 84fb055c, 25 s | 4121b7a1, the 19 s before the kill |
+|---|---:|---:|
+| Actions a second | 1,884 | About 1,880 |
+| A trip, ms | 6.4 | 5.0 |
+| **All sign on:** half of the machines; 90%; the last, s (the limit) | 3.9; 4.6; 5.2 (1.3) | 2.2; 3.7; 5.9 (1.3) |
+| **A view:** p50 and p99, ms (their limits) | 26, 68 (8.2, 25) | 15, 110 (6.0, 24) |
+| An open | 20, 60 (7.5, 25) | 8, 57 (5.4, 23) |
+| A save | 55, 185 (10, 28) | 38, 321 (8.1, 26) |
+| **The quickest 90% of saves,** mean ms: computing; missed reads; commits and claims | 10; 1; 40 | |
+| The slowest 1% | 36; 23; 200 | |
+| Lost tries a save: the quickest 90%; the slowest 1% | 0.7; 1.8 | |
+| Cores that the host withheld, of 8: the leader; the worst client | 2.3; 2.0 | 0.3; 4.6 |
+
+At that load a save's p99 had been 1,285 ms. Both runs passed their checks. We can't tell how much of the second's longer tail is its one starved client.
+
+**The leader's death** lost nothing, and a new one led after 0.44 s. But the goals of 1 s and 2 s are missed. This build lacked [the quicker failover](quick-failover.md).
+
+| Actions typed in this second after the kill | 0 | 1 | 2 | 4 | 6 | 8 |
+|---|---:|---:|---:|---:|---:|---:|
+| A view's p99, ms | 1,874 | 903 | 278 | 182 | 166 | 135 |
+| A save's p50 | 2,086 | 1,493 | 1,150 | 107 | 90 | 67 |
+| Its p99 | 4,085 | 3,067 | 2,655 | 2,067 | 1,875 | 885 |
+
+The longest action took 7.0 s. The load is near the leader's limit, so the second's backlog drains slowly, and saves at busy headers drain last.
+
+### What stands in the way now
+
+1. **Nothing holds new work back.** 20,000 cold sign-ons push a trip to about a second. Runs then miss their second, and end at the clock with the header really locked. Every 3 s all the others time out and try again, which keeps the leader full. Each of three fixes to the claims removed one loop and left this one. The same excess slows the recovery from a failover. The door in the agent, f6379c16, is the rule to try.
+2. **The leader's core thread** is nearly full at 2,000 actions a second on these hosts. Its profile is flat, with claims the largest part. Followers now take reads, but by estimate those were under a fifth of it.
+3. **A save loses 0.7 tries on average,** since a busy header has always changed. That is two more messages to the leader for each.
+
+No load that we tried holds a save's p99 within 100 ms. Not run: 20,000 processes in the mix, 1,000 agents, five minutes, added replicas, and data larger than memory.
