@@ -19,7 +19,26 @@
 
 ## Each step by itself
 
-Counted on one shared machine, and in the simulator.
+In the simulator, with every round trip 2 ms, one M process reads a node after an input. These are means of 20 views, and ranges over three seeds.
+
+| A view, ms | From the leader | From a follower |
+|---|---|---|
+| Cached, on a quiet cluster | 2.1 to 2.2 | 4.1 to 4.3 |
+| Cached, beside 1,000 writes a second to another global | 2.0 to 2.2 | 6.6 to 6.7 |
+| Not cached, beside those writes | 2.5 to 2.6 | 6.5 to 6.6 |
+
+So running ahead saves the 2.4 ms that a follower waits for the commit. A server on the agent's own machine should save the first trip and those of later misses, but not that wait.
+Whether it beats the leader on a busy cluster was not measured.
+
+| Step | What it gives, in the same simulator |
+|---|---|
+| Resuming with the ranges | The longest view across a handover took 5 to 11 ms, and no range was fetched again. The goal was 60. |
+| That, with [the quicker failover](quick-failover.md) | The longest view across the leader's crash took 281 to 312 ms. |
+| Leaving a silent follower | Its freezing cost a view 107 to 111 ms. Writes stayed under 15 ms. |
+| Spreading by strain | Not measured: its rule has unit tests, and the moves were only forced. |
+
+Real M ran the hospital's mix at about 470 actions a second, through six agents, on a crowded machine. The leader sent 3.1 messages of news and 60 updates for each action, and 0.54 answers.
+With every agent sent to followers it sent none, and its fills fell from 0.64 an action to 0.07. Both runs passed the hospital's check. Their times were noise.
 
 ## Wrong guesses
 
@@ -32,11 +51,11 @@ Counted on one shared machine, and in the simulator.
 
 ## What went, and what stays
 
-Stewards went: 1,074 lines of `src`, and nine planted bugs. So leased clients' misses are all the leader's again. On separate machines that gives up what [stewards gained](stewards.md#results) under a strained leader, which was not measured again.
+Stewards went: 1,074 lines of `src`, and nine planted bugs. So leased clients' misses are all the leader's again. On separate machines that gives up what [stewards gained](stewards.md#results) under a strained leader, which was not measured again. Nor was their peak of 1.5 million requests a second, though every write now also keeps its value for the news.
 
 The packet budget stays. On the test machines, 5 million requests a second had needed it, and one machine can't show that it no longer pays.
 
-The matching of writes to ranges runs on each server's core thread. It was 8% of the leader's in the profile above, so it was not given a thread of its own. Followers take it when the leader is strained.
+The matching of writes to ranges runs on each server's core thread. It was 8% of the leader's in a profile of that mix, so it was not given a thread of its own. Followers take it when the leader is strained.
 
 ## Checks
 
