@@ -3,8 +3,6 @@
 namespace larch::sim {
 namespace {
 
-using server::Counters;
-
 // A subscriber that checks all that it is told stays with one follower.
 class News : public Scenario {
  protected:
