@@ -10,12 +10,20 @@ namespace {
 class Inputs : public RunStory {
  protected:
   void SetUp() override {
-    begin_with(quiet());
+    // A busy server pushes no news. An idle one does, which would hide a process that fails to ask.
+    const bool pushes = GetParam() % 2 == 0;
+    sim::Setup setup = quiet();
+    if (!pushes) setup.server.gap_of_pushes = 1h;
+    begin_with(setup);
     job = &job_at(0);
     clerk = &open(1);
     write("old");
     run(1s);
     for (int turn = 0; turn < 2; ++turn) think_and(view);
+    for (int push = 0; !pushes && push < 40; ++push) {  // A server saves up a few.
+      write("old");
+      think_and(view);
+    }
     ASSERT_GT(tally("reads that took no lease"), 0);
   }
   void write(const std::string& value) {
