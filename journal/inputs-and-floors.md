@@ -32,6 +32,8 @@ A race of real programs found both before this was switched on. 200 and 400 rand
 
 The random programs now also reread a few nodes after each kind of input.
 
+**Two guards have no test that fails without them.** One counts a leased answer as an input. The other keeps reads off copies until an unawaited call's reply has raised the floor. Bugs planted in each survived a short search of seeds and all the stories, so those were taken out again. The first needs an agent that stops and resumes following within one read, and the second an outage.
+
 ## What each change gained
 
 These are the simulator's counts, 2 ms apart. Each row adds to those above it.

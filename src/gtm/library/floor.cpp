@@ -112,7 +112,7 @@ void Floor::raise(LogPoint point) { floor_.least.point = std::max(floor_.least.p
 void Floor::on_answer(Result& answer) {
   Provenance& from = answer.provenance;
   if (follows_ && answer.ok() && !from.is_guess) {
-    if (!from.floor && !planted(Bug::leased_read_is_no_input)) {
+    if (!from.floor) {
       is_mixed_ = true;
       on_input();
     }

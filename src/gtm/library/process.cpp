@@ -6,7 +6,6 @@
 #include <utility>
 
 #include "base/check.h"
-#include "base/planted.h"
 #include "gateway/gnp/holds.h"
 #include "gtm/library/engine/routine_name.h"
 #include "gtm/library/engine/signals.h"
@@ -178,7 +177,7 @@ client::Floor Process::floor_for(const Read& read, When when) const {
 std::optional<Result> Process::read_copy(const Read& read, When when) {
   if (!floor_.follows()) return session_->try_read(read);
   // Their replies have yet to raise the floor.
-  if (!abandoned_.empty() && !planted(Bug::read_before_unlock_is_heard)) return std::nullopt;
+  if (!abandoned_.empty()) return std::nullopt;
   return session_->try_read(read, floor_for(read, when));
 }
 
