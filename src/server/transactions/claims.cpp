@@ -148,11 +148,12 @@ void Claims::grow(Ticket ticket, Turn turn) {
 void Claims::add(Ticket ticket, Entry&& entry, std::optional<Door> door) {
   wait_at(std::move(door), ticket, entry);
   bytes_ += entry.bytes;
-  entries_.emplace(ticket, std::move(entry));
+  LARCH_CHECK(entries_.emplace(ticket, std::move(entry)).second);
 }
 
 void Claims::wait_at(std::optional<Door> door, Ticket ticket, Entry& entry) {
   if (!door) return join_line(ticket, entry);
+  LARCH_CHECK(entry.stage == Stage::waiting);
   step_out(ticket, entry);
   lobbies_[*door].insert(ticket);
   lobbies_are_due_ = true;
@@ -187,6 +188,7 @@ void Claims::step_out(Ticket ticket, Entry& entry) {
 void Claims::remove(Ticket ticket) {
   Entry& entry = entries_.at(ticket);
   step_out(ticket, entry);
+  LARCH_CHECK(bytes_ >= entry.bytes && (entry.stage != Stage::paused || paused_ > 0));
   bytes_ -= entry.bytes;
   set_deadline(ticket, entry, kNever);
   unsettled_.erase(ticket);
@@ -207,6 +209,8 @@ void Claims::remove(Ticket ticket) {
   }
   LARCH_CHECK((entry.is_claim() ? claims_ : held_requests_).erase(entry.session) == 1);
   entries_.erase(ticket);
+  LARCH_CHECK(!entries_.empty() ||
+              (bytes_ == 0 && deadlines_.empty() && awaited_holders_.empty() && flowing_.empty()));
   remove_doomed(doomed);
 }
 
@@ -364,6 +368,7 @@ void Claims::on_long_turn(Entry& entry) {
 }
 
 void Claims::hold(Ticket ticket, Entry& entry) {
+  LARCH_CHECK(entry.is_in_line && entry.order != 0);
   entry.stage = Stage::holding;
   for (const Span& span : entry.reads) held_.insert(span, ticket);
   set_deadline(ticket, entry, entry.end_of_turn);
@@ -442,6 +447,7 @@ bool Claims::is_far_from_turn(const Entry& entry) const {
 }
 
 void Claims::await_locks(Ticket ticket, Entry& entry, const LockProbes::Finding& finding) {
+  LARCH_CHECK(finding.ready_by > last_poll_);  // Or the leader would spin.
   std::vector<Span> awaited;
   std::ranges::transform(finding.names, std::back_inserter(awaited), span_of_lock);
   const bool was_outwaiting = std::exchange(entry.is_outwaiting, finding.is_outwaiting);

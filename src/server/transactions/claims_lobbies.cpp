@@ -1,6 +1,7 @@
 // Where a crowd of claims waits, and how the leader learns which of them are still there.
 #include <algorithm>
 
+#include "base/check.h"
 #include "server/transactions/claims.h"
 
 namespace larch::server {
@@ -59,18 +60,20 @@ std::optional<Claims::Door> Claims::door_for(Ticket ticket, const Entry& entry) 
 }
 
 void Claims::admit_from_lobbies(Instant now, std::vector<Turn>& turns) {
+  lobbies_are_due_ = false;  // Any move below may make room in a lobby that has been passed.
   for (const auto& [door, tickets] : lobbies_) {
     while (!tickets.empty()) {
       const Ticket first = *tickets.begin();
       Entry& entry = entries_.at(first);
+      LARCH_CHECK(entry.stage == Stage::waiting && entry.door == door && !entry.is_in_line);
       std::optional<Door> next = door_for(first, entry);
       if (next == door) break;
       wait_at(std::move(next), first, entry);
       if (unsettled_.erase(first) > 0) look_at(now, first, turns);
+      LARCH_CHECK(!tickets.contains(first));  // Or this would never end.
     }
   }
   std::erase_if(lobbies_, [](const auto& lobby) { return lobby.second.empty(); });
-  lobbies_are_due_ = false;
 }
 
 void Claims::on_answer_to_roll(Instant now) {

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/check.h"
 #include "base/parts.h"
 #include "base/planted.h"
 #include "server/transactions/claims.h"
@@ -98,6 +99,8 @@ bool Claims::holds_back(Instant now, SessionId session, const Command& command,
   if (!obstacle) obstacle = obstacle_of_merge(session, command, writes);
   if (!obstacle && flows) obstacle = later_reader_of(session, writes);
   if (!obstacle) return false;
+  LARCH_CHECK(obstacle != ticket);
+  LARCH_CHECK(!is_early || entries_.at(obstacle).order < entries_.at(claims_.at(session)).order);
   if (flows) press(now, obstacle);
   if (flows && is_new) wake_behind(entries_.at(claims_.at(session)));  // Earlier turns no longer yield to it.
   entries_.at(obstacle).behind.push_back(ticket);
@@ -119,6 +122,7 @@ bool Claims::holds_back(Instant now, SessionId session, const Command& command,
 // reader by an append. It must wait for nobody itself.
 Claims::Ticket Claims::later_reader_of(SessionId session, const std::vector<Span>& writes) {
   Entry& own = entries_.at(claims_.at(session));
+  LARCH_CHECK(own.flows && overlaps_.still_ahead_of(session).empty());
   if (own.yields_to == 0) own.yields_to = last_order_;
   Ticket found;
   for (const Span& write : writes) {

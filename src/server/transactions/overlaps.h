@@ -27,7 +27,7 @@ class Overlaps {
   // Each counts claims that forecast the node: all, and those that wait in the line.
   void on_named(const Span& node, bool comes);
   void on_waiting(const Span& node, bool comes);
-  // For one more such claim. The chain is kept short enough that less work is doomed than is done.
+  // For one more such claim. Doom narrows a chain, so that less work is wasted.
   bool has_room(const Span& node, size_t most_waiting) const;
   SessionId unforeseen_in(
       const std::vector<Span>& reads) const;  // A turn whose forecast isn't worked out yet.

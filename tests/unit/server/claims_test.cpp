@@ -46,7 +46,7 @@ class ClaimsTest : public testing::Test {
   LockProbes probes{history,
                     [this](Preview&& preview) { asked.push_back(std::move(preview.probe).value()); }};
   Overlaps overlaps;
-  Claims claims{attachments, probes, overlaps, nullptr, options, counters};
+  Claims claims{attachments, probes, overlaps, [](const Span&, bool) {}, options, counters};
 };
 
 class LargeCommits : public ClaimsTest {
@@ -66,6 +66,87 @@ class LargeCommits : public ClaimsTest {
 
   const SessionId first{1};
 };
+
+// Each run adds one to the header, which holds 7 at first.
+class Chains : public ClaimsTest {
+ protected:
+  void ask_as_run(SessionId session, const std::vector<Span>& firm = {}) {
+    Claim claim{.reads = firm, .writes = firm, .hold = kHold, .is_of_run = true, .starts_early = true};
+    claim.forecasts = {{key, {1}}};
+    claim.expected = kExpected;
+    wire::Reads reads{.session = {session}};
+    reads.reads.emplace_back(std::move(claim));
+    claims.submit(agent, std::move(reads));
+  }
+  // What each new turn starts from.
+  std::vector<std::string> begin_turns() {
+    std::vector<std::string> values;
+    for (auto turns = claims.grant(now); !turns.empty(); turns = claims.grant(now)) {
+      for (const Claims::Turn& turn : turns) {
+        values.push_back(turn.foreseen.empty() ? "7" : std::get<Set>(turn.foreseen.front()).value);
+        claims.on_answered(turn.reads.session.id, {{Set{key, "8"}}});
+      }
+    }
+    return values;
+  }
+  Commit commit_of(const std::string& value) const {
+    Commit commit{.updates = {Set{key, value}}, .guesses = {{key}}};
+    commit.is_of_run = true;
+    return commit;
+  }
+
+  static constexpr Duration kExpected = 10ms;
+  const Key key{header.begin};
+  using Values = std::vector<std::string>;
+};
+
+TEST_F(Chains, ASlowTurnIsSkippedOnlyOnceAFinishedOneHasWaitedForIt) {
+  for (uint64_t session = 1; session <= 3; ++session) ask_as_run({session});
+  ASSERT_EQ(begin_turns(), (Values{"7", "8", "9"}));
+  claims.expire(now += 5 * kExpected);
+  ASSERT_TRUE(claims.holds_back(now, {3}, commit_of("10"), {header}));
+  EXPECT_TRUE(claims.holds_back(now, {2}, commit_of("9"), {header}));
+  claims.expire(now += kExpected);
+  EXPECT_TRUE(claims.is_holder({1}));
+  claims.expire(now += kExpected);
+  EXPECT_TRUE(claims.empty());
+  EXPECT_EQ(overlaps.doom_of({3}, commit_of("10")), key);
+
+  ask_as_run({2});
+  EXPECT_EQ(begin_turns(), Values{"7"});
+  EXPECT_EQ(overlaps.doom_of({1}, commit_of("8")), key) << "another has that number now";
+}
+
+TEST_F(Chains, ATurnThatEndsUntrueDoomsOnlyThoseBehindIt) {
+  for (uint64_t session = 1; session <= 3; ++session) ask_as_run({session});
+  begin_turns();
+  claims.end({2});
+  EXPECT_TRUE(claims.is_holder({1}));
+  EXPECT_FALSE(claims.is_holder({3}));
+  ask_as_run({4});
+  EXPECT_EQ(begin_turns(), Values{"8"});
+}
+
+TEST_F(Chains, SoDoesALoggedWriteThatFails) {
+  for (uint64_t session = 1; session <= 2; ++session) ask_as_run({session});
+  begin_turns();
+  claims.on_failed({Span::node(Key::of("OTHER", 0))});
+  EXPECT_TRUE(claims.is_holder({2}));
+  claims.on_failed({header});
+  EXPECT_TRUE(claims.empty());
+}
+
+TEST_F(Chains, ARunThatWaitsForAChartIsPassed) {
+  const Span chart = Span::subtree(Key::of("PAT", 1));
+  ask_to_add({1}, chart);
+  ask_as_run({2}, {chart});
+  ask_as_run({3});
+  begin_turns();
+  EXPECT_TRUE(claims.is_holder({3}));
+  claims.end({1});
+  EXPECT_EQ(begin_turns(), Values{"8"});
+  EXPECT_FALSE(claims.holds_back(now, {3}, commit_of("8"), {header})) << "the two wait for each other";
+}
 
 TEST_F(LargeCommits, KeepTheirTurnUntilTheVerdict) {
   reply(Status::retry);
