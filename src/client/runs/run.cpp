@@ -524,8 +524,6 @@ void Run::on_timeout(const Lock& lock, Duration timeout, bool is_first) {
   now.first_timeout = timeout;
 }
 
-Duration Run::age() const { return state_->source.now() - state_->tries.began; }
-
 bool Run::is_crowded(const Lock& lock) const {
   return std::ranges::find_first_of(lock.names, state_->tries.crowded) != lock.names.end();
 }

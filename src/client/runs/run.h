@@ -90,7 +90,6 @@ class Run {
   // After a call that was granted and would have waited. `is_first`: the run began at it, so its timeout has
   // been running since, and the run's claims may use that up.
   void on_timeout(const Lock& lock, Duration timeout, bool is_first);
-  Duration age() const;
   // Whether a crowd waits for a lock that was not granted. Then begin another run at that call, in place of
   // joining the lock's queue.
   bool is_crowded(const Lock& lock) const;

@@ -597,7 +597,9 @@ void Claims::expire(Instant now) {
       if (!is_out_of_time(now, entry)) continue;
       ++counters_.claims_expired;
       has_lost_holder |= now >= entry.end_of_turn;
-      if (now >= entry.skipped_at) slack_.on_skipped(now, entry.session, entry.expected);
+      // A batch job is often late, but nobody rests on it.
+      if (now >= entry.skipped_at && !entry.forecast.empty())
+        slack_.on_skipped(now, entry.session, entry.expected);
     }
     if (std::vector<Span> merging = merges_in(entry.footprint); entry.must_not_lose && !merging.empty())
       behind_merges_[entry.session] = {std::move(merging), now + kLongestWaitForMerges};

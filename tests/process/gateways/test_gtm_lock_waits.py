@@ -35,6 +35,22 @@ def test_a_crowd_times_out_in_the_claims_though_its_timeout_is_read_from_a_node(
     assert outcomes(gtm)["awaited"] < len(crowd), outcomes(gtm)
 
 
+def test_no_timeout_in_a_crowd_ends_early_though_an_interrupt_has_used_part_of_it(cluster, make_directory):
+    gtm, holder = make_directory(), make_directory(agent=1).mumps()
+    holder.run("set ^FILE(0)=0 lock +^FILE(0)")
+    first, *crowd = [gtm.mumps() for _ in range(4)]
+    add = ('set $zinterrupt="set served=1",began=$zut '
+           'xecute "lock +^FILE(0):7 if  set ^FILE(0)=^FILE(0)+1 lock -^FILE(0)" write $zut-began')
+    first.start(add)
+    await_waiter(cluster, "^FILE(0)")
+    time.sleep(1)
+    for m in crowd:
+        m.start(add)
+    time.sleep(0.2)
+    first.process.send_signal(signal.SIGUSR1)
+    assert min(int(m.result()) for m in [first, *crowd]) >= 7_000_000
+
+
 def test_a_run_that_has_found_a_name_busy_gets_it_once_it_is_free(gtm):
     m, other = gtm.mumps(), gtm.mumps()
     for expected in "0101":

@@ -118,10 +118,13 @@ Duration lock_time_left() {
 }
 void on_lock_refused() { engine().memory.command.is_refused = true; }
 bool make_lock_again() { return engine().memory.command.is_unanswered = true; }
-void restart_lock_timeout(Duration spent) {
-  if (BootClock::now() - spent < engine().memory.lock_began)
+void end_lock_timeout_at(Instant end) {
+  if (end < engine().memory.lock_began + engine().memory.command.timeout)
     engine().timeline.fail("a timeout of job {} began before its LOCK", engine().job);
-  engine().memory.command.deadline = BootClock::now() - spent + engine().memory.command.timeout;
+  engine().memory.command.deadline = end;
+}
+void restart_lock_timeout() {
+  engine().memory.command.deadline = BootClock::now() + engine().memory.command.timeout;
 }
 void on_failure_after_local_wait() {}
 bool lock_must_yield() { return engine().memory.variables.event != 0; }

@@ -357,7 +357,9 @@ void on_lock_refused() { running.is_refused = true; }
 
 bool make_lock_again() { return running.is_unanswered = is_in_command; }
 
-void restart_lock_timeout(Duration spent) { running.began = BootClock::now() - spent; }
+void restart_lock_timeout() { running.began = BootClock::now(); }
+
+void end_lock_timeout_at(Instant end) { running.began += end - end_of_lock_timeout(); }
 
 // The engine would drop its record of that name, and so the only way to free it.
 void on_failure_after_local_wait() {

@@ -27,7 +27,9 @@ Instant lock_deadline();
 void on_lock_refused();
 // The same even after its timeout, for a refusal that is not the cluster's. False if it is no M command.
 bool make_lock_again();
-void restart_lock_timeout(Duration spent);  // For that next attempt, of which so much has passed.
+// For that next attempt.
+void restart_lock_timeout();
+void end_lock_timeout_at(Instant end);
 // Call it if a command that has waited for a local name is refused or gets an error. It then frees that name.
 void on_failure_after_local_wait();
 

@@ -157,6 +157,7 @@ void Runs::begin(Mode mode) {
   LARCH_CHECK(mode == Mode::trying || !advance_.has_any());
   mode_ = mode;
   cut_before_ = cut_before_names_ = cut_before_lock_ = 0;
+  first_timeout_ends_ = kNever;
   has_lost_guarded_ = false;
   interrupted_ = kNever;
   tally_.begin_try();

@@ -53,8 +53,8 @@ class Runs final : rewind::Owner, Speculation {
   Result update(Update update);
   // Each is false or none unless a run has taken the call. Then none is open.
   std::optional<Status> lock(const std::vector<Key>& names, Duration timeout);
-  // How much of that LOCK's timeout has gone on tries that began at it.
-  Duration take_time_at_lock() { return std::exchange(time_at_lock_, {}); }
+  // When that LOCK's timeout ends, if it has been running since an earlier try. Else kNever.
+  Instant take_end_of_timeout() { return std::exchange(timeout_ends_, kNever); }
   bool unlock(const std::vector<Key>& names);
   void give_back(const std::vector<Key>& names);  // As Process::give_back. It throws nothing.
 
@@ -213,7 +213,8 @@ class Runs final : rewind::Owner, Speculation {
   Instant interrupted_ = kNever;    // First since the checkpoint.
   Duration longest_transaction_{};  // $ZMAXTPTIME
   Instant deadline_ = kNever;
-  Duration time_at_lock_{};
+  Instant first_timeout_ends_ = kNever;  // Of the LOCK at which the run began, as its first try found.
+  Instant timeout_ends_ = kNever;
   size_t cut_before_ = 0;        // The transaction, from 1, that an earlier try could not get through.
   bool may_run_alone_ = false;   // If not, it is awaited.
   size_t cut_before_names_ = 0;  // The lock command, from 1, among whose names an earlier try had to end.

@@ -150,14 +150,14 @@ std::optional<Status> Runs::lock(const std::vector<Key>& names, Duration timeout
   if (look == Run::Look::unclear && timeout <= 0s && try_.is_alone && is_uncuttable())
     look = look_at(lacking);
   const bool began_here = is_first_call() || planted(Bug::time_lock_from_checkpoint);
-  const Duration spent = began_here && run_.lost_tries() > 0 ? run_.age() : Duration();
+  const Instant ends = began_here && run_.lost_tries() > 0 ? first_timeout_ends_ : kNever;
   // If a crowd asked for the lock as their timeouts ended, one of them would always get it, and not the
   // claims.
-  if (look == Run::Look::unclear && timeout > 0s && spent >= timeout) {
+  if (look == Run::Look::unclear && timeout > 0s && BootClock::now() >= ends) {
     look = look_at(lacking);
     if (look == Run::Look::busy) {
       cut("lock");
-      time_at_lock_ = spent;
+      timeout_ends_ = ends;
       has_timed_out_in_crowd_ = true;
     }
   }
@@ -176,11 +176,13 @@ std::optional<Status> Runs::lock(const std::vector<Key>& names, Duration timeout
     }
     if (timeout > 0s && run_.is_crowded(lacking)) leave_for_crowd();
     cut("lock");
-    time_at_lock_ = spent;
+    timeout_ends_ = ends;
     return std::nullopt;
   }
   if (timeout > 0s && !is_in_transaction_() && !lacking.names.empty()) {
     run_.on_timeout(lacking, timeout, is_first_call());
+    if (began_here && first_timeout_ends_ == kNever && timeout != Duration::max())
+      first_timeout_ends_ = BootClock::now() + timeout;
     if (run_.is_new_record(names.front())) {
       try_.hoped_for = names.front();
       try_.hoped_at = try_.lock_calls;

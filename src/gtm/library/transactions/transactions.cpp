@@ -418,15 +418,15 @@ Result Transactions::lock(const std::vector<Key>& names, const LockWait& wait) {
   };
   if (const auto status =
           process_.foresees_refusal(Lock{names}) ? std::nullopt : runs_.lock(names, timeout)) {
-    if (const Duration spent = runs_.take_time_at_lock(); spent > 0s) restart_lock_timeout(spent);
+    if (const Instant ends = runs_.take_end_of_timeout(); ends != kNever) end_lock_timeout_at(ends);
     if (status == Status::lock_timeout) end_timeout();
     return {*status};
   }
   // The holder may have been waiting for what that run has only now applied.
   // Or this call's timeout has been running since before a rewind.
-  const Duration spent = runs_.take_time_at_lock();
-  if (is_timed && (had_acted || spent > 0s) && !runs_.is_open() && make_lock_again()) {
-    restart_lock_timeout(spent);
+  const Instant ends = runs_.take_end_of_timeout();
+  if (is_timed && (had_acted || ends != kNever) && !runs_.is_open() && make_lock_again()) {
+    ends != kNever ? end_lock_timeout_at(ends) : restart_lock_timeout();
     return {Status::lock_timeout};
   }
   if (!is_open()) return process_.lock(names, LockMode::exclusive, wait);
