@@ -41,7 +41,8 @@ class RunLengths : public testing::Test, RunSource {
 };
 
 TEST_F(RunLengths, AColdActionIsNotTakenForABatchJobUntilItsThirdRefusal) {
-  for (int run = 0; run < 3; ++run) EXPECT_EQ(length_after_refusal(1s), 250ms);
+  // Its first 64 waits are free.
+  for (int run = 0; run < 3; ++run) EXPECT_EQ(length_after_refusal(1s), 50ms + 64 * 10ms);
   EXPECT_EQ(length_after_refusal(1s), 10ms);
 }
 
