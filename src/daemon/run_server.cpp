@@ -179,6 +179,7 @@ void run_server(const config::Config& config, ServerId id) {
   // seconds, so that a leak stands out. See journal/soak.md.
   if (::secure_getenv("LARCH_SHRUNKEN_LIMITS") != nullptr) {
     options.write_window = 1 << 12;
+    options.back_issue_bytes = 256 << 10;
     raft_options.memory_bytes = 256 << 10;
   }
   net::Loop loop({.spin = Spinner::kLong});

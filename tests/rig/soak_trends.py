@@ -7,7 +7,8 @@ import re
 import statistics
 
 # These count events, or say nothing of a size.
-NOT_SIZES = re.compile(r".*(_total|_index|_timestamp_seconds)|term|epoch|(newest_)?format"
+NOT_SIZES = re.compile(r".*(_total|_index|_timestamp_seconds|_seconds_(bucket|count|sum))"
+                       r"|term|epoch|(newest_)?format"
                        r"|disk_(free|size)_bytes|store_((compacted|flushed)_bytes|longest_write_us"
                        r"|writes_over_100_ms|views_revoked|keys_killed_one_by_one)")
 OF_THE_MACHINE = ["idle_cores", "stolen_cores", "fixed_work_ms", "load_average"]
