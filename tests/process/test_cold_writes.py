@@ -58,4 +58,5 @@ def test_every_server_reads_the_keys_of_a_group_on_other_threads(make_cluster, f
     wait_for(lambda: all(server["applied_index"] > done for server in cluster.status()["servers"]))
     for server, earlier in before.items():
         read = io_by_thread(server, "syscr") - earlier
-        assert read["warmer"] > 3 * (read["applier"] + read["store-writer"]), (server.id, read)
+        ahead = read["warmer"] + read["cold-reader"]  # On the leader, either may come first.
+        assert ahead > 3 * (read["applier"] + read["store-writer"]), (server.id, read)
