@@ -99,6 +99,8 @@ These twenty decisions shape the rest.
 - [Fetching ahead along an index](fetching-ahead.md)
 - [The server follows pointers](following-pointers.md)
 - [The record as the unit of caching, and holes](records-and-holes.md)
+- [Send the writes, in place of a refill](mending-pieces.md)
+- [Leases or news, for M](leases-or-news.md)
 - [Reads of hot records, after the cuts](hot-records.md)
 - [Copies of hot subtrees on the server](hot-store.md)
 - [Sending fewer bytes for a range](range-bytes.md)
