@@ -128,6 +128,7 @@ void Floor::on_turn(Result& claimed) {
   on_answer(claimed);
   if (!follows_ || !claimed.ok() || !claimed.value || codec::decode<wire::Claimed>(*claimed.value).is_early)
     return;
+  if (planted(Bug::date_early_read_by_claim)) return;  // Or this wait would mostly hide it.
   const Provenance& from = claimed.provenance;
   early_point_ = std::max(early_point_, std::min({from.as_of, from.floor, floor_.least.point}));
 }

@@ -14,6 +14,7 @@ class Inputs : public RunStory {
     const bool pushes = GetParam() % 2 == 0;
     sim::Setup setup = quiet();
     if (!pushes) setup.server.gap_of_pushes = 1h;
+    setup.server.forced_news_percent = percent_at_followers();
     begin_with(setup);
     job = &job_at(0);
     clerk = &open(1);
@@ -26,6 +27,7 @@ class Inputs : public RunStory {
     }
     ASSERT_GT(tally("reads that took no lease"), 0);
   }
+  virtual uint32_t percent_at_followers() const { return 0; }
   void write(const std::string& value) {
     ASSERT_TRUE(call(*clerk, Atomic{.updates = {Set{name, value}, Set{dose, value}}}).ok());
   }
@@ -131,7 +133,7 @@ TEST_P(Inputs, ARunThatRepeatsAReadAfterAnInputWaitsForNews) {
   const Pending pending = launch(*job, [&](Mumps& m) {
     m.get(name);
     m.compute(10ms);
-    m.get(name);
+    m.get(dose);  // No repeat, so it ends the run that read early.
     in_transaction(m, [&] { m.get(name); });
     m.get(name);
     m.compute(20ms);
@@ -159,7 +161,13 @@ TEST_P(Inputs, EarlyReadsAreCheckedHoweverTheirRunEnds) {
   }
 }
 
-TEST_P(Inputs, ATurnDoesNotVouchForEarlyReads) {
+// The leader would send its own news ahead of the turn.
+class InputsAtFollowers : public Inputs {
+  uint32_t percent_at_followers() const override { return 100; }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, InputsAtFollowers, some_seeds());
+
+TEST_P(InputsAtFollowers, ATurnDoesNotVouchForEarlyReads) {
   for (int round = 0; round < 20; ++round, run(200ms)) {
     ASSERT_TRUE(call(*clerk, Lock{{a}}).ok());
     const Pending pending = launch(*job, [this](Mumps& m) {
