@@ -213,6 +213,7 @@ These twenty decisions shape the rest.
 - [The clock is a read](the-clock-is-a-read.md)
 - [An M process keeps a floor, and takes no lease](inputs-and-floors.md)
 - [A crowd keeps its runs](crowds-keep-their-runs.md)
+- [A slow turn is skipped, and a crowd waits in the claims](slow-turns.md)
 - [Output waits in its run](output-in-runs.md)
 - [Files and routines that a run reads](inputs-of-runs.md)
 - [What an M process computes](m-computing.md)
