@@ -185,8 +185,8 @@ def test_m_programs_with_the_library_outlive_their_agents_and_bear_forks_and_int
 def test_calls_that_go_through_followers_break_no_promise(folder):
     counts = counts_of_a_good_run(folder, "--seed", 4, "--seconds", 20, "--pause", 15, "--clinic-rate", 0,
                                   "--through-followers", "--faults", "crash", "slow_disk", "transfer",
-                                  "cut_links", "bounce", "--until", "relayed_agents")
-    assert counts["relayed_agents"]
+                                  "cut_links", "bounce", "--until", "relayed_agents", "unleased_answers")
+    assert counts["relayed_agents"] and counts["unleased_answers"]
 
 
 def test_damaged_bytes_and_wrong_clocks_cost_only_connections(folder):

@@ -94,7 +94,7 @@ TEST_P(Runs, ProbingOnFromANumberThatWasReadBeforeTheRunCostsNoTrips) {
   EXPECT_EQ(one->counts().slow_reads, slow_reads);
 }
 
-TEST_P(Runs, ReadingCachedDataCostsNoTripEvenOnceItHasChanged) {
+TEST_P(Runs, ReadingCachedDataCostsOneTripThatComputingHides) {
   make_stale(a, "1");
   for (int round = 0; round < 12; ++round, run(100ms)) {
     const int waits = finish(*one, [this](Mumps& m) {
@@ -102,6 +102,8 @@ TEST_P(Runs, ReadingCachedDataCostsNoTripEvenOnceItHasChanged) {
                         m.compute(5ms);  // The news that its input calls for travels meanwhile.
                       }).waits();
     EXPECT_TRUE(round < 6 || waits == 0) << round;
+    run(100ms);
+    EXPECT_LE(finish(*one, [this](Mumps& m) { m.ask(Get{a}); }).waits(), 1) << round;
   }
 }
 
