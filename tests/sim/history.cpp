@@ -154,8 +154,7 @@ void History::on_committed(const consensus::Entry& entry, Time proposed) {
   if (decoded.starts_term) put_in_order_of_receipts(term_before, outcome.outgoing);
   if (checks_tables_ && !outcome.outgoing.empty()) machine_.check_invariants();
 
-  note_expiries(outcome);
-  places_.on_outcome(outcome);
+  places_.on_outcome(outcome, note_expiries(outcome));
   for (const state::Outgoing& outgoing : outcome.outgoing) {
     if (const auto* reply = std::get_if<wire::Reply>(&outgoing.message)) {
       on_reply(*reply);
@@ -326,8 +325,9 @@ void History::note_renewals(const state::Entry& entry, Time proposed) {
   }
 }
 
-// They come before the entry's inputs.
-void History::note_expiries(const state::Outcome& outcome) {
+// They come before the entry's inputs. Returns every session that has ended, but for those that closed well.
+std::vector<SessionId> History::note_expiries(const state::Outcome& outcome) {
+  std::vector<SessionId> expired;
   for (const SessionId id : outcome.ended) {
     Diary& diary = *by_id_.at(id);
     const auto closes = [&](const state::Outgoing& outgoing) {
@@ -335,8 +335,12 @@ void History::note_expiries(const state::Outcome& outcome) {
       return reply != nullptr && reply->session == id && state::uses_number(*reply) &&
              std::holds_alternative<CloseSession>(diary.logged.at(reply->number));
     };
-    if (std::ranges::none_of(outcome.outgoing, closes)) on_ended(diary);
+    const auto close = std::ranges::find_if(outcome.outgoing, closes);
+    if (close == outcome.outgoing.end()) on_ended(diary);
+    if (close == outcome.outgoing.end() || !std::get<wire::Reply>(close->message).result.ok())
+      expired.push_back(id);
   }
+  return expired;
 }
 
 void History::on_reply(const wire::Reply& reply) {

@@ -122,7 +122,7 @@ class History {
   void note_inputs(const state::Entry& entry);
   void note_renewals(const state::Entry& entry, Time proposed);
   void note_open(const wire::Open& open);
-  void note_expiries(const state::Outcome& outcome);
+  std::vector<SessionId> note_expiries(const state::Outcome& outcome);
   void on_reply(const wire::Reply& reply);
   void expect_refused_writes_again(Diary& diary);
   void on_part(Diary& diary, const wire::Reply& reply, const Command& part);

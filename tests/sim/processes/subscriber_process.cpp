@@ -177,7 +177,9 @@ void SubscriberProcess::check_copy() {
     }
     for (const auto& [place, session] : history_.places().expiries()) {
       if (since < place && place < position && !ended.contains(session))
-        timeline().fail("wrong news: it has passed the expiry of session {}", session.value);
+        timeline().fail("wrong news: it has passed the expiry of session {}, at {}:{}, and is at {}:{}",
+                        session.value, place.term.value, place.input.value, position.term.value,
+                        position.input.value);
     }
   };
   unchecked_.push_back({position_, check});

@@ -13,13 +13,13 @@ void PlaceWatch::on_entry(Term term, state::Entry& entry) {
   }
 }
 
-void PlaceWatch::on_outcome(const state::Outcome& outcome) {
+void PlaceWatch::on_outcome(const state::Outcome& outcome, const std::vector<SessionId>& ended) {
   writers_.clear();
   outcome.writes.for_each([this](const state::Writes::Write& write) {
     writers_[{write.author.session, write.author.number}] = write.author.place;
   });
   if (std::exchange(expired_, outcome.counts.expiries) == outcome.counts.expiries) return;
-  for (const SessionId session : outcome.ended) expiries_.emplace_back(place_, session);
+  for (const SessionId session : ended) expiries_.emplace_back(place_, session);
 }
 
 void PlaceWatch::on_reply(const wire::Reply& reply, Version latest) {

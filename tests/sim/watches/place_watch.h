@@ -13,7 +13,7 @@ class PlaceWatch {
  public:
   // For each entry, in this order. The first tells the entry where it is.
   void on_entry(Term term, state::Entry& entry);
-  void on_outcome(const state::Outcome& outcome);
+  void on_outcome(const state::Outcome& outcome, const std::vector<SessionId>& ended);
   void on_reply(const wire::Reply& reply, Version latest);
 
   LogPoint committed() const { return place_; }
