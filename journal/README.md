@@ -242,6 +242,7 @@ These twenty decisions shape the rest.
 - [What the fixes of 0.9.0 cost](cost-of-0.9.0.md)
 - [What 0.10.0 costs](cost-of-0.10.0.md)
 - [What fewer waits gain and cost](fewer-waits-timed.md)
+- [What following the log and skipped turns gain and cost](following-timed.md)
 - [The clinic in M](m-clinic.md)
 - [A benchmark with the shape of VistA](hospital.md)
 - [Real VistA, by hand](real-vista.md)

@@ -61,3 +61,6 @@ The matching of writes to ranges runs on each server's core thread. It was 8% of
 
 Half of the simulator's seeds have a subscriber that moves among servers at random. It holds every range against the log at each position, and each fresh answer against what had been logged.
 Of fifteen planted bugs, random seeds catch eleven, and four have stories: a rebuild, another epoch, and two about rights. That of the epoch forges the subscriber's history, since the simulator doesn't follow a log that loses writes.
+
+That check first asked for every session that ended in the same entry as an expiry, and seed 1357 failed on one that had only closed. News doesn't promise those, so it now leaves out a close that succeeded.
+It still tests a doomed session only once that has ended. Whether news can pass a doom that is logged but not applied has not been tried.
