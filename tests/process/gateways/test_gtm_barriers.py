@@ -67,7 +67,7 @@ def tells_too_soon(cluster, gtm, way):
         prepare, tell, seen = output_ways(gtm.folder, listener)[way]
         m = gtm.mumps()
         seen = seen or (lambda: m.finished(0))
-        m.run(f"set x=$data(^A) {prepare}")
+        m.run(f"set x=$data(^A) hang .001 {prepare}")  # The read's run must end before the outage.
         with outage(cluster):
             m.start(f"set ^A=1 {tell}")
             time.sleep(1)
