@@ -11,7 +11,6 @@ import pytest
 ROOT = Path(__file__).resolve().parents[2]
 SIMULATOR = Path(os.environ.get("LARCH_BINARY", ROOT / "build" / "larch")).with_name("larch_sim")
 SEARCHED_SEEDS = 20000
-FIRST_SEEDS = {"answer_leaves_floor": 2793}  # One seed in thousands shows it, so its search starts at one.
 
 # What each bug of src/base/planted.h must be caught as.
 SYMPTOMS = {
@@ -246,7 +245,7 @@ def test_every_planted_bug_has_a_symptom_here():
 
 def failures(bug: str) -> Iterator[tuple[int, str]]:
     """Each seed that fails with the bug planted, in order, and its verdict."""
-    seed = FIRST_SEEDS.get(bug, 1) - 1
+    seed = 0
     while seed < SEARCHED_SEEDS:
         search = simulate("--seed", seed + 1, "--seeds", SEARCHED_SEEDS - seed, "--max-failures", 1,
                           "--jobs", 1, plant=bug)
