@@ -10,10 +10,15 @@ namespace {
 // Those who only ask whether a job lives share its lock.
 const Stake* hold_of_job(LockNode& node) { return node.first_live(exclusive_here); }
 
+// The old formats' lock table can't be searched.
+Result too_early() { return Result::failure(Status::invalid, "confirm the cluster's upgrade first"); }
+
 }  // namespace
 
 Result signal_job(Tables& tables, const SignalJob& order, std::vector<Outgoing>& outgoing) {
-  const Place place = tables.locks->table()->tree().find(job_lock(order.job).bytes);
+  LockTable* table = tables.locks->table();
+  if (table == nullptr) return too_early();
+  const Place place = table->tree().find(job_lock(order.job).bytes);
   const Stake* hold = place.is_exact ? hold_of_job(*place.node) : nullptr;
   if (hold == nullptr) return {};
   Session& session = *tables.sessions.find(hold->holder->key.session);
@@ -27,11 +32,13 @@ Result signal_job(Tables& tables, const SignalJob& order, std::vector<Outgoing>&
 }
 
 Result list_jobs(const Tables& tables, const ListJobs& range) {
+  LockTable* table = tables.locks->table();
+  if (table == nullptr) return too_early();
   Result page;
   const Key first = job_lock(range.first);
   const Key last = job_lock(range.last);
   const Key root = first.parent();
-  const Place place = tables.locks->table()->tree().find(root.bytes);
+  const Place place = table->tree().find(root.bytes);
   if (!place.is_exact) return page;
   LockNode::Children& numbers = place.node->children;
   for (auto at = numbers.lower_bound(first.bytes.substr(root.bytes.size())); at != numbers.end(); ++at) {

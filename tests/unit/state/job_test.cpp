@@ -31,6 +31,13 @@ struct Jobs : testing::Test {
   Driver driver;
 };
 
+TEST(JobsInAnOldFormat, AreRefused) {
+  Driver driver;
+  Client client = driver.open();
+  EXPECT_EQ(driver.status(client, SignalJob{kJob}), Status::invalid);
+  EXPECT_EQ(driver.status(client, ListJobs{kJob, kJob}), Status::invalid);
+}
+
 TEST_F(Jobs, ASignalGoesAtOnceToWhereTheJobLastPinged) {
   const Client job = start_job(kJob);
   Client sender = driver.open();
