@@ -183,6 +183,24 @@ TEST_P(InputsAtFollowers, ATurnDoesNotVouchForEarlyReads) {
   }
 }
 
+// So large a value comes from the leader, with no news.
+TEST_P(InputsAtFollowers, NoCopyIsOlderThanAnEarlierAnswer) {
+  const Key scan = Key::of("SCAN", 7);
+  std::string image;
+  const Pending pending = launch(*job, [&](Mumps& m) {
+    m.get(name);
+    m.compute(10ms);
+    m.get(name);
+    m.compute(20ms);
+    image = m.get(scan);
+    seen = m.get(name);
+  });
+  run(15ms);
+  ASSERT_TRUE(call(*clerk, Atomic{.updates = {Set{name, "new"}, Set{scan, std::string(40'000, 'x')}}}).ok());
+  ASSERT_TRUE(await(pending).ok());
+  EXPECT_EQ(seen, image.empty() ? "old" : "new") << "half of a commit was seen";
+}
+
 TEST_P(Inputs, ALoopWithNoInputSeesAWriteSoon) {
   const Pending pending = launch(*job, [this](Mumps& m) {
     while (m.get(name) == "old") m.compute(1ms);
