@@ -80,7 +80,6 @@ SYMPTOMS = {
     "memo_outlives_write": "not serial|an answer of no instant",
     "ignore_input": "an answer of no instant",
     "take_earlier_request": "an answer of no instant",
-    "answer_leaves_floor": "an answer of no instant",
     "reply_leaves_floor": "an answer of no instant",
     "early_reads_need_no_news": "an answer of no instant",
     "early_reads_outlast_copies": "an answer of no instant",
@@ -95,6 +94,7 @@ SYMPTOMS = {
 # Those that random seeds reach too seldom, and the scripted story that catches each.
 STORIES = {
     "share_earlier_wish": ("ANeighboursEarlierRequestIsNotFresh", "an earlier request passed for fresh"),
+    "answer_leaves_floor": ("NoCopyIsOlderThanAnEarlierAnswer", "half of a commit was seen"),
     "second_is_no_input": ("SoIsANewSecond", "a later second missed the write"),
     "repeat_ignores_input": ("ARunThatRepeatsAReadAfterAnInput", "a repeated read was stale"),
     "trust_for_ever": ("ALoopWithNoInputSeesAWriteSoon", "the loop missed the write"),
