@@ -1,0 +1,175 @@
+// How a try ends: its deadline, its commit, and the verdict.
+#include <algorithm>
+#include <utility>
+
+#include "base/planted.h"
+#include "client/runs/run_state.h"
+
+namespace larch {
+namespace {
+
+// After two tries that missed their deadlines, as behind a slow recall, a reading ends the run instead. One
+// that mostly waited for reads counts for less, since the next will find those cached.
+constexpr int kLatenessOfTry = 3;
+constexpr int kMostLateness = 2 * kLatenessOfTry;
+constexpr Duration kLeastMargin = 1ms;
+constexpr Duration kMostSlack = 16ms;
+
+bool ends_session(Status status) {
+  return status == Status::expired || status == Status::unknown_session || status == Status::outcome_unknown;
+}
+
+}  // namespace
+
+bool Run::take_reading(Duration tick) {
+  State& state = *state_;
+  LARCH_CHECK(state.stage == State::Stage::running && tick > 0s);
+  // The steady clock first, so that a pause between the two makes the deadline early.
+  const auto end_of_tick = [&] {
+    const Instant steady = state.source.now();
+    return steady + tick - state.source.wall_clock() % tick;
+  };
+  Instant end = end_of_tick();
+  if (state.tries.late >= kMostLateness || 2 * state.margin_before(end) >= tick) return false;
+  if (end >= state.now.deadline) return true;
+  // That is quicker than a rewind, and than a trip.
+  if (const Duration left = end - state.source.now();
+      left < state.margin_before(end) && state.now.deadline == kNever) {
+    state.source.sleep(lengthened_for_drift(left) + 1us);
+    end = end_of_tick();
+  }
+  state.now.deadline = end;
+  state.now.last_call = end - state.margin_before(end);
+  return true;
+}
+
+bool Run::State::is_probably_lost() const {
+  if (!transaction.reads().can_be_checked()) return true;
+  return !tries.has_turn && !(guessing.doubted().empty() && now.busy_lock.empty());
+}
+
+// The leader's clock is known only from a stamp, which was on its way for a time, and then drifts.
+Duration Run::State::margin_before(Instant deadline) {
+  const Instant stamped = source.stamped_at();
+  if (stamped == kNever) return Duration::max() / 4;
+  const Duration age = std::max(deadline - stamped, Duration());
+  return kLeastMargin + travel() + slack + (age - shortened_for_drift(age));
+}
+
+// Its turn, if it has one still, goes on. Only a run that had met others needs another.
+Run::Next Run::State::on_late(Result cause) {
+  tries.late += 2 * now.waited > now.ended - now.began ? 1 : kLatenessOfTry;
+  if (tries.lost > 0 && !tries.has_turn) {
+    transaction.reads().forgive_try();
+    guessing.on_lost({}, false);
+    return claim(std::move(cause));
+  }
+  if (tries.has_turn) {
+    transaction.start_over();
+  } else {
+    transaction = {};
+  }
+  begin_try();
+  return {Step::try_again, {}, std::move(cause)};
+}
+
+Run::Next Run::State::commit() {
+  const client::ReadSet& reads = transaction.reads();
+  if (!transaction.has_writes() && now.locks.empty() && reads.are_plain() && !now.has_read_early &&
+      reads.holds_here(restamp()))
+    return on_applied({});
+  if (now.deadline != kNever && now.ended >= now.last_call + (kLeastMargin + travel()) / 2)
+    return on_late({.status = Status::conflict, .value = "the run is too late", .number = kRanLate});
+  const bool is_timed =
+      now.deadline != kNever && (transaction.has_writes() || !planted(Bug::only_writes_have_deadlines));
+  // The leader hands the lock on at once if the unlock can't be refused.
+  if (auto unlock = now.locks.as_one_unlock(); unlock && reads.empty() && !transaction.has_writes() &&
+                                               !now.last && !tries.has_turn && !is_timed &&
+                                               now.found_busy.empty()) {
+    stage = Stage::committing;
+    return {Step::ask, {*std::move(unlock)}};
+  }
+  Commit commit{.updates = transaction.writes().updates(), .locks = now.locks.steps()};
+  transaction.reads().describe(commit, restamp());
+  if (is_timed) {
+    commit.due = now.deadline;
+    commit.proof = {};  // It serves only escrow and a new leader, and neither takes this commit.
+  }
+  if (!now.found_busy.empty()) {
+    commit.still_busy = {coarsened(united(now.found_busy), kMostReadSpans)};
+    commit.busy_since = {now.first_look};
+    commit.due = std::min(commit.due, now.ended + kLongestClaim);  // So that no old agent or escrow has it.
+  }
+  commit.is_of_run = true;
+  commit.leaves_warnings = {!commit.locks.empty() && !source.shows_warnings()};
+  // Before format 7, a commit in parts gives no sums.
+  if (now.last) commit.updates.emplace_back(*now.last);
+  now.has_sent_last = now.last && !needs_parts(commit.updates);
+  if (now.last && !now.has_sent_last) commit.updates.pop_back();
+
+  Next next{Step::ask};
+  try {
+    for (Command& request : in_parts(std::move(commit))) next.calls.emplace_back(std::move(request));
+  } catch (const Error& error) {
+    return close(Step::await_calls, Result::failure(error.status(), error.what()));
+  }
+  stage = Stage::committing;
+  tries.has_turn = false;
+  return next;
+}
+
+Run::Next Run::State::on_applied(Result verdict) {
+  if (stage != Stage::incrementing) {
+    slack -= slack / 128;
+    batch_losses += tries.lost > 0 ? 1 : -1;
+    batch_losses = now.ended < now.due ? 0 : std::clamp(batch_losses, 0, 4 * kLossesOfContendedBatch);
+    guessing.on_applied(!transaction.has_writes() && now.locks.empty(), tries.lost);
+    if (!now.last) return close(Step::go_on, {});
+    if (!now.has_sent_last) {
+      stage = Stage::incrementing;
+      return {Step::ask, {Command(Update(*now.last))}};
+    }
+    verdict = {.value = std::string((*verdict.nodes.begin()).value)};
+  }
+  if (verdict.ok()) guessing.new_records().on_sum(now.last.value().key, verdict.value.value_or(""));
+  return close(Step::go_on, std::move(verdict));
+}
+
+Run::Next Run::State::close(Step step, Result result) {
+  Next next{step, {}, std::move(result)};
+  if (std::exchange(tries.has_turn, false)) next.calls.emplace_back(Read(Claim{}));
+  transaction = {};
+  stage = Stage::closed;
+  return next;
+}
+
+Run::Next Run::end(std::optional<Increment> last) {
+  State& state = *state_;
+  LARCH_CHECK(state.stage == State::Stage::running && level() == 0);
+  state.now.ended = state.source.now();
+  state.is_batch = state.now.ended >= state.now.due;
+  state.now.last = std::move(last);
+  state.now.forecasts = state.forecasts.end_try(state.tries.has_turn && !state.tries.lacks_lock);
+  if (!state.is_probably_lost()) return state.commit();
+  return state.lose(
+      {.status = Status::conflict,
+       .value = "what the run assumed has probably changed",
+       .key = state.guessing.doubted().empty() ? state.now.busy_lock : state.guessing.doubted()});
+}
+
+Run::Next Run::on_answer(Result answer) {
+  State& state = *state_;
+  if (state.stage == State::Stage::incrementing) return state.on_applied(std::move(answer));
+  LARCH_CHECK(state.stage == State::Stage::committing);
+  state.quickest_commit = std::min(state.quickest_commit, state.source.now() - state.now.ended);
+  if (answer.ok()) return state.on_applied(std::move(answer));
+  if (answer.status == Status::conflict && answer.number == kRanLate) {
+    state.slack = std::min(2 * state.slack + kMostSlack / 4, kMostSlack);
+    return state.on_late(std::move(answer));
+  }
+  if (answer.status == Status::conflict) return state.lose(std::move(answer));
+  const Next::Step step = ends_session(answer.status) ? Next::Step::fail : Next::Step::await_calls;
+  return state.close(step, std::move(answer));
+}
+
+}  // namespace larch

@@ -1,0 +1,112 @@
+#pragma once
+
+#include "base/check.h"
+#include "client/runs/busy_locks.h"
+#include "client/runs/forecasts.h"
+#include "client/runs/guessing.h"
+#include "client/runs/run.h"
+
+namespace larch {
+
+// run.cpp has a try's calls, run_commit.cpp its end, and run_claims.cpp the way from a lost one to the next.
+struct Run::State {
+  using Step = Next::Step;
+  static constexpr int kLossesOfContendedBatch = 3;
+
+  enum class Stage : uint8_t { closed, running, committing, incrementing, claiming };
+  struct Try {
+    client::AssumedLocks locks;
+    Instant began;
+    Instant due;
+    Duration grace{};
+    Duration waited{};  // For reads.
+    int waits = 0;
+    Duration waited_freely{};
+    Instant ended;
+    Instant deadline = kNever;   // The end of the first tick that it has read.
+    Instant last_call = kNever;  // If it ends by then, it should make that.
+    Key busy_lock;
+    LogPoint first_look;  // Before any at a lock that came after an assumption.
+    std::vector<Span> found_busy;
+    std::vector<Forecast> forecasts;  // Once it has ended.
+    std::string last_read;
+    size_t repeats = 0;
+    std::optional<Increment> last;
+    bool has_sent_last = false;
+    bool had_turn = false;
+    std::vector<Key> first_names;  // Of the lock call that began the run, if it may wait.
+    Duration first_timeout{};
+    Duration shortest_timeout = Duration::max();
+    bool has_read_early = false;
+    bool was_put_off = false;  // It ended at a read, so that its lock and that record travel together.
+  };
+  // What lasts through all the tries of one run.
+  struct Tries {
+    Instant began;
+    int lost = 0;
+    int late = 0;      // These are not counted as lost.
+    int forgiven = 0;  // Nor are these.
+    int doomed = 0;
+    uint64_t place = 0;  // Of its last turn.
+    // Claimed locks that it waits for and frees again. Whoever times out in such a lock's queue must come
+    // back to the claims, or a crowd would keep that queue full for ever.
+    std::vector<Key> brief_waits;
+    bool has_turn = false;
+    bool lacks_lock = false;       // So its turn ends early, and says nothing about its forecasts.
+    bool lost_its_record = false;  // To its lock's holder, as all behind it would. So it holds the line.
+    Key culprit;                   // Of its first loss, until its claims are to name more than that.
+    std::vector<Key> crowded;
+    Key hoped_for;  // The new record at whose lock it began.
+  };
+
+  explicit State(RunSource& from) : source(from) {}
+
+  template <class Work>
+  Result call(const Work& work) {
+    LARCH_CHECK(stage == Stage::running);
+    Result result = work([this](const Read& read) { return guessing.answer(read, tries.lost); });
+    guessing.hide_empty_subtrees();
+    if (const Duration waited = guessing.take_time_waited(); waited > 0ms) excuse(waited);
+    return result;
+  }
+  auto restamp() {
+    return [this](const Provenance& provenance) { return source.restamp(provenance); };
+  }
+  void begin_try();
+  void excuse(Duration waited);
+  void note_change();
+  void fall_due();
+  void note_set(const Set& set);
+  bool opens_record(const Read& read) const;
+  bool assume(const Lock& lock);
+  bool is_probably_lost() const;
+  Duration travel() const { return quickest_commit == Duration::max() ? Duration() : quickest_commit; }
+  Duration margin_before(Instant deadline);
+  Next on_late(Result cause);
+  Next commit();
+  Next on_applied(Result verdict);
+  Next lose(Result cause);
+  Next claim(Result cause);
+  void note_repeat(const Read& read);
+  Claim claim_for_next_try();
+  bool is_by_forecast(const Key& culprit) const;
+  bool blame_lock(const Result& cause);
+  std::vector<ClaimedLock> locks_to_claim();
+  Next close(Step step, Result result);
+
+  RunSource& source;
+  Transaction transaction;
+  client::Guessing guessing{source, transaction};
+  client::BusyLocks busy_locks;
+  client::Forecasts forecasts;
+  client::Memo memo;      // Of level 0, so no rollback bears on it.
+  int batch_losses = 0;   // Of late, among runs that have each fallen due.
+  bool is_batch = false;  // The last run had to be ended, so the next has no action to keep whole.
+  Duration quickest_commit = Duration::max();
+  Duration slack{};  // Learnt from commits that came late all the same, as behind recalls.
+  Stage stage = Stage::closed;
+  Try now;
+  Tries tries;
+};
+
+}  // namespace larch
