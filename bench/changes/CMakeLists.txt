@@ -1,2 +1,2 @@
 add_executable(lengthen_archive EXCLUDE_FROM_ALL lengthen_archive.cpp)
-target_link_libraries(lengthen_archive PRIVATE larch_replica)
+target_link_libraries(lengthen_archive PRIVATE larch_recovery)

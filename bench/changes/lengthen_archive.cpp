@@ -3,10 +3,10 @@
 
 #include <iostream>
 
-#include "replica/log/change_archive.h"
-#include "replica/log/log_archive.h"
+#include "recovery/log/change_archive.h"
+#include "recovery/log/log_archive.h"
 
-namespace larch::replica {
+namespace larch::recovery {
 namespace {
 
 constexpr size_t kEntriesInFrame = 200;
@@ -41,11 +41,11 @@ void lengthen(const storage::Path& folder, uint64_t times) {
 }
 
 }  // namespace
-}  // namespace larch::replica
+}  // namespace larch::recovery
 
 int main(int count, char** arguments) try {
   if (count != 3) throw std::runtime_error("usage: lengthen_archive LOG_FOLDER TIMES");
-  larch::replica::lengthen(arguments[1], std::stoull(arguments[2]));
+  larch::recovery::lengthen(arguments[1], std::stoull(arguments[2]));
   return 0;
 } catch (const std::exception& error) {
   std::cerr << error.what() << '\n';

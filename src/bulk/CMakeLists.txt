@@ -1,1 +1,1 @@
-larch_library(bulk larch_replica)
+larch_library(bulk larch_recovery)

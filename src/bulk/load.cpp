@@ -22,8 +22,8 @@ std::string cluster_of(std::span<const Input> inputs) {
   return fmt::format("load-{:016x}", XXH3_64bits(versions.data(), versions.size()));
 }
 
-void warn_of_others(const replica::Archive& archive, const std::string& cluster) {
-  const std::vector<replica::Backup> earlier = archive.backups_of({});
+void warn_of_others(const recovery::Archive& archive, const std::string& cluster) {
+  const std::vector<recovery::Backup> earlier = archive.backups_of({});
   if (earlier.empty() || earlier.back().cluster == cluster) return;
   log::warning(
       "{} already has backup {}, and this load won't add to it, but make another beside it. For one "
@@ -54,7 +54,7 @@ void add_records(const storage::Path& folder, const state::ExtremeKeys& extremes
 }
 
 // Links the files of a store of these tables into the archive.
-replica::Listing shelve(const Series& series, Workshop& workshop, const replica::Archive& archive) {
+recovery::Listing shelve(const Series& series, Workshop& workshop, const recovery::Archive& archive) {
   std::vector<storage::LooseTable> tables;
   for (const Table& table : series) tables.push_back({workshop.path_of(table), table.checksum});
   const storage::Path store = workshop.shape().folder / "store";
@@ -70,10 +70,10 @@ replica::Listing shelve(const Series& series, Workshop& workshop, const replica:
 
 }  // namespace
 
-replica::Backup load(const Options& options, const replica::Archive& archive, Progress& progress) {
+recovery::Backup load(const Options& options, const recovery::Archive& archive, Progress& progress) {
   const std::vector<Input> inputs = inputs_of(options);
-  replica::Backup backup{.began = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr))),
-                         .cluster = cluster_of(inputs)};
+  recovery::Backup backup{.began = fmt::format("{:%FT%TZ}", fmt::gmtime(std::time(nullptr))),
+                          .cluster = cluster_of(inputs)};
   net::raise_descriptor_limit();
   archive.create();
   const storage::AsOwner as_owner(archive.owned_folder());

@@ -8,7 +8,7 @@
 
 #include "admin/times.h"
 #include "base/log.h"
-#include "replica/restore.h"
+#include "recovery/backups/restore.h"
 
 namespace larch::cli {
 
@@ -27,29 +27,29 @@ CLI::Option* add_time(CLI::App& command, const std::string& name, const std::str
   return command.add_option_function<std::string>(name, parse, description)->type_name("TIME");
 }
 
-inline std::string describe(const replica::Backup& backup) {
+inline std::string describe(const recovery::Backup& backup) {
   return fmt::format("backup {}: began {}, cluster {}, entry {} of server {}, {} bytes", backup.number,
                      backup.began, backup.cluster, backup.listing.index.value, backup.source.value,
                      backup.listing.bytes());
 }
 
-inline std::string describe(const replica::Point& point) {
+inline std::string describe(const recovery::Point& point) {
   if (!point.time) return describe(point.backup);
   return fmt::format("backup {} (entry {}, began {}) and the log through {}entry {}, made at {}",
                      point.backup.number, point.backup.listing.index.value, point.backup.began,
                      point.inputs ? "part of " : "", point.last.value, admin::format_time(*point.time));
 }
 
-inline void print(const replica::KeptRights& kept) {
+inline void print(const recovery::KeptRights& kept) {
   for (const auto& [name, rights] : kept)
     fmt::print("{} may do at most {}, as larch rights had set\n", name,
                rights.substr(rights.find_first_not_of(' ')));
 }
 
 // At least one.
-inline std::vector<replica::Stretch> followed(const replica::Archive& archive,
-                                              const std::vector<replica::Backup>& backups) {
-  std::vector<replica::Stretch> stretches = replica::stretches_from(archive, backups);
+inline std::vector<recovery::Stretch> followed(const recovery::Archive& archive,
+                                               const std::vector<recovery::Backup>& backups) {
+  std::vector<recovery::Stretch> stretches = recovery::stretches_from(archive, backups);
   if (stretches.empty())
     throw std::runtime_error("every backup is older than the archived log, or in a gap of it; take another");
   return stretches;
@@ -73,10 +73,10 @@ struct ArchiveOptions {
   std::string key_file;
   uint64_t number = 0;
   std::string cluster;
-  std::optional<replica::Moment> moment;
+  std::optional<recovery::Moment> moment;
 
   // Opened once, since the key may come through a pipe.
-  const replica::Archive& archive() const { return opened_ ? *opened_ : opened_.emplace(folder, key_file); }
+  const recovery::Archive& archive() const { return opened_ ? *opened_ : opened_.emplace(folder, key_file); }
 
   void add_choices(CLI::App& command) {
     add_key_file(command, key_file);
@@ -91,7 +91,7 @@ struct ArchiveOptions {
   void add_moment(CLI::App& command) {
     const auto at = [this](const std::string& text) {
       try {
-        moment = text == "latest" ? replica::Moment() : admin::parse_time(text);
+        moment = text == "latest" ? recovery::Moment() : admin::parse_time(text);
       } catch (const std::invalid_argument& error) {
         throw CLI::ValidationError("--at", error.what());
       }
@@ -109,44 +109,44 @@ struct ArchiveOptions {
   }
 
   // One cluster's, oldest first, and at least one.
-  std::vector<replica::Backup> backups() const {
+  std::vector<recovery::Backup> backups() const {
     return number != 0 ? std::vector{archive().read(number)} : archive().backups_of_one(cluster);
   }
 
   // With neither a backup nor a moment, it is all that the folder has.
-  replica::Point point(replica::Search search = replica::Search::whole) const {
-    const std::vector<replica::Backup> among = backups();
+  recovery::Point point(recovery::Search search = recovery::Search::whole) const {
+    const std::vector<recovery::Backup> among = backups();
     if (moment || !exists(archive().log_folder(among.back().cluster))) return point(among, moment, search);
     if (number != 0) {
       log::warning("this is backup {} alone, without the archived log. `--at latest` adds that", number);
       return point(among, moment, search);
     }
-    replica::check_that_newest_is_known(among);
+    recovery::check_that_newest_is_known(among);
     try {
-      replica::check_that_log_leads_to(archive(), among.back());
-      return point(among, replica::Latest{}, search);
+      recovery::check_that_log_leads_to(archive(), among.back());
+      return point(among, recovery::Latest{}, search);
     } catch (const std::runtime_error& error) {
       throw std::runtime_error(
           fmt::format("{}. To do without the log, give --backup {}", error.what(), among.back().number));
     }
   }
   // For a look at some subtrees, which seldom needs the log on the way.
-  replica::Point skimmed_point() const { return point(replica::Search::skim); }
-  replica::Point point(const std::vector<replica::Backup>& among, const std::optional<replica::Moment>& at,
-                       replica::Search search = replica::Search::whole) const {
+  recovery::Point skimmed_point() const { return point(recovery::Search::skim); }
+  recovery::Point point(const std::vector<recovery::Backup>& among, const std::optional<recovery::Moment>& at,
+                        recovery::Search search = recovery::Search::whole) const {
     // What `larch load --to` made came from no server, so no log can follow it.
     const bool is_loaded = among.back().source == ServerId{};
-    if (!at || (is_loaded && std::holds_alternative<replica::Latest>(*at))) {
-      replica::check_that_newest_is_known(among);
-      return replica::Point::of(among.back());
+    if (!at || (is_loaded && std::holds_alternative<recovery::Latest>(*at))) {
+      recovery::check_that_newest_is_known(among);
+      return recovery::Point::of(among.back());
     }
-    replica::Point point = replica::find_point(archive(), among, *at, search);
-    if (std::holds_alternative<state::WallTime>(*at)) replica::warn_of_setbacks(point);
+    recovery::Point point = recovery::find_point(archive(), among, *at, search);
+    if (std::holds_alternative<state::WallTime>(*at)) recovery::warn_of_setbacks(point);
     return point;
   }
 
  private:
-  mutable std::optional<replica::Archive> opened_;
+  mutable std::optional<recovery::Archive> opened_;
 };
 
 }  // namespace larch::cli

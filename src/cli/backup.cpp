@@ -1,4 +1,4 @@
-#include "replica/backup.h"
+#include "recovery/backups/backup.h"
 
 #include <fmt/core.h>
 
@@ -13,9 +13,9 @@
 #include "cli/subcommand.h"
 #include "launch/local_cluster.h"
 #include "launch/setup.h"
-#include "replica/log/follow.h"
-#include "replica/log/log_archive.h"
-#include "replica/verify.h"
+#include "recovery/backups/verify.h"
+#include "recovery/log/follow.h"
+#include "recovery/log/log_archive.h"
 #include "storage/files/stop.h"
 
 namespace larch::cli {
@@ -28,7 +28,7 @@ void add_backup(CLI::App& larch) {
     std::string folder;
     std::string key_file;
     std::string new_key_file;
-    replica::BackupOptions options;
+    recovery::BackupOptions options;
     std::optional<uint64_t> rate;
     uint32_t patience = options.patience.count();
     bool follow = false;
@@ -77,19 +77,19 @@ void add_backup(CLI::App& larch) {
     }
     if (arguments->folder.empty()) throw CLI::RequiredError("--to");
     if (!arguments->new_key_file.empty()) {
-      replica::FolderKey(arguments->folder, arguments->key_file).change_to(arguments->new_key_file);
+      recovery::FolderKey(arguments->folder, arguments->key_file).change_to(arguments->new_key_file);
       return fmt::print("{} now opens only with {}\n", arguments->folder, arguments->new_key_file);
     }
-    const replica::Archive archive(arguments->folder, arguments->key_file);
-    replica::BackupOptions& options = arguments->options;
+    const recovery::Archive archive(arguments->folder, arguments->key_file);
+    recovery::BackupOptions& options = arguments->options;
     options.bytes_per_second = arguments->rate.value_or(options.bytes_per_second);
     options.patience = std::chrono::seconds(arguments->patience);
     if (options.bytes_per_second == 0) throw CLI::ValidationError("--rate", "must be more than zero");
     if (arguments->follow) {
       log::write_in_background();
-      replica::follow_log(cluster->load(), archive, options);
+      recovery::follow_log(cluster->load(), archive, options);
     }
-    const auto report = replica::take_backup(cluster->load(), archive, options);
+    const auto report = recovery::take_backup(cluster->load(), archive, options);
     fmt::print("{}, of which {} were copied\n", describe(report.backup), report.bytes_copied);
     if (!report.parted) return;
     throw std::runtime_error(
@@ -107,16 +107,16 @@ struct RestoreArguments : ArchiveOptions {
   std::vector<uint64_t> ids;
 };
 
-void list(const replica::Archive& archive, const std::string& cluster) {
-  const std::vector<replica::Backup> backups = archive.backups_of(cluster);
+void list(const recovery::Archive& archive, const std::string& cluster) {
+  const std::vector<recovery::Backup> backups = archive.backups_of(cluster);
   if (backups.empty()) throw std::runtime_error(archive.folder().string() + " holds no backup");
   std::set<std::string> clusters;
-  for (const replica::Backup& backup : backups) {
+  for (const recovery::Backup& backup : backups) {
     fmt::print("{}\n", describe(backup));
     if (exists(archive.log_folder(backup.cluster))) clusters.insert(backup.cluster);
   }
   for (const std::string& id : clusters) {
-    const replica::LogHead head = replica::read_log_head(archive.log_folder(id));
+    const recovery::LogHead head = recovery::read_log_head(archive.log_folder(id));
     fmt::print("log of cluster {}: through entry {}, made at {}{}\n", id, head.last.index.value,
                admin::format_time(head.time),
                head.unbroken_from == head.began
@@ -126,9 +126,9 @@ void list(const replica::Archive& archive, const std::string& cluster) {
 }
 
 // Without a moment, also every other backup, and all the log that a restore could use.
-void check(const replica::Archive& archive, const RestoreArguments& arguments) {
-  const std::vector<replica::Backup> backups = arguments.backups();
-  const replica::Point point = arguments.point(backups, arguments.moment);
+void check(const recovery::Archive& archive, const RestoreArguments& arguments) {
+  const std::vector<recovery::Backup> backups = arguments.backups();
+  const recovery::Point point = arguments.point(backups, arguments.moment);
   if (arguments.moment || arguments.number != 0) {
     archive.check(point.backup);
   } else {
@@ -137,13 +137,13 @@ void check(const replica::Archive& archive, const RestoreArguments& arguments) {
   fmt::print("{}, all intact\n", describe(point));
   const storage::Path log = archive.log_folder(point.backup.cluster);
   if (arguments.moment || !exists(log)) return;
-  if (arguments.number != 0 && replica::stretches_from(archive, backups).empty())
+  if (arguments.number != 0 && recovery::stretches_from(archive, backups).empty())
     return fmt::print("the archived log begins after that backup\n");
-  const Index archived = replica::read_log_head(log).last.index;
-  const std::vector<replica::Stretch> stretches = followed(archive, backups);
-  const std::vector<replica::Point> ends = replica::points_up_to(archive, stretches, replica::Latest{});
-  replica::check_that_log_leads_to(archive, point.backup);
-  for (const replica::Point& end : ends) {
+  const Index archived = recovery::read_log_head(log).last.index;
+  const std::vector<recovery::Stretch> stretches = followed(archive, backups);
+  const std::vector<recovery::Point> ends = recovery::points_up_to(archive, stretches, recovery::Latest{});
+  recovery::check_that_log_leads_to(archive, point.backup);
+  for (const recovery::Point& end : ends) {
     if (end.last > archived && !end.time) {
       fmt::print("the archived log ends before backup {}\n", end.backup.number);
     } else {
@@ -154,17 +154,17 @@ void check(const replica::Archive& archive, const RestoreArguments& arguments) {
 }
 
 void restore(const RestoreArguments& arguments) {
-  const replica::Archive& archive = arguments.archive();
+  const recovery::Archive& archive = arguments.archive();
   if (arguments.list) {
     list(archive, arguments.cluster);
   } else if (arguments.check) {
     check(archive, arguments);
   } else if (!arguments.local.folder.empty()) {
-    const replica::Point point = arguments.point();
-    replica::KeptRights kept;
+    const recovery::Point point = arguments.point();
+    recovery::KeptRights kept;
     launch::form_local_cluster(arguments.local, [&](const config::Config& config) {
       for (const config::Server& server : config.servers)
-        kept = replica::restore_server(archive, point, config, server.id);
+        kept = recovery::restore_server(archive, point, config, server.id);
     });
     print(kept);
     fmt::print("restored {}\nstart it with: larch up --dir {}\n", describe(point),
@@ -173,10 +173,10 @@ void restore(const RestoreArguments& arguments) {
     if (arguments.number == 0 && !arguments.moment)
       throw CLI::RequiredError("With --id, one of --backup, --at and --at-entry");
     const config::Config config = config::load(arguments.config_file);
-    const replica::Point point = arguments.point();
-    replica::KeptRights kept;
+    const recovery::Point point = arguments.point();
+    recovery::KeptRights kept;
     for (const uint64_t id : arguments.ids) {
-      kept = replica::restore_server(archive, point, config, ServerId{id});
+      kept = recovery::restore_server(archive, point, config, ServerId{id});
       fmt::print("formed server {} from {}\n", id, describe(point));
     }
     print(kept);
@@ -219,8 +219,8 @@ void add_restore(CLI::App& larch) {
   command.callback([arguments] { restore(*arguments); });
 }
 
-void report(const replica::Comparison& comparison) {
-  using Verdict = replica::Comparison::Verdict;
+void report(const recovery::Comparison& comparison) {
+  using Verdict = recovery::Comparison::Verdict;
   for (const auto& one : comparison.replicas) {
     fmt::print("server {}: {}\n", one.id.value,
                one.digest.empty() ? "no digest: " + one.why_none : one.digest);
@@ -241,7 +241,7 @@ void add_verify(CLI::App& larch) {
                      "Seconds that the servers may take to read their stores; no limit by default");
   command.footer("Exits 0 if all are the same, 3 if they differ, and 1 if any could not be compared.");
   command.callback([cluster, seconds] {
-    report(replica::compare_replicas(cluster->load(), std::chrono::seconds(*seconds)));
+    report(recovery::compare_replicas(cluster->load(), std::chrono::seconds(*seconds)));
   });
 }
 

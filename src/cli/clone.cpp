@@ -33,14 +33,14 @@ std::string rights_of(std::vector<std::string> writable) {
 // Returns what it is a copy of.
 std::string form_clone(const CloneArguments& arguments, const config::Config& config) {
   if (!storage::DataFolder::is_one(arguments.folder)) {
-    const replica::Point point = arguments.point();
-    print(replica::clone_backup(arguments.archive(), point, config));
+    const recovery::Point point = arguments.point();
+    print(recovery::clone_backup(arguments.archive(), point, config));
     return describe(point);
   }
   if (arguments.moment || arguments.number != 0 || !arguments.cluster.empty())
     throw std::runtime_error(
         "a server's folder has only its latest state; for an earlier one, name the backups");
-  const replica::ClonedServer cloned = replica::clone_server(arguments.folder, config);
+  const recovery::ClonedServer cloned = recovery::clone_server(arguments.folder, config);
   print(cloned.rights);
   return fmt::format(
       "server {} of cluster {} through entry {}, made at {}{}", cloned.source.server.value,

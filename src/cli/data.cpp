@@ -8,14 +8,14 @@
 
 #include "cli/agent_options.h"
 #include "cli/without_cluster.h"
-#include "console/dump.h"
-#include "console/expression.h"
-#include "console/load.h"
-#include "console/load_missing.h"
-#include "console/progress.h"
-#include "console/shell.h"
 #include "journals/loads.h"
+#include "loading/dump.h"
+#include "loading/load.h"
+#include "loading/load_missing.h"
+#include "loading/progress.h"
 #include "net/descriptor.h"
+#include "shell/expression.h"
+#include "shell/shell.h"
 #include "tree/number.h"
 
 namespace larch::cli {
@@ -60,7 +60,7 @@ void print(std::string_view text, bool newline = true) {
 void get(const DataArguments& arguments) {
   const Key key = arguments.key();
   Session session = arguments.open_for(Get{key});
-  print(arguments.value ? session.get(key).value_or(*arguments.value) : console::value_of(session, key),
+  print(arguments.value ? session.get(key).value_or(*arguments.value) : shell::value_of(session, key),
         !arguments.raw);
 }
 
@@ -110,13 +110,13 @@ void data(const DataArguments& arguments) {
 void order(const DataArguments& arguments) {
   const Key key = arguments.reference.empty() ? Key() : arguments.key();
   Session session = arguments.open_for(Order{key});
-  print(console::order_text(session, key, arguments.reverse));
+  print(shell::order_text(session, key, arguments.reverse));
 }
 
 void query(const DataArguments& arguments) {
   const Key key = arguments.key();
   Session session = arguments.open_for(Query{key});
-  print(console::query_text(session, key, arguments.reverse));
+  print(shell::query_text(session, key, arguments.reverse));
 }
 
 void merge(const DataArguments& arguments) {
@@ -125,7 +125,7 @@ void merge(const DataArguments& arguments) {
 
 std::string load_missing(Session& session, extract::Parser parser, const DataArguments& arguments) {
   const Timeout for_lock = arguments.missing_only ? Timeout(arguments.patience()) : std::nullopt;
-  const console::Refilled counts = console::load_missing(
+  const loading::Refilled counts = loading::load_missing(
       session, std::move(parser), for_lock, [](const Set& node, const std::string& kept) {
         print(fmt::format("conflict: {} keeps {}, and the file has {}", format_reference(node.key),
                           format_literal(kept), format_literal(node.value)));
@@ -144,21 +144,21 @@ bool is_from_backup(extract::Parser& parser) {
   try {
     return parser.is_from_backup();
   } catch (const std::runtime_error& error) {
-    throw console::bad_line(parser, error, /*loaded=*/0);
+    throw loading::bad_line(parser, error, /*loaded=*/0);
   }
 }
 
 // Returns what to tell the user.
 std::string load_file(Session& session, const std::string& path, const DataArguments& arguments) {
-  const auto pace = arguments.gentle ? console::Pace::gentle : console::Pace::fast;
+  const auto pace = arguments.gentle ? loading::Pace::gentle : loading::Pace::fast;
   const net::Descriptor file(path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (file.get() < 0) throw std::system_error(errno, std::generic_category(), path);
   extract::Parser parser(extract::source_of(file.get()), arguments.hints);
-  console::Progress progress(path);
+  loading::Progress progress(path);
   try {
     if (arguments.missing_only || (!arguments.overwrite && is_from_backup(parser)))
       return load_missing(session, std::move(parser), arguments);
-    return fmt::format("loaded {} nodes", console::load(session, std::move(parser), pace,
+    return fmt::format("loaded {} nodes", loading::load(session, std::move(parser), pace,
                                                         [&](uint64_t nodes) { progress.show(nodes); }));
   } catch (const Error& error) {
     throw Error(error.status(),
@@ -181,15 +181,15 @@ void extract(const DataArguments& arguments) {
   std::vector<Key> roots;
   std::transform(arguments.list.begin(), arguments.list.end(), std::back_inserter(roots), parse_reference);
   Session session = arguments.open();
-  console::Progress progress("extract");
+  loading::Progress progress("extract");
   const bool on_screen = isatty(STDOUT_FILENO) != 0;
   const Dialect dialect = arguments.hints.dialect.value_or(Dialect::extract);
-  console::dump(session, std::move(roots), dialect, [&](uint64_t nodes) {
+  loading::dump(session, std::move(roots), dialect, [&](uint64_t nodes) {
     if (!on_screen) progress.show(nodes);
   });
 }
 
-void shell(const DataArguments& arguments) { console::run_shell(arguments.open()); }
+void shell(const DataArguments& arguments) { shell::run_shell(arguments.open()); }
 
 // M writes -0.5 as -.5, which CLI11 takes for an unknown option.
 void take_negative_fraction(const CLI::App& command, DataArguments& arguments) {

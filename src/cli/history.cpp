@@ -1,6 +1,6 @@
 // The subcommands that look into the past.
 
-#include "replica/log/history.h"
+#include "recovery/log/history.h"
 
 #include <fmt/core.h>
 
@@ -12,8 +12,8 @@
 #include "cli/archive_options.h"
 #include "cli/cluster_options.h"
 #include "cli/subcommand.h"
-#include "replica/extracting.h"
-#include "replica/log/access_record.h"
+#include "recovery/backups/extracting.h"
+#include "recovery/log/access_record.h"
 #include "tree/zwr.h"
 
 namespace larch::cli {
@@ -56,22 +56,22 @@ std::string program_in_words(const wire::Owner& owner, const std::string& label)
 }
 
 void warn_if_parted(const storage::Path& log) {
-  if (!replica::has_parted(log)) return;
+  if (!recovery::has_parted(log)) return;
   log::warning(
       "this archive has stopped, as the cluster may have lost its last writes. It has none made since");
 }
 
 // From the newest backup from which a replay meets every entry since then.
-std::vector<replica::Stretch> stretches_asked_for(const HistoryArguments& arguments,
-                                                  const replica::Archive& archive) {
-  std::vector<replica::Backup> backups = arguments.backups();
+std::vector<recovery::Stretch> stretches_asked_for(const HistoryArguments& arguments,
+                                                   const recovery::Archive& archive) {
+  std::vector<recovery::Backup> backups = arguments.backups();
   warn_if_parted(archive.log_folder(backups.front().cluster));
   const auto later =
-      arguments.since ? replica::newest_before(archive, backups, *arguments.since) : std::nullopt;
+      arguments.since ? recovery::newest_before(archive, backups, *arguments.since) : std::nullopt;
   if (later)
-    backups.erase(backups.begin(), std::ranges::find(backups, later->number, &replica::Backup::number));
-  std::vector<replica::Stretch> stretches = followed(archive, backups);
-  const replica::Backup& first = stretches.front().backup;
+    backups.erase(backups.begin(), std::ranges::find(backups, later->number, &recovery::Backup::number));
+  std::vector<recovery::Stretch> stretches = followed(archive, backups);
+  const recovery::Backup& first = stretches.front().backup;
   if (arguments.since && (!later || later->number != first.number))
     log::warning("no write before backup {}, which began at {}, can be listed", first.number, first.began);
   return stretches;
@@ -89,14 +89,14 @@ void show_acts(const HistoryArguments& arguments, const ClusterOptions& cluster)
          codec::decode<std::vector<state::Act>>(admin::Client(cluster.load()).call_leader("acts")))
       show(act);
   } else {
-    const replica::Archive& archive = arguments.archive();
-    const std::vector<replica::Backup> backups = arguments.backups();
+    const recovery::Archive& archive = arguments.archive();
+    const std::vector<recovery::Backup> backups = arguments.backups();
     const storage::Path log = archive.log_folder(backups.front().cluster);
     warn_if_parted(log);
-    std::optional<replica::Backup> from;
-    if (arguments.since) from = replica::newest_before(archive, backups, *arguments.since);
+    std::optional<recovery::Backup> from;
+    if (arguments.since) from = recovery::newest_before(archive, backups, *arguments.since);
     if (arguments.number != 0) from = followed(archive, backups).front().backup;
-    replica::list_acts(log, from ? from->listing.index : replica::first_archived(log), show);
+    recovery::list_acts(log, from ? from->listing.index : recovery::first_archived(log), show);
   }
 }
 
@@ -104,8 +104,8 @@ void show_changes(const HistoryArguments& arguments) {
   if (arguments.reference.empty()) throw CLI::RequiredError("REF or --admin");
   if (arguments.folder.empty()) throw CLI::RequiredError("--from");
   const Key root = arguments.root();
-  const replica::Archive& archive = arguments.archive();
-  const auto show = [&](const replica::Change& change) {
+  const recovery::Archive& archive = arguments.archive();
+  const auto show = [&](const recovery::Change& change) {
     if (arguments.since && change.when.latest() < *arguments.since) return;
     const std::string time = admin::format_time(change.when.time);
     const std::string latest = admin::format_time(change.when.latest());
@@ -125,22 +125,22 @@ void show_changes(const HistoryArguments& arguments) {
          fmt::format("entry {}", change.entry.value), fmt::format("{}@{}", owner.user, owner.machine),
          program_in_words(owner, owner.label.value), change.what});
   };
-  for (const replica::Point& point :
-       replica::points_up_to(archive, stretches_asked_for(arguments, archive),
-                             arguments.moment.value_or(replica::Latest{}), replica::Search::skim)) {
-    replica::warn_of_setbacks(point);
+  for (const recovery::Point& point :
+       recovery::points_up_to(archive, stretches_asked_for(arguments, archive),
+                              arguments.moment.value_or(recovery::Latest{}), recovery::Search::skim)) {
+    recovery::warn_of_setbacks(point);
     std::cerr << "reading " << describe(point) << '\n';
-    replica::list_changes(archive, point, root, arguments.scratch_folder(), show);
+    recovery::list_changes(archive, point, root, arguments.scratch_folder(), show);
   }
 }
 
 void recover(const HistoryArguments& arguments) {
   if (!arguments.moment) throw CLI::RequiredError("--at or --at-entry");
   const Key root = arguments.root();
-  const replica::Point point = arguments.skimmed_point();
+  const recovery::Point point = arguments.skimmed_point();
   const Dialect dialect = arguments.charset == "M" ? Dialect::extract : Dialect::utf8_extract;
-  const uint64_t nodes = replica::write_extract(arguments.archive(), point,
-                                                {{root}, dialect, arguments.scratch_folder()}, std::cout);
+  const uint64_t nodes = recovery::write_extract(arguments.archive(), point,
+                                                 {{root}, dialect, arguments.scratch_folder()}, std::cout);
   std::cerr << fmt::format("recovered {} nodes from {}\n", nodes, describe(point));
 }
 
@@ -152,7 +152,7 @@ struct AccessArguments : HistoryArguments {
   std::vector<std::string> seals;
 };
 
-void show_touch(const AccessArguments& arguments, const replica::Access& access, const usage::Touch& touch) {
+void show_touch(const AccessArguments& arguments, const recovery::Access& access, const usage::Touch& touch) {
   const wire::Owner& owner = access.noted.owner;
   const auto in_utf8 = [](const Key& key) {
     std::string reference;
@@ -182,7 +182,7 @@ void show_touch(const AccessArguments& arguments, const replica::Access& access,
 
 void show_accesses(const AccessArguments& arguments) {
   const Span wanted = Span::subtree(arguments.reference.empty() ? Key() : arguments.root());
-  const auto show = [&](const replica::Access& access) {
+  const auto show = [&](const recovery::Access& access) {
     if (arguments.check || (arguments.user && access.noted.owner.user != arguments.user)) return;
     for (const usage::Touch& touch : access.noted.touches) {
       // A vague one may have lost its label.
@@ -199,8 +199,8 @@ void show_accesses(const AccessArguments& arguments) {
   std::set<std::string> unfound(arguments.seals.begin(), arguments.seals.end());
   size_t gaps = 0;
   for (const storage::Path& folder : folders) {
-    const replica::AccessSummary summary =
-        replica::read_accesses(folder, {arguments.since, arguments.until, arguments.seals}, show);
+    const recovery::AccessSummary summary =
+        recovery::read_accesses(folder, {arguments.since, arguments.until, arguments.seals}, show);
     if (summary.seal.empty()) continue;
     (arguments.check ? std::cout : std::cerr) << fmt::format(
         "the record runs from {} to {}{}\n", admin::format_time(summary.begins),

@@ -7,8 +7,8 @@
 #include "cli/agent_options.h"
 #include "cli/archive_options.h"
 #include "cli/subcommand.h"
-#include "console/progress.h"
 #include "journals/compare.h"
+#include "loading/progress.h"
 
 namespace larch::cli {
 namespace {
@@ -85,7 +85,7 @@ void compare(const MoveArguments& arguments) {
   std::map<std::string, std::array<journals::Digest, 2>> both;
   for (const size_t side : {0, 1}) {
     auto& digests = side == 0 ? of_files : of_cluster;
-    for (console::Progress line("compare"); digests.wait_for(100ms) != std::future_status::ready;)
+    for (loading::Progress line("compare"); digests.wait_for(100ms) != std::future_status::ready;)
       line.show(nodes, "reading both");
     for (const auto& [name, digest] : digests.get()) both[name][side] = digest;
   }

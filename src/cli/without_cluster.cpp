@@ -10,9 +10,9 @@
 #include "bulk/load.h"
 #include "cli/archive_options.h"
 #include "cli/size_option.h"
-#include "console/dump.h"
-#include "console/progress.h"
-#include "replica/extracting.h"
+#include "loading/dump.h"
+#include "loading/progress.h"
+#include "recovery/backups/extracting.h"
 
 namespace larch::cli {
 namespace {
@@ -41,11 +41,11 @@ void load_to(const LoadArguments& arguments, bulk::Options options) {
   if (options.memory_bytes < kLeastMemoryOfAThread)
     throw CLI::ValidationError("--memory", "must be at least 16MiB");
   options.threads = std::min(arguments.threads, options.memory_bytes / kLeastMemoryOfAThread);
-  const replica::Archive archive(arguments.folder, arguments.key_file);
+  const recovery::Archive archive(arguments.folder, arguments.key_file);
   bulk::Progress progress;
-  std::future<replica::Backup> backup =
+  std::future<recovery::Backup> backup =
       std::async(std::launch::async, [&] { return bulk::load(options, archive, progress); });
-  for (console::Progress line("load"); backup.wait_for(100ms) != std::future_status::ready;)
+  for (loading::Progress line("load"); backup.wait_for(100ms) != std::future_status::ready;)
     line.show(progress.nodes, stage_of(progress));
   try {
     const std::string made = describe(backup.get());
@@ -63,11 +63,11 @@ void extract_from(const ExtractArguments& arguments, const std::vector<std::stri
                   Dialect dialect) {
   std::vector<Key> roots(references.size());
   std::ranges::transform(references, roots.begin(), parse_reference);
-  replica::Extract extract{console::outermost(std::move(roots)), dialect,
-                           arguments.scratch.empty() ? arguments.folder : arguments.scratch};
-  console::Progress line("extract");
+  recovery::Extract extract{loading::outermost(std::move(roots)), dialect,
+                            arguments.scratch.empty() ? arguments.folder : arguments.scratch};
+  loading::Progress line("extract");
   if (isatty(STDOUT_FILENO) == 0) extract.on_progress = [&](uint64_t nodes) { line.show(nodes); };
-  replica::write_extract(arguments.archive(), arguments.skimmed_point(), extract, std::cout);
+  recovery::write_extract(arguments.archive(), arguments.skimmed_point(), extract, std::cout);
 }
 
 // Else an extract could be taken for encrypted. CLI11's `needs` would also refuse the environment's key.

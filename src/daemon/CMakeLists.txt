@@ -1,1 +1,1 @@
-larch_library(daemon larch_server larch_replica larch_net larch_config larch_metrics)
+larch_library(daemon larch_server larch_recovery larch_net larch_config larch_metrics)

@@ -8,8 +8,8 @@
 #include "base/threads/effort.h"
 #include "daemon/listings.h"
 #include "daemon/machine_watch.h"
-#include "replica/lost_writes.h"
-#include "replica/overtaken_lists.h"
+#include "recovery/lost_writes/lost_writes.h"
+#include "recovery/lost_writes/overtaken_lists.h"
 #include "storage/files/disk_reads.h"
 #include "storage/files/sealed.h"
 #include "storage/files/stop.h"
@@ -50,7 +50,7 @@ auto start_on(const Submit& submit, Work work) {
 // Throws std::runtime_error once it is stopped.
 template <class Result>
 Result await(std::future<Result> result, const std::stop_token& stop) {
-  while (result.wait_for(kStopCheck) != std::future_status::ready) replica::pause_until({}, stop);
+  while (result.wait_for(kStopCheck) != std::future_status::ready) recovery::pause_until({}, stop);
   return result.get();
 }
 
@@ -87,7 +87,7 @@ DiskHost::DiskHost(net::Loop& loop, wire::Transport& transport, storage::DataFol
       entry_reader_({.name = "entry-reader"}),
       scouts_({.name = "scout", .threads = kScoutThreads, .niceness = 3}) {
   keep_roster();
-  replica::correct_lists(folder_, replica_->applier.position().membership.epochs);
+  recovery::correct_lists(folder_, replica_->applier.position().membership.epochs);
   loop_.add(*this);
 }
 
@@ -124,7 +124,7 @@ void DiskHost::write_batches(std::vector<consensus::WriteBatch>& batches) {
     if (const auto earlier = left.first(&batch - left.data()); !earlier.empty()) folder_.write_log(earlier);
     left = left.subspan(&batch - left.data());
     storage::or_stop(folder_.lost_writes_file(batch.tail->parting.term()),
-                     [&] { replica::list_tail(folder_, *batch.tail); });
+                     [&] { recovery::list_tail(folder_, *batch.tail); });
     loop_.post([this, files = folder_.lost_writes_files()] { lost_writes_ = files; });
   }
   folder_.write_log(left);
@@ -200,7 +200,7 @@ Applied DiskHost::apply_now(const Entries& entries) {
   const auto epochs = [this]() -> const auto& { return replica_->applier.position().membership.epochs; };
   const Term epoch = epochs().current().term;
   Applied applied = replica_->applier.apply(entries);
-  if (epochs().current().term != epoch) replica::correct_lists(folder_, epochs());
+  if (epochs().current().term != epoch) recovery::correct_lists(folder_, epochs());
   // A batch's kills are read as it is written, which may last until the next has applied.
   stored_ = std::exchange(applied_, applied.index);
   last_stored_ = BootClock::now();
@@ -311,7 +311,7 @@ void DiskHost::fetch_snapshot(const consensus::FetchSnapshot& fetch) {
   fetcher_ = std::jthread([this, fetch](const std::stop_token& stop) {
     adopt_thread({.name = "fetcher", .niceness = 5});
     try {
-      replica::Fetch attempt(folder_, fetch, tls_, fetch_memory_, stop);
+      recovery::Fetch attempt(folder_, fetch, tls_, fetch_memory_, stop);
       if (catch_up(attempt, stop)) return;
       attempt.copy_store([&] { return stop_applying(stop); });
       applier_.submit(Task([this] { install_snapshot(); }));
@@ -325,7 +325,7 @@ void DiskHost::fetch_snapshot(const consensus::FetchSnapshot& fetch) {
 }
 
 // On the fetching thread. False if only a copy of another's store will do.
-bool DiskHost::catch_up(replica::Fetch& fetch, const std::stop_token& stop) {
+bool DiskHost::catch_up(recovery::Fetch& fetch, const std::stop_token& stop) {
   if (folder_.has_lost_store() || folder_.store()->is_flawed()) return false;
   const auto to_applier = [this](Task task) { applier_.submit(std::move(task)); };
   stop_applying(stop);
@@ -385,7 +385,7 @@ void DiskHost::install_snapshot() {
     replica_.swap(other);
   }
   keep_roster();
-  replica::correct_lists(folder_, replica_->applier.position().membership.epochs);
+  recovery::correct_lists(folder_, replica_->applier.position().membership.epochs);
   loop_.post([this, resumed = resumed()] { core_->on_snapshot_installed(BootClock::now(), resumed); });
   discard(std::move(other));  // Deleting the old store takes a while.
 }
@@ -514,7 +514,7 @@ void DiskHost::run_admin(wire::ConnectionId connection, wire::AdminCall call) {
     return reply(connection, tag,
                  []() -> std::string { throw Error(Status::retry, "too many admin calls"); });
   }
-  if (replica::FileService::serves(call.verb)) {
+  if (recovery::FileService::serves(call.verb)) {
     const auto send = [this, connection, call] {
       file_senders_.submit([this, connection, call] { send_reply(connection, files_.handle(call)); });
     };

@@ -14,8 +14,8 @@
 #include "daemon/commit_size.h"
 #include "daemon/warmers.h"
 #include "net/loop.h"
-#include "replica/copy/fetch.h"
-#include "replica/copy/file_service.h"
+#include "recovery/copy/fetch.h"
+#include "recovery/copy/file_service.h"
 #include "server/core.h"
 #include "storage/data_folder.h"
 #include "storage/write_behind.h"
@@ -107,7 +107,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   void warm_for_entry(Index index, std::vector<state::Touch>&& touches);
   void write_revocations(const std::set<std::string>& certificates);
   void keep_roster();
-  bool catch_up(replica::Fetch& fetch, const std::stop_token& stop);
+  bool catch_up(recovery::Fetch& fetch, const std::stop_token& stop);
   void apply_fetched(Entries& entries);
   void end_catching_up();
   Index stop_applying(const std::stop_token& stop);
@@ -122,7 +122,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   const Options options_;
   const std::shared_ptr<net::Tls> tls_;
   Core* core_ = nullptr;
-  replica::FileService files_;
+  recovery::FileService files_;
   ChangeService changes_{loop_, transport_, folder_};
 
   std::mutex mutex_;  // Guards replica_, which only the applying thread changes.
@@ -158,7 +158,7 @@ class DiskHost final : public Host, private net::Loop::Poller {
   Workers<ReadJobPtr> walkers_;
   Chores entry_reader_;
   Chores scouts_;
-  replica::Fetch::Memory fetch_memory_;  // Only for the fetcher.
+  recovery::Fetch::Memory fetch_memory_;  // Only for the fetcher.
   std::jthread fetcher_;
 };
 

@@ -17,7 +17,7 @@
 #include "metrics/exporter.h"
 #include "net/network.h"
 #include "net/spin_gate.h"
-#include "replica/lost_writes.h"
+#include "recovery/lost_writes/lost_writes.h"
 #include "state/clock_jump.h"
 #include "storage/files/encrypted_disk.h"
 #include "storage/files/sealed.h"
@@ -166,7 +166,7 @@ void run_server(const config::Config& config, ServerId id) {
   net::raise_descriptor_limit();
   keep_trimming_heap();
   storage::DataFolder folder = or_stop_for_the_disk([&] { return open_data_folder(config, id); });
-  or_stop_for_the_disk([&] { replica::give_up_lost_writes(folder); });
+  or_stop_for_the_disk([&] { recovery::give_up_lost_writes(folder); });
 
   Options options{.wall_clock = admin::wall_time,
                   .certificate_ends = [tls] { return tls->expiry_in_seconds(); },

@@ -51,7 +51,7 @@ enum class Table : char {
   waits = 'W',
   marks = 'a',
   mark_counter = 'b',
-  // Of state/old_locks.
+  // Of state/frozen/locks.
   old_holds = 'h',
   old_waits = 'w',
   doubted_waits = 'd',

@@ -50,7 +50,7 @@ struct Options {
   size_t lock_work_per_millisecond = 512;  // Of cluster time.
   size_t least_work_on_waits = 256;        // In every entry.
 
-  // Only for state/old_locks.
+  // Only for state/frozen/locks.
   size_t max_names_passed = 1024;
   size_t freeing_per_entry = 1024;  // A unit is a lock, or 192 bytes of its name.
   size_t freeing_per_millisecond = 128;

@@ -1,7 +1,7 @@
 #include <fuzzer/FuzzedDataProvider.h>
 
 #include "fuzz/gnp_frames.h"
-#include "gateway/gnp/protocol.h"
+#include "gtm/gnp/protocol.h"
 
 namespace larch::gnp {
 namespace {

@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "base/check.h"
-#include "gateway/gnp/holds.h"
+#include "gtm/gnp/holds.h"
 #include "gtm/library/engine/routine_name.h"
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/host.h"

@@ -1,8 +1,8 @@
 #include "state/locks/locks.h"
 
 #include "state/entry.h"
+#include "state/frozen/locks/lock_table.h"
 #include "state/locks/lock_table.h"
-#include "state/old_locks/lock_table.h"
 
 namespace larch::state {
 

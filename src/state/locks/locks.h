@@ -30,7 +30,7 @@ struct LockCounts {
   size_t percent_full = 0;     // By the nearest of its limits.
 };
 
-// What log entries do to locks. LockTable has today's rules, and state/old_locks those of formats 1 to 5.
+// What log entries do to locks. LockTable has today's rules, and state/frozen/locks those of formats 1 to 5.
 class Locks {
  public:
   static std::unique_ptr<Locks> load(const Options& options, Ledger& ledger, const Rows& rows);

@@ -1,1 +1,1 @@
-larch_test(sim simulation larch_admin larch_replica)
+larch_test(sim simulation larch_admin larch_recovery)

@@ -5,7 +5,7 @@
 
 #include "admin/last_resort.h"
 #include "consensus/members/standby.h"
-#include "replica/overtaken_lists.h"
+#include "recovery/lost_writes/overtaken_lists.h"
 #include "server/admin/promotion.h"
 #include "sim/scenarios/real_parting.h"
 #include "support/known_issue.h"
@@ -297,9 +297,10 @@ void PromotionStory::check_lists() {
   std::set<Key> listed;
   const std::regex write(R"(set \^W\((\d+)\))");
   for (const auto& [promotion, as_written] : each_list_) {
-    const std::string list = replica::corrected(as_written, leader().raft().membership().epochs);
+    const std::string list = recovery::corrected(as_written, leader().raft().membership().epochs);
     // A later promotion may bring back what an earlier one lost. Only a list that says so is excused.
-    const bool is_excused = promotion != served_ && list.find(replica::kMayHaveSurvived) != std::string::npos;
+    const bool is_excused =
+        promotion != served_ && list.find(recovery::kMayHaveSurvived) != std::string::npos;
     if (list != as_written) timeline().tally("lists corrected");
     for (std::sregex_iterator match(list.begin(), list.end(), write), end; match != end; ++match) {
       const Key key = Key::of("W", std::stol((*match)[1]));

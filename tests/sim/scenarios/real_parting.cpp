@@ -1,7 +1,7 @@
 #include "sim/scenarios/real_parting.h"
 
 #include "feed/kept/files.h"
-#include "replica/lost_writes.h"
+#include "recovery/lost_writes/lost_writes.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::sim {
@@ -56,7 +56,7 @@ std::string list_on_a_real_disk(ServerProcess& server, const consensus::Tail& ta
     copy_to(real, copy);
   }
   storage::DataFolder real = open_in(scratch, server);
-  replica::list_tail(real, tail);
+  recovery::list_tail(real, tail);
   return list_in(real, tail.parting);
 }
 
@@ -71,7 +71,7 @@ std::string part_on_a_real_disk(ServerProcess& server, const consensus::Parting&
   }
   storage::DataFolder real = open_in(scratch, server);
   LARCH_CHECK(real.has_lost_store() || real.recovered().store.index == folder.store.bookmark().index);
-  replica::give_up_lost_writes(real);
+  recovery::give_up_lost_writes(real);
 
   const consensus::Recovered& left = real.recovered();
   const std::vector<consensus::Entry> entries = real.log().read(left.start.index + 1, left.last());

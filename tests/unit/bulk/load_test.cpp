@@ -11,7 +11,7 @@
 #include "bulk/merging.h"
 #include "bulk/reading.h"
 #include "extract/pieces.h"
-#include "replica/log/replay.h"
+#include "recovery/log/replay.h"
 #include "unit/storage/scratch.h"
 
 namespace larch::bulk {
@@ -43,7 +43,7 @@ class BulkLoad : public testing::Test {
 
   Tree loaded() try {
     Progress progress;
-    replica::ScratchStore store(archive_, load(options_, archive_, progress), scratch_.path());
+    recovery::ScratchStore store(archive_, load(options_, archive_, progress), scratch_.path());
     Tree tree;
     const auto cursor = store.store().cursor(Span::subtree({}));
     for (bool found = cursor->seek(""); found; found = cursor->next())
@@ -79,7 +79,7 @@ class BulkLoad : public testing::Test {
   }
 
   const storage::Scratch scratch_;
-  const replica::Archive archive_{scratch_ / "backups"};
+  const recovery::Archive archive_{scratch_ / "backups"};
   Options options_{.threads = 4,
                    .memory_bytes = 128 << 10,
                    .least_piece_bytes = 1,

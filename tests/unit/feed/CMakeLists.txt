@@ -1,1 +1,1 @@
-larch_test(feed larch_replica)
+larch_test(feed larch_recovery)

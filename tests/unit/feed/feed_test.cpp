@@ -7,7 +7,7 @@
 #include "feed/kept/keeper.h"
 #include "feed/kept/pages.h"
 #include "feed/subscriber.h"
-#include "replica/log/change_archive.h"
+#include "recovery/log/change_archive.h"
 #include "support/known_issue.h"
 #include "tree/map_reader.h"
 #include "unit/storage/scratch.h"
@@ -65,7 +65,7 @@ struct Server {
 };
 
 Place reach_after(const Keeper& keeper, uint64_t entry) {
-  return replica::search_changes(keeper.files(), {{entry}}, {{1000}}, {}, {});
+  return recovery::search_changes(keeper.files(), {{entry}}, {{1000}}, {}, {});
 }
 
 TEST(KeptChanges, HaveNoGapThoughTheyComeFasterThanTheyAreWritten) {
@@ -262,8 +262,8 @@ TEST_F(FeedTest, ASearchOfAnArchiveStopsAtAGapOrDamage) {
   size_t found = 0;
   const auto search = [&](uint64_t after, uint64_t through) {
     found = 0;
-    return replica::search_changes(archive.files, {{after}}, {{through}}, {Key::of("B")},
-                                   [&](const Piece& /*piece*/) { ++found; });
+    return recovery::search_changes(archive.files, {{after}}, {{through}}, {Key::of("B")},
+                                    [&](const Piece& /*piece*/) { ++found; });
   };
   EXPECT_EQ(search(5, 15), Place{{15}});
   EXPECT_EQ(found, 30U);
@@ -287,7 +287,7 @@ TEST(Keeper, WhatItKeepsIsBoundedAndEndsWithTheNewest) {
   }
   const Files files(folder.path());
   EXPECT_LE(files.bytes(), 2 * Files::kFileBytes);
-  EXPECT_EQ(replica::search_changes(files, {{38}}, {{41}}, {}, {}), Place{{41}});
+  EXPECT_EQ(recovery::search_changes(files, {{38}}, {{41}}, {}, {}), Place{{41}});
 }
 
 // A merge's source, which the first thread to read it finds at once, and any other only when it may.
@@ -370,11 +370,11 @@ TEST(Keeper, ItTakesAnyAmountWhileAHugeMergeIsListedAndKeepsItAllInOrder) {
   for (const auto& source : {huge, small}) source->may_go_on.count_down();
   keeper.settle();
   size_t changes = 0;
-  EXPECT_EQ(replica::search_changes(keeper.files(), {{0}}, {{1000}}, {Key()},
-                                    [&](const Piece& piece) {
-                                      for_each<NodeChange>(piece.changes,
-                                                           [&](const NodeChange& /*change*/) { ++changes; });
-                                    }),
+  EXPECT_EQ(recovery::search_changes(keeper.files(), {{0}}, {{1000}}, {Key()},
+                                     [&](const Piece& piece) {
+                                       for_each<NodeChange>(piece.changes,
+                                                            [&](const NodeChange& /*change*/) { ++changes; });
+                                     }),
             Place{{kEntries}});
   EXPECT_EQ(changes, kMaxCommitUpdates + 1 + 5000 + (kEntries - 2) * kChangesInEntry);
 }

@@ -2,7 +2,7 @@
 
 #include <random>
 
-#include "gateway/gnp/positions.h"
+#include "gtm/gnp/positions.h"
 #include "tree/map_reader.h"
 
 namespace larch::gnp {

@@ -6,10 +6,10 @@
 #include <random>
 #include <set>
 
+#include "state/frozen/locks/lock_index.h"
 #include "state/locks/lock_rows.h"
 #include "state/machine.h"
 #include "state/merges/merged_reader.h"
-#include "state/old_locks/lock_index.h"
 #include "support/memory_store.h"
 
 namespace larch::state {

@@ -7,7 +7,7 @@
 #include <algorithm>
 #include <stdexcept>
 
-#include "gateway/gnp/protocol.h"
+#include "gtm/gnp/protocol.h"
 #include "gtm/library/engine/sockets.h"
 #include "gtm/library/guards/gld_format.h"
 #include "net/descriptor.h"

@@ -9,7 +9,7 @@
 #include <csignal>
 #include <utility>
 
-#include "gateway/gnp/protocol.h"
+#include "gtm/gnp/protocol.h"
 #include "gtm/library/engine/resolver.h"
 #include "gtm/library/engine/signals.h"
 

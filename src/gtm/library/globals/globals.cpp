@@ -1,6 +1,6 @@
 #include "gtm/library/globals/globals.h"
 
-#include "gateway/gnp/positions.h"
+#include "gtm/gnp/positions.h"
 #include "gtm/library/globals/merges.h"
 #include "gtm/library/insight/insight.h"
 

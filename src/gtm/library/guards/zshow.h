@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gateway/gnp/holds.h"
+#include "gtm/gnp/holds.h"
 #include "gtm/library/engine/interpreter.h"
 
 namespace larch::gtm {

@@ -8,7 +8,7 @@
 #include <charconv>
 #include <utility>
 
-#include "gateway/gnp/protocol.h"
+#include "gtm/gnp/protocol.h"
 #include "gtm/library/engine/errors.h"
 #include "gtm/library/engine/signals.h"
 #include "gtm/library/guards/interrupts.h"

@@ -5,7 +5,7 @@
 
 #include "base/planted.h"
 #include "client/transaction/transaction.h"
-#include "gateway/gnp/holds.h"
+#include "gtm/gnp/holds.h"
 #include "gtm/library/process.h"
 #include "gtm/library/runs/runs.h"
 #include "gtm/library/transactions/checks.h"

@@ -1,0 +1,1 @@
+larch_library(loading larch_client larch_extract)

@@ -1,0 +1,1 @@
+larch_library(recovery larch_launch larch_server larch_extract larch_kept_changes)

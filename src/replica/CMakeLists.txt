@@ -1,1 +1,0 @@
-larch_library(replica larch_launch larch_server larch_extract larch_kept_changes)
