@@ -20,6 +20,21 @@ The first plan noted a chart once a minute. Once a second needs no clock in the 
 The roots are in the configuration, not in the replicated state, which would have needed a note, a table and a message to agents. The price is that one machine's file can be out of date, so an alert
 compares the agents.
 
+## Dating a read
+
+At first a visit carried only its age, and was dated by its entry. So a read just before an outage of 5 s was listed 4 to 5 s late, for two reasons. A ping waits in the socket of a frozen agent or
+leader, and its age doesn't grow there. And no period ended while the agent was dead, or an earlier visit unanswered.
+
+| A date from | Against |
+|---|---|
+| The client's wall clock | One wrong machine would misdate its reads by any amount, and lengthen every search. |
+| The leader's stamp, as for a run's deadline | A client has none just after a failover, and the log is dated by a vote among the servers' clocks. |
+| A later, correcting copy | A program that has closed sends none. |
+| **The date of an earlier answer's entry** | A few bytes in each `Opened` and `Pong`. |
+
+Only the last was built. That date lies between the request and its answer, so it bounds the visit's on both sides. A session keeps the latest answer that took under 250 ms, or else its quickest. Periods
+now end each second in an outage too. Of the test's six kinds of outage, the old code failed five in one run. The sixth depends on when its ping leaves.
+
 ## Where they are kept
 
 The archive's own writer has compression, encryption, a head that shows a cut, and deletion by file. So the record is a second folder of that kind, whose entries are links of a SHA-256 chain.

@@ -31,6 +31,10 @@ The two alerts need a wait a second, or three reports at night would be the p99.
 | Only in pings | A ping can pass a write or trail it, so `history` would name the wrong person. |
 | **On the next request, and in an idle session's pings** | Two paths. A ping's label names the last request, and is dropped if another has come. |
 
+An M run is one request, so at first all its writes had the label of its end. In `FOR DUZ=1:1:100 SET ^A(DUZ)=1`, `history` gave every one to user 100. A label for each update would have needed a new
+field in commits, the feed and the archive. Ending the run where the variable changes needs none, and costs a commit for each change of user. That commit may be refused and the process rewound, so the
+session gets the new label only afterwards.
+
 An idle session repeats its label in every eighth ping, which mends a lost ping or an older format without an acknowledgement.
 
 GT.M exports no way to read a local variable, and indirection would compile code in the middle of a reference. So the probe finds the table of symbols, by looking for a known name with a known value

@@ -147,8 +147,8 @@ bool Executor::is_skipped(AttachmentId attachment, const Session& session, const
          (session.progress.waiting || tables_.locks->is_contended(session.id, *lock));
 }
 
-void Executor::handle(AttachmentId attachment, const wire::Ping& ping) {
-  wire::Pong pong{ping.route, ping.tag};
+void Executor::handle(AttachmentId attachment, const wire::Ping& ping, WallTime date) {
+  wire::Pong pong{.route = ping.route, .tag = ping.tag, .logged_at = {date}};
   for (const wire::Credentials& credentials : ping.sessions) {
     Session* session = tables_.sessions.find(credentials);
     if (session != nullptr && !session->ended()) {
@@ -173,8 +173,8 @@ void Executor::handle(AttachmentId attachment, const wire::Ping& ping) {
   outcome_.outgoing.push_back({attachment, std::move(pong)});
 }
 
-void Executor::handle(AttachmentId attachment, const wire::Open& open) {
-  wire::Opened opened{open.route, open.nonce};
+void Executor::handle(AttachmentId attachment, const wire::Open& open, WallTime date) {
+  wire::Opened opened{.route = open.route, .nonce = open.nonce, .logged_at = {date}};
   opened.status = resume_or_open(open, opened.session);
   if (opened.status == Status::ok)
     tables_.sessions.set_listener(*tables_.sessions.find(opened.session), {attachment, open.route},

@@ -19,8 +19,8 @@ class Executor {
               const Advice& advice = {});
   void handle(AttachmentId attachment, NoRoom&& refused);
   void handle(AttachmentId attachment, Fenced&& fenced);
-  void handle(AttachmentId attachment, const wire::Ping& ping);
-  void handle(AttachmentId attachment, const wire::Open& open);
+  void handle(AttachmentId attachment, const wire::Ping& ping, WallTime date);
+  void handle(AttachmentId attachment, const wire::Open& open, WallTime date);
   void handle(const wire::Cancel& cancel);
   void handle(const RaiseFormat& raise);
   void handle(const Ruling& ruling);

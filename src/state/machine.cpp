@@ -52,6 +52,12 @@ size_t most_of(Machine::Kills passed, const Options& options) {
   return passed == Machine::Kills::any ? SIZE_MAX : std::min(kFew, options.most_kills_passed);
 }
 
+WallTime sure_date_of(const Entry& entry) {
+  if (entry.inputs.empty()) return {};
+  const auto* stamp = std::get_if<Stamp>(std::get_if<Note>(&entry.inputs.back().what));
+  return stamp != nullptr && stamp->doubt == WallTime{} ? stamp->time : WallTime{};
+}
+
 bool opens_view(const Input& input) {
   const auto* request = std::get_if<wire::Request>(&input.what);
   return request != nullptr && std::holds_alternative<OpenView>(request->command);
@@ -163,6 +169,7 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
   if (entry.starts_term && tables.ledger.format() >= kFormat8) tables.sessions.begin_term(tables.now);
   executor.begin_entry(entry.elapsed);
   parts_->marks.drop_old(tables.now);
+  const WallTime date = sure_date_of(entry);
   std::vector<VerifyToken> marks;
   Recorder& recorder = tables.tree.recorder();
   recorder.begin_entry(entry, bookmark.index, tables.ledger.format());
@@ -183,8 +190,8 @@ void Machine::apply(Entry&& entry, const Bookmark& bookmark) {
                             executor.handle(input.attachment, std::move(request), {},
                                             {.is_deposit = !input.attachment});
                           },
-                          [&](wire::Ping& ping) { executor.handle(input.attachment, ping); },
-                          [&](wire::Open& open) { executor.handle(input.attachment, open); },
+                          [&](wire::Ping& ping) { executor.handle(input.attachment, ping, date); },
+                          [&](wire::Open& open) { executor.handle(input.attachment, open, date); },
                           [&](wire::Cancel& cancel) { executor.handle(cancel); },
                           [&](EndSession& end) {
                             Session* session = tables.sessions.find(end.session);

@@ -11,6 +11,8 @@ namespace larch::usage {
 namespace {
 
 constexpr size_t kBytesPerTouch = 8;  // Beside its texts.
+constexpr size_t kBytesPerVisit = 1024;
+constexpr size_t kUnloggedBytes = 64 << 10;
 
 // Empty unless the key is in a chart under that root.
 std::string_view chart_of(const Key& root, std::string_view key) {
@@ -146,30 +148,53 @@ void Trail::end_period(Instant now) {
   const MutexLock lock(mutex_);
   LARCH_CHECK(open_.empty() == (open_bytes_ == 0) && (vague_.empty() || open_bytes_ >= kExactBytes));
   if (open_.empty()) return;
-  unlogged_.push_back({++last_number_, began, now, {open_.begin(), open_.end()}});
+  if (unlogged_.empty()) resend_at_ = {};
+  unlogged_.push_back(
+      {++last_number_, began, now, {open_.begin(), open_.end()}, kBytesPerVisit + open_bytes_});
   for (auto& [kind, touch] : std::exchange(vague_, {})) unlogged_.back().touches.push_back(std::move(touch));
   open_.clear();
   open_bytes_ = 0;
   forget_recent();
-  resend_at_ = {};
+}
+
+// A long stall of the log makes visits wider, and not more.
+void Trail::on_tick(Instant now) {
+  size_t bytes = 0;
+  for (const Unlogged& visit : unlogged_) bytes += visit.bytes;
+  if (bytes < kUnloggedBytes) end_period(now);
 }
 
 uint64_t Trail::send(Instant now, SessionId session, const wire::Owner& owner, bool is_last,
                      wire::Visits& out) {
-  // One at a time, so that a stalled log makes them wider and not more.
-  if (unlogged_.empty() || is_last) end_period(now);
+  if (is_last) end_period(now);
   if (unlogged_.empty() || (now < resend_at_ && !is_last)) return 0;
   LARCH_CHECK(session && unlogged_.back().number == last_number_);
   resend_at_ = now + kPatience;
-  for (const auto& [number, began, ended, touches] : unlogged_)
-    out.encoded.push_back(codec::encode(Visit{session, number, owner, now - began, now - ended, touches}));
+  for (const auto& [number, began, ended, touches, bytes] : unlogged_) {
+    Visit visit{session, number, owner, now - began, now - ended, touches};
+    if (dated_.date != 0us) {
+      visit.sent_from = dated_.date + std::chrono::floor<std::chrono::microseconds>(now - dated_.answered);
+      visit.sent_by = dated_.date + std::chrono::ceil<std::chrono::microseconds>(now - dated_.sent);
+    }
+    out.encoded.push_back(codec::encode(visit));
+  }
   if (planted(Bug::send_visits_once)) unlogged_.clear();
   return last_number_;
 }
 
+// An answer that an outage has held up says less than a quick one from before it.
+void Trail::on_dated(std::chrono::microseconds date, Instant sent, Instant answered) {
+  constexpr Duration kQuick = 250ms;
+  const Duration old_doubt =
+      dated_.answered - dated_.sent + (answered - dated_.answered) / 100;  // With drift.
+  if (date != 0us && (dated_.date == 0us || answered - sent <= std::max(kQuick, old_doubt)))
+    dated_ = {date, sent, answered};
+}
+
 void Trail::on_logged(uint64_t number) {
   LARCH_CHECK(number <= last_number_);
-  std::erase_if(unlogged_, [&](const Unlogged& visit) { return visit.number <= number; });
+  if (std::erase_if(unlogged_, [&](const Unlogged& visit) { return visit.number <= number; }) > 0)
+    resend_at_ = {};
 }
 
 }  // namespace larch::usage

@@ -34,7 +34,10 @@ struct Visit {
   Duration began_ago{};  // When it was sent.
   Duration ended_ago{};
   std::vector<Touch> touches;
-  LARCH_OPEN_FIELDS(session, number, owner, began_ago, ended_ago, touches)
+  // It was sent between these, by the clock that dates the log. Zero if that is unknown.
+  std::chrono::microseconds sent_from{};
+  std::chrono::microseconds sent_by{};
+  LARCH_OPEN_FIELDS(session, number, owner, began_ago, ended_ago, touches, sent_from, sent_by)
 };
 
 // The charts that one session touches, until the log has them. It may widen a note, but never drops one.
@@ -55,11 +58,15 @@ class Trail {
   }
   void on_reply(const Command& command, const Result& result, const std::string& label);
 
+  void on_tick(Instant now);  // About once a second, in an outage too.
   // Adds what is due to a ping, or with `is_last` all that is not logged. Gives the number of the last that
   // it added, or 0.
   uint64_t send(Instant now, SessionId session, const wire::Owner& owner, bool is_last, wire::Visits& out);
   void on_logged(uint64_t number);
   void on_lost() { resend_at_ = {}; }
+  // The log gave that date to what was sent at one time and answered at another.
+  void on_dated(std::chrono::microseconds date, Instant sent, Instant answered);
+  void on_pause(Duration length) { dated_.sent -= length; }  // Which the clock didn't count.
 
  private:
   struct Terms {
@@ -72,6 +79,13 @@ class Trail {
     Instant began;
     Instant ended;
     std::vector<Touch> touches;
+    size_t bytes = 0;
+  };
+
+  struct Dated {
+    std::chrono::microseconds date{};
+    Instant sent;
+    Instant answered;
   };
 
   void note_read(const Terms& terms, const Read& read, const Result& answer) const;
@@ -96,6 +110,7 @@ class Trail {
   uint64_t last_number_ = 0;
   std::vector<Unlogged> unlogged_;
   Instant resend_at_;
+  Dated dated_;
 };
 
 }  // namespace larch::usage

@@ -87,8 +87,9 @@ struct Opened {
   uint64_t nonce = 0;
   Status status = Status::ok;
   SessionId session;
-  Since<8, ClockStamp> stamp;  // As in a Reply.
-  LARCH_OPEN_FIELDS(route, nonce, status, session, stamp)
+  Since<8, ClockStamp> stamp;                     // As in a Reply.
+  Since<8, std::chrono::microseconds> logged_at;  // The date of the Open's entry, for a usage::Trail.
+  LARCH_OPEN_FIELDS(route, nonce, status, session, stamp, logged_at)
 };
 
 // Which charts sessions have touched, each as a usage::Visit. Servers only log them, for the archive.
@@ -292,9 +293,10 @@ struct Pong {
   PingId tag;                     // None if it only brings a signal.
   std::vector<SessionId> ending;  // Not renewed, by an operator's order. They live until their leases end.
   std::vector<SessionId> ended;
-  std::vector<Signals> signals;  // Of those that have had any.
-  Since<8, ClockStamp> stamp;    // As in a Reply.
-  LARCH_OPEN_FIELDS(route, tag, ending, ended, signals, stamp)
+  std::vector<Signals> signals;                   // Of those that have had any.
+  Since<8, ClockStamp> stamp;                     // As in a Reply.
+  Since<8, std::chrono::microseconds> logged_at;  // As in Opened.
+  LARCH_OPEN_FIELDS(route, tag, ending, ended, signals, stamp, logged_at)
 };
 
 // An agent's first message to each client.

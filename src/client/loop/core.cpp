@@ -102,7 +102,7 @@ void Core::on_message(Instant /*earlier*/, wire::ConnectionId /*connection*/, wi
                         [&](wire::Greeting& greeting) { on_greeting(std::move(greeting)); },
                         [&](const wire::Limited& limited) { set_rights(limited.rights); },
                         [&](wire::Copy& copy) { copies_.add(now, std::move(copy)); },
-                        [&](const wire::Pong& pong) { on_pong(pong); },
+                        [&](const wire::Pong& pong) { on_pong(now, pong); },
                         [&](const wire::Alive& /*alive*/) {
                           if (unheard_since_ != kNever) unheard_since_ = now;
                         },
@@ -130,7 +130,8 @@ Instant Core::poll(Instant /*earlier*/) {
   if (connected_) send_wishes();
   if (connected_ && !run_counts_.counts.empty() && (std::exchange(counts_are_due_, false) || now >= ping_at_))
     send(std::exchange(run_counts_, {}));
-  if (connected_ && now >= ping_at_) ping(now);
+  const bool ticks = connected_ || charts_.load(std::memory_order_relaxed) != nullptr;
+  if (ticks && now >= ping_at_) ping(now);
   turn_ends_ = now + kLongestTurn;
   report_doubts(now);
   const Instant resume_at = link_turn_ends(now);
@@ -140,7 +141,7 @@ Instant Core::poll(Instant /*earlier*/) {
   poll_due_ = !runnable_.empty();
   Instant next = std::min(doubt_at_, held ? resume_at : next_deadline(now));
   if (!connection_) next = std::min(next, dial_at_);
-  return connected_ ? std::min(next, ping_at_) : next;
+  return ticks ? std::min(next, ping_at_) : next;
 }
 
 void Core::note_callbacks(Instant began) {
@@ -231,7 +232,7 @@ void Core::on_greeting(wire::Greeting&& greeting) {
   charts_.store(known->empty() ? nullptr : &*known, std::memory_order_release);
 }
 
-void Core::on_pong(const wire::Pong& pong) {
+void Core::on_pong(Instant now, const wire::Pong& pong) {
   for (const wire::Pong::Signals& sent : pong.signals) on_signals(sent);
   const auto ping = pings_.extract(pong.tag);
   if (!ping) return;
@@ -247,9 +248,9 @@ void Core::on_pong(const wire::Pong& pong) {
   std::sort(ending.begin(), ending.end());
   for (const SessionId id : ping.mapped().sessions) {
     Session* session = find(id);
-    if (session != nullptr && !std::binary_search(ending.begin(), ending.end(), id)) {
-      session->on_renewed(ping.mapped().sent);
-    }
+    if (session == nullptr) continue;
+    session->trail().on_dated(pong.logged_at.value, ping.mapped().sent, now);
+    if (!std::binary_search(ending.begin(), ending.end(), id)) session->on_renewed(ping.mapped().sent);
   }
 }
 
@@ -301,6 +302,8 @@ void Core::ping(Instant now) {
   const auto jitter = std::exchange(pings_in_step_, false) ? random_() % (kPingPeriod / kPingGrid) : 0;
   ping_at_ = now - now.time_since_epoch() % kPingGrid + kPingPeriod - static_cast<int>(jitter) * kPingGrid;
   while (!pings_.empty() && pings_.begin()->second.sent + kSessionLease < now) pings_.erase(pings_.begin());
+  for (const auto& [nonce, session] : sessions_) session->trail().on_tick(now);
+  if (!connected_) return;
 
   std::vector<wire::Ping> batches;
   size_t visit_bytes = 0;  // In the last.

@@ -113,7 +113,7 @@ class Core final : public wire::Endpoint {
   void note_any_pause(Instant now);
   void on_opened(Instant now, const wire::Opened& opened);
   void on_greeting(wire::Greeting&& greeting);
-  void on_pong(const wire::Pong& pong);
+  void on_pong(Instant now, const wire::Pong& pong);
   void on_signals(const wire::Pong::Signals& sent);
   Session* find(SessionId id);
   Session* find(uint64_t nonce);

@@ -14,6 +14,7 @@ class Lease {
   // The same, had no pause shortened it. The wall clock may merely have been set, which should end no wait.
   Instant heard_until() const { return std::max(sure_until_, sure_before_pause_); }
 
+  Instant open_sent() const { return open_sent_; }
   Instant open_due() const { return open_in_flight_ ? repeat_open_at_ : Instant{}; }
   void on_open_sent(Instant now) {
     open_repeated_ |= std::exchange(open_in_flight_, true);

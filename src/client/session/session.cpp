@@ -246,6 +246,7 @@ void Session::on_renewed(Instant ping_sent) {
 
 void Session::on_pause(Duration length) {
   lease_.on_pause(length, phase_ == Phase::opening);
+  trail_.on_pause(length);
   core_.schedule(*this);
 }
 

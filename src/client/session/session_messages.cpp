@@ -169,6 +169,7 @@ void Session::on_opened(Instant now, const wire::Opened& opened) {
     credentials_.id = opened.session;
     cluster_ = core_.cluster_;
     lease_.on_opened();
+    trail_.on_dated(opened.logged_at.value, lease_.open_sent(), now);
     backoff_.reset();
   } else {
     end(Phase::expired, Result::failure(opened.status, "the cluster refused to open the session"));

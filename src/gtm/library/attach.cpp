@@ -105,7 +105,7 @@ extern "C" void larch_attach(int is_mumps) try {
   guard_zshow(interpreter, transactions->locks().holds, has_host);
   guard_peek(interpreter);
   enable_call_outs(*process);
-  insight::attach(*process);
+  insight::attach(*process, runs);
   runs.enable([] { return transactions->is_open(); });
   runs.intercept_commands([] { return !transactions->locks().holds.empty(); });
   rewind::enclose();

@@ -17,7 +17,7 @@ namespace {
 using state::WallTime;
 
 constexpr WallTime kUpkeepPeriod = 1h;
-constexpr Duration kOldestVisit = 365 * 24h;  // A client may send any age.
+constexpr WallTime kOldestVisit = 365 * 24h;  // A client may send any age.
 
 std::string digest_of(const consensus::Entry& link) {
   const std::string_view bytes = link.payload.view();
@@ -58,11 +58,14 @@ Access access_in(const std::string& encoded, WallTime logged) {
     check_node(touch.first.bytes);
     if (!touch.last.empty()) check_node(touch.last.bytes);
   }
-  const auto take_time = [&](Duration& age) {
-    return logged -
-           std::chrono::floor<WallTime>(std::clamp<Duration>(std::exchange(age, {}), 0s, kOldestVisit));
+  // It may have waited on its way, for an agent or a leader that was away.
+  const auto take_time = [&](WallTime& claimed, Duration& age) {
+    const WallTime sent = claimed == 0us ? logged : std::clamp(claimed, logged - kOldestVisit, logged);
+    claimed = {};
+    return sent - std::clamp(std::chrono::floor<WallTime>(std::exchange(age, {})), WallTime{}, kOldestVisit);
   };
-  return {take_time(visit.began_ago), take_time(visit.ended_ago), std::move(visit)};
+  return {take_time(visit.sent_from, visit.began_ago), take_time(visit.sent_by, visit.ended_ago),
+          std::move(visit)};
 }
 
 }  // namespace

@@ -7,6 +7,7 @@ import re
 import subprocess
 import sys
 import time
+from datetime import datetime
 from pathlib import Path
 
 import pytest
@@ -107,6 +108,28 @@ def test_only_what_lies_between_two_times_is_listed(cluster, archive):
         times.append(archive.catch_up())
     assert touches(archive, "--since", times[0], "--until", times[1]) == {"read ^PAT(2)"}
     assert touches(archive, "--since", as_text(time.time() + 60)) == set()
+
+
+@pytest.mark.parametrize("away", ["agent", "servers", "dead agent"])
+@pytest.mark.parametrize("halts", [False, True], ids=["pinging", "closing"])
+def test_an_outage_after_a_read_does_not_move_its_time(cluster, archive, make_directory, away, halts):
+    victims = cluster.servers.values() if away == "servers" else cluster.agents
+    m = make_directory("--label", "DUZ").mumps()
+    before = time.time()
+    m.run('set DUZ=1,x=^PAT(1,"name")')
+    after = time.time()
+    for victim in victims:
+        victim.kill() if away == "dead agent" else victim.pause()
+    if halts:
+        m.start("halt")
+    time.sleep(5)
+    resumed = time.time()
+    for victim in victims:
+        victim.start() if away == "dead agent" else victim.resume()
+    wait_for(lambda: touches(archive) == {"read ^PAT(1)"})
+    [noted] = accesses(archive)
+    earliest, latest = (datetime.fromisoformat(noted[end]).timestamp() for end in ("earliest", "time"))
+    assert earliest <= after and before <= latest < resumed
 
 
 @pytest.mark.sanitized

@@ -50,6 +50,23 @@ def test_each_write_has_the_value_that_the_variable_had(cluster, make_directory,
     assert ' for "ab"  set ^A(9)' in larch("history", "^A(9)", "--from", archive.backups).stdout
 
 
+@pytest.mark.parametrize("between", ["", "lock +^L ", "tstart ():serial ", "merge ^B=^C "])
+def test_a_write_never_has_the_next_users_label(cluster, make_directory, folder, between):
+    """Each line is one run, but for the labels. Two processes add to one node, so that some runs are lost."""
+    gtm = make_directory("--label", "DUZ")
+    ending = {"lock +^L ": " lock -^L", "tstart ():serial ": " tcommit"}.get(between, "")
+    step = between + "set ^A(DUZ)=$get(^N),^N=$get(^N)+1" + ending
+    processes = [gtm.mumps(), gtm.mumps()]
+    with archiving(cluster, folder / "backups") as archive:
+        for first, m in zip((1, 101), processes):
+            m.start(f"for DUZ={first}:1:{first + 99} {step}")
+        assert [m.result() for m in processes] == ["", ""]
+        archive.catch_up()
+    changes = archive.history("^A")
+    assert len(changes) == 200
+    assert [each for each in changes if not each["what"].startswith(f"set ^A({each['label']})=")] == []
+
+
 def test_a_process_that_only_reads_is_labelled(cluster, make_directory):
     m = make_directory("--label", "DUZ").mumps()
     for user in ("ada", "grace"):

@@ -46,10 +46,9 @@ TEST_F(Trails, ANoteIsSentUntilItIsLoggedAndNeedsNoMessageOfItsOwn) {
   read_chart(2);
   EXPECT_THAT(pinged(), IsEmpty());
   receive(wire::Resend{});
-  EXPECT_THAT(pinged(/*is_logged=*/false), ElementsAre("^PAT(1)"));
+  EXPECT_THAT(pinged(/*is_logged=*/false), ElementsAre("^PAT(1)", "^PAT(2)"));
   run(2s);
-  EXPECT_THAT(pinged(), ElementsAre("^PAT(1)"));
-  EXPECT_THAT(pinged(), ElementsAre("^PAT(2)"));
+  EXPECT_THAT(pinged(), ElementsAre("^PAT(1)", "^PAT(2)"));
   EXPECT_THAT(pinged(), IsEmpty());
   EXPECT_THAT(numbers_sent(), IsEmpty());
 }
@@ -113,6 +112,25 @@ TEST_F(Trails, PagesGuessesAndTheAnswersOfAClaimCount) {
   EXPECT_THAT(pinged(), ElementsAre("^PAT(3)^PAT(9)", "^PAT(20)", "^PAT(30)"));
 }
 
+TEST(Trail, AnOutageMovesNoVisitsDate) {
+  const usage::ChartRoots roots{Key::of("PAT")};
+  const std::atomic<const usage::ChartRoots*> named = &roots;
+  const Instant start;
+  usage::Trail trail(named, start);
+  trail.on_dated(1000s, start, start + 10ms);
+  for (int second = 1; second <= 30; ++second) {
+    if (second <= 2) trail.on_read(Get{Key::of("PAT", second, "name")}, {});
+    trail.on_tick(start + second * 1s);
+  }
+  trail.on_dated(1030s, start + 1s, start + 30s);
+  wire::Visits visits;
+  trail.send(start + 30s, {1}, {}, /*is_last=*/false, visits);
+  ASSERT_EQ(visits.encoded.size(), 2U);
+  const auto later = codec::decode<usage::Visit>(visits.encoded.back());
+  EXPECT_EQ(later.sent_from - later.began_ago, 1001s - 10ms);
+  EXPECT_EQ(later.sent_by - later.ended_ago, 1002s);
+}
+
 TEST(Trail, AFloodIsCoveredWithinABound) {
   const usage::ChartRoots roots{Key::of("A"), Key::of("Z")};
   const std::atomic<const usage::ChartRoots*> named = &roots;
@@ -125,6 +143,7 @@ TEST(Trail, AFloodIsCoveredWithinABound) {
     trail.on_read(Get{reads.back().second}, {});
   }
   wire::Visits visits;
+  trail.on_tick({});
   trail.send({}, {1}, {}, /*is_last=*/false, visits);
   EXPECT_LT(visits.encoded.at(0).size(), 2 * usage::Trail::kExactBytes);
   std::multimap<std::string, Span> noted;

@@ -33,6 +33,10 @@ class LocalVariable {
   // into a table which seems the same.
   bool has_changed(const SymbolTable& table, bool looks_again);
   const std::string& text() const { return text_; }
+  void go_back_to(std::string text) {
+    text_ = std::move(text);
+    number_.reset();
+  }
 
  private:
   bool is_named(const Symbol& symbol) const { return std::string_view(symbol.name, symbol.size) == name_; }

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/check.h"
 #include "gtm/library/engine/local_variable.h"
 #include "gtm/library/engine/signals.h"
 
@@ -11,21 +12,32 @@ namespace {
 
 // None of this is rewound. A user waits through the lost tries too, and the label is read anew in each.
 Process* watched = nullptr;
+Runs* runs = nullptr;
 LocalVariable* label = nullptr;
 Instant input_at = kNever;
 bool has_used_cluster = false;  // Since then. Most keys that a user presses are only echoed.
 
-void follow_label(bool looks_again) {
+// A run is one request, so it must end before the label changes. It may be lost there, and the variable with
+// it.
+void follow_label(bool in_reference) {
+  static std::string& told = *new std::string;
   if (label == nullptr || watched->is_forked()) return;
-  if (label->has_changed(watched->interpreter().symbols(), looks_again))
-    watched->unsettled_session().set_label(label->text().substr(0, wire::kMaxLabelBytes));
+  if (!label->has_changed(watched->interpreter().symbols(), /*looks_again=*/!in_reference)) return;
+  if (runs->is_open()) {
+    label->go_back_to(told);
+    in_reference ? runs->cut("label") : rewind::output_barrier("label");
+    LARCH_CHECK(!runs->is_open());
+    return follow_label(in_reference);
+  }
+  told = label->text();
+  watched->unsettled_session().set_label(told.substr(0, wire::kMaxLabelBytes));
 }
 
 void end_answer() {
   const Instant began = std::exchange(input_at, kNever);
   if (!has_used_cluster || watched->is_forked()) return;
   has_used_cluster = false;
-  follow_label(/*looks_again=*/true);
+  follow_label(/*in_reference=*/false);
   if (began != kNever && watched->has_lasting_session())
     watched->unsettled_session().count_answer(BootClock::now() - began);
 }
@@ -82,22 +94,31 @@ void time_inputs(const Interpreter& interpreter) {
   }
 }
 
-void attach(Process& process) {
+void attach(Process& process, Runs& its_runs) {
   watched = &process;
+  runs = &its_runs;
   if (!process.settings().label.empty()) label = new LocalVariable(process.settings().label);
   for (const Operation operation :
        {Operation::lock, Operation::add_lock, Operation::zallocate, Operation::merge, Operation::call_out}) {
     process.interpreter().before(operation, [](Call&) {
       const SignalsPostponed postponed;
       has_used_cluster = true;
-      follow_label(/*looks_again=*/true);
+      follow_label(/*in_reference=*/false);
+    });
+  }
+  if (label == nullptr) return;
+  // Here a run ends more cheaply than in the middle of the command.
+  for (const Operation operation : {Operation::begin_locks, Operation::begin_transaction}) {
+    process.interpreter().before(operation, [](Call&) {
+      const SignalsPostponed postponed;
+      follow_label(/*in_reference=*/false);
     });
   }
 }
 
 void on_reference() {
   has_used_cluster = true;
-  follow_label(/*looks_again=*/false);
+  follow_label(/*in_reference=*/true);
 }
 
 }  // namespace larch::gtm::insight
