@@ -112,7 +112,8 @@ std::string format_sessions(const std::string& sessions, size_t most) {
   for (const json& session : json::parse(sessions)) {
     if (rows.size() > most) break;
     const std::string routine = session.value("routine", "");
-    rows.push_back({session.at("id").dump(), session.at("ending").get<bool>() ? "ending" : "open",
+    const char* unended = session.contains("silent") ? "silent" : "open";
+    rows.push_back({session.at("id").dump(), session.at("ending").get<bool>() ? "ending" : unended,
                     format_age(session.at("age_ms")), format_age(session.at("lease_left_ms")),
                     session.at("locks").dump(), session.at("machine"), session.at("process").dump(),
                     session.at("user"), session.at("program"),

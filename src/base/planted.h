@@ -12,6 +12,7 @@ enum class Bug {
   vote_from_old_disk,
   expire_early,
   keep_short_leases,
+  reprieve_holder,
   heed_one_agent,
   lease_unlisted,
   await_one_holder,

@@ -48,6 +48,8 @@ void add_gtm_env(CLI::App& larch) {
       ->allow_extra_args(false);
   command->add_flag("--restart-all", settings.restart_all,
                     "Take a TSTART with no list of variables for TSTART *, so that it can restart");
+  command->add_flag("--reopen", settings.reopens,
+                    "Let a process that holds no lock go on after a cut of up to 15 minutes");
   command->add_flag("!--no-runs", settings.runs, "Await each call, in place of going on to the next output");
   command
       ->add_option("--label", settings.label, "The local variable that names a process's user, such as DUZ")

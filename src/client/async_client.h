@@ -69,6 +69,8 @@ struct SessionOptions {
   bool shows_warnings = true;
   // Its threads don't exclude each other, since they take turns at one program. An AsyncClient's never do.
   bool has_one_holder = false;
+  // It outlasts 15 minutes of silence, if it neither holds nor awaits a lock but that of its $JOB.
+  bool wants_reprieves = false;
 };
 
 // An ordered, exactly-once session. Calls may be made at once, and any number may be unanswered.

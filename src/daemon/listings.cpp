@@ -43,6 +43,7 @@ std::function<std::string()> list_sessions(const state::Machine& machine, const 
                               {"lease_left_ms", session.lease_left / 1ms},
                               {"ending", session.ending},
                               {"locks", session.locks}});
+      if (session.silent) page["rows"].back()["silent"] = true;
       if (session.job != 0) page["rows"].back()["job"] = session.job;
     }
     if (sessions.size() == state::kRowsInListing) page["next"] = sessions.back().id.value;

@@ -51,7 +51,11 @@ void Executor::begin_entry(ClusterTime elapsed) {
   tables_.now += elapsed;
   tables_.locks->begin_entry(elapsed);
   const ClusterTime now = tables_.now;
-  for (Session* session : tables_.sessions.lapsed(now, elapsed)) end_session(*session, Phase::expired);
+  for (Session* session : tables_.sessions.lapsed(now, elapsed)) {
+    const size_t own = job_of(tables_, session->id) != 0 ? 1 : 0;
+    if (!tables_.sessions.reprieve(*session, tables_.locks->hold_count_of(session->id) > own, now))
+      end_session(*session, Phase::expired);
+  }
   while (const auto waiter = tables_.locks->overdue_waiter(now)) {
     fail_wait(*tables_.sessions.find(*waiter), Locks::timed_out());
   }
@@ -89,6 +93,8 @@ void Executor::handle(AttachmentId attachment, wire::Request&& request, std::opt
     return refuse(Result::failure(Status::retry, "an earlier request comes first"));
   }
   if (is_skipped(attachment, *session, request.command)) return;
+  // It may take a lock now, and its ping may come too late to keep that.
+  if (session->is_silent() && progress.phase == Phase::open) tables_.sessions.renew(*session, tables_.now);
   if (request.label.value) tables_.sessions.set_label(*session, *request.label.value);
   if (progress.waiting) {
     reply(*progress.waiting, session->id, request.number,

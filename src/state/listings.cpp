@@ -92,6 +92,7 @@ std::vector<SessionInfo> list_sessions(const Tables& tables, SessionId after, si
                     .age = tables.now - session.identity.opened,
                     .lease_left = std::max(session.progress.deadline, tables.now) - tables.now,
                     .ending = session.progress.phase != Phase::open,
+                    .silent = session.is_silent(),
                     .locks = tables.locks->hold_count_of(session.id),
                     .job = job_of(tables, session.id)});
   }

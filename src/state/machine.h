@@ -142,6 +142,7 @@ struct SessionInfo {
   Duration age{};
   Duration lease_left{};
   bool ending = false;
+  bool silent = false;  // It lives on a reprieve.
   uint64_t locks = 0;
   uint32_t job = 0;  // If it is an M process's.
 };

@@ -33,6 +33,7 @@ struct Options {
   size_t expiries_per_millisecond = 64;
   size_t most_expiries_per_entry = 4096;
   size_t sessions_forgotten_at_once = 1024;
+  uint8_t most_reprieves = 92;  // In a row: 15 minutes, and time to connect again.
 
   size_t max_locks = 2'000'000;            // Names held or waited for, by all sessions together.
   size_t max_lock_name_bytes = 128 << 20;  // Of those names.

@@ -14,7 +14,7 @@ bool outlives_sessions(Table table) {
 }
 
 void let_sessions_expire(Store& store, const Bookmark& bookmark) {
-  Machine machine(store);
+  Machine machine(store, {.most_reprieves = 0});
   do {
     machine.apply({.elapsed = std::chrono::floor<ClusterTime>(kMaxTick)}, bookmark);
   } while (machine.commit().next_timeout);

@@ -78,9 +78,10 @@ struct Open {
   uint64_t nonce = 0;
   uint64_t secret = 0;
   Owner owner;
-  Since<8, bool> takes_signals;  // As in a Ping.
+  Since<8, bool> takes_signals;    // As in a Ping.
+  Since<8, bool> wants_reprieves;  // See SessionTable::reprieve().
   LARCH_FIELDS(route, nonce, secret, owner)
-  LARCH_ADDED_FIELDS(takes_signals)
+  LARCH_ADDED_FIELDS(takes_signals, wants_reprieves)
 };
 struct Opened {
   Route route;

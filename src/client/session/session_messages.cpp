@@ -71,7 +71,8 @@ void Session::send_open(Instant now) {
   core_.send(wire::Open{.nonce = nonce_,
                         .secret = credentials_.secret,
                         .owner = *options_.owner,
-                        .takes_signals = {core_.takes_signals()}});
+                        .takes_signals = {core_.takes_signals()},
+                        .wants_reprieves = {options_.wants_reprieves}});
   core_.expect_to_hear(now);
 }
 

@@ -83,7 +83,8 @@ Session& Process::session() {
   if (session_) return *session_;
   if (!client_)
     client_ = Client({.agents = {settings_.agent}, .cache_bytes = kCacheBytes, .on_signal = take_job_signal});
-  session_.emplace(client_->start_session({.shows_warnings = false, .has_one_holder = true}));
+  session_.emplace(client_->start_session(
+      {.shows_warnings = false, .has_one_holder = true, .wants_reprieves = settings_.reopens}));
   // So that the agent has its first news by the first read.
   floor_.want_to_follow(*session_, speculation_ != nullptr);
   return *session_;

@@ -122,6 +122,7 @@ Environment Settings::environment() const {
           {"larch_gtm_layout", layout.text()},
           {"larch_gtm_databases", joined(databases)},
           {"larch_gtm_label", label},
+          {"larch_gtm_reopen", reopens ? "on" : "off"},
           {"larch_gtm_restarts", restart_all ? "all" : "listed"},
           {"larch_gtm_runs", !runs              ? "off"
                              : has_failed_proof ? "unproven"
@@ -138,7 +139,8 @@ Settings Settings::from_environment() {
           .restart_all = variable("larch_gtm_restarts") == "all",
           .runs = runs == "on" || runs == "unproven",
           .has_failed_proof = runs == "unproven",
-          .label = variable("larch_gtm_label")};
+          .label = variable("larch_gtm_label"),
+          .reopens = variable("larch_gtm_reopen") == "on"};
 }
 
 }  // namespace larch::gtm

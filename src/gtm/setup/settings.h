@@ -160,6 +160,9 @@ struct Settings {
   bool runs = true;               // If not, each call is awaited.
   bool has_failed_proof = false;  // This engine could not be shown to rewind.
   std::string label;              // The local variable whose value labels the session, or none.
+  // A process with no lock goes on after a cut of up to 15 minutes. It is off because a killed one then seems
+  // alive for as long. Turn it on at the far end of a link that fails. See journal/outlasting-a-cut.md.
+  bool reopens = false;
 
   // The file in larch.gld. It names the cluster, so that another's directory is not taken for this one's.
   std::string database_name() const;

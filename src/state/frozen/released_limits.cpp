@@ -21,6 +21,7 @@ static_assert(kOptions.expiries_per_entry == 256);
 static_assert(kOptions.expiries_per_millisecond == 64);
 static_assert(kOptions.most_expiries_per_entry == 4096);
 static_assert(kOptions.sessions_forgotten_at_once == 1024);
+static_assert(kOptions.most_reprieves == 92);
 static_assert(kOptions.max_locks == 2'000'000);
 static_assert(kOptions.max_lock_name_bytes == 128 << 20);
 static_assert(kOptions.max_lock_nodes == 6'000'000);

@@ -133,6 +133,7 @@ Session& SessionTable::open(const wire::Open& open, ClusterTime now) {
   LARCH_CHECK(!sessions_.contains(counters_.last_id + 1));
   Session& session = add(++counters_.last_id, row, table);
   session.progress.deadline = now + lease_length();
+  session.progress.wants_reprieves = {open.wants_reprieves.value && ledger_.format() >= kFormat8};
   session.lease = leases_.insert(leases_.end(), &session);
   live_[session.id] = &session;
   ledger_.put(Table::session_counters, OnlyRow{}, counters_);
@@ -143,8 +144,23 @@ Session& SessionTable::open(const wire::Open& open, ClusterTime now) {
 
 void SessionTable::renew(Session& session, ClusterTime now) {
   LARCH_CHECK(session.progress.phase == Phase::open);
-  change(session).deadline = now + lease_length();
+  Session::Progress& progress = change(session);
+  progress.deadline = now + lease_length();
+  progress.reprieves = {};
   leases_.splice(leases_.end(), leases_, session.lease);
+}
+
+bool SessionTable::reprieve(Session& session, bool has_locks, ClusterTime now) {
+  const Session::Progress& progress = session.progress;
+  LARCH_CHECK(!session.ended() && progress.deadline <= now);
+  const uint8_t had = progress.reprieves.value;
+  if (!progress.wants_reprieves.value || progress.phase != Phase::open || had >= options_.most_reprieves)
+    return false;
+  // A waiter may have been told that it has its lock, ahead of the log.
+  if ((has_locks || progress.waiting) && !planted(Bug::reprieve_holder)) return false;
+  renew(session, now);
+  change(session).reprieves.value = had + 1;
+  return true;
 }
 
 void SessionTable::begin_term(ClusterTime now) {
@@ -301,6 +317,8 @@ void SessionTable::check_invariants() const {
     LARCH_CHECK(progress.confirmed <= progress.used);
     LARCH_CHECK(session.identity.owner.label.value.size() <= wire::kMaxLabelBytes);
     LARCH_CHECK(progress.used - progress.confirmed <= wire::kRequestWindow);
+    LARCH_CHECK(!session.is_silent() || progress.wants_reprieves.value);
+    LARCH_CHECK(progress.reprieves.value <= options_.most_reprieves);
     LARCH_CHECK(session.ended() ? !progress.waiting : *session.lease == &session);
     for (const auto& reply : session.replies) {
       LARCH_CHECK(progress.confirmed < reply.first && reply.first <= progress.used);

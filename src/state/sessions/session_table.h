@@ -43,8 +43,10 @@ struct alignas(kCacheLineBytes) Session {
     // Where its last Ping or Open came from, if it takes signals.
     Since<8, std::optional<Caller>> listener;
     Since<8, wire::SignalCounts> signals;
+    Since<8, bool> wants_reprieves;
+    Since<8, uint8_t> reprieves;  // Since it was last heard.
     LARCH_FIELDS(phase, deadline, used, confirmed, waiting)
-    LARCH_ADDED_FIELDS(listener, signals)
+    LARCH_ADDED_FIELDS(listener, signals, wants_reprieves, reprieves)
   };
   struct Identity {
     uint64_t digest = 0;  // Of the secret.
@@ -57,6 +59,7 @@ struct alignas(kCacheLineBytes) Session {
   bool ended() const { return progress.phase == Phase::expired || progress.phase == Phase::closed; }
   bool doomed() const { return progress.phase == Phase::doomed; }
   bool is_served() const { return !ended() && !doomed(); }
+  bool is_silent() const { return progress.reprieves.value > 0; }
   OpenSession summary() const;
 
   SessionId id;
@@ -99,6 +102,9 @@ class SessionTable {
   void note_last_calls(Index entry);
   Session& open(const wire::Open& open, ClusterTime now);
   void renew(Session& session, ClusterTime now);
+  // Gives a lapsed session another lease, if it may have one. Others must lose nothing by that, so it may
+  // neither hold nor await a lock but its job's. Each lapse tests that anew.
+  bool reprieve(Session& session, bool has_locks, ClusterTime now);
   // Lengthens the short leases that can still be renewed. Their agents may not have reached the last leader.
   void begin_term(ClusterTime now);
   void refuse_renewals(Session& session);
