@@ -224,7 +224,7 @@ def check_at_end(testimony, agent):
 def make_programs(bed, folder, listener):
     for agent, number in itertools.product(bed.agents, range(2)):
         home = bed.folder / f"{agent}-gtm-{number}"
-        exports = larch("gtm-env", "--agent", agent.socket, home).stdout
+        exports = larch("gtm-env", "--agent", agent.socket, *["--reopen"] * number, home).stdout
         yield Program(agent, exports, folder, listener)
     subprocess.run(f'{exports}"$gtm_dist/mumps" {shlex.quote(str(RELAYS / "telling.m"))}', shell=True,
                    cwd=folder, check=True)

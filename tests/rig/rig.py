@@ -164,17 +164,19 @@ class Round:
                      for number, reach in enumerate(reaches, 1) if "library" in self.options.clients]
         for protocol, exposed in [("gtm", agents[1:]), ("omi", agents[-1:])]:
             for agent in [agents[0], *exposed] if protocol in self.options.clients else []:
-                recorders.append(self._start_recorder(f"{agent}-{protocol}", [agent], *words, "--sessions", 4,
-                                                      "--through", self._relay(protocol, agent)))
+                reopens = protocol == "gtm" and agent is agents[1] and self.bed.program == LARCH
+                way = ["--through", self._relay(protocol, agent, reopens), *["--reopens"] * reopens]
+                recorders.append(
+                    self._start_recorder(f"{agent}-{protocol}", [agent], *words, "--sessions", 4, *way))
         return recorders
 
-    def _relay(self, protocol, agent):
+    def _relay(self, protocol, agent, reopens=False):
         """Returns the command that starts one."""
         if protocol == "omi":
             words = [sys.executable, "-S", RELAYS / "omi_calls.py", agent.omi_port]
             return f"exec {shlex.join(map(str, words))}"
         folder = self.folder / f"{agent}-{protocol}"
-        options = ["--agent", agent.socket, "--database", "/second.dat"]
+        options = ["--agent", agent.socket, "--database", "/second.dat", *["--reopen"] * reopens]
         exports = larch("gtm-env", *options, folder).stdout
         self._cleanup.callback(end_jobs_in, folder)
         mumps = f'{exports}cd {shlex.quote(str(folder))} && exec "$gtm_dist/mumps"'

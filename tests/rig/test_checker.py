@@ -167,6 +167,11 @@ def waking_after(pause, protocol=None):
     return [client.call(19, 19.1, "get /1"), Client().writes(0, 20)]
 
 
+def reopening_after(last_call):
+    client = gateway("gtm").event(0, "reopens").call(0, 0.1, "lock exclusive /1 0").call(0.2, 0.3, last_call)
+    return [client.beats(0, 1).beats(16, 20).call(19, 19.1, "get /1"), Client().writes(0, 20)]
+
+
 # Each has a good history, and then one that differs from it in little and breaks the promise.
 PAIRS = {
     "stale read": ("linearizable", [setter(), getter(1.5, "")], [setter(), getter(3, "")]),
@@ -243,6 +248,8 @@ PAIRS = {
                                            waking_after(15, "gtm")),
     "expired with its connection open": ("no-live-session-expires", [setter(), expiring_after(15, "gtm")],
                                          [setter(), expiring_after(15, "omi")]),
+    "reprieved with a lock": ("frozen-sessions-expire", reopening_after("unlock exclusive /1"),
+                              reopening_after("get /1")),
     "renewed while frozen": ("frozen-sessions-expire", waking_after(9), waking_after(15)),
     "shared with exclusive": ("locks-never-overlap", [holder_until_5("shared"), taker(3, mode="shared")],
                               [holder_until_5("shared"), taker(3)]),

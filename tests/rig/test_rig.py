@@ -95,6 +95,8 @@ LEFT_TO_THE_SIMULATOR += ["relock_past_waiter", "unlock_though_refused", "swallo
 # Only the M library reads without a lease.
 LEFT_TO_THE_SIMULATOR += ["serve_below_floor", "share_earlier_wish",
                           "patch_under_copies", "keep_dropped_ranges"]
+# This needs one of the few M processes that ask for reprieves to freeze just while it holds a lock.
+LEFT_TO_THE_SIMULATOR += ["reprieve_holder"]
 # The rig names no charts.
 LEFT_TO_THE_SIMULATOR += ["send_visits_once"]
 # Only the M library's commits have deadlines.

@@ -29,7 +29,7 @@ COUNTERS = ["receipts", "conflicts", "claims", "claims_expired", "writes_behind_
 
 def m_command(bed, agent):
     home = bed.folder / f"{agent}-gtm"
-    way = ["--no-runs"] * (agent is bed.agents[-1])
+    way = ["--no-runs"] * (agent is bed.agents[-1]) + ["--reopen"] * (agent is bed.agents[1])
     exports = larch("gtm-env", "--agent", agent.socket, *way, home).stdout
     mumps = f'cd {shlex.quote(str(home))}\n{exports}exec "$gtm_dist/mumps"'
     subprocess.run(f'{mumps} {shlex.quote(str(RELAYS / "teller.m"))}', shell=True, check=True)

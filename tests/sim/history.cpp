@@ -168,6 +168,7 @@ void History::on_committed(const consensus::Entry& entry, Time proposed) {
   }
   feed_.compare(entry.index, latest());
   note_renewals(decoded, proposed);
+  check_silences(decoded);
   run_checks();
 }
 
@@ -309,6 +310,7 @@ void History::note_open(const wire::Open& open) {
     grants_.on_replaced(diary);
   }
   by_nonce_[open.nonce] = &diary;
+  diary.wants_reprieves = open.wants_reprieves.value;
 }
 
 void History::note_renewals(const state::Entry& entry, Time proposed) {
@@ -322,6 +324,27 @@ void History::note_renewals(const state::Entry& entry, Time proposed) {
           diary->renewed = proposed;
       }
     }
+  }
+}
+
+// Only a session that asked for it, and holds nothing, outlasts its lease.
+void History::check_silences(const state::Entry& entry) {
+  constexpr Duration kSlack = 1s;  // An entry ends only so many.
+  const Duration before = std::exchange(log_time_, log_time_ + entry.elapsed);
+  if (entry.starts_term) log_time_of_term_ = log_time_;
+  for (const state::Input& input : entry.inputs) {
+    if (const auto* open = std::get_if<wire::Open>(&input.what)) by_nonce_.at(open->nonce)->heard = log_time_;
+    for_each_part<wire::Credentials>(input, [this](const wire::Credentials& session) {
+      if (Diary* diary = find(session.id)) diary->heard = log_time_;
+    });
+  }
+  if (before / 1s == log_time_ / 1s || log_time_ < log_time_of_term_ + kLeaseFromNewLeader + kSlack) return;
+  for (const state::OpenSession& open : machine_.open_sessions()) {
+    const Diary* diary = find(open.id);
+    if (diary == nullptr || log_time_ < diary->heard + kSessionLease + kSlack) continue;
+    timeline_.tally("seconds that sessions lived on reprieves");
+    if (!diary->wants_reprieves || grants_.holds_any(*diary))
+      timeline_.fail("session #{} outlived its lease, and had no right to", diary->number);
   }
 }
 

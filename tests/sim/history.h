@@ -121,6 +121,7 @@ class History {
   void put_in_order_of_receipts(Term term, std::vector<state::Outgoing>& recovered);
   void note_inputs(const state::Entry& entry);
   void note_renewals(const state::Entry& entry, Time proposed);
+  void check_silences(const state::Entry& entry);
   void note_open(const wire::Open& open);
   std::vector<SessionId> note_expiries(const state::Outcome& outcome);
   void on_reply(const wire::Reply& reply);
@@ -147,6 +148,8 @@ class History {
   state::Machine machine_;
   Term term_;
   std::optional<Time> term_began_;  // If in a format in which that lengthens leases.
+  Duration log_time_{};
+  Duration log_time_of_term_{};
   uint64_t highest_fence_ = 0;
   ConflictWatch conflicts_{timeline_};
   FeedWatch feed_{timeline_};

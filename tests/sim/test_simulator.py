@@ -157,6 +157,7 @@ STORIES = {
     "relock_past_waiter": ("ALoopOfUnlockAndRelockLetsAWaiterIn", "the waiter was passed"),
     "unlock_though_refused": ("ARefusedRunsUnlockGrantsNothing", "a refused run unlocked"),
     "send_visits_once": ("TheLogGetsExactlyWhatSessionsTouched", "the record of access differs"),
+    "reprieve_holder": ("OneThatUnlockedInARunThatNeverAppliedExpires", "outlived its lease"),
     "swallow_warning": ("NoWarningIsSwallowed", "had no warning"),
     "routine_ignores_assumptions": ("NorOnceARoutineHasBeenLoaded/", "told too soon"),
     "clock_ignores_assumptions": ("TimeRisesUnderALockPastAnUnlock/", "time ran backwards"),

@@ -111,6 +111,8 @@ void History::load(const std::string& path) {
         if (words.at(2) == "beat") {
           if (time - last_beat > kMissedBeats) process.pauses.push_back({last_beat, time});
           last_beat = time;
+        } else if (words[2] == "reopens") {
+          process.reopens = true;
         } else if (words[2] == "copy") {
           ++reads_of_copies;
         } else if (words[2] == "deferred") {

@@ -25,6 +25,7 @@ struct Process {
   std::vector<std::string> agents;
   std::vector<Period> pauses;
   Time last_seen = 0;
+  bool reopens = false;  // Its sessions outlast their leases while they have no lock.
 };
 
 struct Session;

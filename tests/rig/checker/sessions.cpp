@@ -97,12 +97,22 @@ Time end_of_lease(const History& history, const Session& session, Time silent,
   return kForever;
 }
 
+bool surely_holds_lock(const Session& session, Period pause) {
+  bool holds = false;
+  for (const Call& call : session.calls) {
+    if (call.start > pause.to) break;
+    holds = !call.unlocks() && (holds || (call.is("lock") && call.ok() && call.answered < pause.from));
+  }
+  return holds;
+}
+
 Time expiry_while_frozen(const History& history, const Session& session, const std::vector<Time>& progress) {
   if (uses_port(session)) return kForever;
   for (const Period& pause : session.process->pauses) {
     if (pause.from < session.first_live || pause.from > session.closing ||
         pause.to - pause.from < kLongestLease)
       continue;
+    if (session.process->reopens && !surely_holds_lock(session, pause)) continue;
     const Time end = end_of_lease(history, session, pause.from, progress);
     if (end <= pause.to) return end;
   }
@@ -240,6 +250,11 @@ void check_sessions(const History& history, Verdict& verdict) {
       if (session.last_live > due)
         verdict.broken["frozen-sessions-expire"].push_back(session.name + " was live after " +
                                                            std::to_string(due) + " us");
+    }
+    for (const Period& pause : session.process->pauses) {
+      if (session.process->reopens && pause.to - pause.from > kLongestLease &&
+          session.first_live < pause.from && pause.to < session.last_live)
+        ++verdict.counts["sessions_reprieved"];
     }
     if (session.told_expired == kForever) continue;
     ++verdict.counts["sessions_expired"];

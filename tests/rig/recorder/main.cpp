@@ -26,6 +26,7 @@ struct Options {
   int sessions = 10;
   bool hot_locks = false;
   bool naps = false;
+  bool reopens = false;
   int pause_ms = 6;
   int sweep = 0;
   uint64_t seed = std::random_device()();
@@ -109,6 +110,7 @@ class Worker {
 
 void record_run(const Options& options) {
   Record record(options.file, options.agents);
+  if (options.reopens) record.add(0, "reopens");
   std::optional<larch::Client> client;
   if (options.through.empty()) client.emplace(larch::ClientOptions{.agents = split(options.agents, ',')});
   const OpenSession open = [&](larch::Timeout give_up_after) -> std::shared_ptr<RecordedSession> {
@@ -143,6 +145,7 @@ int main(int argc, char** argv) {
       ->required();
   app.add_option("--through", options.through,
                  "A shell command that starts a GT.M or OMI program that uses that agent");
+  app.add_flag("--reopens", options.reopens, "That program has the environment of gtm-env --reopen");
   app.add_option("--seconds", options.seconds);
   app.add_option("--sessions", options.sessions);
   app.add_flag("--hot-locks", options.hot_locks, "Every session works on the few hot locks and their nodes");

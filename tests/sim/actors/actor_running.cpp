@@ -146,9 +146,10 @@ Mumps::Program Actor::draw_review() {
 
 void Actor::run_program() {
   if (!mumps_ || mumps_->state() == SessionState::expired || mumps_->state() == SessionState::closed) {
-    mumps_ = std::make_unique<Mumps>(
-        timeline_, history_, process_, core_,
-        Mumps::Options{.runs = !random_.one_in(8), .lie_odds = random_.one_of<uint64_t>({0, 0, 10})});
+    mumps_ = std::make_unique<Mumps>(timeline_, history_, process_, core_,
+                                     Mumps::Options{.runs = !random_.one_in(8),
+                                                    .lie_odds = random_.one_of<uint64_t>({0, 0, 10}),
+                                                    .reopens = history_.diaries().size() % 2 == 0});
   }
   std::vector<Lock> locked;
   const Mumps::Program body = random_.one_in(4) ? draw_review() : draw_lines(locked, 0);

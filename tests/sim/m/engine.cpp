@@ -49,7 +49,7 @@ SimulatedEngine::SimulatedEngine(Timeline& its_timeline, History& its_history, P
   const Scope scope(*this);
   memory.variables.job = gtm::Value::of(job);
   interpreter.emplace(layout());
-  process.emplace(*interpreter, gtm::Settings{.runs = options.runs});
+  process.emplace(*interpreter, gtm::Settings{.runs = options.runs, .reopens = options.reopens});
   runs.emplace(*process);
   transactions.emplace(*process, *runs);
   conversation.emplace(*process, *transactions);

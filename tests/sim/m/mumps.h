@@ -18,6 +18,7 @@ class Mumps {
   struct Options {
     bool runs = true;
     uint64_t lie_odds = 0;  // That a run gets a false guess in place of a cached answer.
+    bool reopens = false;
   };
   struct Counts {
     int commits = 0;

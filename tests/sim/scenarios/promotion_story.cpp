@@ -86,7 +86,8 @@ PromotionStory::Writer& PromotionStory::add_writer(size_t agent) {
 
 void PromotionStory::execute(Writer& writer, const Command& command, const Task& on_success,
                              const Task& on_refusal) {
-  if (!writer.session) writer.session = writer.process.core().open({});
+  if (!writer.session)
+    writer.session = writer.process.core().open({.wants_reprieves = writer.wants_reprieves});
   writer.is_waiting = true;
   writer.session->execute(
       command, [this, &writer, on_success, on_refusal, began_under = served_](const Result& result) {

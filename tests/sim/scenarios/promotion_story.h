@@ -20,6 +20,7 @@ class PromotionStory : public Scenario {
     bool holds_lock = false;
     bool is_waiting = false;
     Status last = Status::ok;
+    bool wants_reprieves = false;
   };
 
   static sim::Setup laid_out(std::string_view layout);

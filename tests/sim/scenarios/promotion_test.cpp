@@ -44,6 +44,24 @@ TEST_P(Promotion, ALockThatOnlyTheOldSiteKnowsIsWaitedOut) {
   EXPECT_EQ(holder.session->state(), SessionState::expired);
 }
 
+TEST_P(Promotion, ASessionThatLivedOnAReprieveEndsToo) {
+  begin(laid_out("vvv|rrr|t"));
+  Writer& far = add_writer(0);
+  far.wants_reprieves = true;
+  for (const bool promotes : {false, true}) {
+    write(far);
+    ASSERT_TRUE(succeeds(far, 20s));
+    isolate(agent(0));
+    run(15s);
+    if (promotes) lose("main");
+    ASSERT_TRUE(!promotes || promote());
+    world().network().mend_all();
+  }
+  write(far);
+  EXPECT_FALSE(succeeds(far, 20s));
+  EXPECT_EQ(far.session->state(), SessionState::expired);
+}
+
 TEST_P(Promotion, AnOldSiteThatRestartsAloneServesNothing) {
   begin(laid_out("vvv|rrr|t"));
   split();

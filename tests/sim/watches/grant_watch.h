@@ -35,6 +35,10 @@ class GrantWatch {
   void on_expired(const Diary& diary);
   void on_replaced(const Diary& diary) { sessions_[diary.number].ended = false; }
 
+  bool holds_any(const Diary& diary) const {
+    const auto session = sessions_.find(diary.number);
+    return session != sessions_.end() && !session->second.holds.empty();
+  }
   bool is_held_by_another(const Diary& diary, const Hold& hold) const;
   // For a run that commits now: a lock that it took for granted, and then read the clock under.
   void check_assumed(const Diary& diary, const Lock& lock, bool shows_warnings) const;
