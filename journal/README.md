@@ -49,6 +49,7 @@ These twenty decisions shape the rest.
 - [One test of a leader](one-test-of-a-leader.md)
 - [A quicker failover, with the same timers](quick-failover.md)
 - [Batch jobs yield to people](batch-jobs.md)
+- [Outlasting a cut](outlasting-a-cut.md)
 - [When a server's host starves it](busy-hosts.md)
 - [Escrow: taking a round trip out of a serial write](escrow.md)
 - [Escrow for kills, groups, pipelines, increments and locks](escrow-for-more.md)
