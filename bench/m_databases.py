@@ -94,8 +94,12 @@ def _gtm_env(cluster: Larch, agent: int, options: Sequence[str]) -> Environment:
         cluster.programs.larch, "gtm-env", "--agent", cluster.socket(agent), *options,
         cluster.folder / f"gtm-{agent}"
     ])
+    return {**environment_after(exports), "gtm_tmp": str(cluster.folder)}
+
+
+def environment_after(exports: str) -> Environment:
     variables = run(["sh", "-c", exports + "env -0"]).split("\0")[:-1]
-    return {**dict(text.split("=", 1) for text in variables), "gtm_tmp": str(cluster.folder)}
+    return dict(text.split("=", 1) for text in variables)
 
 
 def _serve(file: LocalFile, machines: Machines, stack: contextlib.ExitStack) -> Environment:

@@ -26,7 +26,7 @@ from hospital.nodes import read_zwr, time_of_zwr, write_zwr
 from hospital.replay import replay
 from hospital.terminal import compile_routines
 from hospital.workloads import CONTENDERS, IN_PARTS, WORKLOADS, Options, Run
-from m_databases import BUILD, WAYS_HELP, Network, enter_private_network, started
+from m_databases import BUILD, WAYS_HELP, Network, enter_private_network, environment_after, started
 from machines import LINK_MS, BenchError
 
 PROBLEMS_SHOWN = 20
@@ -98,7 +98,8 @@ def compare(given: argparse.Namespace) -> None:
 
 
 def run_part(given: argparse.Namespace) -> None:
-    if "gtmgbldir" not in os.environ or "gtm_dist" not in os.environ:
+    environments = [environment_after(file.read_text()) for file in given.gtm_env] or [dict(os.environ)]
+    if not all("gtmgbldir" in each and "gtm_dist" in each for each in environments):
         raise BenchError("gtm_dist and gtmgbldir must name the database, as they do after `larch gtm-env`")
     if not 0 <= given.part < given.parts:
         raise BenchError("--part must be from 0 to one less than --parts")
@@ -106,7 +107,7 @@ def run_part(given: argparse.Namespace) -> None:
         raise BenchError(f"a run in parts can have only the workloads {' and '.join(IN_PARTS)}")
     with tempfile.TemporaryDirectory() as folder:
         data = write_data(given, Path(folder) / "data.zwr")
-        asyncio.run(run_workloads(given, [dict(os.environ)], given.trip, data)).save(given.log)
+        asyncio.run(run_workloads(given, environments, given.trip, data)).save(given.log)
 
 
 def check_parts(given: argparse.Namespace) -> None:
@@ -179,6 +180,8 @@ def make_parser() -> argparse.ArgumentParser:
     command.add_argument("log", type=Path)
     command.add_argument("--part", type=int, default=0, help="this machine's, from 0")
     command.add_argument("--parts", type=positive(int), default=1)
+    command.add_argument("--gtm-env", type=Path, nargs="+", default=[], metavar="FILE",
+                         help="outputs of `larch gtm-env`, to spread the terminals over several agents")
     command.add_argument("--trip", action="append", default=[], metavar="HOST:PORT", help="a trip server")
 
     command = commands.add_parser("check", parents=[output], help="check all the runs on one database")
