@@ -1,4 +1,4 @@
-# Formats that can grow
+#Formats that can grow
 
 ## The problem
 
@@ -80,6 +80,6 @@ Format 5 adds:
   It also takes the term for microseconds since 2025, and raises the last fencing number to 2^26 for each whole second from 2020 to then, or by 2^40 if that is no rise. The last session id rises to a 64th of that.
 - A failed `Batch` dooms its session. In format 4 it ends the session and frees its locks at once.
 
-Format 6 adds transactions and new rules for locks. A condition can no longer repeat a read, and a leader's findings are ignored. Their rules are frozen in `src/state/data/old_conditions.cpp`.
+Format 6 adds transactions and new rules for locks. A condition can no longer repeat a read, and a leader's findings are ignored. Their rules are frozen in `src/state/frozen/conditions.cpp`.
 
 From format 6, the reply that opens a view also has its position.

@@ -10,7 +10,7 @@
 #include "base/check.h"
 #include "base/overloaded.h"
 #include "base/planted.h"
-#include "state/data/old_conditions.h"
+#include "state/frozen/conditions.h"
 #include "state/jobs.h"
 #include "state/locks/lock_table.h"
 #include "state/transactions/commits.h"

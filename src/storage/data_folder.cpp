@@ -1,10 +1,8 @@
 #include "storage/data_folder.h"
 
 #include <fcntl.h>
-#include <fmt/chrono.h>
 
 #include <algorithm>
-#include <array>
 #include <set>
 #include <sstream>
 
@@ -14,48 +12,21 @@
 #include "storage/checkpoint/mending.h"
 #include "storage/files/sealed.h"
 #include "storage/files/stop.h"
+#include "storage/folder_layout.h"
 #include "storage/rocks/fallbacks.h"
 
 namespace larch::storage {
 namespace fs = std::filesystem;
+using namespace layout;
 namespace {
 
 constexpr uint32_t kOldestDiskFormat = 1;  // They differ only in what their logs and stores may hold.
 // From kBaseFormat on, the disk's number is this far behind the cluster's. The log has entries in a new
 // format before the store says so, so only this keeps older programs out.
 constexpr uint32_t kDiskFormatLag = 2;
-constexpr const char* kIdentity = "identity";  // Written last and removed first: it vouches for the rest.
-constexpr const char* kLog = "log";
-constexpr const char* kParting = "parting";
-constexpr const char* kParted = "parted";
-constexpr const char* kListed = "listed";
-constexpr const char* kOldCopy = "old-copy";  // A folder, with all that a parting sets aside.
-constexpr const char* kTakenBack = "taken-back";
-constexpr const char* kRevocations = "revoked";
-constexpr const char* kRights = "rights";
-constexpr const char* kChanges = "changes";
-constexpr const char* kRoster = "roster";
-constexpr const char* kSetAside = "damaged";
-constexpr const char* kReplaced =
-    "REPLACED";  // Among those files, once the server has caught up without them.
-constexpr std::string_view kLostWritesPrefix = "lost-writes-";
-constexpr std::string_view kStorePrefix = "store-";
-
 Path store_path(const Path& folder, uint64_t generation) {
   return folder / fmt::format("{}{:08}", kStorePrefix, generation);
 }
-
-std::set<Path> named_in(const Path& folder, std::string_view prefix) {
-  std::set<Path> found;
-  for (const auto& entry : fs::directory_iterator(folder)) {
-    if (entry.path().filename().string().starts_with(prefix)) found.insert(entry.path());
-  }
-  return found;
-}
-
-// Oldest first, each followed by its fallbacks. Each installed checkpoint gets the next number, and only the
-// newest counts.
-std::set<Path> stores_in(const Path& folder) { return named_in(folder, kStorePrefix); }
 
 // Of a store, or of one of its fallbacks.
 uint64_t generation_of(const Path& store) {
@@ -63,15 +34,6 @@ uint64_t generation_of(const Path& store) {
 }
 
 Path store_after(const Path& store) { return store_path(store.parent_path(), generation_of(store) + 1); }
-
-std::vector<Path> server_data_in(const Path& folder) {
-  std::vector<Path> found;
-  for (const char* name : {kIdentity, kLog}) {
-    if (fs::exists(folder / name)) found.push_back(folder / name);
-  }
-  for (const Path& store : stores_in(folder)) found.push_back(store);
-  return found;
-}
 
 // With the latest of the cluster's formats that the folder may hold.
 std::pair<Identity, uint32_t> read_identity(const Path& folder) {
@@ -143,49 +105,6 @@ File claim_for_forming(const Path& folder) {
     fs::remove(folder / name);  // Another cluster's.
   fs::remove_all(folder / kChanges);
   return lock;
-}
-
-// What was set aside earlier may be the last copy, unless a whole one has replaced it.
-void set_aside(const Path& folder, const std::vector<Path>& parts) {
-  const Path aside = folder / kSetAside;
-  if (parts.empty()) return;
-  if (fs::exists(aside / kReplaced)) fs::remove_all(aside);
-  make_folder(aside);
-  std::string suffix;
-  const auto place_of = [&](const Path& part) { return aside / (part.filename().string() + suffix); };
-  while (std::ranges::any_of(parts, [&](const Path& part) { return fs::exists(place_of(part)); }))
-    suffix += '+';
-  for (const Path& part : parts) rename_durably(part, place_of(part));
-}
-
-// For a file that can be made again.
-template <class Record>
-std::optional<Record> read_if_whole(const Path& file) {
-  if (!fs::exists(file)) return std::nullopt;
-  try {
-    return codec::decode<Record>(read_sealed(file));
-  } catch (const Damaged&) {
-    return std::nullopt;
-  }
-}
-
-// The last parting that cost this server its store.
-struct Parted {
-  consensus::Parting parting;
-  uint32_t tries = 0;
-  bool can_be_undone = false;
-  LARCH_OPEN_FIELDS(parting, tries, can_be_undone)
-};
-
-std::optional<Path> old_copy_in(const Path& folder) {
-  const Path aside = folder / kSetAside;
-  if (!fs::exists(aside) || fs::exists(aside / kReplaced)) return std::nullopt;
-  const std::set<Path> copies = named_in(aside, kOldCopy);
-  if (copies.empty()) return std::nullopt;
-  const Path& newest = *copies.rbegin();
-  const bool is_whole =
-      fs::exists(newest / kIdentity) && fs::exists(newest / kLog) && !stores_in(newest).empty();
-  return is_whole ? std::optional(newest) : std::nullopt;
 }
 
 // Checkpoints or an unfinished compaction may have filled the disk, and the log and the store write as they
@@ -375,113 +294,6 @@ void DataFolder::start_empty(Term promotion) {
 }
 
 Path DataFolder::changes_folder() const { return folder_ / kChanges; }
-
-void DataFolder::note_parting(const consensus::Parting& parting) const {
-  or_stop(folder_ / kParting, [&] { write_sealed(folder_ / kParting, codec::encode(parting)); });
-}
-
-std::optional<consensus::Parting> DataFolder::parting() const {
-  return read_if_whole<consensus::Parting>(folder_ / kParting);
-}
-
-void DataFolder::note_listed(const consensus::Listed& listed) const {
-  write_sealed(folder_ / kListed, codec::encode(listed));
-}
-
-std::optional<consensus::Listed> DataFolder::listed() const {
-  return read_if_whole<consensus::Listed>(folder_ / kListed);
-}
-
-void DataFolder::forget_parting() const {
-  fs::remove(folder_ / kParting);
-  sync_folder(folder_);
-}
-
-// The start that noted a parting may have ended before it wrote this.
-void DataFolder::fence(Term promotion) {
-  recovered_.hard_state.promotion = std::max(recovered_.hard_state.promotion, promotion);
-  log_->write(std::array{consensus::WriteBatch{.hard_state = recovered_.hard_state}});
-}
-
-void DataFolder::put_off(const consensus::Parting& parting) {
-  fence(parting.promotion);
-  forget_parting();
-}
-
-unsigned DataFolder::tries_of(const consensus::Parting& parting) const {
-  const auto parted = read_if_whole<Parted>(folder_ / kParted);
-  return parted && parted->parting.term() == parting.term() ? parted->tries : 0;
-}
-
-void DataFolder::give_up(const consensus::Parting& parting) {
-  mutex_.assume_held();  // It is still opening.
-  const unsigned tries = tries_of(parting);
-  if (tries == 0) fs::remove_all(incoming_folder());  // A later one is of the new history.
-  if (has_lost_store_ || recovered_.store.index > parting.kept) {
-    recovered_.hard_state.known_bad = true;  // In case it is taken back.
-    fence(parting.promotion);
-    write_sealed(folder_ / kParted,
-                 codec::encode(Parted{parting, tries + 1, !has_lost_store_ && !parting.forced}));
-    log_.reset();
-    store_.reset();
-    KeptLog::delete_all_in(folder_ / kLog);
-    const Path old = folder_ / kOldCopy;
-    if (!fs::exists(old)) {  // Else a crash came just here, and the rest has been set aside as damaged.
-      make_folder(old);
-      for (const Path& part : server_data_in(folder_)) rename_durably(part, old / part.filename());
-    }
-    set_aside(folder_, {old});
-    start_empty(parting.promotion);
-  } else {
-    const std::array cut{cut_for(parting, recovered_, log_->read(parting.kept, parting.kept))};
-    const uint64_t origin = this->origin();
-    fs::remove(folder_ / kRoster);
-    log_->write(cut);
-    log_.reset();
-    store_.reset();
-    recovered_ = {.witness = recovered_.witness};
-    open_parts();
-    if (recovered_.store.index) write_roster(recovered_.store, origin);
-  }
-  log_has_been_whole_ = false;
-  forget_parting();
-}
-
-std::optional<consensus::Parting> DataFolder::parting_of_old_copy() const {
-  const auto parted = read_if_whole<Parted>(folder_ / kParted);
-  if (!parted || !parted->can_be_undone || !old_copy_in(folder_)) return std::nullopt;
-  return parted->parting;
-}
-
-void DataFolder::take_back_old_copy() const {
-  or_stop(folder_ / kTakenBack, [&] {
-    if (const std::optional<Path> old = old_copy_in(folder_)) rename_durably(*old, folder_ / kTakenBack);
-  });
-}
-
-// A crash may come anywhere. The identity moves first, and only once the new parts are gone.
-void DataFolder::finish_taking_back() const {
-  const Path old = folder_ / kTakenBack;
-  if (!fs::exists(old)) return;
-  if (fs::exists(old / kIdentity)) {
-    for (const Path& part : server_data_in(folder_)) fs::remove_all(part);
-    fs::remove(folder_ / kRoster);
-    sync_folder(folder_);
-  }
-  for (const Path& part : server_data_in(old)) rename_durably(part, folder_ / part.filename());
-  fs::remove_all(old);
-}
-
-// Two histories may have epochs of one number, but no two promotions have the same second.
-Path DataFolder::lost_writes_file(Term forced) const {
-  const std::tm time = fmt::gmtime(std::chrono::system_clock::to_time_t(consensus::time_of_forced(forced)));
-  return folder_ / fmt::format("{}{:%Y%m%dT%H%M%SZ}.txt", kLostWritesPrefix, time);
-}
-
-std::vector<Path> DataFolder::lost_writes_files() const {
-  const std::set<Path> found = named_in(folder_, kLostWritesPrefix);
-  return {found.begin(), found.end()};
-}
 
 Path DataFolder::revocations_file() const { return folder_ / kRevocations; }
 

@@ -5,7 +5,7 @@
 
 #include <utility>
 
-#include "state/data/old_conditions.h"
+#include "state/frozen/conditions.h"
 
 namespace larch::state {
 namespace {

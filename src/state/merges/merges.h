@@ -131,7 +131,7 @@ class Merges {
   bool has_places_for(size_t staged) const;
   void adopt(const Merge& merge, ClusterTime now);
 
-  // frozen_merges.cpp: the rules before format 4, by which old entries replay.
+  // frozen/merges.cpp: the rules before format 4, by which old entries replay.
   bool freezes() const;
   bool is_frozen(const Span& span) const;
   bool is_frozen(std::span<const Update> updates) const;

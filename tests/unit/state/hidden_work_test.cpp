@@ -1,5 +1,5 @@
 #include "driver.h"
-#include "state/data/old_conditions.h"
+#include "state/frozen/conditions.h"
 
 namespace larch::state {
 namespace {

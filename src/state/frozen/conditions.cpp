@@ -1,4 +1,4 @@
-#include "state/data/old_conditions.h"
+#include "state/frozen/conditions.h"
 
 #include <fmt/core.h>
 #include <xxhash.h>
