@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/planted.h"
 #include "consensus/members/layout.h"
 #include "consensus/raft_impl.h"
@@ -37,6 +38,7 @@ void RaftImpl::shed_log() {
   store_lost_ = true;
   delivered_ = settled;
   if (through <= log_.start().index) return;
+  LARCH_CHECK(through <= delivered_ && through <= stored_.by_enough);  // Or it may be the last copy.
   log_.discard_through(through);
   writes_.discard_through(log_.start());
 }

@@ -15,6 +15,8 @@ constexpr Duration kBetweenKeptCommits = 100ms;
 std::vector<Entry> RaftImpl::take_committed(size_t max_bytes) {
   if (!delivers() || delivered_ >= commit_) return {};
   std::vector<Entry> entries = read(replay_, delivered_ + 1, commit_, max_bytes);
+  LARCH_CHECK(entries.empty() ||
+              (entries.front().index == delivered_ + 1 && entries.back().index <= commit_));
   delivered_ = delivered_ + entries.size();
   return entries;
 }
@@ -30,6 +32,7 @@ void RaftImpl::keep_commit() {
 // Entries from `first` on. If they are not at hand, returns none and has them loaded.
 std::vector<Entry> RaftImpl::read(Backfill& backfill, Index first, Index limit, size_t bytes) {
   std::vector<Entry> entries;
+  LARCH_CHECK(first > log_.start().index && first <= limit && limit <= log_.last().index);
   std::vector<Entry>& loaded = backfill.entries;
   const Index last = log_.run_end(first, limit, bytes);
   if (first >= log_.first_in_memory()) {
@@ -89,6 +92,7 @@ void RaftImpl::on_store_durable(Index index, Index wanted) {
     }
   }
   if (through <= log_.start().index) return;
+  LARCH_CHECK(through <= delivered_ && through <= writes_.synced());
   log_.discard_through(through);
   writes_.discard_through(log_.start());
 }
@@ -107,6 +111,7 @@ bool RaftImpl::may_fetch(const Append& append) const {
 
 // A copy can take hours. A flawed store goes on applying meanwhile, so that it can still take over.
 void RaftImpl::start_fetch(ServerId from, Index at_least, bool ends_there) {
+  LARCH_CHECK(fetch_ == Fetch::none);
   fetch_ = at_least > commit_ ? Fetch::in_place_of_delivery : Fetch::beside_delivery;
   effects_.fetch = FetchSnapshot{from, address_of(from), at_least, ends_there};
 }

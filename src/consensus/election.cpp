@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/check.h"
 #include "consensus/raft_impl.h"
 
 namespace larch::consensus {
@@ -90,6 +91,7 @@ void RaftImpl::end_polling() {
 }
 
 void RaftImpl::start_election(Ballot ballot, bool admits_anew) {
+  LARCH_CHECK(leading() == nullptr && own_seat() != nullptr && writes_.state_synced());
   Tally polled = poll_.value_or(Tally{});
   is_as_formed_ = false;
   enter_term(std::max(term() + 1, admits_anew ? writes_.forcing().term : Term{}), self_);

@@ -1,6 +1,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "consensus/raft_impl.h"
 
 namespace larch::consensus {
@@ -115,6 +116,7 @@ bool RaftImpl::store_entries(const Append& append) {
     }
     if (contradicts_commit(entry.id(), append.commit) || entry.index <= commit_) return false;
     if (entry.index <= log_.last().index) {
+      LARCH_CHECK(entry.index > delivered_);
       log_.cut_from(entry.index);
       writes_.cut_after(log_.last());
     }

@@ -28,6 +28,7 @@ void RaftImpl::become_leader(Candidate winner) {
       !forced || !forced->epochs.current().begins_at_commit() || planted(Bug::replay_into_epoch);
   const std::vector<Deposit> deposits = recover_deposits(winner);
   Payload recovered = replays && !deposits.empty() ? recovery_.join(deposits) : Payload();
+  LARCH_CHECK(winner.own_vote_synced && log_.last().term < term());  // Nobody leads a term twice.
   Leader& leader = role_.emplace<Leader>(Leader{.term_start = log_.last().index + 1,
                                                 .elected = now_,
                                                 .earlier_leases_ended = winner.leases_ended,
@@ -142,6 +143,7 @@ void RaftImpl::rewind(Progress& progress, const Mismatch& mismatch) {
   progress.next = next;
   progress.probing = true;
   progress.window_start = progress.next - 1;
+  LARCH_CHECK(progress.next <= log_.last().index + 1);
 }
 
 void RaftImpl::advance_commit(Leader& leader) {
@@ -296,6 +298,7 @@ std::vector<ServerId> RaftImpl::silent_followers(Duration patience) const {
 }
 
 void RaftImpl::lead(Leader& leader) {
+  LARCH_CHECK(log_.last().term == term() && leader.agreed <= log_.last().index);
   time_commits(leader);
   if (!stays_in_office(leader)) return step_down();
   if (commit_ < leader.term_start && due(leader.commits_from)) advance_commit(leader);
@@ -345,6 +348,7 @@ void RaftImpl::replicate(const Leader& leader, ServerId id, Progress& progress) 
 
 void RaftImpl::send_append(const Leader& leader, ServerId id, Progress& progress,
                            std::vector<Entry> entries) {
+  LARCH_CHECK(entries.empty() || entries.front().index == progress.next);
   Append append{.previous = log_.id_at(progress.next - 1),
                 .entries = std::move(entries),
                 .commit = commit_,

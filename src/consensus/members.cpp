@@ -42,6 +42,9 @@ bool RaftImpl::membership_settled(const Leader& leader) const {
 
 // Or only the step that must come first.
 void RaftImpl::change_to(Leader& leader, Membership next) {
+  LARCH_CHECK(membership_settled(leader) && !leader.transfer);  // One change at a time.
+  LARCH_CHECK(next.voters() <= log_.membership().voters() + 1 &&
+              log_.membership().voters() <= next.voters() + 1);
   leader.steady_from = now_ + kSteadyAfter;
   if (const Membership& current = log_.membership(); current.is_steady && changes_votes(current, next)) {
     next = current;
@@ -130,6 +133,7 @@ bool RaftImpl::wants_password() const {
 }
 
 void RaftImpl::add_password(uint64_t password) {
+  LARCH_CHECK(wants_password());
   Membership next = log_.membership();
   next.passwords.all.push_back(password);
   next.passwords.is_spent = false;

@@ -146,13 +146,16 @@ Effects RaftImpl::poll(Instant now) {
   if (own_seat() == nullptr && !is_arbiter_) keep_commit();
   writes_.keep_removal(is_removed_);
   if (writes_.has_new_entries()) writes_.keep_commit(log_.id_at(known_commit()));  // It shares their sync.
+  LARCH_CHECK(log_.start().index <= delivered_ && delivered_ <= commit_ && commit_ <= log_.last().index);
   if (delivers()) load(replay_, delivered_ + 1, commit_);
   log_.evict(options_.memory_bytes, writes_.synced());
+  LARCH_CHECK(writes_.synced() <= log_.last().index && log_.last().term <= term());
   effects_.write = writes_.take(now, log_.last());
   return std::exchange(effects_, {});
 }
 
 void RaftImpl::enter_term(Term term, ServerId vote) {
+  LARCH_CHECK(term > this->term());  // Or a vote could be forgotten.
   step_down();
   writes_.set_state({term, vote, trust_ == Trust::known_bad});
 }

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/planted.h"
 #include "consensus/members/standby.h"
 #include "consensus/raft_impl.h"
@@ -100,6 +101,7 @@ Grantors RaftImpl::wanted_grantors(const Leader& leader) const {
 
 // True while a change is under way.
 bool RaftImpl::change_grantors(Leader& leader) {
+  LARCH_CHECK(membership_settled(leader));
   const Membership& current = log_.membership();
   if (current.former_grantors.value.tiebreaker) {
     // Whoever has answered a promotion's first leader has that term, which shows that it may have served.

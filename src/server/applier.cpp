@@ -74,6 +74,7 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
   for (const consensus::Entry& entry : entries) {
     LARCH_CHECK(entry.index == position_.index + 1);
     const bool starts_term = entry.term != position_.term;
+    LARCH_CHECK(entry.term >= position_.term);
     const auto forced_at = forcing_begun_by(entry);
     if (starts_term) inherited_clear_caches_ = caches_clear_;
     position_.index = entry.index;
@@ -96,11 +97,13 @@ Applied Applier::apply(const std::vector<consensus::Entry>& entries) {
   state::Outcome outcome = machine_.commit();
   // An older program finds the new format in the store and says so. In the log it finds only a bad entry.
   const uint32_t format_before = std::exchange(format_, outcome.format);
+  LARCH_CHECK(format_ >= format_before);
   if (format_before != 0 && format_before != format_) store_.start_flush();
   // A restarted server must know whom to refuse before it has replayed its log.
   const size_t barred = outcome.standing->revoked.size() + position_.membership.passwords.all.size();
   if (std::exchange(barred_, barred) != barred) store_.start_flush();
   pace_flushes(entries.size(), bytes);
+  LARCH_CHECK(durable_ <= position_.index);  // The log is dropped up to there.
   const uint64_t history = history_of(position_, *outcome.standing);
   return {position_.index, durable_, bytes, inherited_clear_caches_, std::move(outcome), place_, history};
 }

@@ -396,6 +396,7 @@ void Executor::doom_all() {
 }
 
 void Executor::end_session(Session& session, Phase how) {
+  LARCH_CHECK(!session.ended());
   const std::optional<Caller> waiting = session.progress.waiting;
   tables_.sessions.end(session, how, tables_.now);
   if (waiting) reply(*waiting, session.id, session.progress.used + 1, ended(session));
@@ -406,6 +407,7 @@ void Executor::end_session(Session& session, Phase how) {
 }
 
 void Executor::fail_wait(Session& session, Result why) {
+  LARCH_CHECK(session.progress.waiting && !why.ok());
   tables_.locks->drop_wait(session.id);
   conclude(*session.progress.waiting, session, std::move(why));
 }
@@ -413,6 +415,7 @@ void Executor::fail_wait(Session& session, Result why) {
 void Executor::grant_waits() {
   while (auto grant = tables_.locks->next_grant(tables_.now)) {
     Session& session = *tables_.sessions.find(grant->session);
+    LARCH_CHECK(session.progress.waiting && !session.ended());
     conclude(*session.progress.waiting, session, std::move(grant->result));
   }
 }

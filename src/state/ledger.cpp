@@ -6,6 +6,7 @@
 #include <stdexcept>
 #include <utility>
 
+#include "base/check.h"
 #include "base/prefetch.h"
 #include "state/entry.h"
 
@@ -115,6 +116,7 @@ void Ledger::expect_put(size_t place) const {
 }
 
 size_t Ledger::remember(ChangedRow row) {
+  LARCH_CHECK(positions_.size() == changed_.size());
   const auto [position, added] = positions_.try_emplace(row.key, changed_.size());
   if (added) {
     changed_.push_back(std::move(row));
@@ -131,6 +133,7 @@ size_t Ledger::remember(ChangedRow row) {
 }
 
 void Ledger::write_into(Changes& changes) {
+  LARCH_CHECK(format_ >= stored_format_ && first_record_ <= fold_boundary_ && fold_boundary_ <= next_record_);
   if (std::exchange(stored_format_, format_) != format_)
     changes.nodes.emplace(kVersionKey, std::to_string(format_));
   if (!record_.empty()) {
@@ -151,6 +154,7 @@ void Ledger::start_fold_if_due() {
       next_record_ - first_record_ < options_.fold_after_records) {
     return;
   }
+  LARCH_CHECK(folding_.empty());  // Their records are gone.
   folding_ = std::exchange(changed_, {});
   positions_.clear();
   journal_bytes_ = 0;

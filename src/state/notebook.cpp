@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/overloaded.h"
 #include "state/entry.h"
 
@@ -79,6 +80,7 @@ void Notebook::apply(const Act& act, Standing& standing) {
   std::deque<uint64_t>& of_kind = numbers_[act.kind];
   of_kind.push_back(number);
   if (of_kind.size() <= kKeptActs) return;
+  LARCH_CHECK(acts_.contains(of_kind.front()));
   ledger_.erase(Table::acts, acts_.extract(of_kind.front()).key());
   of_kind.pop_front();
 }

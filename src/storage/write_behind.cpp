@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include "base/check.h"
+
 namespace larch::storage {
 
 WriteBehind::WriteBehind(state::Store& below, size_t least_changes)
@@ -52,6 +54,7 @@ void WriteBehind::take(state::Changes&& changes) {
   wait_for(pending());
   {
     const MutexLock lock(mutex_);
+    LARCH_CHECK(pending_ == nullptr);  // There is one writer.
     pending_ = std::move(next);
   }
   arrived_.notify_one();
@@ -69,6 +72,7 @@ void WriteBehind::keep_writing(const std::stop_token& stop) {
     lock.unlock();
     below_.write(*batch);
     lock.lock();
+    LARCH_CHECK(pending_ == batch);
     pending_.reset();
     lock.unlock();
     written_.notify_all();

@@ -74,6 +74,7 @@ Index Log::keeping(size_t bytes, Index through) const {
 void Log::copy(Index first, Index last, std::vector<Entry>& into) const {
   const Index oldest = first_in_memory();
   LARCH_CHECK(first >= oldest);
+  LARCH_CHECK(first <= last);
   into.reserve(into.size() + (last + 1 - first));
   for (Index index = first; index <= last; ++index) {
     Entry& entry = into.emplace_back(Entry{index, id_at(index).term, payloads_[index - oldest]});
@@ -128,6 +129,7 @@ void Log::discard_through(Index index) {
 }
 
 void Log::evict(size_t bytes, Index through) {
+  LARCH_CHECK(through <= last().index && payloads_.size() <= slots_.size());
   const Index newest = last().index;
   for (Index oldest = first_in_memory(); oldest <= through && bytes_between(oldest - 1, newest) > bytes;
        ++oldest) {

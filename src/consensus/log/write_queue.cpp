@@ -43,6 +43,7 @@ void WriteQueue::keep_commit(EntryId committed) {
 }
 
 uint64_t WriteQueue::deposit(EscrowId escrow, Deposit deposit) {
+  LARCH_CHECK(escrow >= deposits_.last.escrow);  // Or a later escrow's would be thrown away.
   if (escrow != deposits_.last.escrow) {
     deposits_ = {{escrow}};
     deposited_bytes_ = 0;
@@ -145,6 +146,7 @@ std::optional<WriteBatch> WriteQueue::take(Instant now, EntryId last) {
 }
 
 void WriteQueue::on_written(Instant now, uint64_t sequence) {
+  LARCH_CHECK(sequence <= last_sequence_);
   for (; !issued_.empty() && issued_.front().sequence <= sequence; issued_.pop_front()) {
     written_ = issued_.front().sequence;
     synced_ = issued_.front().last;

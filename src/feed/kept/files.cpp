@@ -182,6 +182,7 @@ void Files::write() {
   expanded_ += unwritten_.size();
   unwritten_.clear();
   lock.lock();
+  LARCH_CHECK(!listed_.empty() && listed_.back().after == after_);
   bytes_ += frame.size();
   listed_.back().bytes += frame.size();
   listed_.back().age = {};
@@ -204,6 +205,7 @@ void Files::drop_oldest_while(const std::function<bool(const Listed&, Place, uin
     MutexLock lock(mutex_);
     if (listed_.size() < 2 || !is_due(listed_[0], listed_[1].after, bytes_)) return;
     const storage::Path oldest = path_of(listed_.front().after);
+    LARCH_CHECK(bytes_ >= listed_.front().bytes);
     bytes_ -= listed_.front().bytes;
     listed_.pop_front();
     lock.unlock();

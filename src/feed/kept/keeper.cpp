@@ -1,5 +1,6 @@
 #include "feed/kept/keeper.h"
 
+#include "base/check.h"
 #include "base/log.h"
 #include "storage/files/stop.h"
 
@@ -155,6 +156,7 @@ void Keeper::keep(std::vector<Parcel>& parcels) {
       trim();
     });
     bytes = 0;
+    LARCH_CHECK(waiting_bytes_ >= memory && kept_ + batches <= added_);  // A flush trusts `kept_`.
     waiting_bytes_ -= std::exchange(memory, 0);
     kept_ += std::exchange(batches, 0);
   };
@@ -167,7 +169,9 @@ void Keeper::keep(std::vector<Parcel>& parcels) {
     memory += parcel.memory;
     batches += parcel.batches;
     merges_listed_ += parcel.merges;
+    LARCH_CHECK(shelved_bytes_ >= parcel.shelved.bytes && merges_listed_ <= merges_added_);
     shelved_bytes_ -= parcel.shelved.bytes;
+    LARCH_CHECK(pins_ >= parcel.batch.merges.size() && (!parcel.is_huge || huge_parcels_ > 0));
     pins_ -= parcel.batch.merges.size();
     if (parcel.is_huge) --huge_parcels_;
   }

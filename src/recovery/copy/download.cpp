@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/check.h"
 #include "base/log.h"
 #include "base/random.h"
 #include "recovery/copy/file_service.h"
@@ -186,6 +187,7 @@ std::string Download::next_chunk(const CheckpointFile& file, uint64_t offset, Re
     ahead.push_back({chunk.at("size"), ask_("files_read", chunk.dump())});
     pace_.on_asked(now, chunk.at("size"));
   }
+  LARCH_CHECK(!ahead.empty() && offset < file.size);
   std::optional<std::string> bytes = body_of(ahead.front().answer(), kNever);
   ahead.pop_front();
   if (bytes) {

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "recovery/copy/listing.h"
 #include "recovery/log/dating.h"
@@ -209,6 +210,7 @@ std::string FileService::open(uint64_t number, Index at_least) {
   offer->last_use = BootClock::now();
   const MutexLock lock(mutex_);
   offers_[number] = offer;
+  LARCH_CHECK(offers_.size() <= kMaxCheckpoints);
   return offer->summary();
 }
 

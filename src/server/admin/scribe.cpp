@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/log.h"
 #include "server/leader/leader_term.h"
 
@@ -28,6 +29,7 @@ void Scribe::record(Instant now, Path path, state::Act::Kind kind, const std::st
   minute_ends_ = std::min(minute_ends_, now + 1min);
   size_t& lines = lines_in_minute_[kind];
   if (lines == kLinesOfAll && !minutes_.contains({certificate, kind})) certificate = "others";
+  LARCH_CHECK(lines <= kLinesOfAll);
   Minute& minute = minutes_[{certificate, kind}];
   if (minute.recorded.contains(what)) {
     if (kind == state::Act::Kind::refusal) ++minute.more;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/log.h"
 #include "server/peers.h"
 
@@ -82,6 +83,7 @@ void AgentRouter::end_period(Instant now) {
 
   const std::vector<ServerId> followers = followers_that_keep_up(now);
   const size_t agents = parts_.attachments.size();
+  LARCH_CHECK(parts_.attachments.relayed_count() <= agents);
   const size_t direct = agents - parts_.attachments.relayed_count();
   const size_t step = agents / kStepsToMoveAll + 1;
   // Under an even share, since it also carries the log. But the followers' links are no wider.

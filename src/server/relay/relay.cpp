@@ -1,5 +1,6 @@
 #include "server/relay/relay.h"
 
+#include "base/check.h"
 #include "base/codec.h"
 #include "fill/pieces.h"
 #include "wire/unpack_ahead.h"
@@ -40,6 +41,7 @@ void Relay::attach(Instant now, wire::ConnectionId agent, const wire::Attach& re
   if (address_.empty()) return outbox_.send(agent, wire::Detached{request.epoch});
   channels_[++last_channel_] = {agent, request, now};
   channel_of_[agent] = last_channel_;
+  LARCH_CHECK(channels_.size() == channel_of_.size());
   if (!upstream_) {
     upstream_ = outbox_.dial(address_);
     dialled_at_ = now;

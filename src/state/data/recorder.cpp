@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/check.h"
 #include "state/merges/merged_reader.h"
 
 namespace larch::state {
@@ -55,6 +56,7 @@ void Recorder::begin_input(const Entry& entry, size_t position) {
 }
 
 void Recorder::end_entry() {
+  LARCH_CHECK(last_number_ == 0 && changes_.empty());  // Every change belongs to an input.
   piece_.through.place.input = feed::Place::kAllInputs;
   if (is_on_) codec::Encoder(batch_.pieces).put(feed::Piece{piece_.through});
 }
@@ -68,6 +70,7 @@ void Recorder::set_author(SessionId session, const wire::Owner& owner) {
 void Recorder::drop_changes() {
   last_number_ = 0;
   changes_.clear();
+  LARCH_CHECK(bytes_before_ <= batch_.pieces.size());
   batch_.pieces.resize(bytes_before_);
 }
 
@@ -124,6 +127,7 @@ void Recorder::add_unlisted(feed::LargeMerge large) {
 }
 
 void Recorder::write_piece(uint64_t through, std::string& out) {
+  LARCH_CHECK(owner_ != nullptr);
   author_.clear();
   codec::Encoder(author_).put(*owner_);  // With the next, a feed::Author, but without a copy.
   codec::Encoder(author_).put(source_);

@@ -1,5 +1,6 @@
 #include <algorithm>
 
+#include "base/check.h"
 #include "state/entry.h"
 #include "state/merges/merges.h"
 
@@ -56,6 +57,7 @@ std::optional<Result> Merges::apply_freezing(const Merge& merge) {
 }
 
 void Merges::step_freezing(ClusterTime now) {
+  LARCH_CHECK(kills_.all().empty() && purges_.empty());  // They came with later formats.
   const auto busy = static_cast<size_t>(std::ranges::count_if(jobs_, &Job::needs_steps));
   for (Job& job : jobs_) {
     if (!job.needs_steps()) continue;

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace larch::state {
 namespace {
 
@@ -24,6 +26,7 @@ Span starting_with(std::string_view prefix) {
 Span all_marks() { return starting_with(kMarkPrefix); }
 
 void add_mark(Overlay& pending, MarksId marks, Span done) {
+  LARCH_CHECK(marks && !done.empty());
   const std::string prefix = prefix_of(marks);
   auto cursor = pending.cursor(starting_with(prefix));
   const auto meets = [&](const std::string& from) {

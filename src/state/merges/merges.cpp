@@ -222,6 +222,7 @@ std::optional<Result> Merges::claim_verdict(Jobs::iterator job, ClusterTime now)
   }
   job->deadline = now + kVerdictLife;
   if (!make_way(merge, now)) return std::nullopt;
+  LARCH_CHECK(find(merge, false) != jobs_.end());
   *find(merge, false) = {merge, Stage::copying, merge.source.bytes};
   record_large(merge);
   check_again(Span::subtree(merge.destination), false);
@@ -229,6 +230,7 @@ std::optional<Result> Merges::claim_verdict(Jobs::iterator job, ClusterTime now)
 }
 
 void Merges::check_more(Job& job, ClusterTime now) {
+  LARCH_CHECK(job.stage == Stage::checking);
   const Running merges = running();
   MergedReader tree(writer_.pending(), merges);
   const std::string end = Span::subtree(job.merge.source).end;
@@ -363,6 +365,7 @@ bool Merges::settle_or_want(Job& job, Span span, Budget& budget, ClusterTime now
 
 // Leaves in `span` the part that the budget didn't reach.
 void Merges::settle(Job& job, Span& span, Budget& budget) {
+  LARCH_CHECK(job.stage == Stage::copying);  // Else it has not applied.
   span.begin = std::max(span.begin, job.position);
   if (span.empty()) return;
   if (Marks marks(writer_.pending(), job.detours.marks); const Span* done = marks.covering(span.begin)) {
@@ -474,6 +477,7 @@ std::optional<Running> Merges::save() {
   const bool purges_changed = purges_.save();
   const bool kills_changed = kills_.save() || purges_changed;
   if (!std::exchange(jobs_changed_, false)) return kills_changed ? std::optional(running()) : std::nullopt;
+  LARCH_CHECK(std::ranges::none_of(jobs_, &Job::is_copied));
   ledger_.put(Table::merges, OnlyRow{}, jobs_);
   std::vector<Detours> detours;
   // A span that has been served is empty but not blank, and only a restart would blank it.

@@ -4,6 +4,7 @@
 #include <iterator>
 #include <utility>
 
+#include "base/check.h"
 #include "base/planted.h"
 
 namespace larch::state {
@@ -45,6 +46,7 @@ Purges::Purges(const Options& options, Ledger& ledger, const Rows& rows, TreeWri
 }
 
 void Purges::start(const Purge& purge) {
+  LARCH_CHECK(has_place() && purge.kills->size() > 0);
   jobs_.push_back({purge.rows, {purge.kills->reach(), {}, purge.kills}});
   changed_ = true;
   writer_.writes().add(purge.kills);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
+
 namespace larch::state {
 namespace {
 
@@ -15,6 +17,7 @@ RunningKills::RunningKills(Ledger& ledger, const Rows& rows, Overlay& pending)
     : ledger_(ledger), pending_(pending), kills_(rows.only<std::vector<RunningKill>>(Table::running_kills)) {}
 
 void RunningKills::add(Span span) {
+  LARCH_CHECK(!span.empty());
   kills_.push_back({std::move(span)});
   changed_ = true;
 }

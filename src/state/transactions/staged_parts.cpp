@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <iterator>
 
+#include "base/check.h"
 #include "base/planted.h"
 #include "state/merges/merged_reader.h"
 
@@ -118,6 +119,7 @@ void StagedParts::stage(const Staged& earlier, Update&& update, Row& row) {
 // Leaves in `row.others` what it has sorted in.
 void StagedParts::stage_by_kind(Staged& staged, Update&& update, Row& row) {
   Contents& contents = staged.contents;
+  LARCH_CHECK(contents.others.empty() && ledger_.format() >= kFormat7);
   const size_t others_before = row.others.size();
   const Key& key = key_of(update);
   const bool is_blind = contents.blind.by_node().contains(key.bytes);

@@ -87,6 +87,7 @@ void Views::drop_contents(const Name& name) {
   reader = readers_.extract(name);
   if (!reader) return;
   const size_t copied = reader.mapped()->copied_bytes();
+  LARCH_CHECK(copied_bytes_ >= copied);
   copied_bytes_ -= copied;
   copies_.erase({rank_of(copied), name.second});
 }

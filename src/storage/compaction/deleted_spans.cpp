@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace larch::storage {
 namespace {
 
@@ -17,6 +19,7 @@ void DeletedSpans::add(const Span& span) {
   if (ends_.size() < kMostSpans) return;
   for (auto first = ends_.begin(); first != ends_.end();) {
     const auto second = std::next(first);
+    LARCH_CHECK(second != ends_.end());
     extend(first->second, second->second);
     first = ends_.erase(second);
   }

@@ -60,6 +60,7 @@ CompactionPolicy::Action CompactionPolicy::next(Instant now) {
 }
 
 void CompactionPolicy::begin(Chore chore) {
+  LARCH_CHECK(!job_ && !splitting_);
   chore_ = chore;
   switch (chore) {
     case Chore::reclaim:
@@ -130,6 +131,7 @@ void CompactionPolicy::end_job(Instant now, bool is_done) {
   if (chore_ == Chore::tidy) {
     is_done ? (round_.empty() ? deleted_before_start_ : round_).drop_through(last) : chore_.reset();
   } else if (is_done) {
+    LARCH_CHECK(chore_ == Chore::reclaim && !stretches_.empty());
     killed_.forget(stretches_.back());
     stretches_.pop_back();
   } else {

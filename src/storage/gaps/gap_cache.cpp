@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace larch::storage {
 namespace {
 
@@ -58,6 +60,7 @@ std::shared_ptr<const Gaps> GapCache::gaps_for(const std::function<void()>& take
 
 void GapCache::begin_write(const state::Changes& changes) {
   const MutexLock lock(mutex_);
+  LARCH_CHECK(writing_ == nullptr);
   writing_ = &changes;
   cut_gaps();
   if (survey_) narrow_survey();
@@ -99,6 +102,8 @@ void GapCache::cut(const std::shared_ptr<Gaps::Gap>& gap, Gaps::List& pieces) co
   if (cuts > kMostCutsWithoutUse) return;
   const auto lowest = first_set(nodes.lower_bound(gap->span.begin), nodes.end());
   const auto highest = first_set(std::make_reverse_iterator(nodes.lower_bound(gap->span.end)), nodes.rend());
+  LARCH_CHECK(lowest != nodes.end() && gap->span.contains(lowest->first) &&
+              gap->span.contains(highest->first));
   for (const Span& piece :
        {Span{gap->span.begin, lowest->first}, Span{highest->first + '\0', gap->span.end}}) {
     if (!piece.empty()) pieces.emplace_back(new Gaps::Gap{piece, gap->last_use.load(), cuts});
@@ -107,6 +112,7 @@ void GapCache::cut(const std::shared_ptr<Gaps::Gap>& gap, Gaps::List& pieces) co
 
 void GapCache::begin_survey(std::string position) {
   const MutexLock lock(mutex_);
+  LARCH_CHECK(!survey_);
   survey_ = Survey{std::move(position), all_keys()};
   if (writing_ != nullptr) narrow_survey();
 }
@@ -150,6 +156,9 @@ void GapCache::publish(Gaps::List gaps) {
       return one->last_use < other->last_use;
     }));
   }
+  LARCH_CHECK(std::ranges::adjacent_find(gaps, [](const auto& one, const auto& next) {
+                return one->span.end > next->span.begin;
+              }) == gaps.end());
   auto next = std::make_shared<Gaps>();
   next->gaps_ = std::move(gaps);
   next->edition_ = current_->edition_ + 1;

@@ -55,6 +55,7 @@ void Trails::add(Span span, Ground ground) {
     span = {std::min(span.begin, run->second.begin), std::max(span.end, run->first)};
     ground = std::max(ground, run->second.ground);
   }
+  LARCH_CHECK(run == fresh_.begin() || std::prev(run)->first <= span.begin);
   fresh_.emplace(std::move(span.end), Run{std::move(span.begin), ++edition_, ground});
   any_ = true;
 }
@@ -97,6 +98,7 @@ Trails::Stretch Trails::behind(std::string_view position, uint64_t edition) cons
 void Trails::begin_write(Instant now, const state::Changes& changes) {
   Runs dropped;
   const MutexLock lock(mutex_);
+  LARCH_CHECK(writing_ == nullptr);
   writing_ = &changes;
   for (Watch* watch : watches_) watch->note(changes);
   if (now >= next_aging_ || fresh_.size() + old_.size() > 2 * least_runs_) dropped = age();

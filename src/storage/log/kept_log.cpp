@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <sstream>
 
+#include "base/check.h"
 #include "base/log.h"
 
 namespace larch::storage {
@@ -81,6 +82,7 @@ void KeptLog::trim(uint64_t most_bytes, size_t most_reused, Instant now) {
 void KeptLog::drop(const std::deque<Kept>::iterator& kept, size_t most_reused) {
   std::erase_if(opened_, [&](const auto& opened) { return opened->passed.segment == kept->passed.segment; });
   spare_.retire(path_of(kept->passed), most_reused);
+  LARCH_CHECK(bytes_ >= kept->bytes);
   bytes_ -= kept->bytes;
   kept_.erase(kept);
 }

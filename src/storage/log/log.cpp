@@ -199,6 +199,7 @@ void Log::roll_if_full() {
   deposited_ = {};
   spare_.prepare(std::max(current_->size(), current_->header().previous_end));
   const MutexLock lock(mutex_);
+  LARCH_CHECK(segments_.rbegin()->first + 1 == number);
   segments_[number] = current_;
 }
 
@@ -208,6 +209,7 @@ void Log::retire_unneeded_segments() {
   LARCH_CHECK(segments_.contains(needed));
   while (segments_.begin()->first < needed) {
     const std::shared_ptr<Segment> segment = segments_.extract(segments_.begin()).mapped();
+    LARCH_CHECK(segment != current_);
     if (const std::optional<Passed> passed = index_.take_passed(segment->header().number)) {
       kept_.add(*passed, std::max(segment->size(), segment->end()));
     } else {
@@ -256,6 +258,7 @@ bool Log::read_some(Index first, Index last, uint64_t& bytes_left, std::vector<E
   lock.unlock();
   std::ranges::move(entries_in(bytes, segment->header().salt, runs, first, last),
                     std::back_inserter(entries));
+  LARCH_CHECK(entries.empty() || entries.back().index + 1 == entries.front().index + entries.size());
   bytes_left -= std::min(bytes_left, whole.size);
   return true;
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "storage/files/file.h"
 
 namespace larch::storage {
@@ -63,12 +64,15 @@ std::vector<LogIndex::Run> LogIndex::locate(Index first, Index last, uint64_t mo
     const bool enough = !found.empty() && (run->segment != found[0].segment ||
                                            run->extent.end() - found[0].extent.offset > most_bytes);
     if (enough) break;
+    LARCH_CHECK(found.empty() ||
+                (run->first == found.back().last + 1 && run->extent.offset >= found.back().extent.end()));
     found.push_back(*run);
   }
   return found;
 }
 
 Extent extent_of(const std::vector<LogIndex::Run>& runs) {
+  LARCH_CHECK(!runs.empty() && runs.front().segment == runs.back().segment);
   return {runs.front().extent.offset, runs.back().extent.end() - runs.front().extent.offset};
 }
 

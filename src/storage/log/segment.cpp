@@ -76,6 +76,7 @@ std::string_view Segment::read(Extent extent, std::string& buffer) const {
 }
 
 void Segment::resume(uint64_t end) {
+  LARCH_CHECK(end >= kBlockBytes);  // The first block is the header's.
   end_ = end;
   last_block_ = read({round_down(end), end - round_down(end)});
   file_.sync();

@@ -191,6 +191,7 @@ void WitnessFile::write(const consensus::Witness& witness) {
   Admissions admissions{witness.admission, witness.roll.everyone, {}};
   LARCH_CHECK(witness.roll.lines.size() <= admissions.lines.size());
   std::ranges::copy(witness.roll.lines, admissions.lines.begin());
+  LARCH_CHECK(witness.committed <= witness.last.index);
   file_->admissions.write(++sequence_, admissions, seed_);
   file_->deposited.write(sequence_, witness.deposited, seed_);
   file_->log.write(sequence_, {witness.term, witness.vote, witness.last}, seed_);

@@ -9,6 +9,7 @@
 #include <memory>
 #include <thread>
 
+#include "base/check.h"
 #include "base/prefetch.h"
 
 namespace larch::storage {
@@ -92,6 +93,7 @@ struct alignas(kCacheLineBytes) EntryTree::Node {
   }
 
   void insert(size_t at, const char* entry) {
+    LARCH_CHECK(at <= count.get() && !is_full());
     version.set(version.get() + 1);
     for (size_t slot = count.get(); slot > at; --slot) {
       slots[slot].set(slots[slot - 1].head(), slots[slot - 1].entry.get());
@@ -172,6 +174,7 @@ void EntryTree::insert(const char* entry) {
 
 // Splits each full node on the way down, so that its parent always has room.
 void EntryTree::insert_with_splits(const Cut& cut, const char* entry) {
+  LARCH_CHECK(shape_version_ % 2 == 0);  // There is one writer.
   ++shape_version_;
   Node* node = root_;
   if (node->is_full()) {
@@ -190,6 +193,7 @@ void EntryTree::insert_with_splits(const Cut& cut, const char* entry) {
 
 EntryTree::Split EntryTree::split(Node& node) {
   constexpr size_t kHalf = kSlots / 2;
+  LARCH_CHECK(node.is_full());
   Split split{node.slots[kHalf].entry.get()};
   if (node.level == 0) {
     split.right = make_node<Node>(0);

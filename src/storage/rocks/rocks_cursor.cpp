@@ -287,6 +287,7 @@ bool Seeker::finish_forward() {
     const std::optional<std::string> reached = where_it_gave_up();
     if (!reached || !start_forward(std::max(*reached, origin_))) return false;
   }
+  LARCH_CHECK(key() >= origin_);
   at_first_from_origin_ = true;
   return key() < span_.end;
 }

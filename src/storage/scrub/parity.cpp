@@ -11,6 +11,7 @@
 #include <cstring>
 #include <map>
 
+#include "base/check.h"
 #include "base/log.h"
 #include "base/threads/mutex.h"
 #include "storage/checkpoint/mending.h"
@@ -162,6 +163,7 @@ void Parity::add(std::string_view bytes) {
 }
 
 void Parity::add_block(std::string_view block) {
+  LARCH_CHECK(!block.empty() && block.size() <= kBlockBytes);
   mix_into_rows(cells_, kWidestRow, sums_.size(), block);
   sums_.push_back(sum_of(block));
 }
@@ -173,6 +175,8 @@ std::string Parity::finish() {
   const uint64_t least = std::min(std::bit_ceil(blocks), kRowOfSmallTable);
   Label label{.size = size_,
               .width = std::clamp(std::bit_ceil(blocks / kBlocksPerColumn), least, kWidestRow)};
+  LARCH_CHECK(blocks == label.blocks() &&
+              kWidestRow % label.width == 0);  // Or the folded rows would mend nothing.
   checksum().copy(label.checksum.data(), label.checksum.size());
   std::copy_n(sums_.rbegin(), std::min(blocks, label.last_sums.size()), label.last_sums.begin());
   label.seal = label.due_seal();

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/check.h"
+
 namespace larch::wire {
 namespace {
 
@@ -31,6 +33,7 @@ bool Allowance::on_sent(size_t bytes) {
 
 bool Allowance::on_acknowledged(Instant now) {
   if (marks_.empty()) return false;
+  LARCH_CHECK(on_the_way_ >= marks_.front() + unmarked_);
   on_the_way_ -= marks_.front();
   delivered_.add(now, marks_.front());
   marks_.pop_front();

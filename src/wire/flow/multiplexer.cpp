@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "base/check.h"
 #include "base/codec.h"
 
 namespace larch::wire {
@@ -86,6 +87,7 @@ void Multiplexer::pump(Instant now, std::string& out) {
 
 void Multiplexer::drain(std::string& out) {
   while (!queues_.empty()) small_turns_.empty() ? send_piece(std::nullopt, out) : send_small(out);
+  LARCH_CHECK(waiting_bytes_ == 0 && turns_.empty() && small_turns_.empty());
 }
 
 // An agent's connection begins with a Directory, and one that relays agents has nothing but Relayed. No other
@@ -124,6 +126,7 @@ void Multiplexer::line_up(Lane lane) {
     queues_.erase(queue);
     return;
   }
+  LARCH_CHECK(turns_.size() + small_turns_.size() + 1 == queues_.size());  // Each other lane has one turn.
   const bool is_small = !is_large(queue->second.frames.front());
   std::list<Lane>& turns = is_small ? small_turns_ : turns_;
   if (lane.kind == Lane::Kind::renewals || (is_small && !is_metered(lane))) {
@@ -162,6 +165,7 @@ void Multiplexer::send_piece(std::optional<Instant> now, std::string& out) {
   Queue& queue = queues_.at(turns_.front());
   if (queue.sent == 0) queue.number = ++last_number_;
   std::string_view bytes = std::string_view(queue.frames.front()).substr(queue.sent, bytes_in_turn());
+  LARCH_CHECK(!bytes.empty() && waiting_bytes_ >= bytes.size());
   queue.sent += bytes.size();
   waiting_bytes_ -= bytes.size();
   const bool is_last = queue.sent == queue.frames.front().size();
@@ -244,6 +248,7 @@ std::optional<Message> Multiplexer::add_piece(uint32_t number, std::string_view 
   }
   if (!body) return std::nullopt;
   Message message = decode(*body);
+  LARCH_CHECK(unfinished_bytes_ >= so_far.size());
   unfinished_bytes_ -= so_far.size();
   unfinished_.erase(number);
   return message;

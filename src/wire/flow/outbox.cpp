@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
 #include "base/codec.h"
 
 namespace larch::wire {
@@ -87,6 +88,7 @@ bool Outbox::must_queue(ConnectionId connection) const {
 }
 
 void Outbox::hold(ConnectionId connection, Box& box, const Message& message) {
+  LARCH_CHECK(!box.is_open);  // It would never be sent.
   box.bytes += codec::size_of(message);
   if (box.bytes < kFullPacketBytes) return box.held.push_back(message);
   open(connection, box);

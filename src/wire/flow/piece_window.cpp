@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/check.h"
+
 namespace larch::wire {
 namespace {
 
@@ -41,6 +43,7 @@ size_t PieceWindow::on_acknowledged(Instant now) {
   if (marks_.empty()) return 0;
   const Mark mark = marks_.front();
   marks_.pop_front();
+  LARCH_CHECK(on_the_way_ >= mark.bytes + unmarked_);
   on_the_way_ -= mark.bytes;
   adjust(now, std::max<Duration>(now - mark.sent, 1us), mark.on_the_way);
   // Nothing else would open a window that has shrunk below what no mark covers.
