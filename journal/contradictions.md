@@ -12,7 +12,7 @@ The list of 0.8.0's promises had 24 such places. *Open* means that words alone c
 | 6 | `expired` and locks | sessions.md says to stop acting on them and to close, which is right in both cases. |
 | 7 | A deferred write over a limit | It ends the session, and sessions.md says so. So does data-model.md. |
 | 8 | "An outage expires nobody" | sessions.md has the condition of promises.md, and names full disks after `outcome_unknown`. Open: a far agent's sessions [can expire as a run of short terms ends](bugs/short-terms-expire-distant-sessions.md). |
-| 9 | When leases stand still | sessions.md defines a steady leader as `short_terms.h` does, and gives the longest hold of a renewal, 0.5 s. That is [less than the brief's plain 10 s](weaker-promises.md). |
+| 9 | When leases stand still | sessions.md defines a steady leader as `short_terms.h` does, and gives the longest hold of a renewal, 0.5 s. That is [less than the specification's plain 10 s](weaker-promises.md). |
 | 10 | A wait for a busy ancestor | [Fixed in the product](bugs/k20-ancestor-starves.md), but for three cases that locks.md and the README give. |
 | 11 | "A transaction can't starve" | The sentence points to the ways of losing. Open: removing those needs the product. |
 | 12 | 1.5 s or 2 s behind a claim | It is 2 s behind dead claimants, as `claims.cpp` and transactions.md say. So does locks.md. |

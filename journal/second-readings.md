@@ -97,7 +97,7 @@ In [the weaker promises](weaker-promises.md), the reasons of rows 5, 6, 12, 16 t
 
 Of 026bb49b's sentences, the one on fencing numbers missed a case: a second shared lock on one name repeats its number too. A read that is sent again runs again, which no caller can tell.
 
-Of [the contradictions](contradictions.md), rows 3 and 9 promise less than the brief: a large `MERGE` from a variable can be half applied, and a dead holder's lock can outlast 10 s. Rows 8, 11 and 13 don't, since the brief lets a cut-off session expire, and has no word on starving or warnings. They are less than 0.8.0's strongest sentences.
+Of [the contradictions](contradictions.md), rows 3 and 9 promise less than the specification: a large `MERGE` from a variable can be half applied, and a dead holder's lock can outlast 10 s. Rows 8, 11 and 13 don't, since the specification lets a cut-off session expire, and has no word on starving or warnings. They are less than 0.8.0's strongest sentences.
 
 ## The fixes to stalls
 

@@ -2,7 +2,7 @@
 
 **Found by** the developers of early grants, who put both in the manual. [The forgotten warning](k23-warning-forgotten.md) was another bug.
 
-The warning is there to say that work under the lock may be half done. Neither error hides such work, and neither touches who holds a lock. The brief asks for no warning at all.
+The warning is there to say that work under the lock may be half done. Neither error hides such work, and neither touches who holds a lock. The specification asks for no warning at all.
 
 **A warning with no cause.** The first in line at a change of leader expires before it repeats its call. The next holder is warned, though that session may never have had the lock.
 The lost leader may or may not have told it, and the survivors hold the same in both cases. If it was told, it may have begun work outside Larch, so to warn is the safe answer. It costs one needless inspection.

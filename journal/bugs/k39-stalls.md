@@ -1,6 +1,6 @@
 # Four kinds of stall
 
-**Found by** the developers, in their benchmarks. In each, calls are late, and none is lost, half-applied or answered wrongly. The brief sets no time for a call, and allows delays in overload and failover.
+**Found by** the developers, in their benchmarks. In each, calls are late, and none is lost, half-applied or answered wrongly. The specification sets no time for a call, and allows delays in overload and failover.
 
 | Stall | Why it breaks no promise | Could it be shorter? |
 |---|---|---|

@@ -4,7 +4,7 @@
 
 **How it shows.** The servers drop log that a stopped archiver lacks once there is 4 GiB of it, or their disks are nearly full. The moments from there to the next backup can't be restored.
 
-**Why no promise is broken.** The brief asks for no archive. Every write is still in the cluster, and in the backup that the archiver takes on its return. The gap is never hidden: an alert fires while the archive is behind,
+**Why no promise is broken.** The specification asks for no archive. Every write is still in the cluster, and in the backup that the archiver takes on its return. The gap is never hidden: an alert fires while the archive is behind,
 the archiver logs the gap, and a restore into it is refused. `LogArchive.AGapIsNeverCrossed` and `tests/process/test_archive.py` show the last two.
 
 **Some bound is unavoidable.** Disks are finite, so with the archiver away for long enough the servers must drop log or refuse writes. Refusing would let the crash of one machine, the archive's, stop every clinic.

@@ -12,4 +12,4 @@
 
 **Cost.** It also stops if a forced election in the gap lost nothing, since it can't tell.
 
-**Not cured.** A cluster that went back to old disks, has reached the archive's term again and has dropped that log holds no sign of the loss. No restore joins the two histories across the gap, the gap is reported, and the earlier log stays until `--keep` retires it as usual. That deletes the only copy of the lost writes, with no word of a loss. But a majority on old disks is outside the brief, so it stands as a limit. The tester of the later fixes to backups agreed.
+**Not cured.** A cluster that went back to old disks, has reached the archive's term again and has dropped that log holds no sign of the loss. No restore joins the two histories across the gap, the gap is reported, and the earlier log stays until `--keep` retires it as usual. That deletes the only copy of the lost writes, with no word of a loss. But a majority on old disks is outside the specification, so it stands as a limit. The tester of the later fixes to backups agreed.

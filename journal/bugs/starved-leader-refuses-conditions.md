@@ -2,7 +2,7 @@
 
 **Found by** the reader of the manuals, as a contradiction, and reproduced by the fixer of the documents.
 
-**How it showed.** With the leader's scouts short of a core, a transaction with 4,000 conditions on nodes in memory failed as `limit`, three times in three. The brief lets overload delay a call, or refuse it with an error that may be retried, and `limit` is neither.
+**How it showed.** With the leader's scouts short of a core, a transaction with 4,000 conditions on nodes in memory failed as `limit`, three times in three. The specification lets overload delay a call, or refuse it with an error that may be retried, and `limit` is neither.
 
 **Cause.** The leader refuses conditions that take 200 ms twice running, as they would hold up every session. It timed them by the clock, so it blamed them for its own waits. Scouts are niced, so they starve first.
 
