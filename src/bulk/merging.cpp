@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "base/check.h"
 #include "base/threads/in_order.h"
 #include "state/store.h"
 
@@ -72,6 +73,7 @@ class GroupMerge {
     const std::vector<Span> ranges = state::ranges_of(left_, cuts());
     auto range = ranges.begin();
     const auto take = [&](Series made) {
+      LARCH_CHECK(range != ranges.end());
       for (Table& table : made) {
         if (!kept_.contains(range->begin)) progress.bytes_done += table.bytes;
         stock_.output.push_back(std::move(table));

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "base/check.h"
 #include "base/random.h"
 
 namespace larch::bulk {
@@ -13,6 +14,7 @@ SeriesWriter::SeriesWriter(const Shape& shape)
     : shape_(shape), next_sample_(random_number() % shape.bytes_per_sample) {}
 
 void SeriesWriter::add(std::string_view key, std::string_view value) {
+  LARCH_CHECK(can_take(key));  // RocksDB sees the order only within one table.
   if (!writer_) {
     tables_.push_back({.name = fmt::format("{:016x}.table", random_number()), .first = std::string(key)});
     writer_.emplace(shape_.folder / tables_.back().name);

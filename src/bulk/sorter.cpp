@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace larch::bulk {
 namespace {
 
@@ -16,6 +18,7 @@ Sorter::Sorter(const SeriesWriter::Shape& shape, uint64_t memory_bytes)
 
 void Sorter::add(std::string_view key, std::string_view value) {
   is_sorted_ = is_sorted_ && (entries_.empty() ? writer_.can_take(key) : key > key_of(entries_.back()));
+  LARCH_CHECK(bytes_.size() <= UINT32_MAX);
   entries_.push_back({static_cast<uint32_t>(bytes_.size()), static_cast<uint32_t>(key.size()),
                       static_cast<uint32_t>(value.size())});
   bytes_.append(key).append(value);

@@ -1,5 +1,7 @@
 #include "cache/arena.h"
 
+#include "base/check.h"
+
 namespace larch::cache {
 namespace {
 
@@ -23,12 +25,14 @@ std::optional<size_t> Arena::take(size_t bytes) {
 
 void Arena::give_back(size_t offset, size_t bytes) {
   size_t end = offset + aligned(bytes);
+  LARCH_CHECK(gaps_.lower_bound(offset) == gaps_.lower_bound(end));  // No part is given back twice.
   if (const auto next = gaps_.find(end); next != gaps_.end()) {
     end += next->second;
     remove_gap(next);
   }
   if (auto last = gaps_.lower_bound(offset); last != gaps_.begin()) {
     --last;
+    LARCH_CHECK(last->first + last->second <= offset);
     if (last->first + last->second == offset) {
       offset = last->first;
       remove_gap(last);
@@ -44,6 +48,7 @@ void Arena::add_gap(size_t offset, size_t bytes) {
 }
 
 void Arena::remove_gap(Gaps::iterator gap) {
+  LARCH_CHECK(gap != gaps_.end() && gaps_.size() == by_size_.size());
   by_size_.erase({gap->second, gap->first});
   gaps_.erase(gap);
 }

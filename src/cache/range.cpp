@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace larch::cache {
 namespace {
 
@@ -45,6 +47,7 @@ std::shared_ptr<const Range> Range::view(Span span, std::span<const char> memory
 }
 
 wire::Extent Range::copy_to(std::span<char> memory, size_t offset) const {
+  LARCH_CHECK(offset % alignof(uint32_t) == 0 && offset + content_bytes() <= memory.size());
   std::ranges::copy(starts_, reinterpret_cast<uint32_t*>(&memory[offset]));
   std::ranges::copy(packed_, memory.data() + offset + starts_.size_bytes());
   return {offset, static_cast<uint32_t>(size()), static_cast<uint32_t>(packed_.size())};

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <queue>
 
+#include "base/check.h"
+
 namespace larch::client {
 namespace {
 
@@ -21,6 +23,7 @@ DatedSpans cut_by_dates(const std::vector<const Entry*>& sorted) {
     const Entry& first = *open.top();
     std::string_view end = first.span.end;
     if (next != sorted.end()) end = std::min<std::string_view>(end, (*next)->span.begin);
+    LARCH_CHECK(position < end);
     if (dated.spans.empty() || dated.spans.back().end != position || dated.as_of.back() != first.as_of) {
       dated.spans.push_back({std::string(position)});
       dated.as_of.push_back(first.as_of);
@@ -99,6 +102,7 @@ DatedSpans DatedReads::joined(const std::vector<const Entry*>& sorted, SpanBudge
 
   auto entry = sorted.begin();
   for (const Span& span : dated.spans) {
+    LARCH_CHECK(entry != sorted.end() && (*entry)->span.begin >= span.begin);  // Joining loses no read.
     InputNumber& as_of = dated.as_of.emplace_back((*entry)->as_of);
     for (; entry != sorted.end() && (*entry)->span.begin < span.end; ++entry)
       as_of = std::min(as_of, (*entry)->as_of);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <unordered_set>
 
+#include "base/check.h"
 #include "base/planted.h"
 #include "tree/transaction/guesses.h"
 
@@ -190,6 +191,7 @@ bool ReadSet::holds_here(Restamp restamp) const {
 }
 
 bool ReadSet::copies_hold(Restamp restamp) const {
+  LARCH_CHECK(try_.from_copies <= try_.count);
   return try_.from_copies == try_.count &&
          std::ranges::all_of(try_.copies, [&](const CopyId& copy) { return !!restamp({.copy = copy}); });
 }
@@ -262,6 +264,7 @@ std::string ReadSet::questions_for(const std::vector<Span>& writes,
   std::vector<Read> reads;
   for (const Condition& guess : try_.guesses) reads.push_back(question_of(guess));
   std::vector<Read> others;
+  LARCH_CHECK(try_.their_copies.size() == try_.first_reads.size());
   auto copy = try_.their_copies.begin();
   for (Read& read : ReadList::unpack(try_.first_reads.packed(), kMaxProofReads)) {
     if (overlaps_any(writes, reach_of(read))) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace larch::state {
 
 std::span<const Kind> kinds_against(LockMode mode, bool is_its_node) {
@@ -19,6 +21,7 @@ LockLoad& LockLoad::operator+=(const LockLoad& more) {
 }
 
 LockLoad& LockLoad::operator-=(const LockLoad& less) {
+  LARCH_CHECK(names >= less.names && bytes >= less.bytes && nodes >= less.nodes);
   return *this = {names - less.names, bytes - less.bytes, nodes - less.nodes};
 }
 
@@ -65,6 +68,7 @@ void LockNode::add(Stake& stake) {
 }
 
 void LockNode::remove(Stake& stake) {
+  LARCH_CHECK(stake_count > 0 && stake.node == this);
   --stake_count;
   if (Stakes::is_in_one(stake)) (stake.is_set_aside ? expired : stakes)[stake.kind].erase(stake);
 }

@@ -106,11 +106,13 @@ void Waits::remove(Wait& wait) {
   if (wait.insists_after) stop_insisting(wait);
   stop_timing(wait);
   by_arrival_.erase(wait);
+  LARCH_CHECK(names_in_long_lists_ >= names_beyond_short_list(wait.names.size()));
   names_in_long_lists_ -= names_beyond_short_list(wait.names.size());
   for (const Key& name : wait.names) load_ -= LockLoad::of(name.bytes);
   for (Spot& spot : wait.wanted) {
     spot.node->queue->wanted.erase(spot);
     for (LockNode* at = spot.node; !at->is_root(); at = at->parent) {
+      LARCH_CHECK(at->queue && at->queue->wanted_here_or_below > 0);
       if (--at->queue->wanted_here_or_below == 0) at->queue.reset();
     }
     LockTree::prune(*spot.node);
@@ -122,6 +124,7 @@ void Waits::remove(Wait& wait) {
 }
 
 void Waits::move(Wait& wait, uint32_t position, Ticket ticket) {
+  LARCH_CHECK(position < wait.names.size() && ticket >= wait.ticket);
   leave_queue(wait);
   wait.position = position;
   wait.ticket = ticket;
@@ -197,6 +200,7 @@ void Waits::stop_timing(const Wait& wait) {
 
 // Its ticket is the latest, so the lists stay in order.
 void Waits::stand(Wait& wait) {
+  LARCH_CHECK(wait.standing.empty() && wait.parked_at == nullptr);
   for (LockNode* at = &wait.node(); !at->is_root(); at = at->parent) wait.standing.push_back({&wait, at});
   for (Spot& spot : wait.standing) spot.node->queue->standing[kind_at(wait, *spot.node)].push_back(spot);
   if (wait.holder != nullptr) suspects_.push_back(wait);
@@ -304,6 +308,7 @@ bool Waits::park_at(Wait& wait, LockNode& node) {
   const How how = is_in_turn ? How::in_turn : is_its_node ? How::out_of_turn : How::passing_through;
   wait.parked_at = &node;
   wait.group = {wait.mode, how, wait.is_list()};
+  LARCH_CHECK(!node.queue->parked.contains({wait.group, wait.ticket}));  // That wait would never be woken.
   node.queue->parked[{wait.group, wait.ticket}] = &wait;
   return true;
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace larch::state {
 
 Warnings::Warnings(const Options& options, Ledger& ledger, const LockRows& rows)
@@ -101,6 +103,7 @@ void Warnings::remember(const NameInMode& name, Mark mark) {
 }
 
 void Warnings::erase(const NameInMode& name) {
+  LARCH_CHECK(marks_[name.mode].contains(name.bytes));
   set_member(name, marks_[name.mode].extract(name.bytes).mapped().sequence, false);
   ledger_.erase(Table::marks, name);
 }

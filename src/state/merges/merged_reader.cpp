@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/check.h"
 #include "state/data/union_cursor.h"
 
 namespace larch::state {
@@ -78,6 +79,7 @@ class SurvivorsCursor final : public Cursor {
     while (found) {
       const std::optional<Span> hidden = hidden_around(all_->key());
       if (!hidden) break;
+      LARCH_CHECK(hidden->contains(all_->key()));  // Or this would never end.
       // Most of a purge's kills are small, and a step is far quicker than a seek.
       for (int steps = 0; found && hidden->contains(all_->key()); ++steps) {
         if (steps < kStepsBeforeSeek) {
