@@ -118,7 +118,7 @@ ClonedServer clone_server(const storage::Path& folder, const config::Config& con
   storage::Borrowed borrowed = storage::borrow(folder, scratch_of(config));
   {
     storage::RocksStore store(borrowed.store, options);
-    Replay replay(store);
+    Replay replay(store, Replay::Log::servers);
     for (Index next = store.bookmark().index + 1; next <= borrowed.committed;) {
       std::vector<consensus::Entry> entries = borrowed.log->read(next, borrowed.committed);
       LARCH_CHECK(!entries.empty() && entries.front().index == next);

@@ -33,7 +33,8 @@ void remove_abandoned_scratch(const storage::Path& parent) {
   }
 }
 
-Replay::Replay(state::Store& store) : machine_(masked(store)), applier_(store, machine_, {}) {}
+Replay::Replay(state::Store& store, Log log)
+    : machine_(log == Log::archived ? masked(store) : store), applier_(store, machine_, {}) {}
 
 void Replay::add(consensus::Entry entry) {
   if (batch_bytes_ >= kBatchBytes) finish();

@@ -12,7 +12,10 @@ namespace larch::recovery {
 // Runs the servers' own state machine on a backup's store, so that each entry means what it meant to them.
 class Replay {
  public:
-  explicit Replay(state::Store& store);
+  // An archive's entries have masked secrets, and the store's sessions must match them.
+  enum class Log { archived, servers };
+
+  explicit Replay(state::Store& store, Log log = Log::archived);
 
   // The entries to add first, if the store is this backup's. Throws if they are of another history.
   LogReader log_after(const Archive& archive, const Backup& backup) const;

@@ -80,6 +80,18 @@ def test_a_clone_of_a_busy_server_is_consistent_and_goes_its_own_way(cluster, cl
     assert larch("status", "--config", copy.config).returncode == 0
 
 
+def test_a_clone_has_the_later_writes_of_a_session_that_was_open_at_a_flush(cluster, clone, folder):
+    follower = cluster.followers()[0]
+    with subprocess.Popen([LARCH, "shell"], env=cluster.environment(), text=True, stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as shell:
+        print('set ^A="before" write ^A', file=shell.stdin, flush=True)
+        assert shell.stdout.readline() == "before\n"
+        cluster.admin("backup", folder / "backups", "--server", follower.id)  # That flushes its store.
+        shell.communicate('set ^A="after"\n')
+    settled(cluster)
+    assert clone(follower.data).client("get", "^A") == "after"
+
+
 def test_a_clone_of_a_backup_says_when_that_began(cluster, clone, folder):
     cluster.client("set", "^A", "then")
     cluster.admin("backup", folder / "backups")
