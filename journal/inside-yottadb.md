@@ -24,3 +24,14 @@
 Without the guards, it has no stray timer, but a grant that meets a timeout raises `BADSRVRNETMSG` even for whole seconds. After an agent's restart, a new region raises a network error where GT.M raises `EXPIRED`.
 
 CI has no YottaDB, so nothing guards this against later changes. Run the tests with `gtm_dist` set to its folder.
+
+## The tests again, for 0.10.0
+
+One run of `tests/process/gateways`, less `test_omi.py`, on r2.06 with 41bd865a: 1,099 passed, 7 failed, 5 were skipped, and 2 failed as expected. The chart edit also ran from both packages. None of the seven is a loss or a wrong answer, and they still fail there:
+
+| Tests | Cause |
+|---|---|
+| Two bounds on a process's memory | It grows once by about 1.2 MB, which is the size of the engine's pool of strings. It then stayed level for 70,000 more names, and for three more passes over the dictionary. |
+| Two of a handler in a transaction | YottaDB doesn't serve `$ZTIMEOUT` there, on a local file either. |
+| Two of a stop in a commit | Its output closes before the commit ends. Both parts of the transaction applied. |
+| A stop in a wait for a lock, after a socket was passed | It exits with 74 and `LKRUNDOWN`, and not with `FORCEDHALT` alone. Its write was kept, and its lock was free in 40 ms. The cause is unknown. |

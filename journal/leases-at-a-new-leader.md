@@ -20,4 +20,6 @@ Live holders still lost their locks in two ways: after 260 s of short terms, and
 
 **The cost.** A dead holder's lock lasts up to 5 s longer at each change of leader, and for as long as no term lasts 5 s. A healthy session has 8 s or more left, so a term's first entry changes no row for it.
 
+Before the confirmation those stops add up, and the promise had left that out. A record had a dead holder's lock last 19.6 s over five terms. To repeat it, kill one program, kill a holder 5 s later, and hand over 0.5, 3 and 6 s after that. In one run each, its lock lasted 9.7 s on 0.9.0, 15.5 s unconfirmed, and 11.1 s confirmed. The promise now says so.
+
 **Checks.** The simulator fails any run in which a renewable session expires within 5 s of a term's start, and so catches the planted `keep_short_leases`. `ShortTerms.ItOutlastsTheirEndThoughItsAgentIsThenTwoSecondsLate` was an expected failure, and now passes. The rig's checker reads each term's start from the servers' logs, so that only a real change of leader excuses a longer lease, and no other fault does.
