@@ -16,7 +16,6 @@ SEARCHED_SEEDS = 20000
 SYMPTOMS = {
     "ack_before_sync": "before it was on two disks",
     "forget_replies": "wrong reply|stale or wrong read",
-    "read_when_deposed": "stale or wrong read",
     "vote_from_old_disk": "committed another entry|has two leaders|a lease after a later term",
     "expire_early": "ms after its renewal",
     "fresh_is_committed": "stale news",
@@ -93,6 +92,7 @@ SYMPTOMS = {
 }
 # Those that random seeds reach too seldom, and the scripted story that catches each.
 STORIES = {
+    "read_when_deposed": ("ADeposedLeaderDoesNotCallASessionExpired", "was told expired"),
     "share_earlier_wish": ("ANeighboursEarlierRequestIsNotFresh", "an earlier request passed for fresh"),
     "answer_leaves_floor": ("NoCopyIsOlderThanAnEarlierAnswer", "half of a commit was seen"),
     "second_is_no_input": ("SoIsANewSecond", "a later second missed the write"),
